@@ -1,0 +1,18 @@
+cmake_minimum_required(VERSION 3.25)
+project(Landfall VERSION 0.1.0 LANGUAGES C CXX
+        DESCRIPTION "Put-based collectives over a symmetric heap")
+
+include(cmake/Build.cmake)
+
+add_subdirectory(src)
+add_subdirectory(bindings)
+
+if(PROJECT_IS_TOP_LEVEL)
+  add_subdirectory(brinewave)
+  add_subdirectory(examples)
+  add_subdirectory(benchmarks)
+  include(CTest)
+  if(BUILD_TESTING)
+    add_subdirectory(tests)
+  endif()
+endif()

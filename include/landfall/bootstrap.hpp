@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "landfall/error.hpp"
+
+namespace landfall {
+
+/// How ranks find each other before the job exists. Job() picks one for the launcher that it finds;
+/// implement this to join through anything else. The job's key passes through it.
+class LANDFALL_API Bootstrap {
+ public:
+  Bootstrap() = default;
+  Bootstrap(const Bootstrap&) = delete;
+  Bootstrap& operator=(const Bootstrap&) = delete;
+  virtual ~Bootstrap() = default;
+
+  virtual int rank() const = 0;
+  virtual int size() const = 0;
+
+  /// Returns every rank's bytes, by rank. Lengths may differ and may be 0. Called a few times, and
+  /// only from Job's constructor. Throws Error(Code::startup) when a rank will never answer.
+  virtual std::vector<std::string> allgather(std::string_view mine) = 0;
+
+  /// Passes on the error that ended the job on this rank, for a launcher's summary. Called at most
+  /// once, from any thread.
+  virtual void report(const Error& /*error*/) noexcept {}
+};
+
+}  // namespace landfall

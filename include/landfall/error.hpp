@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <stdexcept>
+#include <string>
+
+#include "landfall/export.h"
+
+namespace landfall {
+
+enum class Code : int {
+  // The call changed nothing, and the job goes on.
+  invalid_argument = 1,  ///< Misuse on this rank. The other ranks did not see the call.
+  mismatch = 2,          ///< Ranks disagree on a collective's arguments. All members get this.
+  out_of_memory = 3,     ///< The heap or the machine's memory is too small.
+  // The job is over, and every later call fails at once.
+  startup = 4,       ///< The job could not be formed.
+  rank_died = 5,     ///< A rank was killed, or exited without leaving.
+  rank_silent = 6,   ///< A rank was paused beyond the silence limit.
+  rank_aborted = 7,  ///< A rank called abort(), or an exception unwound its Job.
+  engine_lost = 8,   ///< This node's engine died or was paused beyond the silence limit.
+  node_silent = 9,   ///< Another node, or the path to it, was silent beyond the limit.
+};
+
+/// The code's spelling in this header, such as "rank_died".
+LANDFALL_API const char* to_string(Code code) noexcept;
+
+/// Every failure that the library reports. what() names the cause and the rank or node.
+class LANDFALL_API Error : public std::runtime_error {
+ public:
+  Error(Code code, const std::string& message, std::uint64_t step = 0, int rank = -1, int node = -1)
+      : std::runtime_error(message), code_(code), step_(step), rank_(rank), node_(node) {}
+
+  Code code() const noexcept { return code_; }
+  /// The failed step, counted from 1 by its team or plan. 0 outside a collective.
+  std::uint64_t step() const noexcept { return step_; }
+  /// The world rank at fault, or -1.
+  int rank() const noexcept { return rank_; }
+  /// The node at fault, or -1.
+  int node() const noexcept { return node_; }
+  bool ends_job() const noexcept { return code_ >= Code::startup; }
+
+ private:
+  Code code_;
+  std::uint64_t step_;
+  int rank_;
+  int node_;
+};
+
+}  // namespace landfall

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "landfall/types.hpp"
+
+namespace landfall {
+
+/// Where each member's block lies in a buffer, in elements, by team rank.
+struct Layout {
+  std::span<const std::uint64_t> counts = {};
+  std::span<const std::uint64_t> offsets = {};  ///< Empty: the blocks follow each other.
+};
+
+enum class Pattern : std::uint8_t {
+  alltoall,
+  alltoallv,
+  allgather,
+  allgatherv,
+  scatter,
+  scatterv,
+  gather,
+  gatherv,
+  broadcast,
+};
+
+/// The untyped form of every collective that moves blocks. Team's named calls fill one in.
+///
+/// Even patterns take their block size from the side that holds one block (`send` for the gathers,
+/// `receive` for the scatters, `receive` for broadcast), and alltoall from send.size() / members.
+/// The other side must hold exactly one block for each member. A side that a rank does not use,
+/// such as `send` of a scatter away from the root, is ignored. Broadcast uses `receive` on every
+/// rank.
+struct Exchange {
+  Pattern pattern = Pattern::alltoall;
+  std::span<const std::byte> send = {};
+  std::span<std::byte> receive = {};
+  int root = 0;
+  Layout send_layout = {};        ///< For alltoallv, and scatterv at the root.
+  Layout receive_layout = {};     ///< For alltoallv, allgatherv, and gatherv at the root.
+  std::size_t element_bytes = 1;  ///< The unit of the layouts.
+};
+
+template <Elements S, ReceiverOf<S> R>
+Exchange make_exchange(Pattern pattern, const S& send, R&& receive, int root = 0,
+                       Layout send_layout = {}, Layout receive_layout = {}) {
+  return {pattern,
+          std::as_bytes(std::span(send)),
+          std::as_writable_bytes(std::span(receive)),
+          root,
+          send_layout,
+          receive_layout,
+          sizeof(ElementOf<S>)};
+}
+
+}  // namespace landfall

@@ -1,0 +1,146 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "landfall/bootstrap.hpp"
+#include "landfall/buffer.hpp"
+#include "landfall/team.hpp"
+
+namespace landfall {
+
+/// This process's membership in a job.
+///
+/// Any thread may call, but one team or plan takes one call at a time. A forked child must not
+/// call; its destructors do nothing. One-sided calls name a place on the target by the address of
+/// the same place in the caller's own symmetric buffer, and name targets by world rank.
+class LANDFALL_API Job {
+ public:
+  /// Joins through `landfall run` or PMIx, or runs as the only rank when there is no launcher.
+  Job();
+  explicit Job(std::unique_ptr<Bootstrap> bootstrap);
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+  /// Leaves, and prints any error. While an exception unwinds it aborts instead.
+  ~Job();
+
+  /// Collective. Flushes, and returns once every rank is leaving. Buffers stay readable.
+  void leave();
+  /// Ends the job: every rank's calls fail with Code::rank_aborted and `reason`. Returns when
+  /// nothing more can land here.
+  void abort(std::string_view reason) noexcept;
+
+  int rank() const noexcept;
+  int size() const noexcept;
+  int node() const noexcept;
+  int nodes() const noexcept;
+  int node_of(int rank) const;
+  const Team& world() const noexcept { return world_; }
+
+  /// Collective over the world. Zeroed, symmetric and aligned to at least 64 bytes. Sizes may
+  /// differ by rank: the largest is reserved everywhere. `alignment` is a power of two up to 2 MiB.
+  Allocation allocate_bytes(std::size_t count, std::size_t element_bytes = 1,
+                            std::size_t alignment = 64);
+  template <class T>
+  requires std::is_trivially_copyable_v<T> Buffer<T> allocate(std::size_t count) {
+    return Buffer<T>(allocate_bytes(count, sizeof(T), alignof(T)));
+  }
+
+  /// Not collective, not zeroed, and not counted against the heap's size. Collectives and plans use
+  /// it without a copy, like the heap, but one-sided calls cannot name it.
+  Allocation allocate_private_bytes(std::size_t count, std::size_t element_bytes = 1);
+  template <class T>
+  requires std::is_trivially_copyable_v<T> Buffer<T> allocate_private(std::size_t count) {
+    return Buffer<T>(allocate_private_bytes(count, sizeof(T)));
+  }
+
+  /// Whether the range lies inside one live symmetric allocation.
+  bool is_symmetric(const void* address, std::size_t bytes) const;
+
+  /// Returns when `source`, which may be any memory, can be reused. Nothing has landed yet.
+  void put_bytes(void* destination, const void* source, std::size_t bytes, int target);
+  template <Elements S>
+  void put(ElementOf<S>* destination, const S& source, int target) {
+    put_bytes(destination, std::ranges::data(source), std::span(source).size_bytes(), target);
+  }
+
+  /// As put. The signal changes after this put and all earlier ones to `target` are visible.
+  void put_signal_bytes(void* destination, const void* source, std::size_t bytes,
+                        std::uint64_t* signal, std::uint64_t value, int target,
+                        Signal how = Signal::set);
+  template <Elements S>
+  void put_signal(ElementOf<S>* destination, const S& source, std::uint64_t* signal,
+                  std::uint64_t value, int target, Signal how = Signal::set) {
+    put_signal_bytes(destination, std::ranges::data(source), std::span(source).size_bytes(), signal,
+                     value, target, how);
+  }
+
+  /// Returns when the bytes are in `destination`, which may be any memory.
+  void get_bytes(void* destination, const void* source, std::size_t bytes, int target);
+  template <Elements R>
+  void get(R&& destination, const ElementOf<R>* source, int target) {
+    get_bytes(std::ranges::data(destination), source, std::span(destination).size_bytes(), target);
+  }
+
+  /// The untyped atomic on an aligned word of 4 or 8 bytes. With `fetch` it waits and returns the
+  /// old value; without, it returns 0 at once, like a put.
+  std::uint64_t atomic(Atomic operation, void* word, std::size_t bytes, std::uint64_t operand,
+                       std::uint64_t expected, int target, bool fetch);
+  template <Word T>
+  void atomic_add(T* word, std::type_identity_t<T> value, int target) {
+    atomic(Atomic::add, word, sizeof(T), value, 0, target, false);
+  }
+  template <Word T>
+  T atomic_fetch_add(T* word, std::type_identity_t<T> value, int target) {
+    return static_cast<T>(atomic(Atomic::add, word, sizeof(T), value, 0, target, true));
+  }
+  template <Word T>
+  T atomic_swap(T* word, std::type_identity_t<T> value, int target) {
+    return static_cast<T>(atomic(Atomic::swap, word, sizeof(T), value, 0, target, true));
+  }
+  template <Word T>
+  T atomic_compare_swap(T* word, std::type_identity_t<T> expected, std::type_identity_t<T> value,
+                        int target) {
+    return static_cast<T>(
+        atomic(Atomic::compare_swap, word, sizeof(T), value, expected, target, true));
+  }
+
+  /// Does not wait. Earlier operations on `target` take effect there before later ones.
+  void fence(int target);
+  /// fence() for every target, at a cost that does not grow with the job.
+  void fence_all();
+  /// Returns when all earlier operations on `target` have landed. Waits for no other target.
+  void flush(int target);
+  void flush_all();
+
+  /// Sleeps until `condition` holds, and tries it again whenever a one-sided write lands here. The
+  /// condition reads the heap with acquiring atomic loads, and does not call the library.
+  void wait_until(const std::function<bool()>& condition);
+  /// Returns the value that met the comparison. `word` is aligned and in the heap.
+  template <std::integral T>
+  T wait_until(const T* word, Compare compare, std::type_identity_t<T> value) {
+    check_word(word, sizeof(T));
+    T seen{};
+    wait_until(
+        [&] { return holds(seen = __atomic_load_n(word, __ATOMIC_ACQUIRE), compare, value); });
+    return seen;
+  }
+
+  /// Throws the error that ended the job, if one has. For loops that poll without other calls.
+  void check() const;
+  /// A waiting call runs `hook` every few milliseconds, so that another library can progress.
+  void while_waiting(std::function<void()> hook);
+
+  Counters counters() const;
+  StepReport last_step() const;
+
+ private:
+  void check_word(const void* word, std::size_t bytes) const;
+
+  std::shared_ptr<Session> session_;
+  Team world_;
+  int exceptions_at_start_;
+};
+
+}  // namespace landfall

@@ -1,0 +1,3 @@
+#pragma once
+
+#include "landfall/job.hpp"  // IWYU pragma: export

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "landfall/error.hpp"
+#include "landfall/exchange.hpp"
+#include "landfall/plan.hpp"
+
+namespace landfall {
+
+/// An ordered set of ranks. Copies are handles to the same team.
+///
+/// All members make the team's calls in the same order. Every call first flushes the caller's
+/// puts. When it returns, every block has landed on every member. Blocking calls take any memory,
+/// at the price of a copy for what is outside the heap; plans need heap buffers. Send and receive
+/// areas must not overlap. Roots and layouts count in team ranks.
+class LANDFALL_API Team {
+ public:
+  class State;
+
+  explicit Team(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  int rank() const noexcept;
+  int size() const noexcept;
+  int world_rank(int member) const;
+
+  /// Collective. Ranks of one colour form a team, ordered by key and then by rank. A rank that
+  /// gives a negative colour joins none.
+  std::optional<Team> split(int colour, int key) const;
+
+  void barrier() const;
+
+  void run(const Exchange& exchange) const;
+  /// Collective. Copies the layouts.
+  Plan plan(const Exchange& exchange) const;
+
+  template <Elements S, ReceiverOf<S> R>
+  void alltoall(const S& send, R&& receive) const {
+    run(make_exchange(Pattern::alltoall, send, receive));
+  }
+  template <Elements S, ReceiverOf<S> R>
+  void alltoallv(const S& send, Layout from, R&& receive, Layout into) const {
+    run(make_exchange(Pattern::alltoallv, send, receive, 0, from, into));
+  }
+  template <Elements S, ReceiverOf<S> R>
+  void allgather(const S& send, R&& receive) const {
+    run(make_exchange(Pattern::allgather, send, receive));
+  }
+  template <Elements S, ReceiverOf<S> R>
+  void allgatherv(const S& send, R&& receive, Layout into) const {
+    run(make_exchange(Pattern::allgatherv, send, receive, 0, {}, into));
+  }
+  template <Elements S, ReceiverOf<S> R>
+  void scatter(const S& send, R&& receive, int root) const {
+    run(make_exchange(Pattern::scatter, send, receive, root));
+  }
+  template <Elements S, ReceiverOf<S> R>
+  void scatterv(const S& send, Layout from, R&& receive, int root) const {
+    run(make_exchange(Pattern::scatterv, send, receive, root, from));
+  }
+  template <Elements S, ReceiverOf<S> R>
+  void gather(const S& send, R&& receive, int root) const {
+    run(make_exchange(Pattern::gather, send, receive, root));
+  }
+  template <Elements S, ReceiverOf<S> R>
+  void gatherv(const S& send, R&& receive, Layout into, int root) const {
+    run(make_exchange(Pattern::gatherv, send, receive, root, {}, into));
+  }
+  template <Elements R>
+  void broadcast(R&& data, int root) const {
+    run(make_exchange(Pattern::broadcast, data, data, root));
+  }
+
+  template <Elements S, ReceiverOf<S> R>
+  Plan plan_alltoall(const S& send, R&& receive) const {
+    return plan(make_exchange(Pattern::alltoall, send, receive));
+  }
+  template <Elements S, ReceiverOf<S> R>
+  Plan plan_alltoallv(const S& send, Layout from, R&& receive, Layout into) const {
+    return plan(make_exchange(Pattern::alltoallv, send, receive, 0, from, into));
+  }
+  template <Elements S, ReceiverOf<S> R>
+  Plan plan_allgather(const S& send, R&& receive) const {
+    return plan(make_exchange(Pattern::allgather, send, receive));
+  }
+
+  /// Combines `count` values in place, element by element. Every rank gets the same bits, and so
+  /// does every run with the same placement of ranks. A NaN anywhere gives NaN. Integer sums wrap.
+  void allreduce(void* values, std::size_t count, Scalar type, Reduction reduction) const;
+
+  template <Elements R>
+  requires Number<ElementOf<R>>
+  void allreduce(R&& values, Reduction reduction) const {
+    allreduce(std::ranges::data(values), std::ranges::size(values), scalar_of<ElementOf<R>>(),
+              reduction);
+  }
+  template <Number T>
+  [[nodiscard]] T allreduce(T value, Reduction reduction) const {
+    allreduce(&value, 1, scalar_of<T>(), reduction);
+    return value;
+  }
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace landfall
