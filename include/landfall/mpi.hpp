@@ -1,0 +1,84 @@
+#pragma once
+
+// Header-only, so that liblandfall depends on no MPI and works with whichever the program uses.
+
+#include <mpi.h>
+
+#include <cstddef>
+#include <memory>
+#include <numeric>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "landfall/job.hpp"
+
+namespace landfall {
+
+/// Finds the other ranks through a communicator, which it uses only until the Job is constructed.
+/// It calls the PMPI_ names, so that liblandfall_mpi and profilers do not see these calls.
+class MpiBootstrap final : public Bootstrap {
+ public:
+  explicit MpiBootstrap(MPI_Comm communicator) : communicator_(communicator) {
+    int started = 0;
+    int finished = 0;
+    PMPI_Initialized(&started);
+    PMPI_Finalized(&finished);
+    require(started != 0 && finished == 0, "call it between MPI_Init and MPI_Finalize");
+    require(communicator != MPI_COMM_NULL, "the communicator is MPI_COMM_NULL");
+    int inter = 0;
+    check(PMPI_Comm_test_inter(communicator, &inter));
+    require(inter == 0, "the communicator is an inter-communicator");
+    check(PMPI_Comm_rank(communicator, &rank_));
+    check(PMPI_Comm_size(communicator, &size_));
+  }
+
+  int rank() const override { return rank_; }
+  int size() const override { return size_; }
+
+  std::vector<std::string> allgather(std::string_view mine) override {
+    const int length = static_cast<int>(mine.size());
+    std::vector<int> lengths(static_cast<std::size_t>(size_));
+    check(PMPI_Allgather(&length, 1, MPI_INT, lengths.data(), 1, MPI_INT, communicator_));
+
+    std::vector<int> offsets(lengths.size() + 1);
+    std::partial_sum(lengths.begin(), lengths.end(), offsets.begin() + 1);
+    std::string all(static_cast<std::size_t>(offsets.back()), '\0');
+    // MPI rejects a null buffer, which an empty view may hold.
+    check(PMPI_Allgatherv(mine.empty() ? "" : mine.data(), length, MPI_BYTE, all.data(),
+                          lengths.data(), offsets.data(), MPI_BYTE, communicator_));
+
+    std::vector<std::string> parts;
+    parts.reserve(lengths.size());
+    for (std::size_t rank = 0; rank < lengths.size(); ++rank) {
+      parts.emplace_back(all.data() + offsets[rank], static_cast<std::size_t>(lengths[rank]));
+    }
+    return parts;
+  }
+
+ private:
+  static void require(bool condition, const std::string& complaint) {
+    if (!condition) throw Error(Code::invalid_argument, "landfall::join: " + complaint);
+  }
+
+  static void check(int status) {
+    if (status == MPI_SUCCESS) return;
+    std::string text(MPI_MAX_ERROR_STRING, '\0');
+    int length = 0;
+    PMPI_Error_string(status, text.data(), &length);
+    text.resize(static_cast<std::size_t>(length));
+    throw Error(Code::startup, "cannot join through the MPI communicator: " + text);
+  }
+
+  MPI_Comm communicator_;
+  int rank_ = 0;
+  int size_ = 0;
+};
+
+/// `landfall::Job job(landfall::join(communicator));` is collective over the communicator, and
+/// every rank keeps its number.
+inline std::unique_ptr<Bootstrap> join(MPI_Comm communicator) {
+  return std::make_unique<MpiBootstrap>(communicator);
+}
+
+}  // namespace landfall
