@@ -6,6 +6,11 @@ if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
 endif()
 option(LANDFALL_WERROR "Treat warnings as errors" ${PROJECT_IS_TOP_LEVEL})
 set(LANDFALL_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
+option(LANDFALL_FUZZ "Build the libFuzzer targets (needs Clang)" OFF)
+
+# The build type of the sanitizer presets: assertions stay on, and it compiles fast.
+set(CMAKE_C_FLAGS_SANITIZE "-O1 -g1 -fno-omit-frame-pointer")
+set(CMAKE_CXX_FLAGS_SANITIZE ${CMAKE_C_FLAGS_SANITIZE})
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
