@@ -1,0 +1,89 @@
+#include "bench/collective.hpp"
+
+#include <chrono>
+
+namespace landfall::bench {
+namespace {
+
+static_assert(static_cast<int>(BenchOperation::broadcast) == static_cast<int>(Pattern::broadcast),
+              "the operations that move blocks are listed in the order of Pattern");
+
+Exchange describe(BenchOperation operation, const Workload& workload, Buffers buffers) {
+  if (operation > BenchOperation::broadcast) return {};
+  Exchange exchange{static_cast<Pattern>(operation), buffers.send, buffers.receive, kRoot};
+  if (exchange.pattern == Pattern::alltoallv || exchange.pattern == Pattern::scatterv) {
+    exchange.send_layout.counts = workload.send().counts;
+  }
+  if (is_uneven(operation) && exchange.pattern != Pattern::scatterv) {
+    exchange.receive_layout.counts = workload.receive().counts;
+  }
+  return exchange;
+}
+
+}  // namespace
+
+Collective::Collective(Job& job, const BenchOptions& options, const Workload& workload)
+    : JobSubject(job, options.operation, workload),
+      operation_(options.operation),
+      exchange_(describe(operation_, workload, JobSubject::buffers())) {
+  if (options.plan) plan_ = job.world().plan(exchange_);
+}
+
+void Collective::exchange() {
+  if (plan_) {
+    run_plan(*plan_);
+  } else if (operation_ == BenchOperation::barrier) {
+    barrier();
+  } else if (operation_ == BenchOperation::put) {
+    put_to_all();
+  } else if (operation_ == BenchOperation::allreduce) {
+    const auto values = buffers().receive;
+    job().world().allreduce(values.data(), values.size() / sizeof(double), Scalar::f64,
+                            Reduction::sum);
+  } else {
+    job().world().run(exchange_);
+  }
+}
+
+/// Both barriers are timed: one keeps the puts off a buffer that is being read, one flushes them.
+void Collective::put_to_all() {
+  barrier();
+  for (int i = 1; i <= ranks(); ++i) put_block((job().rank() + i) % ranks());
+  barrier();
+}
+
+void Collective::run_plan(Plan& plan) const {
+  plan.start();
+  const Time end = std::chrono::steady_clock::now() + compute_;
+  while (std::chrono::steady_clock::now() < end) {
+    // Holds the core, as arithmetic would, and does not call the library.
+  }
+  plan.wait();
+}
+
+void Collective::after_timed_step() {
+  const StepReport step = job().last_step();
+  phase_nanoseconds_[0] += step.ready.count();
+  phase_nanoseconds_[1] += step.transfer.count();
+  phase_nanoseconds_[2] += step.commit.count();
+  ++timed_steps_;
+}
+
+void Collective::compute_for(Duration time) {
+  compute_ = time;
+  phase_nanoseconds_ = {};
+  timed_steps_ = 0;
+}
+
+Result Collective::phase_times() {
+  auto sums = phase_nanoseconds_;
+  sum_over_ranks(sums);
+  const auto mean_ms = [&](std::uint64_t sum) {
+    return rounded(static_cast<double>(sum) / static_cast<double>(timed_steps_ * ranks()) / 1e6);
+  };
+  return {{"ready_ms", mean_ms(sums[0])},
+          {"transfer_ms", mean_ms(sums[1])},
+          {"commit_ms", mean_ms(sums[2])}};
+}
+
+}  // namespace landfall::bench

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "bench/job_subject.hpp"
+
+namespace landfall::bench {
+
+/// The operation that the options name, made with Landfall's own calls.
+class Collective : public JobSubject {
+ public:
+  Collective(Job& job, const BenchOptions& options, const Workload& workload);
+
+  void exchange() override;
+  void after_timed_step() override;
+
+  /// From now on a plan's step computes for `time` between start and wait. Restarts phase_times().
+  void compute_for(Duration time);
+  /// Collective. The phases of the timed steps, as means over steps and ranks.
+  Result phase_times();
+
+ private:
+  void put_to_all();
+  void run_plan(Plan& plan) const;
+
+  BenchOperation operation_;
+  Exchange exchange_;
+  std::optional<Plan> plan_;
+  Duration compute_{};
+  std::array<std::uint64_t, 3> phase_nanoseconds_{};
+  std::uint64_t timed_steps_ = 0;
+};
+
+}  // namespace landfall::bench

@@ -1,0 +1,59 @@
+// landfall-bench: one rank of a benchmark. `landfall bench` starts it, and so can any launcher.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <exception>
+
+#include "bench/collective.hpp"
+#include "bench/traffic.hpp"
+
+namespace landfall::bench {
+namespace {
+
+/// Runs the steps again with computation inside, and says how much of the exchange went away.
+Result measure_overlap(const BenchOptions& options, const Workload& workload,
+                       Collective& collective, const Result& alone) {
+  collective.compute_for(options.compute);
+  Result result = run_steps(options, workload, collective, options.warmup + options.steps);
+  const double compute_ms = std::chrono::duration<double, std::milli>(options.compute).count();
+  const double alone_ms = alone["p50_ms"];
+  const double exposed_ms = result["p50_ms"].get<double>() - compute_ms;
+  result["wrong_blocks"] =
+      result["wrong_blocks"].get<std::uint64_t>() + alone["wrong_blocks"].get<std::uint64_t>();
+  result["compute_ms"] = compute_ms;
+  result["alone_p50_ms"] = alone_ms;
+  result["hidden_share"] = rounded(1 - exposed_ms / alone_ms);
+  return result;
+}
+
+int run(const BenchOptions& options) {
+  Job job;
+  const Workload workload(options, job.rank(), job.size());
+  Collective collective(job, options, workload);
+
+  Result result = run_steps(options, workload, collective);
+  if (options.compute > Duration{}) result = measure_overlap(options, workload, collective, result);
+  result["nodes"] = job.nodes();
+  result.update(traffic_totals(job));
+  if (options.operation != BenchOperation::put) result.update(collective.phase_times());
+  result["max_control_messages"] = max_control_messages(job, [&] { collective.exchange(); });
+
+  if (job.rank() == 0) print(result, options.json);
+  job.leave();
+  return result["wrong_blocks"] == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace landfall::bench
+
+int main(int argc, char** argv) try {
+  CLI::App app("Times one operation on the ranks of a job, and checks every byte.");
+  landfall::BenchOptions options;
+  landfall::add_bench_options(app, options);
+  CLI11_PARSE(app, argc, argv);
+  return landfall::bench::run(options);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "landfall-bench: {}\n", error.what());
+  return 1;
+}

@@ -1,0 +1,158 @@
+#include "bench/options.hpp"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <array>
+#include <functional>
+
+#include "landfall/error.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+using enum BenchOperation;
+
+constexpr std::array<std::string_view, 12> kNames = {
+    "alltoall", "alltoallv", "allgather", "allgatherv", "scatter", "scatterv",
+    "gather",   "gatherv",   "broadcast", "allreduce",  "barrier", "put"};
+constexpr std::uint64_t kLargestBlock = std::uint64_t{1} << 40;
+constexpr int kMostSteps = 10'000'000;
+
+BenchOperation parse_operation(std::string_view text) {
+  const auto* found = std::ranges::find(kNames, text);
+  if (found == kNames.end()) {
+    throw CLI::ValidationError("OP",
+                               fmt::format("'{}' is none of {}", text, fmt::join(kNames, ", ")));
+  }
+  return static_cast<BenchOperation>(found - kNames.begin());
+}
+
+/// Adds an option whose text goes to one of our parsers, and names the option in its errors.
+CLI::Option* add_parsed(CLI::App& app, const std::string& name, const std::string& help,
+                        const std::function<void(const std::string&)>& parse) {
+  const auto named = [name, parse](const std::string& text) {
+    try {
+      parse(text);
+    } catch (const Error& error) {
+      throw CLI::ValidationError(name, error.what());
+    }
+  };
+  return app.add_option_function<std::string>(name, named, help);
+}
+
+void require(bool holds, const char* option, const std::string& message) {
+  if (!holds) throw CLI::ValidationError(option, message);
+}
+
+void check(const BenchOptions& options) {
+  const BenchOperation operation = options.operation;
+  require(options.block_bytes <= kLargestBlock, "--block",
+          "must be at most " + format_size(kLargestBlock));
+  require(operation != allreduce || options.block_bytes % sizeof(double) == 0, "--block",
+          "allreduce sums doubles, so it needs a multiple of 8");
+  require(options.skew == 0 || is_uneven(operation), "--skew",
+          "needs alltoallv, allgatherv, scatterv or gatherv");
+  require(options.density == 1 || operation == alltoallv, "--density", "needs alltoallv");
+  require(!options.plan || (operation != allreduce && operation != barrier && operation != put),
+          "--plan", fmt::format("{} has no plan", to_string(operation)));
+}
+
+void add_size_options(CLI::App& app, BenchOptions& options) {
+  add_parsed(app, "--block", "Bytes in a block; the mean, where sizes are uneven",
+             [&](const std::string& text) { options.block_bytes = parse_size(text); })
+      ->type_name("SIZE")
+      ->default_str(format_size(options.block_bytes));
+  add_parsed(app, "--skew",
+             "A few ranks have most of the bytes: a Zipf law, with exponent 1.2 unless given",
+             [&](const std::string& text) {
+               options.skew = 1.2;
+               const bool is_number = text.empty() || CLI::detail::lexical_cast(text, options.skew);
+               require(is_number && options.skew >= 0 && options.skew <= 100, "--skew",
+                       fmt::format("'{}' is not an exponent from 0 to 100", text));
+             })
+      ->type_name("[EXPONENT]")
+      ->expected(0, 1);
+  app.add_option("--density", options.density, "The share of pairs that have a block in alltoallv")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
+  app.add_option("--sizes-seed", options.sizes_seed, "Draws the uneven sizes and the hot ranks")
+      ->capture_default_str();
+}
+
+}  // namespace
+
+std::string_view to_string(BenchOperation operation) {
+  return kNames.at(static_cast<std::size_t>(operation));
+}
+
+bool is_uneven(BenchOperation operation) {
+  return operation == alltoallv || operation == allgatherv || operation == scatterv ||
+         operation == gatherv;
+}
+
+bool has_symmetric_buffers(BenchOperation operation) {
+  return !is_uneven(operation) && operation != scatter && operation != gather;
+}
+
+void add_bench_options(CLI::App& app, BenchOptions& options) {
+  add_size_options(app, options);
+  app.add_option("--steps", options.steps, "Timed steps")
+      ->check(CLI::Range(1, kMostSteps))
+      ->capture_default_str();
+  app.add_option("--warmup", options.warmup, "Steps before those, checked but not timed")
+      ->check(CLI::Range(0, kMostSteps))
+      ->capture_default_str();
+  auto* plan = app.add_flag("--plan", options.plan, "Time a plan's start and wait");
+  add_parsed(app, "--compute", "Compute this long before the wait, and report what the plan hid",
+             [&](const std::string& text) { options.compute = parse_duration(text); })
+      ->type_name("TIME")
+      ->needs(plan);
+  app.add_flag("--json", options.json, "Print the result as one line of JSON");
+
+  // Callbacks run in the order of their options, so this one sees all the others' values.
+  add_parsed(app, "OP", fmt::format("One of {}", fmt::join(kNames, ", ")),
+             [&](const std::string& text) {
+               options.operation = parse_operation(text);
+               check(options);
+             })
+      ->required();
+}
+
+std::vector<std::string> to_arguments(const BenchOptions& options) {
+  std::vector<std::string> arguments = {std::string(to_string(options.operation)),
+                                        fmt::format("--block={}", options.block_bytes),
+                                        fmt::format("--steps={}", options.steps),
+                                        fmt::format("--warmup={}", options.warmup),
+                                        fmt::format("--skew={}", options.skew),
+                                        fmt::format("--density={}", options.density),
+                                        fmt::format("--sizes-seed={}", options.sizes_seed)};
+  if (options.plan) {
+    arguments.emplace_back("--plan");
+    const std::chrono::duration<double> compute = options.compute;
+    arguments.push_back(fmt::format("--compute={:.9f}s", compute.count()));
+  }
+  if (options.json) arguments.emplace_back("--json");
+  return arguments;
+}
+
+std::uint64_t heap_needed(const BenchOptions& options, int ranks) {
+  constexpr std::uint64_t kSlack = 1 << 20;  // Alignment, and the words that ranks signal with.
+  const auto members = static_cast<std::uint64_t>(ranks);
+  switch (options.operation) {
+    case alltoall:
+    case put:
+      return 2 * members * options.block_bytes + kSlack;
+    case allgather:
+      return (members + 1) * options.block_bytes + kSlack;
+    case broadcast:
+    case allreduce:
+      return options.block_bytes + kSlack;
+    default:
+      return kSlack;
+  }
+}
+
+}  // namespace landfall

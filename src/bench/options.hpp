@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.hpp"
+
+namespace CLI {  // NOLINT(readability-identifier-naming): CLI11's own name.
+class App;
+}
+
+namespace landfall {
+
+enum class BenchOperation : std::uint8_t {
+  alltoall,
+  alltoallv,
+  allgather,
+  allgatherv,
+  scatter,
+  scatterv,
+  gather,
+  gatherv,
+  broadcast,
+  allreduce,
+  barrier,
+  put,
+};
+
+/// What to time. `landfall bench` parses these and hands them on to landfall-bench.
+struct BenchOptions {
+  BenchOperation operation = BenchOperation::alltoall;
+  std::uint64_t block_bytes = 8192;  ///< The mean, where sizes are uneven.
+  int steps = 100;
+  int warmup = 5;
+  double skew = 0;     ///< The exponent of a Zipf law over the ranks. 0: no rank is hot.
+  double density = 1;  ///< The share of pairs that have a block.
+  std::uint64_t sizes_seed = 1;
+  bool plan = false;
+  Duration compute{};  ///< Between a plan's start and its wait.
+  bool json = false;
+};
+
+std::string_view to_string(BenchOperation operation);
+
+/// Whether block sizes differ between ranks.
+bool is_uneven(BenchOperation operation);
+
+/// Whether every rank's buffers have one size, so that they belong in the symmetric heap.
+bool has_symmetric_buffers(BenchOperation operation);
+
+/// Adds OP and its options. Parsing also rejects options that OP does not take.
+void add_bench_options(CLI::App& app, BenchOptions& options);
+
+/// The arguments, without a program name, that parse back to `options`.
+std::vector<std::string> to_arguments(const BenchOptions& options);
+
+/// The heap that each rank needs.
+std::uint64_t heap_needed(const BenchOptions& options, int ranks);
+
+}  // namespace landfall

@@ -1,0 +1,74 @@
+#include "bench/step_loop.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <cmath>
+#include <cstdio>
+#include <vector>
+
+namespace landfall::bench {
+namespace {
+
+/// By the nearest-rank method, so the value is one that was measured.
+double percentile(const std::vector<double>& sorted, std::size_t percent) {
+  return rounded(sorted[(sorted.size() * percent + 99) / 100 - 1]);
+}
+
+double time_exchange_ms(Subject& subject) {
+  const Time start = std::chrono::steady_clock::now();
+  subject.exchange();
+  return std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start)
+      .count();
+}
+
+}  // namespace
+
+Result run_steps(const BenchOptions& options, const Workload& workload, Subject& subject,
+                 std::uint64_t first_step) {
+  const Buffers buffers = subject.buffers();
+  std::vector<double> times;
+  std::uint64_t wrong_blocks = 0;
+  for (int step = 0; step < options.warmup + options.steps; ++step) {
+    workload.fill(buffers, first_step + step);
+    subject.barrier();
+    const double time = time_exchange_ms(subject);
+    if (step >= options.warmup) {
+      times.push_back(time);
+      subject.after_timed_step();
+    }
+    subject.barrier();  // No rank checks, and takes a core, while another is on the clock.
+    wrong_blocks += workload.count_wrong_blocks(buffers, first_step + step);
+  }
+
+  subject.max_over_ranks(times);
+  std::ranges::sort(times);
+  std::array totals = {wrong_blocks, workload.receive().bytes};
+  subject.sum_over_ranks(totals);
+  return {{"operation", to_string(options.operation)},
+          {"ranks", subject.ranks()},
+          {"block_bytes", options.block_bytes},
+          {"steps", options.steps},
+          {"p50_ms", percentile(times, 50)},
+          {"p99_ms", percentile(times, 99)},
+          {"max_ms", percentile(times, 100)},
+          {"wrong_blocks", totals[0]},
+          {"bytes_per_step", totals[1]}};
+}
+
+void print(const Result& result, bool json) {
+  if (json) {
+    fmt::print("{}\n", result.dump());
+  } else {
+    for (const auto& [name, value] : result.items()) {
+      fmt::print("{:<22}{}\n", name, value.is_string() ? value.get<std::string>() : value.dump());
+    }
+  }
+  std::fflush(stdout);
+}
+
+double rounded(double value) { return std::round(value * 1e4) / 1e4; }
+
+}  // namespace landfall::bench

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "bench/step_loop.hpp"
+#include "landfall/job.hpp"
+
+namespace landfall::bench {
+
+/// Collective. The engines' counters since start-up, summed over the nodes.
+Result traffic_totals(Job& job);
+
+/// Collective. Runs `step` once, and returns the most tree messages that one engine received for
+/// it.
+std::uint64_t max_control_messages(Job& job, const std::function<void()>& step);
+
+}  // namespace landfall::bench
