@@ -1,7 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/network_profile.hpp"
@@ -26,8 +29,25 @@ struct Settings {
   bool offload = true;                                  ///< OFFLOAD
   std::uint64_t socket_buffer_bytes = 0;                ///< SOCKET_BUFFER: what to ask for.
   std::string timeline;                                 ///< TIMELINE: a file's path.
+  Duration grace{};                                     ///< GRACE: only `landfall run` uses it.
   int node = -1;  ///< NODE: ranks of one machine share an engine only if this is equal.
 };
+
+/// One setting. Its variable, its option and its help all come from here.
+struct SettingSpec {
+  const char* variable;
+  const char* option;  ///< Null if only a launcher sets it.
+  const char* value_name;
+  const char* fallback;  ///< The default as a user would type it. Empty: the library chooses.
+  const char* help;
+  /// Throws Error(Code::invalid_argument) for a bad value.
+  void (*apply)(Settings&, std::string_view text);
+};
+
+std::span<const SettingSpec> setting_specs();
+
+/// A variable's value, or nothing if it is unset or empty.
+std::optional<std::string> environment_value(const char* variable);
 
 /// Throws Error(Code::startup) that names the variable with a bad value.
 Settings settings_from_environment();

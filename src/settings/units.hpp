@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/time.hpp"
 
@@ -14,6 +15,24 @@ namespace landfall {
 std::uint64_t parse_size(std::string_view text);
 /// "250us", "3 ms", "2s", "1min". A bare number is seconds.
 Duration parse_duration(std::string_view text);
+/// "1%" or "0.01", from 0 to 1.
+double parse_share(std::string_view text);
+/// "200Mbit", "10 Gbit/s", "1Gbps", as bits a second. Every multiple is a power of 1000.
+std::uint64_t parse_rate(std::string_view text);
+/// A whole number from `least` to `most`.
+std::uint64_t parse_count(std::string_view text, std::uint64_t least, std::uint64_t most);
+/// "on", "off", "1", "0", "true", "false", "yes" or "no".
+bool parse_switch(std::string_view text);
+/// "0-3,8", as sorted numbers without repeats.
+std::vector<int> parse_cpus(std::string_view text);
+
+/// The pieces between separators, without surrounding spaces.
+std::vector<std::string_view> split(std::string_view text, char separator);
+
+/// Sorted numbers as "0-3,8". After `most_ranges` ranges the rest is only counted.
+std::string format_ranges(const std::vector<int>& numbers, std::size_t most_ranges = SIZE_MAX);
+/// Such as "200us" or "3s": exact, and accepted by parse_duration.
+std::string format_duration(Duration duration);
 /// Such as "8KiB" or "1536MiB": exact, without a space, and accepted by parse_size.
 std::string format_size(std::uint64_t bytes);
 

@@ -1,0 +1,68 @@
+#include "bootstrap/board.hpp"
+
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <atomic>
+#include <climits>
+
+#include "base/fd.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr std::uint32_t kFailed = 1U << 31;
+
+}  // namespace
+
+/// The answer's bytes follow it in the file.
+struct Board::Header {
+  std::atomic<std::uint32_t> state;  ///< The number of answers, and kFailed.
+  std::uint32_t answer_bytes;
+  std::array<char, 2048> failure;
+};
+
+Board::Board(int fd) : fd_(fd) {
+  checked(::fallocate(fd, 0, 0, sizeof(Header)), "reserve the launcher's shared memory");
+  void* memory = ::mmap(nullptr, sizeof(Header), PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+  checked(memory == MAP_FAILED ? -1 : 0, "map the launcher's shared memory");
+  header_ = static_cast<Header*>(memory);
+}
+
+Board::~Board() { ::munmap(header_, sizeof(Header)); }
+
+void Board::post(std::string_view answer) {
+  if ((header_->state & kFailed) != 0) return;
+  const auto written = checked(::pwrite(fd_, answer.data(), answer.size(), sizeof(Header)),
+                               "write to the launcher's shared memory");
+  header_->answer_bytes = static_cast<std::uint32_t>(written);
+  announce(answers() + 1);
+}
+
+void Board::fail(std::string_view reason) {
+  if ((header_->state & kFailed) != 0) return;
+  reason.copy(header_->failure.data(), header_->failure.size() - 1);
+  announce(answers() | kFailed);
+}
+
+void Board::announce(std::uint32_t state) {
+  header_->state = state;
+  ::syscall(SYS_futex, &header_->state, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
+}
+
+std::uint32_t Board::answers() const { return header_->state & ~kFailed; }
+
+std::string Board::await(std::uint32_t answers_before) const {
+  while (header_->state == answers_before) {
+    ::syscall(SYS_futex, &header_->state, FUTEX_WAIT, answers_before, nullptr, nullptr, 0);
+  }
+  if (answers() == answers_before) throw Error(Code::startup, header_->failure.data());
+  std::string answer(header_->answer_bytes, '\0');
+  checked(::pread(fd_, answer.data(), answer.size(), sizeof(Header)), "read the launcher's answer");
+  return answer;
+}
+
+}  // namespace landfall

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace landfall {
+
+/// Shared memory on which the launcher answers all its ranks at once.
+///
+/// One answer is kept at a time. That is enough because the next one needs a request from every
+/// rank, which each makes only after it has read this one. A failure is final, and kept apart.
+class Board {
+ public:
+  /// Maps a memfd, which the caller keeps open. The launcher passes an empty one.
+  explicit Board(int fd);
+  Board(const Board&) = delete;
+  Board& operator=(const Board&) = delete;
+  ~Board();
+
+  void post(std::string_view answer);
+  void fail(std::string_view reason);
+
+  /// Read before the request is sent, and then passed to await().
+  std::uint32_t answers() const;
+  /// Sleeps until there is a later answer. Throws Error(Code::startup) if there never will be.
+  std::string await(std::uint32_t answers_before) const;
+
+ private:
+  struct Header;
+
+  void announce(std::uint32_t state);
+
+  int fd_;
+  Header* header_ = nullptr;
+};
+
+}  // namespace landfall

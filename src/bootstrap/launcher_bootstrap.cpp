@@ -1,0 +1,100 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <climits>
+
+#include "base/fd.hpp"
+#include "bootstrap/board.hpp"
+#include "bootstrap/fields.hpp"
+#include "bootstrap/launcher_link.hpp"
+#include "settings/settings.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+int number_in(std::string_view text, const char* variable) {
+  try {
+    return static_cast<int>(parse_count(text, 0, INT_MAX));
+  } catch (const Error& error) {
+    throw Error(Code::startup, fmt::format("{}: {}", variable, error.what()));
+  }
+}
+
+int number_from(const char* variable) {
+  return number_in(environment_value(variable).value_or(""), variable);
+}
+
+class LauncherBootstrap final : public Bootstrap {
+ public:
+  // The descriptors are never closed: a later Job in this process needs them too.
+  LauncherBootstrap(int socket, int board) : socket_(socket), board_(board) {}
+
+  int rank() const override { return rank_; }
+  int size() const override { return size_; }
+
+  std::vector<std::string> allgather(std::string_view mine) override {
+    const std::string request = pack({kGatherRequest, std::to_string(rank_), std::string(mine)});
+    if (request.size() > kLargestRequest) {
+      throw Error(Code::startup, fmt::format("{} bytes are too many for start-up", mine.size()));
+    }
+    const std::uint32_t answers = board_.answers();
+    checked(TEMP_FAILURE_RETRY(::send(socket_, request.data(), request.size(), MSG_NOSIGNAL)),
+            "reach the launcher");
+    return unpack(board_.await(answers));
+  }
+
+  void report(const Error& error) noexcept override {
+    constexpr std::size_t kLongestMessage = 2000;
+    constexpr int kTries = 10;
+    constexpr int kMillisecondsBetween = 50;
+    const std::string request = pack({kReportRequest, std::to_string(rank_),
+                                      error.rank() < 0 ? "" : std::to_string(error.rank()),
+                                      std::string(error.what()).substr(0, kLongestMessage)});
+    // A launcher that is stopped or swamped must not hold up this rank's error.
+    for (int tries = 0; tries < kTries; ++tries) {
+      const auto sent =
+          ::send(socket_, request.data(), request.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+      if (sent >= 0 || errno != EAGAIN) return;
+      pollfd room{socket_, POLLOUT, 0};
+      ::poll(&room, 1, kMillisecondsBetween);
+    }
+  }
+
+ private:
+  int rank_ = number_from(kRankVariable);
+  int size_ = number_from(kSizeVariable);
+  int socket_;
+  Board board_;
+};
+
+}  // namespace
+
+std::string describe_link(int socket, int board) {
+  struct stat socket_status {};
+  struct stat board_status {};
+  if (::fstat(socket, &socket_status) < 0 || ::fstat(board, &board_status) < 0) return "";
+  return fmt::format("{},{},{},{}", socket, board, socket_status.st_ino, board_status.st_ino);
+}
+
+std::unique_ptr<Bootstrap> make_launcher_bootstrap(const std::string& link) {
+  const auto parts = split(link, ',');
+  const int socket = number_in(parts.front(), kLinkVariable);
+  const int board = number_in(parts.size() > 1 ? parts[1] : "", kLinkVariable);
+  if (describe_link(socket, board) != link) {
+    throw Error(Code::startup,
+                fmt::format("cannot reach `landfall run`: descriptors {} and {} were not passed on "
+                            "to this process. A wrapper must leave them open, and a rank's child "
+                            "cannot join",
+                            socket, board));
+  }
+  // Programs that this rank starts, such as the engine, are not ranks.
+  ::fcntl(socket, F_SETFD, FD_CLOEXEC);
+  ::fcntl(board, F_SETFD, FD_CLOEXEC);
+  return std::make_unique<LauncherBootstrap>(socket, board);
+}
+
+}  // namespace landfall

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+
+#include "landfall/bootstrap.hpp"
+
+// What `landfall run` and its ranks agree on. All ranks inherit the same two descriptors, so the
+// launcher's own do not grow with the job: a packet socket for requests, and a Board for answers.
+
+namespace landfall {
+
+inline constexpr const char* kRankVariable = "LANDFALL_RANK";
+inline constexpr const char* kSizeVariable = "LANDFALL_SIZE";
+/// The two descriptors and their inodes, which show whether a wrapper has reused the numbers.
+inline constexpr const char* kLinkVariable = "LANDFALL_LAUNCHER";
+
+/// Fields: kind, rank, bytes.
+inline constexpr const char* kGatherRequest = "gather";
+/// Fields: kind, rank, the rank at fault or nothing, message.
+inline constexpr const char* kReportRequest = "report";
+inline constexpr std::size_t kLargestRequest = std::size_t{64} * 1024;
+
+std::string describe_link(int socket, int board);
+
+/// `link` is the value of kLinkVariable.
+std::unique_ptr<Bootstrap> make_launcher_bootstrap(const std::string& link);
+
+}  // namespace landfall

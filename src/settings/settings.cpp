@@ -1,0 +1,108 @@
+#include "settings/settings.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <climits>
+#include <cstdlib>
+
+#include "landfall/error.hpp"
+#include "settings/profiles.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+using Text = std::string_view;
+
+int int_between(Text text, int least, int most) {
+  return static_cast<int>(parse_count(text, least, most));
+}
+
+std::uint64_t size_between(Text text, Text least, Text most) {
+  const std::uint64_t bytes = parse_size(text);
+  if (bytes >= parse_size(least) && bytes <= parse_size(most)) return bytes;
+  throw Error(Code::invalid_argument,
+              fmt::format("'{}' is not a size from {} to {}", text, least, most));
+}
+
+Duration duration_from(Text text, Text least) {
+  const Duration duration = parse_duration(text);
+  if (duration >= parse_duration(least)) return duration;
+  throw Error(Code::invalid_argument, fmt::format("'{}' is below the minimum of {}", text, least));
+}
+
+constexpr auto kSpecs = std::to_array<SettingSpec>({
+    {"LANDFALL_HEAP", "--heap", "SIZE", "", "Symmetric heap of each rank, such as 256MiB",
+     [](Settings& s, Text text) { s.heap_bytes = size_between(text, "1", "64TiB"); }},
+    {"LANDFALL_INTERFACE", "--interface", "NAME", "",
+     "Network interface, by name or IPv4 address (default: loopback on one machine, else the one "
+     "that reaches the others)",
+     [](Settings& s, Text text) { s.interface = text; }},
+    {"LANDFALL_PORT", "--port", "BASE", "",
+     "First UDP port; each engine on a machine takes the next lanes + 1 (default: any free ports)",
+     [](Settings& s, Text text) { s.port = int_between(text, 0, 65534); }},
+    {"LANDFALL_MTU", "--mtu", "BYTES", "",
+     "Largest IP packet, 1280 to 65535 (default: the interface's)",
+     [](Settings& s, Text text) { s.mtu = static_cast<int>(size_between(text, "1280", "65535")); }},
+    {"LANDFALL_SEED", "--seed", "N", "1", "Seed of the network profile's random choices",
+     [](Settings& s, Text text) { s.seed = parse_count(text, 0, UINT64_MAX); }},
+    {"LANDFALL_NETWORK", "--network", "PROFILE", "jitter",
+     "none, jitter, congested, hostile, or fields such as "
+     "delay=250us,jitter=3ms,reorder=10%,loss=1%,duplicate=0.5%,corrupt=0.1%,rate=200Mbit",
+     [](Settings& s, Text text) {
+       s.network = parse_network_profile(text);
+       s.network_name = text;
+     }},
+    {"LANDFALL_SILENCE", "--silence", "TIME", "3s",
+     "How long a rank or node may be silent before the job fails; raise it for debuggers",
+     [](Settings& s, Text text) { s.silence = duration_from(text, "3s"); }},
+    {"LANDFALL_STARTUP_TIMEOUT", "--startup-timeout", "TIME", "60s",
+     "How long start-up waits for missing nodes and ranks",
+     [](Settings& s, Text text) { s.startup_timeout = duration_from(text, "100ms"); }},
+    {"LANDFALL_GRACE", "--grace", "TIME", "30s",
+     "How long ranks may take to exit after they learn of a failure, SIGINT or SIGTERM",
+     [](Settings& s, Text text) { s.grace = parse_duration(text); }},
+    {"LANDFALL_ENGINE_CPUS", "--engine-cpus", "LIST", "",
+     "CPUs that engines may use, such as 0-3,8 (default: all that the launcher may use)",
+     [](Settings& s, Text text) { s.engine_cpus = parse_cpus(text); }},
+    {"LANDFALL_LANES", "--lanes", "N", "",
+     "Threads and UDP sockets of each engine, 1 to 16 (default: by the number of cores)",
+     [](Settings& s, Text text) { s.lanes = int_between(text, 1, 16); }},
+    {"LANDFALL_RADIX", "--radix", "K", "8", "Radix of the tree between engines, 2 to 64",
+     [](Settings& s, Text text) { s.radix = int_between(text, 2, 64); }},
+    {"LANDFALL_OFFLOAD", "--offload", "on|off", "on", "UDP segmentation and receive offload",
+     [](Settings& s, Text text) { s.offload = parse_switch(text); }},
+    {"LANDFALL_SOCKET_BUFFER", "--socket-buffer", "SIZE", "",
+     "Socket buffer to ask the kernel for, 4KiB to 1GiB",
+     [](Settings& s, Text text) { s.socket_buffer_bytes = size_between(text, "4KiB", "1GiB"); }},
+    {"LANDFALL_TIMELINE", "--timeline", "FILE", "", "Write a timeline of the steps to this file",
+     [](Settings& s, Text text) { s.timeline = text; }},
+    {"LANDFALL_NODE", nullptr, "N", "", "Ranks of one machine share an engine if this is equal",
+     [](Settings& s, Text text) { s.node = int_between(text, 0, INT_MAX); }},
+});
+
+}  // namespace
+
+std::span<const SettingSpec> setting_specs() { return kSpecs; }
+
+std::optional<std::string> environment_value(const char* variable) {
+  const char* value = std::getenv(variable);
+  if (value == nullptr || *value == '\0') return std::nullopt;
+  return value;
+}
+
+Settings settings_from_environment() {
+  Settings settings;
+  for (const SettingSpec& spec : kSpecs) {
+    const std::string text = environment_value(spec.variable).value_or(spec.fallback);
+    try {
+      if (!text.empty()) spec.apply(settings, text);
+    } catch (const Error& error) {
+      throw Error(Code::startup, fmt::format("{}: {}", spec.variable, error.what()));
+    }
+  }
+  return settings;
+}
+
+}  // namespace landfall

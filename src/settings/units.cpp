@@ -1,0 +1,210 @@
+#include "settings/units.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <optional>
+#include <set>
+#include <span>
+
+#include "landfall/error.hpp"
+
+namespace landfall {
+namespace {
+
+struct Unit {
+  std::string_view name;
+  std::uint64_t factor;
+};
+
+constexpr auto kSizes = std::to_array<Unit>(
+    {{"", 1}, {"KiB", 1ULL << 10}, {"MiB", 1ULL << 20}, {"GiB", 1ULL << 30}, {"TiB", 1ULL << 40}});
+constexpr auto kDurations = std::to_array<Unit>({{"ns", 1},
+                                                 {"us", 1'000},
+                                                 {"µs", 1'000},
+                                                 {"ms", 1'000'000},
+                                                 {"s", 1'000'000'000},
+                                                 {"sec", 1'000'000'000},
+                                                 {"", 1'000'000'000},
+                                                 {"min", 60'000'000'000},
+                                                 {"m", 60'000'000'000},
+                                                 {"h", 3'600'000'000'000}});
+constexpr auto kRates = std::to_array<Unit>(
+    {{"", 1}, {"k", 1'000}, {"m", 1'000'000}, {"g", 1'000'000'000}, {"t", 1'000'000'000'000}});
+
+// Leaves room to add a few of them without overflow.
+constexpr long double kLargestQuantity = 1ULL << 60;
+constexpr int kMostCpus = 8192;
+
+[[noreturn]] void reject(std::string_view text, std::string_view expected) {
+  throw Error(Code::invalid_argument, fmt::format("'{}' is not {}", text, expected));
+}
+
+std::string_view trim(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
+  return text.substr(0, text.find_last_not_of(" \t") + 1);
+}
+
+std::string lower(std::string_view text) {
+  std::string result(text);
+  for (char& letter : result) {
+    if (letter >= 'A' && letter <= 'Z') letter = static_cast<char>(letter - 'A' + 'a');
+  }
+  return result;
+}
+
+struct Quantity {
+  long double number;
+  std::string unit;  ///< In lower case.
+};
+
+std::optional<Quantity> read_quantity(std::string_view text) {
+  text = trim(text);
+  long double number = 0;
+  const auto [rest, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || !std::isfinite(number) || std::signbit(number)) return std::nullopt;
+  return Quantity{number, lower(trim({rest, text.end()}))};
+}
+
+std::optional<std::uint64_t> scale(long double number, std::uint64_t factor) {
+  const long double scaled = std::round(number * static_cast<long double>(factor));
+  if (scaled > kLargestQuantity || (scaled == 0 && number > 0)) return std::nullopt;
+  return static_cast<std::uint64_t>(scaled);
+}
+
+/// Reads a number and a unit. `matches` says whether the typed unit is a spelling of a known one.
+template <class Matches>
+std::optional<std::uint64_t> read_scaled(std::string_view text, std::span<const Unit> units,
+                                         Matches matches) {
+  const auto quantity = read_quantity(text);
+  if (!quantity) return std::nullopt;
+  for (const Unit& unit : units) {
+    if (matches(*quantity, unit.name)) return scale(quantity->number, unit.factor);
+  }
+  return std::nullopt;
+}
+
+bool has_ending(std::string_view typed, std::string_view prefix,
+                std::initializer_list<std::string_view> endings) {
+  return typed.starts_with(prefix) &&
+         std::ranges::find(endings, typed.substr(prefix.size())) != endings.end();
+}
+
+std::string format_exactly(std::uint64_t value, std::span<const Unit> units) {
+  Unit best = units.front();
+  for (const Unit& unit : units) {
+    if (value >= unit.factor && value % unit.factor == 0 && unit.factor > best.factor) best = unit;
+  }
+  return fmt::format("{}{}", value / best.factor, best.name);
+}
+
+std::optional<std::uint64_t> read_count(std::string_view text) {
+  text = trim(text);
+  std::uint64_t count = 0;
+  const auto [rest, error] = std::from_chars(text.begin(), text.end(), count);
+  if (error != std::errc() || rest != text.end()) return std::nullopt;
+  return count;
+}
+
+}  // namespace
+
+std::uint64_t parse_size(std::string_view text) {
+  const auto bytes = read_scaled(text, kSizes, [](const Quantity& typed, std::string_view unit) {
+    if (!unit.empty()) {
+      return has_ending(typed.unit, lower(unit.substr(0, 1)), {"", "b", "i", "ib"});
+    }
+    return typed.number == std::floor(typed.number) &&
+           has_ending(typed.unit, "", {"", "b", "byte", "bytes"});
+  });
+  if (!bytes) reject(text, "a possible size, such as 8192, 64KiB or 1.5G");
+  return *bytes;
+}
+
+Duration parse_duration(std::string_view text) {
+  const auto nanoseconds = read_scaled(
+      text, kDurations, [](const Quantity& typed, auto unit) { return typed.unit == unit; });
+  if (!nanoseconds) reject(text, "a possible duration, such as 250us, 3ms, 2s or 1min");
+  return Duration(*nanoseconds);
+}
+
+double parse_share(std::string_view text) {
+  const auto typed = read_quantity(text);
+  if (typed && typed->unit == "%" && typed->number <= 100) {
+    return static_cast<double>(typed->number / 100);
+  }
+  if (typed && typed->unit.empty() && typed->number <= 1) return static_cast<double>(typed->number);
+  reject(text, "a share from 0% to 100%, such as 1% or 0.01");
+}
+
+std::uint64_t parse_rate(std::string_view text) {
+  const auto rate = read_scaled(text, kRates, [](const Quantity& typed, std::string_view unit) {
+    return has_ending(typed.unit, unit, {"", "bit", "bits", "bit/s", "bps"});
+  });
+  if (!rate) reject(text, "a rate in bits a second, such as 200Mbit or 10Gbit");
+  return *rate;
+}
+
+std::uint64_t parse_count(std::string_view text, std::uint64_t least, std::uint64_t most) {
+  const auto count = read_count(text);
+  if (!count || *count < least || *count > most) {
+    reject(text, fmt::format("a whole number from {} to {}", least, most));
+  }
+  return *count;
+}
+
+bool parse_switch(std::string_view text) {
+  const std::string word = lower(trim(text));
+  if (word == "on" || word == "1" || word == "true" || word == "yes") return true;
+  if (word == "off" || word == "0" || word == "false" || word == "no") return false;
+  reject(text, "on or off");
+}
+
+std::vector<int> parse_cpus(std::string_view text) {
+  std::set<int> cpus;
+  for (const std::string_view range : split(text, ',')) {
+    const auto ends = split(range, '-');
+    const auto first = read_count(ends.front());
+    const auto last = read_count(ends.back());
+    if (ends.size() > 2 || !first || !last || *first > *last || *last >= kMostCpus) {
+      reject(text, "a list of CPUs, such as 0-3,8");
+    }
+    for (auto cpu = *first; cpu <= *last; ++cpu) cpus.insert(static_cast<int>(cpu));
+  }
+  return {cpus.begin(), cpus.end()};
+}
+
+std::vector<std::string_view> split(std::string_view text, char separator) {
+  std::vector<std::string_view> pieces;
+  for (;;) {
+    const std::size_t end = text.find(separator);
+    pieces.push_back(trim(text.substr(0, end)));
+    if (end == std::string_view::npos) return pieces;
+    text.remove_prefix(end + 1);
+  }
+}
+
+std::string format_ranges(const std::vector<int>& numbers, std::size_t most_ranges) {
+  std::vector<std::string> ranges;
+  std::size_t next = 0;
+  while (next < numbers.size() && ranges.size() < most_ranges) {
+    const int first = numbers[next++];
+    int last = first;
+    while (next < numbers.size() && numbers[next] == last + 1) last = numbers[next++];
+    ranges.push_back(first == last ? std::to_string(first) : fmt::format("{}-{}", first, last));
+  }
+  std::string text = fmt::format("{}", fmt::join(ranges, ","));
+  if (next < numbers.size()) text += fmt::format(" and {} more", numbers.size() - next);
+  return text;
+}
+
+std::string format_duration(Duration duration) {
+  if (duration == Duration::zero()) return "0s";
+  return format_exactly(static_cast<std::uint64_t>(duration.count()), kDurations);
+}
+
+std::string format_size(std::uint64_t bytes) { return format_exactly(bytes, kSizes); }
+
+}  // namespace landfall
