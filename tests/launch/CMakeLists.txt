@@ -1,0 +1,2 @@
+add_executable(gather_rank gather_rank.cpp)
+target_link_libraries(gather_rank PRIVATE landfall_bootstrap)

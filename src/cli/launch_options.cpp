@@ -1,0 +1,72 @@
+#include "cli/launch_options.hpp"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdlib>
+
+#include "landfall/error.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+/// An option whose value goes to `take`, with the option's name in front of any error.
+CLI::Option* add_checked(CLI::App& app, const std::string& name, const std::string& help,
+                         const std::function<void(const std::string&)>& take) {
+  const auto checked_take = [name, take](const std::string& text) {
+    try {
+      take(text);
+    } catch (const Error& error) {
+      throw CLI::ValidationError(name, error.what());
+    }
+  };
+  return app.add_option_function<std::string>(name, checked_take, help)->take_last();
+}
+
+}  // namespace
+
+void add_launch_options(CLI::App& app, LaunchOptions& options) {
+  const std::string group = "Layout";
+  add_checked(app, "--nodes", "Nodes in the job, each with its own engine (default: 1)",
+              [&](const std::string& text) { options.nodes = parse_count(text, 1, kMostNodes); })
+      ->type_name("N")
+      ->group(group);
+  app.add_option("--ranks-per-node", options.ranks_per_node,
+                 "Ranks on each node, or a list such as 7,7,3 (default: 1)")
+      ->type_name("R")
+      ->take_last()
+      ->group(group);
+  auto* node_rank = add_checked(
+      app, "--node-rank", "Run only this node here, counted from 0",
+      [&](const std::string& text) { options.node_rank = parse_count(text, 0, kMostNodes - 1); });
+  auto* rendezvous = app.add_option("--rendezvous", options.rendezvous,
+                                    "Where node 0 listens for the others. Needs LANDFALL_TOKEN");
+  node_rank->type_name("I")->group(group)->needs(rendezvous);
+  rendezvous->type_name("HOST:PORT")->take_last()->group(group)->needs(node_rank);
+
+  for (const SettingSpec& spec : setting_specs()) {
+    if (spec.option != nullptr) add_setting_option(app, spec);
+  }
+}
+
+void add_setting_option(CLI::App& app, const SettingSpec& spec) {
+  const std::string fallback =
+      *spec.fallback == '\0' ? "" : fmt::format(" (default: {})", spec.fallback);
+  add_checked(app, spec.option, fmt::format("{}{} [{}]", spec.help, fallback, spec.variable),
+              [&spec](const std::string& text) {
+                Settings unused;
+                spec.apply(unused, text);
+                ::setenv(spec.variable, text.c_str(), 1);
+              })
+      ->type_name(spec.value_name)
+      ->group("Settings");
+}
+
+Launch make_launch(const LaunchOptions& options, std::vector<std::string> command) {
+  std::optional<Membership> membership;
+  if (options.node_rank) membership = Membership{*options.node_rank, options.rendezvous};
+  return {Layout(options.nodes, options.ranks_per_node), membership, std::move(command)};
+}
+
+}  // namespace landfall

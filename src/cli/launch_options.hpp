@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "launcher/launch.hpp"
+#include "settings/settings.hpp"
+
+namespace CLI {  // NOLINT(readability-identifier-naming): CLI11's own name.
+class App;
+}
+
+namespace landfall {
+
+/// What `run` and `bench` share, as typed.
+struct LaunchOptions {
+  std::optional<int> nodes;
+  std::string ranks_per_node = "1";
+  std::optional<int> node_rank;
+  std::string rendezvous;
+};
+
+/// Adds the layout's options, and one for each setting.
+void add_launch_options(CLI::App& app, LaunchOptions& options);
+
+/// Parsing the option checks its value and sets the variable, which is how it reaches the ranks.
+void add_setting_option(CLI::App& app, const SettingSpec& spec);
+
+Launch make_launch(const LaunchOptions& options, std::vector<std::string> command);
+
+}  // namespace landfall

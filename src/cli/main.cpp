@@ -1,0 +1,106 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <filesystem>
+
+#include "bench/options.hpp"
+#include "cli/launch_options.hpp"
+#include "landfall/error.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr int kUsageStatus = 2;
+
+constexpr const char* kExamples = R"(Examples:
+  landfall run --nodes 4 --ranks-per-node 8 -- ./model
+  landfall bench alltoall --nodes 4 --ranks-per-node 8 --block 8KiB
+  landfall doctor
+
+`landfall COMMAND --help` lists a command's options.)";
+
+constexpr const char* kRunExamples = R"(Examples:
+  Four nodes on this machine, with UDP between them:
+    landfall run --nodes 4 --ranks-per-node 8 -- ./model input.nc
+  Uneven nodes on a bad network:
+    landfall run --ranks-per-node 7,7,3 --network congested -- ./model
+  On each of 64 machines, with the same secret in LANDFALL_TOKEN and I from 0 to 63:
+    landfall run --nodes 64 --ranks-per-node 16 --node-rank $I --rendezvous host0:7400 -- ./model)";
+
+constexpr const char* kBenchExamples = R"(Examples:
+  landfall bench alltoall --nodes 4 --ranks-per-node 8 --block 64KiB
+  landfall bench barrier --nodes 16 --ranks-per-node 4 --steps 1000 --network none --json)";
+
+/// The program and its arguments: what follows the options, with or without "--" between.
+std::vector<std::string> take_command(const CLI::App& run, const std::vector<std::string>& rest) {
+  std::vector<std::string> command = run.remaining();
+  if (!command.empty() && command.front().starts_with('-')) {
+    throw Error(Code::invalid_argument,
+                fmt::format("unknown option '{}'; see `landfall run --help`", command.front()));
+  }
+  // A "--" after the program's name is one of its arguments.
+  command.insert(command.end(), rest.begin() + (command.empty() && !rest.empty() ? 1 : 0),
+                 rest.end());
+  if (command.empty()) {
+    throw Error(Code::invalid_argument,
+                "no program to run; try: landfall run --nodes 2 -- ./model");
+  }
+  return command;
+}
+
+int run_bench(const LaunchOptions& options, const BenchOptions& bench) {
+  std::vector<std::string> command = to_arguments(bench);
+  const auto program =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("landfall-bench");
+  command.insert(command.begin(), program);
+  const Launch launch = make_launch(options, command);
+  if (!environment_value("LANDFALL_HEAP")) {
+    ::setenv("LANDFALL_HEAP", format_size(heap_needed(bench, launch.layout.ranks())).c_str(), 1);
+  }
+  return run_job(launch);
+}
+
+int dispatch(int argc, char** argv) {
+  CLI::App app("Put-based collectives over a symmetric heap.", "landfall");
+  app.set_version_flag("--version", "landfall " LANDFALL_VERSION);
+  app.footer(kExamples)->require_subcommand(0, 1);
+  LaunchOptions options;
+
+  CLI::App* run =
+      app.add_subcommand("run", "Start a program's ranks: run [OPTIONS] -- PROGRAM [ARGS]");
+  add_launch_options(*run->footer(kRunExamples)->prefix_command(), options);
+
+  BenchOptions bench_options;
+  CLI::App* bench = app.add_subcommand("bench", "Time a collective, and check every byte");
+  add_bench_options(*bench->footer(kBenchExamples), bench_options);
+  add_launch_options(*bench, options);
+
+  char** const end = argv + argc;
+  char** const dashes = std::find(argv, end, std::string_view("--"));
+  try {
+    app.parse(static_cast<int>(dashes - argv), argv);
+  } catch (const CLI::Success& done) {
+    return app.exit(done);
+  } catch (const CLI::ParseError& error) {
+    throw Error(Code::invalid_argument, error.what());
+  }
+  if (*run) return run_job(make_launch(options, take_command(*run, {dashes, end})));
+  if (dashes != end) throw Error(Code::invalid_argument, "only `landfall run` takes a program");
+  if (*bench) return run_bench(options, bench_options);
+  std::fputs(app.help().c_str(), stderr);
+  return kUsageStatus;
+}
+
+}  // namespace
+}  // namespace landfall
+
+int main(int argc, char** argv) {
+  try {
+    return landfall::dispatch(argc, argv);
+  } catch (const std::exception& error) {
+    landfall::complain(error.what());
+    return landfall::kUsageStatus;
+  }
+}

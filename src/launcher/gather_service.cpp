@@ -1,0 +1,142 @@
+#include "launcher/gather_service.hpp"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cstring>
+#include <set>
+
+#include "bootstrap/launcher_link.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+struct Packet {
+  std::string bytes;
+  pid_t sender = 0;
+};
+
+std::optional<Packet> receive_packet(int socket) {
+  std::array<char, kLargestRequest> bytes;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
+  iovec data{bytes.data(), bytes.size()};
+  msghdr header{};
+  header.msg_iov = &data;
+  header.msg_iovlen = 1;
+  header.msg_control = control.data();
+  header.msg_controllen = control.size();
+  const auto length = ::recvmsg(socket, &header, MSG_DONTWAIT);
+  if (length <= 0) return std::nullopt;
+  ucred sender{};
+  if (cmsghdr* item = CMSG_FIRSTHDR(&header)) std::memcpy(&sender, CMSG_DATA(item), sizeof sender);
+  return Packet{std::string(bytes.data(), length), sender.pid};
+}
+
+}  // namespace
+
+GatherService::GatherService(const Launch& launch, Duration timeout, Rendezvous& rendezvous,
+                             Outcome& outcome)
+    : launch_(launch),
+      timeout_(timeout),
+      rendezvous_(rendezvous),
+      outcome_(outcome),
+      board_fd_(checked(::memfd_create("landfall-board", MFD_CLOEXEC), "create shared memory")),
+      board_(board_fd_.get()) {
+  std::array<int, 2> ends{};
+  checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket");
+  socket_ = Fd(ends[0]);
+  ranks_socket_ = Fd(ends[1]);
+  const int on = 1;
+  ::setsockopt(socket_.get(), SOL_SOCKET, SO_PASSCRED, &on, sizeof on);
+}
+
+void GatherService::advance(Time now) {
+  while (const auto packet = receive_packet(socket_.get())) {
+    try {
+      handle(unpack(packet->bytes), packet->sender, now);
+    } catch (const Error& error) {
+      close(fmt::format("process {} sent the launcher a bad request: {}", packet->sender,
+                        error.what()));
+    }
+  }
+  if (now >= deadline_) expire();
+}
+
+void GatherService::handle(const Fields& request, pid_t sender, Time now) {
+  const bool gather = is_message(request, kGatherRequest, 2);
+  if (!gather && !is_message(request, kReportRequest, 3)) {
+    throw Error(Code::startup, "it is of no known kind");
+  }
+  const auto rank =
+      static_cast<int>(parse_count(request[1], launch_.first_rank(), launch_.end_rank() - 1));
+  if (gather) {
+    joined_[rank] = sender;
+    contribute(rank, request[2], now);
+  } else {
+    const int at_fault =
+        request[2].empty() ? -1 : static_cast<int>(parse_count(request[2], 0, kMostRanks));
+    outcome_.note_error(request[3], at_fault);
+  }
+}
+
+void GatherService::contribute(int rank, const std::string& bytes, Time now) {
+  if (contributions_.empty()) deadline_ = now + timeout_;
+  if (!contributions_.emplace(rank, bytes).second) {
+    close(fmt::format("two processes joined as {}", launch_.layout.name_rank(rank)));
+  }
+  fail_if_closed();
+  if (closed_ || std::ssize(contributions_) < launch_.end_rank() - launch_.first_rank()) return;
+  Fields part;
+  for (auto& entry : contributions_) part.push_back(std::move(entry.second));
+  rendezvous_.send({message::kPart, pack(part)});
+  // From here on node 0 knows better who is missing.
+  deadline_ = now + timeout_ + kHostAllowance;
+}
+
+void GatherService::answer(std::string_view bytes) {
+  board_.post(bytes);
+  contributions_.clear();
+  deadline_ = kNever;
+}
+
+void GatherService::expire() {
+  std::vector<int> ranks;
+  std::set<int> nodes;
+  for (int rank = launch_.first_rank(); rank < launch_.end_rank(); ++rank) {
+    if (contributions_.contains(rank)) continue;
+    ranks.push_back(rank);
+    nodes.insert(launch_.layout.node_of(rank));
+  }
+  if (ranks.empty()) {
+    close(describe_lateness("node 0 did not answer", timeout_));
+  } else {
+    close(describe_lateness(fmt::format("{} ({}) did not join", name_all("rank", ranks),
+                                        name_all("node", {nodes.begin(), nodes.end()})),
+                            timeout_));
+  }
+}
+
+void GatherService::close(const std::string& reason) {
+  if (!closed_) {
+    closed_ = reason;
+    rendezvous_.send({message::kClosed, reason});
+  }
+  fail_if_closed();
+}
+
+void GatherService::fail_if_closed() {
+  if (!closed_ || contributions_.empty()) return;
+  const std::string text = "start-up failed: " + *closed_;
+  board_.fail(text);
+  outcome_.note_error(text);
+  deadline_ = kNever;
+}
+
+pid_t GatherService::joined_process(int rank) const {
+  return joined_.contains(rank) ? joined_.at(rank) : 0;
+}
+
+}  // namespace landfall

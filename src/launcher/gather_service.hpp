@@ -1,0 +1,61 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/fd.hpp"
+#include "base/time.hpp"
+#include "bootstrap/board.hpp"
+#include "bootstrap/fields.hpp"
+#include "launcher/launch.hpp"
+#include "launcher/outcome.hpp"
+#include "launcher/rendezvous/rendezvous.hpp"
+
+namespace landfall {
+
+/// Serves Bootstrap to this machine's ranks. Once all have asked, their bytes go to the rendezvous
+/// as one part, and its answer goes on the board.
+class GatherService {
+ public:
+  GatherService(const Launch& launch, Duration timeout, Rendezvous& rendezvous, Outcome& outcome);
+
+  int fd() const { return socket_.get(); }
+  int ranks_socket() const { return ranks_socket_.get(); }
+  int board_fd() const { return board_fd_.get(); }
+
+  /// Takes in the ranks' requests, and checks the deadline.
+  void advance(Time now);
+  Time deadline() const { return deadline_; }
+
+  void answer(std::string_view bytes);
+  /// No gather can succeed any more. That is a failure only if one is under way, or begins later.
+  void close(const std::string& reason);
+
+  /// The process that last asked as `rank`, which under a wrapper is not the launcher's child. 0 if
+  /// there has been none.
+  pid_t joined_process(int rank) const;
+
+ private:
+  void handle(const Fields& request, pid_t sender, Time now);
+  void contribute(int rank, const std::string& bytes, Time now);
+  void expire();
+  void fail_if_closed();
+
+  const Launch& launch_;
+  Duration timeout_;
+  Rendezvous& rendezvous_;
+  Outcome& outcome_;
+  Fd socket_;
+  Fd ranks_socket_;
+  Fd board_fd_;
+  Board board_;
+  std::map<int, std::string> contributions_;  ///< Of the gather under way.
+  std::map<int, pid_t> joined_;
+  std::optional<std::string> closed_;
+  Time deadline_ = kNever;
+};
+
+}  // namespace landfall

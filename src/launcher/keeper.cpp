@@ -1,0 +1,111 @@
+#include "launcher/keeper.hpp"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+
+#include <cstdio>
+#include <cstring>
+
+#include "launcher/launch.hpp"
+#include "launcher/process_table.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr int kFromTerminal = 1;
+
+sigset_t watched_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int number : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGCHLD}) {
+    ::sigaddset(&signals, number);
+    // A shell starts background commands with SIGINT ignored, which ranks would inherit.
+    std::signal(number, SIG_DFL);
+  }
+  struct sigaction hangup {};
+  ::sigaction(SIGHUP, nullptr, &hangup);
+  const bool under_nohup = hangup.sa_handler == SIG_IGN;
+  if (!under_nohup) ::sigaddset(&signals, SIGHUP);
+  return signals;
+}
+
+void adopt_orphans() { checked(::prctl(PR_SET_CHILD_SUBREAPER, 1), "become a subreaper"); }
+
+int keep(const std::function<int(KeeperSignals&)>& work, const sigset_t& signals, pid_t parent) {
+  int status = 1;
+  try {
+    ::prctl(PR_SET_NAME, "landfall-keeper");
+    adopt_orphans();
+    KeeperSignals source(signals, parent);
+    status = work(source);
+  } catch (const std::exception& error) {
+    complain(error.what());
+  }
+  end_descendants();
+  return status;
+}
+
+/// Returns the keeper's wait status.
+int pass_signals_to(pid_t keeper, const sigset_t& signals) {
+  for (;;) {
+    siginfo_t info{};
+    const int number = ::sigwaitinfo(&signals, &info);
+    int status = 0;
+    if (::waitpid(keeper, &status, WNOHANG) == keeper) return status;
+    if (number <= 0 || number == SIGCHLD) continue;
+    const bool from_terminal = number == SIGINT && info.si_code == SI_KERNEL;
+    ::sigqueue(keeper, number, {.sival_int = from_terminal ? kFromTerminal : 0});
+  }
+}
+
+}  // namespace
+
+KeeperSignals::KeeperSignals(const sigset_t& signals, pid_t parent)
+    : fd_(checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watch signals")),
+      parent_(parent) {
+  // Any watched signal would do to wake the keeper; next() then sees that the parent has changed.
+  ::prctl(PR_SET_PDEATHSIG, SIGCHLD);
+  ::raise(SIGCHLD);
+}
+
+std::optional<ReceivedSignal> KeeperSignals::next() {
+  signalfd_siginfo info{};
+  if (::read(fd_.get(), &info, sizeof info) != sizeof info) return std::nullopt;
+  if (::getppid() != parent_)
+    throw Error(Code::startup, "the launcher was killed; ending its ranks");
+  return ReceivedSignal{static_cast<int>(info.ssi_signo),
+                        info.ssi_code == SI_QUEUE && info.ssi_int == kFromTerminal};
+}
+
+int run_in_keeper(const std::function<int(KeeperSignals&)>& work) {
+  const sigset_t signals = watched_signals();
+  sigset_t blocked = signals;
+  // Printing to a closed pipe, or to the terminal from the background, must not end the clean-up.
+  ::sigaddset(&blocked, SIGPIPE);
+  ::sigaddset(&blocked, SIGTTOU);
+  ::sigprocmask(SIG_BLOCK, &blocked, nullptr);
+  adopt_orphans();
+
+  // A shell may leave children of its own with us, such as the tee of `> >(tee log)`.
+  const pid_t self = ::getpid();
+  const auto inherited = ProcessTable().children(self);
+  std::fflush(nullptr);
+  const pid_t keeper = checked(::fork(), "start a process");
+  if (keeper == 0) ::_exit(keep(work, signals, self));
+
+  const int status = pass_signals_to(keeper, signals);
+  if (WIFEXITED(status)) return WEXITSTATUS(status);
+  end_descendants(inherited);
+  complain(
+      fmt::format("job failed: landfall-keeper was killed by {}", signal_name(WTERMSIG(status))));
+  return 128 + WTERMSIG(status);
+}
+
+std::string signal_name(int number) {
+  const char* name = ::sigabbrev_np(number);
+  return name != nullptr ? fmt::format("SIG{}", name) : fmt::format("signal {}", number);
+}
+
+}  // namespace landfall

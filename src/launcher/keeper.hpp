@@ -1,0 +1,41 @@
+#pragma once
+
+#include <csignal>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/fd.hpp"
+
+// The launcher is two processes, so that whichever is killed, the other cleans up. The one that the
+// user started only passes on signals. Its child, the keeper, does the work.
+
+namespace landfall {
+
+struct ReceivedSignal {
+  int number = 0;
+  bool ranks_have_it = false;  ///< A terminal sends Ctrl-C to the whole process group.
+};
+
+/// The keeper's signals, as a descriptor to poll.
+class KeeperSignals {
+ public:
+  KeeperSignals(const sigset_t& signals, pid_t parent);
+
+  int fd() const { return fd_.get(); }
+  /// The next signal for the ranks, or SIGCHLD. Throws Error when the launcher has been killed.
+  std::optional<ReceivedSignal> next();
+
+ private:
+  Fd fd_;
+  pid_t parent_;
+};
+
+/// Runs `work` in the keeper and returns its result, once no descendant is left. What `work` throws
+/// is printed, and gives 1.
+int run_in_keeper(const std::function<int(KeeperSignals&)>& work);
+
+/// "SIGKILL"
+std::string signal_name(int number);
+
+}  // namespace landfall

@@ -1,0 +1,77 @@
+#include "launcher/launch.hpp"
+
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "launcher/keeper.hpp"
+#include "launcher/rendezvous/guest.hpp"
+#include "launcher/rendezvous/host.hpp"
+#include "launcher/spawn.hpp"
+#include "launcher/supervisor.hpp"
+#include "settings/interface.hpp"
+#include "settings/settings.hpp"
+
+namespace landfall {
+namespace {
+
+void check_share(const Launch& launch) {
+  if (launch.membership && launch.membership->node >= launch.layout.nodes()) {
+    throw Error(Code::invalid_argument,
+                fmt::format("--node-rank is {}, but the nodes are numbered from 0 to {}",
+                            launch.membership->node, launch.layout.nodes() - 1));
+  }
+  const int ranks = launch.end_rank() - launch.first_rank();
+  if (ranks > kMostRanksOnOneMachine) {
+    throw Error(Code::invalid_argument,
+                fmt::format("one machine takes at most {} ranks, not {}; spread the nodes with "
+                            "--node-rank and --rendezvous",
+                            kMostRanksOnOneMachine, ranks));
+  }
+}
+
+/// Removes the token from the environment, so that ranks do not inherit it.
+std::optional<Meeting> take_meeting(const Launch& launch) {
+  const auto token = environment_value(kTokenVariable);
+  ::unsetenv(kTokenVariable);
+  if (!launch.membership) return std::nullopt;
+  if (!token) {
+    throw Error(Code::invalid_argument,
+                "joining across machines needs the same secret in LANDFALL_TOKEN on each. Make one "
+                "with: head -c 24 /dev/urandom | base64");
+  }
+  return Meeting{resolve_endpoint(launch.membership->rendezvous), *token};
+}
+
+std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
+                                            const std::optional<Meeting>& meeting,
+                                            Duration timeout) {
+  const Party party{.node = meeting ? launch.membership->node : 0,
+                    .nodes = meeting ? launch.layout.nodes() : 1,
+                    .layout = launch.layout.describe(),
+                    .timeout = timeout};
+  if (party.node == 0) return std::make_unique<Host>(party, meeting);
+  return std::make_unique<Guest>(party, *meeting);
+}
+
+}  // namespace
+
+int run_job(const Launch& launch) {
+  check_share(launch);
+  const Settings settings = settings_from_environment();
+  if (!settings.interface.empty()) choose_interface(settings.interface, false);
+  const std::optional<Meeting> meeting = take_meeting(launch);
+  Spawner spawner(launch, settings);
+  return run_in_keeper([&](KeeperSignals& signals) {
+    raise_descriptor_limit();
+    const auto rendezvous = open_rendezvous(launch, meeting, settings.startup_timeout);
+    return Supervisor(launch, settings, spawner, *rendezvous, signals).run();
+  });
+}
+
+void complain(std::string_view message) {
+  std::fputs(fmt::format("landfall: {}\n", message).c_str(), stderr);
+}
+
+}  // namespace landfall

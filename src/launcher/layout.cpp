@@ -1,0 +1,68 @@
+#include "launcher/layout.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "landfall/error.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+template <class... Arguments>
+[[noreturn]] void reject(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw Error(Code::invalid_argument, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+std::vector<int> parse_counts(std::string_view text) {
+  std::vector<int> counts;
+  try {
+    for (const std::string_view count : split(text, ',')) {
+      counts.push_back(static_cast<int>(parse_count(count, 1, kMostRanksOnOneMachine)));
+    }
+  } catch (const Error& error) {
+    reject("--ranks-per-node: {}", error.what());
+  }
+  return counts;
+}
+
+}  // namespace
+
+Layout::Layout(std::optional<int> nodes, std::string_view ranks_per_node) {
+  std::vector<int> counts = parse_counts(ranks_per_node);
+  const int listed = static_cast<int>(counts.size());
+  const int wanted = nodes.value_or(listed);
+  if (wanted < 1 || wanted > kMostNodes) {
+    reject("--nodes: a job has 1 to {} nodes, not {}", kMostNodes, wanted);
+  }
+  if (listed > 1 && listed != wanted) {
+    reject("--ranks-per-node lists {} nodes, but --nodes is {}", listed, wanted);
+  }
+  counts.resize(wanted, counts.front());
+  for (const int count : counts) first_ranks_.push_back(ranks() + count);
+  if (ranks() > kMostRanks) reject("a job has at most {} ranks, not {}", kMostRanks, ranks());
+}
+
+int Layout::node_of(int rank) const {
+  return static_cast<int>(std::ranges::upper_bound(first_ranks_, rank) - first_ranks_.begin()) - 1;
+}
+
+std::string Layout::describe() const {
+  std::vector<int> counts(nodes());
+  for (int node = 0; node < nodes(); ++node) counts[node] = first_rank(node + 1) - first_rank(node);
+  if (std::ranges::count(counts, counts.front()) == nodes()) counts.resize(1);
+  return fmt::format("--nodes {} --ranks-per-node {}", nodes(), fmt::join(counts, ","));
+}
+
+std::string Layout::name_rank(int rank) const {
+  return fmt::format("rank {} (node {})", rank, node_of(rank));
+}
+
+std::string name_all(std::string_view noun, const std::vector<int>& numbers) {
+  constexpr std::size_t kMostRanges = 32;
+  return fmt::format("{}{} {}", noun, numbers.size() == 1 ? "" : "s",
+                     format_ranges(numbers, kMostRanges));
+}
+
+}  // namespace landfall

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace landfall {
+
+inline constexpr int kMostNodes = 4096;
+inline constexpr int kMostRanks = 65536;
+inline constexpr int kMostRanksOnOneMachine = 4096;
+
+/// Which ranks run on which node. They are numbered in blocks.
+class Layout {
+ public:
+  /// `ranks_per_node` is "8" or "7,7,3". Throws Error(Code::invalid_argument).
+  Layout(std::optional<int> nodes, std::string_view ranks_per_node);
+
+  int nodes() const { return static_cast<int>(first_ranks_.size()) - 1; }
+  int ranks() const { return first_ranks_.back(); }
+  /// `node` may be nodes(), for the end of the last block.
+  int first_rank(int node) const { return first_ranks_.at(node); }
+  int node_of(int rank) const;
+
+  /// As options, in the same words for equal layouts.
+  std::string describe() const;
+  /// "rank 9 (node 1)"
+  std::string name_rank(int rank) const;
+
+ private:
+  std::vector<int> first_ranks_{0};
+};
+
+/// "rank 3" or "ranks 0-3,8". `numbers` is sorted.
+std::string name_all(std::string_view noun, const std::vector<int>& numbers);
+
+}  // namespace landfall

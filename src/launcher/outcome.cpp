@@ -1,0 +1,63 @@
+#include "launcher/outcome.hpp"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "launcher/keeper.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr int kSignalStatus = 128;
+
+}  // namespace
+
+void Outcome::note_exit(int rank, int status) {
+  if (status == 0) return;
+  if (!failed()) {
+    note_error(describe_exit(rank, status));
+  } else if (rank == at_fault_) {
+    cause_ += "; " + describe_exit(rank, status);
+  } else {
+    return;
+  }
+  if (interrupt_ != 0) return;
+  exit_status_ = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalStatus + WTERMSIG(status);
+}
+
+void Outcome::note_error(const std::string& message, int at_fault) {
+  if (failed()) return;
+  cause_ = message.empty() ? "an error without a message" : message;
+  at_fault_ = at_fault;
+  if (interrupt_ == 0) return;
+  cause_ = fmt::format("interrupted by {}: {}", signal_name(interrupt_), cause_);
+  exit_status_ = kSignalStatus + interrupt_;
+}
+
+void Outcome::note_interrupt(int signal) {
+  if (!failed() && interrupt_ == 0) interrupt_ = signal;
+}
+
+void Outcome::note_straggler(int rank) {
+  note_error(layout_.name_rank(rank) + " did not exit");
+  const auto place = std::ranges::lower_bound(stragglers_, rank);
+  if (place == stragglers_.end() || *place != rank) stragglers_.insert(place, rank);
+}
+
+std::string Outcome::summary() const {
+  std::string line = "job failed: " + cause_;
+  if (!stragglers_.empty()) {
+    line += fmt::format("; the launcher had to end {}", name_all("rank", stragglers_));
+  }
+  return line;
+}
+
+std::string Outcome::describe_exit(int rank, int status) const {
+  const std::string name = layout_.name_rank(rank);
+  if (WIFEXITED(status)) return fmt::format("{} exited with status {}", name, WEXITSTATUS(status));
+  return fmt::format("{} was killed by {}", name, signal_name(WTERMSIG(status)));
+}
+
+}  // namespace landfall

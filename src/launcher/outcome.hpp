@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "launcher/layout.hpp"
+
+namespace landfall {
+
+/// Picks the first cause of a failure out of all that follows from it.
+class Outcome {
+ public:
+  explicit Outcome(const Layout& layout) : layout_(layout) {}
+
+  /// A rank ended by itself, with this wait status.
+  void note_exit(int rank, int status);
+  /// An error, from a rank, another node or the launcher. `at_fault` is a rank or -1.
+  void note_error(const std::string& message, int at_fault = -1);
+  /// SIGINT or the like. It is a failure only if a rank then fails.
+  void note_interrupt(int signal);
+  /// The launcher had to end a rank.
+  void note_straggler(int rank);
+
+  bool failed() const { return !cause_.empty(); }
+  const std::string& cause() const { return cause_; }
+  int exit_status() const { return failed() ? exit_status_ : 0; }
+  /// One line. Only for a job that failed.
+  std::string summary() const;
+
+  /// "rank 9 (node 1) was killed by SIGSEGV"
+  std::string describe_exit(int rank, int status) const;
+
+ private:
+  const Layout& layout_;
+  std::string cause_;
+  int exit_status_ = 1;
+  int at_fault_ = -1;
+  int interrupt_ = 0;
+  std::vector<int> stragglers_;
+};
+
+}  // namespace landfall

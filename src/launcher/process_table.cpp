@@ -1,0 +1,61 @@
+#include "launcher/process_table.hpp"
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+namespace landfall {
+
+ProcessTable::ProcessTable() {
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
+    Process process;
+    if (!(std::istringstream(entry.path().filename()) >> process.pid)) continue;
+    // "pid (name) state parent ...", where the name may hold any character.
+    std::string line;
+    std::getline(std::ifstream(entry.path() / "stat"), line, '\0');
+    char state = 0;
+    pid_t parent = 0;
+    if (!(std::istringstream(line.substr(line.rfind(')') + 1)) >> state >> parent)) continue;
+    process.stopped = state == 'T';
+    by_pid_.emplace(process.pid, process);
+    by_parent_.emplace(parent, process);
+  }
+}
+
+std::vector<Process> ProcessTable::children(pid_t parent) const {
+  std::vector<Process> found;
+  for (auto [child, end] = by_parent_.equal_range(parent); child != end; ++child) {
+    found.push_back(child->second);
+  }
+  return found;
+}
+
+std::vector<Process> ProcessTable::family(pid_t root) const {
+  std::vector<Process> found{by_pid_.contains(root) ? by_pid_.at(root) : Process{root}};
+  for (std::size_t next = 0; next < found.size() && next < by_pid_.size(); ++next) {
+    const auto more = children(found[next].pid);
+    found.insert(found.end(), more.begin(), more.end());
+  }
+  return found;
+}
+
+void end_descendants(const std::vector<Process>& spared) {
+  for (;;) {
+    std::vector<pid_t> killed;
+    for (const Process& child : ProcessTable().children(::getpid())) {
+      if (std::ranges::count(spared, child.pid, &Process::pid) > 0) continue;
+      // This fails for a child that changed its user, and waiting for that one might never end.
+      if (::kill(child.pid, SIGKILL) == 0) killed.push_back(child.pid);
+    }
+    if (killed.empty()) return;
+    for (const pid_t pid : killed) ::waitpid(pid, nullptr, 0);
+  }
+}
+
+}  // namespace landfall

@@ -1,0 +1,97 @@
+#include "launcher/rendezvous/guest.hpp"
+
+#include <fmt/format.h>
+
+#include "launcher/waiting.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLongestPause = 250ms;
+/// The kernel's own retries back off for minutes, so an unanswered call is made afresh.
+constexpr Duration kLongestCall = 5s;
+
+}  // namespace
+
+Guest::Guest(Party party, Meeting meeting)
+    : party_(std::move(party)),
+      meeting_(std::move(meeting)),
+      join_deadline_(read_clock() + party_.timeout) {}
+
+Time Guest::give_up_time() const {
+  return reached_host() ? join_deadline_ + kHostAllowance : join_deadline_;
+}
+
+Time Guest::deadline() const {
+  if (started_) return kNever;
+  return reached_host() ? give_up_time() : std::min(next_call_, give_up_time());
+}
+
+std::vector<Fields> Guest::advance(Time now) {
+  poller_.changed();
+  std::vector<Fields> messages;
+  if (connection_) messages = connection_->advance();
+  for (Fields& fields : messages) {
+    if (!is_message(fields, message::kStart, 1)) continue;
+    started_ = true;
+    // Without a route of its own this launcher is on node 0's machine, and shares its route.
+    if (std::string route = route_of(connection_->fd()); !route.empty()) fields[1] = route;
+  }
+  if (const auto reason = obstacle(now)) messages.push_back({message::kFailed, *reason});
+  if (connection_ && !connection_->ending().empty()) {
+    if (started_) messages.push_back({message::kClosed, "lost node 0: " + connection_->ending()});
+    hang_up(connection_->ending(), now);
+  }
+  if (!started_ && !reached_host() && now >= next_call_) call(now);
+  return messages;
+}
+
+void Guest::call(Time now) {
+  connection_.reset();
+  Fd socket = connect_to(meeting_.endpoint);
+  if (!socket) return hang_up(std::generic_category().message(errno), now);
+  connection_.emplace(std::move(socket), SecureChannel::Role::guest, meeting_.token, poller_);
+  connection_->send({message::kJoin, std::to_string(party_.node), party_.layout,
+                     format_duration(std::max<Duration>(join_deadline_ - now, 0s))});
+  next_call_ = now + kLongestCall;
+}
+
+void Guest::hang_up(const std::string& reason, Time now) {
+  last_ending_ = reason;
+  connection_.reset();
+  next_call_ = now + pause_;
+  pause_ = std::min(pause_ * 2, kLongestPause);
+}
+
+std::optional<std::string> Guest::obstacle(Time now) const {
+  if (started_) return std::nullopt;
+  const std::string& place = meeting_.endpoint.name;
+  const auto fault = connection_ ? connection_->channel().fault() : SecureChannel::Fault::none;
+  if (fault == SecureChannel::Fault::wrong_token) {
+    return fmt::format("node 0 at {} has a different LANDFALL_TOKEN", place);
+  }
+  if (fault == SecureChannel::Fault::not_landfall) {
+    return fmt::format("what listens at {} is not a launcher of this version of Landfall", place);
+  }
+  if (now < give_up_time()) return std::nullopt;
+  const std::string what = fmt::format("cannot reach node 0 at {}", place);
+  return fmt::format("{}: {}", describe_lateness(what, party_.timeout),
+                     reached_host() ? "it stopped answering" : last_ending_);
+}
+
+void Guest::send(const Fields& fields) {
+  if (connection_) connection_->send(fields);
+}
+
+void Guest::finish() {
+  if (started_ && connection_) {
+    connection_->send({message::kBye});
+    connection_->drain(read_clock() + kDrainTime);
+  }
+  connection_.reset();
+}
+
+}  // namespace landfall

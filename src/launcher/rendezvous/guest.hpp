@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "launcher/rendezvous/connection.hpp"
+#include "launcher/rendezvous/endpoint.hpp"
+#include "launcher/rendezvous/rendezvous.hpp"
+
+namespace landfall {
+
+/// The rendezvous of every node but 0. Until the job starts it keeps calling, so the order in which
+/// launchers start does not matter.
+class Guest final : public Rendezvous {
+ public:
+  Guest(Party party, Meeting meeting);
+
+  int fd() const override { return poller_.fd(); }
+  Time deadline() const override;
+  std::vector<Fields> advance(Time now) override;
+  void send(const Fields& fields) override;
+  void finish() override;
+
+ private:
+  void call(Time now);
+  void hang_up(const std::string& reason, Time now);
+  /// Why the job cannot be joined, once that is certain.
+  std::optional<std::string> obstacle(Time now) const;
+  bool reached_host() const { return connection_ && connection_->answered(); }
+  Time give_up_time() const;
+
+  Party party_;
+  Meeting meeting_;
+  Poller poller_;
+  std::optional<Connection> connection_;
+  Time join_deadline_;
+  Time next_call_;
+  Duration pause_ = std::chrono::milliseconds(10);
+  std::string last_ending_ = "no answer";
+  bool started_ = false;
+};
+
+}  // namespace landfall

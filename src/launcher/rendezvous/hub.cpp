@@ -1,0 +1,138 @@
+#include "launcher/rendezvous/hub.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "landfall/error.hpp"
+#include "launcher/layout.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+struct Join {
+  int node;
+  std::string layout;
+  Duration time_left;
+};
+
+std::optional<Join> read_join(const Fields& fields) try {
+  if (!is_message(fields, message::kJoin, 3)) return std::nullopt;
+  return Join{static_cast<int>(parse_count(fields[1], 1, kMostNodes)), fields[2],
+              parse_duration(fields[3])};
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string describe_lateness(std::string_view what, Duration timeout) {
+  return fmt::format("{} within {} (--startup-timeout)", what, format_duration(timeout));
+}
+
+Hub::Hub(Party party, Time now) : party_(std::move(party)), members_{{0, now + party_.timeout}} {
+  start_if_complete();
+}
+
+Hub::Admission Hub::admit(const Fields& join_message, Time now) {
+  const auto join = read_join(join_message);
+  if (!join) return {{}, "node 0 did not understand this launcher"};
+  // A node whose launcher has finished may be early for the next job at this address.
+  if (finished_.contains(join->node) || (failed_ && !started_)) return {};
+  if (started_) {
+    return {{},
+            fmt::format("the job at this rendezvous is already running, and node {} cannot "
+                        "join it late or again",
+                        join->node)};
+  }
+  if (join->layout != party_.layout || join->node >= party_.nodes) {
+    const std::string reason =
+        fmt::format("the launchers disagree on the layout: node {} has {}, but node 0 has {}",
+                    join->node, join->layout, party_.layout);
+    fail(reason);
+    return {{}, reason};
+  }
+  if (!members_.emplace(join->node, now + join->time_left).second) {
+    return {{}, fmt::format("another launcher has already joined with --node-rank {}", join->node)};
+  }
+  start_if_complete();
+  return {join->node, {}};
+}
+
+void Hub::start_if_complete() {
+  if (std::ssize(members_) < party_.nodes) return;
+  started_ = true;
+  broadcasts_.push_back({message::kStart, ""});
+}
+
+void Hub::receive(int node, const Fields& fields, Time now) {
+  if (!started_) return;
+  if (is_message(fields, message::kPart, 1)) {
+    add_part(node, fields[1], now);
+  } else if (is_message(fields, message::kClosed, 1)) {
+    close(fields[1]);
+  } else if (is_message(fields, message::kFailed, 1)) {
+    fail(fields[1]);
+  } else if (is_message(fields, message::kBye, 0)) {
+    finished_.insert(node);
+  }
+}
+
+void Hub::add_part(int node, const std::string& bytes, Time now) {
+  if (closed_) return;
+  if (parts_.empty()) gather_deadline_ = now + party_.timeout;
+  parts_[node] = bytes;
+  if (std::ssize(parts_) < party_.nodes) return;
+  std::string answer;
+  for (const auto& part : std::exchange(parts_, {})) answer += part.second;
+  broadcasts_.push_back({message::kAnswer, std::move(answer)});
+  gather_deadline_ = kNever;
+}
+
+void Hub::lose(int node, const std::string& reason) {
+  if (started_) {
+    close(fmt::format("lost node {}: {}", node, reason));
+  } else {
+    members_.erase(node);  // It may come back.
+  }
+}
+
+std::string Hub::name_missing(const auto& present) const {
+  std::vector<int> missing;
+  for (int node = 0; node < party_.nodes; ++node) {
+    if (!present.contains(node)) missing.push_back(node);
+  }
+  return name_all("node", missing);
+}
+
+void Hub::check_deadline(Time now) {
+  if (now < deadline()) return;
+  if (forming()) {
+    fail(describe_lateness(name_missing(members_) + " did not join", party_.timeout));
+  } else {
+    close(describe_lateness("the ranks of " + name_missing(parts_) + " did not join",
+                            party_.timeout));
+  }
+}
+
+Time Hub::deadline() const {
+  if (!forming()) return gather_deadline_;
+  Time earliest = kNever;
+  for (const auto& member : members_) earliest = std::min(earliest, member.second);
+  return earliest;
+}
+
+void Hub::close(const std::string& reason) {
+  gather_deadline_ = kNever;
+  if (!std::exchange(closed_, true)) broadcasts_.push_back({message::kClosed, reason});
+}
+
+void Hub::fail(const std::string& reason) {
+  if (!std::exchange(failed_, true)) broadcasts_.push_back({message::kFailed, reason});
+}
+
+std::vector<Fields> Hub::take_broadcasts() { return std::exchange(broadcasts_, {}); }
+
+}  // namespace landfall

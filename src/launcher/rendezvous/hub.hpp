@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "launcher/rendezvous/rendezvous.hpp"
+
+namespace landfall {
+
+/// What node 0 decides for all launchers: who is in, and what each gather's answer is. It owns no
+/// socket and reads no clock.
+class Hub {
+ public:
+  struct Admission {
+    std::optional<int> node;
+    /// Why not. Empty if the guest should simply try again.
+    std::string refusal;
+  };
+
+  Hub(Party party, Time now);
+
+  /// `join` is the first message of a guest that knows the token.
+  Admission admit(const Fields& join, Time now);
+  void receive(int node, const Fields& fields, Time now);
+  void lose(int node, const std::string& reason);
+  void check_deadline(Time now);
+
+  Time deadline() const;
+  /// Messages for every member, node 0 included.
+  std::vector<Fields> take_broadcasts();
+
+ private:
+  bool forming() const { return !started_ && !failed_; }
+  void start_if_complete();
+  void add_part(int node, const std::string& bytes, Time now);
+  void close(const std::string& reason);
+  void fail(const std::string& reason);
+  /// Names the nodes that are not keys of `present`.
+  std::string name_missing(const auto& present) const;
+
+  Party party_;
+  std::map<int, Time> members_;  ///< With the time until which each waits for the start.
+  std::set<int> finished_;
+  std::map<int, std::string> parts_;
+  Time gather_deadline_ = kNever;
+  bool started_ = false;
+  bool closed_ = false;
+  bool failed_ = false;
+  std::vector<Fields> broadcasts_;
+};
+
+}  // namespace landfall

@@ -1,0 +1,131 @@
+#include "launcher/spawn.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstdlib>
+#include <filesystem>
+
+#include "base/fd.hpp"
+#include "bootstrap/launcher_link.hpp"
+#include "settings/interface.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+/// Why `path` cannot be executed, or nothing.
+std::string obstacle_to_running(const std::string& path) {
+  if (::access(path.c_str(), X_OK) != 0) return std::generic_category().message(errno);
+  std::error_code ignored;
+  return std::filesystem::is_directory(path, ignored) ? "it is a directory" : "";
+}
+
+std::string find_program(const std::string& name) {
+  std::string obstacle = "no such program on PATH";
+  if (name.find('/') != std::string::npos) {
+    obstacle = obstacle_to_running(name);
+    if (obstacle.empty()) return name;
+  } else {
+    const std::string search_path = environment_value("PATH").value_or("/usr/bin:/bin");
+    for (const std::string_view directory : split(search_path, ':')) {
+      std::string path = fmt::format("{}/{}", directory.empty() ? "." : directory, name);
+      if (obstacle_to_running(path).empty()) return path;
+    }
+    if (obstacle_to_running(name).empty()) obstacle += fmt::format("; did you mean ./{}?", name);
+  }
+  throw Error(Code::invalid_argument, fmt::format("cannot run '{}': {}", name, obstacle));
+}
+
+std::vector<int> own_cpus() {
+  std::array<cpu_set_t, 8> mask{};
+  checked(::sched_getaffinity(0, sizeof mask, mask.data()), "read the CPU affinity");
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < static_cast<int>(mask.size()) * CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET_S(cpu, sizeof mask, mask.data())) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+/// The one place for a rank's CPU affinity; it runs in the rank's process, before the program.
+/// Ranks keep the launcher's mask.
+void place_rank(int /*index_on_machine*/, int /*ranks_on_machine*/) {}
+
+void set_variable(const char* variable, const std::string& value) {
+  checked(::setenv(variable, value.c_str(), 1), "set the ranks' environment");
+}
+
+void close_standard_input() {
+  const Fd nothing(::open("/dev/null", O_RDONLY));
+  ::dup2(nothing.get(), STDIN_FILENO);
+}
+
+}  // namespace
+
+Spawner::Spawner(const Launch& launch, const Settings& settings)
+    : launch_(launch),
+      program_(find_program(launch.command.at(0))),
+      engine_cpus_(settings.engine_cpus.empty() ? own_cpus() : settings.engine_cpus) {
+  ::getrlimit(RLIMIT_NOFILE, &user_descriptor_limit_);
+}
+
+std::vector<pid_t> Spawner::start_ranks(const Inheritance& inheritance) const {
+  set_variable(kSizeVariable, std::to_string(launch_.layout.ranks()));
+  set_variable(kLinkVariable, describe_link(inheritance.socket, inheritance.board));
+  set_variable("LANDFALL_ENGINE_CPUS", format_ranges(engine_cpus_));
+  if (!inheritance.route.empty()) set_variable(kRouteVariable, inheritance.route);
+
+  // The pipe closes when the last child has executed the program, or carries the reason why not.
+  std::array<int, 2> ends{};
+  checked(::pipe2(ends.data(), O_CLOEXEC), "open a pipe");
+  const Fd failures(ends[0]);
+  Fd failures_in(ends[1]);
+  const pid_t keeper = ::getpid();
+  std::vector<pid_t> pids;
+  for (int rank = launch_.first_rank(); rank < launch_.end_rank(); ++rank) {
+    pids.push_back(checked(::fork(), fmt::format("start rank {} (see ulimit -u)", rank)));
+    if (pids.back() != 0) continue;
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (::getppid() == keeper) become_rank(rank, inheritance);
+    const int reason = errno;
+    ::_exit(::write(failures_in.get(), &reason, sizeof reason) < 0 ? 126 : 127);
+  }
+  failures_in = Fd();
+  if (int reason = 0; ::read(failures.get(), &reason, sizeof reason) > 0) {
+    throw Error(Code::startup, fmt::format("cannot run '{}': {}", launch_.command.front(),
+                                           std::generic_category().message(reason)));
+  }
+  return pids;
+}
+
+void Spawner::become_rank(int rank, const Inheritance& inheritance) const {
+  ::setenv(kRankVariable, std::to_string(rank).c_str(), 1);
+  ::setenv("LANDFALL_NODE", std::to_string(launch_.layout.node_of(rank)).c_str(), 1);
+  place_rank(rank - launch_.first_rank(), launch_.end_rank() - launch_.first_rank());
+  if (rank != 0) close_standard_input();
+  ::fcntl(inheritance.socket, F_SETFD, 0);
+  ::fcntl(inheritance.board, F_SETFD, 0);
+  ::setrlimit(RLIMIT_NOFILE, &user_descriptor_limit_);
+  sigset_t none;
+  ::sigemptyset(&none);
+  ::sigprocmask(SIG_SETMASK, &none, nullptr);
+
+  std::vector<std::string> words = launch_.command;
+  std::vector<char*> arguments(words.size() + 1);
+  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
+  ::execvp(program_.c_str(), arguments.data());
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace landfall

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/resource.h>
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "launcher/launch.hpp"
+#include "settings/settings.hpp"
+
+namespace landfall {
+
+/// What the ranks inherit besides the launcher's environment.
+struct Inheritance {
+  int socket = -1;
+  int board = -1;
+  std::string route;  ///< The local address that reached the rendezvous, or nothing.
+};
+
+/// Starts this machine's ranks.
+class Spawner {
+ public:
+  /// Throws Error(Code::invalid_argument) if the program cannot be run.
+  Spawner(const Launch& launch, const Settings& settings);
+
+  /// Returns the ranks' process ids, once each is running the program.
+  std::vector<pid_t> start_ranks(const Inheritance& inheritance) const;
+
+ private:
+  /// Runs in the child, and returns only on failure.
+  void become_rank(int rank, const Inheritance& inheritance) const;
+
+  const Launch& launch_;
+  std::string program_;
+  std::vector<int> engine_cpus_;
+  rlimit user_descriptor_limit_{};
+};
+
+/// The launcher of node 0 holds a connection to each other node. Ranks keep the user's limit.
+void raise_descriptor_limit();
+
+}  // namespace landfall

@@ -1,0 +1,179 @@
+#include "launcher/supervisor.hpp"
+
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "launcher/process_table.hpp"
+#include "launcher/waiting.hpp"
+
+namespace landfall {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// For a rank that is stopped or has never joined, and so has no error to handle.
+constexpr Duration kShortGrace = 5s;
+constexpr Duration kSweepInterval = 500ms;
+constexpr Duration kTermToKill = 2s;
+/// Engines outlive their ranks a little, to tell the other nodes how the job ended.
+constexpr Duration kLeftoverGrace = 3s;
+/// `timeout` and batch systems deliver one signal by several ways at once. That is not a second
+/// one.
+constexpr Duration kSameInterrupt = 1s;
+
+bool any_stopped(const std::vector<Process>& processes) {
+  return std::ranges::any_of(processes, &Process::stopped);
+}
+
+}  // namespace
+
+Supervisor::Supervisor(const Launch& launch, const Settings& settings, const Spawner& spawner,
+                       Rendezvous& rendezvous, KeeperSignals& signals)
+    : launch_(launch),
+      settings_(settings),
+      spawner_(spawner),
+      rendezvous_(rendezvous),
+      signals_(signals),
+      outcome_(launch.layout),
+      gather_(launch, settings.startup_timeout, rendezvous, outcome_) {}
+
+int Supervisor::run() {
+  advance(read_clock());
+  while (started_ ? !running_.empty() : !outcome_.failed()) {
+    wait_for_events(std::min({gather_.deadline(), rendezvous_.deadline(), next_sweep_}));
+    advance(read_clock());
+  }
+  rendezvous_.finish();
+  await_leftovers();
+  end_descendants();
+  if (outcome_.failed()) complain(outcome_.summary());
+  return outcome_.exit_status();
+}
+
+void Supervisor::wait_for_events(Time deadline) const {
+  wait_until_readable({signals_.fd(), gather_.fd(), rendezvous_.fd()}, deadline);
+}
+
+void Supervisor::advance(Time now) {
+  while (const auto signal = signals_.next()) handle_signal(*signal, now);
+  reap(now);
+  gather_.advance(now);
+  for (const Fields& message : rendezvous_.advance(now)) handle(message);
+  if (outcome_.failed() && started_ && !std::exchange(failure_announced_, true)) {
+    rendezvous_.send({message::kFailed, outcome_.cause()});
+    // Survivors may learn of the fault only after the silence limit.
+    begin_ending(now, settings_.silence + settings_.grace);
+  }
+  if (now >= next_sweep_) end_stragglers(now);
+}
+
+void Supervisor::handle(const Fields& message) {
+  if (is_message(message, message::kStart, 1)) {
+    if (!started_ && !outcome_.failed()) start_ranks(message[1]);
+  } else if (is_message(message, message::kAnswer, 1)) {
+    gather_.answer(message[1]);
+  } else if (is_message(message, message::kClosed, 1)) {
+    gather_.close(message[1]);
+  } else if (is_message(message, message::kFailed, 1)) {
+    outcome_.note_error(message[1]);
+  }
+}
+
+void Supervisor::start_ranks(const std::string& route) {
+  started_ = true;
+  try {
+    int rank = launch_.first_rank();
+    for (const pid_t pid :
+         spawner_.start_ranks({gather_.ranks_socket(), gather_.board_fd(), route})) {
+      running_[pid] = {rank++};
+    }
+  } catch (const Error& error) {
+    end_descendants();
+    const std::string place =
+        launch_.membership ? " on " + name_all("node", {launch_.membership->node}) : "";
+    outcome_.note_error(error.what() + place);
+    gather_.close(outcome_.cause());
+  }
+  // Ranks stay in the launcher's process group, where they can use the terminal. The keeper leaves
+  // it, to outlive a SIGKILL for the whole group.
+  ::setpgid(0, 0);
+}
+
+void Supervisor::handle_signal(const ReceivedSignal& signal, Time now) {
+  if (signal.number == SIGCHLD) return;
+  if (!signal.ranks_have_it) pass_on(signal.number);
+  if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
+
+  outcome_.note_interrupt(signal.number);
+  if (!started_) outcome_.note_error("still waiting for the other nodes");
+  if (interrupted_at_ == kNever) {
+    interrupted_at_ = now;
+    begin_ending(now, settings_.grace);
+  } else if (now > interrupted_at_ + kSameInterrupt) {
+    begin_ending(now, 0s);
+  }
+}
+
+void Supervisor::pass_on(int signal) const {
+  const ProcessTable table;
+  for (const auto& [pid, rank] : running_) {
+    // A shell around the program would die of the signal, and not pass it on.
+    const pid_t joined = gather_.joined_process(rank.number);
+    const bool wrapped = std::ranges::count(table.family(pid), joined, &Process::pid) > 0;
+    ::kill(wrapped ? joined : pid, signal);
+  }
+}
+
+bool Supervisor::reap(Time now) {
+  for (;;) {
+    int status = 0;
+    const pid_t pid = ::waitpid(-1, &status, WNOHANG);
+    if (pid <= 0) return pid == 0;
+    const auto ended = running_.extract(pid);
+    if (ended.empty()) continue;
+    // What the rank reported before it exited is the earlier cause.
+    gather_.advance(now);
+    const Rank& rank = ended.mapped();
+    if (!rank.told_to_end) outcome_.note_exit(rank.number, status);
+    gather_.close(outcome_.describe_exit(rank.number, status));
+  }
+}
+
+void Supervisor::begin_ending(Time now, Duration allowance) {
+  end_of_grace_ = std::min(end_of_grace_, now + allowance);
+  next_sweep_ = std::min({next_sweep_, end_of_grace_, now + kShortGrace});
+}
+
+void Supervisor::end_stragglers(Time now) {
+  const ProcessTable table;
+  for (auto& [pid, rank] : running_) {
+    const auto family = table.family(pid);
+    const bool stopped = any_stopped(family);
+    const bool unaware = interrupted_at_ == kNever && gather_.joined_process(rank.number) == 0;
+    if (!stopped && !unaware && now < end_of_grace_) continue;
+
+    const bool kill = stopped || (rank.told_to_end && now >= *rank.told_to_end + kTermToKill);
+    if (rank.told_to_end && !kill) continue;
+    rank.told_to_end = rank.told_to_end.value_or(now);
+    for (const Process& process : family) ::kill(process.pid, kill ? SIGKILL : SIGTERM);
+    outcome_.note_straggler(rank.number);
+  }
+  next_sweep_ = now + kSweepInterval;
+}
+
+void Supervisor::await_leftovers() {
+  const Time deadline = read_clock() + kLeftoverGrace;
+  for (Time now = read_clock(); reap(now) && now < deadline; now = read_clock()) {
+    if (now >= next_sweep_ || next_sweep_ == kNever) {
+      for (const Process& child : ProcessTable().children(::getpid())) {
+        if (child.stopped) ::kill(child.pid, SIGKILL);
+      }
+      next_sweep_ = now + kSweepInterval;
+    }
+    wait_until_readable({signals_.fd()}, std::min(deadline, next_sweep_));
+    while (signals_.next()) continue;
+  }
+}
+
+}  // namespace landfall
