@@ -7,7 +7,7 @@
 #include <climits>
 
 #include "base/fd.hpp"
-#include "bootstrap/board.hpp"
+#include "bootstrap/answer_board.hpp"
 #include "bootstrap/fields.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "settings/settings.hpp"
@@ -68,7 +68,7 @@ class LauncherBootstrap final : public Bootstrap {
   int rank_ = number_from(kRankVariable);
   int size_ = number_from(kSizeVariable);
   int socket_;
-  Board board_;
+  AnswerBoard board_;
 };
 
 }  // namespace

@@ -7,7 +7,8 @@
 #include "landfall/bootstrap.hpp"
 
 // What `landfall run` and its ranks agree on. All ranks inherit the same two descriptors, so the
-// launcher's own do not grow with the job: a packet socket for requests, and a Board for answers.
+// launcher's own do not grow with the job: a packet socket for requests, and an AnswerBoard for
+// answers.
 
 namespace landfall {
 

@@ -8,7 +8,7 @@
 
 #include "base/fd.hpp"
 #include "base/time.hpp"
-#include "bootstrap/board.hpp"
+#include "bootstrap/answer_board.hpp"
 #include "bootstrap/fields.hpp"
 #include "launcher/launch.hpp"
 #include "launcher/outcome.hpp"
@@ -51,7 +51,7 @@ class GatherService {
   Fd socket_;
   Fd ranks_socket_;
   Fd board_fd_;
-  Board board_;
+  AnswerBoard board_;
   std::map<int, std::string> contributions_;  ///< Of the gather under way.
   std::map<int, pid_t> joined_;
   std::optional<std::string> closed_;

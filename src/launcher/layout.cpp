@@ -59,10 +59,4 @@ std::string Layout::name_rank(int rank) const {
   return fmt::format("rank {} (node {})", rank, node_of(rank));
 }
 
-std::string name_all(std::string_view noun, const std::vector<int>& numbers) {
-  constexpr std::size_t kMostRanges = 32;
-  return fmt::format("{}{} {}", noun, numbers.size() == 1 ? "" : "s",
-                     format_ranges(numbers, kMostRanges));
-}
-
 }  // namespace landfall

@@ -32,7 +32,4 @@ class Layout {
   std::vector<int> first_ranks_{0};
 };
 
-/// "rank 3" or "ranks 0-3,8". `numbers` is sorted.
-std::string name_all(std::string_view noun, const std::vector<int>& numbers);
-
 }  // namespace landfall

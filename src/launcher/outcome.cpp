@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "launcher/keeper.hpp"
+#include "settings/units.hpp"
 
 namespace landfall {
 namespace {

@@ -6,6 +6,7 @@
 
 #include "launcher/process_table.hpp"
 #include "launcher/waiting.hpp"
+#include "settings/units.hpp"
 
 namespace landfall {
 namespace {

@@ -200,6 +200,12 @@ std::string format_ranges(const std::vector<int>& numbers, std::size_t most_rang
   return text;
 }
 
+std::string name_all(std::string_view noun, const std::vector<int>& numbers) {
+  constexpr std::size_t kMostRanges = 32;
+  return fmt::format("{}{} {}", noun, numbers.size() == 1 ? "" : "s",
+                     format_ranges(numbers, kMostRanges));
+}
+
 std::string format_duration(Duration duration) {
   if (duration == Duration::zero()) return "0s";
   return format_exactly(static_cast<std::uint64_t>(duration.count()), kDurations);

@@ -10,13 +10,13 @@ namespace landfall {
 ///
 /// One answer is kept at a time. That is enough because the next one needs a request from every
 /// rank, which each makes only after it has read this one. A failure is final, and kept apart.
-class Board {
+class AnswerBoard {
  public:
   /// Maps a memfd, which the caller keeps open. The launcher passes an empty one.
-  explicit Board(int fd);
-  Board(const Board&) = delete;
-  Board& operator=(const Board&) = delete;
-  ~Board();
+  explicit AnswerBoard(int fd);
+  AnswerBoard(const AnswerBoard&) = delete;
+  AnswerBoard& operator=(const AnswerBoard&) = delete;
+  ~AnswerBoard();
 
   void post(std::string_view answer);
   void fail(std::string_view reason);

@@ -1,4 +1,4 @@
-#include "bootstrap/board.hpp"
+#include "bootstrap/answer_board.hpp"
 
 #include <fcntl.h>
 #include <linux/futex.h>
@@ -19,22 +19,22 @@ constexpr std::uint32_t kFailed = 1U << 31;
 }  // namespace
 
 /// The answer's bytes follow it in the file.
-struct Board::Header {
+struct AnswerBoard::Header {
   std::atomic<std::uint32_t> state;  ///< The number of answers, and kFailed.
   std::uint32_t answer_bytes;
   std::array<char, 2048> failure;
 };
 
-Board::Board(int fd) : fd_(fd) {
+AnswerBoard::AnswerBoard(int fd) : fd_(fd) {
   checked(::fallocate(fd, 0, 0, sizeof(Header)), "reserve the launcher's shared memory");
   void* memory = ::mmap(nullptr, sizeof(Header), PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
   checked(memory == MAP_FAILED ? -1 : 0, "map the launcher's shared memory");
   header_ = static_cast<Header*>(memory);
 }
 
-Board::~Board() { ::munmap(header_, sizeof(Header)); }
+AnswerBoard::~AnswerBoard() { ::munmap(header_, sizeof(Header)); }
 
-void Board::post(std::string_view answer) {
+void AnswerBoard::post(std::string_view answer) {
   if ((header_->state & kFailed) != 0) return;
   const auto written = checked(::pwrite(fd_, answer.data(), answer.size(), sizeof(Header)),
                                "write to the launcher's shared memory");
@@ -42,20 +42,20 @@ void Board::post(std::string_view answer) {
   announce(answers() + 1);
 }
 
-void Board::fail(std::string_view reason) {
+void AnswerBoard::fail(std::string_view reason) {
   if ((header_->state & kFailed) != 0) return;
   reason.copy(header_->failure.data(), header_->failure.size() - 1);
   announce(answers() | kFailed);
 }
 
-void Board::announce(std::uint32_t state) {
+void AnswerBoard::announce(std::uint32_t state) {
   header_->state = state;
   ::syscall(SYS_futex, &header_->state, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
 }
 
-std::uint32_t Board::answers() const { return header_->state & ~kFailed; }
+std::uint32_t AnswerBoard::answers() const { return header_->state & ~kFailed; }
 
-std::string Board::await(std::uint32_t answers_before) const {
+std::string AnswerBoard::await(std::uint32_t answers_before) const {
   while (header_->state == answers_before) {
     ::syscall(SYS_futex, &header_->state, FUTEX_WAIT, answers_before, nullptr, nullptr, 0);
   }

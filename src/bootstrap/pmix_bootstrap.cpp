@@ -1,0 +1,158 @@
+#include "bootstrap/pmix_bootstrap.hpp"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <cstdlib>
+#include <future>
+#include <set>
+
+#include "bootstrap/fields.hpp"
+#include "bootstrap/pmix_library.hpp"
+#include "settings/settings.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+/// How long to ask around, after the deadline, for who did join.
+constexpr Duration kRollCallTime = std::chrono::seconds(2);
+
+struct FreeValue {
+  void operator()(pmix_value_t* value) const {
+    if (value->type == PMIX_BYTE_OBJECT) std::free(value->data.bo.bytes);
+    if (value->type == PMIX_STRING) std::free(value->data.string);
+    std::free(value);
+  }
+};
+using Value = std::unique_ptr<pmix_value_t, FreeValue>;
+
+/// A call that PMIx completes on its own thread, perhaps long after we have stopped waiting. So it
+/// owns the arguments too.
+struct Call {
+  pmix_proc_t process{};
+  std::string key;
+  pmix_info_t info{};
+  std::promise<pmix_status_t> status;
+};
+
+void complete(pmix_status_t status, void* data) {
+  const std::unique_ptr<Call> call(static_cast<Call*>(data));
+  call->status.set_value(status);
+}
+
+template <class Begin>
+std::future<pmix_status_t> start_call(const pmix_proc_t& process, const std::string& key,
+                                      Begin begin) {
+  auto* call = new Call{process, key, {}, {}};
+  auto status = call->status.get_future();
+  const pmix_status_t begun = begin(call);
+  if (begun != PMIX_SUCCESS)
+    complete(begun == PMIX_OPERATION_SUCCEEDED ? PMIX_SUCCESS : begun, call);
+  return status;
+}
+
+class PmixBootstrap final : public Bootstrap {
+ public:
+  int rank() const override { return static_cast<int>(pmix_.self.rank); }
+  int size() const override { return size_; }
+
+  std::vector<std::string> allgather(std::string_view mine) override {
+    // PMIx caches by key, so each gather in the life of the process has its own.
+    static std::atomic<int> gathers = 0;
+    const std::string key = fmt::format("landfall.{}", gathers++);
+    publish(key, mine);
+    await_all(key);
+    std::vector<std::string> all(size_);
+    for (int rank = 0; rank < size_; ++rank) {
+      const Value value = get(rank, key.c_str(), PMIX_BYTE_OBJECT);
+      if (!value) throw Error(Code::startup, fmt::format("rank {} did not join", rank), 0, rank);
+      all[rank] = unpack({value->data.bo.bytes, value->data.bo.size}).at(0);
+    }
+    return all;
+  }
+
+ private:
+  pmix_proc_t process(pmix_rank_t rank) const {
+    pmix_proc_t other = pmix_.self;
+    other.rank = rank;
+    return other;
+  }
+
+  Value get(pmix_rank_t rank, const char* key, pmix_data_type_t type) const {
+    const pmix_proc_t owner = process(rank);
+    pmix_value_t* found = nullptr;
+    if (pmix_.get(&owner, key, nullptr, 0, &found) != PMIX_SUCCESS) return nullptr;
+    Value value(found);
+    return value->type == type ? std::move(value) : nullptr;
+  }
+
+  int job_size() const {
+    const Value size = get(PMIX_RANK_WILDCARD, PMIX_JOB_SIZE, PMIX_UINT32);
+    if (!size) throw Error(Code::startup, "the launcher does not give the job's size through PMIx");
+    return static_cast<int>(size->data.uint32);
+  }
+
+  void publish(const std::string& key, std::string_view mine) const {
+    std::string bytes = pack({std::string(mine)});  // Never empty, which PMIx would drop.
+    pmix_value_t value{};
+    value.type = PMIX_BYTE_OBJECT;
+    value.data.bo = {bytes.data(), bytes.size()};
+    pmix_.check(pmix_.put(PMIX_GLOBAL, key.c_str(), &value), "publish this rank");
+    pmix_.check(pmix_.commit(), "publish this rank");
+  }
+
+  /// Not every launcher honours PMIX_TIMEOUT, so the deadline is kept here.
+  void await_all(const std::string& key) const {
+    auto fence = start_call(process(PMIX_RANK_WILDCARD), key, [this](Call* call) {
+      std::string_view(PMIX_COLLECT_DATA).copy(call->info.key, PMIX_MAX_KEYLEN);
+      call->info.value.type = PMIX_BOOL;
+      call->info.value.data.flag = true;
+      return pmix_.fence_nb(&call->process, 1, &call->info, 1, complete, call);
+    });
+    if (fence.wait_for(timeout_) == std::future_status::timeout) {
+      throw Error(
+          Code::startup,
+          fmt::format("start-up failed: {} did not join within {} (LANDFALL_STARTUP_TIMEOUT)",
+                      name_missing(key), format_duration(timeout_)));
+    }
+    if (const pmix_status_t status = fence.get(); status != PMIX_SUCCESS) {
+      throw Error(Code::startup, fmt::format("start-up failed: {} left without joining (PMIx: {})",
+                                             name_missing(key), pmix_.error_string(status)));
+    }
+  }
+
+  std::string name_missing(const std::string& key) const {
+    std::vector<std::future<pmix_status_t>> answers;
+    answers.reserve(size_);
+    for (int rank = 0; rank < size_; ++rank) {
+      answers.push_back(start_call(process(rank), key, [this](Call* call) {
+        const auto done = [](pmix_status_t status, pmix_value_t*, void* data) {
+          complete(status, data);
+        };
+        return pmix_.get_nb(&call->process, call->key.c_str(), nullptr, 0, done, call);
+      }));
+    }
+    const Time deadline = std::chrono::steady_clock::now() + kRollCallTime;
+    std::vector<int> ranks;
+    std::set<std::string> hosts;
+    for (int rank = 0; rank < size_; ++rank) {
+      const bool answered = answers[rank].wait_until(deadline) == std::future_status::ready;
+      if (answered && answers[rank].get() == PMIX_SUCCESS) continue;
+      ranks.push_back(rank);
+      if (const Value host = get(rank, PMIX_HOSTNAME, PMIX_STRING)) hosts.insert(host->data.string);
+    }
+    if (ranks.empty()) return "some ranks";
+    return fmt::format("{} (on {})", name_all("rank", ranks), fmt::join(hosts, ", "));
+  }
+
+  Duration timeout_ = settings_from_environment().startup_timeout;
+  const PmixLibrary& pmix_ = pmix_library();
+  int size_ = job_size();
+};
+
+}  // namespace
+
+std::unique_ptr<Bootstrap> make_pmix_bootstrap() { return std::make_unique<PmixBootstrap>(); }
+
+}  // namespace landfall

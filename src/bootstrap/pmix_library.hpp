@@ -1,0 +1,28 @@
+#pragma once
+
+#include <pmix.h>
+
+namespace landfall {
+
+/// PMIx, initialized once for the process and finalized at its exit. PMIx counts initializations,
+/// so the program's MPI_Init and MPI_Finalize may come before or after.
+///
+/// It is loaded at run time because an MPI library often brings a newer PMIx under the same soname.
+/// Linking to the system's could put that one in its place, and break MPI.
+struct PmixLibrary {
+  decltype(&PMIx_Put) put;
+  decltype(&PMIx_Commit) commit;
+  decltype(&PMIx_Fence_nb) fence_nb;
+  decltype(&PMIx_Get) get;
+  decltype(&PMIx_Get_nb) get_nb;
+  decltype(&PMIx_Error_string) error_string;
+  pmix_proc_t self;
+
+  /// Throws Error(Code::startup) that names `action` unless `status` is success.
+  void check(pmix_status_t status, const char* action) const;
+};
+
+/// Throws Error(Code::startup) if there is no library, or no launcher answers it.
+const PmixLibrary& pmix_library();
+
+}  // namespace landfall
