@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "landfall/error.hpp"
+#include "settings/settings.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -22,6 +23,19 @@ CLI::Option* add_checked(CLI::App& app, const std::string& name, const std::stri
     }
   };
   return app.add_option_function<std::string>(name, checked_take, help)->take_last();
+}
+
+void add_setting_option(CLI::App& app, const SettingSpec& spec) {
+  const std::string fallback =
+      *spec.fallback == '\0' ? "" : fmt::format(" (default: {})", spec.fallback);
+  add_checked(app, spec.option, fmt::format("{}{} [{}]", spec.help, fallback, spec.variable),
+              [&spec](const std::string& text) {
+                Settings unused;
+                spec.apply(unused, text);
+                ::setenv(spec.variable, text.c_str(), 1);
+              })
+      ->type_name(spec.value_name)
+      ->group("Settings");
 }
 
 }  // namespace
@@ -44,23 +58,14 @@ void add_launch_options(CLI::App& app, LaunchOptions& options) {
                                     "Where node 0 listens for the others. Needs LANDFALL_TOKEN");
   node_rank->type_name("I")->group(group)->needs(rendezvous);
   rendezvous->type_name("HOST:PORT")->take_last()->group(group)->needs(node_rank);
-
-  for (const SettingSpec& spec : setting_specs()) {
-    if (spec.option != nullptr) add_setting_option(app, spec);
-  }
+  add_setting_options(app);
 }
 
-void add_setting_option(CLI::App& app, const SettingSpec& spec) {
-  const std::string fallback =
-      *spec.fallback == '\0' ? "" : fmt::format(" (default: {})", spec.fallback);
-  add_checked(app, spec.option, fmt::format("{}{} [{}]", spec.help, fallback, spec.variable),
-              [&spec](const std::string& text) {
-                Settings unused;
-                spec.apply(unused, text);
-                ::setenv(spec.variable, text.c_str(), 1);
-              })
-      ->type_name(spec.value_name)
-      ->group("Settings");
+void add_setting_options(CLI::App& app, const std::vector<std::string_view>& names) {
+  for (const SettingSpec& spec : setting_specs()) {
+    if (spec.option == nullptr) continue;
+    if (names.empty() || std::ranges::count(names, spec.option) > 0) add_setting_option(app, spec);
+  }
 }
 
 Launch make_launch(const LaunchOptions& options, std::vector<std::string> command) {

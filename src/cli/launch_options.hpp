@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "launcher/launch.hpp"
-#include "settings/settings.hpp"
 
 namespace CLI {  // NOLINT(readability-identifier-naming): CLI11's own name.
 class App;
@@ -24,8 +23,9 @@ struct LaunchOptions {
 /// Adds the layout's options, and one for each setting.
 void add_launch_options(CLI::App& app, LaunchOptions& options);
 
-/// Parsing the option checks its value and sets the variable, which is how it reaches the ranks.
-void add_setting_option(CLI::App& app, const SettingSpec& spec);
+/// Adds the named options, or all. Parsing one checks its value and sets its variable, which is how
+/// it reaches the ranks.
+void add_setting_options(CLI::App& app, const std::vector<std::string_view>& names = {});
 
 Launch make_launch(const LaunchOptions& options, std::vector<std::string> command);
 

@@ -2,11 +2,13 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <filesystem>
 
 #include "bench/options.hpp"
+#include "cli/doctor.hpp"
 #include "cli/launch_options.hpp"
+#include "cli/programs.hpp"
 #include "landfall/error.hpp"
+#include "settings/settings.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -52,9 +54,7 @@ std::vector<std::string> take_command(const CLI::App& run, const std::vector<std
 
 int run_bench(const LaunchOptions& options, const BenchOptions& bench) {
   std::vector<std::string> command = to_arguments(bench);
-  const auto program =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("landfall-bench");
-  command.insert(command.begin(), program);
+  command.insert(command.begin(), beside_this_program("landfall-bench"));
   const Launch launch = make_launch(options, command);
   if (!environment_value("LANDFALL_HEAP")) {
     ::setenv("LANDFALL_HEAP", format_size(heap_needed(bench, launch.layout.ranks())).c_str(), 1);
@@ -77,6 +77,9 @@ int dispatch(int argc, char** argv) {
   add_bench_options(*bench->footer(kBenchExamples), bench_options);
   add_launch_options(*bench, options);
 
+  CLI::App* doctor = app.add_subcommand("doctor", "Check this machine, and say what to fix");
+  add_setting_options(*doctor, {"--interface", "--mtu", "--heap", "--socket-buffer"});
+
   char** const end = argv + argc;
   char** const dashes = std::find(argv, end, std::string_view("--"));
   try {
@@ -89,6 +92,7 @@ int dispatch(int argc, char** argv) {
   if (*run) return run_job(make_launch(options, take_command(*run, {dashes, end})));
   if (dashes != end) throw Error(Code::invalid_argument, "only `landfall run` takes a program");
   if (*bench) return run_bench(options, bench_options);
+  if (*doctor) return run_doctor();
   std::fputs(app.help().c_str(), stderr);
   return kUsageStatus;
 }

@@ -1,2 +1,43 @@
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+find_package(rapidcheck REQUIRED)
+
+add_executable(launch_unit_tests rendezvous_test.cpp settings_test.cpp)
+target_link_libraries(launch_unit_tests PRIVATE landfall_launcher GTest::gmock_main rapidcheck)
+gtest_discover_tests(launch_unit_tests TEST_PREFIX launch. DISCOVERY_MODE PRE_TEST
+                     PROPERTIES TIMEOUT 60)
+
+add_executable(rendezvous_seeded ../fuzz/rendezvous_fuzzer.cpp ../fuzz/rendezvous_seeded.cpp)
+target_link_libraries(rendezvous_seeded PRIVATE landfall_launcher)
+add_test(NAME launch.rendezvous_seeded COMMAND rendezvous_seeded)
+set_tests_properties(launch.rendezvous_seeded PROPERTIES TIMEOUT 120)
+
+if(LANDFALL_FUZZ)
+  add_executable(rendezvous_fuzzer ../fuzz/rendezvous_fuzzer.cpp)
+  target_link_libraries(rendezvous_fuzzer PRIVATE landfall_launcher)
+  target_link_options(rendezvous_fuzzer PRIVATE -fsanitize=fuzzer)
+  if(NOT TARGET fuzzers)
+    add_custom_target(fuzzers)
+  endif()
+  add_dependencies(fuzzers rendezvous_fuzzer)
+  add_test(NAME fuzz.rendezvous COMMAND rendezvous_fuzzer -max_total_time=20
+           -dict=${PROJECT_SOURCE_DIR}/tests/fuzz/rendezvous_words.dict)
+  set_tests_properties(fuzz.rendezvous PROPERTIES LABELS fuzz TIMEOUT 120)
+endif()
+
 add_executable(gather_rank gather_rank.cpp)
 target_link_libraries(gather_rank PRIVATE landfall_bootstrap)
+
+# Each class of a Python file is one test, so that they run side by side.
+function(add_launch_tests file)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "CLASSES;LABELS")
+  foreach(class IN LISTS ARG_CLASSES)
+    add_test(NAME launch.${file}.${class}
+             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${file}.py ${class})
+    set_tests_properties(launch.${file}.${class} PROPERTIES
+      ENVIRONMENT PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+      LABELS "${ARG_LABELS}" PROCESSORS 2 SKIP_RETURN_CODE 77 TIMEOUT 300)
+  endforeach()
+endfunction()
+
+add_launch_tests(one_machine CLASSES BadInput Commands Ranks Failures Signals Cleanup)
+add_launch_tests(rendezvous CLASSES Meeting Outsiders Losses)

@@ -1,0 +1,146 @@
+#include "cli/doctor.hpp"
+
+#include <fmt/format.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+#include <netinet/in.h>
+#include <netinet/udp.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/fd.hpp"
+#include "cli/programs.hpp"
+#include "settings/interface.hpp"
+#include "settings/memory.hpp"
+#include "settings/settings.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr int kJumboMtu = 9000;
+constexpr std::uint64_t kGoodSocketBuffer = std::uint64_t{16} << 20;
+constexpr std::uint64_t kGoodMemory = std::uint64_t{1} << 30;
+
+struct Finding {
+  std::string topic;
+  std::string state;
+  std::string fix{};  ///< Empty if nothing falls short.
+  bool fatal = false;
+};
+
+Fd udp_socket() { return Fd(checked(::socket(AF_INET, SOCK_DGRAM, 0), "open a UDP socket")); }
+
+Finding check_mtu(const Interface& interface, const Settings& settings) {
+  Finding finding{"MTU", fmt::format("{} on {}", interface.mtu, interface.name)};
+  if (settings.mtu > interface.mtu) {
+    finding.fix = fmt::format("lower LANDFALL_MTU from {} to {}", settings.mtu, interface.mtu);
+  } else if (interface.mtu < kJumboMtu) {
+    finding.fix =
+        fmt::format("if every switch and machine takes jumbo frames: ip link set {} mtu {}",
+                    interface.name, kJumboMtu);
+  }
+  return finding;
+}
+
+Finding check_socket_buffer(const char* topic, const char* limit, const Settings& settings) {
+  std::uint64_t most = 0;
+  const std::uint64_t wanted =
+      settings.socket_buffer_bytes != 0 ? settings.socket_buffer_bytes : kGoodSocketBuffer;
+  if (!(std::ifstream(fmt::format("/proc/sys/net/core/{}", limit)) >> most)) {
+    return {topic, fmt::format("net.core.{} is not visible from this network namespace", limit)};
+  }
+  Finding finding{topic, fmt::format("up to {} a socket without privileges", format_size(most))};
+  if (most < wanted) finding.fix = fmt::format("sysctl -w net.core.{}={}", limit, wanted);
+  return finding;
+}
+
+Finding check_kernel_offload(const Settings& settings) {
+  const Fd socket = udp_socket();
+  const auto has = [&](int option, int value) {
+    return ::setsockopt(socket.get(), SOL_UDP, option, &value, sizeof value) == 0;
+  };
+  if (!has(UDP_SEGMENT, 1200) || !has(UDP_GRO, 1)) {
+    return {"offload", "the kernel lacks UDP_SEGMENT or UDP_GRO", "use Linux 5.0 or later"};
+  }
+  if (!settings.offload) return {"offload", "switched off", "unset LANDFALL_OFFLOAD"};
+  return {"offload", "the kernel has UDP_SEGMENT and UDP_GRO"};
+}
+
+Finding check_device_offload(const Interface& interface) {
+  const Fd socket = udp_socket();
+  std::vector<std::string> states;
+  std::string fix;
+  for (const auto& [name, command] : {std::pair{"tx", ETHTOOL_GTXCSUM}, {"gro", ETHTOOL_GGRO}}) {
+    ethtool_value value{static_cast<std::uint32_t>(command), 0};
+    ifreq request{};
+    interface.name.copy(request.ifr_name, IFNAMSIZ - 1);
+    request.ifr_data = reinterpret_cast<char*>(&value);
+    const bool known = ::ioctl(socket.get(), SIOCETHTOOL, &request) == 0;
+    states.push_back(fmt::format("{} {}", name,
+                                 !known            ? "unknown"
+                                 : value.data != 0 ? "on"
+                                                   : "off"));
+    if (known && value.data == 0) fix += fmt::format(" {} on", name);
+  }
+  return {"device offload", fmt::format("{} on {}", fmt::join(states, ", "), interface.name),
+          fix.empty() ? "" : "ethtool -K " + interface.name + fix};
+}
+
+Finding check_memory(const Settings& settings) {
+  const std::uint64_t available = available_memory();
+  Finding finding{"memory", fmt::format("{}MiB available", available >> 20)};
+  if (settings.heap_bytes != 0) {
+    finding.state += fmt::format(", which holds {} heaps of {}", available / settings.heap_bytes,
+                                 format_size(settings.heap_bytes));
+  }
+  finding.fatal = available < settings.heap_bytes;
+  if (finding.fatal || available < kGoodMemory) {
+    finding.fix = "lower --heap, or raise the memory limit of the batch job or container";
+  }
+  return finding;
+}
+
+Finding check_engine() {
+  const auto engine = beside_this_program("landfall-engine");
+  if (::access(engine.c_str(), X_OK) == 0) return {"engine", engine};
+  return {"engine", engine + " is missing", "build or install Landfall again", true};
+}
+
+/// Adds the interface's finding, and returns it. A machine without a network is left with loopback.
+Interface check_interface(const Settings& settings, std::vector<Finding>& findings) {
+  try {
+    Interface interface = choose_interface(settings.interface, true);
+    findings.push_back({"interface", fmt::format("{} ({}) between machines", interface.name,
+                                                 format_address(interface.address))});
+    return interface;
+  } catch (const Error& error) {
+    findings.push_back({"interface", error.what(),
+                        "to span machines, bring up an interface, or name one with --interface"});
+    return choose_interface(settings.interface, false);
+  }
+}
+
+}  // namespace
+
+int run_doctor() {
+  const Settings settings = settings_from_environment();
+  std::vector<Finding> findings;
+  const Interface interface = check_interface(settings, findings);
+  findings.insert(
+      findings.end(),
+      {check_mtu(interface, settings), check_socket_buffer("receive buffers", "rmem_max", settings),
+       check_socket_buffer("send buffers", "wmem_max", settings), check_kernel_offload(settings),
+       check_device_offload(interface), check_memory(settings), check_engine()});
+  for (const Finding& finding : findings) {
+    const char* verdict = finding.fatal ? "FAIL" : finding.fix.empty() ? "ok" : "warn";
+    fmt::print("{:<5} {:<16} {}\n", verdict, finding.topic, finding.state);
+    if (!finding.fix.empty()) fmt::print("{:<22} fix: {}\n", "", finding.fix);
+  }
+  return std::ranges::any_of(findings, &Finding::fatal) ? 1 : 0;
+}
+
+}  // namespace landfall

@@ -1,0 +1,76 @@
+// Feeds one input to everything that reads bytes from the rendezvous port: first as a stranger's
+// stream, then as the messages of launchers that know the token.
+
+#include <cstdint>
+#include <cstdlib>
+
+#include "landfall/error.hpp"
+#include "launcher/rendezvous/hub.hpp"
+#include "launcher/rendezvous/secure_channel.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+using Role = SecureChannel::Role;
+
+void require(bool condition) {
+  if (!condition) std::abort();
+}
+
+void as_stranger(std::string_view input, Role role, bool after_greeting) {
+  SecureChannel channel(role, "token");
+  if (after_greeting) channel.receive(SecureChannel(Role::guest, "guess").output());
+  require(channel.receive(input.substr(0, input.size() / 2)).empty());
+  require(channel.receive(input.substr(input.size() / 2)).empty());
+  require(!channel.authenticated());
+}
+
+void as_packed_fields(std::string_view input) {
+  try {
+    require(pack(unpack(input)) == input);
+  } catch (const Error& error) {
+    require(error.code() == Code::startup);
+  }
+}
+
+/// Each line is an event: a digit for the node, then a message's fields with '|' between.
+void as_members(std::string_view input) {
+  constexpr int kNodes = 3;
+  Time now;
+  Hub hub({.node = 0, .nodes = kNodes, .layout = "L", .timeout = std::chrono::seconds(30)}, now);
+  int starts = 0;
+  for (const std::string_view line : split(input, '\n')) {
+    if (line.empty()) continue;
+    const int node = static_cast<unsigned char>(line.front()) % kNodes;
+    const auto words = split(line.substr(1), '|');
+    const Fields fields(words.begin(), words.end());
+    if (fields.front() == "lose" && node != 0) {
+      hub.lose(node, "fuzzed");
+    } else if (fields.front() == message::kJoin) {
+      const int admitted = hub.admit(fields, now).node.value_or(-1);
+      require(admitted == -1 || (admitted > 0 && admitted < kNodes && starts == 0));
+    } else {
+      hub.receive(node, fields, now);
+    }
+    hub.check_deadline(now += std::chrono::seconds(1));
+    require(hub.deadline() > now);
+    for (const Fields& sent : hub.take_broadcasts()) {
+      if (sent.front() == message::kStart) require(++starts == 1);
+      if (sent.front() == message::kAnswer) require(starts == 1);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace landfall
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const std::string_view input(reinterpret_cast<const char*>(data), size);
+  landfall::as_stranger(input, landfall::Role::host, false);
+  landfall::as_stranger(input, landfall::Role::host, true);
+  landfall::as_stranger(input, landfall::Role::guest, true);
+  landfall::as_packed_fields(input);
+  landfall::as_members(input);
+  return 0;
+}

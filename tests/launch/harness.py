@@ -1,0 +1,141 @@
+"""Starts launchers for the tests, and checks that each leaves no process behind."""
+
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+import uuid
+from pathlib import Path
+
+BIN = Path(os.environ["PROGRAM_DIR"])
+LANDFALL = str(BIN / "landfall")
+GATHER = str(BIN / "gather_rank")
+STEPPER = str(BIN / "stepping_rank")
+PATIENCE = 60  # Seconds. Only a hang takes this long.
+SKIPPED = 77
+
+
+def wait_for(condition, what):
+    deadline = time.monotonic() + PATIENCE
+    while not condition():
+        if time.monotonic() > deadline:
+            raise AssertionError(f"timed out waiting for {what}")
+        time.sleep(0.02)
+
+
+def free_port():
+    """A port below the ephemeral range, where no outgoing connection can take it meanwhile."""
+    while True:
+        port = random.SystemRandom().randrange(10000, 32000)
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port))
+                return port
+            except OSError:
+                continue
+
+
+def environment_of(pid):
+    try:
+        entries = Path(f"/proc/{pid}/environ").read_text(errors="replace").split("\0")
+    except OSError:
+        return {}
+    return dict(entry.split("=", 1) for entry in entries if "=" in entry)
+
+
+def status_of(pid, field):
+    try:
+        lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    except OSError:
+        return ""
+    return next(line.split()[1] for line in lines if line.startswith(field + ":"))
+
+
+class Started:
+    """A command whose standard output and error go to one file."""
+
+    def __init__(self, command, log, **options):
+        self.log = log
+        options.setdefault("stdin", subprocess.DEVNULL)
+        with open(log, "ab") as output:
+            self.process = subprocess.Popen([str(word) for word in command], stdout=output,
+                                            stderr=output, start_new_session=True, **options)
+
+    @property
+    def text(self):
+        return self.log.read_text(errors="replace")
+
+    def await_text(self, text, times=1):
+        wait_for(lambda: self.text.count(text) >= times or self.process.poll() is not None, text)
+        assert self.text.count(text) >= times, f"no {times} of '{text}' in:\n{self.text}"
+
+    def finish(self):
+        return self.process.wait(PATIENCE)
+
+
+class LaunchTest(unittest.TestCase):
+    def setUp(self):
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.folder = Path(folder.name)
+        self.mark = uuid.uuid4().hex
+        self.started = []
+        self.port = free_port()
+
+    def tearDown(self):
+        left = {pid: status_of(pid, "Name") for pid in self.processes()}
+        for pid in left:
+            os.kill(pid, signal.SIGKILL)
+        for started in self.started:
+            started.process.wait()
+        self.assertEqual(left, {}, "processes were left behind")
+
+    def processes(self, name=None, **variables):
+        """This test's live processes, by name and by LANDFALL_* variables."""
+        wanted = {"LANDFALL_" + key.upper(): str(value) for key, value in variables.items()}
+        wanted["LAUNCH_TEST"] = self.mark
+        pids = [int(entry) for entry in os.listdir("/proc") if entry.isdigit()]
+        return [pid for pid in pids if wanted.items() <= environment_of(pid).items()
+                and name in (None, status_of(pid, "Name"))]
+
+    def start(self, *command, env=None, **options):
+        inherited = {key: value for key, value in os.environ.items()
+                     if not key.startswith(("LANDFALL_", "SLURM_", "PMI"))}
+        environment = {**inherited, "LAUNCH_TEST": self.mark, **(env or {})}
+        log = self.folder / f"log{len(self.started)}"
+        self.started.append(Started(command, log, env=environment, cwd=self.folder, **options))
+        return self.started[-1]
+
+    def launch(self, options, *command, **keywords):
+        return self.start(LANDFALL, "run", *options.split(), "--", *command, **keywords)
+
+    def launch_node(self, node, options, *command, token="open sesame"):
+        meeting = f"--node-rank {node} --rendezvous 127.0.0.1:{self.port}"
+        return self.launch(f"{options} {meeting}", *command, env={"LANDFALL_TOKEN": token})
+
+    def succeeds(self, started):
+        self.assertEqual(started.finish(), 0, started.text)
+        return started.text
+
+    def fails(self, started, *causes, status=None):
+        """Checks for one line from the launcher, which names all the causes."""
+        self.assertNotEqual(started.finish(), 0, started.text)
+        summaries = [line for line in started.text.splitlines()
+                     if line.startswith("landfall: job failed")] or started.text.splitlines()
+        self.assertEqual(len(summaries), 1, started.text)
+        for cause in causes:
+            self.assertIn(cause, summaries[0])
+        if status is not None:
+            self.assertEqual(started.finish(), status, started.text)
+
+
+def main():
+    result = unittest.main(exit=False, verbosity=2).result
+    if not result.wasSuccessful():
+        sys.exit(1)
+    sys.exit(SKIPPED if len(result.skipped) >= max(result.testsRun, 1) else 0)

@@ -1,0 +1,185 @@
+#include "settings/settings.hpp"
+
+#include <arpa/inet.h>
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <set>
+
+#include "landfall/error.hpp"
+#include "settings/interface.hpp"
+#include "settings/memory.hpp"
+#include "settings/profiles.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(Units, SizesAreReadAsPeopleTypeThem) {
+  for (const char* text : {"8192", "8k", "8K", "8 KiB", "8KB", "8kb", " 8Ki ", "8192 B"}) {
+    EXPECT_EQ(parse_size(text), 8192U) << text;
+  }
+  EXPECT_EQ(parse_size("1.5G"), 1536U << 20);
+  EXPECT_EQ(parse_size("0"), 0U);
+}
+
+TEST(Units, ImpossibleSizesAreQuoted) {
+  for (const std::string text :
+       {"", "k", "-1", "-0", "1.5", "8x", "8kk", "nan", "inf", "1e30", "99999999T", "1 2"}) {
+    EXPECT_THAT([&] { parse_size(text); }, ThrowsMessage<Error>(HasSubstr("'" + text + "'")));
+  }
+}
+
+TEST(Units, DurationsRatesAndShares) {
+  EXPECT_EQ(parse_duration("250us"), 250us);
+  EXPECT_EQ(parse_duration("3 ms"), 3ms);
+  EXPECT_EQ(parse_duration("0.1"), 100ms);
+  EXPECT_EQ(parse_duration("1min"), 60s);
+  EXPECT_EQ(parse_rate("200Mbit"), 200'000'000U);
+  EXPECT_EQ(parse_rate("2.5 Gbit/s"), 2'500'000'000U);
+  EXPECT_DOUBLE_EQ(parse_share("0.5%"), 0.005);
+  EXPECT_DOUBLE_EQ(parse_share("0.25"), 0.25);
+  EXPECT_THROW(parse_duration("3 weeks"), Error);
+  EXPECT_THROW(parse_rate("10MB"), Error);
+  EXPECT_THROW(parse_share("5"), Error);
+  EXPECT_THROW(parse_share("101%"), Error);
+  for (const char* text : {"3-1", "1,", "1-2-3", "a", "0-99999999"}) {
+    EXPECT_THROW(parse_cpus(text), Error) << text;
+  }
+}
+
+std::uint64_t any_quantity() {
+  const auto digits = *rc::gen::inRange<std::uint64_t>(0, 1 << 20);
+  return digits << *rc::gen::inRange(0, 41);
+}
+
+RC_GTEST_PROP(Units, SizesSurviveFormatting, ()) {
+  const std::uint64_t bytes = any_quantity();
+  RC_ASSERT(parse_size(format_size(bytes)) == bytes);
+}
+
+RC_GTEST_PROP(Units, DurationsSurviveFormatting, ()) {
+  const Duration duration(any_quantity());
+  RC_ASSERT(parse_duration(format_duration(duration)).count() == duration.count());
+}
+
+RC_GTEST_PROP(Units, CpuListsSurviveFormatting, ()) {
+  const auto set = *rc::gen::nonEmpty(rc::gen::container<std::set<int>>(rc::gen::inRange(0, 200)));
+  const std::vector<int> cpus(set.begin(), set.end());
+  RC_ASSERT(parse_cpus(format_ranges(cpus)) == cpus);
+}
+
+RC_GTEST_PROP(Settings, AnyTextIsTakenOrRejectedAsAnArgument, ()) {
+  const std::vector<std::string> words{"0",  "1",    "99999999999", ".",    "e",  "-",
+                                       ",",  "=",    "%",           " ",    "k",  "G",
+                                       "ms", "loss", "jitter",      "rate", "on", "\xff"};
+  std::string text;
+  for (int count = *rc::gen::inRange(0, 7); count > 0; --count) text += *rc::gen::elementOf(words);
+  for (const SettingSpec& spec : setting_specs()) {
+    Settings settings;
+    try {
+      spec.apply(settings, text);
+      RC_ASSERT(settings.silence >= 3s && settings.network.loss <= 1 && settings.radix >= 2);
+    } catch (const Error& error) {
+      RC_ASSERT(error.code() == Code::invalid_argument);
+    }
+  }
+}
+
+RC_GTEST_PROP(Profiles, SurviveFormatting, ()) {
+  const auto share = [] { return *rc::gen::inRange(0, 1000) / 1000.0; };
+  const NetworkProfile profile{Duration(any_quantity()),
+                               Duration(any_quantity() / 2 + 1),
+                               share(),
+                               share(),
+                               share(),
+                               share(),
+                               *rc::gen::inRange<std::uint64_t>(0, 1ULL << 40)};
+  const NetworkProfile parsed = parse_network_profile(format_network_profile(profile));
+  RC_ASSERT(parsed.delay == profile.delay && parsed.jitter == profile.jitter);
+  RC_ASSERT(parsed.rate == profile.rate);
+  for (const auto field : {&NetworkProfile::reorder, &NetworkProfile::loss,
+                           &NetworkProfile::duplicate, &NetworkProfile::corrupt}) {
+    RC_ASSERT(std::abs(parsed.*field - profile.*field) < 1e-9);
+  }
+}
+
+TEST(Profiles, FieldsOverrideAName) {
+  const auto expand = [](const char* text) {
+    return format_network_profile(parse_network_profile(text));
+  };
+  EXPECT_EQ(expand("none"), "none");
+  EXPECT_EQ(expand("jitter,loss=1%"), "jitter=200us,reorder=1.1%,loss=1%");
+  EXPECT_EQ(expand("congested"), "delay=250us,jitter=3ms,loss=1%,duplicate=0.5%");
+  EXPECT_EQ(expand("rate=200Mbit, delay=1ms"), "delay=1ms,rate=200Mbit");
+  EXPECT_EQ(expand("reorder=5%"), "jitter=200us,reorder=5%");
+  for (const char* text : {"", "calm", "loss", "lose=1%", "loss=1%,jitter", "none,", "loss=2"}) {
+    EXPECT_THROW(expand(text), Error) << text;
+  }
+}
+
+TEST(Settings, ComeFromTheEnvironment) {
+  const Settings defaults = settings_from_environment();
+  EXPECT_EQ(defaults.network_name, "jitter");
+  EXPECT_GE(defaults.network.reorder, 0.01);
+  EXPECT_EQ(defaults.silence, 3s);
+  ::setenv("LANDFALL_SILENCE", "1min", 1);
+  EXPECT_EQ(settings_from_environment().silence, 60s);
+  ::setenv("LANDFALL_SILENCE", "2s", 1);
+  EXPECT_THAT(settings_from_environment, ThrowsMessage<Error>(HasSubstr("LANDFALL_SILENCE: '2s'")));
+  ::unsetenv("LANDFALL_SILENCE");
+}
+
+Candidate candidate(const char* name, const char* address) {
+  return {.interface = {name, ::inet_addr(address), 1500}};
+}
+
+TEST(Interfaces, AreChosenByWhatTheyReach) {
+  std::vector all{candidate("lo", "127.0.0.1"), candidate("docker0", "172.17.0.1"),
+                  candidate("unplugged", "10.9.0.1")};
+  all[0].loopback = true;
+  all[1].local_bridge = true;
+  all[2].carrier = false;
+  EXPECT_THROW(choose_among(all, "", true, 0), Error);
+  EXPECT_THROW(choose_among(all, "", true, ::inet_addr("127.0.0.1")), Error);
+
+  all.push_back(candidate("slow", "10.1.0.1"));
+  all.push_back(candidate("fast", "10.2.0.1"));
+  all.back().megabits = 100'000;
+  EXPECT_EQ(choose_among(all, "", true, 0).name, "fast");
+  all[3].default_route = true;
+  EXPECT_EQ(choose_among(all, "", true, 0).name, "slow");
+  EXPECT_EQ(choose_among(all, "", true, ::inet_addr("10.2.0.1")).name, "fast");
+  EXPECT_EQ(choose_among(all, "", false, ::inet_addr("10.2.0.1")).name, "lo");
+  EXPECT_EQ(choose_among(all, "172.17.0.1", true, 0).name, "docker0");
+  EXPECT_THROW(choose_among(all, "lo", true, 0), Error);
+  EXPECT_THAT([&] { choose_among(all, "ib0", true, 0); },
+              ThrowsMessage<Error>(HasSubstr("fast (10.2.0.1)")));
+}
+
+TEST(Memory, IsLimitedByEveryEnclosingControlGroup) {
+  std::string root = testing::TempDir() + "landfall-XXXXXX";
+  ASSERT_NE(::mkdtemp(root.data()), nullptr);
+  const auto write = [&](const std::filesystem::path& file, const char* text) {
+    std::filesystem::create_directories(root / file.parent_path());
+    std::ofstream(root / file) << text;
+  };
+  write("proc/meminfo", "MemTotal: 900 kB\nMemAvailable:   100 kB\n");
+  write("proc/self/cgroup", "0::/job/step\n");
+  write("sys/fs/cgroup/job/step/memory.max", "max\n");
+  EXPECT_EQ(available_memory(root), 102400U);
+  write("sys/fs/cgroup/job/memory.max", "5000\n");
+  write("sys/fs/cgroup/job/memory.current", "3000\n");
+  write("sys/fs/cgroup/job/memory.stat", "anon 2300\ninactive_file 500\nactive_file 200\n");
+  EXPECT_EQ(available_memory(root), 2700U);
+  std::filesystem::remove_all(root);
+}
+
+}  // namespace
+}  // namespace landfall

@@ -1,0 +1,147 @@
+"""Several launchers that meet over loopback, with ranks that use the bootstrap alone."""
+
+import random
+import signal
+import socket
+import subprocess
+
+from harness import GATHER, LANDFALL, LaunchTest, main, wait_for
+
+
+class RendezvousTest(LaunchTest):
+    def await_connections(self, state, count):
+        command = ["ss", "-Htn", "state", state, f"src 127.0.0.1:{self.port}"]
+        wait_for(lambda: len(subprocess.check_output(command).splitlines()) == count, state)
+
+
+class Meeting(RendezvousTest):
+    def test_in_any_order(self):
+        jobs = [self.launch_node(node, "--ranks-per-node 3,1,2", GATHER, "gather=300", "say=done")
+                for node in (2, 1, 0)]
+        ranks = [sorted(line.split()[1] for line in self.succeeds(job).splitlines()) for job in jobs]
+        self.assertEqual(ranks, [["4", "5"], ["3"], ["0", "1", "2"]])
+
+    def test_of_many_nodes(self):
+        jobs = [self.launch_node(node, "--nodes 64", GATHER, "gather=3") for node in range(64)]
+        for job in jobs:
+            self.succeeds(job)
+
+    def test_of_the_next_job_while_node_0_finishes_the_last(self):
+        first = [self.launch_node(node, "--nodes 2", GATHER, "gather=1", "await_file=go@0")
+                 for node in (0, 1)]
+        self.succeeds(first[1])
+        early = self.launch_node(1, "--nodes 2", GATHER, "gather=1")
+        (self.folder / "go").touch()
+        self.succeeds(first[0])
+        self.succeeds(self.launch_node(0, "--nodes 2", GATHER, "gather=1"))
+        self.succeeds(early)
+
+    def test_names_the_nodes_that_never_join(self):
+        for job in [self.launch_node(node, "--nodes 5 --startup-timeout 4s", "true")
+                    for node in (0, 2)]:
+            self.fails(job, "nodes 1,3-4 did not join within 4s")
+
+    def test_names_an_unreachable_node_0(self):
+        job = self.launch_node(1, "--nodes 2 --startup-timeout 1s", "true")
+        self.fails(job, f"cannot reach node 0 at 127.0.0.1:{self.port}", "refused")
+
+    def test_names_a_port_in_use(self):
+        with socket.create_server(("127.0.0.1", self.port)):
+            self.fails(self.launch_node(0, "--nodes 2", "true"), f":{self.port}", "already in use")
+
+    def test_names_a_server_of_another_kind(self):
+        with socket.create_server(("127.0.0.1", self.port)) as server:
+            job = self.launch_node(1, "--nodes 2", "true")
+            with server.accept()[0] as connection:
+                connection.sendall(b"220 mail ready\r\n")
+                self.fails(job, "is not a launcher")
+
+    def test_names_a_bad_address(self):
+        for address in ("127.0.0.1", ":7400", "127.0.0.1:0", "127.0.0.1:http"):
+            job = self.start(LANDFALL, "run", "--node-rank", 0, "--rendezvous", address, "true",
+                             env={"LANDFALL_TOKEN": "t"})
+            self.fails(job, "--rendezvous", status=2)
+
+    def test_names_both_layouts_when_they_differ(self):
+        for job in [self.launch_node(0, "--ranks-per-node 2,3", "true"),
+                    self.launch_node(1, "--ranks-per-node 3,2", "true")]:
+            self.fails(job, "disagree", "2,3", "3,2")
+
+    def test_can_be_interrupted(self):
+        job = self.launch_node(0, "--nodes 2", "true")
+        self.await_connections("listening", 1)
+        job.process.send_signal(signal.SIGINT)
+        self.fails(job, "interrupted by SIGINT", status=130)
+
+
+class Outsiders(RendezvousTest):
+    STEPS = (GATHER, "gather=1", "say=ready", "await_file=go", "gather=1")
+
+    def intrude(self):
+        noise = random.Random(1).randbytes(5000)
+        greeting = b"landfall rendezvous 1\n"
+        for data in (b"", b"GET / HTTP/1.0\r\n\r\n", noise, greeting + noise, greeting + bytes(99)):
+            with socket.create_connection(("127.0.0.1", self.port)) as connection:
+                connection.sendall(data)
+        for _ in range(400):
+            self.addCleanup(socket.create_connection(("127.0.0.1", self.port)).close)
+        wrong = self.launch_node(1, "--nodes 2", "true", token="a guess")
+        self.fails(wrong, "different LANDFALL_TOKEN")
+        self.assertNotIn("a guess", wrong.text)
+
+    def test_disturb_neither_the_start_nor_the_job(self):
+        host = self.launch_node(0, "--nodes 2", *self.STEPS)
+        self.await_connections("listening", 1)
+        self.intrude()
+        guest = self.launch_node(1, "--nodes 2", *self.STEPS)
+        guest.await_text("ready")
+        self.intrude()
+        self.fails(self.launch_node(1, "--nodes 2", "true"), "already running")
+        self.fails(self.launch_node(1, "--nodes 9", "true"), "already running")
+        self.fails(self.launch_node(0, "--nodes 2", "true"), "already in use")
+        (self.folder / "go").touch()
+        self.succeeds(host)
+        self.succeeds(guest)
+
+
+class Losses(RendezvousTest):
+    def start_three(self, *steps, options=""):
+        jobs = [self.launch_node(node, f"--nodes 3 {options}", GATHER, "gather=1", "say=ready",
+                                 *steps) for node in range(3)]
+        for job in jobs:
+            job.await_text("ready")
+        return jobs
+
+    def lose_during_a_gather(self, victim):
+        jobs = self.start_three(f"sleep=1h@{victim}", "gather=1")
+        jobs.pop(victim).process.kill()
+        for job in jobs:
+            self.fails(job, f"lost node {victim}")
+        wait_for(lambda: not self.processes(), "the end of the victim's ranks")
+
+    def test_of_a_guest_during_a_gather(self):
+        self.lose_during_a_gather(2)
+
+    def test_of_node_0_during_a_gather(self):
+        self.lose_during_a_gather(0)
+
+    def test_of_a_rank_is_named_on_every_node(self):
+        for job in self.start_three("exit=7@1", "gather=1"):
+            self.fails(job, "rank 1 (node 1) exited with status 7")
+
+    def test_of_a_node_whose_ranks_never_ask(self):
+        for job in self.start_three("sleep=1h@2", "gather=1",
+                                    options="--startup-timeout 4s --grace 0"):
+            self.fails(job, "node 2 did not join within 4s")
+
+    def test_of_the_rendezvous_after_start_up_is_harmless(self):
+        host, *guests = self.start_three("await_file=go")
+        host.process.kill()
+        wait_for(lambda: not self.processes(rank=0), "the end of node 0")
+        (self.folder / "go").touch()
+        for guest in guests:
+            self.succeeds(guest)
+
+
+if __name__ == "__main__":
+    main()
