@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <utility>
+#include <vector>
+
+namespace landfall {
+
+/// A growing ring. Unlike std::deque it costs nothing while unused and never allocates once warm.
+template <class T>
+class Queue {
+ public:
+  bool empty() const { return size_ == 0; }
+  std::size_t size() const { return size_; }
+  T& operator[](std::size_t index) { return items_[(first_ + index) & mask_]; }
+  T& front() { return items_[first_]; }
+  const T& front() const { return items_[first_]; }
+
+  void push(T item) {
+    if (size_ == items_.size()) grow();
+    (*this)[size_++] = std::move(item);
+  }
+
+  T pop() {
+    T item = std::move(front());
+    first_ = (first_ + 1) & mask_;
+    --size_;
+    return item;
+  }
+
+ private:
+  void grow() {
+    std::vector<T> larger(std::max<std::size_t>(4, 2 * size_));
+    for (std::size_t i = 0; i < size_; ++i) larger[i] = std::move((*this)[i]);
+    items_ = std::move(larger);
+    mask_ = items_.size() - 1;
+    first_ = 0;
+  }
+
+  std::vector<T> items_;
+  std::size_t mask_ = 0;
+  std::size_t first_ = 0;
+  std::size_t size_ = 0;
+};
+
+}  // namespace landfall

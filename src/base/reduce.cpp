@@ -1,0 +1,78 @@
+#include "base/reduce.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace landfall {
+namespace {
+
+template <class Visitor>
+auto with_type(Scalar type, Visitor visit) {
+  switch (type) {
+    case Scalar::i8:
+      return visit(std::int8_t{});
+    case Scalar::i16:
+      return visit(std::int16_t{});
+    case Scalar::i32:
+      return visit(std::int32_t{});
+    case Scalar::i64:
+      return visit(std::int64_t{});
+    case Scalar::u8:
+      return visit(std::uint8_t{});
+    case Scalar::u16:
+      return visit(std::uint16_t{});
+    case Scalar::u32:
+      return visit(std::uint32_t{});
+    case Scalar::u64:
+      return visit(std::uint64_t{});
+    case Scalar::f32:
+      return visit(float{});
+    case Scalar::f64:
+      break;
+  }
+  return visit(double{});
+}
+
+template <Reduction kHow, class T>
+T combine(T total, T next) {
+  if constexpr (kHow == Reduction::sum && std::is_integral_v<T>) {
+    return static_cast<T>(static_cast<std::uint64_t>(total) + static_cast<std::uint64_t>(next));
+  } else if constexpr (kHow == Reduction::sum) {
+    return total + next;
+  } else {
+    // std::min and std::max keep a NaN only in their first argument.
+    if constexpr (std::is_floating_point_v<T>) {
+      if (std::isnan(next)) return next;
+    }
+    return kHow == Reduction::min ? std::min(total, next) : std::max(total, next);
+  }
+}
+
+template <Reduction kHow, class T>
+void combine_all(std::byte* total, Bytes next) {
+  for (std::size_t at = 0; at + sizeof(T) <= next.size(); at += sizeof(T)) {
+    T left{};
+    T right{};
+    std::memcpy(&left, total + at, sizeof(T));
+    std::memcpy(&right, next.data() + at, sizeof(T));
+    left = combine<kHow>(left, right);
+    std::memcpy(total + at, &left, sizeof(T));
+  }
+}
+
+}  // namespace
+
+std::size_t size_of(Scalar type) {
+  return with_type(type, [](auto value) { return sizeof value; });
+}
+
+void reduce_into(std::byte* total, Bytes next, Scalar type, Reduction reduction) {
+  with_type(type, [&](auto value) {
+    using T = decltype(value);
+    if (reduction == Reduction::sum) combine_all<Reduction::sum, T>(total, next);
+    if (reduction == Reduction::min) combine_all<Reduction::min, T>(total, next);
+    if (reduction == Reduction::max) combine_all<Reduction::max, T>(total, next);
+  });
+}
+
+}  // namespace landfall

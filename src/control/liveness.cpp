@@ -1,0 +1,97 @@
+#include "control/liveness.hpp"
+
+#include <fmt/format.h>
+
+#include "control/knomial.hpp"
+#include "control/names.hpp"
+
+namespace landfall {
+
+Liveness::Liveness(const Node& node, Egress& egress, const Links& links, Time now)
+    : node_(node), egress_(egress), links_(links), ranks_(node.ranks.size(), Pulse(now)) {
+  for (const int neighbour : neighbours_of(node.index, node.job.nodes)) {
+    neighbours_.push_back({neighbour, Silence(now), {}});
+  }
+}
+
+bool Liveness::on_heartbeat(const Datagram& heartbeat, Time now) {
+  const auto from = std::ranges::find(neighbours_, heartbeat.header.node, &Neighbour::node);
+  Bytes leaving = heartbeat.payload;
+  if (from == neighbours_.end() || leaving.size() > sizeof node_.board.leaving) return false;
+  from->silence.heard(now);
+  for (auto* known = node_.board.leaving.data(); const auto word = take<std::uint64_t>(leaving);) {
+    *known++ |= *word;
+  }
+  return true;
+}
+
+std::optional<Cause> Liveness::announced_failure() const {
+  for (int local = 0; local < std::ssize(node_.ranks); ++local) {
+    const Port& port = *node_.ranks[local].port;
+    if (port.state.load() != RankState::aborted) continue;
+    return blame_rank(Code::rank_aborted, local,
+                      fmt::format("aborted: {}", port.abort_reason.data()));
+  }
+  if (const int ended = static_cast<int>(node_.board.ended_local.load()); ended != 0) {
+    return blame_rank(Code::rank_died, ended - 1, "died, or exited without leaving");
+  }
+  for (int lane = 0; lane < node_.job.lanes; ++lane) {
+    const auto silent = static_cast<int>(node_.board.threads[lane].silent_node.load());
+    if (silent != 0) return blame_node(silent - 1, "has not answered full-size datagrams from");
+  }
+  return std::nullopt;
+}
+
+std::optional<Cause> Liveness::beat(Time now) {
+  send_heartbeats();
+  for (int local = 0; local < std::ssize(node_.ranks); ++local) {
+    if (ranks_[local].look(node_.ranks[local].port->beat.load(), now) < node_limit()) continue;
+    return blame_rank(Code::rank_silent, local,
+                      fmt::format("has been paused for {}", name_duration(node_limit())));
+  }
+  for (Neighbour& each : neighbours_) each.silent_for = each.silence.look(now);
+  for (const Neighbour& each : neighbours_) {
+    if (each.silent_for >= node_limit()) return blame_node(each.node, "has been silent to");
+  }
+  const int silent = links_.silent_node(node_limit());
+  if (silent >= 0) return blame_node(silent, "has not answered");
+  return std::nullopt;
+}
+
+/// Heartbeats also spread who is leaving, for ranks that would wait for them in another team.
+void Liveness::send_heartbeats() {
+  auto& leaving = node_.board.leaving;
+  for (const LocalRank& local : node_.ranks) {
+    if (local.port->state.load() != RankState::leaving) continue;
+    leaving[local.rank / 64] |= std::uint64_t{1} << local.rank % 64;
+  }
+  std::vector<std::uint64_t> words(leaving.begin(),
+                                   leaving.begin() + divide_up(node_.job.ranks, 64));
+  while (!words.empty() && words.back() == 0) words.pop_back();
+  const Bytes payload = egress_.keep(std::as_bytes(std::span(words)));
+  for (const Neighbour& each : neighbours_)
+    egress_.send(each.node, {.kind = Kind::heartbeat}, payload);
+}
+
+Cause Liveness::blame_rank(Code code, int local, std::string_view deed) const {
+  const int rank = node_.ranks[local].rank;
+  return {code, rank, node_.index,
+          to_text(fmt::format("rank {} on node {} {}", rank, node_.index, deed))};
+}
+
+Cause Liveness::blame_node(int node, std::string_view deed) const {
+  const bool hears_nobody =
+      neighbours_.size() > 1 && std::ranges::all_of(neighbours_, [&](const Neighbour& each) {
+        return each.silent_for > node_limit() * 3 / 4;
+      });
+  const int culprit = hears_nobody ? node_.index : node;
+  const std::string what = hears_nobody ? "is cut off: it has heard no other node"
+                                        : fmt::format("{} node {}", deed, node_.index);
+  const char* advice =
+      joined_ ? "" : ", so it is unreachable over UDP: check the interface and firewall";
+  return {joined_ ? Code::node_silent : Code::startup, -1, culprit,
+          to_text(fmt::format("{} {} for {}{}", name_node(node_.job, culprit), what,
+                              name_duration(node_limit()), advice))};
+}
+
+}  // namespace landfall

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "base/silence.hpp"
+#include "control/paper.hpp"
+#include "transport/egress.hpp"
+
+namespace landfall {
+
+/// After an alarm, gives all survivors the same answer on which steps were committed.
+///
+/// For a settling time each engine floods the cause, the steps whose fate somebody needs to know,
+/// and the decisions that anybody had for them when the alarm reached it.
+class Verdict {
+ public:
+  Verdict(const Node& node, Egress& egress);
+
+  /// Keeps a commit for as long as another engine could still be waiting for it.
+  void remember(const Paper& decision, Time now);
+  void forget_old(Time now);
+
+  static std::optional<Cause> cause_in(const Datagram& alarm);
+  void raise(const Cause& cause, const std::vector<StepId>& undecided, Time now);
+  /// Call after raise().
+  void receive(const Datagram& alarm);
+  /// True once the settling time is over.
+  bool poll(Time now);
+  Time deadline() const { return next_flood_; }
+
+  bool raised() const { return cause_.has_value(); }
+  const Cause& cause() const { return *cause_; }
+  std::vector<Paper> commits() const;
+
+ private:
+  struct Memory {
+    Paper decision;
+    Time when;
+  };
+
+  void ask(const StepId& id);
+  void flood();
+
+  const Node& node_;
+  Egress& egress_;
+  Duration settling_time_;
+  std::map<std::uint64_t, Memory> last_commits_;  ///< By context: no member is two steps behind.
+
+  std::optional<Cause> cause_;
+  std::map<StepId, std::optional<Paper>> fates_;
+  Silence since_alarm_;
+  Duration elapsed_{};
+  Time last_flood_;
+  Time next_flood_ = kNever;
+};
+
+}  // namespace landfall

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <poll.h>
+#include <sched.h>
+
+#include "base/clock.hpp"
+#include "engine/udp_socket.hpp"
+#include "shm/doorbells.hpp"
+
+namespace landfall {
+
+/// Gives a Lane or the Control a socket, a clock and this thread, until it halts.
+class Driver {
+ public:
+  Driver(UdpSocket& socket, const Fd& doorbell, ThreadBoard& board, Duration spin, int most_reads)
+      : socket_(socket), doorbell_(doorbell), board_(board), spin_(spin), most_reads_(most_reads) {}
+
+  template <class Logic>
+  void run(Logic& logic) {
+    Time last_work = clock_now();
+    bool dozing = false;
+    while (!logic.halted()) {
+      const Time now = clock_now();
+      if (pass(logic, now)) {
+        last_work = now;
+        if (std::exchange(dozing, false)) board_.asleep.store(0);
+      } else if (now - last_work < spin_) {
+        sched_yield();
+      } else if (!dozing) {
+        // One more pass finds what was posted before anybody could see this flag.
+        board_.asleep.exchange(1);
+        dozing = true;
+      } else if (!logic.halted()) {
+        sleep_until(logic.deadline());
+        board_.asleep.store(0);
+        dozing = false;
+      }
+    }
+  }
+
+ private:
+  template <class Logic>
+  bool pass(Logic& logic, Time now) {
+    logic.begin(now);
+    int reads = 0;
+    do {
+      for (const Bytes datagram : socket_.receive()) logic.receive(datagram);
+    } while (socket_.may_have_more() && ++reads < most_reads_);
+    const bool worked = logic.finish();
+    socket_.send(logic.egress().pending());
+    logic.egress().clear();
+    return worked;
+  }
+
+  void sleep_until(Time deadline) {
+    std::array<pollfd, 2> sources{{{socket_.fd(), POLLIN, 0}, {doorbell_.get(), POLLIN, 0}}};
+    const timespec left = to_timespec(deadline - clock_now());
+    ppoll(sources.data(), sources.size(), deadline == kNever ? nullptr : &left, nullptr);
+    eventfd_t rings = 0;
+    if (sources[1].revents != 0) eventfd_read(doorbell_.get(), &rings);
+  }
+
+  UdpSocket& socket_;
+  const Fd& doorbell_;
+  ThreadBoard& board_;
+  Duration spin_;
+  int most_reads_;
+};
+
+}  // namespace landfall

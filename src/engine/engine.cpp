@@ -1,0 +1,113 @@
+#include "engine/engine.hpp"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+
+#include <thread>
+
+#include "control/control.hpp"
+#include "engine/driver.hpp"
+#include "engine/guests.hpp"
+#include "shm/handover.hpp"
+#include "transport/lane.hpp"
+
+namespace landfall {
+namespace {
+
+long tune(const char* name, long fallback) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::atol(text) : fallback;
+}
+
+/// A lane alternates reading and sending. The control thread reads all that has come before it
+/// decides anything, so that after a pause it sees an alarm before it acts on stale votes.
+constexpr int kLaneReads = 1;
+constexpr int kControlReads = 4096;
+
+class Engine {
+ public:
+  Engine() : segment_(segment_file_), config_(segment_.config()), doorbells_(segment_.board()) {
+    uplink_.profile = config_.network;
+    uplink_.seed = config_.seed;
+  }
+
+  void run() {
+    try {
+      prepare();
+    } catch (const Error& error) {
+      guests_.turn_away(error.what());
+      throw;
+    }
+    const Node node{config_.job, config_.node, segment_.board(), doorbells_, guests_.ranks()};
+    std::vector<std::jthread> threads;
+    threads.reserve(config_.job.lanes + 1);
+    for (int lane = 0; lane < config_.job.lanes; ++lane) {
+      threads.emplace_back([this, &node, lane] { run_lane(node, lane); });
+    }
+    threads.emplace_back([&](const std::stop_token& stop) {
+      node.board.ended_local.store(guests_.await_end(stop) + 1);
+      doorbells_.wake_thread(kControl);
+    });
+    guests_.welcome(segment_file_, config_.job, doorbells_);
+    run_control(node);
+  }
+
+ private:
+  void prepare() {
+    guests_.admit(Fd(kListenerFd), segment_);
+    checked(sched_setaffinity(0, sizeof config_.cpus, &config_.cpus),
+            "run the engine on the cores of LANDFALL_ENGINE_CPUS");
+    prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.
+    for (int lane = 0; lane < config_.job.lanes; ++lane)
+      add_thread(lane, kFirstLaneSocketFd + lane);
+    add_thread(kControl, kControlSocketFd);
+  }
+
+  void add_thread(int thread, int socket) {
+    doorbells_.event(thread) = Fd(checked(eventfd(0, EFD_NONBLOCK), "create an eventfd"));
+    sockets_[thread].emplace(Fd(socket), config_, thread);
+  }
+
+  Driver driver(int thread, int most_reads) {
+    const Duration spin = std::chrono::microseconds(
+        tune(thread == kControl ? "T_CSPIN" : "T_LSPIN", config_.spins ? 200 : 0));
+    return {*sockets_[thread], doorbells_.event(thread), segment_.board().threads[thread], spin,
+            most_reads};
+  }
+
+  void run_lane(const Node& node, int index) {
+    prctl(PR_SET_NAME, fmt::format("lane-{}", index).c_str());
+    if (tune("T_PIN", 0) != 0) {
+      cpu_set_t one{};
+      const int total = config_.machine_nodes * config_.job.lanes;
+      CPU_SET(
+          (config_.machine_index * config_.job.lanes + index) * CPU_COUNT(&config_.cpus) / total,
+          &one);
+      sched_setaffinity(0, sizeof one, &one);
+    }
+    Lane lane(node, index, uplink_, {.buffer_bytes = sockets_[index]->capacity()});
+    driver(index, tune("T_READS", kLaneReads)).run(lane);
+  }
+
+  void run_control(const Node& node) {
+    const auto log = [&](const std::string& line) {
+      fmt::print(stderr, "landfall: node {}: {}\n", node.index, line);
+    };
+    Control control(node, uplink_, log, clock_now());
+    driver(kControl, kControlReads).run(control);
+  }
+
+  Fd segment_file_{kSegmentFd};
+  Segment segment_;
+  const EngineConfig& config_;
+  Doorbells doorbells_;
+  Guests guests_;
+  Uplink uplink_;
+  std::array<std::optional<UdpSocket>, kMaxLanes + 1> sockets_;
+};
+
+}  // namespace
+
+void run_engine() { Engine().run(); }
+
+}  // namespace landfall

@@ -1,0 +1,71 @@
+#include "engine/guests.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "base/clock.hpp"
+#include "control/names.hpp"
+#include "shm/handover.hpp"
+
+namespace landfall {
+
+void Guests::admit(const Fd& listener, const Segment& segment) {
+  const EngineConfig& config = segment.config();
+  for (int rank = 0; rank < config.job.ranks; ++rank) {
+    const Place place = config.job.places[rank];
+    if (place.node == config.node) ranks_.push_back({rank, &segment.port(place.local), {}});
+  }
+  guests_.resize(ranks_.size());
+
+  const Time deadline = clock_now() + config.job.join_limit / 2;
+  for (std::size_t arrived = 0; arrived < guests_.size() && wait_readable(listener, deadline);) {
+    Fd connection(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!connection || !peer_is_same_user(connection)) continue;
+    Parcel parcel = receive_parcel(connection, deadline);
+    const std::size_t local = std::strtoul(parcel.text.c_str(), nullptr, 10);
+    if (parcel.fds.size() != 2 || local >= guests_.size() || guests_[local].connection) continue;
+    guests_[local] = {std::move(connection), std::move(parcel.fds[1]), Mapping(parcel.fds[0])};
+    ranks_[local].memory = guests_[local].memory.bytes();
+    ++arrived;
+  }
+
+  std::vector<int> missing;
+  for (const LocalRank& local : ranks_) {
+    if (local.memory.empty()) missing.push_back(local.rank);
+  }
+  if (missing.empty()) return;
+  throw Error(Code::startup, fmt::format("{} never reached the engine of node {}",
+                                         name_ranks(missing), config.node));
+}
+
+void Guests::welcome(const Fd& segment_file, const JobMap& job, Doorbells& doorbells) {
+  const Fd self = own_pidfd();
+  for (int local = 0; local < std::ssize(guests_); ++local) {
+    send_parcel(std::exchange(guests_[local].connection, {}), "ok",
+                {segment_file.get(), self.get(), doorbells.event(kControl).get(),
+                 doorbells.event(job.lane_of_local(local)).get()});
+  }
+}
+
+void Guests::turn_away(const std::string& reason) {
+  for (const Guest& guest : guests_) {
+    if (guest.connection) send_parcel(guest.connection, reason);
+  }
+}
+
+int Guests::await_end(const std::stop_token& stop) const {
+  const Fd stopped(checked(eventfd(0, EFD_CLOEXEC), "create an eventfd"));
+  const std::stop_callback on_stop(stop, [&] { eventfd_write(stopped.get(), 1); });
+  std::vector<pollfd> watched;
+  watched.reserve(guests_.size() + 1);
+  for (const Guest& guest : guests_) watched.push_back({guest.pidfd.get(), POLLIN, 0});
+  watched.push_back({stopped.get(), POLLIN, 0});
+  checked(TEMP_FAILURE_RETRY(poll(watched.data(), watched.size(), -1)), "watch the ranks");
+  for (int local = 0; local < std::ssize(guests_); ++local) {
+    if (watched[local].revents != 0) return local;
+  }
+  return -1;
+}
+
+}  // namespace landfall

@@ -1,0 +1,34 @@
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "base/fd.hpp"
+#include "engine/engine.hpp"
+
+int main(int argc, char** argv) {
+  if (argc != 2 || std::string_view(argv[1]) != LANDFALL_VERSION) {
+    fmt::print(stderr,
+               "landfall-engine {} is started by the library of the same version, not by hand\n",
+               LANDFALL_VERSION);
+    return 2;
+  }
+  // The engine lives as long as its ranks, which may want to handle these and write a checkpoint.
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGPIPE}) {
+    std::signal(signal, SIG_IGN);
+  }
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+
+  try {
+    // As the rank's child it would confuse a program that waits for its own.
+    if (landfall::checked(fork(), "start the engine") != 0) _exit(0);
+    landfall::run_engine();
+    return 0;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "landfall: engine: {}\n", error.what());
+    return 1;
+  }
+}

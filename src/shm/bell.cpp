@@ -1,0 +1,25 @@
+#include "shm/bell.hpp"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "base/clock.hpp"
+
+namespace landfall {
+
+void Bell::ring() {
+  ++rings_;
+  if (sleepers_.load() != 0) syscall(SYS_futex, &rings_, FUTEX_WAKE, INT_MAX);
+}
+
+void Bell::wait(std::uint32_t seen, Duration timeout) {
+  const timespec limit = to_timespec(timeout);
+  ++sleepers_;
+  syscall(SYS_futex, &rings_, FUTEX_WAIT, seen, &limit);
+  --sleepers_;
+}
+
+}  // namespace landfall

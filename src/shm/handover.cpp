@@ -1,0 +1,103 @@
+#include "shm/handover.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+
+#include <array>
+#include <cstring>
+
+#include "base/clock.hpp"
+#include "shm/job_map.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr std::size_t kMostFds = 4;
+
+struct Envelope {
+  Envelope(const char* text, std::size_t size) : body{const_cast<char*>(text), size} {}
+
+  iovec body;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(kMostFds * sizeof(int))> control{};
+  msghdr message{nullptr, 0, &body, 1, control.data(), control.size(), 0};
+};
+
+sockaddr_un address_of(std::uint64_t name) {
+  sockaddr_un address{AF_UNIX, {}};
+  fmt::format_to(address.sun_path + 1, "landfall-{:016x}", name);
+  return address;
+}
+
+Fd make_socket() {
+  return Fd(checked(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "create a local socket"));
+}
+
+}  // namespace
+
+Fd listen_locally(std::uint64_t name) {
+  Fd listener = make_socket();
+  const sockaddr_un address = address_of(name);
+  checked(bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+          "bind the engine's local socket");
+  checked(listen(listener.get(), kMaxRanksPerNode), "listen on the engine's local socket");
+  return listener;
+}
+
+Fd connect_locally(std::uint64_t name) {
+  Fd connection = make_socket();
+  const sockaddr_un address = address_of(name);
+  const auto* generic = reinterpret_cast<const sockaddr*>(&address);
+  checked(TEMP_FAILURE_RETRY(connect(connection.get(), generic, sizeof address)),
+          "reach this node's engine");
+  return connection;
+}
+
+bool peer_is_same_user(const Fd& socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         peer.uid == geteuid();
+}
+
+bool send_parcel(const Fd& socket, const std::string& text, std::initializer_list<int> fds) {
+  Envelope envelope(text.data(), text.size());
+  cmsghdr* header = CMSG_FIRSTHDR(&envelope.message);
+  *header = {CMSG_LEN(fds.size() * sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+  std::copy(fds.begin(), fds.end(), reinterpret_cast<int*>(CMSG_DATA(header)));
+  envelope.message.msg_controllen = CMSG_SPACE(fds.size() * sizeof(int));
+  return TEMP_FAILURE_RETRY(sendmsg(socket.get(), &envelope.message, MSG_NOSIGNAL)) >= 0;
+}
+
+Parcel receive_parcel(const Fd& socket, Time deadline) {
+  if (!wait_readable(socket, deadline)) return {};
+  std::array<char, 1024> text{};
+  Envelope envelope(text.data(), text.size());
+  const ssize_t size = recvmsg(socket.get(), &envelope.message, MSG_CMSG_CLOEXEC | MSG_DONTWAIT);
+  if (size <= 0) return {};
+  Parcel parcel{{text.data(), static_cast<std::size_t>(size)}, {}};
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&envelope.message)) {
+    const auto* fds = reinterpret_cast<const int*>(CMSG_DATA(header));
+    const std::size_t count = (header->cmsg_len - CMSG_LEN(0)) / sizeof(int);
+    for (std::size_t i = 0; i < count; ++i) parcel.fds.emplace_back(fds[i]);
+  }
+  return parcel;
+}
+
+bool wait_readable(const Fd& fd, Time deadline) {
+  pollfd wanted{fd.get(), POLLIN, 0};
+  int ready = 0;
+  do {
+    const timespec left = to_timespec(deadline - clock_now());
+    ready = ppoll(&wanted, 1, &left, nullptr);
+  } while (ready < 0 && errno == EINTR);
+  return ready > 0;
+}
+
+Fd own_pidfd() {
+  return Fd(static_cast<int>(checked(syscall(SYS_pidfd_open, getpid(), 0), "open a pidfd")));
+}
+
+}  // namespace landfall

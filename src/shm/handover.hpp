@@ -1,0 +1,39 @@
+#pragma once
+
+#include <initializer_list>
+#include <string>
+#include <vector>
+
+#include "base/fd.hpp"
+#include "base/time.hpp"
+
+namespace landfall {
+
+// How a rank and its engine swap descriptors at start-up, over a local socket.
+//   rank to engine: its local index as text; its memory and its pidfd
+//   engine to rank: "ok"; the segment, its pidfd, and the eventfds of control and the rank's lane
+// An engine that cannot start answers with the reason instead.
+
+/// The descriptors that an engine is started with. The lanes' sockets follow.
+enum EngineFd : int { kSegmentFd = 3, kListenerFd, kControlSocketFd, kFirstLaneSocketFd };
+
+struct Parcel {
+  std::string text;
+  std::vector<Fd> fds;
+};
+
+/// Sockets in the abstract namespace, which leave nothing behind.
+Fd listen_locally(std::uint64_t name);
+Fd connect_locally(std::uint64_t name);
+bool peer_is_same_user(const Fd& socket);
+
+/// False if the peer has gone.
+bool send_parcel(const Fd& socket, const std::string& text, std::initializer_list<int> fds = {});
+/// Empty if the peer has gone, or sends nothing by the deadline.
+Parcel receive_parcel(const Fd& socket, Time deadline);
+
+bool wait_readable(const Fd& fd, Time deadline);
+/// Becomes readable when this process has ended.
+Fd own_pidfd();
+
+}  // namespace landfall

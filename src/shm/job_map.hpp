@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/time.hpp"
+
+namespace landfall {
+
+inline constexpr int kMaxRanks = 8192;
+inline constexpr int kMaxNodes = 1024;
+inline constexpr int kMaxRanksPerNode = 512;
+inline constexpr int kMaxLanes = 16;
+
+using JobKey = std::array<std::uint64_t, 2>;
+
+struct Place {
+  std::uint16_t node;
+  std::uint16_t local;  ///< Among the node's ranks, in rank order.
+};
+
+/// What every rank and engine of a job agrees on.
+struct JobMap {
+  JobKey key;
+  int ranks;
+  int nodes;
+  int lanes;
+  int radix;
+  int mtu;
+  std::uint64_t heap_bytes;
+  Duration silence;     ///< The limit once the job runs.
+  Duration join_limit;  ///< The limit until then.
+  std::array<Place, kMaxRanks> places;
+
+  /// All that a rank sends goes through one lane, so each pair keeps to one channel.
+  int lane_of_local(int local) const { return local % lanes; }
+  int lane_of(int rank) const { return lane_of_local(places[rank].local); }
+};
+
+}  // namespace landfall

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <vector>
+
+#include "shm/board.hpp"
+
+namespace landfall {
+
+/// How protocol logic says that somebody has new work. It wakes nobody itself.
+class Waker {
+ public:
+  Waker() = default;
+  Waker(const Waker&) = delete;
+  Waker& operator=(const Waker&) = delete;
+  virtual ~Waker() = default;
+
+  /// A lane, or kControl.
+  virtual void wake_thread(int thread) = 0;
+  virtual void wake_rank(Bell& bell) = 0;
+};
+
+struct LocalRank {
+  int rank = 0;
+  Port* port = nullptr;
+  std::span<std::byte> memory;
+};
+
+/// One node, as its engine's protocol logic sees it.
+struct Node {
+  const JobMap& job;
+  int index;
+  Board& board;
+  Waker& waker;
+  std::vector<LocalRank> ranks;
+};
+
+}  // namespace landfall

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <sched.h>
+
+#include "base/mapping.hpp"
+#include "base/network_profile.hpp"
+#include "shm/node.hpp"
+
+namespace landfall {
+
+/// Where an engine's threads listen, in network byte order.
+struct Endpoint {
+  std::uint32_t address;
+  std::array<std::uint16_t, kMaxLanes + 1> ports;
+};
+
+/// What a node's first rank tells the engine that it starts.
+struct EngineConfig {
+  JobMap job;
+  std::array<Endpoint, kMaxNodes> endpoints;
+  int node;
+  int local_ranks;
+  NetworkProfile network;
+  std::uint64_t seed;
+  bool offload;
+  bool loopback;
+  bool spins;  ///< Whether the machine has cores enough for threads to spin before they sleep.
+  cpu_set_t cpus;
+  int machine_nodes;  ///< How many engines of the job share those cores,
+  int machine_index;  ///< and which of them this is.
+};
+
+/// The memory that a node's processes share: the configuration, the board, and a port for each
+/// rank.
+class Segment {
+ public:
+  static Fd create(int local_ranks) {
+    return make_memory_file("landfall-node", sizeof(Front) + local_ranks * sizeof(Port));
+  }
+
+  explicit Segment(const Fd& file) : mapping_(file) {}
+
+  EngineConfig& config() const { return front().config; }
+  Board& board() const { return front().board; }
+  Port& port(int local) const { return reinterpret_cast<Port*>(&front() + 1)[local]; }
+
+ private:
+  struct alignas(alignof(Port)) Front {
+    EngineConfig config;
+    Board board;
+  };
+
+  Front& front() const { return *reinterpret_cast<Front*>(mapping_.bytes().data()); }
+
+  Mapping mapping_;
+};
+
+}  // namespace landfall

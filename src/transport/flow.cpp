@@ -1,0 +1,201 @@
+#include "transport/flow.hpp"
+
+namespace landfall {
+namespace {
+
+/// How long a busy lane lets an acknowledgment wait for a train that goes its way.
+constexpr Duration kAckDelay = std::chrono::microseconds(700);
+/// Keeps a demand within reach of its 32 bits.
+constexpr std::uint64_t kMostDemand = 1 << 28;
+/// So little that it need not wait for the congestion window.
+constexpr std::uint64_t kTrickle = 16 << 10;
+
+std::uint64_t cost_of(const Put& put) {
+  return cost_of(put.kind, put.bytes, (put.flags & kEndsPut) != 0);
+}
+
+/// Pieces as equal as whole cache lines allow, since a train has one segment size.
+std::uint16_t piece_size(std::uint64_t bytes, std::size_t max_payload) {
+  const std::uint64_t pieces = divide_up(bytes, max_payload);
+  return static_cast<std::uint16_t>(round_up(divide_up(bytes, pieces), kCacheLine));
+}
+
+}  // namespace
+
+Flow::Flow(int node, const LaneParts& lane)
+    : lane_(lane),
+      channel_(node, lane.first_number, kAckDelay, lane.counts),
+      standing_(lane.credit.standing()) {}
+
+void Flow::enqueue(Put put) {
+  put.piece_bytes = piece_size(put.bytes, lane_.max_payload);
+  queued_ += cost_of(put);
+  (put.kind == Kind::reply ? replies_ : puts_).push(put);
+}
+
+void Flow::receive(const Datagram& datagram, Time now) {
+  const Header& header = datagram.header;
+  const int node = channel_.node();
+  if (header.kind == Kind::ack) return receive_ack(datagram, now);
+  if (header.kind == Kind::probe) {
+    lane_.credit.on_demand(node, header.offset);
+    return channel_.answer(header, now);
+  }
+  channel_.receive(header, now, [&] { return deliver(datagram); });
+  release_held();
+  // The sender has run dry or is about to, so waiting would gain nothing.
+  const bool starving = lane_.credit.received(node) + kTrainBytes > peer_may_send_;
+  if (lane_.credit.has_all(node) || (starving && standing_ >= kTrainBytes)) channel_.ack_by(now);
+}
+
+void Flow::receive_ack(const Datagram& ack, Time now) {
+  const bool valid = channel_.outbox.acknowledge(ack, now, [&](const Put& piece) {
+    in_flight_ -= cost_of(piece);
+    lane_.congestion.on_done(cost_of(piece));
+    lane_.origin.on_done(piece.owner, piece.bytes);
+  });
+  if (!valid) return lane_.counts.rejected.add();
+  if (ack.header.offset > granted_) channel_.outbox.path().on_progress(now);
+  granted_ = std::max(granted_, ack.header.offset);
+  standing_ = ack.header.window;
+  if (channel_.outbox.empty() && puts_.empty()) set_waiting(false, now);
+}
+
+bool Flow::deliver(const Datagram& datagram) {
+  const Header& header = datagram.header;
+  if ((header.flags & kOrdered) != 0 && header.number != channel_.inbox.next()) {
+    if (!lane_.landing.is_valid(header, datagram.payload)) return false;
+    held_[header.number] = {header, {datagram.payload.begin(), datagram.payload.end()}};
+  } else if (!apply(header, datagram.payload)) {
+    return false;
+  }
+  lane_.credit.on_short_demand(channel_.node(), header.demand);
+  return true;
+}
+
+bool Flow::apply(const Header& header, Bytes payload) {
+  if (header.kind == Kind::reply) return lane_.origin.on_reply({header, payload});
+  if (!lane_.landing.apply(header, payload)) return false;
+  lane_.credit.on_receive(channel_.node(),
+                          cost_of(header.kind, payload.size(), (header.flags & kEndsPut) != 0));
+  return true;
+}
+
+void Flow::release_held() {
+  while (!held_.empty() && held_.begin()->first < channel_.inbox.next()) {
+    apply(held_.begin()->second.header, held_.begin()->second.payload);
+    held_.erase(held_.begin());
+  }
+}
+
+void Flow::on_grant(Time now) {
+  const bool starving = lane_.credit.received(channel_.node()) + kTrainBytes > peer_may_send_;
+  channel_.ack_by(starving ? now : now + kAckDelay);
+}
+
+std::size_t Flow::send(Time now) {
+  std::size_t sent = 0;
+  channel_.outbox.resend(now, [&](std::uint64_t number, const Put& piece) {
+    lane_.counts.resent.add();
+    lane_.congestion.on_loss(cost_of(piece));
+    sent += emit(number, piece, now);
+  });
+  while (!replies_.empty() && channel_.outbox.room() != 0 && sent < kTrainBytes) {
+    const Put piece = replies_.front().cut(replies_.front().piece_bytes);
+    if (replies_.front().bytes == 0) replies_.pop();
+    launch(piece, now);
+    sent += sizeof(Header) + piece.bytes;
+  }
+  sent += send_train(now);
+  if (sent != 0) send_owed_ack();
+  return sent;
+}
+
+std::size_t Flow::send_train(Time now) {
+  if (puts_.empty()) return 0;
+  const bool is_trickle = in_flight_ + queued_ <= kTrickle;
+  if (!is_trickle && !lane_.congestion.admits(in_flight_)) return 0;
+  // More credit is on its way, and a short train costs as much to send as a long one.
+  if (in_flight_ != 0 && !has_credit(std::min<std::uint64_t>(queued_, kTrainBytes * 3 / 4)))
+    return 0;
+
+  std::size_t sent = 0;
+  for (std::size_t count = 0; !puts_.empty() && channel_.outbox.room() != 0; ++count) {
+    Put rest = puts_.front();
+    const Put piece = rest.cut(rest.piece_bytes);
+    const std::size_t segment =
+        sizeof(Header) + std::min<std::size_t>(rest.piece_bytes, piece.bytes + kCacheLine * 4);
+    if (count + 1 == kTrainDatagrams || sent + segment + sizeof(Header) > kTrainBytes) break;
+    const std::uint64_t cost = cost_of(piece);
+    if (spent_ >= granted_ && in_flight_ + cost > standing_) {
+      set_waiting(true, now);
+      if (announced_ >= spent_ + cost) break;
+      announced_ = demand();
+      channel_.outbox.path().on_send(now);
+      channel_.send_probe(lane_.egress, Path::Probe::small, 0, now, announced_);
+      break;
+    }
+    if (rest.bytes == 0) {
+      puts_.pop();
+    } else {
+      puts_.front() = rest;
+    }
+    queued_ -= cost;
+    spent_ += cost;
+    in_flight_ += cost;
+    lane_.congestion.on_send(cost);
+    launch(piece, now);
+    sent += segment;
+  }
+  return sent;
+}
+
+bool Flow::has_credit(std::uint64_t cost) const {
+  return spent_ + cost <= granted_ || in_flight_ + cost <= standing_;
+}
+
+void Flow::launch(const Put& piece, Time now) {
+  set_waiting(true, now);
+  announced_ = demand();
+  emit(channel_.outbox.add(piece, (piece.flags & kOrdered) != 0, now), piece, now);
+}
+
+std::size_t Flow::emit(std::uint64_t number, const Put& piece, Time now) {
+  Header header = piece.header();
+  header.number = number;
+  header.stamp = stamp_of(now);
+  header.demand = static_cast<std::uint32_t>(demand());
+  // A get reads memory that others may be changing, and the checksum must match what is sent.
+  const bool may_change = piece.kind == Kind::reply;
+  lane_.egress.send(channel_.node(), header,
+                    may_change ? lane_.egress.keep(piece.payload()) : piece.payload());
+  return sizeof header + piece.bytes;
+}
+
+std::uint64_t Flow::demand() const { return spent_ + std::min(queued_, kMostDemand); }
+
+void Flow::set_waiting(bool waiting, Time now) {
+  if (waiting && !waiting_) channel_.outbox.path().begin_waiting(now);
+  waiting_ = waiting;
+}
+
+Time Flow::deadline() const {
+  return std::min(channel_.ack_due(), waiting_ ? channel_.outbox.path().deadline() : kNever);
+}
+
+void Flow::poll(Time now) {
+  if (channel_.ack_due() <= now) send_owed_ack();
+  if (!waiting_) return;
+  channel_.send_probe(lane_.egress, channel_.outbox.path().take_probe(now), lane_.max_payload, now,
+                      demand());
+}
+
+void Flow::send_owed_ack() {
+  if (channel_.ack_due() == kNever) return;
+  const Credit& credit = lane_.credit;
+  const int node = channel_.node();
+  peer_may_send_ = std::max(credit.granted(node), credit.received(node) + credit.standing());
+  channel_.send_ack(lane_.egress, {.offset = credit.granted(node), .window = credit.standing()});
+}
+
+}  // namespace landfall

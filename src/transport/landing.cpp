@@ -1,0 +1,120 @@
+#include "transport/landing.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/copy.hpp"
+
+namespace landfall {
+namespace {
+
+template <class Word>
+std::uint64_t run_atomic(std::byte* address, const Request& request) {
+  std::atomic_ref<Word> word(*reinterpret_cast<Word*>(address));
+  const auto operand = static_cast<Word>(request.operand);
+  if (request.operation == Atomic::add) return word.fetch_add(operand);
+  if (request.operation == Atomic::swap) return word.exchange(operand);
+  auto old = static_cast<Word>(request.expected);
+  word.compare_exchange_strong(old, operand);
+  return old;
+}
+
+}  // namespace
+
+Landing::Landing(const Node& node, int lane, Carrier& carrier)
+    : node_(node), lane_(lane), carrier_(carrier), targets_(node.ranks.size()) {}
+
+bool Landing::is_valid(const Header& header, Bytes payload) const {
+  if (header.target >= node_.ranks.size()) return false;
+  const std::uint64_t heap = node_.job.heap_bytes;
+  if (header.kind == Kind::put)
+    return !payload.empty() && fits(header.offset, payload.size(), heap);
+
+  const std::optional<Request> request = take<Request>(payload);
+  if (!request || !payload.empty() || !fits(header.offset, request->bytes, heap)) return false;
+  if (header.kind == Kind::get) return request->bytes != 0 && request->bytes <= kStagingBytes;
+  return header.kind == Kind::atomic && (request->bytes == 4 || request->bytes == 8) &&
+         header.offset % request->bytes == 0 && request->operation <= Atomic::compare_swap;
+}
+
+bool Landing::apply(const Header& header, Bytes payload) {
+  if (header.kind == Kind::block) return place_block(header, payload);
+  if (!is_valid(header, payload)) return false;
+
+  std::byte* address = node_.ranks[header.target].memory.data() + header.offset;
+  if (header.kind == Kind::put) {
+    std::atomic_thread_fence(
+        std::memory_order_release);  // Keeps it behind what it was fenced from.
+    word_safe_copy(address, payload);
+  } else {
+    serve(header, *take<Request>(payload), address);
+  }
+  if (!std::exchange(targets_[header.target].written, true)) written_.push_back(header.target);
+  return true;
+}
+
+void Landing::serve(const Header& header, const Request& request, std::byte* address) {
+  Put reply{.data = address,
+            .bytes = request.bytes,
+            .source = header.source & 0xffff,
+            .target = static_cast<std::uint16_t>(header.source >> 16),
+            .kind = Kind::reply};
+  if (header.kind == Kind::atomic) {
+    reply.window = request.bytes == 4 ? run_atomic<std::uint32_t>(address, request)
+                                      : run_atomic<std::uint64_t>(address, request);
+    reply.data = nullptr;
+    reply.bytes = sizeof reply.window;
+    if (request.fetches == 0) return;
+  }
+  carrier_.carry(header.node, reply);
+}
+
+bool Landing::place_block(const Header& header, Bytes payload) {
+  if (header.target >= node_.ranks.size() || header.window == 0 || payload.empty()) return false;
+  const LocalRank& rank = node_.ranks[header.target];
+  std::array<Slot, kSlots>& slots = rank.port->slots;
+  auto* slot = std::ranges::find_if(
+      slots, [&](const Slot& candidate) { return candidate.window.load() == header.window; });
+  if (slot == slots.end()) return false;
+
+  const Descriptor& descriptor = slot->descriptor;
+  if (!descriptor.receive.covers(header.source)) return false;
+  const Extent block = descriptor.receive.of(header.source, rank.memory.data());
+  if (!fits(header.offset, payload.size(), block.bytes)) return false;
+
+  std::vector<Progress>& all = targets_[header.target].slots;
+  const auto index = static_cast<std::size_t>(slot - slots.begin());
+  if (all.size() <= index) all.resize(index + 1);
+  Progress& progress = all[index];
+  const std::uint64_t ticket = slot->ticket.load();
+  if (progress.ticket != ticket) progress = {ticket, 0};
+  if (!fits(progress.bytes, payload.size(), descriptor.expected[lane_])) return false;
+
+  std::byte* destination = rank.memory.data() + block.offset + header.offset;
+  if (descriptor.streaming != 0) {
+    stream_copy(destination, payload);
+    streamed_ = true;
+  } else {
+    std::memcpy(destination, payload.data(), payload.size());
+  }
+
+  progress.bytes += payload.size();
+  if (progress.bytes == descriptor.expected[lane_]) {
+    finish_streaming();
+    report_transfer(slot->landed[lane_], ticket, *slot, *rank.port, node_.waker);
+  }
+  return true;
+}
+
+void Landing::publish() {
+  if (std::exchange(streamed_, false)) finish_streaming();
+  for (const int local : written_) {
+    targets_[local].written = false;
+    Port& port = *node_.ranks[local].port;
+    // A read-modify-write, so that a thread that is just starting to watch sees the new bytes.
+    if (port.watchers.fetch_add(0) != 0) node_.waker.wake_rank(port.caller_bell);
+  }
+  written_.clear();
+}
+
+}  // namespace landfall
