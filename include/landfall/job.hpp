@@ -19,7 +19,8 @@ class LANDFALL_API Job {
  public:
   /// Joins through `landfall run` or PMIx, or runs as the only rank when there is no launcher.
   Job();
-  explicit Job(std::unique_ptr<Bootstrap> bootstrap);
+  /// `default_heap_bytes` applies if LANDFALL_HEAP is unset. 0 leaves the choice to the library.
+  explicit Job(std::unique_ptr<Bootstrap> bootstrap, std::size_t default_heap_bytes = 0);
   Job(const Job&) = delete;
   Job& operator=(const Job&) = delete;
   /// Leaves, and prints any error. While an exception unwinds it aborts instead.

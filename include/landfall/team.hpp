@@ -31,6 +31,10 @@ class LANDFALL_API Team {
   /// gives a negative colour joins none.
   std::optional<Team> split(int colour, int key) const;
 
+  /// The team of `members`, given as ranks of this one, in their new order. Only they call, and
+  /// none waits. They make teams of the same members and `tag` in the same order.
+  Team subset(std::span<const int> members, std::uint64_t tag = 0) const;
+
   void barrier() const;
 
   void run(const Exchange& exchange) const;
@@ -104,6 +108,8 @@ class LANDFALL_API Team {
   }
 
  private:
+  friend class Job;
+
   std::shared_ptr<State> state_;
 };
 

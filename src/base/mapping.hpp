@@ -21,27 +21,40 @@ inline Fd make_memory_file(const char* label, std::uint64_t bytes) {
 /// Owns a shared, writable mapping of a whole file.
 class Mapping {
  public:
+  static constexpr std::size_t kAlignment = 2 << 20;
+
   Mapping() = default;
   explicit Mapping(const Fd& file) {
     const auto size =
         static_cast<std::size_t>(checked(lseek(file.get(), 0, SEEK_END), "size shared memory"));
-    void* start = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-    checked(start == MAP_FAILED ? -1 : 0, "map shared memory");
-    bytes_ = {static_cast<std::byte*>(start), size};
-    madvise(start, size, MADV_DONTDUMP);  // A core dump would fill every hole.
+    // Aligned, so that an offset's alignment is also its address's.
+    reservation_ = map(nullptr, size + kAlignment, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+    const std::size_t gap = -reinterpret_cast<std::uintptr_t>(reservation_.data()) % kAlignment;
+    bytes_ =
+        map(&reservation_[gap], size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file.get());
+    madvise(bytes_.data(), size, MADV_DONTDUMP);  // A core dump would fill every hole.
   }
-  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  Mapping(Mapping&& other) noexcept
+      : reservation_(std::exchange(other.reservation_, {})), bytes_(other.bytes_) {}
   Mapping& operator=(Mapping other) noexcept {
+    std::swap(reservation_, other.reservation_);
     std::swap(bytes_, other.bytes_);
     return *this;
   }
   ~Mapping() {
-    if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+    if (!reservation_.empty()) munmap(reservation_.data(), reservation_.size());
   }
 
   std::span<std::byte> bytes() const { return bytes_; }
 
  private:
+  static std::span<std::byte> map(void* at, std::size_t size, int access, int flags, int file) {
+    void* start = mmap(at, size, access, flags, file, 0);
+    checked(start == MAP_FAILED ? -1 : 0, "map shared memory");
+    return {static_cast<std::byte*>(start), size};
+  }
+
+  std::span<std::byte> reservation_;
   std::span<std::byte> bytes_;
 };
 

@@ -8,8 +8,8 @@ add_library(landfall_bench_loop STATIC stamp.cpp step_loop.cpp workload.cpp)
 target_link_libraries(landfall_bench_loop PUBLIC landfall_bench_options nlohmann_json::nlohmann_json)
 set_source_files_properties(stamp.cpp PROPERTIES COMPILE_OPTIONS -O3)
 
-add_library(landfall_bench_job STATIC EXCLUDE_FROM_ALL collective.cpp job_subject.cpp traffic.cpp)
+add_library(landfall_bench_job STATIC collective.cpp job_subject.cpp traffic.cpp)
 target_link_libraries(landfall_bench_job PUBLIC landfall landfall_bench_loop)
 
-add_executable(landfall-bench EXCLUDE_FROM_ALL main.cpp)
+add_executable(landfall-bench main.cpp)
 target_link_libraries(landfall-bench PRIVATE landfall_bench_job)

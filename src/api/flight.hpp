@@ -1,0 +1,37 @@
+#pragma once
+
+#include "rank/membership.hpp"
+#include "session/session.hpp"
+
+namespace landfall {
+
+/// One step on one rank, from its first vote to its verdict. Blocking calls and plans share it.
+class Flight {
+ public:
+  /// Opens the window and votes ready.
+  Flight(Session& session, Session::Call& call, const Membership& team, Blueprint& blueprint,
+         StepId id, Bytes values = {}, bool unattended = false);
+
+  /// Lets the blocks go once all are ready. Not for a step that only votes.
+  void start(Session::Call& call);
+  bool is_started() const { return started_; }
+
+  // Both end the flight if they return true or throw. `values` gets a reduction's result.
+  bool test(Session::Call& call);
+  void wait(Session::Call& call, std::span<std::byte> values = {});
+
+  /// Closes the window of a step that was never started.
+  void withdraw(Session::Call& call);
+
+ private:
+  void conclude(Session::Call& call, std::span<std::byte> values);
+  void check_nobody_left(Session::Call& call, Duration waited) const;
+
+  Session& session_;
+  const Membership& team_;
+  Steps::SlotIndex slot_;
+  Time called_at_;
+  bool started_ = false;
+};
+
+}  // namespace landfall

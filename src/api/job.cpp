@@ -1,0 +1,106 @@
+#include "landfall/job.hpp"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "api/team_state.hpp"
+#include "bootstrap/detect.hpp"
+
+namespace landfall {
+namespace {
+
+Team make_world(const std::shared_ptr<Session>& session) {
+  std::vector<int> everybody(session->job().ranks);
+  std::iota(everybody.begin(), everybody.end(), 0);
+  // Joining has a context of its own, so that the program's first step is step 1.
+  Team::State(session, hash_of(kWorldContext), everybody).vote({.operation = Operation::join});
+  return Team(std::make_shared<Team::State>(session, kWorldContext, everybody));
+}
+
+std::unique_ptr<Bootstrap> not_null(std::unique_ptr<Bootstrap> bootstrap) {
+  if (!bootstrap) throw Error(Code::invalid_argument, "`bootstrap` is null");
+  return bootstrap;
+}
+
+}  // namespace
+
+Job::Job() : Job(detect_bootstrap()) {}
+
+Job::Job(std::unique_ptr<Bootstrap> bootstrap, std::size_t default_heap_bytes)
+    : session_(Session::start(not_null(std::move(bootstrap)), default_heap_bytes)),
+      world_(make_world(session_)),
+      exceptions_at_start_(std::uncaught_exceptions()) {}
+
+Job::~Job() {
+  if (session_->is_forked()) return;
+  if (std::uncaught_exceptions() > exceptions_at_start_) {
+    abort("an exception unwound its Job");
+    return;
+  }
+  const bool knew = session_->has_reported();
+  try {
+    leave();
+  } catch (const Error& error) {
+    if (!knew) fmt::print(stderr, "landfall: rank {}: {}\n", rank(), error.what());
+  }
+}
+
+void Job::leave() {
+  if (session_->board().ending.load() == Board::Ending::left) return;
+  {
+    Session::Call call(*session_);
+    call.await([&] { return !call.steps().has_started_step(); });
+    RankState running = RankState::running;
+    session_->port().state.compare_exchange_strong(running, RankState::leaving);
+  }
+  try {
+    world_.state_->vote({.operation = Operation::leave});
+  } catch (const Error& error) {
+    abort(error.what());  // There is no way back for a rank that others know to be leaving.
+    throw;
+  }
+  Session::Call call(*session_, nullptr, 0, Session::Call::Finishing{});
+  call.timeline().flush();
+  call.await_end();
+  call.await_unlocked([&] { session_->await_engine_exit(); });
+}
+
+void Job::abort(std::string_view reason) noexcept {
+  if (session_->is_forked()) return;
+  Session::Call call(*session_, nullptr, 0, Session::Call::Finishing{});
+  call.abort(reason);
+  call.report();
+}
+
+int Job::rank() const noexcept { return session_->rank(); }
+int Job::size() const noexcept { return session_->job().ranks; }
+int Job::node() const noexcept { return session_->node(); }
+int Job::nodes() const noexcept { return session_->job().nodes; }
+
+int Job::node_of(int rank) const { return session_->job().places[world_.world_rank(rank)].node; }
+
+void Job::check() const { const Session::Call call(*session_); }
+
+void Job::while_waiting(std::function<void()> hook) { session_->set_waiting_hook(std::move(hook)); }
+
+Counters Job::counters() const {
+  Counters total;
+  for (const ThreadBoard& thread : session_->board().threads) {
+    const Counts& counts = thread.counts;
+    total.datagrams += counts.datagrams.get();
+    total.udp_bytes += counts.udp_bytes.get();
+    total.resent += counts.resent.get();
+    total.duplicates += counts.duplicates.get();
+    total.reordered += counts.reordered.get();
+    total.rejected += counts.rejected.get();
+    total.control_messages += counts.control_messages.get();
+  }
+  return total;
+}
+
+StepReport Job::last_step() const {
+  return Session::Call(*session_, nullptr, 0, Session::Call::Finishing{}).last_step();
+}
+
+}  // namespace landfall

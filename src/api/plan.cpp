@@ -1,0 +1,150 @@
+#include "api/binding.hpp"
+#include "api/flight.hpp"
+#include "api/team_state.hpp"
+
+namespace landfall {
+
+class Plan::State {
+ public:
+  State(std::shared_ptr<Team::State> team, const Exchange& exchange)
+      : team_(std::move(team)),
+        session_(*team_->session()),
+        binding_(session_, team_->membership(), exchange, Binding::Use::repeatedly) {
+    const Ballot& ballot = binding_.blueprint().descriptor.ballot;
+    Arguments arguments = ballot.arguments;
+    arguments.planning = 1;
+    team_->vote(arguments, {}, ballot.balance);
+    context_ = team_->child_context();
+    operation_ = to_string(arguments.operation);
+  }
+
+  bool is_forked() const { return session_.is_forked(); }
+
+  void release() {
+    check_allocated();
+    Session::Call call(session_, operation_, next_step());
+    if (flight_) {
+      throw Error(Code::invalid_argument, flight_->is_started()
+                                              ? "release: the plan is started; wait for it first"
+                                              : "release: the plan is already released");
+    }
+    open(call);
+  }
+
+  void start() {
+    check_allocated();
+    Session::Call call(session_, operation_, next_step());
+    if (is_started())
+      throw Error(Code::invalid_argument, "start: the plan is started; wait for it first");
+    call.steps().check_send(binding_.blueprint().footprint);
+    if (!flight_) open(call);
+    flight_->start(call);
+  }
+
+  bool test() {
+    return finish([](Flight& flight, Session::Call& call) { return flight.test(call); });
+  }
+
+  void wait() {
+    finish([](Flight& flight, Session::Call& call) {
+      flight.wait(call);
+      return true;
+    });
+  }
+
+  /// Leaves the buffers to their owner, whatever happens.
+  void retire() noexcept {
+    try {
+      if (is_started() && std::uncaught_exceptions() > exceptions_at_start_) {
+        // The other ranks may never start this step.
+        Session::Call(session_, operation_, steps_, Session::Call::Finishing{})
+            .abort("an exception unwound a started plan");
+      }
+      if (is_started()) wait();
+      if (!flight_) return;
+      Session::Call call(session_, operation_, steps_, Session::Call::Finishing{});
+      flight_->withdraw(call);
+    } catch (const Error&) {
+      // The job is over, and its next call says why.
+    }
+  }
+
+ private:
+  bool is_started() const { return flight_ && flight_->is_started(); }
+  std::uint64_t next_step() const { return flight_ ? steps_ : steps_ + 1; }
+
+  void check_allocated() {
+    session_.check_not_forked();
+    const Footprint& footprint = binding_.blueprint().footprint;
+    for (const Extent& extent : {footprint.send, footprint.receive}) {
+      if (extent.bytes == 0 || session_.memory().allocation_around(extent)) continue;
+      throw Error(Code::invalid_argument, "a buffer of this plan has been freed");
+    }
+  }
+
+  void open(Session::Call& call) {
+    flight_.emplace(session_, call, team_->membership(), binding_.blueprint(),
+                    StepId{context_, steps_ + 1}, Bytes(), true);
+    ++steps_;
+  }
+
+  template <class Finish>
+  bool finish(Finish until_done) {
+    Session::Call call(session_, operation_, steps_, Session::Call::Finishing{});
+    // Asking again about a step that failed must not look like success.
+    if (failed_) call.fail();
+    if (!is_started()) return true;
+    try {
+      if (!until_done(*flight_, call)) return false;
+    } catch (...) {
+      failed_ = session_.is_over();
+      flight_.reset();
+      throw;
+    }
+    flight_.reset();
+    return true;
+  }
+
+  std::shared_ptr<Team::State> team_;
+  Session& session_;
+  Binding binding_;
+  const char* operation_;
+  std::uint64_t context_;
+  std::uint64_t steps_ = 0;
+  std::optional<Flight> flight_;
+  bool failed_ = false;
+  int exceptions_at_start_ = std::uncaught_exceptions();
+};
+
+namespace {
+
+Plan::State& live(const std::unique_ptr<Plan::State>& state) {
+  if (!state) throw Error(Code::invalid_argument, "this plan has been moved from");
+  return *state;
+}
+
+}  // namespace
+
+Plan Team::plan(const Exchange& exchange) const {
+  return Plan(std::make_unique<Plan::State>(state_, exchange));
+}
+
+Plan::Plan(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Plan::Plan(Plan&& other) noexcept = default;
+
+Plan& Plan::operator=(Plan&& other) noexcept {
+  Plan replaced(std::move(other));
+  std::swap(state_, replaced.state_);
+  return *this;
+}
+
+Plan::~Plan() {
+  if (state_ && !state_->is_forked()) state_->retire();
+}
+
+void Plan::release() { live(state_).release(); }
+void Plan::start() { live(state_).start(); }
+bool Plan::test() { return live(state_).test(); }
+void Plan::wait() { live(state_).wait(); }
+
+}  // namespace landfall

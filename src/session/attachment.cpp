@@ -1,0 +1,105 @@
+#include "session/attachment.hpp"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include "base/clock.hpp"
+#include "session/engine_start.hpp"
+#include "settings/units.hpp"
+#include "shm/handover.hpp"
+
+namespace landfall {
+namespace {
+
+/// Address space only: nothing is reserved until it is used.
+std::uint64_t private_area_bytes(const Census& census) {
+  return std::max<std::uint64_t>(std::uint64_t{8} << 30, 2 * total_memory() / census.machine_ranks);
+}
+
+void check_heaps_fit(const Census& census) {
+  const std::uint64_t available = available_memory();
+  if (census.heap_bytes <= available / census.machine_ranks) return;
+  throw Error(
+      Code::startup,
+      fmt::format("{} heaps of {} do not fit in this machine's {} MiB of free memory: lower --heap",
+                  census.machine_ranks, format_size(census.heap_bytes), available >> 20));
+}
+
+/// Runs `work` on every rank, and returns what each gave, or throws the first failure on all.
+template <class Work>
+std::vector<std::string> on_all_ranks(Bootstrap& bootstrap, const Census& census, Work work) {
+  constexpr char kFailed = '!';
+  std::string mine;
+  try {
+    mine = work();
+    if (!mine.empty()) mine.insert(0, 1, '=');
+  } catch (const Error& error) {
+    mine = kFailed + std::string(error.what());
+  }
+  std::vector<std::string> all = bootstrap.allgather(mine);
+  for (int rank = 0; rank < std::ssize(all); ++rank) {
+    const bool failed = all[rank].starts_with(kFailed);
+    all[rank].erase(0, 1);
+    if (!failed) continue;
+    const int node = census.places[rank].node;
+    throw Error(Code::startup, fmt::format("rank {} on node {}: {}", rank, node, all[rank]), 0,
+                rank, node);
+  }
+  return all;
+}
+
+void connect(Attachment& attachment, std::uint64_t listener, Place place, Duration patience) {
+  const Fd connection = connect_locally(listener);
+  if (!peer_is_same_user(connection))
+    throw Error(Code::startup, "the engine belongs to another user");
+  send_parcel(connection, std::to_string(place.local),
+              {attachment.memory->file().get(), own_pidfd().get()});
+  Parcel answer = receive_parcel(connection, clock_now() + patience);
+  if (answer.fds.size() != 4) {
+    throw Error(Code::startup,
+                answer.text.empty() ? fmt::format("the engine of node {} did not start", place.node)
+                                    : answer.text,
+                0, -1, place.node);
+  }
+  attachment.segment = std::make_unique<Segment>(answer.fds[0]);
+  attachment.engine = std::move(answer.fds[1]);
+  attachment.doorbells = std::make_unique<Doorbells>(attachment.segment->board());
+  const int lane = attachment.segment->config().job.lane_of_local(place.local);
+  attachment.doorbells->event(kControl) = std::move(answer.fds[2]);
+  attachment.doorbells->event(lane) = std::move(answer.fds[3]);
+}
+
+}  // namespace
+
+Attachment attach(Bootstrap& bootstrap, const Settings& settings,
+                  std::uint64_t default_heap_bytes) {
+  checked(sodium_init(), "start libsodium");
+  const Census census = take_census(bootstrap, settings, default_heap_bytes);
+  const Place place = census.places[bootstrap.rank()];
+
+  // The memory is judged before any rank takes its share.
+  std::optional<EngineStart> engine;
+  const std::vector<std::string> answers = on_all_ranks(bootstrap, census, [&] {
+    if (place.local != 0) return std::string();
+    check_heaps_fit(census);
+    const Announcement& mine = engine.emplace(settings, census).announcement();
+    return std::string(reinterpret_cast<const char*>(&mine), sizeof mine);
+  });
+  std::vector<Announcement> nodes;
+  for (const int leader : census.leaders) {
+    Bytes bytes = std::as_bytes(std::span(answers[leader]));
+    nodes.push_back(take<Announcement>(bytes).value());
+  }
+
+  Attachment attachment;
+  on_all_ranks(bootstrap, census, [&] {
+    attachment.memory = std::make_unique<Memory>(census.heap_bytes, private_area_bytes(census));
+    return std::string();
+  });
+  if (engine) engine->spawn(place.node, nodes);
+  engine.reset();
+  connect(attachment, nodes[place.node].listener, place, settings.startup_timeout);
+  return attachment;
+}
+
+}  // namespace landfall

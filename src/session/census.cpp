@@ -1,0 +1,153 @@
+#include "session/census.hpp"
+
+#include <fmt/format.h>
+#include <sodium.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+
+#include "session/memory.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr std::uint64_t kDefaultHeapBytes = 64 << 20;
+constexpr int kMostDefaultLanes = 8;
+
+/// What each rank tells all others. Its usable cores follow, without trailing zeroes.
+struct Identity {
+  std::uint64_t machine;
+  std::uint64_t host;  ///< The machine and its network namespace.
+  std::uint64_t node;
+  std::uint64_t memory_bytes;
+  std::uint64_t heap_bytes;
+  std::uint64_t lanes;
+};
+
+struct Machine {
+  int ranks = 0;
+  std::vector<int> nodes;
+  cpu_set_t cpus = {};
+};
+
+std::uint64_t fingerprint(const std::string& text) {
+  std::array<std::uint64_t, 2> hash{};
+  crypto_generichash(reinterpret_cast<unsigned char*>(hash.data()), sizeof hash,
+                     reinterpret_cast<const unsigned char*>(text.data()), text.size(), nullptr, 0);
+  return hash[0];
+}
+
+cpu_set_t usable_cpus(const Settings& settings) {
+  cpu_set_t cpus{};
+  for (const int cpu : settings.engine_cpus) CPU_SET(cpu, &cpus);
+  if (settings.engine_cpus.empty())
+    checked(sched_getaffinity(0, sizeof cpus, &cpus), "list the cores");
+  return cpus;
+}
+
+std::string introduce(const Settings& settings, std::uint64_t default_heap_bytes) {
+  // Clones of a running virtual machine share their boot id.
+  std::string boot;
+  std::array<char, 256> name{};
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  gethostname(name.data(), name.size() - 1);
+  struct stat network {};
+  checked(stat("/proc/self/ns/net", &network), "identify the network namespace");
+
+  const std::uint64_t machine = fingerprint(boot + name.data());
+  const std::uint64_t host = hash_of(machine, network.st_ino);
+  const Identity identity{machine,
+                          host,
+                          hash_of(host, settings.node),
+                          total_memory(),
+                          settings.heap_bytes != 0 ? settings.heap_bytes : default_heap_bytes,
+                          static_cast<std::uint64_t>(settings.lanes)};
+  const cpu_set_t cpus = usable_cpus(settings);
+  std::string bytes(reinterpret_cast<const char*>(&cpus), sizeof cpus);
+  bytes.erase(bytes.find_last_not_of('\0') + 1);
+  return std::string(reinterpret_cast<const char*>(&identity), sizeof identity) + bytes;
+}
+
+Identity read_identity(const std::string& answer, std::map<std::uint64_t, Machine>& machines) {
+  Bytes bytes = std::as_bytes(std::span(answer));
+  const std::optional<Identity> identity = take<Identity>(bytes);
+  cpu_set_t cpus{};
+  if (!identity || bytes.size() > sizeof cpus) {
+    throw Error(Code::startup, "the ranks run different versions of Landfall");
+  }
+  std::memcpy(&cpus, bytes.data(), bytes.size());
+  Machine& machine = machines[identity->machine];
+  CPU_OR(&machine.cpus, &machine.cpus, &cpus);
+  ++machine.ranks;
+  return *identity;
+}
+
+void check_limit(std::size_t count, int limit, const char* what) {
+  if (count <= static_cast<std::size_t>(limit)) return;
+  throw Error(Code::startup,
+              fmt::format("the job has {} {}, and the limit is {}", count, what, limit));
+}
+
+/// The engine never takes one rank's binding. If the ranks fill their cores it shares those with
+/// them; otherwise it may use any.
+cpu_set_t engine_cpus(const Settings& settings, const Machine& machine) {
+  if (!settings.engine_cpus.empty()) return usable_cpus(settings);
+  cpu_set_t cpus = machine.cpus;
+  if (machine.ranks != CPU_COUNT(&cpus) && machine.ranks * 2 != CPU_COUNT(&cpus)) return cpus;
+  for (int cpu = 0; cpu < sysconf(_SC_NPROCESSORS_CONF); ++cpu) CPU_SET(cpu, &cpus);
+  return cpus;
+}
+
+}  // namespace
+
+Census take_census(Bootstrap& bootstrap, const Settings& settings,
+                   std::uint64_t default_heap_bytes) {
+  check_limit(bootstrap.size(), kMaxRanks, "ranks");
+  Census census;
+  std::vector<Identity> identities;
+  std::map<std::uint64_t, Machine> machines;
+  std::map<std::uint64_t, int> node_numbers;
+  std::vector<int> node_sizes;
+  for (const std::string& answer : bootstrap.allgather(introduce(settings, default_heap_bytes))) {
+    const Identity& identity = identities.emplace_back(read_identity(answer, machines));
+    const auto [entry, is_new] = node_numbers.try_emplace(identity.node, node_sizes.size());
+    const int node = entry->second;
+    if (is_new) {
+      census.leaders.push_back(static_cast<int>(census.places.size()));
+      machines[identity.machine].nodes.push_back(node);
+      node_sizes.push_back(0);
+    }
+    census.places.push_back(
+        {static_cast<std::uint16_t>(node), static_cast<std::uint16_t>(node_sizes[node]++)});
+    census.spans_hosts |= identity.host != identities[0].host;
+  }
+  check_limit(node_sizes.size(), kMaxNodes, "nodes");
+  check_limit(std::ranges::max(node_sizes), kMaxRanksPerNode, "ranks on one node");
+
+  // What nobody has set is the most that suits every machine.
+  std::uint64_t heap_bytes = kDefaultHeapBytes;
+  int lanes = std::min(kMostDefaultLanes, std::ranges::max(node_sizes));
+  for (const Identity& identity : identities) {
+    const Machine& machine = machines[identity.machine];
+    heap_bytes = std::min(heap_bytes, identity.memory_bytes / 4 / machine.ranks >> 20 << 20);
+    lanes = std::min(lanes, std::max<int>(1, CPU_COUNT(&machine.cpus) / machine.nodes.size()));
+    census.heap_bytes = std::max(census.heap_bytes, identity.heap_bytes);
+    census.lanes = std::max(census.lanes, static_cast<int>(identity.lanes));
+  }
+  if (census.heap_bytes == 0) census.heap_bytes = heap_bytes;
+  if (census.lanes == 0) census.lanes = lanes;
+
+  const int node = census.places[bootstrap.rank()].node;
+  const Machine& machine = machines[identities[bootstrap.rank()].machine];
+  census.local_ranks = node_sizes[node];
+  census.machine_ranks = machine.ranks;
+  census.machine_nodes = static_cast<int>(machine.nodes.size());
+  census.machine_index =
+      static_cast<int>(std::ranges::find(machine.nodes, node) - machine.nodes.begin());
+  census.engine_cpus = engine_cpus(settings, machine);
+  return census;
+}
+
+}  // namespace landfall

@@ -1,0 +1,77 @@
+#include "session/companion.hpp"
+
+#include <fmt/format.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "base/clock.hpp"
+#include "shm/handover.hpp"
+
+namespace landfall {
+
+Companion::Companion(const Attachment& attachment, Port& port, std::function<void()> cast_votes)
+    : attachment_(attachment),
+      board_(attachment.segment->board()),
+      port_(port),
+      cast_votes_(std::move(cast_votes)),
+      engine_pulse_(clock_now()) {
+  // The program's signals are for the program's threads.
+  sigset_t all{};
+  sigset_t before{};
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  thread_ = std::thread([this] { run(); });
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+Companion::~Companion() {
+  stopping_ = true;
+  port_.library_bell.ring();
+  thread_.join();
+}
+
+void Companion::run() {
+  std::uint32_t handled = 0;
+  for (Time next_beat; !is_over();) {
+    const std::uint32_t rings = port_.library_bell.rings();
+    if (stopping_) return;
+    if (std::exchange(handled, rings) != rings) cast_votes_();
+    const Time now = clock_now();
+    if (now >= next_beat) {
+      next_beat = now + kBeatPeriod;
+      ++port_.beat;
+      watch_engine(now);
+    }
+    port_.library_bell.wait(rings, next_beat - now);
+  }
+}
+
+void Companion::watch_engine(Time now) {
+  const Fd& engine = attachment_.engine;
+  Loss loss = wait_readable(engine, now) ? Loss::died : Loss::none;
+  const Duration silence = engine_pulse_.look(board_.beat.load(), now);
+  if (loss == Loss::none && silence >= attachment_.segment->config().job.silence) {
+    // It could wake at any moment and finish a copy, so it must be gone before the rank is told.
+    syscall(SYS_pidfd_send_signal, engine.get(), SIGKILL, nullptr, 0);
+    wait_readable(engine, now + std::chrono::hours(24));
+    loss = Loss::paused;
+  }
+  if (loss == Loss::none) return;
+  lost_ = loss;
+  port_.caller_bell.ring();
+}
+
+std::optional<Cause> Companion::failure() const {
+  const Loss loss = lost_.load();
+  const Board::Ending ending = board_.ending.load();
+  if (ending == Board::Ending::failed) return board_.cause;
+  if (ending == Board::Ending::left || loss == Loss::none) return std::nullopt;
+  const int node = attachment_.segment->config().node;
+  const char* fate = loss == Loss::died ? "died, or was ended after a long pause"
+                                        : "was paused beyond the silence limit";
+  return Cause{Code::engine_lost, -1, node,
+               to_text(fmt::format("the engine of node {} {}", node, fate))};
+}
+
+}  // namespace landfall

@@ -1,0 +1,136 @@
+#include "session/engine_start.hpp"
+
+#include <arpa/inet.h>
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sodium.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "settings/interface.hpp"
+#include "shm/handover.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr std::uint64_t kWantedSocketBuffer = 4 << 20;
+constexpr Duration kJoinLimit = std::chrono::seconds(20);
+
+std::string engine_path() {
+  Dl_info library{};
+  dladdr(reinterpret_cast<const void*>(&engine_path), &library);
+  std::error_code ignored;  // Starting it will fail with a better message.
+  return std::filesystem::canonical(library.dli_fname, ignored).parent_path() /
+         "landfall/landfall-engine";
+}
+
+/// Gives the engine `fds` from kSegmentFd on, stderr, and no other descriptor.
+void start_process(const std::vector<int>& fds) {
+  posix_spawn_file_actions_t actions{};
+  posix_spawn_file_actions_init(&actions);
+  const int end = kSegmentFd + static_cast<int>(fds.size());
+  std::vector<Fd> out_of_the_way;
+  for (const int fd : fds) {
+    out_of_the_way.emplace_back(checked(fcntl(fd, F_DUPFD_CLOEXEC, end), "copy a descriptor"));
+    posix_spawn_file_actions_adddup2(&actions, out_of_the_way.back().get(),
+                                     kSegmentFd + static_cast<int>(out_of_the_way.size()) - 1);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, end);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
+
+  std::string path = engine_path();
+  std::string version = LANDFALL_VERSION;
+  const std::array<char*, 3> arguments = {path.data(), version.data(), nullptr};
+  pid_t child = 0;
+  const int error = posix_spawn(&child, path.c_str(), &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  errno = error;
+  checked(-error, "start " + path);
+  TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));  // It forks, and the parent exits at once.
+}
+
+}  // namespace
+
+EngineStart::EngineStart(const Settings& settings, const Census& census)
+    : settings_(settings), census_(census) {
+  const Interface interface = choose_interface(settings.interface, census.spans_hosts);
+  if (settings.mtu > interface.mtu || interface.mtu < 1280) {
+    throw Error(Code::startup,
+                fmt::format("interface {} has an MTU of {}, too small for datagrams of {}",
+                            interface.name, interface.mtu, std::max(settings.mtu, 1280)));
+  }
+  announcement_.mtu = settings.mtu != 0 ? settings.mtu : std::min(interface.mtu, 65535);
+  announcement_.endpoint.address = interface.address;
+  announcement_.radix = settings.radix;
+  announcement_.silence = settings.silence;
+  randombytes_buf(&announcement_.key, sizeof announcement_.key);
+  randombytes_buf(&announcement_.listener, sizeof announcement_.listener);
+  listener_ = listen_locally(announcement_.listener);
+
+  const int first_port = settings.port + census.machine_index * (census.lanes + 1);
+  for (int i = 0; i <= census.lanes; ++i) {
+    announcement_.endpoint.ports[i == 0 ? kControl : i - 1] =
+        bind_socket(settings.port == 0 ? 0 : first_port + i);
+  }
+}
+
+std::uint16_t EngineStart::bind_socket(int port) {
+  if (port > 65535)
+    throw Error(Code::startup, "the engines' ports would pass 65535: lower LANDFALL_PORT");
+  const int fd = checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "create a UDP socket");
+  sockets_.emplace_back(fd);
+  const std::uint64_t wanted =
+      settings_.socket_buffer_bytes != 0 ? settings_.socket_buffer_bytes : kWantedSocketBuffer;
+  const int buffer = static_cast<int>(std::min<std::uint64_t>(wanted, 1 << 29));
+  for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
+    checked(setsockopt(fd, SOL_SOCKET, option, &buffer, sizeof buffer), "size a socket's buffer");
+  }
+  sockaddr_in address{AF_INET, htons(port), {announcement_.endpoint.address}, {}};
+  socklen_t size = sizeof address;
+  checked(bind(fd, reinterpret_cast<sockaddr*>(&address), size),
+          fmt::format("bind UDP port {}", port));
+  checked(getsockname(fd, reinterpret_cast<sockaddr*>(&address), &size), "read a socket's port");
+  return address.sin_port;
+}
+
+void EngineStart::spawn(int node, const std::vector<Announcement>& nodes) {
+  const Fd segment = Segment::create(census_.local_ranks);
+  configure(Segment(segment).config(), node, nodes);
+  std::vector<int> fds = {segment.get(), listener_.get()};
+  for (const Fd& each : sockets_) fds.push_back(each.get());
+  start_process(fds);
+}
+
+void EngineStart::configure(EngineConfig& config, int node,
+                            const std::vector<Announcement>& nodes) const {
+  JobMap& job = config.job;
+  job.key = nodes[0].key;
+  job.ranks = static_cast<int>(census_.places.size());
+  job.nodes = static_cast<int>(nodes.size());
+  job.lanes = census_.lanes;
+  job.radix = nodes[0].radix;
+  job.mtu = std::ranges::min(nodes, {}, &Announcement::mtu).mtu;
+  job.heap_bytes = census_.heap_bytes;
+  job.silence = std::ranges::max(nodes, {}, &Announcement::silence).silence;
+  job.join_limit = std::max(job.silence, std::min(kJoinLimit, settings_.startup_timeout));
+  std::ranges::copy(census_.places, job.places.begin());
+  std::ranges::transform(nodes, config.endpoints.begin(), &Announcement::endpoint);
+
+  config.node = node;
+  config.local_ranks = census_.local_ranks;
+  config.network = settings_.network;
+  config.seed = settings_.seed;
+  config.offload = settings_.offload;
+  config.loopback = ntohl(announcement_.endpoint.address) >> 24 == IN_LOOPBACKNET;
+  config.cpus = census_.engine_cpus;
+  config.spins = census_.machine_ranks <= CPU_COUNT(&config.cpus) && CPU_COUNT(&config.cpus) > 2;
+  config.machine_nodes = census_.machine_nodes;
+  config.machine_index = census_.machine_index;
+}
+
+}  // namespace landfall

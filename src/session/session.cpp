@@ -1,0 +1,150 @@
+#include "session/session.hpp"
+
+#include <fmt/format.h>
+#include <pthread.h>
+
+#include "shm/handover.hpp"
+
+namespace landfall {
+namespace {
+
+long tune(const char* name, long fallback) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::atol(text) : fallback;
+}
+const Duration kSpin = std::chrono::microseconds(tune("T_RSPIN", 500));
+constexpr Duration kHookPeriod = std::chrono::milliseconds(4);
+
+std::atomic<unsigned> forks;
+
+unsigned count_forks() {
+  static const int kRegistered = pthread_atfork(nullptr, nullptr, [] { ++forks; });
+  static_cast<void>(kRegistered);
+  return forks.load();
+}
+
+}  // namespace
+
+std::shared_ptr<Session> Session::start(std::unique_ptr<Bootstrap> bootstrap,
+                                        std::uint64_t default_heap_bytes) {
+  try {
+    const Settings settings = settings_from_environment();
+    // A forked child has no library thread to join, and may have copied a lock that was held.
+    std::shared_ptr<Session> session(new Session(bootstrap, settings, default_heap_bytes),
+                                     [](Session* ended) {
+                                       if (!ended->is_forked()) delete ended;
+                                     });
+    static std::once_flag announced;
+    if (session->rank() != 0) return session;
+    std::call_once(announced, [&] {
+      const JobMap& job = session->job();
+      fmt::print(stderr, "landfall: {} rank{} on {} node{}, network profile {}\n", job.ranks,
+                 job.ranks == 1 ? "" : "s", job.nodes, job.nodes == 1 ? "" : "s",
+                 settings.network_name);
+    });
+    return session;
+  } catch (const Error& error) {
+    if (bootstrap) bootstrap->report(error);
+    throw;
+  }
+}
+
+Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings,
+                 std::uint64_t default_heap_bytes)
+    : rank_(bootstrap->rank()),
+      fork_count_(count_forks()),
+      timeline_(settings.timeline, rank_),
+      attachment_(attach(*bootstrap, settings, default_heap_bytes)),
+      bootstrap_(std::move(bootstrap)),
+      port_(attachment_.segment->port(job().places[rank_].local)),
+      one_sided_(job(), rank_, port_, *attachment_.doorbells),
+      steps_(job(), rank_, port_, *attachment_.doorbells),
+      companion_(attachment_, port_, [this] {
+        const std::scoped_lock lock(mutex_);
+        steps_.cast_votes(clock_now());
+      }) {}
+
+bool Session::is_forked() const { return forks.load() != fork_count_; }
+
+void Session::check_not_forked() const {
+  if (is_forked())
+    throw Error(Code::invalid_argument, "a forked child cannot use its parent's job");
+}
+
+void Session::set_waiting_hook(std::function<void()> hook) {
+  const std::scoped_lock lock(mutex_);
+  waiting_hook_ = std::move(hook);
+}
+
+void Session::await_engine_exit() const {
+  wait_readable(attachment_.engine, clock_now() + job().silence);
+}
+
+void Session::progress() {
+  one_sided_.reap();
+  if (steps_.has_started_step()) steps_.cast_votes(clock_now());
+}
+
+Session::Call::Call(Session& session, const char* operation, std::uint64_t step)
+    : Call(session, operation, step, Finishing{}) {
+  if (session.is_over()) fail();
+}
+
+Session::Call::Call(Session& session, const char* operation, std::uint64_t step, Finishing)
+    : session_(session), operation_(operation), step_(step) {
+  session.check_not_forked();
+  lock_ = std::unique_lock(session.mutex_);
+}
+
+void Session::Call::sleep(std::uint32_t rings, Time now) {
+  const std::function<void()> hook = session_.waiting_hook_;
+  lock_.unlock();
+  if (session_.attachment_.segment->config().spins) {
+    while (bell().rings() == rings && clock_now() - now < kSpin) sched_yield();
+  }
+  if (bell().rings() == rings) bell().wait(rings, hook ? kHookPeriod : kBeatPeriod);
+  try {
+    if (hook && bell().rings() == rings) hook();
+  } catch (...) {
+    lock_.lock();
+    abort("the hook of while_waiting threw");  // The engine still holds this call's buffers.
+    throw;
+  }
+  lock_.lock();
+}
+
+void Session::Call::abort(std::string_view reason) {
+  Port& port = session_.port_;
+  if (port.state.load() != RankState::aborted) {
+    port.abort_reason = to_text(reason);
+    port.state.store(RankState::aborted);
+    session_.attachment_.doorbells->wake_thread(kControl);
+  }
+  await_end();
+}
+
+void Session::Call::await_end() {
+  lock_.unlock();
+  for (std::uint32_t rings = bell().rings(); !session_.is_over(); rings = bell().rings()) {
+    bell().wait(rings, kBeatPeriod);
+  }
+  lock_.lock();
+}
+
+void Session::Call::report() const {
+  const std::optional<Cause> cause = session_.companion_.failure();
+  if (!cause || session_.reported_.exchange(true)) return;
+  session_.timeline_.flush();
+  session_.bootstrap_->report(
+      Error(cause->code, cause->message.data(), step_, cause->rank, cause->node));
+}
+
+void Session::Call::fail() const {
+  const std::optional<Cause> cause = session_.companion_.failure();
+  if (!cause) throw Error(Code::invalid_argument, "this rank has left the job");
+  report();
+  const std::string where = step_ == 0 ? "" : fmt::format("{} step {} failed: ", operation_, step_);
+  throw Error(cause->code, where + cause->message.data(), step_, cause->rank, cause->node);
+}
+
+}  // namespace landfall
