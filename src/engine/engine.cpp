@@ -14,10 +14,7 @@
 namespace landfall {
 namespace {
 
-long tune(const char* name, long fallback) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atol(text) : fallback;
-}
+constexpr Duration kSpin = std::chrono::microseconds(200);
 
 /// A lane alternates reading and sending. The control thread reads all that has come before it
 /// decides anything, so that after a pause it sees an alarm before it acts on stale votes.
@@ -69,24 +66,15 @@ class Engine {
   }
 
   Driver driver(int thread, int most_reads) {
-    const Duration spin = std::chrono::microseconds(
-        tune(thread == kControl ? "T_CSPIN" : "T_LSPIN", config_.spins ? 200 : 0));
+    const Duration spin = config_.spins ? kSpin : Duration{};
     return {*sockets_[thread], doorbells_.event(thread), segment_.board().threads[thread], spin,
             most_reads};
   }
 
   void run_lane(const Node& node, int index) {
     prctl(PR_SET_NAME, fmt::format("lane-{}", index).c_str());
-    if (tune("T_PIN", 0) != 0) {
-      cpu_set_t one{};
-      const int total = config_.machine_nodes * config_.job.lanes;
-      CPU_SET(
-          (config_.machine_index * config_.job.lanes + index) * CPU_COUNT(&config_.cpus) / total,
-          &one);
-      sched_setaffinity(0, sizeof one, &one);
-    }
     Lane lane(node, index, uplink_, {.buffer_bytes = sockets_[index]->capacity()});
-    driver(index, tune("T_READS", kLaneReads)).run(lane);
+    driver(index, kLaneReads).run(lane);
   }
 
   void run_control(const Node& node) {

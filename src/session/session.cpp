@@ -8,11 +8,7 @@
 namespace landfall {
 namespace {
 
-long tune(const char* name, long fallback) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atol(text) : fallback;
-}
-const Duration kSpin = std::chrono::microseconds(tune("T_RSPIN", 500));
+constexpr Duration kSpin = std::chrono::microseconds(500);
 constexpr Duration kHookPeriod = std::chrono::milliseconds(4);
 
 std::atomic<unsigned> forks;
