@@ -1,0 +1,36 @@
+find_package(CLI11 REQUIRED)
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+
+add_executable(fault-workload
+  workload/allreduce.cpp workload/area.cpp workload/collectives.cpp workload/history.cpp
+  workload/main.cpp workload/mix.cpp workload/one_sided.cpp workload/plans.cpp workload/rank.cpp
+  workload/second_thread.cpp workload/transfer.cpp)
+target_link_libraries(fault-workload PRIVATE landfall CLI11::CLI11 fmt::fmt
+                                             nlohmann_json::nlohmann_json)
+
+add_test(NAME faults.checker COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/test_checker.py)
+set_tests_properties(faults.checker PROPERTIES TIMEOUT 60 LABELS faults)
+
+function(add_fault_test name)
+  add_test(NAME faults.${name}
+           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/faults.py ${ARGN}
+                   --programs $<TARGET_FILE_DIR:fault-workload>)
+  set_tests_properties(faults.${name} PROPERTIES TIMEOUT 400 PROCESSORS 2 SKIP_RETURN_CODE 77
+                                                 LABELS faults)
+endfunction()
+
+# Every scenario once. Successive seeds hit the root, an inner node and a leaf in turn.
+execute_process(COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/faults.py list
+                OUTPUT_VARIABLE scenarios COMMAND_ERROR_IS_FATAL ANY)
+string(REGEX MATCHALL "[^\n]+" scenarios "${scenarios}")
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS driver/fatal.py driver/harmless.py)
+set(seed 0)
+foreach(scenario IN LISTS scenarios)
+  math(EXPR seed "${seed} + 1")
+  add_fault_test(${scenario} run ${scenario} --seed ${seed})
+endforeach()
+add_fault_test(soak soak --seconds 10)
+
+# Sanitizers hold on to freed memory, and make these crowds and heaps too costly.
+set_property(TEST faults.soak faults.large_offsets faults.crowd faults.incast faults.churn
+             APPEND PROPERTY LABELS no-sanitizer)

@@ -1,0 +1,1 @@
+"""Judges the histories of a run. Knows the promises, and nothing of the library."""

@@ -1,0 +1,97 @@
+"""P5 and P6: what one rank's result says about the others'."""
+
+from collections.abc import Iterator
+
+from checker.faults import ENGINE_FAULTS
+from checker.history import Rank
+from checker.run import Run, Step, Violation
+
+# Their value is not 0 if every member gets bytes from every member.
+DENSE_CALLS = {"alltoall", "allgather", "wait", "test"}
+
+
+def all_entered(run: Run) -> Iterator[Violation]:
+    for (sequence, _), step in run.steps.items():
+        successes = step.successes()
+        if not successes:
+            continue
+        winner, first = min(successes.items(), key=lambda item: item[1].end)
+        for member in run.members[sequence]:
+            entered = step.entered.get(member.rank)
+            if entered is None and member.wrapped and forgot(member, sequence, first.step):
+                continue
+            if entered is None or entered > first.end + run.skew:
+                yield Violation("P5", f"{first} succeeded on rank {winner} before {member} entered")
+
+
+def forgot(rank: Rank, sequence: int, number: int) -> bool:
+    """Whether the step is older than all that is left of its sequence in the rank's history."""
+    oldest = next((call for call in rank.calls if call.sequence == sequence), None)
+    return oldest is None or number <= oldest.step
+
+
+def all_alive(run: Run) -> Iterator[Violation]:
+    """A rank cannot vote until its blocks have come, so not before the last member entered."""
+    for fault in run.faults:
+        victims = {rank.rank for rank in run.ranks if fault.halts(rank)}
+        if fault.done is None or not victims:
+            continue
+        for step in run.steps.values():
+            if not victims & step.entered.keys():
+                continue
+            if max(step.entered.values()) <= fault.done + run.skew:
+                continue
+            # Waking many processes takes a while, and `until` is the end of that.
+            asleep_until = fault.at + fault.seconds - run.skew - 0.25
+            for rank, call in step.successes().items():
+                if call.name in DENSE_CALLS and call.value and call.end < asleep_until:
+                    yield Violation(
+                        "P5", f"{call} succeeded on rank {rank} without the vote of {victims}"
+                    )
+                    break
+
+
+def all_landed(run: Run) -> Iterator[Violation]:
+    for rank in run.ranks:
+        for remains in rank.events_of("remains"):
+            step = run.steps.get((remains["sequence"], remains["step"]), Step())
+            if not remains["whole"] and step.successes():
+                winner, call = next(iter(step.successes().items()))
+                yield Violation("P5", f"{call} succeeded on rank {winner}, but {rank} lacks blocks")
+
+
+def circle(run: Run, rank: Rank) -> tuple[str, int]:
+    """Ranks of one circle can hear each other, and so owe the same verdict."""
+    faults = [fault for fault in run.grave_faults if fault.deafens(rank)]
+    if any(fault.halts(rank) or fault.kind in ENGINE_FAULTS for fault in faults):
+        return "rank", rank.rank
+    return ("node", rank.node) if faults else ("job", 0)
+
+
+def same_verdict(run: Run) -> Iterator[Violation]:
+    circles = {rank.rank: circle(run, rank) for rank in run.ranks}
+    for step in run.steps.values():
+        failures = step.failures()
+        if not failures:
+            continue
+        losers = {circles[rank]: rank for rank in failures}
+        for rank, call in step.successes().items():
+            if circles[rank] in losers:
+                loser = losers[circles[rank]]
+                yield Violation("P6", f"{call} succeeded on rank {rank} and failed on rank {loser}")
+                break
+
+
+def same_step_number(run: Run) -> Iterator[Violation]:
+    """Errors from one step give one number, unless they give none."""
+    numbers: dict[tuple[int, int], int] = {}
+    for rank in run.ranks:
+        failed = {call.serial: call for call in rank.calls if call.failed and call.sequence}
+        for error in rank.events_of("error"):
+            call = failed.get(error["serial"])
+            # Forming a team, a plan or an allocation may take several steps.
+            if call is None or not error["step"] or call.name in ("split", "plan", "allocate"):
+                continue
+            number = numbers.setdefault((call.sequence, call.step), error["step"])
+            if number != error["step"]:
+                yield Violation("P6", f"{call} is step {error['step']} to {rank}, not {number}")

@@ -1,0 +1,96 @@
+"""The histories of one run, arranged for judging."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import NamedTuple
+
+from checker.faults import Fault
+from checker.history import Call, Rank
+
+ERROR_SECONDS = 5.0
+
+
+class Violation(NamedTuple):
+    promise: str
+    text: str
+
+    def __str__(self) -> str:
+        return f"{self.promise}: {self.text}"
+
+
+@dataclass
+class Step:
+    """One step of a team or plan, by rank."""
+
+    entered: dict[int, float] = field(default_factory=dict)
+    outcome: dict[int, Call] = field(default_factory=dict)
+
+    def successes(self) -> dict[int, Call]:
+        return {rank: call for rank, call in self.outcome.items() if call.succeeded}
+
+    def failures(self) -> dict[int, Call]:
+        return {rank: call for rank, call in self.outcome.items() if call.failed}
+
+
+@dataclass
+class Run:
+    ranks: list[Rank]
+    faults: list[Fault]
+    skew: float = 0.0  # How far apart any two clocks may be.
+
+    @cached_property
+    def by_number(self) -> dict[int, Rank]:
+        return {rank.rank: rank for rank in self.ranks}
+
+    @cached_property
+    def steps(self) -> dict[tuple[int, int], Step]:
+        steps: dict[tuple[int, int], Step] = defaultdict(Step)
+        for rank in self.ranks:
+            for call in rank.calls:
+                if call.sequence == 0:
+                    continue
+                step = steps[call.sequence, call.step]
+                if call.name not in ("wait", "test"):
+                    step.entered[rank.rank] = call.begin
+                if call.name != "start" or not call.succeeded:
+                    step.outcome[rank.rank] = call
+        return dict(steps)
+
+    @cached_property
+    def members(self) -> dict[int, list[Rank]]:
+        members = defaultdict(list)
+        for rank in self.ranks:
+            for event in rank.events_of("member"):
+                members[event["sequence"]].append(rank)
+        return members
+
+    @cached_property
+    def first_error(self) -> float | None:
+        return min((r.first_failure.end for r in self.ranks if r.first_failure), default=None)
+
+    @cached_property
+    def grave_faults(self) -> list[Fault]:
+        """Those that may have ended the job."""
+        last = max((rank.calls[-1].end for rank in self.ranks if rank.left), default=float("inf"))
+        return [f for f in self.faults if f.may_end_job and f.at < last + self.skew]
+
+    @cached_property
+    def doom(self) -> float | None:
+        """When the first fault began that the job did not, or must not, outlive."""
+
+        def fatal(fault: Fault) -> bool:
+            if self.first_error is None:
+                return fault.must_end_job
+            soon_after = self.first_error <= fault.at + fault.seconds + ERROR_SECONDS
+            return fault.must_end_job or soon_after
+
+        return min((fault.at for fault in self.grave_faults if fatal(fault)), default=None)
+
+    def survives(self, rank: Rank) -> bool:
+        return not any(f.halts(rank) and f.seconds == float("inf") for f in self.faults)
+
+    def awake_since_doom(self, rank: Rank) -> float:
+        """From when a survivor's 5 s are counted: a paused process cannot return an error."""
+        assert self.doom is not None
+        return max([self.doom, *(f.at + f.seconds for f in self.grave_faults if f.halts(rank))])

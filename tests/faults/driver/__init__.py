@@ -1,0 +1,1 @@
+"""Starts real jobs and injects faults from outside."""

@@ -1,0 +1,124 @@
+"""Scenarios in which every call must succeed."""
+
+import os
+from collections.abc import Callable
+from functools import partial
+from statistics import median
+
+from checker.run import Run
+from driver.trial import Trial
+
+SLOW_SECONDS = 240
+FAR_MS = 40
+
+
+def longest_step(run: Run) -> float:
+    """In seconds, from the last member's entry."""
+    steps = (step for step in run.steps.values() if step.entered and step.outcome)
+    return max(min(c.end for c in s.outcome.values()) - max(s.entered.values()) for s in steps)
+
+
+def use_defaults(trial: Trial, nodes: int, ranks_per_node: int, **workload: object) -> None:
+    setup = trial.setup
+    setup.nodes, setup.ranks_per_node, setup.profile = nodes, ranks_per_node, "jitter"
+    setup.environment, setup.namespaces = {}, False
+    setup.workload |= workload
+
+
+def no_fault(profile: str, trial: Trial) -> None:
+    trial.setup.profile = profile
+    trial.setup.workload["steps"] = 300
+    trial.start()
+    trial.finish(SLOW_SECONDS)
+
+
+def short_fault(kind: str, trial: Trial) -> None:
+    if kind == "cut":
+        trial.use_namespaces()
+    trial.start()
+    fault = trial.cut(kind, [trial.node]) if kind == "cut" else trial.hit(kind, trial.node)
+    trial.undo(fault, 2.0)
+    trial.finish_in_order()
+
+
+def slow_rank(act: str, seconds: int, trial: Trial) -> None:
+    trial.setup.workload |= {"act": act, "actor": trial.rank_on(trial.node), "after": 0.2}
+    trial.setup.workload |= {"lasting": seconds, "seconds": seconds + 1}
+    trial.start()
+    run = trial.finish(SLOW_SECONDS)
+    trial.demand(any(rank.events_of("act") for rank in run.ranks), "test", "the rank did not act")
+
+
+def crawl(trial: Trial) -> None:
+    """Each node sends 3 MiB at 4 Mbit/s."""
+    use_defaults(trial, 4, 2, mix="alltoall", block="256k", steps=1)
+    trial.setup.profile, trial.setup.heap = "rate=4Mbit", "32M"
+    trial.start()
+    seconds = longest_step(trial.finish(SLOW_SECONDS))
+    trial.notes.append(f"the longest step took {seconds:.1f} s")
+    trial.demand(seconds > 5, "test", "no step crawled")
+
+
+def crowd(trial: Trial) -> None:
+    use_defaults(trial, 8, 4, seconds=5)
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, trial.random.sample(cores, min(2, len(cores))))
+    trial.start()
+    trial.finish(SLOW_SECONDS)
+
+
+def incast(trial: Trial) -> None:
+    use_defaults(trial, 32, 1, mix="gather", block="128k", steps=60)
+    trial.setup.heap = "32M"
+    trial.setup.environment = {"LANDFALL_SOCKET_BUFFER": "212992", "LANDFALL_LANES": "1"}
+    trial.start()
+    trial.finish(SLOW_SECONDS)
+
+
+def churn(trial: Trial) -> None:
+    use_defaults(trial, 3, 2, mix="jobs", steps=500)
+    trial.setup.profile, trial.setup.heap = "loss=5%,duplicate=1%,jitter=200us", "1M"
+    trial.start()
+    trial.finish(SLOW_SECONDS)
+
+
+def large_offsets(trial: Trial) -> None:
+    use_defaults(trial, 2, 1, lead="4100M", steps=1000)
+    trial.setup.heap = "4120M"
+    trial.start()
+    trial.finish(SLOW_SECONDS)
+
+
+def far_target(trial: Trial) -> None:
+    """A flush that waited for the far node could not end before its delay had passed."""
+    trial.use_namespaces()
+    trial.setup.nodes, trial.setup.ranks_per_node, trial.setup.profile = 4, 2, "jitter"
+    trial.setup.node_profiles = {3: f"delay={FAR_MS}ms"}
+    trial.setup.workload |= {"mix": "far", "steps": 30}
+    trial.start()
+    calls = [call for rank in trial.finish(SLOW_SECONDS).ranks for call in rank.calls]
+    near, far = (
+        1000 * median(call.end - call.begin for call in calls if call.name == name)
+        for name in ("flush_near", "flush_far")
+    )
+    trial.notes.append(f"median {near:.2f} ms to a near target, then {far:.0f} ms to the far one")
+    trial.demand(near + far >= FAR_MS, "test", "the far node was not far")
+    trial.demand(near < FAR_MS, "P3", "fences and flushes to a near target waited for a far one")
+
+
+SCENARIOS: dict[str, Callable[[Trial], None]] = {
+    **{f"load_{name}": partial(no_fault, name) for name in ("jitter", "congested", "hostile")},
+    "pause_rank_2s": partial(short_fault, "stop_rank"),
+    "pause_engine_2s": partial(short_fault, "stop_engine"),
+    "pause_node_2s": partial(short_fault, "stop_node"),
+    "cut_2s": partial(short_fault, "cut"),
+    "compute_12s": partial(slow_rank, "compute", 12),
+    "read_1s": partial(slow_rank, "read", 1),
+    "fork": partial(slow_rank, "fork", 1),
+    "crawl": crawl,
+    "crowd": crowd,
+    "incast": incast,
+    "churn": churn,
+    "large_offsets": large_offsets,
+    "far_target": far_target,
+}

@@ -1,0 +1,117 @@
+"""One running job of the workload."""
+
+import os
+import secrets
+import signal
+import subprocess
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from checker.history import Event, read_events
+from driver import network, processes
+
+RENDEZVOUS_PORT = 7400
+ENGINE_PORT = 7500
+
+
+@dataclass
+class Setup:
+    nodes: int
+    ranks_per_node: int
+    seed: int
+    profile: str = "jitter"
+    node_profiles: dict[int, str] = field(default_factory=dict)
+    # Each node gets a network namespace and a launcher of its own. Otherwise: one on loopback.
+    namespaces: bool = False
+    mtu: int = 1500
+    split_trains: bool = False
+    heap: str = "16M"
+    environment: dict[str, str] = field(default_factory=dict)
+    workload: dict[str, object] = field(default_factory=dict)
+
+    @property
+    def ranks(self) -> int:
+        return self.nodes * self.ranks_per_node
+
+
+class Job:
+    def __init__(self, setup: Setup, programs: Path, folder: Path) -> None:
+        self.setup = setup
+        self.programs = programs
+        self.folder = folder
+        self.logs = folder / "logs"
+        self.token = secrets.token_hex(16)
+        self.launchers: list[subprocess.Popen[bytes]] = []
+        self.starts: dict[int, Event] = {}
+        self.engines: dict[int, int] = {}
+        self.logs.mkdir(parents=True)
+
+    def start(self) -> None:
+        if not self.setup.namespaces:
+            return self.launch([], [], 0)
+        for node in range(self.setup.nodes):
+            self.start_node(node)
+
+    def start_node(self, node: int) -> None:
+        rendezvous = f"{network.address(0)}:{RENDEZVOUS_PORT}"
+        self.start_on(node, ["--node-rank", str(node), "--rendezvous", rendezvous])
+
+    def start_on(self, node: int, options: list[str]) -> None:
+        link = ["--interface", network.INTERFACE, "--port", str(ENGINE_PORT)]
+        self.launch(network.inside(node), options + link, node)
+
+    def launch(self, prefix: list[str], options: list[str], node: int) -> None:
+        setup = self.setup
+        command = [*prefix, str(self.programs / "landfall"), "run", *options]
+        command += ["--nodes", str(setup.nodes), "--ranks-per-node", str(setup.ranks_per_node)]
+        command += ["--network", setup.node_profiles.get(node, setup.profile)]
+        command += ["--seed", str(setup.seed), "--heap", setup.heap]
+        command += ["--", str(self.programs / "fault-workload"), "--logs", str(self.logs)]
+        for name, value in ({"seed": setup.seed} | setup.workload).items():
+            command += [f"--{name}", str(value)]
+        with open(self.folder / "output.txt", "ab") as output:
+            self.launchers.append(
+                subprocess.Popen(
+                    command,
+                    stdin=subprocess.DEVNULL,
+                    stdout=output,
+                    stderr=output,
+                    env=os.environ | setup.environment | {"LANDFALL_TOKEN": self.token},
+                    preexec_fn=processes.die_with_parent,
+                )
+            )
+
+    def await_load(self, seconds: float) -> bool:
+        """Returns whether every rank got to its main loop."""
+        processes.wait_for(lambda: self.all_running() or self.ended(), seconds)
+        for pid in processes.descendants(os.getpid()):
+            if processes.read(pid, "comm").strip() == "landfall-engine":
+                for variable in processes.read(pid, "environ").split("\0"):
+                    if variable.startswith("LANDFALL_NODE="):
+                        self.engines[int(variable.partition("=")[2])] = pid
+        return self.all_running()
+
+    def all_running(self) -> bool:
+        for rank in range(len(self.starts), self.setup.ranks):
+            path = self.logs / f"{rank}.events"
+            events = read_events(path) if path.exists() else []
+            if not any(event["event"] == "running" for event in events):
+                return False
+            self.starts[rank] = events[0]
+        return True
+
+    def rank_pid(self, rank: int) -> int:
+        return int(self.starts[rank]["pid"])
+
+    def node_pids(self, node: int) -> list[int]:
+        if self.setup.namespaces:
+            launcher = self.launchers[node].pid
+            return [*processes.descendants(launcher), launcher]
+        ranks = [start["pid"] for start in self.starts.values() if start["node"] == node]
+        return [self.engines[node], *ranks]
+
+    def ask_to_finish(self) -> None:
+        self.launchers[0].send_signal(signal.SIGUSR1)
+
+    def ended(self) -> bool:
+        return all(launcher.poll() is not None for launcher in self.launchers)

@@ -1,0 +1,75 @@
+"""A network namespace for each node, on one bridge that drops what it is told to.
+
+The drops are silent, as in a switch: a sender gets no error. All of it lives inside a user
+namespace of its own, so it needs no privilege and vanishes with the run.
+"""
+
+import os
+import subprocess
+
+SANDBOX = ["unshare", "--map-root-user", "--net", "--mount"]
+INTERFACE = "eth0"
+LARGE_PACKET_BYTES = 1000
+
+
+def tool(*command: str, script: str = "") -> None:
+    environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
+    subprocess.run(command, input=script, text=True, check=True, env=environment)
+
+
+def sandbox_refusal() -> str:
+    """Why this machine allows no sandbox, or nothing if it does."""
+    command = [*SANDBOX, "mount", "-t", "tmpfs", "tmpfs", "/run"]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    return result.stderr.strip() if result.returncode else ""
+
+
+def address(node: int) -> str:
+    return f"10.0.{node // 250}.{node % 250 + 1}"
+
+
+def inside(node: int) -> list[str]:
+    """The prefix of a command that runs on the node."""
+    return ["nsenter", f"--net=/run/netns/n{node}"]
+
+
+def build(nodes: int, mtu: int, split_trains: bool) -> None:
+    """With `split_trains` the bridge sees single packets, not the kernel's offload bundles."""
+    tool("mount", "-t", "tmpfs", "tmpfs", "/run")
+    lines = [f"link add name switch mtu {mtu} up type bridge"]
+    for node in range(nodes):
+        lines += [
+            f"netns add n{node}",
+            f"link add name port{node} mtu {mtu} master switch up "
+            f"type veth peer name {INTERFACE} mtu {mtu} netns n{node}",
+        ]
+    tool("ip", "-batch", "-", script="\n".join(lines))
+    segments = "gso_max_segs 1" if split_trains else ""
+    for node in range(nodes):
+        lines = [
+            "link set dev lo up",
+            f"address add {address(node)}/16 dev {INTERFACE}",
+            f"link set dev {INTERFACE} up {segments}",
+        ]
+        tool("ip", "-netns", f"n{node}", "-batch", "-", script="\n".join(lines))
+    chain = "chain cuts { type filter hook forward priority 0; }"
+    tool("nft", "-f", "-", script=f"table bridge faults {{\n{chain}\n}}\n")
+
+
+def drop(paths: list[tuple[list[int], list[int]]], only_large: bool) -> None:
+    """Drops what goes from the first nodes of each pair to the second."""
+
+    def addresses(nodes: list[int]) -> str:
+        return "{" + ", ".join(map(address, nodes)) + "}"
+
+    size = f"ip length > {LARGE_PACKET_BYTES}" if only_large else ""
+    rules = [
+        f"add rule bridge faults cuts ip saddr {addresses(sources)} "
+        f"ip daddr {addresses(targets)} {size} drop\n"
+        for sources, targets in paths
+    ]
+    tool("nft", "-f", "-", script="".join(rules))
+
+
+def heal() -> None:
+    tool("nft", "flush chain bridge faults cuts")

@@ -1,0 +1,55 @@
+"""A long run without faults, in which memory and descriptors must not grow."""
+
+import os
+import re
+import time
+from collections import defaultdict
+
+from driver import processes
+from driver.trial import Trial
+
+# What an allocator may still take after the warm-up, in KiB. Descriptors get no allowance.
+ALLOWANCE = {"RssAnon": 2048, "VmSize": 2048, "descriptors": 0}
+
+Sample = dict[str, int]
+
+
+def measure(pid: int) -> Sample | None:
+    try:
+        sample = {"descriptors": len(os.listdir(f"/proc/{pid}/fd"))}
+    except OSError:
+        return None
+    for name, size in re.findall(r"(\w+):\s+(\d+) kB", processes.read(pid, "status")):
+        sample[name] = int(size)
+    return sample if ALLOWANCE.keys() <= sample.keys() else None
+
+
+def growth(samples: list[Sample], name: str) -> int:
+    """From the second quarter's highest value to the last quarter's. The first is warm-up."""
+    quarter = len(samples) // 4
+    early = max(sample[name] for sample in samples[quarter:2 * quarter])
+    return max(sample[name] for sample in samples[-quarter:]) - early
+
+
+def soak(trial: Trial) -> None:
+    trial.start()
+    job = trial.job
+    pids = {f"rank {rank}": job.rank_pid(rank) for rank in job.starts}
+    pids |= {f"engine {node}": pid for node, pid in job.engines.items()}
+    samples: dict[str, list[Sample]] = defaultdict(list)
+    give_up = time.monotonic() + float(str(trial.setup.workload["seconds"])) + 60
+    while not job.ended() and time.monotonic() < give_up:
+        for who, pid in pids.items():
+            if sample := measure(pid):
+                samples[who].append(sample)
+        time.sleep(0.5)
+    run = trial.finish()
+    trial.notes.append(f"rank 0 made {run.ranks[0].calls[-1].serial} calls")
+    trial.notes += [f"{end['steps']} steps" for end in run.ranks[0].events_of("end")]
+    if min(len(samples[who]) for who in pids) < 8:
+        return trial.demand(False, "test", "the run was too short to judge growth")
+    for name, allowance in ALLOWANCE.items():
+        most, who = max((growth(series, name), who) for who, series in samples.items())
+        text = f"{name} grew by {most}{' KiB' if allowance else ''}"
+        trial.notes.append(f"{text} at most")
+        trial.demand(most <= allowance, "soak", f"{text} in {who}")

@@ -1,0 +1,322 @@
+"""Checks the checker: good histories pass, and each doctored one is blamed on the right promise."""
+
+import json
+import tempfile
+import unittest
+from pathlib import Path
+
+from checker import judge
+from checker.data import CHECKS
+from checker.faults import Fault, read_faults
+from checker.history import MISMATCH, OK, RECORD, UNFINISHED, Call, Rank, read_ranks
+from checker.run import Run
+from driver.soak import growth
+
+CODES = {"rank_died": 5, "rank_silent": 6, "engine_lost": 8, "node_silent": 9}
+WORLD = 1
+FAULT_AT = 3.5
+
+
+class Story:
+    """Six ranks on three nodes, after three steps that began at 1, 2 and 3 s."""
+
+    def __init__(self):
+        self.ranks = [Rank(number, number // 2, 6) for number in range(6)]
+        self.faults = []
+        for rank in self.ranks:
+            self.event(rank, "start", nodes=3)
+            self.event(rank, "member", sequence=WORLD)
+            for step in (1, 2, 3):
+                self.call(rank, "alltoall", step, step + 0.1, step=step, value=1)
+
+    def event(self, rank, kind, /, **fields):
+        rank.events.append({"event": kind, "serial": len(rank.calls), **fields})
+
+    def call(self, rank, name, begin, end, result=OK, step=0, value=0):
+        sequence = WORLD if step and name != "atomic_fetch_add" else 0
+        serial = len(rank.calls) + 1
+        rank.calls.append(Call(serial, name, result, sequence, step, begin, end, 0, value))
+
+    def doctor(self, rank, index, **changes):
+        calls = self.ranks[rank].calls
+        calls[index] = calls[index]._replace(**changes)
+
+    def error(self, rank):
+        return self.ranks[rank].events_of("error")[0]
+
+    def leave(self):
+        for rank in self.ranks:
+            self.call(rank, "leave", 20, 20.1)
+            self.call(rank, "shutdown", 20.1, 20.2)
+            self.event(rank, "end")
+        return self
+
+    def fail(self, ranks, code, culprit=-1, node=-1):
+        """The fourth step (call index 3) fails at 7 s, and then a later call."""
+        for rank in ranks:
+            self.call(rank, "alltoall", 4, 7, CODES[code], step=4)
+            message = f"rank {culprit} on node {node} is gone"
+            self.event(rank, "error", code=code, step=4, rank=culprit, node=node, message=message)
+            self.call(rank, "put", 7, 7.001, CODES[code])
+            self.call(rank, "shutdown", 8, 8.1)
+            self.event(rank, "end")
+        return self
+
+    def succeed_instead(self, number):
+        """The fourth step succeeds on this rank, and its error comes from the next call."""
+        self.doctor(number, 3, result=OK)
+        self.error(number)["serial"] += 1
+
+    def broken(self, skew=0.0):
+        return {each.promise for each in judge.judge(Run(self.ranks, self.faults, skew))}
+
+
+def killed(in_step=False):
+    """Rank 5 is killed, before the fourth step or inside it."""
+    story = Story()
+    if in_step:
+        story.call(story.ranks[5], "alltoall", 3.4, 3.4, UNFINISHED, step=4)
+    story.faults = [Fault("kill_rank", FAULT_AT, done=FAULT_AT, rank=5)]
+    return story.fail(story.ranks[:5], "rank_died", 5, 2)
+
+
+def cut_off(until=None):
+    story = Story()
+    story.faults = [Fault("cut", FAULT_AT, until, nodes=[2])]
+    story.fail(story.ranks[:4], "node_silent", node=2)
+    return story.fail(story.ranks[4:], "node_silent", node=0)
+
+
+class Case(unittest.TestCase):
+    def expect(self, story, *promises):
+        self.assertEqual(story.broken(), set(promises))
+
+
+class Data(Case):
+    def test_every_wrong_comparison_counts(self):
+        for check, (promise, _) in CHECKS.items():
+            story = Story().leave()
+            story.event(story.ranks[3], "wrong", check=check, bytes=1, of=8, offset=0)
+            self.expect(story, promise)
+
+    def test_allreduce_bits_must_agree(self):
+        story = Story().leave()
+        for rank in range(6):
+            story.doctor(rank, 1, name="allreduce", value=77)
+        self.expect(story)
+        story.doctor(2, 1, value=78)
+        self.expect(story, "P1")
+
+    def tickets(self, values, late=None):
+        story = Story()
+        for rank, value in zip(story.ranks, values):
+            begin = 6 if rank.rank == late else 4
+            story.call(rank, "atomic_fetch_add", begin, begin + 1, step=1, value=value)
+        return story.leave()
+
+    def test_tickets(self):
+        self.expect(self.tickets([3, 1, 0, 2, 5, 4], late=4))
+        self.expect(self.tickets([3, 1, 0, 2, 4, 4]), "P3")
+        self.expect(self.tickets([3, 1, 0, 2, 6, 4]), "P3")
+        self.expect(self.tickets([3, 1, 0, 2, 5, 4], late=2), "P3")
+
+
+class Errors(Case):
+    def test_good_failures_pass(self):
+        for story in (killed(), killed(in_step=True), cut_off()):
+            self.expect(story)
+
+    def test_late_error(self):
+        story = killed()
+        story.doctor(1, 3, end=FAULT_AT + 5.01)
+        self.expect(story, "P4")
+
+    def test_a_busy_rank_learns_at_its_next_call(self):
+        story = killed()
+        story.doctor(1, 3, begin=15, end=15.01)
+        self.expect(story)
+        story.doctor(1, 3, end=18)
+        self.expect(story, "P4")
+
+    def test_hung_survivor(self):
+        story = killed()
+        del story.ranks[1].calls[4:], story.ranks[1].events[2:]
+        story.doctor(1, 3, result=UNFINISHED)
+        self.expect(story, "P4")
+
+    def test_job_outlives_a_long_cut(self):
+        story = Story().leave()
+        story.faults = [Fault("cut", FAULT_AT, FAULT_AT + 10, nodes=[2])]
+        self.expect(story, "P4")
+
+    def test_later_call_succeeds_or_is_slow(self):
+        for change in ({"result": OK}, {"end": 8.2}):
+            story = killed()
+            story.doctor(1, 4, **change)
+            self.expect(story, "P4")
+
+    def test_shutdown_is_slow_or_hangs(self):
+        story = killed()
+        story.doctor(1, 5, end=14)
+        self.expect(story, "P4")
+        story = killed()
+        story.doctor(1, 5, result=UNFINISHED)
+        story.ranks[1].events.pop()
+        self.expect(story, "P4")
+
+    def test_wrong_cause(self):
+        for change in ({"code": "rank_silent"}, {"rank": 4}, {"message": "rank 55 is gone"}):
+            story = killed()
+            story.error(1).update(change)
+            self.expect(story, "P4")
+
+    def test_cut_blamed_on_a_reachable_node(self):
+        story = cut_off()
+        story.error(0).update(node=1, message="node 1 is silent")
+        self.expect(story, "P4")
+
+    def test_paused_rank_has_five_seconds_from_waking(self):
+        story = Story()
+        story.faults = [Fault("stop_rank", FAULT_AT, 12, rank=5)]
+        story.fail(story.ranks, "rank_silent", 5, 2)
+        story.doctor(5, 3, end=16.9)
+        self.expect(story)
+        story.doctor(5, 3, end=17.1)
+        self.expect(story, "P4")
+
+
+class Agreement(Case):
+    def test_success_before_a_member_entered(self):
+        story = Story().leave()
+        story.doctor(4, 1, begin=2.15, end=2.2)
+        self.expect(story, "P5")
+        self.assertEqual(story.broken(skew=0.1), set())
+
+    def test_success_although_a_member_never_entered(self):
+        story = killed()
+        for rank in range(5):
+            story.succeed_instead(rank)
+        self.expect(story, "P5")
+
+    def test_success_without_the_victims_vote(self):
+        story = killed(in_step=True)
+        for rank in range(5):
+            story.succeed_instead(rank)
+        self.expect(story)  # In a step without bytes the victim could vote on entry.
+        story.doctor(0, 3, value=1)
+        self.expect(story, "P5")
+
+    def test_survivors_disagree(self):
+        story = killed(in_step=True)
+        story.succeed_instead(2)
+        self.expect(story, "P6")
+
+    def test_step_numbers_differ(self):
+        story = killed()
+        story.error(2)["step"] = 5
+        self.expect(story, "P6")
+
+    def test_only_a_whole_cut_off_node_may_differ(self):
+        story = cut_off()
+        story.succeed_instead(4)
+        self.expect(story, "P6")
+        story.succeed_instead(5)
+        self.expect(story)
+        story.succeed_instead(0)
+        story.succeed_instead(1)
+        self.expect(story, "P6")
+
+    def test_success_although_blocks_are_missing_elsewhere(self):
+        story = cut_off()
+        story.event(story.ranks[0], "remains", sequence=WORLD, step=4, whole=False)
+        self.expect(story)
+        story.succeed_instead(4)
+        story.succeed_instead(5)
+        self.expect(story, "P5")
+
+    def test_a_plan_is_entered_by_its_start(self):
+        story = Story()
+        for rank in story.ranks:
+            story.call(rank, "start", 4, 4.01, step=4)
+            story.call(rank, "wait", 5 + rank.rank, 5.1 + rank.rank, step=4)
+        self.expect(story.leave())
+        story.doctor(3, 3, begin=6, end=6.01)
+        self.expect(story, "P5")
+
+    def test_overwritten_calls_are_not_missed(self):
+        story = Story().leave()
+        del story.ranks[1].calls[0]
+        self.expect(story)
+
+
+class NoFalseAlarm(Case):
+    def test_error_without_a_fault(self):
+        story = cut_off()
+        story.faults = []
+        self.expect(story, "P7")
+
+    def test_error_before_the_fault(self):
+        story = killed()
+        story.faults = [Fault("kill_rank", 7.5, rank=5)]
+        self.expect(story, "P7")
+
+    def test_two_seconds_are_harmless_and_three_may_not_be(self):
+        self.expect(cut_off(until=FAULT_AT + 2), "P7")
+        self.expect(cut_off(until=FAULT_AT + 3))
+        story = Story().leave()
+        story.faults = [Fault("cut", FAULT_AT, FAULT_AT + 3, nodes=[2])]
+        self.expect(story)
+
+    def test_hang_without_a_fault(self):
+        self.expect(Story(), "P7")
+
+    def test_mismatch_exactly_where_ranks_disagreed(self):
+        for change in ({"result": MISMATCH}, {"name": "mismatch"}):
+            story = Story().leave()
+            story.doctor(0, 0, **change)
+            self.expect(story, "P7")
+
+    def test_only_a_destroyed_node_may_lack_histories(self):
+        story = cut_off()
+        del story.ranks[4:]
+        self.expect(story, "P7")
+        story.faults = [Fault("destroy_node", FAULT_AT, nodes=[2])]
+        self.expect(story)
+
+
+class Files(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def test_a_wrapped_history_cut_short_by_a_kill(self):
+        events = [{"event": "start", "rank": 0, "node": 0, "ranks": 1}]
+        events += [{"event": "name", "name": "barrier"}]
+        text = "".join(json.dumps(event) + "\n" for event in events)
+        (self.folder / "0.events").write_text(text + '{"event": "wro')
+        records = [RECORD.pack(n, 0, OK, WORLD, n, n * 10**6, 500_000, 0, 0) for n in (3, 2)]
+        (self.folder / "0.calls").write_bytes(b"".join(records) + b"\x04")
+        calls = read_ranks(self.folder)[0].calls
+        self.assertEqual([(c.name, c.end) for c in calls], [("barrier", 2.5), ("barrier", 3.5)])
+
+    def test_an_empty_folder_does_not_pass(self):
+        self.assertRaisesRegex(ValueError, "no history", read_ranks, self.folder)
+
+    def test_bad_fault_descriptions(self):
+        path = self.folder / "faults"
+        for line, complaint in (
+            ('{"kind": "flood", "at": 1}', "unknown kind"),
+            ('{"kind": "cut", "at": 1}', "nodes"),
+            ('{"kind": "cut", "at": 1, "node": 2}', "node"),
+        ):
+            path.write_text(line)
+            self.assertRaisesRegex(ValueError, complaint, read_faults, path)
+
+
+class Soak(unittest.TestCase):
+    def test_a_leak_is_growth_and_a_warm_up_is_not(self):
+        self.assertEqual(growth([{"x": n} for n in range(40)], "x"), 20)
+        self.assertEqual(growth([{"x": min(n, 9)} for n in range(40)], "x"), 0)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "transfer.hpp"
+
+namespace workload {
+
+/// The blocking collectives. All of them, on all teams, send from and receive into the same few
+/// areas.
+class Collectives {
+ public:
+  Collectives(Rank& rank, std::size_t lead);
+
+  /// One step with drawn sizes on a drawn team.
+  void run_any(landfall::Pattern pattern, Draw& shared);
+  /// One step of the world with the largest blocks.
+  void run_full(landfall::Pattern pattern, Draw& shared);
+  /// An alltoall, after which each rank looks at a block between two others.
+  void run_and_look_elsewhere(Draw& shared);
+  /// One rank disagrees about a size or the root.
+  void run_mismatch(Draw& shared);
+  /// Allocates sizes that differ by rank, and frees them.
+  void allocate_and_free();
+
+ private:
+  void run(Group& group, const Shape& shape);
+
+  Rank* rank_;
+  std::vector<Area*> areas_;
+};
+
+/// One allreduce of a drawn type, length and reduction, on a drawn team.
+void run_allreduce(Rank& rank, Draw& shared);
+
+}  // namespace workload

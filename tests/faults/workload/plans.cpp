@@ -1,0 +1,78 @@
+#include "plans.hpp"
+
+#include <thread>
+
+namespace workload {
+
+using landfall::Pattern;
+
+Plans::Plans(Rank& rank, Draw shared) : rank_(&rank) {
+  add(rank.world(), Pattern::alltoall, Memory::symmetric, shared);
+  add(rank.row(), Pattern::alltoallv, Memory::symmetric, shared);
+  add(rank.column(), Pattern::allgather, Memory::engine_private, shared);
+}
+
+void Plans::add(Group& group, Pattern pattern, Memory memory, Draw& shared) {
+  const int members = group.team.size();
+  Area& send = rank_->new_area(memory, Transfer::area_bytes(members, rank_->block()));
+  Area& receive = rank_->new_area(memory, send.all().bytes);
+  const Shape shape(pattern, members, rank_->block(), shared);
+  entries_.push_back(
+      {Transfer(*rank_, group, shape, send, receive), rank_->new_sequence(group), &receive});
+  Entry& entry = entries_.back();
+  rank_->history().call("plan", group.steps.advance(),
+                        [&] { entry.plan = group.team.plan(entry.transfer.exchange()); });
+}
+
+void Plans::run(Draw& shared, const std::function<void()>& meanwhile) {
+  for (Entry& entry : entries_) {
+    if (!shared.one_in(3)) start(entry);
+  }
+  meanwhile();
+  const std::size_t first = rank_->own().below(entries_.size());
+  for (std::size_t turn = 0; turn < entries_.size(); ++turn) {
+    Entry& entry = entries_[(first + turn) % entries_.size()];
+    if (!entry.started) continue;
+    finish(entry);
+    entry.released = rank_->own().below(4) != 0;
+    if (entry.released) rank_->history().call("release", [&] { entry.plan->release(); });
+  }
+}
+
+void Plans::start(Entry& entry) {
+  if (!entry.released) entry.receive->verify("held");
+  const Step step = entry.steps.advance();
+  entry.transfer.prepare(step);
+  rank_->history().call("start", step, [&] { entry.plan->start(); });
+  entry.started = true;
+}
+
+void Plans::finish(Entry& entry) {
+  entry.started = false;
+  const bool polls = rank_->own().one_in(4);
+  try {
+    rank_->history().call_for_value(polls ? "test" : "wait", entry.steps.current(), [&] {
+      if (!polls) entry.plan->wait();
+      while (polls && !entry.plan->test()) {
+        std::this_thread::sleep_for(std::chrono::microseconds(300));
+      }
+      return entry.transfer.dense();
+    });
+  } catch (const landfall::Error&) {
+    entry.transfer.record_remains(entry.steps.current());
+    throw;
+  }
+  entry.transfer.consume();
+}
+
+void Plans::collect_verdicts() {
+  for (Entry& entry : entries_) {
+    try {
+      if (entry.started) finish(entry);
+    } catch (const landfall::Error&) {
+      continue;  // The history has it.
+    }
+  }
+}
+
+}  // namespace workload

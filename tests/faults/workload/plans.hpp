@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "transfer.hpp"
+
+namespace workload {
+
+/// Three plans on overlapping teams, often active at once.
+class Plans {
+ public:
+  Plans(Rank& rank, Draw shared);
+
+  /// Starts some of them, runs `meanwhile`, and awaits them in an order of this rank's own.
+  void run(Draw& shared, const std::function<void()>& meanwhile);
+  /// After an error: asks for the verdict on every started step.
+  void collect_verdicts();
+  landfall::Plan& any() { return *entries_.front().plan; }
+
+ private:
+  struct Entry {
+    Transfer transfer;
+    Sequence steps;
+    Area* receive;
+    std::optional<landfall::Plan> plan = {};
+    bool released = false;
+    bool started = false;
+  };
+
+  void add(Group& group, landfall::Pattern pattern, Memory memory, Draw& shared);
+  void start(Entry& entry);
+  void finish(Entry& entry);
+
+  Rank* rank_;
+  std::deque<Entry> entries_;
+};
+
+}  // namespace workload

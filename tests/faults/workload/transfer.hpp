@@ -1,0 +1,78 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "rank.hpp"
+
+namespace workload {
+
+/// The sizes of one collective. All members draw the same.
+class Shape {
+ public:
+  /// Blocks of at most `limit` bytes. With `full`, even patterns use exactly that, and root 0.
+  Shape(landfall::Pattern pattern, int members, std::size_t limit, Draw& shared, bool full = false);
+
+  landfall::Pattern pattern() const { return pattern_; }
+  std::string_view name() const;
+  int root() const { return root_; }
+  std::size_t element_bytes() const { return element_bytes_; }
+  std::uint64_t elements(int source, int target) const;
+
+  bool uneven() const;
+  bool only_root_sends() const;
+  bool only_root_receives() const;
+  /// Whether a source has one block, which all its targets get.
+  bool one_block_a_source() const;
+
+ private:
+  landfall::Pattern pattern_;
+  int root_;
+  std::size_t element_bytes_;
+  std::uint64_t most_elements_;
+  std::uint64_t seed_;
+  bool empty_;
+  bool full_;
+};
+
+/// One rank's blocks in a collective: where they lie, and what they hold in each step.
+class Transfer {
+ public:
+  /// How large an area must be for any shape.
+  static std::size_t area_bytes(int members, std::size_t limit);
+
+  Transfer(Rank& rank, const Group& group, const Shape& shape, Area& send, Area& receive);
+
+  landfall::Exchange exchange() const;
+  /// Whether every member gets bytes from every member.
+  bool dense() const;
+
+  /// Before a step: writes the blocks to send, and notes those to come.
+  void prepare(Step step);
+  /// After success: checks every byte, then overwrites the blocks and checks that they stay so.
+  void consume();
+  /// After failure: records whether the blocks had landed, in case the step succeeded elsewhere.
+  void record_remains(Step step) const;
+
+ private:
+  struct Side {
+    Area* area = nullptr;
+    std::vector<int> peers;
+    std::vector<std::uint64_t> counts;
+    std::vector<std::uint64_t> offsets;
+    std::vector<Range> blocks;
+    std::span<std::byte> span;
+  };
+
+  void lay_out(Side& side, bool may_scatter) const;
+  std::uint64_t contents(Step step, int source, int target) const;
+
+  Rank* rank_;
+  Shape shape_;
+  int me_;
+  int members_;
+  Side send_;
+  Side receive_;
+};
+
+}  // namespace workload
