@@ -68,6 +68,8 @@ def run_scenario(options: argparse.Namespace) -> int:
     if not options.sandboxed and not network.sandbox_refusal():
         command = [*network.SANDBOX, sys.executable, *sys.argv, "--sandboxed"]
         os.execvp(command[0], command)
+    if options.sandboxed:
+        network.raise_loopback()
     return perform(options.scenario, campaign.SCENARIOS[options.scenario], options)
 
 

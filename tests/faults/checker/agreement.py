@@ -62,7 +62,7 @@ def all_landed(run: Run) -> Iterator[Violation]:
 
 def circle(run: Run, rank: Rank) -> tuple[str, int]:
     """Ranks of one circle can hear each other, and so owe the same verdict."""
-    faults = [fault for fault in run.grave_faults if fault.deafens(rank)]
+    faults = [fault for fault in run.faults_at_the_end if fault.deafens(rank)]
     if any(fault.halts(rank) or fault.kind in ENGINE_FAULTS for fault in faults):
         return "rank", rank.rank
     return ("node", rank.node) if faults else ("job", 0)

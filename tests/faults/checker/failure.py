@@ -103,7 +103,9 @@ def error_names_cause(run: Run) -> Iterator[Violation]:
             code, culprit, node = error["code"], error["rank"], error["node"]
             home = run.by_number[culprit].node if culprit in run.by_number else -1
             told = f"{rank} was told {code}, rank {culprit}, node {node}: {error['message']}"
-            if not any(f.explains(rank, code, culprit, node, home) for f in run.grave_faults):
+            # A node that slept through the alarm can only say that it is alone.
+            faults = run.grave_faults + [f for f in run.faults_at_the_end if f.halts(rank)]
+            if not any(f.explains(rank, code, culprit, node, home) for f in faults):
                 yield Violation("P4", f"the error names a wrong cause: {told}")
             name = f"rank {culprit}" if code.startswith("rank") else f"node {node}"
             if not re.search(rf"\b{name}\b", error["message"], re.IGNORECASE):

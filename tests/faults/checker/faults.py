@@ -79,7 +79,7 @@ class Fault:
             if self.peers:
                 return node in self.nodes or node in self.peers
             # Where some packets pass, so can the other side's alarm, which names the near end.
-            return self.kind != "cut" or inside != (node in self.nodes)
+            return self.kind != "cut" or inside or node in self.nodes
         if code == NODE_FAULTS.get(self.kind):
             return rank_node in self.nodes or rank_node == -1
         if code in ("engine_lost", "node_silent"):

@@ -87,10 +87,17 @@ class Run:
 
         return min((fault.at for fault in self.grave_faults if fatal(fault)), default=None)
 
+    @cached_property
+    def faults_at_the_end(self) -> list[Fault]:
+        """Those in force while the job was failing, even if harmless by themselves."""
+        doom = self.doom
+        return [] if doom is None else [f for f in self.faults if f.at + f.seconds > doom]
+
     def survives(self, rank: Rank) -> bool:
         return not any(f.halts(rank) and f.seconds == float("inf") for f in self.faults)
 
     def awake_since_doom(self, rank: Rank) -> float:
         """From when a survivor's 5 s are counted: a paused process cannot return an error."""
         assert self.doom is not None
-        return max([self.doom, *(f.at + f.seconds for f in self.grave_faults if f.halts(rank))])
+        pauses = [fault for fault in self.faults_at_the_end if fault.halts(rank)]
+        return max([self.doom, *(fault.at + fault.seconds for fault in pauses)])

@@ -85,6 +85,15 @@ def cut_and_kill(trial: Trial) -> None:
     trial.finish()
 
 
+def kill_during_pause(trial: Trial) -> None:
+    """A node that may alone know of a commit wakes at some point of the others' settling."""
+    trial.start()
+    pause = trial.hit("stop_node", trial.node)
+    trial.hit("kill_rank", trial.other_node())
+    trial.undo(pause, trial.random.uniform(0.2, 0.8))
+    trial.finish()
+
+
 def kill_parent_of_fork(trial: Trial) -> None:
     """The child holds the dead rank's descriptors open."""
     trial.setup.ranks_per_node = 1
@@ -142,6 +151,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     **{f"heal_{when}": partial(wake, "cut", when) for when in WAKE_TIMES},
     "two_faults": two_faults,
     "cut_and_kill": cut_and_kill,
+    "kill_during_pause": kill_during_pause,
     "kill_parent_of_fork": kill_parent_of_fork,
     "restart_node": restart_node,
     "new_job_on_node": new_job_on_node,

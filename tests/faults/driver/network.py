@@ -24,6 +24,10 @@ def sandbox_refusal() -> str:
     return result.stderr.strip() if result.returncode else ""
 
 
+def raise_loopback() -> None:
+    tool("ip", "link", "set", "dev", "lo", "up")
+
+
 def address(node: int) -> str:
     return f"10.0.{node // 250}.{node % 250 + 1}"
 
