@@ -1,0 +1,99 @@
+// Brinewave: rogue waves growing out of a noisy swell, on a grid shared by the ranks of a job.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <system_error>
+
+#include "picture.hpp"
+#include "report.hpp"
+
+namespace brinewave {
+namespace {
+
+double milliseconds_since(Clock::time_point start) {
+  return std::chrono::duration<double, std::milli>(Clock::now() - start).count();
+}
+
+/// Finds out before the run, not after it.
+void require_writable(const std::string& picture) {
+  const auto path = std::filesystem::absolute(picture);
+  const std::string problem = "cannot write the picture " + picture;
+  if (is_directory(path)) throw std::system_error(EISDIR, std::generic_category(), problem);
+  if (access((exists(path) ? path : path.parent_path()).c_str(), W_OK) != 0) {
+    throw std::system_error(errno, std::generic_category(), problem);
+  }
+}
+
+Outcome run_steps(const landfall::Team& world, Model& model, int steps, Report& report) {
+  Outcome outcome;
+  const auto run_start = Clock::now();
+  for (int step = 1; step <= steps; ++step) {
+    const auto step_start = Clock::now();
+    model.begin_step();
+    const auto wait_start = Clock::now();
+    model.await_tiles();
+    outcome.wait_times.push_back(milliseconds_since(wait_start));
+    model.end_step();
+    outcome.step_times.push_back(milliseconds_since(step_start));
+    report.progress(step, model.audit().drift());
+  }
+  model.settle();
+  outcome.seconds = milliseconds_since(run_start) / 1000;
+
+  world.allreduce(outcome.step_times, landfall::Reduction::max);
+  world.allreduce(outcome.wait_times, landfall::Reduction::max);
+  outcome.bytes_checked = world.allreduce(model.audit().bytes_checked(), landfall::Reduction::sum);
+  outcome.drift = model.audit().drift();
+  outcome.field_hash = hash_field(world, model.slab());
+  return outcome;
+}
+
+void simulate(landfall::Job& job, const Options& options) {
+  const bool draws = job.rank() == 0 && !options.picture.empty();
+  if (draws) require_writable(options.picture);
+
+  Model model(job, options.grid, [&](std::size_t x, std::size_t y) {
+    return noisy_swell(options.grid.index(x, y), options.seed);
+  });
+  Report report(job, options);
+  Outcome outcome = run_steps(job.world(), model, options.steps, report);
+
+  const Patch patch = gather_patch(job.world(), model.slab());
+  outcome.highest = patch.highest;
+  if (draws) draw_sea(patch, options.picture);
+  report.result(std::move(outcome));
+}
+
+/// Joins before it parses, so that help and shared errors are printed once, by rank 0.
+int run(int argc, char** argv) {
+  landfall::Job job;
+  CLI::App app("Rogue waves growing out of a noisy swell. Checks every byte that it exchanges.");
+  Options options;
+  options.grid.ranks = job.size();
+  add_options(app, options);
+  try {
+    app.parse(argc, argv);
+    simulate(job, options);
+  } catch (const CLI::ParseError& error) {
+    return job.rank() == 0 ? app.exit(error) : 0;
+  } catch (const CheckFailed& error) {
+    if (job.rank() == 0) fmt::print(stderr, "brinewave: check failed: {}\n", error.what());
+    return 1;
+  } catch (const std::exception& error) {
+    job.abort(error.what());
+    throw;
+  }
+  job.leave();
+  return 0;
+}
+
+}  // namespace
+}  // namespace brinewave
+
+int main(int argc, char** argv) try {
+  return brinewave::run(argc, argv);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "brinewave: {}\n", error.what());
+  return 1;
+}

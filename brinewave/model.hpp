@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <landfall/landfall.hpp>
+
+#include "audit.hpp"
+#include "physics.hpp"
+
+namespace brinewave {
+
+/// Steps the field by Strang splitting: half a step of focusing, dispersion, the other half.
+///
+/// Dispersion along x and along y commute, so a step needs one transpose: it does the axis that the
+/// slabs lie along, transposes, and does the other. The next step goes the opposite way.
+class Model {
+ public:
+  using Field = std::function<Complex(std::size_t x, std::size_t y)>;
+
+  /// Collective, like all calls that change the model.
+  Model(landfall::Job& job, const Grid& grid, const Field& initial);
+
+  /// Computes up to the transpose and starts it. Runs the checks while the tiles travel.
+  void begin_step();
+  /// Returns the tiles that have arrived, by source.
+  std::span<Complex> await_tiles();
+  void end_step();
+
+  /// Applies the half step of focusing that would be merged with the next step's, and checks the
+  /// last step. Call it before reading the field.
+  void settle();
+
+  const Slab& slab() const { return slab_; }
+  const Audit& audit() const { return audit_; }
+
+ private:
+  void disperse() { (slab_.along() == Axis::x ? along_x_ : along_y_).apply(slab_); }
+
+  landfall::Buffer<Complex> cells_;
+  landfall::Buffer<Complex> arrivals_;
+  landfall::Plan transpose_;
+  Slab slab_;
+  Dispersion along_x_;
+  Dispersion along_y_;
+  Audit audit_;
+  double focusing_owed_ = 0;
+};
+
+}  // namespace brinewave

@@ -1,0 +1,63 @@
+"""Runs brinewave as a user would. Usage: program_test.py BIN_DIRECTORY [TEST...]"""
+import json
+import pathlib
+import struct
+import subprocess
+import sys
+import tempfile
+import unittest
+
+BIN = pathlib.Path(sys.argv.pop(1))
+
+
+def brinewave(layout, arguments, folder=None):
+    command = [BIN / "landfall", "run", *layout.split(), "--", BIN / "brinewave"]
+    return subprocess.run(command + arguments.split(), cwd=folder, capture_output=True, text=True)
+
+
+class Program(unittest.TestCase):
+    def result(self, layout, arguments):
+        run = brinewave(layout, arguments + " --json --no-picture")
+        self.assertEqual(run.returncode, 0, run.stderr)
+        return json.loads(run.stdout)
+
+    def test_same_bits(self):
+        arguments = "--grid 96x192 --steps 15"
+        alone = self.result("--nodes 1 --ranks-per-node 1", arguments)
+        for layout in ["--nodes 1 --ranks-per-node 6",
+                       "--nodes 6 --ranks-per-node 1 --network none",
+                       "--nodes 3 --ranks-per-node 3,1,2 --network congested",
+                       "--nodes 2 --ranks-per-node 2 --network hostile --mtu 1500"]:
+            with self.subTest(layout):
+                result = self.result(layout, arguments)
+                self.assertEqual(result["field_hash"], alone["field_hash"])
+                self.assertEqual(result["bytes_checked"], 15 * 96 * 192 * 16)
+        other = self.result("--nodes 1 --ranks-per-node 1", arguments + " --seed 2")
+        self.assertNotEqual(other["field_hash"], alone["field_hash"])
+
+    def test_defaults(self):
+        with tempfile.TemporaryDirectory() as folder:
+            run = brinewave("--nodes 2 --ranks-per-node 2", "", folder)
+            self.assertEqual(run.returncode, 0, run.stderr)
+            picture = pathlib.Path(folder, "brinewave.png").read_bytes()
+        self.assertEqual(picture[1:4], b"PNG")
+        self.assertEqual(struct.unpack(">II", picture[16:24]), (1280, 720))
+        self.assertGreater(len(picture), 100_000, "a blank picture would compress to nothing")
+        self.assertRegex(run.stdout, r"(?s)64 x 128.*step +50 of 500.*steps a second.*p50.*p99")
+        self.assertIn(f"{500 * 64 * 128 * 16} bytes", run.stdout)
+        self.assertRegex(run.stdout, r"Highest wave +[2-4]\.", "rogue waves should have grown")
+
+    def test_options(self):
+        layout = "--nodes 2 --ranks-per-node 2"
+        self.assertEqual(self.result(layout, "--block 1MiB --steps 1")["block_bytes"], 1 << 20)
+        for arguments, cause in [("--block 100", "multiple of 16"),
+                                 ("--grid 30x32", "multiple of the 4 ranks"),
+                                 ("--steps 0", "--steps"),
+                                 ("--picture /no/such/folder/sea.png", "cannot write")]:
+            with self.subTest(arguments):
+                run = brinewave(layout, arguments)
+                self.assertNotEqual(run.returncode, 0)
+                self.assertIn(cause, run.stderr)
+
+
+unittest.main()
