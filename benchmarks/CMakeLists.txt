@@ -1,0 +1,7 @@
+add_executable(failures-at-scale failures/exchanges.cpp failures/main.cpp)
+target_link_libraries(failures-at-scale PRIVATE landfall_bench_job)
+
+set(MPI_CXX_SKIP_MPICXX ON)
+find_package(MPI REQUIRED COMPONENTS CXX)
+add_executable(mpi-bench mpi_bench.cpp)
+target_link_libraries(mpi-bench PRIVATE landfall_bench_loop MPI::MPI_CXX)

@@ -1,0 +1,88 @@
+"""Runs the benchmarks on small jobs. Usage: programs_test.py BIN_DIRECTORY MPIEXEC [TEST...]"""
+import csv
+import json
+import pathlib
+import subprocess
+import sys
+import tempfile
+import unittest
+
+BIN = pathlib.Path(sys.argv.pop(1))
+MPIEXEC = sys.argv.pop(1)
+SCRIPTS = pathlib.Path(__file__).parents[2] / "benchmarks"
+
+
+def output_of(*command):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def bench(arguments):
+    output = output_of(BIN / "landfall", "bench", *arguments.split(), "--json")
+    return json.loads(output.splitlines()[-1])
+
+
+def campaign(script, *arguments):
+    """Runs a script twice, since the second time must find nothing left to do."""
+    with tempfile.NamedTemporaryFile("r") as results:
+        for _ in range(2):
+            output_of(sys.executable, "-B", SCRIPTS / script, results.name, "--bin", BIN,
+                      "--repeats", "1", *arguments)
+        return list(csv.DictReader(results))
+
+
+class Programs(unittest.TestCase):
+    def test_operations(self):
+        blocks = {"alltoall": 36, "allgather": 36, "put": 36, "scatter": 6, "gather": 6,
+                  "broadcast": 6, "barrier": 0}
+        others = ["alltoallv --skew", "alltoallv --density 0.3", "allgatherv --skew", "scatterv",
+                  "gatherv --skew", "alltoallv --plan", "broadcast --plan"]
+        for operation in [*blocks, *others]:
+            with self.subTest(operation):
+                result = bench(f"{operation} --nodes 3 --ranks-per-node 3,1,2 --block 8193"
+                               " --steps 4 --warmup 1")
+                self.assertEqual(result["wrong_blocks"], 0)
+                if operation in blocks:
+                    self.assertEqual(result["bytes_per_step"], blocks[operation] * 8193)
+        result = bench("allreduce --nodes 3 --ranks-per-node 3,1,2 --block 80 --steps 4")
+        self.assertEqual((result["wrong_blocks"], result["bytes_per_step"]), (0, 480))
+
+    def test_counters(self):
+        result = bench("alltoall --nodes 2 --ranks-per-node 4 --block 64k --steps 10 --warmup 0"
+                       " --network none")
+        between_nodes = 10 * 8 * 4 * 65536
+        self.assertGreater(result["udp_bytes"], between_nodes)
+        self.assertLess(result["udp_bytes"], 4 * between_nodes, "each node must count only once")
+        self.assertEqual(result["max_control_messages"], 2, "ready and commit, from the other node")
+
+    def test_overlap(self):
+        result = bench("alltoall --nodes 2 --ranks-per-node 1 --steps 5 --plan --compute 20ms")
+        self.assertEqual(result["wrong_blocks"], 0)
+        self.assertGreaterEqual(result["p50_ms"], 20)
+        self.assertLessEqual(result["hidden_share"], 1)
+
+    def test_matrix(self):
+        peer = f"{MPIEXEC} -n {{ranks}} {BIN / 'mpi-bench'}"
+        rows = campaign("matrix.py", "--layouts", "2x1", "--blocks", "1000", "--peer", "mpi", peer)
+        self.assertEqual([row["library"] for row in rows], ["landfall", "mpi"] * 17)
+        self.assertEqual({(row["status"], row["wrong_blocks"]) for row in rows}, {("ok", "0")})
+
+    def test_fences(self):
+        rows = campaign("failures_measure.py", "--experiments", "fence", "--layouts", "3x2")
+        self.assertEqual([(row["status"], row["wrong_blocks"]) for row in rows], [("ok", "0")] * 5)
+
+    def test_tree_messages(self):
+        rows = campaign("failures_measure.py", "--experiments", "counter",
+                        "--layouts", "6x1", "36x1")
+        self.assertEqual({row["status"] for row in rows}, {"ok"})
+        few, many = (int(row["max_control_messages"]) for row in rows
+                     if row["variant"] == "tree-barrier")
+        self.assertLess(few, many)
+        self.assertLess(many, 3 * few, "squaring the nodes should about double the messages")
+
+    def test_leaving_early(self):
+        naive, ours = campaign("failures_measure.py", "--experiments", "early", "--layouts", "4x2")
+        self.assertGreater(int(naive["wrong_on_return"]), 0)
+        self.assertEqual((ours["status"], ours["wrong_on_return"]), ("ok", "0"))
+
+
+unittest.main()
