@@ -67,8 +67,8 @@ void Memory::claim_in_heap(const Extent& extent) {
 
 std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
   const std::scoped_lock lock(mutex_);
-  const Extent extent{private_.find(bytes, bytes >= kPage ? kPage : kCacheLine),
-                      std::max<std::uint64_t>(bytes, 1)};
+  const std::uint64_t claimed = std::max<std::uint64_t>(bytes, 1);
+  const Extent extent{private_.find(claimed, bytes >= kPage ? kPage : kCacheLine), claimed};
   if (!private_.holds(extent)) {
     throw Error(
         Code::out_of_memory,
