@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,5 +29,9 @@ class LANDFALL_API Bootstrap {
   /// once, from any thread.
   virtual void report(const Error& /*error*/) noexcept {}
 };
+
+/// What Job() uses: the bootstrap for `landfall run`, for a PMIx launcher, or for a lone process.
+/// Throws Error(Code::startup) under a launcher that it cannot talk to.
+LANDFALL_API std::unique_ptr<Bootstrap> detect_bootstrap();
 
 }  // namespace landfall

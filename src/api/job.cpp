@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "api/team_state.hpp"
-#include "bootstrap/detect.hpp"
 
 namespace landfall {
 namespace {

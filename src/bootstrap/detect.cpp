@@ -1,11 +1,10 @@
-#include "bootstrap/detect.hpp"
-
 #include <fmt/format.h>
 
 #include <array>
 
 #include "bootstrap/launcher_link.hpp"
 #include "bootstrap/pmix_bootstrap.hpp"
+#include "landfall/bootstrap.hpp"
 #include "settings/settings.hpp"
 
 namespace landfall {

@@ -12,7 +12,7 @@
 #include <filesystem>
 #include <thread>
 
-#include "bootstrap/detect.hpp"
+#include "landfall/bootstrap.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {

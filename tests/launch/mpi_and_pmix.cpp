@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "bootstrap/detect.hpp"
+#include "landfall/bootstrap.hpp"
 
 namespace {
 
