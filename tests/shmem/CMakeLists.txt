@@ -1,0 +1,70 @@
+add_executable(shmem_cases collectives.c endings.c main.c memory.c one_sided.c waiting.c)
+add_executable(shmem_transpose ${PROJECT_SOURCE_DIR}/examples/shmem/transpose.c)
+target_link_libraries(shmem_cases PRIVATE landfall_shmem Threads::Threads m)
+target_link_libraries(shmem_transpose PRIVATE landfall_shmem)
+set_target_properties(shmem_cases shmem_transpose PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
+set(run ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --ranks-per-node 3,2,1 --nodes 3)
+
+function(shmem_test name status pattern)
+  add_test(NAME shmem.${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/expect ${status} "${pattern}" ${ARGN})
+  set_tests_properties(shmem.${name} PROPERTIES TIMEOUT 120 PROCESSORS 2)
+endfunction()
+
+function(shmem_case name status pattern)
+  shmem_test(${name} ${status} "${pattern}" ${run} ${ARGN} -- $<TARGET_FILE:shmem_cases> ${name})
+endfunction()
+
+foreach(name
+    heap_blocks symmetric_size_excludes_statics statics_keep_their_values
+    default_heap_excludes_statics
+    a_forked_child_has_its_own_statics atomics_of_every_type sized_puts_count_elements
+    long_strided_get deprecated_atomics a_cleared_flag_stays_clear threads_call_at_once
+    waits_of_every_type empty_and_fair_wait_sets collectives_of_every_type reductions_of_every_type
+    empty_collectives every_active_set nested_init no_finalize calls_from_earlier_exit_handlers)
+  shmem_case(${name} 0 "^")
+endforeach()
+
+foreach(name
+    realloc_keeps_puts_in_flight puts_and_gets_of_every_type fences_and_quiets_order_puts
+    signals_add_up locks_exclude_and_complete_puts long_reductions_in_place
+    uneven_strided_and_in_place_moves strided_teams ragged_grid_of_teams)
+  shmem_case(${name} 0 "^" --network hostile)
+endforeach()
+
+shmem_case(global_exit_with_success 0 "output of a polling PE")
+shmem_case(global_exit_with_status 7 "output of a polling PE")
+shmem_case(exit_with_status 3 "output of a polling PE")
+shmem_case(killed failure "PE 1: between calls: .*rank 0")
+
+shmem_case(statics_after_threads 1 "shmem_long_p: dest is a static .* threads before shmem_init")
+shmem_case(statics_beyond_the_heap 1 "shmem_long_p: dest is a static .*--heap")
+shmem_case(call_before_init 1 "shmem_barrier_all: called before shmem_init")
+shmem_case(init_after_finalize 1 "shmem_init: a program cannot join again")
+shmem_case(bad_symmetric_size 1 "SHMEM_SYMMETRIC_SIZE is .plenty.")
+shmem_case(put_to_the_stack 1 "PE 0: shmem_long_p: dest .* is not symmetric")
+shmem_case(put_past_a_block 1 "PE 0: shmem_putmem: dest .4096 bytes .* is not symmetric")
+shmem_case(put_to_no_pe 1 "shmem_long_p: pe is 6, outside 0 to 5")
+shmem_case(count_overflows 1 "shmem_long_put: .* exceed the address space")
+shmem_case(free_twice 1 "shmem_free: ptr .* is not a live block")
+shmem_case(outside_the_active_set 1 "shmem_barrier: .* leave out the calling PE")
+shmem_case(destroyed_team 1 "shmem_team_sync: the team is invalid or was destroyed")
+shmem_case(roots_differ 1 "shmem_long_broadcast: .*(root|argument)")
+shmem_case(clear_a_free_lock 1 "shmem_clear_lock: this PE does not hold the lock")
+
+shmem_test(example 0 "192 x 192, 0 wrong" ${run} -- $<TARGET_FILE:shmem_transpose>)
+shmem_test(example_without_launcher 0 "32 x 32, 0 wrong" $<TARGET_FILE:shmem_transpose>)
+
+function(shmem_build name status pattern)
+  shmem_test(${name} ${status} "${pattern}" ${CMAKE_C_COMPILER} ${ARGN}
+    -I${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR}/outside_subset.c
+    -L$<TARGET_FILE_DIR:landfall_shmem> -llandfall_shmem -o ${name})
+  set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer ENVIRONMENT LC_ALL=C)
+endfunction()
+
+shmem_build(builds_as_c99 0 "^" -std=c99 -pedantic -Wall -Wextra -Werror)
+shmem_build(builds_as_cxx11 0 "^" -x c++ -std=c++11 -pedantic -Wall -Wextra -Werror)
+shmem_build(left_out_call failure "(undefined|undeclared|error: implicit).*shmem_udcflush" -DLEFT_OUT_CALL)
+shmem_build(left_out_type failure "not compatible with any" -DLEFT_OUT_TYPE)

@@ -1,0 +1,199 @@
+// Joining, leaving, and every way in which a PE can end.
+#include "runtime.hpp"
+
+#include <unistd.h>
+
+#include <atomic>
+#include <chrono>
+#include <condition_variable>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <thread>
+
+#include "environment.hpp"
+#include "shmem.h"
+#include "statics.hpp"
+
+namespace landfall::shmem {
+namespace {
+
+constexpr std::string_view kGlobalExit = "shmem_global_exit with status ";
+constexpr auto kWatchPeriod = std::chrono::milliseconds(250);
+
+/// The status of the shmem_global_exit that caused this error, if one did.
+std::optional<int> global_exit_status(const Error& error) {
+  const char* text = std::strstr(error.what(), kGlobalExit.data());
+  if (error.code() != Code::rank_aborted || text == nullptr) return std::nullopt;
+  return static_cast<int>(std::strtol(text + kGlobalExit.size(), nullptr, 10));
+}
+
+/// The usual launcher, which is not told that shmem_global_exit(0) is an abort underneath.
+class Launcher final : public Bootstrap {
+ public:
+  int rank() const override { return actual_->rank(); }
+  int size() const override { return actual_->size(); }
+  std::vector<std::string> allgather(std::string_view mine) override {
+    return actual_->allgather(mine);
+  }
+  void report(const Error& error) noexcept override {
+    if (global_exit_status(error) != 0) actual_->report(error);
+  }
+
+ private:
+  std::unique_ptr<Bootstrap> actual_ = detect_bootstrap();
+};
+
+/// Never destroyed, since exit handlers and other threads may call until the process is gone.
+struct Runtime {
+  Job job{std::make_unique<Launcher>(), wanted_heap_bytes(static_bytes())};
+  pid_t process = getpid();
+  std::jthread watcher;
+};
+
+Runtime* runtime = nullptr;
+std::atomic<int> open_inits = 0;
+std::atomic<bool> ending = false;
+int exit_status = 0;
+
+/// False in a forked child, and once this PE is on its way out.
+bool is_member() { return open_inits > 0 && !ending && runtime->process == getpid(); }
+
+/// Tells the user and the other PEs, unless the PE at fault has. Returns the status to exit with.
+int announce(const char* call, const std::exception& cause) {
+  const auto* error = dynamic_cast<const Error*>(&cause);
+  if (error != nullptr && error->code() == Code::rank_aborted) {
+    return global_exit_status(*error).value_or(EXIT_FAILURE);
+  }
+  const std::string message = fmt::format("{}: {}", call, cause.what());
+  const std::string who = runtime != nullptr ? fmt::format("PE {}: ", runtime->job.rank()) : "";
+  std::fputs(fmt::format("landfall: {}{}\n", who, message).c_str(), stderr);
+  if (open_inits > 0 && runtime->process == getpid()) runtime->job.abort(message);
+  return EXIT_FAILURE;
+}
+
+/// For when exit handlers are running already, or would pull memory from under the program.
+[[noreturn]] void exit_without_handlers(int status) {
+  fcloseall();  // Unlike fflush, it does not wait for a thread that is reading stdin.
+  _exit(status);
+}
+
+/// Ends a PE that computes, or polls memory, while the job fails.
+void watch(const std::stop_token& token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any timer;
+  const auto nap = [&] {
+    return !timer.wait_for(lock, token, kWatchPeriod, [&] { return token.stop_requested(); });
+  };
+  try {
+    while (nap()) runtime->job.check();
+  } catch (const Error& error) {
+    // A thread that is in a call gets time to notice, since it can exit the normal way.
+    if (nap() && !ending.exchange(true)) exit_without_handlers(announce("between calls", error));
+  }
+}
+
+/// Keeps the program's signal handlers off the watcher, and away from statics that are moving.
+class BlockedSignals {
+ public:
+  BlockedSignals() {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before_);
+  }
+  BlockedSignals(const BlockedSignals&) = delete;
+  BlockedSignals& operator=(const BlockedSignals&) = delete;
+  ~BlockedSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
+
+void join() {
+  if (runtime != nullptr) refuse("a program cannot join again after its last shmem_finalize");
+  const bool only_thread = is_only_thread();
+  runtime = new Runtime;
+  open_inits = 1;
+  on_exit([](int status, void* /*unused*/) { exit_status = status; }, nullptr);
+  if (runtime->job.rank() == 0) print_requested_information();
+  const BlockedSignals blocked;
+  share_statics(only_thread);
+  runtime->watcher = std::jthread(watch);
+}
+
+void leave() {
+  runtime->watcher = {};
+  runtime->job.leave();
+  open_inits = 0;
+}
+
+void initialize(const char* call) {
+  guarded(call, [] {
+    if (open_inits == 0) return join();
+    ++open_inits;
+  });
+}
+
+/// Runs after the program's own exit handlers and destructors, which may still make calls.
+[[gnu::destructor]] void finalize_at_exit() {
+  if (!is_member()) return;
+  ending = true;
+  if (exit_status != 0) return runtime->job.abort(fmt::format("exit status {}", exit_status));
+  guarded("exit without shmem_finalize", leave);
+}
+
+}  // namespace
+
+bool is_initialized() noexcept { return open_inits > 0; }
+
+Job& job() {
+  if (!is_initialized()) {
+    refuse("called {}", runtime == nullptr ? "before shmem_init" : "after shmem_finalize");
+  }
+  return runtime->job;
+}
+
+void stop(const char* call, const std::exception& cause) noexcept {
+  const bool first = !ending.exchange(true);
+  const int status = announce(call, cause);
+  if (first) std::exit(status);
+  exit_without_handlers(status);
+}
+
+}  // namespace landfall::shmem
+
+using namespace landfall::shmem;  // NOLINT(google-build-using-namespace): C calls are global
+
+void shmem_init() { initialize(__func__); }
+
+int shmem_init_thread(int /*requested*/, int* provided) {
+  initialize(__func__);
+  if (provided != nullptr) shmem_query_thread(provided);
+  return 0;
+}
+
+void start_pes(int /*npes*/) {
+  if (!is_initialized()) initialize(__func__);
+}
+
+void shmem_finalize() {
+  if (!is_member()) return;  // Programs register this call with atexit.
+  guarded(__func__, [] {
+    if (open_inits == 1) return leave();
+    job().world().barrier();
+    --open_inits;
+  });
+}
+
+void shmem_global_exit(int status) {
+  const bool member = is_member();
+  if (ending.exchange(true)) exit_without_handlers(status);
+  if (member) runtime->job.abort(fmt::format("{}{}", kGlobalExit, status));
+  std::exit(status);
+}

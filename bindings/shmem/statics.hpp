@@ -1,0 +1,29 @@
+// OpenSHMEM counts the executable's global and static variables as symmetric, but the engine
+// reaches only the heap. So their pages move into a heap allocation, which is then mapped a second
+// time at their old address. The program keeps its addresses, and one-sided calls use the heap's.
+#pragma once
+
+#include <cstddef>
+
+namespace landfall::shmem {
+
+/// How much of the heap the variables take.
+std::size_t static_bytes();
+
+bool is_only_thread();
+
+/// Collective. A store by another thread during the move would be lost, so the variables stay
+/// private unless every PE had only one thread of its own. They also do if the heap is too small.
+void share_statics(bool only_thread);
+
+/// The heap's address for symmetric bytes, or null if they are not symmetric.
+void* find_symmetric(const volatile void* address, std::size_t bytes);
+
+/// As find_symmetric, but throws an error that names `argument` and the reason.
+void* symmetric(const char* argument, const volatile void* address, std::size_t bytes);
+
+/// As symmetric, and the words must be aligned.
+void* symmetric_words(const char* argument, const volatile void* address, std::size_t word_bytes,
+                      std::size_t count = 1);
+
+}  // namespace landfall::shmem

@@ -1,0 +1,125 @@
+/* How programs start and end, and how misuse stops them. CMakeLists.txt holds each outcome. */
+#include <sched.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+#include "cases.h"
+
+static long word;
+
+RAW_CASE(nested_init) {
+  int state = 1;
+  shmem_query_initialized(&state);
+  EXPECT(!state);
+  start();
+  EXPECT(shmem_init_thread(SHMEM_THREAD_MULTIPLE, &state) == 0 && state == SHMEM_THREAD_MULTIPLE);
+  shmem_p(&word, 1, right);
+  shmem_finalize();
+  EXPECT(word == 1 && shmem_my_pe() == me);
+  shmem_finalize();
+  shmem_query_initialized(&state);
+  EXPECT(!state);
+}
+
+/* The last PE needs a put of one that has returned from main, and the memory of another. */
+RAW_CASE(no_finalize) {
+  start_pes(0);
+  long* block = shmalloc(sizeof(long));
+  *block = 77;
+  shmem_barrier_all();
+  if (_my_pe() == 0) shmem_long_p(&word, 1, _num_pes() - 1);
+  if (_my_pe() != _num_pes() - 1) return;
+  usleep(600000);
+  shmem_wait(&word, 0);
+  EXPECT(shmem_long_g(block, 1) == 77);
+}
+
+RAW_CASE(calls_from_earlier_exit_handlers) {
+  EXPECT(atexit(shmem_finalize) == 0 && atexit(shmem_barrier_all) == 0);
+  start();
+}
+
+/* PE 0 returns. The others wait in each way that there is, with output in their buffers. */
+static void strand_the_others(void) {
+  if (me == 1) printf("output of a polling PE");
+  shmem_barrier_all();
+  if (me == 0) return;
+  while (me == 1 && __atomic_load_n(&word, __ATOMIC_ACQUIRE) == 0) sched_yield();
+  while (me == 2 && !shmem_test(&word, SHMEM_CMP_NE, 0)) continue;
+  if (me == 3) shmem_wait_until(&word, SHMEM_CMP_NE, 0);
+  shmem_barrier_all();
+  abort();
+}
+
+CASE(global_exit_with_success) {
+  strand_the_others();
+  shmem_global_exit(0);
+}
+
+CASE(global_exit_with_status) {
+  strand_the_others();
+  shmem_global_exit(7);
+}
+
+CASE(exit_with_status) {
+  strand_the_others();
+  exit(3);
+}
+
+CASE(killed) {
+  strand_the_others();
+  raise(SIGKILL);
+}
+
+RAW_CASE(call_before_init) { shmem_barrier_all(); }
+
+RAW_CASE(init_after_finalize) {
+  start();
+  shmem_finalize();
+  start();
+}
+
+RAW_CASE(bad_symmetric_size) {
+  setenv("SHMEM_SYMMETRIC_SIZE", "plenty", 1);
+  start();
+}
+
+CASE(put_to_the_stack) {
+  long local = 0;
+  if (me == 0) shmem_p(&local, 1, 1);
+}
+
+CASE(put_past_a_block) {
+  char* block = shmem_malloc(64);
+  const char bytes[4096] = {0};
+  if (me == 0) shmem_putmem(block, bytes, sizeof(bytes), 1);
+}
+
+CASE(put_to_no_pe) {
+  if (me == 0) shmem_p(&word, 1, pes);
+}
+
+CASE(count_overflows) { shmem_put(&word, &word, SIZE_MAX / 8 + 2, 0); }
+
+CASE(free_twice) {
+  void* block = shmem_malloc(8);
+  shmem_free(block);
+  shmem_free(block);
+}
+
+CASE(outside_the_active_set) {
+  if (me == 0) shmem_barrier(1, 0, 2, &word);
+}
+
+CASE(destroyed_team) {
+  shmem_team_t team = SHMEM_TEAM_INVALID;
+  shmem_team_split_strided(SHMEM_TEAM_WORLD, 0, 1, pes, NULL, 0, &team);
+  shmem_team_destroy(team);
+  shmem_sync(team);
+}
+
+CASE(roots_differ) { shmem_broadcast(SHMEM_TEAM_WORLD, &word, &word, 1, me % 2); }
+
+CASE(clear_a_free_lock) { shmem_clear_lock(&word); }

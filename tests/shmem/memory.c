@@ -1,0 +1,105 @@
+/* The heap, and static variables as symmetric objects. */
+#include <pthread.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "cases.h"
+
+static const size_t kMiB = 1 << 20;
+
+CASE(heap_blocks) {
+  EXPECT(shmem_malloc(0) == NULL && shmem_calloc(0, 8) == NULL);
+  shmem_free(NULL);
+  char* dirty = shmem_malloc(4096);
+  memset(dirty, 1, 4096);
+  shmem_free(dirty);
+  long* zeros = shmem_calloc(512, sizeof(long));
+  for (int i = 0; i < 512; i++) EXPECT(zeros[i] == 0);
+  EXPECT((uintptr_t)shmem_align(65536, 10) % 65536 == 0);
+
+  EXPECT(shmem_malloc(SIZE_MAX) == NULL && shmem_calloc(SIZE_MAX / 2, 4) == NULL);
+  EXPECT(shmem_addr_accessible(zeros, right) && !shmem_addr_accessible(zeros, pes));
+  EXPECT(!shmem_addr_accessible(&zeros, right));
+  EXPECT(shmem_ptr(zeros, me) == zeros && shmem_ptr(zeros, right) == NULL);
+}
+
+CASE(realloc_keeps_puts_in_flight) {
+  int* block = shmem_realloc(NULL, sizeof(int));
+  for (int count = 2; count < 30; count++) {
+    shmem_p(&block[count - 2], me * 100 + count - 2, right);
+    block = shmem_realloc(block, count * sizeof(int));
+    for (int i = 0; i < count - 1; i++) EXPECT(block[i] == left * 100 + i);
+  }
+  EXPECT(shmem_realloc(block, SIZE_MAX / 2) == NULL && block[0] == left * 100);
+  EXPECT(shmem_realloc(block, 0) == NULL && !shmem_addr_accessible(block, me));
+}
+
+static char big_static[8 << 20];
+
+RAW_CASE(symmetric_size_excludes_statics) {
+  setenv("SHMEM_SYMMETRIC_SIZE", "3.5M", 1);
+  start();
+  EXPECT(shmem_addr_accessible(big_static, right));
+  EXPECT(shmem_malloc(7 * kMiB / 2) != NULL);
+  EXPECT(shmem_malloc(7 * kMiB / 2) == NULL);
+  shmem_finalize();
+}
+
+CASE(default_heap_excludes_statics) { EXPECT(shmem_malloc(64 * kMiB) != NULL); }
+
+static long initialized = 42;
+
+RAW_CASE(statics_keep_their_values) {
+  big_static[12345] = 7;
+  start();
+  EXPECT(initialized == 42 && big_static[12345] == 7 && big_static[12346] == 0);
+  EXPECT(shmem_g(&initialized, right) == 42);
+  shmem_barrier_all();
+  shmem_p(&initialized, me, right);
+  shmem_p(&big_static[sizeof(big_static) - 1], 9, right);
+  shmem_finalize();
+  EXPECT(initialized == left && big_static[sizeof(big_static) - 1] == 9);
+}
+
+CASE(a_forked_child_has_its_own_statics) {
+  const pid_t child = fork();
+  if (child == 0) {
+    usleep(50000);
+    const int unchanged = initialized == 42;
+    big_static[0] = 1;
+    _exit(unchanged ? 0 : 1);
+  }
+  initialized = me;
+  int status = -1;
+  EXPECT(waitpid(child, &status, 0) == child && status == 0 && big_static[0] == 0);
+  shmem_barrier_all();
+  EXPECT(shmem_g(&initialized, right) == right);
+}
+
+/* Reductions still take statics. A put stops the program. */
+static void use_private_statics(void) {
+  start();
+  shmem_sum_reduce(SHMEM_TEAM_WORLD, &initialized, &initialized, 1);
+  EXPECT(initialized == 42L * pes && !shmem_addr_accessible(&initialized, right));
+  EXPECT(shmem_malloc(kMiB) != NULL);
+  shmem_p(&initialized, 1, right);
+  shmem_finalize();
+}
+
+static void* sleep_for_ever(void* unused) {
+  pause();
+  return unused;
+}
+
+RAW_CASE(statics_after_threads) {
+  pthread_t thread;
+  EXPECT(pthread_create(&thread, NULL, sleep_for_ever, NULL) == 0);
+  use_private_statics();
+}
+
+RAW_CASE(statics_beyond_the_heap) {
+  setenv("LANDFALL_HEAP", "4MiB", 1);
+  use_private_statics();
+}
