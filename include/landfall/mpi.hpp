@@ -16,7 +16,7 @@
 namespace landfall {
 
 /// Finds the other ranks through a communicator, which it uses only until the Job is constructed.
-/// It calls the PMPI_ names, so that liblandfall_mpi and profilers do not see these calls.
+/// It calls the PMPI_ names, so that profilers do not count these calls as the program's.
 class MpiBootstrap final : public Bootstrap {
  public:
   explicit MpiBootstrap(MPI_Comm communicator) : communicator_(communicator) {

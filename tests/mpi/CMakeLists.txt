@@ -1,0 +1,104 @@
+if(NOT TARGET landfall_mpi)
+  return()
+endif()
+enable_language(Fortran)
+find_package(MPI REQUIRED COMPONENTS C OPTIONAL_COMPONENTS Fortran)
+add_subdirectory(${PROJECT_SOURCE_DIR}/examples/mpi examples)
+
+set(environment
+  LANDFALL_MPI_REPORT=1 GTEST_COLOR=no
+  OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
+  OMPI_MCA_rmaps_base_oversubscribe=1 PRTE_MCA_rmaps_default_mapping_policy=:oversubscribe
+  OMPI_MCA_hwloc_base_binding_policy=none OMPI_MCA_mpi_yield_when_idle=1
+  OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader OMPI_MCA_oob_tcp_if_include=lo UCX_TLS=self,sm)
+
+# Runs six ranks of a program on three emulated nodes. It must end as OUTCOME (succeeds or fails)
+# and print PATTERN. The library is preloaded unless NO_PRELOAD is given.
+function(add_mpi_test name outcome pattern program)
+  cmake_parse_arguments(PARSE_ARGV 4 arg NO_PRELOAD FILTER ENVIRONMENT)
+  set(preload $<IF:$<BOOL:${arg_NO_PRELOAD}>,-,$<TARGET_FILE:landfall_mpi>>)
+  if(arg_FILTER)
+    set(filter --gtest_filter=${arg_FILTER})
+  endif()
+  add_test(NAME mpi.${name}
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/expect ${outcome} ${pattern}
+            ${MPIEXEC_EXECUTABLE} ${MPIEXEC_NUMPROC_FLAG} 6
+            ${CMAKE_CURRENT_SOURCE_DIR}/as-rank ${preload} ${program} ${filter})
+  set_tests_properties(mpi.${name} PROPERTIES TIMEOUT 120 PROCESSORS 6 LABELS no-sanitizer
+                       ENVIRONMENT "${environment};${arg_ENVIRONMENT}")
+endfunction()
+
+add_executable(mpi_tests main.cpp compare.cpp
+  buffers_test.cpp communicators_test.cpp errors_test.cpp fall_back_test.cpp)
+target_compile_definitions(mpi_tests PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+target_link_libraries(mpi_tests PRIVATE GTest::gtest MPI::MPI_C)
+add_dependencies(mpi_tests landfall_mpi)
+set(tests $<TARGET_FILE:mpi_tests>)
+
+set(all_carried "carried ([1-9][0-9]*) of \\1 MPI calls")
+foreach(suite Buffers Communicators Threads Progress Errors)
+  add_mpi_test(${suite} succeeds ${all_carried} ${tests} FILTER ${suite}.*)
+endforeach()
+add_mpi_test(Buffers.hostile_network succeeds ${all_carried} ${tests} FILTER Buffers.Every*
+             ENVIRONMENT LANDFALL_NETWORK=hostile)
+add_mpi_test(Files succeeds "carried ([0-9]+) of \\1 MPI calls" ${tests} FILTER Files.*)
+add_mpi_test(FallBack succeeds "MPI_Alltoall 1 of 1, MPI_Allgather 0 of 3, MPI_Scatterv 0 of 3"
+             ${tests} FILTER FallBack.*)
+
+foreach(test OnACommunicatorInUse OnACommunicatorsFirstCall)
+  add_mpi_test(Paused.${test} succeeds "PASSED.* 1 test" ${tests} FILTER Paused.${test})
+endforeach()
+add_mpi_test(Paused.WithTheDefaultHandler fails "^landfall: MPI_Alltoall: .*rank 4" ${tests}
+             FILTER Paused.WithTheDefaultHandler)
+
+set(transpose $<TARGET_FILE:example_mpi_transpose>)
+add_mpi_test(example.transpose succeeds "carried 1 of 1" ${transpose})
+add_mpi_test(example.join succeeds "^0 wrong" $<TARGET_FILE:example_mpi_join> NO_PRELOAD)
+add_mpi_test(example.join_beside_preload succeeds "^0 wrong" $<TARGET_FILE:example_mpi_join>)
+add_mpi_test(bad_setting fails "MPI_Init: .*LANDFALL_NETWORK" ${transpose}
+             ENVIRONMENT LANDFALL_NETWORK=stormy)
+add_mpi_test(one_rank_without_library fails "Is liblandfall_mpi loaded on all" ${transpose}
+             ENVIRONMENT RANK_WITHOUT_LIBRARY=2 LANDFALL_STARTUP_TIMEOUT=2)
+
+add_executable(mpi_linked_c ${PROJECT_SOURCE_DIR}/examples/mpi/transpose.c)
+target_link_libraries(mpi_linked_c PRIVATE Landfall::mpi MPI::MPI_C)
+add_mpi_test(linked.c succeeds "carried 1 of 1" $<TARGET_FILE:mpi_linked_c> NO_PRELOAD)
+
+# Debian installs MPIs side by side. Use whichever the library was not built for.
+if(EXISTS ${MPI_C_HEADER_DIR}/mpi_portable_platform.h)
+  find_program(OTHER_MPICC mpicc.mpich)
+else()
+  find_program(OTHER_MPICC mpicc.openmpi)
+endif()
+if(OTHER_MPICC)
+  set(source ${PROJECT_SOURCE_DIR}/examples/mpi/transpose.c)
+  add_custom_command(OUTPUT other_mpi COMMAND ${OTHER_MPICC} ${source} -o other_mpi
+                     DEPENDS ${source})
+  add_custom_target(mpi_other_program ALL DEPENDS other_mpi)
+  add_mpi_test(other_mpi fails "built for another MPI" ${CMAKE_CURRENT_BINARY_DIR}/other_mpi)
+endif()
+
+if(NOT MPI_Fortran_FOUND)
+  message(STATUS "This MPI has no Fortran bindings for this compiler: their tests are left out")
+  return()
+endif()
+
+function(add_fortran_program name interface)
+  add_executable(${name} collectives.F90)
+  string(TOUPPER USE_${interface} definition)
+  target_compile_definitions(${name} PRIVATE ${definition})
+  # Where MPI declares no interface, one argument takes scalars and arrays.
+  target_compile_options(${name} PRIVATE -fallow-argument-mismatch -w)
+  target_link_libraries(${name} PRIVATE ${ARGN} MPI::MPI_Fortran)
+  target_link_options(${name} PRIVATE LINKER:--as-needed)
+  set_target_properties(${name} PROPERTIES LINKER_LANGUAGE Fortran)
+endfunction()
+
+foreach(interface mpif_h mpi mpi_f08)
+  add_fortran_program(mpi_fortran_${interface} ${interface})
+  add_fortran_program(mpi_linked_${interface} ${interface} Landfall::mpi)
+  add_mpi_test(fortran.${interface} succeeds "carried 8 of 8"
+               $<TARGET_FILE:mpi_fortran_${interface}>)
+  add_mpi_test(linked.${interface} succeeds "carried 8 of 8"
+               $<TARGET_FILE:mpi_linked_${interface}> NO_PRELOAD)
+endforeach()

@@ -1,0 +1,63 @@
+#include "failure.hpp"
+
+#include <fmt/core.h>
+
+#include <cstdio>
+#include <map>
+#include <mutex>
+
+namespace landfall::mpi {
+namespace {
+
+/// MPI has few codes to give, so each class has one, which holds the latest message.
+int code_with_message(int error_class, const std::string& message) {
+  static std::mutex mutex;
+  static std::map<int, int> codes;
+  const std::scoped_lock lock(mutex);
+  const auto [entry, is_new] = codes.try_emplace(error_class, error_class);
+  if (is_new) PMPI_Add_error_code(error_class, &entry->second);
+  PMPI_Add_error_string(entry->second, message.substr(0, MPI_MAX_ERROR_STRING - 1).c_str());
+  return entry->second;
+}
+
+bool errors_are_fatal(MPI_Comm communicator) {
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  PMPI_Comm_get_errhandler(communicator, &handler);
+  const bool fatal = handler == MPI_ERRORS_ARE_FATAL;
+  PMPI_Errhandler_free(&handler);
+  return fatal;
+}
+
+int raise(const char* call, MPI_Comm communicator, int error_class, const char* cause) {
+  const std::string message = fmt::format("landfall: {}: {}", call, cause);
+  // MPI's own last words cut the message short, or are lost as the launcher ends the job.
+  if (errors_are_fatal(communicator)) std::fputs((message + '\n').c_str(), stderr);
+  const int code = code_with_message(error_class, message);
+  PMPI_Comm_call_errhandler(communicator, code);
+  return code;
+}
+
+}  // namespace
+
+void check(int status) {
+  if (status == MPI_SUCCESS) return;
+  int error_class = MPI_ERR_OTHER;
+  PMPI_Error_class(status, &error_class);
+  std::string text(MPI_MAX_ERROR_STRING, '\0');
+  int length = 0;
+  PMPI_Error_string(status, text.data(), &length);
+  text.resize(length);
+  throw Failure(error_class, text);
+}
+
+int raise_current_exception(const char* call, MPI_Comm communicator) noexcept {
+  try {
+    throw;
+  } catch (const Failure& failure) {
+    return raise(call, communicator, failure.error_class(), failure.what());
+  } catch (const std::exception& error) {
+    return raise(call, communicator, MPI_ERR_OTHER, error.what());
+  }
+}
+
+}  // namespace landfall::mpi

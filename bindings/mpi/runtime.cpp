@@ -1,0 +1,77 @@
+#include "runtime.hpp"
+
+#include <fmt/chrono.h>
+
+#include <chrono>
+#include <cstdio>
+#include <cstdlib>
+#include <string_view>
+#include <thread>
+
+#include "failure.hpp"
+#include "landfall/mpi.hpp"
+#include "settings/settings.hpp"
+
+namespace landfall::mpi {
+namespace {
+
+/// Collectives use private memory only, but a job must have some symmetric heap.
+constexpr std::size_t kUnusedHeapBytes = 4096;
+
+// Never deleted: memory from MPI_Alloc_mem stays mapped while the program's own destructors run,
+// and exit() without MPI_Finalize does not wait for other ranks.
+Runtime* instance = nullptr;
+std::atomic<bool> running = false;
+
+/// A copy of MPI_COMM_WORLD. A rank without this library never asks for one, hence the deadline.
+MPI_Comm duplicate_world() {
+  const std::chrono::duration<double> limit = settings_from_environment().startup_timeout;
+  const auto deadline = std::chrono::steady_clock::now() + limit;
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  check(PMPI_Comm_idup(MPI_COMM_WORLD, &copy, &request));
+  for (int done = 0;; std::this_thread::yield()) {
+    check(PMPI_Test(&request, &done, MPI_STATUS_IGNORE));
+    if (done != 0) return copy;
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw Error(Code::startup, fmt::format("not every rank joined within {:g} s. Is "
+                                             "liblandfall_mpi loaded on all of them?",
+                                             limit.count()));
+    }
+  }
+}
+
+bool report_wanted() {
+  const char* value = std::getenv("LANDFALL_MPI_REPORT");  // NOLINT(concurrency-mt-unsafe)
+  return value != nullptr && *value != '\0' && value != std::string_view("0");
+}
+
+}  // namespace
+
+Runtime::Runtime(MPI_Comm own_world)
+    : job(join(own_world), kUnusedHeapBytes), own_world_(own_world) {
+  // Nothing is ever sent on own_world, so the probe finds nothing and drives MPI's progress engine.
+  job.while_waiting([own_world] {
+    int found = 0;
+    PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, own_world, &found, MPI_STATUS_IGNORE);
+  });
+}
+
+void Runtime::start() {
+  instance = new Runtime(duplicate_world());
+  running = true;
+}
+
+void Runtime::stop() {
+  if (!running.exchange(false) || instance->failure_raised) return;
+  const std::string summary = instance->tally.summary(instance->job.world());
+  if (instance->job.rank() == 0 && report_wanted()) std::fputs(summary.c_str(), stderr);
+  instance->job.leave();
+  check(PMPI_Comm_free(&instance->own_world_));
+}
+
+Runtime* Runtime::current() { return running ? instance : nullptr; }
+
+Runtime* Runtime::latest() { return instance; }
+
+}  // namespace landfall::mpi

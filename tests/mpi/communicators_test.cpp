@@ -1,0 +1,142 @@
+#include <gtest/gtest.h>
+
+#include <array>
+#include <chrono>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "compare.hpp"
+
+namespace {
+
+void use_and_free(MPI_Comm communicator) {
+  if (communicator == MPI_COMM_NULL) return;
+  expect_same_as_mpi({.communicator = communicator});
+  MPI_Comm_free(&communicator);
+}
+
+TEST(Communicators, Self) { expect_same_as_mpi({.communicator = MPI_COMM_SELF}); }
+
+TEST(Communicators, SplitBackwardsWithARankLeftOutAndSplitAgain) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  MPI_Comm most = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank == 1 ? MPI_UNDEFINED : 0, -rank, &most);
+  if (most == MPI_COMM_NULL) return;
+  MPI_Comm half = MPI_COMM_NULL;
+  MPI_Comm_split(most, rank % 2, 0, &half);
+  use_and_free(most);
+  use_and_free(half);
+}
+
+TEST(Communicators, RowsAndColumnsOfAGrid) {
+  std::array shape = {0, 0};
+  MPI_Dims_create(size_of(MPI_COMM_WORLD), 2, shape.data());
+  MPI_Comm grid = MPI_COMM_NULL;
+  MPI_Cart_create(MPI_COMM_WORLD, 2, shape.data(), std::array{0, 0}.data(), 1, &grid);
+  for (const auto& kept : {std::array{1, 0}, std::array{0, 1}}) {
+    MPI_Comm line = MPI_COMM_NULL;
+    MPI_Cart_sub(grid, kept.data(), &line);
+    use_and_free(line);
+  }
+  use_and_free(grid);
+}
+
+TEST(Communicators, MadeByItsMembersAlone) {
+  MPI_Group world = MPI_GROUP_NULL;
+  MPI_Group some = MPI_GROUP_NULL;
+  MPI_Comm_group(MPI_COMM_WORLD, &world);
+  MPI_Group_incl(world, 3, std::array{4, 0, 2}.data(), &some);
+  int member = MPI_UNDEFINED;
+  MPI_Group_rank(some, &member);
+  MPI_Comm communicator = MPI_COMM_NULL;
+  if (member != MPI_UNDEFINED) MPI_Comm_create_group(MPI_COMM_WORLD, some, 0, &communicator);
+  use_and_free(communicator);
+  MPI_Group_free(&some);
+  MPI_Group_free(&world);
+}
+
+TEST(Communicators, DuplicatedWithoutBlocking) {
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Comm_idup(MPI_COMM_WORLD, &copy, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  use_and_free(copy);
+}
+
+TEST(Communicators, MergedFromTwoGroups) {
+  const int side = rank_in(MPI_COMM_WORLD) % 2;
+  MPI_Comm half = MPI_COMM_NULL;
+  MPI_Comm bridge = MPI_COMM_NULL;
+  MPI_Comm merged = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, side, 0, &half);
+  MPI_Intercomm_create(half, 0, MPI_COMM_WORLD, 1 - side, 0, &bridge);
+  MPI_Intercomm_merge(bridge, 1 - side, &merged);
+  use_and_free(merged);
+  MPI_Comm_free(&bridge);
+  MPI_Comm_free(&half);
+}
+
+TEST(Communicators, AHandleThatIsUsedAgainGetsANewTeam) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  for (int round = 0; round < 12; ++round) {
+    MPI_Comm part = MPI_COMM_NULL;
+    MPI_Comm_split(MPI_COMM_WORLD, rank % (round % 3 + 1), round % 2 == 0 ? rank : -rank, &part);
+    use_and_free(part);
+  }
+}
+
+TEST(Threads, EachHasItsOwnCommunicator) {
+  std::vector<MPI_Comm> copies(4);
+  for (MPI_Comm& copy : copies) MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+  std::vector<std::jthread> threads;
+  threads.reserve(copies.size());
+  for (MPI_Comm copy : copies) {
+    threads.emplace_back([copy] {
+      for (int round = 0; round < 4; ++round) {
+        expect_same_as_mpi({.communicator = copy,
+                            .units = 500,
+                            .in_place = round % 2 == 0,
+                            .mpi_memory = round >= 2});
+      }
+    });
+  }
+  threads.clear();
+  for (MPI_Comm& copy : copies) MPI_Comm_free(&copy);
+}
+
+// The synchronous send ends only if rank 0's MPI answers it, while rank 0 waits in the collective.
+TEST(Progress, AReceiveCompletesWhileItsRankWaits) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  std::vector<int> message(1 << 20, rank);
+  const int count = static_cast<int>(message.size());
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (rank == 0) MPI_Irecv(message.data(), count, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
+  if (rank == 1) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    MPI_Ssend(message.data(), count, MPI_INT, 0, 0, MPI_COMM_WORLD);
+  }
+  std::vector<int> ranks(size_of(MPI_COMM_WORLD));
+  MPI_Allgather(&rank, 1, MPI_INT, ranks.data(), 1, MPI_INT, MPI_COMM_WORLD);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  EXPECT_EQ(ranks.back(), std::ssize(ranks) - 1);
+  EXPECT_EQ(message.back(), rank == 0 ? 1 : rank);
+}
+
+// MPI's own file layer makes collective calls by their PMPI_ names, and those are carried too.
+TEST(Files, AreWrittenAndReadTogether) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  const std::string path = testing::TempDir() + "ranks";
+  MPI_File file = MPI_FILE_NULL;
+  MPI_File_open(MPI_COMM_WORLD, path.c_str(),
+                MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &file);
+  MPI_File_write_at_all(file, rank * MPI_Offset{sizeof rank}, &rank, 1, MPI_INT, MPI_STATUS_IGNORE);
+  MPI_File_sync(file);
+  MPI_Barrier(MPI_COMM_WORLD);
+  std::vector<int> ranks(size_of(MPI_COMM_WORLD), -1);
+  MPI_File_read_at_all(file, 0, ranks.data(), std::ssize(ranks), MPI_INT, MPI_STATUS_IGNORE);
+  MPI_File_close(&file);
+  for (int i = 0; i < std::ssize(ranks); ++i) EXPECT_EQ(ranks[i], i);
+}
+
+}  // namespace

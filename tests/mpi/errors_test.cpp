@@ -1,0 +1,112 @@
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <string>
+#include <vector>
+
+#include "compare.hpp"
+
+namespace {
+
+std::vector<int> handled_codes;
+
+// NOLINTNEXTLINE(readability-non-const-parameter): MPI prescribes the signature.
+void record(MPI_Comm* /*communicator*/, int* code, ...) { handled_codes.push_back(*code); }
+
+/// A communicator with a handler of its own. The world's stays fatal.
+class Errors : public testing::Test {
+ protected:
+  void SetUp() override {
+    MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+    MPI_Comm_dup(MPI_COMM_WORLD, &communicator_);
+    MPI_Comm_create_errhandler(record, &handler);
+    MPI_Comm_set_errhandler(communicator_, handler);
+    MPI_Errhandler_free(&handler);
+  }
+  void TearDown() override { MPI_Comm_free(&communicator_); }
+
+  static void expect_handled(int code, int expected_class, const std::string& words) {
+    EXPECT_EQ(handled_codes, std::vector{code});
+    handled_codes.clear();
+    int error_class = MPI_SUCCESS;
+    MPI_Error_class(code, &error_class);
+    EXPECT_EQ(error_class, expected_class);
+    std::string text(MPI_MAX_ERROR_STRING, '\0');
+    int length = 0;
+    MPI_Error_string(code, text.data(), &length);
+    text.resize(length);
+    EXPECT_NE(text.find(words), std::string::npos) << text;
+  }
+
+  int alltoall(int count, MPI_Datatype type = MPI_INT) {
+    return MPI_Alltoall(send_.data(), count, type, receive_.data(), count, type, communicator_);
+  }
+  int scatter(int root) {
+    return MPI_Scatter(send_.data(), 1, MPI_INT, receive_.data(), 1, MPI_INT, root, communicator_);
+  }
+
+  MPI_Comm communicator_ = MPI_COMM_NULL;
+  int rank_ = rank_in(MPI_COMM_WORLD);
+  std::vector<int> send_ = std::vector<int>(100);
+  std::vector<int> receive_ = std::vector<int>(100);
+};
+
+TEST_F(Errors, BadArgumentsAreRefusedWithoutTheOtherRanks) {
+  if (rank_ == 1) {
+    expect_handled(alltoall(-3), MPI_ERR_COUNT, "MPI_Alltoall: a count is -3");
+    expect_handled(alltoall(1, MPI_DATATYPE_NULL), MPI_ERR_TYPE, "MPI_DATATYPE_NULL");
+    expect_handled(scatter(99), MPI_ERR_ROOT, "the root is 99");
+    expect_handled(MPI_Alltoall(send_.data(), 1, MPI_INT, nullptr, 1, MPI_INT, communicator_),
+                   MPI_ERR_BUFFER, "null");
+    expect_handled(MPI_Alltoall(send_.data(), 1, MPI_INT, MPI_IN_PLACE, 1, MPI_INT, communicator_),
+                   MPI_ERR_ARG, "MPI_IN_PLACE");
+  }
+  MPI_Barrier(communicator_);
+  expect_same_as_mpi({.communicator = communicator_});
+}
+
+TEST_F(Errors, TooLittleRoomFailsOnEveryRank) {
+  expect_handled(alltoall(rank_ == 4 ? 2 : 1), MPI_ERR_TRUNCATE,
+                 "rank 4 sends 8 bytes to rank 0, which has room for 4");
+  expect_same_as_mpi({.communicator = communicator_});
+}
+
+TEST_F(Errors, DifferentRootsFailOnEveryRank) {
+  expect_handled(scatter(rank_ == 2 ? 1 : 0), MPI_ERR_ROOT, "rank 2 names root 1");
+}
+
+TEST_F(Errors, DifferentCallsFailOnEveryRank) {
+  expect_handled(rank_ == 3 ? scatter(0) : alltoall(1), MPI_ERR_OTHER,
+                 "rank 0 calls MPI_Alltoall, but rank 3 calls MPI_Scatter");
+}
+
+/// Each of these ends the Landfall job, so each needs a launch of its own.
+class Paused : public Errors {
+ protected:
+  static constexpr int kVictim = 4;
+
+  void pause_victim_during_alltoall() {
+    int victim = getpid();
+    MPI_Bcast(&victim, 1, MPI_INT, kVictim, MPI_COMM_WORLD);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank_ == kVictim) raise(SIGSTOP);
+    expect_handled(alltoall(1), MPI_ERR_OTHER, "rank 4");
+    expect_handled(scatter(0), MPI_ERR_OTHER, "rank 4");
+    if (rank_ == 0) kill(victim, SIGCONT);
+  }
+};
+
+TEST_F(Paused, OnACommunicatorInUse) {
+  EXPECT_EQ(alltoall(1), MPI_SUCCESS);
+  pause_victim_during_alltoall();
+}
+
+TEST_F(Paused, OnACommunicatorsFirstCall) { pause_victim_during_alltoall(); }
+
+TEST_F(Paused, WithTheDefaultHandler) {
+  MPI_Comm_set_errhandler(communicator_, MPI_ERRORS_ARE_FATAL);
+  pause_victim_during_alltoall();
+}
+
+}  // namespace
