@@ -90,20 +90,21 @@ def large_offsets(trial: Trial) -> None:
 
 
 def far_target(trial: Trial) -> None:
-    """A flush that waited for the far node could not end before its delay had passed."""
+    """A flush that waited for the far node would take about as long as its delay."""
     trial.use_namespaces()
     trial.setup.nodes, trial.setup.ranks_per_node, trial.setup.profile = 4, 2, "jitter"
     trial.setup.node_profiles = {3: f"delay={FAR_MS}ms"}
-    trial.setup.workload |= {"mix": "far", "steps": 30}
+    trial.setup.workload |= {"mix": "far", "steps": 25}
     trial.start()
     calls = [call for rank in trial.finish(SLOW_SECONDS).ranks for call in rank.calls]
-    near, far = (
-        1000 * median(call.end - call.begin for call in calls if call.name == name)
-        for name in ("flush_near", "flush_far")
-    )
-    trial.notes.append(f"median {near:.2f} ms to a near target, then {far:.0f} ms to the far one")
-    trial.demand(near + far >= FAR_MS, "test", "the far node was not far")
-    trial.demand(near < FAR_MS, "P3", "fences and flushes to a near target waited for a far one")
+    for size, suffix in (("1 KiB", ""), ("32 KiB", "_bulk")):
+        near, far = (
+            1000 * median(call.end - call.begin for call in calls if call.name == name + suffix)
+            for name in ("flush_near", "flush_far")
+        )
+        trial.notes.append(f"puts of {size}: median {near:.2f} ms near, then {far:.0f} ms far")
+        trial.demand(near + far >= FAR_MS / 2, "test", "nothing was pending to the far node")
+        trial.demand(near < FAR_MS / 2, "P3", f"puts of {size} to a near target were held up")
 
 
 SCENARIOS: dict[str, Callable[[Trial], None]] = {

@@ -30,7 +30,10 @@ std::vector<Mix::Round> Mix::make_deck() {
   };
   if (options_->mix == "alltoall") return {full(Pattern::alltoall)};
   if (options_->mix == "gather") return {full(Pattern::gather)};
-  if (options_->mix == "far") return {[this](Draw&) { one_sided_.run_beside_far_target(); }};
+  if (options_->mix == "far") {
+    return {[this](Draw&) { one_sided_.run_beside_far_target(false); },
+            [this](Draw&) { one_sided_.run_beside_far_target(true); }};
+  }
 
   std::vector<Round> deck(4, [this](Draw& shared) {
     plans_.run(shared, [&] {

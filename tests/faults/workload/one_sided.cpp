@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMostPuts = 6;
 constexpr std::size_t kProbeBytes = 1024;
+constexpr int kBulkPuts = 32;
 
 }  // namespace
 
@@ -158,27 +159,29 @@ void OneSided::run_atomics(Draw& shared) {
   check_atomics(&words_[0].narrow, target);
 }
 
-void OneSided::run_beside_far_target() {
+void OneSided::run_beside_far_target(bool bulk) {
   const int far = job_->size() - 1;
-  const Put probe{{0, kProbeBytes}, 0};
-  const auto fenced_puts = [&](int target) {
-    for (int i = 0; i < 3; ++i) {
-      job_->put(window_->bytes(probe.range).data(), std::span(source_).first(kProbeBytes), target);
-      job_->fence(target);
-    }
-  };
   if (job_->node() == job_->node_of(far)) return;
   int near = ahead(1);
   while (near != job_->rank() &&
          (job_->node_of(near) == job_->node() || job_->node_of(near) == job_->node_of(far))) {
     near = (near + 1) % job_->size();
   }
-  history_->call("flush_near", [&] {
-    fenced_puts(far);
-    fenced_puts(near);
+  const auto source = std::span(source_).first(bulk ? rank_->block() : kProbeBytes);
+  const auto fenced_puts = [&](int target, int count) {
+    for (int i = 0; i < count; ++i) {
+      job_->put(window_->bytes({}).data(), source, target);
+      job_->fence(target);
+    }
+  };
+  // So many puts may rightly wait for staging room, which is why they are timed apart.
+  if (bulk) history_->call("bulk_far", [&] { fenced_puts(far, kBulkPuts); });
+  history_->call(bulk ? "flush_near_bulk" : "flush_near", [&] {
+    if (!bulk) fenced_puts(far, 3);
+    fenced_puts(near, 3);
     job_->flush(near);
   });
-  history_->call("flush_far", [&] { job_->flush(far); });
+  history_->call(bulk ? "flush_far_bulk" : "flush_far", [&] { job_->flush(far); });
 }
 
 }  // namespace workload

@@ -18,7 +18,7 @@ class OneSided {
   void run_puts(Notice notice, Draw& shared);
   void run_atomics(Draw& shared);
   /// Times fenced puts and a flush to a near rank, while the same is pending to the last rank.
-  void run_beside_far_target();
+  void run_beside_far_target(bool bulk);
 
   /// A word that is safe to name in any call.
   std::uint64_t* spare_word() const;
