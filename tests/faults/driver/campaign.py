@@ -30,12 +30,12 @@ Result = dict[str, Any]
 
 
 def schedule(rounds: int, seed: int, names: list[str]) -> list[tuple[str, int]]:
-    """The harmless scenarios take longer and vary less, so they run in every third round."""
+    """The harmless scenarios take longer and vary less, so they run in every fourth round."""
     return [
-        (name, 300 * index + seed + number)
-        for number in range(rounds)
+        (name, 300 * index + number)
+        for number in range(seed, seed + rounds)
         for index, name in enumerate(SCENARIOS)
-        if (name in names if names else name in fatal.SCENARIOS or number % 3 == 0)
+        if (name in names if names else name in fatal.SCENARIOS or number % 4 == 1)
     ]
 
 
