@@ -1,0 +1,264 @@
+/* Landfall for C99 and later. Each call has the meaning of its namesake in the C++ headers. */
+#ifndef LANDFALL_LANDFALL_H
+#define LANDFALL_LANDFALL_H
+
+/* NOLINTBEGIN(modernize-*): this header is C. */
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#include "landfall/export.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct lf_job lf_job;
+typedef struct lf_team lf_team;
+typedef struct lf_plan lf_plan;
+
+/* ---- Errors ---- */
+
+typedef int lf_status;
+enum {
+  LF_OK = 0,
+  /* The call changed nothing, and the job goes on. */
+  LF_INVALID_ARGUMENT = 1, /**< Misuse on this rank. The other ranks did not see the call. */
+  LF_MISMATCH = 2,         /**< Ranks disagree on a collective's arguments. All members get this. */
+  LF_OUT_OF_MEMORY = 3,
+  /* The job is over, and every later call fails at once. */
+  LF_STARTUP = 4,
+  LF_RANK_DIED = 5,
+  LF_RANK_SILENT = 6,
+  LF_RANK_ABORTED = 7,
+  LF_ENGINE_LOST = 8,
+  LF_NODE_SILENT = 9,
+  LF_INTERNAL = 99 /**< A fault in the library. Abort the job. */
+};
+
+typedef struct lf_error {
+  lf_status status;
+  int rank;            /**< The world rank at fault, or -1. */
+  int node;            /**< The node at fault, or -1. */
+  uint64_t step;       /**< The failed step, counted from 1 by its team or plan, or 0. */
+  const char* message; /**< Never null. */
+} lf_error;
+
+/** This thread's latest failure. It stays as it is until the thread's next failure. */
+LANDFALL_API const lf_error* lf_last_error(void);
+/** Such as "rank_died". */
+LANDFALL_API const char* lf_status_name(lf_status status);
+/** Records a failure for lf_last_error and returns `status`. For callbacks and bindings. */
+LANDFALL_API lf_status lf_fail(lf_status status, const char* message);
+
+/* ---- The job ---- */
+
+/** How ranks find each other when no launcher says. landfall/mpi.h has the one for MPI. */
+typedef struct lf_bootstrap {
+  int rank;
+  int size;
+  /** Copies every rank r's `mine`, of bytes[r] bytes, to all + offsets[r]. Returns LF_OK, or what
+   * lf_fail returned. Called only while joining. */
+  lf_status (*allgather)(void* context, const void* mine, void* all, const int* bytes,
+                         const int* offsets);
+  void* context;
+} lf_bootstrap;
+
+/** Joins through `landfall run` or PMIx, or as the only rank when there is no launcher. */
+LANDFALL_API lf_status lf_join(lf_job** job);
+LANDFALL_API lf_status lf_join_with(const lf_bootstrap* bootstrap, lf_job** job);
+/** Collective. Even if it fails, it frees the job with its remaining plans, teams and memory. */
+LANDFALL_API lf_status lf_leave(lf_job* job);
+/** Makes every rank's calls fail with LF_RANK_ABORTED and `reason`. It returns. */
+LANDFALL_API void lf_abort(lf_job* job, const char* reason);
+/** The error that ended the job, if one has. For loops that poll without other calls. */
+LANDFALL_API lf_status lf_check(const lf_job* job);
+/** A waiting call runs `hook` every few milliseconds. A null hook ends that. */
+LANDFALL_API lf_status lf_while_waiting(lf_job* job, void (*hook)(void* context), void* context);
+
+/* These return -1 for a bad argument. */
+LANDFALL_API int lf_rank(const lf_job* job);
+LANDFALL_API int lf_size(const lf_job* job);
+LANDFALL_API int lf_node(const lf_job* job);
+LANDFALL_API int lf_nodes(const lf_job* job);
+LANDFALL_API int lf_node_of(const lf_job* job, int rank);
+
+/* ---- Memory. These return null on failure, and lf_last_error says why. ---- */
+
+/** Collective over the world. Zeroed, symmetric, aligned to 64 bytes. Counts may differ by rank. */
+LANDFALL_API void* lf_allocate(lf_job* job, size_t count, size_t element_bytes);
+/** `alignment` is a power of two up to 2 MiB. */
+LANDFALL_API void* lf_allocate_aligned(lf_job* job, size_t count, size_t element_bytes,
+                                       size_t alignment);
+/** Not collective and not zeroed. For collectives and plans; one-sided calls cannot name it. */
+LANDFALL_API void* lf_allocate_private(lf_job* job, size_t count, size_t element_bytes);
+/** Waits for no other rank. Null is allowed. */
+LANDFALL_API lf_status lf_free(lf_job* job, void* memory);
+LANDFALL_API bool lf_is_symmetric(const lf_job* job, const void* address, size_t bytes);
+
+/* ---- Teams ---- */
+
+LANDFALL_API lf_team* lf_world(lf_job* job);
+/** Collective. A rank that gives a negative colour gets a null team. */
+LANDFALL_API lf_status lf_team_split(lf_team* team, int colour, int key, lf_team** part);
+/** The team of `members`, given as ranks of `team` in their new order. Only they call, and none
+ * waits. They make teams of the same members and `tag` in the same order. */
+LANDFALL_API lf_status lf_team_subset(lf_team* team, const int* members, size_t count, uint64_t tag,
+                                      lf_team** part);
+/** Waits for no other rank. Null is allowed, the world is not. */
+LANDFALL_API lf_status lf_team_free(lf_team* team);
+/* These return -1 for a bad argument. */
+LANDFALL_API int lf_team_rank(const lf_team* team);
+LANDFALL_API int lf_team_size(const lf_team* team);
+LANDFALL_API int lf_team_world_rank(const lf_team* team, int member);
+
+/* ---- Collectives. They take any memory. What only the root uses is ignored elsewhere. ---- */
+
+/* No two families share a value, so a constant in the wrong place is an error. */
+typedef int lf_pattern;
+enum {
+  LF_PATTERN_ALLTOALL = 100,
+  LF_PATTERN_ALLTOALLV,
+  LF_PATTERN_ALLGATHER,
+  LF_PATTERN_ALLGATHERV,
+  LF_PATTERN_SCATTER,
+  LF_PATTERN_SCATTERV,
+  LF_PATTERN_GATHER,
+  LF_PATTERN_GATHERV,
+  LF_PATTERN_BROADCAST
+};
+typedef int lf_scalar;
+enum { LF_I8 = 200, LF_I16, LF_I32, LF_I64, LF_U8, LF_U16, LF_U32, LF_U64, LF_F32, LF_F64 };
+typedef int lf_reduction;
+enum { LF_SUM = 300, LF_MIN, LF_MAX };
+
+/** Where each member's block lies in a buffer, in elements. Each array has one entry a member. */
+typedef struct lf_layout {
+  const uint64_t* counts;
+  const uint64_t* offsets; /**< Null: the blocks follow each other. */
+} lf_layout;
+
+/** The general form of the collectives that move blocks, with the sizes of both whole buffers. */
+typedef struct lf_exchange {
+  lf_pattern pattern;
+  int root;
+  const void* send;
+  size_t send_bytes;
+  void* receive;
+  size_t receive_bytes;
+  lf_layout send_layout;
+  lf_layout receive_layout;
+  size_t element_bytes; /**< The unit of the layouts. 0 means 1. */
+} lf_exchange;
+
+LANDFALL_API lf_status lf_barrier(lf_team* team);
+LANDFALL_API lf_status lf_alltoall(lf_team* team, const void* send, void* receive,
+                                   size_t block_bytes);
+LANDFALL_API lf_status lf_allgather(lf_team* team, const void* send, void* receive,
+                                    size_t block_bytes);
+LANDFALL_API lf_status lf_scatter(lf_team* team, const void* send, void* receive,
+                                  size_t block_bytes, int root);
+LANDFALL_API lf_status lf_gather(lf_team* team, const void* send, void* receive, size_t block_bytes,
+                                 int root);
+LANDFALL_API lf_status lf_broadcast(lf_team* team, void* data, size_t bytes, int root);
+LANDFALL_API lf_status lf_alltoallv(lf_team* team, const void* send, lf_layout from, void* receive,
+                                    lf_layout into, size_t element_bytes);
+LANDFALL_API lf_status lf_allgatherv(lf_team* team, const void* send, size_t count, void* receive,
+                                     lf_layout into, size_t element_bytes);
+LANDFALL_API lf_status lf_scatterv(lf_team* team, const void* send, lf_layout from, void* receive,
+                                   size_t count, size_t element_bytes, int root);
+LANDFALL_API lf_status lf_gatherv(lf_team* team, const void* send, size_t count, void* receive,
+                                  lf_layout into, size_t element_bytes, int root);
+/** In place. Every rank gets the same bits. */
+LANDFALL_API lf_status lf_allreduce(lf_team* team, void* values, size_t count, lf_scalar type,
+                                    lf_reduction reduction);
+LANDFALL_API lf_status lf_run(lf_team* team, const lf_exchange* exchange);
+
+/* ---- Plans. Making one is collective, and needs memory from the lf_allocate calls. ---- */
+
+LANDFALL_API lf_status lf_plan_alltoall(lf_team* team, const void* send, void* receive,
+                                        size_t block_bytes, lf_plan** plan);
+LANDFALL_API lf_status lf_plan_allgather(lf_team* team, const void* send, void* receive,
+                                         size_t block_bytes, lf_plan** plan);
+LANDFALL_API lf_status lf_plan_alltoallv(lf_team* team, const void* send, lf_layout from,
+                                         void* receive, lf_layout into, size_t element_bytes,
+                                         lf_plan** plan);
+LANDFALL_API lf_status lf_plan_exchange(lf_team* team, const lf_exchange* exchange, lf_plan** plan);
+/** Gives up the receive area for the next step. Optional. */
+LANDFALL_API lf_status lf_plan_release(lf_plan* plan);
+/** `send` must not change until the step is done. */
+LANDFALL_API lf_status lf_plan_start(lf_plan* plan);
+LANDFALL_API lf_status lf_plan_test(lf_plan* plan, bool* done);
+LANDFALL_API lf_status lf_plan_wait(lf_plan* plan);
+/** Waits for a started step. Null is allowed. */
+LANDFALL_API lf_status lf_plan_free(lf_plan* plan);
+
+/* ---- One-sided calls. They name a place on the target, a world rank, by the address of the same
+ * place in the caller's own symmetric memory. ---- */
+
+typedef int lf_signal;
+enum { LF_SIGNAL_SET = 400, LF_SIGNAL_ADD };
+typedef int lf_compare;
+enum { LF_EQUAL = 500, LF_NOT_EQUAL, LF_GREATER, LF_AT_LEAST, LF_LESS, LF_AT_MOST };
+
+/** Returns when `source` can be reused. Nothing has landed yet. */
+LANDFALL_API lf_status lf_put(lf_job* job, void* destination, const void* source, size_t bytes,
+                              int target);
+/** The signal changes after this put and all earlier ones to `target` are visible. */
+LANDFALL_API lf_status lf_put_signal(lf_job* job, void* destination, const void* source,
+                                     size_t bytes, uint64_t* signal, uint64_t value, lf_signal how,
+                                     int target);
+LANDFALL_API lf_status lf_get(lf_job* job, void* destination, const void* source, size_t bytes,
+                              int target);
+/** Does not wait. Earlier operations on `target` take effect there before later ones. */
+LANDFALL_API lf_status lf_fence(lf_job* job, int target);
+LANDFALL_API lf_status lf_fence_all(lf_job* job);
+/** Returns when all earlier operations on `target` have landed. */
+LANDFALL_API lf_status lf_flush(lf_job* job, int target);
+LANDFALL_API lf_status lf_flush_all(lf_job* job);
+
+/* These sleep until `*word compare value` holds. `seen`, which may be null, gets that word. */
+LANDFALL_API lf_status lf_wait_until(lf_job* job, const uint64_t* word, lf_compare compare,
+                                     uint64_t value, uint64_t* seen);
+LANDFALL_API lf_status lf_wait_until_i32(lf_job* job, const int32_t* word, lf_compare compare,
+                                         int32_t value, int32_t* seen);
+LANDFALL_API lf_status lf_wait_until_i64(lf_job* job, const int64_t* word, lf_compare compare,
+                                         int64_t value, int64_t* seen);
+
+/* These wait for the word's `old` value. When `old` is null they return at once, like a put. */
+LANDFALL_API lf_status lf_atomic_add_i32(lf_job* job, int32_t* word, int32_t value, int target,
+                                         int32_t* old);
+LANDFALL_API lf_status lf_atomic_add_i64(lf_job* job, int64_t* word, int64_t value, int target,
+                                         int64_t* old);
+LANDFALL_API lf_status lf_atomic_swap_i32(lf_job* job, int32_t* word, int32_t value, int target,
+                                          int32_t* old);
+LANDFALL_API lf_status lf_atomic_swap_i64(lf_job* job, int64_t* word, int64_t value, int target,
+                                          int64_t* old);
+LANDFALL_API lf_status lf_atomic_compare_swap_i32(lf_job* job, int32_t* word, int32_t expected,
+                                                  int32_t value, int target, int32_t* old);
+LANDFALL_API lf_status lf_atomic_compare_swap_i64(lf_job* job, int64_t* word, int64_t expected,
+                                                  int64_t value, int target, int64_t* old);
+
+/* ---- Insight ---- */
+
+/** Totals of this node's engine since start-up. */
+typedef struct lf_counters {
+  uint64_t datagrams, udp_bytes, resent, duplicates, reordered, rejected, control_messages;
+} lf_counters;
+
+/** Where the time of a step went, as this rank saw it. */
+typedef struct lf_step_report {
+  uint64_t step; /**< 0: none yet. */
+  int64_t ready_ns, transfer_ns, commit_ns;
+  int last_rank; /**< The world rank that came last. */
+} lf_step_report;
+
+LANDFALL_API lf_status lf_get_counters(const lf_job* job, lf_counters* counters);
+LANDFALL_API lf_status lf_get_last_step(const lf_job* job, lf_step_report* report);
+
+#ifdef __cplusplus
+}
+#endif
+/* NOLINTEND(modernize-*) */
+
+#endif
