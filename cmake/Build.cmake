@@ -8,9 +8,19 @@ option(LANDFALL_WERROR "Treat warnings as errors" ${PROJECT_IS_TOP_LEVEL})
 set(LANDFALL_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
 option(LANDFALL_FUZZ "Build the libFuzzer targets (needs Clang)" OFF)
 
+# Inside another project, the Fortran module is built if that project uses Fortran.
+if(PROJECT_IS_TOP_LEVEL OR CMAKE_Fortran_COMPILER_LOADED)
+  set(fortran_by_default ON)
+endif()
+option(LANDFALL_FORTRAN "Build the Fortran module" ${fortran_by_default})
+if(LANDFALL_FORTRAN)
+  enable_language(Fortran)
+endif()
+
 # The build type of the sanitizer presets: assertions stay on, and it compiles fast.
 set(CMAKE_C_FLAGS_SANITIZE "-O1 -g1 -fno-omit-frame-pointer")
 set(CMAKE_CXX_FLAGS_SANITIZE ${CMAKE_C_FLAGS_SANITIZE})
+set(CMAKE_Fortran_FLAGS_SANITIZE ${CMAKE_C_FLAGS_SANITIZE})
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -22,8 +32,11 @@ set(CMAKE_VISIBILITY_INLINES_HIDDEN ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+set(CMAKE_INSTALL_RPATH_USE_LINK_PATH ON)
 
 add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wshadow>")
+# Not for all Fortran code, because mpif.h does not pass.
+set(LANDFALL_STRICT_FORTRAN "$<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-Wall;-Wextra;-std=f2018>")
 if(LANDFALL_WERROR)
   add_compile_options(-Werror)
 endif()

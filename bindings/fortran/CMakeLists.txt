@@ -1,0 +1,18 @@
+if(NOT LANDFALL_FORTRAN)
+  return()
+endif()
+
+# Static, so that only programs that join through MPI pull in the object that calls MPI, and so
+# that C programs pay nothing for finding it in `pkg-config --libs landfall`.
+add_library(landfall_fortran STATIC c_types.f90 c_api.f90 status.f90 job.f90 exchange.f90
+                                    join_mpi.f90 typed.F90 landfall.f90)
+add_library(Landfall::fortran ALIAS landfall_fortran)
+set_target_properties(landfall_fortran PROPERTIES
+  EXPORT_NAME fortran
+  ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
+  Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/lib/landfall/fortran)
+target_include_directories(landfall_fortran INTERFACE
+  $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/lib/landfall/fortran>
+  $<INSTALL_INTERFACE:${CMAKE_INSTALL_LIBDIR}/landfall/fortran>)
+target_compile_options(landfall_fortran PRIVATE ${LANDFALL_STRICT_FORTRAN})
+target_link_libraries(landfall_fortran PUBLIC landfall)

@@ -1,0 +1,107 @@
+! Allocation, put and get for arrays of one ELEMENT type.
+
+type(memory) function view(array)
+  ELEMENT, intent(in), target :: array(..)
+  integer(c_size_t) :: count, element_bytes
+
+  count = size(array, kind=c_size_t)
+  element_bytes = storage_size(array) / 8
+  view = memory(c_loc(array), max(count, 0_c_size_t) * element_bytes, element_bytes, &
+    contiguous=count <= 1 .or. is_contiguous(array), unsized=count < 0)
+end function
+
+#define RANKED(name) name/**/_1
+#define DIMENSIONS :
+#include "allocation.inc"
+#define RANKED(name) name/**/_2
+#define DIMENSIONS :,:
+#include "allocation.inc"
+#define RANKED(name) name/**/_3
+#define DIMENSIONS :,:,:
+#include "allocation.inc"
+#define RANKED(name) name/**/_4
+#define DIMENSIONS :,:,:,:
+#include "allocation.inc"
+#define RANKED(name) name/**/_5
+#define DIMENSIONS :,:,:,:,:
+#include "allocation.inc"
+#define RANKED(name) name/**/_6
+#define DIMENSIONS :,:,:,:,:,:
+#include "allocation.inc"
+#define RANKED(name) name/**/_7
+#define DIMENSIONS :,:,:,:,:,:,:
+#include "allocation.inc"
+
+subroutine allocate_count_64(job, array, count, symmetric, stat)
+  type(lf_job), intent(in) :: job
+  ELEMENT, pointer, intent(out) :: array(:)
+  integer(c_int64_t), intent(in) :: count
+  logical, intent(in), optional :: symmetric
+  integer, intent(out), optional :: stat
+
+  call allocate_64_1(job, array, [count], symmetric, stat)
+end subroutine
+
+subroutine allocate_count_32(job, array, count, symmetric, stat)
+  type(lf_job), intent(in) :: job
+  ELEMENT, pointer, intent(out) :: array(:)
+  integer(c_int32_t), intent(in) :: count
+  logical, intent(in), optional :: symmetric
+  integer, intent(out), optional :: stat
+
+  call allocate_32_1(job, array, [count], symmetric, stat)
+end subroutine
+
+subroutine put(job, destination, source, target, stat)
+  type(lf_job), intent(in) :: job
+  ELEMENT, intent(inout), target :: destination(..)
+  ELEMENT, intent(in), target, contiguous :: source(..)
+  integer, intent(in) :: target
+  integer, intent(out), optional :: stat
+  type(memory) :: from
+  integer(c_int) :: status
+
+  from = view(source)
+  status = copy_status(view(destination), from)
+  if (status == LF_OK) then
+    status = c_put(job%handle, c_loc(destination), from%address, from%bytes, target)
+  end if
+  call conclude("lf_put", status, stat)
+end subroutine
+
+subroutine put_signal(job, destination, source, signal, value, how, target, stat)
+  type(lf_job), intent(in) :: job
+  ELEMENT, intent(inout), target :: destination(..)
+  ELEMENT, intent(in), target, contiguous :: source(..)
+  integer(c_int64_t), intent(inout), target :: signal
+  integer(c_int64_t), intent(in) :: value
+  integer, intent(in) :: how, target
+  integer, intent(out), optional :: stat
+  type(memory) :: from
+  integer(c_int) :: status
+
+  from = view(source)
+  status = copy_status(view(destination), from)
+  if (status == LF_OK) then
+    status = c_put_signal(job%handle, c_loc(destination), from%address, from%bytes, &
+      c_loc(signal), value, how, target)
+  end if
+  call conclude("lf_put_signal", status, stat)
+end subroutine
+
+subroutine get(job, destination, source, target, stat)
+  type(lf_job), intent(in) :: job
+  ELEMENT, intent(inout), target, contiguous :: destination(..)
+  ELEMENT, intent(in), target :: source(..)
+  integer, intent(in) :: target
+  integer, intent(out), optional :: stat
+  type(memory) :: from
+  integer(c_int) :: status
+
+  from = view(source)
+  status = copy_status(view(destination), from)
+  if (status == LF_OK) then
+    status = c_get(job%handle, c_loc(destination), from%address, from%bytes, target)
+  end if
+  call conclude("lf_get", status, stat)
+end subroutine
