@@ -1,0 +1,169 @@
+module test_collectives
+  use test_support
+  implicit none
+
+contains
+
+  subroutine even_collectives()
+    complex(real64) :: send(2, ranks), receive(2, ranks)
+    integer :: numbers(ranks), one, nothing(0)
+    type(lf_counters) :: counters
+    type(lf_step_report) :: report
+
+    send = spread(cmplx(from_to(me, peers), -me, real64), 1, 2)
+    call lf_alltoall(world, send, receive)
+    call check(all(nint(receive%re) == spread(from_to(peers, me), 1, 2)), "alltoall, real part")
+    call check(all(nint(aimag(receive)) == spread(-peers, 1, 2)), "alltoall, imaginary part")
+
+    call lf_allgather(world, from_to(me, 1), numbers)
+    call check(all(numbers == from_to(peers, 1)), "allgather")
+    call lf_scatter(world, from_to(me, peers), one, root)
+    call check(one == from_to(root, me), "scatter")
+    if (me == root) then
+      call lf_gather(world, one, numbers, root)
+      call check(all(numbers == from_to(root, peers)), "gather")
+    else
+      call lf_gather(world, one, nothing, root)
+    end if
+    call lf_broadcast(world, numbers, root)
+    call check(all(numbers == from_to(root, peers)), "broadcast")
+
+    call lf_get_counters(job, counters)
+    call check(counters%udp_bytes > counters%datagrams .and. counters%datagrams > 0, "counters")
+    call lf_get_last_step(job, report)
+    call check(report%step >= 5 .and. any(report%last_rank == peers), "last step")
+  end subroutine
+
+  subroutine uneven_collectives()
+    integer, parameter :: slot = 8, offsets(ranks) = peers * slot
+    integer :: counts(ranks), receive(slot, ranks), peer, i
+    integer, allocatable :: send(:)
+
+    counts = mod(me + peers, 4)
+    allocate (send(sum(counts)))
+    send(:) = [((from_to(me, peer), i = 1, counts(peer + 1)), peer = 0, ranks - 1)]
+    receive = -1
+    call lf_alltoallv(world, send, lf_layout(counts), receive, lf_layout(counts, offsets))
+    call check_slots(counts, me, "alltoallv")
+
+    call lf_scatterv(world, send, lf_layout(counts), receive(:counts(root + 1), root + 1), root)
+    call check_slots(merge(counts, 0, peers == root), me, "scatterv")
+
+    call lf_allgatherv(world, spread(from_to(me, 0), 1, me), receive, &
+      lf_layout(int(peers, int64), int(offsets, int64)))
+    call check_slots(peers, 0, "allgatherv")
+
+    call lf_gatherv(world, spread(from_to(me, 0), 1, me), receive, lf_layout(peers, offsets), root)
+    call check_slots(merge(peers, 0, me == root), 0, "gatherv")
+
+  contains
+
+    subroutine check_slots(filled, target, what)
+      integer, intent(in) :: filled(0:), target
+      character(*), intent(in) :: what
+      integer :: source
+
+      do source = 0, ranks - 1
+        call check(all(receive(:filled(source), source + 1) == from_to(source, target)), what)
+        call check(all(receive(filled(source) + 1:, source + 1) == -1), what // " keeps the gaps")
+      end do
+      receive = -1
+    end subroutine
+  end subroutine
+
+  subroutine sections()
+    integer :: grid(3, ranks)
+
+    grid = -1
+    grid(1, :) = from_to(me, peers)
+    call lf_alltoall(world, grid(1, :), grid(3, ranks:1:-1))
+    call check(all(grid(3, ranks:1:-1) == from_to(peers, me)), "a strided, reversed section")
+    call check(all(grid(2, :) == -1), "the row between is untouched")
+    call lf_allreduce(world, grid(2, :), LF_SUM)
+    call check(all(grid(2, :) == -ranks .and. grid(1, :) == from_to(me, peers)), "a strided sum")
+  end subroutine
+
+  subroutine reductions()
+    integer(int8) :: i8
+    integer(int16) :: i16
+    integer(int64) :: i64(2)
+    real(real32) :: f32
+    real(real64) :: f64
+    complex(real32) :: c32(2)
+    integer :: stat
+
+    i8 = int(me - 2, int8)
+    i16 = int(300 * me, int16)
+    i64 = [me * 2_int64**40, -1_int64]
+    f32 = me - 2.0
+    f64 = me * 0.5_real64
+    c32 = [cmplx(me, 1), cmplx(2, -me)]
+    call lf_allreduce(world, i8, LF_MIN)
+    call lf_allreduce(world, i16, LF_SUM)
+    call lf_allreduce(world, i64, LF_SUM)
+    call lf_allreduce(world, f32, LF_MAX)
+    call lf_allreduce(world, f64, LF_SUM)
+    call lf_allreduce(world, c32, LF_SUM)
+    call check(i8 == -2 .and. i16 == 3000, "narrow integers")
+    call check(all(i64 == [10 * 2_int64**40, -5_int64]), "integers")
+    call check(nint(f32) == 2 .and. nint(f64) == 5, "reals")
+    call check(all(abs(c32 - [(10, 5), (10, -10)]) < 1e-6), "complex sums")
+    call lf_allreduce(world, c32, LF_MAX, stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "complex")
+  end subroutine
+
+  subroutine plans()
+    integer, pointer, contiguous :: send(:), receive(:, :)
+    type(lf_plan) :: plan(3)
+    type(lf_layout) :: ones
+    integer :: step, i, stat
+    logical :: done
+
+    call lf_allocate(job, send, ranks)
+    call lf_allocate(job, receive, [ranks, 3])
+    ones = lf_layout(spread(1, 1, ranks))
+    call lf_plan_alltoall(world, send, receive(:, 1), plan(1))
+    call lf_plan_alltoallv(world, send, ones, receive(:, 2), ones, plan(2))
+    call lf_plan_allgather(world, send(1), receive(:, 3), plan(3))
+    do step = 1, 20
+      send = from_to(me, peers) + step
+      call lf_plan_release(plan(1))
+      call lf_free(job, receive, stat)
+      call check(stat == LF_INVALID_ARGUMENT .and. associated(receive), "memory in use is kept")
+      do i = 1, 3
+        call lf_plan_start(plan(i))
+      end do
+      call lf_plan_wait(plan(3))
+      call lf_plan_wait(plan(2))
+      done = .false.
+      do while (.not. done)
+        call lf_plan_test(plan(1), done)
+      end do
+      call check(all(receive(:, :2) == spread(from_to(peers, me) + step, 2, 2)), "alltoall plans")
+      call check(all(receive(:, 3) == from_to(peers, 0) + step), "allgather plan")
+    end do
+    call lf_plan_free(plan(1))
+    call lf_plan_start(plan(1), stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "plan is null")
+  end subroutine
+
+  subroutine teams()
+    type(lf_team) :: part
+    integer :: members(2)
+
+    call lf_team_split(world, merge(-1, mod(me, 2), me == 4), -me, part)
+    if (me == 4) then
+      call check(lf_rank(part) == -1, "a negative colour joins no team")
+    else
+      call lf_allgather(part, me, members)
+      call check(all(members == mod(me, 2) + [2, 0]) .and. lf_size(part) == 2, "members")
+      call check(lf_world_rank(part, lf_rank(part)) == me, "world rank")
+    end if
+    call lf_team_free(part)
+
+    if (me /= 1 .and. me /= 4) return
+    call lf_team_subset(world, [4, 1], 7, part)
+    call lf_allgather(part, me, members)
+    call check(all(members == [4, 1]), "a subset")
+  end subroutine
+end module

@@ -1,0 +1,42 @@
+! Runs the named case on every rank.
+program fortran_api_test
+  use test_support
+  use test_collectives
+  use test_memory
+  implicit none
+  character(32) :: name
+
+  call get_command_argument(1, name)
+  call lf_join(job)
+  world = lf_world(job)
+  me = lf_rank(job)
+  call check(lf_size(job) == ranks .and. lf_nodes(job) == 2, "five ranks on two nodes")
+  call check(lf_node(job) == lf_node_of(job, me), "this rank's node")
+
+  select case (name)
+    case ("allocation")
+      call allocation()
+    case ("even_collectives")
+      call even_collectives()
+    case ("uneven_collectives")
+      call uneven_collectives()
+    case ("sections")
+      call sections()
+    case ("allreduce")
+      call reductions()
+    case ("plans")
+      call plans()
+    case ("teams")
+      call teams()
+    case ("one_sided")
+      call one_sided()
+    case ("misuse")
+      call misuse()
+    case ("no_stat")
+      call lf_broadcast(world, me, ranks)
+      print *, "went on"
+    case default
+      error stop "unknown case"
+  end select
+  call lf_leave(job)
+end program
