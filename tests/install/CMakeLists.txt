@@ -1,0 +1,10 @@
+# Builds and runs programs outside the checkout, in each way that users get the library.
+foreach(case exports package moved_prefix git_url)
+  add_test(NAME install.${case} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/install_test.sh ${case}
+                                        ${PROJECT_BINARY_DIR} ${PROJECT_VERSION})
+  set_tests_properties(install.${case} PROPERTIES TIMEOUT 300 LABELS no-sanitizer)
+endforeach()
+# Both write the build folder's install manifest.
+set_tests_properties(install.package install.moved_prefix PROPERTIES RESOURCE_LOCK install_manifest)
+# It compiles the whole library again.
+set_tests_properties(install.git_url PROPERTIES TIMEOUT 1200 PROCESSORS 8 COST 1000)

@@ -1,0 +1,109 @@
+#!/usr/bin/env bash
+# Usage: install_test.sh CASE BUILD_FOLDER VERSION
+set -euo pipefail
+checkout=$(readlink -f "$(dirname "$0")/../..")
+build=$2
+version=$3
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+cd "$scratch"
+cp -r "$checkout/tests/install/consumer" .
+cp "$checkout"/examples/{c/alltoall.c,fortran/alltoall.f90} consumer
+unset LD_LIBRARY_PATH
+
+fail() {
+  echo "FAILED: $*" >&2
+  exit 1
+}
+
+# Usage: run_programs LAUNCHER PROGRAM...
+run_programs() {
+  local program output
+  for program in "${@:2}"; do
+    output=$("$1" run --nodes 2 --ranks-per-node 2 -- "./$program")
+    [[ $output == *"4 ranks, 0 wrong"* ]] || fail "$program printed: $output"
+    echo "$program passed"
+  done
+}
+
+# Usage: with_cmake LANGUAGES OPTION
+with_cmake() {
+  local folder=cmake-${1//;/-}
+  cmake -S consumer -B "$folder" -G Ninja --log-level=WARNING -DLANGUAGES="$1" "$2"
+  cmake --build "$folder" --parallel "$(($(nproc) < 8 ? $(nproc) : 8))"
+  run_programs "$(<"$folder/launcher.txt")" "$folder"/*.out
+}
+
+with_pkg_config() {
+  local prefix=$1 flags
+  PKG_CONFIG_PATH=$(dirname "$(find "$prefix" -name landfall.pc)")
+  export PKG_CONFIG_PATH
+  pkg-config --exact-version "$version" landfall landfall-shmem
+  read -ra flags < <(pkg-config --cflags --libs landfall)
+  c++ -std=c++20 consumer/alltoall.cpp "${flags[@]}" -o cpp.out
+  cc -std=c99 -pedantic-errors consumer/alltoall.c "${flags[@]}" -o c.out
+  gfortran consumer/alltoall.f90 "${flags[@]}" -o fortran.out
+  read -ra flags < <(pkg-config --cflags --libs landfall-shmem)
+  cc consumer/alltoall_shmem.c "${flags[@]}" -o shmem.out
+  run_programs "$prefix/bin/landfall" {cpp,c,fortran,shmem}.out
+}
+
+use_prefix() {
+  local prefix=$1 language
+  [[ $("$prefix/bin/landfall" --version) == *"$version"* ]] || fail "--version"
+  [[ ! -e $prefix/include/shmem.h ]] || fail "shmem.h would collide with another library's"
+  [[ $(find "$prefix" -type f -exec readelf -d {} + 2>/dev/null) != *"$build/"* ]] ||
+    fail "an installed file searches the build folder"
+  for language in CXX C Fortran; do
+    with_cmake $language -DCMAKE_PREFIX_PATH="$prefix"
+  done
+  with_pkg_config "$prefix"
+  "$prefix/bin/landfall" bench alltoall --nodes 2 --ranks-per-node 2 --block 8192 --steps 5
+}
+
+test_exports() {
+  local library=$build/lib/liblandfall.so
+  [[ $(readelf -d "$library") == *"soname: [liblandfall.so.${version%%.*}]"* ]] || fail "soname"
+  [[ $(ldd "$library") != *libmpi* ]] || fail "the library depends on MPI"
+  nm --dynamic --defined-only --demangle --just-symbols "$library" >exported
+
+  grep '^LANDFALL_API' "$checkout/include/landfall/landfall.h" | grep -oP 'lf_\w+(?=\()' >declared
+  diff <(sort declared) <(grep '^lf_' exported | sort) || fail "C exports differ from the header"
+
+  grep -v '^lf_' exported | sed -E 's/^(typeinfo|typeinfo name|vtable) for //' >cpp
+  local members='(Job|Team|Plan|Allocation)::~?(\w+|operator=)[[(]'
+  if grep -vE "^landfall::(to_string\(|Error\$|Bootstrap\$|$members)" cpp; then
+    fail "these symbols are not part of the API"
+  fi
+}
+
+test_package() {
+  cpack --config "$build/CPackConfig.cmake" -B dist
+  local package=(dist/landfall_"$version"_*.deb)
+  [[ $(dpkg-deb --field "${package[0]}" Depends) == *libisal* ]] || fail "Depends lacks libisal"
+  dpkg-deb --extract "${package[0]}" root
+  use_prefix "$scratch/root/usr"
+}
+
+test_moved_prefix() {
+  cmake --install "$build" --strip --prefix "$scratch/first" >/dev/null
+  mv first second
+  use_prefix "$scratch/second"
+
+  # The programs must have used this prefix's engine, and no other.
+  find second -name landfall-engine -delete
+  local output
+  output=$(second/bin/landfall run --nodes 2 --ranks-per-node 2 -- ./c.out 2>&1) &&
+    fail "the job ran without the prefix's engine"
+  [[ $output == *second*landfall-engine* ]] || fail "the error does not name the engine: $output"
+}
+
+test_git_url() {
+  # A repository of the files as they are now, committed or not.
+  git init -q -b main origin
+  git -C origin --work-tree="$checkout" add --all
+  git -C origin -c user.name=test -c user.email= commit -qm snapshot
+  with_cmake 'C;CXX;Fortran' -DGIT_URL="file://$scratch/origin"
+}
+
+"test_$1"
