@@ -1,7 +1,6 @@
 // Atomics. The _nbi forms are the blocking ones.
 #include <bit>
 #include <cstdint>
-#include <functional>
 #include <type_traits>
 
 #include "statics.hpp"
@@ -36,16 +35,6 @@ T fetching(const Target& target, Atomic operation, const T* word, std::type_iden
                                                      std::bit_cast<Bits<T>>(expected), true)));
 }
 
-/// The engine has no bitwise atomics, so they retry a compare-and-swap.
-template <class T, class Combine>
-T bitwise(const Target& target, T* word, T operand, Combine combine) {
-  for (T guess = 0;;) {
-    const T old = fetching(target, Atomic::compare_swap, word, combine(guess, operand), guess);
-    if (old == guess) return old;
-    guess = old;
-  }
-}
-
 }  // namespace
 }  // namespace landfall::shmem
 
@@ -72,11 +61,11 @@ using enum landfall::Atomic;
   DEFINE_FETCHING(T, N##_atomic_fetch, fetching(target, add, source, 0), const T* source, int pe)  \
   DEFINE_FETCHING(T, N##_atomic_swap, fetching(target, swap, dest, value), T* dest, T value, int pe)
 
-#define DEFINE_BITWISE(T, N, OP)                                                                 \
-  DEFINE_WITH_CTX(void, N##_atomic##OP, bitwise(target, dest, value, std::bit##OP<>()), T* dest, \
-                  T value, int pe)                                                               \
-  DEFINE_FETCHING(T, N##_atomic_fetch##OP, bitwise(target, dest, value, std::bit##OP<>()),       \
-                  T* dest, T value, int pe)
+#define DEFINE_BITWISE(T, N, OP)                                                              \
+  DEFINE_WITH_CTX(void, N##_atomic##OP, post(target, bit##OP, dest, value), T* dest, T value, \
+                  int pe)                                                                     \
+  DEFINE_FETCHING(T, N##_atomic_fetch##OP, fetching(target, bit##OP, dest, value), T* dest,   \
+                  T value, int pe)
 
 #define DEFINE_OLD_STANDARD(T, N, A)                                                        \
   void shmem##N##_add(T* dest, T value, int pe) { shmem##N##_atomic_add(dest, value, pe); } \

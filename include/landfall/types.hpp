@@ -35,7 +35,7 @@ enum class Reduction : std::uint8_t { sum, min, max };
 enum class Scalar : std::uint8_t { i8, i16, i32, i64, u8, u16, u32, u64, f32, f64 };
 enum class Signal : std::uint8_t { set, add };
 enum class Compare : std::uint8_t { equal, not_equal, greater, at_least, less, at_most };
-enum class Atomic : std::uint8_t { add, swap, compare_swap };
+enum class Atomic : std::uint8_t { add, swap, bit_and, bit_or, bit_xor, compare_swap };
 
 template <Number T>
 constexpr Scalar scalar_of() {

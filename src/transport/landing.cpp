@@ -14,6 +14,9 @@ std::uint64_t run_atomic(std::byte* address, const Request& request) {
   const auto operand = static_cast<Word>(request.operand);
   if (request.operation == Atomic::add) return word.fetch_add(operand);
   if (request.operation == Atomic::swap) return word.exchange(operand);
+  if (request.operation == Atomic::bit_and) return word.fetch_and(operand);
+  if (request.operation == Atomic::bit_or) return word.fetch_or(operand);
+  if (request.operation == Atomic::bit_xor) return word.fetch_xor(operand);
   auto old = static_cast<Word>(request.expected);
   word.compare_exchange_strong(old, operand);
   return old;
