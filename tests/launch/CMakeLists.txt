@@ -27,6 +27,9 @@ endif()
 add_executable(gather_rank gather_rank.cpp)
 target_link_libraries(gather_rank PRIVATE landfall_bootstrap)
 
+add_executable(stepping_rank stepping_rank.cpp)
+target_link_libraries(stepping_rank PRIVATE landfall fmt::fmt)
+
 # Each class of a Python file is one test, so that they run side by side.
 function(add_launch_tests file)
   cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "CLASSES;LABELS")
@@ -34,10 +37,20 @@ function(add_launch_tests file)
     add_test(NAME launch.${file}.${class}
              COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${file}.py ${class})
     set_tests_properties(launch.${file}.${class} PROPERTIES
-      ENVIRONMENT PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+      ENVIRONMENT "PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};MPIRUN=${MPIEXEC_EXECUTABLE}"
       LABELS "${ARG_LABELS}" PROCESSORS 2 SKIP_RETURN_CODE 77 TIMEOUT 300)
   endforeach()
 endfunction()
 
 add_launch_tests(one_machine CLASSES BadInput Commands Ranks Failures Signals Cleanup)
 add_launch_tests(rendezvous CLASSES Meeting Outsiders Losses)
+add_launch_tests(whole_jobs CLASSES Starts Refusals Faults)
+add_launch_tests(other_launchers CLASSES Strangers Slurm LABELS no-sanitizer)
+
+find_package(MPI COMPONENTS C)
+if(MPI_C_FOUND)
+  add_executable(mpi_and_job mpi_and_job.cpp)
+  target_compile_definitions(mpi_and_job PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+  target_link_libraries(mpi_and_job PRIVATE landfall MPI::MPI_C)
+  add_launch_tests(other_launchers CLASSES OpenMpi LABELS no-sanitizer)
+endif()

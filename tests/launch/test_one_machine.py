@@ -145,7 +145,8 @@ class Failures(LaunchTest):
         self.assertEqual(job.text.count("saved"), 2)
 
     def test_a_survivor_that_never_exits_is_ended(self):
-        job = self.launch("--nodes 2 --grace 0", GATHER, "block", "gather=1", "exit=3@0", "sleep=1h")
+        job = self.launch("--nodes 2 --grace 0", GATHER, "block", "gather=1", "exit=3@0",
+                          "sleep=1h")
         self.fails(job, "rank 0 (node 0) exited with status 3", "had to end rank 1", status=3)
 
 

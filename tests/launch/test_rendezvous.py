@@ -18,7 +18,8 @@ class Meeting(RendezvousTest):
     def test_in_any_order(self):
         jobs = [self.launch_node(node, "--ranks-per-node 3,1,2", GATHER, "gather=300", "say=done")
                 for node in (2, 1, 0)]
-        ranks = [sorted(line.split()[1] for line in self.succeeds(job).splitlines()) for job in jobs]
+        ranks = [sorted(line.split()[1] for line in self.succeeds(job).splitlines())
+                 for job in jobs]
         self.assertEqual(ranks, [["4", "5"], ["3"], ["0", "1", "2"]])
 
     def test_of_many_nodes(self):

@@ -1,0 +1,21 @@
+#!/bin/bash
+# For a Slurm without PMIx (see `srun --mpi=list`): one `landfall run` on each node starts the ranks.
+#
+#   sbatch without_pmix.sbatch ./model input.nc
+
+#SBATCH --job-name=landfall
+#SBATCH --nodes=4
+#SBATCH --ntasks-per-node=16
+#SBATCH --time=00:30:00
+#SBATCH --exclusive
+
+LANDFALL_TOKEN=$(head -c 24 /dev/urandom | base64)
+export LANDFALL_TOKEN
+first_node=$(scontrol show hostnames | head -n 1)
+port=$((20000 + SLURM_JOB_ID % 10000))
+
+# shellcheck disable=SC2016 # Each node's shell expands its own SLURM_NODEID.
+srun --mpi=none --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpu-bind=none \
+  sh -c 'exec landfall run --node-rank "$SLURM_NODEID" "$@"' sh \
+  --nodes "$SLURM_JOB_NUM_NODES" --ranks-per-node "$SLURM_NTASKS_PER_NODE" \
+  --rendezvous "$first_node:$port" -- "$@"

@@ -1,0 +1,51 @@
+# Start-up: the rendezvous, the keeper and PMIx
+
+`Job` needs about three allgathers of under 200 bytes a rank before the engines can talk. The
+launcher has to carry them for 1,024 ranks on one machine and for 256 machines, keep strangers out,
+and leave nothing behind.
+
+## From ranks to their launcher
+
+| Option | Launcher's descriptors at 1,024 ranks | Verdict |
+|---|---|---|
+| A socket for each rank | 1,024 and some | Needs a raised limit. `ulimit -n 1024` in a shell lowers the hard limit too, and then nothing can raise it. |
+| A named local socket | the same | Also survives wrappers that close descriptors, but other users can connect, and a network namespace hides it. |
+| One shared packet socket in, one shared memory file out | 3 | Chosen. The answer is written once and not 1,024 times. |
+
+The price is that no end-of-file tells of a rank's death. `waitpid` does, and it also gives the
+status that the error message needs. A test runs 128 ranks under `ulimit -n 32`.
+
+## Between launchers
+
+It is a star over TCP with node 0 in the middle. A tree would spread the copying, but its inner
+nodes would need listeners and addresses before anybody knows the interface, and a missing inner
+node would hide its children from the error that names who is missing. The star was not compared
+with a tree by measurement, since it is already quick:
+
+FIGURES
+
+A key derived from the token alone would let anybody who records a session test guesses offline,
+and people do pick tokens like "secret". So the token is hashed with a fresh X25519 secret, and
+the caller proves itself first. A password-authenticated key exchange would also stop a false
+node 0 from guessing offline, but libsodium has none, and building one was the greater risk.
+
+Refusing every caller once the job runs looked right, but breaks a script that runs two jobs in a
+row: node 1 may start the second while node 0 is still finishing the first. A launcher now says
+goodbye, and a node that has done so is left to call again. One that vanished is refused.
+
+## Leaving nothing behind
+
+| Option | What it misses |
+|---|---|
+| `PR_SET_PDEATHSIG` on ranks | Grandchildren, and engines that are stopped. |
+| Killing a process group | Anything that called `setsid`, as engines do. |
+| A PID namespace or a control group | Needs privileges that many clusters withhold. |
+| Two subreapers, parent and child | Only a SIGKILL for both at once. Chosen, with the first option as well. |
+
+## PMIx
+
+Linking to Debian's PMIx 4.2.2 was the obvious way. But Open MPI 5.0.11 brings PMIx 5.0.8 under the
+same soname, and with Debian's loaded first it stops on `undefined symbol: pmix_framework_names`.
+`dlopen` by soname takes whichever the process already has.
+
+PMIXORDER

@@ -1,0 +1,32 @@
+// Uses MPI and a Job in one process, taking the steps that the arguments name in their order.
+
+#include <mpi.h>
+
+#include <cstdio>
+#include <optional>
+#include <string_view>
+
+#include "landfall/landfall.hpp"
+
+int main(int argc, char** argv) {
+  std::optional<landfall::Job> job;
+  for (int index = 1; index < argc; ++index) {
+    const std::string_view step = argv[index];
+    if (step == "init") MPI_Init(nullptr, nullptr);
+    if (step == "finalize") MPI_Finalize();
+    if (step == "join") job.emplace();
+    if (step == "leave") job.reset();
+    if (step == "mpi") {
+      int rank = 0;
+      int sum = 0;
+      MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+      MPI_Allreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+      std::printf("%d: sum %d\n", rank, sum);
+    }
+    if (step == "landfall" && job) {
+      const int sum = job->world().allreduce(job->rank(), landfall::Reduction::sum);
+      std::printf("%d: sum %d\n", job->rank(), sum);
+    }
+  }
+  return 0;
+}

@@ -1,0 +1,86 @@
+"""Programs under mpirun and Slurm."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+from harness import BIN, GATHER, STEPPER, LaunchTest, main
+
+HERE = Path(__file__).resolve().parent
+EXAMPLES = HERE.parents[1] / "examples" / "slurm"
+
+
+class OpenMpi(LaunchTest):
+    def mpirun(self, *command, **variables):
+        env = {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
+               "OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,vader",
+               "OMPI_MCA_oob_tcp_if_include": "lo", "TMPDIR": str(self.folder), **variables}
+        return self.start(os.environ["MPIRUN"], "--oversubscribe", "-np", 3, *command, env=env)
+
+    def test_forms_one_job_after_another(self):
+        self.assertEqual(self.succeeds(self.mpirun(STEPPER, 3)).count("of 3 on 1 nodes"), 3)
+
+    def test_mpi_may_start_and_end_before_or_after(self):
+        for steps in ("init join mpi landfall leave finalize",
+                      "join init mpi landfall finalize leave",
+                      "join landfall leave init mpi finalize",
+                      "init mpi finalize join landfall leave"):
+            with self.subTest(steps):
+                text = self.succeeds(self.mpirun(BIN / "mpi_and_job", *steps.split()))
+                for rank in range(3):
+                    self.assertEqual(text.count(f"{rank}: sum 3\n"), 2, text)
+
+    def test_the_deadline_names_the_missing_rank(self):
+        job = self.mpirun(GATHER, "sleep=1h@1", "gather=1", LANDFALL_STARTUP_TIMEOUT="4s")
+        self.assertNotEqual(job.finish(), 0)
+        self.assertRegex(job.text, r"rank 1 \(on .+\) did not join within 4s")
+
+
+class Strangers(LaunchTest):
+    def test_mpich_is_refused(self):
+        if not shutil.which("mpiexec.hydra"):
+            self.skipTest("MPICH is not installed")
+        job = self.start("mpiexec.hydra", "-launcher", "fork", "-np", 2, STEPPER, 1)
+        self.assertNotEqual(job.finish(), 0)
+        self.assertIn("MPICH's mpiexec", job.text)
+        self.assertNotIn("done", job.text)
+
+    def test_a_pmix_launcher_that_is_gone_is_refused(self):
+        job = self.start(STEPPER, 1, env={"PMIX_NAMESPACE": "gone", "PMIX_RANK": "0"})
+        self.assertNotEqual(job.finish(), 0)
+        self.assertIn("through PMIx", job.text)
+
+
+class Slurm(LaunchTest):
+    def in_slurm(self, script):
+        if not all(shutil.which(program) for program in ("slurmctld", "slurmd", "sbatch")):
+            self.skipTest("Slurm is not installed")
+        probe = subprocess.run(["unshare", "--net", "--mount", "true"], check=False)
+        if os.geteuid() != 0 or probe.returncode != 0:
+            self.skipTest("a private Slurm needs root and namespaces")
+        batch = 'batch() { sbatch --wait --output=out -N2 --ntasks-per-node=2 "$@"; cat out; }\n'
+        env = {"PATH": f"{BIN}:{os.environ['PATH']}"}
+        return self.succeeds(self.start(HERE / "with_slurm.sh", "bash", "-c", batch + script,
+                                        env=env))
+
+    def test_the_example_with_pmix(self):
+        text = self.in_slurm(f"batch {EXAMPLES}/job.sbatch stepping_rank 2")
+        self.assertEqual(text.count("of 4 on"), 4, text)
+
+    def test_the_example_without_pmix(self):
+        text = self.in_slurm(f"batch {EXAMPLES}/without_pmix.sbatch stepping_rank 2")
+        self.assertEqual(text.count("of 4 on 2 nodes"), 4, text)
+
+    def test_a_batch_script_needs_no_srun(self):
+        text = self.in_slurm(
+            "batch --wrap 'stepping_rank 1; landfall run --nodes 3 stepping_rank 1'")
+        self.assertEqual((text.count("0 of 1 on"), text.count("of 3 on 3 nodes")), (1, 3), text)
+
+    def test_srun_without_pmix_is_refused(self):
+        text = self.in_slurm("! srun -n2 stepping_rank 1 && ! srun -n2 --mpi=pmi2 stepping_rank 1")
+        self.assertEqual(text.count("cannot find the other ranks"), 4, text)
+
+
+if __name__ == "__main__":
+    main()

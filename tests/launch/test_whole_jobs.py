@@ -1,0 +1,102 @@
+"""`landfall run` and `landfall bench` with real jobs, engines included."""
+
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+from harness import LANDFALL, STEPPER, LaunchTest, main, wait_for
+
+
+class Starts(LaunchTest):
+    def test_without_a_launcher(self):
+        self.assertIn("done: 0 of 1", self.succeeds(self.start(STEPPER, 1)))
+
+    def test_prints_the_profile_once(self):
+        text = self.succeeds(self.launch("--ranks-per-node 3,1,2 --network congested", STEPPER, 1))
+        self.assertEqual(text.count("of 6 on 3 nodes"), 6)
+        self.assertEqual(text.count("congested"), 1)
+
+    def test_one_job_after_another(self):
+        self.succeeds(self.launch("--nodes 2 --ranks-per-node 2 --heap 1MiB", STEPPER, 30))
+
+    def test_bench_sizes_its_own_heap(self):
+        line = "bench alltoall --nodes 2 --ranks-per-node 2 --block 1MiB --steps 3 --json"
+        text = self.succeeds(self.start(LANDFALL, *line.split()))
+        result = json.loads(text.splitlines()[-1])
+        self.assertEqual((result["ranks"], result["wrong_blocks"]), (4, 0))
+
+    def test_across_launchers(self):
+        for job in [self.launch_node(node, "--nodes 3", STEPPER, 3) for node in (2, 0, 1)]:
+            self.assertIn("of 3 on 3 nodes", self.succeeds(job))
+
+    def test_across_network_namespaces(self):
+        sandbox = ["unshare", "--map-root-user", "--net", "--mount"]
+        if subprocess.run([*sandbox, "true"], check=False).returncode != 0:
+            self.skipTest("this user may not make network namespaces")
+        script = Path(__file__).resolve().with_name("on_a_bridge.sh")
+        text = self.succeeds(self.start(*sandbox, script, LANDFALL, "run", STEPPER, 1))
+        self.assertEqual(text.count("of 6 on 3 nodes"), 6)
+        payload = 2 * 4 * 4096 * 4
+        sent = [int(count) for count in re.findall(r"sent (\d+)", text)]
+        self.assertEqual([count > payload for count in sent], [True] * 3, text)
+
+
+class Refusals(LaunchTest):
+    def test_a_udp_port_in_use(self):
+        with socket.socket(type=socket.SOCK_DGRAM) as holder:
+            holder.bind(("127.0.0.1", self.port))
+            job = self.launch(f"--nodes 2 --port {self.port}", STEPPER, 1)
+            self.fails(job, str(self.port), "in use")
+
+    def test_a_heap_beyond_the_memory(self):
+        self.fails(self.launch("--nodes 2 --heap 60TiB", STEPPER, 1), "heap")
+
+    def test_a_heap_too_small(self):
+        job = self.launch("--nodes 4 --ranks-per-node 8 --heap 4KiB", STEPPER, 1)
+        self.fails(job)
+        self.assertIn("--heap", job.text)
+
+
+class Faults(LaunchTest):
+    def start_stepping(self):
+        job = self.launch("--nodes 2 --ranks-per-node 2", STEPPER)
+        job.await_text("stepping", 4)
+        return job
+
+    def test_a_killed_rank(self):
+        job = self.start_stepping()
+        os.kill(*self.processes("stepping_rank", rank=3), signal.SIGKILL)
+        self.fails(job, "rank 3 (node 1) was killed by SIGKILL")
+        self.assertEqual(job.text.count("checkpoint written"), 3)
+
+    def test_a_stopped_rank(self):
+        job = self.start_stepping()
+        os.kill(*self.processes("stepping_rank", rank=1), signal.SIGSTOP)
+        self.fails(job, "failed: rank 1", "had to end rank 1")
+        self.assertEqual(job.text.count("checkpoint written"), 3)
+
+    def test_a_killed_launcher_with_stopped_engines(self):
+        job = self.start_stepping()
+        engines = self.processes("landfall-engine")
+        self.assertEqual(len(engines), 2)
+        for engine in engines:
+            os.kill(engine, signal.SIGSTOP)
+        job.process.kill()
+        wait_for(lambda: not self.processes(), "the end of all processes")
+
+    def test_a_whole_node_stopped_under_its_own_launcher(self):
+        jobs = [self.launch_node(node, "--nodes 2", STEPPER) for node in (0, 1)]
+        for job in jobs:
+            job.await_text("stepping")
+        for name in ("stepping_rank", "landfall-engine"):
+            os.kill(*self.processes(name, node=1), signal.SIGSTOP)
+        for job in jobs:
+            self.fails(job, "node 1")
+
+
+if __name__ == "__main__":
+    main()
