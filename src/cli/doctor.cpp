@@ -12,7 +12,6 @@
 #include <fstream>
 
 #include "base/fd.hpp"
-#include "cli/programs.hpp"
 #include "settings/interface.hpp"
 #include "settings/memory.hpp"
 #include "settings/settings.hpp"
@@ -22,7 +21,6 @@ namespace landfall {
 namespace {
 
 constexpr int kJumboMtu = 9000;
-constexpr std::uint64_t kGoodSocketBuffer = std::uint64_t{16} << 20;
 constexpr std::uint64_t kGoodMemory = std::uint64_t{1} << 30;
 
 struct Finding {
@@ -48,12 +46,11 @@ Finding check_mtu(const Interface& interface, const Settings& settings) {
 
 Finding check_socket_buffer(const char* topic, const char* limit, const Settings& settings) {
   std::uint64_t most = 0;
-  const std::uint64_t wanted =
-      settings.socket_buffer_bytes != 0 ? settings.socket_buffer_bytes : kGoodSocketBuffer;
+  const std::uint64_t wanted = settings.socket_buffer_bytes;
   if (!(std::ifstream(fmt::format("/proc/sys/net/core/{}", limit)) >> most)) {
     return {topic, fmt::format("net.core.{} is not visible from this network namespace", limit)};
   }
-  Finding finding{topic, fmt::format("up to {} a socket without privileges", format_size(most))};
+  Finding finding{topic, fmt::format("up to {} a socket", format_size(most))};
   if (most < wanted) finding.fix = fmt::format("sysctl -w net.core.{}={}", limit, wanted);
   return finding;
 }
@@ -104,12 +101,6 @@ Finding check_memory(const Settings& settings) {
   return finding;
 }
 
-Finding check_engine() {
-  const auto engine = beside_this_program("landfall-engine");
-  if (::access(engine.c_str(), X_OK) == 0) return {"engine", engine};
-  return {"engine", engine + " is missing", "build or install Landfall again", true};
-}
-
 /// Adds the interface's finding, and returns it. A machine without a network is left with loopback.
 Interface check_interface(const Settings& settings, std::vector<Finding>& findings) {
   try {
@@ -134,7 +125,7 @@ int run_doctor() {
       findings.end(),
       {check_mtu(interface, settings), check_socket_buffer("receive buffers", "rmem_max", settings),
        check_socket_buffer("send buffers", "wmem_max", settings), check_kernel_offload(settings),
-       check_device_offload(interface), check_memory(settings), check_engine()});
+       check_device_offload(interface), check_memory(settings)});
   for (const Finding& finding : findings) {
     const char* verdict = finding.fatal ? "FAIL" : finding.fix.empty() ? "ok" : "warn";
     fmt::print("{:<5} {:<16} {}\n", verdict, finding.topic, finding.state);

@@ -43,7 +43,7 @@ void add_setting_option(CLI::App& app, const SettingSpec& spec) {
 void add_launch_options(CLI::App& app, LaunchOptions& options) {
   const std::string group = "Layout";
   add_checked(app, "--nodes", "Nodes in the job, each with its own engine (default: 1)",
-              [&](const std::string& text) { options.nodes = parse_count(text, 1, kMostNodes); })
+              [&](const std::string& text) { options.nodes = parse_count(text, 1, kMaxNodes); })
       ->type_name("N")
       ->group(group);
   app.add_option("--ranks-per-node", options.ranks_per_node,
@@ -53,7 +53,7 @@ void add_launch_options(CLI::App& app, LaunchOptions& options) {
       ->group(group);
   auto* node_rank = add_checked(
       app, "--node-rank", "Run only this node here, counted from 0",
-      [&](const std::string& text) { options.node_rank = parse_count(text, 0, kMostNodes - 1); });
+      [&](const std::string& text) { options.node_rank = parse_count(text, 0, kMaxNodes - 1); });
   auto* rendezvous = app.add_option("--rendezvous", options.rendezvous,
                                     "Where node 0 listens for the others. Needs LANDFALL_TOKEN");
   node_rank->type_name("I")->group(group)->needs(rendezvous);

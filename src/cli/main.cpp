@@ -2,11 +2,11 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <filesystem>
 
 #include "bench/options.hpp"
 #include "cli/doctor.hpp"
 #include "cli/launch_options.hpp"
-#include "cli/programs.hpp"
 #include "landfall/error.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
@@ -54,7 +54,8 @@ std::vector<std::string> take_command(const CLI::App& run, const std::vector<std
 
 int run_bench(const LaunchOptions& options, const BenchOptions& bench) {
   std::vector<std::string> command = to_arguments(bench);
-  command.insert(command.begin(), beside_this_program("landfall-bench"));
+  auto self = std::filesystem::read_symlink("/proc/self/exe");
+  command.insert(command.begin(), self.replace_filename("landfall-bench"));
   const Launch launch = make_launch(options, command);
   if (!environment_value("LANDFALL_HEAP")) {
     ::setenv("LANDFALL_HEAP", format_size(heap_needed(bench, launch.layout.ranks())).c_str(), 1);

@@ -77,7 +77,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Time now) {
     contribute(rank, request[2], now);
   } else {
     const int at_fault =
-        request[2].empty() ? -1 : static_cast<int>(parse_count(request[2], 0, kMostRanks));
+        request[2].empty() ? -1 : static_cast<int>(parse_count(request[2], 0, kMaxRanks));
     outcome_.note_error(request[3], at_fault);
   }
 }

@@ -16,18 +16,11 @@
 namespace landfall {
 namespace {
 
-void check_share(const Launch& launch) {
+void check_node_rank(const Launch& launch) {
   if (launch.membership && launch.membership->node >= launch.layout.nodes()) {
     throw Error(Code::invalid_argument,
                 fmt::format("--node-rank is {}, but the nodes are numbered from 0 to {}",
                             launch.membership->node, launch.layout.nodes() - 1));
-  }
-  const int ranks = launch.end_rank() - launch.first_rank();
-  if (ranks > kMostRanksOnOneMachine) {
-    throw Error(Code::invalid_argument,
-                fmt::format("one machine takes at most {} ranks, not {}; spread the nodes with "
-                            "--node-rank and --rendezvous",
-                            kMostRanksOnOneMachine, ranks));
   }
 }
 
@@ -58,7 +51,7 @@ std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
 }  // namespace
 
 int run_job(const Launch& launch) {
-  check_share(launch);
+  check_node_rank(launch);
   const Settings settings = settings_from_environment();
   if (!settings.interface.empty()) choose_interface(settings.interface, false);
   const std::optional<Meeting> meeting = take_meeting(launch);

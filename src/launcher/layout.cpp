@@ -19,7 +19,7 @@ std::vector<int> parse_counts(std::string_view text) {
   std::vector<int> counts;
   try {
     for (const std::string_view count : split(text, ',')) {
-      counts.push_back(static_cast<int>(parse_count(count, 1, kMostRanksOnOneMachine)));
+      counts.push_back(static_cast<int>(parse_count(count, 1, kMaxRanksPerNode)));
     }
   } catch (const Error& error) {
     reject("--ranks-per-node: {}", error.what());
@@ -33,15 +33,15 @@ Layout::Layout(std::optional<int> nodes, std::string_view ranks_per_node) {
   std::vector<int> counts = parse_counts(ranks_per_node);
   const int listed = static_cast<int>(counts.size());
   const int wanted = nodes.value_or(listed);
-  if (wanted < 1 || wanted > kMostNodes) {
-    reject("--nodes: a job has 1 to {} nodes, not {}", kMostNodes, wanted);
+  if (wanted < 1 || wanted > kMaxNodes) {
+    reject("--nodes: a job has 1 to {} nodes, not {}", kMaxNodes, wanted);
   }
   if (listed > 1 && listed != wanted) {
     reject("--ranks-per-node lists {} nodes, but --nodes is {}", listed, wanted);
   }
   counts.resize(wanted, counts.front());
   for (const int count : counts) first_ranks_.push_back(ranks() + count);
-  if (ranks() > kMostRanks) reject("a job has at most {} ranks, not {}", kMostRanks, ranks());
+  if (ranks() > kMaxRanks) reject("a job has at most {} ranks, not {}", kMaxRanks, ranks());
 }
 
 int Layout::node_of(int rank) const {

@@ -5,11 +5,9 @@
 #include <string_view>
 #include <vector>
 
-namespace landfall {
+#include "shm/job_map.hpp"
 
-inline constexpr int kMostNodes = 4096;
-inline constexpr int kMostRanks = 65536;
-inline constexpr int kMostRanksOnOneMachine = 4096;
+namespace landfall {
 
 /// Which ranks run on which node. They are numbered in blocks.
 class Layout {

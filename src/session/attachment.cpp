@@ -5,6 +5,7 @@
 
 #include "base/clock.hpp"
 #include "session/engine_start.hpp"
+#include "settings/memory.hpp"
 #include "settings/units.hpp"
 #include "shm/handover.hpp"
 

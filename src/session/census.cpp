@@ -8,7 +8,10 @@
 #include <fstream>
 #include <map>
 
-#include "session/memory.hpp"
+#include "base/bytes.hpp"
+#include "base/fd.hpp"
+#include "base/hash.hpp"
+#include "settings/memory.hpp"
 
 namespace landfall {
 namespace {

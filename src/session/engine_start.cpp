@@ -17,7 +17,6 @@
 namespace landfall {
 namespace {
 
-constexpr std::uint64_t kWantedSocketBuffer = 4 << 20;
 constexpr Duration kJoinLimit = std::chrono::seconds(20);
 
 std::string engine_path() {
@@ -84,9 +83,8 @@ std::uint16_t EngineStart::bind_socket(int port) {
     throw Error(Code::startup, "the engines' ports would pass 65535: lower LANDFALL_PORT");
   const int fd = checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "create a UDP socket");
   sockets_.emplace_back(fd);
-  const std::uint64_t wanted =
-      settings_.socket_buffer_bytes != 0 ? settings_.socket_buffer_bytes : kWantedSocketBuffer;
-  const int buffer = static_cast<int>(std::min<std::uint64_t>(wanted, 1 << 29));
+  const int buffer =
+      static_cast<int>(std::min<std::uint64_t>(settings_.socket_buffer_bytes, 1 << 29));
   for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
     checked(setsockopt(fd, SOL_SOCKET, option, &buffer, sizeof buffer), "size a socket's buffer");
   }

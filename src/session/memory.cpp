@@ -3,8 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include <fstream>
-
+#include "settings/memory.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -14,18 +13,7 @@ constexpr std::uint64_t kPage = 4096;
 /// Smaller reservations are not worth a look at the machine's memory.
 constexpr std::uint64_t kLargeReservation = 16 << 20;
 
-std::uint64_t memory_figure(std::string_view label) {
-  std::ifstream figures("/proc/meminfo");
-  for (std::string line; std::getline(figures, line);) {
-    if (line.starts_with(label)) return std::stoull(line.substr(label.size())) << 10;
-  }
-  throw Error(Code::startup, "cannot read /proc/meminfo");
-}
-
 }  // namespace
-
-std::uint64_t available_memory() { return memory_figure("MemAvailable:"); }
-std::uint64_t total_memory() { return memory_figure("MemTotal:"); }
 
 Memory::Memory(std::uint64_t heap_bytes, std::uint64_t private_bytes)
     : heap_bytes_(heap_bytes),

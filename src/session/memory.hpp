@@ -7,10 +7,6 @@
 
 namespace landfall {
 
-/// What the machine could give to programs right now, and what it has in all.
-std::uint64_t available_memory();
-std::uint64_t total_memory();
-
 /// The memory that a rank shares with its engine: the symmetric heap, reserved at once, and above
 /// it the private area, reserved as it is used. Any thread may call.
 class Memory {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <sstream>
 
+#include "landfall/error.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -45,6 +46,12 @@ std::uint64_t room_in(const fs::path& group, const Hierarchy& hierarchy) {
 }
 
 }  // namespace
+
+std::uint64_t total_memory() {
+  const auto kibibytes = read_number("/proc/meminfo", "MemTotal:");
+  if (!kibibytes) throw Error(Code::startup, "cannot read /proc/meminfo");
+  return *kibibytes * 1024;
+}
 
 std::uint64_t available_memory(const fs::path& root) {
   const auto kibibytes = read_number(root / "proc/meminfo", "MemAvailable:");

@@ -33,7 +33,8 @@ Duration duration_from(Text text, Text least) {
 }
 
 constexpr auto kSpecs = std::to_array<SettingSpec>({
-    {"LANDFALL_HEAP", "--heap", "SIZE", "", "Symmetric heap of each rank, such as 256MiB",
+    {"LANDFALL_HEAP", "--heap", "SIZE", "",
+     "Symmetric heap of each rank, such as 256MiB (default: 64MiB, or less if memory is short)",
      [](Settings& s, Text text) { s.heap_bytes = size_between(text, "1", "64TiB"); }},
     {"LANDFALL_INTERFACE", "--interface", "NAME", "",
      "Network interface, by name or IPv4 address (default: loopback on one machine, else the one "
@@ -73,7 +74,7 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
      [](Settings& s, Text text) { s.radix = int_between(text, 2, 64); }},
     {"LANDFALL_OFFLOAD", "--offload", "on|off", "on", "UDP segmentation and receive offload",
      [](Settings& s, Text text) { s.offload = parse_switch(text); }},
-    {"LANDFALL_SOCKET_BUFFER", "--socket-buffer", "SIZE", "",
+    {"LANDFALL_SOCKET_BUFFER", "--socket-buffer", "SIZE", "4MiB",
      "Socket buffer to ask the kernel for, 4KiB to 1GiB",
      [](Settings& s, Text text) { s.socket_buffer_bytes = size_between(text, "4KiB", "1GiB"); }},
     {"LANDFALL_TIMELINE", "--timeline", "FILE", "", "Write a timeline of the steps to this file",

@@ -20,7 +20,7 @@ struct Join {
 
 std::optional<Join> read_join(const Fields& fields) try {
   if (!is_message(fields, message::kJoin, 3)) return std::nullopt;
-  return Join{static_cast<int>(parse_count(fields[1], 1, kMostNodes)), fields[2],
+  return Join{static_cast<int>(parse_count(fields[1], 1, kMaxNodes)), fields[2],
               parse_duration(fields[3])};
 } catch (const Error&) {
   return std::nullopt;
