@@ -22,7 +22,13 @@ nodes would need listeners and addresses before anybody knows the interface, and
 node would hide its children from the error that names who is missing. The star was not compared
 with a tree by measurement, since it is already quick:
 
-FIGURES
+| Start, three allgathers and exit (`gather_rank gather=3`, no engines) | Three runs, 32 cores, `ulimit -n 1024` |
+|---|---|
+| One launcher, 64×16 | 0.59, 0.49, 0.55 s |
+| 256 launchers over loopback, 4 ranks each, node 0 started last | 1.12, 1.22, 1.19 s |
+
+On a real network node 0 sends each answer 255 times: up to 200 MB at 4,096 ranks of 200 bytes.
+That has not been measured.
 
 A key derived from the token alone would let anybody who records a session test guesses offline,
 and people do pick tokens like "secret". So the token is hashed with a fresh X25519 secret, and
@@ -48,4 +54,15 @@ Linking to Debian's PMIx 4.2.2 was the obvious way. But Open MPI 5.0.11 brings P
 same soname, and with Debian's loaded first it stops on `undefined symbol: pmix_framework_names`.
 `dlopen` by soname takes whichever the process already has.
 
-PMIXORDER
+The first guess was that PMIx counts initializations, so `Job` and `MPI_Init` could come in either
+order. A small C program showed otherwise for `Job` first:
+
+| Before `MPI_Init`, PMIx is | Open MPI 4.1.4 | Open MPI 5.0.11 |
+|---|---|---|
+| left initialized | works | fails: it skips `PMIx_Init`, and so never learns its own name |
+| finalized | fails in `orte_init` | works |
+| finalized, by one rank 0.7 s late | fails | fails: the late disconnect breaks the others' fence |
+
+So PMIx is finalized only where Open MPI 5 is loaded and has not started, and only in
+`Bootstrap::joined`, which every rank passes before any constructor returns. Connecting afresh for
+each allgather would need no such call, but has the race of the last row.

@@ -25,6 +25,11 @@ class LANDFALL_API Bootstrap {
   /// only from Job's constructor. Throws Error(Code::startup) when a rank will never answer.
   virtual std::vector<std::string> allgather(std::string_view mine) = 0;
 
+  /// Follows the last allgather. Job's constructor returns on no rank before all have called this.
+  virtual void joined() noexcept {}
+  /// This rank has left the job in good order.
+  virtual void left() noexcept {}
+
   /// Passes on the error that ended the job on this rank, for a launcher's summary. Called at most
   /// once, from any thread.
   virtual void report(const Error& /*error*/) noexcept {}

@@ -59,6 +59,7 @@ void Job::leave() {
     abort(error.what());  // There is no way back for a rank that others know to be leaving.
     throw;
   }
+  session_->report_leaving();
   Session::Call call(*session_, nullptr, 0, Session::Call::Finishing{});
   call.timeline().flush();
   call.await_end();

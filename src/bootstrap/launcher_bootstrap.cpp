@@ -42,10 +42,12 @@ class LauncherBootstrap final : public Bootstrap {
       throw Error(Code::startup, fmt::format("{} bytes are too many for start-up", mine.size()));
     }
     const std::uint32_t answers = board_.answers();
-    checked(TEMP_FAILURE_RETRY(::send(socket_, request.data(), request.size(), MSG_NOSIGNAL)),
-            "reach the launcher");
+    checked(tell(request), "reach the launcher");
     return unpack(board_.await(answers));
   }
+
+  void joined() noexcept override { tell(pack({kJoinedRequest, std::to_string(rank_)})); }
+  void left() noexcept override { tell(pack({kLeftRequest, std::to_string(rank_)})); }
 
   void report(const Error& error) noexcept override {
     constexpr std::size_t kLongestMessage = 2000;
@@ -65,6 +67,10 @@ class LauncherBootstrap final : public Bootstrap {
   }
 
  private:
+  ssize_t tell(const std::string& request) const {
+    return TEMP_FAILURE_RETRY(::send(socket_, request.data(), request.size(), MSG_NOSIGNAL));
+  }
+
   int rank_ = number_from(kRankVariable);
   int size_ = number_from(kSizeVariable);
   int socket_;

@@ -19,6 +19,9 @@ inline constexpr const char* kLinkVariable = "LANDFALL_LAUNCHER";
 
 /// Fields: kind, rank, bytes.
 inline constexpr const char* kGatherRequest = "gather";
+/// Fields: kind, rank.
+inline constexpr const char* kJoinedRequest = "joined";
+inline constexpr const char* kLeftRequest = "left";
 /// Fields: kind, rank, the rank at fault or nothing, message.
 inline constexpr const char* kReportRequest = "report";
 inline constexpr std::size_t kLargestRequest = std::size_t{64} * 1024;

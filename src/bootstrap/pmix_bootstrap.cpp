@@ -72,6 +72,8 @@ class PmixBootstrap final : public Bootstrap {
     return all;
   }
 
+  void joined() noexcept override { make_way_for_mpi(); }
+
  private:
   pmix_proc_t process(pmix_rank_t rank) const {
     pmix_proc_t other = pmix_.self;
@@ -147,7 +149,7 @@ class PmixBootstrap final : public Bootstrap {
   }
 
   Duration timeout_ = settings_from_environment().startup_timeout;
-  const PmixLibrary& pmix_ = pmix_library();
+  const PmixLibrary& pmix_ = connect_to_pmix();
   int size_ = job_size();
 };
 

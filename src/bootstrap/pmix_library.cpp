@@ -4,7 +4,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <cstdlib>
+#include <mutex>
+#include <utility>
 
 #include "landfall/error.hpp"
 
@@ -18,28 +19,56 @@ Pointer loaded(void* pointer) {
               fmt::format("cannot load PMIx to reach the launcher: {}", ::dlerror()));
 }
 
-void finalize_at_exit(decltype(&PMIx_Finalize) function) {
-  static const auto finalize = function;
-  static const pid_t owner = ::getpid();
-  std::atexit([] {
-    if (::getpid() == owner) finalize(nullptr, 0);
-  });
-}
+#define LANDFALL_PMIX_FUNCTION(name) loaded<decltype(&(name))>(::dlsym(handle_, #name))
 
-PmixLibrary open_library() {
-  void* handle = loaded<void*>(::dlopen("libpmix.so.2", RTLD_NOW | RTLD_GLOBAL));
-#define LANDFALL_PMIX_FUNCTION(name) loaded<decltype(&(name))>(::dlsym(handle, #name))
-  PmixLibrary library{.put = LANDFALL_PMIX_FUNCTION(PMIx_Put),
-                      .commit = LANDFALL_PMIX_FUNCTION(PMIx_Commit),
-                      .fence_nb = LANDFALL_PMIX_FUNCTION(PMIx_Fence_nb),
-                      .get = LANDFALL_PMIX_FUNCTION(PMIx_Get),
-                      .get_nb = LANDFALL_PMIX_FUNCTION(PMIx_Get_nb),
-                      .error_string = LANDFALL_PMIX_FUNCTION(PMIx_Error_string),
-                      .self = {}};
-  library.check(LANDFALL_PMIX_FUNCTION(PMIx_Init)(&library.self, nullptr, 0), "reach the launcher");
-  finalize_at_exit(LANDFALL_PMIX_FUNCTION(PMIx_Finalize));
-#undef LANDFALL_PMIX_FUNCTION
-  return library;
+class Client {
+ public:
+  Client() = default;
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  ~Client() {
+    if (::getpid() == owner_) disconnect();
+  }
+
+  const PmixLibrary& connect() {
+    const std::scoped_lock lock(mutex_);
+    if (connected_) return library_;
+    const bool has_open_mpi_5 = ::dlsym(RTLD_DEFAULT, "ompi_rte_init") != nullptr;
+    in_the_way_ = has_open_mpi_5 && !LANDFALL_PMIX_FUNCTION(PMIx_Initialized)();
+    library_.check(LANDFALL_PMIX_FUNCTION(PMIx_Init)(&library_.self, nullptr, 0),
+                   "reach the launcher");
+    connected_ = true;
+    return library_;
+  }
+
+  void make_way() {
+    const std::scoped_lock lock(mutex_);
+    if (in_the_way_) disconnect();
+  }
+
+ private:
+  void disconnect() {
+    if (std::exchange(connected_, false)) finalize_(nullptr, 0);
+  }
+
+  void* handle_ = loaded<void*>(::dlopen("libpmix.so.2", RTLD_NOW | RTLD_GLOBAL));
+  PmixLibrary library_{.put = LANDFALL_PMIX_FUNCTION(PMIx_Put),
+                       .commit = LANDFALL_PMIX_FUNCTION(PMIx_Commit),
+                       .fence_nb = LANDFALL_PMIX_FUNCTION(PMIx_Fence_nb),
+                       .get = LANDFALL_PMIX_FUNCTION(PMIx_Get),
+                       .get_nb = LANDFALL_PMIX_FUNCTION(PMIx_Get_nb),
+                       .error_string = LANDFALL_PMIX_FUNCTION(PMIx_Error_string),
+                       .self = {}};
+  decltype(&PMIx_Finalize) finalize_ = LANDFALL_PMIX_FUNCTION(PMIx_Finalize);
+  pid_t owner_ = ::getpid();  ///< A forked child must not end its parent's connection.
+  std::mutex mutex_;
+  bool connected_ = false;
+  bool in_the_way_ = false;
+};
+
+Client& client() {
+  static Client instance;
+  return instance;
 }
 
 }  // namespace
@@ -50,9 +79,8 @@ void PmixLibrary::check(pmix_status_t status, const char* action) const {
               fmt::format("cannot {} through PMIx: {}", action, error_string(status)));
 }
 
-const PmixLibrary& pmix_library() {
-  static const PmixLibrary library = open_library();
-  return library;
-}
+const PmixLibrary& connect_to_pmix() { return client().connect(); }
+
+void make_way_for_mpi() { client().make_way(); }
 
 }  // namespace landfall

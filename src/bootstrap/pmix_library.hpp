@@ -23,6 +23,10 @@ struct PmixLibrary {
 };
 
 /// Throws Error(Code::startup) if there is no library, or no launcher answers it.
-const PmixLibrary& pmix_library();
+const PmixLibrary& connect_to_pmix();
+
+/// Open MPI 5 cannot start in a process where PMIx is initialized already, so this finalizes PMIx
+/// if that MPI is loaded and yet to start. Others keep it, since Open MPI 4 cannot start after it.
+void make_way_for_mpi();
 
 }  // namespace landfall

@@ -66,19 +66,22 @@ void GatherService::advance(Time now) {
 }
 
 void GatherService::handle(const Fields& request, pid_t sender, Time now) {
-  const bool gather = is_message(request, kGatherRequest, 2);
-  if (!gather && !is_message(request, kReportRequest, 3)) {
-    throw Error(Code::startup, "it is of no known kind");
-  }
+  if (request.size() < 2) throw Error(Code::startup, "it names no rank");
   const auto rank =
       static_cast<int>(parse_count(request[1], launch_.first_rank(), launch_.end_rank() - 1));
-  if (gather) {
+  if (is_message(request, kGatherRequest, 2)) {
     joined_[rank] = sender;
     contribute(rank, request[2], now);
-  } else {
+  } else if (is_message(request, kJoinedRequest, 1)) {
+    outcome_.note_join(rank);
+  } else if (is_message(request, kLeftRequest, 1)) {
+    outcome_.note_leave(rank);
+  } else if (is_message(request, kReportRequest, 3)) {
     const int at_fault =
         request[2].empty() ? -1 : static_cast<int>(parse_count(request[2], 0, kMaxRanks));
     outcome_.note_error(request[3], at_fault);
+  } else {
+    throw Error(Code::startup, "it is of no known kind");
   }
 }
 

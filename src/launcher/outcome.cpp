@@ -16,7 +16,11 @@ constexpr int kSignalStatus = 128;
 }  // namespace
 
 void Outcome::note_exit(int rank, int status) {
-  if (status == 0) return;
+  if (status == 0) {
+    if (open_jobs_[rank] > 0)
+      note_error(layout_.name_rank(rank) + " exited without leaving the job");
+    return;
+  }
   if (!failed()) {
     note_error(describe_exit(rank, status));
   } else if (rank == at_fault_) {

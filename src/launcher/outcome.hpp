@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,8 @@ class Outcome {
  public:
   explicit Outcome(const Layout& layout) : layout_(layout) {}
 
+  void note_join(int rank) { ++open_jobs_[rank]; }
+  void note_leave(int rank) { --open_jobs_[rank]; }
   /// A rank ended by itself, with this wait status.
   void note_exit(int rank, int status);
   /// An error, from a rank, another node or the launcher. `at_fault` is a rank or -1.
@@ -36,6 +39,7 @@ class Outcome {
   int exit_status_ = 1;
   int at_fault_ = -1;
   int interrupt_ = 0;
+  std::map<int, int> open_jobs_;  ///< By rank.
   std::vector<int> stragglers_;
 };
 

@@ -100,6 +100,7 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings,
   if (engine) engine->spawn(place.node, nodes);
   engine.reset();
   connect(attachment, nodes[place.node].listener, place, settings.startup_timeout);
+  bootstrap.joined();
   return attachment;
 }
 

@@ -100,6 +100,7 @@ class Session {
   Port& port() const { return port_; }
 
   bool has_reported() const { return reported_; }
+  void report_leaving() const { bootstrap_->left(); }
   bool is_over() const { return companion_.is_over(); }
   /// True in a forked child, which shares the memory but must leave the job alone.
   bool is_forked() const;

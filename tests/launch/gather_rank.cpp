@@ -67,6 +67,10 @@ void take_step(Bootstrap& bootstrap, std::string_view action, const std::string&
   } else if (action == "blame") {
     bootstrap.report(
         Error(Code::rank_silent, "rank " + value + " was silent", 1, std::stoi(value)));
+  } else if (action == "joined") {
+    bootstrap.joined();
+  } else if (action == "left") {
+    bootstrap.left();
   } else if (action == "block") {
     ::sigprocmask(SIG_BLOCK, &signals, nullptr);
   } else if (action == "await_signal") {

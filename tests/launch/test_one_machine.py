@@ -135,6 +135,10 @@ class Failures(LaunchTest):
     def test_a_reported_error_fails_the_job_though_all_exit_0(self):
         self.fails(self.launch("--nodes 2", GATHER, "blame=1@0"), "rank 1 was silent", status=1)
 
+    def test_exiting_with_0_but_without_leaving_fails_the_job(self):
+        job = self.launch("--nodes 2", GATHER, "joined", "left@0")
+        self.fails(job, "rank 1 (node 1) exited without leaving", status=1)
+
     def test_survivors_outlast_a_stopped_straggler(self):
         steps = "gather=1 raise=19@1 blame=1 await_file=go say=saved"
         job = self.launch("--nodes 3", "sh", "-c", f"{GATHER} {steps}; exit")

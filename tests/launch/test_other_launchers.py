@@ -24,7 +24,7 @@ class OpenMpi(LaunchTest):
     def test_mpi_may_start_and_end_before_or_after(self):
         for steps in ("init join mpi landfall leave finalize",
                       "join init mpi landfall finalize leave",
-                      "join landfall leave init mpi finalize",
+                      "join leave join landfall leave init mpi finalize",
                       "init mpi finalize join landfall leave"):
             with self.subTest(steps):
                 text = self.succeeds(self.mpirun(BIN / "mpi_and_job", *steps.split()))
