@@ -184,6 +184,14 @@ class Errors(Case):
         story.doctor(5, 3, end=17.1)
         self.expect(story, "P4")
 
+    def test_only_a_stopped_engines_ranks_count_from_its_stop(self):
+        story = killed()
+        story.faults.append(Fault("stop_engine", 6, nodes=[0]))
+        story.doctor(1, 3, end=10.9)
+        self.expect(story)
+        story.doctor(2, 3, end=10.9)
+        self.expect(story, "P4")
+
 
 class Agreement(Case):
     def test_success_before_a_member_entered(self):

@@ -83,15 +83,15 @@ def same_verdict(run: Run) -> Iterator[Violation]:
 
 
 def same_step_number(run: Run) -> Iterator[Violation]:
-    """Errors from one step give one number, unless they give none."""
-    numbers: dict[tuple[int, int], int] = {}
+    """Errors from one call give one number, if any. A call may take several of those steps."""
+    numbers: dict[object, int] = {}
     for rank in run.ranks:
         failed = {call.serial: call for call in rank.calls if call.failed and call.sequence}
         for error in rank.events_of("error"):
             call = failed.get(error["serial"])
-            # Forming a team, a plan or an allocation may take several steps.
-            if call is None or not error["step"] or call.name in ("split", "plan", "allocate"):
+            if call is None or not error["step"]:
                 continue
-            number = numbers.setdefault((call.sequence, call.step), error["step"])
+            key = (circle(run, rank), call.sequence, call.step)
+            number = numbers.setdefault(key, error["step"])
             if number != error["step"]:
                 yield Violation("P6", f"{call} is step {error['step']} to {rank}, not {number}")

@@ -44,7 +44,7 @@ def last_sign(rank: Rank) -> str:
 def error_delay(run: Run, rank: Rank) -> float:
     """From the fault to the rank's first error."""
     assert rank.first_failure
-    return rank.first_failure.end - run.awake_since_doom(rank)
+    return rank.first_failure.end - run.clock_start(rank)
 
 
 def error_in_time(run: Run) -> Iterator[Violation]:
@@ -56,7 +56,7 @@ def error_in_time(run: Run) -> Iterator[Violation]:
             if not rank.left:
                 yield Violation("P4", f"{rank} never got an error: {last_sign(rank)}")
                 continue
-        deadline = run.awake_since_doom(rank) + ERROR_SECONDS + run.skew
+        deadline = run.clock_start(rank) + ERROR_SECONDS + run.skew
         late = next((call for call in rank.calls if too_late(call, deadline)), None)
         if late:
             outcome = "failed" if late.failed else "succeeded"

@@ -96,8 +96,17 @@ class Run:
     def survives(self, rank: Rank) -> bool:
         return not any(f.halts(rank) and f.seconds == float("inf") for f in self.faults)
 
-    def awake_since_doom(self, rank: Rank) -> float:
-        """From when a survivor's 5 s are counted: a paused process cannot return an error."""
+    def clock_start(self, rank: Rank) -> float:
+        """From when a survivor's 5 s are counted.
+
+        A paused process cannot return an error. A paused engine cannot pass on an alarm, and its
+        ranks must give it the silence limit like any other.
+        """
         assert self.doom is not None
-        pauses = [fault for fault in self.faults_at_the_end if fault.halts(rank)]
-        return max([self.doom, *(fault.at + fault.seconds for fault in pauses)])
+        times = [self.doom]
+        for fault in self.faults_at_the_end:
+            if fault.halts(rank):
+                times.append(fault.at + fault.seconds)
+            elif fault.kind == "stop_engine" and rank.node in fault.nodes:
+                times.append(fault.at)
+        return max(times)

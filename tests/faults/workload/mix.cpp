@@ -68,7 +68,7 @@ std::vector<Mix::Round> Mix::make_deck() {
 void Mix::run() {
   std::vector<Round> deck = make_deck();
   std::mt19937_64 random(options_->seed);
-  rank_.history().event("running");
+  rank_.begin_work();
   do {
     std::ranges::shuffle(deck, random);
     for (const Round& round : deck) {

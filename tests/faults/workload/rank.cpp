@@ -40,7 +40,12 @@ Rank::Rank(landfall::Job& job, History& history, const Options& options)
   split(me / width, me);
   split(me % width, -me);
   split(me % 3 == 0 ? -1 : 0, static_cast<int>(own_.below(1000)));
+}
+
+void Rank::begin_work() {
+  barrier(world());
   started_ = std::chrono::steady_clock::now();
+  history_->event("running");
 }
 
 void Rank::split(int colour, int key) {

@@ -48,6 +48,8 @@ class Rank {
   Area& new_area(Memory memory, std::size_t bytes, std::size_t lead = 0);
   std::deque<Area>& areas() { return areas_; }
 
+  /// Collective. Ends the set-up and starts the clock.
+  void begin_work();
   void barrier(Group& group);
   /// Sometimes dawdles over a buffer while the other ranks run ahead.
   void read_slowly();
