@@ -1,0 +1,30 @@
+find_package(CLI11 REQUIRED)
+
+# The programs of tests/planted link the same objects.
+add_library(simulator OBJECT campaign.cpp engine.cpp failure_judge.cpp letter_judge.cpp main.cpp
+                             network.cpp part.cpp rank.cpp rank_letters.cpp rank_steps.cpp
+                             scenario.cpp script.cpp step_judge.cpp suites.cpp world.cpp)
+target_link_libraries(simulator PUBLIC landfall_control landfall_rank PRIVATE CLI11::CLI11)
+
+add_executable(simulate)
+target_link_libraries(simulate PRIVATE simulator)
+
+# Runs the first seeds of a suite, in shards of one process each.
+function(add_simulation suite shards seeds_per_shard)
+  foreach(shard RANGE 1 ${shards})
+    math(EXPR first "(${shard} - 1) * ${seeds_per_shard}")
+    add_test(NAME sim.${suite}.${shard}
+             COMMAND simulate ${suite} --first ${first} --count ${seeds_per_shard} --jobs 1)
+    set_tests_properties(sim.${suite}.${shard} PROPERTIES LABELS sim TIMEOUT 900)
+  endforeach()
+endfunction()
+
+add_simulation(large 4 1)
+add_simulation(moments 6 13)
+add_simulation(tree 1 24)
+add_simulation(sizes 2 100)
+add_simulation(calm 1 60)
+add_simulation(replay 1 100)
+add_simulation(slow 2 400)
+add_simulation(faults 6 500)
+add_simulation(weather 6 500)

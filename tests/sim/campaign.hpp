@@ -1,0 +1,22 @@
+#pragma once
+
+#include "suites.hpp"
+
+namespace landfall::sim {
+
+struct Campaign {
+  struct Trial {
+    const Suite* suite;
+    std::uint64_t seed;
+  };
+
+  std::vector<Trial> trials;
+  int jobs = 1;
+  std::uint64_t most_violations = 10;  ///< It stops after this many.
+  bool traced = false;
+};
+
+/// Prints each violation with the way to replay it, then a table. True if there was none.
+bool run_campaign(const Campaign& campaign);
+
+}  // namespace landfall::sim

@@ -1,0 +1,160 @@
+#include "engine.hpp"
+
+#include "control/control.hpp"
+#include "transport/lane.hpp"
+
+namespace landfall::sim {
+
+class EngineThread : public Actor {
+ public:
+  using Actor::Actor;
+  virtual void wake() = 0;
+};
+
+/// Drives a Lane or the Control as the engine's Driver does, but never spins: a wake-up that the
+/// protocol forgets is never made good. A pass can be paused or killed before it finishes, and
+/// between any two of its datagrams.
+template <class Logic>
+class Driven final : public EngineThread {
+ public:
+  template <class... Arguments>
+  Driven(Engine& engine, int thread, Arguments&&... arguments)
+      : EngineThread(engine.process),
+        engine_(engine),
+        stage_(engine.stage_),
+        thread_(thread),
+        socket_(socket_bytes(), [this](Time arrival) { run_after(arrival); }),
+        logic_(std::forward<Arguments>(arguments)...) {
+    engine.network_.bind(engine.node_.index, thread, socket_);
+    wake();
+  }
+
+  void wake() override {
+    woken_ = true;
+    run_after(stage_.now());
+  }
+
+ private:
+  enum class Part { asleep, receive, finish, send };
+  static constexpr bool kIsLane = std::is_same_v<Logic, Lane>;
+
+  std::uint64_t socket_bytes() const {
+    const Scenario& scenario = stage_.scenario;
+    if (scenario.weather.queue_bytes != 0) return scenario.weather.queue_bytes;
+    return kIsLane ? std::max<std::uint64_t>(2 * scenario.credit_bytes, 212'992) : 4 << 20;
+  }
+
+  void run_after(Time reason) {
+    if (next_ == Part::asleep && reason != kNever) stage_.run_by(*this, reason + lag_);
+  }
+
+  void act() override {
+    if (next_ == Part::asleep) check_was_woken();
+    if (next_ <= Part::receive) {
+      if (logic_.halted()) return;
+      next_ = Part::finish;
+      if (receive() && !passes_moment()) return;
+    }
+    if (next_ == Part::finish) {
+      next_ = Part::send;
+      worked_ = logic_.finish();
+      if (kIsLane && worked_) engine_.on_landing();
+      if (worked_ && !passes_moment()) return;
+    }
+    send();
+  }
+
+  /// The control thread's heartbeat would hide a lost wake-up as a delay.
+  void check_was_woken() const {
+    if (kIsLane || woken_ || logic_.halted() || engine_.board().halt.load() != 0) return;
+    for (const LocalRank& local : engine_.node_.ranks) {
+      if (!local.port->votes.empty()) throw Violation("rank {}'s vote woke nobody", local.rank);
+    }
+  }
+
+  bool receive() {
+    woken_ = false;
+    logic_.begin(engine_.clock());
+    const std::uint64_t most = kIsLane ? stage_.dice.one_of({1, 8, 64, 64}) : UINT64_MAX;
+    std::uint64_t count = 0;
+    for (; count < most; ++count) {
+      const std::optional<Packet> packet = socket_.read(stage_.now());
+      if (!packet) break;
+      busy_for_ += 300ns + Duration(packet->size() / 8);
+      logic_.receive(*packet);
+      if (kIsLane) engine_.on_landing();
+    }
+    return count != 0;
+  }
+
+  void send() {
+    for (const auto pending = logic_.egress().pending(); sent_ < pending.size();) {
+      busy_for_ += 300ns + Duration(pending[sent_].size() / 8);
+      engine_.network_.send(engine_.node_.index, thread_, pending[sent_++]);
+      if (!passes_moment()) return;
+    }
+    sent_ = 0;
+    logic_.egress().clear();
+    const Time done = stage_.now() + std::exchange(busy_for_, 1us);
+    if (worked_ || woken_) {
+      next_ = Part::receive;
+      return stage_.run_by(*this, done);
+    }
+    next_ = Part::asleep;
+    lag_ = stage_.draw_lag();
+    const Time deadline = logic_.deadline();
+    if (deadline != kNever) run_after(std::max(deadline - engine_.clock_offset_, done));
+    run_after(std::max(socket_.readable_at(), done));
+  }
+
+  /// False if a fault has just stopped the engine. The pass then goes on when the engine does.
+  bool passes_moment() {
+    stage_.on_moment(engine_.node_.index);
+    if (engine_.process.runs_at(stage_.now())) return true;
+    stage_.run_by(*this, stage_.now());
+    return false;
+  }
+
+  Engine& engine_;
+  Stage& stage_;
+  int thread_;
+  Socket socket_;
+  Logic logic_;
+  Part next_ = Part::asleep;
+  bool woken_ = false;
+  bool worked_ = false;
+  std::size_t sent_ = 0;
+  Duration lag_{};
+  Duration busy_for_{};
+};
+
+Engine::Engine(Stage& stage, Network& network, const JobMap& job, int index,
+               std::vector<LocalRank> ranks)
+    : stage_(stage),
+      network_(network),
+      clock_offset_(stage.scenario.first_microsecond * 1us +
+                    (index % 3 == 2 ? stage.dice.up_to(100h) : 0us)),
+      node_{job, index, *board_.as<Board>(), *this, std::move(ranks)} {
+  const Scenario& scenario = stage.scenario;
+  uplink_.profile = scenario.profile;
+  uplink_.seed = scenario.timing_seed;
+  const LaneConfig config{.buffer_bytes = scenario.credit_bytes,
+                          .first_number = scenario.first_number};
+  for (int lane = 0; lane < job.lanes; ++lane) {
+    threads_[lane] = std::make_unique<Driven<Lane>>(*this, lane, node_, lane, uplink_, config);
+  }
+  const auto log = [this](const std::string& line) { stage_.trace(line); };
+  threads_[kControl] = std::make_unique<Driven<Control>>(*this, kControl, node_, uplink_, log,
+                                                         clock(), scenario.first_number);
+}
+
+Engine::~Engine() = default;
+
+void Engine::wake_thread(int thread) { threads_[thread]->wake(); }
+
+void Engine::on_rank_ended(int local) {
+  if (board().ended_local.load() == 0) board().ended_local.store(local + 1);
+  wake_thread(kControl);
+}
+
+}  // namespace landfall::sim

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "network.hpp"
+#include "pages.hpp"
+
+namespace landfall::sim {
+
+class EngineThread;
+
+/// One node's engine: the production lanes and control, each on a simulated thread.
+class Engine final : public Waker {
+ public:
+  Engine(Stage& stage, Network& network, const JobMap& job, int index,
+         std::vector<LocalRank> ranks);
+  ~Engine() override;
+
+  void wake_thread(int thread) override;
+  void wake_rank(Bell& bell) override { on_ring(bell); }
+
+  /// This node's clock, which agrees with no other's.
+  Time clock() const { return stage_.now() + clock_offset_; }
+  Board& board() const { return node_.board; }
+  /// What the pidfd of a local rank would report.
+  void on_rank_ended(int local);
+
+  Process process;
+  std::function<void(Bell&)> on_ring;
+  /// Called whenever a lane may have written to a heap.
+  std::function<void()> on_landing;
+
+ private:
+  template <class Logic>
+  friend class Driven;
+
+  Stage& stage_;
+  Network& network_;
+  Duration clock_offset_;
+  Pages board_{sizeof(Board)};
+  Node node_;
+  Uplink uplink_;
+  std::array<std::unique_ptr<EngineThread>, kMaxLanes + 1> threads_;
+};
+
+}  // namespace landfall::sim

@@ -1,0 +1,117 @@
+#include "failure_judge.hpp"
+
+namespace landfall::sim {
+namespace {
+
+constexpr Duration kErrorDeadline = 5s;
+/// Longer than any schedule's slowest step.
+constexpr Duration kHang = 40s;
+
+}  // namespace
+
+void FailureJudge::on_fault(const Fault& fault) {
+  stage_.trace("FAULT " + describe(fault));
+  strikes_.push_back({fault, stage_.now()});
+}
+
+bool FailureJudge::is_doomed() const {
+  return std::ranges::any_of(strikes_,
+                             [](const Strike& each) { return !each.fault.is_harmless(); });
+}
+
+/// The last fault or, for a rank that was paused itself, the end of its pause.
+Time FailureJudge::deadline_start(int rank) const {
+  const std::vector<int>& node_of = stage_.scenario.node_of;
+  Time start;
+  for (const auto& [fault, time] : strikes_) {
+    const bool paused =
+        (fault.type == Fault::Type::pause_rank && fault.rank == rank) ||
+        (fault.type == Fault::Type::pause_node && node_of[fault.rank] == node_of[rank]);
+    start = std::max(start, paused ? time + fault.length : time);
+    // A broken link is a fault only once a call needs it.
+    if (fault.is_partial()) start = std::max(start, last_progress_before_errors_);
+  }
+  return start;
+}
+
+void FailureJudge::on_return(int rank, Time began) {
+  const Time now = stage_.now();
+  const bool must_have_ended = has_errors_ || std::ranges::any_of(strikes_, [](const Strike& each) {
+                                 return !each.fault.is_partial() && each.fault.length >= 4s;
+                               });
+  if (must_have_ended && now - began > 1s) {
+    const Duration waited = now - deadline_start(rank);
+    slowest_error_ = std::max(slowest_error_, waited);
+    if (waited > kErrorDeadline) {
+      throw Violation("P4: rank {} still waited {:.2f} s after the fault", rank, waited / 1.0s);
+    }
+  }
+  last_progress_ = now;
+  if (!has_errors_) last_progress_before_errors_ = now;
+}
+
+void FailureJudge::on_error(int rank, const Cause& cause) {
+  stage_.trace(fmt::format("rank {} fails: {}", rank, cause.message.data()));
+  if (!is_doomed()) throw Violation("P7: rank {} failed: {}", rank, cause.message.data());
+  has_errors_ = true;
+  check_blame(rank, cause);
+  const Bytes heap = heap_of(rank);
+  if (frozen_[rank].empty()) frozen_[rank].assign(heap.begin(), heap.end());
+}
+
+void FailureJudge::check_blame(int rank, const Cause& cause) const {
+  const std::vector<int>& node_of = stage_.scenario.node_of;
+  const bool explained = std::ranges::any_of(strikes_, [&](const Strike& strike) {
+    const Fault& fault = strike.fault;
+    const int node = node_of[fault.rank];
+    // Whoever is cut off or wakes too late sees the others go silent, and a link has two ends.
+    const bool silent = cause.code == Code::node_silent || cause.code == Code::startup;
+    if (fault.is_cut()) return silent && cause.node >= 0;
+    if (fault.hits_only_rank()) {
+      const Code code = fault.type == Fault::Type::crash_rank   ? Code::rank_died
+                        : fault.type == Fault::Type::abort_rank ? Code::rank_aborted
+                                                                : Code::rank_silent;
+      return cause.code == code && cause.rank == fault.rank;
+    }
+    if (node_of[rank] == node) return silent || cause.code == Code::engine_lost;
+    return silent && cause.node == node;
+  });
+  if (explained) return;
+  throw Violation("P4: rank {} was given the wrong cause: {}", rank, cause.message.data());
+}
+
+void FailureJudge::check_progress() const {
+  if (stage_.now() - last_progress_ > kHang + stage_.scenario.longest_think) report_hang();
+}
+
+void FailureJudge::report_hang() const {
+  throw Violation("{}: the job hangs since {:.6f} s", is_doomed() ? "P4" : "P7",
+                  last_progress_.time_since_epoch() / 1.0s);
+}
+
+void FailureJudge::on_end() const {
+  for (int rank = 0; rank < std::ssize(frozen_); ++rank) {
+    if (heaps_.holds(rank, script_.first_area, frozen_[rank])) continue;
+    throw Violation("P4: something landed at rank {} after its error", rank);
+  }
+}
+
+std::vector<bool> FailureJudge::in_touch() const {
+  const std::vector<int>& node_of = stage_.scenario.node_of;
+  std::vector<bool> bound(node_of.size(), true);
+  for (const auto& [fault, time] : strikes_) {
+    if (fault.hits_only_rank()) continue;
+    for (std::size_t rank = 0; rank < bound.size(); ++rank) {
+      const int node = node_of[rank];
+      if (node == node_of[fault.rank] || (fault.is_partial() && node == fault.other))
+        bound[rank] = false;
+    }
+  }
+  return bound;
+}
+
+Bytes FailureJudge::heap_of(int rank) const {
+  return heaps_.whole(rank).first(script_.heap_bytes).subspan(script_.first_area);
+}
+
+}  // namespace landfall::sim

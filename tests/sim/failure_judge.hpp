@@ -1,0 +1,55 @@
+#pragma once
+
+#include "heaps.hpp"
+#include "script.hpp"
+#include "shm/board.hpp"
+#include "stage.hpp"
+
+namespace landfall::sim {
+
+/// Holds errors to P4 and P7: none without a fault, and after one in time and with its name.
+class FailureJudge {
+ public:
+  FailureJudge(const Stage& stage, const Script& script, const Heaps& heaps)
+      : stage_(stage), script_(script), heaps_(heaps), frozen_(script.programs.size()) {}
+
+  void on_fault(const Fault& fault);
+  /// A rank has come to the end of an instruction that it began at `began`.
+  void on_return(int rank, Time began);
+  void on_error(int rank, const Cause& cause);
+  /// Throws if some rank has waited for longer than anything explains.
+  void check_progress() const;
+  [[noreturn]] void report_hang() const;
+  /// Nothing may have landed since a rank was told of the failure.
+  void on_end() const;
+
+  /// The ranks that P6 binds: those that no fault kept from hearing the others.
+  std::vector<bool> in_touch() const;
+  bool has_errors() const { return has_errors_; }
+  int faults() const { return static_cast<int>(strikes_.size()); }
+  /// From the last fault to the last error that a waiting survivor got.
+  Duration slowest_error() const { return slowest_error_; }
+
+ private:
+  struct Strike {
+    Fault fault;
+    Time time;
+  };
+
+  bool is_doomed() const;
+  Time deadline_start(int rank) const;
+  void check_blame(int rank, const Cause& cause) const;
+  Bytes heap_of(int rank) const;
+
+  const Stage& stage_;
+  const Script& script_;
+  const Heaps& heaps_;
+  std::vector<Strike> strikes_;
+  std::vector<std::vector<std::byte>> frozen_;  ///< Each rank's heap at its first error.
+  Time last_progress_;
+  Time last_progress_before_errors_;
+  bool has_errors_ = false;
+  Duration slowest_error_{};
+};
+
+}  // namespace landfall::sim

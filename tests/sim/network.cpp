@@ -1,0 +1,105 @@
+#include "network.hpp"
+
+namespace landfall::sim {
+namespace {
+
+/// What fits in the least MTU that a job accepts.
+constexpr std::size_t kSmallDatagram = 1280 - kIpAndUdpHeaders;
+
+/// Linux charges a socket for more than a datagram's bytes.
+std::uint64_t charge_for(const Packet& packet) { return packet.size() + 640; }
+
+}  // namespace
+
+void Socket::post(Time arrival, Packet packet) {
+  travelling_.push_back({arrival, serial_++, std::move(packet)});
+  std::push_heap(travelling_.begin(), travelling_.end());
+  on_arrival_(arrival);
+}
+
+std::optional<Packet> Socket::read(Time now) {
+  // Nothing has left the queue since the last read, so this drops what a kernel would have.
+  while (!travelling_.empty() && travelling_.front().arrival <= now) {
+    std::pop_heap(travelling_.begin(), travelling_.end());
+    if (queued_bytes_ < capacity_) {
+      queued_bytes_ += charge_for(travelling_.back().packet);
+      queue_.push(std::move(travelling_.back().packet));
+    }
+    travelling_.pop_back();
+  }
+  if (queue_.empty()) return std::nullopt;
+  queued_bytes_ -= charge_for(queue_.front());
+  return queue_.pop();
+}
+
+Time Socket::readable_at() const {
+  if (!queue_.empty()) return {};
+  return travelling_.empty() ? kNever : travelling_.front().arrival;
+}
+
+Network::Network(Stage& stage)
+    : stage_(stage), sockets_(stage.scenario.nodes), tree_messages_(stage.scenario.nodes) {}
+
+void Network::send(int from, int thread, const Outgoing& datagram) {
+  const Header& header = datagram.header;
+  stage_.record(
+      "node {} thread {} to node {}: kind {} flags {} number {} offset {}, {} bytes, {:x}", from,
+      thread, datagram.node, static_cast<int>(header.kind), header.flags, header.number,
+      header.offset, datagram.size(), header.crc);
+  if (datagram.size() + kIpAndUdpHeaders > static_cast<std::size_t>(stage_.scenario.mtu)) {
+    throw Violation("a datagram of {} bytes does not fit the MTU", datagram.size());
+  }
+  if (header.kind == Kind::vote || header.kind == Kind::decision) ++tree_messages_[datagram.node];
+
+  const Weather& weather = stage_.scenario.weather;
+  Dice& dice = stage_.dice;
+  if (is_cut(from, datagram.node, datagram.size()) || dice.chance(weather.loss)) {
+    return stage_.record("  lost");
+  }
+  Packet packet;
+  packet.reserve(datagram.size());
+  for (const Bytes part : {bytes_of(header), datagram.payload}) {
+    packet.insert(packet.end(), part.begin(), part.end());
+  }
+  Socket& socket = *sockets_[datagram.node][thread];
+  Time arrival = stage_.now() + weather.delay;
+  if (dice.chance(weather.reorder)) arrival += dice.up_to(weather.jitter);
+  if (dice.chance(weather.duplicate)) socket.post(arrival + dice.scale(500'000) * 10us, packet);
+  if (dice.chance(weather.corrupt)) damage(packet);
+  socket.post(arrival, std::move(packet));
+}
+
+void Network::damage(Packet& packet) {
+  Dice& dice = stage_.dice;
+  stage_.record("  damaged");
+  if (dice.chance(0.2)) return packet.resize(dice.below(packet.size()));
+  const std::size_t at = dice.below(dice.chance(0.5) ? sizeof(Header) : packet.size());
+  packet[at] ^= static_cast<std::byte>(dice.between(1, 255));
+}
+
+void Network::cut(const Fault& fault) { cuts_.push_back({fault, stage_.now() + fault.length}); }
+
+bool Network::is_cut(int from, int to, std::size_t bytes) const {
+  return std::ranges::any_of(cuts_, [&](const Cut& cut) {
+    if (stage_.now() >= cut.until) return false;
+    const int victim = stage_.scenario.node_of[cut.fault.rank];
+    const bool outward = from == victim && to == cut.fault.other;
+    const bool inward = to == victim && from == cut.fault.other;
+    switch (cut.fault.type) {
+      case Fault::Type::cut_outbound:
+        return from == victim;
+      case Fault::Type::cut_inbound:
+        return to == victim;
+      case Fault::Type::cut_link:
+        return outward || inward;
+      case Fault::Type::cut_link_one_way:
+        return outward;
+      case Fault::Type::drop_large:
+        return outward && bytes > kSmallDatagram;
+      default:
+        return from == victim || to == victim;
+    }
+  });
+}
+
+}  // namespace landfall::sim

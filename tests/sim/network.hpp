@@ -1,0 +1,70 @@
+#pragma once
+
+#include "base/queue.hpp"
+#include "stage.hpp"
+#include "transport/egress.hpp"
+
+namespace landfall::sim {
+
+using Packet = std::vector<std::byte>;
+
+/// A thread's UDP socket, with the datagrams that are still on their way to it.
+class Socket {
+ public:
+  /// `on_arrival` hears when each datagram will come.
+  Socket(std::uint64_t capacity, std::function<void(Time)> on_arrival)
+      : capacity_(capacity), on_arrival_(std::move(on_arrival)) {}
+
+  void post(Time arrival, Packet packet);
+  /// The next datagram that has come and found room.
+  std::optional<Packet> read(Time now);
+  /// When read() next has something.
+  Time readable_at() const;
+
+ private:
+  struct Travelling {
+    Time arrival;
+    std::uint64_t serial;
+    Packet packet;
+
+    bool operator<(const Travelling& other) const {
+      return arrival != other.arrival ? arrival > other.arrival : serial > other.serial;
+    }
+  };
+
+  std::uint64_t capacity_;
+  std::function<void(Time)> on_arrival_;
+  std::vector<Travelling> travelling_;  ///< A heap.
+  std::uint64_t serial_ = 0;
+  Queue<Packet> queue_;
+  std::uint64_t queued_bytes_ = 0;
+};
+
+/// Carries datagrams through the scenario's weather and cuts.
+class Network {
+ public:
+  explicit Network(Stage& stage);
+
+  void bind(int node, int thread, Socket& socket) { sockets_[node][thread] = &socket; }
+  void send(int from, int thread, const Outgoing& datagram);
+  void cut(const Fault& fault);
+
+  /// The most votes and decisions that were sent to any one node, resends included.
+  std::uint64_t most_tree_messages() const { return std::ranges::max(tree_messages_); }
+
+ private:
+  struct Cut {
+    Fault fault;
+    Time until;
+  };
+
+  bool is_cut(int from, int to, std::size_t bytes) const;
+  void damage(Packet& packet);
+
+  Stage& stage_;
+  std::vector<std::array<Socket*, kMaxLanes + 1>> sockets_;
+  std::vector<Cut> cuts_;
+  std::vector<std::uint64_t> tree_messages_;
+};
+
+}  // namespace landfall::sim

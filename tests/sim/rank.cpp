@@ -1,0 +1,158 @@
+#include "rank.hpp"
+
+namespace landfall::sim {
+
+using Type = Instruction::Type;
+
+Rank::Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job, Engine& engine,
+           const LocalRank& local)
+    : stage_(stage),
+      script_(script),
+      judges_(judges),
+      job_(job),
+      engine_(engine),
+      rank_(local.rank),
+      port_(*local.port),
+      memory_(local.memory),
+      steps_(job, rank_, port_, engine),
+      one_sided_(job, rank_, port_, engine),
+      engine_pulse_(engine.clock()),
+      program_(script.programs[rank_]) {
+  for (const Letter& letter : script.letters) {
+    if (letter.source == rank_) buffer_.resize(std::max(buffer_.size(), letter.body_bytes));
+  }
+  stage.run_by(library_, stage.now() + stage.draw_lag());
+  stage.run_by(caller_, stage.now() + stage.draw_lag());
+}
+
+void Rank::ring(const Bell& bell) {
+  if (&bell == &port_.library_bell) {
+    library_rung_ = true;
+    stage_.run_by(library_, stage_.now() + stage_.draw_lag());
+  } else if (std::exchange(listens_, false)) {
+    stage_.run_by(caller_, stage_.now() + stage_.draw_lag());
+  }
+}
+
+void Rank::abort() {
+  port_.abort_reason = to_text("the script says so");
+  port_.state.store(RankState::aborted);
+  engine_.wake_thread(kControl);
+}
+
+std::string Rank::describe() const {
+  return fmt::format("rank {} is at instruction type {} on subject {}", rank_,
+                     static_cast<int>(program_[next_].type), program_[next_].subject);
+}
+
+void Rank::run_library() {
+  if (is_over()) return;
+  if (std::exchange(library_rung_, false)) cast_votes();
+  if (stage_.now() >= next_beat_) {
+    next_beat_ = stage_.now() + kBeatPeriod;
+    ++port_.beat;
+    const Duration silence = engine_pulse_.look(engine_.board().beat.load(), engine_.clock());
+    if (silence >= job_.silence) engine_.process.dead = true;
+    engine_lost_ = engine_.process.dead;
+    if (engine_lost_) ring(port_.caller_bell);
+  }
+  stage_.run_by(library_, next_beat_);
+}
+
+void Rank::cast_votes() {
+  steps_.cast_votes(engine_.clock());
+  for (const auto& [call, flight] : flights_) {
+    if (steps_.voted_at(flight.slot)) judges_.steps.on_vote(call, flight.member);
+  }
+}
+
+bool Rank::is_over() const {
+  return engine_lost_ || engine_.board().ending.load() != Board::Ending::none;
+}
+
+void Rank::run_caller() {
+  const Instruction& instruction = program_[next_];
+  const bool is_new = progress_.began == kNever;
+  if (is_new) progress_.began = stage_.now();
+  listens_ = false;
+  one_sided_.reap();
+  if (steps_.has_started_step()) cast_votes();
+
+  const bool over = is_over();
+  const bool finishes = instruction.type == Type::wait || instruction.type == Type::poll;
+  const bool outlasts_job = finishes || instruction.type == Type::await_end ||
+                            instruction.type == Type::think || instruction.type == Type::read;
+  if (has_failed_ && !(finishes && flights_.contains(instruction.subject))) {
+    // After an error a program only asks what became of the plans that it had started.
+  } else if ((over && is_new && !outlasts_job) || !attempt(instruction)) {
+    if (!over || instruction.type == Type::think) {
+      listens_ = instruction.type != Type::think && instruction.type != Type::poll;
+      return stage_.on_moment(job_.places[rank_].node);
+    }
+    fail(instruction);
+  }
+  stage_.record("rank {} ends instruction type {} on subject {}", rank_,
+                static_cast<int>(instruction.type), instruction.subject);
+  judges_.failures.on_return(rank_,
+                             instruction.type == Type::think ? stage_.now() : progress_.began);
+  progress_ = {};
+  if (++next_ < program_.size()) stage_.run_by(caller_, stage_.now() + stage_.dice.up_to(2us));
+  stage_.on_moment(job_.places[rank_].node);
+}
+
+bool Rank::attempt(const Instruction& instruction) {
+  const int call = instruction.subject;
+  switch (instruction.type) {
+    case Type::think:
+      return progress_.posted++ != 0 || retry_after(instruction.value * 1us);
+    case Type::flush_all:
+      if (!one_sided_.is_all_flushed()) return false;
+      judges_.letters.on_flushed(rank_, judges_.letters.puts_of(rank_));
+      return true;
+    case Type::fence_all:
+      one_sided_.fence_all();
+      return true;
+    case Type::open:
+      open(call);
+      return true;
+    case Type::start:
+      return start(call);
+    case Type::wait:
+      steps_.slot(flights_.at(call).slot).unattended.store(0);
+      return conclude(call);
+    case Type::poll:
+      return conclude(call) || retry_after(20us + (stage_.now() - progress_.began) / 16);
+    case Type::read:
+      judges_.steps.on_read(call, team_of(call).member());
+      return true;
+    case Type::withdraw:
+      return withdraw(call);
+    case Type::await_end:
+      return is_over();
+    default:
+      return attempt_letter(instruction);
+  }
+}
+
+bool Rank::retry_after(Duration pause) {
+  if (!is_over() || program_[next_].type == Type::think)
+    stage_.run_by(caller_, stage_.now() + pause);
+  return false;
+}
+
+void Rank::fail(const Instruction& instruction) {
+  has_failed_ = true;
+  const Board& board = engine_.board();
+  if (board.ending.load() == Board::Ending::left) {
+    throw Violation("P5: the engine of rank {} has left without it", rank_);
+  }
+  const Cause lost{Code::engine_lost, -1, job_.places[rank_].node, to_text("its engine is lost")};
+  judges_.failures.on_error(rank_,
+                            board.ending.load() == Board::Ending::failed ? board.cause : lost);
+  if (instruction.type != Type::wait && instruction.type != Type::poll) return;
+  const Flight flight = flights_.extract(instruction.subject).mapped();
+  steps_.close(flight.slot);
+  judges_.steps.on_result(instruction.subject, flight.member, Result::failure);
+}
+
+}  // namespace landfall::sim

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <map>
+
+#include "base/silence.hpp"
+#include "engine.hpp"
+#include "failure_judge.hpp"
+#include "rank/membership.hpp"
+#include "rank/one_sided.hpp"
+#include "step_judge.hpp"
+
+namespace landfall::sim {
+
+struct Judges {
+  LetterJudge letters;
+  StepJudge steps;
+  FailureJudge failures;
+
+  Judges(const Stage& stage, const Script& script, const Heaps& heaps)
+      : letters(stage.scenario, script, heaps),
+        steps(script, heaps, letters),
+        failures(stage, script, heaps) {}
+};
+
+/// Plays one rank's program on the production Steps and OneSided, as Session and the public API
+/// do. Unlike theirs, its waits have no time-out: they end only when the rank's bell rings.
+class Rank {
+ public:
+  Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job, Engine& engine,
+       const LocalRank& local);
+
+  void ring(const Bell& bell);
+  /// Raises the alarm. The rank's calls then fail as everybody's do.
+  void abort();
+  bool has_ended() const { return next_ == program_.size(); }
+  std::string describe() const;
+
+  Process process;
+  std::function<void(int call)> on_enter;
+
+ private:
+  class Thread final : public Actor {
+   public:
+    Thread(Rank& rank, void (Rank::*body)()) : Actor(rank.process), rank_(rank), body_(body) {}
+
+   private:
+    void act() override { (rank_.*body_)(); }
+    Rank& rank_;
+    void (Rank::*body_)();
+  };
+
+  struct Flight {
+    Steps::SlotIndex slot;
+    int member;
+    bool moves_blocks;
+    std::size_t value_bytes;
+  };
+
+  void run_library();
+  void cast_votes();
+  bool is_over() const;
+
+  void run_caller();
+  /// False if the instruction must wait. It is then tried again.
+  bool attempt(const Instruction& instruction);
+  void fail(const Instruction& instruction);
+  bool retry_after(Duration pause);
+
+  // In rank_steps.cpp.
+  const Membership& team_of(int call);
+  Blueprint describe_step(int call, const Part& part);
+  void open(int call);
+  bool start(int call);
+  bool conclude(int call);
+  bool withdraw(int call);
+
+  // In rank_letters.cpp.
+  bool attempt_letter(const Instruction& instruction);
+  bool put(int letter, std::uint64_t count);
+  bool signal(int letter, std::uint64_t mark);
+  bool get(int letter, std::uint64_t count);
+  bool run_atomics(int letter, std::uint64_t count);
+  bool await_letter(int letter);
+
+  Stage& stage_;
+  const Script& script_;
+  Judges& judges_;
+  const JobMap& job_;
+  Engine& engine_;
+  int rank_;
+  Port& port_;
+  std::span<std::byte> memory_;
+  Steps steps_;
+  OneSided one_sided_;
+  std::map<int, Membership> teams_;
+  std::map<int, Flight> flights_;  ///< By call.
+
+  Thread library_{*this, &Rank::run_library};
+  bool library_rung_ = false;
+  Time next_beat_;
+  Pulse engine_pulse_;
+  bool engine_lost_ = false;
+
+  Thread caller_{*this, &Rank::run_caller};
+  const std::vector<Instruction>& program_;
+  std::size_t next_ = 0;
+  bool listens_ = false;  ///< Whether the caller sleeps on its bell.
+  bool has_failed_ = false;
+
+  /// How far the current instruction has come.
+  struct Progress {
+    Time began = kNever;
+    std::uint64_t posted = 0;
+    std::uint64_t done = 0;
+    Queue<OneSided::CellIndex> cells;
+  } progress_;
+  std::vector<std::byte> buffer_;                 ///< The source of puts and destination of gets.
+  std::map<int, std::uint64_t> markers_, words_;  ///< What this rank last wrote, by letter.
+};
+
+}  // namespace landfall::sim

@@ -1,0 +1,114 @@
+#include "scenario.hpp"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+namespace landfall::sim {
+namespace {
+
+std::vector<int> draw_placement(Dice& dice, int ranks, int nodes) {
+  enum Style { blocks, round_robin, scattered };
+  const Style style = dice.one_of({blocks, round_robin, scattered});
+  std::vector<int> node_of(ranks);
+  for (int rank = 0; rank < ranks; ++rank) {
+    node_of[rank] = style == blocks ? rank * nodes / ranks : rank % nodes;
+    if (style == scattered && rank >= nodes) node_of[rank] = dice.between(0, nodes - 1);
+  }
+  if (style == scattered) dice.shuffle(node_of);
+  return node_of;
+}
+
+/// Where a counter starts: at `least`, or up to `margin` below a width that it might be cut to.
+std::uint64_t draw_start(Dice& dice, std::uint64_t least, std::uint64_t margin) {
+  const int bits = dice.one_of({0, 16, 31, 32});
+  return bits == 0 ? least : (std::uint64_t{1} << bits) - dice.scale(margin);
+}
+
+}  // namespace
+
+Scenario draw_job(Dice& dice, int ranks, int nodes) {
+  Scenario scenario;
+  scenario.script_seed = dice.next();
+  scenario.timing_seed = dice.next();
+  scenario.nodes = nodes;
+  scenario.node_of = draw_placement(dice, ranks, nodes);
+  scenario.lanes = dice.one_of({1, 1, 2, 3, 4, 16});
+  scenario.lanes = std::min(scenario.lanes, (ranks + nodes - 1) / nodes);
+  scenario.radix = dice.one_of({2, 2, 3, 4, 8, 16});
+  scenario.mtu = dice.one_of({1280, 1500, 1500, 9000, 65535});
+  scenario.credit_bytes = dice.one_of({4 << 10, 32 << 10, 160 << 10, 1 << 20, 6 << 20});
+  scenario.first_number = draw_start(dice, 0, 64);
+  scenario.first_step = draw_start(dice, 1, 3);
+  scenario.first_microsecond = draw_start(dice, 0, 20'000);
+  scenario.beyond_4_gib = ranks <= 16 && dice.chance(0.25);
+  scenario.rounds = dice.between(3, 10);
+  scenario.call_bytes = dice.chance(0.03) ? 4 << 20 : dice.one_of({4 << 10, 64 << 10, 400 << 10});
+  scenario.longest_think = dice.one_of<Duration>({100us, 5ms, 5ms, 50ms});
+  scenario.weather.delay = dice.one_of<Duration>({5us, 20us, 250us, 2ms});
+  return scenario;
+}
+
+void draw_weather(Dice& dice, Scenario& scenario) {
+  Weather& weather = scenario.weather;
+  if (dice.chance(0.03)) weather.delay = 20ms;
+  weather.jitter = dice.one_of<Duration>({0us, 200us, 3ms, 30ms});
+  weather.reorder = dice.one_of({0.01, 0.2, 1.0});
+  weather.loss = dice.one_of({0.0, 0.001, 0.01, 0.03, 0.1});
+  weather.duplicate = dice.one_of({0.0, 0.01, 0.2});
+  weather.corrupt = dice.one_of({0.0, 0.0, 0.001, 0.02});
+  weather.stall = dice.one_of({0.0, 0.01, 0.1});
+  weather.queue_bytes = dice.one_of({0, 0, 0, 24 << 10, 100 << 10});
+  if (dice.chance(0.1)) {
+    scenario.profile = {.jitter = 200us, .reorder = 0.1, .duplicate = 0.01, .corrupt = 0.001};
+    scenario.profile.rate = dice.one_of({0, 200'000'000});
+  }
+}
+
+Fault::Type draw_fault_type(Dice& dice, Fault::Type least) {
+  return static_cast<Fault::Type>(dice.between(static_cast<int>(least), Fault::kTypes - 1));
+}
+
+Fault draw_fault(Dice& dice, const Scenario& scenario, Fault::Type type) {
+  Fault fault{.type = type, .rank = dice.between(0, scenario.ranks() - 1)};
+  const int distance = 1 + static_cast<int>(dice.below(scenario.nodes - 1));
+  fault.other = (scenario.node_of[fault.rank] + distance) % scenario.nodes;
+  // One that ends near the silence limit races with the alarm and with the verdict.
+  if (type >= Fault::Type::pause_rank && dice.chance(0.6)) {
+    fault.length = dice.chance(0.7) ? 2700ms + dice.up_to(1300ms) : 4s + dice.up_to(4s);
+  }
+  fault.armed_by = dice.between(0, scenario.rounds);
+  fault.moment = dice.scale(200) - 1;
+  return fault;
+}
+
+std::string describe(const Fault& fault) {
+  static constexpr std::array<const char*, Fault::kTypes> kNames = {
+      "crash_rank",   "abort_rank",       "crash_engine", "crash_node",   "pause_rank",
+      "pause_engine", "pause_node",       "cut_node",     "cut_outbound", "cut_inbound",
+      "cut_link",     "cut_link_one_way", "drop_large"};
+  return fmt::format(
+      "{} at rank {}{} for {}, {} moments after {}", kNames[static_cast<int>(fault.type)],
+      fault.rank, fault.is_partial() ? fmt::format(" towards node {}", fault.other) : "",
+      std::chrono::duration_cast<std::chrono::milliseconds>(fault.length), fault.moment,
+      fault.armed_by == Fault::kAlarm ? "the alarm" : fmt::format("call {}", fault.armed_by));
+}
+
+std::string describe(const Scenario& scenario) {
+  const Weather& weather = scenario.weather;
+  std::string text = fmt::format(
+      "{} ranks on {} nodes, {} lanes, radix {}, MTU {}, credit {}, queues {}, calls of {} bytes; "
+      "delay {} us, jitter {} us on {}, loss {}, duplicate {}, corrupt {}, stall {}, rate {}",
+      scenario.ranks(), scenario.nodes, scenario.lanes, scenario.radix, scenario.mtu,
+      scenario.credit_bytes, weather.queue_bytes, scenario.call_bytes, weather.delay / 1us,
+      weather.jitter / 1us, weather.reorder, weather.loss, weather.duplicate, weather.corrupt,
+      weather.stall, scenario.profile.rate);
+  for (const Fault& fault : scenario.faults) {
+    text += fmt::format("; {} (node {})", describe(fault), scenario.node_of[fault.rank]);
+  }
+  return text;
+}
+
+}  // namespace landfall::sim

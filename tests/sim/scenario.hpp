@@ -1,0 +1,99 @@
+#pragma once
+
+#include <string>
+
+#include "base/network_profile.hpp"
+#include "dice.hpp"
+
+namespace landfall::sim {
+
+/// What the simulated network does to each datagram. Shares are from 0 to 1.
+struct Weather {
+  Duration delay = 20us;
+  Duration jitter = 200us;
+  double reorder = 0.01;
+  double loss = 0;
+  double duplicate = 0;  ///< The copy comes up to seconds later.
+  double corrupt = 0;
+  double stall = 0;               ///< The share of wake-ups that take milliseconds.
+  std::uint64_t queue_bytes = 0;  ///< What a socket holds. 0: as much as its credit counts on.
+};
+
+struct Fault {
+  enum class Type {
+    crash_rank,
+    abort_rank,
+    crash_engine,
+    crash_node,
+    pause_rank,
+    pause_engine,
+    pause_node,
+    cut_node,
+    cut_outbound,
+    cut_inbound,
+    cut_link,
+    cut_link_one_way,
+    drop_large,
+  };
+  static constexpr int kTypes = static_cast<int>(Type::drop_large) + 1;
+  static constexpr Duration kForever = 1h;
+  static constexpr int kAlarm = -1;
+
+  Type type = Type::crash_rank;
+  int rank = 0;   ///< The victim, or a rank on the victim node.
+  int other = 0;  ///< The node at the other end of a link.
+  Duration length = kForever;
+  /// It strikes `moment` moments of the victim's node after any rank has entered this call, or
+  /// after the first alarm. A moment is a rank's instruction, half a busy pass, or a datagram sent.
+  int armed_by = 0;
+  std::uint64_t moment = 0;
+
+  bool is_cut() const { return type >= Type::cut_node; }
+  bool hits_only_rank() const { return type <= Type::abort_rank || type == Type::pause_rank; }
+  /// Whether it stays unnoticed until somebody needs the path.
+  bool is_partial() const { return type >= Type::cut_link; }
+  bool is_harmless() const { return length <= 2s; }
+};
+
+/// Everything about one schedule. The seeds decide the rest.
+struct Scenario {
+  std::uint64_t script_seed = 0;
+  std::uint64_t timing_seed = 0;
+
+  int nodes = 1;
+  std::vector<int> node_of;  ///< By rank.
+  int lanes = 1;
+  int radix = 2;
+  int mtu = 1500;
+  std::uint64_t credit_bytes = 1 << 20;
+  std::uint64_t first_number = 0;
+  std::uint64_t first_step = 1;
+  std::uint64_t first_microsecond = 0;
+  bool beyond_4_gib = false;
+
+  enum class Work { mixed, one_of_each_phase, world_steps, long_haul };
+  Work work = Work::mixed;
+  int rounds = 6;
+  std::uint64_t call_bytes = 1 << 16;   ///< About the most that all ranks move in one call.
+  std::uint64_t most_blocks = 1 << 14;  ///< In one call.
+  Duration longest_think = 5ms;
+  bool leaves_early = false;  ///< One rank leaves while the others call a barrier.
+
+  Weather weather;
+  NetworkProfile profile;  ///< The transport's own impairments, on top of the weather.
+  std::vector<Fault> faults;
+
+  int ranks() const { return static_cast<int>(node_of.size()); }
+};
+
+/// A job of this size, with everything else drawn, in calm weather and without faults.
+Scenario draw_job(Dice& dice, int ranks, int nodes);
+void draw_weather(Dice& dice, Scenario& scenario);
+/// A fault of `type` that ends the job, or may.
+Fault draw_fault(Dice& dice, const Scenario& scenario, Fault::Type type);
+Fault::Type draw_fault_type(Dice& dice, Fault::Type least = Fault::Type::crash_rank);
+
+std::string describe(const Fault& fault);
+std::string describe(const Scenario& scenario);
+
+}  // namespace landfall::sim

@@ -1,0 +1,110 @@
+#pragma once
+
+#include "scenario.hpp"
+#include "shm/slot.hpp"
+
+namespace landfall::sim {
+
+/// Pseudo-random bytes that depend on `key`. They stay valid for ever.
+Bytes contents(std::uint64_t key, std::uint64_t bytes);
+
+/// One step of a team or a plan, as all its members call it.
+struct Call {
+  int team = 0;
+  StepId id;
+  Arguments arguments;  ///< `bytes` is a block's size, or the largest if they differ.
+  std::uint64_t seed = 0;
+  std::uint64_t unit = 1;  ///< The bytes of an element.
+  double density = 1;      ///< The share of pairs that are not empty, where sizes differ by pair.
+  int send_area = 0;
+  int receive_area = 0;
+  bool planned = false;
+  int dissenter = -1;  ///< The member that passes other arguments.
+  bool dissenter_leaves = false;
+
+  bool moves_blocks() const { return arguments.operation < Operation::barrier; }
+  Pattern pattern() const { return static_cast<Pattern>(arguments.operation); }
+};
+
+/// A run of overlapping puts from one rank to a stretch of another that nobody else writes.
+/// The stretch starts with a marker, which says how many strokes must be visible, and a spare word.
+struct Letter {
+  struct Stroke {
+    Extent extent;        ///< Within the body.
+    std::uint64_t piece;  ///< The size of the puts that it is made of.
+  };
+  static constexpr std::uint64_t kHeadBytes = 16;
+
+  int source = 0;
+  int target = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t body_bytes = 0;
+  std::vector<Stroke> strokes;
+
+  std::uint64_t body() const { return offset + kHeadBytes; }
+  /// The marker once the source has done with the letter.
+  std::uint64_t last_mark() const { return strokes.size() + 1; }
+};
+
+struct Instruction {
+  enum class Type : std::uint8_t {
+    think,  ///< For `value` microseconds.
+    flush_all,
+    fence_all,
+    // The subject is a call.
+    open,
+    start,
+    wait,
+    poll,  ///< Waits by testing now and then.
+    read,  ///< Checks the receive area again, then overwrites both buffers.
+    withdraw,
+    await_end,
+    // The subject is a letter, and `value` a count of its strokes.
+    put,
+    put_marker,
+    signal,
+    fence,
+    flush,
+    get,
+    atomic,
+    await_letter,
+  };
+
+  Type type = Type::think;
+  int subject = 0;
+  std::uint64_t value = 0;
+};
+
+/// What every rank of a job does, and where in its memory.
+///
+/// A rank's memory holds areas for collectives, a shared counter, letters, and above the heap the
+/// tables that descriptors point to.
+struct Script {
+  static constexpr int kPlans = 3;
+  static constexpr int kAreas = 3 + 2 * kPlans;
+
+  std::vector<std::vector<int>> teams;  ///< World ranks, in team order. The first is the world.
+  std::vector<Call> calls;
+  std::vector<Letter> letters;
+  std::vector<std::vector<Instruction>> programs;  ///< By rank.
+
+  std::uint64_t first_area = 0;
+  std::uint64_t area_bytes = 0;
+  std::uint64_t heap_bytes = 0;
+
+  std::uint64_t area(int index) const { return first_area + index * area_bytes; }
+  std::uint64_t counter() const { return area(kAreas); }
+  /// One for each area, then one for each team.
+  std::uint64_t table(std::size_t index) const {
+    return heap_bytes + index * programs.size() * sizeof(Extent);
+  }
+  std::uint64_t memory_bytes() const { return round_up(table(kAreas + teams.size()), 4096); }
+
+  Bytes stroke_contents(int letter, std::size_t stroke) const {
+    return contents(hash_of(letter, stroke, 1, 1), letters[letter].strokes[stroke].extent.bytes);
+  }
+};
+
+Script write_script(const Scenario& scenario);
+
+}  // namespace landfall::sim

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <functional>
+#include <stdexcept>
+#include <utility>
+
+#include "scenario.hpp"
+#include "scheduler.hpp"
+
+namespace landfall::sim {
+
+/// A broken promise, or another expectation that failed. It ends the schedule.
+class Violation : public std::runtime_error {
+ public:
+  template <class... Args>
+  explicit Violation(fmt::format_string<Args...> text, Args&&... args)
+      : std::runtime_error(fmt::format(text, std::forward<Args>(args)...)) {}
+};
+
+/// What all the actors of one schedule share.
+class Stage : public Scheduler {
+ public:
+  Stage(const Scenario& played, bool traced)
+      : scenario(played), dice(played.timing_seed), traced_(traced) {}
+
+  /// How long a thread takes to run once it has a reason to.
+  Duration draw_lag() {
+    return 1us + dice.up_to(dice.chance(scenario.weather.stall) ? 5000us : 30us);
+  }
+
+  /// Adds an event to the digest, which two runs share only if they did the same at the same times.
+  template <class... Values>
+  void record(fmt::format_string<Values...> text, Values... values) {
+    digest_ = hash_of(digest_, now().time_since_epoch().count(), values...);
+    if (traced_) trace(fmt::format(text, std::move(values)...));
+  }
+  void trace(const std::string& line) const {
+    if (traced_) fmt::print("{:12.6f} {}\n", now().time_since_epoch() / 1.0s, line);
+  }
+  bool is_traced() const { return traced_; }
+  std::uint64_t digest() const { return digest_; }
+
+  const Scenario& scenario;
+  Dice dice;
+  /// Called wherever a fault may strike `node`.
+  std::function<void(int node)> on_moment;
+
+ private:
+  bool traced_;
+  std::uint64_t digest_ = 0;
+};
+
+}  // namespace landfall::sim

@@ -1,0 +1,196 @@
+#include "step_judge.hpp"
+
+#include <cmath>
+
+#include "stage.hpp"
+
+namespace landfall::sim {
+namespace {
+
+template <class T>
+T element(Bytes values, std::size_t index) {
+  values = values.subspan(index * sizeof(T));
+  return take<T>(values).value_or(0);
+}
+
+template <class T>
+T combined(Reduction reduction, const std::vector<Bytes>& shares, std::size_t index) {
+  using Sum = std::conditional_t<std::is_integral_v<T>, std::uint64_t, T>;
+  T total = element<T>(shares[0], index);
+  for (std::size_t member = 1; member < shares.size(); ++member) {
+    const T next = element<T>(shares[member], index);
+    if (reduction == Reduction::sum) total = static_cast<Sum>(total) + static_cast<Sum>(next);
+    if (reduction == Reduction::min) total = std::min(total, next);
+    if (reduction == Reduction::max) total = std::max(total, next);
+  }
+  return total;
+}
+
+}  // namespace
+
+StepJudge::StepJudge(const Script& script, const Heaps& heaps, LetterJudge& letters)
+    : script_(script), heaps_(heaps), letters_(letters), areas_(script.programs.size()) {
+  for (const Call& call : script.calls) {
+    records_.emplace_back().members.resize(script.teams[call.team].size());
+  }
+}
+
+const Part& StepJudge::on_open(int call, int member) {
+  const int rank = rank_of(call, member);
+  Attendance& mine = attendance(call, member);
+  mine.part = part_of(script_, call, member);
+  mine.earlier_puts = letters_.puts_of(rank);
+  if (script_.calls[call].moves_blocks()) {
+    const int area = script_.calls[call].receive_area;
+    shadow(rank, area, script_.area(area));
+    check_areas(rank, "P2");
+    areas_[rank][area].open = true;
+  }
+  return mine.part;
+}
+
+void StepJudge::on_start(int call, int member) {
+  const int rank = rank_of(call, member);
+  Attendance& mine = attendance(call, member);
+  mine.earlier_puts = letters_.puts_of(rank);
+  for (const Block& block : mine.part.send.blocks) {
+    write(rank, script_.calls[call].send_area, block.offset, block.contents);
+  }
+}
+
+void StepJudge::on_result(int call, int member, Result result, Bytes values) {
+  const Call& called = script_.calls[call];
+  const int rank = rank_of(call, member);
+  Attendance& mine = attendance(call, member);
+  mine.result = result;
+  if (result == Result::failure) return;
+  if ((result == Result::mismatch) != (called.dissenter >= 0)) {
+    throw Violation("{} {} on rank {}", name(call),
+                    called.dissenter >= 0 ? "missed a mismatch" : "found a false mismatch", rank);
+  }
+  if (result == Result::success) {
+    check_blocks(call, member, "P1");
+    Record& record = records_[call];
+    if (!std::exchange(record.succeeded, true)) {
+      check_committed(call);
+      check_reduction(call, values);
+      record.values.assign(values.begin(), values.end());
+    }
+    if (!std::ranges::equal(values, record.values)) {
+      throw Violation("P1: {} gave rank {} other bits than the first rank", name(call), rank);
+    }
+    for (const Block& block : mine.part.receive.blocks) {
+      std::ranges::copy(block.contents, shadow(rank, called.receive_area, block.offset));
+    }
+  }
+  if (!called.moves_blocks()) return;
+  areas_[rank][called.receive_area].open = false;
+  check_areas(rank, "P1");
+}
+
+void StepJudge::on_withdraw(int call, int member) {
+  areas_[rank_of(call, member)][script_.calls[call].receive_area].open = false;
+}
+
+void StepJudge::on_read(int call, int member) {
+  const Call& called = script_.calls[call];
+  const int rank = rank_of(call, member);
+  check_areas(rank, "P2");
+  const Part part = std::move(attendance(call, member).part);
+  const auto overwrite = [&](int area, const Buffer& buffer) {
+    for (const Block& block : buffer.blocks) {
+      write(rank, area, block.offset,
+            contents(called.id.step + block.offset, block.contents.size()));
+    }
+  };
+  overwrite(called.send_area, part.send);
+  overwrite(called.receive_area, part.receive);
+}
+
+void StepJudge::check_areas(int rank, const char* promise) const {
+  for (int index = 0; index < Script::kAreas; ++index) {
+    const Area& area = areas_[rank][index];
+    if (area.open || heaps_.holds(rank, script_.area(index), area.shadow)) continue;
+    throw Violation("{}: area {} of rank {} has changed where nothing may land", promise, index,
+                    rank);
+  }
+}
+
+void StepJudge::check_agreement(const std::vector<bool>& in_touch) const {
+  for (int call = 0; call < std::ssize(records_); ++call) {
+    int succeeded = -1;
+    int failed = -1;
+    for (int member = 0; member < std::ssize(records_[call].members); ++member) {
+      const int rank = rank_of(call, member);
+      const Result result = records_[call].members[member].result;
+      if (in_touch[rank] && result == Result::success) succeeded = rank;
+      if (in_touch[rank] && result == Result::failure) failed = rank;
+    }
+    if (succeeded < 0 || failed < 0) continue;
+    throw Violation("P6: {} succeeded on rank {} but failed on rank {}", name(call), succeeded,
+                    failed);
+  }
+}
+
+std::uint64_t StepJudge::digest() const {
+  std::uint64_t digest = 0;
+  for (const Record& record : records_) {
+    for (const std::byte byte : record.values) digest = hash_of(digest, byte);
+  }
+  return digest;
+}
+
+std::string StepJudge::name(int call) const {
+  return fmt::format("call {} ({})", call, to_string(script_.calls[call].arguments.operation));
+}
+
+std::byte* StepJudge::shadow(int rank, int area, std::uint64_t offset) {
+  std::vector<std::byte>& bytes = areas_[rank][area].shadow;
+  bytes.resize(script_.area_bytes);
+  return &bytes.at(offset - script_.area(area));
+}
+
+void StepJudge::write(int rank, int area, std::uint64_t offset, Bytes bytes) {
+  std::ranges::copy(bytes, heaps_.of(rank) + offset);
+  std::ranges::copy(bytes, shadow(rank, area, offset));
+}
+
+void StepJudge::check_blocks(int call, int member, const char* promise) {
+  const int rank = rank_of(call, member);
+  for (const Block& block : attendance(call, member).part.receive.blocks) {
+    if (heaps_.holds(rank, block.offset, block.contents)) continue;
+    throw Violation("{}: {} succeeded, but the block from rank {} to rank {} is wrong", promise,
+                    name(call), rank_of(call, block.peer), rank);
+  }
+}
+
+/// The first success anywhere vouches for every member, alive or not.
+void StepJudge::check_committed(int call) {
+  ++successes_;
+  for (int member = 0; member < std::ssize(records_[call].members); ++member) {
+    const Attendance& theirs = attendance(call, member);
+    const int rank = rank_of(call, member);
+    if (!theirs.voted)
+      throw Violation("P5: {} succeeded without the vote of rank {}", name(call), rank);
+    check_blocks(call, member, "P5");
+    letters_.on_flushed(rank, theirs.earlier_puts);
+  }
+}
+
+void StepJudge::check_reduction(int call, Bytes values) const {
+  const Arguments& arguments = script_.calls[call].arguments;
+  if (arguments.operation != Operation::allreduce) return;
+  std::vector<Bytes> shares;
+  for (const Attendance& each : records_[call].members) shares.emplace_back(each.part.values);
+  for (std::size_t i = 0; i < arguments.bytes / 8; ++i) {
+    // The order of a sum of doubles is the library's to choose.
+    const bool right = arguments.scalar == Scalar::i64
+                           ? element<std::int64_t>(values, i) ==
+                                 combined<std::int64_t>(arguments.reduction, shares, i)
+                           : std::abs(element<double>(values, i) -
+                                      combined<double>(arguments.reduction, shares, i)) < 1e-5;
+    if (!right) throw Violation("P1: element {} of {} is wrong", i, name(call));
+  }
+}
+
+}  // namespace landfall::sim

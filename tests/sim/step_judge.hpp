@@ -1,0 +1,71 @@
+#pragma once
+
+#include "letter_judge.hpp"
+#include "part.hpp"
+
+namespace landfall::sim {
+
+enum class Result { pending, success, mismatch, failure };
+
+/// Holds collectives to P1, P2, P5 and P6. It keeps a shadow of what each rank's areas must hold.
+class StepJudge {
+ public:
+  StepJudge(const Script& script, const Heaps& heaps, LetterJudge& letters);
+
+  /// The member gives up its receive area.
+  const Part& on_open(int call, int member);
+  /// Fills the member's send area.
+  void on_start(int call, int member);
+  void on_vote(int call, int member) { attendance(call, member).voted = true; }
+  void on_result(int call, int member, Result result, Bytes values = {});
+  void on_withdraw(int call, int member);
+  /// The owner reads its receive area late, and then reuses both buffers.
+  void on_read(int call, int member);
+
+  /// Nothing may have changed outside the rank's open windows.
+  void check_areas(int rank, const char* promise) const;
+  /// Ranks that are `in_touch` must agree on which steps succeeded.
+  void check_agreement(const std::vector<bool>& in_touch) const;
+  std::uint64_t successes() const { return successes_; }
+  /// Of the results of all reductions.
+  std::uint64_t digest() const;
+
+ private:
+  struct Attendance {
+    Part part;
+    std::size_t earlier_puts = 0;
+    bool voted = false;
+    Result result = Result::pending;
+  };
+
+  struct Record {
+    std::vector<Attendance> members;
+    bool succeeded = false;
+    std::vector<std::byte> values;
+  };
+
+  struct Area {
+    std::vector<std::byte> shadow;  ///< Empty until the area is used.
+    bool open = false;
+  };
+
+  Attendance& attendance(int call, int member) { return records_[call].members[member]; }
+  int rank_of(int call, int member) const {
+    return script_.teams[script_.calls[call].team][member];
+  }
+  std::string name(int call) const;
+  std::byte* shadow(int rank, int area, std::uint64_t offset);
+  void write(int rank, int area, std::uint64_t offset, Bytes bytes);
+  void check_blocks(int call, int member, const char* promise);
+  void check_committed(int call);
+  void check_reduction(int call, Bytes values) const;
+
+  const Script& script_;
+  const Heaps& heaps_;
+  LetterJudge& letters_;
+  std::vector<Record> records_;
+  std::vector<std::array<Area, Script::kAreas>> areas_;
+  std::uint64_t successes_ = 0;
+};
+
+}  // namespace landfall::sim

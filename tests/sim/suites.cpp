@@ -1,0 +1,187 @@
+#include "suites.hpp"
+
+#include <array>
+
+#include "stage.hpp"
+
+namespace landfall::sim {
+namespace {
+
+using Type = Fault::Type;
+
+Scenario draw_small_job(Dice& dice) {
+  const int nodes = dice.chance(0.1) ? dice.between(1, 20) : dice.between(2, 7);
+  return draw_job(dice, nodes + static_cast<int>(dice.scale(2 * nodes + 2)) - 1, nodes);
+}
+
+void add_second_fault(Dice& dice, Scenario& scenario) {
+  Fault second = draw_fault(dice, scenario, draw_fault_type(dice));
+  second.armed_by = Fault::kAlarm;
+  if (second.type >= Type::pause_rank && dice.chance(0.5)) second.length = dice.up_to(1s);
+  scenario.faults.push_back(second);
+}
+
+void run_weather(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_small_job(dice);
+  draw_weather(dice, scenario);
+  play(scenario);
+}
+
+/// Pauses and cuts of up to 2 s, ranks that compute for a minute, and links that crawl.
+void run_slow(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_small_job(dice);
+  draw_weather(dice, scenario);
+  if (dice.chance(0.05)) {
+    scenario.longest_think = dice.one_of({12s, 12s, 70s});
+  } else if (dice.chance(0.1)) {
+    scenario.profile.rate = 2'000'000;
+  } else {
+    // Heavy loss on top would leave too little of the silence limit to tell a pause from a death.
+    scenario.weather.loss = std::min(scenario.weather.loss, 0.01);
+    scenario.weather.corrupt = std::min(scenario.weather.corrupt, 0.001);
+    Fault fault = draw_fault(dice, scenario, draw_fault_type(dice, Type::pause_rank));
+    fault.length = dice.chance(0.5) ? 2s : dice.up_to(2s);
+    scenario.faults.push_back(fault);
+  }
+  play(scenario);
+}
+
+void run_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_small_job(dice);
+  if (dice.chance(0.7)) draw_weather(dice, scenario);
+  scenario.leaves_early = dice.chance(0.03);
+  if (!scenario.leaves_early) scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
+  if (dice.chance(0.4)) add_second_fault(dice, scenario);
+  play(scenario);
+}
+
+/// Replays one job with one kind of fault at each moment of one node in turn, from its first vote
+/// to its last datagram. In a binary tree of six, node 0 is the root, 2 inner and 3 a leaf.
+void run_moments(std::uint64_t seed, Dice& dice, const Player& play) {
+  constexpr int kNodes = 6;
+  constexpr std::array kVictims = {0, 2, 3};
+  Scenario scenario = draw_job(dice, kNodes + 2, kNodes);
+  scenario.radix = 2;
+  scenario.work = Scenario::Work::one_of_each_phase;
+  scenario.rounds = 2;
+  scenario.call_bytes = 4 << 10;
+  scenario.longest_think = 100us;
+  scenario.weather.loss = dice.one_of({0.0, 0.02});
+  Fault fault = draw_fault(dice, scenario, static_cast<Type>(seed / 3 % Fault::kTypes));
+  const int victim = kVictims[seed % 3];
+  fault.rank = std::ranges::find(scenario.node_of, victim) - scenario.node_of.begin();
+  fault.other = (victim + dice.between(1, kNodes - 1)) % kNodes;
+  fault.armed_by = 0;
+  for (fault.moment = 0;; ++fault.moment) {
+    scenario.faults = {fault};
+    if (seed / 3 / Fault::kTypes % 2 == 1) add_second_fault(dice, scenario);
+    if (play(scenario).faults == 0) return;
+  }
+}
+
+void run_sizes(std::uint64_t seed, Dice& dice, const Player& play) {
+  const int ranks = static_cast<int>(seed % 100) + 1;
+  Scenario scenario = draw_job(dice, ranks, dice.chance(0.1) ? ranks : dice.scale(ranks));
+  scenario.rounds = 4;
+  draw_weather(dice, scenario);
+  if (seed / 100 % 2 == 1) scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
+  play(scenario);
+}
+
+void run_large(std::uint64_t seed, Dice& dice, const Player& play) {
+  constexpr std::array kRanks = {1023, 1024, 1025, 4096};
+  const int ranks = kRanks[seed % 4];
+  Scenario scenario = draw_job(dice, ranks, ranks == 4096 ? 256 : (ranks + 15) / 16);
+  scenario.lanes = std::min(scenario.lanes, 2);
+  scenario.rounds = 3;
+  scenario.most_blocks = 1 << 17;
+  if (ranks == 1024) {
+    scenario.work = Scenario::Work::one_of_each_phase;
+    scenario.rounds = 2;
+  }
+  scenario.weather.loss = 0.01;
+  scenario.weather.duplicate = 0.01;
+  if (seed / 4 % 2 == 1) scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
+  play(scenario);
+}
+
+/// More than 4 GiB through one channel, which is where the credit fields of a header wrap.
+void run_long_haul(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_job(dice, 2, 2);
+  scenario.work = Scenario::Work::long_haul;
+  scenario.mtu = 9000;
+  scenario.call_bytes = 512 << 10;
+  scenario.longest_think = 100us;
+  scenario.weather.delay = 20us;
+  scenario.rounds = 33'000;
+  scenario.weather.loss = 0.001;
+  scenario.weather.duplicate = 0.001;
+  play(scenario);
+}
+
+/// Without loss, reordering alone must not cause resends.
+void run_calm(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_small_job(dice);
+  scenario.credit_bytes = std::max<std::uint64_t>(scenario.credit_bytes, 160 << 10);
+  scenario.call_bytes = dice.one_of({400 << 10, 4 << 20});
+  scenario.rounds = 10;
+  const Outcome outcome = play(scenario);
+  if (100 * outcome.resent < outcome.datagrams || outcome.resent == 0) return;
+  throw Violation("{} of {} datagrams were resent without loss: {}", outcome.resent,
+                  outcome.datagrams, describe(scenario));
+}
+
+/// In each of a step's two phases, a k-nomial root hears from k - 1 children on each level.
+void run_tree(std::uint64_t seed, Dice& dice, const Player& play) {
+  const int nodes = 2 << seed % 8;
+  Scenario scenario = draw_job(dice, 2 * nodes, nodes);
+  scenario.radix = 2 << seed / 8 % 3;
+  scenario.work = Scenario::Work::world_steps;
+  scenario.rounds = 10;
+  scenario.call_bytes = 4 << 10;
+  const std::uint64_t with_steps = play(scenario).most_tree_messages;
+  scenario.rounds = 0;
+  const std::uint64_t per_step = (with_steps - play(scenario).most_tree_messages) / 10;
+  std::uint64_t levels = 0;
+  for (int reach = 1; reach < nodes; reach *= scenario.radix) ++levels;
+  fmt::print("tree: {} nodes, radix {}: {} messages a step at the busiest engine\n", nodes,
+             scenario.radix, per_step);
+  if (per_step == 0 || per_step > 2 * levels * (scenario.radix - 1)) {
+    throw Violation("tree messages do not grow like log N");
+  }
+}
+
+/// A seed replays exactly, and other timing changes no bit of any reduction.
+void run_replay(std::uint64_t seed, Dice& dice, const Player& play) {
+  Scenario scenario = draw_small_job(dice);
+  draw_weather(dice, scenario);
+  if (seed % 2 == 1) scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
+  const Outcome first = play(scenario);
+  if (play(scenario).digest != first.digest) throw Violation("the replay differs");
+  ++scenario.timing_seed;
+  const Outcome other = play(scenario);
+  if (other.digest == first.digest) throw Violation("the digest misses a change of timing");
+  if (scenario.faults.empty() && other.reductions_digest != first.reductions_digest) {
+    throw Violation("a reduction depends on timing");
+  }
+}
+
+}  // namespace
+
+std::span<const Suite> suites() {
+  static constexpr std::array<Suite, 10> kSuites = {{
+      {"large", 24, run_large},
+      {"long_haul", 1, run_long_haul},
+      {"moments", 8 * 3 * Fault::kTypes, run_moments},
+      {"tree", 24, run_tree},
+      {"sizes", 3000, run_sizes},
+      {"calm", 500, run_calm},
+      {"replay", 500, run_replay},
+      {"slow", 10'000, run_slow},
+      {"faults", 40'000, run_faults},
+      {"weather", 30'000, run_weather},
+  }};
+  return kSuites;
+}
+
+}  // namespace landfall::sim

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "world.hpp"
+
+namespace landfall::sim {
+
+/// Plays a schedule and counts it. Throws a Violation if it breaks a promise.
+using Player = std::function<Outcome(const Scenario&)>;
+
+/// A family of schedules. A seed picks one of them, or a few that are judged together.
+struct Suite {
+  const char* name;
+  std::uint64_t seeds;  ///< In the full campaign.
+  void (*run)(std::uint64_t seed, Dice& dice, const Player& play);
+};
+
+/// The slowest come first.
+std::span<const Suite> suites();
+
+}  // namespace landfall::sim

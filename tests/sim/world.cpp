@@ -1,0 +1,182 @@
+#include "world.hpp"
+
+#include <deque>
+
+#include "rank.hpp"
+
+namespace landfall::sim {
+namespace {
+
+constexpr Duration kSilence = 3s;
+
+JobMap map_of(const Scenario& scenario, const Script& script) {
+  JobMap job{};
+  job.key = {scenario.script_seed, ~scenario.script_seed};
+  job.ranks = scenario.ranks();
+  job.nodes = scenario.nodes;
+  job.lanes = scenario.lanes;
+  job.radix = scenario.radix;
+  job.mtu = scenario.mtu;
+  job.heap_bytes = script.heap_bytes;
+  job.silence = job.join_limit = kSilence;
+  std::vector<std::uint16_t> locals(scenario.nodes);
+  for (int rank = 0; rank < job.ranks; ++rank) {
+    const auto node = static_cast<std::uint16_t>(scenario.node_of[rank]);
+    job.places[rank] = {node, locals[node]++};
+  }
+  return job;
+}
+
+/// A whole job: its engines, ranks and network, and the faults that wait for their moment.
+class World {
+ public:
+  World(const Scenario& scenario, bool traced)
+      : stage_(scenario, traced),
+        script_(write_script(scenario)),
+        job_(map_of(scenario, script_)),
+        ports_(job_.ranks * sizeof(Port)),
+        memory_(job_.ranks * script_.memory_bytes()),
+        heaps_(memory_.bytes().data(), script_.memory_bytes()),
+        judges_(stage_, script_, heaps_),
+        network_(stage_),
+        pending_(scenario.faults) {
+    stage_.on_moment = [this](int node) { on_moment(node); };
+    for (int node = 0; node < job_.nodes; ++node) add_engine(node);
+    for (int rank = 0; rank < job_.ranks; ++rank) {
+      Engine& engine = engines_[job_.places[rank].node];
+      ranks_.emplace_back(stage_, script_, judges_, job_, engine, local_rank(rank)).on_enter =
+          [this](int call) { last_call_ = std::max(last_call_, call); };
+    }
+  }
+
+  Outcome play() {
+    Outcome outcome;
+    try {
+      run();
+      judge_the_end();
+    } catch (const std::exception& error) {
+      outcome.violation = fmt::format("{} (at {:.6f} s)", error.what(), seconds());
+      trace_waiting_ranks();
+    }
+    outcome.digest = stage_.digest();
+    outcome.reductions_digest = judges_.steps.digest();
+    outcome.steps = judges_.steps.successes();
+    for (const Engine& engine : engines_) {
+      for (const ThreadBoard& thread : engine.board().threads) {
+        outcome.datagrams += thread.counts.datagrams.get();
+        outcome.resent += thread.counts.resent.get();
+      }
+    }
+    outcome.most_tree_messages = network_.most_tree_messages();
+    outcome.faults = judges_.failures.faults();
+    outcome.failed = judges_.failures.has_errors();
+    outcome.slowest_error = judges_.failures.slowest_error();
+    outcome.length = ended_at_.time_since_epoch();
+    return outcome;
+  }
+
+ private:
+  double seconds() const { return stage_.now().time_since_epoch() / 1.0s; }
+  LocalRank local_rank(int rank) const {
+    return {rank, &ports_.as<Port>()[rank], heaps_.whole(rank)};
+  }
+
+  void add_engine(int node) {
+    std::vector<LocalRank> locals;
+    for (int rank = 0; rank < job_.ranks; ++rank) {
+      if (job_.places[rank].node == node) locals.push_back(local_rank(rank));
+    }
+    Engine& engine = engines_.emplace_back(stage_, network_, job_, node, std::move(locals));
+    engine.on_landing = [this, node] { judges_.letters.on_landing(node); };
+    engine.on_ring = [this](Bell& bell) {
+      ranks_[(reinterpret_cast<std::byte*>(&bell) - ports_.bytes().data()) / sizeof(Port)].ring(
+          bell);
+    };
+  }
+
+  void run() {
+    for (const Rank& rank : ranks_) {
+      while (!rank.has_ended() && !rank.process.is_gone()) {
+        if (!stage_.advance()) judges_.failures.report_hang();
+        judges_.failures.check_progress();
+      }
+    }
+    ended_at_ = stage_.now();
+    // Whatever is still on its way, or still paused, gets its chance to do harm.
+    pending_.clear();
+    while (stage_.now() - ended_at_ < 10s && stage_.advance()) {
+    }
+  }
+
+  void judge_the_end() const {
+    judges_.failures.on_end();
+    judges_.steps.check_agreement(judges_.failures.in_touch());
+    judges_.letters.on_end(judges_.failures.faults() == 0);
+    for (int rank = 0; rank < job_.ranks; ++rank) judges_.steps.check_areas(rank, "P2");
+    for (int node = 0; node < job_.nodes; ++node) {
+      const Engine& engine = engines_[node];
+      if (engine.process.is_gone() || engine.board().ending.load() != Board::Ending::none) continue;
+      throw Violation("P4: the engine of node {} outlives its job", node);
+    }
+  }
+
+  void trace_waiting_ranks() const {
+    for (const Rank& rank : ranks_) {
+      if (stage_.is_traced() && !rank.has_ended()) stage_.trace(rank.describe());
+    }
+  }
+
+  void on_moment(int node) {
+    if (pending_.empty()) return;
+    alarmed_ = alarmed_ || engines_[node].board().halt.load() != 0;
+    Fault& fault = pending_.front();
+    const bool armed = fault.armed_by == Fault::kAlarm ? alarmed_ : fault.armed_by <= last_call_;
+    if (!armed || job_.places[fault.rank].node != node || moments_++ < fault.moment) return;
+    strike(fault);
+    pending_.erase(pending_.begin());
+    moments_ = 0;
+  }
+
+  void strike(const Fault& fault) {
+    using enum Fault::Type;
+    judges_.failures.on_fault(fault);
+    if (fault.is_cut()) return network_.cut(fault);
+    if (fault.type == abort_rank) return ranks_[fault.rank].abort();
+
+    const auto hit = [&](Process& process) {
+      if (fault.type < pause_rank) process.dead = true;
+      const Time until = fault.length == Fault::kForever ? kNever : stage_.now() + fault.length;
+      process.paused_until = std::max(process.paused_until, until);
+    };
+    const Place place = job_.places[fault.rank];
+    hit(fault.hits_only_rank() ? ranks_[fault.rank].process : engines_[place.node].process);
+    if (fault.type == crash_rank) engines_[place.node].on_rank_ended(place.local);
+    if (fault.type != crash_node && fault.type != pause_node) return;
+    for (int rank = 0; rank < job_.ranks; ++rank) {
+      if (job_.places[rank].node == place.node) hit(ranks_[rank].process);
+    }
+  }
+
+  Stage stage_;
+  Script script_;
+  JobMap job_;
+  Pages ports_;
+  Pages memory_;
+  Heaps heaps_;
+  Judges judges_;
+  Network network_;
+  std::deque<Engine> engines_;
+  std::deque<Rank> ranks_;
+
+  std::vector<Fault> pending_;
+  std::uint64_t moments_ = 0;
+  int last_call_ = -1;
+  bool alarmed_ = false;
+  Time ended_at_;
+};
+
+}  // namespace
+
+Outcome simulate(const Scenario& scenario, bool traced) { return World(scenario, traced).play(); }
+
+}  // namespace landfall::sim

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "scenario.hpp"
+
+namespace landfall::sim {
+
+/// What happened in one schedule.
+struct Outcome {
+  std::string violation;     ///< Empty if every promise held.
+  std::uint64_t digest = 0;  ///< Of every datagram and instruction, with its time.
+  std::uint64_t reductions_digest = 0;
+  std::uint64_t steps = 0;  ///< Those that succeeded.
+  std::uint64_t datagrams = 0;
+  std::uint64_t resent = 0;
+  std::uint64_t most_tree_messages = 0;
+  int faults = 0;  ///< Those that struck before the job was over.
+  bool failed = false;
+  Duration slowest_error{};
+  Duration length{};
+};
+
+/// Plays one schedule. The same scenario always gives the same outcome.
+Outcome simulate(const Scenario& scenario, bool traced = false);
+
+}  // namespace landfall::sim
