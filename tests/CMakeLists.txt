@@ -3,6 +3,7 @@ include(GoogleTest)
 
 add_subdirectory(unit)
 add_subdirectory(sim)
+add_subdirectory(planted)
 add_subdirectory(fuzz)
 add_subdirectory(launch)
 add_subdirectory(system)

@@ -1,0 +1,62 @@
+# Checks the simulator: each bug goes into copies of the files that it concerns, and the simulator
+# that is linked with those copies must report a broken promise. The library never sees them.
+
+# plant(NAME CAUGHT_AS regex SUITES name... EDITS file find replace [file find replace]...)
+function(plant name)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" CAUGHT_AS "SUITES;EDITS")
+  add_executable(planted_${name})
+  set_target_properties(planted_${name} PROPERTIES
+                        RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  # The copies define every symbol of their originals, so the linker leaves those in the archives.
+  target_link_libraries(planted_${name} PRIVATE simulator)
+  target_include_directories(planted_${name} PRIVATE .)
+  target_compile_options(planted_${name} PRIVATE -Wno-unused)
+  while(ARG_EDITS)
+    list(POP_FRONT ARG_EDITS file find replace)
+    set(source ${PROJECT_SOURCE_DIR}/src/${file})
+    set(copy ${CMAKE_CURRENT_BINARY_DIR}/${name}/${file})
+    add_custom_command(OUTPUT ${copy} DEPENDS ${source} plant.cmake VERBATIM
+      COMMAND ${CMAKE_COMMAND} -DSOURCE=${source} -DCOPY=${copy} "-DFIND=${find}"
+              "-DREPLACE=${replace}" -P ${CMAKE_CURRENT_SOURCE_DIR}/plant.cmake)
+    target_sources(planted_${name} PRIVATE ${copy})
+  endwhile()
+  add_test(NAME planted.${name}
+           COMMAND planted_${name} ${ARG_SUITES} --count 1000 --jobs 1 --stop-after 1)
+  set_tests_properties(planted.${name} PROPERTIES
+                       PASS_REGULAR_EXPRESSION "VIOLATION ${ARG_CAUGHT_AS}" LABELS sim TIMEOUT 300)
+endfunction()
+
+plant(no_flush_before_vote CAUGHT_AS "P[135]" SUITES weather EDITS
+      rank/steps.cpp "!used.transferred(" "used.ready.load() != use.ticket && !used.transferred(")
+
+plant(no_ready_phase CAUGHT_AS "P[1257]" SUITES weather EDITS
+      transport/origin.cpp ".ready.load() != step.ticket" ".ticket.load() != step.ticket")
+
+plant(fence_does_nothing CAUGHT_AS P3 SUITES weather EDITS
+      rank/one_sided.cpp "= behind_fence ||" "=")
+
+plant(duplicates_written_again CAUGHT_AS P3 SUITES weather EDITS
+      transport/flow.cpp "channel_.receive(header,"
+      "header.kind == Kind::put && header.number < channel_.inbox.next() && lane_.landing.apply(header, datagram.payload), channel_.receive(header,")
+
+plant(resend_from_reused_source CAUGHT_AS P3 SUITES weather EDITS
+      rank/one_sided.cpp "std::memcpy(port_.data_of(" "planted::stage_and_remember(port_.data_of("
+      transport/flow.cpp "lane_.counts.resent.add()"
+      "piece.kind == Kind::put ? planted::reread_source(piece.data) : void()")
+
+plant(success_after_timeout CAUGHT_AS "P[156]" SUITES faults EDITS
+      control/control.cpp "verdict_.commits()" "planted::presume_committed(tree_.undecided())")
+
+# More, for the promises and mechanisms that those six leave alone.
+
+plant(no_verdict CAUGHT_AS P6 SUITES faults EDITS
+      control/control.cpp "verdict_.commits()" "std::vector<Paper>()")
+
+plant(lanes_outlive_the_error CAUGHT_AS P4 SUITES faults EDITS
+      transport/lane.cpp "halted_ = true" "halted_ = false")
+
+plant(signal_overtakes CAUGHT_AS P3 SUITES weather EDITS
+      rank/one_sided.cpp "(is_signal &&" "(false &&")
+
+plant(ready_wakes_no_lane CAUGHT_AS P7 SUITES weather EDITS
+      control/tree.cpp "node_.waker.wake_thread(" "static_cast<void>(")

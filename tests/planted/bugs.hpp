@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstring>
+#include <map>
+
+#include "control/paper.hpp"
+
+/// What the planted bugs need beyond a change of one expression.
+namespace landfall::planted {
+
+/// The caller's buffer that each staged piece was copied from, by its place in the staging area.
+inline std::map<const std::byte*, Bytes> sources;
+
+inline void stage_and_remember(std::byte* staging, const std::byte* source, std::size_t bytes) {
+  std::memcpy(staging, source, bytes);
+  sources[staging] = {source, bytes};
+}
+
+/// Makes a resend carry what the caller's buffer holds by now.
+inline void reread_source(const std::byte* piece) {
+  const auto found = sources.find(piece);
+  if (found == sources.end()) return;
+  std::memcpy(const_cast<std::byte*>(piece), found->second.data(), found->second.size());
+}
+
+/// Takes every step that this engine has voted for as committed.
+inline std::vector<Paper> presume_committed(const std::vector<StepId>& undecided) {
+  std::vector<Paper> decisions;
+  for (const StepId& id : undecided) {
+    for (const Phase phase : {Phase::ready, Phase::commit}) {
+      Ballot& ballot = decisions.emplace_back().ballot;
+      ballot.id = id;
+      ballot.phase = phase;
+      ballot.is_last = 1;
+    }
+  }
+  return decisions;
+}
+
+}  // namespace landfall::planted
