@@ -24,7 +24,10 @@ void Guests::admit(const Fd& listener, const Segment& segment) {
     if (!connection || !peer_is_same_user(connection)) continue;
     Parcel parcel = receive_parcel(connection, deadline);
     const std::size_t local = std::strtoul(parcel.text.c_str(), nullptr, 10);
-    if (parcel.fds.size() != 2 || local >= guests_.size() || guests_[local].connection) continue;
+    if (parcel.fds.size() == 1) parcel.fds.push_back(peer_pidfd(connection));
+    if (parcel.fds.size() != 2 || !parcel.fds[1] || local >= guests_.size() ||
+        guests_[local].connection)
+      continue;
     guests_[local] = {std::move(connection), std::move(parcel.fds[1]), Mapping(parcel.fds[0])};
     ranks_[local].memory = guests_[local].memory.bytes();
     ++arrived;

@@ -12,9 +12,16 @@
 namespace landfall {
 namespace {
 
-/// Address space only: nothing is reserved until it is used.
-std::uint64_t private_area_bytes(const Census& census) {
-  return std::max<std::uint64_t>(std::uint64_t{8} << 30, 2 * total_memory() / census.machine_ranks);
+/// The private area is address space only: nothing is reserved until it is used.
+std::unique_ptr<Memory> make_memory(const Census& census) {
+  constexpr std::uint64_t kLeast = std::uint64_t{8} << 30;
+  const std::uint64_t ample = std::max(kLeast, 2 * total_memory() / census.machine_ranks);
+  try {
+    return std::make_unique<Memory>(census.heap_bytes, ample);
+  } catch (const Error&) {
+    // Valgrind has far less address space to give than the kernel.
+    return std::make_unique<Memory>(census.heap_bytes, kLeast);
+  }
 }
 
 void check_heaps_fit(const Census& census) {
@@ -53,8 +60,12 @@ void connect(Attachment& attachment, std::uint64_t listener, Place place, Durati
   const Fd connection = connect_locally(listener);
   if (!peer_is_same_user(connection))
     throw Error(Code::startup, "the engine belongs to another user");
-  send_parcel(connection, std::to_string(place.local),
-              {attachment.memory->file().get(), own_pidfd().get()});
+  const std::string local = std::to_string(place.local);
+  if (const Fd self = own_pidfd()) {
+    send_parcel(connection, local, {attachment.memory->file().get(), self.get()});
+  } else {
+    send_parcel(connection, local, {attachment.memory->file().get()});
+  }
   Parcel answer = receive_parcel(connection, clock_now() + patience);
   if (answer.fds.size() != 4) {
     throw Error(Code::startup,
@@ -94,7 +105,7 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings,
 
   Attachment attachment;
   on_all_ranks(bootstrap, census, [&] {
-    attachment.memory = std::make_unique<Memory>(census.heap_bytes, private_area_bytes(census));
+    attachment.memory = make_memory(census);
     return std::string();
   });
   if (engine) engine->spawn(place.node, nodes);

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cstring>
+#include <optional>
 
 #include "base/clock.hpp"
 #include "shm/job_map.hpp"
@@ -35,6 +36,15 @@ Fd make_socket() {
   return Fd(checked(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "create a local socket"));
 }
 
+std::optional<ucred> peer_of(const Fd& socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
+  return peer;
+}
+
+Fd pidfd_of(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
+
 }  // namespace
 
 Fd listen_locally(std::uint64_t name) {
@@ -56,10 +66,8 @@ Fd connect_locally(std::uint64_t name) {
 }
 
 bool peer_is_same_user(const Fd& socket) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  return getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         peer.uid == geteuid();
+  const auto peer = peer_of(socket);
+  return peer && peer->uid == geteuid();
 }
 
 bool send_parcel(const Fd& socket, const std::string& text, std::initializer_list<int> fds) {
@@ -96,8 +104,12 @@ bool wait_readable(const Fd& fd, Time deadline) {
   return ready > 0;
 }
 
-Fd own_pidfd() {
-  return Fd(static_cast<int>(checked(syscall(SYS_pidfd_open, getpid(), 0), "open a pidfd")));
+Fd own_pidfd() { return pidfd_of(getpid()); }
+
+Fd peer_pidfd(const Fd& socket) {
+  Fd pidfd = pidfd_of(peer_of(socket).value_or(ucred{}).pid);
+  if (errno != ESRCH) checked(pidfd.get(), "open a pidfd");
+  return pidfd;
 }
 
 }  // namespace landfall

@@ -10,7 +10,7 @@
 namespace landfall {
 
 // How a rank and its engine swap descriptors at start-up, over a local socket.
-//   rank to engine: its local index as text; its memory and its pidfd
+//   rank to engine: its local index as text; its memory, and its pidfd if it has one
 //   engine to rank: "ok"; the segment, its pidfd, and the eventfds of control and the rank's lane
 // An engine that cannot start answers with the reason instead.
 
@@ -33,7 +33,9 @@ bool send_parcel(const Fd& socket, const std::string& text, std::initializer_lis
 Parcel receive_parcel(const Fd& socket, Time deadline);
 
 bool wait_readable(const Fd& fd, Time deadline);
-/// Becomes readable when this process has ended.
+/// Becomes readable when this process has ended. Empty under a valgrind before 3.20.
 Fd own_pidfd();
+/// The same for the socket's peer. Empty if it has ended already.
+Fd peer_pidfd(const Fd& socket);
 
 }  // namespace landfall

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -43,6 +44,21 @@ class Starts(LaunchTest):
         payload = 2 * 4 * 4096 * 4
         sent = [int(count) for count in re.findall(r"sent (\d+)", text)]
         self.assertEqual([count > payload for count in sent], [True] * 3, text)
+
+
+class Wrappers(LaunchTest):
+    def run_under(self, tool, *options):
+        if not shutil.which(tool):
+            self.skipTest(f"{tool} is not installed")
+        job = self.launch("--nodes 2 --silence 1min", tool, *options, STEPPER, 1)
+        self.assertEqual(self.succeeds(job).count("of 2 on 2 nodes"), 2, job.text)
+
+    def test_gdb(self):
+        self.run_under("gdb", "-batch", "-nx", "-iex=set debuginfod enabled off", "-ex=run",
+                       "--args")
+
+    def test_valgrind(self):
+        self.run_under("valgrind", "--quiet", "--error-exitcode=9")
 
 
 class Refusals(LaunchTest):
