@@ -9,15 +9,25 @@
 namespace landfall::mpi {
 namespace {
 
-/// MPI has few codes to give, so each class has one, which holds the latest message.
+std::string text_of(int code) {
+  std::string text(MPI_MAX_ERROR_STRING, '\0');
+  int length = 0;
+  PMPI_Error_string(code, text.data(), &length);
+  text.resize(length);
+  return text;
+}
+
+/// MPI has few codes to give, so each class has one, which holds the latest message. Returns the
+/// bare class where MPI answers such a code with some other text, as MPICH 4.0 does.
 int code_with_message(int error_class, const std::string& message) {
   static std::mutex mutex;
   static std::map<int, int> codes;
   const std::scoped_lock lock(mutex);
   const auto [entry, is_new] = codes.try_emplace(error_class, error_class);
   if (is_new) PMPI_Add_error_code(error_class, &entry->second);
-  PMPI_Add_error_string(entry->second, message.substr(0, MPI_MAX_ERROR_STRING - 1).c_str());
-  return entry->second;
+  const std::string text = message.substr(0, MPI_MAX_ERROR_STRING - 2);
+  PMPI_Add_error_string(entry->second, text.c_str());
+  return text_of(entry->second).find(text) != std::string::npos ? entry->second : error_class;
 }
 
 bool errors_are_fatal(MPI_Comm communicator) {
@@ -30,9 +40,11 @@ bool errors_are_fatal(MPI_Comm communicator) {
 
 int raise(const char* call, MPI_Comm communicator, int error_class, const char* cause) {
   const std::string message = fmt::format("landfall: {}: {}", call, cause);
-  // MPI's own last words cut the message short, or are lost as the launcher ends the job.
-  if (errors_are_fatal(communicator)) std::fputs((message + '\n').c_str(), stderr);
   const int code = code_with_message(error_class, message);
+  // A fatal handler cuts the message short, or it is lost as the launcher ends the job.
+  if (code == error_class || errors_are_fatal(communicator)) {
+    std::fputs((message + '\n').c_str(), stderr);
+  }
   PMPI_Comm_call_errhandler(communicator, code);
   return code;
 }
@@ -43,11 +55,7 @@ void check(int status) {
   if (status == MPI_SUCCESS) return;
   int error_class = MPI_ERR_OTHER;
   PMPI_Error_class(status, &error_class);
-  std::string text(MPI_MAX_ERROR_STRING, '\0');
-  int length = 0;
-  PMPI_Error_string(status, text.data(), &length);
-  text.resize(length);
-  throw Failure(error_class, text);
+  throw Failure(error_class, text_of(status));
 }
 
 int raise_current_exception(const char* call, MPI_Comm communicator) noexcept {

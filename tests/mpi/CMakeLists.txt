@@ -64,23 +64,19 @@ add_executable(mpi_linked_c ${PROJECT_SOURCE_DIR}/examples/mpi/transpose.c)
 target_link_libraries(mpi_linked_c PRIVATE Landfall::mpi MPI::MPI_C)
 add_mpi_test(linked.c succeeds "carried 1 of 1" $<TARGET_FILE:mpi_linked_c> NO_PRELOAD)
 
-# Debian installs MPIs side by side. Use whichever the library was not built for.
+# Debian installs MPIs side by side. Use whichever the library was not built for. MPIs from
+# elsewhere bring their own UCX, and the loader refuses two of those before any code runs.
 if(EXISTS ${MPI_C_HEADER_DIR}/mpi_portable_platform.h)
   find_program(OTHER_MPICC mpicc.mpich)
 else()
   find_program(OTHER_MPICC mpicc.openmpi)
 endif()
-if(OTHER_MPICC)
+if(OTHER_MPICC AND MPI_C_HEADER_DIR MATCHES "^/usr/(include|lib)/")
   set(source ${PROJECT_SOURCE_DIR}/examples/mpi/transpose.c)
   add_custom_command(OUTPUT other_mpi COMMAND ${OTHER_MPICC} ${source} -o other_mpi
                      DEPENDS ${source})
   add_custom_target(mpi_other_program ALL DEPENDS other_mpi)
   add_mpi_test(other_mpi fails "built for another MPI" ${CMAKE_CURRENT_BINARY_DIR}/other_mpi)
-endif()
-
-if(NOT MPI_Fortran_FOUND)
-  message(STATUS "This MPI has no Fortran bindings for this compiler: their tests are left out")
-  return()
 endif()
 
 function(add_fortran_program name interface)
@@ -94,7 +90,13 @@ function(add_fortran_program name interface)
   set_target_properties(${name} PROPERTIES LINKER_LANGUAGE Fortran)
 endfunction()
 
-foreach(interface mpif_h mpi mpi_f08)
+set(interfaces mpif_h mpi mpi_f08)
+set(features F77_HEADER F90_MODULE F08_MODULE)
+foreach(interface feature IN ZIP_LISTS interfaces features)
+  if(NOT MPI_Fortran_HAVE_${feature})
+    message(STATUS "This MPI has no ${interface} for this compiler: its tests are left out")
+    continue()
+  endif()
   add_fortran_program(mpi_fortran_${interface} ${interface})
   add_fortran_program(mpi_linked_${interface} ${interface} Landfall::mpi)
   add_mpi_test(fortran.${interface} succeeds "carried 8 of 8"

@@ -15,15 +15,15 @@ program collectives
   integer :: comm
 #endif
   integer :: rank, ranks, i, status
-  integer, allocatable :: members(:), ones(:), backwards(:), send(:), receive(:), wide(:, :)
-  integer :: one(1)
+  integer, allocatable :: members(:), ones(:), backwards(:), send(:), receive(:)
+  integer :: one(1), wide(2, 2)
 
   call MPI_Init(status)
   call MPI_Comm_rank(MPI_COMM_WORLD, rank, status)
   call MPI_Comm_split(MPI_COMM_WORLD, 0, -rank, comm, status)
   call MPI_Comm_rank(comm, rank, status)
   call MPI_Comm_size(comm, ranks, status)
-  allocate (members(ranks), receive(ranks), wide(2, ranks))
+  allocate (members(ranks), receive(ranks))
   members = [(i, i=0, ranks - 1)]
   ones = [(1, i=1, ranks)]
   backwards = ranks - 1 - members
@@ -33,8 +33,9 @@ program collectives
   call expect(all(receive == 100*members + rank), 'alltoall')
 
   wide = -1
-  call MPI_Alltoall(send, 1, MPI_INTEGER, wide(2, :), 1, MPI_INTEGER, comm, status)
-  call expect(all(wide(2, :) == receive) .and. all(wide(1, :) == -1), 'alltoall into a section')
+  call MPI_Scatter([members, members], 2, MPI_INTEGER, wide(2, :), 2, MPI_INTEGER, 0, comm, status)
+  call expect(all(wide(2, :) == mod(2*rank + [0, 1], ranks)) .and. all(wide(1, :) == -1), &
+              'scatter into a strided section')
 
   call MPI_Alltoallv(send, ones, members, MPI_INTEGER, receive, ones, backwards, MPI_INTEGER, &
                      comm, status)

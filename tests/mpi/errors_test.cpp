@@ -9,6 +9,13 @@
 
 namespace {
 
+// Where they do not, the library prints the cause.
+#if defined(MPICH_NUMVERSION) && MPICH_NUMVERSION < 50000000
+constexpr bool kCodesHoldText = false;
+#else
+constexpr bool kCodesHoldText = true;
+#endif
+
 std::vector<int> handled_codes;
 
 // NOLINTNEXTLINE(readability-non-const-parameter): MPI prescribes the signature.
@@ -32,6 +39,7 @@ class Errors : public testing::Test {
     int error_class = MPI_SUCCESS;
     MPI_Error_class(code, &error_class);
     EXPECT_EQ(error_class, expected_class);
+    if (!kCodesHoldText) return;
     std::string text(MPI_MAX_ERROR_STRING, '\0');
     int length = 0;
     MPI_Error_string(code, text.data(), &length);
