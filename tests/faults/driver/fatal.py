@@ -22,6 +22,17 @@ def process_fault(kind: str, trial: Trial) -> None:
     trial.finish()
 
 
+def fault_in_release(kind: str, trial: Trial) -> None:
+    """The root's messages straggle, so that often only some nodes have its last decision."""
+    trial.use_namespaces()
+    trial.setup.profile, trial.setup.node_profiles = "none", {0: "jitter=30ms"}
+    trial.setup.environment["LANDFALL_RADIX"] = "8"
+    trial.setup.workload["mix"] = "barrier"
+    trial.start()
+    trial.hit(kind, 0)
+    trial.finish()
+
+
 def own_fault(act: str, trial: Trial) -> None:
     after = round(trial.random.uniform(0.1, 0.7), 3)
     trial.setup.workload |= {"act": act, "actor": trial.rank_on(trial.node), "after": after}
@@ -134,6 +145,8 @@ def new_job_on_node(trial: Trial) -> None:
 
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
     **{kind: partial(process_fault, kind) for kind in PROCESS_FAULTS},
+    "kill_in_release": partial(fault_in_release, "kill_engine"),
+    "stop_in_release": partial(fault_in_release, "stop_node"),
     **{act: partial(own_fault, act) for act in ("exit", "abort", "throw")},
     "cut_node": partial(cut, "cut", "node"),
     "cut_half": partial(cut, "cut", "half"),

@@ -18,9 +18,9 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--log-bytes", options.log_bytes, "Room for the call records of the whole job")
       ->transform(size);
   app.add_option("--mix", options.mix,
-                 "all: every call; alltoall, gather: only that, with the largest blocks; "
+                 "all: every call; alltoall, gather, barrier: only that, with the largest blocks; "
                  "far: flushes beside a distant last node; jobs: create, barrier, destroy")
-      ->check(CLI::IsMember({"all", "alltoall", "gather", "far", "jobs"}));
+      ->check(CLI::IsMember({"all", "alltoall", "gather", "barrier", "far", "jobs"}));
   app.add_option("--seed", options.seed, "Chooses the calls, sizes and contents");
   app.add_option("--block", options.block, "The largest block. 0: 256 KiB divided by the ranks")
       ->transform(size);

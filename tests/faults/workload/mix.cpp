@@ -29,6 +29,7 @@ std::vector<Mix::Round> Mix::make_deck() {
     return [this, pattern](Draw& shared) { collectives_.run_full(pattern, shared); };
   };
   if (options_->mix == "alltoall") return {full(Pattern::alltoall)};
+  if (options_->mix == "barrier") return {[this](Draw&) { rank_.barrier(rank_.world()); }};
   if (options_->mix == "gather") return {full(Pattern::gather)};
   if (options_->mix == "far") {
     return {[this](Draw&) { one_sided_.run_beside_far_target(false); },
