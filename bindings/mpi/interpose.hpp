@@ -16,6 +16,8 @@
     return next;                                                                           \
   }())
 
+// NOLINTBEGIN(bugprone-macro-parentheses): `name` is being declared.
 /// Gives our PMPI_ function its MPI_ name too.
 #define LANDFALL_ALSO_AS(name) \
   extern "C" LANDFALL_API decltype(P##name) name __attribute__((alias("P" #name)))
+// NOLINTEND(bugprone-macro-parentheses)

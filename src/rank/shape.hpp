@@ -13,7 +13,7 @@ struct Side {
   std::vector<Extent> uneven;  ///< Empty if `blocks` says it all.
 
   Extent of(std::uint32_t member) const {
-    return uneven.empty() ? blocks.of(member, nullptr) : uneven[member - blocks.first];
+    return uneven.empty() ? blocks.evenly(member) : uneven[member - blocks.first];
   }
   /// The smallest stretch that holds every block.
   Extent hull() const;

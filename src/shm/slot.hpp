@@ -27,6 +27,9 @@ struct Blocks {
   bool covers(std::uint32_t member) const { return member - first < count; }
   Extent of(std::uint32_t member, const std::byte* memory) const {
     if (table != 0) return reinterpret_cast<const Extent*>(memory + table)[member - first];
+    return evenly(member);
+  }
+  Extent evenly(std::uint32_t member) const {
     return {even.offset + (member - first) * stride, even.bytes};
   }
 };
