@@ -43,6 +43,8 @@ endif()
 if(LANDFALL_SANITIZE)
   add_compile_options(-fsanitize=${LANDFALL_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${LANDFALL_SANITIZE})
+  # ThreadSanitizer ignores fences. Ours order memory between processes, which it cannot see anyway.
+  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>)
 endif()
 
 find_package(Threads REQUIRED)
