@@ -27,6 +27,9 @@ with a tree by measurement, since it is already quick:
 | One launcher, 64×16 | 0.59, 0.49, 0.55 s |
 | 256 launchers over loopback, 4 ranks each, node 0 started last | 1.12, 1.22, 1.19 s |
 
+With engines, `landfall bench barrier --steps 1 --warmup 0` took 1.81, 1.73 and 1.95 s from start
+to exit in the first layout, and 3.83, 4.47 and 3.50 s in the second.
+
 On a real network node 0 sends each answer 255 times: up to 200 MB at 4,096 ranks of 200 bytes.
 That has not been measured.
 
