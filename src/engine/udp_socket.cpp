@@ -12,7 +12,7 @@ constexpr std::size_t kInlets = 4;
 /// A full send buffer drains in far less, unless the link is down.
 constexpr int kSendWaitMs = 5;
 
-constexpr std::array<std::byte, kTrainBytes / 7> kPadding = {};
+constexpr std::array<std::byte, kTrainBytes / 2> kPadding = {};
 
 iovec part_of(Bytes bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 

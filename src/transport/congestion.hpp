@@ -3,14 +3,19 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/time.hpp"
+
 namespace landfall {
 
 /// Bounds what one lane has in flight to all nodes together, since they share its link.
 ///
-/// It reacts to the share of bytes lost in a round, not to each loss: a path that loses 1% at any
-/// speed is not congested, and halving for it would waste the link.
+/// It shrinks when a queue has stood for a whole round, or when a large share is lost. A single
+/// loss means nothing: a path that loses 1% at any speed is not congested.
 class CongestionWindow {
  public:
+  explicit CongestionWindow(std::uint64_t first_size = 2 << 20)
+      : window_(std::max(first_size, kLeast)) {}
+
   /// A channel gets no more than is still free, so a slow one cannot take all.
   bool admits(std::uint64_t channel_in_flight) {
     const bool admitted = in_flight_ + channel_in_flight < window_;
@@ -19,14 +24,17 @@ class CongestionWindow {
   }
 
   void on_send(std::uint64_t bytes) { in_flight_ += bytes; }
+  /// How much longer than its channel's best a round trip has just taken.
+  void on_queueing(Duration delay) { least_queueing_ = std::min(least_queueing_, delay); }
   void on_loss(std::uint64_t bytes) {
     lost_ += bytes;
-    end_round_if_due();
+    judge_losses(bytes);
   }
   void on_done(std::uint64_t bytes) {
     in_flight_ -= bytes;
-    delivered_ += bytes;
-    end_round_if_due();
+    judge_losses(bytes);
+    round_ += bytes;
+    if (round_ >= window_) end_round();
   }
 
   std::uint64_t size() const { return window_; }
@@ -34,27 +42,42 @@ class CongestionWindow {
  private:
   static constexpr std::uint64_t kLeast = 128 << 10;
   static constexpr std::uint64_t kMost = 32 << 20;
-  static constexpr std::uint64_t kShortestRound = 1 << 20;
+  static constexpr std::uint64_t kShortestSample = 1 << 20;
   static constexpr std::uint64_t kToleratedPercent = 3;
+  /// More than the time slices of a crowded machine add, and less than a switch holds.
+  static constexpr Duration kToleratedQueueing = std::chrono::milliseconds(10);
 
-  void end_round_if_due() {
-    const std::uint64_t total = delivered_ + lost_;
-    if (total < std::max(window_, kShortestRound)) return;
-    if (100 * lost_ > kToleratedPercent * total) {
-      window_ -= std::min(window_ / 2, 2 * window_ * lost_ / total);
-    } else if (limited_) {
-      window_ += window_ / 8;
+  void end_round() {
+    if (least_queueing_ > kToleratedQueueing && least_queueing_ != Duration::max()) {
+      resize(window_ - window_ / 4);
+    } else if (limited_ && !lossy_) {
+      resize(window_ + window_ / 8);
     }
-    window_ = std::clamp(window_, kLeast, kMost);
-    delivered_ = lost_ = 0;
+    round_ = 0;
+    least_queueing_ = Duration::max();
     limited_ = false;
   }
 
-  std::uint64_t window_ = 2 << 20;
+  void judge_losses(std::uint64_t bytes) {
+    sample_ += bytes;
+    if (sample_ < std::max(window_, kShortestSample)) return;
+    lossy_ = 100 * lost_ > kToleratedPercent * sample_;
+    if (lossy_) resize(window_ - std::min(window_ / 2, 2 * window_ * lost_ / sample_));
+    sample_ = lost_ = 0;
+  }
+
+  void resize(std::uint64_t size) { window_ = std::clamp(size, kLeast, kMost); }
+
+  std::uint64_t window_;
   std::uint64_t in_flight_ = 0;
-  std::uint64_t delivered_ = 0;
-  std::uint64_t lost_ = 0;
+
+  std::uint64_t round_ = 0;
+  Duration least_queueing_ = Duration::max();
   bool limited_ = false;
+
+  std::uint64_t sample_ = 0;
+  std::uint64_t lost_ = 0;
+  bool lossy_ = false;
 };
 
 }  // namespace landfall

@@ -3,7 +3,7 @@
 namespace landfall {
 namespace {
 
-/// How long a busy lane lets an acknowledgment wait for a train that goes its way.
+/// How long an acknowledgment waits for more to say, or for a train that goes its way.
 constexpr Duration kAckDelay = std::chrono::microseconds(700);
 /// Keeps a demand within reach of its 32 bits.
 constexpr std::uint64_t kMostDemand = 1 << 28;
@@ -55,6 +55,7 @@ void Flow::receive_ack(const Datagram& ack, Time now) {
     lane_.origin.on_done(piece.owner, piece.bytes);
   });
   if (!valid) return lane_.counts.rejected.add();
+  lane_.congestion.on_queueing(channel_.outbox.path().queueing());
   if (ack.header.offset > granted_) channel_.outbox.path().on_progress(now);
   granted_ = std::max(granted_, ack.header.offset);
   standing_ = ack.header.window;
@@ -125,7 +126,7 @@ std::size_t Flow::send_train(Time now) {
     const Put piece = rest.cut(rest.piece_bytes);
     const std::size_t segment =
         sizeof(Header) + std::min<std::size_t>(rest.piece_bytes, piece.bytes + kCacheLine * 4);
-    if (count + 1 == kTrainDatagrams || sent + segment + sizeof(Header) > kTrainBytes) break;
+    if (count + 1 == kTrainDatagrams || (count != 0 && sent + segment > kTrainBytes)) break;
     const std::uint64_t cost = cost_of(piece);
     if (spent_ >= granted_ && in_flight_ + cost > standing_) {
       set_waiting(true, now);
@@ -157,6 +158,7 @@ bool Flow::has_credit(std::uint64_t cost) const {
 void Flow::launch(const Put& piece, Time now) {
   set_waiting(true, now);
   announced_ = demand();
+  largest_piece_ = std::max<std::size_t>(largest_piece_, piece.piece_bytes);
   emit(channel_.outbox.add(piece, (piece.flags & kOrdered) != 0, now), piece, now);
 }
 
@@ -186,7 +188,7 @@ Time Flow::deadline() const {
 void Flow::poll(Time now) {
   if (channel_.ack_due() <= now) send_owed_ack();
   if (!waiting_) return;
-  channel_.send_probe(lane_.egress, channel_.outbox.path().take_probe(now), lane_.max_payload, now,
+  channel_.send_probe(lane_.egress, channel_.outbox.path().take_probe(now), largest_piece_, now,
                       demand());
 }
 

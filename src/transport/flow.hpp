@@ -42,8 +42,6 @@ class Flow {
   Time deadline() const;
   /// Sends the acknowledgment and the probe that are due.
   void poll(Time now);
-  /// Sends an acknowledgment that was waiting for a train to ride on.
-  void send_owed_ack();
 
   Duration silence() const { return waiting_ ? channel_.outbox.path().silence() : Duration{}; }
   Duration least_round_trip() const { return channel_.outbox.path().least_round_trip(); }
@@ -58,6 +56,7 @@ class Flow {
   bool deliver(const Datagram& datagram);
   bool apply(const Header& header, Bytes payload);
   void release_held();
+  void send_owed_ack();
 
   std::size_t send_train(Time now);
   void launch(const Put& piece, Time now);
@@ -72,6 +71,7 @@ class Flow {
   Queue<Put> replies_;
   std::map<std::uint64_t, Held> held_;
   bool waiting_ = false;
+  std::size_t largest_piece_ = 0;  ///< What a full-size probe must match.
 
   // In units of credit.
   std::uint64_t queued_ = 0;

@@ -20,6 +20,7 @@ Lane::Lane(const Node& node, int index, Uplink& uplink, const LaneConfig& config
       origin_(node, index, *this),
       landing_(node, index, *this),
       credit_(config.buffer_bytes, node.job.nodes),
+      congestion_(config.first_window),
       parts_{egress_,
              origin_,
              landing_,
@@ -50,7 +51,6 @@ void Lane::receive(Bytes bytes) {
   drained_bytes_ += bytes.size();
   flow(datagram->header.node).receive(*datagram, now_);
   attend(datagram->header.node);
-  owes_acks_ = true;
 }
 
 bool Lane::finish() {
@@ -66,7 +66,7 @@ bool Lane::finish() {
   }
   worked |= send_trains();
   worked |= copy_within_node();
-  poll_flows(!worked);
+  poll_flows();
   origin_.publish();
   ++board_.pass;
   return worked;
@@ -132,14 +132,12 @@ bool Lane::copy_within_node() {
   return copied != 0;
 }
 
-void Lane::poll_flows(bool idle) {
-  const bool settles_acks = idle && std::exchange(owes_acks_, false);
-  if (now_ < next_poll_ && !settles_acks) return;
+void Lane::poll_flows() {
+  if (now_ < next_poll_) return;
   next_poll_ = kNever;
   for (int node = 0; node < node_.job.nodes; ++node) {
     Flow* flow = peers_[node].flow.get();
     if (flow == nullptr) continue;
-    if (idle) flow->send_owed_ack();
     if (flow->deadline() <= now_) flow->poll(now_);
     next_poll_ = std::min(next_poll_, flow->deadline());
     if (flow->silence() >= node_.job.silence) {

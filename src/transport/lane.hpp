@@ -9,6 +9,7 @@ namespace landfall {
 struct LaneConfig {
   std::uint64_t buffer_bytes = 0;  ///< What the socket can hold, in units of credit.
   std::uint64_t first_number = 0;  ///< The same throughout the job.
+  std::uint64_t first_window = 2 << 20;
 };
 
 /// The protocol of one data thread. It owns no socket, thread or clock.
@@ -41,7 +42,7 @@ class Lane final : private Carrier {
   void attend(int node);
   bool send_trains();
   bool copy_within_node();
-  void poll_flows(bool idle);
+  void poll_flows();
   void measure_drain();
 
   const Node& node_;
@@ -60,7 +61,6 @@ class Lane final : private Carrier {
   Time now_;
   Time next_poll_ = kNever;
   bool received_ = false;
-  bool owes_acks_ = false;
   bool halted_ = false;
 
   Time drain_since_;

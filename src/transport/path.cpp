@@ -27,6 +27,7 @@ Time Path::on_ack(const Header& ack, Time now) {
     const Duration sample = std::min(now - echo, kFullProbePeriod);
     if (least_round_trip_ == Duration::max()) round_trip_ = sample;
     least_round_trip_ = std::min(least_round_trip_, sample);
+    queueing_ = sample - least_round_trip_;
     spread_ += (std::chrono::abs(sample - round_trip_) - spread_) / 4;
     round_trip_ += (sample - round_trip_) / 8;
   }

@@ -30,6 +30,8 @@ class Path {
 
   Duration reorder_allowance() const { return reorder_allowance_; }
   Duration least_round_trip() const { return least_round_trip_; }
+  /// How much longer than the best the latest round trip took.
+  Duration queueing() const { return queueing_; }
 
   // These count only while the channel waits.
   Time deadline() const { return std::min(small_probe_at(), full_probe_at_); }
@@ -43,6 +45,7 @@ class Path {
   Duration round_trip_{};
   Duration spread_ = std::chrono::microseconds(500);
   Duration least_round_trip_ = Duration::max();
+  Duration queueing_{};
   Duration reorder_allowance_ = std::chrono::milliseconds(1);
   Time newest_echo_;
   Time last_sent_;

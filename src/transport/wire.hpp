@@ -58,10 +58,9 @@ inline constexpr std::size_t kIpAndUdpHeaders = 28;
 inline constexpr std::size_t kTrainBytes = 65535 - kIpAndUdpHeaders;
 inline constexpr std::size_t kTrainDatagrams = 64;
 
-/// Whole cache lines, and few enough that seven datagrams share a train.
+/// Whole cache lines.
 constexpr std::size_t max_payload(int mtu) {
-  const std::size_t datagram = std::min(mtu - kIpAndUdpHeaders, kTrainBytes / 7);
-  return (datagram - sizeof(Header)) / kCacheLine * kCacheLine;
+  return (mtu - kIpAndUdpHeaders - sizeof(Header)) / kCacheLine * kCacheLine;
 }
 
 /// How much of a train's segment may be padding.
