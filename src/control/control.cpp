@@ -32,7 +32,7 @@ void Control::begin(Time now) {
 
 void Control::receive(Bytes bytes) {
   if (halted()) return;
-  received_ = true;
+
   const std::optional<Datagram> datagram = unseal(bytes, node_.job, node_.index, kControl);
   if (!datagram) return counts_.rejected.add();
   if (datagram->header.kind == Kind::alarm) return on_alarm(*datagram);
@@ -48,6 +48,7 @@ void Control::receive(Bytes bytes) {
 }
 
 void Control::on_paper(int node, Kind kind, Paper paper) {
+  received_ = true;
   if (kind == Kind::vote) return tree_.receive_vote(node, std::move(paper));
   if (paper.commits() && paper.ballot.arguments.operation == Operation::leave) {
     know_of_leaving_.insert(node);

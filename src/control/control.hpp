@@ -46,7 +46,7 @@ class Control {
   Verdict verdict_;
   Time now_;
   Time next_beat_;
-  bool received_ = false;
+  bool received_ = false;  ///< A vote or decision: heartbeats are no reason to stay awake.
 
   bool leaving_ = false;
   std::set<int> know_of_leaving_;

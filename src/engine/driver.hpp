@@ -1,9 +1,9 @@
 #pragma once
 
 #include <poll.h>
-#include <sched.h>
 
 #include "base/clock.hpp"
+#include "base/spinner.hpp"
 #include "engine/udp_socket.hpp"
 #include "shm/doorbells.hpp"
 
@@ -12,20 +12,23 @@ namespace landfall {
 /// Gives a Lane or the Control a socket, a clock and this thread, until it halts.
 class Driver {
  public:
-  Driver(UdpSocket& socket, const Fd& doorbell, ThreadBoard& board, Duration spin, int most_reads)
-      : socket_(socket), doorbell_(doorbell), board_(board), spin_(spin), most_reads_(most_reads) {}
+  Driver(UdpSocket& socket, const Fd& doorbell, ThreadBoard& board, bool spins, int most_reads)
+      : socket_(socket),
+        doorbell_(doorbell),
+        board_(board),
+        spins_(spins),
+        most_reads_(most_reads) {}
 
   template <class Logic>
   void run(Logic& logic) {
-    Time last_work = clock_now();
     bool dozing = false;
     while (!logic.halted()) {
       const Time now = clock_now();
       if (pass(logic, now)) {
-        last_work = now;
+        if (spins_) spinner_.on_work(now);
         if (std::exchange(dozing, false)) board_.asleep.store(0);
-      } else if (now - last_work < spin_) {
-        sched_yield();
+      } else if (!dozing && spinner_.spin(now)) {
+        continue;
       } else if (!dozing) {
         // One more pass finds what was posted before anybody could see this flag.
         board_.asleep.exchange(1);
@@ -63,7 +66,8 @@ class Driver {
   UdpSocket& socket_;
   const Fd& doorbell_;
   ThreadBoard& board_;
-  Duration spin_;
+  bool spins_;
+  Spinner spinner_;
   int most_reads_;
 };
 

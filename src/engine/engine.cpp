@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "base/cores.hpp"
 #include "control/control.hpp"
 #include "engine/driver.hpp"
 #include "engine/guests.hpp"
@@ -14,7 +15,8 @@
 namespace landfall {
 namespace {
 
-constexpr Duration kSpin = std::chrono::microseconds(200);
+/// What a node may have in flight before it knows anything of its link.
+constexpr std::uint64_t kFirstWindow = 2 << 20;
 
 /// A lane alternates reading and sending. The control thread reads all that has come before it
 /// decides anything, so that after a pause it sees an alarm before it acts on stale votes.
@@ -66,14 +68,18 @@ class Engine {
   }
 
   Driver driver(int thread, int most_reads) {
-    const Duration spin = config_.spins ? kSpin : Duration{};
-    return {*sockets_[thread], doorbells_.event(thread), segment_.board().threads[thread], spin,
-            most_reads};
+    return {*sockets_[thread], doorbells_.event(thread), segment_.board().threads[thread],
+            config_.engine_spins, most_reads};
   }
 
   void run_lane(const Node& node, int index) {
     prctl(PR_SET_NAME, fmt::format("lane-{}", index).c_str());
-    Lane lane(node, index, uplink_, {.buffer_bytes = sockets_[index]->capacity()});
+    const int lanes = config_.job.lanes;
+    if (config_.binds)
+      bind_to_share(config_.machine_index * lanes + index, config_.machine_nodes * lanes);
+    Lane lane(node, index, uplink_,
+              {.buffer_bytes = sockets_[index]->capacity(),
+               .first_window = kFirstWindow / (config_.loopback ? 1 : lanes)});
     driver(index, kLaneReads).run(lane);
   }
 

@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "base/cores.hpp"
 #include "base/fd.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "settings/interface.hpp"
@@ -52,10 +53,6 @@ std::vector<int> own_cpus() {
   return cpus;
 }
 
-/// The one place for a rank's CPU affinity; it runs in the rank's process, before the program.
-/// Ranks keep the launcher's mask.
-void place_rank(int /*index_on_machine*/, int /*ranks_on_machine*/) {}
-
 void set_variable(const char* variable, const std::string& value) {
   checked(::setenv(variable, value.c_str(), 1), "set the ranks' environment");
 }
@@ -70,7 +67,8 @@ void close_standard_input() {
 Spawner::Spawner(const Launch& launch, const Settings& settings)
     : launch_(launch),
       program_(find_program(launch.command.at(0))),
-      engine_cpus_(settings.engine_cpus.empty() ? own_cpus() : settings.engine_cpus) {
+      engine_cpus_(settings.engine_cpus.empty() ? own_cpus() : settings.engine_cpus),
+      binds_(settings.bind) {
   ::getrlimit(RLIMIT_NOFILE, &user_descriptor_limit_);
 }
 
@@ -106,7 +104,7 @@ std::vector<pid_t> Spawner::start_ranks(const Inheritance& inheritance) const {
 void Spawner::become_rank(int rank, const Inheritance& inheritance) const {
   ::setenv(kRankVariable, std::to_string(rank).c_str(), 1);
   ::setenv("LANDFALL_NODE", std::to_string(launch_.layout.node_of(rank)).c_str(), 1);
-  place_rank(rank - launch_.first_rank(), launch_.end_rank() - launch_.first_rank());
+  if (binds_) bind_to_share(rank - launch_.first_rank(), launch_.end_rank() - launch_.first_rank());
   if (rank != 0) close_standard_input();
   ::fcntl(inheritance.socket, F_SETFD, 0);
   ::fcntl(inheritance.board, F_SETFD, 0);

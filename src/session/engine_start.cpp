@@ -19,6 +19,9 @@ namespace {
 
 constexpr Duration kJoinLimit = std::chrono::seconds(20);
 
+/// Loopback passes a train whole, and seven datagrams of this size fill one.
+constexpr int kLoopbackMtu = 9372;
+
 std::string engine_path() {
   Dl_info library{};
   dladdr(reinterpret_cast<const void*>(&engine_path), &library);
@@ -63,7 +66,8 @@ EngineStart::EngineStart(const Settings& settings, const Census& census)
                 fmt::format("interface {} has an MTU of {}, too small for datagrams of {}",
                             interface.name, interface.mtu, std::max(settings.mtu, 1280)));
   }
-  announcement_.mtu = settings.mtu != 0 ? settings.mtu : std::min(interface.mtu, 65535);
+  const int best_mtu = is_loopback(interface.address) && settings.offload ? kLoopbackMtu : 65535;
+  announcement_.mtu = settings.mtu != 0 ? settings.mtu : std::min(interface.mtu, best_mtu);
   announcement_.endpoint.address = interface.address;
   announcement_.radix = settings.radix;
   announcement_.silence = settings.silence;
@@ -124,9 +128,12 @@ void EngineStart::configure(EngineConfig& config, int node,
   config.network = settings_.network;
   config.seed = settings_.seed;
   config.offload = settings_.offload;
-  config.loopback = ntohl(announcement_.endpoint.address) >> 24 == IN_LOOPBACKNET;
+  config.loopback = is_loopback(announcement_.endpoint.address);
   config.cpus = census_.engine_cpus;
-  config.spins = census_.machine_ranks <= CPU_COUNT(&config.cpus) && CPU_COUNT(&config.cpus) > 2;
+  config.binds = settings_.bind;
+  const int cores = CPU_COUNT(&config.cpus);
+  config.engine_spins = cores > 2 && census_.machine_nodes * census_.lanes <= cores;
+  config.ranks_spin = config.engine_spins && census_.machine_ranks <= cores;
   config.machine_nodes = census_.machine_nodes;
   config.machine_index = census_.machine_index;
 }

@@ -3,15 +3,23 @@
 #include <fmt/format.h>
 #include <pthread.h>
 
+#include "base/spinner.hpp"
 #include "shm/handover.hpp"
 
 namespace landfall {
 namespace {
 
-constexpr Duration kSpin = std::chrono::microseconds(500);
 constexpr Duration kHookPeriod = std::chrono::milliseconds(4);
 
 std::atomic<unsigned> forks;
+
+/// A long wait does not spin again each time that it times out.
+void spin(const Bell& bell, std::uint32_t rings, Time now, bool is_first) {
+  thread_local Spinner spinner;
+  if (is_first) spinner.expect_work(now);
+  while (bell.rings() == rings && spinner.spin(now)) now = clock_now();
+  if (bell.rings() != rings) spinner.on_work(now);
+}
 
 unsigned count_forks() {
   static const int kRegistered = pthread_atfork(nullptr, nullptr, [] { ++forks; });
@@ -92,12 +100,10 @@ Session::Call::Call(Session& session, const char* operation, std::uint64_t step,
   lock_ = std::unique_lock(session.mutex_);
 }
 
-void Session::Call::sleep(std::uint32_t rings, Time now) {
+void Session::Call::sleep(std::uint32_t rings, Time now, bool is_first) {
   const std::function<void()> hook = session_.waiting_hook_;
   lock_.unlock();
-  if (session_.attachment_.segment->config().spins) {
-    while (bell().rings() == rings && clock_now() - now < kSpin) sched_yield();
-  }
+  if (session_.attachment_.segment->config().ranks_spin) spin(bell(), rings, now, is_first);
   if (bell().rings() == rings) bell().wait(rings, hook ? kHookPeriod : kBeatPeriod);
   try {
     if (hook && bell().rings() == rings) hook();

@@ -46,12 +46,13 @@ class Session {
       std::optional<Silence> waited;
       for (std::uint32_t rings = bell().rings(); !test(done); rings = bell().rings()) {
         const Time now = clock_now();
+        const bool is_first = !waited;
         if (waited) {
           on_slow(waited->look(now));
         } else {
           waited.emplace(now);
         }
-        sleep(rings, now);
+        sleep(rings, now, is_first);
       }
     }
     template <class Done>
@@ -80,7 +81,7 @@ class Session {
 
    private:
     Bell& bell() const { return session_.port_.caller_bell; }
-    void sleep(std::uint32_t rings, Time now);
+    void sleep(std::uint32_t rings, Time now, bool is_first);
 
     Session& session_;
     const char* operation_;

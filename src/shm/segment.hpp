@@ -24,7 +24,10 @@ struct EngineConfig {
   std::uint64_t seed;
   bool offload;
   bool loopback;
-  bool spins;  ///< Whether the machine has cores enough for threads to spin before they sleep.
+  bool binds;
+  // Whether the machine has cores enough for these to spin before they sleep.
+  bool engine_spins;
+  bool ranks_spin;
   cpu_set_t cpus;
   int machine_nodes;  ///< How many engines of the job share those cores,
   int machine_index;  ///< and which of them this is.
