@@ -18,6 +18,9 @@ bool Liveness::on_heartbeat(const Datagram& heartbeat, Time now) {
   const auto from = std::ranges::find(neighbours_, heartbeat.header.node, &Neighbour::node);
   Bytes leaving = heartbeat.payload;
   if (from == neighbours_.end() || leaving.size() > sizeof node_.board.leaving) return false;
+  // A copy that the network delivers late says nothing about its sender now.
+  if (heartbeat.header.number <= from->newest_heartbeat) return true;
+  from->newest_heartbeat = heartbeat.header.number;
   from->silence.heard(now);
   for (auto* known = node_.board.leaving.data(); const auto word = take<std::uint64_t>(leaving);) {
     *known++ |= *word;
@@ -69,8 +72,8 @@ void Liveness::send_heartbeats() {
                                    leaving.begin() + divide_up(node_.job.ranks, 64));
   while (!words.empty() && words.back() == 0) words.pop_back();
   const Bytes payload = egress_.keep(std::as_bytes(std::span(words)));
-  for (const Neighbour& each : neighbours_)
-    egress_.send(each.node, {.kind = Kind::heartbeat}, payload);
+  const Header header{.kind = Kind::heartbeat, .number = ++heartbeats_};
+  for (const Neighbour& each : neighbours_) egress_.send(each.node, header, payload);
 }
 
 Cause Liveness::blame_rank(Code code, int local, std::string_view deed) const {

@@ -24,6 +24,7 @@ class Liveness {
     int node;
     Silence silence;
     Duration silent_for;
+    std::uint64_t newest_heartbeat = 0;
   };
 
   void send_heartbeats();
@@ -36,6 +37,7 @@ class Liveness {
   const Links& links_;
   std::vector<Pulse> ranks_;
   std::vector<Neighbour> neighbours_;
+  std::uint64_t heartbeats_ = 0;
   bool joined_ = false;
 };
 
