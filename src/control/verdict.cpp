@@ -54,10 +54,17 @@ void Verdict::ask(const StepId& id) {
   next_flood_ = std::min(next_flood_, last_flood_ + kShortestFloodGap);
 }
 
+/// A node that was paused or cut off may be back at any moment, and news that it brings late could
+/// reach only some of us. An engine that hears nobody else has nobody to disagree with.
+bool Verdict::listens_to(int node) {
+  const auto is_recent = [&](Duration heard) { return elapsed_ - heard <= settling_time_ / 2; };
+  if (!is_recent(heard_[node]) && is_recent(last_heard_)) return false;
+  heard_[node] = last_heard_ = elapsed_;
+  return true;
+}
+
 void Verdict::receive(const Datagram& alarm) {
-  // A paused node may wake at any moment. News that it brings late could reach only some of us.
-  const bool from_suspect = cause_->code == Code::node_silent && alarm.header.node == cause_->node;
-  if (from_suspect && elapsed_ > settling_time_ / 2) return;
+  if (!listens_to(alarm.header.node)) return;
 
   for (Bytes payload = alarm.payload; const std::optional<Item> item = take<Item>(payload);) {
     if (item == Item::cause) {

@@ -38,6 +38,7 @@ class Verdict {
     Time when;
   };
 
+  bool listens_to(int node);
   void ask(const StepId& id);
   void flood();
 
@@ -50,6 +51,8 @@ class Verdict {
   std::map<StepId, std::optional<Paper>> fates_;
   Silence since_alarm_;
   Duration elapsed_{};
+  std::map<int, Duration> heard_;  ///< What elapsed_ was at each node's last alarm.
+  Duration last_heard_{};
   Time last_flood_;
   Time next_flood_ = kNever;
 };
