@@ -23,7 +23,7 @@ function(plant name)
   add_test(NAME planted.${name}
            COMMAND planted_${name} ${ARG_SUITES} --count 1000 --jobs 1 --stop-after 1)
   set_tests_properties(planted.${name} PROPERTIES
-                       PASS_REGULAR_EXPRESSION "VIOLATION ${ARG_CAUGHT_AS}" LABELS sim TIMEOUT 300)
+                       PASS_REGULAR_EXPRESSION "VIOLATION ${ARG_CAUGHT_AS}" LABELS "sim;no-tsan" TIMEOUT 300)
 endfunction()
 
 plant(no_flush_before_vote CAUGHT_AS "P[135]" SUITES weather EDITS

@@ -15,7 +15,7 @@ function(add_simulation suite shards seeds_per_shard)
     math(EXPR first "(${shard} - 1) * ${seeds_per_shard}")
     add_test(NAME sim.${suite}.${shard}
              COMMAND simulate ${suite} --first ${first} --count ${seeds_per_shard} --jobs 1)
-    set_tests_properties(sim.${suite}.${shard} PROPERTIES LABELS sim TIMEOUT 900)
+    set_tests_properties(sim.${suite}.${shard} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 900)
   endforeach()
 endfunction()
 
@@ -25,6 +25,14 @@ add_simulation(tree 1 24)
 add_simulation(sizes 2 100)
 add_simulation(calm 1 60)
 add_simulation(replay 1 100)
+add_simulation(latecomer 1 1500)
 add_simulation(slow 2 400)
 add_simulation(faults 6 500)
 add_simulation(weather 6 500)
+
+# Seeds that once broke a promise. A change to the protocol shifts their timing, so each cause also
+# has schedules of its own in a suite above.
+add_test(NAME sim.regression.late_heartbeat COMMAND simulate faults --seed 36632)
+add_test(NAME sim.regression.latecomer COMMAND simulate latecomer --seed 527 665 1214 --jobs 1)
+set_tests_properties(sim.regression.late_heartbeat sim.regression.latecomer PROPERTIES
+                     LABELS "sim;no-tsan" TIMEOUT 60)

@@ -19,14 +19,16 @@ bool FailureJudge::is_doomed() const {
                              [](const Strike& each) { return !each.fault.is_harmless(); });
 }
 
-/// The last fault or, for a rank that was paused itself, the end of its pause.
+/// The last fault or, for a rank that was itself stalled by it, the end of the stall.
 Time FailureJudge::deadline_start(int rank) const {
   const std::vector<int>& node_of = stage_.scenario.node_of;
   Time start;
   for (const auto& [fault, time] : strikes_) {
-    const bool paused =
-        (fault.type == Fault::Type::pause_rank && fault.rank == rank) ||
-        (fault.type == Fault::Type::pause_node && node_of[fault.rank] == node_of[rank]);
+    const bool here = node_of[fault.rank] == node_of[rank];
+    // An engine that stays paused for longer is killed by its ranks.
+    const bool paused = (fault.type == Fault::Type::pause_rank && fault.rank == rank) ||
+                        (fault.type == Fault::Type::pause_node && here) ||
+                        (fault.type == Fault::Type::pause_engine && here && fault.length < 3200ms);
     start = std::max(start, paused ? time + fault.length : time);
     // A broken link is a fault only once a call needs it.
     if (fault.is_partial()) start = std::max(start, last_progress_before_errors_);
@@ -34,13 +36,15 @@ Time FailureJudge::deadline_start(int rank) const {
   return start;
 }
 
-void FailureJudge::on_return(int rank, Time began) {
+void FailureJudge::on_return(int rank, Instruction::Type type, Time began) {
   const Time now = stage_.now();
   const bool must_have_ended = has_errors_ || std::ranges::any_of(strikes_, [](const Strike& each) {
                                  return !each.fault.is_partial() && each.fault.length >= 4s;
                                });
-  if (must_have_ended && now - began > 1s) {
-    const Duration waited = now - deadline_start(rank);
+  if (must_have_ended && type != Instruction::Type::think && now - began > 1s) {
+    // Leaving is committed by then, and only waits for its last acknowledgments.
+    const bool shuts_down = type == Instruction::Type::await_end;
+    const Duration waited = now - std::max(deadline_start(rank), shuts_down ? began : Time{});
     slowest_error_ = std::max(slowest_error_, waited);
     if (waited > kErrorDeadline) {
       throw Violation("P4: rank {} still waited {:.2f} s after the fault", rank, waited / 1.0s);
@@ -64,17 +68,22 @@ void FailureJudge::check_blame(int rank, const Cause& cause) const {
   const bool explained = std::ranges::any_of(strikes_, [&](const Strike& strike) {
     const Fault& fault = strike.fault;
     const int node = node_of[fault.rank];
-    // Whoever is cut off or wakes too late sees the others go silent, and a link has two ends.
+
     const bool silent = cause.code == Code::node_silent || cause.code == Code::startup;
-    if (fault.is_cut()) return silent && cause.node >= 0;
+
     if (fault.hits_only_rank()) {
       const Code code = fault.type == Fault::Type::crash_rank   ? Code::rank_died
                         : fault.type == Fault::Type::abort_rank ? Code::rank_aborted
                                                                 : Code::rank_silent;
       return cause.code == code && cause.rank == fault.rank;
     }
-    if (node_of[rank] == node) return silent || cause.code == Code::engine_lost;
-    return silent && cause.node == node;
+    // To a node that is cut off or wakes late it is the others that are silent. If a cut heals
+    // just as it says so, they hear it.
+    if (node_of[rank] == node)
+      return silent || (!fault.is_cut() && cause.code == Code::engine_lost);
+    const bool may_mislead = fault.is_cut() && (fault.length < 4s || stage_.scenario.nodes == 2);
+    return silent &&
+           (cause.node == node || may_mislead || (fault.is_partial() && cause.node == fault.other));
   });
   if (explained) return;
   throw Violation("P4: rank {} was given the wrong cause: {}", rank, cause.message.data());

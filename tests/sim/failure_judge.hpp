@@ -15,7 +15,7 @@ class FailureJudge {
 
   void on_fault(const Fault& fault);
   /// A rank has come to the end of an instruction that it began at `began`.
-  void on_return(int rank, Time began);
+  void on_return(int rank, Instruction::Type type, Time began);
   void on_error(int rank, const Cause& cause);
   /// Throws if some rank has waited for longer than anything explains.
   void check_progress() const;

@@ -24,6 +24,8 @@ std::optional<Packet> Socket::read(Time now) {
     if (queued_bytes_ < capacity_) {
       queued_bytes_ += charge_for(travelling_.back().packet);
       queue_.push(std::move(travelling_.back().packet));
+    } else {
+      ++overflows_;
     }
     travelling_.pop_back();
   }
@@ -75,6 +77,14 @@ void Network::damage(Packet& packet) {
   if (dice.chance(0.2)) return packet.resize(dice.below(packet.size()));
   const std::size_t at = dice.below(dice.chance(0.5) ? sizeof(Header) : packet.size());
   packet[at] ^= static_cast<std::byte>(dice.between(1, 255));
+}
+
+std::uint64_t Network::overflows() const {
+  std::uint64_t total = 0;
+  for (const auto& of_node : sockets_) {
+    for (const Socket* socket : of_node) total += socket != nullptr ? socket->overflows() : 0;
+  }
+  return total;
 }
 
 void Network::cut(const Fault& fault) { cuts_.push_back({fault, stage_.now() + fault.length}); }

@@ -20,6 +20,7 @@ class Socket {
   std::optional<Packet> read(Time now);
   /// When read() next has something.
   Time readable_at() const;
+  std::uint64_t overflows() const { return overflows_; }
 
  private:
   struct Travelling {
@@ -38,6 +39,7 @@ class Socket {
   std::uint64_t serial_ = 0;
   Queue<Packet> queue_;
   std::uint64_t queued_bytes_ = 0;
+  std::uint64_t overflows_ = 0;
 };
 
 /// Carries datagrams through the scenario's weather and cuts.
@@ -48,6 +50,9 @@ class Network {
   void bind(int node, int thread, Socket& socket) { sockets_[node][thread] = &socket; }
   void send(int from, int thread, const Outgoing& datagram);
   void cut(const Fault& fault);
+
+  /// How many datagrams have found their socket full.
+  std::uint64_t overflows() const;
 
   /// The most votes and decisions that were sent to any one node, resends included.
   std::uint64_t most_tree_messages() const { return std::ranges::max(tree_messages_); }

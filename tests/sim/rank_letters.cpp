@@ -2,7 +2,28 @@
 
 namespace landfall::sim {
 
+namespace {
+
 using Type = Instruction::Type;
+
+std::uint64_t result_of(const Request& request, std::uint64_t word) {
+  switch (request.operation) {
+    case Atomic::add:
+      return word + request.operand;
+    case Atomic::bit_and:
+      return word & request.operand;
+    case Atomic::bit_or:
+      return word | request.operand;
+    case Atomic::bit_xor:
+      return word ^ request.operand;
+    case Atomic::compare_swap:
+      return word == request.expected ? request.operand : word;
+    default:
+      return request.operand;
+  }
+}
+
+}  // namespace
 
 bool Rank::attempt_letter(const Instruction& instruction) {
   const int index = instruction.subject;
@@ -90,7 +111,9 @@ bool Rank::run_atomics(int letter, std::uint64_t count) {
   const std::uint64_t mask = UINT64_MAX >> (64 - 8 * width);
   const std::uint64_t before = words_[letter];
   const Request change{dice.next() & mask, before + dice.below(2), width,
-                       dice.one_of({Atomic::add, Atomic::swap, Atomic::compare_swap}), 1};
+                       dice.one_of({Atomic::add, Atomic::swap, Atomic::bit_and, Atomic::bit_or,
+                                    Atomic::bit_xor, Atomic::compare_swap}),
+                       1};
   const std::array<std::pair<std::uint64_t, Request>, 2> requests = {
       {{script_.counter(), {1, 0, 8, Atomic::add, 1}}, {written.offset + 8, change}}};
 
@@ -109,11 +132,7 @@ bool Rank::run_atomics(int letter, std::uint64_t count) {
   }
   if (old != before)
     throw Violation("P3: an atomic on letter {} found {}, not {}", letter, old, before);
-  if (change.operation == Atomic::add) {
-    words_[letter] = (before + change.operand) & mask;
-  } else if (change.operation == Atomic::swap || change.expected == before) {
-    words_[letter] = change.operand;
-  }
+  words_[letter] = result_of(change, before) & mask;
   judges_.letters.check(letter, count, "an atomic behind a fence");
   return true;
 }

@@ -41,11 +41,13 @@ class Writer {
   void write_round(int round) {
     switch (scenario_.work) {
       case Scenario::Work::one_of_each_phase:
-        return block_on(round == 0 ? full_alltoall() : vote(0, Operation::allreduce));
+        if (round == 2) return run_plans();
+        return block_on(round == 0 ? full_exchange(Pattern::alltoall)
+                                   : vote(0, Operation::allreduce));
       case Scenario::Work::world_steps:
         return block_on(exchange(0, Pattern::broadcast));
       case Scenario::Work::long_haul:
-        return block_on(full_alltoall());
+        return block_on(full_exchange(Pattern::broadcast));
       case Scenario::Work::mixed:
         break;
     }
@@ -109,10 +111,12 @@ class Writer {
     return exchange(team, too_many || dice_.chance(0.2) ? Pattern::alltoallv : pattern);
   }
 
-  Call full_alltoall() {
-    Call call = exchange(0, Pattern::alltoall);
+  /// From rank 0 if it has a root, and as large as the areas allow.
+  Call full_exchange(Pattern pattern) {
+    Call call = exchange(0, pattern);
     call.unit = 1;
-    call.arguments.bytes = script_.area_bytes / ranks_ - 16;
+    call.arguments.root = 0;
+    call.arguments.bytes = script_.area_bytes / (pattern == Pattern::broadcast ? 1 : ranks_) - 16;
     return call;
   }
 

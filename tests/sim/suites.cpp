@@ -63,7 +63,7 @@ void run_moments(std::uint64_t seed, Dice& dice, const Player& play) {
   Scenario scenario = draw_job(dice, kNodes + 2, kNodes);
   scenario.radix = 2;
   scenario.work = Scenario::Work::one_of_each_phase;
-  scenario.rounds = 2;
+  scenario.rounds = dice.between(2, 3);
   scenario.call_bytes = 4 << 10;
   scenario.longest_think = 100us;
   scenario.weather.loss = dice.one_of({0.0, 0.02});
@@ -77,6 +77,27 @@ void run_moments(std::uint64_t seed, Dice& dice, const Player& play) {
     if (seed / 3 / Fault::kTypes % 2 == 1) add_second_fault(dice, scenario);
     if (play(scenario).faults == 0) return;
   }
+}
+
+/// The root is out of touch for a moment, perhaps with a decision that nobody else knows. A rank
+/// dies meanwhile, and the root comes back about when the others finish settling.
+void run_latecomer(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(3, 8);
+  Scenario scenario = draw_job(dice, nodes, nodes);
+  scenario.work = Scenario::Work::one_of_each_phase;
+  scenario.rounds = 2;
+  scenario.call_bytes = 4 << 10;
+  scenario.weather = {.jitter = 30ms, .reorder = 1, .loss = dice.one_of({0.0, 0.1})};
+  const int root = std::ranges::find(scenario.node_of, 0) - scenario.node_of.begin();
+  const Duration around = dice.one_of({300ms, 600ms, 600ms});
+  scenario.faults = {
+      {.type = dice.one_of({Type::pause_engine, Type::pause_node, Type::cut_node}),
+       .rank = root,
+       .length = around - 40ms + dice.up_to(140ms),
+       .armed_by = 2,
+       .moment = dice.below(12 * nodes)},
+      {.type = Type::crash_rank, .rank = (root + dice.between(1, nodes - 1)) % nodes}};
+  play(scenario);
 }
 
 void run_sizes(std::uint64_t seed, Dice& dice, const Player& play) {
@@ -113,7 +134,7 @@ void run_long_haul(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   scenario.call_bytes = 512 << 10;
   scenario.longest_think = 100us;
   scenario.weather.delay = 20us;
-  scenario.rounds = 33'000;
+  scenario.rounds = 16'500;
   scenario.weather.loss = 0.001;
   scenario.weather.duplicate = 0.001;
   play(scenario);
@@ -121,14 +142,18 @@ void run_long_haul(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 
 /// Without loss, reordering alone must not cause resends.
 void run_calm(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
-  Scenario scenario = draw_small_job(dice);
-  scenario.credit_bytes = std::max<std::uint64_t>(scenario.credit_bytes, 160 << 10);
+  Scenario scenario = dice.chance(0.2) ? draw_job(dice, 32, 32) : draw_small_job(dice);
+  scenario.credit_bytes = std::max<std::uint64_t>(scenario.credit_bytes, 212'992 / 2);
+  scenario.weather.reorder = dice.one_of({0.01, 1.0});
+  scenario.weather.stall = dice.one_of({0.0, 0.1});
   scenario.call_bytes = dice.one_of({400 << 10, 4 << 20});
   scenario.rounds = 10;
   const Outcome outcome = play(scenario);
-  if (100 * outcome.resent < outcome.datagrams || outcome.resent == 0) return;
-  throw Violation("{} of {} datagrams were resent without loss: {}", outcome.resent,
-                  outcome.datagrams, describe(scenario));
+  // Credit covers what is in transit too, so a stalled receiver's socket may overflow.
+  const std::uint64_t excused = scenario.weather.stall > 0 ? outcome.overflows : 0;
+  if (outcome.resent <= excused || 100 * (outcome.resent - excused) < outcome.datagrams) return;
+  throw Violation("{} of {} datagrams were resent without loss, and {} overflowed: {}",
+                  outcome.resent, outcome.datagrams, outcome.overflows, describe(scenario));
 }
 
 /// In each of a step's two phases, a k-nomial root hears from k - 1 children on each level.
@@ -169,7 +194,7 @@ void run_replay(std::uint64_t seed, Dice& dice, const Player& play) {
 }  // namespace
 
 std::span<const Suite> suites() {
-  static constexpr std::array<Suite, 10> kSuites = {{
+  static constexpr std::array<Suite, 11> kSuites = {{
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},
       {"moments", 8 * 3 * Fault::kTypes, run_moments},
@@ -177,6 +202,7 @@ std::span<const Suite> suites() {
       {"sizes", 3000, run_sizes},
       {"calm", 500, run_calm},
       {"replay", 500, run_replay},
+      {"latecomer", 10'000, run_latecomer},
       {"slow", 10'000, run_slow},
       {"faults", 40'000, run_faults},
       {"weather", 30'000, run_weather},

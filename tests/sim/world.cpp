@@ -67,6 +67,7 @@ class World {
         outcome.resent += thread.counts.resent.get();
       }
     }
+    outcome.overflows = network_.overflows();
     outcome.most_tree_messages = network_.most_tree_messages();
     outcome.faults = judges_.failures.faults();
     outcome.failed = judges_.failures.has_errors();

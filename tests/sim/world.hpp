@@ -12,6 +12,7 @@ struct Outcome {
   std::uint64_t steps = 0;  ///< Those that succeeded.
   std::uint64_t datagrams = 0;
   std::uint64_t resent = 0;
+  std::uint64_t overflows = 0;  ///< Datagrams that found their socket full.
   std::uint64_t most_tree_messages = 0;
   int faults = 0;  ///< Those that struck before the job was over.
   bool failed = false;
