@@ -17,6 +17,8 @@ MORE_NODES = [(4, 4), (8, 4), (16, 4), (32, 4), (64, 4), (128, 4), (256, 4)]
 EXPERIMENTS = {
     "fence": (LAYOUTS, "jitter", ["unfenced", "target-fence", "put-signal", "global-fence",
                                   "global-fence --batch 16"]),
+    "fence-congested": (LAYOUTS, "congested", ["unfenced", "target-fence",
+                                               "global-fence --batch 16"]),
     "counter": (MORE_NODES, "jitter", ["counter-barrier", "tree-barrier"]),
     "early": (LAYOUTS, "congested", ["leave-early", "alltoall"]),
 }
@@ -29,7 +31,7 @@ def runs(arguments: argparse.Namespace) -> Iterator[Run]:
         layouts, network, variants = EXPERIMENTS[experiment]
         for (nodes, per_node), variant in itertools.product(arguments.layouts or layouts, variants):
             ranks = nodes * per_node
-            steps = 100 if experiment == "counter" else max(2, min(30, 2**19 // ranks**2))
+            steps = 100 if experiment == "counter" else max(2, min(20, 2**19 // ranks**2))
             launch = (f"run --nodes {nodes} --ranks-per-node {per_node} --network {network}"
                       f" --seed {repeat + 1} --heap {16 * ranks + 1024}KiB --")
             yield Run({"experiment": experiment, "variant": variant, "nodes": nodes,

@@ -32,10 +32,14 @@ class Panel:
     only: str = ""
 
 
+def bandwidth(row: Row) -> float:
+    return int(row["bytes_per_step"]) / float(row["p50_ms"]) / 1e6
+
+
 PANELS = [
-    Panel("fence", "Fences: GB/s delivered", "ranks",
-          lambda row: int(row["bytes_per_step"]) / float(row["p50_ms"]) / 1e6),
-    Panel("early", "Leaving early: wrong blocks a step", "ranks",
+    Panel("fence", "Fences: GB/s", "ranks", bandwidth),
+    Panel("fence-congested", "Fences, congested: GB/s", "ranks", bandwidth),
+    Panel("early", "Leaving early, congested: wrong blocks a step", "ranks",
           lambda row: int(row["wrong_on_return"]) / int(row["steps"])),
     Panel("counter", "Barrier: ms", "nodes", lambda row: float(row["p50_ms"]), "log"),
     Panel("counter", "Barrier: datagrams from the busiest node", "nodes",
@@ -57,7 +61,7 @@ def series_by_variant(panel: Panel, rows: list[Row]) -> dict[str, Series]:
 
 
 def draw(figure: Figure, place: int, panel: Panel, variants: dict[str, Series]) -> None:
-    axes = figure.add_subplot(2, 2, place, title=panel.title, xlabel=panel.across,
+    axes = figure.add_subplot(2, 3, place, title=panel.title, xlabel=panel.across,
                               xscale="log", yscale=panel.scale)
     for variant, series in variants.items():
         sizes = sorted(series)
@@ -66,6 +70,8 @@ def draw(figure: Figure, place: int, panel: Panel, variants: dict[str, Series]) 
         axes.fill_between(sizes, [min(series[size]) for size in sizes],
                           [max(series[size]) for size in sizes], color=COLOURS[variant], alpha=0.15)
         axes.set_xticks(sizes, sizes)
+    if panel.scale == "linear":
+        axes.set_ylim(bottom=-0.03 * axes.get_ylim()[1])
     axes.xaxis.set_minor_locator(ticker.NullLocator())
     axes.yaxis.set_major_formatter("{x:,g}")
     axes.grid(alpha=0.3)
@@ -95,12 +101,11 @@ def main() -> None:
     rows = campaign.read(arguments.csv)
     good = [row for row in rows if row["status"] == "ok"]
     print(f"{len(rows)} runs, of which {len(rows) - len(good)} failed and are left out")
-    figure = Figure(figsize=(11, 8), layout="constrained")
+    figure = Figure(figsize=(14, 8), layout="constrained")
     for place, panel in enumerate(PANELS, 1):
         variants = series_by_variant(panel, good)
         print_table(panel, variants)
-        if not panel.only:
-            draw(figure, place, panel, variants)
+        draw(figure, place, panel, variants)
     figure.savefig(arguments.picture, dpi=90)
 
 
