@@ -71,11 +71,12 @@ def draw(figure: Figure, place: int, panel: Panel, variants: dict[str, Series]) 
                           [max(series[size]) for size in sizes], color=COLOURS[variant], alpha=0.15)
         axes.set_xticks(sizes, sizes)
     if panel.scale == "linear":
-        axes.set_ylim(bottom=-0.03 * axes.get_ylim()[1])
+        top = axes.get_ylim()[1]
+        axes.set_ylim(-0.03 * top, 1.25 * top)  # Room for the legend.
     axes.xaxis.set_minor_locator(ticker.NullLocator())
     axes.yaxis.set_major_formatter("{x:,g}")
     axes.grid(alpha=0.3)
-    axes.legend()
+    axes.legend(loc="upper left", ncols=2, fontsize="small")
 
 
 def describe(values: list[float]) -> str:
