@@ -18,6 +18,7 @@
 
 // NOLINTBEGIN(bugprone-macro-parentheses): `name` is being declared.
 /// Gives our PMPI_ function its MPI_ name too.
+// NOLINTBEGIN(bugprone-macro-parentheses): the argument is a name that is being declared.
 #define LANDFALL_ALSO_AS(name) \
   extern "C" LANDFALL_API decltype(P##name) name __attribute__((alias("P" #name)))
 // NOLINTEND(bugprone-macro-parentheses)
