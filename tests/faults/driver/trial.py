@@ -71,7 +71,8 @@ class Trial:
         self.job = Job(self.setup, self.programs, self.folder / "job")
         self.job.start()
         if not self.job.await_load(START_SECONDS):
-            raise RuntimeError("the job did not start")
+            output = (self.job.folder / "output.txt").read_text().splitlines()
+            raise RuntimeError(" ".join(["the job did not start:", *output[-1:]]))
         time.sleep(self.random.uniform(0.1, 0.7) * (1 + self.setup.ranks / 200))
 
     def hit(self, kind: str, node: int) -> Fault:
