@@ -1,0 +1,51 @@
+# Judging real runs
+
+The simulator cannot show what signals, sockets and shared memory do to the promises. The question
+was what to record in real jobs, so that a program which knows nothing of the library can judge them.
+
+## What is logged
+
+| Option | Size | Verdict |
+|---|---|---|
+| Every block's hash, compared by the checker | 16 MiB for one all-to-all of 1,024 ranks | Too large to collect from many machines. |
+| A line of JSON for each call | Roughly 150 bytes a call, an estimate | Too large for jobs that make thousands of calls a second. |
+| Ranks compare the bytes; 40 bytes a call, and JSON for rare events | Bounded by a ring | Chosen. |
+
+Contents are a function of step, source, target and position, so a rank knows every byte that it
+should have. What takes several ranks to see (who entered when, who failed which step, whether
+reductions and tickets agree) is left to the checker.
+
+## Does it catch anything?
+
+Eight bugs were planted in a scratch copy of the library, one at a time.
+
+| Bug | Scenario | Runs that caught it | As |
+|---|---|---|---|
+| Vote without waiting for the transfer | `kill_rank` | 1 of 1 (`load_hostile` hung) | P1 |
+| A fence does nothing | `load_hostile` | 1 of 1 | P3 |
+| A signal passes its puts | `load_hostile` | 1 of 1 | P3 |
+| A flush does nothing | `load_hostile` | 1 of 1 | P3 |
+| Duplicates are written again | `load_hostile` | 1 of 1 | P3 |
+| A paused engine is not killed | `wake_engine_while_settling` | 1 of 3 | P4 |
+| Success after 1.5 s of waiting | `pause_rank_2s` | 3 of 7 | P1, P3, P5 |
+| No shared verdict | `kill_engine` at the root | 1 of 15 | P6 |
+| The same | `kill_in_release` | 4 of 6 | P6 |
+
+The guess that random kills would often fall inside a release was wrong: that window is a small
+part of each step. `kill_in_release` widens it by making the root's messages straggle.
+
+## What the first 430 runs found
+
+No wrong byte and no split verdict beyond P6's exception. Two bugs in the launcher:
+
+- It exited with 0 when its only rank exited with 0 but without leaving.
+- It waited for ever when its only rank was stopped and the rendezvous host had died.
+
+And three places where the checker asked for too much:
+
+- A node that hears nobody names itself as cut off. That is a true account.
+- A large `allreduce` is several steps, so across a cut one call can fail with two step numbers.
+- If an engine is paused 2.95 s after another fault, just before the alarm reaches it, its ranks
+  fail 6.0 s after the first fault. They must give their engine the silence limit, since a short
+  pause is no failure. P4 now states that limit, and the checker counts those ranks' 5 s from the
+  second fault. All other ranks still count from the first.
