@@ -30,7 +30,7 @@ class Engine {
     uplink_.seed = config_.seed;
   }
 
-  void run() {
+  bool run() {
     try {
       prepare();
     } catch (const Error& error) {
@@ -49,6 +49,7 @@ class Engine {
     });
     guests_.welcome(segment_file_, config_.job, doorbells_);
     run_control(node);
+    return node.board.ending.load() == Board::Ending::left;
   }
 
  private:
@@ -102,6 +103,6 @@ class Engine {
 
 }  // namespace
 
-void run_engine() { Engine().run(); }
+bool run_engine() { return Engine().run(); }
 
 }  // namespace landfall

@@ -3,6 +3,7 @@
 namespace landfall {
 
 /// Serves one node, from the descriptors that EngineFd lists, until the job has ended.
-void run_engine();
+/// False if it failed.
+bool run_engine();
 
 }  // namespace landfall

@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "base/engine_exit.hpp"
 #include "base/fd.hpp"
 #include "engine/engine.hpp"
 
@@ -25,8 +26,7 @@ int main(int argc, char** argv) {
   try {
     // As the rank's child it would confuse a program that waits for its own.
     if (landfall::checked(fork(), "start the engine") != 0) _exit(0);
-    landfall::run_engine();
-    return 0;
+    return landfall::run_engine() ? 0 : landfall::kEngineSawFailure;
   } catch (const std::exception& error) {
     fmt::print(stderr, "landfall: engine: {}\n", error.what());
     return 1;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/engine_exit.hpp"
 #include "launcher/process_table.hpp"
 #include "launcher/waiting.hpp"
 #include "settings/units.hpp"
@@ -132,7 +133,12 @@ bool Supervisor::reap(Time now) {
     const pid_t pid = ::waitpid(-1, &status, WNOHANG);
     if (pid <= 0) return pid == 0;
     const auto ended = running_.extract(pid);
-    if (ended.empty()) continue;
+    if (ended.empty()) {
+      if (WIFEXITED(status) && WEXITSTATUS(status) == kEngineSawFailure) {
+        begin_ending(now, settings_.silence + settings_.grace);
+      }
+      continue;
+    }
     // What the rank reported before it exited is the earlier cause.
     gather_.advance(now);
     const Rank& rank = ended.mapped();

@@ -1,0 +1,9 @@
+#pragma once
+
+namespace landfall {
+
+/// How an engine exits after a failed job. If all of a node's ranks are stopped, nobody else can
+/// tell the launcher.
+inline constexpr int kEngineSawFailure = 113;
+
+}  // namespace landfall
