@@ -32,7 +32,8 @@ struct Identity {
 struct Machine {
   int ranks = 0;
   std::vector<int> nodes;
-  cpu_set_t cpus = {};
+  cpu_set_t cpus = {};  ///< Of all its ranks together.
+  int fewest_cpus = CPU_SETSIZE;
 };
 
 std::uint64_t fingerprint(const std::string& text) {
@@ -83,6 +84,7 @@ Identity read_identity(const std::string& answer, std::map<std::uint64_t, Machin
   std::memcpy(&cpus, bytes.data(), bytes.size());
   Machine& machine = machines[identity->machine];
   CPU_OR(&machine.cpus, &machine.cpus, &cpus);
+  machine.fewest_cpus = std::min(machine.fewest_cpus, CPU_COUNT(&cpus));
   ++machine.ranks;
   return *identity;
 }
@@ -93,12 +95,14 @@ void check_limit(std::size_t count, int limit, const char* what) {
               fmt::format("the job has {} {}, and the limit is {}", count, what, limit));
 }
 
-/// The engine never takes one rank's binding. If the ranks fill their cores it shares those with
-/// them; otherwise it may use any.
+/// Ranks that a launcher has bound to cores of their own leave the engine any core. Ranks that
+/// share cores were confined to them, and so is the engine.
 cpu_set_t engine_cpus(const Settings& settings, const Machine& machine) {
   if (!settings.engine_cpus.empty()) return usable_cpus(settings);
   cpu_set_t cpus = machine.cpus;
-  if (machine.ranks != CPU_COUNT(&cpus) && machine.ranks * 2 != CPU_COUNT(&cpus)) return cpus;
+  const int cores = CPU_COUNT(&cpus);
+  const bool bound_apart = machine.fewest_cpus < cores || cores == 1;
+  if (!bound_apart || machine.ranks > cores) return cpus;
   for (int cpu = 0; cpu < sysconf(_SC_NPROCESSORS_CONF); ++cpu) CPU_SET(cpu, &cpus);
   return cpus;
 }
