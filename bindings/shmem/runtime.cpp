@@ -33,7 +33,7 @@ std::optional<int> global_exit_status(const Error& error) {
   return static_cast<int>(std::strtol(text + kGlobalExit.size(), nullptr, 10));
 }
 
-/// The usual launcher, which is not told that shmem_global_exit(0) is an abort underneath.
+/// The usual launcher, to which shmem_global_exit(0) is a good end although it aborts the job.
 class Launcher final : public Bootstrap {
  public:
   int rank() const override { return actual_->rank(); }
@@ -41,8 +41,11 @@ class Launcher final : public Bootstrap {
   std::vector<std::string> allgather(std::string_view mine) override {
     return actual_->allgather(mine);
   }
+  void joined() noexcept override { actual_->joined(); }
+  void left() noexcept override { actual_->left(); }
   void report(const Error& error) noexcept override {
-    if (global_exit_status(error) != 0) actual_->report(error);
+    if (global_exit_status(error) == 0) return left();
+    actual_->report(error);
   }
 
  private:
@@ -80,7 +83,12 @@ int announce(const char* call, const std::exception& cause) {
 /// For when exit handlers are running already, or would pull memory from under the program.
 [[noreturn]] void exit_without_handlers(int status) {
   fcloseall();  // Unlike fflush, it does not wait for a thread that is reading stdin.
-  _exit(status);
+  std::quick_exit(status);
+}
+
+/// mpirun kills all PEs once one has failed, so shmem_global_exit gives their watchers time.
+void await_flushes(int status) {
+  if (status != 0) std::this_thread::sleep_for(3 * kWatchPeriod);
 }
 
 /// Ends a PE that computes, or polls memory, while the job fails.
@@ -162,6 +170,9 @@ Job& job() {
 void stop(const char* call, const std::exception& cause) noexcept {
   const bool first = !ending.exchange(true);
   const int status = announce(call, cause);
+  if (const auto* error = dynamic_cast<const Error*>(&cause)) {
+    await_flushes(global_exit_status(*error).value_or(0));
+  }
   if (first) std::exit(status);
   exit_without_handlers(status);
 }
@@ -195,5 +206,6 @@ void shmem_global_exit(int status) {
   const bool member = is_member();
   if (ending.exchange(true)) exit_without_handlers(status);
   if (member) runtime->job.abort(fmt::format("{}{}", kGlobalExit, status));
+  if (member) await_flushes(status);
   std::exit(status);
 }

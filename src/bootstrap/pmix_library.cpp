@@ -26,7 +26,9 @@ class Client {
   Client() = default;
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
-  ~Client() {
+  ~Client() { end(); }
+
+  void end() {
     if (::getpid() == owner_) disconnect();
   }
 
@@ -68,6 +70,8 @@ class Client {
 
 Client& client() {
   static Client instance;
+  // mpirun fails a job whose process ends while it is connected.
+  [[maybe_unused]] static const int kHandler = std::at_quick_exit([] { instance.end(); });
   return instance;
 }
 

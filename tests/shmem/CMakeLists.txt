@@ -10,7 +10,9 @@ set(run ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --ranks-per-node 3,2,1 --
 function(shmem_test name status pattern)
   add_test(NAME shmem.${name}
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/expect ${status} "${pattern}" ${ARGN})
-  set_tests_properties(shmem.${name} PROPERTIES TIMEOUT 120 PROCESSORS 2)
+  # The Job lives until the process is gone, so its finished thread is never joined.
+  set_tests_properties(shmem.${name} PROPERTIES TIMEOUT 120 PROCESSORS 2
+    ENVIRONMENT_MODIFICATION "TSAN_OPTIONS=string_append: report_thread_leaks=0")
 endfunction()
 
 function(shmem_case name status pattern)
