@@ -42,7 +42,7 @@ three alternating rounds, before any tuning of the engine.
 | Preloaded, buffers from `malloc` | 69.6, 69.2, 60.5 | 1.57 |
 
 The target is 1.8. Ordinary memory misses it. It differs only in two copies of 2 MiB a rank, and eight
-ranks share each core here.
+ranks share each core here. One round on Open MPI 5.0 over UCX took 85.9 ms alone and 42.8 ms preloaded.
 
 ## Wrong guesses
 
