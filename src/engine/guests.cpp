@@ -8,6 +8,11 @@
 #include "control/names.hpp"
 #include "shm/handover.hpp"
 
+#ifdef __SANITIZE_THREAD__
+extern "C" void AnnotateBenignRaceSized(const char* file, int line, const volatile void* address,
+                                        std::size_t bytes, const char* reason);
+#endif
+
 namespace landfall {
 
 void Guests::admit(const Fd& listener, const Segment& segment) {
@@ -29,6 +34,11 @@ void Guests::admit(const Fd& listener, const Segment& segment) {
         guests_[local].connection)
       continue;
     guests_[local] = {std::move(connection), std::move(parcel.fds[1]), Mapping(parcel.fds[0])};
+#ifdef __SANITIZE_THREAD__
+    const Bytes heap = guests_[local].memory.bytes();
+    AnnotateBenignRaceSized(__FILE__, __LINE__, heap.data(), heap.size(),
+                            "the rank orders the lanes' accesses, from another process");
+#endif
     ranks_[local].memory = guests_[local].memory.bytes();
     ++arrived;
   }
