@@ -59,8 +59,7 @@ void FailureJudge::on_error(int rank, const Cause& cause) {
   if (!is_doomed()) throw Violation("P7: rank {} failed: {}", rank, cause.message.data());
   has_errors_ = true;
   check_blame(rank, cause);
-  const Bytes heap = heap_of(rank);
-  if (frozen_[rank].empty()) frozen_[rank].assign(heap.begin(), heap.end());
+  frozen_.emplace(rank, hash_heap(rank));
 }
 
 void FailureJudge::check_blame(int rank, const Cause& cause) const {
@@ -99,8 +98,8 @@ void FailureJudge::report_hang() const {
 }
 
 void FailureJudge::on_end() const {
-  for (int rank = 0; rank < std::ssize(frozen_); ++rank) {
-    if (heaps_.holds(rank, script_.first_area, frozen_[rank])) continue;
+  for (const auto& [rank, hash] : frozen_) {
+    if (hash_heap(rank) == hash) continue;
     throw Violation("P4: something landed at rank {} after its error", rank);
   }
 }
@@ -119,8 +118,9 @@ std::vector<bool> FailureJudge::in_touch() const {
   return bound;
 }
 
-Bytes FailureJudge::heap_of(int rank) const {
-  return heaps_.whole(rank).first(script_.heap_bytes).subspan(script_.first_area);
+std::size_t FailureJudge::hash_heap(int rank) const {
+  const Bytes heap = heaps_.whole(rank).first(script_.heap_bytes).subspan(script_.first_area);
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(heap.data()), heap.size()});
 }
 
 }  // namespace landfall::sim

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "heaps.hpp"
 #include "script.hpp"
 #include "shm/board.hpp"
@@ -11,7 +13,7 @@ namespace landfall::sim {
 class FailureJudge {
  public:
   FailureJudge(const Stage& stage, const Script& script, const Heaps& heaps)
-      : stage_(stage), script_(script), heaps_(heaps), frozen_(script.programs.size()) {}
+      : stage_(stage), script_(script), heaps_(heaps) {}
 
   void on_fault(const Fault& fault);
   /// A rank has come to the end of an instruction that it began at `began`.
@@ -39,13 +41,13 @@ class FailureJudge {
   bool is_doomed() const;
   Time deadline_start(int rank) const;
   void check_blame(int rank, const Cause& cause) const;
-  Bytes heap_of(int rank) const;
+  std::size_t hash_heap(int rank) const;
 
   const Stage& stage_;
   const Script& script_;
   const Heaps& heaps_;
   std::vector<Strike> strikes_;
-  std::vector<std::vector<std::byte>> frozen_;  ///< Each rank's heap at its first error.
+  std::map<int, std::size_t> frozen_;  ///< The hash of each rank's heap at its first error.
   Time last_progress_;
   Time last_progress_before_errors_;
   bool has_errors_ = false;

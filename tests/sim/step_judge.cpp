@@ -29,7 +29,11 @@ T combined(Reduction reduction, const std::vector<Bytes>& shares, std::size_t in
 }  // namespace
 
 StepJudge::StepJudge(const Script& script, const Heaps& heaps, LetterJudge& letters)
-    : script_(script), heaps_(heaps), letters_(letters), areas_(script.programs.size()) {
+    : script_(script),
+      heaps_(heaps),
+      letters_(letters),
+      areas_(script.programs.size()),
+      shadows_(areas_.size() * Script::kAreas * script.area_bytes) {
   for (const Call& call : script.calls) {
     records_.emplace_back().members.resize(script.teams[call.team].size());
   }
@@ -42,7 +46,7 @@ const Part& StepJudge::on_open(int call, int member) {
   mine.earlier_puts = letters_.puts_of(rank);
   if (script_.calls[call].moves_blocks()) {
     const int area = script_.calls[call].receive_area;
-    shadow(rank, area, script_.area(area));
+    areas_[rank][area].used = true;
     check_areas(rank, "P2");
     areas_[rank][area].open = true;
   }
@@ -80,7 +84,7 @@ void StepJudge::on_result(int call, int member, Result result, Bytes values) {
       throw Violation("P1: {} gave rank {} other bits than the first rank", name(call), rank);
     }
     for (const Block& block : mine.part.receive.blocks) {
-      std::ranges::copy(block.contents, shadow(rank, called.receive_area, block.offset));
+      std::ranges::copy(block.contents, shadow(rank, block.offset));
     }
   }
   if (!called.moves_blocks()) return;
@@ -110,7 +114,9 @@ void StepJudge::on_read(int call, int member) {
 void StepJudge::check_areas(int rank, const char* promise) const {
   for (int index = 0; index < Script::kAreas; ++index) {
     const Area& area = areas_[rank][index];
-    if (area.open || heaps_.holds(rank, script_.area(index), area.shadow)) continue;
+    const std::uint64_t offset = script_.area(index);
+    if (area.open || !area.used) continue;
+    if (heaps_.holds(rank, offset, {shadow(rank, offset), script_.area_bytes})) continue;
     throw Violation("{}: area {} of rank {} has changed where nothing may land", promise, index,
                     rank);
   }
@@ -144,15 +150,15 @@ std::string StepJudge::name(int call) const {
   return fmt::format("call {} ({})", call, to_string(script_.calls[call].arguments.operation));
 }
 
-std::byte* StepJudge::shadow(int rank, int area, std::uint64_t offset) {
-  std::vector<std::byte>& bytes = areas_[rank][area].shadow;
-  bytes.resize(script_.area_bytes);
-  return &bytes.at(offset - script_.area(area));
+std::byte* StepJudge::shadow(int rank, std::uint64_t offset) const {
+  return &shadows_
+              .bytes()[rank * (Script::kAreas * script_.area_bytes) + offset - script_.first_area];
 }
 
 void StepJudge::write(int rank, int area, std::uint64_t offset, Bytes bytes) {
   std::ranges::copy(bytes, heaps_.of(rank) + offset);
-  std::ranges::copy(bytes, shadow(rank, area, offset));
+  std::ranges::copy(bytes, shadow(rank, offset));
+  areas_[rank][area].used = true;
 }
 
 void StepJudge::check_blocks(int call, int member, const char* promise) {

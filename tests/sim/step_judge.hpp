@@ -1,6 +1,7 @@
 #pragma once
 
 #include "letter_judge.hpp"
+#include "pages.hpp"
 #include "part.hpp"
 
 namespace landfall::sim {
@@ -45,7 +46,7 @@ class StepJudge {
   };
 
   struct Area {
-    std::vector<std::byte> shadow;  ///< Empty until the area is used.
+    bool used = false;
     bool open = false;
   };
 
@@ -54,7 +55,7 @@ class StepJudge {
     return script_.teams[script_.calls[call].team][member];
   }
   std::string name(int call) const;
-  std::byte* shadow(int rank, int area, std::uint64_t offset);
+  std::byte* shadow(int rank, std::uint64_t offset) const;
   void write(int rank, int area, std::uint64_t offset, Bytes bytes);
   void check_blocks(int call, int member, const char* promise);
   void check_committed(int call);
@@ -65,6 +66,7 @@ class StepJudge {
   LetterJudge& letters_;
   std::vector<Record> records_;
   std::vector<std::array<Area, Script::kAreas>> areas_;
+  Pages shadows_;
   std::uint64_t successes_ = 0;
 };
 

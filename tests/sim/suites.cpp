@@ -100,6 +100,20 @@ void run_latecomer(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+/// Every datagram comes twice, the copy up to seconds later. A short pause puts heartbeats, probes
+/// and their answers on the wire before the fault, and their copies must not hide it.
+void run_echoes(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(2, 4);
+  Scenario scenario = draw_job(dice, 2 * nodes, nodes);
+  scenario.call_bytes = 64 << 10;
+  scenario.weather.duplicate = 1;
+  Fault pause = draw_fault(dice, scenario, Type::pause_engine);
+  pause.length = dice.up_to(2s);
+  pause.armed_by = 0;
+  scenario.faults = {pause, draw_fault(dice, scenario, draw_fault_type(dice))};
+  play(scenario);
+}
+
 void run_sizes(std::uint64_t seed, Dice& dice, const Player& play) {
   const int ranks = static_cast<int>(seed % 100) + 1;
   Scenario scenario = draw_job(dice, ranks, dice.chance(0.1) ? ranks : dice.scale(ranks));
@@ -194,7 +208,7 @@ void run_replay(std::uint64_t seed, Dice& dice, const Player& play) {
 }  // namespace
 
 std::span<const Suite> suites() {
-  static constexpr std::array<Suite, 11> kSuites = {{
+  static constexpr std::array<Suite, 12> kSuites = {{
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},
       {"moments", 8 * 3 * Fault::kTypes, run_moments},
@@ -203,6 +217,7 @@ std::span<const Suite> suites() {
       {"calm", 500, run_calm},
       {"replay", 500, run_replay},
       {"latecomer", 10'000, run_latecomer},
+      {"echoes", 5000, run_echoes},
       {"slow", 10'000, run_slow},
       {"faults", 40'000, run_faults},
       {"weather", 30'000, run_weather},
