@@ -29,7 +29,10 @@ Time FailureJudge::deadline_start(int rank) const {
     const bool paused = (fault.type == Fault::Type::pause_rank && fault.rank == rank) ||
                         (fault.type == Fault::Type::pause_node && here) ||
                         (fault.type == Fault::Type::pause_engine && here && fault.length < 3200ms);
-    start = std::max(start, paused ? time + fault.length : time);
+    // An engine does not count its own stall as silence, and may be a fault's only witness.
+    const bool stalls_witness = !fault.is_cut() && !fault.hits_only_rank() && fault.is_harmless() &&
+                                fault.armed_by != Fault::kAlarm;
+    start = std::max(start, paused || stalls_witness ? time + fault.length : time);
     // A broken link is a fault only once a call needs it.
     if (fault.is_partial()) start = std::max(start, last_progress_before_errors_);
   }
