@@ -60,7 +60,11 @@ class Channel {
     const bool full = probe == Path::Probe::full;
     const std::uint8_t flags = full ? kFullProbe : 0;
     egress.send(node_,
-                {.kind = Kind::probe, .flags = flags, .stamp = stamp_of(now), .offset = demand},
+                {.kind = Kind::probe,
+                 .flags = flags,
+                 .number = ++probes_,
+                 .stamp = stamp_of(now),
+                 .offset = demand},
                 Bytes(kZeroes).first(full ? full_payload : 0));
   }
 
@@ -72,6 +76,7 @@ class Channel {
   Duration ack_delay_;
   Counts& counts_;
   Time ack_due_ = kNever;
+  std::uint64_t probes_ = 0;
 };
 
 }  // namespace landfall

@@ -22,7 +22,9 @@ bool Inbox::accept(const Header& header) {
 
 void Inbox::notice(const Header& header) {
   see_stamp(header.stamp);
-  owes_full_answer_ |= (header.flags & kFullProbe) != 0;
+  if ((header.flags & kFullProbe) == 0 || header.number <= newest_probe_) return;
+  newest_probe_ = header.number;
+  owes_full_answer_ = true;
 }
 
 /// Returns how long before the newest datagram this one was sent.

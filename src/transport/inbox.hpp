@@ -38,7 +38,8 @@ class Inbox {
   std::uint32_t see_stamp(std::uint32_t stamp);
 
   std::uint64_t next_;
-  std::uint64_t end_;  ///< One past the highest number.
+  std::uint64_t end_;               ///< One past the highest number.
+  std::uint64_t newest_probe_ = 0;  ///< A late copy of a full probe proves nothing.
   std::uint32_t newest_stamp_ = 0;
   std::uint32_t lateness_ = 0;
   bool has_stamp_ = false;

@@ -34,7 +34,11 @@ Time Path::on_ack(const Header& ack, Time now) {
   const Duration seen = std::max<Duration>(microseconds(ack.source) * 3 / 2,
                                            reorder_allowance_ - reorder_allowance_ / 256);
   reorder_allowance_ = std::clamp(seen, kLeastAllowance, kMostAllowance);
-  if ((ack.flags & kFullProbe) != 0) on_life(now);
+  // A late copy of an answer says nothing about the path now.
+  if ((ack.flags & kFullProbe) != 0 && echo > newest_full_echo_ + microseconds(1)) {
+    newest_full_echo_ = echo;
+    on_life(now);
+  }
   return echo;
 }
 

@@ -48,6 +48,7 @@ class Path {
   Duration queueing_{};
   Duration reorder_allowance_ = std::chrono::milliseconds(1);
   Time newest_echo_;
+  Time newest_full_echo_;
   Time last_sent_;
   Time last_progress_;
   Time suspect_sent_ = kNever;
