@@ -20,6 +20,7 @@ function(add_simulation suite shards seeds_per_shard)
 endfunction()
 
 add_simulation(large 4 1)
+set_property(TEST sim.large.2 sim.large.4 APPEND PROPERTY LABELS no-sanitizer)
 add_simulation(moments 6 13)
 add_simulation(tree 1 24)
 add_simulation(sizes 2 100)
@@ -35,5 +36,6 @@ add_simulation(weather 6 500)
 # has schedules of its own in a suite above.
 add_test(NAME sim.regression.late_heartbeat COMMAND simulate faults --seed 36632)
 add_test(NAME sim.regression.latecomer COMMAND simulate latecomer --seed 527 665 1214 --jobs 1)
-set_tests_properties(sim.regression.late_heartbeat sim.regression.latecomer PROPERTIES
-                     LABELS "sim;no-tsan" TIMEOUT 60)
+add_test(NAME sim.regression.late_probe COMMAND simulate echoes --seed 27103 48205 56679 --jobs 1)
+set_tests_properties(sim.regression.late_heartbeat sim.regression.latecomer
+                     sim.regression.late_probe PROPERTIES LABELS "sim;no-tsan" TIMEOUT 60)

@@ -79,11 +79,13 @@ void FailureJudge::check_blame(int rank, const Cause& cause) const {
                                                                 : Code::rank_silent;
       return cause.code == code && cause.rank == fault.rank;
     }
-    // To a node that is cut off or wakes late it is the others that are silent. If a cut heals
-    // just as it says so, they hear it.
+    // To a node that is cut off or wakes late it is the others that are silent. They may hear it
+    // say so,
+    // if its cut heals just then or comes with another fault.
     if (node_of[rank] == node)
       return silent || (!fault.is_cut() && cause.code == Code::engine_lost);
-    const bool may_mislead = fault.is_cut() && (fault.length < 4s || stage_.scenario.nodes == 2);
+    const bool may_mislead =
+        fault.is_cut() && (fault.length < 4s || strikes_.size() > 1 || stage_.scenario.nodes == 2);
     return silent &&
            (cause.node == node || may_mislead || (fault.is_partial() && cause.node == fault.other));
   });
