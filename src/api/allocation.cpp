@@ -73,7 +73,7 @@ void Allocation::reset() {
   if (session_ && !session_->is_forked()) {
     Memory& memory = session_->memory();
     const auto offset = static_cast<std::uint64_t>(bytes_.data() - memory.base());
-    const Extent reserved = memory.allocation_around({offset, 0}).value();
+    const Extent reserved = memory.allocation_around({offset, 0}).value_or(Claim{}).extent;
     const bool in_use =
         Session::Call(*session_, nullptr, 0, Session::Call::Finishing{}).steps().uses(reserved);
     if (in_use && !session_->is_over()) {

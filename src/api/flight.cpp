@@ -44,7 +44,7 @@ void Flight::start(Session::Call& call) {
 bool Flight::test(Session::Call& call) {
   const bool decided = closing_on_error(call.steps(), slot_, [&] {
     if (call.test([&] { return call.steps().is_decided(slot_); })) return true;
-    check_nobody_left(call, {});
+    check_nobody_left(call);
     return false;
   });
   if (decided) conclude(call, {});
@@ -54,8 +54,7 @@ bool Flight::test(Session::Call& call) {
 void Flight::wait(Session::Call& call, std::span<std::byte> values) {
   call.steps().slot(slot_).unattended.store(0);
   closing_on_error(call.steps(), slot_, [&] {
-    call.await([&] { return call.steps().is_decided(slot_); },
-               [&](Duration waited) { check_nobody_left(call, waited); });
+    call.await([&] { return call.steps().is_decided(slot_); }, [&] { check_nobody_left(call); });
     return true;
   });
   conclude(call, values);
@@ -72,27 +71,36 @@ void Flight::conclude(Session::Call& call, std::span<std::byte> values) {
   if (decision.agreed()) std::copy_n(slot.values.begin(), values.size(), values.begin());
   call.steps().close(slot_);
   if (!decision.agreed()) throw mismatch_error(decision, team_.members());
-  call.last_step() = report;
+  if (decision.arguments.operation != Operation::join) call.last_step() = report;
   call.timeline().record(session_.node(), slot_, decision.arguments.operation, called_at_, report);
 }
 
-/// A member that is leaving will never take part. In the world's own steps the tree finds that out.
-void Flight::check_nobody_left(Session::Call& call, Duration waited) const {
-  const Ballot& ballot = call.steps().slot(slot_).descriptor.ballot;
-  if (ballot.id.context == kWorldContext || call.steps().voted_at(slot_)) return;
-  // After our last vote it may have left rightly, with the decision still on its way here.
-  if (ballot.is_last != 0 && waited < 4 * session_.job().silence) return;
+std::optional<int> Flight::leaving_member() const {
   const auto& leaving = session_.board().leaving;
   if (std::all_of(leaving.begin(), leaving.begin() + divide_up(session_.job().ranks, 64),
                   [](const auto& word) { return word.load() == 0; })) {
-    return;
+    return std::nullopt;
   }
   for (const int rank : team_.members()) {
-    if ((leaving[rank / 64].load() >> rank % 64 & 1) == 0) continue;
-    call.abort(fmt::format("its {} waits for rank {}, which is leaving the job",
-                           to_string(ballot.arguments.operation), rank));
-    return;
+    if ((leaving[rank / 64].load() >> rank % 64 & 1) != 0) return rank;
   }
+  return std::nullopt;
+}
+
+/// A member that is leaving will never take part. In the world's own steps the tree finds that out.
+void Flight::check_nobody_left(Session::Call& call) {
+  const Ballot& ballot = call.steps().slot(slot_).descriptor.ballot;
+  if (ballot.id.context == kWorldContext) return;
+  const std::optional<int> rank = leaving_member();
+  if (!rank) return;
+  // It may have left rightly, on a decision that is still on its way here. Before our last vote
+  // that can only be a mismatch, which is not worth a long wait.
+  const bool may_be_committed = ballot.is_last != 0 || call.steps().voted_at(slot_);
+  const Duration silence = session_.job().silence;
+  if (!since_leaving_) since_leaving_.emplace(clock_now());
+  if (since_leaving_->look(clock_now()) < (may_be_committed ? 4 * silence : silence / 4)) return;
+  call.abort(fmt::format("its {} waits for rank {}, which is leaving the job",
+                         to_string(ballot.arguments.operation), *rank));
 }
 
 void Flight::withdraw(Session::Call& call) {

@@ -25,13 +25,15 @@ class Flight {
 
  private:
   void conclude(Session::Call& call, std::span<std::byte> values);
-  void check_nobody_left(Session::Call& call, Duration waited) const;
+  std::optional<int> leaving_member() const;
+  void check_nobody_left(Session::Call& call);
 
   Session& session_;
   const Membership& team_;
   Steps::SlotIndex slot_;
   Time called_at_;
   bool started_ = false;
+  std::optional<Silence> since_leaving_;
 };
 
 }  // namespace landfall

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "api/team_state.hpp"
+#include "base/log.hpp"
 
 namespace landfall {
 namespace {
@@ -41,7 +42,7 @@ Job::~Job() {
   try {
     leave();
   } catch (const Error& error) {
-    if (!knew) fmt::print(stderr, "landfall: rank {}: {}\n", rank(), error.what());
+    if (!knew) log_line("rank {}: {}", rank(), error.what());
   }
 }
 
@@ -78,7 +79,11 @@ int Job::size() const noexcept { return session_->job().ranks; }
 int Job::node() const noexcept { return session_->node(); }
 int Job::nodes() const noexcept { return session_->job().nodes; }
 
-int Job::node_of(int rank) const { return session_->job().places[world_.world_rank(rank)].node; }
+int Job::node_of(int rank) const {
+  if (rank >= 0 && rank < size()) return session_->job().places[rank].node;
+  throw Error(Code::invalid_argument,
+              fmt::format("`rank` is {}, but the job has ranks 0 to {}", rank, size() - 1));
+}
 
 void Job::check() const { const Session::Call call(*session_); }
 

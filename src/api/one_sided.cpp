@@ -20,9 +20,10 @@ void check_target(const Session& session, int target) {
 
 /// The offset of a transfer's remote end.
 std::uint64_t locate(const Session& session, const void* remote, const char* remote_name,
-                     const void* local, std::size_t bytes) {
+                     const void* local, const char* local_name, std::size_t bytes) {
   if (bytes == 0) return 0;
-  if (local == nullptr) throw Error(Code::invalid_argument, "the local buffer is null");
+  if (local == nullptr)
+    throw Error(Code::invalid_argument, fmt::format("`{}` is null", local_name));
   return session.memory().locate_symmetric(remote, bytes, remote_name);
 }
 
@@ -61,7 +62,8 @@ bool Job::is_symmetric(const void* address, std::size_t bytes) const {
 
 void Job::put_bytes(void* destination, const void* source, std::size_t bytes, int target) {
   check_target(*session_, target);
-  const std::uint64_t offset = locate(*session_, destination, "destination", source, bytes);
+  const std::uint64_t offset =
+      locate(*session_, destination, "destination", source, "source", bytes);
   Session::Call call(*session_);
   stage(call, target, offset, source, bytes);
 }
@@ -69,7 +71,8 @@ void Job::put_bytes(void* destination, const void* source, std::size_t bytes, in
 void Job::put_signal_bytes(void* destination, const void* source, std::size_t bytes,
                            std::uint64_t* signal, std::uint64_t value, int target, Signal how) {
   check_target(*session_, target);
-  const std::uint64_t offset = locate(*session_, destination, "destination", source, bytes);
+  const std::uint64_t offset =
+      locate(*session_, destination, "destination", source, "source", bytes);
   const std::uint64_t word = locate_word(*session_, signal, sizeof *signal, "signal");
   Session::Call call(*session_);
   stage(call, target, offset, source, bytes);
@@ -79,7 +82,8 @@ void Job::put_signal_bytes(void* destination, const void* source, std::size_t by
 
 void Job::get_bytes(void* destination, const void* source, std::size_t bytes, int target) {
   check_target(*session_, target);
-  const std::uint64_t offset = locate(*session_, source, "source", destination, bytes);
+  const std::uint64_t offset =
+      locate(*session_, source, "source", destination, "destination", bytes);
   const auto piece_at = [&](std::size_t at) {
     return std::span(static_cast<std::byte*>(destination) + at,
                      std::min(kStagingBytes, bytes - at));
@@ -134,7 +138,8 @@ void Job::fence_all() { Session::Call(*session_).one_sided().fence_all(); }
 void Job::flush(int target) {
   check_target(*session_, target);
   Session::Call call(*session_);
-  call.await([&] { return call.one_sided().is_flushed(target); });
+  const std::uint64_t mark = call.one_sided().mark();
+  call.await([&] { return call.one_sided().is_flushed(target, mark); });
 }
 
 void Job::flush_all() { Session::Call(*session_).flush_all(); }

@@ -9,7 +9,8 @@ class Plan::State {
   State(std::shared_ptr<Team::State> team, const Exchange& exchange)
       : team_(std::move(team)),
         session_(*team_->session()),
-        binding_(session_, team_->membership(), exchange, Binding::Use::repeatedly) {
+        binding_(session_, team_->membership(), exchange, Binding::Use::repeatedly),
+        allocations_(find_allocations()) {
     const Ballot& ballot = binding_.blueprint().descriptor.ballot;
     Arguments arguments = ballot.arguments;
     arguments.planning = 1;
@@ -64,7 +65,7 @@ class Plan::State {
       if (!flight_) return;
       Session::Call call(session_, operation_, steps_, Session::Call::Finishing{});
       flight_->withdraw(call);
-    } catch (const Error&) {
+    } catch (const std::exception&) {
       // The job is over, and its next call says why.
     }
   }
@@ -73,13 +74,21 @@ class Plan::State {
   bool is_started() const { return flight_ && flight_->is_started(); }
   std::uint64_t next_step() const { return flight_ ? steps_ : steps_ + 1; }
 
+  using Serials = std::array<std::uint64_t, 2>;
+
+  Serials find_allocations() {
+    const auto serial_around = [&](const Extent& extent) -> std::uint64_t {
+      if (extent.bytes == 0) return 0;
+      return session_.memory().allocation_around(extent).value_or(Claim{}).serial;
+    };
+    const Footprint& footprint = binding_.blueprint().footprint;
+    return {serial_around(footprint.send), serial_around(footprint.receive)};
+  }
+
   void check_allocated() {
     session_.check_not_forked();
-    const Footprint& footprint = binding_.blueprint().footprint;
-    for (const Extent& extent : {footprint.send, footprint.receive}) {
-      if (extent.bytes == 0 || session_.memory().allocation_around(extent)) continue;
-      throw Error(Code::invalid_argument, "a buffer of this plan has been freed");
-    }
+    if (find_allocations() == allocations_) return;
+    throw Error(Code::invalid_argument, "a buffer of this plan has been freed");
   }
 
   void open(Session::Call& call) {
@@ -108,6 +117,7 @@ class Plan::State {
   std::shared_ptr<Team::State> team_;
   Session& session_;
   Binding binding_;
+  Serials allocations_;
   const char* operation_;
   std::uint64_t context_;
   std::uint64_t steps_ = 0;

@@ -86,9 +86,12 @@ Team Team::subset(std::span<const int> members, std::uint64_t tag) const {
   std::vector<bool> listed(size());
   std::uint64_t name = tag;
   for (const int member : members) {
+    if (member < 0 || member >= size() || listed[member]) {
+      throw Error(Code::invalid_argument,
+                  fmt::format("`members` lists rank {}, but may list each of 0 to {} once", member,
+                              size() - 1));
+    }
     ranks.push_back(world_rank(member));
-    if (listed[member])
-      throw Error(Code::invalid_argument, fmt::format("`members` lists rank {} twice", member));
     listed[member] = true;
     name = hash_of(name, member);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <cstddef>
 #include <cstdint>
@@ -11,8 +12,20 @@
 
 namespace landfall {
 
+inline std::uint64_t soft_limit(int resource) {
+  rlimit limit{};
+  checked(getrlimit(resource, &limit), "read a resource limit");
+  return limit.rlim_cur;
+}
+
 /// A file of zeroes that lives in memory, has no name, and takes no room until it is used.
 inline Fd make_memory_file(const char* label, std::uint64_t bytes) {
+  // Linux would answer with a signal that kills.
+  if (bytes > soft_limit(RLIMIT_FSIZE)) {
+    throw Error(Code::startup,
+                "cannot create " + std::to_string(bytes) +
+                    " bytes of shared memory, which counts as a file: raise ulimit -f");
+  }
   Fd file(checked(memfd_create(label, MFD_CLOEXEC), "create shared memory"));
   checked(ftruncate(file.get(), static_cast<off_t>(bytes)), "size shared memory");
   return file;

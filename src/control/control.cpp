@@ -71,7 +71,7 @@ void Control::on_commit(const Paper& decision) {
 void Control::on_alarm(const Datagram& alarm) {
   if (!verdict_.raised()) {
     const std::optional<Cause> cause = Verdict::cause_in(alarm);
-    if (!cause) return;
+    if (!cause) return counts_.rejected.add();
     raise(*cause);
   }
   verdict_.receive(alarm);

@@ -48,7 +48,9 @@ void Tally::add(int order, Paper paper) {
   total_.balance.add(ballot.balance);
   total_.last_rank = ballot.last_rank;
   if (total_.dissenter >= 0) return;
-  if (ballot.arguments != total_.arguments || ballot.value_bytes != total_.value_bytes) {
+  // A sum with a dissenter has dropped its values.
+  const bool values_differ = ballot.dissenter < 0 && ballot.value_bytes != total_.value_bytes;
+  if (ballot.arguments != total_.arguments || values_differ) {
     total_.dissenter = ballot.voter;
     total_.dissent = ballot.arguments;
   } else {

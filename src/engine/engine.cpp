@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "base/cores.hpp"
+#include "base/log.hpp"
+#include "base/scope_exit.hpp"
 #include "control/control.hpp"
 #include "engine/driver.hpp"
 #include "engine/guests.hpp"
@@ -39,6 +41,11 @@ class Engine {
     }
     const Node node{config_.job, config_.node, segment_.board(), doorbells_, guests_.ranks()};
     std::vector<std::jthread> threads;
+    // Without this, an exception here would wait for the lanes for ever.
+    const ScopeExit halts_lanes([&] {
+      node.board.halt.store(1);
+      for (int lane = 0; lane < config_.job.lanes; ++lane) doorbells_.wake_thread(lane);
+    });
     threads.reserve(config_.job.lanes + 1);
     for (int lane = 0; lane < config_.job.lanes; ++lane) {
       threads.emplace_back([this, &node, lane] { run_lane(node, lane); });
@@ -85,9 +92,7 @@ class Engine {
   }
 
   void run_control(const Node& node) {
-    const auto log = [&](const std::string& line) {
-      fmt::print(stderr, "landfall: node {}: {}\n", node.index, line);
-    };
+    const auto log = [&](const std::string& line) { log_line("node {}: {}", node.index, line); };
     Control control(node, uplink_, log, clock_now());
     driver(kControl, kControlReads).run(control);
   }

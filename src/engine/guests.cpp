@@ -54,10 +54,12 @@ void Guests::admit(const Fd& listener, const Segment& segment) {
 
 void Guests::welcome(const Fd& segment_file, const JobMap& job, Doorbells& doorbells) {
   const Fd self = own_pidfd();
+  const Time deadline = clock_now() + job.join_limit / 2;
   for (int local = 0; local < std::ssize(guests_); ++local) {
     send_parcel(std::exchange(guests_[local].connection, {}), "ok",
                 {segment_file.get(), self.get(), doorbells.event(kControl).get(),
-                 doorbells.event(job.lane_of_local(local)).get()});
+                 doorbells.event(job.lane_of_local(local)).get()},
+                deadline);
   }
 }
 

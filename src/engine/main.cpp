@@ -5,6 +5,7 @@
 
 #include "base/engine_exit.hpp"
 #include "base/fd.hpp"
+#include "base/log.hpp"
 #include "engine/engine.hpp"
 
 int main(int argc, char** argv) {
@@ -28,7 +29,7 @@ int main(int argc, char** argv) {
     if (landfall::checked(fork(), "start the engine") != 0) _exit(0);
     return landfall::run_engine() ? 0 : landfall::kEngineSawFailure;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "landfall: engine: {}\n", error.what());
+    landfall::log_line("engine: {}", error.what());
     return 1;
   }
 }

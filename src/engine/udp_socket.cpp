@@ -1,8 +1,9 @@
 #include "engine/udp_socket.hpp"
 
-#include <fmt/format.h>
 #include <netinet/udp.h>
 #include <poll.h>
+
+#include "base/log.hpp"
 
 namespace landfall {
 namespace {
@@ -54,7 +55,7 @@ void UdpSocket::send(std::span<const Outgoing> datagrams) {
   parts_.clear();
   messages_.clear();
   while (!datagrams.empty()) {
-    const std::size_t length = config_.offload ? train_length(datagrams) : 1;
+    const std::size_t length = config_.offload && !trains_refused_ ? train_length(datagrams) : 1;
     add_train(datagrams.first(length));
     datagrams = datagrams.subspan(length);
   }
@@ -115,6 +116,10 @@ void UdpSocket::send_messages() {
     } else if (errno == EAGAIN) {
       pollfd writable{fd(), POLLOUT, 0};
       if (poll(&writable, 1, kSendWaitMs) == 0) return;
+    } else if ((errno == EIO || errno == EINVAL) && messages_[done].msg_hdr.msg_controllen != 0) {
+      // The route cannot segment. Single probes would still pass, so nothing would ever time out.
+      trains_refused_ = true;
+      ++done;
     } else if (errno != EINTR) {
       warn_once(errno);
       ++done;
@@ -126,9 +131,8 @@ void UdpSocket::send_messages() {
 void UdpSocket::warn_once(int error) {
   if (error != EMSGSIZE && error != EINVAL && error != EIO) return;
   if (std::exchange(warned_, true)) return;
-  fmt::print(stderr,
-             "landfall: node {} cannot send: {}. Lower LANDFALL_MTU, or set LANDFALL_OFFLOAD=off\n",
-             config_.node, std::generic_category().message(error));
+  log_line("node {} cannot send: {}. Lower LANDFALL_MTU", config_.node,
+           std::generic_category().message(error));
 }
 
 std::span<const Bytes> UdpSocket::receive() {

@@ -48,6 +48,7 @@ class UdpSocket {
   const EngineConfig& config_;
   int thread_;
   bool warned_ = false;
+  bool trains_refused_ = false;
   bool may_have_more_ = false;
 
   std::vector<Train> trains_;

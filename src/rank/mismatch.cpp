@@ -39,8 +39,9 @@ std::string name_dissent(const Ballot& decision) {
     return differs(of_call("the `reduction`"), name(kReductions, one.reduction),
                    name(kReductions, other.reduction));
   }
-  return differs(of_call("the block size"), fmt::format("{} bytes", one.bytes),
-                 fmt::format("{} bytes", other.bytes));
+  const bool is_reduction = one.operation == Operation::allreduce;
+  return differs(of_call(is_reduction ? "the size of `values`" : "the block size"),
+                 fmt::format("{} bytes", one.bytes), fmt::format("{} bytes", other.bytes));
 }
 
 std::string name_imbalance(const Ballot& decision, std::span<const std::uint16_t> members) {

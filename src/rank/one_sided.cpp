@@ -28,7 +28,8 @@ OneSided::OneSided(const JobMap& job, int rank, Port& port, Waker& waker)
       targets_(job.ranks),
       cells_(kCells, job.nodes),
       buffers_(kStagingBuffers, job.nodes),
-      answered_(kCells) {}
+      answered_(kCells),
+      posted_as_(kCells) {}
 
 std::size_t OneSided::put(int target, std::uint64_t offset, Bytes source) {
   std::size_t done = 0;
@@ -86,6 +87,7 @@ void OneSided::post(CellIndex index, bool is_signal) {
   cell.ordered = behind_fence || (is_signal && target.open != 0);
   ++target.open;
   ++open_;
+  posted_as_[index] = ++posted_;
   port_.commands.push({0, index});
   waker_.wake_thread(lane_);
 }
@@ -95,12 +97,22 @@ void OneSided::reap() {
     const Cell& cell = port_.cells[index];
     --targets_[cell.target].open;
     --open_;
+    posted_as_[index] = 0;
     if (cell.action == Action::get || cell.request.fetches != 0) {
       answered_[index] = true;
     } else {
       free(index);
     }
   });
+}
+
+bool OneSided::has_landed(std::uint64_t mark, std::optional<int> target) const {
+  if (mark >= posted_) return false;
+  for (std::size_t i = 0; i < kCells; ++i) {
+    if (posted_as_[i] == 0 || posted_as_[i] > mark) continue;
+    if (!target || port_.cells[i].target == *target) return false;
+  }
+  return true;
 }
 
 bool OneSided::take_reply(CellIndex cell, std::span<std::byte> destination) {

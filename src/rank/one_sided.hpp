@@ -27,8 +27,15 @@ class OneSided {
 
   void fence(int target) { targets_[target].fenced = targets_[target].open != 0; }
   void fence_all() { ++fence_all_count_; }
-  bool is_flushed(int target) const { return targets_[target].open == 0; }
-  bool is_all_flushed() const { return open_ == 0; }
+
+  /// Stands for all that has been posted so far. A flush need not wait for what other threads add.
+  std::uint64_t mark() const { return posted_; }
+  bool is_flushed(int target, std::uint64_t mark = UINT64_MAX) const {
+    return targets_[target].open == 0 || has_landed(mark, target);
+  }
+  bool is_all_flushed(std::uint64_t mark = UINT64_MAX) const {
+    return open_ == 0 || has_landed(mark, std::nullopt);
+  }
 
   /// Takes note of what has completed.
   void reap();
@@ -57,6 +64,8 @@ class OneSided {
                                    const Request& request);
   void post(CellIndex index, bool is_signal);
   void free(CellIndex index);
+  /// Given that something to `target` is open: whether all of that came after `mark`.
+  bool has_landed(std::uint64_t mark, std::optional<int> target) const;
 
   const JobMap& job_;
   int lane_;
@@ -66,6 +75,8 @@ class OneSided {
   Pool cells_;
   Pool buffers_;
   std::vector<bool> answered_;
+  std::vector<std::uint64_t> posted_as_;  ///< By cell: its count from 1 while it is open, or 0.
+  std::uint64_t posted_ = 0;
   std::uint64_t open_ = 0;
   std::uint64_t fence_all_count_ = 0;
 };

@@ -12,15 +12,26 @@
 namespace landfall {
 namespace {
 
+constexpr Duration kTurn = std::chrono::milliseconds(5);
+
+/// The engine maps the private areas of all its ranks, and each shares a file with its heap.
+std::uint64_t within_limits(std::uint64_t private_bytes, const Census& census) {
+  constexpr std::uint64_t kLeast = 1 << 20;
+  const std::uint64_t mappable = soft_limit(RLIMIT_AS) / 4 / census.local_ranks;
+  const std::uint64_t file_bytes = soft_limit(RLIMIT_FSIZE);
+  const std::uint64_t beside_heap = file_bytes - std::min(file_bytes, census.heap_bytes + kLeast);
+  return std::max(kLeast, std::min({private_bytes, mappable, beside_heap}));
+}
+
 /// The private area is address space only: nothing is reserved until it is used.
 std::unique_ptr<Memory> make_memory(const Census& census) {
-  constexpr std::uint64_t kLeast = std::uint64_t{8} << 30;
-  const std::uint64_t ample = std::max(kLeast, 2 * total_memory() / census.machine_ranks);
+  constexpr std::uint64_t kModest = std::uint64_t{8} << 30;
+  const std::uint64_t ample = std::max(kModest, 2 * total_memory() / census.machine_ranks);
   try {
-    return std::make_unique<Memory>(census.heap_bytes, ample);
+    return std::make_unique<Memory>(census.heap_bytes, within_limits(ample, census));
   } catch (const Error&) {
     // Valgrind has far less address space to give than the kernel.
-    return std::make_unique<Memory>(census.heap_bytes, kLeast);
+    return std::make_unique<Memory>(census.heap_bytes, within_limits(kModest, census));
   }
 }
 
@@ -56,17 +67,26 @@ std::vector<std::string> on_all_ranks(Bootstrap& bootstrap, const Census& census
   return all;
 }
 
-void connect(Attachment& attachment, std::uint64_t listener, Place place, Duration patience) {
-  const Fd connection = connect_locally(listener);
-  if (!peer_is_same_user(connection))
-    throw Error(Code::startup, "the engine belongs to another user");
-  const std::string local = std::to_string(place.local);
-  if (const Fd self = own_pidfd()) {
-    send_parcel(connection, local, {attachment.memory->file().get(), self.get()});
-  } else {
-    send_parcel(connection, local, {attachment.memory->file().get()});
+/// Hands the engine this rank's memory and pidfd, and returns its answer.
+Parcel greet_engine(std::uint64_t listener, Place place, const Fd& memory, Time deadline) {
+  const Fd self = own_pidfd();
+  std::vector<int> fds = {memory.get()};
+  if (self) fds.push_back(self.get());
+  for (;;) {
+    // The engine serves one connection at a time, so one that must wait makes way for the others.
+    const Fd connection = connect_locally(listener);
+    if (!peer_is_same_user(connection)) {
+      throw Error(Code::startup, "the engine belongs to another user");
+    }
+    const int error =
+        send_parcel(connection, std::to_string(place.local), fds, clock_now() + kTurn);
+    if (error != ETOOMANYREFS || clock_now() > deadline)
+      return receive_parcel(connection, deadline);
   }
-  Parcel answer = receive_parcel(connection, clock_now() + patience);
+}
+
+void connect(Attachment& attachment, std::uint64_t listener, Place place, Duration patience) {
+  Parcel answer = greet_engine(listener, place, attachment.memory->file(), clock_now() + patience);
   if (answer.fds.size() != 4) {
     throw Error(Code::startup,
                 answer.text.empty() ? fmt::format("the engine of node {} did not start", place.node)

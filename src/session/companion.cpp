@@ -6,11 +6,17 @@
 #include <csignal>
 
 #include "base/clock.hpp"
+#include "base/scope_exit.hpp"
 #include "shm/handover.hpp"
 
 namespace landfall {
+namespace {
 
-Companion::Companion(const Attachment& attachment, Port& port, std::function<void()> cast_votes)
+constexpr Duration kRetryPeriod = std::chrono::microseconds(100);
+
+}  // namespace
+
+Companion::Companion(const Attachment& attachment, Port& port, std::function<bool()> cast_votes)
     : attachment_(attachment),
       board_(attachment.segment->board()),
       port_(port),
@@ -21,8 +27,12 @@ Companion::Companion(const Attachment& attachment, Port& port, std::function<voi
   sigset_t before{};
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
-  thread_ = std::thread([this] { run(); });
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  const ScopeExit unblocks([&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
+  try {
+    thread_ = std::thread([this] { run(); });
+  } catch (const std::system_error& error) {
+    throw Error(Code::startup, fmt::format("cannot start a thread: {}", error.what()));
+  }
 }
 
 Companion::~Companion() {
@@ -36,14 +46,14 @@ void Companion::run() {
   for (Time next_beat; !is_over();) {
     const std::uint32_t rings = port_.library_bell.rings();
     if (stopping_) return;
-    if (std::exchange(handled, rings) != rings) cast_votes_();
+    if (handled != rings && cast_votes_()) handled = rings;
     const Time now = clock_now();
     if (now >= next_beat) {
       next_beat = now + kBeatPeriod;
       ++port_.beat;
       watch_engine(now);
     }
-    port_.library_bell.wait(rings, next_beat - now);
+    port_.library_bell.wait(rings, handled == rings ? next_beat - now : kRetryPeriod);
   }
 }
 

@@ -12,7 +12,8 @@ namespace landfall {
 /// engine in turn, and casts the votes of started plans.
 class Companion {
  public:
-  Companion(const Attachment& attachment, Port& port, std::function<void()> cast_votes);
+  /// `cast_votes` must not block, or the rank would seem paused. If it returns false it runs again.
+  Companion(const Attachment& attachment, Port& port, std::function<bool()> cast_votes);
   Companion(const Companion&) = delete;
   Companion& operator=(const Companion&) = delete;
   ~Companion();
@@ -32,7 +33,7 @@ class Companion {
   const Attachment& attachment_;
   Board& board_;
   Port& port_;
-  std::function<void()> cast_votes_;
+  std::function<bool()> cast_votes_;
   Pulse engine_pulse_;
   std::atomic<Loss> lost_ = Loss::none;
   std::atomic<bool> stopping_ = false;

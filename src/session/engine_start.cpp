@@ -22,13 +22,17 @@ constexpr Duration kJoinLimit = std::chrono::seconds(20);
 /// Loopback passes a train whole, and seven datagrams of this size fill one.
 constexpr int kLoopbackMtu = 9372;
 
-std::string engine_path() {
+std::string find_engine() {
   Dl_info library{};
-  dladdr(reinterpret_cast<const void*>(&engine_path), &library);
+  dladdr(reinterpret_cast<const void*>(&find_engine), &library);
   std::error_code ignored;  // Starting it will fail with a better message.
   return std::filesystem::canonical(library.dli_fname, ignored).parent_path() /
          "landfall/landfall-engine";
 }
+
+/// Found on loading, since the library's own path may be relative to a folder that the program
+/// leaves.
+const std::string kEnginePath = find_engine();
 
 /// Gives the engine `fds` from kSegmentFd on, stderr, and no other descriptor.
 void start_process(const std::vector<int>& fds) {
@@ -45,7 +49,7 @@ void start_process(const std::vector<int>& fds) {
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
 
-  std::string path = engine_path();
+  std::string path = kEnginePath;
   std::string version = LANDFALL_VERSION;
   const std::array<char*, 3> arguments = {path.data(), version.data(), nullptr};
   pid_t child = 0;

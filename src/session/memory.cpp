@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "settings/memory.hpp"
 #include "settings/units.hpp"
 
@@ -56,7 +58,10 @@ void Memory::claim_in_heap(const Extent& extent) {
 std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
   const std::scoped_lock lock(mutex_);
   const std::uint64_t claimed = std::max<std::uint64_t>(bytes, 1);
-  const Extent extent{private_.find(claimed, bytes >= kPage ? kPage : kCacheLine), claimed};
+  // No type is aligned to more than its size.
+  const std::uint64_t alignment =
+      std::clamp<std::uint64_t>(std::bit_floor(bytes), kCacheLine, kPage);
+  const Extent extent{private_.find(claimed, alignment), claimed};
   if (!private_.holds(extent)) {
     throw Error(
         Code::out_of_memory,
@@ -75,7 +80,7 @@ void Memory::release(std::uint64_t offset) {
   (offset < heap_bytes_ ? heap_ : private_).release(offset);
 }
 
-std::optional<Extent> Memory::allocation_around(const Extent& extent) const {
+std::optional<Claim> Memory::allocation_around(const Extent& extent) const {
   const std::scoped_lock lock(mutex_);
   return (extent.offset <= heap_bytes_ ? heap_ : private_).claim_around(extent);
 }

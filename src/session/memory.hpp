@@ -24,7 +24,7 @@ class Memory {
   void release(std::uint64_t offset);
 
   /// The live allocation that holds all of `extent`.
-  std::optional<Extent> allocation_around(const Extent& extent) const;
+  std::optional<Claim> allocation_around(const Extent& extent) const;
   /// Empty for other memory. Throws if the range is here but in no single live allocation.
   std::optional<std::uint64_t> locate(Bytes range, const char* argument) const;
   /// Throws unless the range is in a live symmetric allocation.

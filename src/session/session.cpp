@@ -1,8 +1,10 @@
 #include "session/session.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <pthread.h>
 
+#include "base/log.hpp"
 #include "base/spinner.hpp"
 #include "shm/handover.hpp"
 
@@ -27,11 +29,22 @@ unsigned count_forks() {
   return forks.load();
 }
 
+/// While these are open, the library's descriptors cannot take the numbers of closed standard
+/// streams, where a stray printf would write to them. The engine inherits the one for stderr.
+std::vector<Fd> plug_closed_streams() {
+  std::vector<Fd> plugs;
+  for (int fd = STDIN_FILENO; fd <= STDERR_FILENO; ++fd) {
+    if (fcntl(fd, F_GETFD) < 0) plugs.emplace_back(open("/dev/null", O_RDWR));
+  }
+  return plugs;
+}
+
 }  // namespace
 
 std::shared_ptr<Session> Session::start(std::unique_ptr<Bootstrap> bootstrap,
                                         std::uint64_t default_heap_bytes) {
   try {
+    const std::vector<Fd> plugs = plug_closed_streams();
     const Settings settings = settings_from_environment();
     // A forked child has no library thread to join, and may have copied a lock that was held.
     std::shared_ptr<Session> session(new Session(bootstrap, settings, default_heap_bytes),
@@ -42,9 +55,8 @@ std::shared_ptr<Session> Session::start(std::unique_ptr<Bootstrap> bootstrap,
     if (session->rank() != 0) return session;
     std::call_once(announced, [&] {
       const JobMap& job = session->job();
-      fmt::print(stderr, "landfall: {} rank{} on {} node{}, network profile {}\n", job.ranks,
-                 job.ranks == 1 ? "" : "s", job.nodes, job.nodes == 1 ? "" : "s",
-                 settings.network_name);
+      log_line("{} rank{} on {} node{}, network profile {}", job.ranks, job.ranks == 1 ? "" : "s",
+               job.nodes, job.nodes == 1 ? "" : "s", settings.network_name);
     });
     return session;
   } catch (const Error& error) {
@@ -64,8 +76,9 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
       one_sided_(job(), rank_, port_, *attachment_.doorbells),
       steps_(job(), rank_, port_, *attachment_.doorbells),
       companion_(attachment_, port_, [this] {
-        const std::scoped_lock lock(mutex_);
-        steps_.cast_votes(clock_now());
+        const std::unique_lock lock(mutex_, std::try_to_lock);
+        if (lock) steps_.cast_votes(clock_now());
+        return lock.owns_lock();
       }) {}
 
 bool Session::is_forked() const { return forks.load() != fork_count_; }

@@ -40,24 +40,18 @@ class Session {
       return false;
     }
 
-    /// Sleeps until `done`. Calls `on_slow` with the silence of the wait, a few times a second.
-    template <class Done, class OnSlow>
-    void await(Done done, OnSlow on_slow) {
-      std::optional<Silence> waited;
+    /// Sleeps until `done`. Calls `meanwhile` before each sleep, so several times a second.
+    template <class Done, class Meanwhile>
+    void await(Done done, Meanwhile meanwhile) {
+      bool is_first = true;
       for (std::uint32_t rings = bell().rings(); !test(done); rings = bell().rings()) {
-        const Time now = clock_now();
-        const bool is_first = !waited;
-        if (waited) {
-          on_slow(waited->look(now));
-        } else {
-          waited.emplace(now);
-        }
-        sleep(rings, now, is_first);
+        meanwhile();
+        sleep(rings, clock_now(), std::exchange(is_first, false));
       }
     }
     template <class Done>
     void await(Done done) {
-      await(done, [](Duration) {});
+      await(done, [] {});
     }
 
     /// For a short wait that no bell ends.
@@ -69,7 +63,7 @@ class Session {
     }
 
     void flush_all() {
-      await([&] { return one_sided().is_all_flushed(); });
+      await([&, mark = one_sided().mark()] { return one_sided().is_all_flushed(mark); });
     }
     /// Raises the alarm, and waits until the job is over.
     void abort(std::string_view reason);

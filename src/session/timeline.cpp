@@ -4,9 +4,17 @@
 #include <fmt/format.h>
 
 #include "base/clock.hpp"
+#include "base/log.hpp"
 #include "shm/port.hpp"
 
 namespace landfall {
+namespace {
+
+/// It has one event, so that every later one can start with its comma.
+constexpr std::string_view kOpening =
+    R"([{"ph":"M","name":"process_name","pid":1,"args":{"name":"node 0"}})";
+
+}  // namespace
 
 Timeline::Timeline(const std::string& path, int rank)
     : rank_(rank),
@@ -16,8 +24,8 @@ Timeline::Timeline(const std::string& path, int rank)
   const std::string action = "write the timeline " + path;
   // All ranks write the same opening at the same place, whether or not they share the file.
   file_ = Fd(checked(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666), action));
-  checked(write(file_.get(), "[\n", 2), action);
-  checked(ftruncate(file_.get(), 2), action);
+  checked(write(file_.get(), kOpening.data(), kOpening.size()), action);
+  checked(ftruncate(file_.get(), kOpening.size()), action);
   checked(fcntl(file_.get(), F_SETFL, O_APPEND), action);
 }
 
@@ -29,10 +37,10 @@ void Timeline::record(int node, int track, Operation operation, Time start,
   for (; named_tracks_ <= track; ++named_tracks_) {
     fmt::format_to(
         out,
-        R"({{"ph":"M","name":"process_name","pid":{0},"args":{{"name":"node {1}"}}}},)"
-        "\n"
-        R"({{"ph":"M","name":"thread_name","pid":{0},"tid":{2},"args":{{"name":"rank {3}"}}}},)"
-        "\n",
+        ",\n"
+        R"({{"ph":"M","name":"process_name","pid":{0},"args":{{"name":"node {1}"}}}})"
+        ",\n"
+        R"({{"ph":"M","name":"thread_name","pid":{0},"tid":{2},"args":{{"name":"rank {3}"}}}})",
         node + 1, node, thread_of(named_tracks_), rank_);
   }
   Duration at = start.time_since_epoch() + to_wall_clock_;
@@ -41,9 +49,9 @@ void Timeline::record(int node, int track, Operation operation, Time start,
                                       {"commit", report.commit}}) {
     if (length == Duration::zero()) continue;
     fmt::format_to(out,
+                   ",\n"
                    R"({{"ph":"X","name":"{} {}","pid":{},"tid":{},"ts":{},"dur":{},)"
-                   R"("args":{{"step":{},"last_rank":{}}}}},)"
-                   "\n",
+                   R"("args":{{"step":{},"last_rank":{}}}}})",
                    to_string(operation), phase, node + 1, thread_of(track), at.count() / 1000,
                    length.count() / 1000, report.step, report.last_rank);
     at += length;
@@ -54,7 +62,7 @@ void Timeline::record(int node, int track, Operation operation, Time start,
 void Timeline::flush() {
   if (unwritten_.empty()) return;
   if (write(file_.get(), unwritten_.data(), unwritten_.size()) != std::ssize(unwritten_)) {
-    fmt::print(stderr, "landfall: rank {} cannot write its timeline, and gives it up\n", rank_);
+    log_line("rank {} cannot write its timeline, and gives it up", rank_);
     file_ = {};
   }
   unwritten_.clear();

@@ -9,6 +9,7 @@
 #include <array>
 #include <cstring>
 #include <optional>
+#include <thread>
 
 #include "base/clock.hpp"
 #include "shm/job_map.hpp"
@@ -70,13 +71,19 @@ bool peer_is_same_user(const Fd& socket) {
   return peer && peer->uid == geteuid();
 }
 
-bool send_parcel(const Fd& socket, const std::string& text, std::initializer_list<int> fds) {
+int send_parcel(const Fd& socket, const std::string& text, const std::vector<int>& fds,
+                Time deadline) {
   Envelope envelope(text.data(), text.size());
   cmsghdr* header = CMSG_FIRSTHDR(&envelope.message);
   *header = {CMSG_LEN(fds.size() * sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
   std::copy(fds.begin(), fds.end(), reinterpret_cast<int*>(CMSG_DATA(header)));
   envelope.message.msg_controllen = CMSG_SPACE(fds.size() * sizeof(int));
-  return TEMP_FAILURE_RETRY(sendmsg(socket.get(), &envelope.message, MSG_NOSIGNAL)) >= 0;
+  while (TEMP_FAILURE_RETRY(sendmsg(socket.get(), &envelope.message, MSG_NOSIGNAL)) < 0) {
+    const int error = errno;
+    if (error != ETOOMANYREFS || clock_now() >= deadline) return error;
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  return 0;
 }
 
 Parcel receive_parcel(const Fd& socket, Time deadline) {
@@ -90,6 +97,9 @@ Parcel receive_parcel(const Fd& socket, Time deadline) {
     const auto* fds = reinterpret_cast<const int*>(CMSG_DATA(header));
     const std::size_t count = (header->cmsg_len - CMSG_LEN(0)) / sizeof(int);
     for (std::size_t i = 0; i < count; ++i) parcel.fds.emplace_back(fds[i]);
+  }
+  if ((envelope.message.msg_flags & MSG_CTRUNC) != 0) {
+    throw Error(Code::startup, "cannot take more descriptors: raise ulimit -n");
   }
   return parcel;
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <initializer_list>
 #include <string>
 #include <vector>
 
@@ -27,8 +26,10 @@ Fd listen_locally(std::uint64_t name);
 Fd connect_locally(std::uint64_t name);
 bool peer_is_same_user(const Fd& socket);
 
-/// False if the peer has gone.
-bool send_parcel(const Fd& socket, const std::string& text, std::initializer_list<int> fds = {});
+/// Returns 0 or an errno. Linux refuses with ETOOMANYREFS while the user's processes together have
+/// more descriptors in flight than this one may open, so it keeps trying until the deadline.
+int send_parcel(const Fd& socket, const std::string& text, const std::vector<int>& fds = {},
+                Time deadline = {});
 /// Empty if the peer has gone, or sends nothing by the deadline.
 Parcel receive_parcel(const Fd& socket, Time deadline);
 
