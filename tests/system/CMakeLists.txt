@@ -1,0 +1,41 @@
+add_executable(system_tests
+  allreduce_test.cpp collectives_test.cpp endings_test.cpp footprint_test.cpp harness.cpp
+  insight_test.cpp memory_test.cpp misuse_test.cpp one_sided_test.cpp plans_test.cpp
+  startup_test.cpp strays_test.cpp teams_test.cpp)
+target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport
+                                           GTest::gmock nlohmann_json::nlohmann_json)
+
+# Runs the suites that match FILTER on every rank of a job that is started with OPTIONS.
+function(add_system_test name filter options)
+  cmake_parse_arguments(PARSE_ARGV 3 ARG "" "" "LABELS;ARGUMENTS")
+  separate_arguments(options)
+  add_test(NAME system.${name}
+           COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --heap 8MiB ${options} --
+                   $<TARGET_FILE:system_tests> --gtest_filter=${filter} ${ARG_ARGUMENTS})
+  set_tests_properties(system.${name} PROPERTIES
+    LABELS "system;${ARG_LABELS}" PROCESSORS 4 SKIP_REGULAR_EXPRESSION "SKIPPED" TIMEOUT 400)
+endfunction()
+
+set(two_by_two "--nodes 2 --ranks-per-node 2")
+add_system_test(calls.alone Calls* "--nodes 1 --ranks-per-node 1")
+add_system_test(calls.one_node Calls* "--nodes 1 --ranks-per-node 5")
+add_system_test(calls.uneven_nodes Calls* "--nodes 3 --ranks-per-node 7,7,3")
+add_system_test(calls.deep_tree Calls* "--nodes 9 --ranks-per-node 1 --radix 2")
+add_system_test(calls.interleaved Calls* "--nodes 1 --ranks-per-node 8" ARGUMENTS interleaved)
+add_system_test(calls.mtu_1500 Calls* "--nodes 3 --ranks-per-node 2 --mtu 1500")
+add_system_test(calls.no_offload Calls* "${two_by_two} --offload off --socket-buffer 100KiB")
+add_system_test(calls.hostile Calls* "--nodes 3 --ranks-per-node 2 --network hostile")
+add_system_test(misuse Misuse.* "--nodes 3 --ranks-per-node 2")
+foreach(suite Endings Insight Leaving LeavingAPlan Memory Startup Strays Waiting)
+  add_system_test(${suite} ${suite}.* "${two_by_two}")
+endforeach()
+add_system_test(Limits Limits.* "${two_by_two}" LABELS no-sanitizer)
+add_system_test(Huge Huge.* "--nodes 2 --ranks-per-node 1" LABELS no-sanitizer)
+add_system_test(ManyRanks ManyRanks.* "--nodes 4 --ranks-per-node 16" LABELS no-sanitizer)
+add_system_test(footprint.small Footprint.* "${two_by_two}" LABELS no-sanitizer)
+add_system_test(footprint.large Footprint.* "--nodes 4 --ranks-per-node 16" LABELS no-sanitizer)
+
+add_library(fickle_kernel MODULE fickle_kernel.cpp)
+add_system_test(calls.fickle_kernel Calls* "${two_by_two}" LABELS no-sanitizer)
+set_tests_properties(system.calls.fickle_kernel PROPERTIES
+                     ENVIRONMENT LD_PRELOAD=$<TARGET_FILE:fickle_kernel>)

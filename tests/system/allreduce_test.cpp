@@ -1,0 +1,107 @@
+#include <bit>
+#include <cmath>
+#include <limits>
+
+#include "base/hash.hpp"
+#include "harness.hpp"
+
+namespace landfall::test {
+namespace {
+
+/// One value, the most that travel in a vote and one more, and enough for several slices.
+template <class T>
+constexpr std::array<std::size_t, 4> kCounts = {1, 1024 / sizeof(T), 1024 / sizeof(T) + 1,
+                                                50'008 / sizeof(T)};
+
+/// Integers use their whole range, so sums wrap. Floats are whole, so any order gives one sum.
+template <class T>
+T value_of(int rank, std::size_t index) {
+  const std::uint64_t draw = hash_of(rank, index);
+  if constexpr (std::is_integral_v<T>) return static_cast<T>(draw);
+  return static_cast<T>(static_cast<std::int16_t>(draw));
+}
+
+template <class T>
+T expected(Reduction reduction, int ranks, std::size_t index) {
+  T total = value_of<T>(0, index);
+  for (int rank = 1; rank < ranks; ++rank) {
+    const T value = value_of<T>(rank, index);
+    if (reduction != Reduction::sum) {
+      total = reduction == Reduction::min ? std::min(total, value) : std::max(total, value);
+    } else if constexpr (std::is_integral_v<T>) {
+      __builtin_add_overflow(total, value, &total);
+    } else {
+      total += value;
+    }
+  }
+  return total;
+}
+
+template <class T>
+void check_type(const Team& team) {
+  for (int turn = 0; const std::size_t count : kCounts<T>) {
+    for (const Reduction reduction : {Reduction::sum, Reduction::min, Reduction::max}) {
+      // Every reduction for a single value, and one for each longer count.
+      if (count != 1 && static_cast<int>(reduction) != turn % 3) continue;
+      std::vector<T> values(count);
+      std::vector<T> wanted(count);
+      for (std::size_t i = 0; i < count; ++i) {
+        values[i] = value_of<T>(team.rank(), i);
+        wanted[i] = expected<T>(reduction, team.size(), i);
+      }
+      team.allreduce(values, reduction);
+      EXPECT_TRUE(values == wanted) << count << " values of " << sizeof(T) << " bytes";
+    }
+    ++turn;
+  }
+}
+
+template <class... Types>
+void check_types(const Team& team) {
+  (check_type<Types>(team), ...);
+}
+
+TEST(Calls, AllreduceOfEveryType) {
+  TestJob job;
+  check_types<std::int8_t, std::int16_t, std::int32_t, std::int64_t, std::uint8_t, std::uint16_t,
+              std::uint32_t, std::uint64_t, float, double>(job.world());
+  EXPECT_EQ(job.world().allreduce(1, Reduction::sum), job.size());
+  job.world().allreduce(std::span<int>(), Reduction::sum);
+}
+
+TEST(Calls, AllreduceKeepsANaNFromAnyRank) {
+  TestJob job;
+  for (const std::size_t count : {100, 3000}) {
+    auto values = job.allocate<double>(count);
+    for (const Reduction reduction : {Reduction::sum, Reduction::min, Reduction::max}) {
+      std::ranges::fill(values, 1.0);
+      values[job.rank()] = std::numeric_limits<double>::quiet_NaN();
+      job.world().allreduce(values, reduction);
+      for (int i = 0; i < std::ssize(values); ++i) EXPECT_EQ(std::isnan(values[i]), i < job.size());
+    }
+  }
+}
+
+/// A digest of sums whose last bits depend on the order of the terms.
+std::uint64_t digest_of_sums(int late_rank) {
+  TestJob job;
+  std::uint64_t digest = 0;
+  for (const std::size_t count : {100, 3000}) {
+    std::vector<double> values(count);
+    Random random(job.rank());
+    for (double& value : values)
+      value = std::exp(30 * random.fraction()) * (random.fraction() - .5);
+    if (job.rank() == late_rank % job.size()) std::this_thread::sleep_for(milliseconds(20));
+    job.world().allreduce(values, Reduction::sum);
+    for (const double value : values) digest = hash_of(digest, std::bit_cast<std::uint64_t>(value));
+  }
+  EXPECT_EQ(job.world().allreduce(digest, Reduction::min), digest);
+  return digest;
+}
+
+TEST(Calls, AllreduceGivesTheSameBitsOnEveryRankAndInEveryRun) {
+  EXPECT_EQ(digest_of_sums(0), digest_of_sums(8));
+}
+
+}  // namespace
+}  // namespace landfall::test

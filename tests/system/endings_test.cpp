@@ -1,0 +1,122 @@
+#include <numeric>
+
+#include "harness.hpp"
+
+namespace landfall::test {
+namespace {
+
+Team copy_of_world(const Job& job) {
+  std::vector<int> everybody(job.size());
+  std::iota(everybody.begin(), everybody.end(), 0);
+  return job.world().subset(everybody);
+}
+
+/// Waits for the failure, without a call that could be the first to cause it.
+void expect_abort(Job& job, std::string_view words) {
+  EXPECT_TRUE(fails(Code::rank_aborted, words, [&] { job.wait_until([] { return false; }); }));
+}
+
+TEST(Endings, AfterLeavingEveryCallIsRefused) {
+  TestJob job;
+  auto word = job.allocate<int>(1);
+  job.leave();
+  job.leave();
+  EXPECT_TRUE(fails(Code::invalid_argument, "has left", [&] { job.world().barrier(); }));
+  EXPECT_TRUE(fails(Code::invalid_argument, "has left", [&] { job.put(word.data(), word, 0); }));
+}
+
+TEST(Endings, AnAbortReachesAllWithItsReasonRankAndStep) {
+  Job job(bootstrap());
+  job.world().barrier();
+  if (job.rank() == 1) job.abort("out of coffee");
+  try {
+    job.world().barrier();
+    ADD_FAILURE() << "the barrier succeeded";
+  } catch (const Error& error) {
+    EXPECT_THAT(error.what(), testing::HasSubstr("out of coffee"));
+    EXPECT_EQ(error.code(), Code::rank_aborted);
+    EXPECT_EQ(error.rank(), 1);
+    EXPECT_EQ(error.node(), job.node_of(1));
+    EXPECT_EQ(error.step(), 2);
+    EXPECT_TRUE(error.ends_job());
+  }
+  EXPECT_TRUE(fails(Code::rank_aborted, "out of coffee", [&] { job.check(); }));
+  EXPECT_TRUE(fails(Code::rank_aborted, "out of coffee", [&] { job.leave(); }));
+}
+
+TEST(Endings, AnExceptionThatUnwindsTheJobAbortsIt) {
+  try {
+    Job job(bootstrap());
+    if (job.rank() == 1) throw std::logic_error("unforeseen");
+    expect_abort(job, "an exception unwound");
+  } catch (const std::logic_error&) {
+    EXPECT_EQ(bootstrap()->rank(), 1);
+  }
+}
+
+TEST(Endings, DestroyingABufferUnderAnOpenWindowAbortsTheJob) {
+  Job job(bootstrap());
+  auto send = job.allocate<int>(job.size());
+  auto receive = job.allocate<int>(job.size());
+  Plan plan = job.world().plan_alltoall(send, receive);
+  plan.release();
+  if (job.rank() == 1) receive = {};
+  expect_abort(job, "a buffer was freed");
+}
+
+TEST(Endings, ACommittedStepSucceedsAfterTheFailureAndAFailedOneNeverDoes) {
+  Job job(bootstrap());
+  auto send = job.allocate<std::uint64_t>(job.size());
+  auto receive = job.allocate<std::uint64_t>(job.size());
+  Plan committed = job.world().plan_alltoall(send, receive);
+  Plan doomed = job.world().plan({});
+  fill_alltoall(job.world(), send, 1);
+  if (job.rank() != 1) doomed.start();
+  committed.start();
+  if (job.rank() == 1) {
+    committed.wait();
+    job.abort("enough");
+    return;
+  }
+  expect_abort(job, "enough");
+  committed.wait();
+  EXPECT_TRUE(holds_alltoall(job.world(), receive, 1));
+  EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { doomed.wait(); }));
+  EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { doomed.test(); }));
+}
+
+TEST(Endings, LeavingMismatchesAnotherCallOfTheWorld) {
+  Job job(bootstrap());
+  EXPECT_TRUE(fails(Code::mismatch, "leave",
+                    [&] { job.rank() == 1 ? job.leave() : job.world().barrier(); }));
+  expect_abort(job, "leave");
+}
+
+/// Rank 1 leaves, while the others wait for it in `call`.
+void expect_no_hang(Job& job, const std::function<void()>& call) {
+  EXPECT_TRUE(fails(Code::rank_aborted, "waits for rank 1, which is leaving",
+                    [&] { job.rank() == 1 ? job.leave() : call(); }));
+}
+
+TEST(Leaving, EndsAnExchangeOfAnotherTeam) {
+  Job job(bootstrap());
+  expect_no_hang(job, [&] { expect_working(copy_of_world(job)); });
+}
+
+TEST(Leaving, EndsABarrierOfAnotherTeam) {
+  Job job(bootstrap());
+  expect_no_hang(job, [&] { copy_of_world(job).barrier(); });
+}
+
+TEST(LeavingAPlan, EndsAStepThatItReleasedButNeverStarted) {
+  Job job(bootstrap());
+  Plan plan = job.world().plan({});
+  plan.release();
+  expect_no_hang(job, [&] {
+    plan.start();
+    eventually([&] { return plan.test(); });
+  });
+}
+
+}  // namespace
+}  // namespace landfall::test

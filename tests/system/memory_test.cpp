@@ -1,0 +1,118 @@
+#include "settings/memory.hpp"
+
+#include "harness.hpp"
+
+namespace landfall::test {
+namespace {
+
+bool is_aligned(const void* address, std::size_t alignment) {
+  return reinterpret_cast<std::uintptr_t>(address) % alignment == 0;
+}
+
+/// Each rank's first word reaches its neighbour only if the buffer has one offset everywhere.
+void expect_symmetric(TestJob& job, const Buffer<std::uint64_t>& buffer) {
+  job.put(buffer.data(), std::array<std::uint64_t, 1>{100U + job.rank()}, job.next());
+  job.world().barrier();
+  EXPECT_EQ(buffer[0], 100 + job.previous());
+}
+
+TEST(Calls, AllocationsOfDifferingSizesAreSymmetric) {
+  TestJob job;
+  auto uneven = job.allocate<std::uint64_t>(1 + 1000 * job.rank());
+  auto after = job.allocate<std::uint64_t>(1);
+  EXPECT_EQ(uneven.size(), 1 + 1000 * job.rank());
+  expect_symmetric(job, uneven);
+  expect_symmetric(job, after);
+  EXPECT_TRUE(job.allocate<char>(0).empty());
+
+  if (job.rank() % 2 == 0) uneven.reset();
+  expect_symmetric(job, job.allocate<std::uint64_t>(1));
+}
+
+TEST(Memory, FreedMemoryComesBackZeroed) {
+  const Setting heap("LANDFALL_HEAP", "1MiB");
+  TestJob job;
+  for (int turn = 0; turn < 3; ++turn) {
+    auto all = job.allocate<char>(1 << 20);
+    EXPECT_EQ(std::ranges::count(all, 0), 1 << 20);
+    std::ranges::fill(all, 'x');
+  }
+}
+
+TEST(Memory, AllocationsAreAligned) {
+  struct alignas(256) Wide {
+    char first;
+  };
+  TestJob job;
+  const auto odd = job.allocate<char>(1);
+  const auto odd_private = job.allocate_private<char>(1);
+  EXPECT_TRUE(is_aligned(job.allocate<char>(1).data(), 64));
+  EXPECT_TRUE(is_aligned(job.allocate<Wide>(1).data(), 256));
+  EXPECT_TRUE(is_aligned(job.allocate_private<Wide>(1).data(), 256));
+  EXPECT_TRUE(is_aligned(job.allocate_bytes(1, 1, 2 << 20).bytes().data(), 2 << 20));
+  EXPECT_TRUE(job.is_symmetric(odd.data(), 1));
+  EXPECT_FALSE(job.is_symmetric(odd_private.data(), 1));
+}
+
+TEST(Memory, TheErrorOfAFullHeapGivesASizeThatDoes) {
+  const auto allocate_both = [](Job& job) {
+    const auto first = job.allocate<char>(600'000);
+    job.allocate<char>(job.rank() == 1 ? 2'000'000 : 10);
+  };
+  {
+    const Setting heap("LANDFALL_HEAP", "1MiB");
+    TestJob job;
+    EXPECT_TRUE(fails(Code::out_of_memory, "--heap 3MiB", [&] { allocate_both(job); }));
+    EXPECT_TRUE(fails(Code::out_of_memory, "`count`", [&] { job.allocate<double>(SIZE_MAX); }));
+    EXPECT_TRUE(
+        fails(Code::out_of_memory, "private", [&] { job.allocate_private<double>(SIZE_MAX); }));
+    expect_working(job.world());
+  }
+  const Setting heap("LANDFALL_HEAP", "3MiB");
+  TestJob job;
+  EXPECT_NO_THROW(allocate_both(job));
+}
+
+TEST(Memory, BuffersOutliveTheirJob) {
+  Buffer<int> buffer;
+  {
+    TestJob job;
+    buffer = job.allocate<int>(1);
+    job.put(buffer.data(), std::array{7}, job.next());
+  }
+  EXPECT_EQ(buffer[0], 7);
+}
+
+TEST(Huge, OffsetsBeyondFourGibibytes) {
+  constexpr std::uint64_t kFar = (std::uint64_t{1} << 32) + 4099;
+  constexpr std::uint64_t kBlock = 30'000;
+  const auto has_room = bootstrap()->allgather(available_memory("/") > 3 * kFar ? "yes" : "no");
+  if (std::ranges::count(has_room, "no") != 0) GTEST_SKIP() << "needs 12 GiB of free memory";
+  const Setting size("LANDFALL_HEAP", "4100MiB");
+  TestJob job;
+  ASSERT_EQ(job.size(), 2);
+  auto heap = job.allocate<std::uint8_t>(kFar + 4 * kBlock);
+  std::vector<std::uint8_t> send(2 * kBlock);
+  for (int to = 0; to < 2; ++to)
+    fill(std::span(send).subspan(to * kBlock, kBlock), {job.rank(), to});
+  const Sizes counts = {kBlock, kBlock};
+  const Sizes offsets = {kFar + kBlock, kFar};
+  job.world().alltoallv(send, {counts}, heap, {counts, offsets});
+  for (int i = 0; i < 2; ++i) EXPECT_TRUE(holds(heap.subspan(offsets[i], kBlock), {i, job.rank()}));
+
+  // And back again, from there.
+  std::vector<std::uint8_t> back(send.size());
+  job.world().alltoallv(heap, {counts, offsets}, back, {counts});
+  EXPECT_TRUE(back == send);
+
+  job.put(&heap[kFar + 2 * kBlock], send, job.next());
+  job.fence(job.next());
+  std::ranges::fill(back, 0);
+  job.get(back, &heap[kFar + 2 * kBlock], job.next());
+  EXPECT_TRUE(back == send);
+  job.world().barrier();
+  EXPECT_EQ(std::ranges::count(heap.subspan(0, 1 << 20), 0), 1 << 20) << "an offset wrapped";
+}
+
+}  // namespace
+}  // namespace landfall::test

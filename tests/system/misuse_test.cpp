@@ -1,0 +1,200 @@
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "harness.hpp"
+
+namespace landfall::test {
+namespace {
+
+#define EXPECT_REFUSED(words, ...) \
+  EXPECT_TRUE(fails(Code::invalid_argument, words, [&] { __VA_ARGS__; }))
+#define EXPECT_MISMATCH(words, ...) EXPECT_TRUE(fails(Code::mismatch, words, [&] { __VA_ARGS__; }))
+
+/// After any of these errors the job goes on.
+class Misuse : public testing::Test {
+ protected:
+  void TearDown() override { expect_working(world_); }
+
+  TestJob job_;
+  const Team& world_ = job_.world();
+  const int size_ = job_.size();
+  const bool is_odd_one_ = job_.rank() == size_ - 1;
+  Buffer<std::uint64_t> a_ = job_.allocate<std::uint64_t>(8 * size_);
+  Buffer<std::uint64_t> b_ = job_.allocate<std::uint64_t>(8 * size_);
+  Sizes eights_ = Sizes(size_, 8);
+};
+
+TEST_F(Misuse, OfACollectiveIsLocalAndNamesTheArgument) {
+  if (!is_odd_one_) return;
+  EXPECT_REFUSED("`send` and `receive` overlap", world_.alltoall(a_, a_));
+  EXPECT_REFUSED("`send` and `receive` overlap", world_.allgather(a_.subspan(8, 8), a_));
+  EXPECT_REFUSED("`send` has", world_.alltoall(a_.subspan(1), b_.subspan(1)));
+  EXPECT_REFUSED("`receive` has", world_.alltoall(a_, b_.subspan(1)));
+  EXPECT_REFUSED("`receive` has", world_.allgather(a_, b_));
+  EXPECT_REFUSED("`send` has", world_.scatter(a_, b_, job_.rank()));
+  EXPECT_REFUSED("`root` is -1", world_.broadcast(a_, -1));
+  EXPECT_REFUSED("`root`", world_.gather(a_, b_, size_));
+  EXPECT_REFUSED("`receive` is null", world_.broadcast(Words(Words().data(), 1), 0));
+  EXPECT_REFUSED("past the end", world_.broadcast(Words(a_.data(), a_.size() + 1), 0));
+  EXPECT_REFUSED("`pattern`", world_.run({.pattern = static_cast<Pattern>(99)}));
+  EXPECT_REFUSED("`element_bytes`", world_.run({.element_bytes = 0}));
+  EXPECT_REFUSED("`values`", world_.allreduce(nullptr, 1, Scalar::i8, Reduction::sum));
+  EXPECT_REFUSED("`reduction`", world_.allreduce(a_, static_cast<Reduction>(9)));
+  EXPECT_REFUSED("`alignment`", job_.allocate_bytes(1, 1, 48));
+
+  Buffer<int> freed = job_.allocate_private<int>(1000);
+  const std::span<int> dangling = freed;
+  freed.reset();
+  EXPECT_REFUSED("was freed", world_.broadcast(dangling, 0));
+}
+
+TEST_F(Misuse, OfALayoutOrATeam) {
+  const Sizes zeroes(size_);
+  const Sizes huge(size_, UINT64_MAX);
+  const Sizes too_few(size_ - 1, 8);
+  EXPECT_REFUSED("layout of `send`", world_.alltoallv(a_, {too_few}, b_, {eights_}));
+  EXPECT_REFUSED("layout of `receive`", world_.alltoallv(a_, {eights_}, b_, {eights_, too_few}));
+  EXPECT_REFUSED("`send` has", world_.alltoallv(a_, {huge}, b_, {eights_}));
+  EXPECT_REFUSED("`receive` has", world_.alltoallv(a_, {eights_}, b_, {eights_, huge}));
+  EXPECT_REFUSED("`receive` overlap", world_.alltoallv(a_, {eights_}, b_, {eights_, zeroes}));
+  EXPECT_REFUSED("`member`", world_.world_rank(size_));
+  EXPECT_REFUSED("`rank`", job_.node_of(-1));
+  EXPECT_REFUSED("`members`", world_.subset(std::array{job_.rank(), job_.rank()}));
+  EXPECT_REFUSED("`members`", world_.subset(std::array{job_.next()}));
+  EXPECT_REFUSED("`members`", world_.subset(std::array{job_.rank(), size_}));
+  EXPECT_REFUSED("`bootstrap`", const Job job(nullptr));
+}
+
+TEST_F(Misuse, OfAOneSidedCall) {
+  Sizes local(a_.size() + 1);
+  auto own = job_.allocate_private<std::uint64_t>(1);
+  std::byte* odd = std::as_writable_bytes(std::span(a_)).data() + 2;
+  EXPECT_REFUSED("`destination`", job_.put(a_.data(), local, 0));
+  EXPECT_REFUSED("`destination`", job_.put(local.data(), a_, 0));
+  EXPECT_REFUSED("`destination`", job_.put(own.data(), own, 0));
+  EXPECT_REFUSED("`source`", job_.get(local, a_.data(), 0));
+  EXPECT_REFUSED("`source` is null", job_.put_bytes(a_.data(), nullptr, 1, 0));
+  EXPECT_REFUSED("`destination` is null", job_.get_bytes(nullptr, a_.data(), 1, 0));
+  EXPECT_REFUSED("`signal`", job_.put_signal(a_.data(), b_, local.data(), 1, 0));
+  EXPECT_REFUSED("`word` is not aligned", job_.atomic(Atomic::add, odd, 4, 1, 0, 0, false));
+  EXPECT_REFUSED("`bytes`", job_.atomic(Atomic::add, a_.data(), 2, 1, 0, 0, false));
+  EXPECT_REFUSED("`word`", job_.wait_until(local.data(), Compare::equal, 0));
+  EXPECT_REFUSED("`target`", job_.put(a_.data(), b_, size_));
+  EXPECT_REFUSED("`target`", job_.fence(-1));
+  EXPECT_REFUSED("`target`", job_.flush(size_));
+}
+
+TEST_F(Misuse, OfAPlanOrOfMemoryUnderItsWindow) {
+  Sizes ordinary(a_.size());
+  EXPECT_REFUSED("`send` is outside the heap", world_.plan_alltoall(ordinary, b_));
+  Plan plan = world_.plan_alltoall(a_, b_);
+  Plan twin = world_.plan_alltoall(a_, b_);
+  plan.release();
+  EXPECT_REFUSED("already released", plan.release());
+  EXPECT_REFUSED("`receive` overlaps", twin.release());
+  EXPECT_REFUSED("`receive` overlaps", world_.alltoall(ordinary, b_));
+  EXPECT_REFUSED("`send` overlaps", world_.alltoall(b_, ordinary));
+  EXPECT_REFUSED("was freed while", b_.reset());
+  fill_alltoall(world_, a_, 1);
+  plan.start();
+  EXPECT_REFUSED("is started", plan.start());
+  EXPECT_REFUSED("is started", plan.release());
+  EXPECT_REFUSED("was freed while", a_.reset());
+  plan.wait();
+  EXPECT_TRUE(holds_alltoall(world_, b_, 1));
+
+  b_.reset();
+  EXPECT_REFUSED("has been freed", plan.start());
+  const auto successor = job_.allocate<std::uint64_t>(a_.size());
+  EXPECT_REFUSED("has been freed", plan.start());
+  twin = std::move(plan);
+  EXPECT_REFUSED("moved from", plan.wait());  // NOLINT(bugprone-use-after-move)
+}
+
+TEST_F(Misuse, OfMorePlansThanTheLimit) {
+  std::vector<Plan> plans;
+  plans.reserve(61);
+  for (int i = 0; i < 61; ++i) plans.push_back(world_.plan({}));
+  for (int i = 0; i < 60; ++i) plans[i].start();
+  EXPECT_REFUSED("more than 60 plans", plans[60].start());
+  world_.barrier();
+}
+
+TEST_F(Misuse, OfOneTeamFromTwoThreads) {
+  if (is_odd_one_) {
+    std::atomic<bool> waits = false;
+    job_.while_waiting([&] { waits = true; });
+    auto first = std::async(std::launch::async, [&] { world_.barrier(); });
+    EXPECT_TRUE(eventually([&] { return waits.load(); }));
+    EXPECT_REFUSED("two threads", world_.barrier());
+    for (int rank = 0; rank < size_; ++rank) job_.atomic_add(a_.data(), 1, rank);
+    first.get();
+    job_.while_waiting({});
+  } else {
+    job_.wait_until(a_.data(), Compare::equal, 1);
+    world_.barrier();
+  }
+}
+
+TEST_F(Misuse, InAForkedChild) {
+  Plan plan = world_.plan_alltoall(a_, b_);
+  plan.start();
+  const pid_t child = fork();
+  if (child == 0) {
+    EXPECT_REFUSED("forked", world_.barrier());
+    EXPECT_REFUSED("forked", job_.put(a_.data(), b_, 0));
+    EXPECT_REFUSED("forked", plan.wait());
+    EXPECT_REFUSED("forked", job_.leave());
+    { const Plan dropped = std::move(plan); }
+    b_.reset();
+    job_.abort("a child cannot");
+    _exit(HasFailure() ? 1 : 0);
+  }
+  int status = -1;
+  EXPECT_EQ(wait(&status), child) << "the engine is no child of a rank";
+  EXPECT_EQ(status, 0);
+}
+
+TEST_F(Misuse, ByDisagreeingFailsOnAllAndNamesTheArgument) {
+  const std::size_t count = is_odd_one_ ? size_ : 2 * size_;
+  Sizes large(is_odd_one_ ? 1 : 5000);
+  fill(b_, {});
+  EXPECT_MISMATCH("the operation", is_odd_one_ ? world_.barrier() : world_.alltoall(a_, b_));
+  EXPECT_MISMATCH("the block size", world_.alltoall(a_.subspan(0, count), b_.subspan(0, count)));
+  EXPECT_MISMATCH("`root`", world_.broadcast(b_, is_odd_one_ ? 1 : 0));
+  EXPECT_MISMATCH("`reduction`",
+                  world_.allreduce(b_, is_odd_one_ ? Reduction::min : Reduction::max));
+  EXPECT_MISMATCH(
+      "the type",
+      world_.allreduce(b_.data(), 1, is_odd_one_ ? Scalar::i64 : Scalar::f64, Reduction::sum));
+  EXPECT_MISMATCH("`values`", world_.allreduce(b_.subspan(0, count), Reduction::sum));
+  EXPECT_MISMATCH("`values`", world_.allreduce(large, Reduction::sum));
+  EXPECT_MISMATCH("a plan for",
+                  is_odd_one_ ? void(world_.plan_alltoall(a_, b_)) : world_.alltoall(a_, b_));
+  EXPECT_MISMATCH("allocate", is_odd_one_ ? void(job_.allocate<int>(1)) : world_.barrier());
+  EXPECT_MISMATCH("split", is_odd_one_ ? void(world_.split(0, 0)) : world_.barrier());
+  EXPECT_TRUE(holds(b_, {}));
+}
+
+TEST_F(Misuse, ByUnevenSizesThatDisagreeIsNeverAShortBlock) {
+  Sizes sent = eights_;
+  if (is_odd_one_) sent[1] = 5;
+  fill(b_, {});
+  const std::string pair = "rank " + std::to_string(size_ - 1) + " sends 24 bytes less than rank 1";
+  EXPECT_MISMATCH(pair, world_.alltoallv(a_, {sent}, b_, {eights_}));
+  EXPECT_MISMATCH(pair, world_.plan_alltoallv(a_, {sent}, b_, {eights_}));
+  EXPECT_MISMATCH("the counts", world_.allgatherv(a_.subspan(0, 8), b_, {sent}));
+  EXPECT_MISMATCH("the counts", world_.scatterv(a_, {sent}, b_.subspan(0, 8), size_ - 1));
+  EXPECT_MISMATCH("the counts", world_.gatherv(a_.subspan(0, 8), b_, {sent}, size_ - 1));
+
+  // The totals agree here, but not the pairs.
+  Sizes expected = eights_;
+  if (is_odd_one_) expected[0] = 5;
+  EXPECT_MISMATCH("the counts", world_.alltoallv(a_, {sent}, b_, {expected}));
+  EXPECT_TRUE(holds(b_, {}));
+}
+
+}  // namespace
+}  // namespace landfall::test

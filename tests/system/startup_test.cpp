@@ -1,0 +1,111 @@
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "base/fd.hpp"
+#include "base/scope_exit.hpp"
+#include "harness.hpp"
+
+namespace landfall::test {
+namespace {
+
+void join() { const Job job(bootstrap()); }
+
+/// Lowers a soft limit until the result goes out of scope.
+auto lower_limit(int resource, rlim_t most) {
+  rlimit before{};
+  getrlimit(resource, &before);
+  const rlimit lowered{most, before.rlim_max};
+  checked(setrlimit(resource, &lowered), "lower a limit");
+  return ScopeExit([=] { setrlimit(resource, &before); });
+}
+
+TEST(Startup, APortInUseIsNamedOnEveryRank) {
+  const Fd holder(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
+  socklen_t size = sizeof address;
+  checked(bind(holder.get(), reinterpret_cast<sockaddr*>(&address), size), "bind");
+  checked(getsockname(holder.get(), reinterpret_cast<sockaddr*>(&address), &size), "read the port");
+  const std::string port = bootstrap()->allgather(std::to_string(ntohs(address.sin_port)))[0];
+  const Setting base("LANDFALL_PORT", port);
+  EXPECT_TRUE(fails(Code::startup, "port " + port + ": Address already in use", join));
+}
+
+TEST(Startup, AHeapBeyondTheMachineIsAnError) {
+  const Setting heap("LANDFALL_HEAP", "60TiB");
+  EXPECT_TRUE(fails(Code::startup, "lower --heap", join));
+}
+
+TEST(Startup, ABadSettingIsNamed) {
+  const Setting timeline("LANDFALL_TIMELINE", "/nonexistent/timeline.json");
+  EXPECT_TRUE(fails(Code::startup, "timeline /nonexistent", join));
+  const Setting mtu("LANDFALL_MTU", "tiny");
+  EXPECT_TRUE(fails(Code::startup, "LANDFALL_MTU", join));
+}
+
+TEST(Startup, ClosedStandardStreamsStayClosed) {
+  std::array<Fd, 3> saved;
+  for (int fd = 0; fd < 3; ++fd) saved[fd] = Fd(fcntl(fd, F_DUPFD_CLOEXEC, 3));
+  int taken = 0;
+  {
+    for (int fd = 0; fd < 3; ++fd) close(fd);
+    const ScopeExit reopens([&] {
+      for (int fd = 0; fd < 3; ++fd) dup2(saved[fd].get(), fd);
+    });
+    Job job(bootstrap());
+    for (int fd = 0; fd < 3; ++fd) taken += fcntl(fd, F_GETFD) >= 0 ? 1 : 0;
+    job.world().barrier();
+    if (job.rank() == 0) job.abort("so that the others' destructors have an error to print");
+  }
+  EXPECT_EQ(taken, 0) << "a stray printf would write to one of the library's descriptors";
+}
+
+TEST(Startup, SignalsInterruptNothing) {
+  struct sigaction action {};
+  action.sa_handler = [](int) {};  // Without SA_RESTART.
+  sigaction(SIGPROF, &action, nullptr);
+  const Setting heap("LANDFALL_HEAP", "32MiB");
+  const std::jthread pest([victim = pthread_self()](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      pthread_kill(victim, SIGPROF);
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    }
+  });
+  TestJob job;
+  for (int step = 0; step < 50; ++step) expect_working(job.world(), step);
+}
+
+TEST(Limits, OnFileSizesAndAddressSpaceOnlyShrinkPrivateMemory) {
+  for (const auto& [resource, most] :
+       {std::pair{RLIMIT_FSIZE, rlim_t{200} << 20}, std::pair{RLIMIT_AS, rlim_t{4} << 30}}) {
+    const auto limit = lower_limit(resource, most);
+    TestJob job;
+    expect_working(job.world());
+    EXPECT_TRUE(
+        fails(Code::out_of_memory, "private", [&] { job.allocate_private<char>(3U << 30); }));
+  }
+}
+
+TEST(Limits, OnFileSizesBelowTheHeapAreAnErrorAndNoSignal) {
+  const Setting heap("LANDFALL_HEAP", "32MiB");
+  const auto limit = lower_limit(RLIMIT_FSIZE, 20 << 20);
+  EXPECT_TRUE(fails(Code::startup, "ulimit -f", join));
+}
+
+/// Linux lets a user have no more descriptors in flight than the sender may have open.
+TEST(ManyRanks, StartWithFewDescriptorsAndNoPrivilege) {
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+  std::array<__user_cap_data_struct, 2> none{};
+  checked(syscall(SYS_capset, &header, none.data()), "drop capabilities");
+  const auto limit = lower_limit(RLIMIT_NOFILE, 24);
+  const Setting lanes("LANDFALL_LANES", "1");
+  TestJob job;
+  expect_working(job.world());
+}
+
+}  // namespace
+}  // namespace landfall::test
