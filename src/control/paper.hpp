@@ -20,7 +20,7 @@ struct Paper {
   /// Removes one from the front of `message`, if it is well formed.
   static std::optional<Paper> read(Bytes& message) {
     const std::optional<Ballot> ballot = take<Ballot>(message);
-    if (!ballot || ballot->phase > Phase::commit) return std::nullopt;
+    if (!ballot || ballot->phase > Phase::commit || ballot->voter < 0) return std::nullopt;
     if (ballot->value_bytes > std::min(kMaxVoteValues, message.size())) return std::nullopt;
     const Bytes values = message.first(ballot->value_bytes);
     message = message.subspan(values.size());

@@ -25,6 +25,7 @@ void Tally::add_member(const Node& node, int local, const Vote& vote) {
 }
 
 void Tally::add_child(int child, Paper paper) {
+  if (std::ranges::count(heard_, child) != 0) return;
   add(kMaxRanks + child, std::move(paper));
   heard_.push_back(child);
 }

@@ -33,7 +33,8 @@ std::optional<Cause> Verdict::cause_in(const Datagram& alarm) {
   Bytes payload = alarm.payload;
   if (take<Item>(payload) != Item::cause) return std::nullopt;
   std::optional<Cause> cause = take<Cause>(payload);
-  if (cause) cause->message.back() = '\0';
+  if (!cause || cause->code < Code::startup || cause->code > Code::node_silent) return std::nullopt;
+  cause->message.back() = '\0';
   return cause;
 }
 
