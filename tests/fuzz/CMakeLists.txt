@@ -1,0 +1,16 @@
+if(NOT LANDFALL_FUZZ)
+  return()
+endif()
+
+if(NOT TARGET fuzzers)
+  add_custom_target(fuzzers)
+endif()
+
+foreach(handler lane control)
+  add_executable(${handler}_fuzzer ${handler}_fuzzer.cpp)
+  target_link_libraries(${handler}_fuzzer PRIVATE landfall_control landfall_rank)
+  target_link_options(${handler}_fuzzer PRIVATE -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${handler}_fuzzer)
+  add_test(NAME fuzz.${handler} COMMAND ${handler}_fuzzer -max_total_time=20 -len_control=0 -max_len=1000)
+  set_tests_properties(fuzz.${handler} PROPERTIES LABELS fuzz TIMEOUT 120)
+endforeach()

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include <cstdlib>
+
+#include "../unit/fake_node.hpp"
+
+namespace landfall::test {
+
+inline void require(bool invariant) {
+  if (!invariant) std::abort();
+}
+
+/// Mostly a small value, which is where the valid ones are, but any is possible.
+template <class T>
+T draw(FuzzedDataProvider& input, T usual_most) {
+  return input.ConsumeBool() ? input.ConsumeIntegral<T>()
+                             : input.ConsumeIntegralInRange<T>(0, usual_most);
+}
+
+inline Message draw_bytes(FuzzedDataProvider& input, std::size_t most) {
+  return input.ConsumeBytes<std::byte>(input.ConsumeIntegralInRange<std::size_t>(0, most));
+}
+
+inline Header draw_header(FuzzedDataProvider& input, Time now) {
+  return {.kind = static_cast<Kind>(draw<std::uint8_t>(input, 12)),
+          .flags = input.ConsumeIntegral<std::uint8_t>(),
+          .number = draw<std::uint64_t>(input, 8),
+          .stamp = stamp_of(now) - draw<std::uint32_t>(input, 255),
+          .target = draw<std::uint16_t>(input, 1),
+          .offset = draw<std::uint64_t>(input, 2 * FakeNode::kHeapBytes),
+          .window = draw<std::uint64_t>(input, 1 << 20),
+          .source = draw<std::uint32_t>(input, 8),
+          .demand = draw<std::uint32_t>(input, 1 << 20)};
+}
+
+/// Hands `logic` one datagram, sealed so that it gets past the key and the checksum, and checks
+/// that all it sends in reply could be sent.
+template <class Logic>
+void hand(FakeNode& fake, Logic& logic, int thread, FuzzedDataProvider& input, const Header& header,
+          const Message& payload) {
+  const int from = input.ConsumeIntegralInRange(0, fake.job.nodes);
+  const bool is_raw = input.ConsumeIntegral<std::uint8_t>() == 255;
+  fake.now += std::chrono::microseconds(1 << input.ConsumeIntegralInRange(0, 19));
+  const Message datagram = is_raw ? payload : fake.sealed(from, thread, header, payload);
+  for (const Sent& sent : fake.pass(logic, {datagram})) {
+    require(sent.node >= 0 && sent.node < fake.job.nodes && sent.node != fake.node.index);
+    require(sent.payload.size() <= max_payload(fake.job.mtu));
+  }
+}
+
+}  // namespace landfall::test

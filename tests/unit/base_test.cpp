@@ -1,0 +1,121 @@
+#include <cmath>
+#include <deque>
+
+#include "base/copy.hpp"
+#include "base/queue.hpp"
+#include "base/reduce.hpp"
+#include "base/silence.hpp"
+#include "property.hpp"
+#include "session/arena.hpp"
+
+namespace landfall::test {
+namespace {
+
+using std::chrono::milliseconds;
+
+RC_GTEST_PROP(Copy, WritesItsRangeAndNothingElseAtAnyAlignment, (bool streams)) {
+  const std::vector<std::byte> source = noise(1100, 1);
+  const Bytes part =
+      Bytes(source).subspan(between(0, 64), between(0, 1) ? between(0, 9) : between(0, 1000));
+  const std::size_t at = between(0, 128);
+  std::vector<std::byte> actual = noise(1200, 2);
+  std::vector<std::byte> wanted = actual;
+  std::ranges::copy(part, &wanted[at]);
+  (streams ? stream_copy : word_safe_copy)(&actual[at], part);
+  finish_streaming();
+  RC_ASSERT(actual == wanted);
+}
+
+RC_GTEST_PROP(Fits, NeverOverflows,
+              (std::uint64_t offset, std::uint64_t count, std::uint64_t size)) {
+  std::uint64_t end = 0;
+  const bool wraps = __builtin_add_overflow(offset, count, &end);
+  RC_ASSERT(fits(offset, count, size) == (!wraps && end <= size));
+}
+
+RC_GTEST_PROP(Queue, BehavesLikeADeque, (const std::vector<int>& items)) {
+  Queue<int> queue;
+  std::deque<int> model;
+  for (const int item : items) {
+    queue.push(item);
+    model.push_back(item);
+    if (item % 3 != 0) continue;
+    RC_ASSERT(queue.pop() == model.front());
+    model.pop_front();
+  }
+  RC_ASSERT(queue.size() == model.size());
+  for (std::size_t i = 0; i < model.size(); ++i) RC_ASSERT(queue[i] == model[i]);
+}
+
+template <class T>
+T reduced(T total, T next, Reduction reduction) {
+  std::array<std::byte, sizeof(T) + 1> unaligned{};
+  std::memcpy(&unaligned[1], &total, sizeof total);
+  reduce_into(&unaligned[1], bytes_of(next), scalar_of<T>(), reduction);
+  std::memcpy(&total, &unaligned[1], sizeof total);
+  return total;
+}
+
+template <class... Types>
+void check_integers(std::uint64_t a, std::uint64_t b) {
+  const auto check = [&]<class T>(T left, T right) {
+    RC_ASSERT(size_of(scalar_of<T>()) == sizeof(T));
+    RC_ASSERT(reduced(left, right, Reduction::sum) == static_cast<T>(a + b));
+    RC_ASSERT(reduced(left, right, Reduction::min) == std::min(left, right));
+    RC_ASSERT(reduced(left, right, Reduction::max) == std::max(left, right));
+  };
+  (check(static_cast<Types>(a), static_cast<Types>(b)), ...);
+}
+
+RC_GTEST_PROP(Reduce, IntegersWrapAndKeepTheirSign, (std::uint64_t a, std::uint64_t b)) {
+  check_integers<std::int8_t, std::int16_t, std::int32_t, std::int64_t, std::uint8_t, std::uint16_t,
+                 std::uint32_t, std::uint64_t>(scramble(a), scramble(b));
+}
+
+RC_GTEST_PROP(Reduce, ANaNOnEitherSideWins, (float number)) {
+  for (const Reduction reduction : {Reduction::sum, Reduction::min, Reduction::max}) {
+    RC_ASSERT(std::isnan(reduced(number, std::nanf(""), reduction)));
+    RC_ASSERT(std::isnan(reduced<double>(std::nan(""), number, reduction)));
+  }
+}
+
+TEST(Silence, LeavesOutTheObserversOwnStall) {
+  Time now;
+  Pulse pulse(now);
+  for (int i = 1; i <= 10; ++i) EXPECT_EQ(pulse.look(0, now += kBeatPeriod), i * kBeatPeriod);
+  EXPECT_LT(pulse.look(0, now += std::chrono::minutes(1)), 10 * kBeatPeriod + milliseconds(1000));
+  EXPECT_EQ(pulse.look(1, now += kBeatPeriod), Duration::zero());
+}
+
+RC_GTEST_PROP(Arena, FindsTheLowestFreeAlignedPlace, (const std::vector<bool>& frees)) {
+  constexpr std::uint64_t kStart = 5;
+  Arena arena(kStart, 1000);
+  std::vector<Extent> live;
+  const auto is_free = [&](std::uint64_t offset, std::uint64_t bytes) {
+    return std::ranges::all_of(live, [&](const Extent& each) {
+      return offset + bytes <= each.offset || each.offset + each.bytes <= offset;
+    });
+  };
+  for (const bool then_frees : frees) {
+    const std::uint64_t bytes = between(1, 100);
+    const std::uint64_t alignment = 1U << between(0, 6);
+    const std::uint64_t from = between(0, 50);
+    std::uint64_t lowest = round_up(std::max(kStart, from), alignment);
+    while (!is_free(lowest, bytes)) lowest += alignment;
+    RC_ASSERT(arena.find(bytes, alignment, from) == lowest);
+    RC_ASSERT(arena.holds({lowest, bytes}) == (lowest + bytes <= 1000));
+
+    arena.claim(live.emplace_back(Extent{lowest, bytes}));
+    RC_ASSERT(arena.claim_around({lowest + bytes - 1, 1}).value_or(Claim{}).extent.offset ==
+              lowest);
+    RC_ASSERT(!arena.claim_around({lowest, bytes + 1}));
+    if (!then_frees) continue;
+    std::swap(live[between(0, live.size() - 1)], live.back());
+    arena.release(live.back().offset);
+    RC_ASSERT(!arena.claim_around(live.back()));
+    live.pop_back();
+  }
+}
+
+}  // namespace
+}  // namespace landfall::test

@@ -1,0 +1,106 @@
+#include "fake_node.hpp"
+#include "property.hpp"
+
+namespace landfall::test {
+namespace {
+
+using std::chrono::milliseconds;
+
+RC_GTEST_PROP(Seal, OpensOnlyWholeAndAtItsOwnAddress, (std::uint64_t number)) {
+  static const FakeNode kNode(0, 3);
+  const Message payload = noise(between(0, 2000), number);
+  Message message = kNode.sealed(1, 2, {.kind = Kind::put, .number = number}, payload);
+  const Datagram opened = unseal(message, kNode.job, 0, 2).value_or(Datagram{});
+  RC_ASSERT(opened.header.node == 1 && opened.header.number == number);
+  RC_ASSERT(std::ranges::equal(opened.payload, payload));
+
+  RC_ASSERT(!unseal(message, kNode.job, 2, 2));
+  RC_ASSERT(!unseal(message, kNode.job, 0, 1));
+  RC_ASSERT(!unseal(kNode.sealed(3, 2, {}), kNode.job, 0, 2));
+  RC_ASSERT(!unseal(Bytes(message).first(between(0, message.size() - 1)), kNode.job, 0, 2));
+  JobMap other = kNode.job;
+  other.key[between(0, 1)] ^= std::uint64_t{1} << between(0, 63);
+  RC_ASSERT(!unseal(message, other, 0, 2));
+
+  Message padded = message;
+  padded.resize(message.size() + 100);
+  RC_ASSERT(
+      std::ranges::equal(unseal(padded, kNode.job, 0, 2).value_or(Datagram{}).payload, payload));
+  message[between(0, message.size() - 1)] ^= std::byte{1} << between(0, 7);
+  RC_ASSERT(!unseal(message, kNode.job, 0, 2));
+}
+
+RC_GTEST_PROP(MaxPayload, NeverNeedsAFragment, ()) {
+  const int mtu = between<int>(1280, 65535);
+  RC_ASSERT(max_payload(mtu) + sizeof(Header) + kIpAndUdpHeaders <= static_cast<std::size_t>(mtu));
+}
+
+constexpr int kDatagrams = 4000;
+
+struct Arrivals {
+  std::vector<std::uint64_t> numbers;
+  std::vector<Duration> delays;
+  int damaged = 0;
+};
+
+/// Sends everything at one moment, and follows the deadlines.
+Arrivals send_through(const NetworkProfile& profile, std::uint64_t seed = 1) {
+  FakeNode fake(0, 2);
+  fake.uplink.profile = profile;
+  fake.uplink.seed = seed;
+  Egress egress(fake.node, 0, fake.uplink);
+  egress.begin(fake.now);
+  const Message payload = noise(1000 - sizeof(Header));
+  for (std::uint64_t i = 0; i < kDatagrams; ++i) {
+    egress.send(1, {.kind = Kind::put, .number = i}, payload);
+  }
+  Arrivals arrivals;
+  for (Time now = fake.now; now != kNever; now = egress.deadline()) {
+    egress.begin(now);
+    for (const Sent& sent : FakeNode::take_pending(egress)) {
+      Message message;
+      append(message, bytes_of(sent.header));
+      append(message, sent.payload);
+      arrivals.damaged += unseal(message, fake.job, 1, 0) ? 0 : 1;
+      arrivals.numbers.push_back(sent.header.number);
+      arrivals.delays.push_back(now - fake.now);
+    }
+  }
+  return arrivals;
+}
+
+TEST(Egress, WithNoProfilePassesAllAtOnceAndInOrder) {
+  const Arrivals arrivals = send_through({});
+  EXPECT_EQ(arrivals.numbers.size(), kDatagrams);
+  EXPECT_TRUE(std::ranges::is_sorted(arrivals.numbers));
+  EXPECT_EQ(arrivals.delays.back(), Duration::zero());
+  EXPECT_EQ(arrivals.damaged, 0);
+}
+
+TEST(Egress, LosesCopiesAndDamagesItsShare) {
+  EXPECT_NEAR(send_through({.loss = 0.25}).numbers.size(), 0.75 * kDatagrams, 150);
+  EXPECT_NEAR(send_through({.duplicate = 0.25}).numbers.size(), 1.25 * kDatagrams, 150);
+  EXPECT_NEAR(send_through({.corrupt = 0.25}).damaged, 0.25 * kDatagrams, 150);
+}
+
+TEST(Egress, ReordersWithinItsBoundsAndReplaysASeed) {
+  const NetworkProfile profile{
+      .delay = milliseconds(1), .jitter = milliseconds(2), .reorder = 0.25};
+  const Arrivals arrivals = send_through(profile);
+  EXPECT_FALSE(std::ranges::is_sorted(arrivals.numbers));
+  EXPECT_NEAR(std::ranges::count(arrivals.delays, milliseconds(1)), 0.75 * kDatagrams, 150);
+  EXPECT_EQ(arrivals.delays.front(), milliseconds(1));
+  EXPECT_LE(arrivals.delays.back(), milliseconds(3));
+  EXPECT_EQ(arrivals.damaged, 0);
+  EXPECT_EQ(arrivals.numbers, send_through(profile).numbers);
+  EXPECT_NE(arrivals.numbers, send_through(profile, 2).numbers);
+}
+
+TEST(Egress, KeepsToItsRateAndDropsWhatWouldQueueTooLong) {
+  const Arrivals arrivals = send_through({.rate = 8'000'000});
+  EXPECT_LT(arrivals.numbers.size(), kDatagrams);
+  EXPECT_EQ(arrivals.delays.back(), milliseconds(arrivals.numbers.size()));
+}
+
+}  // namespace
+}  // namespace landfall::test
