@@ -114,6 +114,16 @@ def kill_parent_of_fork(trial: Trial) -> None:
     trial.finish()
 
 
+def stop_rank_unheard(trial: Trial) -> None:
+    """A node's only rank is stopped and the rendezvous is gone: only its engine can tell."""
+    trial.use_namespaces()
+    trial.setup.ranks_per_node = 1
+    trial.start()
+    trial.hit("kill_node", 0)
+    trial.hit("stop_rank", 1)
+    trial.finish()
+
+
 def restart_node(trial: Trial) -> None:
     """The same command line again, with the same token, address and ports. It must not join."""
     trial.use_namespaces()
@@ -168,4 +178,5 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "kill_parent_of_fork": kill_parent_of_fork,
     "restart_node": restart_node,
     "new_job_on_node": new_job_on_node,
+    "stop_rank_unheard": stop_rank_unheard,
 }
