@@ -1,0 +1,51 @@
+# The simulator, and what it found
+
+The promises break in windows a few microseconds wide, such as a root that dies between two datagrams
+of its decision. A real fault run takes seconds and hits such a window by luck. A simulated one takes
+1 to 8 ms of CPU, and can be aimed.
+
+## Choices
+
+- **Where to cut.** Running the public API would need fibers and stand-ins for futexes, pidfds and
+  the clock. We cut below it, at the classes that own none of these, and wrote the rank's waiting
+  again. The price is that `src/session` and `src/api` are not simulated.
+- **"Every protocol state".** A list of named states would go stale, and miss the states that nobody
+  named. `moments` replays one job with the fault at each event of one node in turn, until the fault
+  comes too late to strike: about 190 schedules a sweep.
+- **No spinning and no time-outs** in simulated threads. The real ones have both, which would turn a
+  lost wake-up into a delay that no test sees.
+- **Planted bugs by substitution.** Switches in the library would ship, and patch files break when a
+  neighbouring line changes. A substitution needs only a few words to stay.
+
+## Bugs found
+
+| Bug | How it showed | Fix |
+|---|---|---|
+| A late copy of a heartbeat restarted a dead node's silence. | 1 of 40,000 `faults` seeds: the error came after 5.19 s. | Heartbeats are numbered. |
+| So did a late copy of a full-size probe or its answer. | 4 of 56,693 `echoes` seeds, up to 7.36 s. | Probes are numbered, and an answer must echo a newer stamp. None in 100,000 since. |
+| The verdict refused late news only from the node that the alarm blamed. A root paused for 0.6 s, while a rank died elsewhere, told some survivors of a commit and not others. | 71 of 10,000 `latecomer` seeds broke P6. | Any node unheard for half the settling time is ignored. None since. |
+
+The last two came from reading the code and then writing a suite to provoke them. The 90,000 random
+and swept fault schedules before that had shown neither, so a clean campaign proves less than its
+size suggests.
+
+## Where the judge was changed
+
+Each of these was first reported as a violation.
+
+- An engine that is paused for 2 s, while one of its ranks stops, reports that 5.6 s after the fault.
+  It must discount its own stall, or a short pause would end the job. The 5 s now count from the end
+  of the pause. This is a limit of P4.
+- After leaving has been committed, an engine waits up to the silence limit for a dead neighbour's
+  acknowledgment. That wait now has 5 s of its own.
+- A node with a one-way cut and a second fault may blame a healthy node, and be heard.
+- 3 of 200 `calm` seeds resent 1.5% to 3.3%. All had stalled threads and default-sized buffers, and
+  the resends matched the socket overflows (587 and 590, 216 and 223, 489 and 491). Credit covers the
+  buffer plus a round trip's drain, which a stalled lane does not drain. Overflows are now excused in
+  schedules with stalls, and in no others.
+
+## A wrong guess
+
+We expected the missing ready phase to corrupt a slow reader's buffer. It cannot: a block for a
+window that is not open has nowhere to land. The bug shows as a hang instead, since a copy within a
+node is not tried again.
