@@ -8,7 +8,7 @@
 namespace landfall {
 namespace {
 
-/// Replies need no credit, so this is what keeps a large get from flooding its own socket.
+/// Leaves staging room for the puts of other threads.
 constexpr std::size_t kMostGetsInFlight = 48;
 
 void check_target(const Session& session, int target) {

@@ -4,7 +4,7 @@ namespace landfall {
 namespace {
 
 /// Long enough that most acknowledgments ride with the next vote or decision.
-constexpr Duration kAckDelay = std::chrono::milliseconds(1);
+constexpr Duration kAckDelay = std::chrono::microseconds(500);
 
 }  // namespace
 

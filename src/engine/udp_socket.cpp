@@ -3,6 +3,8 @@
 #include <netinet/udp.h>
 #include <poll.h>
 
+#include <algorithm>
+
 #include "base/log.hpp"
 
 namespace landfall {
@@ -13,9 +15,27 @@ constexpr std::size_t kInlets = 4;
 /// A full send buffer drains in far less, unless the link is down.
 constexpr int kSendWaitMs = 5;
 
-constexpr std::array<std::byte, kTrainBytes / 2> kPadding = {};
+constexpr std::size_t kUsefulPerPadding = 5;
+constexpr std::array<std::byte, kTrainBytes / kUsefulPerPadding> kPadding = {};
 
 iovec part_of(Bytes bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
+
+/// The longest run that can go as one train. All its datagrams but the last are padded to the size
+/// of the largest, which must not waste much.
+std::size_t train_length(std::span<const Outgoing> datagrams) {
+  std::size_t length = 1;
+  std::size_t segment = datagrams[0].size();
+  std::size_t useful = segment;
+  for (std::size_t last = 1; last < std::min(datagrams.size(), kTrainDatagrams); ++last) {
+    const Outgoing& next = datagrams[last];
+    segment = std::max(segment, next.size());
+    useful += next.size();
+    const std::size_t total = last * segment + next.size();
+    if (next.node != datagrams[0].node || total > kTrainBytes) break;
+    if (total - useful <= useful / kUsefulPerPadding) length = last + 1;
+  }
+  return length;
+}
 
 std::size_t segment_size(const msghdr& message, std::size_t whole) {
   const cmsghdr* header = CMSG_FIRSTHDR(&message);
@@ -46,7 +66,7 @@ std::uint64_t UdpSocket::capacity() const {
   checked(getsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &granted, &size),
           "read the socket's buffer size");
   // The kernel charges whole allocations, which only a train on loopback fills well.
-  return config_.loopback && config_.offload ? granted / 8 * 7 : granted / 2;
+  return config_.loopback && config_.offload ? granted / 4 * 3 : granted / 2;
 }
 
 void UdpSocket::send(std::span<const Outgoing> datagrams) {
@@ -70,24 +90,11 @@ void UdpSocket::send(std::span<const Outgoing> datagrams) {
   send_messages();
 }
 
-/// All of a train but its last datagram have the size of the first, so slightly shorter ones are
-/// padded.
-std::size_t UdpSocket::train_length(std::span<const Outgoing> datagrams) const {
-  const std::size_t segment = datagrams[0].size();
-  std::size_t length = 1;
-  for (; length < std::min(datagrams.size(), kTrainDatagrams); ++length) {
-    const Outgoing& next = datagrams[length];
-    if (next.node != datagrams[0].node || next.size() > segment) break;
-    if (length * segment + next.size() > kTrainBytes) break;
-    if (segment - datagrams[length - 1].size() > most_padding(segment)) break;
-  }
-  return length;
-}
-
 void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
   const Endpoint& endpoint = config_.endpoints[datagrams[0].node];
   Train train{parts_.size(), {AF_INET, endpoint.ports[thread_], {endpoint.address}, {}}};
-  const auto segment = static_cast<std::uint16_t>(datagrams[0].size());
+  const auto segment =
+      static_cast<std::uint16_t>(std::ranges::max(datagrams, {}, &Outgoing::size).size());
   for (const Outgoing& datagram : datagrams) {
     parts_.push_back(part_of(bytes_of(datagram.header)));
     if (!datagram.payload.empty()) parts_.push_back(part_of(datagram.payload));

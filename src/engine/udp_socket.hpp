@@ -39,7 +39,6 @@ class UdpSocket {
     iovec part;
   };
 
-  std::size_t train_length(std::span<const Outgoing> datagrams) const;
   void add_train(std::span<const Outgoing> datagrams);
   void send_messages();
   void warn_once(int error);

@@ -38,6 +38,20 @@ void Credit::on_receive(int node, std::uint64_t cost) {
   queue_if_needy(node);
 }
 
+bool Credit::expect_reply(int node, std::uint64_t bytes) {
+  Account& account = accounts_[node];
+  if (account.replies != 0 && lent_ + account.replies + bytes > pool_ + in_transit_) return false;
+  account.replies += bytes;
+  lent_ += bytes;
+  return true;
+}
+
+void Credit::on_reply(int node, std::uint64_t bytes) {
+  bytes = std::min(bytes, accounts_[node].replies);
+  accounts_[node].replies -= bytes;
+  lent_ -= bytes;
+}
+
 void Credit::queue_if_needy(int node) {
   Account& account = accounts_[node];
   if (account.queued || account.wanted <= covered(account)) return;

@@ -10,7 +10,7 @@ namespace landfall {
 /// What a put costs beyond its bytes: a socket charges this much for even the smallest datagram.
 inline constexpr std::uint64_t kCostPerPut = 768;
 
-/// Replies are free, so that they never wait. The asking rank's staging bounds them.
+/// Replies are free, so that they never wait. The asking lane has made room for them.
 constexpr std::uint64_t cost_of(Kind kind, std::uint64_t bytes, bool ends_put) {
   return kind == Kind::reply ? 0 : bytes + (ends_put ? kCostPerPut : 0);
 }
@@ -34,6 +34,10 @@ class Credit {
   /// Bytes that are on the wire, not in the buffer: what the socket drains in a round trip.
   void set_in_transit(std::uint64_t bytes) { in_transit_ = bytes; }
 
+  /// Makes room for a reply before its request is sent. False if the request must wait.
+  bool expect_reply(int node, std::uint64_t bytes);
+  void on_reply(int node, std::uint64_t bytes);
+
   /// Grants one train, and returns to whom, or -1 if there is no need or no room.
   int grant();
 
@@ -42,6 +46,7 @@ class Credit {
     std::uint64_t wanted = 0;
     std::uint64_t granted = 0;
     std::uint64_t received = 0;
+    std::uint64_t replies = 0;
     bool queued = false;
   };
 

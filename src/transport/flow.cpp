@@ -17,7 +17,8 @@ std::uint64_t cost_of(const Put& put) {
 /// Pieces as equal as whole cache lines allow, since a train has one segment size.
 std::uint16_t piece_size(std::uint64_t bytes, std::size_t max_payload) {
   const std::uint64_t pieces = divide_up(bytes, max_payload);
-  return static_cast<std::uint16_t>(round_up(divide_up(bytes, pieces), kCacheLine));
+  return static_cast<std::uint16_t>(pieces == 1 ? bytes
+                                                : round_up(divide_up(bytes, pieces), kCacheLine));
 }
 
 }  // namespace
@@ -75,7 +76,11 @@ bool Flow::deliver(const Datagram& datagram) {
 }
 
 bool Flow::apply(const Header& header, Bytes payload) {
-  if (header.kind == Kind::reply) return lane_.origin.on_reply({header, payload});
+  if (header.kind == Kind::reply) {
+    if (!lane_.origin.on_reply({header, payload})) return false;
+    lane_.credit.on_reply(channel_.node(), payload.size());
+    return true;
+  }
   if (!lane_.landing.apply(header, payload)) return false;
   lane_.credit.on_receive(channel_.node(),
                           cost_of(header.kind, payload.size(), (header.flags & kEndsPut) != 0));
@@ -108,6 +113,7 @@ std::size_t Flow::send(Time now) {
     sent += sizeof(Header) + piece.bytes;
   }
   sent += send_train(now);
+  channel_.outbox.path().set_backlogged(!puts_.empty());
   if (sent != 0) send_owed_ack();
   return sent;
 }
@@ -124,8 +130,7 @@ std::size_t Flow::send_train(Time now) {
   for (std::size_t count = 0; !puts_.empty() && channel_.outbox.room() != 0; ++count) {
     Put rest = puts_.front();
     const Put piece = rest.cut(rest.piece_bytes);
-    const std::size_t segment =
-        sizeof(Header) + std::min<std::size_t>(rest.piece_bytes, piece.bytes + kCacheLine * 4);
+    const std::size_t segment = sizeof(Header) + piece.piece_bytes;
     if (count + 1 == kTrainDatagrams || (count != 0 && sent + segment > kTrainBytes)) break;
     const std::uint64_t cost = cost_of(piece);
     if (spent_ >= granted_ && in_flight_ + cost > standing_) {
@@ -136,6 +141,8 @@ std::size_t Flow::send_train(Time now) {
       channel_.send_probe(lane_.egress, Path::Probe::small, 0, now, announced_);
       break;
     }
+    if (piece.reply_bytes != 0 && !lane_.credit.expect_reply(channel_.node(), piece.reply_bytes))
+      break;
     if (rest.bytes == 0) {
       puts_.pop();
     } else {

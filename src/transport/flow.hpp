@@ -71,6 +71,7 @@ class Flow {
   Queue<Put> replies_;
   std::map<std::uint64_t, Held> held_;
   bool waiting_ = false;
+
   std::size_t largest_piece_ = 0;  ///< What a full-size probe must match.
 
   // In units of credit.

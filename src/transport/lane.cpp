@@ -6,7 +6,7 @@ namespace landfall {
 namespace {
 
 /// What one pass sends, and copies within the node, before it looks at its socket again.
-constexpr std::size_t kSendBytesPerPass = 3 * kTrainBytes;
+constexpr std::size_t kSendBytesPerPass = 220 << 10;
 constexpr std::size_t kCopyBytesPerPass = 64 << 10;
 constexpr Duration kDrainPeriod = std::chrono::milliseconds(20);
 
@@ -95,8 +95,7 @@ void Lane::attend(int node) {
 
 bool Lane::send_trains() {
   std::size_t sent = 0;
-  for (std::size_t blocked = 0;
-       blocked < rotation_.size() && sent + kTrainBytes <= kSendBytesPerPass;) {
+  for (std::size_t blocked = 0; blocked < rotation_.size() && sent < kSendBytesPerPass;) {
     const int node = rotation_.pop();
     peers_[node].in_rotation = false;
     const std::size_t bytes = peers_[node].flow->send(now_);

@@ -43,20 +43,19 @@ void Origin::post_cell(int local, std::uint16_t index) {
           .target = place.local,
           .owner = {static_cast<std::uint16_t>(local), index, Owner::Type::cell}};
   if (cell.ordered) put.flags |= kOrdered;
-  std::uint32_t reply_bytes = 0;
   if (cell.action != Action::put) {
     put.kind = cell.action == Action::get ? Kind::get : Kind::atomic;
     put.data = bytes_of(cell.request).data();
     put.bytes = sizeof(Request);
     put.source = reply_address(put.owner);
-    if (cell.action == Action::get) reply_bytes = cell.request.bytes;
-    if (cell.request.fetches != 0) reply_bytes = sizeof(std::uint64_t);
+    if (cell.action == Action::get) put.reply_bytes = cell.request.bytes;
+    if (cell.request.fetches != 0) put.reply_bytes = sizeof(std::uint64_t);
   }
 
   Source& from = source(local);
   if (from.cells.size() <= index) from.cells.resize(index + 1);
-  from.cells[index] = {from.serial++, static_cast<std::uint32_t>(put.bytes) + reply_bytes,
-                       reply_bytes};
+  from.cells[index] = {from.serial++, static_cast<std::uint32_t>(put.bytes) + put.reply_bytes,
+                       put.reply_bytes};
   ++from.open_cells;
   carrier_.carry(place.node, put);
 }

@@ -59,7 +59,10 @@ Time Path::small_probe_at() const {
     const Time proof = suspect_sent_ + reorder_allowance_ + microseconds(5);
     if (last_sent_ < proof) return proof;
   }
-  const Duration wait = std::max(round_trip_ + 2 * spread_, least_wait_);
+  Duration wait = std::max(round_trip_ + 2 * spread_, least_wait_);
+  // At the end of a transfer the queues that stretched the round trip are draining.
+  if (!backlogged_ && least_round_trip_ < wait)
+    wait = std::min(wait, 2 * least_round_trip_ + least_wait_);
   return std::max(last_sent_, last_progress_) + wait * (1 << unanswered_);
 }
 

@@ -19,6 +19,8 @@ class Path {
   /// The channel has begun to wait for its peer: for an acknowledgment, or for credit.
   void begin_waiting(Time now);
   void on_send(Time now) { last_sent_ = now; }
+  /// Whether the sender has more to send, which will reveal a loss without any probe.
+  void set_backlogged(bool backlogged) { backlogged_ = backlogged; }
   /// Returns when the newest datagram that the peer has seen was sent.
   Time on_ack(const Header& ack, Time now);
   /// Something new was acknowledged or granted.
@@ -54,6 +56,7 @@ class Path {
   Time suspect_sent_ = kNever;
   Time full_probe_at_ = kNever;
   int unanswered_ = 0;
+  bool backlogged_ = false;
   Silence silence_;
   Duration silent_for_{};
 };

@@ -26,6 +26,7 @@ struct Put {
   std::uint8_t flags = kEndsPut;
   std::uint16_t piece_bytes = 0;
   Owner owner = {};
+  std::uint16_t reply_bytes = 0;  ///< What a request asks for.
 
   Header header() const {
     return {.kind = kind,

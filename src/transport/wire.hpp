@@ -63,9 +63,6 @@ constexpr std::size_t max_payload(int mtu) {
   return (mtu - kIpAndUdpHeaders - sizeof(Header)) / kCacheLine * kCacheLine;
 }
 
-/// How much of a train's segment may be padding.
-constexpr std::size_t most_padding(std::size_t segment) { return segment / 4; }
-
 /// Microseconds, which wrap after 71 minutes: only differences mean anything.
 inline std::uint32_t stamp_of(Time time) {
   return static_cast<std::uint32_t>(time.time_since_epoch() / std::chrono::microseconds(1));

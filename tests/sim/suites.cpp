@@ -163,9 +163,7 @@ void run_calm(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   scenario.call_bytes = dice.one_of({400 << 10, 4 << 20});
   scenario.rounds = 10;
   const Outcome outcome = play(scenario);
-  // Credit covers what is in transit too, so a stalled receiver's socket may overflow.
-  const std::uint64_t excused = scenario.weather.stall > 0 ? outcome.overflows : 0;
-  if (outcome.resent <= excused || 100 * (outcome.resent - excused) < outcome.datagrams) return;
+  if (outcome.resent == 0 || 100 * outcome.resent < outcome.datagrams) return;
   throw Violation("{} of {} datagrams were resent without loss, and {} overflowed: {}",
                   outcome.resent, outcome.datagrams, outcome.overflows, describe(scenario));
 }
