@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include <algorithm>
+
 #include "base/time.hpp"
 
 namespace landfall {
@@ -10,7 +12,7 @@ namespace landfall {
 ///
 /// Waking a sleeper costs tens of microseconds, and far more on an idle virtual core. But a thread
 /// that yields to a busy one loses a whole time slice, where a sleeper would preempt it. So
-/// spinning rests for a while when work keeps turning up during long yields.
+/// spinning rests for a while when work keeps being found late.
 class Spinner {
  public:
   /// Work is likely to turn up soon.
@@ -19,14 +21,13 @@ class Spinner {
     until_ = now < resting_until_ ? now : now + kLongestSpin;
   }
 
-  void on_work(Time now) {
-    if (yielded_) {
-      const bool was_late = now - yielded_at_ > kLongYield;
-      late_share_ += ((was_late ? 1 : 0) - late_share_) / 16;
-      if (was_late && late_share_ > kToleratedLateShare) resting_until_ = now + kRest;
-    }
+  /// `rung_at` is when this thread was last told of new work.
+  void on_work(Time now, Time rung_at) {
+    if (yielded_ && rung_at > yielded_at_ && now - rung_at > kLate) on_late(now);
     expect_work(now);
   }
+
+  bool is_resting(Time now) const { return now < resting_until_; }
 
   /// Yields and returns true, or returns false if it is time to sleep.
   bool spin(Time now) {
@@ -38,15 +39,22 @@ class Spinner {
 
  private:
   static constexpr Duration kLongestSpin = std::chrono::milliseconds(3);
-  static constexpr Duration kLongYield = std::chrono::milliseconds(1);
-  static constexpr Duration kRest = std::chrono::milliseconds(200);
-  static constexpr double kToleratedLateShare = 0.25;
+  static constexpr Duration kLate = std::chrono::microseconds(1500);
+  static constexpr Duration kShortestRest = std::chrono::milliseconds(100);
+  static constexpr Duration kLongestRest = std::chrono::seconds(5);
+
+  /// Once may be an accident. If it goes on, each rest is longer than the last.
+  void on_late(Time now) {
+    const bool again = now < resting_until_ + kShortestRest;
+    rest_ = again ? std::clamp(4 * rest_, kShortestRest, kLongestRest) : Duration{};
+    resting_until_ = now + rest_;
+  }
 
   Time until_;
   Time resting_until_;
+  Duration rest_{};
   Time yielded_at_;
   bool yielded_ = false;
-  double late_share_ = 0;
 };
 
 }  // namespace landfall

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "base/clock.hpp"
+#include "base/home_core.hpp"
 #include "base/spinner.hpp"
 #include "engine/udp_socket.hpp"
 #include "shm/doorbells.hpp"
@@ -20,12 +21,13 @@ class Driver {
         most_reads_(most_reads) {}
 
   template <class Logic>
-  void run(Logic& logic) {
+  void run(Logic& logic, const HomeCore& home) {
     bool dozing = false;
     while (!logic.halted()) {
       const Time now = clock_now();
       if (pass(logic, now)) {
-        if (spins_) spinner_.on_work(now);
+        if (spins_) spinner_.on_work(now, board_.rung_at.load(std::memory_order_relaxed));
+        if (spins_ && !spinner_.is_resting(now)) home.go();
         if (std::exchange(dozing, false)) board_.asleep.store(0);
       } else if (!dozing && spinner_.spin(now)) {
         continue;

@@ -5,7 +5,6 @@
 
 #include <thread>
 
-#include "base/cores.hpp"
 #include "base/log.hpp"
 #include "base/scope_exit.hpp"
 #include "control/control.hpp"
@@ -22,7 +21,7 @@ constexpr std::uint64_t kFirstWindow = 2 << 20;
 
 /// A lane alternates reading and sending. The control thread reads all that has come before it
 /// decides anything, so that after a pause it sees an alarm before it acts on stale votes.
-constexpr int kLaneReads = 1;
+constexpr int kLaneReads = 2;
 constexpr int kControlReads = 4096;
 
 class Engine {
@@ -80,21 +79,25 @@ class Engine {
             config_.engine_spins, most_reads};
   }
 
+  /// The control thread shares that of lane 0, which is idle whenever a step waits for the tree.
+  HomeCore home_of(int lane) const {
+    const int lanes = config_.job.lanes;
+    return {config_.cpus, config_.machine_index * lanes + lane, config_.machine_nodes * lanes};
+  }
+
   void run_lane(const Node& node, int index) {
     prctl(PR_SET_NAME, fmt::format("lane-{}", index).c_str());
     const int lanes = config_.job.lanes;
-    if (config_.binds)
-      bind_to_share(config_.machine_index * lanes + index, config_.machine_nodes * lanes);
     Lane lane(node, index, uplink_,
               {.buffer_bytes = sockets_[index]->capacity(),
                .first_window = kFirstWindow / (config_.loopback ? 1 : lanes)});
-    driver(index, kLaneReads).run(lane);
+    driver(index, kLaneReads).run(lane, home_of(index));
   }
 
   void run_control(const Node& node) {
     const auto log = [&](const std::string& line) { log_line("node {}: {}", node.index, line); };
     Control control(node, uplink_, log, clock_now());
-    driver(kControl, kControlReads).run(control);
+    driver(kControl, kControlReads).run(control, home_of(0));
   }
 
   Fd segment_file_{kSegmentFd};

@@ -11,7 +11,6 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "base/cores.hpp"
 #include "base/fd.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "settings/interface.hpp"
@@ -67,8 +66,7 @@ void close_standard_input() {
 Spawner::Spawner(const Launch& launch, const Settings& settings)
     : launch_(launch),
       program_(find_program(launch.command.at(0))),
-      engine_cpus_(settings.engine_cpus.empty() ? own_cpus() : settings.engine_cpus),
-      binds_(settings.bind) {
+      engine_cpus_(settings.engine_cpus.empty() ? own_cpus() : settings.engine_cpus) {
   ::getrlimit(RLIMIT_NOFILE, &user_descriptor_limit_);
 }
 
@@ -104,7 +102,6 @@ std::vector<pid_t> Spawner::start_ranks(const Inheritance& inheritance) const {
 void Spawner::become_rank(int rank, const Inheritance& inheritance) const {
   ::setenv(kRankVariable, std::to_string(rank).c_str(), 1);
   ::setenv("LANDFALL_NODE", std::to_string(launch_.layout.node_of(rank)).c_str(), 1);
-  if (binds_) bind_to_share(rank - launch_.first_rank(), launch_.end_rank() - launch_.first_rank());
   if (rank != 0) close_standard_input();
   ::fcntl(inheritance.socket, F_SETFD, 0);
   ::fcntl(inheritance.board, F_SETFD, 0);

@@ -34,7 +34,6 @@ class Spawner {
   const Launch& launch_;
   std::string program_;
   std::vector<int> engine_cpus_;
-  bool binds_;
   rlimit user_descriptor_limit_{};
 };
 

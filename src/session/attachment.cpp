@@ -132,6 +132,7 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings,
   engine.reset();
   connect(attachment, nodes[place.node].listener, place, settings.startup_timeout);
   bootstrap.joined();
+  attachment.home = HomeCore(census.engine_cpus, census.machine_rank, census.machine_ranks);
   return attachment;
 }
 

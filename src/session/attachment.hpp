@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/home_core.hpp"
 #include "landfall/bootstrap.hpp"
 #include "session/memory.hpp"
 #include "settings/settings.hpp"
@@ -16,6 +17,7 @@ struct Attachment {
   std::unique_ptr<Segment> segment;
   std::unique_ptr<Doorbells> doorbells;
   Fd engine;  ///< A pidfd.
+  HomeCore home;
 };
 
 /// Collective. Reserves the heap, starts one engine for each node, and connects this rank to its

@@ -150,6 +150,9 @@ Census take_census(Bootstrap& bootstrap, const Settings& settings,
   const Machine& machine = machines[identities[bootstrap.rank()].machine];
   census.local_ranks = node_sizes[node];
   census.machine_ranks = machine.ranks;
+  census.machine_rank = static_cast<int>(
+      std::ranges::count(std::span(identities).first(bootstrap.rank()),
+                         identities[bootstrap.rank()].machine, &Identity::machine));
   census.machine_nodes = static_cast<int>(machine.nodes.size());
   census.machine_index =
       static_cast<int>(std::ranges::find(machine.nodes, node) - machine.nodes.begin());

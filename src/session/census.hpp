@@ -21,6 +21,7 @@ struct Census {
   // About this rank's own node and machine.
   int local_ranks = 0;
   int machine_ranks = 0;
+  int machine_rank = 0;  ///< This rank among them.
   int machine_nodes = 0;
   int machine_index = 0;  ///< This node among them.
   cpu_set_t engine_cpus = {};

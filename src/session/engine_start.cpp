@@ -134,9 +134,8 @@ void EngineStart::configure(EngineConfig& config, int node,
   config.offload = settings_.offload;
   config.loopback = is_loopback(announcement_.endpoint.address);
   config.cpus = census_.engine_cpus;
-  config.binds = settings_.bind;
   const int cores = CPU_COUNT(&config.cpus);
-  config.engine_spins = cores > 2 && census_.machine_nodes * census_.lanes <= cores;
+  config.engine_spins = cores > 2 && census_.machine_nodes * census_.lanes <= 2 * cores;
   config.ranks_spin = config.engine_spins && census_.machine_ranks <= cores;
   config.machine_nodes = census_.machine_nodes;
   config.machine_index = census_.machine_index;

@@ -16,11 +16,12 @@ constexpr Duration kHookPeriod = std::chrono::milliseconds(4);
 std::atomic<unsigned> forks;
 
 /// A long wait does not spin again each time that it times out.
-void spin(const Bell& bell, std::uint32_t rings, Time now, bool is_first) {
+void spin(const Bell& bell, std::uint32_t rings, Time now, bool is_first, const HomeCore& home) {
   thread_local Spinner spinner;
   if (is_first) spinner.expect_work(now);
+  if (is_first && !spinner.is_resting(now)) home.go();
   while (bell.rings() == rings && spinner.spin(now)) now = clock_now();
-  if (bell.rings() != rings) spinner.on_work(now);
+  if (bell.rings() != rings) spinner.on_work(now, bell.rung_at());
 }
 
 unsigned count_forks() {
@@ -116,7 +117,8 @@ Session::Call::Call(Session& session, const char* operation, std::uint64_t step,
 void Session::Call::sleep(std::uint32_t rings, Time now, bool is_first) {
   const std::function<void()> hook = session_.waiting_hook_;
   lock_.unlock();
-  if (session_.attachment_.segment->config().ranks_spin) spin(bell(), rings, now, is_first);
+  if (session_.attachment_.segment->config().ranks_spin)
+    spin(bell(), rings, now, is_first, session_.attachment_.home);
   if (bell().rings() == rings) bell().wait(rings, hook ? kHookPeriod : kBeatPeriod);
   try {
     if (hook && bell().rings() == rings) hook();

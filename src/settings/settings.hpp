@@ -27,7 +27,6 @@ struct Settings {
   int lanes = 0;                                        ///< LANES, 1 to 16.
   int radix = 8;                                        ///< RADIX, 2 to 64.
   bool offload = true;                                  ///< OFFLOAD
-  bool bind = true;                                     ///< BIND
   std::uint64_t socket_buffer_bytes = 0;                ///< SOCKET_BUFFER: what to ask for.
   std::string timeline;                                 ///< TIMELINE: a file's path.
   Duration grace{};                                     ///< GRACE: only `landfall run` uses it.

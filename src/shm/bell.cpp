@@ -11,6 +11,7 @@
 namespace landfall {
 
 void Bell::ring() {
+  rung_at_.store(clock_now(), std::memory_order_relaxed);
   ++rings_;
   if (sleepers_.load() != 0) syscall(SYS_futex, &rings_, FUTEX_WAKE, INT_MAX);
 }

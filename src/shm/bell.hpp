@@ -12,6 +12,7 @@ namespace landfall {
 class alignas(kCacheLine) Bell {
  public:
   std::uint32_t rings() const { return rings_.load(); }
+  Time rung_at() const { return rung_at_.load(std::memory_order_relaxed); }
   void ring();
   /// Returns after a ring beyond `seen`, after `timeout`, or for no reason.
   void wait(std::uint32_t seen, Duration timeout);
@@ -19,6 +20,7 @@ class alignas(kCacheLine) Bell {
  private:
   std::atomic<std::uint32_t> rings_;
   std::atomic<std::uint32_t> sleepers_;
+  std::atomic<Time> rung_at_;
 };
 
 }  // namespace landfall

@@ -45,6 +45,7 @@ struct Cause {
 /// What one of the engine's threads shows to the others and to the ranks.
 struct ThreadBoard {
   alignas(kCacheLine) std::atomic<std::uint32_t> asleep;
+  std::atomic<Time> rung_at;
   /// Odd while a lane may be writing to a heap.
   alignas(kCacheLine) std::atomic<std::uint64_t> pass;
   alignas(kCacheLine) std::atomic<std::uint32_t> halted;

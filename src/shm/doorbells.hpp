@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include "base/clock.hpp"
 #include "base/fd.hpp"
 #include "shm/node.hpp"
 
@@ -16,6 +17,7 @@ class Doorbells final : public Waker {
   Fd& event(int thread) { return events_[thread]; }
 
   void wake_thread(int thread) override {
+    board_.threads[thread].rung_at.store(clock_now(), std::memory_order_relaxed);
     // Always a read-modify-write, so that the news is visible to a thread that is dozing off.
     if (board_.threads[thread].asleep.exchange(0) != 0) eventfd_write(events_[thread].get(), 1);
   }

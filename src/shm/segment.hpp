@@ -24,7 +24,6 @@ struct EngineConfig {
   std::uint64_t seed;
   bool offload;
   bool loopback;
-  bool binds;
   // Whether the machine has cores enough for these to spin before they sleep.
   bool engine_spins;
   bool ranks_spin;
