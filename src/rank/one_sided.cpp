@@ -2,18 +2,9 @@
 
 #include <numeric>
 
-#include "base/copy.hpp"
-
 namespace landfall {
-namespace {
 
-/// A deeper queue has left the cache by the time that it is sent, and again by the time it is read.
-constexpr std::size_t kCachedBuffers = 32;
-constexpr std::size_t kLeastStreamed = 4096;
-
-}  // namespace
-
-OneSided::Pool::Pool(std::size_t size, int nodes) : size_(size), free_(size), held_(nodes) {
+OneSided::Pool::Pool(std::size_t size, int nodes) : free_(size), held_(nodes) {
   std::iota(free_.rbegin(), free_.rend(), 0);
 }
 
@@ -50,14 +41,7 @@ std::size_t OneSided::put(int target, std::uint64_t offset, Bytes source) {
     const std::optional<CellIndex> index =
         prepare(Action::put, target, offset + done, {.bytes = bytes});
     if (!index) break;
-    Cell& cell = port_.cells[*index];
-    cell.streaming = bytes >= kLeastStreamed && buffers_.in_use() > kCachedBuffers;
-    if (cell.streaming) {
-      stream_copy(port_.data_of(cell), source.subspan(done, bytes));
-      finish_streaming();
-    } else {
-      std::memcpy(port_.data_of(cell), source.data() + done, bytes);
-    }
+    std::memcpy(port_.data_of(port_.cells[*index]), source.data() + done, bytes);
     post(*index, false);
     done += bytes;
   }
@@ -90,7 +74,6 @@ std::optional<OneSided::CellIndex> OneSided::prepare(Action action, int target,
   cell.offset = offset;
   cell.target = target;
   cell.action = action;
-  cell.streaming = false;
   if (needs_buffer) cell.buffer = buffers_.take(node);
   return index;
 }

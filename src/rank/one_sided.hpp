@@ -52,12 +52,10 @@ class OneSided {
    public:
     Pool(std::size_t size, int nodes);
     bool has_room(int node) const { return held_[node] < free_.size(); }
-    std::size_t in_use() const { return size_ - free_.size(); }
     std::uint16_t take(int node);
     void give_back(int node, std::uint16_t index);
 
    private:
-    std::size_t size_;
     std::vector<std::uint16_t> free_;
     std::vector<std::uint16_t> held_;
   };

@@ -32,8 +32,7 @@ struct alignas(kCacheLine) Cell {
   std::int32_t target;
   std::uint16_t buffer;  ///< Holds the data if it does not fit in `small`.
   Action action;
-  bool ordered;    ///< It follows a fence, or is a signal.
-  bool streaming;  ///< It is one of too many to stay in cache.
+  bool ordered;  ///< It follows a fence, or is a signal.
   std::array<std::byte, kInlineBytes> small;
 };
 

@@ -45,11 +45,7 @@ bool Landing::apply(const Header& header, Bytes payload) {
   if (!is_valid(header, payload)) return false;
 
   std::byte* address = node_.ranks[header.target].memory.data() + header.offset;
-  if ((header.flags & kOrdered) != 0 && std::exchange(streamed_, false)) finish_streaming();
-  if (header.kind == Kind::put && (header.flags & kStreaming) != 0) {
-    stream_copy(address, payload);
-    streamed_ = true;
-  } else if (header.kind == Kind::put) {
+  if (header.kind == Kind::put) {
     std::atomic_thread_fence(
         std::memory_order_release);  // Keeps it behind what it was fenced from.
     word_safe_copy(address, payload);

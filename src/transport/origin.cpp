@@ -43,7 +43,6 @@ void Origin::post_cell(int local, std::uint16_t index) {
           .target = place.local,
           .owner = {static_cast<std::uint16_t>(local), index, Owner::Type::cell}};
   if (cell.ordered) put.flags |= kOrdered;
-  if (cell.streaming) put.flags |= kStreaming;
   if (cell.action != Action::put) {
     put.kind = cell.action == Action::get ? Kind::get : Kind::atomic;
     put.data = bytes_of(cell.request).data();

@@ -27,7 +27,6 @@ enum Flag : std::uint8_t {
   kOrdered = 1,    ///< Takes effect only after every lower number of its channel.
   kEndsPut = 2,    ///< The last piece of its put.
   kFullProbe = 4,  ///< A probe of full size, or the acknowledgment that answers one.
-  kStreaming = 8,  ///< A put that is one of too many to stay in cache.
 };
 
 /// The front of every datagram. An acknowledgment reads the fields as the comments' second halves
