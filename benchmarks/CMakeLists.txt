@@ -5,6 +5,3 @@ set(MPI_CXX_SKIP_MPICXX ON)
 find_package(MPI REQUIRED COMPONENTS CXX)
 add_executable(mpi-bench mpi_bench.cpp)
 target_link_libraries(mpi-bench PRIVATE landfall_bench_loop MPI::MPI_CXX)
-
-add_executable(fence-chain fence_chain.cpp)
-target_link_libraries(fence-chain PRIVATE landfall_bench_job)

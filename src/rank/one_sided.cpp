@@ -84,10 +84,7 @@ void OneSided::post(CellIndex index, bool is_signal) {
   // A fence matters only while something from before it may still be on its way.
   if (target.open == 0) target = {fence_all_count_, 0, false};
   const bool behind_fence = target.fenced || target.fence_all_count != fence_all_count_;
-  cell.ordered = is_signal && target.open != 0;
-  // A signal honours the fence by itself, and leaves it standing for the next cell.
-  cell.fenced = behind_fence && !is_signal;
-  if (cell.fenced) target = {fence_all_count_, target.open, false};
+  cell.ordered = behind_fence || (is_signal && target.open != 0);
   ++target.open;
   ++open_;
   posted_as_[index] = ++posted_;

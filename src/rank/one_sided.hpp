@@ -42,7 +42,7 @@ class OneSided {
 
  private:
   struct Target {
-    std::uint64_t fence_all_count = 0;  ///< When the last fence was honoured.
+    std::uint64_t fence_all_count = 0;  ///< When `open` last rose from 0.
     std::uint32_t open = 0;
     bool fenced = false;
   };

@@ -32,8 +32,7 @@ struct alignas(kCacheLine) Cell {
   std::int32_t target;
   std::uint16_t buffer;  ///< Holds the data if it does not fit in `small`.
   Action action;
-  bool ordered;  ///< It is a signal, which the target holds behind earlier cells.
-  bool fenced;   ///< It is the first after a fence: the lane holds it, and all behind it.
+  bool ordered;  ///< It follows a fence, or is a signal.
   std::array<std::byte, kInlineBytes> small;
 };
 

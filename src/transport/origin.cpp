@@ -57,21 +57,7 @@ void Origin::post_cell(int local, std::uint16_t index) {
   from.cells[index] = {from.serial++, static_cast<std::uint32_t>(put.bytes) + put.reply_bytes,
                        put.reply_bytes};
   ++from.open_cells;
-  if (place.node == node_.index) return carrier_.carry(place.node, put);  // Copied in order.
-  from.pairs.resize(node_.job.ranks);
-  from.pairs[cell.target].held.push(put);
-  release_held(local, cell.target);
-}
-
-/// Sends the pair's cells up to the first fence that something is still in front of.
-void Origin::release_held(int local, int target) {
-  Pair& pair = source(local).pairs[target];
-  const Port& port = *node_.ranks[local].port;
-  while (!pair.held.empty()) {
-    if (pair.under_way != 0 && port.cells[pair.held.front().owner.index].fenced) return;
-    ++pair.under_way;
-    carrier_.carry(node_.job.places[target].node, pair.held.pop());
-  }
+  carrier_.carry(place.node, put);
 }
 
 bool Origin::expand_ready_steps(int local) {
@@ -152,11 +138,6 @@ void Origin::advance_cell(int local, std::uint16_t index, std::uint64_t bytes) {
   if (cell.unfinished != 0) return;
   --from.open_cells;
   from.has_news = true;
-  const int target = node_.ranks[local].port->cells[index].target;
-  if (node_.job.places[target].node != node_.index) {
-    --from.pairs[target].under_way;
-    release_held(local, target);
-  }
   node_.ranks[local].port->completions.push(index);
   for (Step& step : from.steps) step.unfinished -= cell.serial < step.serial ? 1 : 0;
   finish_steps(local);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/queue.hpp"
 #include "shm/node.hpp"
 #include "transport/put.hpp"
 
@@ -47,14 +46,7 @@ class Origin {
     bool expanded;
   };
 
-  /// One rank's cells for one remote target.
-  struct Pair {
-    std::uint32_t under_way = 0;
-    Queue<Put> held;
-  };
-
   struct Source {
-    std::vector<Pair> pairs;  ///< By target. Empty until the rank's first remote cell.
     std::vector<CellState> cells;
     std::vector<Step> steps;
     std::uint64_t serial = 0;
@@ -64,7 +56,6 @@ class Origin {
 
   Source& source(int local) { return sources_[local / node_.job.lanes]; }
   void post_cell(int local, std::uint16_t index);
-  void release_held(int local, int target);
   bool expand_ready_steps(int local);
   void expand(int local, Step& step);
   void advance_cell(int local, std::uint16_t index, std::uint64_t bytes);
