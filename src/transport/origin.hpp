@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "shm/node.hpp"
 #include "transport/put.hpp"
 
@@ -43,7 +45,8 @@ class Origin {
     std::uint64_t serial;      ///< It also flushes the cells with lower serials.
     std::uint64_t unfinished;  ///< Bytes of its blocks, and 1 for each of those cells.
     std::uint32_t slot;
-    bool expanded;
+    bool expanded = false;  ///< No more of its blocks will be sent.
+    std::bitset<kMaxNodes> served = {};
   };
 
   struct Source {
@@ -57,7 +60,7 @@ class Origin {
   Source& source(int local) { return sources_[local / node_.job.lanes]; }
   void post_cell(int local, std::uint16_t index);
   bool expand_ready_steps(int local);
-  void expand(int local, Step& step);
+  void expand(int local, Step& step, const std::bitset<kMaxNodes>& nodes);
   void advance_cell(int local, std::uint16_t index, std::uint64_t bytes);
   void finish_steps(int local);
 
