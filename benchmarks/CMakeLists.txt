@@ -5,6 +5,3 @@ set(MPI_CXX_SKIP_MPICXX ON)
 find_package(MPI REQUIRED COMPONENTS CXX)
 add_executable(mpi-bench mpi_bench.cpp)
 target_link_libraries(mpi-bench PRIVATE landfall_bench_loop MPI::MPI_CXX)
-
-add_executable(late-rank late_rank.cpp)
-target_link_libraries(late-rank PRIVATE landfall_bench_job)

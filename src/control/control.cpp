@@ -49,7 +49,6 @@ void Control::receive(Bytes bytes) {
 
 void Control::on_paper(int node, Kind kind, Paper paper) {
   received_ = true;
-  if (kind == Kind::grant) return tree_.receive_grant(node, paper.ballot);
   if (kind == Kind::vote) return tree_.receive_vote(node, std::move(paper));
   if (paper.commits() && paper.ballot.arguments.operation == Operation::leave) {
     know_of_leaving_.insert(node);
@@ -86,7 +85,7 @@ bool Control::finish() {
     settle();
     return worked;
   }
-  worked |= tree_.collect(now_);
+  worked |= tree_.collect();
   tree_.advance(now_);
   links_.poll(now_, leaving_);
   if (leaving_) take_leave();

@@ -60,7 +60,7 @@ void Links::receive(const Datagram& datagram, Time now, const Receiver& receiver
   } else {
     from.channel.receive(header, now, [&] {
       Bytes payload = datagram.payload;
-      if (header.kind >= Kind::vote && header.kind <= Kind::grant) paper = Paper::read(payload);
+      if (header.kind == Kind::vote || header.kind == Kind::decision) paper = Paper::read(payload);
       return paper.has_value();
     });
   }

@@ -27,13 +27,6 @@ class Tally {
   /// Values are combined in an order that depends only on the team, so that all runs agree.
   Paper sum() const;
 
-  /// The ballot that this node may grant with. Sizes by pair can be checked only in the tree's sum.
-  std::optional<Ballot> grant() const {
-    const bool even = total_.arguments.bytes != 0 && total_.is_last == 0;
-    if (!even || voters_.size() != local_members_ || total_.dissenter >= 0) return std::nullopt;
-    return total_;
-  }
-
   /// A node, or -1 at the root.
   int parent() const { return parent_; }
   const std::vector<int>& children() const { return children_; }

@@ -5,54 +5,18 @@ namespace landfall {
 Tree::Tree(const Node& node, Links& links, std::function<void(const Paper&)> on_commit)
     : node_(node), links_(links), on_commit_(std::move(on_commit)) {}
 
-bool Tree::collect(Time now) {
+bool Tree::collect() {
   bool found = false;
   for (int local = 0; local < std::ssize(node_.ranks); ++local) {
     Port& port = *node_.ranks[local].port;
     found |= port.votes.drain([&](const Vote& vote) {
       const Key key{port.slots[vote.slot].descriptor.ballot.id, vote.phase};
-      Entry& entry = entries_[key];
-      Tally& tally = entry.tally;
+      Tally& tally = entries_[key].tally;
       tally.add_member(node_, local, vote);
-      if (port.slots[vote.slot].descriptor.ballot.is_last == 0 && vote.phase == Phase::ready) {
-        open_grants(entry, port.slots[vote.slot], local, now);
-      }
       if (tally.is_complete()) complete_.push_back(key);
     });
   }
   return found;
-}
-
-/// Gives the newest voter the grants that came before it. The node's last voter sends the node's.
-void Tree::open_grants(const Entry& entry, Slot& slot, int local, Time now) {
-  const Tally::Voter& voter = entry.tally.voters().back();
-  for (auto& word : slot.granted) word.store(0, std::memory_order_relaxed);
-  slot.granted_for.store(voter.ticket);
-  for (const auto& [node, arguments] : entry.grants) pass_grant(voter, node, arguments);
-
-  const std::optional<Ballot> grant = entry.tally.grant();
-  if (!grant) return;
-  const Roster& roster = slot.descriptor.roster;
-  const std::span nodes = roster.nodes(node_.ranks[local].memory.data());
-  for (std::size_t i = 1; i < nodes.size(); ++i) {
-    links_.send(nodes[(roster.node_position + i) % nodes.size()], Kind::grant, {*grant, {}}, now);
-  }
-  receive_grant(node_.index, *grant);
-}
-
-void Tree::receive_grant(int node, const Ballot& ballot) {
-  const auto last = last_ready_.find(ballot.id.context);
-  if (last != last_ready_.end() && ballot.id.step <= last->second) return;
-  Entry& entry = entries_[{ballot.id, Phase::ready}];
-  entry.grants.emplace_back(node, ballot.arguments);
-  for (const Tally::Voter& voter : entry.tally.voters()) pass_grant(voter, node, ballot.arguments);
-}
-
-void Tree::pass_grant(const Tally::Voter& voter, int node, const Arguments& arguments) {
-  Slot& slot = node_.ranks[voter.local].port->slots[voter.slot];
-  if (slot.ticket.load() != voter.ticket || slot.descriptor.ballot.arguments != arguments) return;
-  slot.granted[node / 64].fetch_or(std::uint64_t{1} << node % 64);
-  node_.waker.wake_thread(node_.job.lane_of_local(voter.local));
 }
 
 void Tree::receive_vote(int child, Paper paper) {
@@ -88,10 +52,6 @@ void Tree::decide(const Paper& decision, Time now) {
 
 void Tree::adopt(const Paper& decision, Time now) {
   const auto entry = entries_.extract({decision.ballot.id, decision.ballot.phase});
-  if (entry && decision.ballot.phase == Phase::ready) {
-    std::uint64_t& last = last_ready_[decision.ballot.id.context];
-    last = std::max(last, decision.ballot.id.step);
-  }
   if (entry) tell_voters(entry.mapped().tally, decision, now);
 }
 
@@ -109,12 +69,6 @@ void Tree::tell_voters(const Tally& tally, const Paper& decision, Time now) {
     if (starts_puts) {
       slot.ready.store(voter.ticket);
       node_.waker.wake_thread(node_.job.lane_of_local(voter.local));
-    } else if (ballot.phase == Phase::ready && !ballot.agreed()) {
-      // Blocks may be on their way, so the error must wait for a second vote.
-      slot.called_off.store(voter.ticket);
-      node_.waker.wake_thread(node_.job.lane_of_local(voter.local));
-      node_.waker.wake_rank(port.caller_bell);
-      node_.waker.wake_rank(port.library_bell);
     } else {
       slot.decision = ballot;
       std::copy(decision.values.begin(), decision.values.end(), slot.values.begin());

@@ -12,9 +12,7 @@ class Tree {
   Tree(const Node& node, Links& links, std::function<void(const Paper&)> on_commit);
 
   /// Takes the local ranks' votes. True if there were any.
-  bool collect(Time now);
-  /// Lets the local members that have the same arguments send to `node`.
-  void receive_grant(int node, const Ballot& ballot);
+  bool collect();
   void receive_vote(int child, Paper paper);
   /// Sends complete sums up or, at the root, decides.
   void advance(Time now);
@@ -34,13 +32,10 @@ class Tree {
 
   struct Entry {
     Tally tally;
-    std::vector<std::pair<int, Arguments>> grants;
     Time first_seen = kNever;
     bool reported = false;
   };
 
-  void open_grants(const Entry& entry, Slot& slot, int local, Time now);
-  void pass_grant(const Tally::Voter& voter, int node, const Arguments& arguments);
   void tell_voters(const Tally& tally, const Paper& decision, Time now);
 
   const Node& node_;
@@ -48,7 +43,6 @@ class Tree {
   std::function<void(const Paper&)> on_commit_;
   std::map<Key, Entry> entries_;
   std::vector<Key> complete_;
-  std::map<std::uint64_t, std::uint64_t> last_ready_;  ///< By context. Earlier grants are stale.
 };
 
 }  // namespace landfall

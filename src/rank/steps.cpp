@@ -51,11 +51,10 @@ void Steps::check_send(const Footprint& footprint) const {
 
 void Steps::start(SlotIndex index) {
   uses_[index].started = true;
-  if (uses_[index].voted_at) return;  // It has been called off.
   port_.commands.push({uses_[index].ticket, index});
-  // If the control thread has not seen the vote yet, it wakes the lane when there is work.
+  // If it is not ready yet, the control thread wakes the lane then.
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (slot(index).granted_for.load() == uses_[index].ticket || port_.commands.room() < kCells) {
+  if (slot(index).ready.load() == uses_[index].ticket || port_.commands.room() < kCells) {
     waker_.wake_thread(lane_);
   }
 }
@@ -64,10 +63,8 @@ void Steps::cast_votes(Time now) {
   for (std::size_t i = 0; i < uses_.size(); ++i) {
     Use& use = uses_[i];
     const Slot& used = port_.slots[i];
-    if (use.ticket == 0 || use.voted_at) continue;
-    const bool called_off = used.called_off.load() == use.ticket;
-    const std::uint32_t lanes = called_off ? 0 : used.descriptor.expected_lanes;
-    if (use.started ? !used.transferred(use.ticket, lanes) : !called_off) continue;
+    if (!use.started || use.voted_at) continue;
+    if (!used.transferred(use.ticket, used.descriptor.expected_lanes)) continue;
     use.voted_at = now;
     vote(static_cast<SlotIndex>(i), Phase::commit);
   }
@@ -89,10 +86,6 @@ bool Steps::uses(const Extent& extent) const {
     return overlap(extent, use.footprint.receive) ||
            (use.started && overlap(extent, use.footprint.send));
   });
-}
-
-bool Steps::has_open_step() const {
-  return std::ranges::any_of(uses_, [](const Use& use) { return use.ticket != 0; });
 }
 
 bool Steps::has_started_step() const {

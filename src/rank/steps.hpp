@@ -51,7 +51,6 @@ class Steps {
   /// Whether an open step reads or writes any of `extent`.
   bool uses(const Extent& extent) const;
   bool has_started_step() const;
-  bool has_open_step() const;
 
  private:
   struct Use {

@@ -100,7 +100,7 @@ void Session::await_engine_exit() const {
 
 void Session::progress() {
   one_sided_.reap();
-  if (steps_.has_open_step()) steps_.cast_votes(clock_now());
+  if (steps_.has_started_step()) steps_.cast_votes(clock_now());
 }
 
 Session::Call::Call(Session& session, const char* operation, std::uint64_t step)

@@ -75,10 +75,6 @@ struct Slot {
   // The control thread writes these.
   alignas(kCacheLine) std::atomic<std::uint64_t> ready;
   std::atomic<std::uint64_t> decided;
-  std::atomic<std::uint64_t> called_off;   ///< The ranks disagree: send no more, and vote again.
-  std::atomic<std::uint64_t> granted_for;  ///< The ticket that `granted` speaks of.
-  /// A bit for each node that is ready, and has this rank's arguments.
-  std::array<std::atomic<std::uint64_t>, kMaxNodes / 64> granted;
   Time ready_at;
   std::int32_t last_rank;
   Ballot decision;

@@ -4,26 +4,13 @@
 #include <utility>
 
 namespace landfall {
-namespace {
-
-std::bitset<kMaxNodes> granted_nodes(const Slot& slot, std::uint64_t ticket, int nodes) {
-  std::bitset<kMaxNodes> granted;
-  if (slot.ready.load() == ticket) return granted.set();
-  if (slot.granted_for.load() != ticket) return granted;
-  for (int word = (nodes - 1) / 64; word >= 0; --word) {
-    granted = granted << 64 | std::bitset<kMaxNodes>(slot.granted[word].load());
-  }
-  return granted;
-}
-
-}  // namespace
 
 void report_transfer(std::atomic<std::uint64_t>& word, std::uint64_t ticket, const Slot& slot,
                      Port& port, Waker& waker) {
   const std::uint32_t lanes =
       slot.descriptor.expected_lanes;  // The rank may move on after the store.
   word.store(ticket);
-  if (!slot.transferred(ticket, slot.called_off.load() == ticket ? 0 : lanes)) return;
+  if (!slot.transferred(ticket, lanes)) return;
   waker.wake_rank(slot.unattended.load() != 0 ? port.library_bell : port.caller_bell);
 }
 
@@ -39,7 +26,7 @@ bool Origin::collect() {
     Source& from = source(local);
     found |= node_.ranks[local].port->commands.drain([&](const Command& command) {
       if (command.ticket == 0) return post_cell(local, static_cast<std::uint16_t>(command.index));
-      from.steps.push_back({command.ticket, from.serial, from.open_cells, command.index});
+      from.steps.push_back({command.ticket, from.serial, from.open_cells, command.index, false});
     });
     found |= expand_ready_steps(local);
   }
@@ -76,25 +63,21 @@ void Origin::post_cell(int local, std::uint16_t index) {
 bool Origin::expand_ready_steps(int local) {
   const Port& port = *node_.ranks[local].port;
   std::vector<Step>& steps = source(local).steps;
+  // A step that ended in a mismatch never becomes ready.
+  std::erase_if(steps, [&](const Step& step) {
+    return !step.expanded && port.slots[step.slot].decided.load() >= step.ticket;
+  });
   bool found = false;
   for (Step& step : steps) {
-    if (step.expanded) continue;
-    const Slot& slot = port.slots[step.slot];
-    if (slot.called_off.load() == step.ticket) {
-      step.expanded = found = true;
-      continue;
-    }
-    const std::bitset<kMaxNodes> fresh =
-        granted_nodes(slot, step.ticket, node_.job.nodes) & ~step.served;
-    if (fresh.none()) continue;
-    expand(local, step, fresh);
+    if (step.expanded || port.slots[step.slot].ready.load() != step.ticket) continue;
+    expand(local, step);
     found = true;
   }
   if (found) finish_steps(local);
   return found;
 }
 
-void Origin::expand(int local, Step& step, const std::bitset<kMaxNodes>& nodes) {
+void Origin::expand(int local, Step& step) {
   const LocalRank& rank = node_.ranks[local];
   const Descriptor& descriptor = rank.port->slots[step.slot].descriptor;
   const Blocks& blocks = descriptor.send;
@@ -105,29 +88,26 @@ void Origin::expand(int local, Step& step, const std::bitset<kMaxNodes>& nodes) 
           .kind = Kind::block,
           .owner = {static_cast<std::uint16_t>(local), static_cast<std::uint16_t>(step.slot),
                     Owner::Type::step}};
-  step.served |= nodes;
-  step.expanded = true;
   for (std::uint32_t i = 0; i < blocks.count; ++i) {
     // Each rank starts with its successor, so that no target hears from everybody at once.
     const std::uint32_t member = blocks.first + (roster.member + 1 + i) % blocks.count;
     const Extent block = blocks.of(member, rank.memory.data());
     if (block.bytes == 0 || (member == roster.member && descriptor.skips_self != 0)) continue;
     const Place place = node_.job.places[members[member]];
-    if (!step.served[place.node]) step.expanded = false;
-    if (!nodes[place.node]) continue;
     put.data = rank.memory.data() + block.offset;
     put.bytes = block.bytes;
     put.target = place.local;
     step.unfinished += block.bytes;
     carrier_.carry(place.node, put);
   }
+  step.expanded = true;
 }
 
 void Origin::on_done(Owner owner, std::uint64_t bytes) {
   if (owner.type == Owner::Type::cell) advance_cell(owner.local, owner.index, bytes);
   if (owner.type != Owner::Type::step) return;
   Step& step = *std::ranges::find_if(source(owner.local).steps, [&](const Step& candidate) {
-    return candidate.slot == owner.index;
+    return candidate.slot == owner.index && candidate.expanded;
   });
   step.unfinished -= bytes;
   if (step.unfinished == 0) finish_steps(owner.local);

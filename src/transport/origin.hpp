@@ -1,7 +1,5 @@
 #pragma once
 
-#include <bitset>
-
 #include "shm/node.hpp"
 #include "transport/put.hpp"
 
@@ -45,8 +43,7 @@ class Origin {
     std::uint64_t serial;      ///< It also flushes the cells with lower serials.
     std::uint64_t unfinished;  ///< Bytes of its blocks, and 1 for each of those cells.
     std::uint32_t slot;
-    bool expanded = false;  ///< No more of its blocks will be sent.
-    std::bitset<kMaxNodes> served = {};
+    bool expanded;
   };
 
   struct Source {
@@ -60,7 +57,7 @@ class Origin {
   Source& source(int local) { return sources_[local / node_.job.lanes]; }
   void post_cell(int local, std::uint16_t index);
   bool expand_ready_steps(int local);
-  void expand(int local, Step& step, const std::bitset<kMaxNodes>& nodes);
+  void expand(int local, Step& step);
   void advance_cell(int local, std::uint16_t index, std::uint64_t bytes);
   void finish_steps(int local);
 

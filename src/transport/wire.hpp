@@ -16,7 +16,6 @@ enum class Kind : std::uint8_t {
   reply,   ///< To a get or a fetching atomic.
   vote,
   decision,
-  grant,  ///< All of a team's members on the sending node have opened their windows.
   // Not numbered.
   ack,
   probe,  ///< Asks for an acknowledgment.

@@ -76,7 +76,7 @@ void Rank::run_caller() {
   if (is_new) progress_.began = stage_.now();
   listens_ = false;
   one_sided_.reap();
-  if (steps_.has_open_step()) cast_votes();
+  if (steps_.has_started_step()) cast_votes();
 
   const bool over = is_over();
   const bool finishes = instruction.type == Type::wait || instruction.type == Type::poll;

@@ -88,13 +88,6 @@ void StepJudge::on_result(int call, int member, Result result, Bytes values) {
     }
   }
   if (!called.moves_blocks()) return;
-  if (result == Result::mismatch) {
-    // Nodes that agree with each other have already sent, so the blocks are undefined.
-    for (const Block& block : mine.part.receive.blocks) {
-      std::copy_n(heaps_.of(rank) + block.offset, block.contents.size(),
-                  shadow(rank, block.offset));
-    }
-  }
   areas_[rank][called.receive_area].open = false;
   check_areas(rank, "P1");
 }
