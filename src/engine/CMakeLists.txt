@@ -1,6 +1,5 @@
-pkg_check_modules(URING REQUIRED IMPORTED_TARGET liburing)
 add_executable(landfall-engine engine.cpp guests.cpp main.cpp udp_socket.cpp)
-target_link_libraries(landfall-engine PRIVATE landfall_control PkgConfig::URING)
+target_link_libraries(landfall-engine PRIVATE landfall_control)
 target_compile_definitions(landfall-engine PRIVATE LANDFALL_VERSION="${PROJECT_VERSION}")
 # The library looks for it here, relative to itself.
 set_target_properties(landfall-engine PROPERTIES

@@ -22,7 +22,6 @@ class Driver {
 
   template <class Logic>
   void run(Logic& logic, const HomeCore& home) {
-    socket_.open_ring();
     bool dozing = false;
     while (!logic.halted()) {
       const Time now = clock_now();
@@ -59,10 +58,7 @@ class Driver {
   }
 
   void sleep_until(Time deadline) {
-    // The ring tells of completions, but does not wake a poll for a receive that it has deferred.
-    std::array<pollfd, 3> sources{{{socket_.prepare_to_sleep(), POLLIN, 0},
-                                   {doorbell_.get(), POLLIN, 0},
-                                   {socket_.fd(), POLLIN, 0}}};
+    std::array<pollfd, 2> sources{{{socket_.fd(), POLLIN, 0}, {doorbell_.get(), POLLIN, 0}}};
     const timespec left = to_timespec(deadline - clock_now());
     ppoll(sources.data(), sources.size(), deadline == kNever ? nullptr : &left, nullptr);
     eventfd_t rings = 0;

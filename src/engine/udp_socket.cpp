@@ -1,6 +1,7 @@
 #include "engine/udp_socket.hpp"
 
 #include <netinet/udp.h>
+#include <poll.h>
 
 #include <algorithm>
 
@@ -9,8 +10,10 @@
 namespace landfall {
 namespace {
 
-constexpr unsigned kRequests = 256;
-enum Tag : std::uint64_t { kSend, kReceive };
+/// Few enough that they stay in the core's own cache.
+constexpr std::size_t kInlets = 4;
+/// A full send buffer drains in far less, unless the link is down.
+constexpr int kSendWaitMs = 5;
 
 constexpr std::size_t kUsefulPerPadding = 5;
 constexpr std::array<std::byte, kTrainBytes / kUsefulPerPadding> kPadding = {};
@@ -34,51 +37,27 @@ std::size_t train_length(std::span<const Outgoing> datagrams) {
   return length;
 }
 
-std::size_t segment_size(const cmsghdr* header, std::size_t whole) {
+std::size_t segment_size(const msghdr& message, std::size_t whole) {
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
   if (header == nullptr || header->cmsg_type != UDP_GRO) return whole;
   int size = 0;
   std::memcpy(&size, CMSG_DATA(header), sizeof size);
   return size;
 }
 
-void checked_uring(int result, const char* action) {
-  errno = -result;
-  checked(result < 0 ? -1 : 0, action);
-}
-
 }  // namespace
 
 UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread)
-    : socket_(std::move(socket)), config_(config), thread_(thread), inlets_(kInlets) {
+    : socket_(std::move(socket)),
+      config_(config),
+      thread_(thread),
+      inlets_(kInlets),
+      arrivals_(kInlets) {
   const auto set = [&](int level, int option, int value, const char* action) {
     checked(setsockopt(fd(), level, option, &value, sizeof value), action);
   };
   set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE, "forbid IP fragments");
   set(SOL_UDP, UDP_GRO, config.offload ? 1 : 0, "set UDP_GRO");
-}
-
-UdpSocket::~UdpSocket() {
-  if (ring_.sq.ring_ptr != nullptr) io_uring_queue_exit(&ring_);
-}
-
-void UdpSocket::open_ring() {
-  // The kernel copies only when this thread asks, and a flag says when asking is worth a call.
-  constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN |
-                              IORING_SETUP_TASKRUN_FLAG | IORING_SETUP_SUBMIT_ALL;
-  checked_uring(io_uring_queue_init(kRequests, &ring_, kFlags), "create an io_uring");
-  io_uring_buf_reg buffers{};
-  buffers.ring_addr = reinterpret_cast<std::uintptr_t>(inlet_ring());
-  buffers.ring_entries = kInlets;
-  checked_uring(io_uring_register_buf_ring(&ring_, &buffers, 0), "register receive buffers");
-  const int socket = fd();
-  checked_uring(io_uring_register_files(&ring_, &socket, 1), "register a socket");
-  arrival_.msg_controllen = kCacheLine - sizeof(io_uring_recvmsg_out);  // Aligns the train.
-  for (std::uint16_t inlet = 0; inlet < kInlets; ++inlet) taken_inlets_.push_back(inlet);
-}
-
-io_uring_sqe* UdpSocket::next_request() {
-  if (io_uring_sq_space_left(&ring_) == 0) io_uring_submit(&ring_);
-  return io_uring_get_sqe(&ring_);
 }
 
 std::uint64_t UdpSocket::capacity() const {
@@ -136,14 +115,23 @@ void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
 }
 
 void UdpSocket::send_messages() {
-  // With MSG_DONTWAIT each send is over when the submission returns. Only failures complete.
-  for (const mmsghdr& message : messages_) {
-    io_uring_sqe* request = next_request();
-    io_uring_prep_sendmsg(request, 0, &message.msg_hdr, MSG_DONTWAIT);
-    request->flags |= IOSQE_FIXED_FILE | IOSQE_CQE_SKIP_SUCCESS;
-    request->user_data = kSend;
+  // A partial send hides its error, so each round starts with the message that failed.
+  for (std::size_t done = 0; done < messages_.size();) {
+    const int sent = sendmmsg(fd(), &messages_[done], messages_.size() - done, MSG_DONTWAIT);
+    if (sent > 0) {
+      done += sent;
+    } else if (errno == EAGAIN) {
+      pollfd writable{fd(), POLLOUT, 0};
+      if (poll(&writable, 1, kSendWaitMs) == 0) return;
+    } else if ((errno == EIO || errno == EINVAL) && messages_[done].msg_hdr.msg_controllen != 0) {
+      // The route cannot segment. Single probes would still pass, so nothing would ever time out.
+      trains_refused_ = true;
+      ++done;
+    } else if (errno != EINTR) {
+      warn_once(errno);
+      ++done;
+    }
   }
-  io_uring_submit(&ring_);
 }
 
 /// Most errors are passing states of the network. These three will not pass.
@@ -154,60 +142,25 @@ void UdpSocket::warn_once(int error) {
            std::generic_category().message(error));
 }
 
-/// Gives back the inlets of the last receive(). A multishot receive ends when it runs out of them.
-void UdpSocket::offer_inlets() {
-  for (const std::uint16_t inlet : taken_inlets_) {
-    io_uring_buf& entry = inlet_ring_->entries[inlet_ring()->tail % kInlets];
-    entry.addr = reinterpret_cast<std::uintptr_t>(&inlets_[inlet]);
-    entry.len = sizeof(Inlet);
-    entry.bid = inlet;
-    io_uring_buf_ring_advance(inlet_ring(), 1);
-  }
-  taken_inlets_.clear();
-  if (std::exchange(listening_, true)) return;
-  io_uring_sqe* request = next_request();
-  io_uring_prep_recvmsg_multishot(request, 0, &arrival_, 0);
-  request->flags |= IOSQE_FIXED_FILE | IOSQE_BUFFER_SELECT;
-  request->buf_group = 0;
-  request->user_data = kReceive;
-  io_uring_submit(&ring_);
-}
-
-int UdpSocket::prepare_to_sleep() {
-  offer_inlets();
-  return ring_.ring_fd;
-}
-
 std::span<const Bytes> UdpSocket::receive() {
-  offer_inlets();
-  received_.clear();
-  // Peeking enters the kernel only if that has flagged work.
-  for (io_uring_cqe* completion = nullptr; io_uring_peek_cqe(&ring_, &completion) == 0;) {
-    if (completion->user_data == kSend) {
-      trains_refused_ |= completion->res == -EIO || completion->res == -EINVAL;
-      warn_once(-completion->res);
-    } else {
-      listening_ = (completion->flags & IORING_CQE_F_MORE) != 0;
-      if ((completion->flags & IORING_CQE_F_BUFFER) != 0) take_train(*completion);
-    }
-    io_uring_cqe_seen(&ring_, completion);
+  for (std::size_t i = 0; i < kInlets; ++i) {
+    Inlet& inlet = inlets_[i];
+    inlet.part = {inlet.bytes.data(), inlet.bytes.size()};
+    arrivals_[i].msg_hdr = {nullptr, 0, &inlet.part, 1, inlet.control.data(), inlet.control.size(),
+                            0};
   }
-  may_have_more_ = !listening_ || taken_inlets_.size() == kInlets;
+  const int count = recvmmsg(fd(), arrivals_.data(), kInlets, MSG_DONTWAIT, nullptr);
+  may_have_more_ = count == kInlets;
+  received_.clear();
+  for (int i = 0; i < count; ++i) {
+    Bytes train = Bytes(inlets_[i].bytes).first(arrivals_[i].msg_len);
+    const std::size_t segment = segment_size(arrivals_[i].msg_hdr, train.size());
+    do {
+      received_.push_back(train.first(std::min(segment, train.size())));
+      train = train.subspan(received_.back().size());
+    } while (!train.empty());
+  }
   return received_;
-}
-
-void UdpSocket::take_train(const io_uring_cqe& completion) {
-  taken_inlets_.push_back(completion.flags >> IORING_CQE_BUFFER_SHIFT);
-  Inlet& inlet = inlets_[taken_inlets_.back()];
-  io_uring_recvmsg_out* arrival = io_uring_recvmsg_validate(&inlet, completion.res, &arrival_);
-  if (arrival == nullptr) return;
-  Bytes train = Bytes(inlet.bytes).first(completion.res).subspan(kCacheLine);
-  const std::size_t segment =
-      segment_size(io_uring_recvmsg_cmsg_firsthdr(arrival, &arrival_), train.size());
-  do {
-    received_.push_back(train.first(std::min(segment, train.size())));
-    train = train.subspan(received_.back().size());
-  } while (!train.empty());
 }
 
 }  // namespace landfall

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <liburing.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
-#include <memory>
 #include <vector>
 
 #include "shm/segment.hpp"
@@ -16,14 +14,6 @@ namespace landfall {
 class UdpSocket {
  public:
   UdpSocket(Fd socket, const EngineConfig& config, int thread);
-  UdpSocket(const UdpSocket&) = delete;
-  UdpSocket& operator=(const UdpSocket&) = delete;
-  ~UdpSocket();
-
-  /// For the one thread that will send and receive.
-  void open_ring();
-  /// Returns a descriptor to poll beside fd().
-  int prepare_to_sleep();
 
   int fd() const { return socket_.get(); }
   /// How many bytes of datagrams the receive buffer can be relied on to hold.
@@ -43,23 +33,12 @@ class UdpSocket {
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> control = {};
   };
 
-  static constexpr unsigned kInlets = 8;
-
-  /// The kernel writes an io_uring_recvmsg_out, the control data and then the train.
   struct Inlet {
-    alignas(kCacheLine) std::array<std::byte, kCacheLine + 65536> bytes;
+    alignas(kCacheLine) std::array<std::byte, 65536> bytes;
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control;
+    iovec part;
   };
 
-  struct alignas(4096) InletRing {
-    std::array<io_uring_buf, kInlets> entries;
-  };
-
-  io_uring_buf_ring* inlet_ring() {
-    return reinterpret_cast<io_uring_buf_ring*>(inlet_ring_.get());
-  }
-  io_uring_sqe* next_request();
-  void offer_inlets();
-  void take_train(const io_uring_cqe& completion);
   void add_train(std::span<const Outgoing> datagrams);
   void send_messages();
   void warn_once(int error);
@@ -76,11 +55,7 @@ class UdpSocket {
   std::vector<mmsghdr> messages_;
 
   std::vector<Inlet> inlets_;
-  std::unique_ptr<InletRing> inlet_ring_ = std::make_unique<InletRing>();
-  std::vector<std::uint16_t> taken_inlets_;
-  io_uring ring_ = {};
-  msghdr arrival_ = {};
-  bool listening_ = false;
+  std::vector<mmsghdr> arrivals_;
   std::vector<Bytes> received_;
 };
 
