@@ -5,7 +5,3 @@ set(MPI_CXX_SKIP_MPICXX ON)
 find_package(MPI REQUIRED COMPONENTS CXX)
 add_executable(mpi-bench mpi_bench.cpp)
 target_link_libraries(mpi-bench PRIVATE landfall_bench_loop MPI::MPI_CXX)
-
-find_package(CLI11 REQUIRED)
-add_executable(landing-paths landing_paths.cpp)
-target_link_libraries(landing-paths PRIVATE landfall_base CLI11::CLI11 PkgConfig::ISAL)
