@@ -29,6 +29,8 @@ foreach(scenario IN LISTS scenarios)
   math(EXPR seed "${seed} + 1")
   add_fault_test(${scenario} run ${scenario} --seed ${seed})
 endforeach()
+# The rendezvous host is killed and a node's only rank is stopped, which once hung its launcher.
+add_fault_test(regression.hung_launcher run two_faults --seed 8703)
 add_fault_test(soak soak --seconds 10)
 
 # Sanitizers hold on to freed memory, and make these crowds and heaps too costly.

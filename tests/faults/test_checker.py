@@ -56,6 +56,8 @@ class Story:
         for rank in ranks:
             self.call(rank, "alltoall", 4, 7, CODES[code], step=4)
             message = f"rank {culprit} on node {node} is gone"
+            if code == "node_silent":
+                message = f"node {node} has been silent to node {rank.node}"
             self.event(rank, "error", code=code, step=4, rank=culprit, node=node, message=message)
             self.call(rank, "put", 7, 7.001, CODES[code])
             self.call(rank, "shutdown", 8, 8.1)
@@ -165,7 +167,7 @@ class Errors(Case):
         self.expect(story, "P4")
 
     def test_wrong_cause(self):
-        for change in ({"code": "rank_silent"}, {"rank": 4}, {"message": "rank 55 is gone"}):
+        for change in ({"code": "rank_silent"}, {"rank": 4}, {"node": 1}, {"message": "rank 55"}):
             story = killed()
             story.error(1).update(change)
             self.expect(story, "P4")
@@ -173,6 +175,34 @@ class Errors(Case):
     def test_cut_blamed_on_a_reachable_node(self):
         story = cut_off()
         story.error(0).update(node=1, message="node 1 is silent")
+        self.expect(story, "P4")
+
+    def test_a_one_way_cut_is_blamed_on_a_path_across_it(self):
+        story = cut_off()
+        story.faults[0].kind = "cut_one_way"
+        story.error(0).update(node=1, message="node 1 has been silent to node 2")
+        self.expect(story)
+        for message in ("node 1 has been silent to node 0", "node 1 is cut off"):
+            story.error(0).update(message=message)
+            self.expect(story, "P4")
+
+    def test_a_lost_engine_is_named_as_such_only_on_its_node(self):
+        for number, change in (
+            (0, {"code": "engine_lost"}),
+            (4, {"code": "node_silent", "node": 0, "message": "node 0 has been silent to node 2"}),
+        ):
+            story = Story()
+            story.faults = [Fault("kill_engine", FAULT_AT, nodes=[2])]
+            story.fail(story.ranks[:4], "node_silent", node=2)
+            self.expect(story.fail(story.ranks[4:], "engine_lost", node=2))
+            story.error(number).update(change)
+            self.expect(story, "P4")
+
+    def test_a_dead_node_is_not_blamed_on_an_unknown_rank(self):
+        story = Story()
+        story.faults = [Fault("kill_node", FAULT_AT, nodes=[2])]
+        self.expect(story.fail(story.ranks[:4], "rank_died", 5, 2))
+        story.error(0).update(rank=9, message="rank 9 on node 2 is gone")
         self.expect(story, "P4")
 
     def test_paused_rank_has_five_seconds_from_waking(self):
@@ -190,6 +220,22 @@ class Errors(Case):
         story.doctor(1, 3, end=10.9)
         self.expect(story)
         story.doctor(2, 3, end=10.9)
+        self.expect(story, "P4")
+
+    def test_a_stop_after_the_deadline_excuses_nothing(self):
+        for kind in ("stop_engine", "stop_node"):
+            story = killed()
+            story.faults.append(Fault(kind, FAULT_AT + 20, FAULT_AT + 23, nodes=[0]))
+            self.expect(story)
+            story.doctor(1, 3, end=FAULT_AT + 24)
+            self.expect(story, "P4")
+
+    def test_an_engines_short_pause_excuses_only_its_length(self):
+        story = killed()
+        story.faults.append(Fault("stop_engine", FAULT_AT + 1, FAULT_AT + 1.1, nodes=[0]))
+        story.doctor(1, 3, end=FAULT_AT + 5.05)
+        self.expect(story)
+        story.doctor(1, 3, end=FAULT_AT + 5.9)
         self.expect(story, "P4")
 
 
@@ -220,9 +266,18 @@ class Agreement(Case):
         self.expect(story, "P6")
 
     def test_step_numbers_differ(self):
-        story = killed()
-        story.error(2)["step"] = 5
+        for number in (5, 0):
+            story = killed()
+            story.error(2)["step"] = number
+            self.expect(story, "P6")
+
+    def test_across_a_cut_only_a_call_of_many_steps_has_two_numbers(self):
+        story = cut_off()
+        story.error(4)["step"] = story.error(5)["step"] = 5
         self.expect(story, "P6")
+        for rank in range(6):
+            story.doctor(rank, 3, name="allreduce")
+        self.expect(story)
 
     def test_only_a_whole_cut_off_node_may_differ(self):
         story = cut_off()

@@ -8,6 +8,7 @@ from checker.run import Run, Step, Violation
 
 # Their value is not 0 if every member gets bytes from every member.
 DENSE_CALLS = {"alltoall", "allgather", "wait", "test"}
+CALLS_OF_MANY_STEPS = {"allreduce", "allocate"}
 
 
 def all_entered(run: Run) -> Iterator[Violation]:
@@ -83,15 +84,18 @@ def same_verdict(run: Run) -> Iterator[Violation]:
 
 
 def same_step_number(run: Run) -> Iterator[Violation]:
-    """Errors from one call give one number, if any. A call may take several of those steps."""
+    """Errors from one call give one number. Only circles may differ, in a call of several steps."""
     numbers: dict[object, int] = {}
     for rank in run.ranks:
         failed = {call.serial: call for call in rank.calls if call.failed and call.sequence}
         for error in rank.events_of("error"):
             call = failed.get(error["serial"])
-            if call is None or not error["step"]:
+            # Leaving waits for the rank's plans before it becomes a step.
+            if call is None or (call.name == "leave" and not error["step"]):
                 continue
-            key = (circle(run, rank), call.sequence, call.step)
+            key = (call.name in CALLS_OF_MANY_STEPS and circle(run, rank), call.sequence, call.step)
             number = numbers.setdefault(key, error["step"])
-            if number != error["step"]:
+            if not error["step"]:
+                yield Violation("P6", f"{call} failed on {rank} without a step number")
+            elif number != error["step"]:
                 yield Violation("P6", f"{call} is step {error['step']} to {rank}, not {number}")

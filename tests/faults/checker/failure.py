@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterator
 
+from checker.faults import Blame
 from checker.history import MISMATCH, OK, UNFINISHED, Call, Rank
 from checker.run import ERROR_SECONDS, Run, Violation
 
@@ -101,11 +102,12 @@ def error_names_cause(run: Run) -> Iterator[Violation]:
     for rank in run.ranks:
         for error in rank.events_of("error")[:1]:
             code, culprit, node = error["code"], error["rank"], error["node"]
-            home = run.by_number[culprit].node if culprit in run.by_number else -1
+            home = run.by_number[culprit].node if culprit in run.by_number else None
+            named = {int(number) for number in re.findall(r"\bnode (\d+)", error["message"])}
             told = f"{rank} was told {code}, rank {culprit}, node {node}: {error['message']}"
             # A node that slept through the alarm can only say that it is alone.
             faults = run.grave_faults + [f for f in run.faults_at_the_end if f.halts(rank)]
-            if not any(f.explains(rank, code, culprit, node, home) for f in faults):
+            if not any(f.explains(rank, Blame(code, culprit, node, named, home)) for f in faults):
                 yield Violation("P4", f"the error names a wrong cause: {told}")
             name = f"rank {culprit}" if code.startswith("rank") else f"node {node}"
             if not re.search(rf"\b{name}\b", error["message"], re.IGNORECASE):

@@ -3,6 +3,7 @@
 import json
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 from checker.history import Rank
 
@@ -22,6 +23,16 @@ ENGINE_FAULTS = {"kill_engine", "stop_engine"}
 # A node's processes do not all go in the same instant, so one of its ranks may be noticed first.
 NODE_FAULTS = {"kill_node": "rank_died", "destroy_node": "rank_died", "stop_node": "rank_silent"}
 CUTS = {"cut", "cut_one_way", "drop_large"}
+
+
+class Blame(NamedTuple):
+    """What an error says."""
+
+    code: str
+    rank: int
+    node: int
+    nodes_in_message: set[int]
+    home: int | None  # Where the named rank really ran, if it has a history.
 
 
 @dataclass
@@ -65,27 +76,34 @@ class Fault:
         """Whether P6 lets the rank differ from the others on the step in flight."""
         return self.halts(rank) or rank.node in self.nodes or rank.node in self.peers
 
-    def explains(self, observer: Rank, code: str, rank: int, node: int, rank_node: int) -> bool:
-        """Whether an error with this code, rank and node is a true account of the fault.
-
-        `rank_node` is where the named rank really ran, or -1 if its history is lost.
-        """
+    def explains(self, observer: Rank, blame: Blame) -> bool:
+        """Whether the error that the observer got is a true account of the fault."""
         if self.kind in RANK_FAULTS:
-            return code == RANK_FAULTS[self.kind] and rank == self.rank
+            named = blame.rank == self.rank and blame.home in (blame.node, None)
+            return blame.code == RANK_FAULTS[self.kind] and named
         inside = observer.node in self.nodes
         if self.kind in CUTS:
-            if code != "node_silent":
-                return False
-            if self.peers:
-                return node in self.nodes or node in self.peers
-            # Where some packets pass, so can the other side's alarm, which names the near end.
-            return self.kind != "cut" or inside or node in self.nodes
-        if code == NODE_FAULTS.get(self.kind):
-            return rank_node in self.nodes or rank_node == -1
-        if code in ("engine_lost", "node_silent"):
-            # A node that wakes finds that all the others have gone.
-            return node in self.nodes or (inside and code == "node_silent")
-        return False
+            return blame.code == "node_silent" and self.cut_explains(inside, blame)
+        if blame.code == NODE_FAULTS.get(self.kind):
+            lost = blame.home is None and self.kind == "destroy_node"
+            return blame.node in self.nodes and (blame.home == blame.node or lost)
+        if blame.code == "engine_lost":
+            return inside and blame.node == observer.node
+        # A node that wakes finds that all the others have gone.
+        woke = inside and self.seconds != float("inf")
+        return blame.code == "node_silent" and (blame.node in self.nodes or woke)
+
+    def cut_explains(self, inside: bool, blame: Blame) -> bool:
+        """The error names both ends of a path that was cut, or one end that hears nobody."""
+        near = blame.nodes_in_message & set(self.nodes)
+        far = blame.nodes_in_message - near
+        if self.peers and not far <= set(self.peers):
+            return False
+        if len(blame.nodes_in_message) == 1:
+            return bool(near or self.peers) or (inside and len(self.nodes) > 1)
+        # Where some packets pass, so can the other side's alarm, which blames this side.
+        leaks = self.kind != "cut" or bool(self.peers)
+        return bool(near and far) and (leaks or inside or blame.node in near)
 
     def to_json(self) -> str:
         return json.dumps({k: v for k, v in asdict(self).items() if v is not None and v != []})

@@ -100,13 +100,16 @@ class Run:
         """From when a survivor's 5 s are counted.
 
         A paused process cannot return an error. A paused engine cannot pass on an alarm, and its
-        ranks must give it the silence limit like any other.
+        ranks must give it the silence limit like any other. Neither excuses an error that was
+        overdue already, and an engine's pause excuses no more than its length.
         """
         assert self.doom is not None
-        times = [self.doom]
-        for fault in self.faults_at_the_end:
+        start = self.doom
+        for fault in sorted(self.faults_at_the_end, key=lambda fault: fault.at):
+            if fault.at > start + ERROR_SECONDS:
+                break
             if fault.halts(rank):
-                times.append(fault.at + fault.seconds)
+                start = max(start, fault.at + fault.seconds)
             elif fault.kind == "stop_engine" and rank.node in fault.nodes:
-                times.append(fault.at)
-        return max(times)
+                start = max(start, min(fault.at, start + fault.seconds))
+        return start
