@@ -170,6 +170,15 @@ TEST(Calls, LargeBlocksOfALongerType) {
   }
 }
 
+TEST(Calls, ABroadcastOnlyReadsItsRoot) {
+  static constexpr std::array<int, 3> kReadOnly = {3, 1, 4};
+  TestJob job;
+  std::array<int, 3> received{};
+  int* data = job.rank() == 0 ? const_cast<int*>(kReadOnly.data()) : received.data();
+  job.world().broadcast(std::span(data, 3), 0);
+  EXPECT_THAT(std::vector(data, data + 3), testing::ElementsAre(3, 1, 4));
+}
+
 TEST(Calls, ASlowReaderKeepsItsBlocks) {
   TestJob job;
   auto send = job.allocate<std::uint64_t>(100 * job.size());

@@ -54,6 +54,29 @@ TEST(Endings, AnExceptionThatUnwindsTheJobAbortsIt) {
   }
 }
 
+TEST(Endings, AnExceptionThatUnwindsAStartedPlanAbortsTheJob) {
+  Job job(bootstrap());
+  try {
+    Plan plan = job.world().plan({});
+    if (job.rank() == 1) {
+      plan.start();
+      throw std::logic_error("unforeseen");
+    }
+  } catch (const std::logic_error&) {
+    EXPECT_EQ(job.rank(), 1);
+  }
+  expect_abort(job, "an exception unwound a started plan");
+}
+
+TEST(Endings, AHookThatThrowsAbortsTheJob) {
+  Job job(bootstrap());
+  if (job.rank() == 1) {
+    job.while_waiting([] { throw std::logic_error("unforeseen"); });
+    EXPECT_THROW(job.world().barrier(), std::logic_error);
+  }
+  expect_abort(job, "the hook of while_waiting threw");
+}
+
 TEST(Endings, DestroyingABufferUnderAnOpenWindowAbortsTheJob) {
   Job job(bootstrap());
   auto send = job.allocate<int>(job.size());

@@ -1,3 +1,6 @@
+#include <unistd.h>
+
+#include <csignal>
 #include <future>
 
 #include "harness.hpp"
@@ -168,6 +171,18 @@ TEST(Waiting, AWaitingCallRunsTheHook) {
   job.while_waiting({});
   job.world().barrier();
   EXPECT_EQ(runs, 3);
+}
+
+TEST(Waiting, ARaisedSilenceLimitOutlastsALongPause) {
+  const Setting silence("LANDFALL_SILENCE", "1min");
+  TestJob job;
+  const pid_t victim = job.world().allreduce(job.rank() == 1 ? getpid() : 0, Reduction::sum);
+  if (job.rank() == 0) {
+    EXPECT_EQ(kill(victim, SIGSTOP), 0);
+    std::this_thread::sleep_for(milliseconds(4500));
+    kill(victim, SIGCONT);
+  }
+  expect_working(job.world());
 }
 
 TEST(Waiting, ASlowConditionIsNotAPausedRank) {

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <ranges>
 
 #include "base/fd.hpp"
 #include "base/scope_exit.hpp"
@@ -62,6 +63,16 @@ TEST(Startup, ClosedStandardStreamsStayClosed) {
     if (job.rank() == 0) job.abort("so that the others' destructors have an error to print");
   }
   EXPECT_EQ(taken, 0) << "a stray printf would write to one of the library's descriptors";
+}
+
+TEST(Startup, TheJobsDescriptorsCloseOnExec) {
+  const auto count_inheritable = [] {
+    return std::ranges::count_if(std::views::iota(0, 1024),
+                                 [](int fd) { return fcntl(fd, F_GETFD) == 0; });
+  };
+  const auto before = count_inheritable();
+  const TestJob job;
+  EXPECT_LE(count_inheritable(), before);
 }
 
 TEST(Startup, SignalsInterruptNothing) {
