@@ -7,6 +7,11 @@ constexpr Duration kErrorDeadline = 5s;
 /// Longer than any schedule's slowest step.
 constexpr Duration kHang = 40s;
 
+bool names_node(const Cause& cause, int node) {
+  return std::string_view(cause.message.data()).find(fmt::format("node {} ", node)) !=
+         std::string_view::npos;
+}
+
 }  // namespace
 
 void FailureJudge::on_fault(const Fault& fault) {
@@ -19,22 +24,42 @@ bool FailureJudge::is_doomed() const {
                              [](const Strike& each) { return !each.fault.is_harmless(); });
 }
 
-/// The last fault or, for a rank that was itself stalled by it, the end of the stall.
+/// Whether `fault` strikes the engine of `node`, or a path from or to it.
+bool FailureJudge::touches(const Fault& fault, int node) const {
+  if (fault.hits_only_rank()) return false;
+  return node == stage_.scenario.node_of[fault.rank] || (fault.is_partial() && node == fault.other);
+}
+
+/// Whether `fault` strikes an engine that may be the only one to see `other`.
+bool FailureJudge::hides(const Fault& fault, const Fault& other) const {
+  if (&fault == &other) return false;
+  const int victim = stage_.scenario.node_of[other.rank];
+  if (other.is_partial()) return touches(fault, victim) || touches(fault, other.other);
+  if (other.type == Fault::Type::cut_outbound)
+    return stage_.scenario.nodes == 2 && touches(fault, other.other);
+  return (other.hits_only_rank() || other.type == Fault::Type::cut_inbound) &&
+         touches(fault, victim);
+}
+
+/// The first grave fault. Another restarts the clock only if it keeps the news from this rank.
 Time FailureJudge::deadline_start(int rank) const {
-  const std::vector<int>& node_of = stage_.scenario.node_of;
-  Time start;
+  const auto first = std::ranges::find_if_not(strikes_, &Fault::is_harmless, &Strike::fault);
+  // A broken link is a fault only once a call needs it.
+  Time start =
+      std::max(first->time, first->fault.is_partial() ? last_progress_before_errors_ : Time{});
+  const int node = stage_.scenario.node_of[rank];
   for (const auto& [fault, time] : strikes_) {
-    const bool here = node_of[fault.rank] == node_of[rank];
-    // An engine that stays paused for longer is killed by its ranks.
-    const bool paused = (fault.type == Fault::Type::pause_rank && fault.rank == rank) ||
-                        (fault.type == Fault::Type::pause_node && here) ||
-                        (fault.type == Fault::Type::pause_engine && here && fault.length < 3200ms);
-    // An engine does not count its own stall as silence, and may be a fault's only witness.
-    const bool stalls_witness = !fault.is_cut() && !fault.hits_only_rank() && fault.is_harmless() &&
-                                fault.armed_by != Fault::kAlarm;
-    start = std::max(start, paused || stalls_witness ? time + fault.length : time);
-    // A broken link is a fault only once a call needs it.
-    if (fault.is_partial()) start = std::max(start, last_progress_before_errors_);
+    if (time > start + kErrorDeadline) break;
+    const bool here = touches(fault, node);
+    if (here || hides(fault, first->fault)) start = std::max(start, time);
+
+    const bool pauses_rank = (fault.type == Fault::Type::pause_rank && fault.rank == rank) ||
+                             (fault.type == Fault::Type::pause_node && here);
+    // An engine does not count its own stall as silence. Its ranks end a longer one by killing it.
+    const bool stalls_engine =
+        (fault.type == Fault::Type::pause_engine || fault.type == Fault::Type::pause_node) &&
+        (here ? fault.length < 3200ms : fault.is_harmless() && hides(fault, first->fault));
+    if (pauses_rank || stalls_engine) start = std::max(start, time + fault.length);
   }
   return start;
 }
@@ -65,31 +90,35 @@ void FailureJudge::on_error(int rank, const Cause& cause) {
   frozen_.emplace(rank, hash_heap(rank));
 }
 
+bool FailureJudge::explains(const Fault& fault, int observer, const Cause& cause) const {
+  const int victim = stage_.scenario.node_of[fault.rank];
+  if (fault.hits_only_rank()) {
+    const Code code = fault.type == Fault::Type::crash_rank   ? Code::rank_died
+                      : fault.type == Fault::Type::abort_rank ? Code::rank_aborted
+                                                              : Code::rank_silent;
+    return !fault.is_harmless() && cause.code == code && cause.rank == fault.rank &&
+           cause.node == victim;
+  }
+  const int node = stage_.scenario.node_of[observer];
+  if (cause.code == Code::engine_lost) {
+    return !fault.is_cut() && !fault.is_harmless() && node == victim && cause.node == victim;
+  }
+  if (cause.code != Code::node_silent && cause.code != Code::startup) return false;
+  // A short fault is the cause only where it kept the alarm of another from this node.
+  const auto is_hidden = [&](const Strike& other) { return hides(fault, other.fault); };
+  if (fault.is_harmless() && !touches(fault, node) && std::ranges::none_of(strikes_, is_hidden))
+    return false;
+  if (touches(fault, cause.node)) return true;
+  // To a node that is cut off or wakes late it is the others that are silent. They may hear it say
+  // so, if its cut heals just then or comes with another fault. It must then name itself too.
+  const bool may_be_heard =
+      fault.is_cut() && (fault.length < 4s || strikes_.size() > 1 || stage_.scenario.nodes == 2);
+  return (node == victim || may_be_heard) && names_node(cause, victim);
+}
+
 void FailureJudge::check_blame(int rank, const Cause& cause) const {
-  const std::vector<int>& node_of = stage_.scenario.node_of;
-  const bool explained = std::ranges::any_of(strikes_, [&](const Strike& strike) {
-    const Fault& fault = strike.fault;
-    const int node = node_of[fault.rank];
-
-    const bool silent = cause.code == Code::node_silent || cause.code == Code::startup;
-
-    if (fault.hits_only_rank()) {
-      const Code code = fault.type == Fault::Type::crash_rank   ? Code::rank_died
-                        : fault.type == Fault::Type::abort_rank ? Code::rank_aborted
-                                                                : Code::rank_silent;
-      return cause.code == code && cause.rank == fault.rank;
-    }
-    // To a node that is cut off or wakes late it is the others that are silent. They may hear it
-    // say so,
-    // if its cut heals just then or comes with another fault.
-    if (node_of[rank] == node)
-      return silent || (!fault.is_cut() && cause.code == Code::engine_lost);
-    const bool may_mislead =
-        fault.is_cut() && (fault.length < 4s || strikes_.size() > 1 || stage_.scenario.nodes == 2);
-    return silent &&
-           (cause.node == node || may_mislead || (fault.is_partial() && cause.node == fault.other));
-  });
-  if (explained) return;
+  const auto is_cause = [&](const Strike& strike) { return explains(strike.fault, rank, cause); };
+  if (std::ranges::any_of(strikes_, is_cause)) return;
   throw Violation("P4: rank {} was given the wrong cause: {}", rank, cause.message.data());
 }
 
@@ -113,11 +142,8 @@ std::vector<bool> FailureJudge::in_touch() const {
   const std::vector<int>& node_of = stage_.scenario.node_of;
   std::vector<bool> bound(node_of.size(), true);
   for (const auto& [fault, time] : strikes_) {
-    if (fault.hits_only_rank()) continue;
     for (std::size_t rank = 0; rank < bound.size(); ++rank) {
-      const int node = node_of[rank];
-      if (node == node_of[fault.rank] || (fault.is_partial() && node == fault.other))
-        bound[rank] = false;
+      if (touches(fault, node_of[rank])) bound[rank] = false;
     }
   }
   return bound;

@@ -29,7 +29,7 @@ class FailureJudge {
   std::vector<bool> in_touch() const;
   bool has_errors() const { return has_errors_; }
   int faults() const { return static_cast<int>(strikes_.size()); }
-  /// From the last fault to the last error that a waiting survivor got.
+  /// The longest that a survivor waited for its error, counted as P4 says.
   Duration slowest_error() const { return slowest_error_; }
 
  private:
@@ -39,7 +39,10 @@ class FailureJudge {
   };
 
   bool is_doomed() const;
+  bool touches(const Fault& fault, int node) const;
+  bool hides(const Fault& fault, const Fault& other) const;
   Time deadline_start(int rank) const;
+  bool explains(const Fault& fault, int observer, const Cause& cause) const;
   void check_blame(int rank, const Cause& cause) const;
   std::size_t hash_heap(int rank) const;
 
