@@ -1,0 +1,50 @@
+# Real links
+
+Loopback has no round trip and no bottleneck but the cores, so it cannot judge windows, resends or
+the cost of agreement. The plan was 64 machines for speed, and 8 at MTU 1,500 for faults. Four were
+to be had for a quarter of an hour, before the transport was final. Later requests for 64, 32, 9, 8
+and 4 machines found none free. [The manual](../docs/performance-machines.md) has the hardware.
+
+## Every run on four machines
+
+4 × 8 ranks, median step in ms, no wrong block. Runs had 40 to 50 steps at 8 KiB where that was
+noted, about 10 at 64 KiB, and 2 or 3 at 1 MiB. The peers ran in the same quarter of an hour, but not
+in strict alternation.
+
+| What ran | 8 KiB | 64 KiB | 1 MiB |
+|---|---|---|---|
+| Transport of 0.1.0, 8 lanes | 29.6, 27.5 | 192 | 2,582 |
+| The same, 2 lanes | 28.2, 26.3, 26.4, 26.0, 25.7, 26.3 | 145, 151, 151, 148, 151 | 2,446, 2,349 |
+| The same, 1 lane | 27.8 | | 2,476 |
+| Draft of 213c04d, 2 lanes | 26.8 | 140 | 3,165 |
+| The same, 8 lanes | 27.2 | 152 | |
+| The same, aiming at a queue of 30 ms instead of 10 | | 145 | |
+| MPICH, libfabric TCP | 18.4, 20.0 | 250 | |
+| MPICH, UCX | 15.3, 14.4 | 214, 202 | 3,705; another try did not finish 8 steps in 25 s |
+| UDP ceiling, 2 lanes, mean | 16.5 | 134 | |
+
+The draft shrinks its window on a standing queue, fills datagrams to the MTU and sends no
+acknowledgments when idle.
+
+| Datagrams resent in a run | 64 KiB | 1 MiB |
+|---|---|---|
+| 0.1.0, 8 lanes | 4,584 | 33,873, about 5% |
+| 0.1.0, 2 lanes | about 2,200, 3% | |
+| 0.1.0, 1 lane | | 173 |
+| Draft, 2 lanes | 458, 1.5% | 656 |
+
+## What that shows, and what it leaves open
+
+- More lanes gained nothing on a link that one lane can fill, and they resent far more.
+- The draft resent less and was a little faster at 64 KiB. At 1 MiB its one run was **30% slower**
+  than the old transport's, twelve minutes earlier. Whether the code or the links changed is unknown.
+  Measure that first when there are machines again.
+- Nothing moved the 8 KiB step, whose gap to the ceiling is the round trips of ready and commit.
+
+## Faults
+
+No fault was injected on separate machines. The nearest substitute was eight network namespaces on
+one machine, at c7b0373, with seeds 1 to 8 and each case run once; the results are in
+[the guarantees](../docs/guarantees.md#results-at-mtu-1500). The kernel had no `netem`, so only the loss
+came from outside, and reordering and duplicates came from the transport's own profile. Namespaces
+share a clock and a kernel, so they say nothing about clock skew or a machine that really vanishes.
