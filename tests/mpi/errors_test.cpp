@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -33,18 +34,27 @@ class Errors : public testing::Test {
   }
   void TearDown() override { MPI_Comm_free(&communicator_); }
 
-  static void expect_handled(int code, int expected_class, const std::string& words) {
+  /// The call must reach the handler once, and give its cause in the code or else print it.
+  static void expect_handled(const std::function<int()>& call, int expected_class,
+                             const std::string& words) {
+    testing::internal::CaptureStderr();
+    const int code = call();
+    const std::string printed = testing::internal::GetCapturedStderr();
     EXPECT_EQ(handled_codes, std::vector{code});
     handled_codes.clear();
     int error_class = MPI_SUCCESS;
     MPI_Error_class(code, &error_class);
     EXPECT_EQ(error_class, expected_class);
-    if (!kCodesHoldText) return;
+    const std::string cause = kCodesHoldText ? text_of(code) : printed;
+    EXPECT_NE(cause.find(words), std::string::npos) << cause;
+  }
+
+  static std::string text_of(int code) {
     std::string text(MPI_MAX_ERROR_STRING, '\0');
     int length = 0;
     MPI_Error_string(code, text.data(), &length);
     text.resize(length);
-    EXPECT_NE(text.find(words), std::string::npos) << text;
+    return text;
   }
 
   int alltoall(int count, MPI_Datatype type = MPI_INT) {
@@ -62,30 +72,35 @@ class Errors : public testing::Test {
 
 TEST_F(Errors, BadArgumentsAreRefusedWithoutTheOtherRanks) {
   if (rank_ == 1) {
-    expect_handled(alltoall(-3), MPI_ERR_COUNT, "MPI_Alltoall: a count is -3");
-    expect_handled(alltoall(1, MPI_DATATYPE_NULL), MPI_ERR_TYPE, "MPI_DATATYPE_NULL");
-    expect_handled(scatter(99), MPI_ERR_ROOT, "the root is 99");
-    expect_handled(MPI_Alltoall(send_.data(), 1, MPI_INT, nullptr, 1, MPI_INT, communicator_),
-                   MPI_ERR_BUFFER, "null");
-    expect_handled(MPI_Alltoall(send_.data(), 1, MPI_INT, MPI_IN_PLACE, 1, MPI_INT, communicator_),
-                   MPI_ERR_ARG, "MPI_IN_PLACE");
+    expect_handled([&] { return alltoall(-3); }, MPI_ERR_COUNT, "MPI_Alltoall: a count is -3");
+    expect_handled([&] { return alltoall(1, MPI_DATATYPE_NULL); }, MPI_ERR_TYPE,
+                   "MPI_DATATYPE_NULL");
+    expect_handled([&] { return scatter(99); }, MPI_ERR_ROOT, "the root is 99");
+    expect_handled(
+        [&] { return MPI_Alltoall(send_.data(), 1, MPI_INT, nullptr, 1, MPI_INT, communicator_); },
+        MPI_ERR_BUFFER, "null");
+    expect_handled(
+        [&] {
+          return MPI_Alltoall(send_.data(), 1, MPI_INT, MPI_IN_PLACE, 1, MPI_INT, communicator_);
+        },
+        MPI_ERR_ARG, "MPI_IN_PLACE");
   }
   MPI_Barrier(communicator_);
   expect_same_as_mpi({.communicator = communicator_});
 }
 
 TEST_F(Errors, TooLittleRoomFailsOnEveryRank) {
-  expect_handled(alltoall(rank_ == 4 ? 2 : 1), MPI_ERR_TRUNCATE,
+  expect_handled([&] { return alltoall(rank_ == 4 ? 2 : 1); }, MPI_ERR_TRUNCATE,
                  "rank 4 sends 8 bytes to rank 0, which has room for 4");
   expect_same_as_mpi({.communicator = communicator_});
 }
 
 TEST_F(Errors, DifferentRootsFailOnEveryRank) {
-  expect_handled(scatter(rank_ == 2 ? 1 : 0), MPI_ERR_ROOT, "rank 2 names root 1");
+  expect_handled([&] { return scatter(rank_ == 2 ? 1 : 0); }, MPI_ERR_ROOT, "rank 2 names root 1");
 }
 
 TEST_F(Errors, DifferentCallsFailOnEveryRank) {
-  expect_handled(rank_ == 3 ? scatter(0) : alltoall(1), MPI_ERR_OTHER,
+  expect_handled([&] { return rank_ == 3 ? scatter(0) : alltoall(1); }, MPI_ERR_OTHER,
                  "rank 0 calls MPI_Alltoall, but rank 3 calls MPI_Scatter");
 }
 
@@ -94,13 +109,19 @@ class Paused : public Errors {
  protected:
   static constexpr int kVictim = 4;
 
-  void pause_victim_during_alltoall() {
+  /// Returns its process id.
+  int pause_victim() const {
     int victim = getpid();
     MPI_Bcast(&victim, 1, MPI_INT, kVictim, MPI_COMM_WORLD);
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank_ == kVictim) raise(SIGSTOP);
-    expect_handled(alltoall(1), MPI_ERR_OTHER, "rank 4");
-    expect_handled(scatter(0), MPI_ERR_OTHER, "rank 4");
+    return victim;
+  }
+
+  void pause_victim_during_alltoall() {
+    const int victim = pause_victim();
+    expect_handled([&] { return alltoall(1); }, MPI_ERR_OTHER, "rank 4");
+    expect_handled([&] { return scatter(0); }, MPI_ERR_OTHER, "rank 4");
     if (rank_ == 0) kill(victim, SIGCONT);
   }
 };
@@ -114,7 +135,8 @@ TEST_F(Paused, OnACommunicatorsFirstCall) { pause_victim_during_alltoall(); }
 
 TEST_F(Paused, WithTheDefaultHandler) {
   MPI_Comm_set_errhandler(communicator_, MPI_ERRORS_ARE_FATAL);
-  pause_victim_during_alltoall();
+  pause_victim();
+  alltoall(1);
 }
 
 }  // namespace
