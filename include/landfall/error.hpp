@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <exception>
 #include <stdexcept>
 #include <string>
 
@@ -25,11 +27,32 @@ enum class Code : int {
 /// The code's spelling in this header, such as "rank_died".
 LANDFALL_API const char* to_string(Code code) noexcept;
 
+namespace detail {
+
+/// A thread's newest Error, for as long as it exists. It lets a destructor say why it runs, since
+/// C++ gives no access to an exception that is still unwinding.
+struct NewestError {
+  const void* object;  ///< Only compared: another thread may have destroyed it.
+  std::array<char, 400> message;
+};
+inline thread_local NewestError newest_error{};
+
+}  // namespace detail
+
 /// Every failure that the library reports. what() names the cause and the rank or node.
 class LANDFALL_API Error : public std::runtime_error {
  public:
   Error(Code code, const std::string& message, std::uint64_t step = 0, int rank = -1, int node = -1)
-      : std::runtime_error(message), code_(code), step_(step), rank_(rank), node_(node) {}
+      : std::runtime_error(message), code_(code), step_(step), rank_(rank), node_(node) {
+    if (std::uncaught_exceptions() != 0) return;
+    detail::newest_error = {this, {}};
+    message.copy(detail::newest_error.message.data(), detail::newest_error.message.size() - 1);
+  }
+  Error(const Error&) = default;
+  Error& operator=(const Error&) = default;
+  ~Error() override {
+    if (detail::newest_error.object == this) detail::newest_error.object = nullptr;
+  }
 
   Code code() const noexcept { return code_; }
   /// The failed step, counted from 1 by its team or plan. 0 outside a collective. An allreduce

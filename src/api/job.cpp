@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "api/team_state.hpp"
+#include "api/unwinding.hpp"
 #include "base/log.hpp"
 
 namespace landfall {
@@ -35,7 +36,7 @@ Job::Job(std::unique_ptr<Bootstrap> bootstrap, std::size_t default_heap_bytes)
 Job::~Job() {
   if (session_->is_forked()) return;
   if (std::uncaught_exceptions() > exceptions_at_start_) {
-    abort("an exception unwound its Job");
+    abort(describe_unwinding("its Job"));
     return;
   }
   const bool knew = session_->has_reported();

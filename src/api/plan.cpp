@@ -1,6 +1,7 @@
 #include "api/binding.hpp"
 #include "api/flight.hpp"
 #include "api/team_state.hpp"
+#include "api/unwinding.hpp"
 
 namespace landfall {
 
@@ -59,7 +60,7 @@ class Plan::State {
       if (is_started() && std::uncaught_exceptions() > exceptions_at_start_) {
         // The other ranks may never start this step.
         Session::Call(session_, operation_, steps_, Session::Call::Finishing{})
-            .abort("an exception unwound a started plan");
+            .abort(describe_unwinding("a started plan"));
       }
       if (is_started()) wait();
       if (!flight_) return;

@@ -77,6 +77,30 @@ TEST(Endings, AHookThatThrowsAbortsTheJob) {
   expect_abort(job, "the hook of while_waiting threw");
 }
 
+TEST(Endings, TheLibrarysOwnErrorIsNamedWhenItUnwindsTheJob) {
+  try {
+    Job job(bootstrap());
+    if (job.rank() == 1) job.flush(-7);
+    expect_abort(job, "unwound its Job after this error: `target` is -7");
+  } catch (const Error& error) {
+    EXPECT_EQ(bootstrap()->rank(), 1);
+    EXPECT_EQ(error.code(), Code::invalid_argument);
+  }
+}
+
+TEST(Endings, AnErrorThatWasHandledIsNotBlamedForALaterException) {
+  try {
+    Job job(bootstrap());
+    EXPECT_TRUE(fails(Code::invalid_argument, "`target`", [&] { job.flush(-7); }));
+    if (job.rank() == 1) throw std::logic_error("unforeseen");
+    job.wait_until([] { return false; });
+  } catch (const std::logic_error&) {
+    EXPECT_EQ(bootstrap()->rank(), 1);
+  } catch (const Error& error) {
+    EXPECT_THAT(error.what(), testing::EndsWith("an exception unwound its Job"));
+  }
+}
+
 TEST(Endings, DestroyingABufferUnderAnOpenWindowAbortsTheJob) {
   Job job(bootstrap());
   auto send = job.allocate<int>(job.size());
