@@ -95,7 +95,9 @@ class Engine {
   }
 
   void run_control(const Node& node) {
-    const auto log = [&](const std::string& line) { log_line("node {}: {}", node.index, line); };
+    const auto log = [&](const std::string& line) {
+      log_without_waiting(format_log_line("node {}: {}", node.index, line));
+    };
     Control control(node, uplink_, log, clock_now());
     driver(kControl, kControlReads).run(control, home_of(0));
   }

@@ -1,7 +1,11 @@
+#include <fcntl.h>
+
 #include <cmath>
 #include <deque>
 
 #include "base/copy.hpp"
+#include "base/fd.hpp"
+#include "base/log.hpp"
 #include "base/queue.hpp"
 #include "base/reduce.hpp"
 #include "base/silence.hpp"
@@ -115,6 +119,24 @@ RC_GTEST_PROP(Arena, FindsTheLowestFreeAlignedPlace, (const std::vector<bool>& f
     RC_ASSERT(!arena.claim_around(live.back()));
     live.pop_back();
   }
+}
+
+TEST(Log, AFullPipeDelaysTheLineButNotItsSender) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const Fd out(ends[0]);
+  const Fd in(ends[1]);
+  std::string filling(fcntl(in.get(), F_GETPIPE_SZ), '.');
+  ASSERT_EQ(write(in.get(), filling.data(), filling.size()), std::ssize(filling));
+  const Fd real_stderr(dup(STDERR_FILENO));
+  dup2(in.get(), STDERR_FILENO);
+
+  log_without_waiting(format_log_line("node {}", 3));
+  EXPECT_EQ(read(out.get(), filling.data(), filling.size()), std::ssize(filling));
+  std::array<char, 64> line{};
+  EXPECT_GT(read(out.get(), line.data(), line.size() - 1), 0);
+  dup2(real_stderr.get(), STDERR_FILENO);
+  EXPECT_STREQ(line.data(), "landfall: node 3\n");
 }
 
 }  // namespace
