@@ -69,9 +69,9 @@ void add_setting_options(CLI::App& app, const std::vector<std::string_view>& nam
 }
 
 Launch make_launch(const LaunchOptions& options, std::vector<std::string> command) {
-  std::optional<Membership> membership;
-  if (options.node_rank) membership = Membership{*options.node_rank, options.rendezvous};
-  return {Layout(options.nodes, options.ranks_per_node), membership, std::move(command)};
+  std::optional<Seat> seat;
+  if (options.node_rank) seat = Seat{*options.node_rank, options.rendezvous};
+  return {JobLayout(options.nodes, options.ranks_per_node), seat, std::move(command)};
 }
 
 }  // namespace landfall

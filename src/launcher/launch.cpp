@@ -17,10 +17,10 @@ namespace landfall {
 namespace {
 
 void check_node_rank(const Launch& launch) {
-  if (launch.membership && launch.membership->node >= launch.layout.nodes()) {
+  if (launch.seat && launch.seat->node >= launch.layout.nodes()) {
     throw Error(Code::invalid_argument,
                 fmt::format("--node-rank is {}, but the nodes are numbered from 0 to {}",
-                            launch.membership->node, launch.layout.nodes() - 1));
+                            launch.seat->node, launch.layout.nodes() - 1));
   }
 }
 
@@ -28,19 +28,19 @@ void check_node_rank(const Launch& launch) {
 std::optional<Meeting> take_meeting(const Launch& launch) {
   const auto token = environment_value(kTokenVariable);
   ::unsetenv(kTokenVariable);
-  if (!launch.membership) return std::nullopt;
+  if (!launch.seat) return std::nullopt;
   if (!token) {
     throw Error(Code::invalid_argument,
                 "joining across machines needs the same secret in LANDFALL_TOKEN on each. Make one "
                 "with: head -c 24 /dev/urandom | base64");
   }
-  return Meeting{resolve_endpoint(launch.membership->rendezvous), *token};
+  return Meeting{resolve_endpoint(launch.seat->rendezvous), *token};
 }
 
 std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
                                             const std::optional<Meeting>& meeting,
                                             Duration timeout) {
-  const Party party{.node = meeting ? launch.membership->node : 0,
+  const Party party{.node = meeting ? launch.seat->node : 0,
                     .nodes = meeting ? launch.layout.nodes() : 1,
                     .layout = launch.layout.describe(),
                     .timeout = timeout};

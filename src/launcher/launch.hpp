@@ -11,21 +11,19 @@ namespace landfall {
 inline constexpr const char* kTokenVariable = "LANDFALL_TOKEN";
 
 /// One launcher's part in a job that spans machines.
-struct Membership {
+struct Seat {
   int node = 0;
   std::string rendezvous;  ///< "host:port"
 };
 
 struct Launch {
-  Layout layout;
-  std::optional<Membership> membership;  ///< Without it, every node runs here.
+  JobLayout layout;
+  std::optional<Seat> seat;  ///< Without it, every node runs here.
   std::vector<std::string> command;
 
   /// The ranks on this machine are first_rank() up to, but not including, end_rank().
-  int first_rank() const { return membership ? layout.first_rank(membership->node) : 0; }
-  int end_rank() const {
-    return layout.first_rank(membership ? membership->node + 1 : layout.nodes());
-  }
+  int first_rank() const { return seat ? layout.first_rank(seat->node) : 0; }
+  int end_rank() const { return layout.first_rank(seat ? seat->node + 1 : layout.nodes()); }
 };
 
 /// Runs the job with the settings in the environment, and returns the launcher's exit status.

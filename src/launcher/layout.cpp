@@ -29,7 +29,7 @@ std::vector<int> parse_counts(std::string_view text) {
 
 }  // namespace
 
-Layout::Layout(std::optional<int> nodes, std::string_view ranks_per_node) {
+JobLayout::JobLayout(std::optional<int> nodes, std::string_view ranks_per_node) {
   std::vector<int> counts = parse_counts(ranks_per_node);
   const int listed = static_cast<int>(counts.size());
   const int wanted = nodes.value_or(listed);
@@ -44,18 +44,18 @@ Layout::Layout(std::optional<int> nodes, std::string_view ranks_per_node) {
   if (ranks() > kMaxRanks) reject("a job has at most {} ranks, not {}", kMaxRanks, ranks());
 }
 
-int Layout::node_of(int rank) const {
+int JobLayout::node_of(int rank) const {
   return static_cast<int>(std::ranges::upper_bound(first_ranks_, rank) - first_ranks_.begin()) - 1;
 }
 
-std::string Layout::describe() const {
+std::string JobLayout::describe() const {
   std::vector<int> counts(nodes());
   for (int node = 0; node < nodes(); ++node) counts[node] = first_rank(node + 1) - first_rank(node);
   if (std::ranges::count(counts, counts.front()) == nodes()) counts.resize(1);
   return fmt::format("--nodes {} --ranks-per-node {}", nodes(), fmt::join(counts, ","));
 }
 
-std::string Layout::name_rank(int rank) const {
+std::string JobLayout::name_rank(int rank) const {
   return fmt::format("rank {} (node {})", rank, node_of(rank));
 }
 

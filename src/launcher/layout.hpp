@@ -10,10 +10,10 @@
 namespace landfall {
 
 /// Which ranks run on which node. They are numbered in blocks.
-class Layout {
+class JobLayout {
  public:
   /// `ranks_per_node` is "8" or "7,7,3". Throws Error(Code::invalid_argument).
-  Layout(std::optional<int> nodes, std::string_view ranks_per_node);
+  JobLayout(std::optional<int> nodes, std::string_view ranks_per_node);
 
   int nodes() const { return static_cast<int>(first_ranks_.size()) - 1; }
   int ranks() const { return first_ranks_.back(); }

@@ -11,7 +11,7 @@ namespace landfall {
 /// Picks the first cause of a failure out of all that follows from it.
 class Outcome {
  public:
-  explicit Outcome(const Layout& layout) : layout_(layout) {}
+  explicit Outcome(const JobLayout& layout) : layout_(layout) {}
 
   void note_join(int rank) { ++open_jobs_[rank]; }
   void note_leave(int rank) { --open_jobs_[rank]; }
@@ -34,7 +34,7 @@ class Outcome {
   std::string describe_exit(int rank, int status) const;
 
  private:
-  const Layout& layout_;
+  const JobLayout& layout_;
   std::string cause_;
   int exit_status_ = 1;
   int at_fault_ = -1;

@@ -92,8 +92,7 @@ void Supervisor::start_ranks(const std::string& route) {
     }
   } catch (const Error& error) {
     end_descendants();
-    const std::string place =
-        launch_.membership ? " on " + name_all("node", {launch_.membership->node}) : "";
+    const std::string place = launch_.seat ? " on " + name_all("node", {launch_.seat->node}) : "";
     outcome_.note_error(error.what() + place);
     gather_.close(outcome_.cause());
   }

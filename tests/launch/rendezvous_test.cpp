@@ -35,12 +35,12 @@ RC_GTEST_PROP(Fields, SurvivePacking, (const Fields& first, const Fields& second
   RC_ASSERT(unpack(pack(first) + pack(second)) == both);
 }
 
-RC_GTEST_PROP(Layout, PutsEachRankOnTheNodeThatListsIt, ()) {
+RC_GTEST_PROP(JobLayout, PutsEachRankOnTheNodeThatListsIt, ()) {
   const auto counts =
       *rc::gen::nonEmpty(rc::gen::container<std::vector<int>>(rc::gen::inRange(1, 20)));
   std::string text;
   for (const int count : counts) text += (text.empty() ? "" : ",") + std::to_string(count);
-  const Layout layout(std::nullopt, text);
+  const JobLayout layout(std::nullopt, text);
   int rank = 0;
   for (int node = 0; node < std::ssize(counts); ++node) {
     for (int index = 0; index < counts[node]; ++index) RC_ASSERT(layout.node_of(rank++) == node);
@@ -49,8 +49,8 @@ RC_GTEST_PROP(Layout, PutsEachRankOnTheNodeThatListsIt, ()) {
 }
 
 TEST(Layout, HasOneDescriptionForEqualLayouts) {
-  EXPECT_EQ(Layout(3, "2").describe(), Layout(std::nullopt, "2,2,2").describe());
-  EXPECT_NE(Layout(3, "2").describe(), Layout(3, "3,2,1").describe());
+  EXPECT_EQ(JobLayout(3, "2").describe(), JobLayout(std::nullopt, "2,2,2").describe());
+  EXPECT_NE(JobLayout(3, "2").describe(), JobLayout(3, "3,2,1").describe());
 }
 
 RC_GTEST_PROP(SecureChannel, DeliversMessagesHoweverTheStreamIsCut, (const Fields& messages)) {

@@ -40,7 +40,7 @@ sockaddr_in look_up(const std::string& host) {
 
 }  // namespace
 
-Endpoint resolve_endpoint(const std::string& name) try {
+TcpEndpoint resolve_endpoint(const std::string& name) try {
   const auto parts = split(name, ':');
   if (parts.size() != 2 || parts.front().empty()) {
     throw Error(Code::invalid_argument,
@@ -48,7 +48,7 @@ Endpoint resolve_endpoint(const std::string& name) try {
   }
   const auto port = static_cast<std::uint16_t>(parse_count(parts.back(), 1, UINT16_MAX));
   const std::string host(parts.front());
-  Endpoint endpoint{name, look_up(host)};
+  TcpEndpoint endpoint{name, look_up(host)};
   endpoint.address.sin_port = htons(port);
   const bool means_loopback = host.starts_with("127.") || host.starts_with("localhost");
   endpoint.listen_everywhere = is_loopback(endpoint.address.sin_addr.s_addr) && !means_loopback;
@@ -57,7 +57,7 @@ Endpoint resolve_endpoint(const std::string& name) try {
   throw Error(error.code(), fmt::format("--rendezvous: {}", error.what()));
 }
 
-Fd listen_at(const Endpoint& endpoint) {
+Fd listen_at(const TcpEndpoint& endpoint) {
   Fd socket = open_socket();
   sockaddr_in address = endpoint.address;
   if (endpoint.listen_everywhere) address.sin_addr.s_addr = htonl(INADDR_ANY);
@@ -72,7 +72,7 @@ Fd listen_at(const Endpoint& endpoint) {
   return socket;
 }
 
-Fd connect_to(const Endpoint& endpoint) {
+Fd connect_to(const TcpEndpoint& endpoint) {
   Fd socket = open_socket();
   const sockaddr_in& target = endpoint.address;
   if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&target), sizeof target) < 0 &&

@@ -8,7 +8,7 @@
 
 namespace landfall {
 
-struct Endpoint {
+struct TcpEndpoint {
   std::string name;  ///< "host:port", as typed.
   sockaddr_in address{};
   /// Many machines resolve their own name to loopback, while others reach them by it from outside.
@@ -17,18 +17,18 @@ struct Endpoint {
 
 /// Where the launchers of a job meet, and how they know each other.
 struct Meeting {
-  Endpoint endpoint;
+  TcpEndpoint endpoint;
   std::string token;
 };
 
 /// Throws Error(Code::invalid_argument).
-Endpoint resolve_endpoint(const std::string& name);
+TcpEndpoint resolve_endpoint(const std::string& name);
 
 // These sockets never block.
 
-Fd listen_at(const Endpoint& endpoint);
+Fd listen_at(const TcpEndpoint& endpoint);
 /// The connection may still be under way. If it fails at once, the Fd is empty and errno says why.
-Fd connect_to(const Endpoint& endpoint);
+Fd connect_to(const TcpEndpoint& endpoint);
 
 /// The socket's own address in dotted form, or nothing if that is loopback.
 std::string route_of(int socket);
