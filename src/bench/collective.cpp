@@ -2,6 +2,8 @@
 
 #include <chrono>
 
+#include "base/clock.hpp"
+
 namespace landfall::bench {
 namespace {
 
@@ -54,8 +56,8 @@ void Collective::put_to_all() {
 
 void Collective::run_plan(Plan& plan) const {
   plan.start();
-  const Time end = std::chrono::steady_clock::now() + compute_;
-  while (std::chrono::steady_clock::now() < end) {
+  const Time end = clock_now() + compute_;
+  while (clock_now() < end) {
     // Holds the core, as arithmetic would, and does not call the library.
   }
   plan.wait();

@@ -9,6 +9,8 @@
 #include <cstdio>
 #include <vector>
 
+#include "base/clock.hpp"
+
 namespace landfall::bench {
 namespace {
 
@@ -18,10 +20,9 @@ double percentile(const std::vector<double>& sorted, std::size_t percent) {
 }
 
 double time_exchange_ms(Subject& subject) {
-  const Time start = std::chrono::steady_clock::now();
+  const Time start = clock_now();
   subject.exchange();
-  return std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start)
-      .count();
+  return std::chrono::duration<double, std::milli>(clock_now() - start).count();
 }
 
 }  // namespace

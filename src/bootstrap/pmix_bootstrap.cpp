@@ -7,6 +7,7 @@
 #include <future>
 #include <set>
 
+#include "base/clock.hpp"
 #include "bootstrap/fields.hpp"
 #include "bootstrap/pmix_library.hpp"
 #include "settings/settings.hpp"
@@ -135,7 +136,7 @@ class PmixBootstrap final : public Bootstrap {
         return pmix_.get_nb(&call->process, call->key.c_str(), nullptr, 0, done, call);
       }));
     }
-    const Time deadline = std::chrono::steady_clock::now() + kRollCallTime;
+    const Time deadline = clock_now() + kRollCallTime;
     std::vector<int> ranks;
     std::set<std::string> hosts;
     for (int rank = 0; rank < size_; ++rank) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/log.hpp"
 #include "bench/options.hpp"
 #include "cli/doctor.hpp"
 #include "cli/launch_options.hpp"
@@ -105,7 +106,7 @@ int main(int argc, char** argv) {
   try {
     return landfall::dispatch(argc, argv);
   } catch (const std::exception& error) {
-    landfall::complain(error.what());
+    landfall::log_line("{}", error.what());
     return landfall::kUsageStatus;
   }
 }

@@ -8,7 +8,7 @@
 #include <cstdio>
 #include <cstring>
 
-#include "launcher/launch.hpp"
+#include "base/log.hpp"
 #include "launcher/process_table.hpp"
 
 namespace landfall {
@@ -41,7 +41,7 @@ int keep(const std::function<int(KeeperSignals&)>& work, const sigset_t& signals
     KeeperSignals source(signals, parent);
     status = work(source);
   } catch (const std::exception& error) {
-    complain(error.what());
+    log_line("{}", error.what());
   }
   end_descendants();
   return status;
@@ -98,8 +98,7 @@ int run_in_keeper(const std::function<int(KeeperSignals&)>& work) {
   const int status = pass_signals_to(keeper, signals);
   if (WIFEXITED(status)) return WEXITSTATUS(status);
   end_descendants(inherited);
-  complain(
-      fmt::format("job failed: landfall-keeper was killed by {}", signal_name(WTERMSIG(status))));
+  log_line("job failed: landfall-keeper was killed by {}", signal_name(WTERMSIG(status)));
   return 128 + WTERMSIG(status);
 }
 

@@ -63,8 +63,4 @@ int run_job(const Launch& launch) {
   });
 }
 
-void complain(std::string_view message) {
-  std::fputs(fmt::format("landfall: {}\n", message).c_str(), stderr);
-}
-
 }  // namespace landfall

@@ -30,7 +30,4 @@ struct Launch {
 /// Throws Error for bad input, before any process has been started.
 int run_job(const Launch& launch);
 
-/// Prints "landfall: `message`" on standard error, in one write.
-void complain(std::string_view message);
-
 }  // namespace landfall

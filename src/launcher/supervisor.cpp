@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "base/engine_exit.hpp"
+#include "base/log.hpp"
+#include "base/waiting.hpp"
 #include "launcher/process_table.hpp"
-#include "launcher/waiting.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -41,20 +42,20 @@ Supervisor::Supervisor(const Launch& launch, const Settings& settings, const Spa
       gather_(launch, settings.startup_timeout, rendezvous, outcome_) {}
 
 int Supervisor::run() {
-  advance(read_clock());
+  advance(clock_now());
   while (started_ ? !running_.empty() : !outcome_.failed()) {
     wait_for_events(std::min({gather_.deadline(), rendezvous_.deadline(), next_sweep_}));
-    advance(read_clock());
+    advance(clock_now());
   }
   rendezvous_.finish();
   await_leftovers();
   end_descendants();
-  if (outcome_.failed()) complain(outcome_.summary());
+  if (outcome_.failed()) log_line("{}", outcome_.summary());
   return outcome_.exit_status();
 }
 
 void Supervisor::wait_for_events(Time deadline) const {
-  wait_until_readable({signals_.fd(), gather_.fd(), rendezvous_.fd()}, deadline);
+  wait_any_readable({signals_.fd(), gather_.fd(), rendezvous_.fd()}, deadline);
 }
 
 void Supervisor::advance(Time now) {
@@ -169,15 +170,15 @@ void Supervisor::end_stragglers(Time now) {
 }
 
 void Supervisor::await_leftovers() {
-  const Time deadline = read_clock() + kLeftoverGrace;
-  for (Time now = read_clock(); reap(now) && now < deadline; now = read_clock()) {
+  const Time deadline = clock_now() + kLeftoverGrace;
+  for (Time now = clock_now(); reap(now) && now < deadline; now = clock_now()) {
     if (now >= next_sweep_ || next_sweep_ == kNever) {
       for (const Process& child : ProcessTable().children(::getpid())) {
         if (child.stopped) ::kill(child.pid, SIGKILL);
       }
       next_sweep_ = now + kSweepInterval;
     }
-    wait_until_readable({signals_.fd()}, std::min(deadline, next_sweep_));
+    wait_any_readable({signals_.fd()}, std::min(deadline, next_sweep_));
     while (signals_.next()) continue;
   }
 }

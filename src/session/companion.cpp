@@ -7,7 +7,7 @@
 
 #include "base/clock.hpp"
 #include "base/scope_exit.hpp"
-#include "shm/handover.hpp"
+#include "base/waiting.hpp"
 
 namespace landfall {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/log.hpp"
 #include "base/spinner.hpp"
-#include "shm/handover.hpp"
+#include "base/waiting.hpp"
 
 namespace landfall {
 namespace {

@@ -1,7 +1,6 @@
 #include "shm/handover.hpp"
 
 #include <fmt/format.h>
-#include <poll.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
@@ -102,16 +101,6 @@ Parcel receive_parcel(const Fd& socket, Time deadline) {
     throw Error(Code::startup, "cannot take more descriptors: raise ulimit -n");
   }
   return parcel;
-}
-
-bool wait_readable(const Fd& fd, Time deadline) {
-  pollfd wanted{fd.get(), POLLIN, 0};
-  int ready = 0;
-  do {
-    const timespec left = to_timespec(deadline - clock_now());
-    ready = ppoll(&wanted, 1, &left, nullptr);
-  } while (ready < 0 && errno == EINTR);
-  return ready > 0;
 }
 
 Fd own_pidfd() { return pidfd_of(getpid()); }

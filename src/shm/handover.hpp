@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/fd.hpp"
-#include "base/time.hpp"
+#include "base/waiting.hpp"
 
 namespace landfall {
 
@@ -33,7 +33,6 @@ int send_parcel(const Fd& socket, const std::string& text, const std::vector<int
 /// Empty if the peer has gone, or sends nothing by the deadline.
 Parcel receive_parcel(const Fd& socket, Time deadline);
 
-bool wait_readable(const Fd& fd, Time deadline);
 /// Becomes readable when this process has ended. Empty under a valgrind before 3.20.
 Fd own_pidfd();
 /// The same for the socket's peer. Empty if it has ended already.

@@ -8,7 +8,7 @@
 
 #include <array>
 
-#include "launcher/waiting.hpp"
+#include "base/waiting.hpp"
 
 namespace landfall {
 
@@ -88,8 +88,8 @@ void Connection::drain(Time deadline) {
     int unacknowledged = 0;
     ::ioctl(fd(), SIOCOUTQ, &unacknowledged);
     if (channel_.output().empty() && unacknowledged == 0) return;
-    if (!ending_.empty() || read_clock() >= deadline) return;
-    wait_until_readable({fd()}, read_clock() + std::chrono::milliseconds(2));
+    if (!ending_.empty() || clock_now() >= deadline) return;
+    wait_any_readable({fd()}, clock_now() + std::chrono::milliseconds(2));
   }
 }
 

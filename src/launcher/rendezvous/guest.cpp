@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "launcher/waiting.hpp"
+#include "base/clock.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -19,7 +19,7 @@ constexpr Duration kLongestCall = 5s;
 Guest::Guest(Party party, Meeting meeting)
     : party_(std::move(party)),
       meeting_(std::move(meeting)),
-      join_deadline_(read_clock() + party_.timeout) {}
+      join_deadline_(clock_now() + party_.timeout) {}
 
 Time Guest::give_up_time() const {
   return reached_host() ? join_deadline_ + kHostAllowance : join_deadline_;
@@ -89,7 +89,7 @@ void Guest::send(const Fields& fields) {
 void Guest::finish() {
   if (started_ && connection_) {
     connection_->send({message::kBye});
-    connection_->drain(read_clock() + kDrainTime);
+    connection_->drain(clock_now() + kDrainTime);
   }
   connection_.reset();
 }

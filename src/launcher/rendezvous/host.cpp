@@ -2,7 +2,7 @@
 
 #include <sys/socket.h>
 
-#include "launcher/waiting.hpp"
+#include "base/clock.hpp"
 
 namespace landfall {
 namespace {
@@ -14,7 +14,7 @@ constexpr int kAcceptsPerTurn = 64;
 }  // namespace
 
 Host::Host(const Party& party, const std::optional<Meeting>& meeting)
-    : hub_(party, read_clock()), most_strangers_(party.nodes + kSpareStrangers) {
+    : hub_(party, clock_now()), most_strangers_(party.nodes + kSpareStrangers) {
   if (!meeting) return;
   token_ = meeting->token;
   // It stays open while the job runs, to tell a restarted node why it cannot join.
@@ -83,7 +83,7 @@ bool Host::admit(Caller& caller, const Fields& join, Time now) {
 }
 
 void Host::send(const Fields& fields) {
-  hub_.receive(0, fields, read_clock());
+  hub_.receive(0, fields, clock_now());
   broadcast();
 }
 
@@ -99,7 +99,7 @@ void Host::broadcast() {
 
 void Host::finish() {
   listener_ = Fd();
-  const Time deadline = read_clock() + kDrainTime;
+  const Time deadline = clock_now() + kDrainTime;
   for (auto& [socket, caller] : callers_) {
     if (caller.node) caller.connection.drain(deadline);
   }
