@@ -7,7 +7,7 @@
 #include <array>
 #include <functional>
 
-#include "landfall/error.hpp"
+#include "settings/checked_option.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -30,19 +30,6 @@ BenchOperation parse_operation(std::string_view text) {
   return static_cast<BenchOperation>(found - kNames.begin());
 }
 
-/// Adds an option whose text goes to one of our parsers, and names the option in its errors.
-CLI::Option* add_parsed(CLI::App& app, const std::string& name, const std::string& help,
-                        const std::function<void(const std::string&)>& parse) {
-  const auto named = [name, parse](const std::string& text) {
-    try {
-      parse(text);
-    } catch (const Error& error) {
-      throw CLI::ValidationError(name, error.what());
-    }
-  };
-  return app.add_option_function<std::string>(name, named, help);
-}
-
 void require(bool holds, const char* option, const std::string& message) {
   if (!holds) throw CLI::ValidationError(option, message);
 }
@@ -61,18 +48,19 @@ void check(const BenchOptions& options) {
 }
 
 void add_size_options(CLI::App& app, BenchOptions& options) {
-  add_parsed(app, "--block", "Bytes in a block; the mean, where sizes are uneven",
-             [&](const std::string& text) { options.block_bytes = parse_size(text); })
+  add_checked(app, "--block", "Bytes in a block; the mean, where sizes are uneven",
+              [&](const std::string& text) { options.block_bytes = parse_size(text); })
       ->type_name("SIZE")
       ->default_str(format_size(options.block_bytes));
-  add_parsed(app, "--skew",
-             "A few ranks have most of the bytes: a Zipf law, with exponent 1.2 unless given",
-             [&](const std::string& text) {
-               options.skew = 1.2;
-               const bool is_number = text.empty() || CLI::detail::lexical_cast(text, options.skew);
-               require(is_number && options.skew >= 0 && options.skew <= 100, "--skew",
-                       fmt::format("'{}' is not an exponent from 0 to 100", text));
-             })
+  add_checked(app, "--skew",
+              "A few ranks have most of the bytes: a Zipf law, with exponent 1.2 unless given",
+              [&](const std::string& text) {
+                options.skew = 1.2;
+                const bool is_number =
+                    text.empty() || CLI::detail::lexical_cast(text, options.skew);
+                require(is_number && options.skew >= 0 && options.skew <= 100, "--skew",
+                        fmt::format("'{}' is not an exponent from 0 to 100", text));
+              })
       ->type_name("[EXPONENT]")
       ->expected(0, 1);
   app.add_option("--density", options.density, "The share of pairs that have a block in alltoallv")
@@ -106,18 +94,18 @@ void add_bench_options(CLI::App& app, BenchOptions& options) {
       ->check(CLI::Range(0, kMostSteps))
       ->capture_default_str();
   auto* plan = app.add_flag("--plan", options.plan, "Time a plan's start and wait");
-  add_parsed(app, "--compute", "Compute this long before the wait, and report what the plan hid",
-             [&](const std::string& text) { options.compute = parse_duration(text); })
+  add_checked(app, "--compute", "Compute this long before the wait, and report what the plan hid",
+              [&](const std::string& text) { options.compute = parse_duration(text); })
       ->type_name("TIME")
       ->needs(plan);
   app.add_flag("--json", options.json, "Print the result as one line of JSON");
 
   // Callbacks run in the order of their options, so this one sees all the others' values.
-  add_parsed(app, "OP", fmt::format("One of {}", fmt::join(kNames, ", ")),
-             [&](const std::string& text) {
-               options.operation = parse_operation(text);
-               check(options);
-             })
+  add_checked(app, "OP", fmt::format("One of {}", fmt::join(kNames, ", ")),
+              [&](const std::string& text) {
+                options.operation = parse_operation(text);
+                check(options);
+              })
       ->required();
 }
 

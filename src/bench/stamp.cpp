@@ -7,19 +7,7 @@ namespace {
 
 constexpr std::size_t kWord = sizeof(std::uint64_t);
 
-/// SplitMix64's output function.
-std::uint64_t scramble(std::uint64_t word) {
-  word += 0x9e3779b97f4a7c15;
-  word = (word ^ (word >> 30)) * 0xbf58476d1ce4e5b9;
-  word = (word ^ (word >> 27)) * 0x94d049bb133111eb;
-  return word ^ (word >> 31);
-}
-
 }  // namespace
-
-std::uint64_t mix(std::uint64_t first, std::uint64_t second, std::uint64_t third) {
-  return scramble(scramble(scramble(first) ^ second) ^ third);
-}
 
 void stamp(std::span<std::byte> block, std::uint64_t key) {
   const std::size_t words = block.size() / kWord;

@@ -6,9 +6,6 @@
 
 namespace landfall::bench {
 
-/// A well-mixed word from three numbers, such as a step, a source and a target.
-std::uint64_t mix(std::uint64_t first, std::uint64_t second, std::uint64_t third);
-
 /// Fills a block of any size with the words key, key + 1, ..., so that a block that is stale,
 /// torn, shifted or somebody else's differs from the one expected.
 void stamp(std::span<std::byte> block, std::uint64_t key);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/hash.hpp"
 #include "bench/stamp.hpp"
 
 namespace landfall::bench {
@@ -20,7 +21,7 @@ double unit_interval(std::uint64_t word) { return std::ldexp(static_cast<double>
 std::vector<double> zipf_weights(int ranks, double exponent, std::uint64_t seed) {
   std::vector<int> order(ranks);
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, [&](int rank) { return mix(seed, rank, 0); });
+  std::ranges::sort(order, {}, [&](int rank) { return hash_of(seed, rank, 0); });
   std::vector<double> weights(ranks);
   for (int place = 0; place < ranks; ++place)
     weights[order[place]] = std::pow(place + 1, -exponent);
@@ -36,7 +37,7 @@ class Pairs {
       : options_(options), weights_(zipf_weights(ranks, options.skew, options.sizes_seed)) {}
 
   void append(Side& side, int source, int target) const {
-    const std::uint64_t name = mix(source, target, 0);
+    const std::uint64_t name = hash_of(source, target, 0);
     side.counts.push_back(bytes(name, source, target));
     side.offsets.push_back(side.bytes);
     side.names.push_back(name);
@@ -48,10 +49,10 @@ class Pairs {
   std::uint64_t bytes(std::uint64_t name, int source, int target) const {
     const BenchOperation operation = options_.operation;
     if (!is_uneven(operation)) return options_.block_bytes;
-    if (unit_interval(mix(options_.sizes_seed, name, 1)) > options_.density) return 0;
+    if (unit_interval(hash_of(options_.sizes_seed, name, 1)) > options_.density) return 0;
     const double weight =
         weights_[operation == allgatherv || operation == gatherv ? source : target];
-    const double spread = 0.5 + unit_interval(mix(options_.sizes_seed, name, 2));
+    const double spread = 0.5 + unit_interval(hash_of(options_.sizes_seed, name, 2));
     return std::llround(static_cast<double>(options_.block_bytes) * weight * spread);
   }
 
@@ -70,7 +71,7 @@ std::span<double> as_doubles(std::span<std::byte> bytes) {
 
 void stamp_blocks(const Side& side, std::span<std::byte> buffer, std::uint64_t step) {
   for (std::size_t i = 0; i < side.counts.size(); ++i) {
-    stamp(buffer.subspan(side.offsets[i], side.counts[i]), mix(step, side.names[i], 0));
+    stamp(buffer.subspan(side.offsets[i], side.counts[i]), hash_of(step, side.names[i], 0));
   }
 }
 
@@ -137,7 +138,7 @@ std::uint64_t Workload::count_wrong_blocks(Buffers buffers, std::uint64_t step) 
   std::uint64_t wrong = 0;
   for (std::size_t i = 0; i < receive_.counts.size(); ++i) {
     const auto block = buffers.receive.subspan(receive_.offsets[i], receive_.counts[i]);
-    if (!is_stamped(block, mix(step, receive_.names[i], 0))) ++wrong;
+    if (!is_stamped(block, hash_of(step, receive_.names[i], 0))) ++wrong;
   }
   return wrong;
 }

@@ -5,25 +5,12 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
-#include "landfall/error.hpp"
+#include "settings/checked_option.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
 namespace {
-
-/// An option whose value goes to `take`, with the option's name in front of any error.
-CLI::Option* add_checked(CLI::App& app, const std::string& name, const std::string& help,
-                         const std::function<void(const std::string&)>& take) {
-  const auto checked_take = [name, take](const std::string& text) {
-    try {
-      take(text);
-    } catch (const Error& error) {
-      throw CLI::ValidationError(name, error.what());
-    }
-  };
-  return app.add_option_function<std::string>(name, checked_take, help)->take_last();
-}
 
 void add_setting_option(CLI::App& app, const SettingSpec& spec) {
   const std::string fallback =
@@ -35,6 +22,7 @@ void add_setting_option(CLI::App& app, const SettingSpec& spec) {
                 ::setenv(spec.variable, text.c_str(), 1);
               })
       ->type_name(spec.value_name)
+      ->take_last()
       ->group("Settings");
 }
 
@@ -45,6 +33,7 @@ void add_launch_options(CLI::App& app, LaunchOptions& options) {
   add_checked(app, "--nodes", "Nodes in the job, each with its own engine (default: 1)",
               [&](const std::string& text) { options.nodes = parse_count(text, 1, kMaxNodes); })
       ->type_name("N")
+      ->take_last()
       ->group(group);
   app.add_option("--ranks-per-node", options.ranks_per_node,
                  "Ranks on each node, or a list such as 7,7,3 (default: 1)")
@@ -56,7 +45,7 @@ void add_launch_options(CLI::App& app, LaunchOptions& options) {
       [&](const std::string& text) { options.node_rank = parse_count(text, 0, kMaxNodes - 1); });
   auto* rendezvous = app.add_option("--rendezvous", options.rendezvous,
                                     "Where node 0 listens for the others. Needs LANDFALL_TOKEN");
-  node_rank->type_name("I")->group(group)->needs(rendezvous);
+  node_rank->type_name("I")->take_last()->group(group)->needs(rendezvous);
   rendezvous->type_name("HOST:PORT")->take_last()->group(group)->needs(node_rank);
   add_setting_options(app);
 }

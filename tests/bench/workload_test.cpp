@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/hash.hpp"
 #include "bench/stamp.hpp"
 
 namespace landfall::bench {
@@ -27,12 +28,12 @@ TEST(Stamp, ShowsAChangeInAnyByteOfAnySize) {
   for (const std::size_t size : {1, 7, 8, 9, 8193}) {
     std::vector<std::byte> storage(size + 2);
     const auto block = std::span(storage).subspan(1, size);
-    stamp(block, mix(1, 2, 3));
-    ASSERT_TRUE(is_stamped(block, mix(1, 2, 3)));
+    stamp(block, hash_of(1, 2, 3));
+    ASSERT_TRUE(is_stamped(block, hash_of(1, 2, 3)));
     ASSERT_EQ(storage.front() | storage.back(), std::byte{0});
     for (std::byte& byte : block) {
       byte ^= std::byte{0x80};
-      ASSERT_FALSE(is_stamped(block, mix(1, 2, 3)));
+      ASSERT_FALSE(is_stamped(block, hash_of(1, 2, 3)));
       byte ^= std::byte{0x80};
     }
   }
