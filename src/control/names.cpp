@@ -2,20 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "base/ranges.hpp"
+
 namespace landfall {
 
 std::string name_ranks(const std::vector<int>& ranks) {
   constexpr std::size_t kMostRuns = 6;
-  std::vector<std::string> runs;
-  for (std::size_t first = 0, last = 0; first < ranks.size(); first = ++last) {
-    if (runs.size() == kMostRuns) {
-      runs.push_back(fmt::format("and {} more", ranks.size() - first));
-      break;
-    }
-    while (last + 1 < ranks.size() && ranks[last + 1] == ranks[last] + 1) ++last;
-    runs.push_back(first == last ? fmt::to_string(ranks[first])
-                                 : fmt::format("{}-{}", ranks[first], ranks[last]));
-  }
+  auto [runs, left_out] = ranges_of(ranks, kMostRuns);
+  if (left_out != 0) runs.push_back(fmt::format("and {} more", left_out));
   return fmt::format("rank{} {}", ranks.size() == 1 ? "" : "s", fmt::join(runs, ", "));
 }
 

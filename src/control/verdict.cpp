@@ -107,7 +107,7 @@ void Verdict::flood() {
       append(item, bytes_of(id));
     }
     // The alarm must pass a path that drops large datagrams.
-    if (messages.back().size() + item.size() > max_payload(1280)) messages.emplace_back();
+    if (messages.back().size() + item.size() > max_payload(kSmallestMtu)) messages.emplace_back();
     append(messages.back(), item);
   }
   for (const std::vector<std::byte>& message : messages) {

@@ -11,11 +11,7 @@ Steps::Steps(const JobMap& job, int rank, Port& port, Waker& waker)
 
 Steps::SlotIndex Steps::open(const Descriptor& descriptor, const Footprint& footprint, Bytes values,
                              bool unattended) {
-  const bool clashes = std::ranges::any_of(uses_, [&](const Use& use) {
-    return overlap(footprint.receive, use.footprint.receive) ||
-           (use.started && overlap(footprint.receive, use.footprint.send));
-  });
-  if (clashes) {
+  if (uses(footprint.receive)) {
     throw Error(Code::invalid_argument,
                 "`receive` overlaps a buffer of a released or started plan");
   }

@@ -65,10 +65,10 @@ void start_process(const std::vector<int>& fds) {
 EngineStart::EngineStart(const Settings& settings, const Census& census)
     : settings_(settings), census_(census) {
   const Interface interface = choose_interface(settings.interface, census.spans_hosts);
-  if (settings.mtu > interface.mtu || interface.mtu < 1280) {
+  if (settings.mtu > interface.mtu || interface.mtu < kSmallestMtu) {
     throw Error(Code::startup,
                 fmt::format("interface {} has an MTU of {}, too small for datagrams of {}",
-                            interface.name, interface.mtu, std::max(settings.mtu, 1280)));
+                            interface.name, interface.mtu, std::max(settings.mtu, kSmallestMtu)));
   }
   const int best_mtu = is_loopback(interface.address) && settings.offload ? kLoopbackMtu : 65535;
   announcement_.mtu = settings.mtu != 0 ? settings.mtu : std::min(interface.mtu, best_mtu);

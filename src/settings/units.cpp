@@ -10,6 +10,7 @@
 #include <set>
 #include <span>
 
+#include "base/ranges.hpp"
 #include "landfall/error.hpp"
 
 namespace landfall {
@@ -187,16 +188,9 @@ std::vector<std::string_view> split(std::string_view text, char separator) {
 }
 
 std::string format_ranges(const std::vector<int>& numbers, std::size_t most_ranges) {
-  std::vector<std::string> ranges;
-  std::size_t next = 0;
-  while (next < numbers.size() && ranges.size() < most_ranges) {
-    const int first = numbers[next++];
-    int last = first;
-    while (next < numbers.size() && numbers[next] == last + 1) last = numbers[next++];
-    ranges.push_back(first == last ? std::to_string(first) : fmt::format("{}-{}", first, last));
-  }
+  const auto [ranges, left_out] = ranges_of(numbers, most_ranges);
   std::string text = fmt::format("{}", fmt::join(ranges, ","));
-  if (next < numbers.size()) text += fmt::format(" and {} more", numbers.size() - next);
+  if (left_out != 0) text += fmt::format(" and {} more", left_out);
   return text;
 }
 

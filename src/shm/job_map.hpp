@@ -11,6 +11,7 @@ inline constexpr int kMaxRanks = 8192;
 inline constexpr int kMaxNodes = 1024;
 inline constexpr int kMaxRanksPerNode = 512;
 inline constexpr int kMaxLanes = 16;
+inline constexpr int kSmallestMtu = 1280;
 
 using JobKey = std::array<std::uint64_t, 2>;
 
