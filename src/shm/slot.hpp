@@ -24,6 +24,8 @@ struct Blocks {
   std::uint64_t stride = 0;
   std::uint64_t table = 0;  ///< Otherwise the offset of `count` Extents.
 
+  /// Whether several members get the very same bytes.
+  bool is_shared() const { return table == 0 && stride == 0 && count > 1; }
   bool covers(std::uint32_t member) const { return member - first < count; }
   Extent of(std::uint32_t member, const std::byte* memory) const {
     if (table != 0) return reinterpret_cast<const Extent*>(memory + table)[member - first];

@@ -46,8 +46,8 @@ bool Landing::apply(const Header& header, Bytes payload) {
 
   std::byte* address = node_.ranks[header.target].memory.data() + header.offset;
   if (header.kind == Kind::put) {
-    std::atomic_thread_fence(
-        std::memory_order_release);  // Keeps it behind what it was fenced from.
+    // Keeps it behind what it was fenced from.
+    std::atomic_thread_fence(std::memory_order_release);
     word_safe_copy(address, payload);
   } else {
     serve(header, *take<Request>(payload), address);
@@ -74,7 +74,16 @@ void Landing::serve(const Header& header, const Request& request, std::byte* add
 
 bool Landing::place_block(const Header& header, Bytes payload) {
   if (header.target >= node_.ranks.size() || header.window == 0 || payload.empty()) return false;
-  const LocalRank& rank = node_.ranks[header.target];
+  if ((header.flags & kForAllMembers) == 0) return place_in_window(header.target, header, payload);
+  bool placed = false;
+  for (std::size_t local = 0; local < node_.ranks.size(); ++local) {
+    placed |= place_in_window(local, header, payload);
+  }
+  return placed;
+}
+
+bool Landing::place_in_window(std::size_t local, const Header& header, Bytes payload) {
+  const LocalRank& rank = node_.ranks[local];
   std::array<Slot, kSlots>& slots = rank.port->slots;
   auto* slot = std::ranges::find_if(
       slots, [&](const Slot& candidate) { return candidate.window.load() == header.window; });
@@ -85,7 +94,7 @@ bool Landing::place_block(const Header& header, Bytes payload) {
   const Extent block = descriptor.receive.of(header.source, rank.memory.data());
   if (!fits(header.offset, payload.size(), block.bytes)) return false;
 
-  std::vector<Progress>& all = targets_[header.target].slots;
+  std::vector<Progress>& all = targets_[local].slots;
   const auto index = static_cast<std::size_t>(slot - slots.begin());
   if (all.size() <= index) all.resize(index + 1);
   Progress& progress = all[index];

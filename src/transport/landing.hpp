@@ -31,6 +31,7 @@ class Landing {
   };
 
   bool place_block(const Header& header, Bytes payload);
+  bool place_in_window(std::size_t local, const Header& header, Bytes payload);
   void serve(const Header& header, const Request& request, std::byte* address);
 
   const Node& node_;

@@ -88,19 +88,30 @@ void Origin::expand(int local, Step& step) {
           .kind = Kind::block,
           .owner = {static_cast<std::uint16_t>(local), static_cast<std::uint16_t>(step.slot),
                     Owner::Type::step}};
-  for (std::uint32_t i = 0; i < blocks.count; ++i) {
-    // Each rank starts with its successor, so that no target hears from everybody at once.
-    const std::uint32_t member = blocks.first + (roster.member + 1 + i) % blocks.count;
-    const Extent block = blocks.of(member, rank.memory.data());
-    if (block.bytes == 0 || (member == roster.member && descriptor.skips_self != 0)) continue;
-    const Place place = node_.job.places[members[member]];
+  const auto carry = [&](Place place, const Extent& block) {
     put.data = rank.memory.data() + block.offset;
     put.bytes = block.bytes;
     put.target = place.local;
     step.unfinished += block.bytes;
-    carrier_.carry(place.node, put);
-  }
+    if (block.bytes != 0) carrier_.carry(place.node, put);
+  };
   step.expanded = true;
+
+  // Each rank starts with its successor, so that no target hears from everybody at once.
+  if (blocks.is_shared()) {
+    put.flags |= kForAllMembers;
+    const std::span nodes = roster.nodes(rank.memory.data());
+    const bool skips_home = descriptor.skips_self != 0 && roster.local_members == 1;
+    for (std::size_t i = 1; i <= nodes.size() - (skips_home ? 1 : 0); ++i) {
+      carry({nodes[(roster.node_position + i) % nodes.size()], 0}, blocks.even);
+    }
+    return;
+  }
+  for (std::uint32_t i = 1; i <= blocks.count; ++i) {
+    const std::uint32_t member = blocks.first + (roster.member + i) % blocks.count;
+    if (member == roster.member && descriptor.skips_self != 0) continue;
+    carry(node_.job.places[members[member]], blocks.of(member, rank.memory.data()));
+  }
 }
 
 void Origin::on_done(Owner owner, std::uint64_t bytes) {

@@ -24,9 +24,10 @@ enum class Kind : std::uint8_t {
 };
 
 enum Flag : std::uint8_t {
-  kOrdered = 1,    ///< Takes effect only after every lower number of its channel.
-  kEndsPut = 2,    ///< The last piece of its put.
-  kFullProbe = 4,  ///< A probe of full size, or the acknowledgment that answers one.
+  kOrdered = 1,        ///< Takes effect only after every lower number of its channel.
+  kEndsPut = 2,        ///< The last piece of its put.
+  kFullProbe = 4,      ///< A probe of full size, or the acknowledgment that answers one.
+  kForAllMembers = 8,  ///< A block for every rank of the node that has its window open.
 };
 
 /// The front of every datagram. An acknowledgment reads the fields as the comments' second halves
