@@ -5,7 +5,6 @@
 #include <sys/syscall.h>
 
 #include <csignal>
-#include <ranges>
 
 #include "base/fd.hpp"
 #include "base/scope_exit.hpp"
@@ -67,10 +66,11 @@ TEST(Startup, ClosedStandardStreamsStayClosed) {
 
 TEST(Startup, TheJobsDescriptorsCloseOnExec) {
   const auto count_inheritable = [] {
-    return std::ranges::count_if(std::views::iota(0, 1024),
-                                 [](int fd) { return fcntl(fd, F_GETFD) == 0; });
+    int count = 0;
+    for (int fd = 0; fd < 1024; ++fd) count += fcntl(fd, F_GETFD) == 0 ? 1 : 0;
+    return count;
   };
-  const auto before = count_inheritable();
+  const int before = count_inheritable();
   const TestJob job;
   EXPECT_LE(count_inheritable(), before);
 }
