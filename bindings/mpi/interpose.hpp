@@ -16,7 +16,6 @@
     return next;                                                                           \
   }())
 
-// NOLINTBEGIN(bugprone-macro-parentheses): `name` is being declared.
 /// Gives our PMPI_ function its MPI_ name too.
 // NOLINTBEGIN(bugprone-macro-parentheses): the argument is a name that is being declared.
 #define LANDFALL_ALSO_AS(name) \
