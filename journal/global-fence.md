@@ -23,3 +23,9 @@ longer offload trains.
 We also expected a real round trip to restore the order, and added the `congested` table. It does so
 only while the job is small. With 32 ranks a core the processors are the limit, not the waiting.
 A fair answer needs separate machines.
+
+## After tuning
+
+Before the speed work, three rounds at 1,024 ranks gave per-target fences 1.5, 2.3 and 2.3 times the
+bandwidth of a fence after each block. One round afterwards gave 2.1. So the aim of twice is met
+without margin. The batch of 16 still wins, by 1.3 times instead of 1.7.
