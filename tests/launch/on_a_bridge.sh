@@ -21,7 +21,7 @@ address add 10.99.0.1/24 dev decoy
 link set decoy up
 link set decoy-peer up
 route add default dev decoy
-address add 10.77.0.$((node + 1))/24 dev wire
+address add 10.20.30.$((node + 1))/24 dev wire
 link set wire up
 END
 done
@@ -29,7 +29,7 @@ done
 launchers=()
 for node in 2 1 0; do
   LANDFALL_TOKEN=bridge ip netns exec "node$node" "$landfall" "$command" --nodes 3 \
-    --ranks-per-node 2 --node-rank "$node" --rendezvous 10.77.0.1:7400 "$@" &
+    --ranks-per-node 2 --node-rank "$node" --rendezvous 10.20.30.1:7400 "$@" &
   launchers+=($!)
 done
 for launcher in "${launchers[@]}"; do wait "$launcher"; done

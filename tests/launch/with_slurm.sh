@@ -11,7 +11,7 @@ hostname sandbox
 ip link set lo up
 # Slurm resolves no name, not even localhost, while loopback is the only address.
 ip link add inner type veth peer name inner-peer
-ip address add 10.77.0.1/24 dev inner
+ip address add 10.20.30.1/24 dev inner
 ip link set inner up
 ip link set inner-peer up
 
