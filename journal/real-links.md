@@ -3,7 +3,8 @@
 Loopback has no round trip and no bottleneck but the cores, so it cannot judge windows, resends or
 the cost of agreement. The plan was 64 machines for speed, and 8 at MTU 1,500 for faults. Four were
 to be had for a quarter of an hour, before the transport was final. Later requests for 64, 32, 9, 8
-and 4 machines found none free. [The manual](../docs/performance-machines.md) has the hardware.
+and 4 machines found none free. Eight small ones came at last, in time for the faults alone.
+[The manual](../docs/performance-machines.md) has the hardware.
 
 ## Every run on four machines
 
@@ -43,8 +44,24 @@ acknowledgments when idle.
 
 ## Faults
 
-No fault was injected on separate machines. The nearest substitute was eight network namespaces on
-one machine, at c7b0373, with seeds 1 to 8 and each case run once; the results are in
-[the guarantees](../docs/guarantees.md#results-at-mtu-1500). The kernel had no `netem`, so only the loss
-came from outside, and reordering and duplicates came from the transport's own profile. Namespaces
-share a clock and a kernel, so they say nothing about clock skew or a machine that really vanishes.
+The eight machines ran f1ace5d, with seeds 1 to 7 and 4 ranks each. Every run with a bad network is in
+[the guarantees](../docs/guarantees.md#results-on-eight-machines); none failed or was repeated. Before
+them came one unjudged run of 2 s, to see that the job started. A fault's time is when a probe, which
+sent 50 datagrams a second between all machines, last heard the victim. That agreed with the time of
+injection within 0.03 s. These machines made about 70 steps a second, so the runs cover few
+interleavings: they complement the campaign on one machine, and do not replace it.
+
+While there were no machines, c7b0373 ran as 8 × 4 ranks in network namespaces at MTU 1,500. The bridge
+dropped 2% of single UDP packets, and `jitter=1ms,reorder=10%,duplicate=2%` did the rest. Each case
+ran once, with no violation.
+
+| Fault | Calls judged | Slowest error |
+|---|---|---|
+| None | 152,055 | no error |
+| A node pauses for 1.8 s, and later the root does | 129,311 | no error |
+| Two nodes are cut off for 1.8 s, and later the root is | 124,295 | no error |
+| A node pauses for 7 s and wakes | 56,719 | 3.58 s |
+| Half the nodes are cut off for 7 s | 70,666 | 3.61 s |
+| What one node sends is lost for 7 s | 90,530 | 3.52 s |
+| A node is killed | 72,596 | 3.60 s |
+| The root is cut off and killed | 69,885 | 3.60 s |
