@@ -53,12 +53,25 @@ std::optional<Cause> Liveness::beat(Time now) {
                       fmt::format("has been paused for {}", name_duration(node_limit())));
   }
   for (Neighbour& each : neighbours_) each.silent_for = each.silence.look(now);
+  notice_isolation(now);
   for (const Neighbour& each : neighbours_) {
     if (each.silent_for >= node_limit()) return blame_node(each.node, "has been silent to");
   }
   const int silent = links_.silent_node(node_limit());
   if (silent >= 0) return blame_node(silent, "has not answered");
   return std::nullopt;
+}
+
+/// A cut that heals just at the limit lets one neighbour be heard before all paths have recovered.
+/// The cut is still the cause then, and not the node at the end of the slowest path.
+void Liveness::notice_isolation(Time now) {
+  const auto is_unheard = [&](const Neighbour& each) {
+    return each.silent_for > node_limit() * 3 / 4;
+  };
+  if (neighbours_.size() > 1 && std::ranges::all_of(neighbours_, is_unheard)) {
+    isolated_until_ = now + node_limit() / 3;
+  }
+  is_isolated_ = now < isolated_until_;
 }
 
 /// Heartbeats also spread who is leaving, for ranks that would wait for them in another team.
@@ -83,12 +96,8 @@ Cause Liveness::blame_rank(Code code, int local, std::string_view deed) const {
 }
 
 Cause Liveness::blame_node(int node, std::string_view deed) const {
-  const bool hears_nobody =
-      neighbours_.size() > 1 && std::ranges::all_of(neighbours_, [&](const Neighbour& each) {
-        return each.silent_for > node_limit() * 3 / 4;
-      });
-  const int culprit = hears_nobody ? node_.index : node;
-  const std::string what = hears_nobody ? "is cut off: it has heard no other node"
+  const int culprit = is_isolated_ ? node_.index : node;
+  const std::string what = is_isolated_ ? "is cut off: it has heard no other node"
                                         : fmt::format("{} node {}", deed, node_.index);
   const char* advice =
       joined_ ? "" : ", so it is unreachable over UDP: check the interface and firewall";

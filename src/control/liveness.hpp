@@ -27,6 +27,7 @@ class Liveness {
     std::uint64_t newest_heartbeat = 0;
   };
 
+  void notice_isolation(Time now);
   void send_heartbeats();
   Cause blame_rank(Code code, int local, std::string_view deed) const;
   Cause blame_node(int node, std::string_view deed) const;
@@ -38,6 +39,8 @@ class Liveness {
   std::vector<Pulse> ranks_;
   std::vector<Neighbour> neighbours_;
   std::uint64_t heartbeats_ = 0;
+  Time isolated_until_;
+  bool is_isolated_ = false;
   bool joined_ = false;
 };
 

@@ -110,9 +110,10 @@ bool FailureJudge::explains(const Fault& fault, int observer, const Cause& cause
     return false;
   if (touches(fault, cause.node)) return true;
   // To a node that is cut off or wakes late it is the others that are silent. They may hear it say
-  // so, if its cut heals just then or comes with another fault. It must then name itself too.
+  // so, if it cannot tell that the cut is its own. It must then name itself too.
+  const bool heals_unaware = fault.length < 4s && fault.type != Fault::Type::cut_node;
   const bool may_be_heard =
-      fault.is_cut() && (fault.length < 4s || strikes_.size() > 1 || stage_.scenario.nodes == 2);
+      fault.is_cut() && (heals_unaware || strikes_.size() > 1 || stage_.scenario.nodes == 2);
   return (node == victim || may_be_heard) && names_node(cause, victim);
 }
 
