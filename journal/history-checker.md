@@ -49,3 +49,16 @@ And three places where the checker asked for too much:
   fail 6.0 s after the first fault. They must give their engine the silence limit, since a short
   pause is no failure. P4 now states that limit, and the checker counts those ranks' 5 s from the
   second fault. All other ranks still count from the first.
+
+## A second look at the checker
+
+A later review of those three changes fed it doctored histories. It accepted these, and
+each now has a test in `test_checker.py`.
+
+| It accepted | Now |
+|---|---|
+| An error after 24 s, if the engine or node was stopped after 20 s | A stop after the deadline excuses nothing. |
+| An error after 5.9 s, if the engine paused for 0.1 s | A pause excuses no more than its length. |
+| Blame on any node for a one-way cut | The error names both ends of a cut path, or one end that hears nobody. |
+| Blame on an unknown rank for a dead node, or `engine_lost` on another node | Neither. |
+| Two step numbers across a cut for any call, or no number | Two only for `allreduce` and `allocate`. None only for `leave`, which first waits for plans. |

@@ -39,10 +39,27 @@ Each of these was first reported as a violation.
 - After leaving has been committed, an engine waits up to the silence limit for a dead neighbour's
   acknowledgment. That wait now has 5 s of its own.
 - A node with a one-way cut and a second fault may blame a healthy node, and be heard.
-- 3 of 200 `calm` seeds resent 1.5% to 3.3%. All had stalled threads and default-sized buffers, and
-  the resends matched the socket overflows (587 and 590, 216 and 223, 489 and 491). Credit covers the
-  buffer plus a round trip's drain, which a stalled lane does not drain. Overflows are now excused in
-  schedules with stalls, and in no others.
+- 3 of 200 `calm` seeds resent 1.5% to 3.3%, and the resends matched the socket overflows. We blamed
+  the credit for data in transit, and for a while excused overflows in schedules with stalls. That
+  was wrong: replies to a large get had no room reserved in the socket. Now they have, and no
+  overflow is excused.
+
+## A second look at the judge
+
+A later review found the judge looser than P4 in four ways.
+
+| It accepted | Now |
+|---|---|
+| 5 s from the *last* fault, for every rank | From the first. Another fault counts only for its own node, or if it strikes the only engine that can see the first. |
+| 5 s from the end of any short pause of any engine | Only for that node, or if it is that engine. |
+| Blame on any node, under a cut with a second fault | The error must name the node that was cut. |
+| A harmless pause as the cause of an error | Only where it kept an alarm away. |
+
+The wait after a committed leave keeps its own 5 s: P4's deadline is for uncommitted calls.
+
+The library passed unchanged. The first form of the new rule flagged 6 of 30,000 `echoes` seeds, at
+5.01 to 5.28 s. All had two nodes, one cut outbound and the other paused. That is the stated limit,
+but the rule had missed that in a job of two the other node is the only witness.
 
 ## A wrong guess
 
