@@ -62,3 +62,25 @@ each now has a test in `test_checker.py`.
 | Blame on any node for a one-way cut | The error names both ends of a cut path, or one end that hears nobody. |
 | Blame on an unknown rank for a dead node, or `engine_lost` on another node | Neither. |
 | Two step numbers across a cut for any call, or no number | Two only for `allreduce` and `allocate`. None only for `leave`, which first waits for plans. |
+
+## The last campaigns
+
+Both ran beside the soaks, the simulator and CI, at load averages of up to 709 on 32 cores.
+
+| Commit | Small runs | At 1,024 ranks | Slowest error | Violations |
+|---|---|---|---|---|
+| 834fe36 | 428 | 12 | 4.45 s | 1 |
+| afec98e (published) | 428 | 12 | 4.17 s | 0 |
+
+- The violation was `heal_at_limit`, seed 8406. The root's cut healed after 2.94 s. It heard a
+  heartbeat, so it no longer thought itself cut off, and then a lane's path reached the limit. It
+  blamed the healthy node at the far end, and everybody was told so. An engine now remembers for a
+  third of the limit that it heard nobody.
+- Six runs of the first campaign never started, because a stray build was linking the workload just
+  then. They were started again, and passed.
+- The soaks are from 834fe36. The next commit changed only whom an error blames. The small soak had
+  a raised priority.
+- The large soak's 1,872 KiB is close to the allowance of 2 MiB, so a run of 170 s on afec98e (5,114
+  steps, 520 KiB) looked at who grows. The engines' mean rose from 6.3 to 7.5 MiB in the first half
+  and then fell to 7.1, which looks like queues finding their depth. The ranks' mean rose by 38 KiB,
+  ever more slowly. That run is too short to rule out a slow leak under loss.

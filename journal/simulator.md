@@ -57,9 +57,13 @@ A later review found the judge looser than P4 in four ways.
 
 The wait after a committed leave keeps its own 5 s: P4's deadline is for uncommitted calls.
 
-The library passed unchanged. The first form of the new rule flagged 6 of 30,000 `echoes` seeds, at
+The library passed these unchanged. The first form of the new rule flagged 6 of 30,000 `echoes` seeds, at
 5.01 to 5.28 s. All had two nodes, one cut outbound and the other paused. That is the stated limit,
 but the rule had missed that in a job of two the other node is the only witness.
+
+One excuse was left that hid a bug: a node whose cut healed near the limit could blame a healthy
+node. A [real run](history-checker.md#the-last-campaigns) showed it. Without the excuse, 4 of 15,000
+`faults` seeds failed before the fix and none after. The published campaign is from commit afec98e.
 
 ## A wrong guess
 
