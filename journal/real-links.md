@@ -65,3 +65,22 @@ ran once, with no violation.
 | What one node sends is lost for 7 s | 90,530 | 3.52 s |
 | A node is killed | 72,596 | 3.60 s |
 | The root is cut off and killed | 69,885 | 3.60 s |
+
+## 43 machines, on the final transport
+
+At the very end four machines started, and 39 of 60 more. They ran b210f88. The manual has the table.
+
+| 43×16, 8 KiB, p50 in ms | Runs | Resent in a run of about 4 million |
+|---|---|---|
+| 8 lanes, the default | 475, 525, 505 | 21,062, 14,758, 18,634 |
+| 2 lanes | 563, 532, 512 | 2,369, 3,534, 2,029 |
+| Ceiling with 0.5, 1 and 2 MB in flight a lane, slowest machine | 568, 544, 458 | 0 |
+
+So eight lanes do no harm here, against the guess from four machines. The ceiling was still rising with
+its window, and 4 MB was not tried, so 91% may flatter us.
+
+**Open: 4×8 at 8 KiB took 36, 53 and 42 ms**, where the draft had taken 27 on other machines. MPICH went
+only from 15 to 17. Two changes since the draft are suspects, and neither has been tested alone:
+spinning threads may take cores from the tunnels, and a lane's first window is now 256 KiB, which a step
+of this size may not fit in one round trip. Time 0.1.0 beside the head on four machines before anything
+else.
