@@ -20,7 +20,7 @@ machine.
 | `allgather`, 4×8, 8 KiB | 0.421 (0.607) | 0.656 (0.641) |
 
 The last row looks like a loss. Three alternating pairs, on a loaded machine, gave old against new as
-10.6 and 10.0, 1.68 and 1.81, 1.65 and 1.22, so it is taken for noise. The first design is the code up to
+10.6 and 10.0, 1.68 and 1.81, 1.65 and 1.22, and a rerun on the quiet machine gave 0.269 (0.600). It was noise. The first design is the code up to
 the commit "Send a block that all members get only once to each node".
 
 ## Choice
