@@ -1,8 +1,8 @@
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <csignal>
 
+#include "base/descriptor_limit.hpp"
 #include "base/engine_exit.hpp"
 #include "base/fd.hpp"
 #include "base/log.hpp"
@@ -19,10 +19,7 @@ int main(int argc, char** argv) {
   for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGPIPE}) {
     std::signal(signal, SIG_IGN);
   }
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
+  landfall::raise_descriptor_limit();
 
   try {
     // As the rank's child it would confuse a program that waits for its own.

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/descriptor_limit.hpp"
 #include "launcher/keeper.hpp"
 #include "launcher/rendezvous/guest.hpp"
 #include "launcher/rendezvous/host.hpp"
@@ -57,6 +58,7 @@ int run_job(const Launch& launch) {
   const std::optional<Meeting> meeting = take_meeting(launch);
   Spawner spawner(launch, settings);
   return run_in_keeper([&](KeeperSignals& signals) {
+    // Node 0 holds a connection to each other node. Ranks keep the limit of the user.
     raise_descriptor_limit();
     const auto rendezvous = open_rendezvous(launch, meeting, settings.startup_timeout);
     return Supervisor(launch, settings, spawner, *rendezvous, signals).run();

@@ -116,11 +116,4 @@ void Spawner::become_rank(int rank, const Inheritance& inheritance) const {
   ::execvp(program_.c_str(), arguments.data());
 }
 
-void raise_descriptor_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 }  // namespace landfall

@@ -37,7 +37,4 @@ class Spawner {
   rlimit user_descriptor_limit_{};
 };
 
-/// The launcher of node 0 holds a connection to each other node. Ranks keep the user's limit.
-void raise_descriptor_limit();
-
 }  // namespace landfall

@@ -45,8 +45,9 @@ void Flow::receive(const Datagram& datagram, Time now) {
   channel_.receive(header, now, [&] { return deliver(datagram); });
   release_held();
   // The sender has run dry or is about to, so waiting would gain nothing.
-  const bool starving = lane_.credit.received(node) + kTrainBytes > peer_may_send_;
-  if (lane_.credit.has_all(node) || (starving && standing_ >= kTrainBytes)) channel_.ack_by(now);
+  if (lane_.credit.has_all(node) || (peer_is_starving() && standing_ >= kTrainBytes)) {
+    channel_.ack_by(now);
+  }
 }
 
 void Flow::receive_ack(const Datagram& ack, Time now) {
@@ -94,9 +95,11 @@ void Flow::release_held() {
   }
 }
 
-void Flow::on_grant(Time now) {
-  const bool starving = lane_.credit.received(channel_.node()) + kTrainBytes > peer_may_send_;
-  channel_.ack_by(starving ? now : now + kAckDelay);
+void Flow::on_grant(Time now) { channel_.ack_by(peer_is_starving() ? now : now + kAckDelay); }
+
+/// Whether our last acknowledgment leaves it less than a train.
+bool Flow::peer_is_starving() const {
+  return lane_.credit.received(channel_.node()) + kTrainBytes > peer_may_send_;
 }
 
 std::size_t Flow::send(Time now) {

@@ -56,6 +56,7 @@ class Flow {
   bool deliver(const Datagram& datagram);
   bool apply(const Header& header, Bytes payload);
   void release_held();
+  bool peer_is_starving() const;
   void send_owed_ack();
 
   std::size_t send_train(Time now);
