@@ -27,7 +27,7 @@ FNR == 1 {
 
 /^#include / {
   header = substr($2, 2, length($2) - 2)
-  if (from ~ /^(rank|control|transport)$/ &&
+  if (from ~ /^(collective|rma|agreement|transport)$/ &&
       header ~ /^(base\/(clock|waiting)\.hpp|thread|poll\.h|sys\/socket\.h)$/) {
     complain(from " must own no clock, thread or socket, but includes " header)
   }

@@ -1,10 +1,10 @@
-add_library(landfall SHARED allocation.cpp allreduce.cpp binding.cpp flight.cpp job.cpp
+add_library(landfall SHARED allocation.cpp allreduce.cpp binding.cpp request.cpp job.cpp
                             one_sided.cpp plan.cpp team.cpp team_state.cpp)
 add_library(Landfall::landfall ALIAS landfall)
 target_include_directories(landfall PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_compile_features(landfall PUBLIC cxx_std_20)
-target_link_libraries(landfall PRIVATE landfall_bootstrap landfall_session)
+target_link_libraries(landfall PRIVATE landfall_bootstrap landfall_runtime)
 # Nothing in the library calls to_string(Code), but its users do.
 target_sources(landfall PRIVATE ../base/error.cpp)
 add_dependencies(landfall landfall-engine)

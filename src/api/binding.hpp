@@ -1,7 +1,7 @@
 #pragma once
 
-#include "rank/membership.hpp"
-#include "session/session.hpp"
+#include "collective/membership.hpp"
+#include "runtime/session.hpp"
 
 namespace landfall {
 

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "api/flight.hpp"
+#include "api/request.hpp"
 #include "api/team_state.hpp"
 #include "api/unwinding.hpp"
 #include "base/log.hpp"
@@ -51,12 +51,12 @@ Job::~Job() {
 }
 
 void Job::leave() {
-  if (session_->board().ending.load() == Board::Ending::left) return;
+  if (session_->status().ending.load() == NodeStatus::Ending::left) return;
   {
     Session::Call call(*session_);
     call.await([&] { return !call.steps().has_started_step(); });
     RankState running = RankState::running;
-    session_->port().state.compare_exchange_strong(running, RankState::leaving);
+    session_->queues().state.compare_exchange_strong(running, RankState::leaving);
   }
   try {
     world_.state_->vote({.operation = Operation::leave});
@@ -95,7 +95,7 @@ void Job::while_waiting(std::function<void()> hook) { session_->set_waiting_hook
 
 Counters Job::counters() const {
   Counters total;
-  for (const ThreadBoard& thread : session_->board().threads) {
+  for (const ThreadStatus& thread : session_->status().threads) {
     const Counts& counts = thread.counts;
     total.datagrams += counts.datagrams.get();
     total.udp_bytes += counts.udp_bytes.get();

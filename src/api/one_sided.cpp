@@ -3,7 +3,7 @@
 #include "base/queue.hpp"
 #include "base/scope_exit.hpp"
 #include "landfall/job.hpp"
-#include "session/session.hpp"
+#include "runtime/session.hpp"
 
 namespace landfall {
 namespace {
@@ -46,7 +46,7 @@ void stage(Session::Call& call, int target, std::uint64_t offset, const void* so
 }
 
 OneSided::CellIndex post_atomic(Session::Call& call, int target, std::uint64_t offset,
-                                const Request& request, bool is_signal) {
+                                const Operands& request, bool is_signal) {
   std::optional<OneSided::CellIndex> cell;
   call.await([&] {
     return (cell = call.one_sided().atomic(target, offset, request, is_signal)).has_value();
@@ -115,8 +115,8 @@ std::uint64_t Job::atomic(Atomic operation, void* word, std::size_t bytes, std::
                 "an atomic needs a known `operation`, and `bytes` of 4 or 8");
   }
   const std::uint64_t offset = locate_word(*session_, word, bytes, "word");
-  const Request request{operand, expected, static_cast<std::uint32_t>(bytes), operation,
-                        static_cast<std::uint8_t>(fetch)};
+  const Operands request{operand, expected, static_cast<std::uint32_t>(bytes), operation,
+                         static_cast<std::uint8_t>(fetch)};
   Session::Call call(*session_);
   const OneSided::CellIndex cell = post_atomic(call, target, offset, request, false);
   std::uint64_t old = 0;
@@ -151,7 +151,7 @@ void Job::check_word(const void* word, std::size_t bytes) const {
 
 void Job::wait_until(const std::function<bool()>& condition) {
   Session::Call call(*session_);
-  std::atomic<std::uint32_t>& watchers = session_->port().watchers;
+  std::atomic<std::uint32_t>& watchers = session_->queues().watchers;
   ++watchers;
   const ScopeExit stops_watching([&] { --watchers; });
   call.await(std::cref(condition));

@@ -1,5 +1,5 @@
 #include "api/binding.hpp"
-#include "api/flight.hpp"
+#include "api/request.hpp"
 #include "api/team_state.hpp"
 #include "api/unwinding.hpp"
 
@@ -12,7 +12,7 @@ class Plan::State {
         session_(*team_->session()),
         binding_(session_, team_->membership(), exchange, Binding::Use::repeatedly),
         allocations_(find_allocations()) {
-    const Ballot& ballot = binding_.blueprint().descriptor.ballot;
+    const VoteHeader& ballot = binding_.blueprint().descriptor.ballot;
     Arguments arguments = ballot.arguments;
     arguments.planning = 1;
     team_->vote(arguments, {}, ballot.balance);
@@ -25,8 +25,8 @@ class Plan::State {
   void release() {
     check_allocated();
     Session::Call call(session_, operation_, next_step());
-    if (flight_) {
-      throw Error(Code::invalid_argument, flight_->is_started()
+    if (request_) {
+      throw Error(Code::invalid_argument, request_->is_started()
                                               ? "release: the plan is started; wait for it first"
                                               : "release: the plan is already released");
     }
@@ -39,20 +39,20 @@ class Plan::State {
     if (is_started())
       throw Error(Code::invalid_argument, "start: the plan is started; wait for it first");
     call.steps().check_send(binding_.blueprint().footprint);
-    if (!flight_) open(call);
-    flight_->start(call);
+    if (!request_) open(call);
+    request_->start(call);
   } catch (const Error&) {
     failed_ |= !is_started() && session_.is_over();
     throw;
   }
 
   bool test() {
-    return finish([](Flight& flight, Session::Call& call) { return flight.test(call); });
+    return finish([](Request& request, Session::Call& call) { return request.test(call); });
   }
 
   void wait() {
-    finish([](Flight& flight, Session::Call& call) {
-      flight.wait(call);
+    finish([](Request& request, Session::Call& call) {
+      request.wait(call);
       return true;
     });
   }
@@ -67,17 +67,17 @@ class Plan::State {
       }
       if (is_started()) wait();
       Session::Call call(session_, operation_, steps_, Session::Call::Finishing{});
-      if (!flight_ && session_.is_over()) return;
-      if (!flight_) decline(call);
-      flight_->withdraw(call);
+      if (!request_ && session_.is_over()) return;
+      if (!request_) decline(call);
+      request_->withdraw(call);
     } catch (const std::exception&) {
       // The job is over, and its next call says why.
     }
   }
 
  private:
-  bool is_started() const { return flight_ && flight_->is_started(); }
-  std::uint64_t next_step() const { return flight_ ? steps_ : steps_ + 1; }
+  bool is_started() const { return request_ && request_->is_started(); }
+  std::uint64_t next_step() const { return request_ ? steps_ : steps_ + 1; }
 
   using Serials = std::array<std::uint64_t, 2>;
 
@@ -97,8 +97,8 @@ class Plan::State {
   }
 
   void open(Session::Call& call) {
-    flight_.emplace(session_, call, team_->membership(), binding_.blueprint(),
-                    StepId{context_, steps_ + 1}, Bytes(), true);
+    request_.emplace(session_, call, team_->membership(), binding_.blueprint(),
+                     StepId{context_, steps_ + 1}, Bytes(), true);
     ++steps_;
   }
 
@@ -108,7 +108,7 @@ class Plan::State {
     arguments.planning = 1;  // A member that starts the step gets a mismatch.
     Blueprint refusal = team_->membership().describe_vote(arguments);
     refusal.descriptor.ballot.is_last = 0;
-    flight_.emplace(session_, call, team_->membership(), refusal, StepId{context_, steps_ + 1});
+    request_.emplace(session_, call, team_->membership(), refusal, StepId{context_, steps_ + 1});
   }
 
   template <class Finish>
@@ -118,13 +118,13 @@ class Plan::State {
     if (failed_) call.fail();
     if (!is_started()) return true;
     try {
-      if (!until_done(*flight_, call)) return false;
+      if (!until_done(*request_, call)) return false;
     } catch (...) {
       failed_ = session_.is_over();
-      flight_.reset();
+      request_.reset();
       throw;
     }
-    flight_.reset();
+    request_.reset();
     return true;
   }
 
@@ -135,7 +135,7 @@ class Plan::State {
   const char* operation_;
   std::uint64_t context_;
   std::uint64_t steps_ = 0;
-  std::optional<Flight> flight_;
+  std::optional<Request> request_;
   bool failed_ = false;
   int exceptions_at_start_ = std::uncaught_exceptions();
 };

@@ -1,7 +1,7 @@
 #include "api/team_state.hpp"
 
 #include "api/binding.hpp"
-#include "api/flight.hpp"
+#include "api/request.hpp"
 #include "base/scope_exit.hpp"
 
 namespace landfall {
@@ -15,7 +15,7 @@ Team::State::State(std::shared_ptr<Session> session, std::uint64_t context,
       context_(context) {}
 
 void Team::State::step(Blueprint& blueprint, std::span<std::byte> values) {
-  const Ballot& ballot = blueprint.descriptor.ballot;
+  const VoteHeader& ballot = blueprint.descriptor.ballot;
   Session::Call call(*session_, to_string(ballot.arguments.operation), steps_ + 1);
   if (in_call_) throw Error(Code::invalid_argument, "two threads are in calls of the same team");
   in_call_ = true;
@@ -23,14 +23,14 @@ void Team::State::step(Blueprint& blueprint, std::span<std::byte> values) {
 
   call.flush_all();
   call.steps().check_send(blueprint.footprint);
-  Flight flight(*session_, call, membership_, blueprint, {context_, steps_ + 1}, values);
+  Request request(*session_, call, membership_, blueprint, {context_, steps_ + 1}, values);
   ++steps_;
-  if (ballot.is_last == 0) flight.start(call);
-  flight.wait(call, values);
+  if (ballot.is_last == 0) request.start(call);
+  request.wait(call, values);
 }
 
 void Team::State::vote(const Arguments& arguments, std::span<std::byte> values,
-                       const Balance& balance) {
+                       const SizeSignature& balance) {
   Blueprint blueprint = membership_.describe_vote(arguments, values.size(), balance);
   step(blueprint, values);
 }

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "collective/membership.hpp"
 #include "landfall/team.hpp"
-#include "rank/membership.hpp"
-#include "session/session.hpp"
+#include "runtime/session.hpp"
 
 namespace landfall {
 
@@ -19,7 +19,7 @@ class Team::State {
   void step(Blueprint& blueprint, std::span<std::byte> values = {});
   /// A step that only votes. `values` are replaced by their reduction.
   void vote(const Arguments& arguments, std::span<std::byte> values = {},
-            const Balance& balance = {});
+            const SizeSignature& balance = {});
   /// `arguments` are what the ranks must agree on, if the exchange is part of another call.
   void exchange(const Exchange& exchange, std::optional<Arguments> arguments = std::nullopt);
 

@@ -1,5 +1,5 @@
-add_executable(landfall-engine engine.cpp guests.cpp main.cpp udp_socket.cpp)
-target_link_libraries(landfall-engine PRIVATE landfall_control)
+add_executable(landfall-engine engine.cpp local_ranks.cpp main.cpp udp_socket.cpp)
+target_link_libraries(landfall-engine PRIVATE landfall_agreement)
 target_compile_definitions(landfall-engine PRIVATE LANDFALL_VERSION="${PROJECT_VERSION}")
 # The library looks for it here, relative to itself.
 set_target_properties(landfall-engine PROPERTIES

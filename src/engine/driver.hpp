@@ -13,10 +13,10 @@ namespace landfall {
 /// Gives a Lane or the Control a socket, a clock and this thread, until it halts.
 class Driver {
  public:
-  Driver(UdpSocket& socket, const Fd& doorbell, ThreadBoard& board, bool spins, int most_reads)
+  Driver(UdpSocket& socket, const Fd& doorbell, ThreadStatus& status, bool spins, int most_reads)
       : socket_(socket),
         doorbell_(doorbell),
-        board_(board),
+        status_(status),
         spins_(spins),
         most_reads_(most_reads) {}
 
@@ -26,18 +26,18 @@ class Driver {
     while (!logic.halted()) {
       const Time now = clock_now();
       if (pass(logic, now)) {
-        if (spins_) spinner_.on_work(now, board_.rung_at.load(std::memory_order_relaxed));
+        if (spins_) spinner_.on_work(now, status_.rung_at.load(std::memory_order_relaxed));
         if (spins_ && !spinner_.is_resting(now)) home.go();
-        if (std::exchange(dozing, false)) board_.asleep.store(0);
+        if (std::exchange(dozing, false)) status_.asleep.store(0);
       } else if (!dozing && spinner_.spin(now)) {
         continue;
       } else if (!dozing) {
         // One more pass finds what was posted before anybody could see this flag.
-        board_.asleep.exchange(1);
+        status_.asleep.exchange(1);
         dozing = true;
       } else if (!logic.halted()) {
         sleep_until(logic.deadline());
-        board_.asleep.store(0);
+        status_.asleep.store(0);
         dozing = false;
       }
     }
@@ -67,7 +67,7 @@ class Driver {
 
   UdpSocket& socket_;
   const Fd& doorbell_;
-  ThreadBoard& board_;
+  ThreadStatus& status_;
   bool spins_;
   Spinner spinner_;
   int most_reads_;

@@ -5,13 +5,13 @@
 
 #include <thread>
 
+#include "agreement/control.hpp"
 #include "base/log.hpp"
 #include "base/scope_exit.hpp"
-#include "control/control.hpp"
 #include "engine/driver.hpp"
-#include "engine/guests.hpp"
+#include "engine/local_ranks.hpp"
 #include "shm/handover.hpp"
-#include "transport/lane.hpp"
+#include "transport/udp/lane.hpp"
 
 namespace landfall {
 namespace {
@@ -23,7 +23,7 @@ constexpr int kControlReads = 4096;
 
 class Engine {
  public:
-  Engine() : segment_(segment_file_), config_(segment_.config()), doorbells_(segment_.board()) {
+  Engine() : segment_(segment_file_), config_(segment_.config()), doorbells_(segment_.status()) {
     uplink_.profile = config_.network;
     uplink_.seed = config_.seed;
   }
@@ -32,10 +32,10 @@ class Engine {
     try {
       prepare();
     } catch (const Error& error) {
-      guests_.turn_away(error.what());
+      local_ranks_.turn_away(error.what());
       throw;
     }
-    const Node node{config_.job, config_.node, segment_.board(), doorbells_, guests_.ranks()};
+    const Node node{config_.job, config_.node, segment_.status(), doorbells_, local_ranks_.ranks()};
     std::vector<std::jthread> threads;
     // Without this, an exception here would wait for the lanes for ever.
     const ScopeExit halts_lanes([&] { node.halt_lanes(); });
@@ -44,17 +44,17 @@ class Engine {
       threads.emplace_back([this, &node, lane] { run_lane(node, lane); });
     }
     threads.emplace_back([&](const std::stop_token& stop) {
-      node.board.ended_local.store(guests_.await_end(stop) + 1);
+      node.status.ended_local.store(local_ranks_.await_end(stop) + 1);
       doorbells_.wake_thread(kControl);
     });
-    guests_.welcome(segment_file_, config_.job, doorbells_);
+    local_ranks_.welcome(segment_file_, config_.job, doorbells_);
     run_control(node);
-    return node.board.ending.load() == Board::Ending::left;
+    return node.status.ending.load() == NodeStatus::Ending::left;
   }
 
  private:
   void prepare() {
-    guests_.admit(Fd(kListenerFd), segment_);
+    local_ranks_.admit(Fd(kListenerFd), segment_);
     checked(sched_setaffinity(0, sizeof config_.cpus, &config_.cpus),
             "run the engine on the cores of LANDFALL_ENGINE_CPUS");
     prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.
@@ -69,7 +69,7 @@ class Engine {
   }
 
   Driver driver(int thread, int most_reads) {
-    return {*sockets_[thread], doorbells_.event(thread), segment_.board().threads[thread],
+    return {*sockets_[thread], doorbells_.event(thread), segment_.status().threads[thread],
             config_.engine_spins, most_reads};
   }
 
@@ -97,7 +97,7 @@ class Engine {
   Segment segment_;
   const EngineConfig& config_;
   Doorbells doorbells_;
-  Guests guests_;
+  LocalRanks local_ranks_;
   Uplink uplink_;
   Crew crew_;
   std::array<std::optional<UdpSocket>, kMaxLanes + 1> sockets_;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "shm/segment.hpp"
-#include "transport/egress.hpp"
+#include "transport/udp/egress.hpp"
 
 namespace landfall {
 

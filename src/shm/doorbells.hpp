@@ -11,20 +11,20 @@ namespace landfall {
 /// Wakes real threads. The engine's sleep in poll, so each has an eventfd; ranks sleep on futexes.
 class Doorbells final : public Waker {
  public:
-  explicit Doorbells(Board& board) : board_(board) {}
+  explicit Doorbells(NodeStatus& status) : status_(status) {}
 
   /// A rank holds only those of its lane and of the control thread.
   Fd& event(int thread) { return events_[thread]; }
 
   void wake_thread(int thread) override {
-    board_.threads[thread].rung_at.store(clock_now(), std::memory_order_relaxed);
+    status_.threads[thread].rung_at.store(clock_now(), std::memory_order_relaxed);
     // Always a read-modify-write, so that the news is visible to a thread that is dozing off.
-    if (board_.threads[thread].asleep.exchange(0) != 0) eventfd_write(events_[thread].get(), 1);
+    if (status_.threads[thread].asleep.exchange(0) != 0) eventfd_write(events_[thread].get(), 1);
   }
   void wake_rank(Bell& bell) override { bell.ring(); }
 
  private:
-  Board& board_;
+  NodeStatus& status_;
   std::array<Fd, kMaxLanes + 1> events_;
 };
 

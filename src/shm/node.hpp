@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "shm/board.hpp"
+#include "shm/node_status.hpp"
 
 namespace landfall {
 
@@ -21,7 +21,7 @@ class Waker {
 
 struct LocalRank {
   int rank = 0;
-  Port* port = nullptr;
+  RankQueues* queues = nullptr;
   std::span<std::byte> memory;
 };
 
@@ -29,13 +29,13 @@ struct LocalRank {
 struct Node {
   const JobMap& job;
   int index;
-  Board& board;
+  NodeStatus& status;
   Waker& waker;
   std::vector<LocalRank> ranks;
 
-  /// Tells the lanes to stop for good. Each says on the board when it has.
+  /// Tells the lanes to stop for good. Each says on the status when it has.
   void halt_lanes() const {
-    board.halt.store(1);
+    status.halt.store(1);
     for (int lane = 0; lane < job.lanes; ++lane) waker.wake_thread(lane);
   }
 };

@@ -32,24 +32,24 @@ struct EngineConfig {
   int machine_index;  ///< and which of them this is.
 };
 
-/// The memory that a node's processes share: the configuration, the board, and a port for each
+/// The memory that a node's processes share: the configuration, the status, and a queues for each
 /// rank.
 class Segment {
  public:
   static Fd create(int local_ranks) {
-    return make_memory_file("landfall-node", sizeof(Front) + local_ranks * sizeof(Port));
+    return make_memory_file("landfall-node", sizeof(Front) + local_ranks * sizeof(RankQueues));
   }
 
   explicit Segment(const Fd& file) : mapping_(file) {}
 
   EngineConfig& config() const { return front().config; }
-  Board& board() const { return front().board; }
-  Port& port(int local) const { return reinterpret_cast<Port*>(&front() + 1)[local]; }
+  NodeStatus& status() const { return front().status; }
+  RankQueues& queues(int local) const { return reinterpret_cast<RankQueues*>(&front() + 1)[local]; }
 
  private:
-  struct alignas(alignof(Port)) Front {
+  struct alignas(alignof(RankQueues)) Front {
     EngineConfig config;
-    Board board;
+    NodeStatus status;
   };
 
   Front& front() const { return *reinterpret_cast<Front*>(mapping_.bytes().data()); }

@@ -4,8 +4,8 @@
 #include <bit>
 
 #include "base/bytes.hpp"
-#include "shm/ballot.hpp"
 #include "shm/job_map.hpp"
+#include "shm/vote_header.hpp"
 
 namespace landfall {
 
@@ -62,7 +62,7 @@ struct Descriptor {
   Blocks send;
   std::uint32_t skips_self = 0;
   Roster roster;
-  Ballot ballot;  ///< The first vote.
+  VoteHeader ballot;  ///< The first vote.
 };
 
 /// One step in progress. Each use of a slot has a new ticket, and each word has one writer, who
@@ -79,7 +79,7 @@ struct Slot {
   std::atomic<std::uint64_t> decided;
   Time ready_at;
   std::int32_t last_rank;
-  Ballot decision;
+  VoteHeader decision;
 
   // Lanes write these.
   alignas(kCacheLine) std::atomic<std::uint64_t> flushed;

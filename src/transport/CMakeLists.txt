@@ -1,3 +1,3 @@
-add_library(landfall_transport STATIC credit.cpp crew.cpp egress.cpp flow.cpp inbox.cpp landing.cpp
-                                      lane.cpp origin.cpp path.cpp wire.cpp)
+add_library(landfall_transport STATIC udp/credit.cpp udp/crew.cpp udp/egress.cpp udp/flow.cpp
+            udp/inbox.cpp udp/landing.cpp udp/lane.cpp udp/origin.cpp udp/path.cpp udp/wire.cpp)
 target_link_libraries(landfall_transport PUBLIC landfall_shm PRIVATE PkgConfig::ISAL)

@@ -8,7 +8,7 @@ endif()
 
 foreach(handler lane control)
   add_executable(${handler}_fuzzer ${handler}_fuzzer.cpp)
-  target_link_libraries(${handler}_fuzzer PRIVATE landfall_control landfall_rank)
+  target_link_libraries(${handler}_fuzzer PRIVATE landfall_agreement landfall_collective)
   target_link_options(${handler}_fuzzer PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers ${handler}_fuzzer)
   add_test(NAME fuzz.${handler} COMMAND ${handler}_fuzzer -max_total_time=20 -len_control=0 -max_len=1000)

@@ -1,15 +1,15 @@
 // Datagrams of any content reach a control thread whose ranks wait in a reduction and an exchange.
 
+#include "collective/mismatch.hpp"
 #include "datagrams.hpp"
-#include "rank/mismatch.hpp"
 
 namespace landfall::test {
 namespace {
 
 constexpr Arguments kSum{Operation::allreduce, 0, Scalar::i32, Reduction::sum, 0, 8};
 
-Ballot draw_ballot(FuzzedDataProvider& input) {
-  Ballot ballot;
+VoteHeader draw_ballot(FuzzedDataProvider& input) {
+  VoteHeader ballot;
   if (input.ConsumeBool()) {
     input.ConsumeData(&ballot, sizeof ballot);
   } else {
@@ -32,8 +32,8 @@ Message draw_payload(FuzzedDataProvider& input) {
     if (what == 0) {
       append(payload, draw_bytes(input, 20));
     } else if (what == 1) {
-      const Ballot ballot = draw_ballot(input);
-      Paper{ballot, Message(std::min<std::size_t>(ballot.value_bytes, 1100))}.write(payload);
+      const VoteHeader ballot = draw_ballot(input);
+      VoteMessage{ballot, Message(std::min<std::size_t>(ballot.value_bytes, 1100))}.write(payload);
     } else {
       Cause cause{static_cast<Code>(draw(input, 9)), draw(input, 7), draw(input, 3), {}};
       cause.message.fill('x');
@@ -48,12 +48,12 @@ Message draw_payload(FuzzedDataProvider& input) {
 void read_answers(FakeNode& fake) {
   FakeNode::Rank& rank = fake.ranks[0];
   for (const Steps::SlotIndex index : {0, 1}) {
-    const Ballot& decision = rank.steps.slot(index).decision;
+    const VoteHeader& decision = rank.steps.slot(index).decision;
     if (!rank.steps.is_decided(index) || decision.agreed()) continue;
     require(mismatch_error(decision, rank.world.members()).code() == Code::mismatch);
   }
-  if (fake.board.ending != Board::Ending::failed) return;
-  const Cause& cause = fake.board.cause;
+  if (fake.status.ending != NodeStatus::Ending::failed) return;
+  const Cause& cause = fake.status.cause;
   require(Error(cause.code, cause.message.data()).ends_job());
 }
 
@@ -61,13 +61,13 @@ void fuzz(FuzzedDataProvider input) {
   FakeNode fake(input.ConsumeIntegralInRange(0, 3), 4);
   Control control(
       fake.node, fake.uplink, [](const std::string&) {}, fake.now);
-  fake.board.threads[0].halted = 1;
+  fake.status.threads[0].halted = 1;
   for (int local = 0; local < 2; ++local) {
     fake.open_vote(local, {1, 1}, kSum, Message(kSum.bytes));
     fake.open_alltoall(local, {2, 1}, kSum.bytes);
   }
   while (input.remaining_bytes() != 0) {
-    for (FakeNode::Rank& rank : fake.ranks) ++rank.port->beat;
+    for (FakeNode::Rank& rank : fake.ranks) ++rank.queues->beat;
     const Header header = draw_header(input, fake.now);
     hand(fake, control, kControl, input, header, draw_payload(input));
   }

@@ -22,7 +22,7 @@ void give_work(FakeNode& fake) {
 
 Message draw_payload(FuzzedDataProvider& input) {
   if (input.ConsumeBool()) return draw_bytes(input, 200);
-  const Request request{
+  const Operands request{
       draw<std::uint64_t>(input, 3), draw<std::uint64_t>(input, 3), draw<std::uint32_t>(input, 8),
       static_cast<Atomic>(draw<std::uint8_t>(input, 2)), draw<std::uint8_t>(input, 1)};
   return {bytes_of(request).begin(), bytes_of(request).end()};

@@ -27,40 +27,40 @@ function(plant name)
 endfunction()
 
 plant(no_flush_before_vote CAUGHT_AS "P[135]" SUITES weather EDITS
-      rank/steps.cpp "!used.transferred(" "used.ready.load() != use.ticket && !used.transferred(")
+      collective/steps.cpp "!used.transferred(" "used.ready.load() != use.ticket && !used.transferred(")
 
 plant(no_ready_phase CAUGHT_AS "P[1257]" SUITES weather EDITS
-      transport/origin.cpp ".ready.load() != step.ticket" ".ticket.load() != step.ticket")
+      transport/udp/origin.cpp ".ready.load() != step.ticket" ".ticket.load() != step.ticket")
 
 plant(fence_does_nothing CAUGHT_AS P3 SUITES weather EDITS
-      rank/one_sided.cpp "= behind_fence ||" "=")
+      rma/one_sided.cpp "= behind_fence ||" "=")
 
 plant(duplicates_written_again CAUGHT_AS P3 SUITES weather EDITS
-      transport/flow.cpp "channel_.receive(header,"
+      transport/udp/flow.cpp "channel_.receive(header,"
       "header.kind == Kind::put && header.number < channel_.inbox.next() && lane_.landing.apply(header, datagram.payload), channel_.receive(header,")
 
 plant(resend_from_reused_source CAUGHT_AS P3 SUITES weather EDITS
-      rank/one_sided.cpp "std::memcpy(port_.data_of(" "planted::stage_and_remember(port_.data_of("
-      transport/flow.cpp "lane_.counts.resent.add()"
+      rma/one_sided.cpp "std::memcpy(queues_.data_of(" "planted::stage_and_remember(queues_.data_of("
+      transport/udp/flow.cpp "lane_.counts.resent.add()"
       "piece.kind == Kind::put ? planted::reread_source(piece.data) : void()")
 
 plant(success_after_timeout CAUGHT_AS "P[156]" SUITES faults EDITS
-      control/control.cpp "verdict_.commits()" "planted::presume_committed(tree_.undecided())")
+      agreement/control.cpp "agreement_.commits()" "planted::presume_committed(tree_.undecided())")
 
 # More, for the promises and mechanisms that those six leave alone.
 
 plant(no_verdict CAUGHT_AS P6 SUITES faults EDITS
-      control/control.cpp "verdict_.commits()" "std::vector<Paper>()")
+      agreement/control.cpp "agreement_.commits()" "std::vector<VoteMessage>()")
 
 plant(lanes_outlive_the_error CAUGHT_AS P4 SUITES faults EDITS
-      transport/lane.cpp "halted_ = true" "halted_ = false")
+      transport/udp/lane.cpp "halted_ = true" "halted_ = false")
 
 plant(signal_overtakes CAUGHT_AS P3 SUITES weather EDITS
-      rank/one_sided.cpp "(is_signal &&" "(false &&")
+      rma/one_sided.cpp "(is_signal &&" "(false &&")
 
 plant(ready_wakes_no_lane CAUGHT_AS P7 SUITES weather EDITS
-      control/tree.cpp "node_.waker.wake_thread(" "static_cast<void>(")
+      agreement/tree.cpp "node_.waker.wake_thread(" "static_cast<void>(")
 
 plant(loan_counts_as_flushed CAUGHT_AS "P[1357]" SUITES weather EDITS
-      transport/lane.cpp "carry(loan->node, loan->put)"
+      transport/udp/lane.cpp "carry(loan->node, loan->put)"
       "origin_.on_done(loan->put.owner, loan->put.bytes)")

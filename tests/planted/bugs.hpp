@@ -3,7 +3,7 @@
 #include <cstring>
 #include <map>
 
-#include "control/paper.hpp"
+#include "agreement/vote_message.hpp"
 
 /// What the planted bugs need beyond a change of one expression.
 namespace landfall::planted {
@@ -24,11 +24,11 @@ inline void reread_source(const std::byte* piece) {
 }
 
 /// Takes every step that this engine has voted for as committed.
-inline std::vector<Paper> presume_committed(const std::vector<StepId>& undecided) {
-  std::vector<Paper> decisions;
+inline std::vector<VoteMessage> presume_committed(const std::vector<StepId>& undecided) {
+  std::vector<VoteMessage> decisions;
   for (const StepId& id : undecided) {
     for (const Phase phase : {Phase::ready, Phase::commit}) {
-      Ballot& ballot = decisions.emplace_back().ballot;
+      VoteHeader& ballot = decisions.emplace_back().ballot;
       ballot.id = id;
       ballot.phase = phase;
       ballot.is_last = 1;

@@ -2,8 +2,8 @@
 
 #include <malloc.h>
 
-#include "control/control.hpp"
-#include "transport/lane.hpp"
+#include "agreement/control.hpp"
+#include "transport/udp/lane.hpp"
 
 namespace landfall::sim {
 
@@ -70,9 +70,9 @@ class Driven final : public EngineThread {
 
   /// The control thread's heartbeat would hide a lost wake-up as a delay.
   void check_was_woken() const {
-    if (kIsLane || woken_ || logic_->halted() || engine_.board().halt.load() != 0) return;
+    if (kIsLane || woken_ || logic_->halted() || engine_.status().halt.load() != 0) return;
     for (const LocalRank& local : engine_.node_.ranks) {
-      if (!local.port->votes.empty()) throw Violation("rank {}'s vote woke nobody", local.rank);
+      if (!local.queues->votes.empty()) throw Violation("rank {}'s vote woke nobody", local.rank);
     }
   }
 
@@ -138,7 +138,7 @@ Engine::Engine(Stage& stage, Network& network, const JobMap& job, int index,
       network_(network),
       clock_offset_(stage.scenario.first_microsecond * 1us +
                     (index % 3 == 2 ? stage.dice.up_to(100h) : 0us)),
-      node_{job, index, *board_.as<Board>(), *this, std::move(ranks)} {
+      node_{job, index, *status_.as<NodeStatus>(), *this, std::move(ranks)} {
   const Scenario& scenario = stage.scenario;
   uplink_.profile = scenario.profile;
   uplink_.seed = scenario.timing_seed;
@@ -173,7 +173,7 @@ std::uint64_t Engine::dismantle() {
 }
 
 void Engine::on_rank_ended(int local) {
-  if (board().ended_local.load() == 0) board().ended_local.store(local + 1);
+  if (status().ended_local.load() == 0) status().ended_local.store(local + 1);
   wake_thread(kControl);
 }
 

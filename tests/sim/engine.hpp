@@ -4,7 +4,7 @@
 
 #include "network.hpp"
 #include "pages.hpp"
-#include "transport/crew.hpp"
+#include "transport/udp/crew.hpp"
 
 namespace landfall::sim {
 
@@ -22,7 +22,7 @@ class Engine final : public Waker {
 
   /// This node's clock, which agrees with no other's.
   Time clock() const { return stage_.now() + clock_offset_; }
-  Board& board() const { return node_.board; }
+  NodeStatus& status() const { return node_.status; }
   /// What the pidfd of a local rank would report.
   void on_rank_ended(int local);
   /// Destroys the lanes and the control, and returns how many bytes that frees.
@@ -40,7 +40,7 @@ class Engine final : public Waker {
   Stage& stage_;
   Network& network_;
   Duration clock_offset_;
-  Pages board_{sizeof(Board)};
+  Pages status_{sizeof(NodeStatus)};
   Node node_;
   Uplink uplink_;
   Crew crew_;

@@ -4,7 +4,7 @@
 
 #include "heaps.hpp"
 #include "script.hpp"
-#include "shm/board.hpp"
+#include "shm/node_status.hpp"
 #include "stage.hpp"
 
 namespace landfall::sim {

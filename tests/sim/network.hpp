@@ -2,7 +2,7 @@
 
 #include "base/queue.hpp"
 #include "stage.hpp"
-#include "transport/egress.hpp"
+#include "transport/udp/egress.hpp"
 
 namespace landfall::sim {
 

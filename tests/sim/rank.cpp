@@ -12,10 +12,10 @@ Rank::Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job
       job_(job),
       engine_(engine),
       rank_(local.rank),
-      port_(*local.port),
+      queues_(*local.queues),
       memory_(local.memory),
-      steps_(job, rank_, port_, engine),
-      one_sided_(job, rank_, port_, engine),
+      steps_(job, rank_, queues_, engine),
+      one_sided_(job, rank_, queues_, engine),
       engine_pulse_(engine.clock()),
       program_(script.programs[rank_]) {
   for (const Letter& letter : script.letters) {
@@ -26,7 +26,7 @@ Rank::Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job
 }
 
 void Rank::ring(const Bell& bell) {
-  if (&bell == &port_.library_bell) {
+  if (&bell == &queues_.library_bell) {
     library_rung_ = true;
     stage_.run_by(library_, stage_.now() + stage_.draw_lag());
   } else if (std::exchange(listens_, false)) {
@@ -35,8 +35,8 @@ void Rank::ring(const Bell& bell) {
 }
 
 void Rank::abort() {
-  port_.abort_reason = to_text("the script says so");
-  port_.state.store(RankState::aborted);
+  queues_.abort_reason = to_text("the script says so");
+  queues_.state.store(RankState::aborted);
   engine_.wake_thread(kControl);
 }
 
@@ -50,24 +50,24 @@ void Rank::run_library() {
   if (std::exchange(library_rung_, false)) cast_votes();
   if (stage_.now() >= next_beat_) {
     next_beat_ = stage_.now() + kBeatPeriod;
-    ++port_.beat;
-    const Duration silence = engine_pulse_.look(engine_.board().beat.load(), engine_.clock());
+    ++queues_.beat;
+    const Duration silence = engine_pulse_.look(engine_.status().beat.load(), engine_.clock());
     if (silence >= job_.silence) engine_.process.dead = true;
     engine_lost_ = engine_.process.dead;
-    if (engine_lost_) ring(port_.caller_bell);
+    if (engine_lost_) ring(queues_.caller_bell);
   }
   stage_.run_by(library_, next_beat_);
 }
 
 void Rank::cast_votes() {
   steps_.cast_votes(engine_.clock());
-  for (const auto& [call, flight] : flights_) {
-    if (steps_.voted_at(flight.slot)) judges_.steps.on_vote(call, flight.member);
+  for (const auto& [call, request] : requests_) {
+    if (steps_.voted_at(request.slot)) judges_.steps.on_vote(call, request.member);
   }
 }
 
 bool Rank::is_over() const {
-  return engine_lost_ || engine_.board().ending.load() != Board::Ending::none;
+  return engine_lost_ || engine_.status().ending.load() != NodeStatus::Ending::none;
 }
 
 void Rank::run_caller() {
@@ -82,7 +82,7 @@ void Rank::run_caller() {
   const bool finishes = instruction.type == Type::wait || instruction.type == Type::poll;
   const bool outlasts_job = finishes || instruction.type == Type::await_end ||
                             instruction.type == Type::think || instruction.type == Type::read;
-  if (has_failed_ && !(finishes && flights_.contains(instruction.subject))) {
+  if (has_failed_ && !(finishes && requests_.contains(instruction.subject))) {
     // After an error a program only asks what became of the plans that it had started.
   } else if ((over && is_new && !outlasts_job) || !attempt(instruction)) {
     if (!over || instruction.type == Type::think) {
@@ -117,7 +117,7 @@ bool Rank::attempt(const Instruction& instruction) {
     case Type::start:
       return start(call);
     case Type::wait:
-      steps_.slot(flights_.at(call).slot).unattended.store(0);
+      steps_.slot(requests_.at(call).slot).unattended.store(0);
       return conclude(call);
     case Type::poll:
       return conclude(call) || retry_after(20us + (stage_.now() - progress_.began) / 16);
@@ -141,17 +141,17 @@ bool Rank::retry_after(Duration pause) {
 
 void Rank::fail(const Instruction& instruction) {
   has_failed_ = true;
-  const Board& board = engine_.board();
-  if (board.ending.load() == Board::Ending::left) {
+  const NodeStatus& status = engine_.status();
+  if (status.ending.load() == NodeStatus::Ending::left) {
     throw Violation("P5: the engine of rank {} has left without it", rank_);
   }
   const Cause lost{Code::engine_lost, -1, job_.places[rank_].node, to_text("its engine is lost")};
-  judges_.failures.on_error(rank_,
-                            board.ending.load() == Board::Ending::failed ? board.cause : lost);
+  judges_.failures.on_error(
+      rank_, status.ending.load() == NodeStatus::Ending::failed ? status.cause : lost);
   if (instruction.type != Type::wait && instruction.type != Type::poll) return;
-  const Flight flight = flights_.extract(instruction.subject).mapped();
-  steps_.close(flight.slot);
-  judges_.steps.on_result(instruction.subject, flight.member, Result::failure);
+  const Request request = requests_.extract(instruction.subject).mapped();
+  steps_.close(request.slot);
+  judges_.steps.on_result(instruction.subject, request.member, Result::failure);
 }
 
 }  // namespace landfall::sim

@@ -3,10 +3,10 @@
 #include <map>
 
 #include "base/silence.hpp"
+#include "collective/membership.hpp"
 #include "engine.hpp"
 #include "failure_judge.hpp"
-#include "rank/membership.hpp"
-#include "rank/one_sided.hpp"
+#include "rma/one_sided.hpp"
 #include "step_judge.hpp"
 
 namespace landfall::sim {
@@ -49,7 +49,7 @@ class Rank {
     void (Rank::*body_)();
   };
 
-  struct Flight {
+  struct Request {
     Steps::SlotIndex slot;
     int member;
     bool moves_blocks;
@@ -88,12 +88,12 @@ class Rank {
   const JobMap& job_;
   Engine& engine_;
   int rank_;
-  Port& port_;
+  RankQueues& queues_;
   std::span<std::byte> memory_;
   Steps steps_;
   OneSided one_sided_;
   std::map<int, Membership> teams_;
-  std::map<int, Flight> flights_;  ///< By call.
+  std::map<int, Request> requests_;  ///< By call.
 
   Thread library_{*this, &Rank::run_library};
   bool library_rung_ = false;

@@ -6,7 +6,7 @@ namespace {
 
 using Type = Instruction::Type;
 
-std::uint64_t result_of(const Request& request, std::uint64_t word) {
+std::uint64_t result_of(const Operands& request, std::uint64_t word) {
   switch (request.operation) {
     case Atomic::add:
       return word + request.operand;
@@ -73,8 +73,8 @@ bool Rank::put(int letter, std::uint64_t count) {
 bool Rank::signal(int letter, std::uint64_t mark) {
   const Letter& written = script_.letters[letter];
   const bool adds = letter % 2 == 0;
-  const Request request{adds ? mark - markers_[letter] : mark, 0, sizeof mark,
-                        adds ? Atomic::add : Atomic::swap};
+  const Operands request{adds ? mark - markers_[letter] : mark, 0, sizeof mark,
+                         adds ? Atomic::add : Atomic::swap};
   if (!one_sided_.atomic(written.target, written.offset, request, true)) return false;
   markers_[letter] = mark;
   return true;
@@ -110,11 +110,11 @@ bool Rank::run_atomics(int letter, std::uint64_t count) {
   const std::uint32_t width = letter % 2 == 0 ? 4 : 8;
   const std::uint64_t mask = UINT64_MAX >> (64 - 8 * width);
   const std::uint64_t before = words_[letter];
-  const Request change{dice.next() & mask, before + dice.below(2), width,
-                       dice.one_of({Atomic::add, Atomic::swap, Atomic::bit_and, Atomic::bit_or,
-                                    Atomic::bit_xor, Atomic::compare_swap}),
-                       1};
-  const std::array<std::pair<std::uint64_t, Request>, 2> requests = {
+  const Operands change{dice.next() & mask, before + dice.below(2), width,
+                        dice.one_of({Atomic::add, Atomic::swap, Atomic::bit_and, Atomic::bit_or,
+                                     Atomic::bit_xor, Atomic::compare_swap}),
+                        1};
+  const std::array<std::pair<std::uint64_t, Operands>, 2> requests = {
       {{script_.counter(), {1, 0, 8, Atomic::add, 1}}, {written.offset + 8, change}}};
 
   auto& [began, posted, answered, cells] = progress_;
@@ -141,7 +141,7 @@ bool Rank::await_letter(int letter) {
   const Letter& awaited = script_.letters[letter];
   Bytes marker = memory_.subspan(awaited.offset);
   const bool arrived = take<std::uint64_t>(marker) == awaited.last_mark();
-  port_.watchers.store(arrived ? 0 : 1);
+  queues_.watchers.store(arrived ? 0 : 1);
   if (arrived) judges_.letters.on_read(letter);
   return arrived;
 }

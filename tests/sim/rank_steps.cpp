@@ -64,36 +64,36 @@ void Rank::open(int call) {
   blueprint.descriptor.ballot.id = script_.calls[call].id;
   if (part.arguments.operation == Operation::leave) {
     RankState running = RankState::running;
-    port_.state.compare_exchange_strong(running, RankState::leaving);
+    queues_.state.compare_exchange_strong(running, RankState::leaving);
   }
   const bool moves_blocks = part.arguments.operation < Operation::barrier;
   steps_.check_send(blueprint.footprint);
   const Steps::SlotIndex slot = steps_.open(blueprint.descriptor, blueprint.footprint, part.values,
                                             script_.calls[call].planned);
-  flights_[call] = {slot, member, moves_blocks, part.values.size()};
+  requests_[call] = {slot, member, moves_blocks, part.values.size()};
   if (!moves_blocks) judges_.steps.on_vote(call, member);
   on_enter(call);
 }
 
 bool Rank::start(int call) {
-  Flight& flight = flights_.at(call);
-  if (!flight.moves_blocks) return true;  // A dissenter's barrier.
+  Request& request = requests_.at(call);
+  if (!request.moves_blocks) return true;  // A dissenter's barrier.
   if (!steps_.can_start()) return retry_after(20us);
-  judges_.steps.on_start(call, flight.member);
-  steps_.start(flight.slot);
+  judges_.steps.on_start(call, request.member);
+  steps_.start(request.slot);
   return true;
 }
 
 bool Rank::conclude(int call) {
-  const Flight flight = flights_.at(call);
-  if (!steps_.is_decided(flight.slot)) return false;
-  const Slot& slot = steps_.slot(flight.slot);
+  const Request request = requests_.at(call);
+  if (!steps_.is_decided(request.slot)) return false;
+  const Slot& slot = steps_.slot(request.slot);
   const bool agreed = slot.decision.agreed();
-  judges_.steps.on_result(call, flight.member, agreed ? Result::success : Result::mismatch,
-                          Bytes(slot.values).first(flight.value_bytes));
-  steps_.close(flight.slot);
-  flights_.erase(call);
-  if (script_.calls[call].dissenter_leaves && script_.calls[call].dissenter == flight.member) {
+  judges_.steps.on_result(call, request.member, agreed ? Result::success : Result::mismatch,
+                          Bytes(slot.values).first(request.value_bytes));
+  steps_.close(request.slot);
+  requests_.erase(call);
+  if (script_.calls[call].dissenter_leaves && script_.calls[call].dissenter == request.member) {
     // There is no way back for a rank that others know to be leaving.
     judges_.failures.on_fault({.type = Fault::Type::abort_rank, .rank = rank_});
     abort();
@@ -103,10 +103,10 @@ bool Rank::conclude(int call) {
 }
 
 bool Rank::withdraw(int call) {
-  if (!port_.votes.empty()) return retry_after(20us + (stage_.now() - progress_.began) / 16);
-  const Flight flight = flights_.extract(call).mapped();
-  steps_.close(flight.slot);
-  judges_.steps.on_withdraw(call, flight.member);
+  if (!queues_.votes.empty()) return retry_after(20us + (stage_.now() - progress_.began) / 16);
+  const Request request = requests_.extract(call).mapped();
+  steps_.close(request.slot);
+  judges_.steps.on_withdraw(call, request.member);
   return true;
 }
 

@@ -34,7 +34,7 @@ class World {
       : stage_(scenario, traced),
         script_(write_script(scenario)),
         job_(map_of(scenario, script_)),
-        ports_(job_.ranks * sizeof(Port)),
+        queues_(job_.ranks * sizeof(RankQueues)),
         memory_(job_.ranks * script_.memory_bytes()),
         heaps_(memory_.bytes().data(), script_.memory_bytes()),
         judges_(stage_, script_, heaps_),
@@ -63,7 +63,7 @@ class World {
     outcome.steps = judges_.steps.successes();
     for (Engine& engine : engines_) {
       outcome.engine_bytes += engine.dismantle();
-      for (const ThreadBoard& thread : engine.board().threads) {
+      for (const ThreadStatus& thread : engine.status().threads) {
         outcome.datagrams += thread.counts.datagrams.get();
         outcome.resent += thread.counts.resent.get();
       }
@@ -80,7 +80,7 @@ class World {
  private:
   double seconds() const { return stage_.now().time_since_epoch() / 1.0s; }
   LocalRank local_rank(int rank) const {
-    return {rank, &ports_.as<Port>()[rank], heaps_.whole(rank)};
+    return {rank, &queues_.as<RankQueues>()[rank], heaps_.whole(rank)};
   }
 
   void add_engine(int node) {
@@ -91,8 +91,8 @@ class World {
     Engine& engine = engines_.emplace_back(stage_, network_, job_, node, std::move(locals));
     engine.on_landing = [this, node] { judges_.letters.on_landing(node); };
     engine.on_ring = [this](Bell& bell) {
-      ranks_[(reinterpret_cast<std::byte*>(&bell) - ports_.bytes().data()) / sizeof(Port)].ring(
-          bell);
+      ranks_[(reinterpret_cast<std::byte*>(&bell) - queues_.bytes().data()) / sizeof(RankQueues)]
+          .ring(bell);
     };
   }
 
@@ -117,7 +117,8 @@ class World {
     for (int rank = 0; rank < job_.ranks; ++rank) judges_.steps.check_areas(rank, "P2");
     for (int node = 0; node < job_.nodes; ++node) {
       const Engine& engine = engines_[node];
-      if (engine.process.is_gone() || engine.board().ending.load() != Board::Ending::none) continue;
+      if (engine.process.is_gone() || engine.status().ending.load() != NodeStatus::Ending::none)
+        continue;
       throw Violation("P4: the engine of node {} outlives its job", node);
     }
   }
@@ -130,7 +131,7 @@ class World {
 
   void on_moment(int node) {
     if (pending_.empty()) return;
-    alarmed_ = alarmed_ || engines_[node].board().halt.load() != 0;
+    alarmed_ = alarmed_ || engines_[node].status().halt.load() != 0;
     Fault& fault = pending_.front();
     const bool armed = fault.armed_by == Fault::kAlarm ? alarmed_ : fault.armed_by <= last_call_;
     if (!armed || job_.places[fault.rank].node != node || moments_++ < fault.moment) return;
@@ -162,7 +163,7 @@ class World {
   Stage stage_;
   Script script_;
   JobMap job_;
-  Pages ports_;
+  Pages queues_;
   Pages memory_;
   Heaps heaps_;
   Judges judges_;

@@ -3,7 +3,7 @@
 #include <future>
 
 #include "harness.hpp"
-#include "session/engine_start.hpp"
+#include "runtime/engine_start.hpp"
 #include "shm/handover.hpp"
 
 namespace landfall::test {

@@ -4,7 +4,7 @@
 
 #include "harness.hpp"
 #include "shm/segment.hpp"
-#include "transport/wire.hpp"
+#include "transport/udp/wire.hpp"
 
 namespace landfall::test {
 namespace {

@@ -10,7 +10,7 @@
 #include "base/reduce.hpp"
 #include "base/silence.hpp"
 #include "property.hpp"
-#include "session/arena.hpp"
+#include "runtime/arena.hpp"
 
 namespace landfall::test {
 namespace {

@@ -1,8 +1,8 @@
 #include <set>
 
 #include "property.hpp"
-#include "transport/credit.hpp"
-#include "transport/outbox.hpp"
+#include "transport/udp/credit.hpp"
+#include "transport/udp/outbox.hpp"
 
 namespace landfall::test {
 namespace {

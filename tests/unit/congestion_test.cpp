@@ -1,8 +1,8 @@
-#include "transport/congestion.hpp"
+#include "transport/udp/congestion.hpp"
 
 #include <gtest/gtest.h>
 
-#include "transport/transit.hpp"
+#include "transport/udp/transit.hpp"
 
 namespace landfall::test {
 namespace {

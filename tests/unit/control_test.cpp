@@ -11,8 +11,9 @@ constexpr Arguments kSum{Operation::allreduce, 0, Scalar::i32, Reduction::sum, 0
 /// The root of three nodes, whose children are nodes 1 and 2.
 class ControlHandler : public testing::Test {
  protected:
-  static Paper vote_of(int rank, int value) {
-    Paper paper{{.id = kStep, .arguments = kSum, .dissent = {}, .balance = {}, .voter = rank}, {}};
+  static VoteMessage vote_of(int rank, int value) {
+    VoteMessage paper{{.id = kStep, .arguments = kSum, .dissent = {}, .balance = {}, .voter = rank},
+                      {}};
     paper.ballot.value_bytes = sizeof value;
     paper.ballot.is_last = 1;
     paper.ballot.last_rank = rank;
@@ -20,7 +21,7 @@ class ControlHandler : public testing::Test {
     return paper;
   }
   /// Returns the decisions that it sends in reply.
-  std::vector<Sent> hand(int from, std::uint64_t number, const Paper& paper,
+  std::vector<Sent> hand(int from, std::uint64_t number, const VoteMessage& paper,
                          Kind kind = Kind::vote) {
     Message payload;
     paper.write(payload);
@@ -35,7 +36,7 @@ class ControlHandler : public testing::Test {
   /// Everybody stays alive meanwhile.
   void wait(Duration duration) {
     for (const Time end = fake_.now + duration; fake_.now < end; fake_.now += kBeatPeriod) {
-      for (FakeNode::Rank& rank : fake_.ranks) ++rank.port->beat;
+      for (FakeNode::Rank& rank : fake_.ranks) ++rank.queues->beat;
       const Header beat{.kind = Kind::heartbeat, .number = ++heartbeats_};
       fake_.pass(control_, {fake_.sealed(1, kControl, beat), fake_.sealed(2, kControl, beat)});
     }
@@ -70,7 +71,7 @@ TEST_F(ControlHandler, AVoteOrDecisionForAnotherStepDecidesNothing) {
   vote_locally(0, 1);
   vote_locally(1, 1);
   hand(1, 0, vote_of(2, 1));
-  Paper other = vote_of(4, 1);
+  VoteMessage other = vote_of(4, 1);
   for (std::uint64_t number = 0; const std::uint64_t step : {kStep.step - 1, kStep.step + 1}) {
     other.ballot.id.step = step;
     EXPECT_TRUE(hand(2, number++, other).empty());
@@ -85,7 +86,7 @@ TEST_F(ControlHandler, ADissenterBelowAChildIsTheOneNamed) {
   vote_locally(0, 1);
   vote_locally(1, 1);
   hand(1, 0, vote_of(2, 1));
-  Paper divided = vote_of(4, 1);
+  VoteMessage divided = vote_of(4, 1);
   divided.ballot.dissenter = 5;
   divided.ballot.value_bytes = 0;
   divided.values.clear();
@@ -115,18 +116,18 @@ TEST_F(ControlHandler, OnceAlarmedItDecidesNothingAndFailsOnlyAfterItsLanesHalt)
   vote_locally(0, 1);
   vote_locally(1, 1);
   hand(1, 0, vote_of(2, 1));
-  fake_.board.ended_local = 2;
+  fake_.status.ended_local = 2;
   EXPECT_EQ(of_kind(Kind::alarm, fake_.pass(control_)).size(), 2);
   EXPECT_TRUE(hand(2, 0, vote_of(4, 1)).empty());
   wait(std::chrono::seconds(5));
   EXPECT_FALSE(control_.halted());
 
-  fake_.board.threads[0].halted = 1;
+  fake_.status.threads[0].halted = 1;
   wait(kBeatPeriod);
   EXPECT_TRUE(control_.halted());
   EXPECT_FALSE(is_decided());
-  EXPECT_EQ(fake_.board.cause.code, Code::rank_died);
-  EXPECT_EQ(fake_.board.cause.rank, 1);
+  EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
+  EXPECT_EQ(fake_.status.cause.rank, 1);
 }
 
 }  // namespace

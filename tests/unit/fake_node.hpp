@@ -2,11 +2,11 @@
 
 #include <numeric>
 
+#include "agreement/control.hpp"
 #include "base/mapping.hpp"
-#include "control/control.hpp"
-#include "rank/membership.hpp"
-#include "rank/one_sided.hpp"
-#include "transport/lane.hpp"
+#include "collective/membership.hpp"
+#include "rma/one_sided.hpp"
+#include "transport/udp/lane.hpp"
 
 namespace landfall::test {
 
@@ -30,13 +30,13 @@ class FakeNode final : private Waker {
   struct Rank {
     Rank(const JobMap& job, int rank, Waker& waker)
         : world(job, rank, everybody(job), memory.data(), kTableAt),
-          steps(job, rank, *port, waker),
-          one_sided(job, rank, *port, waker) {}
+          steps(job, rank, *queues, waker),
+          one_sided(job, rank, *queues, waker) {}
 
     Message memory = Message(kTableAt + 4096);
     // A mapping, since zeroing the staging area would take most of a fuzzer's time.
-    Mapping port_memory{make_memory_file("port", sizeof(Port))};
-    Port* port = reinterpret_cast<Port*>(port_memory.bytes().data());
+    Mapping port_memory{make_memory_file("queues", sizeof(RankQueues))};
+    RankQueues* queues = reinterpret_cast<RankQueues*>(port_memory.bytes().data());
     Membership world;
     Steps steps;
     OneSided one_sided;
@@ -45,9 +45,9 @@ class FakeNode final : private Waker {
   FakeNode(int index, int nodes, int lanes = 1)
       : job(make_job(nodes, lanes)),
         ranks{Rank(job, 2 * index, *this), Rank(job, 2 * index + 1, *this)},
-        node{job, index, board, *this, {}} {
+        node{job, index, status, *this, {}} {
     for (int local = 0; local < 2; ++local) {
-      node.ranks.push_back({2 * index + local, ranks[local].port, ranks[local].memory});
+      node.ranks.push_back({2 * index + local, ranks[local].queues, ranks[local].memory});
     }
   }
 
@@ -95,7 +95,7 @@ class FakeNode final : private Waker {
   }
 
   JobMap job;
-  Board board = {};
+  NodeStatus status = {};
   std::array<Rank, 2> ranks;
   Node node;
   Uplink uplink;

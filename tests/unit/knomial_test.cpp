@@ -1,4 +1,4 @@
-#include "control/knomial.hpp"
+#include "agreement/knomial.hpp"
 
 #include <set>
 

@@ -31,7 +31,7 @@ class LaneHandler : public testing::Test {
   const std::uint64_t nine_ = 9;
   FakeNode fake_{0, 2};
   FakeNode::Rank& rank_ = fake_.ranks[0];
-  const Counts& counts_ = fake_.board.threads[0].counts;
+  const Counts& counts_ = fake_.status.threads[0].counts;
   Lane lane_{fake_.node, 0, fake_.uplink, fake_.crew, {.buffer_bytes = 1 << 20}};
 };
 
@@ -55,7 +55,7 @@ TEST_F(LaneHandler, OnlyAnOrderedPutWaitsForTheGapBelowIt) {
 
 TEST_F(LaneHandler, ADuplicateAtomicIsRunAndAnsweredOnce) {
   word() = 5;
-  const Request add{.operand = 2, .bytes = 8, .operation = Atomic::add, .fetches = 1};
+  const Operands add{.operand = 2, .bytes = 8, .operation = Atomic::add, .fetches = 1};
   const std::vector<Sent> replies =
       of_kind(Kind::reply, hand({.kind = Kind::atomic}, bytes_of(add)));
   ASSERT_EQ(replies.size(), 1);
@@ -86,10 +86,10 @@ TEST_F(LaneHandler, ABlockLandsOnlyInItsOwnOpenWindow) {
 
 TEST_F(LaneHandler, OneSidedCallsReachNothingBeyondTheHeap) {
   const Message before = rank_.memory;
-  const Request read{.bytes = 8};
+  const Operands read{.bytes = 8};
   hand({.kind = Kind::put, .offset = FakeNode::kHeapBytes - 7}, bytes_of(nine_));
   hand({.kind = Kind::put, .number = kReach}, bytes_of(nine_));
-  hand({.kind = Kind::atomic, .offset = 4}, bytes_of(Request{.operand = 1, .bytes = 8}));
+  hand({.kind = Kind::atomic, .offset = 4}, bytes_of(Operands{.operand = 1, .bytes = 8}));
   const Header get{.kind = Kind::get, .offset = FakeNode::kHeapBytes};
   EXPECT_TRUE(of_kind(Kind::reply, hand(get, bytes_of(read))).empty());
   EXPECT_EQ(counts_.rejected.get(), 4);
@@ -121,7 +121,7 @@ TEST_F(LaneHandler, ALostPutIsSentAgainFromStagingAndFlushedByItsAcknowledgment)
 }
 
 TEST_F(LaneHandler, NothingLandsOnceItHasHalted) {
-  fake_.board.halt = 1;
+  fake_.status.halt = 1;
   EXPECT_TRUE(hand({.kind = Kind::put}, bytes_of(seven_)).empty());
   EXPECT_TRUE(lane_.halted());
   EXPECT_EQ(word(), 0);

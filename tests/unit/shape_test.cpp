@@ -1,4 +1,4 @@
-#include "rank/shape.hpp"
+#include "collective/shape.hpp"
 
 #include <algorithm>
 
@@ -55,7 +55,7 @@ RC_GTEST_PROP(Shape, BalancesExactlyWhenAllPairsAgree, ()) {
   std::swap(changed.front(), changed[between(0, members - 1)]);
 
   std::vector<std::byte> area(3 * members);
-  Balance total;
+  SizeSignature total;
   for (int member = 0; member < members; ++member) {
     const Exchange exchange{Pattern::alltoallv, area, area, 0, {sent[member]}, {expected[member]}};
     total.add(shape_of(exchange, member, members).balance);

@@ -1,0 +1,147 @@
+#include "agreement/control.hpp"
+
+#include <utility>
+
+#include "agreement/knomial.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr Duration kPatience = std::chrono::minutes(1);
+/// How long an engine that needs nothing more stays, to repeat an acknowledgment that was lost.
+constexpr Duration kLinger = std::chrono::milliseconds(10);
+
+}  // namespace
+
+Control::Control(const Node& node, Uplink& uplink, Log log, Time now, std::uint64_t first_number)
+    : node_(node),
+      log_(std::move(log)),
+      counts_(node.status.threads[kControl].counts),
+      egress_(node, kControl, uplink),
+      links_(node, egress_, first_number),
+      tree_(node, links_, [this](const VoteMessage& decision) { on_commit(decision); }),
+      detector_(node, egress_, links_, now),
+      agreement_(node, egress_),
+      now_(now),
+      next_beat_(now) {}
+
+void Control::begin(Time now) {
+  now_ = now;
+  egress_.begin(now);
+}
+
+void Control::receive(Bytes bytes) {
+  if (halted()) return;
+
+  const std::optional<Datagram> datagram = unseal(bytes, node_.job, node_.index, kControl);
+  if (!datagram) return counts_.rejected.add();
+  if (datagram->header.kind == Kind::alarm) return on_alarm(*datagram);
+  // An alarmed engine takes in no decision but through the verdict, which all survivors share.
+  if (agreement_.raised()) return;
+  if (datagram->header.kind == Kind::heartbeat) {
+    if (!detector_.on_heartbeat(*datagram, now_)) counts_.rejected.add();
+    return;
+  }
+  links_.receive(*datagram, now_, [this](int node, Kind kind, VoteMessage paper) {
+    on_paper(node, kind, std::move(paper));
+  });
+}
+
+void Control::on_paper(int node, Kind kind, VoteMessage paper) {
+  received_ = true;
+  if (kind == Kind::vote) return tree_.receive_vote(node, std::move(paper));
+  if (paper.commits() && paper.ballot.arguments.operation == Operation::leave) {
+    know_of_leaving_.insert(node);
+  }
+  tree_.decide(paper, now_);
+}
+
+void Control::on_commit(const VoteMessage& decision) {
+  agreement_.remember(decision, now_);
+  const Operation operation = decision.ballot.arguments.operation;
+  if (operation == Operation::join) detector_.on_joined();
+  if (operation != Operation::leave) return;
+  // Nobody stays to be asked, so the last decision also takes the routes of an alarm.
+  leaving_ = true;
+  for (const int neighbour : neighbours_of(node_.index, node_.job.nodes)) {
+    links_.send(neighbour, Kind::decision, decision, now_);
+  }
+}
+
+void Control::on_alarm(const Datagram& alarm) {
+  if (!agreement_.raised()) {
+    const std::optional<Cause> cause = FailureAgreement::cause_in(alarm);
+    if (!cause) return counts_.rejected.add();
+    raise(*cause);
+  }
+  agreement_.receive(alarm);
+}
+
+bool Control::finish() {
+  if (halted()) return false;
+  bool worked = std::exchange(received_, false);
+  watch();
+  if (agreement_.raised()) {
+    settle();
+    return worked;
+  }
+  worked |= tree_.collect();
+  tree_.advance(now_);
+  links_.poll(now_, leaving_);
+  if (leaving_) take_leave();
+  return worked;
+}
+
+void Control::watch() {
+  std::optional<Cause> failure = agreement_.raised() ? std::nullopt : detector_.announced_failure();
+  if (now_ >= next_beat_) {
+    next_beat_ = now_ + kBeatPeriod;
+    ++node_.status.beat;
+    if (agreement_.raised()) return;
+    if (!failure) failure = detector_.beat(now_);
+    agreement_.forget_old(now_);
+    for (const std::string& line : tree_.long_waits(now_, kPatience))
+      log_("for a minute now, " + line);
+  }
+  if (failure && !leaving_) raise(*failure);
+}
+
+void Control::raise(const Cause& cause) {
+  agreement_.raise(cause, tree_.undecided(), now_);
+  node_.halt_lanes();
+}
+
+void Control::settle() {
+  if (!agreement_.poll(now_)) return;
+  for (int lane = 0; lane < node_.job.lanes; ++lane) {
+    if (node_.status.threads[lane].halted.load() == 0) return;
+  }
+  for (const VoteMessage& decision : agreement_.commits()) tree_.adopt(decision, now_);
+  node_.status.cause = agreement_.cause();
+  end(NodeStatus::Ending::failed);
+}
+
+void Control::take_leave() {
+  const bool all_know = std::ranges::all_of(
+      links_.awaited(), [&](int node) { return know_of_leaving_.contains(node); });
+  if (all_know || links_.silent_node(node_.job.silence) >= 0) {
+    leave_at_ = std::min(leave_at_, now_ + (node_.job.nodes == 1 ? Duration{} : kLinger));
+  }
+  if (now_ < leave_at_) return;
+  node_.halt_lanes();
+  end(NodeStatus::Ending::left);
+}
+
+void Control::end(NodeStatus::Ending ending) {
+  node_.status.ending.store(ending);
+  for (const LocalRank& rank : node_.ranks) node_.waker.wake_rank(rank.queues->caller_bell);
+}
+
+Time Control::deadline() const {
+  if (halted()) return kNever;
+  const Time protocol =
+      agreement_.raised() ? agreement_.deadline() : std::min(links_.deadline(), leave_at_);
+  return std::min({next_beat_, egress_.deadline(), protocol});
+}
+
+}  // namespace landfall

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <set>
+
+#include "agreement/failure_agreement.hpp"
+#include "agreement/failure_detector.hpp"
+#include "agreement/tree.hpp"
+
+namespace landfall {
+
+/// The protocol of an engine's control thread. It owns no socket, thread or clock, and is driven
+/// exactly as a Lane is.
+class Control {
+ public:
+  using Log = std::function<void(const std::string&)>;
+
+  Control(const Node& node, Uplink& uplink, Log log, Time now, std::uint64_t first_number = 0);
+
+  void begin(Time now);
+  void receive(Bytes bytes);
+  bool finish();
+
+  Egress& egress() { return egress_; }
+  Time deadline() const;
+  /// Once true, the status says how the job ended, and the engine may exit.
+  bool halted() const { return node_.status.ending.load() != NodeStatus::Ending::none; }
+
+ private:
+  void on_paper(int node, Kind kind, VoteMessage paper);
+  void on_commit(const VoteMessage& decision);
+  void on_alarm(const Datagram& alarm);
+  void watch();
+  void raise(const Cause& cause);
+  void settle();
+  void take_leave();
+  void end(NodeStatus::Ending ending);
+
+  const Node& node_;
+  Log log_;
+  Counts& counts_;
+  Egress egress_;
+  Links links_;
+  Tree tree_;
+  FailureDetector detector_;
+  FailureAgreement agreement_;
+  Time now_;
+  Time next_beat_;
+  bool received_ = false;  ///< A vote or decision: heartbeats are no reason to stay awake.
+
+  bool leaving_ = false;
+  std::set<int> know_of_leaving_;
+  Time leave_at_ = kNever;
+};
+
+}  // namespace landfall

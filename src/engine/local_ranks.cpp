@@ -1,0 +1,86 @@
+#include "engine/local_ranks.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "base/clock.hpp"
+#include "base/format.hpp"
+#include "shm/handover.hpp"
+
+#ifdef __SANITIZE_THREAD__
+extern "C" void AnnotateBenignRaceSized(const char* file, int line, const volatile void* address,
+                                        std::size_t bytes, const char* reason);
+#endif
+
+namespace landfall {
+
+void LocalRanks::admit(const Fd& listener, const Segment& segment) {
+  const EngineConfig& config = segment.config();
+  for (int rank = 0; rank < config.job.ranks; ++rank) {
+    const Place place = config.job.places[rank];
+    if (place.node == config.node) ranks_.push_back({rank, &segment.queues(place.local), {}});
+  }
+  processes_.resize(ranks_.size());
+
+  const Time deadline = clock_now() + config.job.join_limit / 2;
+  for (std::size_t arrived = 0; arrived < processes_.size() && wait_readable(listener, deadline);) {
+    Fd connection(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!connection || !peer_is_same_user(connection)) continue;
+    Parcel parcel = receive_parcel(connection, deadline);
+    const std::size_t local = std::strtoul(parcel.text.c_str(), nullptr, 10);
+    if (parcel.fds.size() == 1) parcel.fds.push_back(peer_pidfd(connection));
+    if (parcel.fds.size() != 2 || !parcel.fds[1] || local >= processes_.size() ||
+        processes_[local].connection)
+      continue;
+    processes_[local] = {std::move(connection), std::move(parcel.fds[1]), Mapping(parcel.fds[0])};
+#ifdef __SANITIZE_THREAD__
+    const Bytes heap = processes_[local].memory.bytes();
+    AnnotateBenignRaceSized(__FILE__, __LINE__, heap.data(), heap.size(),
+                            "the rank orders the lanes' accesses, from another process");
+#endif
+    ranks_[local].memory = processes_[local].memory.bytes();
+    ++arrived;
+  }
+
+  std::vector<int> missing;
+  for (const LocalRank& local : ranks_) {
+    if (local.memory.empty()) missing.push_back(local.rank);
+  }
+  if (missing.empty()) return;
+  throw Error(Code::startup, fmt::format("{} never reached the engine of node {}",
+                                         name_all("rank", missing), config.node));
+}
+
+void LocalRanks::welcome(const Fd& segment_file, const JobMap& job, Doorbells& doorbells) {
+  const Fd self = own_pidfd();
+  const Time deadline = clock_now() + job.join_limit / 2;
+  for (int local = 0; local < std::ssize(processes_); ++local) {
+    send_parcel(std::exchange(processes_[local].connection, {}), "ok",
+                {segment_file.get(), self.get(), doorbells.event(kControl).get(),
+                 doorbells.event(job.lane_of_local(local)).get()},
+                deadline);
+  }
+}
+
+void LocalRanks::turn_away(const std::string& reason) {
+  for (const Process& process : processes_) {
+    if (process.connection) send_parcel(process.connection, reason);
+  }
+}
+
+int LocalRanks::await_end(const std::stop_token& stop) const {
+  const Fd stopped(checked(eventfd(0, EFD_CLOEXEC), "create an eventfd"));
+  const std::stop_callback on_stop(stop, [&] { eventfd_write(stopped.get(), 1); });
+  std::vector<pollfd> watched;
+  watched.reserve(processes_.size() + 1);
+  for (const Process& process : processes_) watched.push_back({process.pidfd.get(), POLLIN, 0});
+  watched.push_back({stopped.get(), POLLIN, 0});
+  checked(TEMP_FAILURE_RETRY(poll(watched.data(), watched.size(), -1)), "watch the ranks");
+  for (int local = 0; local < std::ssize(processes_); ++local) {
+    if (watched[local].revents != 0) return local;
+  }
+  return -1;
+}
+
+}  // namespace landfall

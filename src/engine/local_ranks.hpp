@@ -1,0 +1,34 @@
+#pragma once
+
+#include <stop_token>
+
+#include "shm/doorbells.hpp"
+#include "shm/segment.hpp"
+
+namespace landfall {
+
+/// The engine's hold on its ranks: their memory, and word of their deaths.
+class LocalRanks {
+ public:
+  /// Waits for every local rank to connect. Throws, naming those that do not.
+  void admit(const Fd& listener, const Segment& segment);
+  /// Lets the ranks go on.
+  void welcome(const Fd& segment_file, const JobMap& job, Doorbells& doorbells);
+  void turn_away(const std::string& reason);
+
+  const std::vector<LocalRank>& ranks() const { return ranks_; }
+  /// Returns the first local rank whose process ends, or -1 when asked to stop.
+  int await_end(const std::stop_token& stop) const;
+
+ private:
+  struct Process {
+    Fd connection;
+    Fd pidfd;
+    Mapping memory;
+  };
+
+  std::vector<Process> processes_;
+  std::vector<LocalRank> ranks_;
+};
+
+}  // namespace landfall

@@ -1,0 +1,139 @@
+#include "runtime/attachment.hpp"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include "base/clock.hpp"
+#include "runtime/engine_start.hpp"
+#include "settings/memory.hpp"
+#include "settings/units.hpp"
+#include "shm/handover.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr Duration kTurn = std::chrono::milliseconds(5);
+
+/// The engine maps the private areas of all its ranks, and each shares a file with its heap.
+std::uint64_t within_limits(std::uint64_t private_bytes, const Topology& topology) {
+  constexpr std::uint64_t kLeast = 1 << 20;
+  const std::uint64_t mappable = soft_limit(RLIMIT_AS) / 4 / topology.local_ranks;
+  const std::uint64_t file_bytes = soft_limit(RLIMIT_FSIZE);
+  const std::uint64_t beside_heap = file_bytes - std::min(file_bytes, topology.heap_bytes + kLeast);
+  return std::max(kLeast, std::min({private_bytes, mappable, beside_heap}));
+}
+
+/// The private area is address space only: nothing is reserved until it is used.
+std::unique_ptr<Memory> make_memory(const Topology& topology) {
+  constexpr std::uint64_t kModest = std::uint64_t{8} << 30;
+  const std::uint64_t ample = std::max(kModest, 2 * total_memory() / topology.machine_ranks);
+  try {
+    return std::make_unique<Memory>(topology.heap_bytes, within_limits(ample, topology));
+  } catch (const Error&) {
+    // Valgrind has far less address space to give than the kernel.
+    return std::make_unique<Memory>(topology.heap_bytes, within_limits(kModest, topology));
+  }
+}
+
+void check_heaps_fit(const Topology& topology) {
+  const std::uint64_t available = available_memory();
+  if (topology.heap_bytes <= available / topology.machine_ranks) return;
+  throw Error(
+      Code::startup,
+      fmt::format("{} heaps of {} do not fit in this machine's {} MiB of free memory: lower --heap",
+                  topology.machine_ranks, format_size(topology.heap_bytes), available >> 20));
+}
+
+/// Runs `work` on every rank, and returns what each gave, or throws the first failure on all.
+template <class Work>
+std::vector<std::string> on_all_ranks(Bootstrap& bootstrap, const Topology& topology, Work work) {
+  constexpr char kFailed = '!';
+  std::string mine;
+  try {
+    mine = work();
+    if (!mine.empty()) mine.insert(0, 1, '=');
+  } catch (const Error& error) {
+    mine = kFailed + std::string(error.what());
+  }
+  std::vector<std::string> all = bootstrap.allgather(mine);
+  for (int rank = 0; rank < std::ssize(all); ++rank) {
+    const bool failed = all[rank].starts_with(kFailed);
+    all[rank].erase(0, 1);
+    if (!failed) continue;
+    const int node = topology.places[rank].node;
+    throw Error(Code::startup, fmt::format("rank {} on node {}: {}", rank, node, all[rank]), 0,
+                rank, node);
+  }
+  return all;
+}
+
+/// Hands the engine this rank's memory and pidfd, and returns its answer.
+Parcel greet_engine(std::uint64_t listener, Place place, const Fd& memory, Time deadline) {
+  const Fd self = own_pidfd();
+  std::vector<int> fds = {memory.get()};
+  if (self) fds.push_back(self.get());
+  for (;;) {
+    // The engine serves one connection at a time, so one that must wait makes way for the others.
+    const Fd connection = connect_locally(listener);
+    if (!peer_is_same_user(connection)) {
+      throw Error(Code::startup, "the engine belongs to another user");
+    }
+    const int error =
+        send_parcel(connection, std::to_string(place.local), fds, clock_now() + kTurn);
+    if (error != ETOOMANYREFS || clock_now() > deadline)
+      return receive_parcel(connection, deadline);
+  }
+}
+
+void connect(Attachment& attachment, std::uint64_t listener, Place place, Duration patience) {
+  Parcel answer = greet_engine(listener, place, attachment.memory->file(), clock_now() + patience);
+  if (answer.fds.size() != 4) {
+    throw Error(Code::startup,
+                answer.text.empty() ? fmt::format("the engine of node {} did not start", place.node)
+                                    : answer.text,
+                0, -1, place.node);
+  }
+  attachment.segment = std::make_unique<Segment>(answer.fds[0]);
+  attachment.engine = std::move(answer.fds[1]);
+  attachment.doorbells = std::make_unique<Doorbells>(attachment.segment->status());
+  const int lane = attachment.segment->config().job.lane_of_local(place.local);
+  attachment.doorbells->event(kControl) = std::move(answer.fds[2]);
+  attachment.doorbells->event(lane) = std::move(answer.fds[3]);
+}
+
+}  // namespace
+
+Attachment attach(Bootstrap& bootstrap, const Settings& settings,
+                  std::uint64_t default_heap_bytes) {
+  checked(sodium_init(), "start libsodium");
+  const Topology topology = discover_topology(bootstrap, settings, default_heap_bytes);
+  const Place place = topology.places[bootstrap.rank()];
+
+  // The memory is judged before any rank takes its share.
+  std::optional<EngineStart> engine;
+  const std::vector<std::string> answers = on_all_ranks(bootstrap, topology, [&] {
+    if (place.local != 0) return std::string();
+    check_heaps_fit(topology);
+    const Announcement& mine = engine.emplace(settings, topology).announcement();
+    return std::string(reinterpret_cast<const char*>(&mine), sizeof mine);
+  });
+  std::vector<Announcement> nodes;
+  for (const int leader : topology.leaders) {
+    Bytes bytes = std::as_bytes(std::span(answers[leader]));
+    nodes.push_back(take<Announcement>(bytes).value());
+  }
+
+  Attachment attachment;
+  on_all_ranks(bootstrap, topology, [&] {
+    attachment.memory = make_memory(topology);
+    return std::string();
+  });
+  if (engine) engine->spawn(place.node, nodes);
+  engine.reset();
+  connect(attachment, nodes[place.node].listener, place, settings.startup_timeout);
+  bootstrap.joined();
+  attachment.home = HomeCore(topology.engine_cpus, topology.machine_rank, topology.machine_ranks);
+  return attachment;
+}
+
+}  // namespace landfall

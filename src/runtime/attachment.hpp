@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+
+#include "base/home_core.hpp"
+#include "landfall/bootstrap.hpp"
+#include "runtime/memory.hpp"
+#include "settings/settings.hpp"
+#include "shm/doorbells.hpp"
+#include "shm/segment.hpp"
+
+namespace landfall {
+
+/// A rank's hold on its running engine.
+struct Attachment {
+  std::unique_ptr<Memory> memory;
+  std::unique_ptr<Segment> segment;
+  std::unique_ptr<Doorbells> doorbells;
+  Fd engine;  ///< A pidfd.
+  HomeCore home;
+};
+
+/// Collective. Reserves the heap, starts one engine for each node, and connects this rank to its
+/// own. What goes wrong on one rank is thrown on all.
+Attachment attach(Bootstrap& bootstrap, const Settings& settings, std::uint64_t default_heap_bytes);
+
+}  // namespace landfall

@@ -1,0 +1,163 @@
+#include "runtime/session.hpp"
+
+#include <fmt/format.h>
+#include <pthread.h>
+
+#include "base/closed_streams.hpp"
+#include "base/log.hpp"
+#include "base/spinner.hpp"
+#include "base/waiting.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr Duration kHookPeriod = std::chrono::milliseconds(4);
+
+std::atomic<unsigned> forks;
+
+/// A long wait does not spin again each time that it times out.
+void spin(const Bell& bell, std::uint32_t rings, Time now, bool is_first, const HomeCore& home) {
+  thread_local Spinner spinner;
+  if (is_first) spinner.expect_work(now);
+  if (is_first && !spinner.is_resting(now)) home.go();
+  while (bell.rings() == rings && spinner.spin(now)) now = clock_now();
+  if (bell.rings() != rings) spinner.on_work(now, bell.rung_at());
+}
+
+unsigned count_forks() {
+  static const int kRegistered = pthread_atfork(nullptr, nullptr, [] { ++forks; });
+  static_cast<void>(kRegistered);
+  return forks.load();
+}
+
+}  // namespace
+
+std::shared_ptr<Session> Session::start(std::unique_ptr<Bootstrap> bootstrap,
+                                        std::uint64_t default_heap_bytes) {
+  try {
+    // The engine inherits the one for stderr.
+    const std::vector<Fd> plugs = plug_closed_streams();
+    const Settings settings = settings_from_environment();
+    // A forked child has no library thread to join, and may have copied a lock that was held.
+    std::shared_ptr<Session> session(new Session(bootstrap, settings, default_heap_bytes),
+                                     [](Session* ended) {
+                                       if (!ended->is_forked()) delete ended;
+                                     });
+    static std::once_flag announced;
+    if (session->rank() != 0) return session;
+    std::call_once(announced, [&] {
+      const JobMap& job = session->job();
+      log_line("{} rank{} on {} node{}, network profile {}", job.ranks, job.ranks == 1 ? "" : "s",
+               job.nodes, job.nodes == 1 ? "" : "s", settings.network_name);
+    });
+    return session;
+  } catch (const Error& error) {
+    if (bootstrap) bootstrap->report(error);
+    throw;
+  }
+}
+
+Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings,
+                 std::uint64_t default_heap_bytes)
+    : rank_(bootstrap->rank()),
+      fork_count_(count_forks()),
+      timeline_(settings.timeline, rank_),
+      attachment_(attach(*bootstrap, settings, default_heap_bytes)),
+      bootstrap_(std::move(bootstrap)),
+      queues_(attachment_.segment->queues(job().places[rank_].local)),
+      one_sided_(job(), rank_, queues_, *attachment_.doorbells),
+      steps_(job(), rank_, queues_, *attachment_.doorbells),
+      progress_thread_(attachment_, queues_, [this] {
+        const std::unique_lock lock(mutex_, std::try_to_lock);
+        if (lock) steps_.cast_votes(clock_now());
+        return lock.owns_lock();
+      }) {}
+
+bool Session::is_forked() const { return forks.load() != fork_count_; }
+
+void Session::check_not_forked() const {
+  if (is_forked())
+    throw Error(Code::invalid_argument, "a forked child cannot use its parent's job");
+}
+
+void Session::set_waiting_hook(std::function<void()> hook) {
+  const std::scoped_lock lock(mutex_);
+  waiting_hook_ = std::move(hook);
+}
+
+void Session::await_engine_exit() const {
+  wait_readable(attachment_.engine, clock_now() + job().silence);
+}
+
+void Session::progress() {
+  one_sided_.reap();
+  if (steps_.has_started_step()) steps_.cast_votes(clock_now());
+}
+
+Session::Call::Call(Session& session, const char* operation, std::uint64_t step)
+    : Call(session, operation, step, Finishing{}) {
+  if (session.is_over()) fail();
+}
+
+Session::Call::Call(Session& session, const char* operation, std::uint64_t step, Finishing)
+    : session_(session), operation_(operation), step_(step) {
+  session.check_not_forked();
+  lock_ = std::unique_lock(session.mutex_);
+}
+
+void Session::Call::sleep(std::uint32_t rings, Time now, bool is_first) {
+  const std::function<void()> hook = session_.waiting_hook_;
+  if (is_first) hook_due_ = now + kHookPeriod;
+  lock_.unlock();
+  if (session_.attachment_.segment->config().ranks_spin)
+    spin(bell(), rings, now, is_first, session_.attachment_.home);
+  if (bell().rings() == rings) bell().wait(rings, hook ? kHookPeriod : kBeatPeriod);
+  try {
+    // Rings that keep coming must not starve it.
+    if (hook && (bell().rings() == rings || now >= hook_due_)) {
+      hook_due_ = clock_now() + kHookPeriod;
+      hook();
+    }
+  } catch (...) {
+    lock_.lock();
+    abort("the hook of while_waiting threw");  // The engine still holds this call's buffers.
+    throw;
+  }
+  lock_.lock();
+}
+
+void Session::Call::abort(std::string_view reason) {
+  RankQueues& queues = session_.queues_;
+  if (queues.state.load() != RankState::aborted) {
+    queues.abort_reason = to_text(reason);
+    queues.state.store(RankState::aborted);
+    session_.attachment_.doorbells->wake_thread(kControl);
+  }
+  await_end();
+}
+
+void Session::Call::await_end() {
+  lock_.unlock();
+  for (std::uint32_t rings = bell().rings(); !session_.is_over(); rings = bell().rings()) {
+    bell().wait(rings, kBeatPeriod);
+  }
+  lock_.lock();
+}
+
+void Session::Call::report() const {
+  const std::optional<Cause> cause = session_.progress_thread_.failure();
+  if (!cause || session_.reported_.exchange(true)) return;
+  session_.timeline_.flush();
+  session_.bootstrap_->report(
+      Error(cause->code, cause->message.data(), step_, cause->rank, cause->node));
+}
+
+void Session::Call::fail() const {
+  const std::optional<Cause> cause = session_.progress_thread_.failure();
+  if (!cause) throw Error(Code::invalid_argument, "this rank has left the job");
+  report();
+  const std::string where = step_ == 0 ? "" : fmt::format("{} step {} failed: ", operation_, step_);
+  throw Error(cause->code, where + cause->message.data(), step_, cause->rank, cause->node);
+}
+
+}  // namespace landfall

@@ -1,0 +1,71 @@
+#include "runtime/timeline.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "base/clock.hpp"
+#include "base/log.hpp"
+#include "shm/rank_queues.hpp"
+
+namespace landfall {
+namespace {
+
+/// It has one event, so that every later one can start with its comma.
+constexpr std::string_view kOpening =
+    R"([{"ph":"M","name":"process_name","pid":1,"args":{"name":"node 0"}})";
+
+}  // namespace
+
+Timeline::Timeline(const std::string& path, int rank)
+    : rank_(rank),
+      to_wall_clock_(std::chrono::system_clock::now().time_since_epoch() -
+                     clock_now().time_since_epoch()) {
+  if (path.empty()) return;
+  const std::string action = "write the timeline " + path;
+  // All ranks write the same opening at the same place, whether or not they share the file.
+  file_ = Fd(checked(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666), action));
+  checked(write(file_.get(), kOpening.data(), kOpening.size()), action);
+  checked(ftruncate(file_.get(), kOpening.size()), action);
+  checked(fcntl(file_.get(), F_SETFL, O_APPEND), action);
+}
+
+void Timeline::record(int node, int track, Operation operation, Time start,
+                      const StepReport& report) {
+  if (!file_) return;
+  const auto out = std::back_inserter(unwritten_);
+  const auto thread_of = [&](int number) { return 1 + rank_ * static_cast<int>(kSlots) + number; };
+  for (; named_tracks_ <= track; ++named_tracks_) {
+    fmt::format_to(
+        out,
+        ",\n"
+        R"({{"ph":"M","name":"process_name","pid":{0},"args":{{"name":"node {1}"}}}})"
+        ",\n"
+        R"({{"ph":"M","name":"thread_name","pid":{0},"tid":{2},"args":{{"name":"rank {3}"}}}})",
+        node + 1, node, thread_of(named_tracks_), rank_);
+  }
+  Duration at = start.time_since_epoch() + to_wall_clock_;
+  for (const auto& [phase, length] : {std::pair{"ready", report.ready},
+                                      {"transfer", report.transfer},
+                                      {"commit", report.commit}}) {
+    if (length == Duration::zero()) continue;
+    fmt::format_to(out,
+                   ",\n"
+                   R"({{"ph":"X","name":"{} {}","pid":{},"tid":{},"ts":{},"dur":{},)"
+                   R"("args":{{"step":{},"last_rank":{}}}}})",
+                   to_string(operation), phase, node + 1, thread_of(track), at.count() / 1000,
+                   length.count() / 1000, report.step, report.last_rank);
+    at += length;
+  }
+  if (unwritten_.size() > 64 << 10) flush();
+}
+
+void Timeline::flush() {
+  if (unwritten_.empty()) return;
+  if (write(file_.get(), unwritten_.data(), unwritten_.size()) != std::ssize(unwritten_)) {
+    log_line("rank {} cannot write its timeline, and gives it up", rank_);
+    file_ = {};
+  }
+  unwritten_.clear();
+}
+
+}  // namespace landfall

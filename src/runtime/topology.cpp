@@ -1,0 +1,174 @@
+#include "runtime/topology.hpp"
+
+#include <fmt/format.h>
+#include <sodium.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+
+#include "base/bytes.hpp"
+#include "base/fd.hpp"
+#include "base/hash.hpp"
+#include "settings/memory.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr std::uint64_t kDefaultHeapBytes = 64 << 20;
+constexpr int kMostDefaultLanes = 8;
+
+/// What each rank tells all others. Its usable cores follow, without trailing zeroes.
+struct Identity {
+  std::uint64_t machine;
+  std::uint64_t host;  ///< The machine and its network namespace.
+  std::uint64_t node;
+  std::uint64_t memory_bytes;
+  std::uint64_t heap_bytes;
+  std::uint64_t lanes;
+};
+
+struct Machine {
+  int ranks = 0;
+  std::vector<int> nodes;
+  cpu_set_t cpus = {};  ///< Of all its ranks together.
+  int fewest_cpus = CPU_SETSIZE;
+};
+
+std::uint64_t fingerprint(const std::string& text) {
+  std::array<std::uint64_t, 2> hash{};
+  crypto_generichash(reinterpret_cast<unsigned char*>(hash.data()), sizeof hash,
+                     reinterpret_cast<const unsigned char*>(text.data()), text.size(), nullptr, 0);
+  return hash[0];
+}
+
+cpu_set_t usable_cpus(const Settings& settings) {
+  cpu_set_t cpus{};
+  for (const int cpu : settings.engine_cpus) CPU_SET(cpu, &cpus);
+  if (settings.engine_cpus.empty())
+    checked(sched_getaffinity(0, sizeof cpus, &cpus), "list the cores");
+  return cpus;
+}
+
+std::string introduce(const Settings& settings, std::uint64_t default_heap_bytes) {
+  // Clones of a running virtual machine share their boot id.
+  std::string boot;
+  std::array<char, 256> name{};
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  gethostname(name.data(), name.size() - 1);
+  struct stat network {};
+  checked(stat("/proc/self/ns/net", &network), "identify the network namespace");
+
+  const std::uint64_t machine = fingerprint(boot + name.data());
+  const std::uint64_t host = hash_of(machine, network.st_ino);
+  const Identity identity{machine,
+                          host,
+                          hash_of(host, settings.node),
+                          total_memory(),
+                          settings.heap_bytes != 0 ? settings.heap_bytes : default_heap_bytes,
+                          static_cast<std::uint64_t>(settings.lanes)};
+  const cpu_set_t cpus = usable_cpus(settings);
+  std::string bytes(reinterpret_cast<const char*>(&cpus), sizeof cpus);
+  bytes.erase(bytes.find_last_not_of('\0') + 1);
+  return std::string(reinterpret_cast<const char*>(&identity), sizeof identity) + bytes;
+}
+
+Identity read_identity(const std::string& answer, std::map<std::uint64_t, Machine>& machines) {
+  Bytes bytes = std::as_bytes(std::span(answer));
+  const std::optional<Identity> identity = take<Identity>(bytes);
+  cpu_set_t cpus{};
+  if (!identity || bytes.size() > sizeof cpus) {
+    throw Error(Code::startup, "the ranks run different versions of Landfall");
+  }
+  std::memcpy(&cpus, bytes.data(), bytes.size());
+  Machine& machine = machines[identity->machine];
+  CPU_OR(&machine.cpus, &machine.cpus, &cpus);
+  machine.fewest_cpus = std::min(machine.fewest_cpus, CPU_COUNT(&cpus));
+  ++machine.ranks;
+  return *identity;
+}
+
+void check_limit(std::size_t count, int limit, const char* what) {
+  if (count <= static_cast<std::size_t>(limit)) return;
+  throw Error(Code::startup,
+              fmt::format("the job has {} {}, and the limit is {}", count, what, limit));
+}
+
+/// Between machines the kernel needs cores for the network too, and each lane adds acknowledgments.
+int lanes_for(const Machine& machine, bool spans_machines) {
+  const int cores = std::max(1, CPU_COUNT(&machine.cpus) / static_cast<int>(machine.nodes.size()));
+  return spans_machines ? std::max(cores / 4, std::min(cores, 2)) : cores;
+}
+
+/// Ranks that a launcher has bound to cores of their own leave the engine any core. Ranks that
+/// share cores were confined to them, and so is the engine.
+cpu_set_t engine_cpus(const Settings& settings, const Machine& machine) {
+  if (!settings.engine_cpus.empty()) return usable_cpus(settings);
+  cpu_set_t cpus = machine.cpus;
+  const int cores = CPU_COUNT(&cpus);
+  const bool bound_apart = machine.fewest_cpus < cores || cores == 1;
+  if (!bound_apart || machine.ranks > cores) return cpus;
+  for (int cpu = 0; cpu < sysconf(_SC_NPROCESSORS_CONF); ++cpu) CPU_SET(cpu, &cpus);
+  return cpus;
+}
+
+}  // namespace
+
+Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
+                           std::uint64_t default_heap_bytes) {
+  check_limit(bootstrap.size(), kMaxRanks, "ranks");
+  Topology topology;
+  std::vector<Identity> identities;
+  std::map<std::uint64_t, Machine> machines;
+  std::map<std::uint64_t, int> node_numbers;
+  std::vector<int> node_sizes;
+  const auto answers = bootstrap.allgather(introduce(settings, default_heap_bytes));
+  if (std::ssize(answers) != bootstrap.size()) {
+    throw Error(Code::startup, fmt::format("the bootstrap's allgather gave {} answers for {} ranks",
+                                           answers.size(), bootstrap.size()));
+  }
+  for (const std::string& answer : answers) {
+    const Identity& identity = identities.emplace_back(read_identity(answer, machines));
+    const auto [entry, is_new] = node_numbers.try_emplace(identity.node, node_sizes.size());
+    const int node = entry->second;
+    if (is_new) {
+      topology.leaders.push_back(static_cast<int>(topology.places.size()));
+      machines[identity.machine].nodes.push_back(node);
+      node_sizes.push_back(0);
+    }
+    topology.places.push_back(
+        {static_cast<std::uint16_t>(node), static_cast<std::uint16_t>(node_sizes[node]++)});
+    topology.spans_hosts |= identity.host != identities[0].host;
+  }
+  check_limit(node_sizes.size(), kMaxNodes, "nodes");
+  check_limit(std::ranges::max(node_sizes), kMaxRanksPerNode, "ranks on one node");
+
+  // What nobody has set is the most that suits every machine.
+  std::uint64_t heap_bytes = kDefaultHeapBytes;
+  int lanes = std::min(kMostDefaultLanes, std::ranges::max(node_sizes));
+  for (const Identity& identity : identities) {
+    const Machine& machine = machines[identity.machine];
+    heap_bytes = std::min(heap_bytes, identity.memory_bytes / 4 / machine.ranks >> 20 << 20);
+    lanes = std::min(lanes, lanes_for(machine, machines.size() > 1));
+    topology.heap_bytes = std::max(topology.heap_bytes, identity.heap_bytes);
+    topology.lanes = std::max(topology.lanes, static_cast<int>(identity.lanes));
+  }
+  if (topology.heap_bytes == 0) topology.heap_bytes = heap_bytes;
+  if (topology.lanes == 0) topology.lanes = lanes;
+
+  const int node = topology.places[bootstrap.rank()].node;
+  const Machine& machine = machines[identities[bootstrap.rank()].machine];
+  topology.local_ranks = node_sizes[node];
+  topology.machine_ranks = machine.ranks;
+  topology.machine_rank = static_cast<int>(
+      std::ranges::count(std::span(identities).first(bootstrap.rank()),
+                         identities[bootstrap.rank()].machine, &Identity::machine));
+  topology.machine_nodes = static_cast<int>(machine.nodes.size());
+  topology.machine_index =
+      static_cast<int>(std::ranges::find(machine.nodes, node) - machine.nodes.begin());
+  topology.engine_cpus = engine_cpus(settings, machine);
+  return topology;
+}
+
+}  // namespace landfall

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <sched.h>
+
+#include <vector>
+
+#include "landfall/bootstrap.hpp"
+#include "settings/settings.hpp"
+#include "shm/job_map.hpp"
+
+namespace landfall {
+
+/// Which ranks share an engine and a machine, and what follows from that for sizes.
+struct Topology {
+  std::vector<Place> places;
+  std::vector<int> leaders;  ///< Each node's lowest rank.
+  int lanes = 0;
+  std::uint64_t heap_bytes = 0;
+  bool spans_hosts = false;  ///< Whether some nodes cannot reach each other by loopback.
+
+  // About this rank's own node and machine.
+  int local_ranks = 0;
+  int machine_ranks = 0;
+  int machine_rank = 0;  ///< This rank among them.
+  int machine_nodes = 0;
+  int machine_index = 0;  ///< This node among them.
+  cpu_set_t engine_cpus = {};
+};
+
+/// Collective. Throws if the job is beyond the library's limits.
+Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
+                           std::uint64_t default_heap_bytes);
+
+}  // namespace landfall

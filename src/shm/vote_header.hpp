@@ -1,0 +1,88 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "base/hash.hpp"
+#include "landfall/exchange.hpp"
+
+namespace landfall {
+
+/// The first nine are the values of Pattern. The others move no blocks, and take a single vote.
+enum class Operation : std::uint8_t {
+  barrier = static_cast<int>(Pattern::broadcast) + 1,
+  allreduce,
+  allocate,
+  split,
+  join,
+  leave,
+};
+
+constexpr Operation operation_of(Pattern pattern) { return static_cast<Operation>(pattern); }
+const char* to_string(Operation operation);
+
+/// The most bytes of a reduction that travel in a vote.
+inline constexpr std::size_t kMaxVoteValues = 1024;
+
+/// What every member of a step must pass alike.
+struct Arguments {
+  Operation operation = Operation::barrier;
+  std::uint8_t planning = 0;  ///< 1 if the step only checks the arguments of a new plan.
+  Scalar scalar = {};
+  Reduction reduction = {};
+  std::int32_t root = 0;
+  std::uint64_t bytes = 0;
+
+  bool operator==(const Arguments&) const = default;
+};
+
+/// Names a step throughout the job. Every team and every plan is a context that counts its steps.
+struct StepId {
+  std::uint64_t context = 0;
+  std::uint64_t step = 0;
+
+  auto operator<=>(const StepId&) const = default;  // NOLINT(modernize-use-nullptr): false report
+  /// The name that the step's datagrams carry. Never 0, which stands for a closed window.
+  std::uint64_t window() const { return (scramble(context) + step) << 1 | 1; }
+};
+
+/// Sums over all blocks, plus at the sender and minus at the receiver: zero if both ends agree.
+struct SizeSignature {
+  std::uint64_t hashes = 0;
+  // If a single pair disagrees, these give it away: sources / bytes and targets / bytes.
+  std::uint64_t bytes = 0;
+  std::uint64_t sources = 0;
+  std::uint64_t targets = 0;
+
+  static SizeSignature of_block(std::uint64_t source, std::uint64_t target, std::uint64_t bytes) {
+    return {hash_of(source, target, bytes), bytes, source * bytes, target * bytes};
+  }
+  void add(const SizeSignature& other, int sign = 1) {
+    const auto factor = static_cast<std::uint64_t>(sign);
+    hashes += factor * other.hashes;
+    bytes += factor * other.bytes;
+    sources += factor * other.sources;
+    targets += factor * other.targets;
+  }
+};
+
+enum class Phase : std::uint8_t { ready, commit };
+
+/// One rank's vote, or the sum of many. The sum of all is the decision.
+struct VoteHeader {
+  StepId id;
+  Arguments arguments;
+  Arguments dissent;  ///< The arguments of `dissenter`.
+  SizeSignature balance;
+  std::int32_t voter = 0;       ///< A world rank that passed `arguments`.
+  std::int32_t dissenter = -1;  ///< A world rank that passed others, or -1.
+  std::int32_t last_rank = 0;
+  std::uint16_t value_bytes = 0;  ///< How much of a reduction comes with the ballot.
+  Phase phase = Phase::ready;
+  std::uint8_t is_last = 0;  ///< 1 if agreement in this phase commits the step.
+
+  bool agreed() const { return dissenter < 0 && balance.hashes == 0; }
+};
+static_assert(std::has_unique_object_representations_v<VoteHeader>);
+
+}  // namespace landfall

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <map>
+
+#include "transport/udp/channel.hpp"
+#include "transport/udp/congestion.hpp"
+#include "transport/udp/credit.hpp"
+#include "transport/udp/landing.hpp"
+
+namespace landfall {
+
+/// What all the flows of one lane share.
+struct LaneParts {
+  Egress& egress;
+  Origin& origin;
+  Landing& landing;
+  Credit& credit;
+  CongestionWindow& congestion;
+  Counts& counts;
+  std::size_t max_payload;
+  std::uint64_t first_number;
+};
+
+/// One lane's data traffic with one other node: a channel, with the puts that wait for it, its
+/// credit, and the datagrams that a fence holds back on arrival.
+class Flow {
+ public:
+  Flow(int node, const LaneParts& lane);
+
+  void enqueue(Put put);
+  void receive(const Datagram& datagram, Time now);
+  /// The lane's Credit has granted this peer more.
+  void on_grant(Time now);
+
+  bool has_unsent() const {
+    return !puts_.empty() || !replies_.empty() || channel_.outbox.has_losses();
+  }
+  /// Sends resends, replies and up to one train. Returns how many bytes.
+  std::size_t send(Time now);
+
+  /// How much of the queue the peer has not heard of, so that another lane could carry it.
+  std::uint64_t spare() const { return spent_ + queued_ - announced_; }
+  /// Gives up part of a block, of at most `most` bytes.
+  std::optional<Put> lend(std::uint64_t most);
+
+  /// When poll() next has something to do.
+  Time deadline() const;
+  /// Sends the acknowledgment and the probe that are due.
+  void poll(Time now);
+
+  Duration silence() const { return waiting_ ? path().silence() : Duration{}; }
+  const Path& path() const { return channel_.outbox.path(); }
+
+ private:
+  struct Held {
+    Header header;
+    std::vector<std::byte> payload;
+  };
+
+  void receive_ack(const Datagram& ack, Time now);
+  bool deliver(const Datagram& datagram);
+  bool apply(const Header& header, Bytes payload);
+  void release_held();
+  bool peer_is_starving() const;
+  void send_owed_ack();
+
+  std::size_t send_train(Time now);
+  bool may_start_train();
+  bool pay_for(const Put& piece, Time now);
+  void ask_for_credit(std::uint64_t cost, Time now);
+  void launch(const Put& piece, Time now);
+  std::size_t emit(std::uint64_t number, const Put& piece, Time now);
+  std::uint64_t announce();
+  bool has_credit(std::uint64_t cost) const;
+  void set_waiting(bool waiting, Time now);
+
+  std::array<CongestionWindow*, 2> windows() { return {&lane_.congestion, &congestion_}; }
+
+  const LaneParts& lane_;
+  /// The lane's window follows its best path, so it cannot see a queue in front of this peer alone.
+  CongestionWindow congestion_;
+  Channel<Put> channel_;
+  Queue<Put> puts_;
+  Queue<Put> replies_;
+  std::map<std::uint64_t, Held> held_;
+  bool waiting_ = false;
+  bool ends_transfer_ = false;  ///< The acknowledgment that we owe is the last for now.
+
+  std::size_t largest_piece_ = 0;  ///< What a full-size probe must match.
+
+  // In units of credit.
+  std::uint64_t queued_ = 0;
+  std::uint64_t spent_ = 0;
+  std::uint64_t in_flight_ = 0;
+  std::uint64_t announced_ = 0;
+  std::uint64_t granted_ = 0;
+  std::uint64_t standing_;
+  std::uint64_t peer_may_send_ = 0;  ///< The total that our last acknowledgment allowed.
+};
+
+}  // namespace landfall

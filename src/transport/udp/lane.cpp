@@ -1,0 +1,202 @@
+#include "transport/udp/lane.hpp"
+
+#include <utility>
+
+namespace landfall {
+namespace {
+
+/// What one pass sends, and copies within the node, before it looks at its socket again.
+constexpr std::size_t kSendBytesPerPass = 220 << 10;
+constexpr std::size_t kCopyBytesPerPass = 64 << 10;
+/// Copies fill the gaps that the network leaves, and any lane can take them over at the end.
+constexpr std::size_t kCopyBytesPerBusyPass = 8 << 10;
+
+}  // namespace
+
+Lane::Lane(const Node& node, int index, Uplink& uplink, Crew& crew, const LaneConfig& config)
+    : node_(node),
+      index_(index),
+      status_(node.status.threads[index]),
+      least_loan_(config.least_loan),
+      crew_(crew, node, index),
+      egress_(node, index, uplink),
+      origin_(node, index, *this, crew_),
+      landing_(node, index, *this, crew_),
+      credit_(config.buffer_bytes, node.job.nodes),
+      transit_(config.buffer_bytes),
+      parts_{egress_,
+             origin_,
+             landing_,
+             credit_,
+             congestion_,
+             status_.counts,
+             max_payload(node.job.mtu),
+             config.first_number},
+      peers_(node.job.nodes) {}
+
+void Lane::begin(Time now) {
+  now_ = now;
+  if (!halted_ && node_.status.halt.load() != 0) {
+    halted_ = true;
+    status_.halted.store(1);
+    node_.waker.wake_thread(kControl);
+  }
+  if (halted_) return;
+  ++status_.pass;
+  egress_.begin(now);
+}
+
+void Lane::receive(Bytes bytes) {
+  if (halted_) return;
+  received_ = true;
+  const std::optional<Datagram> datagram = unseal(bytes, node_.job, node_.index, index_);
+  if (!datagram) return status_.counts.rejected.add();
+  transit_.on_receive(bytes.size());
+  flow(datagram->header.node).receive(*datagram, now_);
+  attend(datagram->header.node);
+}
+
+bool Lane::finish() {
+  if (halted_) return false;
+  bool has_work = read_notes();
+  has_work |= origin_.collect();
+  landing_.publish();  // Every acknowledgment below vouches for bytes that are visible.
+
+  estimate_transit();
+  for (int node = credit_.grant(); node >= 0; node = credit_.grant()) {
+    flow(node).on_grant(now_);
+    attend(node);
+  }
+  const bool is_busy = send_trains() || received_;
+  received_ = false;
+  has_work |= copy_within_node(is_busy ? kCopyBytesPerBusyPass : kCopyBytesPerPass);
+  poll_flows();
+  origin_.publish();
+  share_work(is_busy);
+  crew_.deliver();  // All that its notes vouch for has been published.
+  ++status_.pass;
+  return has_work || is_busy;
+}
+
+void Lane::carry(int node, const Put& put) {
+  if (node == node_.index) return local_puts_.push(put);
+  flow(node).enqueue(put);
+  attend(node);
+}
+
+Flow& Lane::flow(int node) {
+  std::unique_ptr<Flow>& flow = peers_[node].flow;
+  if (!flow) flow = std::make_unique<Flow>(node, parts_);
+  return *flow;
+}
+
+/// Brings the rotation and the timer up to date with a flow that has changed.
+void Lane::attend(int node) {
+  Peer& peer = peers_[node];
+  next_poll_ = std::min(next_poll_, peer.flow->deadline());
+  if (peer.in_rotation || !peer.flow->has_unsent()) return;
+  peer.in_rotation = true;
+  rotation_.push(node);
+}
+
+bool Lane::read_notes() {
+  const std::span<const Note> notes = crew_.take_notes();
+  for (const Note& note : notes) {
+    if (const auto* loan = std::get_if<Loan>(&note)) carry(loan->node, loan->put);
+    if (const auto* flushed = std::get_if<Flushed>(&note))
+      origin_.on_done(flushed->owner, flushed->bytes);
+    if (const auto* landed = std::get_if<Landed>(&note)) landing_.on_landed(*landed);
+  }
+  return !notes.empty();
+}
+
+void Lane::share_work(bool is_busy) {
+  if (node_.job.lanes == 1) return;
+  crew_.offer_help(!is_busy && rotation_.empty() && local_puts_.empty());
+
+  std::uint64_t spare = local_puts_.spare();
+  for (std::size_t i = 0; i < rotation_.size(); ++i) spare += peers_[rotation_[i]].flow->spare();
+  const std::uint64_t shares = std::min<std::uint64_t>(spare / least_loan_, kMaxLanes);
+  const bool has_asked = std::exchange(wants_help_, shares > 1);
+  if (!wants_help_) return;
+  if (!has_asked) return crew_.ask_for_help();
+
+  for (std::uint32_t helpers = crew_.take_offers(shares - 1); helpers != 0;
+       helpers &= helpers - 1) {
+    const int helper = std::countr_zero(helpers);
+    const int parts = std::popcount(helpers) + 1;
+    crew_.lend(helper, node_.index, local_puts_, parts);
+    for (std::size_t i = 0; i < rotation_.size(); ++i) {
+      crew_.lend(helper, rotation_[i], *peers_[rotation_[i]].flow, parts);
+    }
+  }
+}
+
+bool Lane::send_trains() {
+  std::size_t sent = 0;
+  for (std::size_t blocked = 0; blocked < rotation_.size() && sent < kSendBytesPerPass;) {
+    const int node = rotation_.pop();
+    peers_[node].in_rotation = false;
+    const std::size_t bytes = peers_[node].flow->send(now_);
+    attend(node);
+    sent += bytes;
+    if (bytes != 0) {
+      blocked = 0;
+    } else if (peers_[node].in_rotation) {
+      ++blocked;
+    }
+  }
+  return sent != 0;
+}
+
+bool Lane::copy_within_node(std::size_t most) {
+  std::size_t copied = 0;
+  while (!local_puts_.empty() && copied < most) {
+    const Put piece = local_puts_.take_piece(most);
+    Header header = piece.header();
+    header.node = static_cast<std::uint16_t>(node_.index);
+    copied += piece.bytes + kCostPerPut;
+    const bool landed = piece.kind == Kind::reply ? origin_.on_reply({header, piece.payload()})
+                                                  : landing_.apply(header, piece.payload());
+    if (!landed) {
+      status_.counts.rejected.add();
+      continue;
+    }
+    landing_.publish();
+    origin_.on_done(piece.owner, piece.bytes);
+  }
+  return copied != 0;
+}
+
+void Lane::poll_flows() {
+  if (now_ < next_poll_) return;
+  next_poll_ = kNever;
+  for (int node = 0; node < node_.job.nodes; ++node) {
+    Flow* flow = peers_[node].flow.get();
+    if (flow == nullptr) continue;
+    if (flow->deadline() <= now_) flow->poll(now_);
+    next_poll_ = std::min(next_poll_, flow->deadline());
+    if (flow->silence() >= node_.job.silence) {
+      status_.silent_node.store(node + 1);
+      node_.waker.wake_thread(kControl);
+    }
+  }
+}
+
+void Lane::estimate_transit() {
+  if (!received_) transit_.on_empty_socket();
+  if (!transit_.is_due(now_)) return;
+  Duration best = Duration::max();
+  Duration sum{};
+  int paths = 0;
+  for (const Peer& peer : peers_) {
+    if (!peer.flow || peer.flow->path().least_round_trip() == Duration::max()) continue;
+    best = std::min(best, peer.flow->path().least_round_trip());
+    sum += peer.flow->path().round_trip();
+    ++paths;
+  }
+  if (paths == 0) best = {};
+  credit_.set_in_transit(transit_.estimate(now_, best, sum / std::max(paths, 1)));
+}
+
+}  // namespace landfall

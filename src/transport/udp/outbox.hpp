@@ -1,0 +1,114 @@
+#pragma once
+
+#include <vector>
+
+#include "base/queue.hpp"
+#include "transport/udp/inbox.hpp"
+#include "transport/udp/path.hpp"
+
+namespace landfall {
+
+/// The sending half of a channel: remembers each Item until it has taken effect at the peer.
+template <class Item>
+class Outbox {
+ public:
+  Outbox(std::uint64_t first_number, Duration least_wait)
+      : first_(first_number), path_(least_wait) {}
+
+  bool empty() const { return entries_.empty(); }
+  std::size_t room() const { return kReach - entries_.size(); }
+  bool has_losses() const { return !lost_.empty(); }
+  Path& path() { return path_; }
+  const Path& path() const { return path_; }
+
+  /// Returns the item's number.
+  std::uint64_t add(Item item, bool ordered, Time now) {
+    entries_.push({std::move(item), now, ordered});
+    path_.on_send(now);
+    return first_ + entries_.size() - 1;
+  }
+
+  /// Calls done(item) for each item that has now taken effect. False if the peer acknowledges
+  /// what was never sent.
+  template <class Done>
+  bool acknowledge(const Datagram& ack, Time now, Done done) {
+    const std::uint64_t next = ack.header.number;
+    if (next > first_ + entries_.size() || ack.payload.size() % 8 != 0) return false;
+    const Time echo = path_.on_ack(ack.header, now);
+    if (next > first_) {
+      path_.on_progress(now);
+      path_.on_life(now);
+    }
+    for (; first_ < next; ++first_) {
+      const Entry entry = entries_.pop();
+      if (!entry.arrived || entry.ordered) done(entry.item);
+    }
+    read_bits(next / 64 * 64, ack.payload, now, done);
+    find_losses(echo);
+    return true;
+  }
+
+  /// Calls send(number, item) for each lost item. It keeps its number, so it lands only once.
+  template <class Send>
+  void resend(Time now, Send send) {
+    for (const std::uint64_t number : lost_) {
+      if (number < first_ || entries_[number - first_].arrived) continue;
+      Entry& entry = entries_[number - first_];
+      entry.sent = now;
+      entry.resent = true;
+      path_.on_send(now);
+      send(number, entry.item);
+    }
+    lost_.clear();
+  }
+
+ private:
+  struct Entry {
+    Item item;
+    Time sent;  ///< kNever while it waits in lost_.
+    bool ordered = false;
+    bool arrived = false;
+    bool resent = false;
+  };
+
+  template <class Done>
+  void read_bits(std::uint64_t base, Bytes bits, Time now, Done done) {
+    for (; const auto word = take<std::uint64_t>(bits); base += 64) {
+      for (std::uint64_t rest = *word; rest != 0; rest &= rest - 1) {
+        const std::uint64_t number = base + std::countr_zero(rest);
+        if (number - first_ >= entries_.size() || entries_[number - first_].arrived) continue;
+        Entry& entry = entries_[number - first_];
+        entry.arrived = true;
+        highest_arrived_ = std::max(highest_arrived_, number);
+        path_.on_progress(now);
+        // The peer holds an ordered item until the gap below it closes.
+        if (!entry.ordered) done(entry.item);
+      }
+    }
+  }
+
+  void find_losses(Time echo) {
+    Time suspect = kNever;
+    for (std::size_t i = 0; i < entries_.size(); ++i) {
+      Entry& entry = entries_[i];
+      if (entry.arrived || entry.sent == kNever) continue;
+      if (entry.sent + path_.reorder_allowance() < echo) {
+        entry.sent = kNever;
+        lost_.push_back(first_ + i);
+      } else if (first_ + i < highest_arrived_ && !entry.resent) {
+        suspect = std::min(suspect, entry.sent);
+      } else if (!entry.resent) {
+        break;  // All later ones were sent later still.
+      }
+    }
+    path_.suspect(suspect);
+  }
+
+  Queue<Entry> entries_;
+  std::uint64_t first_;
+  std::uint64_t highest_arrived_ = 0;
+  std::vector<std::uint64_t> lost_;
+  Path path_;
+};
+
+}  // namespace landfall
