@@ -9,6 +9,7 @@
 #include <fstream>
 #include <landfall/landfall.hpp>
 #include <numeric>
+#include <stdexcept>
 #include <string>
 
 namespace {
@@ -37,7 +38,7 @@ void save(const landfall::Job& job, const fs::path& folder, int step, const Stat
       .flush();
   job.world().barrier();  // Succeeds only if every rank came this far.
   if (job.rank() != 0) return;
-  open<std::ofstream>(folder / "next") << step << std::endl;
+  open<std::ofstream>(folder / "next") << step << ' ' << job.size() << std::endl;
   fs::rename(folder / "next", folder / "latest");
 }
 
@@ -48,7 +49,12 @@ int restore(const landfall::Job& job, const fs::path& folder, State& state) {
     return 0;
   }
   int step = 0;
-  open<std::ifstream>(folder / "latest") >> step;
+  int ranks = 0;
+  open<std::ifstream>(folder / "latest") >> step >> ranks;
+  if (ranks != job.size()) {
+    throw std::runtime_error("they were written by " + std::to_string(ranks) +
+                             " ranks, but this job has " + std::to_string(job.size()));
+  }
   open<std::ifstream>(state_file(folder, step, job.rank()))
       .read(reinterpret_cast<char*>(state.data()), state.size() * sizeof state[0]);
   return step;

@@ -18,4 +18,13 @@ if errors=$(model "$work/broken" 27 2>&1); then
 fi
 [[ $(grep -c '^rank_died (rank 3)' <<<"$errors") == 3 ]]
 
+for ranks in 2 6; do
+  if errors=$("$bin/landfall" run --nodes $ranks -- "$bin/example-checkpoint-restart" \
+    "$work/broken" 2>&1); then
+    echo "$ranks ranks took the checkpoint of 4" >&2
+    exit 1
+  fi
+  [[ $errors == *"written by 4 ranks, but this job has $ranks"* ]]
+done
+
 [[ $(model "$work/broken") == "starting after step 20"$'\n'"$expected" ]]
