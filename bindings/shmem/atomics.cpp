@@ -16,8 +16,9 @@ using Bits = std::conditional_t<sizeof(T) == 4, std::uint32_t, std::uint64_t>;
 std::uint64_t apply(const Target& target, Atomic operation, const void* word, std::size_t bytes,
                     std::uint64_t operand, std::uint64_t expected, bool fetch) {
   return guarded(target.call, [&] {
-    return job().atomic(operation, symmetric_words("the atomic's word", word, bytes), bytes,
-                        operand, expected, target.world_rank(), fetch);
+    const int rank = target.world_rank();
+    return job().atomic(operation, symmetric_words("the atomic's word", word, bytes, rank), bytes,
+                        operand, expected, rank, fetch);
   });
 }
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "statics.hpp"
 #include "strides.hpp"
 #include "teams.hpp"
 
@@ -23,10 +24,10 @@ struct Blocks {
     return checked_product(checked_product(count, element_bytes), blocks);
   }
   std::span<const std::byte> send(std::size_t blocks) const {
-    return {static_cast<const std::byte*>(source), bytes(blocks)};
+    return in_heap_if_symmetric(std::span(static_cast<const std::byte*>(source), bytes(blocks)));
   }
   std::span<std::byte> receive(std::size_t blocks) const {
-    return {static_cast<std::byte*>(dest), bytes(blocks)};
+    return in_heap_if_symmetric(std::span(static_cast<std::byte*>(dest), bytes(blocks)));
   }
 };
 
@@ -38,15 +39,22 @@ int collective(const Members& members, const Body& body) {
 }
 
 /// Programs collect in place, which Team::run refuses.
-void run_from_copy_if_overlapping(const Team& team, Exchange exchange) {
+bool is_in_place(const Exchange& exchange) {
   const std::less<> before;
-  std::vector<std::byte> copy;
-  if (before(exchange.send.data(), std::to_address(exchange.receive.end())) &&
-      before(exchange.receive.data(), std::to_address(exchange.send.end()))) {
-    copy.assign(exchange.send.begin(), exchange.send.end());
-    exchange.send = copy;
-  }
+  return before(exchange.send.data(), std::to_address(exchange.receive.end())) &&
+         before(exchange.receive.data(), std::to_address(exchange.send.end()));
+}
+
+void run_from_copy(const Team& team, Exchange exchange) {
+  const std::vector copy(exchange.send.begin(), exchange.send.end());
+  exchange.send = copy;
   team.run(exchange);
+}
+
+void run_from_copy_if_overlapping(const Team& team, const Exchange& exchange) {
+  if (!is_in_place(exchange)) return team.run(exchange);
+  team.barrier();  // Earlier puts to the source land first.
+  run_from_copy(team, exchange);
 }
 
 int barrier(const Members& members) {
@@ -67,21 +75,24 @@ int alltoalls(const Members& members, const Blocks& data, std::ptrdiff_t dst, st
     const Strides from("sst", sst, 1, bytes / data.element_bytes, data.element_bytes);
     const auto send = job().allocate_private<std::byte>(bytes);
     const auto receive = job().allocate_private<std::byte>(bytes);
+    team.barrier();  // Earlier puts to the source land first.
     from.pack(send.data(), data.source);
     team.alltoall(send, receive);
     into.unpack(data.dest, receive.data());
+    team.barrier();  // Nobody returns before every dest is filled.
   });
 }
 
 int broadcast(const Members& members, const Blocks& data, int root) {
   return collective(members, [&](const Team& team) {
-    if (team.rank() != root) return team.broadcast(data.receive(1), root);
+    const bool is_root = team.rank() == root;
     // The root only reads.
-    team.broadcast(std::span(const_cast<std::byte*>(data.send(1).data()), data.bytes(1)), root);
+    const std::span source(const_cast<std::byte*>(data.send(1).data()), data.bytes(1));
+    team.broadcast(is_root ? source : data.receive(1), root);
     // A team's broadcast fills the root's dest too. An active set's leaves it alone.
-    if (std::holds_alternative<shmem_team_t>(members.group) && data.count > 0) {
-      std::memmove(data.dest, data.source, data.bytes(1));
-    }
+    if (!std::holds_alternative<shmem_team_t>(members.group)) return;
+    if (is_root && data.count > 0) std::memmove(data.dest, data.source, data.bytes(1));
+    team.barrier();
   });
 }
 
@@ -99,10 +110,12 @@ int collect(const Members& members, const Blocks& data) {
     team.allgather(std::span(&mine, 1), sizes);
     const std::span receive(static_cast<std::byte*>(data.dest),
                             std::reduce(sizes.begin(), sizes.end()));
-    run_from_copy_if_overlapping(team, {.pattern = Pattern::allgatherv,
-                                        .send = data.send(1),
-                                        .receive = receive,
-                                        .receive_layout = {sizes}});
+    // Earlier puts have landed with the sizes, so a source inside dest can be copied at once.
+    Exchange exchange{.pattern = Pattern::allgatherv,
+                      .send = data.send(1),
+                      .receive = in_heap_if_symmetric(receive),
+                      .receive_layout = {sizes}};
+    is_in_place(exchange) ? run_from_copy(team, exchange) : team.run(exchange);
   });
 }
 

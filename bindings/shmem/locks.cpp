@@ -21,7 +21,7 @@ struct Lock {
 static_assert(sizeof(Lock) == sizeof(long));
 
 Lock& lock_at(volatile long* address) {
-  return *static_cast<Lock*>(symmetric_words("lock", address, sizeof(Lock)));
+  return *static_cast<Lock*>(symmetric_words("lock", address, sizeof(Lock), kHome));
 }
 
 std::uint32_t me() { return static_cast<std::uint32_t>(job().rank()) + 1; }

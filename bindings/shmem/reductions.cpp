@@ -9,6 +9,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "statics.hpp"
 #include "teams.hpp"
 
 namespace landfall::shmem {
@@ -84,8 +85,9 @@ std::size_t bytes_of(const Arrays& arrays, std::size_t element_bytes) {
 void combine_in_slices(const Team& team, const Arrays& arrays, std::size_t element_bytes,
                        CombineRows combine, Outcome outcome) {
   const std::size_t bytes = bytes_of(arrays, element_bytes);
-  const std::span source(static_cast<const std::byte*>(arrays.source), bytes);
-  const std::span dest(static_cast<std::byte*>(arrays.dest), bytes);
+  const auto source =
+      in_heap_if_symmetric(std::span(static_cast<const std::byte*>(arrays.source), bytes));
+  const auto dest = in_heap_if_symmetric(std::span(static_cast<std::byte*>(arrays.dest), bytes));
   const auto members = static_cast<std::size_t>(team.size());
   const std::size_t slice =
       std::max((arrays.count / members + 1) * element_bytes, kLeastSliceBytes);
@@ -119,10 +121,13 @@ int built_in(const Members& members, const Arrays& arrays, std::size_t element_b
              Reduction reduction) {
   guarded(members.call, [&] {
     const Team team = members.team();
-    if (const std::size_t bytes = bytes_of(arrays, element_bytes)) {
-      std::memmove(arrays.dest, arrays.source, bytes);
-    }
-    team.allreduce(arrays.dest, arrays.count, type, reduction);
+    const std::size_t bytes = bytes_of(arrays, element_bytes);
+    team.barrier();  // Earlier puts to the source land first.
+    const auto* source = static_cast<const std::byte*>(arrays.source);
+    std::vector values(source, source + bytes);
+    team.allreduce(values.data(), arrays.count, type, reduction);
+    std::ranges::copy(values, static_cast<std::byte*>(arrays.dest));
+    team.barrier();  // Nobody returns before every dest is filled.
   });
   return 0;
 }

@@ -35,7 +35,8 @@ struct Spacing {
 void put(const Target& target, const Transfer& data) {
   guarded(target.call, [&] {
     if (const std::size_t bytes = data.bytes()) {
-      job().put_bytes(symmetric("dest", data.dest, bytes), data.source, bytes, target.world_rank());
+      const int rank = target.world_rank();
+      job().put_bytes(symmetric("dest", data.dest, bytes, rank), data.source, bytes, rank);
     }
   });
 }
@@ -48,7 +49,7 @@ void get(const Target& target, const Transfer& data) {
     if (is_same_constant(data.source, bytes, rank)) {
       std::memcpy(data.dest, data.source, bytes);
     } else {
-      job().get_bytes(data.dest, symmetric("source", data.source, bytes), bytes, rank);
+      job().get_bytes(data.dest, symmetric("source", data.source, bytes, rank), bytes, rank);
     }
   });
 }
@@ -66,10 +67,12 @@ void put_signal(const Target& target, const Transfer& data, std::uint64_t* signa
     if (operation != SHMEM_SIGNAL_SET && operation != SHMEM_SIGNAL_ADD) {
       refuse("sig_op is {}, not SHMEM_SIGNAL_SET or SHMEM_SIGNAL_ADD", operation);
     }
-    auto* word = static_cast<std::uint64_t*>(symmetric_words("sig_addr", signal, sizeof(*signal)));
+    const int rank = target.world_rank();
+    auto* word =
+        static_cast<std::uint64_t*>(symmetric_words("sig_addr", signal, sizeof(*signal), rank));
     const std::size_t bytes = data.bytes();
-    job().put_signal_bytes(bytes > 0 ? symmetric("dest", data.dest, bytes) : word, data.source,
-                           bytes, word, value, target.world_rank(),
+    job().put_signal_bytes(bytes > 0 ? symmetric("dest", data.dest, bytes, rank) : word,
+                           data.source, bytes, word, value, rank,
                            operation == SHMEM_SIGNAL_ADD ? Signal::add : Signal::set);
   });
 }
@@ -79,7 +82,7 @@ using StridedMove = void (*)(std::byte* dest, const Strides& into, const std::by
 
 void put_blocks(std::byte* dest, const Strides& into, const std::byte* source, const Strides& from,
                 int rank) {
-  dest = static_cast<std::byte*>(symmetric("dest", dest, into.extent()));
+  dest = static_cast<std::byte*>(symmetric("dest", dest, into.extent(), rank));
   if (into.extent() == into.packed_bytes()) {
     std::vector<std::byte> packed(from.packed_bytes());
     from.pack(packed.data(), source);
@@ -97,7 +100,7 @@ void get_blocks(std::byte* dest, const Strides& into, const std::byte* source, c
     from.pack(packed.data(), source);
     return into.unpack(dest, packed.data());
   }
-  source = static_cast<const std::byte*>(symmetric("source", source, from.extent()));
+  source = static_cast<const std::byte*>(symmetric("source", source, from.extent(), rank));
   const std::size_t at_once = std::max<std::size_t>(1, kGetSpanBytes / from.offset(1));
   std::vector<std::byte> span;
   for (std::size_t first = 0; first < from.blocks(); first += at_once) {

@@ -136,14 +136,19 @@ void* find_symmetric(const volatile void* address, std::size_t bytes) {
   return job().is_symmetric(place, bytes) ? place : nullptr;
 }
 
-void* symmetric(const char* argument, const volatile void* address, std::size_t bytes) {
-  if (void* found = find_symmetric(address, bytes)) return found;
+void* symmetric(const char* argument, const volatile void* address, std::size_t bytes, int pe) {
   const void* place = const_cast<const void*>(address);
-  for (const Segment& segment : variable_pages()) {
-    if (segment.holds(place, bytes)) {
-      refuse("{} is a static variable, and those are not symmetric in this run: {}", argument,
-             statics().why_private);
-    }
+  const bool is_variable = std::ranges::any_of(
+      variable_pages(), [&](const Segment& segment) { return segment.holds(place, bytes); });
+  void* found = find_symmetric(address, bytes);
+  if (is_variable && !runs_this_executable(pe)) {
+    refuse("{} is a static variable, but PE {} runs another executable: use shmem_malloc", argument,
+           pe);
+  }
+  if (found != nullptr) return found;
+  if (is_variable) {
+    refuse("{} is a static variable, and those are not symmetric in this run: {}", argument,
+           statics().why_private);
   }
   if (is_constant(place, bytes)) {
     refuse("{} is a constant, which can only be read, and only from a PE of the same executable",
@@ -156,11 +161,11 @@ void* symmetric(const char* argument, const volatile void* address, std::size_t 
 }
 
 void* symmetric_words(const char* argument, const volatile void* address, std::size_t word_bytes,
-                      std::size_t count) {
+                      int pe, std::size_t count) {
   if (reinterpret_cast<std::uintptr_t>(address) % word_bytes != 0) {
     refuse("{} is not aligned to {} bytes", argument, word_bytes);
   }
-  return symmetric(argument, address, checked_product(count, word_bytes));
+  return symmetric(argument, address, checked_product(count, word_bytes), pe);
 }
 
 }  // namespace landfall::shmem

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 
 namespace landfall::shmem {
 
@@ -19,11 +20,20 @@ void unshare_statics();
 /// The heap's address for symmetric bytes, or null if they are not symmetric.
 void* find_symmetric(const volatile void* address, std::size_t bytes);
 
-/// As find_symmetric, but throws an error that names `argument` and the reason.
-void* symmetric(const char* argument, const volatile void* address, std::size_t bytes);
+/// The bytes as the library knows them: in the heap if they are symmetric. It copies other memory,
+/// and a copy would miss puts that are under way.
+template <class Byte>
+std::span<Byte> in_heap_if_symmetric(std::span<Byte> bytes) {
+  void* found = find_symmetric(bytes.data(), bytes.size());
+  return found != nullptr ? std::span(static_cast<Byte*>(found), bytes.size()) : bytes;
+}
+
+/// As find_symmetric, but throws an error that names `argument` and the reason unless PE `pe` has
+/// the same bytes.
+void* symmetric(const char* argument, const volatile void* address, std::size_t bytes, int pe);
 
 /// As symmetric, and the words must be aligned.
 void* symmetric_words(const char* argument, const volatile void* address, std::size_t word_bytes,
-                      std::size_t count = 1);
+                      int pe, std::size_t count = 1);
 
 }  // namespace landfall::shmem

@@ -51,7 +51,7 @@ class WaitSet {
       : call_(call), words_(words), count_(count), excluded_(excluded), value_(value) {
     guarded(call, [&] {
       compare_ = comparison(cmp);
-      if (count > 0) symmetric_words("ivar", words, sizeof(T), count);
+      if (count > 0) symmetric_words("ivar", words, sizeof(T), job().rank(), count);
     });
   }
   WaitSet(const char* call, const volatile T* words, std::size_t count, const int* excluded,
@@ -120,7 +120,8 @@ class WaitSet {
 };
 
 const std::uint64_t* signal_word(const std::uint64_t* address) {
-  return static_cast<std::uint64_t*>(symmetric_words("sig_addr", address, sizeof(*address)));
+  return static_cast<std::uint64_t*>(
+      symmetric_words("sig_addr", address, sizeof(*address), job().rank()));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
-add_executable(shmem_cases collectives.c endings.c main.c memory.c one_sided.c waiting.c)
+add_executable(shmem_cases collectives.c endings.c landing.c main.c memory.c one_sided.c
+                           waiting.c)
 add_executable(shmem_other_cases main.c memory.c)
 add_executable(shmem_transpose ${PROJECT_SOURCE_DIR}/examples/shmem/transpose.c)
 target_link_libraries(shmem_cases PRIVATE landfall_shmem Threads::Threads m)
@@ -29,7 +30,8 @@ foreach(name
     a_forked_child_has_its_own_statics atomics_of_every_type sized_puts_count_elements
     long_strided_get deprecated_atomics a_cleared_flag_stays_clear threads_call_at_once
     waits_of_every_type empty_and_fair_wait_sets collectives_of_every_type reductions_of_every_type
-    empty_collectives every_active_set nested_init no_finalize calls_from_earlier_exit_handlers)
+    empty_collectives every_active_set nested_init no_finalize calls_from_earlier_exit_handlers
+    landing_in_statics landing_in_place_in_statics landing_in_blocks)
   shmem_case(${name} 0 "^")
 endforeach()
 
@@ -50,6 +52,9 @@ shmem_case(killed failure "PE 1: between calls: .*rank 0")
 
 shmem_case(statics_after_threads 1 "shmem_long_p: dest is a static .* threads before shmem_init")
 shmem_case(statics_beyond_the_heap 1 "shmem_long_p: dest is a static .*--heap")
+foreach(call put get atomic signal lock)
+  shmem_case(foreign_static_${call} 1 "is a static variable, but PE . runs another executable")
+endforeach()
 shmem_case(call_before_init 1 "shmem_barrier_all: called before shmem_init")
 shmem_case(team_of_an_earlier_init 1 "shmem_team_sync: the team is invalid or was destroyed")
 shmem_case(bad_symmetric_size 1 "SHMEM_SYMMETRIC_SIZE is .plenty.")

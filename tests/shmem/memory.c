@@ -80,14 +80,35 @@ CASE(constants_can_be_read) {
 CASE(put_to_a_constant) { shmem_long_p((long*)kPrimes, 1, right); }
 
 /* Odd PEs run another program, made of fewer files. */
-RAW_CASE(two_executables) {
+static void start_two_executables(const char* name) {
 #ifdef OTHER_EXECUTABLE
   const char* rank = getenv("LANDFALL_RANK");
   if (rank != NULL && atoi(rank) % 2 == 1) {
-    EXPECT(execl(OTHER_EXECUTABLE, OTHER_EXECUTABLE, __func__, NULL) == 0);
+    EXPECT(execl(OTHER_EXECUTABLE, OTHER_EXECUTABLE, name, NULL) == 0);
   }
 #endif
+  (void)name;
   start();
+}
+
+#define FOREIGN_STATIC_CASE(name, call) \
+  RAW_CASE(foreign_static_##name) {     \
+    start_two_executables(__func__);    \
+    if (me == 1) (call);                \
+    shmem_finalize();                   \
+  }
+
+static uint64_t signal_word;
+static long lock;
+FOREIGN_STATIC_CASE(put, shmem_long_p(&initialized, 1, 0))
+FOREIGN_STATIC_CASE(get, shmem_long_g(&initialized, 0))
+FOREIGN_STATIC_CASE(atomic, shmem_long_atomic_inc(&initialized, 0))
+FOREIGN_STATIC_CASE(signal,
+                    shmem_putmem_signal(NULL, NULL, 0, &signal_word, 1, SHMEM_SIGNAL_SET, 0))
+FOREIGN_STATIC_CASE(lock, shmem_test_lock(&lock))
+
+RAW_CASE(two_executables) {
+  start_two_executables(__func__);
   long* block = shmem_malloc(sizeof(long));
   for (int pe = 0; pe < pes; pe++) {
     const int same = pe % 2 == me % 2;
