@@ -42,7 +42,8 @@ Exchange to_exchange(const lf_exchange& call, const Team& team) {
           call.root,
           to_layout(call.send_layout, team),
           to_layout(call.receive_layout, team),
-          std::max<std::size_t>(call.element_bytes, 1)};
+          std::max<std::size_t>(call.element_bytes, 1),
+          landfall::Tag(call.tag != nullptr ? call.tag : "")};
 }
 
 /// Who has a block in one side of a call.
@@ -83,8 +84,8 @@ struct Call {
 
 Exchange to_exchange(const Call& call, const Team& team) {
   if (call.element_bytes == 0) reject("element_bytes is 0");
-  lf_exchange general = {call.pattern, call.root, call.send,         0, call.receive, 0,
-                         {},           {},        call.element_bytes};
+  lf_exchange general = {call.pattern, call.root, call.send,          0,      call.receive, 0,
+                         {},           {},        call.element_bytes, nullptr};
   const bool at_root = team.rank() == call.root;
   if (at_root || !call.from.root_only) {
     general.send_bytes = product(elements_of(call.from, team), call.element_bytes);

@@ -39,6 +39,7 @@ module landfall_c_types
     integer(c_size_t) :: receive_bytes = 0
     type(c_layout) :: send_layout, receive_layout
     integer(c_size_t) :: element_bytes = 1
+    type(c_ptr) :: tag = c_null_ptr
   end type
 
   type, bind(c) :: lf_counters

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "landfall/tag.hpp"
 #include "landfall/types.hpp"
 
 namespace landfall {
@@ -41,18 +42,21 @@ struct Exchange {
   Layout send_layout = {};        ///< For alltoallv, and scatterv at the root.
   Layout receive_layout = {};     ///< For alltoallv, allgatherv, and gatherv at the root.
   std::size_t element_bytes = 1;  ///< The unit of the layouts.
+  Tag tag = {};
 };
 
 template <Elements S, ReceiverOf<S> R>
 Exchange make_exchange(Pattern pattern, const S& send, R&& receive, int root = 0,
                        Layout send_layout = {}, Layout receive_layout = {}) {
+  constexpr Tag kTag = tag_of<ElementOf<S>>();
   return {pattern,
           std::as_bytes(std::span(send)),
           std::as_writable_bytes(std::span(receive)),
           root,
           send_layout,
           receive_layout,
-          sizeof(ElementOf<S>)};
+          sizeof(ElementOf<S>),
+          kTag};
 }
 
 }  // namespace landfall

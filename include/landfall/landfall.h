@@ -149,6 +149,9 @@ typedef struct lf_exchange {
   lf_layout send_layout;
   lf_layout receive_layout;
   size_t element_bytes; /**< The unit of the layouts. 0 means 1. */
+  /** What the bytes mean, in up to 20 characters, such as "f64". Members that give different tags
+   * get LF_MISMATCH. Null matches any. */
+  const char* tag;
 } lf_exchange;
 
 LANDFALL_API lf_status lf_barrier(lf_team* team);

@@ -47,18 +47,7 @@ void Tally::add(int order, VoteMessage paper) {
     total_ = ballot;
     return;
   }
-  total_.balance.add(ballot.balance);
-  total_.last_rank = ballot.last_rank;
-  if (total_.dissenter >= 0) return;
-  // A sum with a dissenter has dropped its values.
-  const bool values_differ = ballot.dissenter < 0 && ballot.value_bytes != total_.value_bytes;
-  if (ballot.arguments != total_.arguments || values_differ) {
-    total_.dissenter = ballot.voter;
-    total_.dissent = ballot.arguments;
-  } else {
-    total_.dissenter = ballot.dissenter;
-    total_.dissent = ballot.dissent;
-  }
+  total_.add(ballot);
 }
 
 VoteMessage Tally::sum() const {

@@ -32,6 +32,9 @@ std::string name_dissent(const VoteHeader& decision) {
     return fmt::format("{} of {}", what, name_call(one));
   };
   if (one.root != other.root) return differs(of_call("the `root`"), one.root, other.root);
+  if (one.part != other.part) return differs(of_call("the part"), one.part, other.part);
+  if (!one.tag.empty() && !other.tag.empty() && one.tag != other.tag)
+    return differs(of_call("the type"), one.tag.name(), other.tag.name());
   if (one.scalar != other.scalar) {
     return differs(of_call("the type"), name(kScalars, one.scalar), name(kScalars, other.scalar));
   }

@@ -60,7 +60,7 @@ class Shaper {
     return {std::move(send),
             std::move(receive),
             exchange_.pattern == Pattern::broadcast,
-            {.operation = operation_of(exchange_.pattern), .bytes = block},
+            {.operation = operation_of(exchange_.pattern), .bytes = block, .tag = exchange_.tag},
             {}};
   }
 

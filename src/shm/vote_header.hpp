@@ -32,8 +32,12 @@ struct Arguments {
   Reduction reduction = {};
   std::int32_t root = 0;
   std::uint64_t bytes = 0;
+  std::uint32_t part = 0;  ///< Which step of its call this is, from 0.
+  Tag tag = {};
 
   bool operator==(const Arguments&) const = default;
+  /// Equal, except that an empty tag matches any.
+  bool matches(const Arguments& other) const;
 };
 
 /// Names a step throughout the job. Every team and every plan is a context that counts its steps.
@@ -74,6 +78,7 @@ struct VoteHeader {
   Arguments arguments;
   Arguments dissent;  ///< The arguments of `dissenter`.
   SizeSignature balance;
+  std::uint64_t raised = 0;     ///< How many voters raised the flag. Its meaning is the call's.
   std::int32_t voter = 0;       ///< A world rank that passed `arguments`.
   std::int32_t dissenter = -1;  ///< A world rank that passed others, or -1.
   std::int32_t last_rank = 0;
@@ -81,6 +86,8 @@ struct VoteHeader {
   Phase phase = Phase::ready;
   std::uint8_t is_last = 0;  ///< 1 if agreement in this phase commits the step.
 
+  /// Counts in another vote, or sum of votes, for the same step. Not its values.
+  void add(const VoteHeader& other);
   bool agreed() const { return dissenter < 0 && balance.hashes == 0; }
 };
 static_assert(std::has_unique_object_representations_v<VoteHeader>);

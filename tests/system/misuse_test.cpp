@@ -205,6 +205,39 @@ TEST_F(Misuse, ByDisagreeingFailsOnAllAndNamesTheArgument) {
   EXPECT_TRUE(holds(b_, {}));
 }
 
+template <class T>
+void exchange_as(const Team& team) {
+  const std::vector<T> send(16 / sizeof(T) * team.size());
+  std::vector<T> receive(send.size());
+  team.alltoall(send, receive);
+}
+
+TEST_F(Misuse, ByTypesThatDifferIsNoticedThoughTheBytesAgree) {
+  const auto against_doubles = [&](auto odd) {
+    is_odd_one_ ? exchange_as<decltype(odd)>(world_) : exchange_as<double>(world_);
+  };
+  EXPECT_MISMATCH("f32 on rank", against_doubles(float{}));
+  EXPECT_MISMATCH("i64 on rank", against_doubles(std::int64_t{}));
+  EXPECT_MISMATCH("complex f32 on rank", against_doubles(std::complex<float>{}));
+  EXPECT_MISMATCH("struct16 on rank", against_doubles(std::array<double, 2>{}));
+  against_doubles(std::byte{});
+
+  Exchange exchange = make_exchange(Pattern::alltoallv, a_, b_, 0, {eights_}, {eights_});
+  if (is_odd_one_) exchange.tag = Tag("xor of u64");
+  EXPECT_MISMATCH("xor of u64 on rank", world_.run(exchange));
+  EXPECT_MISMATCH("the type", world_.plan(exchange));
+  EXPECT_REFUSED("`tag`", Tag(std::string(21, 'x')));
+}
+
+TEST_F(Misuse, ByTwoTypesIsNoticedAmongRanksThatPassBytes) {
+  for (int first = 0; first < size_ - 1; ++first) {
+    Exchange exchange;
+    if (job_.rank() == first) exchange.tag = tag_of<int>();
+    if (is_odd_one_) exchange.tag = tag_of<float>();
+    EXPECT_MISMATCH("i32 on rank " + std::to_string(first), world_.run(exchange));
+  }
+}
+
 TEST_F(Misuse, ByUnevenSizesThatDisagreeIsNeverAShortBlock) {
   Sizes sent = eights_;
   if (is_odd_one_) sent[1] = 5;
