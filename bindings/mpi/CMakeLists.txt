@@ -4,14 +4,49 @@ if(NOT MPI_C_FOUND)
   return()
 endif()
 
-add_library(landfall_mpi SHARED
-  blocks.cpp carry.cpp collective_calls.cpp collectives.cpp communicator_calls.cpp datatype.cpp
-  environment_calls.cpp failure.cpp libraries.cpp mismatch.cpp runtime.cpp tally.cpp teams.cpp)
+function(export_only target map)
+  target_link_options(${target} PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/${map})
+  set_target_properties(${target} PROPERTIES LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${map})
+endfunction()
+
+# The library that programs load. It depends on no MPI, and loads the backend for the program's.
+add_library(landfall_mpi SHARED loader/exports.cpp loader/libraries.cpp)
 add_library(Landfall::mpi ALIAS landfall_mpi)
-target_compile_definitions(landfall_mpi PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
-target_link_libraries(landfall_mpi PRIVATE landfall landfall_settings MPI::MPI_C ${CMAKE_DL_LIBS})
-target_link_options(landfall_mpi PRIVATE
-  LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+target_include_directories(landfall_mpi PRIVATE ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(landfall_mpi PRIVATE fmt::fmt ${CMAKE_DL_LIBS})
+export_only(landfall_mpi loader/exports.map)
 set_target_properties(landfall_mpi PROPERTIES
-  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR} EXPORT_NAME mpi
-  INSTALL_RPATH_USE_LINK_PATH ON LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR} EXPORT_NAME mpi)
+
+# Adds the backend for an MPI's binary interface, which the soname's number stands for.
+function(add_backend libraries folders)
+  list(FILTER libraries INCLUDE REGEX "/libmpi[^/]*\\.so")
+  list(GET libraries 0 library)
+  file(REAL_PATH ${library} library)
+  string(REGEX MATCH "\\.so\\.([0-9]+)" unused ${library})
+  set(target mpi-${CMAKE_MATCH_1})
+  if(TARGET ${target})
+    return()
+  endif()
+  add_library(${target} MODULE
+    blocks.cpp carry.cpp collective_calls.cpp collectives.cpp communicator_calls.cpp datatype.cpp
+    environment_calls.cpp failure.cpp interpose.cpp mismatch.cpp runtime.cpp tally.cpp teams.cpp)
+  target_compile_definitions(${target} PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+  target_include_directories(${target} SYSTEM PRIVATE ${folders})
+  target_link_libraries(${target} PRIVATE landfall landfall_settings ${CMAKE_DL_LIBS})
+  export_only(${target} exports.map)
+  set_target_properties(${target} PROPERTIES
+    PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/landfall)
+  add_dependencies(landfall_mpi ${target})
+  set(LANDFALL_MPI_BACKENDS ${LANDFALL_MPI_BACKENDS} ${target} CACHE INTERNAL "")
+endfunction()
+
+set(LANDFALL_MPI_BACKENDS "" CACHE INTERNAL "")
+add_backend("${MPI_C_LIBRARIES}" "${MPI_C_INCLUDE_DIRS}")
+# Distributions install both of these side by side.
+foreach(package mpich ompi-c)
+  pkg_check_modules(LANDFALL_${package} QUIET ${package})
+  if(LANDFALL_${package}_FOUND)
+    add_backend("${LANDFALL_${package}_LINK_LIBRARIES}" "${LANDFALL_${package}_INCLUDE_DIRS}")
+  endif()
+endforeach()

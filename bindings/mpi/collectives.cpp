@@ -12,8 +12,8 @@ namespace {
 
 bool try_to_carry(Runtime& runtime, Pattern pattern, MPI_Comm communicator, const Call& call) {
   try {
-    const std::optional<Team>& team = runtime.teams.of(communicator);
-    return team && carry(runtime.job, *team, runtime.own_world(), pattern, call);
+    const Team* team = runtime.teams.of(communicator);
+    return team != nullptr && carry(runtime.job, *team, runtime.own_world(), pattern, call);
   } catch (const Error& error) {
     if (error.ends_job()) runtime.failure_raised = true;
     throw;

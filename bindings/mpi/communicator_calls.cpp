@@ -1,63 +1,66 @@
-// MPI's calls that copy and free communicators, as far as they concern the teams.
+// MPI's calls that make and free communicators. Duplicates need nothing here: see Teams.
+
+#include <tuple>
 
 #include "failure.hpp"
 #include "interpose.hpp"
 #include "runtime.hpp"
 
+namespace landfall::mpi {
 namespace {
 
-using landfall::mpi::Runtime;
-using landfall::mpi::status_of;
-
-/// Open MPI duplicates with non-blocking collectives that start at different times on each rank, so
-/// one of ours that began in the meantime would be matched with them. Ours must come first.
-template <class Duplicate>
-int start_duplicate(const char* call, MPI_Comm communicator, Duplicate duplicate) {
+/// Runs a call whose last parameter receives a communicator. `parent` is the one whose members all
+/// make the call, if there is one.
+template <Name name, class... Arguments>
+int make(MPI_Comm parent, Arguments... arguments) {
+  const int status = call_mpi<name>(arguments...);
   Runtime* runtime = Runtime::current();
-  if (runtime == nullptr || communicator == MPI_COMM_NULL) return duplicate();
-  const int status = status_of(call, communicator, [&] { runtime->teams.prepare(communicator); });
-  return status == MPI_SUCCESS ? duplicate() : status;
+  if (status != MPI_SUCCESS || runtime == nullptr) return status;
+  MPI_Comm made = *std::get<sizeof...(Arguments) - 1>(std::tuple(arguments...));
+  return status_of(name.text, made != MPI_COMM_NULL ? made : MPI_COMM_WORLD,
+                   [&] { runtime->teams.name(made, parent); });
 }
 
-int free_with(int (*free)(MPI_Comm*), MPI_Comm* communicator) {
+template <Name name, class... Arguments>
+int make_from_parent(MPI_Comm parent, Arguments... arguments) {
+  return make<name>(parent, parent, arguments...);
+}
+
+template <Name name, class... Arguments>
+int make_among_members(Arguments... arguments) {
+  return make<name>(MPI_COMM_NULL, arguments...);
+}
+
+int make_in_session(MPI_Group group, const char* tag, MPI_Info info, MPI_Errhandler handler,
+                    MPI_Comm* made) {
+  if (Runtime* runtime = Runtime::current()) runtime->teams.note_session();
+  return make_among_members<"MPI_Comm_create_from_group">(group, tag, info, handler, made);
+}
+
+template <Name name>
+int free(MPI_Comm* communicator) {
   Runtime* runtime = Runtime::current();
-  if (runtime == nullptr || communicator == nullptr || *communicator == MPI_COMM_NULL) {
-    return free(communicator);
-  }
-  return runtime->teams.while_freeing(*communicator, [&] { return free(communicator); });
+  const auto run = [&] { return call_mpi<name>(communicator); };
+  if (runtime == nullptr || communicator == nullptr || *communicator == MPI_COMM_NULL) return run();
+  return runtime->teams.while_freeing(*communicator, run);
 }
 
 }  // namespace
 
-// NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
-
-extern "C" LANDFALL_API int PMPI_Comm_idup(MPI_Comm communicator, MPI_Comm* copy,
-                                           MPI_Request* request) {
-  return start_duplicate("MPI_Comm_idup", communicator, [&] {
-    return LANDFALL_NEXT(PMPI_Comm_idup)(communicator, copy, request);
-  });
+std::vector<Replacement> communicator_calls() {
+  return {LANDFALL_REPLACE(MPI_Comm_create, make_from_parent),
+          LANDFALL_REPLACE(MPI_Comm_split, make_from_parent),
+          LANDFALL_REPLACE(MPI_Comm_split_type, make_from_parent),
+          LANDFALL_REPLACE(MPI_Cart_create, make_from_parent),
+          LANDFALL_REPLACE(MPI_Cart_sub, make_from_parent),
+          LANDFALL_REPLACE(MPI_Graph_create, make_from_parent),
+          LANDFALL_REPLACE(MPI_Dist_graph_create, make_from_parent),
+          LANDFALL_REPLACE(MPI_Dist_graph_create_adjacent, make_from_parent),
+          LANDFALL_REPLACE(MPI_Comm_create_group, make_among_members),
+          LANDFALL_REPLACE(MPI_Intercomm_merge, make_among_members),
+          replace<"MPI_Comm_create_from_group">(make_in_session),
+          LANDFALL_REPLACE(MPI_Comm_free, free),
+          LANDFALL_REPLACE(MPI_Comm_disconnect, free)};
 }
-LANDFALL_ALSO_AS(MPI_Comm_idup);
 
-// Open MPI 5 has this part of MPI 4, but calls itself 3.1.
-#if MPI_VERSION >= 4 || OMPI_MAJOR_VERSION >= 5
-extern "C" LANDFALL_API int PMPI_Comm_idup_with_info(MPI_Comm communicator, MPI_Info info,
-                                                     MPI_Comm* copy, MPI_Request* request) {
-  return start_duplicate("MPI_Comm_idup_with_info", communicator, [&] {
-    return LANDFALL_NEXT(PMPI_Comm_idup_with_info)(communicator, info, copy, request);
-  });
-}
-LANDFALL_ALSO_AS(MPI_Comm_idup_with_info);
-#endif
-
-extern "C" LANDFALL_API int PMPI_Comm_free(MPI_Comm* communicator) {
-  return free_with(LANDFALL_NEXT(PMPI_Comm_free), communicator);
-}
-LANDFALL_ALSO_AS(MPI_Comm_free);
-
-extern "C" LANDFALL_API int PMPI_Comm_disconnect(MPI_Comm* communicator) {
-  return free_with(LANDFALL_NEXT(PMPI_Comm_disconnect), communicator);
-}
-LANDFALL_ALSO_AS(MPI_Comm_disconnect);
-
-// NOLINTEND(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
+}  // namespace landfall::mpi

@@ -1,28 +1,57 @@
+// How the backend replaces MPI's functions, and still reaches them.
 #pragma once
 
-// The library defines each call under its PMPI_ name as well as its MPI_ name. The Fortran bindings
-// of an MPI convert handles, MPI_IN_PLACE and array descriptors and then call one of the two, so
-// this serves mpif.h, mpi and mpi_f08 alike. MPI's own code is the next definition of the name.
-
-#include <dlfcn.h>
 #include <mpi.h>
 
-#include "landfall/export.h"
-#include "libraries.hpp"
+#include <algorithm>
+#include <array>
+#include <string_view>
+#include <utility>
+#include <vector>
 
-/// The definition of function `name` that this library hides.
-#define LANDFALL_NEXT(name)                                                                \
-  ([] {                                                                                    \
-    static const auto next = reinterpret_cast<decltype(&(name))>(dlsym(RTLD_NEXT, #name)); \
-    return next;                                                                           \
-  }())
+#include "loader/calls.hpp"
 
-/// As LANDFALL_NEXT, for a function of a library that a plugin may have loaded for itself alone.
-#define LANDFALL_NEXT_IN_ANY_SCOPE(name) \
-  reinterpret_cast<decltype(&(name))>(landfall::mpi::hidden_definition(#name))
+namespace landfall::mpi {
 
-/// Gives our PMPI_ function its MPI_ name too.
-// NOLINTBEGIN(bugprone-macro-parentheses): the argument is a name that is being declared.
-#define LANDFALL_ALSO_AS(name) \
-  extern "C" LANDFALL_API decltype(P##name) name __attribute__((alias("P" #name)))
+/// The name of an MPI function, as a template argument.
+template <std::size_t size>
+struct Name {
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  constexpr Name(const char (&literal)[size]) { std::copy_n(literal, size, text); }
+
+  char text[size]{};
+};
+
+/// The definition of `name` in the program's MPI, or null if that has none.
+void* mpi_definition(const char* name);
+
+/// Calls MPI's own function. The arguments must have exactly the types of its parameters.
+template <Name name, class... Arguments>
+int call_mpi(Arguments... arguments) {
+  static const auto kOwn = reinterpret_cast<int (*)(Arguments...)>(mpi_definition(name.text));
+  return kOwn != nullptr ? kOwn(arguments...) : MPI_ERR_UNSUPPORTED_OPERATION;
+}
+
+using Replacement = std::pair<std::string_view, void*>;
+
+template <Name name, class... Arguments>
+Replacement replace(int (*function)(Arguments...)) {
+#define LANDFALL_FITS(call, words) \
+  (std::string_view(#call) == name.text && (words) == sizeof...(Arguments)),
+  static_assert(std::ranges::count(std::array{LANDFALL_MPI_CALLS(LANDFALL_FITS)}, true) == 1,
+                "loader/calls.hpp must list the function with its number of parameters");
+#undef LANDFALL_FITS
+  return {name.text, reinterpret_cast<void*>(function)};
+}
+
+/// Replaces `name` by the instance of template `function` that has its name and its parameters.
+// NOLINTBEGIN(bugprone-macro-parentheses)
+#define LANDFALL_REPLACE(name, function) \
+  replace<#name>(static_cast<decltype(&P##name)>(function<#name>))
 // NOLINTEND(bugprone-macro-parentheses)
+
+std::vector<Replacement> environment_calls();
+std::vector<Replacement> communicator_calls();
+std::vector<Replacement> collective_calls();
+
+}  // namespace landfall::mpi

@@ -21,8 +21,7 @@ constexpr std::size_t kUnusedHeapBytes = 4096;
 /// Calls too short to run the job's hook probe this seldom, since a probe may yield the core.
 constexpr unsigned kCallsPerProbe = 64;
 
-// Never deleted: memory from MPI_Alloc_mem stays mapped while the program's own destructors run,
-// and exit() without MPI_Finalize does not wait for other ranks.
+// Never deleted: exit() without MPI_Finalize does not wait for other ranks.
 Runtime* instance = nullptr;
 std::atomic<bool> running = false;
 
@@ -75,14 +74,13 @@ void Runtime::start() {
 
 void Runtime::stop() {
   if (!running.exchange(false) || instance->failure_raised) return;
-  const std::string summary = instance->tally.summary(instance->job.world());
-  if (instance->job.rank() == 0 && report_wanted()) std::fputs(summary.c_str(), stderr);
+  // Leaving comes first, since it fails the calls of ranks that still expect this one.
   instance->job.leave();
+  const std::string summary = instance->tally.summary(instance->own_world_);
+  if (instance->job.rank() == 0 && report_wanted()) std::fputs(summary.c_str(), stderr);
   check(PMPI_Comm_free(&instance->own_world_));
 }
 
 Runtime* Runtime::current() { return running ? instance : nullptr; }
-
-Runtime* Runtime::latest() { return instance; }
 
 }  // namespace landfall::mpi

@@ -5,7 +5,6 @@
 #include <atomic>
 
 #include "landfall/job.hpp"
-#include "memory.hpp"
 #include "tally.hpp"
 #include "teams.hpp"
 
@@ -20,8 +19,6 @@ class Runtime {
   static void stop();
   /// Null before start() and after stop(), when every call is MPI's.
   static Runtime* current();
-  /// Also after stop(): callbacks that MPI_Finalize runs may still free memory.
-  static Runtime* latest();
 
   /// A copy of MPI_COMM_WORLD that returns its errors.
   MPI_Comm own_world() const { return own_world_; }
@@ -31,7 +28,6 @@ class Runtime {
 
   Job job;
   Teams teams{job};
-  Memory memory{job};
   Tally tally;
   /// The program has had the error that ended the job, so MPI_Finalize does not repeat it.
   std::atomic<bool> failure_raised = false;

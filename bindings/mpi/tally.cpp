@@ -5,6 +5,8 @@
 #include <numeric>
 #include <vector>
 
+#include "failure.hpp"
+
 namespace landfall::mpi {
 
 void Tally::count(Pattern pattern, bool carried, int rank) {
@@ -13,11 +15,11 @@ void Tally::count(Pattern pattern, bool carried, int rank) {
   if (carried) ++carried_.at(static_cast<std::size_t>(pattern));
 }
 
-std::string Tally::summary(const Team& world) const {
+std::string Tally::summary(MPI_Comm world) const {
   std::vector<std::uint64_t> carried(carried_.begin(), carried_.end());
   std::vector<std::uint64_t> made(made_.begin(), made_.end());
-  world.allreduce(carried, Reduction::sum);
-  world.allreduce(made, Reduction::sum);
+  check(PMPI_Allreduce(MPI_IN_PLACE, carried.data(), carried.size(), MPI_UINT64_T, MPI_SUM, world));
+  check(PMPI_Allreduce(MPI_IN_PLACE, made.data(), made.size(), MPI_UINT64_T, MPI_SUM, world));
 
   std::string line = fmt::format("landfall: carried {} of {} MPI calls",
                                  std::reduce(carried.begin(), carried.end()),

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mpi.h>
+
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -25,7 +27,7 @@ class Tally {
   void count(Pattern pattern, bool carried, int rank);
 
   /// Collective. One line with the job's totals.
-  std::string summary(const Team& world) const;
+  std::string summary(MPI_Comm world) const;
 
  private:
   using Counts = std::array<std::atomic<std::uint64_t>, kCallNames.size()>;

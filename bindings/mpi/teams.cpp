@@ -3,17 +3,42 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
-#include <tuple>
-#include <utility>
+#include <optional>
 #include <vector>
 
+#include "base/hash.hpp"
 #include "base/scope_exit.hpp"
 #include "failure.hpp"
 
 namespace landfall::mpi {
+
+class Teams::Entry {
+ public:
+  explicit Entry(std::uint64_t own_name) : name(own_name) {}
+
+  /// Members make communicators from a parent in the same order, so they need no message to agree.
+  std::shared_ptr<Entry> make_child() {
+    return std::make_shared<Entry>(hash_of(name, ++children_));
+  }
+
+  const std::uint64_t name;
+  std::optional<Team> team;
+
+ private:
+  std::uint64_t children_ = 0;
+};
+
 namespace {
 
 using Attribute = std::shared_ptr<Teams::Entry>;
+
+/// MPI runs this as it starts any kind of duplication, also one that does not block.
+int copy_attribute(MPI_Comm /*parent*/, int /*key*/, void* /*state*/, void* attribute, void* copy,
+                   int* copied) {
+  *static_cast<void**>(copy) = new Attribute((*static_cast<Attribute*>(attribute))->make_child());
+  *copied = 1;
+  return MPI_SUCCESS;
+}
 
 int delete_attribute(MPI_Comm /*communicator*/, int /*key*/, void* attribute, void* /*state*/) {
   delete static_cast<Attribute*>(attribute);
@@ -47,100 +72,73 @@ std::vector<int> world_ranks_of(MPI_Comm communicator) {
 
 }  // namespace
 
-/// One communicator's way to its team: the first member broadcasts a name, and then each makes the
-/// team alone. A blocking broadcast would wait for a paused rank for ever.
-class Teams::Entry {
- public:
-  Entry() = default;
-  Entry(const Entry&) = delete;
-  Entry& operator=(const Entry&) = delete;
-  /// A collective cannot be cancelled, so MPI keeps the buffer of one that the job did not outlive.
-  ~Entry() {
-    if (naming_ != MPI_REQUEST_NULL) std::ignore = name_.release();
-  }
-
-  bool has_begun() const { return name_ != nullptr; }
-
-  void begin(MPI_Comm communicator, std::uint64_t name) {
-    members_ = world_ranks_of(communicator);
-    name_ = std::make_unique<std::uint64_t>(name);
-    if (std::ranges::count(members_, MPI_UNDEFINED) > 0) return members_.clear();
-    check(PMPI_Ibcast(name_.get(), 1, MPI_UINT64_T, 0, communicator, &naming_));
-  }
-
-  void await_name(const Job& job) {
-    for (int done = 0; naming_ != MPI_REQUEST_NULL; job.check()) {
-      check(PMPI_Test(&naming_, &done, MPI_STATUS_IGNORE));
-    }
-  }
-
-  const std::optional<Team>& team(const Job& job) {
-    if (members_.empty()) return team_;
-    await_name(job);
-    team_ = job.world().subset(members_, *name_);
-    members_ = {};
-    return team_;
-  }
-
- private:
-  std::vector<int> members_;  ///< Of a team that is yet to be made.
-  std::unique_ptr<std::uint64_t> name_;
-  MPI_Request naming_ = MPI_REQUEST_NULL;
-  std::optional<Team> team_;
-};
-
-// The predefined communicators get no attribute, since MPI_Finalize deletes those early.
+// The predefined communicators' entries are kept here too: MPI_Finalize deletes attributes early.
 Teams::Teams(Job& job)
-    : job_(job),
-      world_(job.world()),
-      self_(job.world().subset(std::array{job.rank()}, ~std::uint64_t{0})) {
-  check(PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, delete_attribute, &key_, nullptr));
+    : job_(job), world_(std::make_shared<Entry>(0)), self_(std::make_shared<Entry>(1)) {
+  check(PMPI_Comm_create_keyval(copy_attribute, delete_attribute, &key_, nullptr));
+  attach(MPI_COMM_WORLD, world_);
+  attach(MPI_COMM_SELF, self_);
+  world_->team = job.world();
 }
 
-const std::optional<Team>& Teams::of(MPI_Comm communicator) {
-  if (communicator == MPI_COMM_WORLD) return world_;
-  if (communicator == MPI_COMM_SELF) return self_;
-  return prepared(communicator).team(job_);
+const Team* Teams::of(MPI_Comm communicator) {
+  const Attribute* found = find(communicator);
+  if (found == nullptr) return nullptr;
+  Entry& entry = **found;
+  if (!entry.team) entry.team = job_.world().subset(world_ranks_of(communicator), entry.name);
+  return &*entry.team;
 }
 
-void Teams::prepare(MPI_Comm communicator) {
-  if (communicator == MPI_COMM_WORLD || communicator == MPI_COMM_SELF) return;
+void Teams::name(MPI_Comm made, MPI_Comm parent) {
+  if (const Attribute* entry = parent != MPI_COMM_NULL ? find(parent) : nullptr) {
+    const Attribute child = (*entry)->make_child();
+    if (made != MPI_COMM_NULL) attach(made, child);
+  } else if (made != MPI_COMM_NULL) {
+    agree_on_name(made);
+  }
+}
+
+void Teams::agree_on_name(MPI_Comm made) {
   int inter = 0;
-  check(PMPI_Comm_test_inter(communicator, &inter));
-  if (inter == 0) prepared(communicator);
+  check(PMPI_Comm_test_inter(made, &inter));
+  if (inter != 0 || std::ranges::count(world_ranks_of(made), MPI_UNDEFINED) > 0) return;
+  // No two proposals in a job are equal, so neither are the largest of two communicators.
+  std::array<std::uint64_t, 2> proposal = {++agreed_ * job_.size() + job_.rank() + 1,
+                                           threads_may_race_};
+  check(PMPI_Allreduce(MPI_IN_PLACE, proposal.data(), 2, MPI_UINT64_T, MPI_MAX, made));
+  if (proposal[1] == 0) attach(made, std::make_shared<Entry>(proposal[0]));
+}
+
+// A carried call probes a copy of MPI_COMM_WORLD, which a session's threads must not do at once.
+void Teams::note_session() {
+  int level = MPI_THREAD_SINGLE;
+  PMPI_Query_thread(&level);
+  threads_may_race_ = level != MPI_THREAD_MULTIPLE;
 }
 
 int Teams::while_freeing(MPI_Comm communicator, const std::function<int()>& free) {
-  Attribute entry = std::make_shared<Entry>();
-  try {
-    if (Attribute known = find(communicator)) entry = std::move(known);
-    entry->await_name(job_);  // MPICH would put off the callbacks until the broadcast had ended.
-  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): MPI's call goes ahead.
-  }
-  const Freeing freeing{communicator, std::move(entry), innermost};
+  const Attribute* entry = find(communicator);
+  if (entry == nullptr) return free();
+  const Freeing freeing{communicator, *entry, innermost};
   innermost = &freeing;
   const ScopeExit ends([&] { innermost = freeing.outer; });
   return free();
 }
 
-Attribute Teams::find(MPI_Comm communicator) const {
+const Attribute* Teams::find(MPI_Comm communicator) const {
+  if (communicator == MPI_COMM_WORLD) return &world_;
+  if (communicator == MPI_COMM_SELF) return &self_;
   for (const Freeing* freeing = innermost; freeing != nullptr; freeing = freeing->outer) {
-    if (freeing->communicator == communicator) return freeing->entry;
+    if (freeing->communicator == communicator) return &freeing->entry;
   }
   Attribute* known = nullptr;
   int found = 0;
-  check(PMPI_Comm_get_attr(communicator, key_, static_cast<void*>(&known), &found));
-  return found != 0 ? *known : nullptr;
+  PMPI_Comm_get_attr(communicator, key_, static_cast<void*>(&known), &found);
+  return found != 0 ? known : nullptr;
 }
 
-Teams::Entry& Teams::prepared(MPI_Comm communicator) {
-  Attribute entry = find(communicator);
-  if (!entry) {
-    entry = std::make_shared<Entry>();
-    check(PMPI_Comm_set_attr(communicator, key_, new Attribute(entry)));
-  }
-  if (!entry->has_begun()) entry->begin(communicator, made_++ * job_.size() + job_.rank());
-  return *entry;
+void Teams::attach(MPI_Comm communicator, const Attribute& entry) const {
+  check(PMPI_Comm_set_attr(communicator, key_, new Attribute(entry)));
 }
 
 }  // namespace landfall::mpi

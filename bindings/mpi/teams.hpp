@@ -6,39 +6,44 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
 
 #include "landfall/job.hpp"
 
 namespace landfall::mpi {
 
-/// The team of each communicator. It is made by the first call that needs it and kept in an
-/// attribute, so it does not matter how the communicator was made, and it goes when that is freed.
+/// The team of each communicator, kept in an attribute. A communicator gets a name as it is made,
+/// on which its members agree. With that, each makes the team alone at its first carried call.
 class Teams {
  public:
   class Entry;
 
   explicit Teams(Job& job);
 
-  /// Collective over the intra-communicator the first time. Empty, on all its ranks, if it reaches
-  /// beyond MPI_COMM_WORLD.
-  const std::optional<Team>& of(MPI_Comm communicator);
+  /// Waits for nobody. Null, on all its ranks, for an inter-communicator, one that reaches beyond
+  /// MPI_COMM_WORLD, and one of a session that may use threads where the world may not.
+  const Team* of(MPI_Comm communicator);
 
-  /// Collective, and waits for nobody. Starts the non-blocking broadcast that of() needs.
-  void prepare(MPI_Comm communicator);
+  /// Follows a blocking call that made a communicator, or gave this rank MPI_COMM_NULL. All members
+  /// of `parent` have made that call. Without a parent, this is collective over `made`.
+  void name(MPI_Comm made, MPI_Comm parent);
+
+  /// The program uses a session, whose thread level may be higher than that of MPI_COMM_WORLD.
+  void note_session();
 
   /// Runs MPI's `free`, whose callbacks may use the communicator while its attributes are going.
   int while_freeing(MPI_Comm communicator, const std::function<int()>& free);
 
  private:
-  std::shared_ptr<Entry> find(MPI_Comm communicator) const;
-  Entry& prepared(MPI_Comm communicator);
+  const std::shared_ptr<Entry>* find(MPI_Comm communicator) const;
+  void attach(MPI_Comm communicator, const std::shared_ptr<Entry>& entry) const;
+  void agree_on_name(MPI_Comm made);
 
   Job& job_;
-  std::optional<Team> world_;
-  std::optional<Team> self_;
+  std::shared_ptr<Entry> world_;
+  std::shared_ptr<Entry> self_;
   int key_ = MPI_KEYVAL_INVALID;
-  std::atomic<std::uint64_t> made_ = 0;
+  std::atomic<std::uint64_t> agreed_ = 0;
+  std::atomic<bool> threads_may_race_ = false;
 };
 
 }  // namespace landfall::mpi

@@ -43,12 +43,15 @@ add_mpi_test(Buffers.hostile_network succeeds ${all_carried} ${tests} FILTER Buf
              ENVIRONMENT LANDFALL_NETWORK=hostile)
 add_mpi_test(Callbacks succeeds ${all_carried} ${tests} FILTER Callbacks.*)
 add_mpi_test(Finalize succeeds "MPI_Alltoall 7 of 7" ${tests} FILTER Finalize.*)
+foreach(test OnTheWorld OnACommunicatorsFirstCall)
+  add_mpi_test(Unmatched.${test} succeeds "PASSED.* 1 test" ${tests} FILTER Unmatched.${test})
+endforeach()
 add_mpi_test(Files succeeds "carried ([0-9]+) of \\1 MPI calls" ${tests} FILTER Files.*)
 add_mpi_test(FallBack succeeds
              "MPI_Alltoall 1 of 1, MPI_Alltoallv 0 of 1, MPI_Allgather 0 of 3, MPI_Scatterv 0 of 3"
              ${tests} FILTER FallBack.*)
 
-foreach(test OnACommunicatorInUse OnACommunicatorsFirstCall LeavesNothingPendingOnTheStack)
+foreach(test OnACommunicatorInUse OnACommunicatorsFirstCall)
   add_mpi_test(Paused.${test} succeeds "PASSED.* 1 test" ${tests} FILTER Paused.${test})
 endforeach()
 add_mpi_test(Paused.WithTheDefaultHandler fails "^landfall: MPI_Alltoall: .*rank 4" ${tests}
@@ -75,20 +78,9 @@ add_executable(mpi_linked_c ${PROJECT_SOURCE_DIR}/examples/mpi/transpose.c)
 target_link_libraries(mpi_linked_c PRIVATE Landfall::mpi MPI::MPI_C)
 add_mpi_test(linked.c succeeds "carried 1 of 1" $<TARGET_FILE:mpi_linked_c> NO_PRELOAD)
 
-# Debian installs MPIs side by side. Use whichever the library was not built for. MPIs from
-# elsewhere bring their own UCX, and the loader refuses two of those before any code runs.
-if(EXISTS ${MPI_C_HEADER_DIR}/mpi_portable_platform.h)
-  find_program(OTHER_MPICC mpicc.mpich)
-else()
-  find_program(OTHER_MPICC mpicc.openmpi)
-endif()
-if(OTHER_MPICC AND MPI_C_HEADER_DIR MATCHES "^/usr/(include|lib)/")
-  set(source ${PROJECT_SOURCE_DIR}/examples/mpi/transpose.c)
-  add_custom_command(OUTPUT other_mpi COMMAND ${OTHER_MPICC} ${source} -o other_mpi
-                     DEPENDS ${source})
-  add_custom_target(mpi_other_program ALL DEPENDS other_mpi)
-  add_mpi_test(other_mpi fails "built for another MPI" ${CMAKE_CURRENT_BINARY_DIR}/other_mpi)
-endif()
+# The library must bring no MPI of its own, which a program that loads its MPI late would get.
+add_test(NAME mpi.loads_no_mpi COMMAND ldd $<TARGET_FILE:landfall_mpi>)
+set_tests_properties(mpi.loads_no_mpi PROPERTIES FAIL_REGULAR_EXPRESSION "libmpi")
 
 function(add_fortran_program name interface)
   add_executable(${name} collectives.F90)

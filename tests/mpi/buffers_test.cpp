@@ -1,4 +1,6 @@
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <array>
 #include <numeric>
@@ -113,6 +115,20 @@ TEST(Buffers, AllocatedMemoryServesWindowsAndMessages) {
   for (int i = 0; i < 2 * kCount; ++i) wrong += memory[kCount + i] != previous + i % kCount;
   EXPECT_EQ(wrong, 0);
   EXPECT_EQ(MPI_Free_mem(memory), MPI_SUCCESS);
+}
+
+TEST(Buffers, AForkedChildHasItsOwnCopyOfAllocatedMemory) {
+  volatile int* word = nullptr;
+  MPI_Alloc_mem(1 << 20, MPI_INFO_NULL, static_cast<void*>(&word));
+  *word = 1;
+  const pid_t child = fork();
+  if (child == 0) {
+    *word = 2;
+    _exit(0);
+  }
+  waitpid(child, nullptr, 0);
+  EXPECT_EQ(*word, 1);
+  MPI_Free_mem(const_cast<int*>(word));
 }
 
 #if MPI_VERSION >= 4

@@ -1,8 +1,6 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <array>
 #include <csignal>
 #include <functional>
 #include <stdexcept>
@@ -136,17 +134,38 @@ TEST_F(Aborts, AfterPrintingTheCause) {
 }
 #endif
 
+/// One rank makes a call that the others never make. They go on to MPI_Finalize, which fails.
+void call_alone(MPI_Comm communicator) {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_set_errhandler(communicator, MPI_ERRORS_RETURN);
+  if (rank_in(communicator) != 1) {
+    EXPECT_NE(MPI_Finalize(), MPI_SUCCESS);
+    return;
+  }
+  std::vector<int> all(size_of(communicator));
+  EXPECT_NE(MPI_Scatter(all.data(), 1, MPI_INT, MPI_IN_PLACE, 1, MPI_INT, 1, communicator),
+            MPI_SUCCESS);
+}
+
+TEST(Unmatched, OnTheWorld) { call_alone(MPI_COMM_WORLD); }
+
+TEST(Unmatched, OnACommunicatorsFirstCall) {
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+  call_alone(copy);
+}
+
 /// Each of these ends the Landfall job, so each needs a launch of its own.
 class Paused : public Errors {
  protected:
   static constexpr int kVictim = 4;
 
   /// Returns its process id.
-  int pause_victim(int victims_rank = kVictim) const {
+  int pause_victim() const {
     int victim = getpid();
-    MPI_Bcast(&victim, 1, MPI_INT, victims_rank, MPI_COMM_WORLD);
+    MPI_Bcast(&victim, 1, MPI_INT, kVictim, MPI_COMM_WORLD);
     MPI_Barrier(MPI_COMM_WORLD);
-    if (rank_ == victims_rank) raise(SIGSTOP);
+    if (rank_ == kVictim) raise(SIGSTOP);
     return victim;
   }
 
@@ -164,25 +183,6 @@ TEST_F(Paused, OnACommunicatorInUse) {
 }
 
 TEST_F(Paused, OnACommunicatorsFirstCall) { pause_victim_during_alltoall(); }
-
-/// Lets MPI finish what is pending, beneath a frame that covers those of the calls before.
-[[gnu::noinline]] bool stack_survives_progress() {
-  std::array<volatile char, 1 << 16> frame;
-  std::ranges::fill(frame, 'x');
-  for (int round = 0; round < 20; ++round) MPI_Barrier(MPI_COMM_WORLD);
-  return std::ranges::all_of(frame, [](char byte) { return byte == 'x'; });
-}
-
-// Rank 0 names a communicator's team, and here its message arrives after the call has failed.
-TEST_F(Paused, LeavesNothingPendingOnTheStack) {
-  const int victim = pause_victim(0);
-  expect_handled([&] { return alltoall(1); }, MPI_ERR_OTHER, "rank 0");
-  if (rank_ == 1) {
-    sleep(1);  // The other survivors fail too.
-    kill(victim, SIGCONT);
-  }
-  EXPECT_TRUE(stack_survives_progress());
-}
 
 TEST_F(Paused, WithTheDefaultHandler) {
   MPI_Comm_set_errhandler(communicator_, MPI_ERRORS_ARE_FATAL);

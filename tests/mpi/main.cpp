@@ -11,5 +11,7 @@ int main(int argc, char** argv) {
   MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &provided);
   if (rank_in(MPI_COMM_WORLD) != 0) GTEST_FLAG_SET(brief, true);
   const int status = RUN_ALL_TESTS();
-  return MPI_Finalize() == MPI_SUCCESS ? status : 1;
+  int finalized = 0;
+  MPI_Finalized(&finalized);
+  return finalized != 0 || MPI_Finalize() == MPI_SUCCESS ? status : 1;
 }
