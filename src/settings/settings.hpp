@@ -13,25 +13,29 @@
 namespace landfall {
 
 /// What the LANDFALL_* variables say. A 0 or an empty value leaves the choice to the library.
+/// The defaults are in setting_specs().
 struct Settings {
   std::uint64_t heap_bytes = 0;  ///< HEAP, for each rank.
   std::string interface;         ///< INTERFACE
   int port = 0;                  ///< PORT: each engine on a machine takes the next lanes + 1.
-  int mtu = 0;                   ///< MTU, 1280 to 65535.
-  std::uint64_t seed = 1;        ///< SEED
+  int mtu = 0;                   ///< MTU
+  std::uint64_t seed = 0;        ///< SEED
   std::string network_name;      ///< NETWORK, as typed.
   NetworkProfile network;
-  Duration silence = std::chrono::seconds(3);           ///< SILENCE
-  Duration startup_timeout = std::chrono::seconds(60);  ///< STARTUP_TIMEOUT
-  std::vector<int> engine_cpus;                         ///< ENGINE_CPUS
-  int lanes = 0;                                        ///< LANES, 1 to 16.
-  int radix = 8;                                        ///< RADIX, 2 to 64.
-  bool offload = true;                                  ///< OFFLOAD
-  std::uint64_t socket_buffer_bytes = 0;                ///< SOCKET_BUFFER: what to ask for.
-  std::string timeline;                                 ///< TIMELINE: a file's path.
-  Duration grace{};                                     ///< GRACE: only `landfall run` uses it.
+  Duration silence{};                     ///< SILENCE
+  Duration startup_timeout{};             ///< STARTUP_TIMEOUT
+  std::vector<int> engine_cpus;           ///< ENGINE_CPUS
+  int lanes = 0;                          ///< LANES
+  int radix = 0;                          ///< RADIX
+  bool offload = false;                   ///< OFFLOAD
+  std::uint64_t socket_buffer_bytes = 0;  ///< SOCKET_BUFFER: what to ask for.
+  std::string timeline;                   ///< TIMELINE: a file's path.
+  Duration grace{};                       ///< GRACE: only `landfall run` uses it.
   int node = -1;  ///< NODE: ranks of one machine share an engine only if this is equal.
 };
+
+/// What a rank gets without LANDFALL_HEAP, unless memory is short.
+inline constexpr std::uint64_t kDefaultHeapBytes = 64 << 20;
 
 /// One setting. Its variable, its option and its help all come from here.
 struct SettingSpec {

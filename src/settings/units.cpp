@@ -116,11 +116,16 @@ double parse_share(std::string_view text) {
 }
 
 std::uint64_t parse_rate(std::string_view text) {
+  // Only its case tells "MB/s" from "Mb/s".
+  const bool in_bytes =
+      lower(text).find("byte") != std::string::npos ||
+      (text.find('B') != std::string::npos && lower(text).find("bit") == std::string::npos);
   const auto rate = read_scaled(text, kRates, [](const Quantity& typed, std::string_view unit) {
-    return has_ending(typed.unit, unit, {"", "bit", "bits", "bit/s", "bps"});
+    return has_ending(typed.unit, unit,
+                      {"", "bit", "bits", "bit/s", "bps", "b/s", "byte/s", "bytes/s"});
   });
-  if (!rate) reject(text, "a rate in bits a second, such as 200Mbit or 10Gbit");
-  return *rate;
+  if (!rate) reject(text, "a rate, such as 200Mbit, 10Gbit/s or 25MB/s");
+  return in_bytes ? 8 * *rate : *rate;
 }
 
 std::uint64_t parse_count(std::string_view text, std::uint64_t least, std::uint64_t most) {

@@ -17,7 +17,8 @@ std::uint64_t parse_size(std::string_view text);
 Duration parse_duration(std::string_view text);
 /// "1%" or "0.01", from 0 to 1.
 double parse_share(std::string_view text);
-/// "200Mbit", "10 Gbit/s", "1Gbps", as bits a second. Every multiple is a power of 1000.
+/// "200Mbit", "10 Gbit/s", "1Gbps", "25MB/s" or "25MBps", as bits a second. A capital B alone
+/// means bytes. Every multiple is a power of 1000.
 std::uint64_t parse_rate(std::string_view text);
 /// A whole number from `least` to `most`.
 std::uint64_t parse_count(std::string_view text, std::uint64_t least, std::uint64_t most);

@@ -43,6 +43,9 @@ TEST(Units, DurationsRatesAndShares) {
   EXPECT_EQ(parse_duration("1min"), 60s);
   EXPECT_EQ(parse_rate("200Mbit"), 200'000'000U);
   EXPECT_EQ(parse_rate("2.5 Gbit/s"), 2'500'000'000U);
+  for (const char* text : {"200Mbps", "200 Mb/s", "200MBit", "25MBps", "25 MB/s", "25mbyte/s"}) {
+    EXPECT_EQ(parse_rate(text), 200'000'000U) << text;
+  }
   EXPECT_DOUBLE_EQ(parse_share("0.5%"), 0.005);
   EXPECT_DOUBLE_EQ(parse_share("0.25"), 0.25);
   EXPECT_THROW(parse_duration("3 weeks"), Error);
@@ -88,7 +91,7 @@ RC_GTEST_PROP(Settings, AnyTextIsTakenOrRejectedAsAnArgument, ()) {
   std::string text;
   for (int count = *rc::gen::inRange(0, 7); count > 0; --count) text += *rc::gen::elementOf(words);
   for (const SettingSpec& spec : setting_specs()) {
-    Settings settings;
+    Settings settings = settings_from_environment();
     try {
       spec.apply(settings, text);
       RC_ASSERT(settings.silence >= 3s && settings.network.loss <= 1 && settings.radix >= 2);
