@@ -32,6 +32,8 @@ class LANDFALL_API Allocation {
   std::span<std::byte> bytes() const noexcept { return bytes_; }
 
  private:
+  friend class Job;
+
   std::shared_ptr<Session> session_;
   std::span<std::byte> bytes_;
 };

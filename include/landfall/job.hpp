@@ -48,6 +48,12 @@ class LANDFALL_API Job {
     return Buffer<T>(allocate_bytes(count, sizeof(T), alignof(T)));
   }
 
+  /// Collective over the world, and a barrier on both sides. Resizes a symmetric block, which keeps
+  /// its contents and is zeroed beyond them. It moves only if it must, and needs no room for a
+  /// second copy. After an error it is as it was.
+  void reallocate_bytes(Allocation& block, std::size_t count, std::size_t element_bytes = 1,
+                        std::size_t alignment = 64);
+
   /// Not collective, not zeroed, and not counted against the heap's size. Collectives and plans use
   /// it without a copy, like the heap, but one-sided calls cannot name it.
   Allocation allocate_private_bytes(std::size_t count, std::size_t element_bytes = 1);

@@ -33,33 +33,87 @@ std::uint64_t agree_on_offset(Team::State& world, std::uint64_t bytes, std::uint
   }
 }
 
+struct Need {
+  std::uint64_t bytes;
+  std::uint64_t alignment;
+};
+
+Need agree_on_need(Team::State& world, std::uint64_t bytes, std::uint64_t alignment) {
+  if (!std::has_single_bit(alignment) || alignment > Arena::kLargestAlignment) {
+    throw Error(Code::invalid_argument,
+                fmt::format("`alignment` is {}, not a power of two up to 2 MiB", alignment));
+  }
+  const auto [most, strictest] =
+      largest(world, {std::max<std::uint64_t>(bytes, 1), std::max(alignment, kCacheLine)});
+  if (most >= kImpossible)
+    throw Error(Code::out_of_memory, "allocate: no machine could hold `count` elements");
+  return {most, strictest};
+}
+
+/// The lowest place that is free on every rank.
+Extent agree_on_place(Team::State& world, const Need& need) {
+  const std::uint64_t offset = agree_on_offset(world, need.bytes, need.alignment);
+  const std::uint64_t heap_bytes = world.session()->job().heap_bytes;
+  if (fits(offset, need.bytes, heap_bytes)) return {offset, need.bytes};
+  throw Error(Code::out_of_memory,
+              fmt::format("allocate: the heap of {} has no room for {} more bytes; use --heap {} "
+                          "(LANDFALL_HEAP) or more",
+                          format_size(heap_bytes), need.bytes,
+                          format_size(round_up(offset + need.bytes, 1 << 20))));
+}
+
+/// What is reserved for an allocation that is about to be freed or moved.
+Extent unused_extent(Session& session, Bytes bytes, const char* action) {
+  const Memory& memory = session.memory();
+  const Extent reserved = memory.allocation_around({memory.offset_of(bytes.data()), 0})->extent;
+  const bool in_use = Session::Call(session, Session::Call::Finishing{}).steps().uses(reserved);
+  if (!in_use || session.is_over()) return reserved;
+  throw Error(Code::invalid_argument,
+              fmt::format("a buffer was {} while a released or started plan uses it", action));
+}
+
 }  // namespace
 
 Allocation Job::allocate_bytes(std::size_t count, std::size_t element_bytes,
                                std::size_t alignment) {
-  if (!std::has_single_bit(alignment) || alignment > Mapping::kAlignment) {
-    throw Error(Code::invalid_argument,
-                fmt::format("`alignment` is {}, not a power of two up to 2 MiB", alignment));
-  }
   Team::State& world = *world_.state_;
   const std::uint64_t mine = bytes_for(count, element_bytes);
-  const auto [bytes, strictest] =
-      largest(world, {std::max<std::uint64_t>(mine, 1), std::max(alignment, kCacheLine)});
-  const std::uint64_t offset = agree_on_offset(world, bytes, strictest);
-  const std::uint64_t heap_bytes = session_->job().heap_bytes;
-  if (bytes >= kImpossible)
-    throw Error(Code::out_of_memory, "allocate: no machine could hold `count` elements");
-  if (!fits(offset, bytes, heap_bytes)) {
-    throw Error(Code::out_of_memory, fmt::format("allocate: the heap of {} has no room for {} more "
-                                                 "bytes; use --heap {} (LANDFALL_HEAP) or more",
-                                                 format_size(heap_bytes), bytes,
-                                                 format_size(round_up(offset + bytes, 1 << 20))));
-  }
+  const Extent place = agree_on_place(world, agree_on_need(world, mine, alignment));
   Memory& memory = session_->memory();
-  memory.claim_in_heap({offset, bytes});
-  Allocation allocation(session_, {memory.base() + offset, mine});
+  memory.claim_in_heap(place);
+  Allocation allocation(session_, {memory.base() + place.offset, mine});
   largest(world, {});  // Nobody may put to it before everybody has zeroed it.
   return allocation;
+}
+
+void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t element_bytes,
+                           std::size_t alignment) {
+  session_->check_not_forked();
+  Team::State& world = *world_.state_;
+  Memory& memory = session_->memory();
+  memory.locate_symmetric(block.bytes_.data(), block.bytes_.size(), "block");
+  const Extent old = unused_extent(*session_, block.bytes_, "resized");
+  const std::uint64_t mine = bytes_for(count, element_bytes);
+  const Need need = agree_on_need(world, mine, alignment);
+  if (largest(world, {old.offset, ~old.offset}) != Pair{old.offset, ~old.offset}) {
+    throw Error(Code::mismatch, "reallocate: the ranks name different blocks");
+  }
+
+  memory.release(old.offset);
+  Extent place{old.offset, need.bytes};
+  try {
+    const std::uint64_t next_gap = memory.find_in_heap(need.bytes, need.alignment, old.offset);
+    if (largest(world, {next_gap})[0] != old.offset ||
+        !fits(old.offset, need.bytes, session_->job().heap_bytes)) {
+      place = agree_on_place(world, need);
+    }
+  } catch (...) {
+    memory.claim_in_heap(old, old);
+    throw;
+  }
+  memory.claim_in_heap(place, {old.offset, std::min(block.bytes_.size(), mine)});
+  block.bytes_ = {memory.base() + place.offset, mine};
+  largest(world, {});  // Nobody may put to it before everybody has moved it.
 }
 
 Allocation Job::allocate_private_bytes(std::size_t count, std::size_t element_bytes) {
@@ -71,15 +125,7 @@ Allocation Job::allocate_private_bytes(std::size_t count, std::size_t element_by
 
 void Allocation::reset() {
   if (session_ && !session_->is_forked()) {
-    Memory& memory = session_->memory();
-    const auto offset = static_cast<std::uint64_t>(bytes_.data() - memory.base());
-    const Extent reserved = memory.allocation_around({offset, 0}).value_or(Claim{}).extent;
-    const bool in_use = Session::Call(*session_, Session::Call::Finishing{}).steps().uses(reserved);
-    if (in_use && !session_->is_over()) {
-      throw Error(Code::invalid_argument,
-                  "a buffer was freed while a released or started plan uses it");
-    }
-    memory.release(offset);
+    session_->memory().release(unused_extent(*session_, bytes_, "freed").offset);
   }
   bytes_ = {};
   session_.reset();

@@ -35,15 +35,6 @@ std::unique_ptr<Memory> make_memory(const Topology& topology) {
   }
 }
 
-void check_heaps_fit(const Topology& topology) {
-  const std::uint64_t available = available_memory();
-  if (topology.heap_bytes <= available / topology.machine_ranks) return;
-  throw Error(
-      Code::startup,
-      fmt::format("{} heaps of {} do not fit in this machine's {} MiB of free memory: lower --heap",
-                  topology.machine_ranks, format_size(topology.heap_bytes), available >> 20));
-}
-
 /// Runs `work` on every rank, and returns what each gave, or throws the first failure on all.
 template <class Work>
 std::vector<std::string> on_all_ranks(Bootstrap& bootstrap, const Topology& topology, Work work) {
@@ -109,11 +100,9 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings,
   const Topology topology = discover_topology(bootstrap, settings, default_heap_bytes);
   const Place place = topology.places[bootstrap.rank()];
 
-  // The memory is judged before any rank takes its share.
   std::optional<EngineStart> engine;
   const std::vector<std::string> answers = on_all_ranks(bootstrap, topology, [&] {
     if (place.local != 0) return std::string();
-    check_heaps_fit(topology);
     const Announcement& mine = engine.emplace(settings, topology).announcement();
     return std::string(reinterpret_cast<const char*>(&mine), sizeof mine);
   });

@@ -1,48 +1,27 @@
 #include "runtime/memory.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-
-#include "settings/memory.hpp"
-#include "settings/units.hpp"
 
 namespace landfall {
 namespace {
 
 constexpr std::uint64_t kPage = 4096;
-constexpr std::uint64_t kSlice = 2 << 20;
-/// Smaller reservations are not worth a look at the machine's memory.
-constexpr std::uint64_t kLargeReservation = 16 << 20;
+/// Long enough that fetching the pages again costs a program little, however it uses them.
+constexpr Duration kSweepPeriod = std::chrono::seconds(10);
 
 }  // namespace
 
 Memory::Memory(std::uint64_t heap_bytes, std::uint64_t private_bytes)
     : heap_bytes_(heap_bytes),
-      file_(make_memory_file("landfall-heap", heap_bytes + kPage + private_bytes)),
+      private_start_(round_up(heap_bytes + 1, Backing::kSlice)),
+      file_(make_memory_file("landfall-heap", private_start_ + private_bytes)),
       mapping_(file_),
-      heap_(0, heap_bytes),
-      private_(heap_bytes + kPage, heap_bytes + kPage + private_bytes) {
-  reserve({0, heap_bytes}, Code::startup);
-}
-
-void Memory::reserve(const Extent& extent, Code code) {
-  // In slices, since a signal undoes the whole of a call.
-  for (std::uint64_t done = 0; done < extent.bytes; done += kSlice) {
-    // Linux would sooner kill a process than refuse, so ask, and again as other ranks take theirs.
-    const std::uint64_t left = extent.bytes - done;
-    if (done % kLargeReservation == 0 && left >= kLargeReservation && left > available_memory()) {
-      const std::uint64_t free_bytes = done + available_memory();
-      fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                static_cast<off_t>(extent.offset), static_cast<off_t>(done));
-      throw Error(code, fmt::format("cannot reserve {}: the machine has only {} MiB free",
-                                    format_size(extent.bytes), free_bytes >> 20));
-    }
-    const auto offset = static_cast<off_t>(extent.offset + done);
-    const auto bytes = static_cast<off_t>(std::min(kSlice, left));
-    checked(TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, offset, bytes)), "reserve memory", code);
-  }
+      heap_(0),
+      private_(private_start_),
+      backing_(file_, private_start_) {
+  reserve_pages(file_, {0, heap_bytes}, Code::startup);
 }
 
 std::uint64_t Memory::find_in_heap(std::uint64_t bytes, std::uint64_t alignment,
@@ -51,12 +30,18 @@ std::uint64_t Memory::find_in_heap(std::uint64_t bytes, std::uint64_t alignment,
   return heap_.find(bytes, alignment, from);
 }
 
-void Memory::claim_in_heap(const Extent& extent) {
+void Memory::claim_in_heap(const Extent& extent, const Extent& contents) {
   std::unique_lock lock(mutex_);
-  const std::uint64_t used_end = std::min(heap_.high_water(), extent.offset + extent.bytes);
   heap_.claim(extent);
+  const std::uint64_t end = extent.offset + extent.bytes;
+  const std::uint64_t used_end = std::min(heap_high_water_, end);
+  heap_high_water_ = std::max(heap_high_water_, end);
   lock.unlock();
-  if (used_end > extent.offset) std::memset(base() + extent.offset, 0, used_end - extent.offset);
+  if (contents.offset != extent.offset) {
+    std::memmove(base() + extent.offset, base() + contents.offset, contents.bytes);
+  }
+  const std::uint64_t fresh = extent.offset + contents.bytes;
+  if (used_end > fresh) std::memset(base() + fresh, 0, used_end - fresh);
 }
 
 std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
@@ -66,22 +51,31 @@ std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
   const std::uint64_t alignment =
       std::clamp<std::uint64_t>(std::bit_floor(bytes), kCacheLine, kPage);
   const Extent extent{private_.find(claimed, alignment), claimed};
-  if (!private_.holds(extent)) {
+  if (!fits(extent.offset, extent.bytes, mapping_.bytes().size())) {
     throw Error(
         Code::out_of_memory,
         fmt::format("cannot allocate {} bytes of private memory: a rank may have {} MiB here",
-                    bytes, (mapping_.bytes().size() - heap_bytes_) >> 20));
+                    bytes, (mapping_.bytes().size() - private_start_) >> 20));
   }
-  const std::uint64_t reserved = private_.high_water();
-  const std::uint64_t end = extent.offset + extent.bytes;
-  if (end > reserved) reserve({reserved, end - reserved}, Code::out_of_memory);
+  backing_.use({extent.offset - private_start_, extent.bytes});
   private_.claim(extent);
   return extent.offset;
 }
 
-void Memory::release(std::uint64_t offset) {
+void Memory::release(std::uint64_t offset, Backing::User user) {
   const std::scoped_lock lock(mutex_);
-  (offset < heap_bytes_ ? heap_ : private_).release(offset);
+  if (offset < private_start_) {
+    heap_.release(offset);
+  } else {
+    backing_.release({offset - private_start_, private_.release(offset).bytes}, user);
+  }
+}
+
+void Memory::tidy(Time now) {
+  if (now < next_sweep_.load(std::memory_order_relaxed)) return;
+  const std::scoped_lock lock(mutex_);
+  next_sweep_ = now + kSweepPeriod;
+  backing_.sweep();
 }
 
 std::optional<Claim> Memory::allocation_around(const Extent& extent) const {

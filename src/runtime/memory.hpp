@@ -3,7 +3,9 @@
 #include <mutex>
 
 #include "base/mapping.hpp"
+#include "base/time.hpp"
 #include "runtime/arena.hpp"
+#include "runtime/backing.hpp"
 
 namespace landfall {
 
@@ -15,13 +17,18 @@ class Memory {
 
   const Fd& file() const { return file_; }
   std::byte* base() const { return mapping_.bytes().data(); }
+  std::uint64_t offset_of(const void* address) const {
+    return reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(base());
+  }
 
   std::uint64_t find_in_heap(std::uint64_t bytes, std::uint64_t alignment,
                              std::uint64_t from) const;
-  /// Also zeroes it.
-  void claim_in_heap(const Extent& extent);
+  /// Moves `contents`, which may overlap it, to its start, and zeroes the rest.
+  void claim_in_heap(const Extent& extent, const Extent& contents = {});
   std::uint64_t allocate_private(std::uint64_t bytes);
-  void release(std::uint64_t offset);
+  void release(std::uint64_t offset, Backing::User user = Backing::User::program);
+  /// Call it after each step. Now and then it returns the pages that have lain unused.
+  void tidy(Time now);
 
   /// The live allocation that holds all of `extent`.
   std::optional<Claim> allocation_around(const Extent& extent) const;
@@ -33,17 +40,16 @@ class Memory {
   bool is_symmetric(const void* address, std::size_t bytes) const;
 
  private:
-  std::uint64_t offset_of(const void* address) const {
-    return reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(base());
-  }
-  void reserve(const Extent& extent, Code code);
-
   std::uint64_t heap_bytes_;
+  std::uint64_t private_start_;
   Fd file_;
   Mapping mapping_;
   mutable std::mutex mutex_;
   Arena heap_;
+  std::uint64_t heap_high_water_ = 0;  ///< From here on it is still zero.
   Arena private_;
+  Backing backing_;
+  std::atomic<Time> next_sweep_{};
 };
 
 /// Private memory that the library itself needs for a while.
@@ -62,7 +68,7 @@ class Lease {
     return *this;
   }
   ~Lease() {
-    if (memory_ != nullptr) memory_->release(offset_);
+    if (memory_ != nullptr) memory_->release(offset_, Backing::User::library);
   }
 
   explicit operator bool() const { return memory_ != nullptr; }

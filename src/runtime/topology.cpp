@@ -10,26 +10,35 @@
 
 #include "base/bytes.hpp"
 #include "base/fd.hpp"
+#include "base/format.hpp"
 #include "base/hash.hpp"
 #include "settings/memory.hpp"
 
 namespace landfall {
 namespace {
 
-constexpr std::uint64_t kDefaultHeapBytes = 64 << 20;
 constexpr int kMostDefaultLanes = 8;
 
-/// What each rank tells all others. Its usable cores follow, without trailing zeroes.
+/// What each rank tells all others. Its memory limits follow, then its usable cores, without
+/// trailing zeroes.
 struct Identity {
   std::uint64_t machine;
   std::uint64_t host;  ///< The machine and its network namespace.
   std::uint64_t node;
-  std::uint64_t memory_bytes;
+  std::uint64_t limits;
   std::uint64_t heap_bytes;
   std::uint64_t lanes;
 };
 
+/// The ranks whose heaps count against one limit.
+struct MemoryPool {
+  MemoryLimit limit{};
+  int first_rank = 0;
+  int ranks = 0;
+};
+
 struct Machine {
+  std::map<std::uint64_t, MemoryPool> pools;  ///< By control group.
   int ranks = 0;
   std::vector<int> nodes;
   cpu_set_t cpus = {};  ///< Of all its ranks together.
@@ -62,27 +71,39 @@ std::string introduce(const Settings& settings, std::uint64_t default_heap_bytes
 
   const std::uint64_t machine = fingerprint(boot + name.data());
   const std::uint64_t host = hash_of(machine, network.st_ino);
+  const std::vector<MemoryLimit> limits = memory_limits();
   const Identity identity{machine,
                           host,
                           hash_of(host, settings.node),
-                          total_memory(),
+                          limits.size(),
                           settings.heap_bytes != 0 ? settings.heap_bytes : default_heap_bytes,
                           static_cast<std::uint64_t>(settings.lanes)};
   const cpu_set_t cpus = usable_cpus(settings);
   std::string bytes(reinterpret_cast<const char*>(&cpus), sizeof cpus);
   bytes.erase(bytes.find_last_not_of('\0') + 1);
-  return std::string(reinterpret_cast<const char*>(&identity), sizeof identity) + bytes;
+  return std::string(reinterpret_cast<const char*>(&identity), sizeof identity) +
+         std::string(reinterpret_cast<const char*>(limits.data()), std::span(limits).size_bytes()) +
+         bytes;
 }
 
-Identity read_identity(const std::string& answer, std::map<std::uint64_t, Machine>& machines) {
+Identity read_identity(const std::string& answer, int rank,
+                       std::map<std::uint64_t, Machine>& machines) {
   Bytes bytes = std::as_bytes(std::span(answer));
   const std::optional<Identity> identity = take<Identity>(bytes);
   cpu_set_t cpus{};
-  if (!identity || bytes.size() > sizeof cpus) {
+  if (!identity || identity->limits > bytes.size() / sizeof(MemoryLimit) ||
+      bytes.size() - identity->limits * sizeof(MemoryLimit) > sizeof cpus) {
     throw Error(Code::startup, "the ranks run different versions of Landfall");
   }
-  std::memcpy(&cpus, bytes.data(), bytes.size());
   Machine& machine = machines[identity->machine];
+  for (std::uint64_t i = 0; i < identity->limits; ++i) {
+    const MemoryLimit limit = take<MemoryLimit>(bytes).value();
+    MemoryPool& pool =
+        machine.pools.try_emplace(limit.group, MemoryPool{limit, rank}).first->second;
+    pool.limit.available = std::min(pool.limit.available, limit.available);
+    ++pool.ranks;
+  }
+  std::memcpy(&cpus, bytes.data(), bytes.size());
   CPU_OR(&machine.cpus, &machine.cpus, &cpus);
   machine.fewest_cpus = std::min(machine.fewest_cpus, CPU_COUNT(&cpus));
   ++machine.ranks;
@@ -93,6 +114,27 @@ void check_limit(std::size_t count, int limit, const char* what) {
   if (count <= static_cast<std::size_t>(limit)) return;
   throw Error(Code::startup,
               fmt::format("the job has {} {}, and the limit is {}", count, what, limit));
+}
+
+/// The program needs most of the memory for other things.
+std::uint64_t default_heap_in(const MemoryPool& pool) {
+  constexpr std::uint64_t kGrain = 1 << 20;
+  const std::uint64_t share = std::min(pool.limit.total / 4, pool.limit.available / 2) / pool.ranks;
+  return std::max(kGrain, share / kGrain * kGrain);
+}
+
+void check_heaps_fit(const MemoryPool& pool, const Topology& topology) {
+  if (topology.heap_bytes <= pool.limit.available / pool.ranks) return;
+  const int node = topology.places[pool.first_rank].node;
+  throw Error(
+      Code::startup,
+      fmt::format(
+          "rank {} on node {}: {} of {} {} not fit in {} {} MiB of free memory: lower --heap",
+          pool.first_rank, node, pool.ranks == 1 ? "a heap" : fmt::format("{} heaps", pool.ranks),
+          format_size(topology.heap_bytes), pool.ranks == 1 ? "does" : "do",
+          pool.limit.group == 0 ? "this machine's" : "its control group's",
+          pool.limit.available >> 20),
+      0, pool.first_rank, node);
 }
 
 /// Between machines the kernel needs cores for the network too, and each lane adds acknowledgments.
@@ -129,11 +171,12 @@ Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
                                            answers.size(), bootstrap.size()));
   }
   for (const std::string& answer : answers) {
-    const Identity& identity = identities.emplace_back(read_identity(answer, machines));
+    const int rank = static_cast<int>(identities.size());
+    const Identity& identity = identities.emplace_back(read_identity(answer, rank, machines));
     const auto [entry, is_new] = node_numbers.try_emplace(identity.node, node_sizes.size());
     const int node = entry->second;
     if (is_new) {
-      topology.leaders.push_back(static_cast<int>(topology.places.size()));
+      topology.leaders.push_back(rank);
       machines[identity.machine].nodes.push_back(node);
       node_sizes.push_back(0);
     }
@@ -147,15 +190,20 @@ Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
   // What nobody has set is the most that suits every machine.
   std::uint64_t heap_bytes = kDefaultHeapBytes;
   int lanes = std::min(kMostDefaultLanes, std::ranges::max(node_sizes));
-  for (const Identity& identity : identities) {
-    const Machine& machine = machines[identity.machine];
-    heap_bytes = std::min(heap_bytes, identity.memory_bytes / 4 / machine.ranks >> 20 << 20);
+  for (const auto& [name, machine] : machines) {
     lanes = std::min(lanes, lanes_for(machine, machines.size() > 1));
+    for (const auto& [group, pool] : machine.pools)
+      heap_bytes = std::min(heap_bytes, default_heap_in(pool));
+  }
+  for (const Identity& identity : identities) {
     topology.heap_bytes = std::max(topology.heap_bytes, identity.heap_bytes);
     topology.lanes = std::max(topology.lanes, static_cast<int>(identity.lanes));
   }
   if (topology.heap_bytes == 0) topology.heap_bytes = heap_bytes;
   if (topology.lanes == 0) topology.lanes = lanes;
+  for (const auto& [name, machine] : machines) {
+    for (const auto& [group, pool] : machine.pools) check_heaps_fit(pool, topology);
+  }
 
   const int node = topology.places[bootstrap.rank()].node;
   const Machine& machine = machines[identities[bootstrap.rank()].machine];

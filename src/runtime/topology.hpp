@@ -27,7 +27,7 @@ struct Topology {
   cpu_set_t engine_cpus = {};
 };
 
-/// Collective. Throws if the job is beyond the library's limits.
+/// Collective. Throws if the job is beyond the library's limits, or its heaps do not fit.
 Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
                            std::uint64_t default_heap_bytes);
 

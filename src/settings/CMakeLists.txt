@@ -1,2 +1,3 @@
-add_library(landfall_settings STATIC interface.cpp memory.cpp profiles.cpp settings.cpp units.cpp)
+add_library(landfall_settings STATIC control_groups.cpp interface.cpp memory.cpp profiles.cpp
+                                     settings.cpp units.cpp)
 target_link_libraries(landfall_settings PUBLIC landfall_base)

@@ -10,7 +10,6 @@
 #include "base/reduce.hpp"
 #include "base/silence.hpp"
 #include "property.hpp"
-#include "runtime/arena.hpp"
 
 namespace landfall::test {
 namespace {
@@ -89,36 +88,6 @@ TEST(Silence, LeavesOutTheObserversOwnStall) {
   for (int i = 1; i <= 10; ++i) EXPECT_EQ(pulse.look(0, now += kBeatPeriod), i * kBeatPeriod);
   EXPECT_LT(pulse.look(0, now += std::chrono::minutes(1)), 10 * kBeatPeriod + milliseconds(1000));
   EXPECT_EQ(pulse.look(1, now += kBeatPeriod), Duration::zero());
-}
-
-RC_GTEST_PROP(Arena, FindsTheLowestFreeAlignedPlace, (const std::vector<bool>& frees)) {
-  constexpr std::uint64_t kStart = 5;
-  Arena arena(kStart, 1000);
-  std::vector<Extent> live;
-  const auto is_free = [&](std::uint64_t offset, std::uint64_t bytes) {
-    return std::ranges::all_of(live, [&](const Extent& each) {
-      return offset + bytes <= each.offset || each.offset + each.bytes <= offset;
-    });
-  };
-  for (const bool then_frees : frees) {
-    const std::uint64_t bytes = between(1, 100);
-    const std::uint64_t alignment = 1U << between(0, 6);
-    const std::uint64_t from = between(0, 50);
-    std::uint64_t lowest = round_up(std::max(kStart, from), alignment);
-    while (!is_free(lowest, bytes)) lowest += alignment;
-    RC_ASSERT(arena.find(bytes, alignment, from) == lowest);
-    RC_ASSERT(arena.holds({lowest, bytes}) == (lowest + bytes <= 1000));
-
-    arena.claim(live.emplace_back(Extent{lowest, bytes}));
-    RC_ASSERT(arena.claim_around({lowest + bytes - 1, 1}).value_or(Claim{}).extent.offset ==
-              lowest);
-    RC_ASSERT(!arena.claim_around({lowest, bytes + 1}));
-    if (!then_frees) continue;
-    std::swap(live[between(0, live.size() - 1)], live.back());
-    arena.release(live.back().offset);
-    RC_ASSERT(!arena.claim_around(live.back()));
-    live.pop_back();
-  }
 }
 
 TEST(Log, AFullPipeDelaysTheLineButNotItsSender) {

@@ -1,0 +1,107 @@
+#include "runtime/backing.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/format.hpp"
+#include "settings/memory.hpp"
+
+namespace landfall {
+namespace {
+
+/// A signal undoes the whole of a call, so each is short.
+constexpr std::uint64_t kMostInOneCall = 2 << 20;
+/// Smaller reservations are not worth a look at the machine's memory.
+constexpr std::uint64_t kLargeReservation = 16 << 20;
+
+void drop_pages(const Fd& file, const Extent& extent) {
+  fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+            static_cast<off_t>(extent.offset), static_cast<off_t>(extent.bytes));
+}
+
+}  // namespace
+
+void reserve_pages(const Fd& file, const Extent& extent, Code code) {
+  std::uint64_t done = 0;
+  try {
+    for (; done < extent.bytes; done += kMostInOneCall) {
+      // Linux would sooner kill a process than refuse, so ask, and again as others take theirs.
+      const std::uint64_t left = extent.bytes - done;
+      if (done % kLargeReservation == 0 && left >= kLargeReservation && left > available_memory()) {
+        throw Error(code,
+                    fmt::format("cannot reserve {}: the machine has only {} MiB free",
+                                format_size(extent.bytes), (done + available_memory()) >> 20));
+      }
+      const auto offset = static_cast<off_t>(extent.offset + done);
+      const auto bytes = static_cast<off_t>(std::min(kMostInOneCall, left));
+      checked(TEMP_FAILURE_RETRY(fallocate(file.get(), 0, offset, bytes)), "reserve memory", code);
+    }
+  } catch (const Error&) {
+    drop_pages(file, {extent.offset, done});
+    throw;
+  }
+}
+
+template <class Picks, class Act>
+void Backing::for_runs(std::span<Slice> slices, Picks picks, Act act) {
+  for (auto end = slices.begin();;) {
+    const auto first = std::find_if(end, slices.end(), picks);
+    if (first == slices.end()) return;
+    end = std::find_if_not(first, slices.end(), picks);
+    const std::span run(first, end);
+    act(run, Extent{start_ + (run.data() - slices_.data()) * kSlice, run.size() * kSlice});
+  }
+}
+
+template <class Picks>
+void Backing::give_back(std::span<Slice> slices, Picks picks) {
+  for_runs(
+      slices,
+      [&](const Slice& slice) { return slice.has_pages && slice.users == 0 && picks(slice); },
+      [&](std::span<Slice> run, const Extent& place) {
+        drop_pages(file_, place);
+        for (Slice& slice : run) {
+          stop_keeping(slice);
+          slice.has_pages = false;
+        }
+      });
+}
+
+std::span<Backing::Slice> Backing::slices_of(const Extent& extent) {
+  const std::uint64_t end = divide_up(extent.offset + extent.bytes, kSlice);
+  if (end > slices_.size()) slices_.resize(end);
+  return std::span(slices_).first(end).subspan(extent.offset / kSlice);
+}
+
+void Backing::use(const Extent& extent) {
+  const std::span<Slice> slices = slices_of(extent);
+  for_runs(
+      slices, [](const Slice& slice) { return !slice.has_pages; },
+      [&](std::span<Slice> run, const Extent& place) {
+        reserve_pages(file_, place, Code::out_of_memory);
+        for (Slice& slice : run) slice.has_pages = true;
+      });
+  for (Slice& slice : slices) {
+    stop_keeping(slice);
+    ++slice.users;
+  }
+}
+
+void Backing::release(const Extent& extent, User user) {
+  const std::span<Slice> slices = slices_of(extent);
+  for (Slice& slice : slices) {
+    slice.is_recent = true;
+    slice.is_kept = --slice.users == 0 && user == User::program;
+    kept_ += slice.is_kept ? kSlice : 0;
+  }
+  if (kept_ > kMostKept) give_back(slices, [](const Slice&) { return true; });
+}
+
+void Backing::sweep() {
+  give_back(slices_, [](const Slice& slice) { return !slice.is_recent; });
+  for (Slice& slice : slices_) slice.is_recent = false;
+}
+
+}  // namespace landfall

@@ -1,0 +1,45 @@
+#include "settings/control_groups.hpp"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "base/hash.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+
+namespace fs = std::filesystem;
+
+std::vector<ControlGroup> control_groups(std::string_view controller, const fs::path& root) {
+  std::vector<ControlGroup> groups;
+  const auto add = [&](const fs::path& folder) {
+    struct stat status {};
+    if (stat(folder.c_str(), &status) != 0) return;
+    groups.push_back({folder, hash_of(status.st_dev, status.st_ino) | 1});
+  };
+  std::ifstream memberships(root / "proc/self/cgroup");
+  for (std::string line; std::getline(memberships, line);) {
+    const auto fields = split(line, ':');
+    if (fields.size() < 3 || std::ranges::count(split(fields[1], ','), controller) == 0) continue;
+    fs::path folder = root / "sys/fs/cgroup" / controller;
+    add(folder);
+    const fs::path path = line.substr(fields[2].data() - line.data());  // It may hold colons.
+    for (const fs::path& part : path.relative_path()) add(folder /= part);
+  }
+  return groups;
+}
+
+std::optional<std::uint64_t> read_number(const fs::path& file, std::string_view key) {
+  std::ifstream stream(file);
+  for (std::string line; std::getline(stream, line);) {
+    std::uint64_t number = 0;
+    if (line.starts_with(key) && std::istringstream(line.substr(key.size())) >> number)
+      return number;
+  }
+  return std::nullopt;
+}
+
+}  // namespace landfall

@@ -1,0 +1,24 @@
+# How the library fits the user's machine and tools.
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+find_package(rapidcheck REQUIRED)
+
+add_executable(fit_unit_tests arena_test.cpp backing_test.cpp)
+target_link_libraries(fit_unit_tests PRIVATE landfall_runtime GTest::gmock_main rapidcheck)
+gtest_discover_tests(fit_unit_tests TEST_PREFIX fit. DISCOVERY_MODE PRE_TEST
+                     PROPERTIES LABELS unit TIMEOUT 120)
+
+add_executable(fit_rank fit_rank.cpp)
+target_link_libraries(fit_rank PRIVATE landfall fmt::fmt)
+
+function(add_fit_tests file)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "CLASSES;LABELS")
+  foreach(class IN LISTS ARG_CLASSES)
+    add_test(NAME fit.${file}.${class}
+             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${file}.py ${class})
+    set_tests_properties(fit.${file}.${class} PROPERTIES
+      ENVIRONMENT "PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch"
+      LABELS "${ARG_LABELS}" PROCESSORS 2 SKIP_RETURN_CODE 77 TIMEOUT 300)
+  endforeach()
+endfunction()
+
+add_fit_tests(limits CLASSES ControlGroups LABELS no-sanitizer)

@@ -1,0 +1,91 @@
+#include <sys/resource.h>
+
+#include "harness.hpp"
+
+namespace landfall::test {
+namespace {
+
+constexpr std::size_t kKibibyte = 1024;
+
+/// Puts to the end of the neighbour's block, which works only if it has one offset everywhere.
+void expect_symmetric(TestJob& job, const Allocation& block) {
+  const auto mine = static_cast<std::byte>(1 + job.rank());
+  job.put(&block.bytes().back(), std::array{mine}, job.next());
+  job.world().barrier();
+  EXPECT_EQ(block.bytes().back(), static_cast<std::byte>(1 + job.previous()));
+}
+
+TEST(Memory, ABlockGrowsAndShrinksWhereItIs) {
+  const Setting heap("LANDFALL_HEAP", "1MiB");
+  TestJob job;
+  Allocation block = job.allocate_bytes(900 * kKibibyte);
+  const std::byte* address = block.bytes().data();
+  fill(block.bytes(), {job.rank()});
+  job.reallocate_bytes(block, 1000);
+  EXPECT_NO_THROW(job.allocate_bytes(1000 * kKibibyte));
+  job.reallocate_bytes(block, 1024, kKibibyte);
+  EXPECT_EQ(block.bytes().data(), address);
+  EXPECT_TRUE(holds(block.bytes().first(1000), {job.rank()}));
+  EXPECT_EQ(std::ranges::count(block.bytes().subspan(1000), std::byte{}), 1024 * kKibibyte - 1000);
+  job.world().barrier();
+  expect_symmetric(job, block);
+}
+
+TEST(Memory, ABlockMovesOverItselfIfOneRankHasNoRoomBehindIt) {
+  const Setting heap("LANDFALL_HEAP", "1MiB");
+  TestJob job;
+  Allocation before = job.allocate_bytes(200 * kKibibyte);
+  Allocation block = job.allocate_bytes(600 * kKibibyte);
+  Allocation behind = job.allocate_bytes(64);
+  const std::byte* start = before.bytes().data();
+  fill(block.bytes(), {job.rank()});
+  if (job.rank() != 1) behind.reset();
+
+  EXPECT_TRUE(fails(Code::out_of_memory, "--heap", [&] { job.reallocate_bytes(block, 700'000); }));
+  EXPECT_TRUE(holds(block.bytes(), {job.rank()}));
+  EXPECT_TRUE(job.is_symmetric(block.bytes().data(), 600 * kKibibyte));
+
+  before.reset();
+  job.reallocate_bytes(block, 700'000);
+  EXPECT_EQ(block.bytes().data(), start);
+  EXPECT_TRUE(holds(block.bytes().first(600 * kKibibyte), {job.rank()}));
+  expect_symmetric(job, block);
+}
+
+TEST(Memory, ResizingRefusesWhatIsNotOneFreeSymmetricBlock) {
+  TestJob job;
+  std::array blocks = {job.allocate_bytes(64 * job.size()), job.allocate_bytes(64 * job.size())};
+  Allocation local = job.allocate_private_bytes(64);
+  Allocation none;
+  for (Allocation* block : {&local, &none}) {
+    EXPECT_TRUE(fails(Code::invalid_argument, "`block`", [&] { job.reallocate_bytes(*block, 1); }));
+  }
+  EXPECT_TRUE(fails(Code::mismatch, "different blocks",
+                    [&] { job.reallocate_bytes(blocks[job.rank() % 2], 1); }));
+  Plan plan = job.world().plan_alltoall(blocks[0].bytes(), blocks[1].bytes());
+  plan.start();
+  EXPECT_TRUE(fails(Code::invalid_argument, "plan", [&] { job.reallocate_bytes(blocks[1], 1); }));
+  plan.wait();
+}
+
+std::int64_t page_faults() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt;
+}
+
+TEST(Limits, ScratchSpaceKeepsItsPagesFromStepToStep) {
+  TestJob job;
+  constexpr std::size_t kPages = 10'000;  // More than is kept of what a program frees.
+  Sizes values(kPages * 512, job.rank());
+  const auto step = [&] { job.world().allreduce(values, Reduction::max); };
+  step();
+  const std::int64_t before = page_faults();
+  step();
+  step();
+  EXPECT_LT(page_faults() - before, kPages / 10);
+  EXPECT_EQ(values.back(), job.size() - 1);
+}
+
+}  // namespace
+}  // namespace landfall::test
