@@ -2,9 +2,10 @@ find_package(CLI11 REQUIRED)
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 
 add_executable(fault-workload
-  workload/allreduce.cpp workload/area.cpp workload/collectives.cpp workload/history.cpp
-  workload/main.cpp workload/mix.cpp workload/one_sided.cpp workload/plans.cpp workload/rank.cpp
-  workload/second_thread.cpp workload/transfer.cpp)
+  workload/allreduce.cpp workload/area.cpp workload/buffers.cpp workload/collectives.cpp
+  workload/history.cpp workload/main.cpp workload/mix.cpp workload/one_sided.cpp workload/pages.cpp
+  workload/plans.cpp workload/rank.cpp workload/second_thread.cpp workload/surround.cpp
+  workload/threads.cpp workload/transfer.cpp workload/tripwire.cpp)
 target_link_libraries(fault-workload PRIVATE landfall CLI11::CLI11 fmt::fmt
                                              nlohmann_json::nlohmann_json)
 
@@ -24,7 +25,7 @@ execute_process(COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/faults
                 OUTPUT_VARIABLE scenarios COMMAND_ERROR_IS_FATAL ANY)
 string(REGEX MATCHALL "[^\n]+" scenarios "${scenarios}")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS driver/fatal.py driver/harmless.py
-                                                               driver/lending.py)
+                                                               driver/midway.py)
 set(seed 0)
 foreach(scenario IN LISTS scenarios)
   math(EXPR seed "${seed} + 1")

@@ -36,6 +36,8 @@ def perform(name: str, scenario: Callable[[Trial], None], options: argparse.Name
     trial = Trial(options.seed, options.programs.resolve(), folder, options.sandboxed)
     if options.size:
         trial.enlarge(*options.size)
+    if options.mix:
+        trial.overrides["mix"] = options.mix
     processes.adopt_orphans()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     summary, skipped = None, ""
@@ -44,6 +46,7 @@ def perform(name: str, scenario: Callable[[Trial], None], options: argparse.Name
         summary = judge.summarize(trial.run)
     except Skip as reason:
         skipped = str(reason)
+        trial.demand(os.environ.get("CI") != "true", "test", "CI must run every scenario")
     except (RuntimeError, ValueError) as error:
         trial.demand(False, "P7", str(error))
     finally:
@@ -77,7 +80,6 @@ def run_soak(options: argparse.Namespace) -> int:
     def scenario(trial: Trial) -> None:
         trial.setup.profile, trial.setup.heap = options.network, "16M"
         trial.setup.workload |= {"seconds": options.seconds, "block": options.block}
-        trial.setup.workload["mix"] = options.mix
         trial.setup.workload |= {"steps": options.steps} if options.steps else {}
         soak(trial)
 
@@ -86,6 +88,7 @@ def run_soak(options: argparse.Namespace) -> int:
 
 def run_campaign(options: argparse.Namespace) -> int:
     programs = ["--programs", str(options.programs)]
+    programs += ["--mix", options.mix] if options.mix else []
     small = campaign.schedule(options.rounds, options.seed, options.only)
     results = campaign.run_all(small, options.jobs, programs)
     names = [name for name in campaign.AT_SCALE if name in (options.only or campaign.AT_SCALE)]
@@ -131,7 +134,6 @@ def make_parser() -> argparse.ArgumentParser:
     long.add_argument("--network", default="jitter", help="the network profile")
     long.add_argument("--seconds", type=float, default=600, help="the longest time to run")
     long.add_argument("--steps", type=int, help="finish after this many")
-    long.add_argument("--mix", default="all", help="the calls: see fault-workload --help")
     long.add_argument("--block", default="0", help="the largest block, such as 1k")
 
     many = command("campaign", run_campaign, "run every scenario with many seeds")
@@ -144,6 +146,7 @@ def make_parser() -> argparse.ArgumentParser:
     for child in (one, long, many):
         child.add_argument("--programs", type=Path, default=Path("build/bin"))
         child.add_argument("--seed", type=int, default=1)
+        child.add_argument("--mix", help="other calls than the usual: see fault-workload --help")
     for child in (one, long):
         child.add_argument("--keep", action="store_true", help="keep the histories of a good run")
         child.add_argument("--json", action="store_true", help="print the result as JSON")

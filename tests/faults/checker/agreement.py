@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from checker.faults import CUTS
 from checker.history import Rank
 from checker.run import Run, Step, Violation
 
@@ -68,7 +69,10 @@ def circle(run: Run, rank: Rank) -> tuple[str, int]:
         return "rank", rank.rank
     settling_from = (run.first_error or 0) - SETTLING_SECONDS
     told = rank.first_failure.end if rank.first_failure else float("inf")
+    lost = {node for f in run.faults if f.kind not in CUTS and f.lasting for node in f.nodes}
     for fault in run.faults_at_the_end:
+        if rank.node not in fault.nodes and lost.issuperset(fault.nodes):
+            continue  # Nobody hears those nodes.
         end = fault.at + fault.seconds
         # A fault that is over before the verdict settles excuses nothing, unless others have gone.
         in_force = end > settling_from or (fault.may_end_job and end + run.skew > run.first_exit)

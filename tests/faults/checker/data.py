@@ -12,6 +12,8 @@ CHECKS = {
     "guard": ("P1", "bytes outside the blocks changed"),
     "reduction": ("P1", "allreduce gave a wrong value"),
     "thread": ("P1", "a second thread got wrong values"),
+    "mismatch": ("P1", "a mismatch changed bytes outside its blocks"),
+    "freed": ("P2", "an array was touched after its step had succeeded"),
     "spared": ("P4", "a failed step changed bytes outside its blocks"),
     "zeroed": ("P1", "new symmetric memory was not zero"),
     "held": ("P2", "an area changed while its owner held it"),
@@ -21,7 +23,11 @@ CHECKS = {
     "signal": ("P3", "a signal had a value that nobody sent"),
     "atomic": ("P3", "an atomic returned a wrong value"),
     "after_error": ("P4", "bytes landed after the error"),
-    "elsewhere": ("P5", "a block between two other ranks had not landed at success"),
+    "freed_after_error": ("P4", "a freed array was read or written after the error"),
+    "elsewhere": ("P5", "another rank's block or result was not in place at success"),
+    "put_before": ("P5", "a put or atomic from before the step landed after a block had moved"),
+    "get_before": ("P5", "a get from before the step saw its block"),
+    "put_after": ("P5", "the step overwrote a put from after its success"),
 }
 
 

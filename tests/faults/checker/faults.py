@@ -18,7 +18,9 @@ RANK_FAULTS = {
     "stop_rank": "rank_silent",
     "abort": "rank_aborted",
     "throw": "rank_aborted",
+    "leave": "rank_aborted",
 }
+STAYS = {"abort", "leave"}  # The rank lives on, and is owed its error.
 ENGINE_FAULTS = {"kill_engine", "stop_engine"}
 # A node's processes do not all go in the same instant, so one of its ranks may be noticed first.
 NODE_FAULTS = {"kill_node": "rank_died", "destroy_node": "rank_died", "stop_node": "rank_silent"}
@@ -59,6 +61,10 @@ class Fault:
         return self.until - self.at if undone and self.until is not None else float("inf")
 
     @property
+    def lasting(self) -> bool:
+        return self.seconds == float("inf")
+
+    @property
     def may_end_job(self) -> bool:
         return self.seconds > HARMLESS_SECONDS
 
@@ -70,7 +76,7 @@ class Fault:
         """Whether the rank's own process was ended or paused."""
         if self.kind in NODE_FAULTS:
             return rank.node in self.nodes
-        return self.kind in RANK_FAULTS and self.kind != "abort" and rank.rank == self.rank
+        return self.kind in RANK_FAULTS and self.kind not in STAYS and rank.rank == self.rank
 
     def deafens(self, rank: Rank) -> bool:
         """Whether the rank's engine may miss the verdict. A paused rank's engine does not."""
@@ -90,7 +96,7 @@ class Fault:
         if blame.code == "engine_lost":
             return inside and blame.node == observer.node
         # A node that wakes finds that all the others have gone.
-        woke = inside and self.seconds != float("inf")
+        woke = inside and not self.lasting
         return blame.code == "node_silent" and (blame.node in self.nodes or woke)
 
     def cut_explains(self, inside: bool, blame: Blame) -> bool:

@@ -2,6 +2,7 @@
 
 import json
 import struct
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -72,13 +73,22 @@ def read_events(path: Path) -> list[Event]:
     return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
 
 
-def read_calls(path: Path, names: list[str]) -> list[Call]:
+def read_records(path: Path) -> Iterator[tuple[Any, ...]]:
     data = path.read_bytes()
-    records = sorted(RECORD.iter_unpack(data[: len(data) - len(data) % RECORD.size]))
+    return RECORD.iter_unpack(data[: len(data) - len(data) % RECORD.size])
+
+
+def read_calls(path: Path, names: list[str]) -> list[Call]:
+    records = sorted(read_records(path))
     return [
         Call(serial, names[name], result, sequence, step, begin / 1e6, (begin + took) / 1e6, *rest)
         for serial, name, result, sequence, step, begin, took, *rest in records
     ]
+
+
+def last_step(path: Path) -> int:
+    """The newest step in the calls of a rank that may still run, and has one sequence only."""
+    return int(max(read_records(path))[4])
 
 
 def read_ranks(folder: Path) -> list[Rank]:

@@ -102,7 +102,7 @@ class Run:
         return [] if doom is None else [f for f in self.faults if f.at + f.seconds > doom]
 
     def survives(self, rank: Rank) -> bool:
-        return not any(f.halts(rank) and f.seconds == float("inf") for f in self.faults)
+        return not any(f.halts(rank) and f.lasting for f in self.faults)
 
     def clock_start(self, rank: Rank) -> float:
         """From when a survivor's 5 s are counted.

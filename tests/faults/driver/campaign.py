@@ -7,9 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from driver import fatal, harmless, lending
+from driver import fatal, harmless, midway
 
-SCENARIOS = fatal.SCENARIOS | harmless.SCENARIOS | lending.SCENARIOS
+SCENARIOS = fatal.SCENARIOS | harmless.SCENARIOS | midway.SCENARIOS
 # Run again at full size. Their seeds pick the root, an inner node and a leaf in turn.
 AT_SCALE = [
     "kill_rank",

@@ -6,6 +6,7 @@ from dataclasses import replace
 from functools import partial
 
 from checker import judge
+from checker.faults import FATAL_SECONDS, Fault
 from driver import processes
 from driver.job import Job
 from driver.trial import END_SECONDS, Trial
@@ -19,17 +20,6 @@ WAKE_TIMES = {"at_limit": (2.8, 3.2), "while_settling": (3.2, 4.0), "late": (5.0
 def process_fault(kind: str, trial: Trial) -> None:
     trial.start()
     trial.hit(kind, trial.node)
-    trial.finish()
-
-
-def fault_in_release(kind: str, trial: Trial) -> None:
-    """The root's messages straggle, so that often only some nodes have its last decision."""
-    trial.use_namespaces()
-    trial.setup.profile, trial.setup.node_profiles = "none", {0: "jitter=30ms"}
-    trial.setup.environment["LANDFALL_RADIX"] = "8"
-    trial.setup.workload["mix"] = "barrier"
-    trial.start()
-    trial.hit(kind, 0)
     trial.finish()
 
 
@@ -55,17 +45,26 @@ def cut(kind: str, extent: str, trial: Trial) -> None:
     trial.finish()
 
 
-def wake(kind: str, when: str, trial: Trial) -> None:
+def draw_waking(when: str, trial: Trial) -> float:
+    """The ranks watch their buffers until after it."""
     after = trial.random.uniform(*WAKE_TIMES[when])
     trial.setup.workload["linger"] = max(1.0, round(after - 2.5, 1))
+    return after
+
+
+def wake_after(trial: Trial, fault: Fault, after: float) -> None:
+    trial.undo(fault, after)
+    if fault.seconds < FATAL_SECONDS:
+        time.sleep(1.5)
+    trial.finish_in_order()
+
+
+def wake(kind: str, when: str, trial: Trial) -> None:
+    after = draw_waking(when, trial)
     if kind == "cut":
         trial.use_namespaces()
     trial.start()
-    fault = trial.cut(kind, [trial.node]) if kind == "cut" else trial.hit(kind, trial.node)
-    trial.undo(fault, after)
-    if not fault.must_end_job:
-        time.sleep(1.5)
-    trial.finish_in_order()
+    wake_after(trial, trial.strike(kind, trial.node), after)
 
 
 def wake_node_alone(trial: Trial) -> None:
@@ -155,8 +154,6 @@ def new_job_on_node(trial: Trial) -> None:
 
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
     **{kind: partial(process_fault, kind) for kind in PROCESS_FAULTS},
-    "kill_in_release": partial(fault_in_release, "kill_engine"),
-    "stop_in_release": partial(fault_in_release, "stop_node"),
     **{act: partial(own_fault, act) for act in ("exit", "abort", "throw")},
     "cut_node": partial(cut, "cut", "node"),
     "cut_half": partial(cut, "cut", "half"),

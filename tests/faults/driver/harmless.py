@@ -5,6 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from statistics import median
 
+from checker.faults import Fault
 from checker.run import Run
 from driver.trial import Trial
 
@@ -32,15 +33,18 @@ def no_fault(profile: str, trial: Trial) -> None:
     trial.finish(SLOW_SECONDS)
 
 
-def short_fault(kind: str, trial: Trial) -> None:
-    if kind == "cut":
-        trial.use_namespaces()
-    trial.start()
-    fault = trial.cut(kind, [trial.node]) if kind == "cut" else trial.hit(kind, trial.node)
+def ride_out(trial: Trial, fault: Fault) -> None:
     trial.undo(fault, 2.0)
     run = trial.finish_in_order()
     # The checker would excuse an error if the fault had been undone late.
     trial.demand(run.first_error is None, "P7", f"the job ended after {fault.seconds:.2f} s of it")
+
+
+def short_fault(kind: str, trial: Trial) -> None:
+    if kind == "cut":
+        trial.use_namespaces()
+    trial.start()
+    ride_out(trial, trial.strike(kind, trial.node))
 
 
 def slow_rank(act: str, seconds: int, trial: Trial) -> None:

@@ -56,8 +56,7 @@ def build(nodes: int, mtu: int, split_trains: bool) -> None:
             f"link set dev {INTERFACE} up {segments}",
         ]
         tool("ip", "-netns", f"n{node}", "-batch", "-", script="\n".join(lines))
-    chain = "chain cuts { type filter hook forward priority 0; }"
-    tool("nft", "-f", "-", script=f"table bridge faults {{\n{chain}\n}}\n")
+    tool("nft", "add table bridge faults")
 
 
 def throttle(nodes: int, rate: str) -> None:
@@ -67,7 +66,7 @@ def throttle(nodes: int, rate: str) -> None:
         tool(*inside(node), "tc", *queue.split())
 
 
-def drop(paths: list[tuple[list[int], list[int]]], only_large: bool) -> None:
+def drop(name: str, paths: list[tuple[list[int], list[int]]], only_large: bool) -> None:
     """Drops what goes from the first nodes of each pair to the second."""
 
     def addresses(nodes: list[int]) -> str:
@@ -75,12 +74,13 @@ def drop(paths: list[tuple[list[int], list[int]]], only_large: bool) -> None:
 
     size = f"ip length > {LARGE_PACKET_BYTES}" if only_large else ""
     rules = [
-        f"add rule bridge faults cuts ip saddr {addresses(sources)} "
+        f"add rule bridge faults {name} ip saddr {addresses(sources)} "
         f"ip daddr {addresses(targets)} {size} drop\n"
         for sources, targets in paths
     ]
-    tool("nft", "-f", "-", script="".join(rules))
+    chain = f"add chain bridge faults {name} {{ type filter hook forward priority 0; }}\n"
+    tool("nft", "-f", "-", script="".join([chain, *rules]))
 
 
-def heal() -> None:
-    tool("nft", "flush chain bridge faults cuts")
+def heal(name: str) -> None:
+    tool("nft", f"flush chain bridge faults {name}")

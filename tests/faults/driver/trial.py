@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from checker import judge
-from checker.faults import Fault
+from checker.faults import CUTS, Fault
 from checker.run import Run, Violation
 from driver import network, processes
 from driver.job import Job, Setup
@@ -28,6 +28,7 @@ class Trial:
         self.programs = programs
         self.folder = folder
         self.sandboxed = sandboxed
+        self.overrides: dict[str, object] = {}  # Of the scenario's options for the workload.
         self.faults: list[Fault] = []
         self.violations: list[Violation] = []
         self.notes: list[str] = []
@@ -64,8 +65,9 @@ class Trial:
     def other_node(self) -> int:
         return self.random.choice([n for n in range(self.setup.nodes) if n != self.node])
 
-    def start(self) -> None:
-        """Returns at a random moment of the job's work."""
+    def launch(self) -> None:
+        """Returns once all ranks are at work."""
+        self.setup.workload |= self.overrides
         if self.setup.namespaces:
             network.build(self.setup.nodes, self.setup.mtu, self.setup.split_trains)
         if self.setup.link_rate:
@@ -75,13 +77,21 @@ class Trial:
         if not self.job.await_load(START_SECONDS):
             output = (self.job.folder / "output.txt").read_text().splitlines()
             raise RuntimeError(" ".join(["the job did not start:", *output[-1:]]))
+
+    def start(self) -> None:
+        """Returns at a random moment of the job's work."""
+        self.launch()
         time.sleep(self.random.uniform(0.1, 0.7) * (1 + self.setup.ranks / 200))
 
-    def hit(self, kind: str, node: int) -> Fault:
+    def strike(self, kind: str, node: int) -> Fault:
+        """Any fault of one node."""
+        return self.cut(kind, [node]) if kind in CUTS else self.hit(kind, node)
+
+    def hit(self, kind: str, node: int, rank: int | None = None) -> Fault:
         """Kills or stops the node, its engine, or one of its ranks."""
         verb, target = kind.split("_")
         if target == "rank":
-            rank = self.rank_on(node)
+            rank = self.rank_on(node) if rank is None else rank
             fault, pids = Fault(kind, 0, rank=rank), [self.job.rank_pid(rank)]
         else:
             fault = Fault(kind, 0, nodes=[node])
@@ -90,9 +100,13 @@ class Trial:
         victims = processes.Victims([pid for pid in pids if pid in mine])
         fault.at = time.time()
         victims.send(signal.SIGKILL if verb == "kill" else signal.SIGSTOP)
+        return self.record(fault, victims)
+
+    def record(self, fault: Fault, victims: processes.Victims) -> Fault:
+        """Of processes that have been sent their signal."""
         if processes.wait_for(victims.halted, 1, interval=0.001):
             fault.done = time.time()
-        if verb == "stop":
+        if fault.kind.startswith("stop"):
             self.stopped.append((fault, victims))
         self.faults.append(fault)
         return fault
@@ -102,8 +116,16 @@ class Trial:
         paths = [(nodes, far), (far, nodes)]
         if kind != "cut":
             paths = self.random.sample(paths, 1)
-        fault = Fault(kind, time.time(), nodes=nodes, peers=peers or [])
-        network.drop(paths, only_large=kind == "drop_large")
+        return self.drop(Fault(kind, time.time(), nodes=nodes, peers=peers or []), paths)
+
+    def mute(self, nodes: list[int], peers: list[int]) -> Fault:
+        """The peers no longer hear the nodes."""
+        fault = Fault("cut_one_way", time.time(), nodes=nodes, peers=peers)
+        return self.drop(fault, [(nodes, peers)])
+
+    def drop(self, fault: Fault, paths: list[tuple[list[int], list[int]]]) -> Fault:
+        network.drop(f"cut{len(self.faults)}", paths, only_large=fault.kind == "drop_large")
+        fault.done = time.time()
         self.faults.append(fault)
         return fault
 
@@ -112,7 +134,7 @@ class Trial:
         if fault.kind.startswith("stop"):
             next(victims for each, victims in self.stopped if each is fault).send(signal.SIGCONT)
         else:
-            network.heal()
+            network.heal(f"cut{self.faults.index(fault)}")
         fault.until = time.time()
 
     def demand(self, holds: bool, promise: str, text: str) -> None:

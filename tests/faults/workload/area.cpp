@@ -1,5 +1,6 @@
 #include "area.hpp"
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 
@@ -16,23 +17,39 @@ void fill(std::span<std::byte> bytes, std::uint64_t tag) {
   for (; at < bytes.size(); ++at) bytes[at] = static_cast<std::byte>(scramble(tag + at));
 }
 
-Area::Area(History& history, landfall::Allocation allocation, std::size_t lead)
+Area::Area(History& history, Memory memory, landfall::Allocation allocation, std::size_t lead)
     : history_(&history),
+      memory_(memory),
       allocation_(std::move(allocation)),
       lead_(lead),
-      memory_(allocation_.bytes().subspan(lead)),
-      expected_(memory_.size()) {
+      bytes_(allocation_.bytes().subspan(lead)),
+      expected_(bytes_.size()) {
   write(all(), 1);
 }
 
 Area::Area(History& history, std::size_t bytes)
-    : history_(&history), ordinary_(bytes), memory_(ordinary_), expected_(bytes) {
+    : history_(&history),
+      memory_(Memory::ordinary),
+      pages_(std::in_place, bytes),
+      bytes_(pages_->bytes()),
+      expected_(bytes) {
   write(all(), 1);
 }
 
 void Area::write(Range range, std::uint64_t tag) {
+  reuse();
   fill(bytes(range), tag);
   expect(range, tag);
+}
+
+void Area::write(std::size_t offset, std::span<const std::byte> contents) {
+  reuse();
+  std::ranges::copy(contents, &bytes_[offset]);
+  expect(offset, contents);
+}
+
+void Area::expect(std::size_t offset, std::span<const std::byte> contents) {
+  std::ranges::copy(contents, &expected_[offset]);
 }
 
 void Area::expect(Range range, std::uint64_t tag) {
@@ -44,16 +61,30 @@ bool Area::as_expected(Range range) const {
 }
 
 void Area::verify(std::string_view check, Range range) {
+  reuse();
   if (as_expected(range)) return history_->compared(check, range.bytes, 0);
   std::size_t wrong = 0;
   std::size_t first = range.offset;
   for (std::size_t at = range.offset; at < range.offset + range.bytes; ++at) {
-    if (memory_[at] == expected_[at]) continue;
+    if (bytes_[at] == expected_[at]) continue;
     if (wrong++ == 0) first = at;
-    expected_[at] = memory_[at];  // So that it is reported once.
+    expected_[at] = bytes_[at];  // So that it is reported once.
   }
   // Bytes that came between the two comparisons were still late.
   history_->compared(check, range.bytes, std::max<std::size_t>(wrong, 1), first);
+}
+
+void Area::give_back(const char* check) {
+  if (!pages_) return;
+  reuse();
+  pages_->replace();
+  std::ranges::fill(expected_, std::byte{0});
+  freed_check_ = check;
+}
+
+void Area::reuse() {
+  if (freed_check_ == nullptr || !pages_) return;
+  history_->compared(std::exchange(freed_check_, nullptr), bytes_.size(), pages_->touched_bytes());
 }
 
 }  // namespace workload

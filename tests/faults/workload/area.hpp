@@ -2,11 +2,13 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
 #include "history.hpp"
+#include "pages.hpp"
 
 namespace workload {
 
@@ -15,6 +17,8 @@ struct Range {
   std::size_t bytes = 0;
 };
 
+enum class Memory { symmetric, engine_private, ordinary };
+
 /// Contents that depend on the tag and on the position.
 void fill(std::span<std::byte> bytes, std::uint64_t tag);
 
@@ -22,33 +26,46 @@ void fill(std::span<std::byte> bytes, std::uint64_t tag);
 class Area {
  public:
   /// Watches all of `allocation` but its first `lead` bytes.
-  Area(History& history, landfall::Allocation allocation, std::size_t lead = 0);
-  /// Ordinary memory, out of the engine's reach.
+  Area(History& history, Memory memory, landfall::Allocation allocation, std::size_t lead = 0);
+  /// Ordinary memory.
   Area(History& history, std::size_t bytes);
 
+  Memory memory() const { return memory_; }
   std::span<std::byte> bytes(Range range) const {
-    return memory_.subspan(range.offset, range.bytes);
+    return bytes_.subspan(range.offset, range.bytes);
   }
-  Range all() const { return {0, memory_.size()}; }
+  std::span<const std::byte> expected(Range range) const {
+    return std::span(expected_).subspan(range.offset, range.bytes);
+  }
+  Range all() const { return {0, bytes_.size()}; }
   /// How far the allocation reaches below the watched bytes.
   std::size_t lead() const { return lead_; }
-  bool engine_writes() const { return ordinary_.empty(); }
 
   /// The owner writes.
   void write(Range range, std::uint64_t tag);
+  void write(std::size_t offset, std::span<const std::byte> contents);
   /// Somebody else should write.
   void expect(Range range, std::uint64_t tag);
+  void expect(std::size_t offset, std::span<const std::byte> contents);
   bool as_expected(Range range) const;
   /// Compares, and records the outcome under the name `check`.
   void verify(std::string_view check, Range range);
   void verify(std::string_view check) { verify(check, all()); }
 
+  /// Frees ordinary memory, and takes the same addresses again. The next write or verify records
+  /// under the name `check` whether anybody has read or written them meanwhile.
+  void give_back(const char* check);
+
  private:
+  void reuse();
+
   History* history_;
+  Memory memory_;
   landfall::Allocation allocation_;
-  std::vector<std::byte> ordinary_;
+  std::optional<Pages> pages_;
+  const char* freed_check_ = nullptr;
   std::size_t lead_ = 0;
-  std::span<std::byte> memory_;
+  std::span<std::byte> bytes_;
   std::vector<std::byte> expected_;
 };
 

@@ -1,6 +1,9 @@
 #include "collectives.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <thread>
@@ -9,14 +12,16 @@ namespace workload {
 
 using landfall::Pattern;
 
-Collectives::Collectives(Rank& rank, std::size_t lead)
-    : rank_(&rank), new_plans_(rank.new_sequence(rank.world())) {
-  const std::size_t bytes = Transfer::area_bytes(rank.job().size(), rank.block());
-  areas_.push_back(&rank.new_area(Memory::symmetric, bytes, lead));
-  for (const Memory memory :
-       {Memory::symmetric, Memory::engine_private, Memory::ordinary, Memory::ordinary}) {
-    areas_.push_back(&rank.new_area(memory, bytes));
-  }
+Collectives::Collectives(Rank& rank, const Buffers& buffers)
+    : rank_(&rank),
+      new_plans_(rank.new_sequence(rank.world())),
+      buffers_(&buffers),
+      send_(&buffers.symmetric().send),
+      receive_(&buffers.symmetric().receive) {
+  if (rank.options().act != "trip") return;
+  pids_.resize(rank.job().size());
+  rank.history().call("allgather", rank.world().steps.advance(),
+                      [&] { rank.world().team.allgather(std::array{getpid()}, pids_); });
 }
 
 void Collectives::run_any(Pattern pattern, Draw& shared) {
@@ -29,37 +34,46 @@ void Collectives::run_full(Pattern pattern, Draw& shared) {
 }
 
 void Collectives::run(Group& group, const Shape& shape) {
-  Draw& own = rank_->own();
-  const std::size_t choices = own.one_in(2) ? 2 : areas_.size();
-  const std::size_t first = own.below(choices);
-  Area& send = *areas_[first];
-  Area& receive = *areas_[(first + 1 + own.below(choices - 1)) % choices];
-  send.verify("held");
-  receive.verify("held");
+  const Buffers::Pair pair = buffers_->any(rank_->own());
+  pair.send.verify("held");
+  pair.receive.verify("held");
 
-  Transfer transfer(*rank_, group, shape, send, receive);
+  Transfer transfer(*rank_, group, shape, pair);
   const Step step = group.steps.advance();
   transfer.prepare(step);
+  const bool frees = pair.send.memory() == Memory::ordinary && rank_->own().one_in(4);
   try {
     rank_->history().call_for_value(shape.name(), step, [&] {
+      const std::optional tripwire = lay_tripwire(transfer, step);
       group.team.run(transfer.exchange());
       return transfer.dense();
     });
   } catch (const landfall::Error&) {
     transfer.record_remains(step);
-    for (Area* area : areas_) area->verify("held");
+    buffers_->verify("held");
     throw;
   }
+  if (frees) pair.send.give_back("freed");
   transfer.consume();
+}
+
+std::optional<Tripwire> Collectives::lay_tripwire(const Transfer& transfer, Step step) {
+  if (!rank_->due("trip")) return {};
+  const int victim = rank_->options().victim;
+  const Transfer::Block block = transfer.received(step).at(rank_->options().source);
+  return Tripwire(*block.area, block.range, pids_.at(victim), [this, victim] {
+    rank_->mark_acted();
+    rank_->history().event("trip", {{"victim", victim}});
+  });
 }
 
 Range Collectives::prepare_alltoall(std::size_t block_bytes, std::uint64_t tag) {
   const landfall::Job& job = rank_->job();
-  areas_[1]->verify("held");
+  receive_->verify("held");
   for (int peer = 0; peer < job.size(); ++peer) {
     const Range block{peer * block_bytes, block_bytes};
-    areas_[0]->write(block, tag_of(tag, job.rank(), peer));
-    areas_[1]->expect(block, tag_of(tag, peer, job.rank()));
+    send_->write(block, tag_of(tag, job.rank(), peer));
+    receive_->expect(block, tag_of(tag, peer, job.rank()));
   }
   return {0, job.size() * block_bytes};
 }
@@ -67,7 +81,7 @@ Range Collectives::prepare_alltoall(std::size_t block_bytes, std::uint64_t tag) 
 landfall::Plan Collectives::plan_alltoall(Range all) {
   std::optional<landfall::Plan> plan;
   rank_->history().call("plan", rank_->world().steps.advance(), [&] {
-    plan = rank_->world().team.plan_alltoall(areas_[0]->bytes(all), areas_[1]->bytes(all));
+    plan = rank_->world().team.plan_alltoall(send_->bytes(all), receive_->bytes(all));
   });
   return std::move(plan).value();
 }
@@ -78,12 +92,12 @@ void Collectives::run_plan_behind_put(Draw& shared) {
   const std::size_t bytes = shared.size(rank_->block());
   landfall::Plan plan = plan_alltoall(prepare_alltoall(bytes, shared.next()));
   const int target = rank_->own().member(job.size());
-  std::byte* my_block = areas_[1]->bytes({job.rank() * bytes, bytes}).data();
+  std::byte* my_block = receive_->bytes({job.rank() * bytes, bytes}).data();
   history.call("put", [&] { job.put(my_block, std::vector<std::byte>(bytes), target); });
   history.call("fence", [&] { job.fence(target); });
   history.call("start", new_plans_.advance(), [&] { plan.start(); });
   history.call("wait", new_plans_.current(), [&] { plan.wait(); });
-  areas_[1]->verify("block");
+  receive_->verify("block");
 }
 
 void Collectives::abandon_plan() {
@@ -94,38 +108,66 @@ void Collectives::abandon_plan() {
 void Collectives::withdraw_plan(Draw& shared) {
   constexpr std::uint64_t kLongestDelayMicroseconds = 20'000;
   History& history = rank_->history();
-  Area& receive = *areas_[1];
-  const std::size_t bytes = rank_->block();
-  const Range all = prepare_alltoall(bytes, shared.next());
-  std::optional plan = plan_alltoall(all);
-  history.call("release", [&] { plan->release(); });
-  rank_->barrier(rank_->world());
-  if (rank_->job().rank() % 2 == 1) {
-    history.call("start", new_plans_.advance(), [&] { plan->start(); });
-    return history.call("wait", new_plans_.current(), [&] { plan->wait(); });
+  Draw& own = rank_->own();
+  const std::uint32_t plan_number = rank_->count_sequence();
+  Group* group = rank_->any_group(shared);
+  if (group == nullptr || group->team.size() == 1) return;
+  const int members = group->team.size();
+  const bool full = shared.one_in(2);
+  const Pattern pattern = full ? Pattern::alltoall : Shape::any_pattern(shared);
+  buffers_->verify("held");
+  Transfer transfer(*rank_, *group, Shape(pattern, members, rank_->block(), shared, full),
+                    buffers_->symmetric());
+  std::optional<landfall::Plan> plan;
+  history.call("plan", group->steps.advance(),
+               [&] { plan = group->team.plan(transfer.exchange()); });
+  Sequence steps = rank_->join_sequence(plan_number, *group);
+  for (std::uint64_t left = shared.below(3); left > 0; --left) {
+    transfer.prepare(steps.advance());
+    history.call("start", steps.current(), [&] { plan->start(); });
+    history.call("wait", steps.current(), [&] { plan->wait(); });
+    transfer.consume();
   }
 
-  std::this_thread::sleep_for(
-      std::chrono::microseconds(rank_->own().size(kLongestDelayMicroseconds)));
-  plan.reset();
-  int blocks = 0;
-  for (std::size_t at = 0; at < all.bytes; at += bytes)
-    blocks += receive.as_expected({at, bytes}) ? 1 : 0;
-  receive.write(all, rank_->own().next());
-  history.event("withdrawn", {{"blocks", blocks}});
+  transfer.prepare(steps.advance());
+  if (!own.one_in(4)) history.call("release", [&] { plan->release(); });
+  if (shared.one_in(2)) rank_->barrier(*group);
+  const int place = (group->team.rank() + shared.member(members)) % members;
+  const bool withdraws = static_cast<std::uint64_t>(place) < shared.size(members - 1);
+  if (withdraws || own.one_in(members)) {
+    std::this_thread::sleep_for(std::chrono::microseconds(own.size(kLongestDelayMicroseconds)));
+  }
+  if (withdraws) {
+    history.call("withdraw", [&] { plan.reset(); });
+    history.event("withdrawn", {{"whole", transfer.whole()}});
+  } else {
+    expect_mismatch(steps.current(), [&] {
+      plan->start();
+      plan->wait();
+    });
+  }
+  transfer.discard("mismatch");
   try {
-    rank_->barrier(rank_->world());
+    rank_->barrier(*group);
   } catch (const landfall::Error&) {
-    receive.verify("held");
+    buffers_->verify("held");
     throw;
+  }
+}
+
+void Collectives::expect_mismatch(Step step, const std::function<void()>& call) {
+  try {
+    rank_->history().call("mismatch", step, call);
+  } catch (const landfall::Error& error) {
+    if (error.code() != landfall::Code::mismatch) throw;
   }
 }
 
 void Collectives::run_and_look_elsewhere(Draw& shared) {
   landfall::Job& job = rank_->job();
   History& history = rank_->history();
-  Area& send = *areas_[0];
-  Area& receive = *areas_[1];
+  Area& send = *send_;
+  Area& receive = *receive_;
   const std::size_t bytes = shared.size(rank_->block());
   const auto block = [&](int peer) { return Range{peer * bytes, bytes}; };
   const std::uint64_t tag = shared.next();
@@ -147,18 +189,20 @@ void Collectives::run_and_look_elsewhere(Draw& shared) {
 }
 
 void Collectives::run_mismatch(Draw& shared) {
-  const landfall::Team& world = rank_->world().team;
-  if (world.size() == 1) return;
-  const bool odd_one = shared.member(world.size()) == world.rank();
-  const bool about_root = shared.one_in(2);
-  const auto data = areas_[0]->bytes({0, odd_one && !about_root ? 9U : 8U});
-  try {
-    rank_->history().call("mismatch", rank_->world().steps.advance(),
-                          [&] { world.broadcast(data, odd_one && about_root ? 1 : 0); });
-  } catch (const landfall::Error& error) {
-    if (error.code() != landfall::Code::mismatch) throw;
-  }
-  areas_[0]->verify("guard");
+  Group* group = rank_->any_group(shared);
+  if (group == nullptr || group->team.size() == 1) return;
+  const int members = group->team.size();
+  const bool mistaken = shared.member(members) == group->team.rank();
+  const Shape shape(Shape::any_pattern(shared), members, rank_->block(), shared);
+  const Buffers::Pair pair = buffers_->any(rank_->own());
+  pair.send.verify("held");
+  pair.receive.verify("held");
+
+  Transfer transfer(*rank_, *group, mistaken ? shape.mistaken(members, shared) : shape, pair);
+  const Step step = group->steps.advance();
+  transfer.prepare(step);
+  expect_mismatch(step, [&] { group->team.run(transfer.exchange()); });
+  transfer.discard("mismatch");
 }
 
 void Collectives::allocate_and_free() {

@@ -1,16 +1,17 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "transfer.hpp"
+#include "tripwire.hpp"
 
 namespace workload {
 
-/// The blocking collectives. All of them, on all teams, send from and receive into the same few
-/// areas.
+/// The blocking collectives, and plans that live for one step at most.
 class Collectives {
  public:
-  Collectives(Rank& rank, std::size_t lead);
+  Collectives(Rank& rank, const Buffers& buffers);
 
   /// One step with drawn sizes on a drawn team.
   void run_any(landfall::Pattern pattern, Draw& shared);
@@ -22,22 +23,28 @@ class Collectives {
   void run_plan_behind_put(Draw& shared);
   /// A new plan, which some ranks release and nobody starts.
   void abandon_plan();
-  /// A released plan, which odd ranks start and the others destroy. Ends only with the job.
+  /// A new plan, which after a few steps some members start and the others destroy.
   void withdraw_plan(Draw& shared);
-  /// One rank disagrees about a size or the root.
+  /// One rank disagrees about the sizes, the root or the pattern.
   void run_mismatch(Draw& shared);
   /// Allocates sizes that differ by rank, and frees them.
   void allocate_and_free();
 
  private:
   void run(Group& group, const Shape& shape);
-  /// For an alltoall from the first area to the second. Returns the range of all its blocks.
+  void expect_mismatch(Step step, const std::function<void()>& call);
+  /// For --act trip: stops a rank in the middle of a block.
+  std::optional<Tripwire> lay_tripwire(const Transfer& transfer, Step step);
+  /// For an alltoall between the symmetric areas. Returns the range of all its blocks.
   Range prepare_alltoall(std::size_t block_bytes, std::uint64_t tag);
   landfall::Plan plan_alltoall(Range all);
 
   Rank* rank_;
   Sequence new_plans_;  ///< The first step of each.
-  std::vector<Area*> areas_;
+  const Buffers* buffers_;
+  Area* send_;  ///< Symmetric, like `receive_`.
+  Area* receive_;
+  std::vector<pid_t> pids_;  ///< For --act trip.
 };
 
 /// One allreduce of a drawn type, length and reduction, on a drawn team.

@@ -22,9 +22,11 @@ void describe(CLI::App& app, Options& options) {
                  "far: flushes beside a distant last node; jobs: create, barrier, destroy; "
                  "plans: create, release on some ranks, destroy; "
                  "bulk: the calls that move blocks; "
-                 "withdraw: odd ranks start a plan that the others destroy, and await a fault")
-      ->check(CLI::IsMember(
-          {"all", "alltoall", "gather", "barrier", "far", "jobs", "plans", "bulk", "withdraw"}));
+                 "surround: one-sided calls on the buffers of steps; "
+                 "threads: 150 threads in collectives at once; "
+                 "withdraw: some ranks start a plan that the others destroy")
+      ->check(CLI::IsMember({"all", "alltoall", "gather", "barrier", "far", "jobs", "plans", "bulk",
+                             "surround", "threads", "withdraw"}));
   app.add_option("--seed", options.seed, "Chooses the calls, sizes and contents");
   app.add_option("--block", options.block, "The largest block. 0: 256 KiB divided by the ranks")
       ->transform(size);
@@ -34,8 +36,12 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--seconds", options.seconds, "Finish after this time. SIGUSR1 does so too");
   app.add_option("--linger", options.linger, "Seconds to watch for late writes after an error");
   app.add_option("--act", options.act, "What one rank does once, in the middle of the work")
-      ->check(CLI::IsMember({"exit", "abort", "throw", "fork", "compute", "read"}));
+      ->check(
+          CLI::IsMember({"exit", "abort", "throw", "leave", "fork", "compute", "read", "trip"}));
   app.add_option("--actor", options.actor, "The rank that acts");
+  app.add_option("--source", options.source,
+                 "trip, on one machine with --mix alltoall: the actor watches this rank's block");
+  app.add_option("--victim", options.victim, "trip: who is stopped when a part of it has come");
   app.add_option("--after", options.after, "Seconds until it acts");
   app.add_option("--lasting", options.lasting,
                  "Seconds to compute or read, or for a child to live");

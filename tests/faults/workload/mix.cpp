@@ -6,20 +6,17 @@
 #include <thread>
 
 namespace workload {
-namespace {
 
 using landfall::Pattern;
-
-constexpr int kPatterns = 9;
-
-}  // namespace
 
 volatile std::sig_atomic_t asked_to_finish = 0;
 
 Mix::Mix(landfall::Job& job, History& history, const Options& options)
     : options_(&options),
       rank_(job, history, options),
-      collectives_(rank_, options.lead),
+      buffers_(rank_, options.lead),
+      collectives_(rank_, buffers_),
+      surround_(rank_, buffers_),
       one_sided_(rank_),
       second_thread_(rank_),
       plans_(rank_, Draw(options.seed)) {}
@@ -28,7 +25,7 @@ std::vector<Mix::Round> Mix::make_exchanges() {
   std::vector<Round> deck(4, [this](Draw& shared) {
     plans_.run(shared, [&] {
       rank_.act_if_due();
-      collectives_.run_any(static_cast<Pattern>(shared.below(kPatterns)), shared);
+      collectives_.run_any(Shape::any_pattern(shared), shared);
     });
   });
   for (int pattern = 0; pattern < kPatterns; ++pattern) {
@@ -55,6 +52,15 @@ std::vector<Mix::Round> Mix::make_deck() {
   }
 
   std::vector<Round> deck = make_exchanges();
+  if (options_->mix == "threads") {
+    deck.emplace_back([&threads = threads_.emplace(rank_)](Draw& shared) { threads.run(shared); });
+    return deck;
+  }
+  if (options_->mix == "surround") {
+    deck.insert(deck.end(), 12, [this](Draw& shared) { surround_.run_exchange(shared); });
+    deck.insert(deck.end(), 4, [this](Draw& shared) { surround_.run_allreduce(shared); });
+    return deck;
+  }
   if (options_->mix == "bulk") {
     for (const Pattern pattern : {Pattern::scatter, Pattern::broadcast, Pattern::gather}) {
       deck.push_back(full(pattern));
@@ -111,7 +117,10 @@ bool Mix::agree_to_finish() {
 
 void Mix::examine_aftermath() {
   plans_.collect_verdicts();
-  for (Area& area : rank_.areas()) area.write(area.all(), rank_.own().next());
+  for (Area& area : rank_.areas()) {
+    area.write(area.all(), rank_.own().next());
+    if (!rank_.own().one_in(4)) area.give_back("freed_after_error");
+  }
   make_later_calls();
   std::this_thread::sleep_for(std::chrono::duration<double>(options_->linger));
   for (Area& area : rank_.areas()) area.verify("after_error");

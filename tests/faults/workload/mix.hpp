@@ -8,6 +8,8 @@
 #include "one_sided.hpp"
 #include "plans.hpp"
 #include "second_thread.hpp"
+#include "surround.hpp"
+#include "threads.hpp"
 
 namespace workload {
 
@@ -35,9 +37,12 @@ class Mix {
 
   const Options* options_;
   Rank rank_;
+  Buffers buffers_;
   Collectives collectives_;
+  Surround surround_;
   OneSided one_sided_;
   SecondThread second_thread_;
+  std::optional<Threads> threads_;
   Plans plans_;
 };
 

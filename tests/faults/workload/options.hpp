@@ -20,6 +20,8 @@ struct Options {
 
   std::string act;
   int actor = 0;
+  int source = 0;
+  int victim = 0;
   double after = 0;
   double lasting = 1;
 };

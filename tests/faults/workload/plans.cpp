@@ -18,7 +18,7 @@ void Plans::add(Group& group, Pattern pattern, Memory memory, Draw& shared) {
   Area& receive = rank_->new_area(memory, send.all().bytes);
   const Shape shape(pattern, members, rank_->block(), shared);
   entries_.push_back(
-      {Transfer(*rank_, group, shape, send, receive), rank_->new_sequence(group), &receive});
+      {Transfer(*rank_, group, shape, {send, receive}), rank_->new_sequence(group), &receive});
   Entry& entry = entries_.back();
   rank_->history().call("plan", group.steps.advance(),
                         [&] { entry.plan = group.team.plan(entry.transfer.exchange()); });

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t kDefaultAreaBytes = 256 << 10;
 constexpr std::size_t kKindsOfTeam = 4;
+constexpr int kRankBits = 13;
 
 void sleep_for(double seconds) {
   std::this_thread::sleep_for(std::chrono::duration<double>(seconds));
@@ -46,6 +47,10 @@ void Rank::begin_work() {
   barrier(world());
   started_ = std::chrono::steady_clock::now();
   history_->event("running");
+  history_->before_each_call([this] {
+    if (!due("leave") || !own_.one_in(16) || !begin_act("leave")) return;
+    history_->call("leave_early", [&] { job_->leave(); });
+  });
 }
 
 void Rank::split(int colour, int key) {
@@ -60,9 +65,9 @@ void Rank::split(int colour, int key) {
   groups_.push_back(group);
 }
 
-Sequence Rank::new_sequence(const Group& group) {
+Sequence Rank::join_sequence(std::uint32_t number, const Group& group) {
   // The teams of one split differ in their first member.
-  return history_->join(++sequences_ << 16 | group.team.world_rank(0), group.team.size());
+  return history_->join(number << kRankBits | group.team.world_rank(0), group.team.size());
 }
 
 Group* Rank::any_group(Draw& shared) {
@@ -80,7 +85,7 @@ Area& Rank::new_area(Memory memory, std::size_t bytes, std::size_t lead) {
     history_->call("allocate_private",
                    [&] { allocation = job_->allocate_private_bytes(lead + bytes); });
   }
-  return areas_.emplace_back(*history_, std::move(allocation), lead);
+  return areas_.emplace_back(*history_, memory, std::move(allocation), lead);
 }
 
 void Rank::barrier(Group& group) {
@@ -88,33 +93,35 @@ void Rank::barrier(Group& group) {
 }
 
 void Rank::read_slowly() {
-  if (options_->act == "read" && begin_act()) sleep_for(options_->lasting);
+  if (begin_act("read")) sleep_for(options_->lasting);
   if (own_.one_in(8 * static_cast<std::uint64_t>(job_->size()))) {
     std::this_thread::sleep_for(std::chrono::microseconds(own_.size(3000)));
   }
 }
 
 void Rank::act_if_due() {
-  const std::string& act = options_->act;
-  if (act == "read" || !begin_act()) return;
-  if (act == "exit") std::exit(0);  // NOLINT(concurrency-mt-unsafe): as a careless program would
-  if (act == "throw") throw std::runtime_error("the workload was told to throw");
-  if (act == "abort") {
+  if (begin_act("exit")) std::exit(0);  // NOLINT(concurrency-mt-unsafe): as a careless program
+  if (begin_act("throw")) throw std::runtime_error("the workload was told to throw");
+  if (begin_act("abort")) {
     job_->abort("the workload was told to abort");
     history_->call("check", [&] { job_->check(); });
-  } else if (act == "fork") {
+  } else if (begin_act("fork")) {
     fork_child_that_lives_for(0);
     fork_child_that_lives_for(options_->lasting);
-  } else if (act == "compute") {
+  } else if (begin_act("compute")) {
     const double until = seconds_running() + options_->lasting;
     while (seconds_running() < until) own_.next();
   }
 }
 
-bool Rank::begin_act() {
-  if (acted_ || options_->act.empty() || job_->rank() != options_->actor) return false;
-  if (seconds_running() < options_->after) return false;
-  acted_ = true;
+bool Rank::due(std::string_view act) const {
+  return !acted_ && options_->act == act && job_->rank() == options_->actor &&
+         seconds_running() >= options_->after;
+}
+
+bool Rank::begin_act(std::string_view act) {
+  if (!due(act)) return false;
+  mark_acted();
   history_->event("act", {{"kind", options_->act}});
   return true;
 }

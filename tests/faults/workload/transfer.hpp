@@ -3,15 +3,21 @@
 #include <string_view>
 #include <vector>
 
-#include "rank.hpp"
+#include "buffers.hpp"
 
 namespace workload {
+
+constexpr int kPatterns = 9;
 
 /// The sizes of one collective. All members draw the same.
 class Shape {
  public:
   /// Blocks of at most `limit` bytes. With `full`, even patterns use exactly that, and root 0.
   Shape(landfall::Pattern pattern, int members, std::size_t limit, Draw& shared, bool full = false);
+
+  static landfall::Pattern any_pattern(Draw& shared);
+  /// What a member calls that disagrees about the sizes, the root or the pattern.
+  Shape mistaken(int members, Draw& draw) const;
 
   landfall::Pattern pattern() const { return pattern_; }
   std::string_view name() const;
@@ -26,6 +32,8 @@ class Shape {
   bool one_block_a_source() const;
 
  private:
+  std::uint64_t drawn_elements(int source, int target) const;
+
   landfall::Pattern pattern_;
   int root_;
   std::size_t element_bytes_;
@@ -33,19 +41,39 @@ class Shape {
   std::uint64_t seed_;
   bool empty_;
   bool full_;
+  std::uint64_t surplus_ = 0;
 };
 
 /// One rank's blocks in a collective: where they lie, and what they hold in each step.
 class Transfer {
  public:
+  struct Block {
+    Area* area;
+    Range range;
+    std::uint64_t tag;
+
+    std::span<std::byte> place() const { return area->bytes(range); }
+  };
+
   /// How large an area must be for any shape.
   static std::size_t area_bytes(int members, std::size_t limit);
 
-  Transfer(Rank& rank, const Group& group, const Shape& shape, Area& send, Area& receive);
+  Transfer(Rank& rank, const Group& group, const Shape& shape, Buffers::Pair buffers);
+  /// That of any member, whose layout comes from `layout`.
+  Transfer(Rank& rank, int member, int members, const Shape& shape, Buffers::Pair buffers,
+           Draw& layout);
+
+  Buffers::Pair buffers() const { return {*send_.area, *receive_.area}; }
+  /// A broadcast's root only sends.
+  std::vector<Block> sent(Step step) const;
+  std::vector<Block> received(Step step) const;
 
   landfall::Exchange exchange() const;
   /// Whether every member gets bytes from every member.
   bool dense() const;
+
+  /// Whether all blocks have landed here.
+  bool whole() const;
 
   /// Before a step: writes the blocks to send, and notes those to come.
   void prepare(Step step);
@@ -54,6 +82,8 @@ class Transfer {
   /// After failure: records whether the blocks had landed, in case the step succeeded elsewhere,
   /// and checks that no other byte has changed.
   void record_remains(Step step) const;
+  /// After a step that leaves its blocks undefined: overwrites them, and checks all other bytes.
+  void discard(std::string_view check) const;
 
  private:
   struct Side {
@@ -65,7 +95,8 @@ class Transfer {
     std::span<std::byte> span;
   };
 
-  void lay_out(Side& side, bool may_scatter) const;
+  void lay_out(Side& side, bool may_scatter, Draw& own) const;
+  bool broadcasts() const;
   std::uint64_t contents(Step step, int source, int target) const;
 
   Rank* rank_;
