@@ -66,6 +66,23 @@ order. A small C program showed otherwise for `Job` first:
 | finalized | fails in `orte_init` | works |
 | finalized, by one rank 0.7 s late | fails | fails: the late disconnect breaks the others' fence |
 
-So PMIx is finalized only where Open MPI 5 is loaded and has not started, and only in
-`Bootstrap::joined`, which every rank passes before any constructor returns. Connecting afresh for
-each allgather would need no such call, but has the race of the last row.
+PMIx is finalized in `Bootstrap::joined`, which every rank passes before any constructor returns.
+Connecting afresh for each allgather would need no such call, but has the race of the last row.
+
+At first the connection lasted until exit, except beside Open MPI 5. That had two faults. Slurm kills
+a step as soon as a connected client dies, so no survivor saw its error. And when a task ran two
+programs, a slow rank's exit from the first broke the others' fence in the second. Now only a process
+that has Open MPI 4 loaded keeps it.
+
+| Way to serve Open MPI 4 after a disconnection | Outcome |
+|---|---|
+| `dlclose` PMIx in between | Fails all the same: a second connection finds no local rank |
+| `PMIX_GDS_MODULE` of `hash` as a directive | No effect |
+| `PMIX_MCA_gds=hash` in the environment | Works, but a fence then fills no cache, so each rank asks the server once for every other |
+
+The last trial showed a hazard of the `hash` store: asking for one key caches all of that rank's,
+so a second program read the first one's second allgather. Hence the keys that rank 0 draws.
+
+MPICH's `mpiexec` speaks PMI 1 on an inherited socket, and MPICH installs no client library for it.
+The six commands are written out. Slurm's `pmi2` plugin speaks it too, but a second `init` there got
+no answer, so that launcher stays refused.

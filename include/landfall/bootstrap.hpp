@@ -35,7 +35,7 @@ class LANDFALL_API Bootstrap {
   virtual void report(const Error& /*error*/) noexcept {}
 };
 
-/// What Job() uses: the bootstrap for `landfall run`, for a PMIx launcher, or for a lone process.
+/// What Job() uses: the bootstrap for `landfall run`, a PMIx or PMI launcher, or a lone process.
 /// Throws Error(Code::startup) under a launcher that it cannot talk to.
 LANDFALL_API std::unique_ptr<Bootstrap> detect_bootstrap();
 

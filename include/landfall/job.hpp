@@ -17,7 +17,7 @@ namespace landfall {
 /// the same place in the caller's own symmetric buffer, and name targets by world rank.
 class LANDFALL_API Job {
  public:
-  /// Joins through `landfall run` or PMIx, or runs as the only rank when there is no launcher.
+  /// Joins through `landfall run`, PMIx or PMI, or runs as the only rank without a launcher.
   Job();
   /// `default_heap_bytes` applies if LANDFALL_HEAP is unset. 0 leaves the choice to the library.
   explicit Job(std::unique_ptr<Bootstrap> bootstrap, std::size_t default_heap_bytes = 0);

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "bootstrap/launcher_link.hpp"
+#include "bootstrap/pmi_bootstrap.hpp"
 #include "bootstrap/pmix_bootstrap.hpp"
 #include "landfall/bootstrap.hpp"
 #include "settings/settings.hpp"
@@ -23,11 +24,11 @@ struct Trace {
   const char* launcher;
 };
 
-constexpr Trace kPmi{"PMI_SIZE", "a PMI launcher, such as MPICH's mpiexec or srun --mpi=pmi2"};
+constexpr Trace kPmi{"PMI_SIZE", "srun --mpi=pmi2, or an mpiexec without its socket PMI_FD"};
 // SLURM_NTASKS would be wrong here: a batch script has it too, and may well run one process.
 constexpr auto kTraces = std::to_array<Trace>({
     kPmi,
-    {"MPI_LOCALNRANKS", "MPICH's mpiexec"},
+    {"MPI_LOCALNRANKS", "MPICH's mpiexec, but without its socket PMI_FD"},
     {"MV2_COMM_WORLD_SIZE", "MVAPICH's mpirun_rsh"},
     {"OMPI_COMM_WORLD_SIZE", "an Open MPI launcher without PMIx"},
     {"FLUX_JOB_SIZE", "Flux without PMIx"},
@@ -42,7 +43,7 @@ void require_size(const Trace& trace, int size) {
   if (!started || *started == std::to_string(size)) return;
   throw Error(Code::startup,
               fmt::format("cannot find the other ranks: this process was started by {} ({}={}). "
-                          "Use `landfall run`, Open MPI's mpirun or `srun --mpi=pmix`, or join "
+                          "Use `landfall run`, mpirun, mpiexec or `srun --mpi=pmix`, or join "
                           "from an MPI communicator",
                           trace.launcher, trace.variable, *started));
 }
@@ -51,9 +52,13 @@ void require_size(const Trace& trace, int size) {
 
 std::unique_ptr<Bootstrap> detect_bootstrap() {
   if (const auto link = environment_value(kLinkVariable)) return make_launcher_bootstrap(*link);
+  // First, since mpiexec inside a Slurm step hands its own PMIx identity to all its children.
+  if (has_pmi_launcher()) {
+    if (environment_value(kPmi.variable) == "1") return std::make_unique<SingleRank>();
+    return make_pmi_bootstrap();
+  }
   if (environment_value("PMIX_NAMESPACE")) {
     auto bootstrap = make_pmix_bootstrap();
-    // MPICH's mpiexec inside a Slurm step hands its own PMIx identity to all its children.
     require_size(kPmi, bootstrap->size());
     return bootstrap;
   }

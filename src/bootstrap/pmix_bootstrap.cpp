@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <atomic>
 #include <cstdint>
 #include <cstdlib>
 #include <future>
+#include <random>
 #include <set>
 #include <utility>
 
@@ -59,14 +59,15 @@ std::future<pmix_status_t> start_call(const pmix_proc_t& process, const std::str
 
 class PmixBootstrap final : public Bootstrap {
  public:
-  int rank() const override { return static_cast<int>(pmix_.self.rank); }
+  int rank() const override { return rank_; }
   int size() const override { return size_; }
 
   std::vector<std::string> allgather(std::string_view mine) override {
-    // PMIx caches by key, so each gather in the life of the process has its own.
-    static std::atomic<int> gathers = 0;
-    const std::string key = fmt::format("landfall.{}", gathers++);
-    publish(key, mine);
+    // PMIx caches all of a rank's keys at once, those of an earlier program in this task too. So
+    // only the first key is fixed, and in each gather rank 0 draws the next.
+    static std::string next_key = "landfall";
+    const std::string key = next_key;
+    publish(key, pack({std::string(mine), fmt::format("landfall.{:x}", std::random_device()())}));
     await_all(key);
     std::vector<std::string> all(size_);
     bool all_published = false;
@@ -76,16 +77,21 @@ class PmixBootstrap final : public Bootstrap {
       if (!value && !std::exchange(all_published, true)) require_all_published(key);
       if (!value) value = get(rank, key.c_str(), PMIX_BYTE_OBJECT);
       if (!value) throw Error(Code::startup, fmt::format("rank {} did not join", rank), 0, rank);
-      all[rank] = unpack({value->data.bo.bytes, value->data.bo.size}).at(0);
+      const Fields fields = unpack({value->data.bo.bytes, value->data.bo.size});
+      all[rank] = fields.at(0);
+      if (rank == 0) next_key = fields.at(1);
     }
     return all;
   }
 
-  void joined() noexcept override { make_way_for_mpi(); }
+  /// Slurm kills the whole step when a connected rank dies. And only here does no disconnection
+  /// cut short a later fence, of this program or the next: no rank goes on before all have been
+  /// here.
+  void joined() noexcept override { pmix_.reset(); }
 
  private:
   pmix_proc_t process(pmix_rank_t rank) const {
-    pmix_proc_t other = pmix_.self;
+    pmix_proc_t other = pmix_->self;
     other.rank = rank;
     return other;
   }
@@ -96,7 +102,7 @@ class PmixBootstrap final : public Bootstrap {
     pmix_value_t* found = nullptr;
     const pmix_info_t optional = pmix_flag(PMIX_OPTIONAL);
     const bool cached = search == Search::cache;
-    if (pmix_.get(&owner, key, cached ? &optional : nullptr, cached ? 1 : 0, &found) !=
+    if (pmix_->get(&owner, key, cached ? &optional : nullptr, cached ? 1 : 0, &found) !=
         PMIX_SUCCESS)
       return nullptr;
     Value value(found);
@@ -109,20 +115,19 @@ class PmixBootstrap final : public Bootstrap {
     return static_cast<int>(size->data.uint32);
   }
 
-  void publish(const std::string& key, std::string_view mine) const {
-    std::string bytes = pack({std::string(mine)});  // Never empty, which PMIx would drop.
+  void publish(const std::string& key, std::string bytes) const {
     pmix_value_t value{};
     value.type = PMIX_BYTE_OBJECT;
     value.data.bo = {bytes.data(), bytes.size()};
-    pmix_.check(pmix_.put(PMIX_GLOBAL, key.c_str(), &value), "publish this rank");
-    pmix_.check(pmix_.commit(), "publish this rank");
+    pmix_->check(pmix_->put(PMIX_GLOBAL, key.c_str(), &value), "publish this rank");
+    pmix_->check(pmix_->commit(), "publish this rank");
   }
 
   /// Not every launcher honours PMIX_TIMEOUT, so the deadline is kept here.
   void await_all(const std::string& key) const {
     auto fence = start_call(process(PMIX_RANK_WILDCARD), key, [this](Call* call) {
       call->info = pmix_flag(PMIX_COLLECT_DATA);
-      return pmix_.fence_nb(&call->process, 1, &call->info, 1, complete, call);
+      return pmix_->fence_nb(&call->process, 1, &call->info, 1, complete, call);
     });
     if (fence.wait_for(timeout_) == std::future_status::timeout) {
       throw Error(
@@ -133,7 +138,7 @@ class PmixBootstrap final : public Bootstrap {
     if (const pmix_status_t status = fence.get(); status != PMIX_SUCCESS) {
       throw Error(Code::startup,
                   fmt::format("start-up failed: {} left without joining (PMIx: {})",
-                              name(missing(key, kRollCallTime)), pmix_.error_string(status)));
+                              name(missing(key, kRollCallTime)), pmix_->error_string(status)));
     }
   }
 
@@ -156,7 +161,7 @@ class PmixBootstrap final : public Bootstrap {
         const auto done = [](pmix_status_t status, pmix_value_t*, void* data) {
           complete(status, data);
         };
-        return pmix_.get_nb(&call->process, call->key.c_str(), nullptr, 0, done, call);
+        return pmix_->get_nb(&call->process, call->key.c_str(), nullptr, 0, done, call);
       }));
     }
     const Time deadline = clock_now() + patience;
@@ -178,7 +183,8 @@ class PmixBootstrap final : public Bootstrap {
   }
 
   Duration timeout_ = settings_from_environment().startup_timeout;
-  const PmixLibrary& pmix_ = connect_to_pmix();
+  std::unique_ptr<PmixLibrary> pmix_ = std::make_unique<PmixLibrary>();
+  int rank_ = static_cast<int>(pmix_->self.rank);
   int size_ = job_size();
 };
 

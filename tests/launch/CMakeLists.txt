@@ -51,7 +51,7 @@ add_launch_tests(one_machine CLASSES BadInput Commands Ranks Failures Signals Cl
 add_launch_tests(rendezvous CLASSES Meeting Outsiders Losses)
 add_launch_tests(whole_jobs CLASSES Starts Refusals Faults)
 add_launch_tests(whole_jobs CLASSES Wrappers LABELS no-sanitizer)
-add_launch_tests(other_launchers CLASSES Strangers Slurm LABELS no-sanitizer)
+add_launch_tests(other_launchers CLASSES Mpich Strangers Slurm LABELS no-sanitizer)
 
 find_package(MPI COMPONENTS C)
 if(MPI_C_FOUND)

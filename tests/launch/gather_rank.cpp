@@ -18,9 +18,9 @@
 namespace landfall {
 namespace {
 
-/// Lengths from 0 to 199, and every byte value.
+/// Lengths from 0 to 1,199, and every byte value.
 std::string contribution(int rank, int round) {
-  std::string bytes((rank * 37 + round * 11) % 200, '\0');
+  std::string bytes((rank * 37 + round * 120) % 1200, '\0');
   for (std::size_t index = 0; index < bytes.size(); ++index) {
     bytes[index] = static_cast<char>(rank + round * 3 + index * 7);
   }

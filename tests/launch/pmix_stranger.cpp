@@ -5,7 +5,7 @@
 #include "bootstrap/pmix_library.hpp"
 
 int main() {
-  const landfall::PmixLibrary& pmix = landfall::connect_to_pmix();
+  const landfall::PmixLibrary pmix;
   pmix_proc_t all = pmix.self;
   all.rank = PMIX_RANK_WILDCARD;
   const pmix_info_t collect = landfall::pmix_flag(PMIX_COLLECT_DATA);

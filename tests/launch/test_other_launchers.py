@@ -21,6 +21,11 @@ class OpenMpi(LaunchTest):
     def test_forms_one_job_after_another(self):
         self.assertEqual(self.succeeds(self.mpirun(STEPPER, 3)).count("of 3 on 1 nodes"), 3)
 
+    def test_a_task_runs_two_programs_although_one_rank_ends_late(self):
+        first = f"{GATHER} gather=1 joined sleep=2s@1 sleep=500ms"
+        job = self.mpirun("sh", "-c", f"{first} && {STEPPER} 1", LANDFALL_STARTUP_TIMEOUT="20s")
+        self.assertEqual(self.succeeds(job).count("of 3 on 1 nodes"), 3)
+
     def test_mpi_may_start_and_end_before_or_after(self):
         for steps in ("init join mpi landfall leave finalize",
                       "join init mpi landfall finalize leave",
@@ -43,14 +48,43 @@ class OpenMpi(LaunchTest):
         self.assertRegex(job.text, r"ranks 3[-,]4 \(on .+\) did not join")
 
 
-class Strangers(LaunchTest):
-    def test_mpich_is_refused(self):
-        if not shutil.which("mpiexec.hydra"):
-            self.skipTest("MPICH is not installed")
-        job = self.start("mpiexec.hydra", "-launcher", "fork", "-np", 2, STEPPER, 1)
+class Mpich(LaunchTest):
+    def mpiexec(self, *command, **variables):
+        return self.start("mpiexec.hydra", "-launcher", "fork", "-np", 3, *command, env=variables)
+
+    def test_forms_one_job_after_another(self):
+        self.assertEqual(self.succeeds(self.mpiexec(STEPPER, 3)).count("of 3 on 1 nodes"), 3)
+
+    def test_gathers_every_length_and_byte(self):
+        self.succeeds(self.mpiexec(GATHER, "gather=20", "joined"))
+
+    def test_mpi_may_start_before_or_after(self):
+        program = self.folder / "mpi_and_job"
+        self.succeeds(self.start(
+            "mpicxx.mpich", "-std=c++20", HERE / "mpi_and_job.cpp", f"-I{HERE.parents[1]}/include",
+            f"-L{BIN}/../lib", f"-Wl,-rpath,{BIN}/../lib", "-llandfall", "-o", program))
+        for steps in ("init join mpi landfall leave finalize",
+                      "join init mpi landfall finalize leave",
+                      "join leave join landfall leave init mpi finalize"):
+            with self.subTest(steps):
+                text = self.succeeds(self.mpiexec(program, *steps.split(), UCX_TLS="self,sm"))
+                self.assertEqual(text.count(": sum 3\n"), 6, text)
+        job = self.mpiexec(program, "init", "finalize", "join", UCX_TLS="self,sm")
         self.assertNotEqual(job.finish(), 0)
-        self.assertIn("MPICH's mpiexec", job.text)
-        self.assertNotIn("done", job.text)
+        self.assertIn("join before MPI_Finalize", job.text)
+
+    def test_the_deadline_holds(self):
+        job = self.mpiexec(GATHER, "sleep=1h@1", "gather=1", LANDFALL_STARTUP_TIMEOUT="1s")
+        self.assertNotEqual(job.finish(), 0)
+        self.assertIn("did not join within 1s", job.text)
+
+
+class Strangers(LaunchTest):
+    def test_a_pmi_launcher_without_its_socket_is_refused(self):
+        job = self.start(STEPPER, 1, env={"PMI_FD": "1", "PMI_RANK": "0", "PMI_SIZE": "2",
+                                          "MPI_LOCALNRANKS": "2"})
+        self.assertNotEqual(job.finish(), 0)
+        self.assertIn("without its socket", job.text)
 
     def test_a_pmix_launcher_that_is_gone_is_refused(self):
         job = self.start(STEPPER, 1, env={"PMIX_NAMESPACE": "gone", "PMIX_RANK": "0"})
@@ -82,6 +116,20 @@ class Slurm(LaunchTest):
         text = self.in_slurm(
             "batch --wrap 'stepping_rank 1; landfall run --nodes 3 stepping_rank 1'")
         self.assertEqual((text.count("0 of 1 on"), text.count("of 3 on 3 nodes")), (1, 3), text)
+
+    def test_a_task_runs_two_programs(self):
+        twice = "srun -N2 -n4 --mpi=pmix sh -c 'stepping_rank 2 && stepping_rank 1'"
+        text = self.in_slurm(f"{twice} && PMIX_MCA_gds=hash {twice}")
+        self.assertEqual(text.count("of 4 on"), 16, text)
+
+    def test_survivors_of_a_crash_have_time_for_a_checkpoint(self):
+        (self.folder / "task").write_text("""
+            [ $SLURM_PROCID = 3 ] || exec stepping_rank
+            stepping_rank > victim &
+            until grep -qs stepping victim; do sleep 0.1; done
+            kill -KILL $!; rm victim; kill -KILL $$""")
+        text = self.in_slurm("! srun -N2 -n4 --mpi=pmix --kill-on-bad-exit=0 sh task")
+        self.assertEqual(text.count("checkpoint written"), 3, text)
 
     def test_srun_without_pmix_is_refused(self):
         text = self.in_slurm("! srun -n2 stepping_rank 1 && ! srun -n2 --mpi=pmi2 stepping_rank 1")

@@ -1,0 +1,182 @@
+// Speaks version 1 of the PMI wire protocol: lines of `name=value` words. MPICH ships no library
+// for it, and shares the socket with us if the program uses MPI too.
+#include "bootstrap/pmi_bootstrap.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sodium.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <atomic>
+#include <cstdlib>
+
+#include "base/waiting.hpp"
+#include "settings/settings.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+/// Of a contribution in one value. A whole line may have 1,024 characters.
+constexpr std::size_t kPieceBytes = 480;
+constexpr int kBase64 = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
+/// The first character of a value.
+constexpr char kMorePieces = '+';
+constexpr char kLastPiece = '.';
+
+int number_from(const char* variable) {
+  const auto text = environment_value(variable);
+  return text ? std::atoi(text->c_str()) : -1;
+}
+
+/// 0 unless `fd` is a socket.
+ino_t socket_identity(int fd) {
+  struct stat status {};
+  return ::fstat(fd, &status) == 0 && S_ISSOCK(status.st_mode) ? status.st_ino : 0;
+}
+
+// Noted as the library loads, since MPI_Finalize closes the socket and its number is used again.
+const int kSocket = number_from("PMI_FD");
+const ino_t kSocketIdentity = socket_identity(kSocket);
+
+/// The process that has joined a job, which a forked child has not.
+std::atomic<pid_t> member = 0;
+
+/// Sends a command, and returns the line that answers it.
+std::string ask(const std::string& command, Duration timeout) {
+  if (socket_identity(kSocket) != kSocketIdentity) {
+    throw Error(Code::startup, "cannot reach the launcher through PMI: join before MPI_Finalize");
+  }
+  const std::string line = fmt::format("cmd={}\n", command);
+  checked(TEMP_FAILURE_RETRY(::send(kSocket, line.data(), line.size(), MSG_NOSIGNAL)),
+          "reach the launcher through PMI, which serves one program in each task");
+  const Time deadline = clock_now() + timeout;
+  std::string answer;
+  while (!answer.ends_with('\n')) {
+    if (!wait_any_readable({kSocket}, deadline)) {
+      throw Error(Code::startup, fmt::format("start-up failed: some ranks did not join within {} "
+                                             "(LANDFALL_STARTUP_TIMEOUT)",
+                                             format_duration(timeout)));
+    }
+    std::array<char, 1024> bytes{};
+    const ssize_t count = checked(TEMP_FAILURE_RETRY(::read(kSocket, bytes.data(), bytes.size())),
+                                  "hear the launcher through PMI");
+    if (count == 0) throw Error(Code::startup, "the launcher has closed its PMI socket");
+    answer.append(bytes.data(), count);
+  }
+  answer.pop_back();
+  return answer;
+}
+
+/// Empty if the answer has no such word.
+std::string field(std::string_view answer, const std::string& name) {
+  for (const std::string_view word : split(answer, ' ')) {
+    if (word.starts_with(name + '=')) return std::string(word.substr(name.size() + 1));
+  }
+  return "";
+}
+
+/// The launcher kills all ranks when one ends without this. It closes the socket in return, so it
+/// comes after the exit handlers, which may yet call MPI_Finalize.
+[[gnu::destructor]] void finalize() try {
+  if (member.exchange(0) == ::getpid()) ask("finalize", std::chrono::seconds(5));
+} catch (const Error&) {
+  // MPI_Finalize has said it, or the launcher is gone.
+}
+
+std::string encode(std::string_view bytes) {
+  std::string text(sodium_base64_encoded_len(bytes.size(), kBase64), '\0');
+  sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(bytes.data()),
+                    bytes.size(), kBase64);
+  text.pop_back();
+  return text;
+}
+
+std::string decode(std::string_view text) {
+  std::string bytes(text.size(), '\0');
+  std::size_t count = 0;
+  if (sodium_base642bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), text.data(),
+                        text.size(), nullptr, &count, nullptr, kBase64) != 0) {
+    throw Error(Code::startup, "the launcher has garbled a start-up message");
+  }
+  return bytes.substr(0, count);
+}
+
+class PmiBootstrap final : public Bootstrap {
+ public:
+  PmiBootstrap() {
+    demand("init pmi_version=1 pmi_subversion=1");
+    store_ = field(demand("get_my_kvsname"), "kvsname");
+    ::fcntl(kSocket, F_SETFD, FD_CLOEXEC);  // The engine is no rank.
+  }
+
+  int rank() const override { return rank_; }
+  int size() const override { return size_; }
+
+  std::vector<std::string> allgather(std::string_view mine) override {
+    // A key is written once, so each gather in the life of the process has its own.
+    static std::atomic<int> gathers = 0;
+    const int gather = gathers++;
+    publish(gather, mine);
+    demand("barrier_in");
+    std::vector<std::string> all(size_);
+    for (int rank = 0; rank < size_; ++rank) all[rank] = fetch(gather, rank);
+    return all;
+  }
+
+  void joined() noexcept override {
+    if (member.exchange(::getpid()) == 0) std::at_quick_exit(finalize);
+  }
+
+ private:
+  std::string demand(const std::string& command) const {
+    std::string answer = ask(command, timeout_);
+    if (const std::string code = field(answer, "rc"); code.empty() || code == "0") return answer;
+    throw Error(Code::startup, fmt::format("the launcher refuses a PMI command: {}", answer));
+  }
+
+  std::string key(int gather, int rank, int piece) const {
+    return fmt::format("kvsname={} key=landfall.{}.{}.{}", store_, gather, rank, piece);
+  }
+
+  void publish(int gather, std::string_view bytes) const {
+    for (int piece = 0;; ++piece, bytes.remove_prefix(kPieceBytes)) {
+      const char mark = bytes.size() > kPieceBytes ? kMorePieces : kLastPiece;
+      demand(fmt::format("put {} value={}{}", key(gather, rank_, piece), mark,
+                         encode(bytes.substr(0, kPieceBytes))));
+      if (mark == kLastPiece) return;
+    }
+  }
+
+  std::string fetch(int gather, int rank) const {
+    std::string bytes;
+    for (int piece = 0;; ++piece) {
+      const std::string value = field(ask("get " + key(gather, rank, piece), timeout_), "value");
+      if (!value.starts_with(kMorePieces) && !value.starts_with(kLastPiece)) {
+        throw Error(Code::startup,
+                    fmt::format("start-up failed: rank {} did not join. Do all ranks start "
+                                "Landfall and MPI in the same order?",
+                                rank),
+                    0, rank);
+      }
+      bytes += decode(value.substr(1));
+      if (value.starts_with(kLastPiece)) return bytes;
+    }
+  }
+
+  Duration timeout_ = settings_from_environment().startup_timeout;
+  int rank_ = number_from("PMI_RANK");
+  int size_ = number_from("PMI_SIZE");
+  std::string store_;
+};
+
+}  // namespace
+
+// Not `srun --mpi=pmi2`, which answers only one `init`, so that a later MPI_Init would hang.
+bool has_pmi_launcher() { return kSocketIdentity != 0 && environment_value("MPI_LOCALNRANKS"); }
+
+std::unique_ptr<Bootstrap> make_pmi_bootstrap() { return std::make_unique<PmiBootstrap>(); }
+
+}  // namespace landfall
