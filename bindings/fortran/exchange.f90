@@ -21,6 +21,7 @@ module landfall_exchange
   type :: memory
     type(c_ptr) :: address
     integer(c_size_t) :: bytes, element_bytes
+    type(c_ptr) :: tag
     logical :: contiguous
     ! It has an assumed size, or it is empty: gfortran describes some empty arrays in the same way.
     ! It counts as empty where another argument would show that to be wrong.
@@ -58,7 +59,7 @@ contains
     logical :: uses_layouts
 
     description = c_exchange(pattern, 0, send%address, send%bytes, receive%address, &
-      receive%bytes, c_layout(), c_layout(), send%element_bytes)
+      receive%bytes, c_layout(), c_layout(), send%element_bytes, send%tag)
     if (present(root)) description%root = root
     uses_layouts = c_associated(team%handle)
     if (present(root)) uses_layouts = uses_layouts .and. root == lf_rank(team)

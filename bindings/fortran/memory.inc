@@ -7,6 +7,7 @@ type(memory) function view(array)
   count = size(array, kind=c_size_t)
   element_bytes = storage_size(array) / 8
   view = memory(c_loc(array), max(count, 0_c_size_t) * element_bytes, element_bytes, &
+    c_loc(type_tag), &
     contiguous=count <= 1 .or. is_contiguous(array), unsized=count < 0)
 end function
 

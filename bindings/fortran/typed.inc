@@ -9,6 +9,8 @@ public :: lf_allocate, lf_free, lf_put, lf_put_signal, lf_get, lf_broadcast, lf_
 public :: lf_alltoall, lf_alltoallv, lf_allgather, lf_allgatherv, lf_scatter, lf_scatterv
 public :: lf_gather, lf_gatherv, lf_plan_alltoall, lf_plan_alltoallv, lf_plan_allgather
 
+character(len(TAG) + 1, c_char), target :: type_tag = TAG // c_null_char
+
 interface lf_allocate
   module procedure allocate_count_64, allocate_count_32
   module procedure allocate_64_1, allocate_64_2, allocate_64_3, allocate_64_4
@@ -76,3 +78,4 @@ contains
 #undef ELEMENT
 #undef SCALAR
 #undef PARTS
+#undef TAG

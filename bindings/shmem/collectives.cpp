@@ -18,6 +18,7 @@ struct Blocks {
   const void* source;
   std::size_t element_bytes;
   std::size_t count;  ///< In one block.
+  Tag type = {};
 
   std::size_t bytes(std::size_t blocks) const {
     if (count > 0 && (dest == nullptr || source == nullptr)) refuse("dest or source is NULL");
@@ -53,7 +54,7 @@ void run_from_copy(const Team& team, Exchange exchange) {
 
 void run_from_copy_if_overlapping(const Team& team, const Exchange& exchange) {
   if (!is_in_place(exchange)) return team.run(exchange);
-  team.barrier();  // Earlier puts to the source land first.
+  meet(team, "in place");
   run_from_copy(team, exchange);
 }
 
@@ -63,8 +64,10 @@ int barrier(const Members& members) {
 
 int alltoall(const Members& members, const Blocks& data) {
   return collective(members, [&](const Team& team) {
-    run_from_copy_if_overlapping(
-        team, {Pattern::alltoall, data.send(team.size()), data.receive(team.size())});
+    run_from_copy_if_overlapping(team, {.pattern = Pattern::alltoall,
+                                        .send = data.send(team.size()),
+                                        .receive = data.receive(team.size()),
+                                        .tag = data.type});
   });
 }
 
@@ -75,11 +78,11 @@ int alltoalls(const Members& members, const Blocks& data, std::ptrdiff_t dst, st
     const Strides from("sst", sst, 1, bytes / data.element_bytes, data.element_bytes);
     const auto send = job().allocate_private<std::byte>(bytes);
     const auto receive = job().allocate_private<std::byte>(bytes);
-    team.barrier();  // Earlier puts to the source land first.
+    meet(team, "alltoalls");
     from.pack(send.data(), data.source);
-    team.alltoall(send, receive);
+    team.run({.pattern = Pattern::alltoall, .send = send, .receive = receive, .tag = data.type});
     into.unpack(data.dest, receive.data());
-    team.barrier();  // Nobody returns before every dest is filled.
+    meet(team, "end of alltoalls");
   });
 }
 
@@ -88,18 +91,23 @@ int broadcast(const Members& members, const Blocks& data, int root) {
     const bool is_root = team.rank() == root;
     // The root only reads.
     const std::span source(const_cast<std::byte*>(data.send(1).data()), data.bytes(1));
-    team.broadcast(is_root ? source : data.receive(1), root);
+    team.run({.pattern = Pattern::broadcast,
+              .receive = is_root ? source : data.receive(1),
+              .root = root,
+              .tag = data.type});
     // A team's broadcast fills the root's dest too. An active set's leaves it alone.
     if (!std::holds_alternative<shmem_team_t>(members.group)) return;
     if (is_root && data.count > 0) std::memmove(data.dest, data.source, data.bytes(1));
-    team.barrier();
+    meet(team, "end of broadcast");
   });
 }
 
 int fcollect(const Members& members, const Blocks& data) {
   return collective(members, [&](const Team& team) {
-    run_from_copy_if_overlapping(team,
-                                 {Pattern::allgather, data.send(1), data.receive(team.size())});
+    run_from_copy_if_overlapping(team, {.pattern = Pattern::allgather,
+                                        .send = data.send(1),
+                                        .receive = data.receive(team.size()),
+                                        .tag = data.type});
   });
 }
 
@@ -107,14 +115,17 @@ int collect(const Members& members, const Blocks& data) {
   return collective(members, [&](const Team& team) {
     const std::uint64_t mine = data.bytes(1);
     std::vector<std::uint64_t> sizes(team.size());
-    team.allgather(std::span(&mine, 1), sizes);
+    Exchange of_sizes = make_exchange(Pattern::allgather, std::span(&mine, 1), sizes);
+    of_sizes.tag = Tag("sizes of collect");
+    team.run(of_sizes);
     const std::span receive(static_cast<std::byte*>(data.dest),
                             std::reduce(sizes.begin(), sizes.end()));
     // Earlier puts have landed with the sizes, so a source inside dest can be copied at once.
     Exchange exchange{.pattern = Pattern::allgatherv,
                       .send = data.send(1),
                       .receive = in_heap_if_symmetric(receive),
-                      .receive_layout = {sizes}};
+                      .receive_layout = {sizes},
+                      .tag = data.type};
     is_in_place(exchange) ? run_from_copy(team, exchange) : team.run(exchange);
   });
 }
@@ -132,26 +143,26 @@ void shmem_sync(LF_SHMEM_ACTIVE_SET, long* /*pSync*/) { barrier(THE_ACTIVE_SET);
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the arguments are types
 
-#define DEFINE_FOR_TEAMS(T, BYTES, N, MEM)                                                   \
+#define DEFINE_FOR_TEAMS(T, BYTES, TYPE, N, MEM)                                             \
   int shmem##N##_alltoall##MEM(shmem_team_t team, T* dest, const T* source, size_t nelems) { \
-    return alltoall({__func__, team}, {dest, source, BYTES, nelems});                        \
+    return alltoall({__func__, team}, {dest, source, BYTES, nelems, TYPE});                  \
   }                                                                                          \
   int shmem##N##_alltoalls##MEM(shmem_team_t team, T* dest, const T* source, ptrdiff_t dst,  \
                                 ptrdiff_t sst, size_t nelems) {                              \
-    return alltoalls({__func__, team}, {dest, source, BYTES, nelems}, dst, sst);             \
+    return alltoalls({__func__, team}, {dest, source, BYTES, nelems, TYPE}, dst, sst);       \
   }                                                                                          \
   int shmem##N##_broadcast##MEM(shmem_team_t team, T* dest, const T* source, size_t nelems,  \
                                 int PE_root) {                                               \
-    return broadcast({__func__, team}, {dest, source, BYTES, nelems}, PE_root);              \
+    return broadcast({__func__, team}, {dest, source, BYTES, nelems, TYPE}, PE_root);        \
   }                                                                                          \
   int shmem##N##_collect##MEM(shmem_team_t team, T* dest, const T* source, size_t nelems) {  \
-    return collect({__func__, team}, {dest, source, BYTES, nelems});                         \
+    return collect({__func__, team}, {dest, source, BYTES, nelems, TYPE});                   \
   }                                                                                          \
   int shmem##N##_fcollect##MEM(shmem_team_t team, T* dest, const T* source, size_t nelems) { \
-    return fcollect({__func__, team}, {dest, source, BYTES, nelems});                        \
+    return fcollect({__func__, team}, {dest, source, BYTES, nelems, TYPE});                  \
   }
 
-#define DEFINE_TYPED(T, N, A) DEFINE_FOR_TEAMS(T, sizeof(T), N, )
+#define DEFINE_TYPED(T, N, A) DEFINE_FOR_TEAMS(T, sizeof(T), landfall::tag_of<T>(), N, )
 
 #define DEFINE_FOR_ACTIVE_SETS(BITS)                                                            \
   void shmem_alltoall##BITS(void* dest, const void* source, size_t nelems, LF_SHMEM_ACTIVE_SET, \
@@ -178,5 +189,5 @@ void shmem_sync(LF_SHMEM_ACTIVE_SET, long* /*pSync*/) { barrier(THE_ACTIVE_SET);
 // NOLINTEND(bugprone-macro-parentheses)
 
 LF_SHMEM_RMA(DEFINE_TYPED, )
-DEFINE_FOR_TEAMS(void, 1, , mem)
+DEFINE_FOR_TEAMS(void, 1, {}, , mem)
 LF_SHMEM_OLD_SIZES(DEFINE_FOR_ACTIVE_SETS)

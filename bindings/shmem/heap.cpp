@@ -1,12 +1,9 @@
 #include "heap.hpp"
 
-#include <algorithm>
 #include <bit>
-#include <cstring>
 #include <unordered_map>
 
-#include "runtime.hpp"
-#include "shmem.h"
+#include "teams.hpp"
 
 namespace landfall::shmem {
 namespace {
@@ -21,21 +18,18 @@ std::unordered_map<void*, Allocation>& blocks() {
   return *instance;
 }
 
-std::size_t size_of(void* block) {
+auto find_block(void* block) {
   const auto found = blocks().find(block);
   if (found == blocks().end()) refuse("ptr ({}) is not a live block of the symmetric heap", block);
-  return found->second.bytes().size();
+  return found;
 }
 
-void* allocate(const char* call, std::size_t count, std::size_t size, std::size_t alignment) {
+/// Keeps the Allocation that `make` returns. Gives null if there is no room for it.
+template <class Make>
+void* new_block(const char* call, const Make& make) {
   return guarded(call, [&]() -> void* {
-    if (count == 0 || size == 0) return nullptr;
     try {
-      if (std::has_single_bit(alignment) && alignment > kLargestAlignment) {
-        job().world().barrier();
-        throw Error(Code::out_of_memory, "the heap can align a block to 2 MiB at most");
-      }
-      Allocation allocation = job().allocate_bytes(count, size, alignment);
+      Allocation allocation = make();
       void* block = allocation.bytes().data();
       blocks().emplace(block, std::move(allocation));
       return block;
@@ -46,6 +40,17 @@ void* allocate(const char* call, std::size_t count, std::size_t size, std::size_
         fmt::print(stderr, "landfall: {} gives NULL: {}\n", call, error.what());
       return nullptr;
     }
+  });
+}
+
+void* allocate(const char* call, std::size_t count, std::size_t size, std::size_t alignment) {
+  if (count == 0 || size == 0) return nullptr;
+  return new_block(call, [&] {
+    if (std::has_single_bit(alignment) && alignment > kLargestAlignment) {
+      meet(job().world(), "shmem_align");
+      throw Error(Code::out_of_memory, "the heap can align a block to 2 MiB at most");
+    }
+    return job().allocate_bytes(count, size, alignment);
   });
 }
 
@@ -70,22 +75,23 @@ void* shmem_align(size_t alignment, size_t size) { return allocate(__func__, siz
 void shmem_free(void* ptr) {
   if (ptr == nullptr) return;
   guarded(__func__, [&] {
-    size_of(ptr);
-    job().world().barrier();
-    blocks().erase(ptr);
+    const auto block = find_block(ptr);
+    meet(job().world(), "shmem_free");
+    blocks().erase(block);
   });
 }
 
 void* shmem_realloc(void* ptr, size_t size) {
   if (ptr == nullptr) return shmem_malloc(size);
-  const std::size_t old_size = guarded(__func__, [&] { return size_of(ptr); });
-  // Allocating is a barrier, so all puts to the old block have landed before the copy. Freeing is
-  // one too, so no put to the new block comes before it.
-  void* block = allocate(__func__, size, 1, kDefaultAlignment);
-  if (block == nullptr && size != 0) return nullptr;
-  if (block != nullptr) std::memcpy(block, ptr, std::min(size, old_size));
-  shmem_free(ptr);
-  return block;
+  if (size == 0) {
+    shmem_free(ptr);
+    return nullptr;
+  }
+  return new_block(__func__, [&] {
+    const auto old = find_block(ptr);
+    job().reallocate_bytes(old->second, size, 1, kDefaultAlignment);
+    return std::move(blocks().extract(old).mapped());
+  });
 }
 
 void* shmalloc(size_t size) { return shmem_malloc(size); }

@@ -2,6 +2,7 @@
 // slice of every member's values, and combines them in the team's order.
 #include <algorithm>
 #include <cmath>
+#include <complex>
 #include <cstdint>
 #include <cstring>
 #include <functional>
@@ -21,6 +22,7 @@ constexpr std::size_t kLeastSliceBytes = 1024;
 // Integers wrap and a NaN wins, as in Team::allreduce.
 
 struct Sum {
+  static constexpr const char* kName = "sum";
   static constexpr Reduction kBuiltIn = Reduction::sum;
   template <class T>
   T operator()(T left, T right) const {
@@ -33,6 +35,7 @@ struct Sum {
 };
 
 struct Product {
+  static constexpr const char* kName = "prod";
   template <class T>
   T operator()(T left, T right) const {
     if constexpr (std::is_integral_v<T>) {
@@ -44,6 +47,7 @@ struct Product {
 };
 
 struct Minimum {
+  static constexpr const char* kName = "min";
   static constexpr Reduction kBuiltIn = Reduction::min;
   long double operator()(long double left, long double right) const {
     return std::isnan(left) || left < right ? left : right;
@@ -51,10 +55,23 @@ struct Minimum {
 };
 
 struct Maximum {
+  static constexpr const char* kName = "max";
   static constexpr Reduction kBuiltIn = Reduction::max;
   long double operator()(long double left, long double right) const {
     return std::isnan(left) || left > right ? left : right;
   }
+};
+
+struct And : std::bit_and<> {
+  static constexpr const char* kName = "and";
+};
+
+struct Or : std::bit_or<> {
+  static constexpr const char* kName = "or";
+};
+
+struct Xor : std::bit_xor<> {
+  static constexpr const char* kName = "xor";
 };
 
 struct Arrays {
@@ -83,7 +100,7 @@ std::size_t bytes_of(const Arrays& arrays, std::size_t element_bytes) {
 }
 
 void combine_in_slices(const Team& team, const Arrays& arrays, std::size_t element_bytes,
-                       CombineRows combine, Outcome outcome) {
+                       CombineRows combine, Outcome outcome, Tag tag) {
   const std::size_t bytes = bytes_of(arrays, element_bytes);
   const auto source =
       in_heap_if_symmetric(std::span(static_cast<const std::byte*>(arrays.source), bytes));
@@ -101,7 +118,7 @@ void combine_in_slices(const Team& team, const Arrays& arrays, std::size_t eleme
   const auto rows = [&](std::size_t first, std::size_t count) {
     return std::span(table).subspan(first * row_bytes, count * row_bytes);
   };
-  team.alltoallv(source, {slices}, rows(1, members), {row_sizes});
+  team.run({Pattern::alltoallv, source, rows(1, members), 0, {slices}, {row_sizes}, 1, tag});
   for (std::size_t i = 1; i < members; ++i) {
     combine(rows(i, 1).data(), rows(i + 1, 1).data(), row_bytes / element_bytes);
   }
@@ -111,9 +128,9 @@ void combine_in_slices(const Team& team, const Arrays& arrays, std::size_t eleme
 }
 
 int sliced(const Members& members, const Arrays& arrays, std::size_t element_bytes,
-           CombineRows combine, Outcome outcome) {
+           CombineRows combine, Outcome outcome, Tag tag) {
   guarded(members.call,
-          [&] { combine_in_slices(members.team(), arrays, element_bytes, combine, outcome); });
+          [&] { combine_in_slices(members.team(), arrays, element_bytes, combine, outcome, tag); });
   return 0;
 }
 
@@ -122,14 +139,26 @@ int built_in(const Members& members, const Arrays& arrays, std::size_t element_b
   guarded(members.call, [&] {
     const Team team = members.team();
     const std::size_t bytes = bytes_of(arrays, element_bytes);
-    team.barrier();  // Earlier puts to the source land first.
+    meet(team, "reduction");
     const auto* source = static_cast<const std::byte*>(arrays.source);
     std::vector values(source, source + bytes);
     team.allreduce(values.data(), arrays.count, type, reduction);
     std::ranges::copy(values, static_cast<std::byte*>(arrays.dest));
-    team.barrier();  // Nobody returns before every dest is filled.
+    meet(team, "end of reduction");
   });
   return 0;
+}
+
+/// C's complex types, as tag_of knows them.
+template <class T>
+using Standard = std::conditional_t<
+    std::is_same_v<T, lf_shmem_complexf>, std::complex<float>,
+    std::conditional_t<std::is_same_v<T, lf_shmem_complexd>, std::complex<double>, T>>;
+
+Tag describe(const char* operation, Outcome outcome, const Tag& type) {
+  if (outcome != Outcome::total)
+    operation = outcome == Outcome::inclusive_prefix ? "inscan" : "exscan";
+  return Tag(fmt::format("{} {}", operation, type.name()));
 }
 
 template <class T, class Operation, Outcome Wanted = Outcome::total>
@@ -137,7 +166,8 @@ int combine(const Members& members, const Arrays& arrays) {
   if constexpr (Wanted == Outcome::total && Number<T> && requires { Operation::kBuiltIn; }) {
     return built_in(members, arrays, sizeof(T), scalar_of<T>(), Operation::kBuiltIn);
   } else {
-    return sliced(members, arrays, sizeof(T), combine_rows<T, Operation>, Wanted);
+    static const Tag kTag = describe(Operation::kName, Wanted, tag_of<Standard<T>>());
+    return sliced(members, arrays, sizeof(T), combine_rows<T, Operation>, Wanted, kTag);
   }
 }
 
@@ -169,9 +199,9 @@ using namespace landfall::shmem;  // NOLINT(google-build-using-namespace): C cal
   }
 
 #define DEFINE_BITWISE(T, N, DEFINE) \
-  DEFINE(T, N##_and, std::bit_and<>) \
-  DEFINE(T, N##_or, std::bit_or<>)   \
-  DEFINE(T, N##_xor, std::bit_xor<>)
+  DEFINE(T, N##_and, And)            \
+  DEFINE(T, N##_or, Or)              \
+  DEFINE(T, N##_xor, Xor)
 #define DEFINE_ORDERED(T, N, DEFINE) DEFINE(T, N##_max, Maximum) DEFINE(T, N##_min, Minimum)
 #define DEFINE_ARITHMETIC(T, N, DEFINE) DEFINE(T, N##_sum, Sum) DEFINE(T, N##_prod, Product)
 #define DEFINE_SCANS(T, N, A)                                         \

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string_view>
 #include <variant>
 
 #include "runtime.hpp"
@@ -22,6 +23,12 @@ struct Members {
 
   Team team() const;
 };
+
+/// A barrier inside a collective, before it copies its source or after it has filled its dest. The
+/// name keeps it from being taken for the program's own barrier, or for another call's.
+inline void meet(const Team& team, std::string_view name) {
+  team.run({.pattern = Pattern::allgather, .tag = Tag(name)});
+}
 
 /// Where a one-sided call goes, and the call's name for errors.
 struct Target {

@@ -25,7 +25,7 @@ function(shmem_case name status pattern)
 endfunction()
 
 foreach(name
-    heap_blocks symmetric_size_excludes_statics statics_keep_their_values
+    heap_blocks realloc_needs_no_room_for_two symmetric_size_excludes_statics statics_keep_their_values
     default_heap_excludes_statics constants_can_be_read two_executables init_after_finalize
     a_forked_child_has_its_own_statics atomics_of_every_type sized_puts_count_elements
     long_strided_get deprecated_atomics a_cleared_flag_stays_clear threads_call_at_once
@@ -67,6 +67,10 @@ shmem_case(free_twice 1 "shmem_free: ptr .* is not a live block")
 shmem_case(outside_the_active_set 1 "shmem_barrier: .* leave out the calling PE")
 shmem_case(destroyed_team 1 "shmem_team_sync: the team is invalid or was destroyed")
 shmem_case(roots_differ 1 "shmem_long_broadcast: .*(root|argument)")
+foreach(name operations scans product_types alltoall_types collect_types broadcast_types
+             sum_and_barrier)
+  shmem_case(${name}_differ 1 "PE .: shmem_.*disagree")
+endforeach()
 shmem_case(clear_a_free_lock 1 "shmem_clear_lock: this PE does not hold the lock")
 
 shmem_test(example 0 "192 x 192, 0 wrong" ${run} -- $<TARGET_FILE:shmem_transpose>)

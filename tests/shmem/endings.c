@@ -156,4 +156,34 @@ CASE(destroyed_team) {
 
 CASE(roots_differ) { shmem_broadcast(SHMEM_TEAM_WORLD, &word, &word, 1, me % 2); }
 
+/* PE 1 makes the second call, and the others the first. None may return. */
+#define DISAGREEMENT(name, most, one) \
+  CASE(name##_differ) {               \
+    static union {                    \
+      int64_t i[8];                   \
+      double f[8];                    \
+    } to, from;                       \
+    if (me == 1) {                    \
+      (one);                          \
+    } else {                          \
+      (most);                         \
+    }                                 \
+    abort();                          \
+  }
+#define WORLD SHMEM_TEAM_WORLD
+
+DISAGREEMENT(operations, shmem_xor_reduce(WORLD, to.i, from.i, 1),
+             shmem_prod_reduce(WORLD, to.i, from.i, 1))
+DISAGREEMENT(scans, shmem_sum_inscan(WORLD, to.i, from.i, 1),
+             shmem_sum_exscan(WORLD, to.i, from.i, 1))
+DISAGREEMENT(product_types, shmem_prod_reduce(WORLD, to.i, from.i, 1),
+             shmem_prod_reduce(WORLD, to.f, from.f, 1))
+DISAGREEMENT(alltoall_types, shmem_alltoall(WORLD, to.i, from.i, 1),
+             shmem_alltoall(WORLD, to.f, from.f, 1))
+DISAGREEMENT(collect_types, shmem_collect(WORLD, to.i, from.i, 1),
+             shmem_collect(WORLD, to.f, from.f, 1))
+DISAGREEMENT(broadcast_types, shmem_broadcast(WORLD, to.i, from.i, 1, 0),
+             shmem_broadcast(WORLD, to.f, from.f, 1, 0))
+DISAGREEMENT(sum_and_barrier, shmem_sum_reduce(WORLD, to.i, from.i, 1), shmem_barrier_all())
+
 CASE(clear_a_free_lock) { shmem_clear_lock(&word); }

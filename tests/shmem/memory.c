@@ -40,6 +40,16 @@ CASE(realloc_keeps_puts_in_flight) {
   EXPECT(shmem_realloc(block, 0) == NULL && !shmem_addr_accessible(block, me));
 }
 
+RAW_CASE(realloc_needs_no_room_for_two) {
+  setenv("SHMEM_SYMMETRIC_SIZE", "16M", 1);
+  start();
+  char* block = shmem_malloc(12 * kMiB);
+  block[12 * kMiB - 1] = 5;
+  block = shmem_realloc(block, 16 * kMiB);
+  EXPECT(block != NULL && block[12 * kMiB - 1] == 5);
+  shmem_finalize();
+}
+
 static char big_static[8 << 20];
 
 RAW_CASE(symmetric_size_excludes_statics) {

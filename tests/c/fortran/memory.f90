@@ -73,6 +73,7 @@ contains
   subroutine misuse()
     integer, pointer, contiguous :: heap(:, :)
     integer :: local(ranks), stat
+    real :: reals(ranks)
     type(lf_plan) :: plan
 
     local = 0
@@ -92,6 +93,9 @@ contains
     call with_assumed_size(local)
     call lf_broadcast(world, local, merge(1, 0, me == 4), stat)
     call check_error(stat, LF_MISMATCH, "")
+    if (me == 4) call lf_allgather(world, 1.0, reals, stat)
+    if (me /= 4) call lf_allgather(world, me, local, stat)
+    call check_error(stat, LF_MISMATCH, "f32")
     call lf_check(job, stat)
     call check(stat == LF_OK, "the job goes on")
   end subroutine
