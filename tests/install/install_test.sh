@@ -63,7 +63,7 @@ use_prefix() {
 
 test_exports() {
   local library=$build/lib/liblandfall.so
-  [[ $(readelf -d "$library") == *"soname: [liblandfall.so.${version%%.*}]"* ]] || fail "soname"
+  [[ $(readelf -d "$library") == *"soname: [liblandfall.so.1]"* ]] || fail "soname"
   [[ $(ldd "$library") != *libmpi* ]] || fail "the library depends on MPI"
   nm --dynamic --defined-only --demangle --just-symbols "$library" >exported
 
