@@ -229,14 +229,14 @@ The checker first lost two more excuses. Each has doctored histories that the ol
 | A node's own verdict after any cut of over 2.25 s | Only if it lasted into the settling, or until a rank had left |
 
 The 16 histories from eight machines pass the tighter rules. So did 533 new runs, judged against the
-list of promises above, and four soaks: [guarantees.md](../docs/guarantees.md#results) has the totals.
+list of promises above, and four soaks: [campaigns.md](campaigns.md#results-on-one-machine) has the totals.
 Nothing failed or was left out.
 
 - The soak of 2×2 passed, but its engines were gaining 20 KiB a second as it ended, which looked like a
   leak. It was run again on the quieter machine to see where that stops: at 2.3 MiB, after 45 s. What
   holds that memory was not traced.
 - The simulator's campaign repeated that of ca67d3e to the datagram, so it told nothing new. Fresh
-  seeds gave [one report](../docs/testing.md#the-campaign), `faults` 136850. Node 6's engine wakes after
+  seeds gave [one report](campaigns.md#the-simulator), `faults` 136850. Node 6's engine wakes after
   2.94 s and work resumes, but its first heartbeat to node 9 is lost. Node 9 raises the alarm, which
   sets off its own crash before the alarm is sent. To all others the crash is the only fault, and they
   name it 3.50 s later. The judge starts the clock at any pause of over 2 s, which is stricter than P4.

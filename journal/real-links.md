@@ -46,7 +46,7 @@ acknowledgments when idle.
 ## Faults
 
 The first eight machines ran f1ace5d, with seeds 1 to 7 and 4 ranks each; none failed or was repeated.
-[The guarantees](../docs/guarantees.md#results-on-eight-machines) have their repetition on 038c7b9. Before
+[campaigns.md](campaigns.md#results-on-eight-machines) has their repetition on 038c7b9. Before
 them came one unjudged run of 2 s, to see that the job started. A fault's time is when a probe, which
 sent 50 datagrams a second between all machines, last heard the victim. That agreed with the time of
 injection within 0.03 s. These machines made about 70 steps a second, so the runs cover few

@@ -1,0 +1,113 @@
+# Campaigns
+
+What was run on which code, and what came of it. The rules and scenarios are those of the time.
+
+## Release 0.1.0
+
+Its judges restarted the 5 s at a second fault. `lent_*` is now `bulk_*`.
+
+### Results on one machine
+
+From `faults.py campaign --seed 41 --jobs 20`, on one virtual machine with 32 cores. The large jobs ran
+one at a time. Two soaks ran beside the campaign, at load averages of 24 to 135.
+
+| Ranks | Runs | Ended by their fault | Calls judged | Violations | Slowest error | Verdicts split as P6 allows |
+|---|---|---|---|---|---|---|
+| 2 to 32 | 431 | 370 | 1,329,029 | 0 | 4.05 s | 27 |
+| 4 to 14, `lent_*` | 90 | 69 | 59,207 | 0 | 3.70 s | 4 |
+| 1,024 on 64 nodes | 12 | 11 | 2,493,057 | 0 | 3.73 s | 0 |
+
+The slowest error is counted as P4 and its limits say. The other runs had no fault, or a pause or
+cut that the job outlived.
+
+The soaks ended without a wrong byte, an error or a new descriptor. Growth is that of the worst rank's
+or engine's anonymous memory, from the run's second quarter to its last. Every block was compared, but
+only the last 1.26 million calls are compared between ranks.
+
+| `faults.py soak` | Beside the campaign | Steps on rank 0 | Growth |
+|---|---|--:|--:|
+| `--size 16x16 --network congested --seconds 600` | yes | 14,722 | 1,032 KiB |
+| `--size 2x2 --steps 1000000 --block 1k --seconds 1500` | yes | 930,963 | 584 KiB |
+| The same | no | 930,963 | 8 KiB |
+| `--size 3x1 --mix bulk --block 512k --seconds 300`, with `LANDFALL_LANES=4` | no | 292,470 | 12 KiB |
+
+On 2×2 the busiest rank makes the million steps. The mean anonymous memory over time, in KiB:
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 16×16, engine | 7,440 | 7,287 | 7,595 | 7,728 | 8,190 | 8,439 | 8,908 | 8,794 | 8,524 |
+| 16×16, rank | 2,941 | 2,952 | 2,957 | 2,965 | 2,971 | 2,975 | 2,977 | 2,978 | 2,978 |
+| 2×2, engine | 1,434 | 1,456 | 1,462 | 1,576 | 1,602 | 1,610 | 1,684 | 1,684 | 1,696 |
+| 2×2, rank | 500 | 500 | 500 | 500 | 500 | 500 | 500 | 500 | 500 |
+| 2×2 without the campaign, engine | 2,358 | 2,364 | | | | | | | |
+
+Under `congested` an engine of 16×16 gains about 1.5 MiB in seven minutes, and then little. Each
+channel's queues keep the room of their deepest burst, and the allocator keeps that of the datagrams
+which the profile delayed. No run was longer, so a very slow leak at this size is not ruled out.
+
+On 2×2 an engine's memory follows the pace of the steps and not their number. Most of the 584 KiB came
+in the last 30 s, once the machine had emptied. Without the campaign the same steps took under three
+minutes, and the engines reached their level in the first 45 s.
+
+### Results on eight machines
+
+Eight virtual machines with 2 cores each, on tunnelled links at MTU 1,500. The network itself lost 2%
+of packets, duplicated 2%, and held 5% back for 10 ms. Each case ran once with each of two loads:
+
+- **Small:** 4 ranks on a machine, `--lanes 2`, and every kind of call, with blocks of up to 8 KiB.
+- **Large:** 2 ranks on a machine, `--lanes 4`, and `--mix bulk --block 256k`. In samples from the
+  wire, 13% to 35% of a run's block datagrams were marked as lent.
+
+The first fault came 3 to 8 s into the load. Errors are timed from just before its injection, and
+were judged with `--skew 0.1`. There was no violation, and every surviving launcher exited by itself.
+
+| Fault | Calls judged, small | Slowest error | Calls judged, large | Slowest error |
+|---|--:|---|--:|---|
+| None | 43,133 | no error | 7,443 | no error |
+| A machine pauses for 1.5 s, and later two are cut off for 1.6 s | 42,630 | no error | 9,896 | no error |
+| At 10% loss, three cuts of 1.8 s: of a leaf, of four machines, of the root | 27,063 | no error | 6,352 | no error |
+| A machine pauses for 6 s and wakes | 20,053 | 3.65 s | 5,636 | 3.63 s |
+| Four machines are cut from the other four for 6 s | 21,752 | 3.62 s | 4,643 | 3.68 s |
+| What one machine sends is lost for 6 s | 23,872 | 3.67 s | 4,656 | 3.64 s |
+| All programs on a machine are killed | 21,391 | 3.61 s | 5,139 | 3.70 s |
+| The machine with the root and the rendezvous is destroyed, under both loads at once | 17,919 | 3.70 s | 3,508 | 3.67 s |
+
+No step succeeded on one rank and failed on another. A separate UDP probe confirmed the loss, the
+duplicates and the length of each pause and cut. A run made only 300 to 1,100 steps, so these cover
+far fewer interleavings than the campaign on one machine.
+
+### Results with 1,024 ranks on 64 machines
+
+Virtual machines with 8 cores and 16 ranks each, under the default profile, with `--block 1k`. Each case
+ran once, 16 to 20 s after its launch, and was judged with `--skew 0.1`. There was no violation.
+
+| Fault | Slowest error |
+|---|---|
+| All programs on a machine are killed | 3.66 s |
+| A machine pauses for 7 s and wakes | 3.62 s |
+| A machine is cut off for 9 s | 3.72 s |
+
+### The simulator
+
+It ran 173,959 schedules with 194,732 faults and found no violation. That took 816 CPU-seconds on a
+32-core AMD EPYC.
+
+No error came later than 4.87 s after its fault, counted as
+P4 and its limits said then. For a single broken
+link the time counts from the job's last progress.
+
+Another 110,000 schedules (`--first 100000`, in all suites but `moments`, `large`, `long_haul`, `tree`
+and `memory`) gave one report, and `simulate faults --seed 136850` still fails as P4. An engine pauses for
+2.94 s and wakes. The only node that takes this for silence crashes before its alarm is out, and the error
+comes 3.50 s after that crash. The judge counts 6.48 s, from the pause, although that was under the limit.
+
+Without loss in the network, 70 of 3.6 million datagrams were resent. Each schedule must stay under
+1%. No overflow is excused, even where a stalled thread leaves a default-sized socket unread.
+
+Votes and decisions that the busiest engine receives in one step (`simulate tree`):
+
+| Nodes | 2 | 4 | 8 | 16 | 32 | 64 | 128 | 256 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Radix 2 | 2 | 4 | 6 | 8 | 10 | 12 | 14 | 16 |
+| Radix 4 | 2 | 6 | 8 | 12 | 14 | 18 | 20 | 24 |
+| Radix 8 (default) | 2 | 6 | 14 | 16 | 20 | 28 | 30 | 34 |
