@@ -129,8 +129,8 @@ class LANDFALL_API Job {
   T wait_until(const T* word, Compare compare, std::type_identity_t<T> value) {
     check_word(word, sizeof(T));
     T seen{};
-    wait_until(
-        [&] { return holds(seen = __atomic_load_n(word, __ATOMIC_ACQUIRE), compare, value); });
+    watch([&] { return holds(seen = __atomic_load_n(word, __ATOMIC_ACQUIRE), compare, value); },
+          true);
     return seen;
   }
 
@@ -144,9 +144,10 @@ class LANDFALL_API Job {
 
  private:
   void check_word(const void* word, std::size_t bytes) const;
+  void watch(const std::function<bool()>& condition, bool is_one_word);
 
-  std::shared_ptr<Session> session_;
   Team world_;
+  std::shared_ptr<Session> session_;
   int exceptions_at_start_;
 };
 

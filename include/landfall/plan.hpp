@@ -15,16 +15,18 @@ class LANDFALL_API Plan {
   explicit Plan(std::unique_ptr<State> state);
   Plan(Plan&& other) noexcept;
   Plan& operator=(Plan&& other) noexcept;
-  /// Waits for a started step, and takes back a release() that no start() followed.
+  /// Waits for a started step, and takes back a release() that no start() followed. If that
+  /// step fails, it aborts the job. A member that starts another step gets Code::mismatch.
   ~Plan();
 
-  /// Gives up the receive area for the next step, so that its ready phase can run early. Optional.
+  /// Gives up the receive area for the next step. Optional.
   void release();
-  /// Begins a step, and releases if that is still to do. `send` must not change until it is done.
+  /// Flushes, releases if need be, and begins a step. `send` must not change until it is done.
   void start();
   /// True once the step is done, exactly as after wait(). Never blocks.
   bool test();
   /// Returns when every block has landed on every member. Returns at once if no step is started.
+  /// Once a step has failed, every call of the plan throws its error.
   void wait();
 
  private:

@@ -66,7 +66,8 @@ VoteMessage Tally::sum() const {
 
 std::string Tally::describe_wait(const Node& node) const {
   // The last vote of a destroyed plan. Its other members may keep theirs as long as they like.
-  if (total_.arguments.planning != 0 && total_.is_last == 0) return {};
+  if (total_.arguments.planning == kFarewell && total_.dissenter < 0) return {};
+  if (total_.arguments.operation == Operation::watch) return {};
   std::vector<std::string> missing;
   if (voters_.empty()) missing.push_back("its members on " + name_node(node.job, node.index));
 

@@ -1,4 +1,5 @@
-add_library(landfall SHARED allocation.cpp allreduce.cpp binding.cpp request.cpp job.cpp
+add_library(landfall SHARED allocation.cpp allreduce.cpp binding.cpp compound_call.cpp
+                            deadlock_detector.cpp program_threads.cpp request.cpp job.cpp
                             one_sided.cpp plan.cpp team.cpp team_state.cpp)
 add_library(Landfall::landfall ALIAS landfall)
 target_include_directories(landfall PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>

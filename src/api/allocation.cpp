@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "api/team_state.hpp"
+#include "api/compound_call.hpp"
 #include "landfall/job.hpp"
 #include "settings/units.hpp"
 
@@ -15,19 +15,22 @@ std::uint64_t bytes_for(std::size_t count, std::size_t element_bytes) {
                                                                    : count * element_bytes;
 }
 
+constexpr Arguments kAllocating{Operation::allocate, 0, Scalar::u64, Reduction::max, 0, 0, 0,
+                                Tag("new")};
+
 using Pair = std::array<std::uint64_t, 2>;
 
-Pair largest(Team::State& world, Pair mine) {
-  world.vote({Operation::allocate, 0, Scalar::u64, Reduction::max, 0, 0},
-             std::as_writable_bytes(std::span(mine)));
+Pair largest(CompoundCall& call, Pair mine) {
+  call.vote(std::as_writable_bytes(std::span(mine)));
   return mine;
 }
 
 /// Ranks free their buffers when they like, so a gap on one may not yet be a gap on another.
-std::uint64_t agree_on_offset(Team::State& world, std::uint64_t bytes, std::uint64_t alignment) {
+std::uint64_t agree_on_offset(CompoundCall& call, const Memory& memory, std::uint64_t bytes,
+                              std::uint64_t alignment) {
   for (std::uint64_t from = 0;;) {
-    const std::uint64_t mine = world.session()->memory().find_in_heap(bytes, alignment, from);
-    const auto [highest, not_lowest] = largest(world, {mine, ~mine});
+    const std::uint64_t mine = memory.find_in_heap(bytes, alignment, from);
+    const auto [highest, not_lowest] = largest(call, {mine, ~mine});
     if (highest == ~not_lowest) return highest;
     from = highest;
   }
@@ -38,22 +41,22 @@ struct Need {
   std::uint64_t alignment;
 };
 
-Need agree_on_need(Team::State& world, std::uint64_t bytes, std::uint64_t alignment) {
+Need agree_on_need(CompoundCall& call, std::uint64_t bytes, std::uint64_t alignment) {
   if (!std::has_single_bit(alignment) || alignment > Arena::kLargestAlignment) {
     throw Error(Code::invalid_argument,
                 fmt::format("`alignment` is {}, not a power of two up to 2 MiB", alignment));
   }
   const auto [most, strictest] =
-      largest(world, {std::max<std::uint64_t>(bytes, 1), std::max(alignment, kCacheLine)});
+      largest(call, {std::max<std::uint64_t>(bytes, 1), std::max(alignment, kCacheLine)});
   if (most >= kImpossible)
     throw Error(Code::out_of_memory, "allocate: no machine could hold `count` elements");
   return {most, strictest};
 }
 
 /// The lowest place that is free on every rank.
-Extent agree_on_place(Team::State& world, const Need& need) {
-  const std::uint64_t offset = agree_on_offset(world, need.bytes, need.alignment);
-  const std::uint64_t heap_bytes = world.session()->job().heap_bytes;
+Extent agree_on_place(CompoundCall& call, const Session& session, const Need& need) {
+  const std::uint64_t offset = agree_on_offset(call, session.memory(), need.bytes, need.alignment);
+  const std::uint64_t heap_bytes = session.job().heap_bytes;
   if (fits(offset, need.bytes, heap_bytes)) return {offset, need.bytes};
   throw Error(Code::out_of_memory,
               fmt::format("allocate: the heap of {} has no room for {} more bytes; use --heap {} "
@@ -76,26 +79,27 @@ Extent unused_extent(Session& session, Bytes bytes, const char* action) {
 
 Allocation Job::allocate_bytes(std::size_t count, std::size_t element_bytes,
                                std::size_t alignment) {
-  Team::State& world = *world_.state_;
+  CompoundCall call(*world_.state_, kAllocating);
   const std::uint64_t mine = bytes_for(count, element_bytes);
-  const Extent place = agree_on_place(world, agree_on_need(world, mine, alignment));
+  const Extent place = agree_on_place(call, *session_, agree_on_need(call, mine, alignment));
   Memory& memory = session_->memory();
   memory.claim_in_heap(place);
   Allocation allocation(session_, {memory.base() + place.offset, mine});
-  largest(world, {});  // Nobody may put to it before everybody has zeroed it.
+  call.vote();  // Nobody may put to it before everybody has zeroed it.
   return allocation;
 }
 
 void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t element_bytes,
                            std::size_t alignment) {
-  session_->check_not_forked();
-  Team::State& world = *world_.state_;
+  Arguments arguments = kAllocating;
+  arguments.tag = Tag("resizing");
+  CompoundCall call(*world_.state_, arguments);
   Memory& memory = session_->memory();
   memory.locate_symmetric(block.bytes_.data(), block.bytes_.size(), "block");
   const Extent old = unused_extent(*session_, block.bytes_, "resized");
   const std::uint64_t mine = bytes_for(count, element_bytes);
-  const Need need = agree_on_need(world, mine, alignment);
-  if (largest(world, {old.offset, ~old.offset}) != Pair{old.offset, ~old.offset}) {
+  const Need need = agree_on_need(call, mine, alignment);
+  if (largest(call, {old.offset, ~old.offset}) != Pair{old.offset, ~old.offset}) {
     throw Error(Code::mismatch, "reallocate: the ranks name different blocks");
   }
 
@@ -103,9 +107,9 @@ void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t ele
   Extent place{old.offset, need.bytes};
   try {
     const std::uint64_t next_gap = memory.find_in_heap(need.bytes, need.alignment, old.offset);
-    if (largest(world, {next_gap})[0] != old.offset ||
+    if (largest(call, {next_gap})[0] != old.offset ||
         !fits(old.offset, need.bytes, session_->job().heap_bytes)) {
-      place = agree_on_place(world, need);
+      place = agree_on_place(call, *session_, need);
     }
   } catch (...) {
     memory.claim_in_heap(old, old);
@@ -113,7 +117,7 @@ void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t ele
   }
   memory.claim_in_heap(place, {old.offset, std::min(block.bytes_.size(), mine)});
   block.bytes_ = {memory.base() + place.offset, mine};
-  largest(world, {});  // Nobody may put to it before everybody has moved it.
+  call.vote();  // Nobody may put to it before everybody has moved it.
 }
 
 Allocation Job::allocate_private_bytes(std::size_t count, std::size_t element_bytes) {

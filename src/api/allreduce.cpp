@@ -1,4 +1,5 @@
-#include "api/team_state.hpp"
+#include "api/binding.hpp"
+#include "api/compound_call.hpp"
 #include "base/reduce.hpp"
 
 namespace landfall {
@@ -33,11 +34,47 @@ class Contributions {
   std::size_t block_bytes_;
 };
 
-/// One step: each member gets everybody's values, and reduces them all.
+Binding bind(const Team::State& team, const Exchange& exchange) {
+  return {*team.session(), team.membership(), exchange, Binding::Use::once};
+}
+
+/// Whether other ranks' one-sided calls can reach `values`. The members may differ in this.
+bool is_exposed(const Team::State& team, Bytes values) {
+  return !values.empty() && team.session()->memory().is_symmetric(values.data(), values.size());
+}
+
+/// One step, whose votes carry the values. Exposed ones take a second, so that nobody returns
+/// before all results are in place, and two more if a put changed them after they were copied.
+void reduce_in_votes(Team::State& team, std::span<std::byte> values, const Arguments& arguments) {
+  CompoundCall call(team, arguments);
+  std::array<std::array<std::byte, kMaxVoteValues>, 3> room;
+  const auto copy_of = [&](Bytes bytes, int place) {
+    std::ranges::copy(bytes, room[place].begin());
+    return std::span(room[place]).first(bytes.size());
+  };
+  const Bytes early = copy_of(values, 0);
+  const std::span result = copy_of(early, 1);
+  if (!call.vote(result, is_exposed(team, values))) {
+    std::ranges::copy(result, values.begin());
+    return;
+  }
+  // Every member has flushed by now.
+  const std::span settled = copy_of(values, 2);
+  std::ranges::copy(result, values.begin());
+  if (!call.vote({}, !std::ranges::equal(early, settled))) return;
+  call.vote(settled);
+  std::ranges::copy(settled, values.begin());
+  call.vote();
+}
+
+/// One step: each member gets everybody's values, and reduces them all. Exposed ones take a second.
 void reduce_everywhere(Team::State& team, std::span<std::byte> values, const Arguments& arguments) {
+  CompoundCall call(team, arguments);
   const Contributions all(team, values.size());
-  team.exchange({Pattern::allgather, values, all.blocks()}, arguments);
+  Binding gather = bind(team, {Pattern::allgather, values, all.blocks()});
+  const bool any_exposed = call.exchange(gather, is_exposed(team, values));
   std::ranges::copy(all.reduce(arguments), values.begin());
+  if (any_exposed) call.vote();
 }
 
 /// Two steps: each member reduces one slice of everybody's values, and sends the result to all.
@@ -52,11 +89,16 @@ void reduce_in_slices(Team::State& team, std::span<std::byte> values, const Argu
   const std::uint64_t mine = slices[team.membership().member()];
   const std::vector<std::uint64_t> shares(members, mine);
 
+  CompoundCall call(team, arguments);
   const Contributions all(team, mine * element);
-  team.exchange({Pattern::alltoallv, values, all.blocks(), 0, {slices}, {shares}, element},
-                arguments);
-  team.exchange({Pattern::allgatherv, all.reduce(arguments), values, 0, {}, {slices}, element},
-                arguments);
+  Binding scatter =
+      bind(team, {Pattern::alltoallv, values, all.blocks(), 0, {slices}, {shares}, element});
+  Binding gather = bind(
+      team,
+      {Pattern::allgatherv, all.blocks().first(mine * element), values, 0, {}, {slices}, element});
+  call.exchange(scatter);
+  all.reduce(arguments);
+  call.exchange(gather);
 }
 
 /// No step has a window over `values` before the last, and that is too late to refuse the call.
@@ -84,7 +126,7 @@ void Team::allreduce(void* values, std::size_t count, Scalar type, Reduction red
   const std::span bytes(static_cast<std::byte*>(values), count * size_of(type));
   check_not_in_use(*state_->session(), bytes);
   const Arguments arguments{Operation::allreduce, 0, type, reduction, 0, bytes.size()};
-  if (bytes.size() <= kMaxVoteValues) return state_->vote(arguments, bytes);
+  if (bytes.size() <= kMaxVoteValues) return reduce_in_votes(*state_, bytes, arguments);
   if (bytes.size() <= kMostBytesEverywhere / size())
     return reduce_everywhere(*state_, bytes, arguments);
   reduce_in_slices(*state_, bytes, arguments);

@@ -12,12 +12,17 @@
 namespace landfall {
 namespace {
 
-Team make_world(const std::shared_ptr<Session>& session) {
+Team join(std::unique_ptr<Bootstrap> bootstrap, std::size_t default_heap_bytes) {
+  const ProgramThreads threads;
+  const std::shared_ptr<Session> session = Session::start(std::move(bootstrap), default_heap_bytes);
+  threads.exclude_library_threads();
   std::vector<int> everybody(session->job().ranks);
   std::iota(everybody.begin(), everybody.end(), 0);
+  const auto detector = std::make_shared<DeadlockDetector>(session, everybody, threads);
   // Joining has a context of its own, so that the program's first step is step 1.
-  Team::State(session, hash_of(kWorldContext), everybody).vote({.operation = Operation::join});
-  return Team(std::make_shared<Team::State>(session, kWorldContext, everybody));
+  Team::State(session, detector, hash_of(kWorldContext), everybody)
+      .vote({.operation = Operation::join});
+  return Team(std::make_shared<Team::State>(session, detector, kWorldContext, everybody));
 }
 
 std::unique_ptr<Bootstrap> usable(std::unique_ptr<Bootstrap> bootstrap) {
@@ -32,8 +37,8 @@ std::unique_ptr<Bootstrap> usable(std::unique_ptr<Bootstrap> bootstrap) {
 Job::Job() : Job(detect_bootstrap()) {}
 
 Job::Job(std::unique_ptr<Bootstrap> bootstrap, std::size_t default_heap_bytes)
-    : session_(Session::start(usable(std::move(bootstrap)), default_heap_bytes)),
-      world_(make_world(session_)),
+    : world_(join(usable(std::move(bootstrap)), default_heap_bytes)),
+      session_(world_.state_->session()),
       exceptions_at_start_(std::uncaught_exceptions()) {}
 
 Job::~Job() {
@@ -54,7 +59,10 @@ void Job::leave() {
   if (session_->status().ending.load() == NodeStatus::Ending::left) return;
   {
     Session::Call call(*session_);
-    call.await([&] { return !call.steps().has_started_step(); });
+    const DeadlockDetector::Wait wait(*world_.state_->detector(), call,
+                                      DeadlockDetector::Kind::step,
+                                      "wait for a started plan, before leaving,");
+    call.await([&] { return !call.steps().has_started_step(); }, [&] { wait.look(); });
     RankState running = RankState::running;
     session_->queues().state.compare_exchange_strong(running, RankState::leaving);
   }

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "api/team_state.hpp"
 #include "base/queue.hpp"
 #include "base/scope_exit.hpp"
 #include "landfall/job.hpp"
@@ -149,12 +150,17 @@ void Job::check_word(const void* word, std::size_t bytes) const {
   locate_word(*session_, word, bytes, "word");
 }
 
-void Job::wait_until(const std::function<bool()>& condition) {
+void Job::wait_until(const std::function<bool()>& condition) { watch(condition, false); }
+
+void Job::watch(const std::function<bool()>& condition, bool is_one_word) {
   Session::Call call(*session_);
   std::atomic<std::uint32_t>& watchers = session_->queues().watchers;
   ++watchers;
   const ScopeExit stops_watching([&] { --watchers; });
-  call.await(std::cref(condition));
+  using Kind = DeadlockDetector::Kind;
+  const DeadlockDetector::Wait wait(*world_.state_->detector(), call,
+                                    is_one_word ? Kind::word : Kind::condition, "wait_until");
+  call.await(std::cref(condition), [&] { wait.look(); });
 }
 
 }  // namespace landfall

@@ -23,61 +23,67 @@ class Plan::State {
   bool is_forked() const { return session_.is_forked(); }
 
   void release() {
-    check_allocated();
+    check_usable();
     Session::Call call(session_, operation_, next_step());
     if (request_) {
       throw Error(Code::invalid_argument, request_->is_started()
                                               ? "release: the plan is started; wait for it first"
                                               : "release: the plan is already released");
     }
-    open(call);
+    reserve(call);
   }
 
   void start() try {
-    check_allocated();
+    check_usable();
     Session::Call call(session_, operation_, next_step());
     if (is_started())
       throw Error(Code::invalid_argument, "start: the plan is started; wait for it first");
+    // No block may move before this rank's puts have landed, wherever they go.
+    call.flush_all();
     call.steps().check_send(binding_.blueprint().footprint);
-    if (!request_) open(call);
+    if (!request_) reserve(call);
+    request_->enter(call, {context_, ++steps_});
     request_->start(call);
-  } catch (const Error&) {
-    failed_ |= !is_started() && session_.is_over();
+  } catch (const Error& error) {
+    if (!is_started() && session_.is_over()) failure_ = error;
     throw;
   }
 
   bool test() {
-    return finish([](Request& request, Session::Call& call) { return request.test(call); });
+    return finish([&](Session::Call& call) { return request_->test(call); });
   }
 
   void wait() {
-    finish([](Request& request, Session::Call& call) {
-      request.wait(call);
+    finish([&](Session::Call& call) {
+      const DeadlockDetector::Wait wait(*team_->detector(), call, DeadlockDetector::Kind::step,
+                                        operation_);
+      request_->wait(call, {}, [&] { wait.look(); });
       return true;
     });
   }
 
   /// Leaves the buffers to their owner, whatever happens.
   void retire() noexcept {
+    const auto abort = [&](const std::string& reason) {
+      Session::Call(session_, operation_, steps_, Session::Call::Finishing{}).abort(reason);
+    };
     try {
-      if (is_started() && std::uncaught_exceptions() > exceptions_at_start_) {
-        // The other ranks may never start this step.
-        Session::Call(session_, operation_, steps_, Session::Call::Finishing{})
-            .abort(describe_unwinding("a started plan"));
-      }
+      // The other ranks may never start this step.
+      if (is_started() && std::uncaught_exceptions() > exceptions_at_start_)
+        abort(describe_unwinding("a started plan"));
       if (is_started()) wait();
       Session::Call call(session_, operation_, steps_, Session::Call::Finishing{});
-      if (!request_ && session_.is_over()) return;
-      if (!request_) decline(call);
-      request_->withdraw(call);
-    } catch (const std::exception&) {
-      // The job is over, and its next call says why.
+      if (request_) request_->withdraw(call);
+      if (!failure_ && !session_.is_over()) bid_farewell(call);
+    } catch (const std::exception& error) {
+      // A destructor cannot report it, and the program would go on with the last step's blocks.
+      abort(std::string("the last step of a destroyed plan failed: ") + error.what());
     }
   }
 
  private:
   bool is_started() const { return request_ && request_->is_started(); }
-  std::uint64_t next_step() const { return request_ ? steps_ : steps_ + 1; }
+  std::uint64_t next_step() const { return is_started() ? steps_ : steps_ + 1; }
 
   using Serials = std::array<std::uint64_t, 2>;
 
@@ -90,37 +96,49 @@ class Plan::State {
     return {serial_around(footprint.send), serial_around(footprint.receive)};
   }
 
-  void check_allocated() {
+  void check_not_failed() const {
+    if (!failure_) return;
+    throw Error(failure_->code(), failure_->what(), failure_->step(), failure_->rank(),
+                failure_->node());
+  }
+
+  void check_usable() {
     session_.check_not_forked();
+    check_not_failed();
     if (find_allocations() == allocations_) return;
     throw Error(Code::invalid_argument, "a buffer of this plan has been freed");
   }
 
-  void open(Session::Call& call) {
-    request_.emplace(session_, call, team_->membership(), binding_.blueprint(),
-                     StepId{context_, steps_ + 1}, Bytes(), true);
-    ++steps_;
+  void reserve(Session::Call& call) {
+    request_.emplace(session_, call, team_->membership(), binding_.blueprint(), true);
   }
 
-  /// Others may have released the next step, and engines keep their votes until all have voted.
-  void decline(Session::Call& call) {
+  /// A member that starts the next step gets a mismatch, and does not wait for this one.
+  void bid_farewell(Session::Call& call) {
     Arguments arguments = binding_.blueprint().descriptor.ballot.arguments;
-    arguments.planning = 1;  // A member that starts the step gets a mismatch.
-    Blueprint refusal = team_->membership().describe_vote(arguments);
-    refusal.descriptor.ballot.is_last = 0;
-    request_.emplace(session_, call, team_->membership(), refusal, StepId{context_, steps_ + 1});
+    arguments.planning = kFarewell;
+    Blueprint farewell = team_->membership().describe_vote(arguments);
+    farewell.descriptor.ballot.is_last = 0;
+    Request request(session_, call, team_->membership(), farewell);
+    request.enter(call, {context_, steps_ + 1});
+    request.withdraw(call);
   }
 
   template <class Finish>
   bool finish(Finish until_done) {
     Session::Call call(session_, operation_, steps_, Session::Call::Finishing{});
     // Asking again about a step that failed must not look like success.
-    if (failed_) call.fail();
+    check_not_failed();
     if (!is_started()) return true;
     try {
-      if (!until_done(*request_, call)) return false;
+      if (!until_done(call)) return false;
+    } catch (const Error& error) {
+      failure_ = error;
+      request_.reset();
+      throw;
     } catch (...) {
-      failed_ = session_.is_over();
+      failure_.emplace(Code::rank_aborted, "the hook of while_waiting threw", steps_,
+                       session_.rank(), session_.node());
       request_.reset();
       throw;
     }
@@ -136,7 +154,8 @@ class Plan::State {
   std::uint64_t context_;
   std::uint64_t steps_ = 0;
   std::optional<Request> request_;
-  bool failed_ = false;
+  std::optional<Error>
+      failure_;  ///< For good: the job is over, or a member has destroyed the plan.
   int exceptions_at_start_ = std::uncaught_exceptions();
 };
 

@@ -7,11 +7,6 @@
 namespace landfall {
 namespace {
 
-const Descriptor& numbered(Blueprint& blueprint, StepId id) {
-  blueprint.descriptor.ballot.id = id;
-  return blueprint.descriptor;
-}
-
 /// Runs `body`, and closes the slot if that throws.
 template <class Body>
 bool closing_on_error(Steps& steps, Steps::SlotIndex slot, Body body) {
@@ -25,17 +20,33 @@ bool closing_on_error(Steps& steps, Steps::SlotIndex slot, Body body) {
 
 }  // namespace
 
+std::optional<int> leaving_member(const Session& session, const Membership& team) {
+  const auto& leaving = session.status().leaving;
+  if (std::all_of(leaving.begin(), leaving.begin() + divide_up(session.job().ranks, 64),
+                  [](const auto& word) { return word.load() == 0; })) {
+    return std::nullopt;
+  }
+  for (const int rank : team.members()) {
+    if ((leaving[rank / 64].load() >> rank % 64 & 1) != 0) return rank;
+  }
+  return std::nullopt;
+}
+
 Request::Request(Session& session, Session::Call& call, const Membership& team,
-                 Blueprint& blueprint, StepId id, Bytes values, bool unattended)
+                 const Blueprint& blueprint, bool unattended)
     : session_(session),
       team_(team),
-      slot_(call.steps().open(numbered(blueprint, id), blueprint.footprint, values, unattended)),
-      called_at_(clock_now()) {}
+      slot_(call.steps().reserve(blueprint.descriptor, blueprint.footprint, unattended)) {}
+
+void Request::enter(Session::Call& call, StepId id, Bytes values) {
+  called_at_ = clock_now();
+  call.steps().slot(slot_).descriptor.ballot.id = id;
+  call.steps().enter(slot_, values);
+}
 
 void Request::start(Session::Call& call) {
   // The lane empties a full ring at once, and rings no bell for it.
   while (!call.steps().can_start() && !session_.is_over()) std::this_thread::yield();
-  called_at_ = clock_now();
   started_ = true;
   if (call.steps().can_start()) call.steps().start(slot_);
 }
@@ -50,16 +61,21 @@ bool Request::test(Session::Call& call) {
   return decided;
 }
 
-void Request::wait(Session::Call& call, std::span<std::byte> values) {
+VoteHeader Request::wait(Session::Call& call, std::span<std::byte> values,
+                         const std::function<void()>& meanwhile) {
   call.steps().slot(slot_).unattended.store(0);
   closing_on_error(call.steps(), slot_, [&] {
-    call.await([&] { return call.steps().is_decided(slot_); }, [&] { check_nobody_left(call); });
+    call.await([&] { return call.steps().is_decided(slot_); },
+               [&] {
+                 check_nobody_left(call);
+                 meanwhile();
+               });
     return true;
   });
-  conclude(call, values);
+  return conclude(call, values);
 }
 
-void Request::conclude(Session::Call& call, std::span<std::byte> values) {
+VoteHeader Request::conclude(Session::Call& call, std::span<std::byte> values) {
   const Slot& slot = call.steps().slot(slot_);
   const VoteHeader decision = slot.decision;
   const Time now = clock_now();
@@ -70,27 +86,17 @@ void Request::conclude(Session::Call& call, std::span<std::byte> values) {
   if (decision.agreed()) std::copy_n(slot.values.begin(), values.size(), values.begin());
   call.steps().close(slot_);
   if (!decision.agreed()) throw mismatch_error(decision, team_.members());
+  if (decision.arguments.operation == Operation::watch) return decision;
   if (decision.arguments.operation != Operation::join) call.last_step() = report;
   call.timeline().record(session_.node(), slot_, decision.arguments.operation, called_at_, report);
-}
-
-std::optional<int> Request::leaving_member() const {
-  const auto& leaving = session_.status().leaving;
-  if (std::all_of(leaving.begin(), leaving.begin() + divide_up(session_.job().ranks, 64),
-                  [](const auto& word) { return word.load() == 0; })) {
-    return std::nullopt;
-  }
-  for (const int rank : team_.members()) {
-    if ((leaving[rank / 64].load() >> rank % 64 & 1) != 0) return rank;
-  }
-  return std::nullopt;
+  return decision;
 }
 
 /// A member that is leaving will never take part. In the world's own steps the tree finds that out.
 void Request::check_nobody_left(Session::Call& call) {
   const VoteHeader& ballot = call.steps().slot(slot_).descriptor.ballot;
   if (ballot.id.context == kWorldContext) return;
-  const std::optional<int> rank = leaving_member();
+  const std::optional<int> rank = leaving_member(session_, team_);
   if (!rank) return;
   // It may have left rightly, on a decision that is still on its way here. Before our last vote
   // that can only be a mismatch, which is not worth a long wait.
@@ -103,20 +109,12 @@ void Request::check_nobody_left(Session::Call& call) {
 }
 
 void Request::withdraw(Session::Call& call) {
-  const auto wait_for = [&](auto done) {
-    while (!done() && !session_.is_over())
-      std::this_thread::sleep_for(std::chrono::microseconds(20));
-  };
-  call.await_unlocked([&] { wait_for([&] { return session_.queues().votes.empty(); }); });
-  call.steps().close(slot_);
-  // A lane that saw the window open is done with it by the end of its pass.
+  // The engine reads the slot when it takes a vote.
   call.await_unlocked([&] {
-    for (int lane = 0; lane < session_.job().lanes; ++lane) {
-      const std::atomic<std::uint64_t>& pass = session_.status().threads[lane].pass;
-      const std::uint64_t seen = pass.load();
-      wait_for([&] { return seen % 2 == 0 || pass.load() != seen; });
-    }
+    while (!session_.queues().votes.empty() && !session_.is_over())
+      std::this_thread::sleep_for(std::chrono::microseconds(20));
   });
+  call.steps().close(slot_);
 }
 
 }  // namespace landfall

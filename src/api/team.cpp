@@ -24,6 +24,9 @@ std::optional<Team> Team::split(int colour, int key) const {
   };
   const std::array<Wish, 1> mine = {{{colour, key}}};
   std::vector<Wish> wishes(size());
+  state_->session()->check_not_forked();
+  // Now, since the others would have a team that lacks this rank.
+  Lease table(state_->session()->memory(), Membership::table_bytes(size()));
   state_->exchange(make_exchange(Pattern::allgather, mine, wishes),
                    Arguments{.operation = Operation::split});
   if (colour < 0) return std::nullopt;
@@ -34,7 +37,8 @@ std::optional<Team> Team::split(int colour, int key) const {
   }
   std::ranges::stable_sort(members, {}, [&](int member) { return wishes[member].key; });
   for (int& member : members) member = world_rank(member);
-  return Team(std::make_shared<State>(state_->session(), state_->child_context(colour), members));
+  return Team(std::make_shared<State>(state_->session(), state_->detector(),
+                                      state_->child_context(colour), members, std::move(table)));
 }
 
 Team Team::subset(std::span<const int> members, std::uint64_t tag) const {
@@ -57,7 +61,7 @@ Team Team::subset(std::span<const int> members, std::uint64_t tag) const {
     const Session::Call call(*state_->session());
     context = state_->named_context(name);
   }
-  return Team(std::make_shared<State>(state_->session(), context, ranks));
+  return Team(std::make_shared<State>(state_->session(), state_->detector(), context, ranks));
 }
 
 }  // namespace landfall

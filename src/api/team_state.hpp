@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/deadlock_detector.hpp"
 #include "collective/membership.hpp"
 #include "landfall/team.hpp"
 #include "runtime/session.hpp"
@@ -9,14 +10,28 @@ namespace landfall {
 /// What all copies of a Team share: its members, and the count of its steps.
 class Team::State {
  public:
-  /// `members` are world ranks in team order.
-  State(std::shared_ptr<Session> session, std::uint64_t context, const std::vector<int>& members);
+  /// The right to run the team's steps, which one call has at a time.
+  class Turn {
+   public:
+    explicit Turn(State& team);
+    Turn(const Turn&) = delete;
+    Turn& operator=(const Turn&) = delete;
+    ~Turn() { team_.in_call_ = false; }
+
+   private:
+    State& team_;
+  };
+
+  /// `members` are world ranks in team order. `table` may bring the room that they need.
+  State(std::shared_ptr<Session> session, std::shared_ptr<DeadlockDetector> detector,
+        std::uint64_t context, const std::vector<int>& members, Lease table = {});
 
   const std::shared_ptr<Session>& session() const { return session_; }
+  const std::shared_ptr<DeadlockDetector>& detector() const { return detector_; }
   const Membership& membership() const { return membership_; }
 
-  /// Runs the team's next step to its end.
-  void step(Blueprint& blueprint, std::span<std::byte> values = {});
+  /// Runs the team's next step to its end, and gives the decision.
+  VoteHeader step(const Turn& turn, Blueprint& blueprint, std::span<std::byte> values = {});
   /// A step that only votes. `values` are replaced by their reduction.
   void vote(const Arguments& arguments, std::span<std::byte> values = {},
             const SizeSignature& balance = {});
@@ -34,11 +49,12 @@ class Team::State {
 
  private:
   std::shared_ptr<Session> session_;
+  std::shared_ptr<DeadlockDetector> detector_;
   Lease table_;
   Membership membership_;
   std::uint64_t context_;
   std::atomic<std::uint64_t> steps_ = 0;
-  bool in_call_ = false;
+  std::atomic<bool> in_call_ = false;
   std::map<std::uint64_t, std::uint64_t> uses_of_name_;
 };
 

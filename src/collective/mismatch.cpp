@@ -8,6 +8,7 @@ namespace landfall {
 namespace {
 
 std::string name_call(const Arguments& arguments) {
+  if (arguments.planning == kFarewell) return "destroying the plan";
   return fmt::format("{}{}", arguments.planning != 0 ? "a plan for " : "",
                      to_string(arguments.operation));
 }

@@ -9,32 +9,39 @@ namespace landfall {
 Steps::Steps(const JobMap& job, int rank, RankQueues& queues, Waker& waker)
     : lane_(job.lane_of(rank)), queues_(queues), waker_(waker) {}
 
-Steps::SlotIndex Steps::open(const Descriptor& descriptor, const Footprint& footprint, Bytes values,
-                             bool unattended) {
+Steps::SlotIndex Steps::reserve(const Descriptor& descriptor, const Footprint& footprint,
+                                bool unattended) {
   if (uses(footprint.receive)) {
     throw Error(Code::invalid_argument,
                 "`receive` overlaps a buffer of a released or started plan");
   }
   const auto index =
       static_cast<SlotIndex>(std::ranges::find(uses_, 0, &Use::ticket) - uses_.begin());
-  // A few slots stay free for blocking calls, so that a rank can always leave.
-  if (index >= (unattended ? kSlots - 4 : kSlots)) {
+  // Half the slots stay free for blocking calls.
+  if (index >= (unattended ? kSlots / 2 : kSlots)) {
     throw Error(Code::invalid_argument,
-                fmt::format("more than {} plans are released or started at once", kSlots - 4));
+                unattended
+                    ? fmt::format("more than {} plans are released or started at once", kSlots / 2)
+                    : fmt::format("more than {} steps are in progress", kSlots));
   }
-  if (index == uses_.size()) uses_.emplace_back();
+  if (index == uses_.size()) {
+    uses_.emplace_back();
+    queues_.slots_used.store(uses_.size());
+  }
   uses_[index] = {++last_ticket_, footprint, false, std::nullopt};
+  slot(index).descriptor = descriptor;
+  slot(index).unattended.store(unattended ? 1 : 0, std::memory_order_relaxed);
+  return index;
+}
 
+void Steps::enter(SlotIndex index, Bytes values) {
   Slot& opened = slot(index);
-  opened.descriptor = descriptor;
   std::copy(values.begin(), values.end(), opened.values.begin());
-  opened.unattended.store(unattended ? 1 : 0, std::memory_order_relaxed);
-  opened.ticket.store(last_ticket_, std::memory_order_release);
-  if (descriptor.expected_lanes != 0) {
-    opened.window.store(descriptor.ballot.id.window(), std::memory_order_release);
+  opened.ticket.store(uses_[index].ticket, std::memory_order_release);
+  if (opened.descriptor.expected_lanes != 0) {
+    opened.window.store(opened.descriptor.ballot.id.window(), std::memory_order_release);
   }
   vote(index, Phase::ready);
-  return index;
 }
 
 void Steps::check_send(const Footprint& footprint) const {
@@ -87,6 +94,15 @@ bool Steps::uses(const Extent& extent) const {
 bool Steps::has_started_step() const {
   for (std::size_t i = 0; i < uses_.size(); ++i) {
     if (uses_[i].started && !is_decided(static_cast<SlotIndex>(i))) return true;
+  }
+  return false;
+}
+
+bool Steps::moves_blocks() const {
+  for (std::size_t i = 0; i < uses_.size(); ++i) {
+    const auto index = static_cast<SlotIndex>(i);
+    if (uses_[i].started && slot(index).ready.load() == uses_[i].ticket && !is_decided(index))
+      return true;
   }
   return false;
 }

@@ -30,7 +30,15 @@ class Steps {
   /// Opens the window and casts the first vote. Throws if no slot is free, or if the receive area
   /// is in use by another step. `unattended` leaves the second vote to the library's thread.
   SlotIndex open(const Descriptor& descriptor, const Footprint& footprint, Bytes values = {},
-                 bool unattended = false);
+                 bool unattended = false) {
+    const SlotIndex index = reserve(descriptor, footprint, unattended);
+    enter(index, values);
+    return index;
+  }
+  // The two halves of open(). The engine sees nothing of the first.
+  SlotIndex reserve(const Descriptor& descriptor, const Footprint& footprint, bool unattended);
+  void enter(SlotIndex index, Bytes values);
+  bool has_room() const { return uses_.size() < kSlots; }
   /// Throws if the send area lies under an open window.
   void check_send(const Footprint& footprint) const;
   bool can_start() const { return queues_.commands.room() != 0; }
@@ -51,6 +59,8 @@ class Steps {
   /// Whether an open step reads or writes any of `extent`.
   bool uses(const Extent& extent) const;
   bool has_started_step() const;
+  /// Whether all members have entered a step that is not yet decided.
+  bool moves_blocks() const;
 
  private:
   struct Use {

@@ -6,7 +6,7 @@
 
 namespace landfall {
 
-inline constexpr std::size_t kSlots = 64;
+inline constexpr std::size_t kSlots = 1024;
 inline constexpr std::size_t kCells = 1024;
 inline constexpr std::size_t kStagingBuffers = 384;
 inline constexpr std::size_t kStagingBytes = 8192;
@@ -63,6 +63,7 @@ struct RankQueues {
   Ring<Vote, 2 * kSlots> votes;
   Ring<Command, 2 * kCells> commands;
   Ring<std::uint16_t, kCells> completions;
+  std::atomic<std::size_t> slots_used;  ///< Those beyond have never been touched.
   std::array<Slot, kSlots> slots;
   std::array<WorkRequest, kCells> cells;
   alignas(4096) std::array<std::array<std::byte, kStagingBytes>, kStagingBuffers> staging;

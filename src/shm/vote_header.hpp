@@ -16,6 +16,7 @@ enum class Operation : std::uint8_t {
   split,
   join,
   leave,
+  watch,  ///< A round of the deadlock detector.
 };
 
 constexpr Operation operation_of(Pattern pattern) { return static_cast<Operation>(pattern); }
@@ -24,10 +25,13 @@ const char* to_string(Operation operation);
 /// The most bytes of a reduction that travel in a vote.
 inline constexpr std::size_t kMaxVoteValues = 1024;
 
+/// Stands in a plan's next step for a member that has destroyed it.
+inline constexpr std::uint8_t kFarewell = 2;
+
 /// What every member of a step must pass alike.
 struct Arguments {
   Operation operation = Operation::barrier;
-  std::uint8_t planning = 0;  ///< 1 if the step only checks the arguments of a new plan.
+  std::uint8_t planning = 0;  ///< 1 if the step only checks a new plan's arguments, or kFarewell.
   Scalar scalar = {};
   Reduction reduction = {};
   std::int32_t root = 0;

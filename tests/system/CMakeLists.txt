@@ -1,6 +1,7 @@
 add_executable(system_tests
   allreduce_test.cpp collectives_test.cpp endings_test.cpp footprint_test.cpp harness.cpp
   insight_test.cpp memory_test.cpp misuse_test.cpp one_sided_test.cpp other_user_test.cpp
+  concurrency_test.cpp deadlock_test.cpp mixing_test.cpp
   plans_test.cpp startup_test.cpp strays_test.cpp teams_test.cpp)
 target_sources(system_tests PRIVATE resize_test.cpp)
 target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport
@@ -27,9 +28,15 @@ add_system_test(calls.mtu_1500 Calls* "--nodes 3 --ranks-per-node 2 --mtu 1500")
 add_system_test(calls.no_offload Calls* "${two_by_two} --offload off --socket-buffer 100KiB")
 add_system_test(calls.hostile Calls* "--nodes 3 --ranks-per-node 2 --network hostile")
 add_system_test(misuse Misuse.* "--nodes 3 --ranks-per-node 2")
-foreach(suite AlignedWords AnotherUser Endings Insight Leaving LeavingAPlan Memory Startup Strays
-              Waiting)
+foreach(suite AlignedWords AnotherUser Concurrency Endings Insight Leaving LeavingAPlan Memory
+              Startup Strays Waiting)
   add_system_test(${suite} ${suite}.* "${two_by_two}")
+endforeach()
+# These mostly sleep, so they run side by side.
+foreach(case ALeaverEnds ALeaverStrands RanksThatAll TeamsAndPlans NotWhileOne NotWhileAnother
+             NotWhileConditions)
+  add_system_test(Deadlock.${case} Deadlock.${case}* "${two_by_two}")
+  set_tests_properties(system.Deadlock.${case} PROPERTIES PROCESSORS 1)
 endforeach()
 add_system_test(Limits Limits.* "${two_by_two}" LABELS no-sanitizer)
 add_system_test(Huge Huge.* "--nodes 2 --ranks-per-node 1" LABELS no-sanitizer)

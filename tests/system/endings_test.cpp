@@ -1,15 +1,7 @@
-#include <numeric>
-
 #include "harness.hpp"
 
 namespace landfall::test {
 namespace {
-
-Team copy_of_world(const Job& job) {
-  std::vector<int> everybody(job.size());
-  std::iota(everybody.begin(), everybody.end(), 0);
-  return job.world().subset(everybody);
-}
 
 /// Waits for the failure, without a call that could be the first to cause it.
 void expect_abort(Job& job, std::string_view words) {
@@ -130,6 +122,15 @@ TEST(Endings, ACommittedStepSucceedsAfterTheFailureAndAFailedOneNeverDoes) {
   EXPECT_TRUE(holds_alltoall(job.world(), receive, 1));
   EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { doomed.wait(); }));
   EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { doomed.test(); }));
+}
+
+TEST(Endings, AStepThatFailsInItsPlansDestructorAbortsTheJob) {
+  Job job(bootstrap());
+  {
+    Plan plan = job.world().plan({});
+    if (job.rank() == 1) plan.start();
+  }
+  expect_abort(job, "the last step of a destroyed plan failed");
 }
 
 TEST(Endings, LeavingMismatchesAnotherCallOfTheWorld) {

@@ -1,6 +1,7 @@
 #include "harness.hpp"
 
 #include <cstdlib>
+#include <numeric>
 
 #include "base/hash.hpp"
 #include "settings/settings.hpp"
@@ -75,6 +76,12 @@ testing::AssertionResult holds_alltoall(const Team& team, Words receive, int ste
     if (auto result = holds(block_of(team, receive, from), label); !result) return result;
   }
   return testing::AssertionSuccess();
+}
+
+Team copy_of_world(const Job& job) {
+  std::vector<int> everybody(job.size());
+  std::iota(everybody.begin(), everybody.end(), 0);
+  return job.world().subset(everybody);
 }
 
 void expect_working(const Team& team, int step) {

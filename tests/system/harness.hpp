@@ -67,6 +67,7 @@ testing::AssertionResult holds(const R& block, Label label) {
 /// For buffers with one even block for each member of a team.
 void fill_alltoall(const Team& team, Words send, int step);
 testing::AssertionResult holds_alltoall(const Team& team, Words receive, int step);
+Team copy_of_world(const Job& job);
 /// Runs a checked alltoall, which shows that the team is usable.
 void expect_working(const Team& team, int step = 0);
 

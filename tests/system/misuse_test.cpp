@@ -142,11 +142,34 @@ TEST_F(Misuse, ByReducingIntoAPlansBufferIsRefusedBeforeAnyStep) {
 
 TEST_F(Misuse, OfMorePlansThanTheLimit) {
   std::vector<Plan> plans;
-  plans.reserve(61);
-  for (int i = 0; i < 61; ++i) plans.push_back(world_.plan({}));
-  for (int i = 0; i < 60; ++i) plans[i].start();
-  EXPECT_REFUSED("more than 60 plans", plans[60].start());
+  plans.reserve(513);
+  for (int i = 0; i < 513; ++i) plans.push_back(world_.plan({}));
+  for (int i = 0; i < 512; ++i) plans[i].start();
+  EXPECT_REFUSED("more than 512 plans", plans[512].start());
   world_.barrier();
+}
+
+TEST_F(Misuse, ByDestroyingAPlanEarlyFailsItForGoodAndDelaysNobody) {
+  for (const bool releases : {false, true}) {
+    std::optional<Plan> plan = world_.plan_alltoall(a_, b_);
+    plan->start();
+    plan->wait();
+    if (releases) plan->release();
+    if (is_odd_one_) plan.reset();
+    world_.barrier();
+    if (plan) {
+      plan->start();
+      EXPECT_MISMATCH("destroying the plan", plan->wait());
+      EXPECT_MISMATCH("in step 2", plan->test());
+      EXPECT_MISMATCH("in step 2", plan->wait());
+      EXPECT_MISMATCH("in step 2", plan->release());
+      EXPECT_MISMATCH("in step 2", plan->start());
+    }
+    // No stranded block holds up the channels.
+    job_.put_signal(b_.data(), eights_, a_.data(), 1, job_.next(), Signal::add);
+    job_.wait_until(a_.data(), Compare::at_least, releases ? 2 : 1);
+    world_.barrier();
+  }
 }
 
 TEST_F(Misuse, OfOneTeamFromTwoThreads) {

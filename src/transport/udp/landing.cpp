@@ -84,8 +84,8 @@ bool Landing::place_block(const Header& header, Bytes payload) {
 
 bool Landing::place_in_window(std::size_t local, const Header& header, Bytes payload) {
   const LocalRank& rank = node_.ranks[local];
-  std::array<Slot, kSlots>& slots = rank.queues->slots;
-  auto* slot = std::ranges::find_if(
+  const std::span slots(rank.queues->slots.data(), rank.queues->slots_used.load());
+  const auto slot = std::ranges::find_if(
       slots, [&](const Slot& candidate) { return candidate.window.load() == header.window; });
   if (slot == slots.end()) return false;
 

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "api/team_state.hpp"
+
+namespace landfall {
+
+class Binding;
+
+/// A call that takes several steps of a team. It holds the team until it ends, and numbers its
+/// parts. Once the first has run it cannot be refused, so get all memory before that.
+class CompoundCall {
+ public:
+  CompoundCall(Team::State& team, const Arguments& arguments)
+      : team_(team), turn_(team), arguments_(arguments) {}
+
+  // Each returns whether any member gave `raise`.
+
+  /// `values` are replaced by their reduction.
+  bool vote(std::span<std::byte> values = {}, bool raise = false);
+  bool exchange(Binding& binding, bool raise = false);
+
+ private:
+  bool step(Blueprint& blueprint, std::span<std::byte> values, bool raise);
+
+  Team::State& team_;
+  Team::State::Turn turn_;
+  Arguments arguments_;
+};
+
+}  // namespace landfall

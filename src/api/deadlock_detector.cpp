@@ -1,0 +1,101 @@
+#include "api/deadlock_detector.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+namespace landfall {
+namespace {
+
+constexpr std::uint64_t kContext = 2;
+// Rounds are half a silence limit apart. A step's decision may be that late on each of its hops.
+constexpr int kRoundsForAWord = 2;
+constexpr int kRoundsForAStep = 8;
+
+pid_t this_thread() {
+  thread_local const pid_t kId = gettid();
+  return kId;
+}
+
+}  // namespace
+
+DeadlockDetector::Wait::Wait(DeadlockDetector& detector, Session::Call& call, Kind kind,
+                             const char* name)
+    : detector_(detector), call_(call), kind_(kind), name_(name), thread_(this_thread()) {
+  detector.waits_.push_back(this);
+  detector.waits_changed_ = detector.pause_is_stale_ = true;
+}
+
+DeadlockDetector::Wait::~Wait() {
+  std::erase(detector_.waits_, this);
+  detector_.waits_changed_ = true;
+}
+
+DeadlockDetector::DeadlockDetector(std::shared_ptr<Session> session,
+                                   const std::vector<int>& everybody, ProgramThreads threads)
+    : session_(std::move(session)),
+      table_(session_->memory(), Membership::table_bytes(everybody.size())),
+      world_(session_->job(), session_->rank(), everybody, session_->memory().base(),
+             table_.offset()),
+      threads_(std::move(threads)) {}
+
+void DeadlockDetector::look(Session::Call& call) {
+  const Time now = clock_now();
+  if (std::exchange(pause_is_stale_, false)) pause_.heard(now);
+  if (pause_.look(now) < session_->job().silence / 2) return;
+
+  Ballot ballot{};
+  const auto bytes = std::as_writable_bytes(std::span(&ballot, 1));
+  if (round_) {
+    if (!round_->is_decided(call)) return;
+    round_->wait(call, bytes);
+    round_.reset();
+    // The waits are tried again before the next vote, now that all earlier writes have landed.
+    pause_.heard(now);
+    return judge(call, ballot);
+  }
+  if (!call.steps().has_room()) return;
+  const bool is_leaving = std::ranges::count(waits_, Kind::leave, &Wait::kind_) != 0;
+  ballot = {static_cast<int>(own_state(call)) * kMaxRanks + session_->rank(),
+            is_leaving ? session_->rank() : -1};
+  Blueprint blueprint =
+      world_.describe_vote({Operation::watch, 0, Scalar::i32, Reduction::max}, sizeof ballot);
+  round_.emplace(*session_, call, world_, blueprint);
+  round_->enter(call, {kContext, ++rounds_}, bytes);
+}
+
+DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call) {
+  std::set<pid_t> waiting;
+  for (const Wait* wait : waits_) waiting.insert(wait->thread_);
+  const std::optional<std::string> parked_before = std::exchange(parked_, threads_.parked(waiting));
+  const std::uint64_t posted_before = std::exchange(posted_, call.one_sided().mark());
+  const bool is_still =
+      !waits_changed_ && parked_ && parked_ == parked_before && posted_ == posted_before;
+  const bool is_busy = !call.one_sided().is_all_flushed() || call.steps().moves_blocks();
+  waits_changed_ = is_busy;
+  if (!is_still || is_busy) return Kind::none;
+  const bool may_time_out = std::ranges::count(waits_, Kind::condition, &Wait::kind_) != 0;
+  return may_time_out && !leaving_member(*session_, world_) ? Kind::none : foremost_wait().kind_;
+}
+
+void DeadlockDetector::judge(Session::Call& call, Ballot highest) {
+  const auto kind = static_cast<Kind>(highest.kind_and_rank / kMaxRanks);
+  const int waiter = highest.kind_and_rank % kMaxRanks;
+  still_rounds_ = kind == Kind::none ? 0 : still_rounds_ + 1;
+  const bool is_for_a_write = kind == Kind::word || kind == Kind::condition;
+  if (still_rounds_ < (is_for_a_write ? kRoundsForAWord : kRoundsForAStep) || waits_changed_)
+    return;
+  // A leaver takes the blame, so that the job's exit status is its own.
+  if (highest.leaver == session_->rank()) {
+    call.abort(fmt::format("it is leaving the job, but rank {} waits in {}, and no rank can go on",
+                           waiter, is_for_a_write ? "wait_until" : "a collective"));
+  } else if (highest.leaver < 0 && waiter == session_->rank()) {
+    call.abort(
+        fmt::format("its {} can never end: every rank waits for another", foremost_wait().name_));
+  }
+}
+
+const DeadlockDetector::Wait& DeadlockDetector::foremost_wait() const {
+  return **std::ranges::max_element(waits_, {}, &Wait::kind_);
+}
+
+}  // namespace landfall

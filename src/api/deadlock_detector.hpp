@@ -1,0 +1,79 @@
+#pragma once
+
+#include "api/program_threads.hpp"
+#include "api/request.hpp"
+
+namespace landfall {
+
+/// Ends a job in which every rank waits for another. See journal/deadlock.md.
+///
+/// A rank that has waited for a while votes, in a context of the detector's own, on whether it has
+/// done anything since its last such vote. A rank that computes casts none, so the round stays
+/// open.
+class DeadlockDetector {
+ public:
+  /// Ordered by how long the others must stand still before the wait is known to be hopeless.
+  enum class Kind : std::uint8_t {
+    leave,
+    word,       ///< For a one-sided write.
+    condition,  ///< The same, but it may read a clock: hopeless only once some rank is leaving.
+    step,
+    none,
+  };
+
+  /// One thread's wait. It lives within its call.
+  class Wait {
+   public:
+    /// `name` is the call's, for the error.
+    Wait(DeadlockDetector& detector, Session::Call& call, Kind kind, const char* name);
+    Wait(const Wait&) = delete;
+    Wait& operator=(const Wait&) = delete;
+    ~Wait();
+
+    /// Call before each sleep.
+    void look() const { detector_.look(call_); }
+
+   private:
+    friend class DeadlockDetector;
+
+    DeadlockDetector& detector_;
+    Session::Call& call_;
+    Kind kind_;
+    const char* name_;
+    pid_t thread_;
+  };
+
+  DeadlockDetector(std::shared_ptr<Session> session, const std::vector<int>& everybody,
+                   ProgramThreads threads);
+
+ private:
+  /// A round gives the highest of each.
+  struct Ballot {
+    std::int32_t kind_and_rank;
+    std::int32_t leaver;  ///< Or -1.
+  };
+
+  void look(Session::Call& call);
+  Kind own_state(Session::Call& call);
+  void judge(Session::Call& call, Ballot highest);
+  const Wait& foremost_wait() const;
+
+  std::shared_ptr<Session> session_;
+  Lease table_;
+  Membership world_;
+  ProgramThreads threads_;
+  std::vector<const Wait*> waits_;
+  Silence pause_;
+
+  std::optional<Request> round_;
+  std::uint64_t rounds_ = 0;
+  int still_rounds_ = 0;
+
+  // As of this rank's last vote.
+  bool waits_changed_ = true;
+  bool pause_is_stale_ = true;
+  std::uint64_t posted_ = 0;
+  std::optional<std::string> parked_;
+};
+
+}  // namespace landfall

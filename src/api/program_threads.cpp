@@ -1,0 +1,89 @@
+#include "api/program_threads.hpp"
+
+#include <fmt/format.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <fstream>
+#include <mutex>
+
+namespace landfall {
+namespace {
+
+// A sanitizer starts its thread with the first job's, and keeps it.
+std::mutex library_threads_mutex;
+std::set<pid_t> library_threads;
+
+std::set<pid_t> all_threads() {
+  std::set<pid_t> threads;
+  std::error_code no_proc;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/task", no_proc))
+    threads.insert(std::stoi(entry.path().filename()));
+  return threads;
+}
+
+std::ifstream open_about(pid_t thread, const char* topic) {
+  return std::ifstream(fmt::format("/proc/self/task/{}/{}", thread, topic));
+}
+
+struct SystemCall {
+  long number = -1;
+  std::array<std::uint64_t, 4> arguments = {};
+
+  explicit SystemCall(pid_t thread) {
+    std::ifstream file = open_about(thread, "syscall");
+    file >> number >> std::hex;
+    for (std::uint64_t& argument : arguments) file >> argument;
+    if (!file) number = -1;
+  }
+
+  /// As in a join, on a condition variable, or in an idle pool of OpenMP.
+  bool waits_for_another_thread() const { return number == SYS_futex && arguments[3] == 0; }
+
+  bool waits_for_events() const {
+#ifdef SYS_poll
+    if (number == SYS_poll || number == SYS_epoll_wait) return true;
+#endif
+    return number == SYS_ppoll || number == SYS_epoll_pwait;
+  }
+};
+
+std::string context_switches(pid_t thread) {
+  std::ifstream file = open_about(thread, "status");
+  std::string counts;
+  for (std::string line; std::getline(file, line);) {
+    if (line.find("ctxt_switches") != std::string::npos) counts += line;
+  }
+  return counts;
+}
+
+}  // namespace
+
+ProgramThreads::ProgramThreads() : before_joining_(all_threads()) {}
+
+void ProgramThreads::exclude_library_threads() const {
+  const std::scoped_lock lock(library_threads_mutex);
+  std::ranges::set_difference(all_threads(), before_joining_,
+                              std::inserter(library_threads, library_threads.end()));
+}
+
+std::optional<std::string> ProgramThreads::parked(const std::set<pid_t>& waiting) const {
+  const std::set<pid_t> threads = all_threads();
+  if (threads.empty()) return std::nullopt;
+  const std::scoped_lock lock(library_threads_mutex);
+  std::string state;
+  for (const pid_t thread : threads) {
+    if (waiting.contains(thread) || library_threads.contains(thread)) continue;
+    const SystemCall call(thread);
+    // The event loops of MPI and PMIx.
+    if (thread != getpid() && before_joining_.contains(thread) && call.waits_for_events()) continue;
+    if (!call.waits_for_another_thread()) return std::nullopt;
+    state += context_switches(thread);
+  }
+  return state;
+}
+
+}  // namespace landfall

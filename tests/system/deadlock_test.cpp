@@ -1,0 +1,89 @@
+// Ranks that wait for one that will never answer, and ranks that only seem to.
+
+#include "harness.hpp"
+
+namespace landfall::test {
+namespace {
+
+using std::chrono::seconds;
+
+/// A job with a word that nobody has set yet.
+struct Stuck : Job {
+  Stuck() : Job(bootstrap()) {}
+
+  void await_flag() { wait_until(flag.data(), Compare::equal, 1); }
+  void set_flags() {
+    for (int target = 0; target < size(); ++target) atomic_add(flag.data(), 1, target);
+  }
+
+  Buffer<std::uint64_t> flag = allocate<std::uint64_t>(1);
+};
+
+TEST(Deadlock, ALeaverEndsWaitsForItsSignal) {
+  Stuck job;
+  std::mutex held;
+  const auto park = [&] { const std::scoped_lock lock(held); };
+  std::jthread idle_worker;
+  const std::scoped_lock lock(held);
+  idle_worker = std::jthread(park);
+  EXPECT_TRUE(
+      fails(Code::rank_aborted,
+            "rank 0 on node 0 aborted: it is leaving the job, but rank 3 waits in wait_until", [&] {
+              if (job.rank() == 0) job.leave();
+              job.rank() == 1 ? job.await_flag() : job.wait_until([&] { return job.flag[0] != 0; });
+            }));
+}
+
+TEST(Deadlock, RanksThatAllWaitForASignal) {
+  Stuck job;
+  EXPECT_TRUE(fails(Code::rank_aborted, "every rank waits for another", [&] { job.await_flag(); }));
+}
+
+TEST(Deadlock, ALeaverStrandsAWaiterThatOthersNeedInACollective) {
+  Stuck job;
+  const Team team = job.world().split(job.rank() == 0 ? 0 : 1, 0).value();
+  EXPECT_TRUE(fails(Code::rank_aborted, "leaving the job", [&] {
+    if (job.rank() == 0) job.leave();
+    if (job.rank() == 1) job.await_flag();
+    job.rank() == 2 ? job.world().barrier() : team.barrier();
+  }));
+}
+
+TEST(Deadlock, TeamsAndPlansThatAreCalledInDifferentOrders) {
+  Stuck job;
+  const Team team = copy_of_world(job);
+  Plan plan = team.plan({});
+  EXPECT_TRUE(fails(Code::rank_aborted, "can never end", [&] {
+    if (job.rank() == 0) team.barrier();
+    if (job.rank() == 1) job.world().barrier();
+    plan.start();
+    job.rank() == 2 ? job.leave() : plan.wait();
+  }));
+}
+
+TEST(Deadlock, NotWhileOneRankComputes) {
+  Stuck job;
+  if (job.rank() == 1) std::this_thread::sleep_for(seconds(8)), job.set_flags();
+  if (job.rank() != 0) job.await_flag();
+  job.leave();
+}
+
+TEST(Deadlock, NotWhileAnotherThreadOfAWaiterMayStillAct) {
+  Stuck job;
+  std::jthread sleeper;
+  if (job.rank() == 1)
+    sleeper = std::jthread([&] { std::this_thread::sleep_for(seconds(8)), job.set_flags(); });
+  if (job.rank() != 0) job.await_flag();
+  sleeper = {};
+  job.leave();
+}
+
+TEST(Deadlock, NotWhileConditionsMayTimeOut) {
+  Stuck job;
+  const auto end = std::chrono::steady_clock::now() + seconds(8);
+  job.wait_until([&] { return std::chrono::steady_clock::now() > end; });
+  job.leave();
+}
+
+}  // namespace
+}  // namespace landfall::test

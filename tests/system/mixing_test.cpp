@@ -1,0 +1,121 @@
+// One-sided calls on the buffers of collectives and plans, just before and just after them.
+
+#include "harness.hpp"
+
+namespace landfall::test {
+namespace {
+
+constexpr int kRounds = 12;
+/// An allreduce in votes, in one exchange if the team is small, and in slices.
+constexpr std::array<std::size_t, 4> kCounts = {2, 128, 300, 9000};
+
+/// Puts that later ones to the same target queue behind.
+class Ballast {
+ public:
+  explicit Ballast(Job& job) : job_(job), bytes_(job.allocate<char>(100'000)) {}
+  void send_to(int target) { job_.put(bytes_.data(), source_, target), job_.fence(target); }
+
+ private:
+  Job& job_;
+  Buffer<char> bytes_;
+  std::vector<char> source_ = std::vector<char>(bytes_.size());
+};
+
+TEST(Calls, AnAllreducesResultIsInPlaceEverywhereWhenAnyRankReturns) {
+  TestJob job;
+  for (const std::size_t count : kCounts) {
+    auto values = job.allocate<std::int64_t>(count);
+    for (int round = 0; round < kRounds; ++round) {
+      // A member that sleeps in its hook copies its result late.
+      const int slow = round % job.size();
+      if (job.rank() == slow)
+        job.while_waiting([] { std::this_thread::sleep_for(milliseconds(2)); });
+      if (job.previous() == slow && round % 3 == 0) std::this_thread::sleep_for(milliseconds(5));
+      std::ranges::fill(values, 1);
+      job.world().allreduce(values, Reduction::sum);
+      job.while_waiting({});
+      std::array<std::int64_t, 1> seen{};
+      job.get(seen, values.data(), job.previous());
+      job.atomic_add(&values[count - 1], 1000, job.previous());
+      job.world().barrier();
+      EXPECT_EQ(seen[0], job.size()) << count;
+      EXPECT_EQ(values[count - 1], job.size() + 1000) << count;
+    }
+  }
+}
+
+TEST(Calls, AnAllreduceCountsEveryEarlierPutAndAtomic) {
+  TestJob job;
+  Ballast ballast(job);
+  for (const std::size_t count : kCounts) {
+    auto symmetric = job.allocate<std::int64_t>(count);
+    std::vector<std::int64_t> ordinary(count);
+    for (int round = 0; round < kRounds / 3; ++round) {
+      // In every other round only the target's values are symmetric.
+      const int target = round % job.size();
+      const std::span values =
+          round % 2 == 0 || job.rank() == target ? std::span(symmetric) : ordinary;
+      std::ranges::fill(values, 1);
+      job.world().barrier();
+      if (job.previous() == target) {
+        ballast.send_to(target);
+        job.put(symmetric.data(), std::array<std::int64_t, 1>{101}, target);
+        job.atomic_add(&symmetric[count - 1], 1000, target);
+      }
+      job.world().allreduce(values, Reduction::sum);
+      EXPECT_EQ(values.front(), job.size() + 100) << count;
+      EXPECT_EQ(values.back(), job.size() + 1000) << count;
+    }
+  }
+}
+
+enum class How { blocking, plan, put_before_release, put_after_release };
+
+/// Each rank overwrites its successor's whole receive area, and changes a word that it will send.
+void expect_writes_before_blocks(How how) {
+  TestJob job;
+  Ballast ballast(job);
+  const std::size_t block = 100;
+  auto send = job.allocate<std::uint64_t>(block * job.size());
+  auto receive = job.allocate<std::uint64_t>(send.size());
+  const Sizes rubbish(receive.size(), 7);
+  Plan plan = job.world().plan_alltoall(send, receive);
+  for (int round = 0; round < kRounds / 2; ++round) {
+    fill_alltoall(job.world(), send, round);
+    send[send.size() - 1] -= 5;
+    job.world().barrier();
+    const bool writes = round % 2 == 0 || job.rank() == round % job.size();
+    if (how == How::put_after_release) plan.release();
+    if (round % 2 != 0 && job.previous() != round % job.size()) send[send.size() - 1] += 5;
+    if (writes) {
+      ballast.send_to(job.next());
+      job.put(receive.data(), rubbish, job.next());
+      job.atomic_add(receive.data(), 1, job.next());
+      job.atomic_add(&send[send.size() - 1], 5, job.next());
+    }
+    if (how == How::put_before_release) plan.release();
+    if (how == How::blocking) {
+      job.world().alltoall(send, receive);
+    } else {
+      plan.start();
+      plan.wait();
+    }
+    EXPECT_TRUE(holds_alltoall(job.world(), receive, round));
+    Sizes theirs(block);
+    job.get(theirs, &receive[block * job.previous()], job.next());
+    EXPECT_TRUE(holds(theirs, {job.previous(), job.next(), round}));
+    job.world().barrier();
+  }
+}
+
+TEST(Calls, EarlierWritesLandBeforeTheBlocksOfACall) { expect_writes_before_blocks(How::blocking); }
+TEST(Calls, EarlierWritesLandBeforeTheBlocksOfAPlan) { expect_writes_before_blocks(How::plan); }
+TEST(Calls, WritesBeforeAReleaseLandBeforeTheBlocks) {
+  expect_writes_before_blocks(How::put_before_release);
+}
+TEST(Calls, WritesAfterAReleaseLandBeforeTheBlocks) {
+  expect_writes_before_blocks(How::put_after_release);
+}
+
+}  // namespace
+}  // namespace landfall::test
