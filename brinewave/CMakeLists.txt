@@ -11,5 +11,5 @@ target_link_libraries(brinewave_model PUBLIC landfall fmt::fmt PkgConfig::FFTW
 # A fused multiply-add in some loops and not in others would make the bits depend on the slabs.
 target_compile_options(brinewave_model PUBLIC -ffp-contract=off)
 
-add_executable(brinewave main.cpp options.cpp report.cpp)
+add_executable(brinewave arrivals.cpp main.cpp options.cpp report.cpp)
 target_link_libraries(brinewave PRIVATE brinewave_model CLI11::CLI11 nlohmann_json::nlohmann_json)

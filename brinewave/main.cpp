@@ -25,12 +25,15 @@ void require_writable(const std::string& picture) {
   }
 }
 
-Outcome run_steps(const landfall::Team& world, Model& model, int steps, Report& report) {
+Outcome run_steps(const landfall::Job& job, Model& model, int steps, Report& report) {
+  const landfall::Team& world = job.world();
   Outcome outcome;
+  Arrivals arrivals;
   const auto run_start = Clock::now();
   for (int step = 1; step <= steps; ++step) {
     const auto step_start = Clock::now();
     model.begin_step();
+    arrivals.note(job.last_step());  // The reduction of the checks.
     const auto wait_start = Clock::now();
     model.await_tiles();
     outcome.wait_times.push_back(milliseconds_since(wait_start));
@@ -44,6 +47,7 @@ Outcome run_steps(const landfall::Team& world, Model& model, int steps, Report& 
   world.allreduce(outcome.step_times, landfall::Reduction::max);
   world.allreduce(outcome.wait_times, landfall::Reduction::max);
   outcome.bytes_checked = world.allreduce(model.audit().bytes_checked(), landfall::Reduction::sum);
+  outcome.late = arrivals.find_late(job);
   outcome.drift = model.audit().drift();
   outcome.field_hash = hash_field(world, model.slab());
   return outcome;
@@ -57,7 +61,7 @@ void simulate(landfall::Job& job, const Options& options) {
     return noisy_swell(options.grid.index(x, y), options.seed);
   });
   Report report(job, options);
-  Outcome outcome = run_steps(job.world(), model, options.steps, report);
+  Outcome outcome = run_steps(job, model, options.steps, report);
 
   const Patch patch = gather_patch(job.world(), model.slab());
   outcome.highest = patch.highest;
@@ -95,6 +99,6 @@ int run(int argc, char** argv) {
 int main(int argc, char** argv) try {
   return brinewave::run(argc, argv);
 } catch (const std::exception& error) {
-  fmt::print(stderr, "brinewave: {}\n", error.what());
+  landfall::print_failure("brinewave", error.what());
   return 1;
 }

@@ -10,6 +10,8 @@ namespace brinewave {
 namespace {
 
 constexpr std::chrono::seconds kLongestQuiet(3);
+/// Of a step. Among few ranks, one is often last by a hair.
+constexpr double kNotableDelay = 0.05;
 
 /// By the nearest-rank method, so the value is one that was measured.
 double percentile(std::vector<double>& times, std::size_t percent) {
@@ -48,6 +50,7 @@ void Report::result(Outcome outcome) const {
   const double p99 = percentile(outcome.step_times, 99);
   const double wait = percentile(outcome.wait_times, 50);
   const std::string hash = fmt::format("{:016x}", outcome.field_hash);
+  if (outcome.late && outcome.late->milliseconds < kNotableDelay * p50) outcome.late.reset();
   if (options_.json) {
     const nlohmann::ordered_json line = {
         {"ranks", options_.grid.ranks},
@@ -58,6 +61,7 @@ void Report::result(Outcome outcome) const {
         {"p50_ms", p50},
         {"p99_ms", p99},
         {"wait_p50_ms", wait},
+        {"late_rank", outcome.late ? nlohmann::json(outcome.late->rank) : nlohmann::json()},
         {"bytes_checked", outcome.bytes_checked},
         {"drift", outcome.drift},
         {"highest_wave", outcome.highest},
@@ -69,6 +73,10 @@ void Report::result(Outcome outcome) const {
   fmt::print(
       "Step time     p50 {:.3f} ms, p99 {:.3f} ms; waiting for the transpose, p50 {:.3f} ms\n", p50,
       p99, wait);
+  if (const auto& late = outcome.late) {
+    fmt::print("Late          rank {} on node {} came last in {} of {} steps, by {:.3f} ms\n",
+               late->rank, late->node, late->steps, options_.steps, late->milliseconds);
+  }
   fmt::print("Checked       {} bytes ({:.2f} GiB), every block as it was sent\n",
              outcome.bytes_checked, std::ldexp(outcome.bytes_checked, -30));
   fmt::print("Conserved     the sum of |A|^2, to {:.1e} of itself\n", outcome.drift);

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <vector>
 
+#include "arrivals.hpp"
 #include "model.hpp"
 #include "options.hpp"
 
@@ -15,6 +16,7 @@ struct Outcome {
   double seconds = 0;
   std::vector<double> step_times;
   std::vector<double> wait_times;  ///< The part of a step spent waiting for the transpose.
+  std::optional<LateRank> late;
   std::uint64_t bytes_checked = 0;
   double drift = 0;
   double highest = 0;

@@ -5,6 +5,7 @@
 #include <exception>
 #include <stdexcept>
 #include <string>
+#include <string_view>
 
 #include "landfall/export.h"
 
@@ -70,5 +71,10 @@ class LANDFALL_API Error : public std::runtime_error {
   int rank_;
   int node_;
 };
+
+/// Prints "program: message" to stderr, once for each machine if all ranks fail for one reason.
+/// `landfall run` prints why a job failed itself, so that cause is left out. Under other launchers
+/// the rank that prints takes a second to return, during which the others keep quiet.
+LANDFALL_API void print_failure(std::string_view program, std::string_view message);
 
 }  // namespace landfall

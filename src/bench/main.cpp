@@ -1,6 +1,4 @@
 // landfall-bench: one rank of a benchmark. `landfall bench` starts it, and so can any launcher.
-#include <fmt/format.h>
-
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <exception>
@@ -27,8 +25,7 @@ Result measure_overlap(const BenchOptions& options, const Workload& workload,
   return result;
 }
 
-int run(const BenchOptions& options) {
-  Job job;
+int measure(Job& job, const BenchOptions& options) {
   const Workload workload(options, job.rank(), job.size());
   Collective collective(job, options, workload);
 
@@ -44,6 +41,16 @@ int run(const BenchOptions& options) {
   return result["wrong_blocks"] == 0 ? 0 : 1;
 }
 
+int run(const BenchOptions& options) {
+  Job job;
+  try {
+    return measure(job, options);
+  } catch (const std::exception& error) {
+    job.abort(error.what());
+    throw;
+  }
+}
+
 }  // namespace
 }  // namespace landfall::bench
 
@@ -51,9 +58,13 @@ int main(int argc, char** argv) try {
   CLI::App app("Times one operation on the ranks of a job, and checks every byte.");
   landfall::BenchOptions options;
   landfall::add_bench_options(app, options);
-  CLI11_PARSE(app, argc, argv);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& done) {
+    return app.exit(done);
+  }
   return landfall::bench::run(options);
 } catch (const std::exception& error) {
-  fmt::print(stderr, "landfall-bench: {}\n", error.what());
+  landfall::print_failure("landfall-bench", error.what());
   return 1;
 }

@@ -4,5 +4,6 @@ pkg_check_modules(PMIX REQUIRED pmix)
 add_library(landfall_bootstrap STATIC
   answer_board.cpp detect.cpp fields.cpp launcher_bootstrap.cpp pmi_bootstrap.cpp
   pmix_bootstrap.cpp pmix_library.cpp)
+target_sources(landfall_bootstrap PRIVATE failure_line.cpp)
 target_include_directories(landfall_bootstrap SYSTEM PRIVATE ${PMIX_INCLUDE_DIRS})
 target_link_libraries(landfall_bootstrap PUBLIC landfall_settings ${CMAKE_DL_LIBS} PRIVATE PkgConfig::SODIUM)

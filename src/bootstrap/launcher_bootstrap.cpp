@@ -8,6 +8,7 @@
 
 #include "base/fd.hpp"
 #include "bootstrap/answer_board.hpp"
+#include "bootstrap/failure_line.hpp"
 #include "bootstrap/fields.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "settings/settings.hpp"
@@ -60,6 +61,7 @@ class LauncherBootstrap final : public Bootstrap {
     for (int tries = 0; tries < kTries; ++tries) {
       const auto sent =
           ::send(socket_, request.data(), request.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+      if (sent >= 0) note_reported(error.what());
       if (sent >= 0 || errno != EAGAIN) return;
       pollfd room{socket_, POLLOUT, 0};
       ::poll(&room, 1, kMillisecondsBetween);

@@ -8,6 +8,7 @@
 #include "bench/options.hpp"
 #include "cli/doctor.hpp"
 #include "cli/launch_options.hpp"
+#include "cli/summary.hpp"
 #include "landfall/error.hpp"
 #include "settings/memory.hpp"
 #include "settings/settings.hpp"
@@ -21,6 +22,7 @@ constexpr int kUsageStatus = 2;
 constexpr const char* kExamples = R"(Examples:
   landfall run --nodes 4 --ranks-per-node 8 -- ./model
   landfall bench alltoall --nodes 4 --ranks-per-node 8 --block 8KiB
+  landfall summary timeline.json
   landfall doctor
 
 `landfall COMMAND --help` lists a command's options.)";
@@ -90,6 +92,12 @@ int dispatch(int argc, char** argv) {
   CLI::App* doctor = app.add_subcommand("doctor", "Check this machine, and say what to fix");
   add_setting_options(*doctor, {"--interface", "--mtu", "--heap", "--socket-buffer"});
 
+  std::vector<std::string> timelines;
+  CLI::App* summary =
+      app.add_subcommand("summary", "Say where a job's time went, and which ranks came last");
+  summary->add_option("FILE", timelines, "What --timeline wrote, one from each machine")
+      ->required();
+
   char** const end = argv + argc;
   char** const dashes = std::find(argv, end, std::string_view("--"));
   try {
@@ -103,6 +111,7 @@ int dispatch(int argc, char** argv) {
   if (dashes != end) throw Error(Code::invalid_argument, "only `landfall run` takes a program");
   if (*bench) return run_bench(options, bench_options);
   if (*doctor) return run_doctor();
+  if (*summary) return run_summary(timelines);
   std::fputs(app.help().c_str(), stderr);
   return kUsageStatus;
 }

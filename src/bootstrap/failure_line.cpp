@@ -1,0 +1,67 @@
+#include "bootstrap/failure_line.hpp"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <mutex>
+#include <thread>
+
+#include "base/fd.hpp"
+#include "base/hash.hpp"
+#include "settings/settings.hpp"
+
+namespace landfall {
+namespace {
+
+/// The ranks of a machine learn of a failure within about this of each other.
+constexpr std::chrono::seconds kSpread(1);
+/// A report holds at least this much of a cause.
+constexpr std::size_t kCompared = 200;
+
+std::mutex reported_mutex;
+std::string reported;
+
+/// What is left of a message without the step that it struck and the rank's own figures.
+std::string gist(std::string_view message) {
+  std::string words(message);
+  std::erase_if(words, [](char letter) { return letter >= '0' && letter <= '9'; });
+  constexpr std::string_view kStep = " step  failed: ";
+  const std::size_t step = words.find(kStep);
+  return step == std::string::npos ? words : words.substr(step + kStep.size());
+}
+
+bool launcher_knows(const std::string& cause) {
+  const std::scoped_lock lock(reported_mutex);
+  return !reported.empty() && reported.find(cause) != std::string::npos;
+}
+
+/// Of the processes that one parent started, only one at a time can bind this name.
+bool is_taken(const Fd& claim, const std::string& cause) {
+  sockaddr_un address{AF_UNIX, {}};
+  fmt::format_to(address.sun_path + 1, "landfall-{:016x}",
+                 hash_of(getppid(), std::hash<std::string>()(cause)));
+  return bind(claim.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 &&
+         errno == EADDRINUSE;
+}
+
+}  // namespace
+
+void note_reported(std::string_view cause) {
+  const std::scoped_lock lock(reported_mutex);
+  reported = gist(cause);
+}
+
+void print_failure(std::string_view program, std::string_view message) {
+  const std::string cause = gist(message).substr(0, kCompared);
+  if (launcher_knows(cause)) return;
+  const bool has_peers = environment_value("PMIX_NAMESPACE") || environment_value("PMI_SIZE");
+  const Fd claim(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (has_peers && is_taken(claim, cause)) return;
+  std::fputs(fmt::format("{}: {}\n", program, message).c_str(), stderr);
+  if (has_peers) std::this_thread::sleep_for(kSpread);
+}
+
+}  // namespace landfall

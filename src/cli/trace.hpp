@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+namespace landfall {
+
+/// The steps in the timelines of one job. Times are in microseconds.
+struct Trace {
+  /// One rank's part in one step.
+  struct Part {
+    int rank = 0;
+    int file = 0;
+    double start = 0;
+    double ready = 0;
+    double transfer = 0;
+    double commit = 0;
+    double cpu = 0;  ///< Used since its previous step, without that spent waiting.
+
+    double end() const { return start + ready + transfer + commit; }
+  };
+
+  struct Step {
+    std::string operation;
+    std::vector<Part> parts;
+  };
+
+  std::map<int, int> nodes;  ///< By rank.
+  std::vector<Step> steps;
+};
+
+/// Takes a file from each machine, and puts all their times on one clock. A file may be cut short.
+Trace read_timelines(const std::vector<std::string>& paths);
+
+/// The lower one, if there are two.
+double median(std::vector<double> values);
+
+}  // namespace landfall
