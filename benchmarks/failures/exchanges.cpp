@@ -30,7 +30,7 @@ void CounterBarrier::wait() {
 }
 
 VariantExchange::VariantExchange(Job& job, Variant variant, int batch, const Workload& workload)
-    : JobSubject(job, BenchOperation::put, workload),
+    : JobSubject(job, BenchMemory::symmetric, workload),
       variant_(variant),
       batch_(batch),
       workload_(workload),

@@ -25,7 +25,9 @@ Exchange describe(BenchOperation operation, const Workload& workload, Buffers bu
 }  // namespace
 
 Collective::Collective(Job& job, const BenchOptions& options, const Workload& workload)
-    : JobSubject(job, options.operation, workload),
+    : JobSubject(job,
+                 options.operation == BenchOperation::put ? BenchMemory::symmetric : options.memory,
+                 workload),
       operation_(options.operation),
       exchange_(describe(operation_, workload, JobSubject::buffers())) {
   if (options.plan) plan_ = job.world().plan(exchange_);

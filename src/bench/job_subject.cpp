@@ -1,20 +1,20 @@
 #include "bench/job_subject.hpp"
 
 namespace landfall::bench {
-namespace {
 
-/// A symmetric buffer would reserve the root's or the hottest rank's size on every rank.
-Allocation allocate(Job& job, BenchOperation operation, std::uint64_t bytes) {
-  return has_symmetric_buffers(operation) ? job.allocate_bytes(bytes)
-                                          : job.allocate_private_bytes(bytes);
+JobSubject::Area::Area(Job& job, BenchMemory memory, std::uint64_t size) {
+  if (memory == BenchMemory::ordinary) {
+    ordinary_.resize(size);
+  } else {
+    allocation_ = memory == BenchMemory::symmetric ? job.allocate_bytes(size)
+                                                   : job.allocate_private_bytes(size);
+  }
 }
 
-}  // namespace
-
-JobSubject::JobSubject(Job& job, BenchOperation operation, const Workload& workload)
+JobSubject::JobSubject(Job& job, BenchMemory memory, const Workload& workload)
     : job_(job),
-      send_(allocate(job, operation, workload.send().bytes)),
-      receive_(allocate(job, operation, workload.receive().bytes)) {}
+      send_(job, memory, workload.send().bytes),
+      receive_(job, memory, workload.receive().bytes) {}
 
 void JobSubject::max_over_ranks(std::span<double> values) {
   job_.world().allreduce(values, Reduction::max);

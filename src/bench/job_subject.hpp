@@ -8,7 +8,7 @@ namespace landfall::bench {
 /// Everything of a Subject on a Landfall job but the exchange: its buffers and its reductions.
 class JobSubject : public Subject {
  public:
-  JobSubject(Job& job, BenchOperation operation, const Workload& workload);
+  JobSubject(Job& job, BenchMemory memory, const Workload& workload);
 
   int ranks() const override { return job_.size(); }
   Buffers buffers() override { return {send_.bytes(), receive_.bytes()}; }
@@ -22,9 +22,19 @@ class JobSubject : public Subject {
   void put_block(int target);
 
  private:
+  class Area {
+   public:
+    Area(Job& job, BenchMemory memory, std::uint64_t size);
+    std::span<std::byte> bytes() { return ordinary_.empty() ? allocation_.bytes() : ordinary_; }
+
+   private:
+    Allocation allocation_;
+    std::vector<std::byte> ordinary_;
+  };
+
   Job& job_;
-  Allocation send_;
-  Allocation receive_;
+  Area send_;
+  Area receive_;
 };
 
 }  // namespace landfall::bench

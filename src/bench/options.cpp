@@ -18,6 +18,7 @@ using enum BenchOperation;
 constexpr std::array<std::string_view, 12> kNames = {
     "alltoall", "alltoallv", "allgather", "allgatherv", "scatter", "scatterv",
     "gather",   "gatherv",   "broadcast", "allreduce",  "barrier", "put"};
+constexpr std::array<std::string_view, 3> kMemories = {"private", "symmetric", "malloc"};
 constexpr std::uint64_t kLargestBlock = std::uint64_t{1} << 40;
 constexpr int kMostSteps = 10'000'000;
 
@@ -34,6 +35,17 @@ void require(bool holds, const char* option, const std::string& message) {
   if (!holds) throw CLI::ValidationError(option, message);
 }
 
+BenchMemory parse_memory(std::string_view text) {
+  const auto* found = std::ranges::find(kMemories, text);
+  require(found != kMemories.end(), "--memory",
+          fmt::format("'{}' is none of {}", text, fmt::join(kMemories, ", ")));
+  return static_cast<BenchMemory>(found - kMemories.begin());
+}
+
+std::string in_seconds(Duration time) {
+  return fmt::format("{:.9f}s", std::chrono::duration<double>(time).count());
+}
+
 void check(const BenchOptions& options) {
   const BenchOperation operation = options.operation;
   require(options.block_bytes <= kLargestBlock, "--block",
@@ -43,6 +55,8 @@ void check(const BenchOptions& options) {
   require(options.skew == 0 || is_uneven(operation), "--skew",
           "needs alltoallv, allgatherv, scatterv or gatherv");
   require(options.density == 1 || operation == alltoallv, "--density", "needs alltoallv");
+  require(operation != put || options.memory != BenchMemory::ordinary, "--memory",
+          "put needs symmetric memory");
   require(!options.plan || (operation != allreduce && operation != barrier && operation != put),
           "--plan", fmt::format("{} has no plan", to_string(operation)));
 }
@@ -93,10 +107,6 @@ bool is_uneven(BenchOperation operation) {
          operation == gatherv;
 }
 
-bool has_symmetric_buffers(BenchOperation operation) {
-  return !is_uneven(operation) && operation != scatter && operation != gather;
-}
-
 void add_bench_options(CLI::App& app, BenchOptions& options) {
   add_size_options(app, options);
   add_count(app, "--steps", "Timed steps", options.steps, 1, kMostSteps);
@@ -107,6 +117,15 @@ void add_bench_options(CLI::App& app, BenchOptions& options) {
               [&](const std::string& text) { options.compute = parse_duration(text); })
       ->type_name("TIME")
       ->needs(plan);
+  add_checked(app, "--late", "Run free of barriers; in each step one rank first computes this long",
+              [&](const std::string& text) {
+                options.late = text == "0" ? Duration{} : parse_duration(text);
+              })
+      ->type_name("TIME");
+  add_checked(app, "--memory", "Where the buffers lie: private, symmetric or malloc",
+              [&](const std::string& text) { options.memory = parse_memory(text); })
+      ->type_name("KIND")
+      ->default_str("private");
   app.add_flag("--json", options.json, "Print the result as one line of JSON");
 
   // Callbacks run in the order of their options, so this one sees all the others' values.
@@ -128,9 +147,11 @@ std::vector<std::string> to_arguments(const BenchOptions& options) {
                                         fmt::format("--sizes-seed={}", options.sizes_seed)};
   if (options.plan) {
     arguments.emplace_back("--plan");
-    const std::chrono::duration<double> compute = options.compute;
-    arguments.push_back(fmt::format("--compute={:.9f}s", compute.count()));
+    arguments.push_back("--compute=" + in_seconds(options.compute));
   }
+  if (options.late) arguments.push_back("--late=" + in_seconds(*options.late));
+  arguments.push_back(
+      fmt::format("--memory={}", kMemories.at(static_cast<std::size_t>(options.memory))));
   if (options.json) arguments.emplace_back("--json");
   return arguments;
 }
@@ -138,17 +159,25 @@ std::vector<std::string> to_arguments(const BenchOptions& options) {
 std::uint64_t heap_needed(const BenchOptions& options, int ranks) {
   constexpr std::uint64_t kSlack = 1 << 20;  // Alignment, and the words that ranks signal with.
   const auto members = static_cast<std::uint64_t>(ranks);
+  if (options.operation != put && options.memory != BenchMemory::symmetric) return kSlack;
   switch (options.operation) {
     case alltoall:
     case put:
       return 2 * members * options.block_bytes + kSlack;
     case allgather:
+    case scatter:
+    case gather:
       return (members + 1) * options.block_bytes + kSlack;
     case broadcast:
     case allreduce:
       return options.block_bytes + kSlack;
-    default:
+    case barrier:
       return kSlack;
+    default: {
+      // A block is up to 1.5 times the mean, and a hot rank may have nearly all of them.
+      const bool is_hot = options.operation == alltoallv && options.skew != 0;
+      return 3 * members * options.block_bytes * (is_hot ? members : 1) + kSlack;
+    }
   }
 }
 

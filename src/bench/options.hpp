@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,6 +29,9 @@ enum class BenchOperation : std::uint8_t {
   put,
 };
 
+/// Where the buffers lie: in allocate_private's memory, in the symmetric heap, or in malloc's.
+enum class BenchMemory : std::uint8_t { engine_private, symmetric, ordinary };
+
 /// What to time. `landfall bench` parses these and hands them on to landfall-bench.
 struct BenchOptions {
   BenchOperation operation = BenchOperation::alltoall;
@@ -37,6 +41,8 @@ struct BenchOptions {
   double skew = 0;     ///< The exponent of a Zipf law over the ranks. 0: no rank is hot.
   double density = 1;  ///< The share of pairs that have a block.
   std::uint64_t sizes_seed = 1;
+  BenchMemory memory = BenchMemory::engine_private;
+  std::optional<Duration> late;  ///< Runs free of barriers, with one rank this late in each step.
   bool plan = false;
   Duration compute{};  ///< Between a plan's start and its wait.
   bool json = false;
@@ -46,9 +52,6 @@ std::string_view to_string(BenchOperation operation);
 
 /// Whether block sizes differ between ranks.
 bool is_uneven(BenchOperation operation);
-
-/// Whether every rank's buffers have one size, so that they belong in the symmetric heap.
-bool has_symmetric_buffers(BenchOperation operation);
 
 /// Adds OP and its options. Parsing also rejects options that OP does not take.
 void add_bench_options(CLI::App& app, BenchOptions& options);

@@ -33,6 +33,7 @@ using Result = nlohmann::ordered_json;
 
 /// Collective. Each step is: fill, barrier, timed exchange, barrier, check. Its time is the slowest
 /// rank's. Steps are numbered from `first_step`, so that a second run has fresh contents too.
+/// With `late` there are no barriers, and `mean_ms` is the whole loop's time over its steps.
 Result run_steps(const BenchOptions& options, const Workload& workload, Subject& subject,
                  std::uint64_t first_step = 0);
 

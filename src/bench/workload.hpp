@@ -30,6 +30,7 @@ class Workload {
  public:
   Workload(const BenchOptions& options, int rank, int ranks);
 
+  int rank() const { return rank_; }
   const Side& send() const { return send_; }
   const Side& receive() const { return receive_; }
 

@@ -54,6 +54,19 @@ class Programs(unittest.TestCase):
         self.assertLess(result["udp_bytes"], 4 * between_nodes, "each node must count only once")
         self.assertEqual(result["max_control_messages"], 2, "ready and commit, from the other node")
 
+    def test_memory(self):
+        for memory in ["symmetric", "malloc"]:
+            for operation in ["alltoall", "alltoallv --skew", "gatherv --skew", "scatter"]:
+                with self.subTest(memory=memory, operation=operation):
+                    result = bench(f"{operation} --nodes 2 --ranks-per-node 2 --block 1MiB"
+                                   f" --steps 2 --warmup 0 --memory {memory}")
+                    self.assertEqual(result["wrong_blocks"], 0)
+
+    def test_late(self):
+        result = bench("alltoall --nodes 2 --ranks-per-node 2 --steps 10 --late 20ms")
+        self.assertEqual(result["wrong_blocks"], 0)
+        self.assertGreaterEqual(result["mean_ms"], 20, "every step waits for its late rank")
+
     def test_overlap(self):
         result = bench("alltoall --nodes 2 --ranks-per-node 1 --steps 5 --plan --compute 20ms")
         self.assertEqual(result["wrong_blocks"], 0)
