@@ -11,10 +11,10 @@ wait for a word names nobody, and any rank that still runs may be the one to wri
 | A time limit | Breaks P7: a rank may compute for hours. |
 | Termination detection by rounds of votes | Chosen. It also finds collectives called in different orders. |
 
-**How.** After half a silence limit in one wait, a rank votes in a context of its own: has it left a
+**How.** After a quarter of a silence limit in one wait, a rank votes in a context of its own: has it left a
 wait, posted a one-sided operation, or had one or a block in flight since its last vote? A round in
 which nobody has, after one in which all had flushed, shows that no write is on its way (Mattern's
-two waves). A step's decision may still be, so collectives get eight such rounds. A rank that
+two waves). A step's decision may still be, so collectives get sixteen such rounds. A rank that
 computes never votes, so a healthy job pays for at most one open round.
 
 **Threads.** A listener thread may wait while the main thread computes, and a false alarm is worse
@@ -24,5 +24,5 @@ in a futex wait without a timeout, with no context switch since the last round. 
 library started, and event loops from before the join (MPI's, PMIx's), are left out. Without `/proc`
 nothing is detected.
 
-**Measured** on 2×2 with the default silence limit, from launch to exit: 5.2 s where ranks wait for
-a word, 14.2 s with a collective among the waits (`ctest -R system.Deadlock`).
+**Measured** on 2×2 with the default silence limit, from launch to exit: 3.2 s where ranks wait for
+a word, 14.4 s with a collective among the waits (`ctest -R system.Deadlock`).

@@ -7,9 +7,10 @@ namespace landfall {
 namespace {
 
 constexpr std::uint64_t kContext = 2;
-// Rounds are half a silence limit apart. A step's decision may be that late on each of its hops.
+// Rounds are a quarter of a silence limit apart. A step's decision may be that late on each of its
+// hops.
 constexpr int kRoundsForAWord = 2;
-constexpr int kRoundsForAStep = 8;
+constexpr int kRoundsForAStep = 16;
 
 pid_t this_thread() {
   thread_local const pid_t kId = gettid();
@@ -41,7 +42,7 @@ DeadlockDetector::DeadlockDetector(std::shared_ptr<Session> session,
 void DeadlockDetector::look(Session::Call& call) {
   const Time now = clock_now();
   if (std::exchange(pause_is_stale_, false)) pause_.heard(now);
-  if (pause_.look(now) < session_->job().silence / 2) return;
+  if (pause_.look(now) < session_->job().silence / 4) return;
 
   Ballot ballot{};
   const auto bytes = std::as_writable_bytes(std::span(&ballot, 1));

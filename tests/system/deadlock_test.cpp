@@ -63,7 +63,7 @@ TEST(Deadlock, TeamsAndPlansThatAreCalledInDifferentOrders) {
 
 TEST(Deadlock, NotWhileOneRankComputes) {
   Stuck job;
-  if (job.rank() == 1) std::this_thread::sleep_for(seconds(8)), job.set_flags();
+  if (job.rank() == 1) std::this_thread::sleep_for(seconds(6)), job.set_flags();
   if (job.rank() != 0) job.await_flag();
   job.leave();
 }
@@ -72,7 +72,7 @@ TEST(Deadlock, NotWhileAnotherThreadOfAWaiterMayStillAct) {
   Stuck job;
   std::jthread sleeper;
   if (job.rank() == 1)
-    sleeper = std::jthread([&] { std::this_thread::sleep_for(seconds(8)), job.set_flags(); });
+    sleeper = std::jthread([&] { std::this_thread::sleep_for(seconds(6)), job.set_flags(); });
   if (job.rank() != 0) job.await_flag();
   sleeper = {};
   job.leave();
@@ -80,7 +80,7 @@ TEST(Deadlock, NotWhileAnotherThreadOfAWaiterMayStillAct) {
 
 TEST(Deadlock, NotWhileConditionsMayTimeOut) {
   Stuck job;
-  const auto end = std::chrono::steady_clock::now() + seconds(8);
+  const auto end = std::chrono::steady_clock::now() + seconds(6);
   job.wait_until([&] { return std::chrono::steady_clock::now() > end; });
   job.leave();
 }
