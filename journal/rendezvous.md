@@ -83,6 +83,13 @@ that has Open MPI 4 loaded keeps it.
 The last trial showed a hazard of the `hash` store: asking for one key caches all of that rank's,
 so a second program read the first one's second allgather. Hence the keys that rank 0 draws.
 
+Two programs in turn still failed 13 times in 400 under Open MPI 4.1.4 (four jobs of 4 ranks on 4
+cores). The server's log showed every rank finalized and gone before the next connected, and yet a
+fence that was complete with three. Our reading is that it saw a socket close before it had noted the
+finalize, and lowered its count of local ranks for good. A fence that lists the ranks does not use
+that count: 0 failures in 400, and 6.2 s against 6.8 s for a whole job of 512 ranks. Its price is that
+ranks which wait in another library's fence are named only at the start-up deadline.
+
 MPICH's `mpiexec` speaks PMI 1 on an inherited socket, and MPICH installs no client library for it.
 The six commands are written out. Slurm's `pmi2` plugin speaks it too, but a second `init` there got
 no answer, so that launcher stays refused.

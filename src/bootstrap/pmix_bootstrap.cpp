@@ -35,7 +35,7 @@ using Value = std::unique_ptr<pmix_value_t, FreeValue>;
 /// A call that PMIx completes on its own thread, perhaps long after we have stopped waiting. So it
 /// owns the arguments too.
 struct Call {
-  pmix_proc_t process{};
+  std::vector<pmix_proc_t> processes;
   std::string key;
   pmix_info_t info{};
   std::promise<pmix_status_t> status;
@@ -47,9 +47,9 @@ void complete(pmix_status_t status, void* data) {
 }
 
 template <class Begin>
-std::future<pmix_status_t> start_call(const pmix_proc_t& process, const std::string& key,
+std::future<pmix_status_t> start_call(std::vector<pmix_proc_t> processes, const std::string& key,
                                       Begin begin) {
-  auto* call = new Call{process, key, {}, {}};
+  auto* call = new Call{std::move(processes), key, {}, {}};
   auto status = call->status.get_future();
   const pmix_status_t begun = begin(call);
   if (begun != PMIX_SUCCESS)
@@ -72,7 +72,7 @@ class PmixBootstrap final : public Bootstrap {
     std::vector<std::string> all(size_);
     bool all_published = false;
     for (int rank = 0; rank < size_; ++rank) {
-      // A fence also matches another library's, and PMIx_Get may wait for ever for a missing key.
+      // A fence may match another library's, and PMIx_Get may wait for ever for a missing key.
       Value value = get(rank, key.c_str(), PMIX_BYTE_OBJECT, Search::cache);
       if (!value && !std::exchange(all_published, true)) require_all_published(key);
       if (!value) value = get(rank, key.c_str(), PMIX_BYTE_OBJECT);
@@ -125,9 +125,14 @@ class PmixBootstrap final : public Bootstrap {
 
   /// Not every launcher honours PMIX_TIMEOUT, so the deadline is kept here.
   void await_all(const std::string& key) const {
-    auto fence = start_call(process(PMIX_RANK_WILDCARD), key, [this](Call* call) {
+    // Not the wildcard. Open MPI 4's server can take a disconnection for a crash, and from then on
+    // ends such a fence one rank short.
+    std::vector<pmix_proc_t> everybody(size_);
+    for (int rank = 0; rank < size_; ++rank) everybody[rank] = process(rank);
+    auto fence = start_call(std::move(everybody), key, [this](Call* call) {
       call->info = pmix_flag(PMIX_COLLECT_DATA);
-      return pmix_->fence_nb(&call->process, 1, &call->info, 1, complete, call);
+      return pmix_->fence_nb(call->processes.data(), call->processes.size(), &call->info, 1,
+                             complete, call);
     });
     if (fence.wait_for(timeout_) == std::future_status::timeout) {
       throw Error(
@@ -157,11 +162,11 @@ class PmixBootstrap final : public Bootstrap {
     std::vector<std::future<pmix_status_t>> answers;
     answers.reserve(size_);
     for (int rank = 0; rank < size_; ++rank) {
-      answers.push_back(start_call(process(rank), key, [this](Call* call) {
+      answers.push_back(start_call({process(rank)}, key, [this](Call* call) {
         const auto done = [](pmix_status_t status, pmix_value_t*, void* data) {
           complete(status, data);
         };
-        return pmix_->get_nb(&call->process, call->key.c_str(), nullptr, 0, done, call);
+        return pmix_->get_nb(call->processes.data(), call->key.c_str(), nullptr, 0, done, call);
       }));
     }
     const Time deadline = clock_now() + patience;

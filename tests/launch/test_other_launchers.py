@@ -43,7 +43,7 @@ class OpenMpi(LaunchTest):
 
     def test_ranks_in_the_fence_of_another_library_are_named(self):
         job = self.mpirun(GATHER, "gather=1", ":", "-np", 2, BIN / "pmix_stranger",
-                          LANDFALL_STARTUP_TIMEOUT="30s")
+                          LANDFALL_STARTUP_TIMEOUT="6s")
         self.assertNotEqual(job.finish(), 0)
         self.assertRegex(job.text, r"ranks 3[-,]4 \(on .+\) did not join")
 
