@@ -88,7 +88,8 @@ cores). The server's log showed every rank finalized and gone before the next co
 fence that was complete with three. Our reading is that it saw a socket close before it had noted the
 finalize, and lowered its count of local ranks for good. A fence that lists the ranks does not use
 that count: 0 failures in 400, and 6.2 s against 6.8 s for a whole job of 512 ranks. Its price is that
-ranks which wait in another library's fence are named only at the start-up deadline.
+ranks which wait in another library's fence are named only at the start-up deadline. Slurm 22.05
+never completes such a fence across nodes, so it keeps the wildcard.
 
 MPICH's `mpiexec` speaks PMI 1 on an inherited socket, and MPICH installs no client library for it.
 The six commands are written out. Slurm's `pmi2` plugin speaks it too, but a second `init` there got

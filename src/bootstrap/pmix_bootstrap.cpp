@@ -123,13 +123,18 @@ class PmixBootstrap final : public Bootstrap {
     pmix_->check(pmix_->commit(), "publish this rank");
   }
 
+  /// Open MPI 4's server can take a disconnection for a crash, and from then on ends a wildcard's
+  /// fence one rank short. Slurm's cannot fence a list of ranks across nodes.
+  std::vector<pmix_proc_t> everybody() const {
+    if (!environment_value("OMPI_COMM_WORLD_SIZE")) return {process(PMIX_RANK_WILDCARD)};
+    std::vector<pmix_proc_t> all(size_);
+    for (int rank = 0; rank < size_; ++rank) all[rank] = process(rank);
+    return all;
+  }
+
   /// Not every launcher honours PMIX_TIMEOUT, so the deadline is kept here.
   void await_all(const std::string& key) const {
-    // Not the wildcard. Open MPI 4's server can take a disconnection for a crash, and from then on
-    // ends such a fence one rank short.
-    std::vector<pmix_proc_t> everybody(size_);
-    for (int rank = 0; rank < size_; ++rank) everybody[rank] = process(rank);
-    auto fence = start_call(std::move(everybody), key, [this](Call* call) {
+    auto fence = start_call(everybody(), key, [this](Call* call) {
       call->info = pmix_flag(PMIX_COLLECT_DATA);
       return pmix_->fence_nb(call->processes.data(), call->processes.size(), &call->info, 1,
                              complete, call);
