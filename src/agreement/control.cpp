@@ -59,7 +59,7 @@ void Control::on_paper(int node, Kind kind, VoteMessage paper) {
 void Control::on_commit(const VoteMessage& decision) {
   agreement_.remember(decision, now_);
   const Operation operation = decision.ballot.arguments.operation;
-  if (operation == Operation::join) detector_.on_joined();
+  if (operation == Operation::join) detector_.on_joined(now_);
   if (operation != Operation::leave) return;
   // Nobody stays to be asked, so the last decision also takes the routes of an alarm.
   leaving_ = true;
@@ -96,9 +96,9 @@ void Control::watch() {
   std::optional<Cause> failure = agreement_.raised() ? std::nullopt : detector_.announced_failure();
   if (now_ >= next_beat_) {
     next_beat_ = now_ + kBeatPeriod;
-    ++node_.status.beat;
+    if (!failure && !agreement_.raised()) failure = detector_.beat(now_);
+    detector_.show_beat(now_, leaving_);
     if (agreement_.raised()) return;
-    if (!failure) failure = detector_.beat(now_);
     agreement_.forget_old(now_);
     for (const std::string& line : tree_.long_waits(now_, kPatience))
       log_("for a minute now, " + line);
@@ -108,15 +108,21 @@ void Control::watch() {
 
 void Control::raise(const Cause& cause) {
   agreement_.raise(cause, tree_.undecided(), now_);
+  node_.status.first_cause.offer(cause);
   node_.halt_lanes();
 }
 
 void Control::settle() {
   if (!agreement_.poll(now_)) return;
-  for (int lane = 0; lane < node_.job.lanes; ++lane) {
-    if (node_.status.threads[lane].halted.load() == 0) return;
+  if (settled_at_ == kNever) {
+    settled_at_ = now_;
+    for (const VoteMessage& decision : agreement_.commits()) tree_.adopt(decision, now_);
   }
-  for (const VoteMessage& decision : agreement_.commits()) tree_.adopt(decision, now_);
+  for (int lane = 0; lane < node_.job.lanes; ++lane) {
+    if (node_.status.threads[lane].halted.load() != 0) continue;
+    if (now_ - settled_at_ > kLongestGap) node_.status.lane_is_stuck.store(1);
+    return;
+  }
   node_.status.cause = agreement_.cause();
   end(NodeStatus::Ending::failed);
 }

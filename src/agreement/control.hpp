@@ -45,6 +45,7 @@ class Control {
   FailureAgreement agreement_;
   Time now_;
   Time next_beat_;
+  Time settled_at_ = kNever;
   bool received_ = false;  ///< A vote or decision: heartbeats are no reason to stay awake.
 
   bool leaving_ = false;

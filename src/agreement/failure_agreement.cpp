@@ -1,6 +1,7 @@
 #include "agreement/failure_agreement.hpp"
 
 #include "agreement/knomial.hpp"
+#include "agreement/limits.hpp"
 
 namespace landfall {
 namespace {
@@ -16,7 +17,7 @@ enum class Item : std::uint8_t { cause, question, commit };
 FailureAgreement::FailureAgreement(const Node& node, Egress& egress)
     : node_(node),
       egress_(egress),
-      settling_time_(node.job.nodes == 1 ? Duration{} : node.job.silence / 5) {}
+      settling_time_(node.job.nodes == 1 ? Duration{} : Limits(node.job.silence).settling) {}
 
 void FailureAgreement::remember(const VoteMessage& decision, Time now) {
   last_commits_[decision.ballot.id.context] = {decision, now};

@@ -7,26 +7,78 @@
 #include "base/format.hpp"
 
 namespace landfall {
+namespace {
+
+// A heartbeat holds the readings of the nodes from Header::offset on or, with this offset, a bit
+// for each rank that is leaving. Header::source says for how many ticks its receiver has gone
+// unheard.
+constexpr std::uint64_t kLeavingRanks = kMaxNodes;
+/// A heartbeat's flag: its sender has just come out of a stall.
+constexpr std::uint8_t kJustWoke = 1;
+constexpr std::size_t kReadingsPerHeartbeat = max_payload(kSmallestMtu) / sizeof(Gossip::Reading);
+
+/// A few heartbeats in a row may be lost in any weather.
+constexpr Duration kShortestCut = 5 * kBeatPeriod;
+/// After a stall of the engine, its lanes and ranks may need this long to run too.
+constexpr Duration kWaking = kBeatPeriod * 3 / 2;
+
+}  // namespace
 
 FailureDetector::FailureDetector(const Node& node, Egress& egress, const Links& links, Time now)
-    : node_(node), egress_(egress), links_(links), ranks_(node.ranks.size(), Pulse(now)) {
+    : node_(node),
+      egress_(egress),
+      links_(links),
+      limits_(node.job.silence),
+      uptime_(now),
+      gossip_(node.job, node.index, now),
+      in_touch_(node.job.nodes, Uptime(now)),
+      ranks_(node.ranks.size(), {Pulse(now), now}),
+      started_at_(now),
+      looked_at_(now),
+      heard_us_(now) {
   for (const int neighbour : neighbours_of(node.index, node.job.nodes)) {
-    neighbours_.push_back({neighbour, Silence(now), {}});
+    neighbours_.push_back({neighbour, now, now});
   }
 }
 
 bool FailureDetector::on_heartbeat(const Datagram& heartbeat, Time now) {
   const auto from = std::ranges::find(neighbours_, heartbeat.header.node, &Neighbour::node);
-  Bytes leaving = heartbeat.payload;
-  if (from == neighbours_.end() || leaving.size() > sizeof node_.status.leaving) return false;
+  if (from == neighbours_.end()) return false;
+  Bytes payload = heartbeat.payload;
+  const std::uint64_t first = heartbeat.header.offset;
+  if (first == kLeavingRanks) {
+    if (payload.size() > sizeof node_.status.leaving) return false;
+    for (auto* known = node_.status.leaving.data();
+         const auto word = take<std::uint64_t>(payload);) {
+      *known++ |= *word;
+    }
+    return true;
+  }
+  const std::size_t nodes = node_.job.nodes;
+  if (first > nodes || payload.size() > (nodes - first) * sizeof(Gossip::Reading)) return false;
+  for (int node = static_cast<int>(first); const auto reading = take<Gossip::Reading>(payload);) {
+    gossip_.merge(node++, *reading, now);
+  }
   // A copy that the network delivers late says nothing about its sender now.
-  if (heartbeat.header.number <= from->newest_heartbeat) return true;
-  from->newest_heartbeat = heartbeat.header.number;
-  from->silence.heard(now);
-  for (auto* known = node_.status.leaving.data(); const auto word = take<std::uint64_t>(leaving);) {
-    *known++ |= *word;
+  if (heartbeat.header.number > from->newest_heartbeat) {
+    from->newest_heartbeat = heartbeat.header.number;
+    // It may have waited in the socket for as long as the engine was stalled.
+    from->heard = now - looked_at_ > kLongestGap ? looked_at_ : now;
+    const Time heard_us = from->heard - heartbeat.header.source * limits_.tick;
+    from->heard_us = std::max(from->heard_us, std::min(heard_us, looked_at_));
+    from->misses_us = from->heard - heard_us > kShortestCut;
+    if (heartbeat.header.flags == kJustWoke) neighbour_woke_at_ = now;
   }
   return true;
+}
+
+void FailureDetector::on_joined(Time now) {
+  const Duration allowance = node_limit() - node_.job.silence;
+  joined_ = true;
+  gossip_.forgive(allowance, now);
+  for (Neighbour& each : neighbours_) each.heard_us = std::min(each.heard_us + allowance, now);
+  heard_us_ = std::min(heard_us_ + allowance, now);
+  cut_.begin += allowance;
 }
 
 std::optional<Cause> FailureDetector::announced_failure() const {
@@ -39,35 +91,170 @@ std::optional<Cause> FailureDetector::announced_failure() const {
   if (const int ended = static_cast<int>(node_.status.ended_local.load()); ended != 0) {
     return blame_rank(Code::rank_died, ended - 1, "died, or exited without leaving");
   }
-  for (int lane = 0; lane < node_.job.lanes; ++lane) {
-    const auto silent = static_cast<int>(node_.status.threads[lane].silent_node.load());
-    if (silent != 0) return blame_node(silent - 1, "has not answered full-size datagrams from");
-  }
   return std::nullopt;
 }
 
 std::optional<Cause> FailureDetector::beat(Time now) {
+  notice_outages(now);
+  gossip_.beat(look_at_own_node(now), now);
+  for (int node = 0; node < node_.job.nodes; ++node) {
+    if (now - gossip_.heard(node) < node_.job.silence / 6) in_touch_[node].advance(now, {});
+    in_touch_[node].forget_before(now - 3 * node_limit());
+  }
   send_heartbeats();
-  for (int local = 0; local < std::ssize(node_.ranks); ++local) {
-    if (ranks_[local].look(node_.ranks[local].queues->beat.load(), now) < node_limit()) continue;
+  notice_isolation(now);
+  uptime_.forget_before(gossip_.heard(gossip_.stalest()) - node_limit());
+
+  if (now - stall_.end < kWaking) return std::nullopt;
+  // After a stall, what others said may have found no room in the socket. If it hears none of them
+  // it has nobody to settle with either, and can leave the deadline to its ranks.
+  const bool is_back = heard_us_ >= stall_.end || now - stall_.end >= node_limit();
+  const std::optional<Cause> cause = find_local_silence();
+  return cause || !is_back || is_out_of_touch(now) ? cause : find_remote_silence();
+}
+
+void FailureDetector::show_beat(Time now, bool is_leaving) {
+  int stalest = gossip_.stalest();
+  Time heard_at = gossip_.heard(stalest);
+  if (const Neighbour* deaf = deafest(); deaf != nullptr && deaf->heard_us < heard_at) {
+    stalest = deaf->node;
+    heard_at = deaf->heard_us;
+  }
+  const Duration age = now - heard_at - (node_limit() - node_.job.silence);
+  const std::int64_t ticks = is_leaving ? 0 : age / limits_.tick;
+  node_.status.beat.store(
+      {static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
+       static_cast<std::uint16_t>(stalest),
+       static_cast<std::uint32_t>(std::clamp<std::int64_t>(ticks, 0, UINT32_MAX))});
+}
+
+void FailureDetector::notice_outages(Time now) {
+  if (now - looked_at_ > kLongestGap) stall_ = {looked_at_, now};
+  looked_at_ = now;
+
+  const Time heard_before = heard_us_;
+  if (neighbours_.empty()) heard_us_ = now;
+  for (const Neighbour& each : neighbours_) heard_us_ = std::max(heard_us_, each.heard_us);
+  if (heard_us_ - heard_before > kShortestCut) cut_ = {heard_before, now};
+  // What we sent to a neighbour that was stalled has waited in its socket.
+  if (neighbour_woke_at_ > cut_.end - kShortestCut && neighbour_woke_at_ < cut_.end + kShortestCut)
+    cut_ = {};
+
+  // One that missed us only since our own outage may have begun one of its own, as we came back.
+  for (const Outage& outage : {stall_, cut_}) {
+    if (heard_us_ < outage.end) continue;
+    for (Neighbour& each : neighbours_) {
+      if (each.heard_us > outage.begin - 2 * kLongestGap)
+        each.heard_us = std::max(each.heard_us, outage.end);
+    }
+  }
+}
+
+const FailureDetector::Neighbour* FailureDetector::deafest() const {
+  const Neighbour* deafest = nullptr;
+  for (const Neighbour& each : neighbours_) {
+    if (each.misses_us && (deafest == nullptr || each.heard_us < deafest->heard_us))
+      deafest = &each;
+  }
+  return deafest;
+}
+
+/// One that others still hear is only behind a dead link, which may never be needed.
+Time FailureDetector::heard(const Neighbour& neighbour) const {
+  return std::max(neighbour.heard, gossip_.heard(neighbour.node));
+}
+
+/// Returns when the node was last whole.
+Time FailureDetector::look_at_own_node(Time now) {
+  Time whole_at = now;
+  Duration ranks_ran{};
+  for (int local = 0; local < std::ssize(ranks_); ++local) {
+    auto& [pulse, heard_at] = ranks_[local];
+    const Duration ran = pulse.look(node_.ranks[local].queues->beat.load(), now);
+    ranks_ran = std::max(ranks_ran, ran);
+    // If it stopped while the node was out of touch, nobody has heard it since before that.
+    const Time last = now - pulse.heard() > kLongestGap
+                          ? cut_.backdate(stall_.backdate(pulse.heard()))
+                          : pulse.heard();
+    heard_at = ran != Duration{} ? last : std::min(heard_at, last);
+    whole_at = std::min(whole_at, heard_at);
+  }
+  uptime_.advance(now, ranks_ran);
+
+  for (int lane = 0; lane < node_.job.lanes; ++lane)
+    whole_at = std::min(whole_at, lane_ran_at(lane));
+  // A channel that has no answer counts against the node, unless its peer is missed by everybody.
+  for (const Unanswered& wait : waits()) {
+    if (now - gossip_.heard(wait.node) < node_.job.silence / 4)
+      whole_at = std::min(whole_at, wait.since);
+  }
+  return whole_at;
+}
+
+/// The longest of each thread.
+std::vector<Unanswered> FailureDetector::waits() const {
+  std::vector<Unanswered> waits = {links_.longest_wait()};
+  for (int lane = 0; lane < node_.job.lanes; ++lane)
+    waits.push_back(node_.status.threads[lane].longest_wait.get());
+  std::erase_if(waits, [](const Unanswered& wait) { return wait.since == Time{}; });
+  return waits;
+}
+
+Time FailureDetector::lane_ran_at(int lane) const {
+  return std::max(started_at_, node_.status.threads[lane].ran_at.load(std::memory_order_relaxed));
+}
+
+std::optional<Cause> FailureDetector::find_local_silence() const {
+  for (int local = 0; local < std::ssize(ranks_); ++local) {
+    if (uptime_.since(ranks_[local].heard) < node_limit()) continue;
     return blame_rank(Code::rank_silent, local,
                       fmt::format("has been paused for {}", format_duration(node_limit())));
   }
-  for (Neighbour& each : neighbours_) each.silent_for = each.silence.look(now);
-  notice_isolation(now);
-  for (const Neighbour& each : neighbours_) {
-    if (each.silent_for >= node_limit()) return blame_node(each.node, "has been silent to");
+  for (int lane = 0; lane < node_.job.lanes; ++lane) {
+    if (uptime_.since(lane_ran_at(lane)) < node_limit()) continue;
+    return Cause{
+        Code::node_silent, -1, node_.index,
+        to_text(fmt::format("lane {} of the engine of {} has been stuck for {}", lane,
+                            name_node(node_.job, node_.index), format_duration(node_limit())))};
   }
-  const int silent = links_.silent_node(node_limit());
-  if (silent >= 0) return blame_node(silent, "has not answered");
   return std::nullopt;
+}
+
+/// Such a node may only have missed somebody's return. It waits for its own limit, or for news.
+bool FailureDetector::is_out_of_touch(Time now) {
+  if (neighbours_.empty()) return false;
+  const Duration alone = uptime_.since(std::ranges::max(neighbours_, {}, &Neighbour::heard).heard);
+  if (alone > kShortestCut) alone_at_ = now;
+  return alone < node_limit() && now - alone_at_ < kShortestCut;
+}
+
+std::optional<Cause> FailureDetector::find_remote_silence() const {
+  for (const Neighbour& each : neighbours_) {
+    if (uptime_.since(heard(each)) >= node_limit())
+      return blame_node(each.node, "has been silent to");
+  }
+  // Short outages of its two ends, one after the other, do not make a link dead.
+  for (const auto& [since, peer] : waits()) {
+    if (uptime_.since(since) >= node_limit() &&
+        in_touch_[peer].since(since) >= node_limit() * 3 / 4)
+      return blame_node(peer, "has not answered full-size datagrams from");
+  }
+  const int stalest = gossip_.stalest();
+  const Duration limit = node_limit() - node_.job.silence + limits_.hearsay;
+  const Neighbour* deaf = deafest();
+  const Duration deaf_for = deaf == nullptr ? Duration{} : uptime_.since(deaf->heard_us);
+  if (std::max(deaf_for, uptime_.since(gossip_.heard(stalest))) < limit) return std::nullopt;
+  // Those that wait for a deaf node seem stale too.
+  if (deaf != nullptr && deaf_for > node_limit() * 3 / 4)
+    return blame_node(deaf->node, "has not heard");
+  return blame_node(stalest, "has gone unheard, in whole or in part, by");
 }
 
 /// A cut that heals just at the limit lets one neighbour be heard before all paths have recovered.
 /// The cut is still the cause then, and not the node at the end of the slowest path.
 void FailureDetector::notice_isolation(Time now) {
   const auto is_unheard = [&](const Neighbour& each) {
-    return each.silent_for > node_limit() * 3 / 4;
+    return uptime_.since(each.heard) > node_limit() * 3 / 4;
   };
   if (neighbours_.size() > 1 && std::ranges::all_of(neighbours_, is_unheard)) {
     isolated_until_ = now + node_limit() / 3;
@@ -77,6 +264,12 @@ void FailureDetector::notice_isolation(Time now) {
 
 /// Heartbeats also spread who is leaving, for ranks that would wait for them in another team.
 void FailureDetector::send_heartbeats() {
+  const std::span<const Gossip::Reading> readings = gossip_.readings();
+  for (std::size_t first = 0; first < readings.size(); first += kReadingsPerHeartbeat) {
+    const std::size_t count = std::min(kReadingsPerHeartbeat, readings.size() - first);
+    send_to_neighbours({.offset = first}, std::as_bytes(readings.subspan(first, count)));
+  }
+
   auto& leaving = node_.status.leaving;
   for (const LocalRank& local : node_.ranks) {
     if (local.queues->state.load() != RankState::leaving) continue;
@@ -85,9 +278,19 @@ void FailureDetector::send_heartbeats() {
   std::vector<std::uint64_t> words(leaving.begin(),
                                    leaving.begin() + divide_up(node_.job.ranks, 64));
   while (!words.empty() && words.back() == 0) words.pop_back();
-  const Bytes payload = egress_.keep(std::as_bytes(std::span(words)));
-  const Header header{.kind = Kind::heartbeat, .number = ++heartbeats_};
-  for (const Neighbour& each : neighbours_) egress_.send(each.node, header, payload);
+  if (!words.empty())
+    send_to_neighbours({.offset = kLeavingRanks}, std::as_bytes(std::span(words)));
+}
+
+void FailureDetector::send_to_neighbours(Header header, Bytes payload) {
+  header.kind = Kind::heartbeat;
+  header.number = ++heartbeats_;
+  header.flags = looked_at_ - stall_.end < kShortestCut ? kJustWoke : 0;
+  const Bytes kept = egress_.keep(payload);
+  for (const Neighbour& each : neighbours_) {
+    header.source = static_cast<std::uint32_t>((looked_at_ - heard(each)) / limits_.tick);
+    egress_.send(each.node, header, kept);
+  }
 }
 
 Cause FailureDetector::blame_rank(Code code, int local, std::string_view deed) const {
@@ -98,8 +301,9 @@ Cause FailureDetector::blame_rank(Code code, int local, std::string_view deed) c
 
 Cause FailureDetector::blame_node(int node, std::string_view deed) const {
   const int culprit = is_isolated_ ? node_.index : node;
-  const std::string what = is_isolated_ ? "is cut off: it has heard no other node"
-                                        : fmt::format("{} node {}", deed, node_.index);
+  const std::string what =
+      is_isolated_ ? fmt::format("is cut off: it has heard neither node {} nor any other", node)
+                   : fmt::format("{} node {}", deed, node_.index);
   const char* advice =
       joined_ ? "" : ", so it is unreachable over UDP: check the interface and firewall";
   return {joined_ ? Code::node_silent : Code::startup, -1, culprit,

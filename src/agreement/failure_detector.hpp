@@ -1,10 +1,12 @@
 #pragma once
 
+#include "agreement/gossip.hpp"
 #include "agreement/links.hpp"
 
 namespace landfall {
 
-/// Watches the node's ranks, its neighbours and its channels, and names the first that fails.
+/// Watches the node's ranks, lanes and channels, and through heartbeats every other node. It names
+/// the first that fails, and shows the ranks how long the stalest has gone unheard.
 class FailureDetector {
  public:
   FailureDetector(const Node& node, Egress& egress, const Links& links, Time now);
@@ -12,23 +14,49 @@ class FailureDetector {
   /// False if it is malformed.
   bool on_heartbeat(const Datagram& heartbeat, Time now);
   /// Every engine has been heard from, so the start-up allowance is over.
-  void on_joined() { joined_ = true; }
+  void on_joined(Time now);
 
-  /// What ranks and lanes have announced. Cheap enough for every pass.
+  /// What ranks have announced. Cheap enough for every pass.
   std::optional<Cause> announced_failure() const;
-  /// Sends heartbeats, and looks for silence. Call every kBeatPeriod.
+  /// Sends heartbeats, and looks for silence. Call every kBeatPeriod until the alarm.
   std::optional<Cause> beat(Time now);
+  /// Shows the ranks that the engine is alive. Call every kBeatPeriod, after the alarm too.
+  void show_beat(Time now, bool is_leaving);
 
  private:
+  struct Rank {
+    Pulse pulse;
+    Time heard;  ///< By the rest of the job.
+  };
+
+  /// A time in which nothing of this node was heard.
+  struct Outage {
+    Time begin;
+    Time end;
+
+    Time backdate(Time time) const { return time > begin && time <= end ? begin : time; }
+  };
+
   struct Neighbour {
     int node;
-    Silence silence;
-    Duration silent_for;
+    Time heard;
+    Time heard_us;  ///< As far as it has told us.
+    bool misses_us = false;
     std::uint64_t newest_heartbeat = 0;
   };
 
+  void notice_outages(Time now);
+  const Neighbour* deafest() const;
+  Time heard(const Neighbour& neighbour) const;
+  Time look_at_own_node(Time now);
+  std::vector<Unanswered> waits() const;
+  Time lane_ran_at(int lane) const;
+  std::optional<Cause> find_local_silence() const;
+  bool is_out_of_touch(Time now);
+  std::optional<Cause> find_remote_silence() const;
   void notice_isolation(Time now);
   void send_heartbeats();
+  void send_to_neighbours(Header header, Bytes payload);
   Cause blame_rank(Code code, int local, std::string_view deed) const;
   Cause blame_node(int node, std::string_view deed) const;
   Duration node_limit() const { return joined_ ? node_.job.silence : node_.job.join_limit; }
@@ -36,9 +64,20 @@ class FailureDetector {
   const Node& node_;
   Egress& egress_;
   const Links& links_;
-  std::vector<Pulse> ranks_;
+  Limits limits_;
+  Uptime uptime_;
+  Gossip gossip_;
+  std::vector<Uptime> in_touch_;  ///< By node: the time for which its readings have been fresh.
+  std::vector<Rank> ranks_;
   std::vector<Neighbour> neighbours_;
   std::uint64_t heartbeats_ = 0;
+  Time started_at_;
+  Time looked_at_;
+  Time heard_us_;  ///< By any neighbour.
+  Outage stall_;   ///< The engine's last.
+  Outage cut_;
+  Time neighbour_woke_at_;
+  Time alone_at_;
   Time isolated_until_;
   bool is_isolated_ = false;
   bool joined_ = false;

@@ -99,6 +99,15 @@ int Links::silent_node(Duration limit) const {
   return -1;
 }
 
+Unanswered Links::longest_wait() const {
+  Unanswered longest;
+  for (const auto& [node, each] : links_) {
+    if (!each.channel.outbox.empty())
+      longest.keep_longer({each.channel.outbox.path().heard_at(), node});
+  }
+  return longest;
+}
+
 std::vector<int> Links::awaited() const {
   std::vector<int> nodes;
   for (const auto& [node, each] : links_) {

@@ -24,6 +24,7 @@ class Links {
 
   /// A node that has left our messages unanswered for `limit`, or -1.
   int silent_node(Duration limit) const;
+  Unanswered longest_wait() const;
   /// The nodes that have yet to acknowledge something.
   std::vector<int> awaited() const;
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
+#include <vector>
 
 #include "base/time.hpp"
 
@@ -8,6 +10,8 @@ namespace landfall {
 
 /// How often every rank and engine shows that it is alive, and looks at those that it watches.
 inline constexpr Duration kBeatPeriod = std::chrono::milliseconds(100);
+/// An observer looks at least four times a second, so a longer gap is its own stall.
+inline constexpr Duration kLongestGap = std::chrono::milliseconds(350);
 
 /// How long something has not been heard, less the time that the observer itself was stalled.
 class Silence {
@@ -16,7 +20,6 @@ class Silence {
 
   void heard(Time now) { *this = Silence(now); }
 
-  /// Call at least four times a second: a longer gap counts as the observer's own stall.
   Duration look(Time now) {
     length_ += std::min(now - looked_, kLongestGap);
     looked_ = now;
@@ -24,26 +27,63 @@ class Silence {
   }
 
  private:
-  static constexpr Duration kLongestGap = std::chrono::milliseconds(350);
-
   Time looked_;
   Duration length_{};
 };
 
-/// The silence of a counter that a live process keeps advancing.
-class Pulse {
+/// The time for which an observer has run, so that a job that is suspended as a whole resumes.
+class Uptime {
  public:
-  explicit Pulse(Time now) : silence_(now) {}
+  explicit Uptime(Time now) : now_(now) {}
 
-  Duration look(std::uint64_t beat, Time now) {
-    if (beat != last_beat_) silence_.heard(now);
-    last_beat_ = beat;
-    return silence_.look(now);
+  /// Time for which another process of the node is known to have run, `vouched`, is no stall.
+  void advance(Time now, Duration vouched) {
+    const Time stalled_at = now_ + std::max(kLongestGap, vouched);
+    if (stalled_at < now) stalls_.push_back({stalled_at, now});
+    now_ = now;
+  }
+
+  Duration since(Time then) const {
+    Duration length = now_ - then;
+    for (const Stall& stall : stalls_)
+      length -= stall.end - std::clamp(then, stall.begin, stall.end);
+    return length;
+  }
+
+  void forget_before(Time then) {
+    std::erase_if(stalls_, [&](const Stall& stall) { return stall.end <= then; });
   }
 
  private:
-  Silence silence_;
-  std::uint64_t last_beat_ = 0;
+  struct Stall {
+    Time begin;
+    Time end;
+  };
+
+  Time now_;
+  std::vector<Stall> stalls_;
+};
+
+/// When a process that counts its beats was last certain to be alive. It needs no common clock.
+class Pulse {
+ public:
+  explicit Pulse(Time now) : looked_(now), heard_(now) {}
+
+  /// Returns for how long the process has run since the last look.
+  Duration look(std::uint16_t count, Time now) {
+    const Duration ran = static_cast<std::uint16_t>(count - count_) * kBeatPeriod;
+    if (count != count_) heard_ = std::clamp(heard_ + ran, looked_, now);
+    count_ = count;
+    looked_ = now;
+    return ran;
+  }
+
+  Time heard() const { return heard_; }
+
+ private:
+  Time looked_;
+  Time heard_;
+  std::uint16_t count_ = 0;
 };
 
 }  // namespace landfall

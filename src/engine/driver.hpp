@@ -4,6 +4,7 @@
 
 #include "base/clock.hpp"
 #include "base/home_core.hpp"
+#include "base/silence.hpp"
 #include "base/spinner.hpp"
 #include "engine/udp_socket.hpp"
 #include "shm/doorbells.hpp"
@@ -36,7 +37,9 @@ class Driver {
         status_.asleep.exchange(1);
         dozing = true;
       } else if (!logic.halted()) {
-        sleep_until(logic.deadline());
+        const Time deadline = std::min(logic.deadline(), now + kLongestSleep);
+        status_.ran_at.store(deadline, std::memory_order_relaxed);
+        sleep_until(deadline);
         status_.asleep.store(0);
         dozing = false;
       }
@@ -44,6 +47,9 @@ class Driver {
   }
 
  private:
+  /// An idle thread too must show that it is not stuck.
+  static constexpr Duration kLongestSleep = 3 * kBeatPeriod;
+
   template <class Logic>
   bool pass(Logic& logic, Time now) {
     logic.begin(now);
@@ -60,7 +66,7 @@ class Driver {
   void sleep_until(Time deadline) {
     std::array<pollfd, 2> sources{{{socket_.fd(), POLLIN, 0}, {doorbell_.get(), POLLIN, 0}}};
     const timespec left = to_timespec(deadline - clock_now());
-    ppoll(sources.data(), sources.size(), deadline == kNever ? nullptr : &left, nullptr);
+    ppoll(sources.data(), sources.size(), &left, nullptr);
     eventfd_t rings = 0;
     if (sources[1].revents != 0) eventfd_read(doorbell_.get(), &rings);
   }

@@ -58,7 +58,7 @@ void LocalRanks::welcome(const Fd& segment_file, const JobMap& job, Doorbells& d
   for (int local = 0; local < std::ssize(processes_); ++local) {
     send_parcel(std::exchange(processes_[local].connection, {}), "ok",
                 {segment_file.get(), self.get(), doorbells.event(kControl).get(),
-                 doorbells.event(job.lane_of_local(local)).get()},
+                 doorbells.event(job.lane_of_local(local)).get(), kill_switch_.trigger().get()},
                 deadline);
   }
 }

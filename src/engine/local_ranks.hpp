@@ -3,6 +3,7 @@
 #include <stop_token>
 
 #include "shm/doorbells.hpp"
+#include "shm/kill_switch.hpp"
 #include "shm/segment.hpp"
 
 namespace landfall {
@@ -27,6 +28,7 @@ class LocalRanks {
     Mapping memory;
   };
 
+  KillSwitch kill_switch_;
   std::vector<Process> processes_;
   std::vector<LocalRank> ranks_;
 };

@@ -78,7 +78,7 @@ Parcel greet_engine(std::uint64_t listener, Place place, const Fd& memory, Time 
 
 void connect(Attachment& attachment, std::uint64_t listener, Place place, Duration patience) {
   Parcel answer = greet_engine(listener, place, attachment.memory->file(), clock_now() + patience);
-  if (answer.fds.size() != 4) {
+  if (answer.fds.size() != 5) {
     throw Error(Code::startup,
                 answer.text.empty() ? fmt::format("the engine of node {} did not start", place.node)
                                     : answer.text,
@@ -90,6 +90,7 @@ void connect(Attachment& attachment, std::uint64_t listener, Place place, Durati
   const int lane = attachment.segment->config().job.lane_of_local(place.local);
   attachment.doorbells->event(kControl) = std::move(answer.fds[2]);
   attachment.doorbells->event(lane) = std::move(answer.fds[3]);
+  attachment.kill_switch = std::move(answer.fds[4]);
 }
 
 }  // namespace
@@ -117,9 +118,12 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings,
     attachment.memory = make_memory(topology);
     return std::string();
   });
-  if (engine) engine->spawn(place.node, nodes);
-  engine.reset();
-  connect(attachment, nodes[place.node].listener, place, settings.startup_timeout);
+  on_all_ranks(bootstrap, topology, [&] {
+    // Closing the listener tells the node's other ranks that an engine has not started.
+    if (auto starting = std::exchange(engine, std::nullopt)) starting->spawn(place.node, nodes);
+    connect(attachment, nodes[place.node].listener, place, settings.startup_timeout);
+    return std::string();
+  });
   bootstrap.joined();
   attachment.home = HomeCore(topology.engine_cpus, topology.machine_rank, topology.machine_ranks);
   return attachment;

@@ -17,6 +17,7 @@ struct Attachment {
   std::unique_ptr<Segment> segment;
   std::unique_ptr<Doorbells> doorbells;
   Fd engine;  ///< A pidfd.
+  Fd kill_switch;
   HomeCore home;
 };
 

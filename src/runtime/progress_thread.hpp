@@ -3,7 +3,7 @@
 #include <functional>
 #include <thread>
 
-#include "base/silence.hpp"
+#include "agreement/watchdog.hpp"
 #include "runtime/attachment.hpp"
 
 namespace landfall {
@@ -20,23 +20,17 @@ class ProgressThread {
   ~ProgressThread();
 
   /// Why the job is over, if it is. Once it is, nothing more lands.
-  std::optional<Cause> failure() const;
-  bool is_over() const {
-    return status_.ending.load() != NodeStatus::Ending::none || lost_.load() != Loss::none;
-  }
+  std::optional<Cause> failure() const { return watchdog_.failure(); }
+  bool is_over() const { return watchdog_.is_over(); }
 
  private:
-  enum class Loss { none, died, paused };
-
   void run();
   void watch_engine(Time now);
 
   const Attachment& attachment_;
-  NodeStatus& status_;
   RankQueues& queues_;
   std::function<bool()> cast_votes_;
-  Pulse engine_pulse_;
-  std::atomic<Loss> lost_ = Loss::none;
+  Watchdog watchdog_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

@@ -16,7 +16,7 @@
 namespace landfall {
 namespace {
 
-constexpr std::size_t kMostFds = 4;
+constexpr std::size_t kMostFds = 8;
 
 struct Envelope {
   Envelope(const char* text, std::size_t size) : body{const_cast<char*>(text), size} {}

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "landfall/error.hpp"
@@ -42,14 +43,64 @@ struct Cause {
   Text message;
 };
 
+/// Keeps the first cause that any process offers.
+class FirstCause {
+ public:
+  void offer(const Cause& cause) {
+    if (is_taken_.exchange(true)) return;
+    cause_ = cause;
+    is_written_.store(true);
+  }
+  std::optional<Cause> get() const {
+    return is_written_.load() ? std::optional(cause_) : std::nullopt;
+  }
+
+ private:
+  std::atomic<bool> is_taken_;
+  std::atomic<bool> is_written_;
+  Cause cause_;
+};
+
+/// A channel's wait for its peer. `since` is zero if there is none.
+struct Unanswered {
+  Time since;
+  int node = 0;
+
+  void keep_longer(const Unanswered& other) {
+    if (since == Time{} || (other.since != Time{} && other.since < since)) *this = other;
+  }
+};
+
+/// One thread shows it to another, which may get the node of one wait with the time of the next.
+class SharedUnanswered {
+ public:
+  void set(const Unanswered& wait) {
+    node_.store(wait.node, std::memory_order_relaxed);
+    since_.store(wait.since, std::memory_order_relaxed);
+  }
+  Unanswered get() const { return {since_.load(), node_.load()}; }
+
+ private:
+  std::atomic<Time> since_;
+  std::atomic<int> node_;
+};
+
+/// What an engine shows its ranks every kBeatPeriod.
+struct alignas(8) EngineBeat {
+  std::uint16_t count;
+  std::uint16_t stalest_node;
+  std::uint32_t age;  ///< How long that node has gone unheard, in units of Limits::tick.
+};
+
 /// What one of the engine's threads shows to the others and to the ranks.
 struct ThreadStatus {
   alignas(kCacheLine) std::atomic<std::uint32_t> asleep;
   std::atomic<Time> rung_at;
   /// Odd while a lane may be writing to a heap.
   alignas(kCacheLine) std::atomic<std::uint64_t> pass;
+  std::atomic<Time> ran_at;  ///< Its last pass, or the end of the sleep that it has begun.
   alignas(kCacheLine) std::atomic<std::uint32_t> halted;
-  std::atomic<std::uint32_t> silent_node;  ///< 1 + a node that does not answer this lane, or 0.
+  SharedUnanswered longest_wait;
   Counts counts;
 };
 
@@ -61,10 +112,14 @@ struct NodeStatus {
   enum class Ending : std::uint32_t { none, failed, left };
 
   alignas(kCacheLine) std::atomic<Ending> ending;
-  std::atomic<std::uint32_t> halt;         ///< Tells the lanes to stop for good.
+  std::atomic<std::uint32_t>
+      halt;  ///< Stops the lanes for good. Set before any rank reports a failure.
   std::atomic<std::uint32_t> ended_local;  ///< 1 + the first local rank whose process ended, or 0.
   Cause cause;                             ///< Valid once `ending` is failed.
-  alignas(kCacheLine) std::atomic<std::uint64_t> beat;
+  FirstCause first_cause;  ///< For ranks whose engine does not live to set `ending`.
+  /// The verdict is out but a lane has not halted, so the ranks must kill the engine.
+  std::atomic<std::uint32_t> lane_is_stuck;
+  alignas(kCacheLine) std::atomic<EngineBeat> beat;
   /// A bit for each rank of the job that is known to be leaving.
   std::array<std::atomic<std::uint64_t>, kMaxRanks / 64> leaving;
   std::array<ThreadStatus, kMaxLanes + 1> threads;

@@ -95,6 +95,12 @@ class LaunchTest(unittest.TestCase):
             started.process.wait()
         self.assertEqual(left, {}, "processes were left behind")
 
+    def cannot_run(self, reason):
+        """Skips the test, except in CI, where nobody would notice."""
+        if os.environ.get("CI") == "true":
+            self.fail(reason)
+        self.skipTest(reason)
+
     def processes(self, name=None, **variables):
         """This test's live processes, by name and by LANDFALL_* variables."""
         wanted = {"LANDFALL_" + key.upper(): str(value) for key, value in variables.items()}

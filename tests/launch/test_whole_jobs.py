@@ -43,7 +43,7 @@ class Starts(LaunchTest):
     def test_across_network_namespaces(self):
         sandbox = ["unshare", "--map-root-user", "--net", "--mount"]
         if subprocess.run([*sandbox, "true"], check=False).returncode != 0:
-            self.skipTest("this user may not make network namespaces")
+            self.cannot_run("this user may not make network namespaces")
         script = Path(__file__).resolve().with_name("on_a_bridge.sh")
         text = self.succeeds(self.start(*sandbox, script, LANDFALL, "run", STEPPER, 1))
         self.assertEqual(text.count("of 6 on 3 nodes"), 6)

@@ -78,6 +78,9 @@ class Driven final : public EngineThread {
 
   bool receive() {
     woken_ = false;
+    // Stands in for the passes of idle lanes, which would make up for a lost wake-up.
+    for (int lane = 0; !kIsLane && lane < engine_.node_.job.lanes; ++lane)
+      engine_.status().threads[lane].ran_at = engine_.clock() - kBeatPeriod / 2;
     logic_->begin(engine_.clock());
     const std::uint64_t most = kIsLane ? stage_.dice.one_of({1, 8, 64, 64}) : UINT64_MAX;
     std::uint64_t count = 0;

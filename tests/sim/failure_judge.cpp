@@ -19,60 +19,59 @@ bool names_node(const Cause& cause, int node) {
 
 void FailureJudge::on_fault(const Fault& fault) {
   stage_.trace("FAULT " + describe(fault));
-  strikes_.push_back({fault, stage_.now()});
+  outages_.add(fault, stage_.now());
 }
 
 bool FailureJudge::is_doomed() const {
-  return std::ranges::any_of(strikes_,
-                             [](const Strike& each) { return !each.fault.is_harmless(); });
+  return std::ranges::any_of(outages_.strikes(),
+                             [&](const Strike& each) { return outages_.is_grave(each); });
 }
 
-/// Whether `fault` strikes the engine of `node`, or a path from or to it.
-bool FailureJudge::touches(const Fault& fault, int node) const {
-  if (fault.hits_only_rank()) return false;
-  return node == stage_.scenario.node_of[fault.rank] || (fault.is_partial() && node == fault.other);
+/// The link has lost something, no call has returned since, and neither end was paused.
+Time FailureJudge::first_need(const Strike& link) const {
+  const auto lost = stage_.link_needed_at.find(link.fault.rank);
+  if (lost == stage_.link_needed_at.end()) return link.time;
+  Time need = std::max({link.time, lost->second, last_progress_before_errors_});
+  for (const Strike& strike : outages_.strikes()) {
+    const Fault& fault = strike.fault;
+    const bool pauses_an_end =
+        !fault.is_cut() && outages_.touches(link.fault, stage_.scenario.node_of[fault.rank]);
+    if (pauses_an_end && strike.time <= need + kAtOnce && strike.end() < first_error_)
+      need = std::max(need, strike.end());
+  }
+  return need;
 }
 
-/// Whether `fault` strikes an engine that may be the only one to see `other`.
-bool FailureJudge::hides(const Fault& fault, const Fault& other) const {
-  if (&fault == &other) return false;
-  const int victim = stage_.scenario.node_of[other.rank];
-  if (other.is_partial()) return touches(fault, victim) || touches(fault, other.other);
-  if (other.type == Fault::Type::cut_outbound)
-    return stage_.scenario.nodes == 2 && touches(fault, other.other);
-  return (other.hits_only_rank() || other.type == Fault::Type::cut_inbound) &&
-         touches(fault, victim);
+/// When the victim was last heard. Nothing that happens afterwards moves it.
+Time FailureJudge::victim_last_heard() const {
+  if (!has_errors_) return outages_.doomed_at();
+  // The job has ended, so one of the faults that could have gone either way was beyond the limit.
+  Time start;
+  for (const Strike& strike : outages_.strikes()) {
+    if (strike.time > first_error_ || !outages_.is_grave(strike)) continue;
+    // A dead link counts from when a call needs it.
+    if (strike.fault.is_partial()) start = std::max(start, first_need(strike));
+    start = std::max(start, outages_.last_heard(strike));
+  }
+  return std::min(start, outages_.doomed_at());
 }
 
-/// The first grave fault. Another moves the clock only if it keeps the news from this rank.
+/// A node that is paused or cut off as a whole is no survivor of its own silence. It counts from
+/// then.
 Time FailureJudge::deadline_start(int rank) const {
-  const auto first = std::ranges::find_if_not(strikes_, &Fault::is_harmless, &Strike::fault);
-  // A broken link is a fault only once a call needs it.
-  Time start =
-      std::max(first->time, first->fault.is_partial() ? last_progress_before_errors_ : Time{});
-  const int node = stage_.scenario.node_of[rank];
-  for (const auto& [fault, time] : strikes_) {
-    if (time > start + kErrorDeadline) break;
-    const bool here = touches(fault, node);
-    if (!here && !hides(fault, first->fault)) continue;
-    const bool pauses =
-        fault.type == Fault::Type::pause_engine || fault.type == Fault::Type::pause_node;
-    // An engine does not count its own stall as silence. Its ranks end a longer one by killing it.
-    const bool wakes =
-        here ? fault.type == Fault::Type::pause_node || fault.length < 3200ms : fault.is_harmless();
-    const Time restart = pauses && wakes ? time + fault.length : time;
-    // News waits in the socket of a paused engine, but a cut destroys it.
-    start = std::max(start, pauses ? std::min(restart, start + fault.length) : restart);
-    // While a rank and its engine are both paused, neither can notice anything.
-    if (here && fault.type == Fault::Type::pause_engine)
-      start = std::max(start, std::min(woke_at(rank), time + fault.length));
+  const Time start = victim_last_heard();
+  for (const Strike& strike : outages_.strikes()) {
+    const bool is_whole = strike.fault.type == Fault::Type::pause_node || strike.fault.is_cut();
+    if (is_whole && outages_.touches(strike.fault, stage_.scenario.node_of[rank]) &&
+        outages_.last_heard(strike) == start && strike.time != start)
+      return strike.time;
   }
   return start;
 }
 
 Time FailureJudge::woke_at(int rank) const {
   Time woke;
-  for (const auto& [fault, time] : strikes_) {
+  for (const auto& [fault, time] : outages_.strikes()) {
     if (fault.type != Fault::Type::pause_rank || fault.rank != rank) continue;
     woke = std::max(woke, time + fault.length);
   }
@@ -81,16 +80,14 @@ Time FailureJudge::woke_at(int rank) const {
 
 void FailureJudge::on_return(int rank, Instruction::Type type, Time began, bool job_is_over) {
   const Time now = stage_.now();
-  const bool must_have_ended = has_errors_ || std::ranges::any_of(strikes_, [](const Strike& each) {
-                                 return !each.fault.is_partial() && each.fault.length >= 4s;
-                               });
   // Only a rank that was computing or paused may find the error late, and then at once.
   const bool finds_error = job_is_over && (type == Instruction::Type::think ||
                                            now - std::max(began, woke_at(rank)) <= kAtOnce);
-  if (must_have_ended && !finds_error) {
+  if (const Time start = deadline_start(rank); start != kNever && !finds_error) {
     // Leaving is committed by then, and only waits for its last acknowledgments.
     const bool shuts_down = type == Instruction::Type::await_end;
-    const Duration waited = now - std::max(deadline_start(rank), shuts_down ? began : Time{});
+    const Duration waited =
+        outages_.running_time(rank, std::max(start, shuts_down ? began : Time{}), now);
     slowest_error_ = std::max(slowest_error_, waited);
     if (waited > kErrorDeadline) {
       throw Violation("P4: rank {} had no error {:.2f} s after the fault", rank, waited / 1.0s);
@@ -109,36 +106,39 @@ void FailureJudge::on_error(int rank, const Cause& cause) {
   frozen_.emplace(rank, hash_heap(rank));
 }
 
-bool FailureJudge::explains(const Fault& fault, int observer, const Cause& cause) const {
+bool FailureJudge::explains(const Strike& strike, int observer, const Cause& cause) const {
+  const Fault& fault = strike.fault;
   const int victim = stage_.scenario.node_of[fault.rank];
+  const int node = stage_.scenario.node_of[observer];
+  // A short fault is the cause only where it kept the alarm of another from this node.
+  if (!outages_.is_grave(strike) &&
+      (cause.code == Code::engine_lost || !outages_.touches(fault, node)))
+    return false;
   if (fault.hits_only_rank()) {
+    // Only its own engine can name the rank, and another fault may keep that from being heard.
+    if (cause.code == Code::node_silent && faults() > 1) return cause.node == victim;
     const Code code = fault.type == Fault::Type::crash_rank   ? Code::rank_died
                       : fault.type == Fault::Type::abort_rank ? Code::rank_aborted
                                                               : Code::rank_silent;
-    return !fault.is_harmless() && cause.code == code && cause.rank == fault.rank &&
-           cause.node == victim;
+    return cause.code == code && cause.rank == fault.rank && cause.node == victim;
   }
-  const int node = stage_.scenario.node_of[observer];
-  if (cause.code == Code::engine_lost) {
-    return !fault.is_cut() && !fault.is_harmless() && node == victim && cause.node == victim;
-  }
+  if (cause.code == Code::engine_lost)
+    return !fault.is_cut() && node == victim && cause.node == victim;
   if (cause.code != Code::node_silent && cause.code != Code::startup) return false;
-  // A short fault is the cause only where it kept the alarm of another from this node.
-  const auto is_hidden = [&](const Strike& other) { return hides(fault, other.fault); };
-  if (fault.is_harmless() && !touches(fault, node) && std::ranges::none_of(strikes_, is_hidden))
-    return false;
-  if (touches(fault, cause.node)) return true;
+  if (outages_.touches(fault, cause.node)) return true;
+  // The last node standing cannot tell that from a cut.
+  if (names_node(cause, victim) && outages_.touches_all_but(cause.node)) return true;
   // To a node that is cut off or wakes late it is the others that are silent. They may hear it say
   // so, if it cannot tell that the cut is its own. It must then name itself too.
   const bool heals_unaware = fault.length < 4s && fault.type != Fault::Type::cut_node;
   const bool may_be_heard =
-      fault.is_cut() && (heals_unaware || strikes_.size() > 1 || stage_.scenario.nodes == 2);
+      fault.is_cut() && (heals_unaware || faults() > 1 || stage_.scenario.nodes == 2);
   return (node == victim || may_be_heard) && names_node(cause, victim);
 }
 
 void FailureJudge::check_blame(int rank, const Cause& cause) const {
-  const auto is_cause = [&](const Strike& strike) { return explains(strike.fault, rank, cause); };
-  if (std::ranges::any_of(strikes_, is_cause)) return;
+  const auto is_cause = [&](const Strike& strike) { return explains(strike, rank, cause); };
+  if (std::ranges::any_of(outages_.strikes(), is_cause)) return;
   throw Violation("P4: rank {} was given the wrong cause: {}", rank, cause.message.data());
 }
 
@@ -161,12 +161,12 @@ void FailureJudge::on_end() const {
 std::vector<int> FailureJudge::circles() const {
   const std::vector<int>& node_of = stage_.scenario.node_of;
   std::vector<int> circles(node_of.size());
-  for (const auto& [fault, time] : strikes_) {
+  for (const auto& [fault, time] : outages_.strikes()) {
     // A fault that is over before the verdict settles excuses nothing, unless the others have gone.
     const Time end = time + fault.length;
     if (end < first_error_ - kSettling && (fault.is_harmless() || end < first_exit_)) continue;
     for (std::size_t rank = 0; rank < circles.size(); ++rank) {
-      if (touches(fault, node_of[rank])) circles[rank] = 1 + node_of[rank];
+      if (outages_.touches(fault, node_of[rank])) circles[rank] = 1 + node_of[rank];
     }
   }
   return circles;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "heaps.hpp"
+#include "outages.hpp"
 #include "script.hpp"
 #include "shm/node_status.hpp"
 #include "stage.hpp"
@@ -13,7 +14,7 @@ namespace landfall::sim {
 class FailureJudge {
  public:
   FailureJudge(const Stage& stage, const Script& script, const Heaps& heaps)
-      : stage_(stage), script_(script), heaps_(heaps) {}
+      : stage_(stage), script_(script), heaps_(heaps), outages_(stage.scenario) {}
 
   void on_fault(const Fault& fault);
   /// A rank has come to the end of an instruction that it began at `began`.
@@ -28,29 +29,26 @@ class FailureJudge {
   /// By rank. P6 binds the ranks of one circle: those that hear each other as the verdict settles.
   std::vector<int> circles() const;
   bool has_errors() const { return has_errors_; }
-  int faults() const { return static_cast<int>(strikes_.size()); }
+  int faults() const { return static_cast<int>(outages_.strikes().size()); }
   /// The longest that a survivor waited for its error, counted as P4 says.
   Duration slowest_error() const { return slowest_error_; }
 
  private:
-  struct Strike {
-    Fault fault;
-    Time time;
-  };
+  using Strike = Outages::Strike;
 
   bool is_doomed() const;
-  bool touches(const Fault& fault, int node) const;
-  bool hides(const Fault& fault, const Fault& other) const;
+  Time first_need(const Strike& link) const;
+  Time victim_last_heard() const;
   Time deadline_start(int rank) const;
   Time woke_at(int rank) const;
-  bool explains(const Fault& fault, int observer, const Cause& cause) const;
+  bool explains(const Strike& strike, int observer, const Cause& cause) const;
   void check_blame(int rank, const Cause& cause) const;
   std::size_t hash_heap(int rank) const;
 
   const Stage& stage_;
   const Script& script_;
   const Heaps& heaps_;
-  std::vector<Strike> strikes_;
+  Outages outages_;
   std::map<int, std::size_t> frozen_;  ///< The hash of each rank's heap at its first error.
   Time last_progress_;
   Time last_progress_before_errors_;

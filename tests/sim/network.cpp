@@ -55,20 +55,38 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
 
   const Weather& weather = stage_.scenario.weather;
   Dice& dice = stage_.dice;
-  if (is_cut(from, datagram.node, datagram.size()) || dice.chance(weather.loss)) {
-    return stage_.record("  lost");
+  const Fault* cut = find_cut(from, datagram.node, datagram.size());
+  if (cut != nullptr && cut->is_partial() && header.kind != Kind::heartbeat &&
+      header.kind != Kind::alarm) {
+    // Nobody may be waiting for one acknowledgment. Whoever is asks again within milliseconds.
+    if (header.kind != Kind::ack || ++lost_acks_ > 1)
+      stage_.link_needed_at.try_emplace(cut->rank, stage_.now());
   }
+  if (cut != nullptr || dice.chance(weather.loss)) return stage_.record("  lost");
+  const std::optional<Time> crossed = cross_uplink(from, datagram.node, datagram.size());
+  if (!crossed) return stage_.record("  dropped at the uplink");
   Packet packet;
   packet.reserve(datagram.size());
   for (const Bytes part : {bytes_of(header), datagram.payload}) {
     packet.insert(packet.end(), part.begin(), part.end());
   }
   Socket& socket = *sockets_[datagram.node][thread];
-  Time arrival = stage_.now() + weather.delay;
+  Time arrival = *crossed + weather.delay;
   if (dice.chance(weather.reorder)) arrival += dice.up_to(weather.jitter);
   if (dice.chance(weather.duplicate)) socket.post(arrival + dice.scale(500'000) * 10us, packet);
   if (dice.chance(weather.corrupt)) damage(packet);
   socket.post(arrival, std::move(packet));
+}
+
+/// When the datagram is past the shared link, unless it finds the queue full.
+std::optional<Time> Network::cross_uplink(int from, int to, std::size_t bytes) {
+  const Weather& weather = stage_.scenario.weather;
+  const auto half_of = [&](int node) { return 2 * node / stage_.scenario.nodes; };
+  if (weather.uplink_rate == 0 || half_of(from) == half_of(to)) return stage_.now();
+  Time& busy_until = uplink_busy_until_[half_of(from)];
+  if (busy_until > stage_.now() + weather.uplink_queue) return std::nullopt;
+  const Duration on_wire((bytes + kIpAndUdpHeaders) * 8'000'000'000 / weather.uplink_rate);
+  return busy_until = std::max(busy_until, stage_.now()) + on_wire;
 }
 
 void Network::damage(Packet& packet) {
@@ -89,8 +107,8 @@ std::uint64_t Network::overflows() const {
 
 void Network::cut(const Fault& fault) { cuts_.push_back({fault, stage_.now() + fault.length}); }
 
-bool Network::is_cut(int from, int to, std::size_t bytes) const {
-  return std::ranges::any_of(cuts_, [&](const Cut& cut) {
+const Fault* Network::find_cut(int from, int to, std::size_t bytes) const {
+  const auto found = std::ranges::find_if(cuts_, [&](const Cut& cut) {
     if (stage_.now() >= cut.until) return false;
     const int victim = stage_.scenario.node_of[cut.fault.rank];
     const bool outward = from == victim && to == cut.fault.other;
@@ -110,6 +128,7 @@ bool Network::is_cut(int from, int to, std::size_t bytes) const {
         return from == victim || to == victim;
     }
   });
+  return found == cuts_.end() ? nullptr : &found->fault;
 }
 
 }  // namespace landfall::sim

@@ -63,12 +63,15 @@ class Network {
     Time until;
   };
 
-  bool is_cut(int from, int to, std::size_t bytes) const;
+  const Fault* find_cut(int from, int to, std::size_t bytes) const;
+  std::optional<Time> cross_uplink(int from, int to, std::size_t bytes);
   void damage(Packet& packet);
 
   Stage& stage_;
   std::vector<std::array<Socket*, kMaxLanes + 1>> sockets_;
   std::vector<Cut> cuts_;
+  int lost_acks_ = 0;
+  std::array<Time, 2> uplink_busy_until_;  ///< By the half that sends.
   std::vector<std::uint64_t> tree_messages_;
 };
 

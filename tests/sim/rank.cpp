@@ -16,7 +16,7 @@ Rank::Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job
       memory_(local.memory),
       steps_(job, rank_, queues_, engine),
       one_sided_(job, rank_, queues_, engine),
-      engine_pulse_(engine.clock()),
+      watchdog_(job, job.places[rank_].node, engine.status(), queues_, engine.clock()),
       program_(script.programs[rank_]) {
   for (const Letter& letter : script.letters) {
     if (letter.source == rank_) buffer_.resize(std::max(buffer_.size(), letter.body_bytes));
@@ -50,11 +50,11 @@ void Rank::run_library() {
   if (std::exchange(library_rung_, false)) cast_votes();
   if (stage_.now() >= next_beat_) {
     next_beat_ = stage_.now() + kBeatPeriod;
-    ++queues_.beat;
-    const Duration silence = engine_pulse_.look(engine_.status().beat.load(), engine_.clock());
-    if (silence >= job_.silence) engine_.process.dead = true;
-    engine_lost_ = engine_.process.dead;
-    if (engine_lost_) ring(queues_.caller_bell);
+    if (watchdog_.beat(engine_.clock())) engine_.process.dead = true;
+    if (engine_.process.dead) {
+      watchdog_.on_engine_gone();
+      ring(queues_.caller_bell);
+    }
   }
   stage_.run_by(library_, next_beat_);
 }
@@ -66,9 +66,7 @@ void Rank::cast_votes() {
   }
 }
 
-bool Rank::is_over() const {
-  return engine_lost_ || engine_.status().ending.load() != NodeStatus::Ending::none;
-}
+bool Rank::is_over() const { return watchdog_.is_over(); }
 
 void Rank::run_caller() {
   const Instruction& instruction = program_[next_];
@@ -145,9 +143,8 @@ void Rank::fail(const Instruction& instruction) {
   if (status.ending.load() == NodeStatus::Ending::left) {
     throw Violation("P5: the engine of rank {} has left without it", rank_);
   }
-  const Cause lost{Code::engine_lost, -1, job_.places[rank_].node, to_text("its engine is lost")};
-  judges_.failures.on_error(
-      rank_, status.ending.load() == NodeStatus::Ending::failed ? status.cause : lost);
+  if (status.halt.load() == 0) throw Violation("P4: rank {} fails before its node halts", rank_);
+  judges_.failures.on_error(rank_, watchdog_.failure().value());
   if (instruction.type != Type::wait && instruction.type != Type::poll) return;
   const Request request = requests_.extract(instruction.subject).mapped();
   steps_.close(request.slot);

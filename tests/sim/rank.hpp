@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "base/silence.hpp"
+#include "agreement/watchdog.hpp"
 #include "collective/membership.hpp"
 #include "engine.hpp"
 #include "failure_judge.hpp"
@@ -98,8 +98,7 @@ class Rank {
   Thread library_{*this, &Rank::run_library};
   bool library_rung_ = false;
   Time next_beat_;
-  Pulse engine_pulse_;
-  bool engine_lost_ = false;
+  Watchdog watchdog_;
 
   Thread caller_{*this, &Rank::run_caller};
   const std::vector<Instruction>& program_;

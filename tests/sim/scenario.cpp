@@ -89,11 +89,14 @@ std::string describe(const Fault& fault) {
       "crash_rank",   "abort_rank",       "crash_engine", "crash_node",   "pause_rank",
       "pause_engine", "pause_node",       "cut_node",     "cut_outbound", "cut_inbound",
       "cut_link",     "cut_link_one_way", "drop_large"};
-  return fmt::format(
-      "{} at rank {}{} for {}, {} moments after {}", kNames[static_cast<int>(fault.type)],
-      fault.rank, fault.is_partial() ? fmt::format(" towards node {}", fault.other) : "",
-      std::chrono::duration_cast<std::chrono::milliseconds>(fault.length), fault.moment,
-      fault.armed_by == Fault::kAlarm ? "the alarm" : fmt::format("call {}", fault.armed_by));
+  const std::string when =
+      fault.after != Duration{} ? fmt::format("{} ms after the last", fault.after / 1ms)
+      : fault.armed_by == Fault::kAlarm
+          ? fmt::format("{} moments after the alarm", fault.moment)
+          : fmt::format("{} moments after call {}", fault.moment, fault.armed_by);
+  return fmt::format("{} at rank {}{} for {}, {}", kNames[static_cast<int>(fault.type)], fault.rank,
+                     fault.is_partial() ? fmt::format(" towards node {}", fault.other) : "",
+                     std::chrono::duration_cast<std::chrono::milliseconds>(fault.length), when);
 }
 
 std::string describe(const Scenario& scenario) {
@@ -105,6 +108,10 @@ std::string describe(const Scenario& scenario) {
       scenario.credit_bytes, weather.queue_bytes, scenario.call_bytes, weather.delay / 1us,
       weather.jitter / 1us, weather.reorder, weather.loss, weather.duplicate, weather.corrupt,
       weather.stall, scenario.profile.rate);
+  if (weather.uplink_rate != 0) {
+    text += fmt::format("; an uplink of {} bit/s that queues {} ms", weather.uplink_rate,
+                        weather.uplink_queue / 1ms);
+  }
   for (const Fault& fault : scenario.faults) {
     text += fmt::format("; {} (node {})", describe(fault), scenario.node_of[fault.rank]);
   }

@@ -17,6 +17,9 @@ struct Weather {
   double corrupt = 0;
   double stall = 0;               ///< The share of wake-ups that take milliseconds.
   std::uint64_t queue_bytes = 0;  ///< What a socket holds. 0: as much as its credit counts on.
+  /// Bits a second, each way, of one drop-tail link between the two halves of the nodes. 0: none.
+  std::uint64_t uplink_rate = 0;
+  Duration uplink_queue = 50ms;
 };
 
 struct Fault {
@@ -47,6 +50,8 @@ struct Fault {
   /// after the first alarm. A moment is a rank's instruction, half a busy pass, or a datagram sent.
   int armed_by = 0;
   std::uint64_t moment = 0;
+  /// If not zero, it strikes this long after the fault before it instead.
+  Duration after{};
 
   bool is_cut() const { return type >= Type::cut_node; }
   bool hits_only_rank() const { return type <= Type::abort_rank || type == Type::pause_rank; }

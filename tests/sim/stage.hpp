@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <functional>
+#include <map>
 #include <stdexcept>
 #include <utility>
 
@@ -44,6 +45,8 @@ class Stage : public Scheduler {
 
   const Scenario& scenario;
   Dice dice;
+  /// By Fault::rank: when a dead link first lost something other than a heartbeat or an alarm.
+  std::map<int, Time> link_needed_at;
   /// Called wherever a fault may strike `node`.
   std::function<void(int node)> on_moment;
 

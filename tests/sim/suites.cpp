@@ -56,13 +56,15 @@ void run_lossy_cut(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
-/// Two nodes pause for up to 2 s each, the second while the first still does or as it wakes.
+/// Two nodes pause or are cut off for 2 s each, the second while the first still is or as it
+/// returns.
 void run_staggered(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.between(2, 6);
   Scenario scenario = draw_job(dice, 2 * nodes, nodes);
   draw_weather(dice, scenario);
   for (int pause = 0; pause < 2; ++pause) {
     Fault fault = draw_fault(dice, scenario, dice.one_of({Type::pause_engine, Type::pause_node}));
+    if (nodes > 2 && dice.chance(0.4)) fault.type = Type::cut_node;
     fault.length = 2s;
     scenario.faults.push_back(fault);
   }
@@ -70,6 +72,7 @@ void run_staggered(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   second.rank =
       std::ranges::find(scenario.node_of, scenario.faults[0].other) - scenario.node_of.begin();
   second.armed_by = 0;
+  if (dice.chance(0.5)) second.after = 1us + dice.up_to(2s);
   play(scenario);
 }
 
@@ -79,6 +82,39 @@ void run_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   scenario.leaves_early = dice.chance(0.03);
   if (!scenario.leaves_early) scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
   if (dice.chance(0.4)) add_second_fault(dice, scenario);
+  play(scenario);
+}
+
+/// Two or three faults of any kind and length, each before the error of the last can be out.
+void run_overlaps(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_small_job(dice);
+  if (dice.chance(0.5)) draw_weather(dice, scenario);
+  if (dice.chance(0.1)) scenario.weather.uplink_rate = 100'000'000;
+  for (int left = dice.between(2, 3); left > 0; --left) {
+    Fault fault = draw_fault(dice, scenario, draw_fault_type(dice));
+    if (fault.type >= Type::pause_rank && dice.chance(0.5)) {
+      fault.length = dice.chance(0.5) ? 2s : dice.up_to(2s);
+    }
+    if (!scenario.faults.empty()) {
+      const Fault& last = scenario.faults.back();
+      fault.after = 1us + dice.up_to(std::min<Duration>(last.length + 300ms, 4s));
+      if (dice.chance(0.3)) std::tie(fault.rank, fault.other) = std::tie(last.rank, last.other);
+    }
+    scenario.faults.push_back(fault);
+  }
+  play(scenario);
+}
+
+/// The job's own traffic floods one slow link, which its heartbeats must cross too.
+void run_uplink(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(2, 24);
+  Scenario scenario = draw_job(dice, nodes, nodes);
+  scenario.mtu = dice.one_of({1500, 9000});
+  scenario.work = Scenario::Work::one_of_each_phase;
+  scenario.rounds = 2;
+  scenario.call_bytes = 4 << 20;
+  scenario.weather.uplink_rate = dice.one_of({10'000'000, 100'000'000});
+  scenario.weather.uplink_queue = dice.one_of({5ms, 50ms, 500ms});
   play(scenario);
 }
 
@@ -253,7 +289,7 @@ void run_memory(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 }  // namespace
 
 std::span<const Suite> suites() {
-  static constexpr std::array<Suite, 15> kSuites = {{
+  static constexpr std::array<Suite, 17> kSuites = {{
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},
       {"memory", 16, run_memory},
@@ -268,6 +304,8 @@ std::span<const Suite> suites() {
       {"lossy_cut", 5000, run_lossy_cut},
       {"slow", 10'000, run_slow},
       {"faults", 40'000, run_faults},
+      {"overlaps", 40'000, run_overlaps},
+      {"uplink", 1000, run_uplink},
       {"weather", 30'000, run_weather},
   }};
   return kSuites;

@@ -134,7 +134,11 @@ class World {
     alarmed_ = alarmed_ || engines_[node].status().halt.load() != 0;
     Fault& fault = pending_.front();
     const bool armed = fault.armed_by == Fault::kAlarm ? alarmed_ : fault.armed_by <= last_call_;
-    if (!armed || job_.places[fault.rank].node != node || moments_++ < fault.moment) return;
+    if (fault.after != Duration{}
+            ? stage_.now() < struck_at_ + fault.after
+            : !armed || job_.places[fault.rank].node != node || moments_++ < fault.moment)
+      return;
+    struck_at_ = stage_.now();
     strike(fault);
     pending_.erase(pending_.begin());
     moments_ = 0;
@@ -175,6 +179,7 @@ class World {
   std::uint64_t moments_ = 0;
   int last_call_ = -1;
   bool alarmed_ = false;
+  Time struck_at_;
   Time ended_at_;
 };
 

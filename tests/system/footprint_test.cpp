@@ -78,8 +78,9 @@ TEST(Footprint, IsBoundedAfterCollectivesAndPutsToEveryRank) {
     }
     job.world().barrier();
 
-    // Its memory, its engine's pidfd, and the doorbells of the control thread and of its lane.
-    EXPECT_EQ(count_descriptors() - descriptors_before, 4);
+    // Its memory, its engine's pidfd and kill switch, and the doorbells of the control thread and
+    // of its lane.
+    EXPECT_EQ(count_descriptors() - descriptors_before, 5);
     const std::int64_t rank_bytes = bytes_beyond_heaps("/proc/self");
     const std::int64_t engine_bytes = bytes_beyond_heaps(own_engine());
     EXPECT_LE(rank_bytes, 8 * kMebibyte);

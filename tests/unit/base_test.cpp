@@ -84,10 +84,28 @@ RC_GTEST_PROP(Reduce, ANaNOnEitherSideWins, (float number)) {
 
 TEST(Silence, LeavesOutTheObserversOwnStall) {
   Time now;
-  Pulse pulse(now);
-  for (int i = 1; i <= 10; ++i) EXPECT_EQ(pulse.look(0, now += kBeatPeriod), i * kBeatPeriod);
-  EXPECT_LT(pulse.look(0, now += std::chrono::minutes(1)), 10 * kBeatPeriod + milliseconds(1000));
-  EXPECT_EQ(pulse.look(1, now += kBeatPeriod), Duration::zero());
+  Silence silence(now);
+  for (int i = 1; i <= 10; ++i) EXPECT_EQ(silence.look(now += kBeatPeriod), i * kBeatPeriod);
+  EXPECT_LT(silence.look(now += std::chrono::minutes(1)), 10 * kBeatPeriod + milliseconds(1000));
+  silence.heard(now);
+  EXPECT_EQ(silence.look(now), Duration::zero());
+}
+
+TEST(Uptime, LeavesOutAStallUnlessAnotherProcessRanMeanwhile) {
+  const Time start;
+  Uptime uptime(start);
+  uptime.advance(start + std::chrono::minutes(1), {});
+  EXPECT_EQ(uptime.since(start), kLongestGap);
+  EXPECT_EQ(uptime.since(start + std::chrono::seconds(30)), Duration::zero());
+  uptime.advance(start + std::chrono::minutes(2), std::chrono::seconds(2));
+  EXPECT_EQ(uptime.since(start), kLongestGap + std::chrono::seconds(2));
+}
+
+TEST(Pulse, DatesBeatsThatItSeesLateByTheirNumber) {
+  const Time start;
+  Pulse pulse(start);
+  EXPECT_EQ(pulse.look(3, start + std::chrono::seconds(2)), 3 * kBeatPeriod);
+  EXPECT_EQ(pulse.heard(), start + 3 * kBeatPeriod);
 }
 
 TEST(Log, AFullPipeDelaysTheLineButNotItsSender) {

@@ -37,8 +37,12 @@ class ControlHandler : public testing::Test {
   void wait(Duration duration) {
     for (const Time end = fake_.now + duration; fake_.now < end; fake_.now += kBeatPeriod) {
       for (FakeNode::Rank& rank : fake_.ranks) ++rank.queues->beat;
+      fake_.status.threads[0].ran_at = fake_.now;
       const Header beat{.kind = Kind::heartbeat, .number = ++heartbeats_};
-      fake_.pass(control_, {fake_.sealed(1, kControl, beat), fake_.sealed(2, kControl, beat)});
+      std::array<Gossip::Reading, 3> readings{};
+      readings.fill(heartbeats_ * (kBeatPeriod / Limits(fake_.job.silence).tick));
+      fake_.pass(control_, {fake_.sealed(1, kControl, beat, bytes_of(readings)),
+                            fake_.sealed(2, kControl, beat, bytes_of(readings))});
     }
   }
   bool is_decided() const { return fake_.ranks[0].steps.is_decided(0); }

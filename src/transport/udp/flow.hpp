@@ -48,7 +48,7 @@ class Flow {
   /// Sends the acknowledgment and the probe that are due.
   void poll(Time now);
 
-  Duration silence() const { return waiting_ ? path().silence() : Duration{}; }
+  Unanswered unanswered() const { return {waiting_ ? path().heard_at() : Time{}, channel_.node()}; }
   const Path& path() const { return channel_.outbox.path(); }
 
  private:

@@ -43,6 +43,7 @@ void Lane::begin(Time now) {
   }
   if (halted_) return;
   ++status_.pass;
+  status_.ran_at.store(now, std::memory_order_relaxed);
   egress_.begin(now);
 }
 
@@ -171,16 +172,15 @@ bool Lane::copy_within_node(std::size_t most) {
 void Lane::poll_flows() {
   if (now_ < next_poll_) return;
   next_poll_ = kNever;
+  Unanswered longest;
   for (int node = 0; node < node_.job.nodes; ++node) {
     Flow* flow = peers_[node].flow.get();
     if (flow == nullptr) continue;
     if (flow->deadline() <= now_) flow->poll(now_);
     next_poll_ = std::min(next_poll_, flow->deadline());
-    if (flow->silence() >= node_.job.silence) {
-      status_.silent_node.store(node + 1);
-      node_.waker.wake_thread(kControl);
-    }
+    longest.keep_longer(flow->unanswered());
   }
+  status_.longest_wait.set(longest);
 }
 
 void Lane::estimate_transit() {

@@ -51,6 +51,7 @@ void Path::on_progress(Time now) {
 }
 
 void Path::on_life(Time now) {
+  heard_at_ = now;
   silence_.heard(now);
   silent_for_ = {};
   full_probe_at_ = now + kFullProbePeriod;

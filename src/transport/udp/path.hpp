@@ -40,6 +40,7 @@ class Path {
   Time deadline() const { return std::min(small_probe_at(), full_probe_at_); }
   Probe take_probe(Time now);
   Duration silence() const { return silent_for_; }
+  Time heard_at() const { return heard_at_; }
 
  private:
   Time small_probe_at() const;
@@ -58,6 +59,7 @@ class Path {
   Time full_probe_at_ = kNever;
   int unanswered_ = 0;
   bool backlogged_ = false;
+  Time heard_at_;
   Silence silence_;
   Duration silent_for_{};
 };

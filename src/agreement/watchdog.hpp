@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "base/silence.hpp"
+#include "shm/node_status.hpp"
+
+namespace landfall {
+
+/// A rank's half of failure detection. It shows the engine that the rank is alive, and holds the
+/// deadline of P4 whatever becomes of the engine, by counting on from the age that it last showed.
+class Watchdog {
+ public:
+  Watchdog(const JobMap& job, int node, NodeStatus& status, RankQueues& queues, Time now);
+
+  /// Call every kBeatPeriod. If it returns true the rank gives up: kill the engine, which could
+  /// otherwise wake and finish a copy, and then call on_engine_gone().
+  bool beat(Time now);
+  /// None of the engine's threads will ever run again.
+  void on_engine_gone();
+
+  // For any thread.
+  bool is_over() const {
+    return status_.ending.load() != NodeStatus::Ending::none || engine_is_gone_.load();
+  }
+  /// Why the job is over, if it has failed. NodeStatus::halt is set by then, and nothing more
+  /// lands.
+  std::optional<Cause> failure() const;
+
+ private:
+  Cause engine_lost(std::string_view fate) const;
+  Cause unheard(int node) const;
+
+  const JobMap& job_;
+  int node_;
+  NodeStatus& status_;
+  RankQueues& queues_;
+  Uptime uptime_;
+  Pulse engine_;
+  Time all_heard_;  ///< When the stalest node of the job was last heard.
+  std::atomic<bool> engine_is_gone_ = false;
+};
+
+}  // namespace landfall

@@ -1,0 +1,90 @@
+"""Silences that no single watcher sees whole: of one thread, or across PID namespaces."""
+
+import contextlib
+import ctypes
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from harness import LANDFALL, STEPPER, LaunchTest, main, wait_for
+
+ERROR_DEADLINE = 5
+CHECKPOINT = 1  # What the stepper takes after its error.
+PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 0x4206, 0x4207, 0x40000000
+
+
+class SilenceTest(LaunchTest):
+    def expect_errors(self, job, ranks):
+        began = time.monotonic()
+        wait_for(lambda: job.text.count("checkpoint written") == ranks, "errors")
+        self.assertLess(time.monotonic() - began, ERROR_DEADLINE + CHECKPOINT, job.text)
+
+
+class StuckLane(SilenceTest):
+    def test_every_rank_has_its_error(self):
+        job = self.launch("--nodes 2 --ranks-per-node 2", STEPPER)
+        job.await_text("stepping", 4)
+        [engine] = self.processes("landfall-engine", rank=2)
+        [lane] = [int(task.name) for task in Path(f"/proc/{engine}/task").iterdir()
+                  if (task / "comm").read_text() == "lane-0\n"]
+        ptrace = ctypes.CDLL(None).ptrace
+        if ptrace(PTRACE_SEIZE, lane, 0, 0) != 0:
+            self.cannot_run("this user may not trace the engine")
+        self.assertEqual(ptrace(PTRACE_INTERRUPT, lane, 0, 0), 0)
+        # A traced thread that nobody reaps also stands for one that SIGKILL cannot end at once.
+        self.expect_errors(job, 4)
+
+        def is_reaped():
+            return not os.WIFSTOPPED(os.waitpid(lane, WAIT_FOR_THREADS)[1])
+        wait_for(is_reaped, "the lane's end")
+        self.fails(job, "lane 0", "node 1", "stuck")
+
+
+class Containers(SilenceTest):
+    def test_a_rank_ends_a_paused_engine_in_another_pid_namespace(self):
+        sandbox = ["unshare", "--map-root-user"]
+        container = ["unshare", "--pid", "--fork"]
+        if subprocess.run([*sandbox, *container, "true"], check=False).returncode != 0:
+            self.cannot_run("this user may not make PID namespaces")
+        job = self.start(*sandbox, LANDFALL, "run", "--ranks-per-node", 2, "--grace", "2s", "--",
+                         *container, STEPPER)
+        job.await_text("stepping", 2)
+        for pid in self.processes("landfall-engine") + self.processes("stepping_rank", rank=0):
+            os.kill(pid, signal.SIGSTOP)
+        self.expect_errors(job, 1)
+        self.assertEqual(self.processes("landfall-engine"), [])
+        self.fails(job, "engine of node 0")
+
+
+class Suspension(LaunchTest):
+    def signal_job(self, number):
+        for pid in self.processes("landfall-engine") + self.processes("stepping_rank"):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def test_a_job_that_is_suspended_as_a_whole_resumes(self):
+        job = self.launch("--nodes 7", STEPPER)
+        job.await_text("stepping", 7)
+        self.signal_job(signal.SIGSTOP)
+        time.sleep(8)
+        self.signal_job(signal.SIGCONT)
+        time.sleep(ERROR_DEADLINE + CHECKPOINT)
+        self.assertNotIn("checkpoint written", job.text)
+        os.kill(self.processes("stepping_rank", rank=3)[0], signal.SIGKILL)
+        self.fails(job, "rank 3")
+
+
+class Startup(LaunchTest):
+    def test_an_engine_that_cannot_start_is_named_on_every_rank(self):
+        # Enough address space for one heap, but not for the engine, which maps four.
+        cramp = 'if [ "$LANDFALL_RANK" = 4 ]; then ulimit -v 600000; fi; exec "$0" 1'
+        job = self.launch("--nodes 2 --ranks-per-node 4 --heap 200MiB", "sh", "-c", cramp, STEPPER)
+        self.fails(job, "node 1")
+        self.assertGreaterEqual(job.text.count("rank 4 on node 1: "), 8, job.text)
+        self.assertNotIn("firewall", job.text)
+
+
+if __name__ == "__main__":
+    main()
