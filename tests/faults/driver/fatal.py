@@ -23,6 +23,11 @@ def process_fault(kind: str, trial: Trial) -> None:
     trial.finish()
 
 
+def fault_in_threads(trial: Trial) -> None:
+    trial.setup.workload["mix"] = "threads"
+    process_fault(trial.random.choice(PROCESS_FAULTS), trial)
+
+
 def own_fault(act: str, trial: Trial) -> None:
     after = round(trial.random.uniform(0.1, 0.7), 3)
     trial.setup.workload |= {"act": act, "actor": trial.rank_on(trial.node), "after": after}
@@ -176,4 +181,5 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "restart_node": restart_node,
     "new_job_on_node": new_job_on_node,
     "stop_rank_unheard": stop_rank_unheard,
+    "fault_in_threads": fault_in_threads,
 }

@@ -33,6 +33,13 @@ def no_fault(profile: str, trial: Trial) -> None:
     trial.finish(SLOW_SECONDS)
 
 
+def play(mix: str, trial: Trial) -> None:
+    """One part of the usual mix, or the threads that it lacks, for much longer."""
+    trial.setup.workload |= {"mix": mix, "seconds": 3}
+    trial.start()
+    trial.finish(SLOW_SECONDS)
+
+
 def ride_out(trial: Trial, fault: Fault) -> None:
     trial.undo(fault, 2.0)
     run = trial.finish_in_order()
@@ -132,4 +139,5 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "large_offsets": large_offsets,
     "far_target": far_target,
     "crawl_in_queue": partial(crawl, True),
+    **{mix: partial(play, mix) for mix in ("surround", "threads", "withdraw")},
 }

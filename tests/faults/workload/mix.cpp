@@ -56,11 +56,10 @@ std::vector<Mix::Round> Mix::make_deck() {
     deck.emplace_back([&threads = threads_.emplace(rank_)](Draw& shared) { threads.run(shared); });
     return deck;
   }
-  if (options_->mix == "surround") {
-    deck.insert(deck.end(), 12, [this](Draw& shared) { surround_.run_exchange(shared); });
-    deck.insert(deck.end(), 4, [this](Draw& shared) { surround_.run_allreduce(shared); });
-    return deck;
-  }
+  const std::size_t visits = options_->mix == "surround" ? 6 : 1;
+  deck.insert(deck.end(), 2 * visits, [this](Draw& shared) { surround_.run_exchange(shared); });
+  deck.insert(deck.end(), visits, [this](Draw& shared) { surround_.run_allreduce(shared); });
+  if (options_->mix == "surround") return deck;
   if (options_->mix == "bulk") {
     for (const Pattern pattern : {Pattern::scatter, Pattern::broadcast, Pattern::gather}) {
       deck.push_back(full(pattern));
@@ -78,6 +77,7 @@ std::vector<Mix::Round> Mix::make_deck() {
   deck.emplace_back([this](Draw& shared) { collectives_.run_and_look_elsewhere(shared); });
   deck.emplace_back([this](Draw& shared) { collectives_.run_plan_behind_put(shared); });
   deck.emplace_back([this](Draw& shared) { collectives_.run_mismatch(shared); });
+  deck.emplace_back([this](Draw& shared) { collectives_.withdraw_plan(shared); });
   deck.emplace_back([this](Draw&) { collectives_.allocate_and_free(); });
   deck.emplace_back([this](Draw& shared) {
     second_thread_.run(shared, [&] { collectives_.run_any(Pattern::alltoallv, shared); });
