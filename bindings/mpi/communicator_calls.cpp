@@ -1,4 +1,4 @@
-// MPI's calls that make and free communicators. Duplicates need nothing here: see Teams.
+// MPI's calls that make and free communicators.
 
 #include <tuple>
 
@@ -37,6 +37,11 @@ int make_in_session(MPI_Group group, const char* tag, MPI_Info info, MPI_Errhand
   return make_among_members<"MPI_Comm_create_from_group">(group, tag, info, handler, made);
 }
 
+template <Name name, class... Arguments>
+int duplicate(MPI_Comm parent, Arguments... arguments) {
+  return Teams::while_duplicating(parent, [&] { return call_mpi<name>(parent, arguments...); });
+}
+
 template <Name name>
 int free(MPI_Comm* communicator) {
   Runtime* runtime = Runtime::current();
@@ -59,6 +64,11 @@ std::vector<Replacement> communicator_calls() {
           LANDFALL_REPLACE(MPI_Comm_create_group, make_among_members),
           LANDFALL_REPLACE(MPI_Intercomm_merge, make_among_members),
           replace<"MPI_Comm_create_from_group">(make_in_session),
+          LANDFALL_REPLACE(MPI_Comm_dup, duplicate),
+          LANDFALL_REPLACE(MPI_Comm_dup_with_info, duplicate),
+          LANDFALL_REPLACE(MPI_Comm_idup, duplicate),
+          replace<"MPI_Comm_idup_with_info">(
+              duplicate<"MPI_Comm_idup_with_info", MPI_Info, MPI_Comm*, MPI_Request*>),
           LANDFALL_REPLACE(MPI_Comm_free, free),
           LANDFALL_REPLACE(MPI_Comm_disconnect, free)};
 }

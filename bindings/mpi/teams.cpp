@@ -4,6 +4,7 @@
 #include <array>
 #include <numeric>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/hash.hpp"
@@ -32,11 +33,14 @@ namespace {
 
 using Attribute = std::shared_ptr<Teams::Entry>;
 
-/// MPI runs this as it starts any kind of duplication, also one that does not block.
-int copy_attribute(MPI_Comm /*parent*/, int /*key*/, void* /*state*/, void* attribute, void* copy,
+thread_local MPI_Comm duplicating = MPI_COMM_NULL;
+
+/// Open MPI also runs this in MPI_Comm_create_group, which only some of the parent's members call.
+int copy_attribute(MPI_Comm parent, int /*key*/, void* /*state*/, void* attribute, void* copy,
                    int* copied) {
+  *copied = parent == duplicating ? 1 : 0;
+  if (*copied == 0) return MPI_SUCCESS;
   *static_cast<void**>(copy) = new Attribute((*static_cast<Attribute*>(attribute))->make_child());
-  *copied = 1;
   return MPI_SUCCESS;
 }
 
@@ -114,6 +118,11 @@ void Teams::note_session() {
   int level = MPI_THREAD_SINGLE;
   PMPI_Query_thread(&level);
   threads_may_race_ = level != MPI_THREAD_MULTIPLE;
+}
+
+int Teams::while_duplicating(MPI_Comm parent, const std::function<int()>& duplicate) {
+  const ScopeExit ends([outer = std::exchange(duplicating, parent)] { duplicating = outer; });
+  return duplicate();
 }
 
 int Teams::while_freeing(MPI_Comm communicator, const std::function<int()>& free) {

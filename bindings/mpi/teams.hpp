@@ -30,6 +30,9 @@ class Teams {
   /// The program uses a session, whose thread level may be higher than that of MPI_COMM_WORLD.
   void note_session();
 
+  /// Runs MPI's `duplicate`, which names the copy even if it does not block.
+  static int while_duplicating(MPI_Comm parent, const std::function<int()>& duplicate);
+
   /// Runs MPI's `free`, whose callbacks may use the communicator while its attributes are going.
   int while_freeing(MPI_Comm communicator, const std::function<int()>& free);
 

@@ -12,6 +12,8 @@ extern "C" LANDFALL_API void* landfall_mpi_replacement(const char* name, void* m
 #define LANDFALL_MPI_CALLS(X)                                                                      \
   X(MPI_Init, 2) X(MPI_Init_thread, 4) X(MPI_Finalize, 0)                                          \
                                                                                                    \
+  X(MPI_Comm_dup, 2) X(MPI_Comm_dup_with_info, 3) X(MPI_Comm_idup, 3)                              \
+  X(MPI_Comm_idup_with_info, 4)                                                                    \
   X(MPI_Comm_create, 3) X(MPI_Comm_create_group, 4) X(MPI_Comm_create_from_group, 5)               \
   X(MPI_Comm_split, 4) X(MPI_Comm_split_type, 5) X(MPI_Intercomm_merge, 3) X(MPI_Cart_create, 6)   \
   X(MPI_Cart_sub, 3) X(MPI_Graph_create, 6) X(MPI_Dist_graph_create, 9)                            \
