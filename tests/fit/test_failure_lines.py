@@ -6,7 +6,7 @@ import signal
 from harness import BIN, LANDFALL, LaunchTest, main
 
 BRINEWAVE = [BIN / "brinewave", "--steps", 10_000_000]
-BENCH = [BIN / "landfall-bench", "alltoall"]
+BENCH = [BIN / "landfall-bench", "alltoall", "--memory", "symmetric"]
 
 
 class Lines(LaunchTest):
@@ -25,7 +25,8 @@ class OwnLauncher(Lines):
         self.says_once(self.launch(self.LAYOUT, *BRINEWAVE, "--picture", "/no/sea.png"),
                        "cannot write")
         self.says_once(self.start(LANDFALL, "bench", "alltoall", *self.LAYOUT.split(),
-                                  "--heap", "1MiB", "--block", "1MiB"), "no room")
+                                  "--heap", "1MiB", "--block", "1MiB", "--memory", "symmetric"),
+                       "no room")
 
     def test_a_dead_rank_on_each_machine(self):
         jobs = [self.launch_node(node, self.LAYOUT, *BRINEWAVE) for node in range(2)]
