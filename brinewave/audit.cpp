@@ -29,7 +29,7 @@ std::uint64_t Audit::hash_tiles(std::span<const Complex> tiles, bool sent) const
   const std::uint64_t self = team_.rank();
   std::uint64_t sum = 0;
   for (std::uint64_t peer = 0; peer < grid_.ranks; ++peer) {
-    const std::array place = {transposes_, sent ? self : peer, sent ? peer : self};
+    const std::array place = {totals_.transposes, sent ? self : peer, sent ? peer : self};
     const auto tile = tiles.subspan(peer * grid_.tile_cells(), grid_.tile_cells());
     sum += XXH3_64bits_withSeed(tile.data(), tile.size_bytes(), XXH3_64bits(&place, sizeof place));
   }
@@ -39,23 +39,24 @@ std::uint64_t Audit::hash_tiles(std::span<const Complex> tiles, bool sent) const
 void Audit::note_sent(std::span<const Complex> tiles) { in_flight_ = hash_tiles(tiles, true); }
 
 void Audit::note_received(std::span<const Complex> tiles) {
-  sent_less_received_ += in_flight_ - hash_tiles(tiles, false);
-  bytes_checked_ += tiles.size_bytes();
-  ++transposes_;
+  totals_.sent_less_received += in_flight_ - hash_tiles(tiles, false);
+  totals_.bytes_checked += tiles.size_bytes();
+  ++totals_.transposes;
 }
 
 void Audit::check(const Slab& slab) {
-  std::array sums = {sent_less_received_, mass_share(slab)};
+  std::array sums = {totals_.sent_less_received, mass_share(slab)};
   team_.allreduce(sums, landfall::Reduction::sum);
   if (sums[0] != 0) {
-    throw CheckFailed(fmt::format("step {} did not receive the tiles that it sent", transposes_));
+    throw CheckFailed(
+        fmt::format("step {} did not receive the tiles that it sent", totals_.transposes));
   }
   const auto mass = static_cast<double>(sums[1]);
   if (!first_mass_) first_mass_ = mass;
   drift_ = std::abs(mass / *first_mass_ - 1);
-  if (drift_ > kDriftOfSumming + kDriftPerStep * static_cast<double>(transposes_)) {
+  if (drift_ > kDriftOfSumming + kDriftPerStep * static_cast<double>(totals_.transposes)) {
     throw CheckFailed(fmt::format("the sum of |A|^2 has changed by {:.1e} of itself after step {}",
-                                  drift_, transposes_));
+                                  drift_, totals_.transposes));
   }
 }
 

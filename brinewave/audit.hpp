@@ -19,6 +19,13 @@ struct CheckFailed : std::runtime_error {
 /// hashed with its step, source and target at both ends, and the two sums must be equal.
 class Audit {
  public:
+  /// What the audit has counted so far, for a checkpoint.
+  struct Totals {
+    std::uint64_t transposes = 0;
+    std::uint64_t sent_less_received = 0;
+    std::uint64_t bytes_checked = 0;
+  };
+
   Audit(landfall::Team team, const Grid& grid) : team_(std::move(team)), grid_(grid) {}
 
   void note_sent(std::span<const Complex> tiles);
@@ -30,17 +37,16 @@ class Audit {
   /// The relative change in the sum of |A|^2 between the first check and the last.
   double drift() const { return drift_; }
   /// The bytes that this rank has received and hashed.
-  std::uint64_t bytes_checked() const { return bytes_checked_; }
+  std::uint64_t bytes_checked() const { return totals_.bytes_checked; }
+  Totals& totals() { return totals_; }
 
  private:
   std::uint64_t hash_tiles(std::span<const Complex> tiles, bool sent) const;
 
   landfall::Team team_;
   Grid grid_;
-  std::uint64_t transposes_ = 0;
+  Totals totals_;
   std::uint64_t in_flight_ = 0;
-  std::uint64_t sent_less_received_ = 0;
-  std::uint64_t bytes_checked_ = 0;
   std::optional<double> first_mass_;
   double drift_ = 0;
 };

@@ -25,12 +25,15 @@ void require_writable(const std::string& picture) {
   }
 }
 
-Outcome run_steps(const landfall::Job& job, Model& model, int steps, Report& report) {
+Outcome run_steps(landfall::Job& job, Model& model, const Options& options, Report& report) {
   const landfall::Team& world = job.world();
+  const int every = options.checkpoint_every;
+  const int done = every == 0 ? 0 : model.restore(job);
+  report.resume(done);
   Outcome outcome;
   Arrivals arrivals;
   const auto run_start = Clock::now();
-  for (int step = 1; step <= steps; ++step) {
+  for (int step = done + 1; step <= options.steps; ++step) {
     const auto step_start = Clock::now();
     model.begin_step();
     arrivals.note(job.last_step());  // The reduction of the checks.
@@ -40,6 +43,7 @@ Outcome run_steps(const landfall::Job& job, Model& model, int steps, Report& rep
     model.end_step();
     outcome.step_times.push_back(milliseconds_since(step_start));
     report.progress(step, model.audit().drift());
+    if (every != 0 && step % every == 0 && step < options.steps) model.checkpoint(job, step);
   }
   model.settle();
   outcome.seconds = milliseconds_since(run_start) / 1000;
@@ -61,7 +65,7 @@ void simulate(landfall::Job& job, const Options& options) {
     return noisy_swell(options.grid.index(x, y), options.seed);
   });
   Report report(job, options);
-  Outcome outcome = run_steps(job, model, options.steps, report);
+  Outcome outcome = run_steps(job, model, options, report);
 
   const Patch patch = gather_patch(job.world(), model.slab());
   outcome.highest = patch.highest;

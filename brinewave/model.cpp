@@ -43,4 +43,16 @@ void Model::settle() {
   audit_.check(slab_);
 }
 
+void Model::checkpoint(landfall::Job& job, int step) {
+  audit_.check(slab_);
+  job.checkpoint(step, cells_, slab_.along(), focusing_owed_, audit_.totals());
+}
+
+int Model::restore(landfall::Job& job) {
+  Axis along = slab_.along();
+  const auto step = job.restore(cells_, along, focusing_owed_, audit_.totals());
+  slab_.set_along(along);
+  return static_cast<int>(step.value_or(0));
+}
+
 }  // namespace brinewave

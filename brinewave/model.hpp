@@ -29,6 +29,11 @@ class Model {
   /// last step. Call it before reading the field.
   void settle();
 
+  /// Between two steps. A state that the audit would reject is never saved.
+  void checkpoint(landfall::Job& job, int step);
+  /// Returns the steps that an earlier attempt has done already.
+  int restore(landfall::Job& job);
+
   const Slab& slab() const { return slab_; }
   const Audit& audit() const { return audit_; }
 

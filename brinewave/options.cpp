@@ -53,6 +53,10 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--steps", options.steps, "Time steps, each with one transpose")
       ->check(CLI::Range(1, 100'000'000))
       ->capture_default_str();
+  app.add_option("--checkpoint-every", options.checkpoint_every,
+                 "Steps between checkpoints, from which `landfall run --max-restarts` resumes")
+      ->check(CLI::Range(0, 100'000'000))
+      ->type_name("STEPS");
   app.add_option("--seed", options.seed, "Draws the noise")->capture_default_str();
   auto* picture = app.add_option("--picture", options.picture, "Where to draw the sea")
                       ->type_name("PNG")

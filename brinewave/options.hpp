@@ -10,6 +10,7 @@ namespace brinewave {
 struct Options {
   Grid grid;
   int steps = 500;
+  int checkpoint_every = 0;  ///< 0: never.
   std::uint64_t seed = 1;
   std::string picture = "brinewave.png";  ///< Empty: none.
   bool json = false;

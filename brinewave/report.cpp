@@ -31,6 +31,14 @@ Report::Report(const landfall::Job& job, Options options)
   std::fflush(stdout);
 }
 
+void Report::resume(int step) {
+  last_step_ = step;
+  last_line_ = Clock::now();
+  if (!prints_ || options_.json || step == 0) return;
+  fmt::print("  resumed after step {}\n", step);
+  std::fflush(stdout);
+}
+
 void Report::progress(int step, double drift) {
   if (!prints_ || options_.json) return;
   const std::chrono::duration<double> elapsed = Clock::now() - last_line_;
@@ -45,7 +53,7 @@ void Report::progress(int step, double drift) {
 
 void Report::result(Outcome outcome) const {
   if (!prints_) return;
-  const double rate = options_.steps / outcome.seconds;
+  const double rate = static_cast<double>(outcome.step_times.size()) / outcome.seconds;
   const double p50 = percentile(outcome.step_times, 50);
   const double p99 = percentile(outcome.step_times, 99);
   const double wait = percentile(outcome.wait_times, 50);

@@ -28,6 +28,8 @@ class Report {
  public:
   Report(const landfall::Job& job, Options options);
 
+  /// `step` steps were restored.
+  void resume(int step);
   /// Prints a line after each tenth of the steps, and at least every few seconds.
   void progress(int step, double drift);
   void result(Outcome outcome) const;

@@ -17,6 +17,8 @@ class Slab {
 
   const Grid& grid() const { return grid_; }
   Axis along() const { return along_; }
+  /// For cells that were restored as they lay.
+  void set_along(Axis axis) { along_ = axis; }
   std::size_t lines() const { return grid_.tile(other(along_)); }
   std::span<const Complex> cells() const { return cells_; }
 

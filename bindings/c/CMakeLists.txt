@@ -1,2 +1,3 @@
 # The C API is part of liblandfall, so that C programs link the same library as C++ programs.
-target_sources(landfall PRIVATE collectives.cpp job.cpp join.cpp one_sided.cpp status.cpp teams.cpp)
+target_sources(landfall PRIVATE checkpoint.cpp
+                                collectives.cpp job.cpp join.cpp one_sided.cpp status.cpp teams.cpp)

@@ -10,6 +10,24 @@
 
 namespace landfall {
 
+/// What a checkpoint takes: contiguous elements, or one value such as a number or a plain struct.
+template <class T>
+concept Saveable = Elements<T> ||
+    (std::is_trivially_copyable_v<T> && !std::is_pointer_v<T> && !std::ranges::range<T>);
+
+namespace detail {
+
+template <class T>
+auto span_of(T& saveable) {
+  if constexpr (Elements<T>) {
+    return std::span(std::ranges::data(saveable), std::ranges::size(saveable));
+  } else {
+    return std::span(&saveable, 1);
+  }
+}
+
+}  // namespace detail
+
 /// This process's membership in a job.
 ///
 /// Any thread may call, but one team or plan takes one call at a time. A forked child must not
@@ -133,6 +151,25 @@ class LANDFALL_API Job {
           true);
     return seen;
   }
+
+  /// Collective over the world. Saves the arrays, which may be any memory and differ by rank, on
+  /// this node and on another. Once it returns on any rank, they survive the loss of any one node.
+  template <Saveable... A>
+  void checkpoint(std::uint64_t step, const A&... arrays) {
+    checkpoint_bytes(step, std::array<std::span<const std::byte>, sizeof...(A)>{
+                               std::as_bytes(detail::span_of(arrays))...});
+  }
+  void checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays);
+
+  /// Collective over the world. Fills the arrays from the last checkpoint, and returns its step.
+  /// If there has been none, or on an error, the arrays stay as they are.
+  template <class... A>
+  requires(Saveable<std::remove_cvref_t<A>>&&...) std::optional<std::uint64_t> restore(
+      A&&... arrays) {
+    return restore_bytes(std::array<std::span<std::byte>, sizeof...(A)>{
+        std::as_writable_bytes(detail::span_of(arrays))...});
+  }
+  std::optional<std::uint64_t> restore_bytes(std::span<const std::span<std::byte>> arrays);
 
   /// Throws the error that ended the job, if one has. For loops that poll without other calls.
   void check() const;

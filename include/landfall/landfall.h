@@ -96,6 +96,22 @@ LANDFALL_API void* lf_allocate_private(lf_job* job, size_t count, size_t element
 LANDFALL_API lf_status lf_free(lf_job* job, void* memory);
 LANDFALL_API bool lf_is_symmetric(const lf_job* job, const void* address, size_t bytes);
 
+/* ---- Checkpoints. Both calls are collective over the world. ---- */
+
+/** Any memory. Sizes may differ by rank. */
+typedef struct lf_array {
+  void* data;
+  size_t bytes;
+} lf_array;
+
+/** Once it returns LF_OK on any rank, the arrays survive the loss of any one node. */
+LANDFALL_API lf_status lf_checkpoint(lf_job* job, uint64_t step, const lf_array* arrays,
+                                     size_t count);
+/** Fills `step` and the arrays from the last checkpoint. If there has been none, or on an error,
+ * they stay as they are. `restored` may be null. */
+LANDFALL_API lf_status lf_restore(lf_job* job, uint64_t* step, const lf_array* arrays, size_t count,
+                                  bool* restored);
+
 /* ---- Teams ---- */
 
 LANDFALL_API lf_team* lf_world(lf_job* job);

@@ -9,3 +9,5 @@ target_link_libraries(landfall PRIVATE landfall_bootstrap landfall_runtime)
 # Nothing in the library calls to_string(Code), but its users do.
 target_sources(landfall PRIVATE ../base/error.cpp)
 add_dependencies(landfall landfall-engine)
+target_sources(landfall PRIVATE checkpoint.cpp)
+target_link_libraries(landfall PRIVATE landfall_checkpoint)

@@ -2,7 +2,7 @@
 pkg_check_modules(PMIX REQUIRED pmix)
 
 add_library(landfall_bootstrap STATIC
-  answer_board.cpp detect.cpp fields.cpp launcher_bootstrap.cpp pmi_bootstrap.cpp
+  answer_board.cpp detect.cpp fields.cpp launcher_bootstrap.cpp packet.cpp pmi_bootstrap.cpp
   pmix_bootstrap.cpp pmix_library.cpp)
 target_sources(landfall_bootstrap PRIVATE failure_line.cpp)
 target_include_directories(landfall_bootstrap SYSTEM PRIVATE ${PMIX_INCLUDE_DIRS})

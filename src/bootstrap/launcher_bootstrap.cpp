@@ -88,7 +88,7 @@ std::string describe_link(int socket, int board) {
   return fmt::format("{},{},{},{}", socket, board, socket_status.st_ino, board_status.st_ino);
 }
 
-std::unique_ptr<Bootstrap> make_launcher_bootstrap(const std::string& link) {
+LauncherLink open_link(const std::string& link) {
   const auto parts = split(link, ',');
   const int socket = number_in(parts.front(), kLinkVariable);
   const int board = number_in(parts.size() > 1 ? parts[1] : "", kLinkVariable);
@@ -102,6 +102,11 @@ std::unique_ptr<Bootstrap> make_launcher_bootstrap(const std::string& link) {
   // Programs that this rank starts, such as the engine, are not ranks.
   ::fcntl(socket, F_SETFD, FD_CLOEXEC);
   ::fcntl(board, F_SETFD, FD_CLOEXEC);
+  return {socket, board};
+}
+
+std::unique_ptr<Bootstrap> make_launcher_bootstrap(const std::string& link) {
+  const auto [socket, board] = open_link(link);
   return std::make_unique<LauncherBootstrap>(socket, board);
 }
 

@@ -14,6 +14,8 @@ namespace landfall {
 
 inline constexpr const char* kRankVariable = "LANDFALL_RANK";
 inline constexpr const char* kSizeVariable = "LANDFALL_SIZE";
+/// How many restarts came before this attempt. Set only if the job may have any.
+inline constexpr const char* kRestartsVariable = "LANDFALL_RESTARTS";
 /// The two descriptors and their inodes, which show whether a wrapper has reused the numbers.
 inline constexpr const char* kLinkVariable = "LANDFALL_LAUNCHER";
 
@@ -28,7 +30,13 @@ inline constexpr std::size_t kLargestRequest = std::size_t{64} * 1024;
 
 std::string describe_link(int socket, int board);
 
-/// `link` is the value of kLinkVariable.
+struct LauncherLink {
+  int socket = -1;
+  int board = -1;
+};
+
+// `link` is the value of kLinkVariable. These throw if it was not inherited whole.
+LauncherLink open_link(const std::string& link);
 std::unique_ptr<Bootstrap> make_launcher_bootstrap(const std::string& link);
 
 }  // namespace landfall

@@ -40,14 +40,32 @@ void add_launch_options(CLI::App& app, LaunchOptions& options) {
       ->type_name("R")
       ->take_last()
       ->group(group);
-  auto* node_rank = add_checked(
-      app, "--node-rank", "Run only this node here, counted from 0",
-      [&](const std::string& text) { options.node_rank = parse_count(text, 0, kMaxNodes - 1); });
+  auto* node_rank = add_checked(app, "--node-rank", "Run only this node here, counted from 0",
+                                [&](const std::string& text) {
+                                  options.node_rank = parse_count(text, 0, 2 * kMaxNodes - 2);
+                                });
   auto* rendezvous = app.add_option("--rendezvous", options.rendezvous,
                                     "Where node 0 listens for the others. Needs LANDFALL_TOKEN");
   node_rank->type_name("I")->take_last()->group(group)->needs(rendezvous);
   rendezvous->type_name("HOST:PORT")->take_last()->group(group)->needs(node_rank);
   add_setting_options(app);
+}
+
+void add_restart_options(CLI::App& app, RestartPolicy& policy) {
+  const auto add = [&](const char* name, const char* type, const char* help, int& value, int most) {
+    add_checked(app, name, help,
+                [&value, most](const std::string& text) { value = parse_count(text, 0, most); })
+        ->type_name(type)
+        ->take_last()
+        ->group("Restarts");
+  };
+  add("--max-restarts", "N",
+      "After a failure start all ranks again, from their last checkpoint, up to N times "
+      "(default: 0)",
+      policy.max_restarts, 1'000'000);
+  add("--spare-nodes", "K",
+      "Further launchers, with the next node ranks, that wait to replace a lost one (default: 0)",
+      policy.spare_nodes, kMaxNodes - 1);
 }
 
 void add_setting_options(CLI::App& app, const std::vector<std::string_view>& names) {
@@ -60,7 +78,8 @@ void add_setting_options(CLI::App& app, const std::vector<std::string_view>& nam
 Launch make_launch(const LaunchOptions& options, std::vector<std::string> command) {
   std::optional<Seat> seat;
   if (options.node_rank) seat = Seat{*options.node_rank, options.rendezvous};
-  return {JobLayout(options.nodes, options.ranks_per_node), seat, std::move(command)};
+  return {JobLayout(options.nodes, options.ranks_per_node), seat, std::move(command),
+          options.restarts};
 }
 
 }  // namespace landfall

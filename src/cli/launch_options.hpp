@@ -18,10 +18,14 @@ struct LaunchOptions {
   std::string ranks_per_node = "1";
   std::optional<int> node_rank;
   std::string rendezvous;
+  RestartPolicy restarts;
 };
 
 /// Adds the layout's options, and one for each setting.
 void add_launch_options(CLI::App& app, LaunchOptions& options);
+
+/// Adds --max-restarts and --spare-nodes.
+void add_restart_options(CLI::App& app, RestartPolicy& policy);
 
 /// Adds the named options, or all. Parsing one checks its value and sets its variable, which is how
 /// it reaches the ranks.

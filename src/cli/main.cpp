@@ -33,7 +33,10 @@ constexpr const char* kRunExamples = R"(Examples:
   Uneven nodes on a bad network:
     landfall run --ranks-per-node 7,7,3 --network congested -- ./model
   On each of 64 machines, with the same secret in LANDFALL_TOKEN and I from 0 to 63:
-    landfall run --nodes 64 --ranks-per-node 16 --node-rank $I --rendezvous host0:7400 -- ./model)";
+    landfall run --nodes 64 --ranks-per-node 16 --node-rank $I --rendezvous host0:7400 -- ./model
+  The same on 66 machines, to outlive the loss of two:
+    landfall run --nodes 64 --ranks-per-node 16 --spare-nodes 2 --max-restarts 3 \
+      --node-rank $I --rendezvous host0:7400 -- ./model)";
 
 constexpr const char* kBenchExamples = R"(Examples:
   landfall bench alltoall --nodes 4 --ranks-per-node 8 --block 64KiB
@@ -83,6 +86,7 @@ int dispatch(int argc, char** argv) {
   CLI::App* run =
       app.add_subcommand("run", "Start a program's ranks: run [OPTIONS] -- PROGRAM [ARGS]");
   add_launch_options(*run->footer(kRunExamples)->prefix_command(), options);
+  add_restart_options(*run, options.restarts);
 
   BenchOptions bench_options;
   CLI::App* bench = app.add_subcommand("bench", "Time a collective, and check every byte");

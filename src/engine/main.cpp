@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 
 #include "base/descriptor_limit.hpp"
@@ -8,6 +10,19 @@
 #include "base/log.hpp"
 #include "engine/engine.hpp"
 
+namespace {
+
+/// Launchers signal a rank's whole process group. The engine lives as long as its ranks, which may
+/// handle any signal, so only its own faults end it. It does stop and continue with them.
+void ignore_signals_meant_for_ranks() {
+  constexpr std::array kKept = {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTSTP, SIGTTIN, SIGTTOU};
+  for (int signal = 1; signal <= SIGRTMAX; ++signal) {
+    if (std::ranges::count(kKept, signal) == 0) std::signal(signal, SIG_IGN);
+  }
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
   if (argc != 2 || std::string_view(argv[1]) != LANDFALL_VERSION) {
     fmt::print(stderr,
@@ -15,10 +30,7 @@ int main(int argc, char** argv) {
                LANDFALL_VERSION);
     return 2;
   }
-  // The engine lives as long as its ranks, which may want to handle these and write a checkpoint.
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2, SIGPIPE}) {
-    std::signal(signal, SIG_IGN);
-  }
+  ignore_signals_meant_for_ranks();
   landfall::raise_descriptor_limit();
 
   try {

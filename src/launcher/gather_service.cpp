@@ -5,44 +5,21 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <cstring>
 #include <set>
 
 #include "bootstrap/launcher_link.hpp"
+#include "bootstrap/packet.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
-namespace {
-
-struct Packet {
-  std::string bytes;
-  pid_t sender = 0;
-};
-
-std::optional<Packet> receive_packet(int socket) {
-  std::array<char, kLargestRequest> bytes;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
-  iovec data{bytes.data(), bytes.size()};
-  msghdr header{};
-  header.msg_iov = &data;
-  header.msg_iovlen = 1;
-  header.msg_control = control.data();
-  header.msg_controllen = control.size();
-  const auto length = ::recvmsg(socket, &header, MSG_DONTWAIT);
-  if (length <= 0) return std::nullopt;
-  ucred sender{};
-  if (cmsghdr* item = CMSG_FIRSTHDR(&header)) std::memcpy(&sender, CMSG_DATA(item), sizeof sender);
-  return Packet{std::string(bytes.data(), length), sender.pid};
-}
-
-}  // namespace
 
 GatherService::GatherService(const Launch& launch, Duration timeout, Rendezvous& rendezvous,
-                             Outcome& outcome)
+                             Outcome& outcome, CheckpointService* checkpoints)
     : launch_(launch),
       timeout_(timeout),
       rendezvous_(rendezvous),
       outcome_(outcome),
+      checkpoints_(checkpoints),
       board_fd_(checked(::memfd_create("landfall-board", MFD_CLOEXEC), "create shared memory")),
       board_(board_fd_.get()) {
   std::array<int, 2> ends{};
@@ -54,9 +31,9 @@ GatherService::GatherService(const Launch& launch, Duration timeout, Rendezvous&
 }
 
 void GatherService::advance(Time now) {
-  while (const auto packet = receive_packet(socket_.get())) {
+  while (auto packet = receive_packet(socket_.get())) {
     try {
-      handle(unpack(packet->bytes), packet->sender, now);
+      handle(unpack(packet->bytes), packet->sender, std::move(packet->attached), now);
     } catch (const Error& error) {
       close(fmt::format("process {} sent the launcher a bad request: {}", packet->sender,
                         error.what()));
@@ -65,7 +42,7 @@ void GatherService::advance(Time now) {
   if (now >= deadline_) expire();
 }
 
-void GatherService::handle(const Fields& request, pid_t sender, Time now) {
+void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Time now) {
   if (request.size() < 2) throw Error(Code::startup, "it names no rank");
   const auto rank =
       static_cast<int>(parse_count(request[1], launch_.first_rank(), launch_.end_rank() - 1));
@@ -74,13 +51,14 @@ void GatherService::handle(const Fields& request, pid_t sender, Time now) {
     contribute(rank, request[2], now);
   } else if (is_message(request, kJoinedRequest, 1)) {
     outcome_.note_join(rank);
+    if (checkpoints_ != nullptr) checkpoints_->note_join(rank);
   } else if (is_message(request, kLeftRequest, 1)) {
     outcome_.note_leave(rank);
   } else if (is_message(request, kReportRequest, 3)) {
     const int at_fault =
         request[2].empty() ? -1 : static_cast<int>(parse_count(request[2], 0, kMaxRanks));
     outcome_.note_error(request[3], at_fault);
-  } else {
+  } else if (checkpoints_ == nullptr || !checkpoints_->serve(rank, request, std::move(attached))) {
     throw Error(Code::startup, "it is of no known kind");
   }
 }

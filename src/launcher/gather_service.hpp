@@ -13,14 +13,17 @@
 #include "launcher/launch.hpp"
 #include "launcher/outcome.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
+#include "launcher/restart/checkpoint_service.hpp"
 
 namespace landfall {
 
 /// Serves Bootstrap to this machine's ranks. Once all have asked, their bytes go to the rendezvous
-/// as one part, and its answer goes on the board.
+/// as one part, and its answer goes on the board. Other requests go to the outcome, or to
+/// `checkpoints` if the job may restart.
 class GatherService {
  public:
-  GatherService(const Launch& launch, Duration timeout, Rendezvous& rendezvous, Outcome& outcome);
+  GatherService(const Launch& launch, Duration timeout, Rendezvous& rendezvous, Outcome& outcome,
+                CheckpointService* checkpoints);
 
   int fd() const { return socket_.get(); }
   int ranks_socket() const { return ranks_socket_.get(); }
@@ -39,7 +42,7 @@ class GatherService {
   pid_t joined_process(int rank) const;
 
  private:
-  void handle(const Fields& request, pid_t sender, Time now);
+  void handle(const Fields& request, pid_t sender, Fd attached, Time now);
   void contribute(int rank, const std::string& bytes, Time now);
   void expire();
   void fail_if_closed();
@@ -48,6 +51,7 @@ class GatherService {
   Duration timeout_;
   Rendezvous& rendezvous_;
   Outcome& outcome_;
+  CheckpointService* checkpoints_;
   Fd socket_;
   Fd ranks_socket_;
   Fd board_fd_;

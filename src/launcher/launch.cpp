@@ -10,6 +10,7 @@
 #include "launcher/keeper.hpp"
 #include "launcher/rendezvous/guest.hpp"
 #include "launcher/rendezvous/host.hpp"
+#include "launcher/restart/restarter.hpp"
 #include "launcher/spawn.hpp"
 #include "launcher/supervisor.hpp"
 #include "settings/interface.hpp"
@@ -18,11 +19,22 @@
 namespace landfall {
 namespace {
 
-void check_node_rank(const Launch& launch) {
-  if (launch.seat && launch.seat->node >= launch.layout.nodes()) {
+void check_nodes(const Launch& launch) {
+  const int nodes = launch.layout.nodes();
+  const int spares = launch.restarts.spare_nodes;
+  if (spares > 0 && launch.restarts.max_restarts == 0) {
+    throw Error(Code::invalid_argument, "--spare-nodes needs --max-restarts of 1 or more");
+  }
+  if (spares >= nodes) {
+    throw Error(Code::invalid_argument,
+                fmt::format("--spare-nodes is {}, but must be less than the {} of --nodes, or both "
+                            "sides of a network cut could run the job",
+                            spares, nodes));
+  }
+  if (launch.seat && launch.seat->node >= nodes + spares) {
     throw Error(Code::invalid_argument,
                 fmt::format("--node-rank is {}, but the nodes are numbered from 0 to {}",
-                            launch.seat->node, launch.layout.nodes() - 1));
+                            launch.seat->node, nodes + spares - 1));
   }
 }
 
@@ -36,25 +48,34 @@ std::optional<Meeting> take_meeting(const Launch& launch) {
                 "joining across machines needs the same secret in LANDFALL_TOKEN on each. Make one "
                 "with: head -c 24 /dev/urandom | base64");
   }
-  return Meeting{resolve_endpoint(launch.seat->rendezvous), *token};
+  Meeting meeting{resolve_endpoint(launch.seat->rendezvous), *token};
+  const int launchers = launch.layout.nodes() + launch.restarts.spare_nodes;
+  if (launch.restarts.max_restarts > 0 &&
+      ntohs(meeting.endpoint.address.sin_port) + launchers - 1 > UINT16_MAX) {
+    throw Error(Code::invalid_argument,
+                fmt::format("--rendezvous: the {} launchers listen on a port each, from this one "
+                            "up, which would pass 65535",
+                            launchers));
+  }
+  return meeting;
 }
 
 std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
-                                            const std::optional<Meeting>& meeting,
-                                            Duration timeout) {
+                                            const std::optional<Meeting>& meeting, Duration timeout,
+                                            EventLoop& loop) {
   const Party party{.node = meeting ? launch.seat->node : 0,
                     .nodes = meeting ? launch.layout.nodes() : 1,
                     .layout = launch.layout.describe(),
                     .timeout = timeout};
-  if (party.node == 0) return std::make_unique<Host>(party, meeting);
-  return std::make_unique<Guest>(party, *meeting);
+  if (party.node == 0) return std::make_unique<Host>(party, meeting, loop);
+  return std::make_unique<Guest>(party, *meeting, loop);
 }
 
 }  // namespace
 
 int run_job(const Launch& launch) {
   const std::vector<Fd> plugs = plug_closed_streams();
-  check_node_rank(launch);
+  check_nodes(launch);
   const Settings settings = settings_from_environment();
   if (!settings.interface.empty()) choose_interface(settings.interface, false);
   const std::optional<Meeting> meeting = take_meeting(launch);
@@ -62,8 +83,12 @@ int run_job(const Launch& launch) {
   return run_in_keeper([&](KeeperSignals& signals) {
     // Node 0 holds a connection to each other node. Ranks keep the limit of the user.
     raise_descriptor_limit();
-    const auto rendezvous = open_rendezvous(launch, meeting, settings.startup_timeout);
-    return Supervisor(launch, settings, spawner, *rendezvous, signals).run();
+    EventLoop loop;
+    if (launch.restarts.max_restarts > 0) {
+      return run_with_restarts(launch, settings, spawner, meeting, loop, signals);
+    }
+    const auto rendezvous = open_rendezvous(launch, meeting, settings.startup_timeout, loop);
+    return Supervisor(launch, settings, spawner, *rendezvous).run(loop, signals);
   });
 }
 

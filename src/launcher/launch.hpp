@@ -16,10 +16,16 @@ struct Seat {
   std::string rendezvous;  ///< "host:port"
 };
 
+struct RestartPolicy {
+  int max_restarts = 0;
+  int spare_nodes = 0;
+};
+
 struct Launch {
   JobLayout layout;
   std::optional<Seat> seat;  ///< Without it, every node runs here.
   std::vector<std::string> command;
+  RestartPolicy restarts = {};
 
   /// The ranks on this machine are first_rank() up to, but not including, end_rank().
   int first_rank() const { return seat ? layout.first_rank(seat->node) : 0; }

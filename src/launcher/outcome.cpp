@@ -21,6 +21,9 @@ void Outcome::note_exit(int rank, int status) {
       note_error(layout_.name_rank(rank) + " exited without leaving the job");
     return;
   }
+  // A shell reports a signal as an exit status.
+  const int code = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalStatus + WTERMSIG(status);
+  end_was_wanted_ |= code == kSignalStatus + SIGINT || code == kSignalStatus + SIGTERM;
   if (!failed()) {
     note_error(describe_exit(rank, status));
   } else if (rank == at_fault_) {
@@ -28,8 +31,7 @@ void Outcome::note_exit(int rank, int status) {
   } else {
     return;
   }
-  if (interrupt_ != 0) return;
-  exit_status_ = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalStatus + WTERMSIG(status);
+  if (interrupt_ == 0) exit_status_ = code;
 }
 
 void Outcome::note_error(const std::string& message, int at_fault) {
@@ -41,7 +43,12 @@ void Outcome::note_error(const std::string& message, int at_fault) {
   exit_status_ = kSignalStatus + interrupt_;
 }
 
+bool Outcome::all_ranks_are_in_a_job(int ranks) const {
+  return std::ranges::count_if(open_jobs_, [](auto entry) { return entry.second > 0; }) == ranks;
+}
+
 void Outcome::note_interrupt(int signal) {
+  end_was_wanted_ = true;
   if (!failed() && interrupt_ == 0) interrupt_ = signal;
 }
 

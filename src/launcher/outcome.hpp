@@ -24,6 +24,9 @@ class Outcome {
   /// The launcher had to end a rank.
   void note_straggler(int rank);
 
+  /// Whether somebody has asked for the job's end, through the launcher or by signalling a rank.
+  bool end_was_wanted() const { return end_was_wanted_; }
+  bool all_ranks_are_in_a_job(int ranks) const;
   bool failed() const { return !cause_.empty(); }
   const std::string& cause() const { return cause_; }
   int exit_status() const { return failed() ? exit_status_ : 0; }
@@ -39,6 +42,7 @@ class Outcome {
   int exit_status_ = 1;
   int at_fault_ = -1;
   int interrupt_ = 0;
+  bool end_was_wanted_ = false;
   std::map<int, int> open_jobs_;  ///< By rank.
   std::vector<int> stragglers_;
 };

@@ -64,17 +64,20 @@ void close_standard_input() {
 }  // namespace
 
 Spawner::Spawner(const Launch& launch, const Settings& settings)
-    : launch_(launch),
-      program_(find_program(launch.command.at(0))),
-      engine_cpus_(settings.engine_cpus.empty() ? own_cpus() : settings.engine_cpus) {
+    : program_(find_program(launch.command.at(0))),
+      engine_cpus_(settings.engine_cpus.empty() ? own_cpus() : settings.engine_cpus),
+      launcher_group_(::getpgrp()) {
   ::getrlimit(RLIMIT_NOFILE, &user_descriptor_limit_);
 }
 
-std::vector<pid_t> Spawner::start_ranks(const Inheritance& inheritance) const {
-  set_variable(kSizeVariable, std::to_string(launch_.layout.ranks()));
+std::vector<pid_t> Spawner::start_ranks(const Launch& launch,
+                                        const Inheritance& inheritance) const {
+  set_variable(kSizeVariable, std::to_string(launch.layout.ranks()));
   set_variable(kLinkVariable, describe_link(inheritance.socket, inheritance.board));
   set_variable("LANDFALL_ENGINE_CPUS", format_ranges(engine_cpus_));
   if (!inheritance.route.empty()) set_variable(kRouteVariable, inheritance.route);
+  ::unsetenv(kRestartsVariable);
+  if (inheritance.restarts) set_variable(kRestartsVariable, std::to_string(*inheritance.restarts));
 
   // The pipe closes when the last child has executed the program, or carries the reason why not.
   std::array<int, 2> ends{};
@@ -83,25 +86,26 @@ std::vector<pid_t> Spawner::start_ranks(const Inheritance& inheritance) const {
   Fd failures_in(ends[1]);
   const pid_t keeper = ::getpid();
   std::vector<pid_t> pids;
-  for (int rank = launch_.first_rank(); rank < launch_.end_rank(); ++rank) {
+  for (int rank = launch.first_rank(); rank < launch.end_rank(); ++rank) {
     pids.push_back(checked(::fork(), fmt::format("start rank {} (see ulimit -u)", rank)));
     if (pids.back() != 0) continue;
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (::getppid() == keeper) become_rank(rank, inheritance);
+    if (::getppid() == keeper) become_rank(launch, rank, inheritance);
     const int reason = errno;
     ::_exit(::write(failures_in.get(), &reason, sizeof reason) < 0 ? 126 : 127);
   }
   failures_in = Fd();
   if (int reason = 0; ::read(failures.get(), &reason, sizeof reason) > 0) {
-    throw Error(Code::startup, fmt::format("cannot run '{}': {}", launch_.command.front(),
+    throw Error(Code::startup, fmt::format("cannot run '{}': {}", launch.command.front(),
                                            std::generic_category().message(reason)));
   }
   return pids;
 }
 
-void Spawner::become_rank(int rank, const Inheritance& inheritance) const {
+void Spawner::become_rank(const Launch& launch, int rank, const Inheritance& inheritance) const {
   ::setenv(kRankVariable, std::to_string(rank).c_str(), 1);
-  ::setenv("LANDFALL_NODE", std::to_string(launch_.layout.node_of(rank)).c_str(), 1);
+  ::setenv("LANDFALL_NODE", std::to_string(launch.layout.node_of(rank)).c_str(), 1);
+  ::setpgid(0, launcher_group_);  // The keeper has left it if this is a restart.
   if (rank != 0) close_standard_input();
   ::fcntl(inheritance.socket, F_SETFD, 0);
   ::fcntl(inheritance.board, F_SETFD, 0);
@@ -110,7 +114,7 @@ void Spawner::become_rank(int rank, const Inheritance& inheritance) const {
   ::sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
 
-  std::vector<std::string> words = launch_.command;
+  std::vector<std::string> words = launch.command;
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
   ::execvp(program_.c_str(), arguments.data());

@@ -15,7 +15,8 @@ namespace landfall {
 struct Inheritance {
   int socket = -1;
   int board = -1;
-  std::string route;  ///< The local address that reached the rendezvous, or nothing.
+  std::string route;            ///< The local address that reached the rendezvous, or nothing.
+  std::optional<int> restarts;  ///< So far, if the job may have any.
 };
 
 /// Starts this machine's ranks.
@@ -25,16 +26,16 @@ class Spawner {
   Spawner(const Launch& launch, const Settings& settings);
 
   /// Returns the ranks' process ids, once each is running the program.
-  std::vector<pid_t> start_ranks(const Inheritance& inheritance) const;
+  std::vector<pid_t> start_ranks(const Launch& launch, const Inheritance& inheritance) const;
 
  private:
   /// Runs in the child, and returns only on failure.
-  void become_rank(int rank, const Inheritance& inheritance) const;
+  void become_rank(const Launch& launch, int rank, const Inheritance& inheritance) const;
 
-  const Launch& launch_;
   std::string program_;
   std::vector<int> engine_cpus_;
   rlimit user_descriptor_limit_{};
+  pid_t launcher_group_;
 };
 
 }  // namespace landfall

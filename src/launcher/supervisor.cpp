@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "base/clock.hpp"
 #include "base/engine_exit.hpp"
 #include "base/log.hpp"
-#include "base/waiting.hpp"
 #include "launcher/process_table.hpp"
 #include "settings/units.hpp"
 
@@ -24,6 +24,10 @@ constexpr Duration kLeftoverGrace = 3s;
 /// `timeout` and batch systems deliver one signal by several ways at once. That is not a second
 /// one.
 constexpr Duration kSameInterrupt = 1s;
+/// Before a restart: enough for the rank at fault to print why, and to be reaped with its status.
+constexpr Duration kLastWords = 100ms;
+/// A process may fork while its family is being killed.
+constexpr Duration kKillInterval = 100ms;
 
 bool any_stopped(const std::vector<Process>& processes) {
   return std::ranges::any_of(processes, &Process::stopped);
@@ -32,36 +36,36 @@ bool any_stopped(const std::vector<Process>& processes) {
 }  // namespace
 
 Supervisor::Supervisor(const Launch& launch, const Settings& settings, const Spawner& spawner,
-                       Rendezvous& rendezvous, KeeperSignals& signals)
+                       Rendezvous& rendezvous, CheckpointService* checkpoints)
     : launch_(launch),
       settings_(settings),
       spawner_(spawner),
       rendezvous_(rendezvous),
-      signals_(signals),
+      checkpoints_(checkpoints),
       outcome_(launch.layout),
-      gather_(launch, settings.startup_timeout, rendezvous, outcome_) {}
+      gather_(launch, settings.startup_timeout, rendezvous, outcome_, checkpoints) {}
 
-int Supervisor::run() {
-  advance(clock_now());
-  while (started_ ? !running_.empty() : !outcome_.failed()) {
-    wait_for_events(std::min({gather_.deadline(), rendezvous_.deadline(), next_sweep_}));
-    advance(clock_now());
+int Supervisor::run(EventLoop& loop, KeeperSignals& signals) {
+  for (;; loop.wait({signals.fd(), fd()}, deadline())) {
+    const Time now = clock_now();
+    while (const auto signal = signals.next()) handle_signal(*signal, now);
+    advance(now);
+    if (is_over()) break;
   }
-  rendezvous_.finish();
-  await_leftovers();
-  end_descendants();
   if (outcome_.failed()) log_line("{}", outcome_.summary());
   return outcome_.exit_status();
 }
 
-void Supervisor::wait_for_events(Time deadline) const {
-  wait_any_readable({signals_.fd(), gather_.fd(), rendezvous_.fd()}, deadline);
+Time Supervisor::deadline() const {
+  const Time own = std::min(next_sweep_, next_kill_);
+  return hung_up_ ? own : std::min({own, gather_.deadline(), rendezvous_.deadline()});
 }
 
 void Supervisor::advance(Time now) {
-  while (const auto signal = signals_.next()) handle_signal(*signal, now);
   reap(now);
   gather_.advance(now);
+  if (now >= next_kill_) kill_everything(now);
+  if (hung_up_) return end_leftovers(now);
   for (const Fields& message : rendezvous_.advance(now)) handle(message);
   if (outcome_.failed() && started_ && !std::exchange(failure_announced_, true)) {
     rendezvous_.send({message::kFailed, outcome_.cause()});
@@ -69,7 +73,14 @@ void Supervisor::advance(Time now) {
     begin_ending(now, settings_.silence + settings_.grace);
   }
   if (now >= next_sweep_) end_stragglers(now);
+  if (!ranks_are_gone()) return;
+  hung_up_ = true;
+  rendezvous_.finish();
+  next_sweep_ = now;
+  next_kill_ = std::min(next_kill_, now + kLeftoverGrace);
 }
+
+void Supervisor::cut_short(Time now) { next_kill_ = std::min(next_kill_, now + kLastWords); }
 
 void Supervisor::handle(const Fields& message) {
   if (is_message(message, message::kStart, 1)) {
@@ -87,12 +98,15 @@ void Supervisor::start_ranks(const std::string& route) {
   started_ = true;
   try {
     int rank = launch_.first_rank();
-    for (const pid_t pid :
-         spawner_.start_ranks({gather_.ranks_socket(), gather_.board_fd(), route})) {
+    Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}};
+    if (checkpoints_ != nullptr) inheritance.restarts = checkpoints_->restarts();
+    has_children_ = true;
+    for (const pid_t pid : spawner_.start_ranks(launch_, inheritance)) {
       running_[pid] = {rank++};
     }
   } catch (const Error& error) {
     end_descendants();
+    has_children_ = false;
     const std::string place = launch_.seat ? " on " + name_all("node", {launch_.seat->node}) : "";
     outcome_.note_error(error.what() + place);
     gather_.close(outcome_.cause());
@@ -127,11 +141,12 @@ void Supervisor::pass_on(int signal) const {
   }
 }
 
-bool Supervisor::reap(Time now) {
+void Supervisor::reap(Time now) {
   for (;;) {
     int status = 0;
     const pid_t pid = ::waitpid(-1, &status, WNOHANG);
-    if (pid <= 0) return pid == 0;
+    has_children_ = pid >= 0;
+    if (pid <= 0) return;
     const auto ended = running_.extract(pid);
     if (ended.empty()) {
       if (WIFEXITED(status) && WEXITSTATUS(status) == kEngineSawFailure) {
@@ -169,18 +184,26 @@ void Supervisor::end_stragglers(Time now) {
   next_sweep_ = now + kSweepInterval;
 }
 
-void Supervisor::await_leftovers() {
-  const Time deadline = clock_now() + kLeftoverGrace;
-  for (Time now = clock_now(); reap(now) && now < deadline; now = clock_now()) {
-    if (now >= next_sweep_ || next_sweep_ == kNever) {
-      for (const Process& child : ProcessTable().children(::getpid())) {
-        if (child.stopped) ::kill(child.pid, SIGKILL);
-      }
-      next_sweep_ = now + kSweepInterval;
-    }
-    wait_any_readable({signals_.fd()}, std::min(deadline, next_sweep_));
-    while (signals_.next()) continue;
+void Supervisor::end_leftovers(Time now) {
+  if (now < next_sweep_ || !has_children_) return;
+  for (const Process& child : ProcessTable().children(::getpid())) {
+    if (child.stopped) ::kill(child.pid, SIGKILL);
   }
+  next_sweep_ = now + kSweepInterval;
+}
+
+void Supervisor::kill_everything(Time now) {
+  for (auto& [pid, rank] : running_) rank.told_to_end = now;
+  int killed = 0;
+  for (const Process& process : ProcessTable().family(::getpid())) {
+    // This fails for a process that changed its user, and waiting for that one might never end.
+    if (process.pid != ::getpid() && ::kill(process.pid, SIGKILL) == 0) ++killed;
+  }
+  if (killed == 0) {
+    running_.clear();
+    has_children_ = false;
+  }
+  next_kill_ = now + kKillInterval;
 }
 
 }  // namespace landfall

@@ -5,18 +5,34 @@
 #include "launcher/gather_service.hpp"
 #include "launcher/keeper.hpp"
 #include "launcher/outcome.hpp"
+#include "launcher/rendezvous/event_loop.hpp"
 #include "launcher/spawn.hpp"
 
 namespace landfall {
 
-/// The keeper's loop: waits for the other nodes, starts the ranks, and sees them out.
+/// One attempt at the job on this machine: waits for the other nodes, starts the ranks, and sees
+/// them out.
 class Supervisor {
  public:
+  /// `checkpoints` is null unless the job may restart.
   Supervisor(const Launch& launch, const Settings& settings, const Spawner& spawner,
-             Rendezvous& rendezvous, KeeperSignals& signals);
+             Rendezvous& rendezvous, CheckpointService* checkpoints = nullptr);
 
-  /// Prints the summary of a failure, and returns the exit status.
-  int run();
+  /// All of a job that has one attempt. Prints the summary of a failure, and returns the exit
+  /// status.
+  int run(EventLoop& loop, KeeperSignals& signals);
+
+  /// advance() is due when this is readable, after a signal, and at the deadline.
+  int fd() const { return gather_.fd(); }
+  Time deadline() const;
+  void advance(Time now);
+  void handle_signal(const ReceivedSignal& signal, Time now);
+  /// A failed attempt will be repeated, so its survivors have nothing to save.
+  void cut_short(Time now);
+
+  /// Whether every process that the attempt started is gone.
+  bool is_over() const { return ranks_are_gone() && !has_children_; }
+  Outcome& outcome() { return outcome_; }
 
  private:
   struct Rank {
@@ -24,31 +40,32 @@ class Supervisor {
     std::optional<Time> told_to_end{};
   };
 
-  void wait_for_events(Time deadline) const;
-  void advance(Time now);
+  bool ranks_are_gone() const { return started_ ? running_.empty() : outcome_.failed(); }
   void handle(const Fields& message);
   void start_ranks(const std::string& route);
-  void handle_signal(const ReceivedSignal& signal, Time now);
   void pass_on(int signal) const;
-  /// Returns whether any child is left.
-  bool reap(Time now);
+  void reap(Time now);
   void begin_ending(Time now, Duration allowance);
   void end_stragglers(Time now);
-  void await_leftovers();
+  void end_leftovers(Time now);
+  void kill_everything(Time now);
 
   const Launch& launch_;
   const Settings& settings_;
   const Spawner& spawner_;
   Rendezvous& rendezvous_;
-  KeeperSignals& signals_;
+  CheckpointService* checkpoints_;
   Outcome outcome_;
   GatherService gather_;
   std::map<pid_t, Rank> running_;
   bool started_ = false;
+  bool has_children_ = false;
   bool failure_announced_ = false;
+  bool hung_up_ = false;
   Time interrupted_at_ = kNever;
   Time next_sweep_ = kNever;    ///< For ranks that cannot handle an error anyway.
   Time end_of_grace_ = kNever;  ///< For all ranks.
+  Time next_kill_ = kNever;     ///< For every process that is left.
 };
 
 }  // namespace landfall

@@ -10,6 +10,8 @@
 
 namespace landfall {
 
+class Checkpoints;
+
 /// A rank's running part of a job: adds threads, sleeping and failure to OneSided and Steps.
 /// The public handles share it, so it outlives them all.
 class Session {
@@ -105,6 +107,8 @@ class Session {
   void set_waiting_hook(std::function<void()> hook);
   /// Returns when the engine, which has ended the job, is gone.
   void await_engine_exit() const;
+
+  std::shared_ptr<Checkpoints> checkpoints;  ///< Made by the first call that needs it.
 
  private:
   Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings,

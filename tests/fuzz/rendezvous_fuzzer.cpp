@@ -1,29 +1,35 @@
-// Feeds one input to everything that reads bytes from the rendezvous port: first as a stranger's
-// stream, then as the messages of launchers that know the token.
+// Feeds one input to everything that reads messages from launchers that know the token. A
+// stranger's bytes reach only OpenSSL.
 
 #include <cstdint>
 #include <cstdlib>
 
 #include "landfall/error.hpp"
 #include "launcher/rendezvous/hub.hpp"
-#include "launcher/rendezvous/secure_channel.hpp"
+#include "launcher/restart/membership.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
 namespace {
 
-using Role = SecureChannel::Role;
-
 void require(bool condition) {
   if (!condition) std::abort();
 }
 
-void as_stranger(std::string_view input, Role role, bool after_greeting) {
-  SecureChannel channel(role, "token");
-  if (after_greeting) channel.receive(SecureChannel(Role::guest, "guess").output());
-  require(channel.receive(input.substr(0, input.size() / 2)).empty());
-  require(channel.receive(input.substr(input.size() / 2)).empty());
-  require(!channel.authenticated());
+/// Each field is a status for launcher 0 of a job of three nodes and a spare.
+void as_statuses(std::string_view input) try {
+  using namespace std::chrono_literals;
+  Time now;
+  Membership membership({3, 1, 2, 3s, 60s}, 0, 1, now);
+  for (const std::string& field : unpack(input)) {
+    if (auto status = decode_status(field, 3, 4)) {
+      require(decode_status(encode(*status), 3, 4).has_value());
+      membership.receive(std::move(*status));
+    }
+    membership.advance(now += 400ms);
+  }
+} catch (const Error& error) {
+  require(error.code() == Code::startup);
 }
 
 void as_packed_fields(std::string_view input) {
@@ -67,9 +73,7 @@ void as_members(std::string_view input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string_view input(reinterpret_cast<const char*>(data), size);
-  landfall::as_stranger(input, landfall::Role::host, false);
-  landfall::as_stranger(input, landfall::Role::host, true);
-  landfall::as_stranger(input, landfall::Role::guest, true);
+  landfall::as_statuses(input);
   landfall::as_packed_fields(input);
   landfall::as_members(input);
   return 0;

@@ -6,7 +6,6 @@
 #include "landfall/error.hpp"
 #include "launcher/layout.hpp"
 #include "launcher/rendezvous/hub.hpp"
-#include "launcher/rendezvous/secure_channel.hpp"
 
 namespace landfall {
 namespace {
@@ -15,19 +14,6 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-using testing::Not;
-using Role = SecureChannel::Role;
-using Fault = SecureChannel::Fault;
-
-std::string take_output(SecureChannel& channel) { return std::exchange(channel.output(), {}); }
-
-struct Pair {
-  explicit Pair(const char* guest_token = "the token") : guest(Role::guest, guest_token) {
-    guest.receive(take_output(host));
-  }
-  SecureChannel host{Role::host, "the token"};
-  SecureChannel guest;
-};
 
 RC_GTEST_PROP(Fields, SurvivePacking, (const Fields& first, const Fields& second)) {
   Fields both = first;
@@ -51,61 +37,6 @@ RC_GTEST_PROP(JobLayout, PutsEachRankOnTheNodeThatListsIt, ()) {
 TEST(Layout, HasOneDescriptionForEqualLayouts) {
   EXPECT_EQ(JobLayout(3, "2").describe(), JobLayout(std::nullopt, "2,2,2").describe());
   EXPECT_NE(JobLayout(3, "2").describe(), JobLayout(3, "3,2,1").describe());
-}
-
-RC_GTEST_PROP(SecureChannel, DeliversMessagesHoweverTheStreamIsCut, (const Fields& messages)) {
-  Pair pair;
-  for (const std::string& message : messages) pair.guest.send(message);
-  const std::string stream = take_output(pair.guest);
-  Fields received;
-  for (std::size_t offset = 0; offset < stream.size();) {
-    const auto length = *rc::gen::inRange<std::size_t>(1, 80);
-    for (auto& message : pair.host.receive(stream.substr(offset, length)))
-      received.push_back(message);
-    offset += length;
-  }
-  RC_ASSERT(received == messages);
-}
-
-TEST(SecureChannel, ShowsNeitherTokenNorMessage) {
-  Pair pair;
-  pair.guest.send("the job's key");
-  EXPECT_THAT(pair.guest.output(), Not(HasSubstr("the token")));
-  EXPECT_THAT(pair.guest.output(), Not(HasSubstr("key")));
-}
-
-TEST(SecureChannel, TellsBothSidesOfAWrongToken) {
-  Pair pair("another token");
-  pair.guest.send("join");
-  EXPECT_THAT(pair.host.receive(take_output(pair.guest)), IsEmpty());
-  EXPECT_EQ(pair.host.output(), std::string(kLengthBytes, '\0'));
-  pair.guest.receive(take_output(pair.host));
-  EXPECT_EQ(pair.host.fault(), Fault::wrong_token);
-  EXPECT_EQ(pair.guest.fault(), Fault::wrong_token);
-}
-
-TEST(SecureChannel, DeliversNothingFromAStreamWithAnyBitChanged) {
-  for (std::size_t bit = 0;; ++bit) {
-    Pair pair;
-    pair.guest.send("join");
-    std::string stream = take_output(pair.guest);
-    if (bit == stream.size() * 8) break;
-    stream[bit / 8] = static_cast<char>(stream[bit / 8] ^ (1 << bit % 8));
-    EXPECT_THAT(pair.host.receive(stream), IsEmpty()) << bit;
-  }
-}
-
-TEST(SecureChannel, RejectsReplays) {
-  Pair pair;
-  pair.guest.send("join");
-  const std::string opening = take_output(pair.guest);
-  EXPECT_THAT(SecureChannel(Role::host, "the token").receive(opening), IsEmpty());
-
-  EXPECT_THAT(pair.host.receive(opening), ElementsAre("join"));
-  pair.guest.send("part");
-  const std::string frame = take_output(pair.guest);
-  EXPECT_THAT(pair.host.receive(frame + frame), ElementsAre("part"));
-  EXPECT_EQ(pair.host.fault(), Fault::damaged);
 }
 
 class HubTest : public testing::Test {

@@ -80,7 +80,7 @@ class Outsiders(RendezvousTest):
 
     def intrude(self):
         noise = random.Random(1).randbytes(5000)
-        greeting = b"landfall rendezvous 1\n"
+        greeting = b"\x16\x03\x01\x02\x00\x01"  # How a TLS ClientHello begins.
         for data in (b"", b"GET / HTTP/1.0\r\n\r\n", noise, greeting + noise, greeting + bytes(99)):
             with socket.create_connection(("127.0.0.1", self.port)) as connection:
                 connection.sendall(data)

@@ -95,6 +95,16 @@ class Faults(LaunchTest):
         self.fails(job, "rank 3 (node 1) was killed by SIGKILL")
         self.assertEqual(job.text.count("checkpoint written"), 3)
 
+    def test_no_signal_that_a_program_may_handle_ends_the_engine(self):
+        job = self.start_stepping()
+        own = ("KILL", "STOP", "TSTP", "TTIN", "TTOU", "SEGV", "BUS", "FPE", "ILL")
+        for number in signal.valid_signals() - {signal.Signals["SIG" + name] for name in own}:
+            for engine in self.processes("landfall-engine"):
+                os.kill(engine, number)
+        os.kill(*self.processes("stepping_rank", rank=3), signal.SIGKILL)
+        self.fails(job, "rank 3 (node 1) was killed by SIGKILL")
+        self.assertNotIn("engine", job.text)
+
     def test_a_stopped_rank(self):
         job = self.start_stepping()
         os.kill(*self.processes("stepping_rank", rank=1), signal.SIGSTOP)

@@ -1,96 +1,287 @@
 #include "launcher/rendezvous/connection.hpp"
 
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/sockios.h>
-#include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <sys/epoll.h>
 #include <sys/ioctl.h>
 
-#include <array>
+#include <asio/ip/tcp.hpp>
+#include <asio/read.hpp>
+#include <asio/ssl/stream.hpp>
+#include <asio/write.hpp>
+#include <climits>
+#include <deque>
 
-#include "base/waiting.hpp"
+#include "base/clock.hpp"
+#include "landfall/error.hpp"
+#include "launcher/rendezvous/tls.hpp"
+#include "settings/interface.hpp"
 
 namespace landfall {
+namespace {
 
-Poller::Poller() : fd_(checked(::epoll_create1(EPOLL_CLOEXEC), "create an epoll descriptor")) {}
+using asio::ip::tcp;
 
-void Poller::watch(int socket) {
-  epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLET, .data = {.fd = socket}};
-  if (::epoll_ctl(fd_.get(), EPOLL_CTL_MOD, socket, &event) == 0) return;
-  checked(::epoll_ctl(fd_.get(), EPOLL_CTL_ADD, socket, &event), "watch a socket");
+constexpr std::size_t kLargestMessage = std::size_t{1} << 30;
+/// Callers who have not shown the token, beyond one for each that is expected.
+constexpr std::size_t kSpareStrangers = 256;
+
+tcp::endpoint to_asio(const sockaddr_in& address) {
+  return {asio::ip::address_v4(ntohl(address.sin_addr.s_addr)), ntohs(address.sin_port)};
 }
 
-std::vector<int> Poller::changed() {
-  std::array<epoll_event, 256> events{};
-  std::vector<int> sockets(std::max(::epoll_wait(fd_.get(), events.data(), events.size(), 0), 0));
-  for (std::size_t index = 0; index < sockets.size(); ++index)
-    sockets[index] = events[index].data.fd;
-  return sockets;
-}
+/// Asio leaves its sockets open across exec, where ranks would inherit them.
+void keep_from_ranks(auto& socket) { ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC); }
 
-Connection::Connection(Fd socket, SecureChannel::Role role, std::string_view token, Poller& poller)
-    : socket_(std::move(socket)), channel_(role, token), poller_(poller) {
-  const int on = 1;
-  ::setsockopt(fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  poller_.watch(fd());
-}
+}  // namespace
 
-std::vector<Fields> Connection::advance() {
-  std::vector<Fields> messages;
-  if (!ending_.empty()) return messages;
-  std::array<char, std::size_t{64} << 10> bytes;
-  const auto length = ::recv(fd(), bytes.data(), bytes.size(), MSG_DONTWAIT);
-  if (length > 0) {
-    answered_ = true;
-    // One read a turn, so that no sender can keep the launcher to itself.
-    poller_.watch(fd());
-    try {
-      for (const auto& message : channel_.receive({bytes.data(), static_cast<size_t>(length)})) {
-        messages.push_back(unpack(message));
-      }
-    } catch (const Error& error) {
-      ending_ = error.what();
-    }
-  } else if (!write_error_.empty()) {
-    ending_ = write_error_;
-  } else if (length == 0) {
-    ending_ = "the connection was closed";
-  } else if (errno != EAGAIN) {
-    ending_ = std::generic_category().message(errno);
+/// Pending operations share it with its Connection.
+class Connection::Stream : public std::enable_shared_from_this<Stream> {
+ public:
+  Stream(tcp::socket socket, TokenTls& tls) : tls_(std::move(socket), tls.context()) {}
+
+  void call(const tcp::endpoint& target) {
+    std::error_code error;
+    if (socket().open(tcp::v4(), error)) return end(error);
+    keep_from_ranks(socket());
+    // No authority is trusted, so a listener that shows a certificate in place of the key fails.
+    tls_.set_verify_mode(asio::ssl::verify_peer);
+    // A caller's port may be one that a listener is about to ask for.
+    socket().set_option(tcp::socket::reuse_address(true), error);
+    socket().async_connect(target, then([this, target] {
+                             // While nobody listens, the kernel may connect us to ourselves.
+                             std::error_code ignored;
+                             if (socket().local_endpoint(ignored) == target) {
+                               return end(asio::error::connection_refused);
+                             }
+                             shake_hands(asio::ssl::stream_base::client);
+                           }));
   }
-  write_some();
-  if (channel_.fault() != SecureChannel::Fault::none) ending_ = "the connection carried bad data";
-  return messages;
-}
 
-void Connection::send(const Fields& fields) {
-  channel_.send(pack(fields));
-  write_some();
-}
-
-void Connection::write_some() {
-  std::string& output = channel_.output();
-  if (output.empty()) return;
-  const auto sent = ::send(fd(), output.data(), output.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (sent >= 0) {
-    output.erase(0, sent);
-  } else if (errno != EAGAIN && write_error_.empty()) {
-    // The connection ends only once the other side's last words have been read.
-    write_error_ = std::generic_category().message(errno);
-    poller_.watch(fd());
+  void shake_hands(asio::ssl::stream_base::handshake_type role) {
+    std::error_code ignored;
+    socket().set_option(tcp::no_delay(true), ignored);
+    own_end = socket().local_endpoint(ignored).address().to_v4();
+    other_end = socket().remote_endpoint(ignored).address().to_v4();
+    tls_.async_handshake(role, then([this] {
+                           authenticated = true;
+                           read_message();
+                           write_queued();
+                         }));
   }
-}
 
-void Connection::drain(Time deadline) {
-  // Closing with input unread resets the connection, and drops what is still unacknowledged.
-  for (;;) {
-    advance();
+  void send(std::string_view message) {
+    if (!ending.empty()) return;
+    append_length(queued_, message.size());
+    queued_ += message;
+    write_queued();
+  }
+
+  bool is_drained() {
     int unacknowledged = 0;
-    ::ioctl(fd(), SIOCOUTQ, &unacknowledged);
-    if (channel_.output().empty() && unacknowledged == 0) return;
-    if (!ending_.empty() || clock_now() >= deadline) return;
-    wait_any_readable({fd()}, clock_now() + std::chrono::milliseconds(2));
+    ::ioctl(socket().native_handle(), SIOCOUTQ, &unacknowledged);
+    return !ending.empty() || (queued_.empty() && writing_.empty() && unacknowledged == 0);
   }
+
+  void end(const std::error_code& error) {
+    if (!ending.empty()) return;
+    const bool closed = error == asio::error::eof || error == asio::ssl::error::stream_truncated;
+    ending = closed ? "the connection was closed" : error.message();
+    fault = Fault::other;
+    if (error == asio::error::connection_refused) fault = Fault::refused;
+    if (!authenticated && error.category() == asio::error::get_ssl_category()) {
+      fault = means_wrong_token(error) ? Fault::wrong_token : Fault::not_landfall;
+    }
+    std::error_code ignored;
+    socket().close(ignored);
+  }
+
+  tcp::socket& socket() { return tls_.next_layer(); }
+
+  std::vector<Fields> messages;
+  bool authenticated = false;
+  Fault fault = Fault::none;
+  std::string ending;
+  asio::ip::address_v4 own_end;
+  asio::ip::address_v4 other_end;
+
+ private:
+  /// A completion handler that goes on with `next`, or ends the connection.
+  struct Continuation {
+    void operator()(const std::error_code& error, std::size_t /*bytes*/ = 0) const {
+      if (error) stream->end(error);
+      if (stream->ending.empty()) next();
+    }
+    std::shared_ptr<Stream> stream;
+    std::function<void()> next;
+  };
+  Continuation then(std::function<void()> next) { return {shared_from_this(), std::move(next)}; }
+
+  void read(std::size_t bytes, std::function<void()> next) {
+    if (bytes > kLargestMessage) return end(asio::error::message_size);
+    reading_.resize(bytes);
+    asio::async_read(tls_, asio::buffer(reading_), then(std::move(next)));
+  }
+
+  void read_message() {
+    read(kLengthBytes, [this] {
+      read(read_length(reading_), [this] {
+        try {
+          messages.push_back(unpack(reading_));
+        } catch (const Error&) {
+          return end(std::make_error_code(std::errc::bad_message));
+        }
+        read_message();
+      });
+    });
+  }
+
+  void write_queued() {
+    if (!authenticated || !writing_.empty() || queued_.empty()) return;
+    writing_.swap(queued_);
+    // After an error the reader ends the connection, once it has the other side's last words.
+    asio::async_write(tls_, asio::buffer(writing_),
+                      [self = shared_from_this()](const std::error_code& error, std::size_t) {
+                        if (error) return;
+                        self->writing_.clear();
+                        self->write_queued();
+                      });
+  }
+
+  asio::ssl::stream<tcp::socket> tls_;
+  std::string reading_;
+  std::string writing_;
+  std::string queued_;
+};
+
+Connection::Connection(std::shared_ptr<Stream> stream) : stream_(std::move(stream)) {}
+
+Connection& Connection::operator=(Connection other) noexcept {
+  stream_.swap(other.stream_);
+  return *this;
+}
+
+Connection::~Connection() {
+  if (stream_) stream_->end(asio::error::operation_aborted);
+}
+
+void Connection::send(const Fields& fields) { stream_->send(pack(fields)); }
+
+std::vector<Fields> Connection::take_messages() { return std::exchange(stream_->messages, {}); }
+
+void Connection::drain(EventLoop& loop, Time deadline) {
+  // Closing with input unread resets the connection, and drops what is still unacknowledged.
+  while (!stream_->is_drained() && clock_now() < deadline) {
+    loop.wait({}, clock_now() + std::chrono::milliseconds(2));
+  }
+}
+
+void Connection::limit_silence(Duration limit) {
+  const auto milliseconds =
+      static_cast<int>(std::min<std::int64_t>(limit / std::chrono::milliseconds(1), INT_MAX));
+  ::setsockopt(stream_->socket().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds,
+               sizeof milliseconds);
+}
+
+bool Connection::authenticated() const { return stream_->authenticated; }
+Connection::Fault Connection::fault() const { return stream_->fault; }
+const std::string& Connection::ending() const { return stream_->ending; }
+std::uint32_t Connection::peer_address() const { return htonl(stream_->other_end.to_uint()); }
+
+std::string Connection::route() const {
+  return stream_->own_end.is_loopback() ? "" : stream_->own_end.to_string();
+}
+
+std::optional<std::string> describe_stranger(Connection::Fault fault, const TcpEndpoint& node_0) {
+  if (fault == Connection::Fault::wrong_token) {
+    return fmt::format("node 0 at {} has a different LANDFALL_TOKEN", node_0.name);
+  }
+  if (fault != Connection::Fault::not_landfall) return std::nullopt;
+  return fmt::format("what listens at {} is not a launcher of this version of Landfall",
+                     node_0.name);
+}
+
+class Switchboard::State : public std::enable_shared_from_this<State> {
+ public:
+  State(EventLoop& loop, std::string_view token) : tls(token), acceptor(loop.context()) {}
+
+  void accept() {
+    acceptor.async_accept(
+        [self = shared_from_this()](const std::error_code& error, tcp::socket socket) {
+          if (!self->acceptor.is_open()) return;
+          if (error == asio::error::no_descriptors) self->drop_strangers(0);
+          if (!error) self->greet(std::move(socket));
+          self->accept();
+        });
+  }
+
+  TokenTls tls;
+  tcp::acceptor acceptor;
+  std::size_t most_strangers = 0;
+  std::deque<Connection> arrivals;
+
+ private:
+  void greet(tcp::socket socket) {
+    keep_from_ranks(socket);
+    drop_strangers(most_strangers);
+    const auto stream = std::make_shared<Connection::Stream>(std::move(socket), tls);
+    stream->shake_hands(asio::ssl::stream_base::server);
+    arrivals.emplace_back(stream);
+  }
+
+  void drop_strangers(std::size_t keep) {
+    const auto oldest = std::ranges::find(arrivals, false, &Connection::authenticated);
+    if (arrivals.size() > keep && oldest != arrivals.end()) arrivals.erase(oldest);
+  }
+};
+
+Switchboard::Switchboard(EventLoop& loop, std::string_view token)
+    : state_(std::make_shared<State>(loop, token)) {}
+
+Switchboard::~Switchboard() { stop_listening(); }
+
+Connection Switchboard::call(const sockaddr_in& address) {
+  const auto stream = std::make_shared<Connection::Stream>(
+      tcp::socket(state_->acceptor.get_executor()), state_->tls);
+  stream->call(to_asio(address));
+  return Connection(stream);
+}
+
+void Switchboard::listen(const TcpEndpoint& endpoint, int node, int expected_callers) {
+  tcp::endpoint address = to_asio(endpoint.address);
+  if (endpoint.listen_everywhere) address.address(asio::ip::address_v4::any());
+  try {
+    state_->acceptor = tcp::acceptor(state_->acceptor.get_executor(), address);
+  } catch (const std::system_error& error) {
+    const std::string reason =
+        error.code().value() == EADDRNOTAVAIL
+            ? address.address().to_string() + " is not an address of this machine"
+            : error.code().message();
+    throw Error(Code::startup,
+                fmt::format("cannot listen on {} as node {}: {}", endpoint.name, node, reason));
+  }
+  keep_from_ranks(state_->acceptor);
+  state_->most_strangers = expected_callers + kSpareStrangers;
+  state_->accept();
+}
+
+void Switchboard::stop_listening() {
+  std::error_code ignored;
+  state_->acceptor.close(ignored);
+  state_->arrivals.clear();
+}
+
+std::vector<Connection> Switchboard::take_callers() {
+  std::vector<Connection> callers;
+  for (Connection& arrival : std::exchange(state_->arrivals, {})) {
+    if (arrival.authenticated()) {
+      callers.push_back(std::move(arrival));
+    } else if (arrival.ending().empty()) {
+      state_->arrivals.push_back(std::move(arrival));
+    }
+  }
+  return callers;
 }
 
 }  // namespace landfall

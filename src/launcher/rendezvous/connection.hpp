@@ -1,58 +1,76 @@
 #pragma once
 
+#include <netinet/in.h>
+
+#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "base/fd.hpp"
 #include "base/time.hpp"
 #include "bootstrap/fields.hpp"
-#include "launcher/rendezvous/secure_channel.hpp"
+#include "launcher/rendezvous/endpoint.hpp"
+#include "launcher/rendezvous/event_loop.hpp"
 
 namespace landfall {
 
-/// Many sockets behind one descriptor. A socket is reported once for each change, and leaves the
-/// set when it is closed.
-class Poller {
- public:
-  Poller();
-
-  int fd() const { return fd_.get(); }
-  /// Reports `socket` again if it is ready already, so this also asks for another turn.
-  void watch(int socket);
-  std::vector<int> changed();
-
- private:
-  Fd fd_;
-};
-
-/// A SecureChannel on a TCP socket.
+/// Messages to and from another holder of the token, over TLS. No call but drain() waits.
 class Connection {
  public:
-  Connection(Fd socket, SecureChannel::Role role, std::string_view token, Poller& poller);
+  class Stream;
+  enum class Fault { none, refused, not_landfall, wrong_token, other };
 
-  /// Reads and writes what it can without blocking, and returns the messages that came.
-  std::vector<Fields> advance();
+  explicit Connection(std::shared_ptr<Stream> stream);
+  Connection(Connection&&) noexcept = default;
+  Connection& operator=(Connection other) noexcept;
+  ~Connection();
+
+  /// What is sent during the handshake goes out after it.
   void send(const Fields& fields);
+  std::vector<Fields> take_messages();
   /// Waits until the other side has acknowledged all that was sent, but not beyond `deadline`.
-  void drain(Time deadline);
+  void drain(EventLoop& loop, Time deadline);
+  /// Ends the connection once the other machine has acknowledged nothing for this long.
+  void limit_silence(Duration limit);
 
-  int fd() const { return socket_.get(); }
-  const SecureChannel& channel() const { return channel_; }
-  /// Whether any byte has come from the other side.
-  bool answered() const { return answered_; }
+  /// Whether the other side has shown that it knows the token.
+  bool authenticated() const;
+  Fault fault() const;
   /// Why the connection has ended. Empty while it lasts.
-  const std::string& ending() const { return ending_; }
+  const std::string& ending() const;
+  // These two are known once it is authenticated.
+  std::uint32_t peer_address() const;
+  /// This end's address in dotted form, or nothing if that is loopback.
+  std::string route() const;
 
  private:
-  void write_some();
-
-  Fd socket_;
-  SecureChannel channel_;
-  Poller& poller_;
-  bool answered_ = false;
-  std::string write_error_;
-  std::string ending_;
+  std::shared_ptr<Stream> stream_;
 };
+
+/// Makes the connections of one launcher, and must outlive them.
+class Switchboard {
+ public:
+  Switchboard(EventLoop& loop, std::string_view token);
+  Switchboard(const Switchboard&) = delete;
+  Switchboard& operator=(const Switchboard&) = delete;
+  ~Switchboard();
+
+  Connection call(const sockaddr_in& address);
+
+  /// `node` is for the error. Of those who have not shown the token, the oldest are dropped.
+  void listen(const TcpEndpoint& endpoint, int node, int expected_callers);
+  void stop_listening();
+  /// The callers who have shown the token since the last time.
+  std::vector<Connection> take_callers();
+
+ private:
+  class State;
+
+  std::shared_ptr<State> state_;
+};
+
+/// What to tell the user if a call to node 0 found something that will never answer it.
+std::optional<std::string> describe_stranger(Connection::Fault fault, const TcpEndpoint& node_0);
 
 /// How long a launcher that exits waits for its last messages to go out.
 inline constexpr Duration kDrainTime = std::chrono::seconds(2);

@@ -4,8 +4,6 @@
 
 #include <string>
 
-#include "base/fd.hpp"
-
 namespace landfall {
 
 struct TcpEndpoint {
@@ -23,14 +21,5 @@ struct Meeting {
 
 /// Throws Error(Code::invalid_argument).
 TcpEndpoint resolve_endpoint(const std::string& name);
-
-// These sockets never block.
-
-Fd listen_at(const TcpEndpoint& endpoint);
-/// The connection may still be under way. If it fails at once, the Fd is empty and errno says why.
-Fd connect_to(const TcpEndpoint& endpoint);
-
-/// The socket's own address in dotted form, or nothing if that is loopback.
-std::string route_of(int socket);
 
 }  // namespace landfall

@@ -16,9 +16,11 @@ constexpr Duration kLongestCall = 5s;
 
 }  // namespace
 
-Guest::Guest(Party party, Meeting meeting)
+Guest::Guest(Party party, Meeting meeting, EventLoop& loop)
     : party_(std::move(party)),
       meeting_(std::move(meeting)),
+      loop_(loop),
+      switchboard_(loop, meeting_.token),
       join_deadline_(clock_now() + party_.timeout) {}
 
 Time Guest::give_up_time() const {
@@ -31,14 +33,13 @@ Time Guest::deadline() const {
 }
 
 std::vector<Fields> Guest::advance(Time now) {
-  poller_.changed();
   std::vector<Fields> messages;
-  if (connection_) messages = connection_->advance();
+  if (connection_) messages = connection_->take_messages();
   for (Fields& fields : messages) {
     if (!is_message(fields, message::kStart, 1)) continue;
     started_ = true;
     // Without a route of its own this launcher is on node 0's machine, and shares its route.
-    if (std::string route = route_of(connection_->fd()); !route.empty()) fields[1] = route;
+    if (std::string route = connection_->route(); !route.empty()) fields[1] = route;
   }
   if (const auto reason = obstacle(now)) messages.push_back({message::kFailed, *reason});
   if (connection_ && !connection_->ending().empty()) {
@@ -50,10 +51,7 @@ std::vector<Fields> Guest::advance(Time now) {
 }
 
 void Guest::call(Time now) {
-  connection_.reset();
-  Fd socket = connect_to(meeting_.endpoint);
-  if (!socket) return hang_up(std::generic_category().message(errno), now);
-  connection_.emplace(std::move(socket), SecureChannel::Role::guest, meeting_.token, poller_);
+  connection_ = switchboard_.call(meeting_.endpoint.address);
   connection_->send({message::kJoin, std::to_string(party_.node), party_.layout,
                      format_duration(std::max<Duration>(join_deadline_ - now, 0s))});
   next_call_ = now + kLongestCall;
@@ -69,12 +67,8 @@ void Guest::hang_up(const std::string& reason, Time now) {
 std::optional<std::string> Guest::obstacle(Time now) const {
   if (started_) return std::nullopt;
   const std::string& place = meeting_.endpoint.name;
-  const auto fault = connection_ ? connection_->channel().fault() : SecureChannel::Fault::none;
-  if (fault == SecureChannel::Fault::wrong_token) {
-    return fmt::format("node 0 at {} has a different LANDFALL_TOKEN", place);
-  }
-  if (fault == SecureChannel::Fault::not_landfall) {
-    return fmt::format("what listens at {} is not a launcher of this version of Landfall", place);
+  if (connection_) {
+    if (auto reason = describe_stranger(connection_->fault(), meeting_.endpoint)) return reason;
   }
   if (now < give_up_time()) return std::nullopt;
   const std::string what = fmt::format("cannot reach node 0 at {}", place);
@@ -89,7 +83,7 @@ void Guest::send(const Fields& fields) {
 void Guest::finish() {
   if (started_ && connection_) {
     connection_->send({message::kBye});
-    connection_->drain(clock_now() + kDrainTime);
+    connection_->drain(loop_, clock_now() + kDrainTime);
   }
   connection_.reset();
 }

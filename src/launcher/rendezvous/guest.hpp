@@ -12,9 +12,8 @@ namespace landfall {
 /// launchers start does not matter.
 class Guest final : public Rendezvous {
  public:
-  Guest(Party party, Meeting meeting);
+  Guest(Party party, Meeting meeting, EventLoop& loop);
 
-  int fd() const override { return poller_.fd(); }
   Time deadline() const override;
   std::vector<Fields> advance(Time now) override;
   void send(const Fields& fields) override;
@@ -25,12 +24,13 @@ class Guest final : public Rendezvous {
   void hang_up(const std::string& reason, Time now);
   /// Why the job cannot be joined, once that is certain.
   std::optional<std::string> obstacle(Time now) const;
-  bool reached_host() const { return connection_ && connection_->answered(); }
+  bool reached_host() const { return connection_ && connection_->authenticated(); }
   Time give_up_time() const;
 
   Party party_;
   Meeting meeting_;
-  Poller poller_;
+  EventLoop& loop_;
+  Switchboard switchboard_;
   std::optional<Connection> connection_;
   Time join_deadline_;
   Time next_call_;

@@ -1,68 +1,31 @@
 #include "launcher/rendezvous/host.hpp"
 
-#include <sys/socket.h>
+#include <utility>
 
 #include "base/clock.hpp"
 
 namespace landfall {
-namespace {
 
-/// Connections that have not shown the token, beyond one for each node.
-constexpr std::size_t kSpareStrangers = 256;
-constexpr int kAcceptsPerTurn = 64;
-
-}  // namespace
-
-Host::Host(const Party& party, const std::optional<Meeting>& meeting)
-    : hub_(party, clock_now()), most_strangers_(party.nodes + kSpareStrangers) {
-  if (!meeting) return;
-  token_ = meeting->token;
-  // It stays open while the job runs, to tell a restarted node why it cannot join.
-  listener_ = listen_at(meeting->endpoint);
-  poller_.watch(listener_.get());
+Host::Host(const Party& party, const std::optional<Meeting>& meeting, EventLoop& loop)
+    : hub_(party, clock_now()), loop_(loop) {
+  // It listens on while the job runs, to tell a restarted node why it cannot join.
+  if (meeting) switchboard_.emplace(loop, meeting->token).listen(meeting->endpoint, 0, party.nodes);
 }
 
 Time Host::deadline() const { return own_messages_.empty() ? hub_.deadline() : Time(); }
 
 std::vector<Fields> Host::advance(Time now) {
-  for (const int socket : poller_.changed()) {
-    if (socket == listener_.get()) accept_callers(now);
-    const auto caller = callers_.find(socket);
-    if (caller != callers_.end() && !serve(caller->second, now)) callers_.erase(caller);
+  if (switchboard_) {
+    for (Connection& caller : switchboard_->take_callers()) callers_.push_back({std::move(caller)});
   }
+  callers_.remove_if([&](Caller& caller) { return !serve(caller, now); });
   hub_.check_deadline(now);
   broadcast();
   return std::exchange(own_messages_, {});
 }
 
-void Host::accept_callers(Time now) {
-  for (int count = 0; count < kAcceptsPerTurn; ++count) {
-    const int socket = ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-    if (socket >= 0) {
-      drop_oldest_stranger(most_strangers_);
-      callers_.emplace(socket,
-                       Caller{{Fd(socket), SecureChannel::Role::host, token_, poller_}, now});
-    } else if (errno == EAGAIN || (errno == EMFILE && !drop_oldest_stranger(0))) {
-      return;
-    }
-  }
-  poller_.watch(listener_.get());
-}
-
-bool Host::drop_oldest_stranger(std::size_t keep) {
-  std::size_t strangers = 0;
-  auto oldest = callers_.end();
-  for (auto caller = callers_.begin(); caller != callers_.end(); ++caller) {
-    if (caller->second.node) continue;
-    if (strangers++ == 0 || caller->second.since < oldest->second.since) oldest = caller;
-  }
-  if (strangers <= keep) return false;
-  callers_.erase(oldest);
-  return true;
-}
-
 bool Host::serve(Caller& caller, Time now) {
-  for (const Fields& fields : caller.connection.advance()) {
+  for (const Fields& fields : caller.connection.take_messages()) {
     if (caller.node) {
       hub_.receive(*caller.node, fields, now);
     } else if (!admit(caller, fields, now)) {
@@ -77,7 +40,7 @@ bool Host::serve(Caller& caller, Time now) {
 bool Host::admit(Caller& caller, const Fields& join, Time now) {
   const Hub::Admission admission = hub_.admit(join, now);
   caller.node = admission.node;
-  if (caller.node && route_.empty()) route_ = route_of(caller.connection.fd());
+  if (caller.node && route_.empty()) route_ = caller.connection.route();
   if (!admission.refusal.empty()) caller.connection.send({message::kFailed, admission.refusal});
   return caller.node.has_value();
 }
@@ -90,7 +53,7 @@ void Host::send(const Fields& fields) {
 void Host::broadcast() {
   for (Fields& fields : hub_.take_broadcasts()) {
     if (is_message(fields, message::kStart, 1)) fields[1] = route_;
-    for (auto& [socket, caller] : callers_) {
+    for (Caller& caller : callers_) {
       if (caller.node) caller.connection.send(fields);
     }
     own_messages_.push_back(std::move(fields));
@@ -98,10 +61,10 @@ void Host::broadcast() {
 }
 
 void Host::finish() {
-  listener_ = Fd();
+  if (switchboard_) switchboard_->stop_listening();
   const Time deadline = clock_now() + kDrainTime;
-  for (auto& [socket, caller] : callers_) {
-    if (caller.node) caller.connection.drain(deadline);
+  for (Caller& caller : callers_) {
+    if (caller.node) caller.connection.drain(loop_, deadline);
   }
   callers_.clear();
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <list>
 #include <optional>
 
 #include "launcher/rendezvous/connection.hpp"
@@ -13,9 +13,8 @@ namespace landfall {
 class Host final : public Rendezvous {
  public:
   /// Without a meeting this is the job's only launcher, and opens no port.
-  Host(const Party& party, const std::optional<Meeting>& meeting);
+  Host(const Party& party, const std::optional<Meeting>& meeting, EventLoop& loop);
 
-  int fd() const override { return poller_.fd(); }
   Time deadline() const override;
   std::vector<Fields> advance(Time now) override;
   void send(const Fields& fields) override;
@@ -24,23 +23,18 @@ class Host final : public Rendezvous {
  private:
   struct Caller {
     Connection connection;
-    Time since;
     std::optional<int> node{};  ///< Once it has been admitted.
   };
 
-  void accept_callers(Time now);
-  bool drop_oldest_stranger(std::size_t keep);
   /// Returns whether to keep the connection.
   bool serve(Caller& caller, Time now);
   bool admit(Caller& caller, const Fields& join, Time now);
   void broadcast();
 
   Hub hub_;
-  std::string token_;
-  Poller poller_;
-  Fd listener_;
-  std::map<int, Caller> callers_;  ///< By descriptor.
-  std::size_t most_strangers_;
+  EventLoop& loop_;
+  std::optional<Switchboard> switchboard_;
+  std::list<Caller> callers_;
   std::string route_;
   std::vector<Fields> own_messages_;
 };

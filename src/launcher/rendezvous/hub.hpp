@@ -19,6 +19,8 @@ class Hub {
   };
 
   Hub(Party party, Time now);
+  /// For launchers that have met already.
+  explicit Hub(Party party) : party_(std::move(party)), started_(true) {}
 
   /// `join` is the first message of a guest that knows the token.
   Admission admit(const Fields& join, Time now);

@@ -51,8 +51,7 @@ class Rendezvous {
   Rendezvous& operator=(const Rendezvous&) = delete;
   virtual ~Rendezvous() = default;
 
-  /// advance() is due when this is readable, or at the deadline.
-  virtual int fd() const = 0;
+  /// advance() is due after each wait of the EventLoop, and at the deadline.
   virtual Time deadline() const = 0;
   /// Never blocks. Returns the messages for this launcher.
   virtual std::vector<Fields> advance(Time now) = 0;

@@ -1,0 +1,38 @@
+// Checkpoints.
+
+#include <vector>
+
+#include "handles.hpp"
+
+using landfall::c::guarded;
+using landfall::c::required;
+using landfall::c::unwrap;
+
+namespace {
+
+template <class Byte>
+std::vector<std::span<Byte>> spans_of(const lf_array* arrays, size_t count) {
+  if (count > 0) required(arrays, "arrays");
+  std::vector<std::span<Byte>> spans;
+  for (const lf_array& array : std::span(arrays, count)) {
+    spans.emplace_back(static_cast<Byte*>(array.data), array.bytes);
+  }
+  return spans;
+}
+
+}  // namespace
+
+lf_status lf_checkpoint(lf_job* job, uint64_t step, const lf_array* arrays, size_t count) {
+  return guarded(
+      [&] { unwrap(job).checkpoint_bytes(step, spans_of<const std::byte>(arrays, count)); });
+}
+
+lf_status lf_restore(lf_job* job, uint64_t* step, const lf_array* arrays, size_t count,
+                     bool* restored) {
+  return guarded([&] {
+    required(step, "step");
+    const auto saved = unwrap(job).restore_bytes(spans_of<std::byte>(arrays, count));
+    *step = saved.value_or(*step);
+    if (restored != nullptr) *restored = saved.has_value();
+  });
+}

@@ -1,0 +1,133 @@
+! Checkpoints of several arrays, whose types may differ: [lf_array(u), lf_array(mask)].
+module landfall_checkpoint
+  use landfall_c_api
+  use landfall_status
+  use landfall_job
+  implicit none
+  private
+  public :: lf_array, lf_checkpoint, lf_restore
+
+  type, bind(c) :: c_array
+    type(c_ptr) :: data
+    integer(c_size_t) :: bytes
+  end type
+
+  ! Where a variable lies. The variable needs the TARGET or POINTER attribute.
+  type :: lf_array
+    private
+    type(c_array) :: place
+    logical :: whole
+  end type
+
+  interface lf_array
+    module procedure array_of
+  end interface
+
+  interface lf_checkpoint
+    module procedure checkpoint_64, checkpoint_32
+  end interface
+
+  interface lf_restore
+    module procedure restore_64, restore_32
+  end interface
+
+  interface
+    integer(c_int) function c_checkpoint(job, step, arrays, count) bind(c, name="lf_checkpoint")
+      import
+      type(c_ptr), value :: job
+      integer(c_int64_t), value :: step
+      type(c_array), intent(in) :: arrays(*)
+      integer(c_size_t), value :: count
+    end function
+
+    integer(c_int) function c_restore(job, step, arrays, count, restored) bind(c, name="lf_restore")
+      import
+      type(c_ptr), value :: job
+      integer(c_int64_t), intent(inout) :: step
+      type(c_array), intent(in) :: arrays(*)
+      integer(c_size_t), value :: count
+      logical(c_bool), intent(inout) :: restored
+    end function
+  end interface
+
+contains
+
+  type(lf_array) function array_of(variable) result(array)
+    class(*), target :: variable(..)
+
+    call locate(variable, storage_size(variable, c_size_t) / 8, array)
+  end function
+
+  subroutine locate(variable, element_bytes, array)
+    type(*), target :: variable(..)
+    integer(c_size_t), intent(in) :: element_bytes
+    type(lf_array), intent(out) :: array
+    integer(c_size_t) :: count
+
+    count = size(variable, kind=c_size_t)
+    array%place = c_array(c_loc(variable), max(count, 0_c_size_t) * element_bytes)
+    array%whole = count >= 0 .and. (count <= 1 .or. is_contiguous(variable))
+  end subroutine
+
+  integer(c_int) function check_whole(arrays) result(status)
+    type(lf_array), intent(in) :: arrays(:)
+
+    status = LF_OK
+    if (.not. all(arrays%whole)) status = rejected("an array is not contiguous, or has no size")
+  end function
+
+  subroutine checkpoint_64(job, step, arrays, stat)
+    type(lf_job), intent(in) :: job
+    integer(c_int64_t), intent(in) :: step
+    type(lf_array), intent(in) :: arrays(:)
+    integer, intent(out), optional :: stat
+    integer(c_int) :: status
+
+    status = check_whole(arrays)
+    if (status == LF_OK) then
+      status = c_checkpoint(job%handle, step, [arrays%place], size(arrays, kind=c_size_t))
+    end if
+    call conclude("lf_checkpoint", status, stat)
+  end subroutine
+
+  subroutine checkpoint_32(job, step, arrays, stat)
+    type(lf_job), intent(in) :: job
+    integer(c_int32_t), intent(in) :: step
+    type(lf_array), intent(in) :: arrays(:)
+    integer, intent(out), optional :: stat
+
+    call checkpoint_64(job, int(step, c_int64_t), arrays, stat)
+  end subroutine
+
+  ! Leaves `step` and the arrays as they are if there is nothing to restore.
+  subroutine restore_64(job, step, arrays, restored, stat)
+    type(lf_job), intent(in) :: job
+    integer(c_int64_t), intent(inout) :: step
+    type(lf_array), intent(in) :: arrays(:)
+    logical, intent(out), optional :: restored
+    integer, intent(out), optional :: stat
+    integer(c_int) :: status
+    logical(c_bool) :: found
+
+    found = .false.
+    status = check_whole(arrays)
+    if (status == LF_OK) then
+      status = c_restore(job%handle, step, [arrays%place], size(arrays, kind=c_size_t), found)
+    end if
+    if (present(restored)) restored = found
+    call conclude("lf_restore", status, stat)
+  end subroutine
+
+  subroutine restore_32(job, step, arrays, restored, stat)
+    type(lf_job), intent(in) :: job
+    integer(c_int32_t), intent(inout) :: step
+    type(lf_array), intent(in) :: arrays(:)
+    logical, intent(out), optional :: restored
+    integer, intent(out), optional :: stat
+    integer(c_int64_t) :: wide
+
+    wide = step
+    call restore_64(job, wide, arrays, restored, stat)
+    step = int(wide, c_int32_t)
+  end subroutine
+end module

@@ -1,0 +1,95 @@
+#include "checkpoint/holder.hpp"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <climits>
+#include <thread>
+
+#include "base/waiting.hpp"
+#include "bootstrap/launcher_link.hpp"
+#include "bootstrap/packet.hpp"
+#include "checkpoint/image.hpp"
+#include "settings/settings.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kSlice = 256 << 10;
+
+}  // namespace
+
+bool Source::read(std::span<std::byte> into) const {
+  std::uint64_t checksum = 0;
+  for (std::size_t done = 0; done < into.size();) {
+    const auto length =
+        TEMP_FAILURE_RETRY(::pread(file->get(), &into[done], std::min(kSlice, into.size() - done),
+                                   static_cast<off_t>(piece.offset + done)));
+    if (length <= 0) return false;
+    checksum = checksum_of(into.subspan(done, length), checksum);
+    done += length;
+  }
+  return checksum == piece.checksum;
+}
+
+Holder::Holder(std::function<void()> check) : check_(std::move(check)) {
+  const auto link = environment_value(kLinkVariable);
+  if (link && environment_value(kRestartsVariable)) socket_ = open_link(*link).socket;
+}
+
+std::optional<int> Holder::ranks() const {
+  if (socket_ < 0) return std::nullopt;
+  return parse_count(environment_value(kSizeVariable).value_or(""), 1, INT_MAX);
+}
+
+void Holder::tell(const char* kind, Fields arguments, int attached) const {
+  if (socket_ < 0) return;
+  arguments.insert(arguments.begin(), {kind, environment_value(kRankVariable).value_or("")});
+  const std::string request = pack(arguments);
+  while (send_packet(socket_, request, attached) != 0) {
+    // The second is a limit on the descriptors that all of a user's processes have in flight.
+    if (errno != EAGAIN && errno != ETOOMANYREFS) checked(-1, "reach the launcher");
+    check_();
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+void Holder::store(std::uint64_t sequence, std::uint64_t step, const std::vector<Piece>& pieces,
+                   const Fd& file) const {
+  tell(kStoredRequest, {std::to_string(sequence), std::to_string(step), pack_pieces(pieces)},
+       file.get());
+}
+
+void Holder::confirm(std::uint64_t sequence) const {
+  tell(kConfirmedRequest, {std::to_string(sequence)});
+}
+
+std::optional<Offer> Holder::fetch() const {
+  if (socket_ < 0) return std::nullopt;
+  std::array<int, 2> ends{};
+  checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket");
+  const Fd answers(ends[0]);
+  tell(kFetchRequest, {}, Fd(ends[1]).get());
+  const auto receive = [&] {
+    while (!wait_readable(answers, clock_now() + 100ms)) check_();
+    std::optional<Packet> packet = receive_packet(answers.get());
+    if (!packet) throw Error(Code::startup, "the launcher did not hand over the checkpoint");
+    return std::move(*packet);
+  };
+
+  const Fields answer = unpack(receive().bytes);
+  if (answer.at(0) == kNothingAnswer) return std::nullopt;
+  if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));
+  Offer offer{parse_count(answer.at(1), 0, UINT64_MAX), {}};
+  for (auto left = parse_count(answer.at(2), 0, INT_MAX); left > 0; --left) {
+    Packet packet = receive();
+    const auto file = std::make_shared<const Fd>(std::move(packet.attached));
+    for (const Piece& piece : unpack_pieces(packet.bytes)) offer.sources.push_back({piece, file});
+  }
+  return offer;
+}
+
+}  // namespace landfall

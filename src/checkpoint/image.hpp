@@ -1,0 +1,24 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "base/bytes.hpp"
+
+// A rank's arrays as one run of bytes: their number, their sizes, and then each in turn.
+
+namespace landfall {
+
+using ConstArrays = std::span<const Bytes>;
+using Arrays = std::span<const std::span<std::byte>>;
+
+std::uint64_t image_size(ConstArrays arrays);
+/// Returns the image's checksum.
+std::uint64_t write_image(ConstArrays arrays, std::span<std::byte> image);
+std::uint64_t checksum_of(Bytes image, std::uint64_t so_far = 0);
+
+/// How the arrays differ from those in the image, or nothing.
+std::string describe_misfit(Bytes image, Arrays arrays);
+void read_image(Bytes image, Arrays arrays);
+
+}  // namespace landfall

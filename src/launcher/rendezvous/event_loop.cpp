@@ -1,0 +1,33 @@
+#include "launcher/rendezvous/event_loop.hpp"
+
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <vector>
+
+namespace landfall {
+namespace {
+
+/// So that no sender can keep the launcher to itself.
+constexpr int kMostEventsPerTurn = 4096;
+
+}  // namespace
+
+EventLoop::EventLoop() : context_(std::make_unique<asio::io_context>(1)) {}
+
+EventLoop::~EventLoop() = default;
+
+void EventLoop::wait(std::initializer_list<int> fds, Time deadline) {
+  std::vector<asio::posix::stream_descriptor> watched;
+  watched.reserve(fds.size());
+  for (const int fd : fds) {
+    watched.emplace_back(*context_, fd)
+        .async_wait(asio::posix::descriptor_base::wait_read, [](const std::error_code&) {});
+  }
+  context_->restart();
+  context_->run_one_until(deadline);
+  for (auto& descriptor : watched) descriptor.release();
+  context_->restart();
+  for (int count = 0; count < kMostEventsPerTurn && context_->poll_one() > 0; ++count) continue;
+}
+
+}  // namespace landfall

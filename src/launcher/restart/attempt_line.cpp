@@ -1,0 +1,83 @@
+#include "launcher/restart/attempt_line.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/clock.hpp"
+
+namespace landfall {
+namespace {
+
+/// A gather needs everybody to have had the last one, so only one part or answer can be missing,
+/// with a `closed` and a `failed` after it.
+constexpr std::size_t kMostMissing = 3;
+
+}  // namespace
+
+AttemptLine::AttemptLine(AttemptPlan plan, int place, Duration timeout, Mesh* mesh)
+    : plan_(std::move(plan)),
+      place_(place),
+      mesh_(mesh),
+      own_messages_{{message::kStart, mesh != nullptr ? mesh->route() : ""}},
+      received_(plan_.members.size()) {
+  const auto places = static_cast<int>(plan_.members.size());
+  if (place == 0) hub_.emplace(Party{.nodes = places, .layout = "", .timeout = timeout});
+}
+
+void AttemptLine::deliver(int launcher, const Fields& envelope, Time now) {
+  const auto member = std::ranges::find(plan_.members, launcher, &Member::launcher);
+  if (member == plan_.members.end() || envelope[1] != std::to_string(plan_.tag)) return;
+  const auto place = static_cast<int>(member - plan_.members.begin());
+  if (!talks_to(place) || envelope[2] != std::to_string(received_[place] + 1)) return;
+  ++received_[place];
+  Fields fields(envelope.begin() + 3, envelope.end());
+  if (hub_) {
+    hub_->receive(place, fields, now);
+  } else {
+    own_messages_.push_back(std::move(fields));
+  }
+}
+
+void AttemptLine::repeat_for(int launcher) {
+  for (int place = 0; place < std::ssize(plan_.members); ++place) {
+    if (!talks_to(place) || plan_.members[place].launcher != launcher) continue;
+    for (const Fields& envelope : recent_) mesh_->send(launcher, envelope);
+  }
+}
+
+Time AttemptLine::deadline() const {
+  if (!own_messages_.empty()) return {};
+  return hub_ ? hub_->deadline() : kNever;
+}
+
+std::vector<Fields> AttemptLine::advance(Time now) {
+  if (hub_) hub_->check_deadline(now);
+  broadcast();
+  return std::exchange(own_messages_, {});
+}
+
+void AttemptLine::send(const Fields& fields) {
+  if (!hub_) return transmit(fields);
+  hub_->receive(0, fields, clock_now());
+  broadcast();
+}
+
+void AttemptLine::broadcast() {
+  if (!hub_) return;
+  for (Fields& fields : hub_->take_broadcasts()) {
+    transmit(fields);
+    own_messages_.push_back(std::move(fields));
+  }
+}
+
+void AttemptLine::transmit(const Fields& fields) {
+  if (recent_.size() == kMostMissing) recent_.pop_front();
+  Fields& envelope =
+      recent_.emplace_back(Fields{kEnvelope, std::to_string(plan_.tag), std::to_string(++sent_)});
+  envelope.insert(envelope.end(), fields.begin(), fields.end());
+  for (int place = 0; place < std::ssize(plan_.members); ++place) {
+    if (talks_to(place)) mesh_->send(plan_.members[place].launcher, envelope);
+  }
+}
+
+}  // namespace landfall

@@ -1,0 +1,69 @@
+#include "launcher/restart/ledger.hpp"
+
+#include <set>
+
+namespace landfall {
+
+int Ledger::ranks_at(int place) const {
+  return places_ == 1 ? layout_.ranks() : layout_.first_rank(place + 1) - layout_.first_rank(place);
+}
+
+bool Ledger::is_whole(const Entry& entry) const {
+  return std::ssize(entry.by_rank) == ranks_at(entry.place);
+}
+
+std::vector<Deposit> Ledger::remove_if(const auto& is_unwanted) {
+  std::vector<Deposit> removed;
+  std::erase_if(entries_, [&](const auto& named) {
+    if (!is_unwanted(named.first, named.second)) return false;
+    for (const auto& [rank, deposit] : named.second.by_rank) removed.push_back(deposit);
+    return true;
+  });
+  return removed;
+}
+
+void Ledger::begin_attempt(int place) {
+  place_ = place;
+  stored_ = {};
+}
+
+void Ledger::store(int rank, const Checkpoint& checkpoint, Deposit deposit) {
+  Entry& entry = entries_[checkpoint.id];
+  entry.place = place_;
+  entry.by_rank[rank] = std::move(deposit);
+  if (is_whole(entry) && stored_.id < checkpoint.id) stored_ = checkpoint;
+}
+
+std::vector<Deposit> Ledger::confirm(const CheckpointId& id) {
+  return remove_if([&](const CheckpointId& other, const Entry&) { return other < id; });
+}
+
+std::vector<Deposit> Ledger::end_attempt() {
+  return remove_if([&](const CheckpointId&, const Entry& entry) { return !is_whole(entry); });
+}
+
+std::vector<Holding> Ledger::holdings() const {
+  std::vector<Holding> holdings;
+  for (const auto& [id, entry] : entries_) {
+    std::map<int, std::set<std::int64_t>> ranks_by_place;
+    for (const auto& [rank, deposit] : entry.by_rank) {
+      if (!deposit.file) continue;
+      for (const Piece& piece : deposit.pieces) {
+        const int place = places_ == 1 ? 0 : layout_.node_of(static_cast<int>(piece.rank));
+        ranks_by_place[place].insert(piece.rank);
+      }
+    }
+    Holding& holding = holdings.emplace_back(Holding{id, entry.place, {}});
+    for (const auto& [place, ranks] : ranks_by_place) {
+      if (std::ssize(ranks) == ranks_at(place)) holding.places.push_back(place);
+    }
+  }
+  return holdings;
+}
+
+std::map<int, Deposit> Ledger::deposits_of(const CheckpointId& id) const {
+  const auto found = entries_.find(id);
+  return found == entries_.end() ? std::map<int, Deposit>() : found->second.by_rank;
+}
+
+}  // namespace landfall

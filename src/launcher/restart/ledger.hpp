@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/fd.hpp"
+#include "bootstrap/launcher_checkpoints.hpp"
+#include "launcher/layout.hpp"
+#include "launcher/restart/status.hpp"
+
+namespace landfall {
+
+/// What one rank stored for one checkpoint: its own piece, and those that it keeps for others.
+struct Deposit {
+  std::vector<Piece> pieces;
+  std::shared_ptr<Fd> file;  ///< Null if it could not be taken.
+};
+
+/// The checkpoints that one launcher holds.
+class Ledger {
+ public:
+  /// `places` is the layout's nodes, or 1 if one launcher runs them all.
+  Ledger(const JobLayout& layout, int places) : layout_(layout), places_(places) {}
+
+  void begin_attempt(int place);
+  void store(int rank, const Checkpoint& checkpoint, Deposit deposit);
+  /// Gives up all earlier checkpoints, and returns what they held.
+  std::vector<Deposit> confirm(const CheckpointId& id);
+  /// Gives up what only some of the ranks stored, and returns it.
+  std::vector<Deposit> end_attempt();
+
+  /// The newest checkpoint that all of the current attempt's ranks stored, if any.
+  const Checkpoint& stored() const { return stored_; }
+  std::vector<Holding> holdings() const;
+  /// By the rank that made them.
+  std::map<int, Deposit> deposits_of(const CheckpointId& id) const;
+
+ private:
+  struct Entry {
+    int place = 0;
+    std::map<int, Deposit> by_rank;
+  };
+
+  int ranks_at(int place) const;
+  bool is_whole(const Entry& entry) const;
+  std::vector<Deposit> remove_if(const auto& is_unwanted);
+
+  const JobLayout& layout_;
+  int places_;
+  int place_ = 0;
+  Checkpoint stored_;
+  std::map<CheckpointId, Entry> entries_;
+};
+
+}  // namespace landfall

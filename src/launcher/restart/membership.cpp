@@ -1,0 +1,355 @@
+#include "launcher/restart/membership.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/format.hpp"
+#include "base/hash.hpp"
+
+namespace landfall {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A longer gap between two advances is this launcher's own pause.
+constexpr Duration kLongestGap = 500ms;
+constexpr Duration kBusyTick = 250ms;
+constexpr Duration kIdleTick = 20ms;
+/// Each member of a plan leaves the one before it this long to propose it.
+constexpr Duration kTurn = 300ms;
+
+int place_in(const AttemptPlan& plan, int launcher) {
+  const auto found = std::ranges::find(plan.members, launcher, &Member::launcher);
+  return found == plan.members.end() ? -1 : static_cast<int>(found - plan.members.begin());
+}
+
+}  // namespace
+
+Membership::Membership(const MembershipRules& rules, int launcher, std::uint64_t incarnation,
+                       Time now)
+    : rules_(rules), peers_(rules.places + rules.spares), last_advance_(now) {
+  self_.launcher = launcher;
+  self_.incarnation = incarnation;
+}
+
+bool Membership::is_present(int launcher) const {
+  const Peer& peer = peers_[launcher];
+  return launcher == self_.launcher ||
+         (peer.status && !peer.is_gone && !is_final(peer.status->phase) &&
+          awake_ - peer.heard_at < rules_.silence);
+}
+
+const Status& Membership::status_of(int launcher) const {
+  static const Status kUnknown;
+  if (launcher == self_.launcher) return self_;
+  const std::optional<Status>& status = peers_[launcher].status;
+  return status ? *status : kUnknown;
+}
+
+bool Membership::may_restart() const {
+  return self_.history.restarts < rules_.max_restarts && !self_.interrupted && !job_has_failed_;
+}
+
+void Membership::receive(Status status) {
+  if (status.launcher == self_.launcher || is_final(self_.phase)) return;
+  if (status.run != 0 && self_.run != 0 && status.run != self_.run) return;
+  Peer& peer = peers_[status.launcher];
+  const bool knew_it = peer.status && peer.status->incarnation == status.incarnation &&
+                       !is_final(peer.status->phase);
+  if (self_.run == 0 && status.phase == Phase::running) self_.run = status.run;
+  peer.is_done |= status.phase == Phase::done && status.history.tag == plan_.tag;
+  peer.heard_at = awake_;
+  peer.is_gone = false;
+  heed_ending(peer.status.emplace(std::move(status)), knew_it);
+}
+
+void Membership::heed_ending(const Status& peer, bool knew_it) {
+  // A launcher that has not seen the job run may belong to the next one.
+  const bool is_ours = self_.run != 0 && peer.run == self_.run;
+  if (is_ours && peer.interrupted && !self_.interrupted) {
+    self_.interrupted = has_news_ = true;
+    if (self_.phase == Phase::idle) self_.cause = peer.cause;
+  }
+  const bool has_ranks = self_.phase == Phase::running || self_.phase == Phase::ending;
+  if (peer.phase == Phase::succeeded && is_ours) {
+    end(Phase::succeeded, "");
+  } else if (peer.phase == Phase::failed && (is_ours || knew_it)) {
+    job_has_failed_ = true;
+    has_ranks ? note_failure(peer.cause) : end(Phase::failed, peer.cause);
+  } else if (peer.phase == Phase::left && knew_it && self_.phase == Phase::idle) {
+    others_obstacle_ = peer.cause;
+  }
+}
+
+void Membership::note_gone(int launcher) { peers_[launcher].is_gone = true; }
+
+void Membership::note_interrupt(const std::string& cause) {
+  if (is_final(self_.phase)) return;
+  const bool is_spare =
+      self_.phase == Phase::idle && std::ranges::any_of(peers_, [&](const Peer& peer) {
+        return peer.status && is_present(peer.status->launcher) &&
+               peer.status->phase == Phase::running &&
+               peer.status->history.tag != self_.history.tag;
+      });
+  if (is_spare) return end(Phase::left, "");
+  self_.interrupted = has_news_ = true;
+  if (self_.phase != Phase::running && self_.phase != Phase::ending) end(Phase::failed, cause);
+}
+
+void Membership::note_failure(const std::string& cause) {
+  if (self_.phase != Phase::running) return;
+  self_.cause = cause;
+  enter(Phase::ending);
+}
+
+void Membership::note_reaped(const Checkpoint& stored, std::vector<Holding> holdings,
+                             const std::string& cause) {
+  if (is_final(self_.phase)) return;
+  if (!cause.empty()) self_.cause = cause;
+  if (stored.exists()) self_.history.stored = stored;
+  self_.holdings = std::move(holdings);
+  enter(self_.phase == Phase::running ? Phase::done : Phase::idle);
+}
+
+void Membership::enter(Phase phase) {
+  if (self_.phase != Phase::accepted && phase == Phase::idle) waiting_since_ = awake_;
+  self_.phase = phase;
+  self_.proposal.reset();
+  phase_since_ = awake_;
+  plannable_since_.reset();
+  engines_watch_ = false;
+  has_news_ = true;
+}
+
+void Membership::end(Phase phase, const std::string& cause) {
+  self_.cause = cause;
+  enter(phase);
+}
+
+void Membership::advance(Time now) {
+  awake_ += std::min(now - std::exchange(last_advance_, now), kLongestGap);
+  list_the_unheard();
+  Phase before{};
+  do {
+    before = self_.phase;
+    step();
+  } while (self_.phase != before && self_.phase != Phase::idle);
+  others_obstacle_.clear();
+}
+
+void Membership::step() {
+  if (self_.phase == Phase::idle) {
+    wait_as_idle();
+  } else if (self_.phase == Phase::accepted) {
+    await_members();
+  } else if (self_.phase == Phase::running || self_.phase == Phase::done) {
+    watch_attempt();
+  }
+}
+
+void Membership::list_the_unheard() {
+  self_.unheard.clear();
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    if (!is_present(launcher)) self_.unheard.push_back(launcher);
+  }
+}
+
+void Membership::wait_as_idle() {
+  catch_up();
+  if (self_.history.ballot != 0 && self_.history.restarts >= rules_.max_restarts) {
+    return end(Phase::failed, fmt::format("{}; no restart is left (--max-restarts {})", self_.cause,
+                                          rules_.max_restarts));
+  }
+  std::vector<const Status*> idle;
+  bool others_are_busy = false;
+  bool job_runs = false;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    if (!is_present(launcher)) continue;
+    const Status& status = status_of(launcher);
+    if (status.phase == Phase::idle) idle.push_back(&status);
+    others_are_busy |= status.phase != Phase::idle;
+    job_runs |= status.phase == Phase::running;
+  }
+  if (job_runs) waiting_since_ = awake_;
+  if (self_.interrupted || job_has_failed_) {
+    // A spare has nothing to say about how the last attempt ends.
+    if (!self_.cause.empty() || !others_are_busy) {
+      end(Phase::failed, self_.cause.empty() ? "the job was interrupted" : self_.cause);
+    }
+  } else if (!accept_a_proposal()) {
+    try_to_plan(idle, others_are_busy);
+  }
+}
+
+void Membership::catch_up() {
+  int running = 0;
+  std::uint64_t tag = 0;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    const Status& peer = status_of(launcher);
+    // This launcher gave up on the plan, but another heard all its members accept it.
+    if (self_.tag != self_.history.tag && peer.history.tag == self_.tag) record_start();
+    if (peer.phase != Phase::running || !is_present(launcher)) continue;
+    running = std::exchange(tag, peer.tag) == peer.tag ? running + 1 : 1;
+  }
+  // All ran it after this launcher started, so a former self was in no later attempt.
+  if (running < rules_.places) return;
+  self_.cause.clear();
+  has_news_ |= !std::exchange(self_.caught_up, true);
+}
+
+bool Membership::accept_a_proposal() {
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    const std::optional<AttemptPlan>& plan = status_of(launcher).proposal;
+    const int place = plan && is_present(launcher) ? place_in(*plan, self_.launcher) : -1;
+    if (!plan || place < 0) continue;
+    const Member& seen = plan->members[place];
+    if (seen.incarnation != self_.incarnation || seen.ballot != self_.ballot) continue;
+    accept(*plan);
+    return true;
+  }
+  return false;
+}
+
+void Membership::accept(const AttemptPlan& plan) {
+  plan_ = plan;
+  self_.ballot = plan.ballot;
+  self_.tag = plan.tag;
+  for (Peer& peer : peers_) peer.is_done = false;
+  enter(Phase::accepted);
+}
+
+void Membership::try_to_plan(const std::vector<const Status*>& idle, bool others_are_busy) {
+  Prospect prospect = plan_attempt(idle, rules_.places, rules_.spares, last_members_);
+  const bool is_late = awake_ - waiting_since_ >= rules_.patience;
+  if (!prospect.plan) {
+    plannable_since_.reset();
+    const bool none_can_return =
+        std::ranges::all_of(self_.unheard, [&](int launcher) { return peers_[launcher].is_gone; });
+    if (others_are_busy && !is_late) return;
+    if (!others_obstacle_.empty()) return end(Phase::left, others_obstacle_);
+    if (prospect.is_loss && (none_can_return || is_late)) return give_up(prospect.obstacle);
+  }
+  if (is_late && (!prospect.plan || awake_ - waiting_since_ >= 2 * rules_.patience)) {
+    return give_up(fmt::format("{} within {} (--startup-timeout)",
+                               prospect.plan ? "the launchers did not agree" : prospect.obstacle,
+                               format_duration(rules_.patience)));
+  }
+  if (!prospect.plan) return;
+
+  AttemptPlan& plan = *prospect.plan;
+  if (!plannable_since_) plannable_since_ = awake_;
+  // Those still reaping are better members than spares. And a spare that has not called before
+  // the rendezvous host is lost would never be found.
+  const bool waits = others_are_busy || (plan.restarts == 0 && !self_.unheard.empty());
+  // Members of the last attempt go first, since they know whom the plan replaces.
+  const auto seniority = [&](int launcher) {
+    return std::pair(status_of(launcher).history.ballot, -launcher);
+  };
+  const auto turn = std::ranges::count_if(plan.members, [&](const Member& member) {
+    return seniority(member.launcher) > seniority(self_.launcher);
+  });
+  const Duration hold = waits ? std::min<Duration>(rules_.silence, 3s) : 0s;
+  if (place_in(plan, self_.launcher) < 0 || awake_ < *plannable_since_ + hold + turn * kTurn)
+    return;
+
+  plan.tag = hash_of(self_.incarnation, plan.ballot);
+  plan.run = std::ranges::max(idle, {}, &Status::run)->run;
+  if (plan.run == 0) plan.run = plan.tag;
+  const Status* witness = std::ranges::max(idle, {}, [&](const Status* each) {
+    return std::tuple(!each->cause.empty(), each->history.ballot, each == &self_);
+  });
+  plan.news.insert(0, witness->cause);
+  accept(plan);
+  self_.proposal = std::move(plan);
+}
+
+void Membership::give_up(const std::string& obstacle) {
+  end(Phase::left, self_.cause.empty()
+                       ? obstacle
+                       : fmt::format("{}; cannot restart: {}", self_.cause, obstacle));
+}
+
+void Membership::await_members() {
+  int agreed = 0;
+  bool is_refused = awake_ - phase_since_ >= rules_.silence || self_.interrupted;
+  for (const Member& member : plan_.members) {
+    const Status& status = status_of(member.launcher);
+    if (status.tag == plan_.tag &&
+        (status.phase != Phase::idle || status.history.tag == plan_.tag)) {
+      ++agreed;
+    } else {
+      is_refused |= !is_present(member.launcher) || status.ballot > member.ballot ||
+                    status.incarnation != member.incarnation;
+    }
+  }
+  if (agreed == rules_.places) {
+    record_start();
+    self_.cause.clear();
+    enter(Phase::running);
+  } else if (is_refused) {
+    enter(Phase::idle);
+  }
+}
+
+void Membership::record_start() {
+  self_.history = {plan_.ballot, plan_.tag, plan_.restarts, place_in(plan_, self_.launcher),
+                   plan_.base};
+  self_.run = plan_.run;
+  self_.caught_up = has_news_ = true;
+  if (self_.cause.empty()) self_.cause = "the attempt could not be started on every node";
+  last_members_ = plan_.members;
+}
+
+void Membership::watch_attempt() {
+  peers_[self_.launcher].is_done = self_.phase == Phase::done;
+  int done = 0;
+  for (int place = 0; place < rules_.places; ++place) {
+    if (peers_[plan_.members[place].launcher].is_done) {
+      ++done;
+    } else if (const auto trouble = trouble_with(place)) {
+      self_.cause = *trouble;
+      return enter(self_.phase == Phase::done ? Phase::idle : Phase::ending);
+    }
+  }
+  if (done == rules_.places) end(Phase::succeeded, "");
+}
+
+std::optional<std::string> Membership::trouble_with(int place) const {
+  const Member& member = plan_.members[place];
+  const Status& status = status_of(member.launcher);
+  const bool is_in = status.tag == plan_.tag &&
+                     (status.phase == Phase::accepted || status.phase == Phase::running);
+  if (!is_in && status.history.tag == plan_.tag && !status.cause.empty()) return status.cause;
+  if (peers_[member.launcher].is_gone || status.incarnation != member.incarnation) {
+    return fmt::format("the launcher of node {} is gone", place);
+  }
+  if (!is_in) return fmt::format("node {} has dropped out of the attempt", place);
+  if (is_present(member.launcher) || engines_watch_) return std::nullopt;
+  return fmt::format("the launcher of node {} was silent for {}", place,
+                     format_duration(rules_.silence));
+}
+
+/// Every launcher hears every other, so a large job beats more slowly.
+Duration Membership::heartbeat_period() const {
+  const Duration steady = std::clamp<Duration>(std::ssize(peers_) * 8ms, 250ms, 1s);
+  const bool is_forming = self_.phase == Phase::idle && awake_ - waiting_since_ > kBusyTick;
+  return is_forming ? steady / 4 : steady;
+}
+
+Time Membership::deadline() const {
+  const bool is_planning = self_.phase == Phase::idle && plannable_since_;
+  const Duration to_heartbeat = announced_at_ + heartbeat_period() - awake_;
+  if (self_.phase == Phase::idle && awake_ == phase_since_) return last_advance_ + 1ms;
+  return last_advance_ + std::min(to_heartbeat, is_planning ? kIdleTick : kBusyTick);
+}
+
+const Status* Membership::take_announcement() {
+  if (!std::exchange(has_news_, false) && awake_ < announced_at_ + heartbeat_period())
+    return nullptr;
+  announced_at_ = awake_;
+  return &self_;
+}
+
+}  // namespace landfall

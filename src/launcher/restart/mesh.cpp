@@ -1,0 +1,218 @@
+#include "launcher/restart/mesh.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/clock.hpp"
+#include "landfall/error.hpp"
+#include "settings/interface.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Fields: the address of each launcher, or nothing.
+constexpr const char* kDirectory = "directory";
+
+constexpr Duration kShortestPause = 5ms;
+constexpr Duration kLongestPause = 250ms;
+/// The kernel's own retries back off for minutes, so an unanswered call is made afresh.
+constexpr Duration kLongestCall = 3s;
+/// What a launcher sent before it ended has arrived by this long after its successor's call.
+constexpr Duration kStragglingTime = 1s;
+
+sockaddr_in address_of(const TcpEndpoint& rendezvous, std::uint32_t host, int launcher) {
+  sockaddr_in address = rendezvous.address;
+  address.sin_addr.s_addr = host;
+  address.sin_port = htons(ntohs(address.sin_port) + launcher);
+  return address;
+}
+
+TcpEndpoint listening_endpoint(const TcpEndpoint& rendezvous, int launcher) {
+  if (launcher == 0) return rendezvous;
+  const std::uint32_t host = rendezvous.address.sin_addr.s_addr;
+  const sockaddr_in address = address_of(rendezvous, host, launcher);
+  return {fmt::format("port {}", ntohs(address.sin_port)), address,
+          rendezvous.listen_everywhere || !is_loopback(host)};
+}
+
+int launcher_in(const Fields& join, int launchers) try {
+  if (!is_message(join, message::kJoin, 3)) return -1;
+  return static_cast<int>(parse_count(join[1], 0, launchers - 1));
+} catch (const Error&) {
+  return -1;
+}
+
+}  // namespace
+
+Mesh::Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop)
+    : party_(std::move(party)),
+      meeting_(std::move(meeting)),
+      silence_(silence),
+      loop_(loop),
+      switchboard_(loop, meeting_.token),
+      peers_(party_.nodes) {
+  switchboard_.listen(listening_endpoint(meeting_.endpoint, party_.node), party_.node,
+                      party_.nodes);
+  if (party_.node != 0) peers_[0].address = meeting_.endpoint.address.sin_addr.s_addr;
+}
+
+Mesh::News Mesh::advance(Time now) {
+  News news;
+  for (int launcher = 0; launcher < party_.nodes; ++launcher) {
+    std::optional<Connection>& incoming = peers_[launcher].incoming;
+    if (!incoming) continue;
+    read(launcher, incoming->take_messages(), now, news);
+    if (!incoming->ending().empty()) incoming.reset();
+  }
+  for (Connection& caller : switchboard_.take_callers())
+    callers_.push_back({std::move(caller), now});
+  callers_.remove_if([&](Caller& caller) { return admit(caller, now, news); });
+  for (int launcher = 0; launcher < party_.nodes; ++launcher) keep_calling(launcher, now, news);
+  return news;
+}
+
+bool Mesh::admit(Caller& caller, Time now, News& news) {
+  const auto refuse = [&](const std::string& reason) {
+    caller.connection.send({message::kFailed, reason});
+    return true;
+  };
+  std::ranges::move(caller.connection.take_messages(), std::back_inserter(caller.unread));
+  if (caller.unread.empty()) return !caller.connection.ending().empty();
+  const Fields& join = caller.unread.front();
+  if (is_message(join, message::kJoin, 3) && join[2] != party_.layout) {
+    return refuse(
+        fmt::format("the launchers disagree on the layout: node {} has {}, but node {} has {}",
+                    join[1], join[2], party_.node, party_.layout));
+  }
+  const int launcher = launcher_in(join, party_.nodes);
+  if (launcher < 0)
+    return refuse(fmt::format("node {} did not understand this launcher", party_.node));
+  Peer& peer = peers_[launcher];
+  if (launcher == party_.node ||
+      (peer.incoming && peer.heard_at > caller.since + kStragglingTime)) {
+    return refuse(fmt::format("another launcher has already joined with --node-rank {}", launcher));
+  }
+  // A machine that was reset never closed its old connection.
+  if (peer.incoming && now < peer.heard_at + std::min(silence_, kLongestCall)) return false;
+
+  if (!peer.is_reached || peer.address != caller.connection.peer_address()) {
+    if (launcher != 0 || peer.address == 0) peer.address = caller.connection.peer_address();
+    if (!peer.outgoing) peer.next_call = now;
+  }
+  peer.incoming = std::move(caller.connection);
+  caller.unread.erase(caller.unread.begin());
+  peer.heard_at = now;
+  read(launcher, std::move(caller.unread), now, news);
+  return true;
+}
+
+void Mesh::read(int launcher, std::vector<Fields> messages, Time now, News& news) {
+  Peer& peer = peers_[launcher];
+  for (Fields& fields : messages) {
+    peer.heard_at = now;
+    if (is_message(fields, kDirectory, party_.nodes)) {
+      learn_addresses(fields, peer.address);
+    } else {
+      news.messages.emplace_back(launcher, std::move(fields));
+    }
+  }
+}
+
+void Mesh::learn_addresses(const Fields& directory, std::uint32_t sender_address) {
+  for (int launcher = 0; launcher < party_.nodes; ++launcher) {
+    in_addr address{};
+    if (launcher == party_.node || peers_[launcher].address != 0 ||
+        ::inet_aton(directory[launcher + 1].c_str(), &address) == 0) {
+      continue;
+    }
+    // The sender's loopback is the sender's machine.
+    peers_[launcher].address = is_loopback(address.s_addr) ? sender_address : address.s_addr;
+  }
+}
+
+void Mesh::keep_calling(int launcher, Time now, News& news) {
+  Peer& peer = peers_[launcher];
+  if (peer.outgoing) {
+    Connection& connection = *peer.outgoing;
+    for (const Fields& fields : connection.take_messages()) {
+      if (is_message(fields, message::kFailed, 1)) news.refusal = fields[1];
+    }
+    if (connection.authenticated() && !std::exchange(peer.is_reached, true)) {
+      connection.limit_silence(silence_);
+      peer.pause = {};
+      if (launcher == 0) node_0_trouble_.clear();
+      news.reached.push_back(launcher);
+    }
+    if (connection.ending().empty() && (peer.is_reached || now < peer.next_call)) return;
+
+    if (connection.fault() == Connection::Fault::refused && !peer.incoming) {
+      news.gone.push_back(launcher);
+    }
+    if (launcher == 0 && !node_0_trouble_.empty() && !connection.ending().empty()) {
+      node_0_trouble_ = connection.ending();
+      news.refusal = describe_stranger(connection.fault(), meeting_.endpoint).value_or("");
+    }
+    peer.outgoing.reset();
+    peer.is_reached = false;
+    peer.pause = std::clamp(2 * peer.pause, kShortestPause, kLongestPause);
+    peer.next_call = now + peer.pause;
+  }
+  if (peer.address != 0 && now >= peer.next_call) call(launcher, now);
+}
+
+void Mesh::call(int launcher, Time now) {
+  Peer& peer = peers_[launcher];
+  Connection& connection = peer.outgoing.emplace(
+      switchboard_.call(address_of(meeting_.endpoint, peer.address, launcher)));
+  peer.next_call = now + kLongestCall;
+  connection.send({message::kJoin, std::to_string(party_.node), party_.layout,
+                   format_duration(party_.timeout)});
+  Fields directory{kDirectory};
+  for (const Peer& each : peers_) {
+    directory.push_back(each.address == 0 ? "" : format_address(each.address));
+  }
+  connection.send(directory);
+}
+
+Time Mesh::deadline() const {
+  Time earliest = kNever;
+  for (const Peer& peer : peers_) {
+    if (peer.address != 0 && !peer.is_reached) earliest = std::min(earliest, peer.next_call);
+  }
+  return earliest;
+}
+
+void Mesh::send(int launcher, const Fields& fields) {
+  Peer& peer = peers_[launcher];
+  if (peer.outgoing && peer.is_reached) peer.outgoing->send(fields);
+}
+
+void Mesh::finish() {
+  switchboard_.stop_listening();
+  const Time deadline = clock_now() + kDrainTime;
+  for (Peer& peer : peers_) {
+    if (peer.outgoing && peer.is_reached) peer.outgoing->drain(loop_, deadline);
+  }
+}
+
+std::string Mesh::route() const {
+  for (const Peer& peer : peers_) {
+    if (peer.outgoing && peer.is_reached && !peer.outgoing->route().empty()) {
+      return peer.outgoing->route();
+    }
+  }
+  return "";
+}
+
+std::string Mesh::trouble_reaching_node_0() const {
+  if (party_.node == 0 || node_0_trouble_.empty()) return "";
+  return fmt::format("cannot reach node 0 at {}: {}", meeting_.endpoint.name, node_0_trouble_);
+}
+
+}  // namespace landfall

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "launcher/rendezvous/connection.hpp"
+#include "launcher/rendezvous/rendezvous.hpp"
+
+namespace landfall {
+
+/// Connects every launcher of a job with every other, so that no host is needed after start-up.
+///
+/// Launcher I listens on the rendezvous port plus I. It sends on connections that it made, and
+/// reads those that others made. Each begins with the addresses that the caller knows. Lost ones
+/// are made again, for as long as the launcher runs.
+class Mesh {
+ public:
+  struct News {
+    std::vector<std::pair<int, Fields>> messages;  ///< With their senders.
+    std::vector<int> reached;  ///< They may have missed what was sent until now.
+    std::vector<int> gone;     ///< Their machines refuse the call.
+    std::string refusal;       ///< Why this launcher does not belong to the job.
+  };
+
+  /// The party's nodes are the launchers, spares included.
+  Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop);
+
+  News advance(Time now);
+  Time deadline() const;
+  /// Dropped unless that launcher is connected.
+  void send(int launcher, const Fields& fields);
+  /// Gives what is still unsent a moment to go out, and hangs up.
+  void finish();
+
+  /// The address by which this machine reaches the others, or nothing if it is loopback.
+  std::string route() const;
+  /// Why node 0 has never been reached, or nothing.
+  std::string trouble_reaching_node_0() const;
+
+ private:
+  struct Peer {
+    std::uint32_t address = 0;
+    std::optional<Connection> outgoing;
+    bool is_reached = false;
+    Time next_call;
+    Duration pause{};
+    std::optional<Connection> incoming;
+    Time heard_at;
+  };
+  struct Caller {
+    Connection connection;
+    Time since;
+    std::vector<Fields> unread{};
+  };
+
+  /// Returns whether the caller has been dealt with.
+  bool admit(Caller& caller, Time now, News& news);
+  void read(int launcher, std::vector<Fields> messages, Time now, News& news);
+  void learn_addresses(const Fields& directory, std::uint32_t sender_address);
+  void keep_calling(int launcher, Time now, News& news);
+  void call(int launcher, Time now);
+
+  Party party_;
+  Meeting meeting_;
+  Duration silence_;
+  EventLoop& loop_;
+  Switchboard switchboard_;
+  std::vector<Peer> peers_;
+  std::list<Caller> callers_;
+  std::string node_0_trouble_ = "no answer";
+};
+
+}  // namespace landfall

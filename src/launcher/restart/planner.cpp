@@ -1,0 +1,175 @@
+#include "launcher/restart/planner.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <tuple>
+
+#include "base/format.hpp"
+
+namespace landfall {
+namespace {
+
+using Launchers = std::vector<const Status*>;
+
+const History& latest_history(const Launchers& idle) {
+  return std::ranges::max(idle, {}, [](const Status* each) { return each->history.ballot; })
+      ->history;
+}
+
+/// A confirmed checkpoint was stored by every member of its attempt. So the oldest that any of them
+/// stored last is no older than the last confirmed one, and is on all of them.
+Checkpoint choose_base(const Launchers& idle) {
+  Checkpoint base = latest_history(idle).stored;
+  // If that is an earlier attempt's, a member of that one may know that it was never confirmed.
+  for (std::uint32_t ballot = latest_history(idle).ballot;; ballot = base.id.ballot) {
+    for (const Status* each : idle) {
+      const History& history = each->history;
+      if (history.ballot == ballot && history.stored.id < base.id) base = history.stored;
+    }
+    if (base.id.ballot >= ballot || !base.exists()) return base;
+  }
+}
+
+const Holding* holding_of(const Status& status, const Checkpoint& base) {
+  const auto found = std::ranges::find(status.holdings, base.id, &Holding::id);
+  return found == status.holdings.end() ? nullptr : &*found;
+}
+
+/// The numbers below `count` that `mark` does not mark.
+std::vector<int> unmarked(int count, const std::function<void(std::vector<bool>&)>& mark) {
+  std::vector<bool> marks(count);
+  mark(marks);
+  std::vector<int> rest;
+  for (int index = 0; index < count; ++index) {
+    if (!marks[index]) rest.push_back(index);
+  }
+  return rest;
+}
+
+std::vector<int> lost_places(const Launchers& holders, const Checkpoint& base, int places) {
+  if (!base.exists()) return {};
+  return unmarked(places, [&](std::vector<bool>& held) {
+    for (const Status* each : holders) {
+      const Holding* holding = holding_of(*each, base);
+      if (holding == nullptr) continue;
+      for (const int place : holding->places) held[place] = true;
+    }
+  });
+}
+
+/// Drops those with the most dead links, and among equals the last, until all hear each other.
+void drop_the_unconnected(Launchers& candidates, int launchers) {
+  for (;;) {
+    std::vector<int> dead_links(launchers, -1);
+    for (const Status* each : candidates) dead_links[each->launcher] = 0;
+    for (const Status* each : candidates) {
+      for (const int other : each->unheard) {
+        if (dead_links[other] < 0) continue;
+        ++dead_links[other];
+        ++dead_links[each->launcher];
+      }
+    }
+    const int most = std::ranges::max(dead_links);
+    if (most <= 0) return;
+    const auto worst =
+        std::find_if(candidates.rbegin(), candidates.rend(),
+                     [&](const Status* each) { return dead_links[each->launcher] == most; });
+    candidates.erase(std::next(worst).base());
+  }
+}
+
+/// Each goes where its own pieces belong if it can, or else where it was.
+Launchers assign_places(Launchers chosen, const Checkpoint& base) {
+  Launchers by_place(chosen.size());
+  const auto seat = [&](const std::function<int(const Status&)>& wish) {
+    std::erase_if(chosen, [&](const Status* each) {
+      const int place = wish(*each);
+      if (place < 0 || place >= std::ssize(by_place) || by_place[place] != nullptr) return false;
+      by_place[place] = each;
+      return true;
+    });
+  };
+  seat([&](const Status& each) {
+    const Holding* holding = holding_of(each, base);
+    return holding != nullptr ? holding->own_place : -1;
+  });
+  seat([](const Status& each) { return each.history.place; });
+  seat([](const Status& each) { return each.launcher; });
+  seat([&](const Status&) { return std::ranges::find(by_place, nullptr) - by_place.begin(); });
+  return by_place;
+}
+
+std::string describe_changes(const std::vector<Member>& members,
+                             const std::vector<Member>& previous) {
+  std::string text;
+  for (std::size_t place = 0; place < previous.size(); ++place) {
+    const Member& now = members[place];
+    if (now.launcher != previous[place].launcher) {
+      text += fmt::format("; launcher {} replaces launcher {} as node {}", now.launcher,
+                          previous[place].launcher, place);
+    } else if (now.incarnation != previous[place].incarnation) {
+      text += fmt::format("; launcher {} is back as node {}", now.launcher, place);
+    }
+  }
+  return text;
+}
+
+Prospect obstacle(std::string text, bool is_loss = false) {
+  return {std::nullopt, std::move(text), is_loss};
+}
+
+}  // namespace
+
+Prospect plan_attempt(const Launchers& idle, int places, int spares,
+                      const std::vector<Member>& previous) {
+  const History& latest = latest_history(idle);
+  const Checkpoint base = choose_base(idle);
+  if (const auto lost = lost_places(idle, base, places); !lost.empty()) {
+    return obstacle(fmt::format("the checkpoint of step {} is lost: no launcher is left that holds "
+                                "the pieces of {}",
+                                base.step, name_all("node", lost)),
+                    true);
+  }
+
+  // Only the job's own nodes may begin it, or a spare and a rebooted node could begin it again.
+  const bool is_first = std::ranges::none_of(idle, &Status::caught_up);
+  Launchers chosen = idle;
+  if (is_first) std::erase_if(chosen, [&](const Status* each) { return each->launcher >= places; });
+  std::ranges::stable_sort(chosen, std::greater(), [&](const Status* each) {
+    return std::tuple(holding_of(*each, base) != nullptr, each->history.ballot, each->caught_up);
+  });
+  drop_the_unconnected(chosen, places + spares);
+  const auto missing = [&] {
+    return unmarked(is_first ? places : places + spares, [&](std::vector<bool>& present) {
+      for (const Status* each : chosen) present[each->launcher] = true;
+    });
+  };
+  if (std::ssize(chosen) < places) {
+    return obstacle(is_first ? name_all("node", missing()) + " did not join"
+                             : "no spare is left, and " + name_all("launcher", missing()) +
+                                   " did not come back");
+  }
+  chosen.resize(places);
+  if (!lost_places(chosen, base, places).empty()) {
+    return obstacle("the launchers that hold the checkpoint did not reach each other");
+  }
+  // The last attempt left out `spares` launchers, so one more than that includes a member of it.
+  if (!is_first && std::ranges::count_if(chosen, &Status::caught_up) <= spares) {
+    return obstacle(
+        "too few launchers remember the job to tell its last checkpoint, and no other came back");
+  }
+
+  AttemptPlan plan;
+  for (const Status* each : idle) plan.ballot = std::max(plan.ballot, each->ballot + 1);
+  plan.restarts = latest.ballot == 0 ? 0 : latest.restarts + 1;
+  plan.base = base;
+  for (const Status* each : assign_places(chosen, base)) {
+    plan.members.push_back({each->launcher, each->incarnation, each->ballot});
+  }
+  plan.news = describe_changes(plan.members, previous);
+  return {std::move(plan), {}, false};
+}
+
+}  // namespace landfall

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "launcher/restart/status.hpp"
+
+namespace landfall {
+
+/// What a set of idle launchers can do.
+struct Prospect {
+  /// Without its run, tag or cause. Its news say only who replaces whom.
+  std::optional<AttemptPlan> plan;
+  std::string obstacle;  ///< Why there is no plan.
+  bool is_loss = false;  ///< The obstacle is that pieces of the checkpoint are missing.
+};
+
+/// Chooses the checkpoint to restore, and a launcher for each place. `idle` is sorted by launcher,
+/// and `previous` is the members of the last attempt, if the caller knows them.
+Prospect plan_attempt(const std::vector<const Status*>& idle, int places, int spares,
+                      const std::vector<Member>& previous);
+
+}  // namespace landfall

@@ -1,0 +1,212 @@
+#include "launcher/restart/restarter.hpp"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "base/clock.hpp"
+#include "base/log.hpp"
+#include "launcher/restart/attempt_line.hpp"
+#include "launcher/restart/membership.hpp"
+#include "launcher/supervisor.hpp"
+
+namespace landfall {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Fields: an encoded Status.
+constexpr const char* kStatusMessage = "status";
+constexpr Duration kFreeingPoll = 2ms;
+
+std::uint64_t draw_incarnation() {
+  std::random_device source;
+  return std::uniform_int_distribution<std::uint64_t>(1)(source);
+}
+
+/// A launcher that runs all nodes is the only member, and needs no spare.
+MembershipRules rules_for(const Launch& launch, const Settings& settings) {
+  return {.places = launch.seat ? launch.layout.nodes() : 1,
+          .spares = launch.seat ? launch.restarts.spare_nodes : 0,
+          .max_restarts = launch.restarts.max_restarts,
+          .silence = settings.silence,
+          .patience = settings.startup_timeout};
+}
+
+Launch at_place(Launch launch, int place) {
+  if (launch.seat) launch.seat->node = place;
+  return launch;
+}
+
+class Restarter {
+ public:
+  Restarter(const Launch& launch, const Settings& settings, const Spawner& spawner,
+            const std::optional<Meeting>& meeting, EventLoop& loop, KeeperSignals& signals)
+      : launch_(launch),
+        settings_(settings),
+        spawner_(spawner),
+        loop_(loop),
+        signals_(signals),
+        rules_(rules_for(launch, settings)),
+        membership_(rules_, launch.seat ? launch.seat->node : 0, draw_incarnation(), clock_now()),
+        checkpoints_(launch.layout, rules_.places) {
+    if (!meeting) return;
+    const Party party{
+        .node = membership_.status().launcher,
+        .nodes = launchers(),
+        .layout = fmt::format("{} --max-restarts {} --spare-nodes {}", launch.layout.describe(),
+                              rules_.max_restarts, rules_.spares),
+        .timeout = settings.startup_timeout};
+    mesh_.emplace(party, *meeting, settings.silence, loop);
+  }
+
+  int run() {
+    for (advance(clock_now()); !is_final(phase()); advance(clock_now())) wait();
+    if (mesh_) mesh_->finish();
+    return conclude();
+  }
+
+ private:
+  struct Attempt {
+    Attempt(Restarter& owner, const AttemptPlan& plan, int place)
+        : launch(at_place(owner.launch_, place)),
+          line(plan, place, owner.settings_.startup_timeout, owner.mesh_ ? &*owner.mesh_ : nullptr),
+          supervisor(launch, owner.settings_, owner.spawner_, line, &owner.checkpoints_) {}
+
+    Launch launch;
+    AttemptLine line;
+    Supervisor supervisor;
+    bool is_reaped = false;
+  };
+
+  Phase phase() const { return membership_.status().phase; }
+  int launchers() const { return rules_.places + rules_.spares; }
+
+  void wait() {
+    Time deadline = std::min(membership_.deadline(), mesh_ ? mesh_->deadline() : kNever);
+    if (!attempt_) return loop_.wait({signals_.fd()}, deadline);
+    deadline = std::min(deadline, attempt_->is_reaped ? clock_now() + kFreeingPoll
+                                                      : attempt_->supervisor.deadline());
+    loop_.wait({signals_.fd(), attempt_->supervisor.fd()}, deadline);
+  }
+
+  void advance(Time now) {
+    while (const auto signal = signals_.next()) handle_signal(*signal, now);
+    if (mesh_) handle(mesh_->advance(now), now);
+    if (attempt_) supervise(now);
+    membership_.advance(now);
+    // Before the ranks start, which takes a while.
+    if (const Status* status = membership_.take_announcement(); status != nullptr && mesh_) {
+      const Fields fields{kStatusMessage, encode(*status)};
+      for (int launcher = 0; launcher < launchers(); ++launcher) mesh_->send(launcher, fields);
+    }
+    if (!attempt_ && (phase() == Phase::running || phase() == Phase::ending)) begin_attempt(now);
+    if (attempt_ && phase() == Phase::ending) {
+      attempt_->supervisor.outcome().note_error(membership_.status().cause);
+      if (membership_.may_restart()) attempt_->supervisor.cut_short(now);
+    }
+  }
+
+  void handle_signal(const ReceivedSignal& signal, Time now) {
+    if (attempt_) attempt_->supervisor.handle_signal(signal, now);
+    if (signal.number == SIGCHLD || signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
+    interrupt_ = signal.number;
+    membership_.note_interrupt("interrupted by " + signal_name(signal.number));
+  }
+
+  void handle(const Mesh::News& news, Time now) {
+    // Once the job has run here, whoever refuses this launcher is the stranger.
+    if (!news.refusal.empty() && membership_.status().run == 0) {
+      throw Error(Code::startup, "job failed: " + news.refusal);
+    }
+    for (const int launcher : news.gone) membership_.note_gone(launcher);
+    for (const auto& [launcher, fields] : news.messages) {
+      if (is_message(fields, kStatusMessage, 1)) {
+        auto status = decode_status(fields[1], rules_.places, launchers());
+        if (status && status->launcher == launcher) membership_.receive(std::move(*status));
+      } else if (fields.size() > 3 && fields.front() == AttemptLine::kEnvelope) {
+        // Other members may have started a moment sooner.
+        if (attempt_) attempt_->line.deliver(launcher, fields, now);
+        if (phase() == Phase::accepted) early_.emplace_back(launcher, fields);
+      }
+    }
+    for (const int launcher : news.reached) {
+      mesh_->send(launcher, {kStatusMessage, encode(membership_.status())});
+      if (attempt_) attempt_->line.repeat_for(launcher);
+    }
+  }
+
+  void begin_attempt(Time now) {
+    const AttemptPlan& plan = membership_.plan();
+    const int place = membership_.status().history.place;
+    if (plan.restarts > 0 && place == 0) {
+      log_line("restart {} of {} from {}: {}", plan.restarts, rules_.max_restarts,
+               plan.base.exists() ? fmt::format("step {}", plan.base.step) : "the beginning",
+               plan.news);
+    }
+    attempt_.emplace(*this, plan, place);
+    checkpoints_.begin_attempt(plan, attempt_->launch);
+    for (const auto& [launcher, fields] : std::exchange(early_, {})) {
+      attempt_->line.deliver(launcher, fields, now);
+    }
+  }
+
+  void supervise(Time now) {
+    Supervisor& supervisor = attempt_->supervisor;
+    const Outcome& outcome = supervisor.outcome();
+    if (!attempt_->is_reaped) supervisor.advance(now);
+    if (outcome.end_was_wanted() && !membership_.status().interrupted) {
+      membership_.note_interrupt(outcome.cause());
+    }
+    if (outcome.failed()) membership_.note_failure(outcome.cause());
+    const Launch& here = attempt_->launch;
+    membership_.note_engines_watching(
+        outcome.all_ranks_are_in_a_job(here.end_rank() - here.first_rank()));
+    if (!supervisor.is_over()) return;
+
+    if (!std::exchange(attempt_->is_reaped, true)) checkpoints_.end_attempt();
+    if (checkpoints_.is_freeing()) return;
+    last_status_ = outcome.exit_status();
+    const Ledger& ledger = checkpoints_.ledger();
+    membership_.note_reaped(ledger.stored(), ledger.holdings(), outcome.cause());
+    attempt_.reset();
+  }
+
+  int conclude() const {
+    const Status& status = membership_.status();
+    if (status.phase == Phase::succeeded) return 0;
+    if (status.cause.empty()) {
+      log_line("this spare was interrupted by {}; the job goes on", signal_name(interrupt_));
+    } else if (const auto trouble = mesh_ ? mesh_->trouble_reaching_node_0() : "";
+               !trouble.empty() && status.run == 0 && interrupt_ == 0) {
+      log_line("job failed: {}; {}", status.cause, trouble);
+    } else {
+      log_line("job failed: {}", status.cause);
+    }
+    return interrupt_ != 0 ? 128 + interrupt_ : std::max(last_status_, 1);
+  }
+
+  const Launch& launch_;
+  const Settings& settings_;
+  const Spawner& spawner_;
+  EventLoop& loop_;
+  KeeperSignals& signals_;
+  MembershipRules rules_;
+  Membership membership_;
+  CheckpointService checkpoints_;
+  std::optional<Mesh> mesh_;
+  std::optional<Attempt> attempt_;
+  std::vector<std::pair<int, Fields>> early_;
+  int interrupt_ = 0;
+  int last_status_ = 0;
+};
+
+}  // namespace
+
+int run_with_restarts(const Launch& launch, const Settings& settings, const Spawner& spawner,
+                      const std::optional<Meeting>& meeting, EventLoop& loop,
+                      KeeperSignals& signals) {
+  return Restarter(launch, settings, spawner, meeting, loop, signals).run();
+}
+
+}  // namespace landfall

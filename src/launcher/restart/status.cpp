@@ -1,0 +1,55 @@
+#include "launcher/restart/status.hpp"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace landfall {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointId, ballot, job, sequence)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, id, own_place, places)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, restarts, members, base, news)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, ballot, tag,
+                                   caught_up, interrupted, history, holdings, unheard, cause)
+
+namespace {
+
+bool fits_job(const Status& status, int places, int launchers) {
+  const auto is_place = [&](int place) { return place >= 0 && place < places; };
+  const auto is_launcher = [&](int launcher) { return launcher >= 0 && launcher < launchers; };
+  const auto is_holding = [&](const Holding& holding) {
+    return is_place(holding.own_place) && std::ranges::all_of(holding.places, is_place);
+  };
+  if (status.proposal &&
+      (std::ssize(status.proposal->members) != places ||
+       !std::ranges::all_of(status.proposal->members, is_launcher, &Member::launcher))) {
+    return false;
+  }
+  return is_launcher(status.launcher) && std::ranges::all_of(status.unheard, is_launcher) &&
+         (status.history.ballot == 0 || is_place(status.history.place)) &&
+         std::ranges::all_of(status.holdings, is_holding);
+}
+
+}  // namespace
+
+std::string encode(const Status& status) {
+  nlohmann::json tree = status;
+  if (status.proposal) tree["proposal"] = *status.proposal;
+  std::string bytes;
+  nlohmann::json::to_msgpack(tree, bytes);
+  return bytes;
+}
+
+std::optional<Status> decode_status(std::string_view bytes, int places, int launchers) try {
+  const auto tree = nlohmann::json::from_msgpack(bytes);
+  auto status = tree.get<Status>();
+  if (tree.contains("proposal")) status.proposal = tree["proposal"].get<AttemptPlan>();
+  if (!fits_job(status, places, launchers)) return std::nullopt;
+  return status;
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+}  // namespace landfall

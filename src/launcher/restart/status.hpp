@@ -1,0 +1,104 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+// What the launchers of a job that may restart tell each other. A launcher is known by its
+// --node-rank. A place is one of the job's nodes, which any launcher may run.
+
+namespace landfall {
+
+/// Names checkpoints and orders them. The default is before all.
+struct CheckpointId {
+  std::uint32_t ballot = 0;    ///< Of the attempt that made it.
+  std::uint32_t job = 0;       ///< A program may form several Jobs, one after the other.
+  std::uint64_t sequence = 0;  ///< Within that Job.
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
+  auto operator<=>(const CheckpointId&) const = default;
+};
+
+struct Checkpoint {
+  CheckpointId id;
+  std::uint64_t step = 0;
+
+  bool exists() const { return id.ballot != 0; }
+};
+
+/// What one launcher holds of a checkpoint.
+struct Holding {
+  CheckpointId id;
+  int own_place = 0;        ///< Where the launcher ran when it was made.
+  std::vector<int> places;  ///< Those whose pieces are all here.
+};
+
+/// A launcher as a plan's author saw it. If it has changed since, it refuses the plan.
+struct Member {
+  int launcher = 0;
+  std::uint64_t incarnation = 0;
+  std::uint32_t ballot = 0;
+};
+
+/// A proposed attempt.
+struct AttemptPlan {
+  std::uint64_t run = 0;  ///< Tells this job from the next one at the same address.
+  std::uint32_t ballot = 0;
+  std::uint64_t tag = 0;  ///< Rival plans may share a ballot, but not this.
+  int restarts = 0;
+  std::vector<Member> members;  ///< By place.
+  Checkpoint base;              ///< What the ranks restore.
+  std::string news;             ///< The cause of the restart, and who replaces whom.
+};
+
+/// The last attempt that a launcher knows all members, itself included, to have accepted.
+struct History {
+  std::uint32_t ballot = 0;
+  std::uint64_t tag = 0;
+  int restarts = 0;
+  int place = -1;
+  /// The newest checkpoint that the attempt's ranks here stored in full, or else its base. No newer
+  /// one can have been confirmed in it. Meaningful once the launcher is idle.
+  Checkpoint stored;
+};
+
+enum class Phase {
+  idle,      ///< No process runs here. A spare, or between attempts.
+  accepted,  ///< Waits for the plan's other members to accept it.
+  running,
+  ending,  ///< The attempt has failed, and its processes are being ended.
+  done,    ///< The ranks here have succeeded, but others may still fail.
+  // The launcher exits.
+  succeeded,
+  failed,
+  left,  ///< It gave up, or was a spare that was interrupted. The job may go on without it.
+};
+
+inline bool is_final(Phase phase) { return phase >= Phase::succeeded; }
+
+/// A launcher's whole state, so that each one replaces the last and any may be lost.
+struct Status {
+  int launcher = 0;
+  std::uint64_t incarnation = 0;  ///< Drawn when the launcher starts.
+  std::uint64_t run = 0;          ///< 0 until it has seen the job run.
+  Phase phase = Phase::idle;
+  // Of the last plan that it accepted.
+  std::uint32_t ballot = 0;
+  std::uint64_t tag = 0;
+  /// It has forgotten no attempt that matters: it was in one, or has watched one run.
+  bool caught_up = false;
+  bool interrupted = false;  ///< A signal has ruled out further attempts.
+  History history;
+  std::vector<Holding> holdings;
+  std::vector<int> unheard;  ///< The launchers that it does not hear.
+  std::string cause;         ///< Of the last attempt's failure, or of the end.
+  std::optional<AttemptPlan> proposal;
+};
+
+std::string encode(const Status& status);
+/// Nothing unless the bytes are a status that fits a job of this size.
+std::optional<Status> decode_status(std::string_view bytes, int places, int launchers);
+
+}  // namespace landfall

@@ -1,0 +1,27 @@
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
+add_executable(saving_rank saving_rank.cpp)
+target_link_libraries(saving_rank PRIVATE landfall fmt::fmt)
+add_executable(c_restart ${PROJECT_SOURCE_DIR}/examples/c/restart.c)
+target_link_libraries(c_restart PRIVATE landfall)
+set(languages C)
+if(LANDFALL_FORTRAN)
+  add_executable(fortran_restart ${PROJECT_SOURCE_DIR}/examples/fortran/restart.f90)
+  target_link_libraries(fortran_restart PRIVATE landfall_fortran)
+  target_compile_options(fortran_restart PRIVATE ${LANDFALL_STRICT_FORTRAN})
+  list(APPEND languages Fortran)
+endif()
+
+# Each class of a Python file is one test, so that they run side by side.
+function(add_restart_tests file)
+  foreach(class IN LISTS ARGN)
+    add_test(NAME restart.${file}.${class}
+             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${file}.py ${class})
+    set_tests_properties(restart.${file}.${class} PROPERTIES
+      ENVIRONMENT "PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch"
+      PROCESSORS 2 SKIP_RETURN_CODE 77 TIMEOUT 300)
+  endforeach()
+endfunction()
+
+add_restart_tests(checkpoints Calls Limits Meeting ${languages})
+add_restart_tests(machines Crashes Silences Overlaps Losses)

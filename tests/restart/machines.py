@@ -1,0 +1,87 @@
+"""Machines that are network namespaces on a bridge, each with one launcher."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+
+from harness import LANDFALL, LaunchTest, main, wait_for
+
+
+def ip(line):
+    subprocess.run(["ip", *line.split()], check=True)
+
+
+class MachinesTest(LaunchTest):
+    NODES, SPARES = 4, 1
+    made = 0
+
+    def setUp(self):
+        super().setUp()
+        MachinesTest.made += 1
+        self.bridge = f"fabric{self.made}"
+        self.launchers = {}
+        for bridge in (self.bridge, self.bridge + "b"):
+            ip(f"link add {bridge} up type bridge")
+        for machine in range(self.NODES + self.SPARES):
+            name = self.name(machine)
+            ip(f"netns add {name}")
+            ip(f"link add {name} up master {self.bridge} type veth peer name wire netns {name}")
+            ip(f"-n {name} address add 10.20.30.{machine + 1}/24 dev wire")
+            ip(f"-n {name} link set wire up")
+            ip(f"-n {name} link set lo up")
+
+    def name(self, machine):
+        return f"test{self.made}m{machine}"
+
+    def boot(self, machine, options, *command):
+        self.launchers[machine] = self.start(
+            "ip", "netns", "exec", self.name(machine), LANDFALL, "run", "--nodes", self.NODES,
+            "--spare-nodes", self.SPARES, "--node-rank", machine, "--rendezvous", "10.20.30.1:7400",
+            *options.split(), "--", *command,
+            env={"LANDFALL_TOKEN": "open sesame", "LANDFALL_MACHINE": str(machine)})
+
+    def signal_all(self, machine, number, name=None):
+        found = self.processes(name, machine=machine)
+        for pid in found:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+        return found
+
+    def kill(self, machine):
+        """Every process at once, so that none can tell of the others' end."""
+        self.signal_all(machine, signal.SIGSTOP)
+        wait_for(lambda: not self.signal_all(machine, signal.SIGKILL), "the machine's end")
+        self.launchers.pop(machine).finish()
+
+    def cut(self, *machines):
+        for machine in machines:
+            ip(f"link set {self.name(machine)} master {self.bridge}b")
+
+    def heal(self, *machines):
+        for machine in machines:
+            ip(f"link set {self.name(machine)} master {self.bridge}")
+
+    def destroy(self, machine):
+        self.cut(machine)
+        self.kill(machine)
+
+    @property
+    def text(self):
+        return "".join(started.text for started in self.started)
+
+    def await_text(self, text, times=1):
+        wait_for(lambda: self.text.count(text) >= times or
+                 all(job.process.poll() is not None for job in self.launchers.values()), text)
+        self.assertGreaterEqual(self.text.count(text), times, self.text)
+
+
+def main_in_a_sandbox():
+    if "RESTART_SANDBOX" not in os.environ:
+        os.environ["RESTART_SANDBOX"] = "1"
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc",
+                              "--kill-child", sys.executable, "-B", *sys.argv])
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
+    ip("link set lo up")
+    main()

@@ -1,0 +1,134 @@
+// A rank that makes the checkpoint calls that its arguments name, so that tests can steer them.
+//
+//   saving_rank STEP...
+//
+// Each step is ACTION[=VALUE][@RANK][#RESTARTS]: only that rank, or only that attempt, takes it.
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdio>
+#include <filesystem>
+#include <regex>
+
+#include "landfall/landfall.hpp"
+
+namespace {
+
+/// Three arrays whose sizes differ by rank, and are 0 on some.
+class State {
+ public:
+  explicit State(landfall::Job& job)
+      : job_(job), field_(1000 + 7919 * job.rank()), shared_(job.allocate<int>(job.rank() % 3)) {}
+
+  void resize(std::size_t count) { field_.resize(count); }
+
+  void save(std::uint64_t step) {
+    for (std::size_t index = 0; index < field_.size(); ++index) field_[index] = value(step, index);
+    std::ranges::fill(shared_, static_cast<int>(step));
+    scalar_ = static_cast<double>(step);
+    job_.checkpoint(step, field_, shared_, scalar_);
+    say(fmt::format("saved {}", step));
+  }
+
+  void restore() {
+    std::ranges::fill(field_, 0);
+    std::ranges::fill(shared_, -1);
+    scalar_ = -1;
+    const auto step = job_.restore(field_, shared_, scalar_);
+    if (!step) return say("restored nothing");
+    bool is_right = scalar_ == static_cast<double>(*step) &&
+                    std::ranges::count(shared_, *step) == std::ssize(shared_);
+    for (std::size_t index = 0; index < field_.size(); ++index) {
+      is_right &= field_[index] == value(*step, index);
+    }
+    say(fmt::format("restored {} {}", *step, is_right ? "whole" : "WRONG"));
+  }
+
+  /// Changes a bit in the copy of `rank`'s piece that this rank holds, as a wild write would.
+  void damage(std::uint64_t step, int rank) const {
+    const std::uint64_t wanted = value(step, 0, rank);
+    for (std::uint64_t* at = &start_of_private_[0];; ++at) {
+      if (*at != wanted) continue;
+      *at ^= 1;
+      return;
+    }
+  }
+
+  void say(const std::string& text) const {
+    std::fputs(fmt::format("rank {}: {}\n", job_.rank(), text).c_str(), stdout);
+    std::fflush(stdout);
+  }
+
+ private:
+  static std::uint64_t value(std::uint64_t step, std::size_t index, int rank) {
+    return (step + 1) << 48 | static_cast<std::uint64_t>(rank + 1) << 32 | index;
+  }
+  std::uint64_t value(std::uint64_t step, std::size_t index) const {
+    return value(step, index, job_.rank());
+  }
+
+  landfall::Job& job_;
+  std::vector<std::uint64_t> field_;
+  landfall::Buffer<int> shared_;
+  landfall::Buffer<std::uint64_t> start_of_private_ = job_.allocate_private<std::uint64_t>(1);
+  double scalar_ = 0;
+};
+
+void save_a_terabyte(landfall::Job& job) {
+  constexpr std::size_t kPart = std::size_t{1} << 30;
+  const void* zeroes = ::mmap(nullptr, kPart, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const std::span part(static_cast<const std::byte*>(zeroes), job.rank() == 1 ? kPart : 0);
+  job.checkpoint_bytes(99, std::vector(1024, part));
+}
+
+void take_step(landfall::Job& job, State& state, const std::string& action,
+               const std::string& value) {
+  if (action == "save") {
+    state.save(std::stoi(value));
+  } else if (action == "save_rank") {
+    state.save(job.rank());
+  } else if (action == "save_huge") {
+    save_a_terabyte(job);
+  } else if (action == "restore") {
+    state.restore();
+  } else if (action == "resize") {
+    state.resize(std::stoi(value));
+  } else if (action == "damage") {
+    state.damage(std::stoi(value), std::stoi(value.substr(value.find(',') + 1)));
+  } else if (action == "barrier") {
+    job.world().barrier();
+  } else if (action == "raise") {
+    std::raise(std::stoi(value));
+  } else if (action == "await_file") {
+    while (!std::filesystem::exists(value)) ::usleep(10'000);
+  } else {
+    throw std::runtime_error("unknown action " + action);
+  }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) try {
+  landfall::Job job;
+  State state(job);
+  const char* restarts = std::getenv("LANDFALL_RESTARTS");
+  for (int index = 1; index < argc; ++index) {
+    std::cmatch step;
+    std::regex_match(argv[index], step, std::regex("([a-z_]+)=?([^@#]*)@?([0-9]*)#?([0-9]*)"));
+    if (step.length(3) > 0 && step[3] != std::to_string(job.rank())) continue;
+    if (step.length(4) > 0 && step[4] != (restarts != nullptr ? restarts : "")) continue;
+    try {
+      take_step(job, state, step[1], step[2]);
+    } catch (const landfall::Error& error) {
+      state.say(fmt::format("{}: {}", to_string(error.code()), error.what()));
+      if (error.ends_job()) return 1;
+    }
+  }
+  return 0;
+} catch (const std::exception& error) {
+  std::fputs(fmt::format("saving_rank: {}\n", error.what()).c_str(), stderr);
+  return 1;
+}

@@ -1,0 +1,201 @@
+"""The checkpoint calls and the launcher's options, step by step, over loopback."""
+
+import os
+import signal
+
+from harness import BIN, LANDFALL, LaunchTest, main, wait_for
+
+SAVER = str(BIN / "saving_rank")
+
+
+class Calls(LaunchTest):
+    def run_saver(self, options, steps):
+        return self.succeeds(self.launch(options, SAVER, *steps.split()))
+
+    def test_restore_the_last_checkpoint_in_every_layout(self):
+        for layout, ranks in (("1", 1), ("3", 3), ("1,1", 2), ("5,1,2", 8)):
+            with self.subTest(layout):
+                text = self.run_saver(f"--ranks-per-node {layout} --max-restarts 1",
+                                      "restore save=1#0 save=0#0 save=7#0 barrier raise=9@0#0")
+                self.assertEqual(text.count("restored nothing"), ranks)
+                self.assertEqual(text.count("restored 7 whole"), ranks)
+                self.assertEqual(text.count("restart 1 of 1 from step 7: rank 0"), 1, text)
+
+    def test_go_back_within_an_attempt_and_without_a_launcher(self):
+        steps = "restore save=3 restore resize=50000 save=4 restore restore"
+        for job, ranks in ((self.launch("--nodes 3", SAVER, *steps.split()), 3),
+                           (self.start(SAVER, *steps.split()), 1)):
+            text = self.succeeds(job)
+            self.assertEqual([text.count(f"restored {what}") for what in
+                              ("nothing", "3 whole", "4 whole")], [ranks, ranks, 2 * ranks])
+
+    def test_a_restore_is_restored_again(self):
+        text = self.run_saver("--nodes 2 --max-restarts 2",
+                              "save=5#0 restore#1 restore#2 barrier raise=9@1#0 raise=9@0#1")
+        self.assertEqual(text.count("restored 5 whole"), 4)
+
+    def test_other_sizes_are_refused_on_every_rank_and_lose_nothing(self):
+        text = self.run_saver("--nodes 3 --max-restarts 1",
+                              "save=5#0 raise=9@1#0 barrier resize=10@2 restore resize=16838@2 "
+                              "restore")
+        self.assertEqual(text.count("mismatch: restore: rank 2 passes 80 bytes as array 1 of 3, "
+                                    "but saved 134704 bytes"), 3, text)
+        self.assertEqual(text.count("restored 5 whole"), 3)
+
+    def test_steps_that_differ_are_refused(self):
+        text = self.run_saver("--nodes 2", "save=5 save_rank restore")
+        self.assertEqual(text.count("mismatch: checkpoint: the ranks disagree on the step"), 2)
+        self.assertEqual(text.count("restored 5 whole"), 2)
+
+    def test_too_little_memory_names_the_amount_and_loses_nothing(self):
+        text = self.run_saver("--nodes 2 --max-restarts 1",
+                              "save_huge#0 save=5#0 save_huge#0 barrier raise=9@0#0 restore#1")
+        self.assertEqual(text.count("out_of_memory: checkpoint: rank 0 needs 2097153 MiB"), 4, text)
+        self.assertEqual(text.count("restored 5 whole"), 2)
+
+    def test_a_damaged_piece_comes_from_its_other_copy(self):
+        text = self.run_saver("--nodes 3", "save=5 damage=5,1@1 restore damage=5,1@2 restore")
+        self.assertEqual(text.count("restored 5 whole"), 6, text)
+
+    def test_two_damaged_copies_are_an_error(self):
+        steps = "save=4#0 save=5#0 damage=5,1@1#0 damage=5,1@2#0 barrier raise=9@0#0 restore#1"
+        job = self.launch("--nodes 3 --max-restarts 1", SAVER, *steps.split())
+        self.fails(job, "the checkpoint of step 5 is lost: no intact copy is left for rank 1")
+        self.assertNotIn("restored", job.text)
+
+    def test_a_later_job_neither_gets_nor_passes_on_an_earlier_ones_checkpoint(self):
+        script = f"{SAVER} restore save=1#0; {SAVER} restore save=2#0 barrier raise=9@0#0"
+        text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
+        self.assertEqual([text.count(what) for what in (
+            "restored nothing", "Job number 1, but the checkpoint is of number 2",
+            "restored 2 whole")], [4, 2, 2], text)
+
+
+class Limits(LaunchTest):
+    def test_bad_options_are_named(self):
+        meet = "--max-restarts 1 --nodes 3 --spare-nodes 1 --node-rank"
+        for line, cause in {
+            "--max-restarts -1": "--max-restarts: '-1'",
+            "--nodes 3 --spare-nodes 1": "needs --max-restarts",
+            "--nodes 2 --spare-nodes 2 --max-restarts 1": "less than the 2 of --nodes",
+            f"{meet} 4 --rendezvous 127.0.0.1:7400": "from 0 to 3",
+            f"{meet} 0 --rendezvous 127.0.0.1:65534": "pass 65535",
+        }.items():
+            with self.subTest(line):
+                job = self.start(LANDFALL, "run", *line.split(), "true",
+                                 env={"LANDFALL_TOKEN": "t"})
+                self.fails(job, cause, status=2)
+
+    def test_a_program_that_always_fails_stops_at_the_limit(self):
+        script = "echo attempt $LANDFALL_RESTARTS; exit 42"
+        job = self.launch("--max-restarts 3", "sh", "-c", script)
+        self.fails(job, "exited with status 42", "--max-restarts 3", status=42)
+        self.assertEqual([line for line in job.text.splitlines() if line.startswith("attempt")],
+                         [f"attempt {number}" for number in range(4)])
+        self.assertEqual(job.text.count("of 3 from the beginning"), 3)
+
+    def start_three(self, *steps):
+        jobs = [self.launch_node(node, "--nodes 2 --spare-nodes 1 --max-restarts 2", SAVER, *steps)
+                for node in range(3)]
+        for job in jobs[:2]:
+            job.await_text("saved")
+        return jobs
+
+    def test_the_limit_ends_every_launcher(self):
+        jobs = self.start_three("save=1", "raise=9@1", "barrier")
+        for job in jobs:
+            self.fails(job, "rank 1", "--max-restarts 2")
+        self.assertEqual(sum(job.text.count("landfall: restart") for job in jobs), 2)
+
+    def test_an_interrupt_causes_no_restart(self):
+        for number in (signal.SIGINT, signal.SIGTERM):
+            for target in ("landfall", "saving_rank"):
+                with self.subTest(f"{number.name} for {target}"):
+                    jobs = self.start_three("save=1", "await_file=never@1", "barrier")
+                    ranks = self.processes(target, rank=1)
+                    os.kill(ranks[0] if ranks else jobs[1].process.pid, number)
+                    for job in jobs:
+                        self.assertNotEqual(job.finish(), 0)
+                        self.assertNotIn("landfall: restart", job.text)
+                    self.assertEqual(jobs[1].finish(), 128 + number)
+
+    def test_an_interrupted_spare_leaves_alone(self):
+        *members, spare = self.start_three("save=1", "raise=9@0#0", "barrier", "save=2",
+                                           "await_file=go")
+        members[0].await_text("saved 2")
+        spare.process.terminate()
+        self.assertEqual(spare.finish(), 143)
+        (self.folder / "go").touch()
+        for job in members:
+            self.succeeds(job)
+
+    def test_ranks_of_a_later_attempt_stay_in_the_launchers_group(self):
+        script = '[ "$LANDFALL_RESTARTS" = 1 ] && echo "group $(ps -o pgid= $$)"'
+        job = self.launch("--max-restarts 1", "sh", "-c", script)
+        self.assertRegex(self.succeeds(job), f"group +{job.process.pid}")
+
+    def test_the_launcher_keeps_only_the_checkpoint_of_a_failed_attempt(self):
+        job = self.launch("--nodes 2 --max-restarts 1 --heap 16MiB", SAVER, "save=1#0",
+                          "raise=9@0#0", "barrier", "await_file=go", "restore", "await_file=end")
+        job.await_text("landfall: restart")
+        keeper, = self.processes("landfall-keeper")
+
+        def files():
+            paths = [f"/proc/{keeper}/fd/{name}" for name in os.listdir(f"/proc/{keeper}/fd")]
+            try:
+                return {os.stat(path).st_ino: os.stat(path).st_blocks * 512 for path in paths
+                        if "memfd" in os.readlink(path) and "board" not in os.readlink(path)}
+            except FileNotFoundError:
+                return files()
+        old = files()
+        self.assertTrue(0 < sum(old.values()) < 1 << 20, old)
+        (self.folder / "go").touch()
+        wait_for(lambda: not old.keys() & files().keys(), "the old checkpoint's release")
+        (self.folder / "end").touch()
+        self.succeeds(job)
+
+
+class Meeting(LaunchTest):
+    OPTIONS = "--nodes 2 --spare-nodes 1 --max-restarts 1"
+
+    def test_names_the_nodes_that_never_join(self):
+        for job in [self.launch_node(node, f"{self.OPTIONS} --startup-timeout 2s", "true")
+                    for node in (0, 2)]:
+            self.fails(job, "node 1 did not join within 2s")
+
+    def test_names_an_unreachable_node_0(self):
+        job = self.launch_node(1, f"{self.OPTIONS} --startup-timeout 1s", "true")
+        self.fails(job, f"cannot reach node 0 at 127.0.0.1:{self.port}", "refused")
+
+    def test_turns_strangers_away_and_takes_a_late_spare(self):
+        steps = (SAVER, "save=1#0", "await_file=go", "barrier", "restore")
+        jobs = [self.launch_node(node, self.OPTIONS, *steps) for node in (0, 1)]
+        jobs[0].await_text("saved")
+        self.fails(self.launch_node(2, self.OPTIONS, "true", token="a guess"), "LANDFALL_TOKEN")
+        self.fails(self.launch_node(2, "--nodes 3", "true"), "disagree", "--max-restarts 1")
+        self.fails(self.launch_node(1, self.OPTIONS, "true"), "already in use")
+        jobs.append(self.launch_node(2, self.OPTIONS, *steps))
+        (self.folder / "go").touch()
+        for job in jobs[:2]:
+            self.succeeds(job)
+        jobs[2].process.terminate()
+        jobs[2].finish()
+
+
+class C(LaunchTest):
+    PROGRAM = "c_restart"
+
+    def test_the_example_resumes(self):
+        job = self.launch("--ranks-per-node 2,1 --max-restarts 1", BIN / self.PROGRAM)
+        text = self.succeeds(job)
+        for rank in range(3):
+            self.assertIn(f"rank {rank} resumed after step 50 and ended with {2525 + 100 * rank}",
+                          text)
+
+
+class Fortran(C):
+    PROGRAM = "fortran_restart"
+
+
+if __name__ == "__main__":
+    main()

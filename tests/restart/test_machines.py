@@ -1,0 +1,151 @@
+"""Brinewave on five machines, one of them a spare, with a fault at a random moment."""
+
+import os
+import random
+import re
+import signal
+import subprocess
+import time
+
+from harness import BIN, wait_for
+from machines import MachinesTest, main_in_a_sandbox
+
+HASHES = {}
+
+
+class ForecastTest(MachinesTest):
+    # The delay makes a run last some seconds on any machine.
+    OPTIONS = "--ranks-per-node 2,1,2,1 --max-restarts 5 --heap 1MiB --network delay=2ms"
+    STEPS, EVERY = 300, 7
+
+    def model(self):
+        return [BIN / "brinewave", "--no-picture", "--grid", "96x192", "--steps", self.STEPS]
+
+    def boot_model(self, machine):
+        self.boot(machine, self.OPTIONS, *self.model(), "--checkpoint-every", self.EVERY)
+
+    def start_forecast(self):
+        if self.STEPS not in HASHES:
+            text = subprocess.check_output([str(word) for word in self.model()], text=True,
+                                           stderr=subprocess.STDOUT)
+            HASHES[self.STEPS] = re.search(r"Field hash +\w+", text)[0]
+        for machine in range(self.NODES + self.SPARES):
+            self.boot_model(machine)
+        self.await_text("  step ")
+        time.sleep(random.uniform(0, 0.1))
+        return random.randrange(self.NODES)
+
+    def ends_well(self, *restarts):
+        for launcher in self.launchers.values():
+            self.assertEqual(launcher.finish(), 0, self.text)
+        self.assertEqual(re.findall(r"Field hash +\w+", self.text), [HASHES[self.STEPS]])
+        lines = sorted(re.findall(r"landfall: restart .*", self.text))
+        self.assertEqual(len(lines), len(restarts), self.text)
+        for line, pattern in zip(lines, restarts):
+            self.assertRegex(line, f"from step [1-9][0-9]*: .*{pattern}")
+
+
+class Crashes(ForecastTest):
+    def test_a_rank(self):
+        victim = self.start_forecast()
+        os.kill(self.processes("brinewave", machine=victim)[0], signal.SIGKILL)
+        self.ends_well(f"node {victim}[^;]*(; rank.*)?$")
+
+    def test_an_engine(self):
+        self.signal_all(self.start_forecast(), signal.SIGKILL, "landfall-engine")
+        self.ends_well("engine")
+
+    def kill_part_of_a_launcher(self, name):
+        victim = self.start_forecast()
+        self.signal_all(victim, signal.SIGKILL, name)
+        self.launchers.pop(victim).finish()
+        self.ends_well(f"launcher 4 replaces launcher {victim} as node {victim}")
+
+    def test_a_launcher(self):
+        self.kill_part_of_a_launcher("landfall")
+
+    def test_a_keeper(self):
+        self.kill_part_of_a_launcher("landfall-keeper")
+
+    def test_a_whole_node(self):
+        victim = self.start_forecast()
+        self.kill(victim)
+        self.ends_well(f"launcher 4 replaces launcher {victim}")
+
+
+class Silences(ForecastTest):
+    def test_a_paused_node_wakes_and_is_the_next_spare(self):
+        victim = self.start_forecast()
+        self.signal_all(victim, signal.SIGSTOP)
+        self.await_text("resumed after")
+        self.signal_all(victim, signal.SIGCONT)
+        self.kill(4)
+        self.ends_well(f"launcher 4 replaces launcher {victim}",
+                       f"launcher {victim} replaces launcher 4")
+
+    def test_a_node_is_cut_off_and_comes_back(self):
+        victim = self.start_forecast()
+        self.cut(victim)
+        self.await_text("resumed after")
+        self.heal(victim)
+        self.kill((victim + 1) % self.NODES)
+        self.ends_well(f"launcher 4 replaces launcher {victim}", f"launcher {victim} replaces")
+
+    def test_the_rendezvous_host_is_destroyed(self):
+        self.start_forecast()
+        self.destroy(0)
+        self.await_text("resumed after")
+        os.kill(self.processes("brinewave", machine=2)[0], signal.SIGKILL)
+        self.ends_well("launcher 4 replaces launcher 0", "node 2")
+
+
+class Overlaps(ForecastTest):
+    # Nearly all of the time goes to checkpoints, and a restore lasts long enough to be hit.
+    OPTIONS = ForecastTest.OPTIONS + " --network delay=10ms"
+    STEPS, EVERY = 20, 1
+
+    def test_a_fault_during_a_checkpoint_and_another_during_the_restore(self):
+        victim = self.start_forecast()
+        self.kill(victim)
+        self.await_text("Brinewave: a", 2)
+        time.sleep(random.uniform(0, 0.05))
+        self.signal_all((victim + 1) % self.NODES, signal.SIGKILL, "brinewave")
+        self.ends_well(f"replaces launcher {victim}", "")
+
+
+class Losses(ForecastTest):
+    SPARES = 2
+
+    def test_of_both_holders_is_an_error(self):
+        victim = self.start_forecast()
+        holders = sorted([victim, (victim + 1) % self.NODES])
+        for machine in holders:
+            self.signal_all(machine, signal.SIGSTOP)
+        for machine in holders:
+            self.kill(machine)
+        for launcher in self.launchers.values():
+            self.assertEqual(launcher.finish(), 1)
+        self.assertEqual(len(re.findall(f"job failed: .* is lost: .* pieces of node {victim}\n",
+                                        self.text)), 4, self.text)
+        self.assertNotIn("resumed", self.text)
+        self.assertEqual(self.text.count("Brinewave: a"), 1)
+
+    def test_of_no_holder_for_good_is_waited_out_and_neither_side_runs(self):
+        self.start_forecast()
+        self.cut(0, 1, 4)
+        wait_for(lambda: not self.processes("brinewave"), "the end of both sides")
+        time.sleep(3)
+        self.assertEqual(self.processes("brinewave"), [])
+        self.heal(0, 1, 4)
+        self.ends_well("")
+
+    def test_of_a_node_that_returns_empty(self):
+        self.start_forecast()
+        for machine in (4, 5, 0):
+            self.kill(machine)
+        self.boot_model(0)
+        self.ends_well("launcher 0 is back as node 0")
+
+
+if __name__ == "__main__":
+    main_in_a_sandbox()
