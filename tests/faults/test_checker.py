@@ -226,7 +226,8 @@ class Errors(Case):
 
     def test_an_engines_pause_counts_only_beside_its_ranks_and_before_the_deadline(self):
         for rank_pause, engine_pause, end, broken in (
-            ((6, 7), (6.5, 6.6), 11.5, []),
+            ((6, 7), (6.5, 6.6), 8.59, []),
+            ((6, 7), (6.5, 6.6), 8.61, ["P4"]),
             ((6, 7), (5, 5.1), 10, ["P4"]),
             ((5, 6), (6.5, 6.6), 10.9, ["P4"]),
             ((6, 12), (30, 30.1), 15.2, ["P4"]),
@@ -277,13 +278,15 @@ class Errors(Case):
         story.ranks[1].events.remove(story.error(1))
         self.expect(story, "P4")
 
-    def test_only_a_stopped_engines_ranks_count_from_its_stop(self):
-        story = killed()
-        story.faults.append(Fault("stop_engine", 6, nodes=[0]))
-        story.doctor(1, 3, end=10.9)
-        self.expect(story)
-        story.doctor(2, 3, end=10.9)
-        self.expect(story, "P4")
+    def test_no_second_fault_restarts_the_clock(self):
+        for kind in ("stop_engine", "kill_engine", "stop_lane", "cut"):
+            for until in (None, 6.1, 8):
+                story = killed()
+                story.faults.append(Fault(kind, 6, until, nodes=[0]))
+                story.doctor(1, 3, end=FAULT_AT + 4.99)
+                self.expect(story)
+                story.doctor(1, 3, end=FAULT_AT + 5.01)
+                self.expect(story, "P4")
 
     def test_a_stop_after_the_deadline_excuses_nothing(self):
         for kind in ("stop_engine", "stop_node"):
@@ -293,14 +296,50 @@ class Errors(Case):
             story.doctor(1, 3, end=FAULT_AT + 24)
             self.expect(story, "P4")
 
-    def test_a_short_pause_excuses_only_its_length(self):
-        for kind in ("stop_engine", "stop_node"):
+    def test_a_nodes_pause_excuses_only_its_length(self):
+        story = killed()
+        story.faults.append(Fault("stop_node", FAULT_AT + 1, FAULT_AT + 1.1, nodes=[0]))
+        story.faults.append(Fault("stop_engine", FAULT_AT + 1, FAULT_AT + 1.1, nodes=[0]))
+        story.doctor(1, 3, end=FAULT_AT + 5.05)
+        self.expect(story)
+        story.doctor(1, 3, end=FAULT_AT + 5.15)
+        self.expect(story, "P4")
+
+
+class Silences(Case):
+    def test_the_clock_runs_from_a_pause_that_leads_into_the_crash(self):
+        for pause, broken in (
+            (Fault("stop_rank", 1.9, 3.6, rank=5), ["P4"]),
+            (Fault("stop_rank", 1.9, 3.4, rank=5), []),
+            (Fault("stop_rank", 1.9, 3.6, rank=4), []),
+        ):
             story = killed()
-            story.faults.append(Fault(kind, FAULT_AT + 1, FAULT_AT + 1.1, nodes=[0]))
-            story.doctor(1, 3, end=FAULT_AT + 5.05)
-            self.expect(story)
-            story.doctor(1, 3, end=FAULT_AT + 5.9)
-            self.expect(story, "P4")
+            story.faults.append(pause)
+            self.expect(story, *broken)
+
+    def test_pauses_in_turn_must_end_the_job(self):
+        story = Story().leave()
+        story.faults = [Fault("stop_rank", 4, 6, rank=5), Fault("stop_engine", 5.8, 7.8, nodes=[2])]
+        self.expect(story)
+        story.faults.append(Fault("cut", 7.6, 9.6, nodes=[2]))
+        self.expect(story, "P4")
+        story.faults[2].nodes = [1]
+        self.expect(story)
+
+    def test_two_short_pauses_may_end_the_job_only_back_to_back_on_one_rank(self):
+        for second, broken in (
+            (Fault("stop_engine", 5.6, 7, nodes=[2]), []),
+            (Fault("stop_engine", 6, 7, nodes=[2]), ["P7"]),
+            (Fault("stop_engine", 5.4, 7, nodes=[1]), ["P7"]),
+        ):
+            story = cut_off(until=FAULT_AT + 2)
+            story.faults.append(second)
+            self.expect(story, *broken)
+
+    def test_a_suspended_job_must_resume(self):
+        for story, broken in ((Story().leave(), []), (cut_off(), ["P7"])):
+            story.faults = [Fault("stop_job", FAULT_AT, FAULT_AT + 9, nodes=[0, 1, 2])]
+            self.expect(story, *broken)
 
 
 class Agreement(Case):
@@ -369,6 +408,17 @@ class Agreement(Case):
                 story.call(rank, "leave", 4, left, step=4)
                 story.event(rank, "end")
             self.expect(story, *broken)
+
+    def test_a_cut_from_a_lost_node_splits_no_verdict(self):
+        story = Story()
+        story.call(story.ranks[4], "alltoall", 3.4, 3.4, UNFINISHED, step=4)
+        story.call(story.ranks[5], "alltoall", 3.4, 3.4, UNFINISHED, step=4)
+        story.faults = [Fault("kill_node", FAULT_AT, nodes=[2])]
+        story.faults.append(Fault("cut_one_way", 3.4, nodes=[2], peers=[1]))
+        self.expect(story.fail(story.ranks[:4], "node_silent", node=2))
+        story.succeed_instead(0)
+        story.succeed_instead(1)
+        self.expect(story, "P6")
 
     def test_step_numbers_differ(self):
         for number in (5, 0):

@@ -74,8 +74,9 @@ def circle(run: Run, rank: Rank) -> tuple[str, int]:
         if rank.node not in fault.nodes and lost.issuperset(fault.nodes):
             continue  # Nobody hears those nodes.
         end = fault.at + fault.seconds
+        grave = fault in run.grave_faults
         # A fault that is over before the verdict settles excuses nothing, unless others have gone.
-        in_force = end > settling_from or (fault.may_end_job and end + run.skew > run.first_exit)
+        in_force = end > settling_from or (grave and end + run.skew > run.first_exit)
         if fault.deafens(rank) and in_force and fault.at < told + run.skew:
             return "node", rank.node
     return "job", 0

@@ -21,10 +21,12 @@ RANK_FAULTS = {
     "leave": "rank_aborted",
 }
 STAYS = {"abort", "leave"}  # The rank lives on, and is owed its error.
-ENGINE_FAULTS = {"kill_engine", "stop_engine"}
+ENGINE_FAULTS = {"kill_engine", "stop_engine", "stop_lane"}
 # A node's processes do not all go in the same instant, so one of its ranks may be noticed first.
 NODE_FAULTS = {"kill_node": "rank_died", "destroy_node": "rank_died", "stop_node": "rank_silent"}
 CUTS = {"cut", "cut_one_way", "drop_large"}
+# All processes of the job are stopped, so nobody is there to miss them.
+SUSPENSION = "stop_job"
 
 
 class Blame(NamedTuple):
@@ -48,7 +50,7 @@ class Fault:
     peers: list[int] = field(default_factory=list)  # The far end of a cut. Empty: all others.
 
     def __post_init__(self) -> None:
-        if self.kind not in {*RANK_FAULTS, *ENGINE_FAULTS, *NODE_FAULTS, *CUTS}:
+        if self.kind not in {*RANK_FAULTS, *ENGINE_FAULTS, *NODE_FAULTS, *CUTS, SUSPENSION}:
             raise ValueError(f"unknown kind of fault: {self.kind}")
         if self.kind in RANK_FAULTS and self.rank is None:
             raise ValueError(f'{self.kind} needs "rank"')
@@ -64,19 +66,16 @@ class Fault:
     def lasting(self) -> bool:
         return self.seconds == float("inf")
 
-    @property
-    def may_end_job(self) -> bool:
-        return self.seconds > HARMLESS_SECONDS
-
-    @property
-    def must_end_job(self) -> bool:
-        return self.seconds >= FATAL_SECONDS
-
     def halts(self, rank: Rank) -> bool:
         """Whether the rank's own process was ended or paused."""
-        if self.kind in NODE_FAULTS:
+        if self.kind in NODE_FAULTS or self.kind == SUSPENSION:
             return rank.node in self.nodes
         return self.kind in RANK_FAULTS and self.kind not in STAYS and rank.rank == self.rank
+
+    def mutes(self, rank: Rank) -> bool:
+        """Whether no other node can hear of the rank."""
+        partly = self.kind in CUTS and (self.kind != "cut" or bool(self.peers))
+        return self.halts(rank) or (rank.node in self.nodes and not partly)
 
     def deafens(self, rank: Rank) -> bool:
         """Whether the rank's engine may miss the verdict. A paused rank's engine does not."""

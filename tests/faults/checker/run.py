@@ -5,8 +5,9 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
 
-from checker.faults import Fault
+from checker.faults import SUSPENSION, Fault
 from checker.history import Call, Rank
+from checker.silence import Continues, Silence, possibly, silences, surely
 
 ERROR_SECONDS = 5.0
 # "At once", for a process that may have to wait for a core.
@@ -77,23 +78,30 @@ class Run:
         leaves = (call for rank in self.ranks if rank.left for call in rank.calls[-2:])
         return min((call.end for call in leaves if call.name == "leave"), default=float("inf"))
 
-    @cached_property
-    def grave_faults(self) -> list[Fault]:
+    def grave_silences(self, continues: Continues) -> list[Silence]:
         """Those that may have ended the job."""
         last = max((rank.calls[-1].end for rank in self.ranks if rank.left), default=float("inf"))
-        return [f for f in self.faults if f.may_end_job and f.at < last + self.skew]
+        faults = [f for f in self.faults if f.at < last + self.skew and f.kind != SUSPENSION]
+        return [each for each in silences(faults, self.ranks, continues) if each.may_end_job]
+
+    @cached_property
+    def grave_faults(self) -> list[Fault]:
+        return [fault for silence in self.grave_silences(possibly) for fault in silence.faults]
+
+    def ended_job(self, silence: Silence) -> bool:
+        return self.first_error is not None and self.first_error <= silence.end + ERROR_SECONDS
+
+    @cached_property
+    def last_heard(self) -> float | None:
+        """By then a rank had certainly begun the silence that ended the job, or had to."""
+        grave = self.grave_silences(surely)
+        return min((s.begin for s in grave if s.must_end_job or self.ended_job(s)), default=None)
 
     @cached_property
     def doom(self) -> float | None:
-        """When the first fault began that the job did not, or must not, outlive."""
-
-        def fatal(fault: Fault) -> bool:
-            if self.first_error is None:
-                return fault.must_end_job
-            soon_after = self.first_error <= fault.at + fault.seconds + ERROR_SECONDS
-            return fault.must_end_job or soon_after
-
-        return min((fault.at for fault in self.grave_faults if fatal(fault)), default=None)
+        """Before then nothing had happened that explains an error."""
+        begins = [s.begin for s in self.grave_silences(possibly) if self.ended_job(s)]
+        return min(begins + ([] if self.last_heard is None else [self.last_heard]), default=None)
 
     @cached_property
     def faults_at_the_end(self) -> list[Fault]:
@@ -104,45 +112,34 @@ class Run:
     def survives(self, rank: Rank) -> bool:
         return not any(f.halts(rank) and f.lasting for f in self.faults)
 
+    def unwatched(self, rank: Rank) -> list[tuple[float, float]]:
+        """The times in which neither the rank nor its engine ran, in order."""
+        stops = [f for f in self.faults if f.kind.startswith("stop")]
+        return sorted(
+            (max(pause.at, stop.at), min(pause.at + pause.seconds, stop.at + stop.seconds))
+            for pause in stops
+            if pause.halts(rank)
+            for stop in stops
+            if rank.node in stop.nodes
+        )
+
     def clock_start(self, rank: Rank) -> float:
-        """From when a survivor's 5 s are counted.
-
-        A paused engine cannot pass on an alarm, and its ranks must give it the silence limit like
-        any other. No pause excuses more than its length, or an error that was overdue already.
-        """
+        """When the victim was last heard, plus the time for which nobody here could watch it."""
         assert self.doom is not None
-        start = self.doom
-        for fault in sorted(self.faults_at_the_end, key=lambda fault: fault.at):
-            if fault.at > start + ERROR_SECONDS:
-                break
-            if fault.kind.startswith("stop") and rank.node in fault.nodes:
-                restart = fault.at + (fault.seconds if fault.halts(rank) else 0)
-                start = max(start, min(restart, start + fault.seconds))
+        start = counted = self.doom if self.last_heard is None else self.last_heard
+        for begin, end in self.unwatched(rank):
+            if begin <= start + ERROR_SECONDS and end > max(begin, counted):
+                start += end - max(begin, counted)
+                counted = end
         return start
-
-    def in_time(self, rank: Rank) -> list[Fault]:
-        """The faults that began while the rank's error could still be on time."""
-        due = self.clock_start(rank) + ERROR_SECONDS
-        return [fault for fault in self.faults if fault.at <= due]
 
     def woke(self, rank: Rank) -> float:
         """The end of the rank's last pause that can have delayed its error."""
-        return max((f.at + f.seconds for f in self.in_time(rank) if f.halts(rank)), default=0.0)
-
-    def either_woke(self, rank: Rank) -> float:
-        """The end of the last time in which the rank and its engine were both paused."""
-        faults = self.in_time(rank)
-        stops = [f for f in faults if f.kind == "stop_engine" and rank.node in f.nodes]
-        overlaps = [
-            (max(pause.at, stop.at), min(pause.at + pause.seconds, stop.at + stop.seconds))
-            for pause in faults
-            if pause.halts(rank)
-            for stop in stops
-        ]
-        return max((end for begin, end in overlaps if begin < end), default=0.0)
+        due = self.clock_start(rank) + ERROR_SECONDS
+        pauses = (f for f in self.faults if f.halts(rank) and f.at <= due)
+        return max((pause.at + pause.seconds for pause in pauses), default=0.0)
 
     def deadline(self, rank: Rank) -> float:
         """A paused rank cannot return an error, but finds it waiting when it wakes."""
-        # Unless its engine is paused too: nothing is noticed until one of the two is awake.
-        start = max(self.clock_start(rank), self.either_woke(rank))
-        return max(start + ERROR_SECONDS, self.woke(rank) + AT_ONCE_SECONDS) + self.skew
+        due = self.clock_start(rank) + ERROR_SECONDS
+        return max(due, self.woke(rank) + AT_ONCE_SECONDS) + self.skew

@@ -28,6 +28,13 @@ def fault_in_threads(trial: Trial) -> None:
     process_fault(trial.random.choice(PROCESS_FAULTS), trial)
 
 
+def stop_lane(trial: Trial) -> None:
+    trial.start()
+    trial.faults.append(Fault("stop_lane", time.time(), nodes=[trial.node]))
+    processes.stall_thread(trial.job.engines[trial.node], "lane-0")
+    trial.finish()
+
+
 def own_fault(act: str, trial: Trial) -> None:
     after = round(trial.random.uniform(0.1, 0.7), 3)
     trial.setup.workload |= {"act": act, "actor": trial.rank_on(trial.node), "after": after}
@@ -159,7 +166,8 @@ def new_job_on_node(trial: Trial) -> None:
 
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
     **{kind: partial(process_fault, kind) for kind in PROCESS_FAULTS},
-    **{act: partial(own_fault, act) for act in ("exit", "abort", "throw")},
+    "stop_lane": stop_lane,
+    **{act: partial(own_fault, act) for act in ("exit", "abort", "throw", "leave")},
     "cut_node": partial(cut, "cut", "node"),
     "cut_half": partial(cut, "cut", "half"),
     "cut_link": partial(cut, "cut", "link"),

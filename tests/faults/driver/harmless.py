@@ -75,8 +75,25 @@ def crawl(in_kernel: bool, trial: Trial) -> None:
     trial.demand(seconds > 5, "test", "no step crawled")
 
 
-def crowd(trial: Trial) -> None:
-    use_defaults(trial, 8, 4, seconds=5)
+def shared_uplink(trial: Trial) -> None:
+    """Two racks of 24 nodes fill the one drop-tail link between them."""
+    use_defaults(trial, 48, 1, mix="alltoall", block="8k", steps=1)
+    trial.use_namespaces()
+    trial.setup.profile, trial.setup.mtu, trial.setup.uplink_rate = "none", 9000, "25mbit"
+    trial.start()
+    trial.notes.append(f"the longest step took {longest_step(trial.finish(SLOW_SECONDS)):.1f} s")
+
+
+def suspend(trial: Trial) -> None:
+    """As a batch system does to a whole job."""
+    trial.start()
+    trial.undo(trial.hit("stop_job", 0), trial.random.uniform(4, 7))
+    trial.finish_in_order()
+
+
+def crowd(nodes: int, trial: Trial) -> None:
+    """16 ranks on each of two cores."""
+    use_defaults(trial, nodes, 32 // nodes, seconds=5)
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, trial.random.sample(cores, min(2, len(cores))))
     trial.start()
@@ -133,11 +150,13 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "read_1s": partial(slow_rank, "read", 1),
     "fork": partial(slow_rank, "fork", 1),
     "crawl": partial(crawl, False),
-    "crowd": crowd,
+    "crowd": partial(crowd, 8),
     "incast": incast,
     "churn": churn,
     "large_offsets": large_offsets,
     "far_target": far_target,
     "crawl_in_queue": partial(crawl, True),
+    "crowd_of_nodes": partial(crowd, 32),
+    "suspend": suspend,
     **{mix: partial(play, mix) for mix in ("surround", "threads", "withdraw")},
 }

@@ -26,6 +26,7 @@ class Setup:
     mtu: int = 1500
     split_trains: bool = False
     link_rate: str = ""
+    uplink_rate: str = ""  # Between the lower and the upper half of the nodes.
     heap: str = "16M"
     environment: dict[str, str] = field(default_factory=dict)
     workload: dict[str, object] = field(default_factory=dict)

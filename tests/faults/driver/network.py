@@ -66,6 +66,19 @@ def throttle(nodes: int, rate: str) -> None:
         tool(*inside(node), "tc", *queue.split())
 
 
+def split_racks(nodes: int, mtu: int, rate: str) -> None:
+    """Moves half of the nodes to a second bridge, behind one link with a queue of 50 ms."""
+    lines = [
+        f"link add name rack mtu {mtu} up type bridge",
+        f"link add name up0 mtu {mtu} master switch up type veth peer name up1 mtu {mtu}",
+        "link set dev up1 master rack up",
+        *(f"link set dev port{node} master rack" for node in range(nodes // 2, nodes)),
+    ]
+    tool("ip", "-batch", "-", script="\n".join(lines))
+    for end in ("up0", "up1"):
+        tool("tc", *f"qdisc add dev {end} root tbf rate {rate} burst 200k latency 50ms".split())
+
+
 def drop(name: str, paths: list[tuple[list[int], list[int]]], only_large: bool) -> None:
     """Drops what goes from the first nodes of each pair to the second."""
 

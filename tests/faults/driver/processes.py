@@ -4,13 +4,16 @@ import contextlib
 import ctypes
 import os
 import signal
+import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from pathlib import Path
 
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36
+PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
+WAIT_ALL = 0x40000000
 
 
 def prctl(option: int, value: int) -> None:
@@ -71,10 +74,11 @@ class Victims:
             with contextlib.suppress(ProcessLookupError):
                 self.descriptors[pid] = os.pidfd_open(pid)
 
-    def send(self, number: signal.Signals) -> None:
-        for descriptor in self.descriptors.values():
-            with contextlib.suppress(ProcessLookupError):
-                signal.pidfd_send_signal(descriptor, number)
+    def send(self, number: signal.Signals, spared: Container[int] = ()) -> None:
+        for pid, descriptor in self.descriptors.items():
+            if pid not in spared:
+                with contextlib.suppress(ProcessLookupError):
+                    signal.pidfd_send_signal(descriptor, number)
 
     def halted(self) -> bool:
         return all(state_and_parent(pid)[0] in "TZ" for pid in self.descriptors)
@@ -82,6 +86,25 @@ class Victims:
     def __del__(self) -> None:
         for descriptor in self.descriptors.values():
             os.close(descriptor)
+
+
+def ptrace(request: int, thread: int) -> None:
+    if ctypes.CDLL(None, use_errno=True).ptrace(request, thread, None, None) != 0:
+        raise OSError(ctypes.get_errno(), "ptrace")
+
+
+def stall_thread(pid: int, name: str) -> None:
+    """For good, as on a page fault that is never served. The process can still die."""
+    threads = (int(thread) for thread in os.listdir(f"/proc/{pid}/task"))
+    thread = next(each for each in threads if read(each, "comm").strip() == name)
+    ptrace(PTRACE_SEIZE, thread)
+    ptrace(PTRACE_INTERRUPT, thread)
+
+    def reap() -> None:
+        while os.WIFSTOPPED(os.waitpid(thread, WAIT_ALL)[1]):
+            pass
+
+    threading.Thread(target=reap, daemon=True).start()
 
 
 def kill_descendants() -> None:

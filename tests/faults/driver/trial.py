@@ -72,6 +72,8 @@ class Trial:
             network.build(self.setup.nodes, self.setup.mtu, self.setup.split_trains)
         if self.setup.link_rate:
             network.throttle(self.setup.nodes, self.setup.link_rate)
+        if self.setup.uplink_rate:
+            network.split_racks(self.setup.nodes, self.setup.mtu, self.setup.uplink_rate)
         self.job = Job(self.setup, self.programs, self.folder / "job")
         self.job.start()
         if not self.job.await_load(START_SECONDS):
@@ -88,11 +90,14 @@ class Trial:
         return self.cut(kind, [node]) if kind in CUTS else self.hit(kind, node)
 
     def hit(self, kind: str, node: int, rank: int | None = None) -> Fault:
-        """Kills or stops the node, its engine, or one of its ranks."""
+        """Kills or stops the whole job, the node, its engine, or one of its ranks."""
         verb, target = kind.split("_")
         if target == "rank":
             rank = self.rank_on(node) if rank is None else rank
             fault, pids = Fault(kind, 0, rank=rank), [self.job.rank_pid(rank)]
+        elif target == "job":
+            fault = Fault(kind, 0, nodes=list(range(self.setup.nodes)))
+            pids = processes.descendants(os.getpid())
         else:
             fault = Fault(kind, 0, nodes=[node])
             pids = self.job.node_pids(node) if target == "node" else [self.job.engines[node]]
@@ -132,7 +137,9 @@ class Trial:
     def undo(self, fault: Fault, after: float) -> None:
         time.sleep(max(0.0, fault.at + after - time.time()))
         if fault.kind.startswith("stop"):
-            next(victims for each, victims in self.stopped if each is fault).send(signal.SIGCONT)
+            mine = next(victims for each, victims in self.stopped if each is fault)
+            others = (v for each, v in self.stopped if each is not fault and each.until is None)
+            mine.send(signal.SIGCONT, spared={pid for each in others for pid in each.descriptors})
         else:
             network.heal(f"cut{self.faults.index(fault)}")
         fault.until = time.time()
