@@ -12,7 +12,7 @@ from checker.history import MISMATCH, OK, RECORD, UNFINISHED, Call, Rank, read_r
 from checker.run import Run
 from driver.soak import growth
 
-CODES = {"rank_died": 5, "rank_silent": 6, "engine_lost": 8, "node_silent": 9}
+CODES = {"rank_died": 5, "rank_silent": 6, "rank_aborted": 7, "engine_lost": 8, "node_silent": 9}
 WORLD = 1
 FAULT_AT = 3.5
 
@@ -271,6 +271,20 @@ class Errors(Case):
         self.expect(story)
         later = story.ranks[1].events[-1]
         later.update(rank=0, node=0, message="rank 0 on node 0 is gone")
+        self.expect(story, "P4")
+
+    def test_a_leaver_is_named_within_five_silence_limits(self):
+        story = Story()
+        story.faults = [Fault("leave", FAULT_AT, rank=5)]
+        story.fail(story.ranks, "rank_aborted", 5, 2)
+        story.doctor(1, 3, end=FAULT_AT + 14.9)
+        self.expect(story)
+        story.error(2).update(rank=4, message="rank 4 aborted: rank 5 is leaving")
+        self.expect(story)
+        story.doctor(1, 3, end=FAULT_AT + 15.1)
+        self.expect(story, "P4")
+        story.doctor(1, 3, end=7)
+        story.error(2).update(message="rank 4 aborted")
         self.expect(story, "P4")
 
     def test_an_error_without_a_cause(self):

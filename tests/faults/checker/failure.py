@@ -20,8 +20,11 @@ def histories_present(run: Run) -> Iterator[Violation]:
 
 
 def no_false_error(run: Run) -> Iterator[Violation]:
+    left = min((fault.at for fault in run.faults if fault.kind == "leave"), default=float("inf"))
     for rank in run.ranks:
         for call in rank.calls:
+            if call.result == MISMATCH and call.end + run.skew > left:
+                continue  # It met the early leave.
             wanted = MISMATCH if call.name == "mismatch" else OK
             if call.result not in (wanted, UNFINISHED) and not call.failed:
                 yield Violation("P7", f"{call} on {rank} gave code {call.result}, not {wanted}")
@@ -102,6 +105,10 @@ def later_calls_fail(run: Run) -> Iterator[Violation]:
             yield Violation("P4", f"{rank} did not shut down: {last_sign(rank)}")
 
 
+def numbers_after(word: str, message: str) -> set[int]:
+    return {int(number) for number in re.findall(rf"\b{word} (\d+)", message)}
+
+
 def error_names_cause(run: Run) -> Iterator[Violation]:
     if run.doom is None:
         return
@@ -111,12 +118,13 @@ def error_names_cause(run: Run) -> Iterator[Violation]:
         for error in rank.events_of("error"):
             code, culprit, node = error["code"], error["rank"], error["node"]
             home = run.by_number[culprit].node if culprit in run.by_number else None
-            named = {int(number) for number in re.findall(r"\bnode (\d+)", error["message"])}
+            nodes, ranks = (numbers_after(word, error["message"]) for word in ("node", "rank"))
+            blame = Blame(code, culprit, node, nodes, ranks, home)
             told = f"{rank} was told {code}, rank {culprit}, node {node}: {error['message']}"
             # A node that slept through the alarm can only say that it is alone.
             faults = run.grave_faults + [f for f in run.faults_at_the_end if f.halts(rank)]
             faults = [fault for fault in faults if fault.at < error["at"] + run.skew]
-            if not any(f.explains(rank, Blame(code, culprit, node, named, home)) for f in faults):
+            if not any(fault.explains(rank, blame) for fault in faults):
                 yield Violation("P4", f"the error names a wrong cause: {told}")
             name = f"rank {culprit}" if code.startswith("rank") else f"node {node}"
             if not re.search(rf"\b{name}\b", error["message"], re.IGNORECASE):

@@ -36,6 +36,7 @@ class Blame(NamedTuple):
     rank: int
     node: int
     nodes_in_message: set[int]
+    ranks_in_message: set[int]
     home: int | None  # Where the named rank really ran, if it has a history.
 
 
@@ -83,6 +84,8 @@ class Fault:
 
     def explains(self, observer: Rank, blame: Blame) -> bool:
         """Whether the error that the observer got is a true account of the fault."""
+        if self.kind == "leave":
+            return blame.code == "rank_aborted" and self.rank in blame.ranks_in_message
         if self.kind in RANK_FAULTS:
             named = blame.rank == self.rank and blame.home in (blame.node, None)
             return blame.code == RANK_FAULTS[self.kind] and named

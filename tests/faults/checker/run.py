@@ -10,6 +10,8 @@ from checker.history import Call, Rank
 from checker.silence import Continues, Silence, possibly, silences, surely
 
 ERROR_SECONDS = 5.0
+# A rank that leaves too early is still heard. Those who wait for it must still be told.
+STRANDED_SECONDS = 15.0
 # "At once", for a process that may have to wait for a core.
 AT_ONCE_SECONDS = 1.0
 
@@ -141,5 +143,6 @@ class Run:
 
     def deadline(self, rank: Rank) -> float:
         """A paused rank cannot return an error, but finds it waiting when it wakes."""
-        due = self.clock_start(rank) + ERROR_SECONDS
+        only_left = all(fault.kind == "leave" for fault in self.grave_faults)
+        due = self.clock_start(rank) + (STRANDED_SECONDS if only_left else ERROR_SECONDS)
         return max(due, self.woke(rank) + AT_ONCE_SECONDS) + self.skew

@@ -47,6 +47,15 @@ void describe(CLI::App& app, Options& options) {
                  "Seconds to compute or read, or for a child to live");
 }
 
+/// A rank that leaves while the others call the world disagrees with them, and then ends the job.
+void await_end_after_leaver(landfall::Job& job, History& history) {
+  try {
+    history.call("barrier", [&] { job.world().barrier(); });
+  } catch (const landfall::Error& error) {
+    if (!error.ends_job()) throw;
+  }
+}
+
 /// Returns whether the job lasted to its end.
 bool run_mix(landfall::Job& job, History& history, const Options& options) {
   std::optional<Mix> mix;
@@ -56,7 +65,8 @@ bool run_mix(landfall::Job& job, History& history, const Options& options) {
     history.call("leave", history.join(2, job.size()).advance(), [&] { job.leave(); });
     return true;
   } catch (const landfall::Error& error) {
-    if (!error.ends_job()) throw;
+    if (!error.ends_job() && options.act != "leave") throw;
+    if (!error.ends_job()) await_end_after_leaver(job, history);
     if (mix) mix->examine_aftermath();
     history.call("drop_plans", [&] { mix.reset(); });
     return false;
