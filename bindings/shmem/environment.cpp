@@ -15,9 +15,6 @@ namespace landfall::shmem {
 namespace {
 
 constexpr std::uint64_t kMiB = 1 << 20;
-/// So much may come out of the library's default heap, which suits the machine's memory.
-constexpr std::uint64_t kSmallStatics = kMiB;
-constexpr std::uint64_t kBesideLargeStatics = 64 * kMiB;
 
 /// SHMEM_name, or else its deprecated twin.
 const char* variable(const std::string& name) {
@@ -43,12 +40,10 @@ std::uint64_t parse_symmetric_size(std::string_view text) {
 
 }  // namespace
 
-std::size_t wanted_heap_bytes(std::size_t static_bytes) {
+std::size_t wanted_heap_bytes() {
   const char* text = variable("SYMMETRIC_SIZE");
-  if (text == nullptr && static_bytes <= kSmallStatics) return 0;
-  const std::uint64_t blocks = text != nullptr ? parse_symmetric_size(text) : kBesideLargeStatics;
   // Rounds up, and leaves at least 1 MiB for the padding between blocks.
-  return ((blocks + static_bytes) / kMiB + 2) * kMiB;
+  return text == nullptr ? 0 : (parse_symmetric_size(text) / kMiB + 2) * kMiB;
 }
 
 void print_requested_information() {

@@ -1,4 +1,5 @@
 // Fences and quiets. All contexts share one stream of operations, so each covers the others too.
+#include <atomic>
 #include <span>
 
 #include "shmemx.h"
@@ -9,13 +10,18 @@ using landfall::Job;
 
 namespace {
 
+/// OpenSHMEM orders the caller's plain stores too, which a weakly ordered processor would not.
+void order_stores() { std::atomic_thread_fence(std::memory_order_seq_cst); }
+
 void for_all(const char* call, void (Job::*operation)()) {
+  order_stores();
   guarded(call, [&] { (job().*operation)(); });
 }
 
 void for_each(const char* call, void (Job::*operation)(int), shmem_ctx_t context, const int* pes,
               std::size_t count) {
   if (context == SHMEM_CTX_INVALID) return;
+  order_stores();
   guarded(call, [&] {
     for (const int pe : std::span(pes, count)) {
       (job().*operation)(Target{call, context, pe}.world_rank());

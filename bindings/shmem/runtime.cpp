@@ -49,7 +49,7 @@ class Launcher final : public Bootstrap {
 
 /// Not destroyed at exit, since exit handlers and other threads may call until the process is gone.
 struct Runtime {
-  explicit Runtime(std::size_t heap_bytes) : job(std::make_unique<Launcher>(), heap_bytes) {}
+  explicit Runtime(const HeapRequest& heap) : job(std::make_unique<Launcher>(), heap) {}
 
   Job job;
   pid_t process = getpid();
@@ -111,11 +111,11 @@ void watch(const std::stop_token& token) {
 
 }  // namespace
 
-void join(std::size_t default_heap_bytes) {
+void join(const HeapRequest& heap) {
   if (runtime == nullptr)
     on_exit([](int status, void* /*unused*/) { exit_status = status; }, nullptr);
   delete std::exchange(runtime, nullptr);
-  runtime = new Runtime(default_heap_bytes);
+  runtime = new Runtime(heap);
   initialized = true;
 }
 

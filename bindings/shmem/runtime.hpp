@@ -10,7 +10,7 @@
 namespace landfall::shmem {
 
 /// Collective. Destroys the job before, if there was one.
-void join(std::size_t default_heap_bytes);
+void join(const HeapRequest& heap);
 /// From now on, a failure of the job ends this PE even between calls.
 void start_watcher();
 /// Collective.

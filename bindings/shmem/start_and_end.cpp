@@ -3,8 +3,6 @@
 
 #include <atomic>
 #include <csignal>
-#include <filesystem>
-#include <set>
 
 #include "environment.hpp"
 #include "executable.hpp"
@@ -17,24 +15,7 @@
 namespace landfall::shmem {
 namespace {
 
-using Threads = std::set<std::filesystem::path>;
-
 std::atomic<int> nested_inits = 0;
-
-Threads running_threads() { return {std::filesystem::directory_iterator("/proc/self/task"), {}}; }
-
-/// Those that earlier jobs started. PMIx keeps its thread, but never writes the program's
-/// variables.
-Threads& library_threads() {
-  static auto* const instance = new Threads;
-  return *instance;
-}
-
-Threads other_threads() {
-  Threads threads = running_threads();
-  std::erase_if(threads, [](const auto& thread) { return library_threads().contains(thread); });
-  return threads;
-}
 
 /// Keeps the program's signal handlers off the watcher, and away from statics that are moving.
 class BlockedSignals {
@@ -58,17 +39,13 @@ void start() {
   forget_blocks();
   unshare_statics();
 
-  const Threads callers = other_threads();
-  const bool only_thread = callers.size() == 1;
-  join(wanted_heap_bytes(static_bytes()));
+  const OtherThreads threads;  // Not the job's own, which leave the variables alone.
+  join({.default_bytes = wanted_heap_bytes(), .sparse_bytes = static_bytes()});
   if (job().rank() == 0) print_requested_information();
   compare_executables(job().world());
   const BlockedSignals blocked;
-  share_statics(only_thread);
+  share_statics(threads);
   start_watcher();
-  if (!only_thread) return;
-  library_threads() = running_threads();
-  library_threads().erase(*callers.begin());
 }
 
 void initialize(const char* call) {

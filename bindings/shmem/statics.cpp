@@ -1,13 +1,15 @@
 #include "statics.hpp"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
-#include <string>
 #include <system_error>
 #include <vector>
 
@@ -17,11 +19,15 @@
 namespace landfall::shmem {
 namespace {
 
+/// Moves as one. Other threads' stores to it wait for that long.
+constexpr std::size_t kPieceBytes = 2 << 20;
+
 struct Statics {
   Allocation in_heap;  ///< The pages of variable_pages(), one after the other.
   bool symmetric = false;
-  bool mapped_shared = false;  ///< Stays true after their job, until they move again.
-  std::string why_private;
+  /// What they are mapped from, if not from the executable. It outlasts their job.
+  Allocation::File file;
+  ino_t file_identity = 0;
 };
 
 /// Never destroyed: the variables live in this allocation until the process is gone.
@@ -39,23 +45,50 @@ Statics& statics() {
   }
 }
 
-/// With `old_bytes` 0, the pages stay mapped at `pages` as well.
-bool map_over(const Segment& segment, void* pages, std::size_t old_bytes) {
-  return mremap(pages, old_bytes, segment.bytes, MREMAP_MAYMOVE | MREMAP_FIXED, segment.start) !=
-         MAP_FAILED;
+ino_t identity_of(int descriptor) {
+  struct stat status {};
+  return fstat(descriptor, &status) == 0 ? status.st_ino : 0;
+}
+
+/// False too if the program has closed it.
+bool has_file() {
+  return statics().file.descriptor >= 0 &&
+         identity_of(statics().file.descriptor) == statics().file_identity;
+}
+
+void forget_file() {
+  if (has_file()) close(statics().file.descriptor);
+  statics().file = {};
+}
+
+/// `from` begins `position` bytes into the variables. Skips their file's holes, which reading
+/// fills.
+void copy_variables(std::byte* to, const Segment& from, std::size_t position) {
+  if (!has_file()) return copy_onto_zeros(to, from);
+  const int file = statics().file.descriptor;
+  const auto first = static_cast<off_t>(statics().file.offset + position);
+  const off_t end = first + static_cast<off_t>(from.bytes);
+  for (off_t data = lseek(file, first, SEEK_DATA); data >= 0 && data < end;) {
+    const off_t hole = std::min(end, lseek(file, data, SEEK_HOLE));
+    copy_onto_zeros(to + (data - first),
+                    {from.start + (data - first), static_cast<std::size_t>(hole - data)});
+    data = lseek(file, hole, SEEK_DATA);
+  }
 }
 
 // A forked child must not share variables with its parent, so it gets a snapshot.
 thread_local std::vector<void*>* snapshots = nullptr;
 
 void take_snapshots() {
-  if (!statics().mapped_shared) return;
+  if (statics().file.descriptor < 0) return;
   snapshots = new std::vector<void*>;
+  std::size_t position = 0;
   for (const Segment& segment : variable_pages()) {
     void* pages =
         mmap(nullptr, segment.bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (pages != MAP_FAILED) copy_onto_zeros(pages, segment);
+    if (pages != MAP_FAILED) copy_variables(static_cast<std::byte*>(pages), segment, position);
     snapshots->push_back(pages);
+    position += segment.bytes;
   }
 }
 
@@ -66,12 +99,16 @@ void use_snapshots() {
     const Segment& segment = variable_pages()[i];
     if (!InChild) {
       munmap((*snapshots)[i], segment.bytes);
-    } else if (!map_over(segment, (*snapshots)[i], segment.bytes)) {
+    } else if (mremap((*snapshots)[i], segment.bytes, segment.bytes, MREMAP_MAYMOVE | MREMAP_FIXED,
+                      segment.start) == MAP_FAILED) {
       std::perror("landfall: no memory for a forked child's static variables");
       _exit(EXIT_FAILURE);
     }
   }
-  if (InChild) statics().symmetric = statics().mapped_shared = false;
+  if (InChild) {
+    statics().symmetric = false;
+    forget_file();
+  }
   delete std::exchange(snapshots, nullptr);
 }
 
@@ -80,18 +117,35 @@ void use_snapshots() {
   pthread_atfork(take_snapshots, use_snapshots<false>, use_snapshots<true>);
 }
 
-/// One allocation, since PEs that run different executables have different segments.
-void move_into_heap(Statics& all) {
+/// Not through libc, where ThreadSanitizer would take it for a store to every variable.
+bool map_over(const Segment& pages, const Allocation::File& file, std::size_t position) {
+  return syscall(SYS_mmap, pages.start, pages.bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+                 file.descriptor, file.offset + position) != -1;
+}
+
+/// One allocation, since PEs that run different executables have different segments. As the job's
+/// first, it takes the sparse part of the heap.
+void move_into_heap(Statics& all, const OtherThreads& threads) {
   all.in_heap = job().allocate_bytes(static_bytes(), 1, page_bytes());
-  all.mapped_shared = true;
-  std::byte* pages = all.in_heap.bytes().data();
+  const Allocation::File file = all.in_heap.file();
+  std::size_t position = 0;
   for (const Segment& segment : variable_pages()) {
-    copy_onto_zeros(pages, segment);
-    if (!map_over(segment, pages, 0)) {
-      throw std::system_error(errno, std::generic_category(), "mapping the static variables");
+    for (std::size_t done = 0; done < segment.bytes; done += kPieceBytes) {
+      const Segment piece{segment.start + done, std::min(kPieceBytes, segment.bytes - done)};
+      const bool moved = threads.hold(piece, [&] {
+        copy_variables(&all.in_heap.bytes()[position], piece, position);
+        return map_over(piece, file, position);
+      });
+      if (!moved)
+        throw std::system_error(errno, std::generic_category(), "mapping the static variables");
+      position += piece.bytes;
     }
-    pages += segment.bytes;
   }
+  forget_file();
+  all.file = {fcntl(file.descriptor, F_DUPFD_CLOEXEC, 3), file.offset};
+  if (all.file.descriptor < 0)
+    throw std::system_error(errno, std::generic_category(), "keeping the heap's file");
+  all.file_identity = identity_of(file.descriptor);
 }
 
 }  // namespace
@@ -102,20 +156,10 @@ std::size_t static_bytes() {
   return bytes;
 }
 
-void share_statics(bool only_thread) {
-  Statics& all = statics();
-  if (job().world().allreduce(only_thread ? 1 : 0, Reduction::min) == 0) {
-    all.why_private = "the program started threads before shmem_init";
-    return;
-  }
-  try {
-    move_into_heap(all);
-  } catch (const Error& error) {
-    if (error.code() != Code::out_of_memory) throw;
-    all.why_private = error.what();
-    return;
-  }
-  all.symmetric = true;
+void share_statics(const OtherThreads& threads) {
+  if (job().world().allreduce(threads.can_be_held() ? 1 : 0, Reduction::min) == 0) return;
+  move_into_heap(statics(), threads);
+  statics().symmetric = true;
   job().world().barrier();  // No put may land before its target has copied.
 }
 
@@ -147,8 +191,10 @@ void* symmetric(const char* argument, const volatile void* address, std::size_t 
   }
   if (found != nullptr) return found;
   if (is_variable) {
-    refuse("{} is a static variable, and those are not symmetric in this run: {}", argument,
-           statics().why_private);
+    refuse(
+        "{} is a static variable, and those are not symmetric in this run: a PE had a thread that "
+        "blocked SIGSEGV during shmem_init",
+        argument);
   }
   if (is_constant(place, bytes)) {
     refuse("{} is a constant, which can only be read, and only from a PE of the same executable",

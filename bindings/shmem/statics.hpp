@@ -6,14 +6,15 @@
 #include <cstddef>
 #include <span>
 
+#include "threads.hpp"
+
 namespace landfall::shmem {
 
 /// How much of the heap the variables take.
 std::size_t static_bytes();
 
-/// Collective. A store by another thread during the move would be lost, so the variables stay
-/// private unless every PE had only one thread of its own. They also do if the heap is too small.
-void share_statics(bool only_thread);
+/// Collective. The variables stay private if some PE's threads cannot be held during the move.
+void share_statics(const OtherThreads& threads);
 /// Lets go of a job that is over. The variables keep their values.
 void unshare_statics();
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -8,6 +9,15 @@
 #include "landfall/error.hpp"
 
 namespace landfall {
+
+/// What a rank asks of the symmetric heap as it joins. Every rank gets the most that any asks.
+struct HeapRequest {
+  /// Applies if LANDFALL_HEAP is unset. 0 leaves the choice to the library.
+  std::size_t default_bytes = 0;
+  /// Comes on top, and holds the first allocations. Like ordinary memory it is not reserved, so
+  /// only pages that are touched cost anything, and the machine can run out of them.
+  std::size_t sparse_bytes = 0;
+};
 
 /// How ranks find each other before the job exists. Job() picks one for the launcher that it finds;
 /// implement this to join through anything else. The job's key passes through it.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <span>
 #include <utility>
@@ -30,6 +31,13 @@ class LANDFALL_API Allocation {
   /// Frees now. Throws, and keeps the memory, if a released or started plan still uses it.
   void reset();
   std::span<std::byte> bytes() const noexcept { return bytes_; }
+
+  struct File {
+    int descriptor = -1;  ///< The job's own: do not close it.
+    std::uint64_t offset = 0;
+  };
+  /// Where symmetric bytes lie, for mapping them at a second address. Throws for other memory.
+  File file() const;
 
  private:
   friend class Job;

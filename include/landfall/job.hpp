@@ -39,6 +39,7 @@ class LANDFALL_API Job {
   Job();
   /// `default_heap_bytes` applies if LANDFALL_HEAP is unset. 0 leaves the choice to the library.
   explicit Job(std::unique_ptr<Bootstrap> bootstrap, std::size_t default_heap_bytes = 0);
+  Job(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap);
   Job(const Job&) = delete;
   Job& operator=(const Job&) = delete;
   /// Leaves, and prints any error. While an exception unwinds it aborts instead.

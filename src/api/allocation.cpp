@@ -127,6 +127,12 @@ Allocation Job::allocate_private_bytes(std::size_t count, std::size_t element_by
   return {session_, {memory.base() + memory.allocate_private(bytes), bytes}};
 }
 
+Allocation::File Allocation::file() const {
+  if (!session_) throw Error(Code::invalid_argument, "the allocation is empty");
+  const Memory& memory = session_->memory();
+  return {memory.file().get(), memory.locate_symmetric(bytes_.data(), bytes_.size(), "allocation")};
+}
+
 void Allocation::reset() {
   if (session_ && !session_->is_forked()) {
     session_->memory().release(unused_extent(*session_, bytes_, "freed").offset);

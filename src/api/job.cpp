@@ -12,9 +12,9 @@
 namespace landfall {
 namespace {
 
-Team join(std::unique_ptr<Bootstrap> bootstrap, std::size_t default_heap_bytes) {
+Team join(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap) {
   const ProgramThreads threads;
-  const std::shared_ptr<Session> session = Session::start(std::move(bootstrap), default_heap_bytes);
+  const std::shared_ptr<Session> session = Session::start(std::move(bootstrap), heap);
   threads.exclude_library_threads();
   std::vector<int> everybody(session->job().ranks);
   std::iota(everybody.begin(), everybody.end(), 0);
@@ -37,7 +37,10 @@ std::unique_ptr<Bootstrap> usable(std::unique_ptr<Bootstrap> bootstrap) {
 Job::Job() : Job(detect_bootstrap()) {}
 
 Job::Job(std::unique_ptr<Bootstrap> bootstrap, std::size_t default_heap_bytes)
-    : world_(join(usable(std::move(bootstrap)), default_heap_bytes)),
+    : Job(std::move(bootstrap), HeapRequest{.default_bytes = default_heap_bytes}) {}
+
+Job::Job(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap)
+    : world_(join(usable(std::move(bootstrap)), heap)),
       session_(world_.state_->session()),
       exceptions_at_start_(std::uncaught_exceptions()) {}
 

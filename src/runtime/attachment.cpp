@@ -95,10 +95,9 @@ void connect(Attachment& attachment, std::uint64_t listener, Place place, Durati
 
 }  // namespace
 
-Attachment attach(Bootstrap& bootstrap, const Settings& settings,
-                  std::uint64_t default_heap_bytes) {
+Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequest& heap) {
   checked(sodium_init(), "start libsodium");
-  const Topology topology = discover_topology(bootstrap, settings, default_heap_bytes);
+  const Topology topology = discover_topology(bootstrap, settings, heap);
   const Place place = topology.places[bootstrap.rank()];
 
   std::optional<EngineStart> engine;
@@ -116,6 +115,7 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings,
   Attachment attachment;
   on_all_ranks(bootstrap, topology, [&] {
     attachment.memory = make_memory(topology);
+    attachment.memory->reserve_heap(topology.sparse_bytes);
     return std::string();
   });
   on_all_ranks(bootstrap, topology, [&] {

@@ -23,6 +23,6 @@ struct Attachment {
 
 /// Collective. Reserves the heap, starts one engine for each node, and connects this rank to its
 /// own. What goes wrong on one rank is thrown on all.
-Attachment attach(Bootstrap& bootstrap, const Settings& settings, std::uint64_t default_heap_bytes);
+Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequest& heap);
 
 }  // namespace landfall

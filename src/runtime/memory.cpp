@@ -20,8 +20,10 @@ Memory::Memory(std::uint64_t heap_bytes, std::uint64_t private_bytes)
       mapping_(file_),
       heap_(0),
       private_(private_start_),
-      backing_(file_, private_start_) {
-  reserve_pages(file_, {0, heap_bytes}, Code::startup);
+      backing_(file_, private_start_) {}
+
+void Memory::reserve_heap(std::uint64_t from) {
+  reserve_pages(file_, {from, heap_bytes_ - from}, Code::startup);
 }
 
 std::uint64_t Memory::find_in_heap(std::uint64_t bytes, std::uint64_t alignment,

@@ -14,6 +14,8 @@ namespace landfall {
 class Memory {
  public:
   Memory(std::uint64_t heap_bytes, std::uint64_t private_bytes);
+  /// Takes the heap's pages from this offset on, so that no store to them can fail.
+  void reserve_heap(std::uint64_t from);
 
   const Fd& file() const { return file_; }
   std::byte* base() const { return mapping_.bytes().data(); }

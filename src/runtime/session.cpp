@@ -33,16 +33,15 @@ unsigned count_forks() {
 }  // namespace
 
 std::shared_ptr<Session> Session::start(std::unique_ptr<Bootstrap> bootstrap,
-                                        std::uint64_t default_heap_bytes) {
+                                        const HeapRequest& heap) {
   try {
     // The engine inherits the one for stderr.
     const std::vector<Fd> plugs = plug_closed_streams();
     const Settings settings = settings_from_environment();
     // A forked child has no library thread to join, and may have copied a lock that was held.
-    std::shared_ptr<Session> session(new Session(bootstrap, settings, default_heap_bytes),
-                                     [](Session* ended) {
-                                       if (!ended->is_forked()) delete ended;
-                                     });
+    std::shared_ptr<Session> session(new Session(bootstrap, settings, heap), [](Session* ended) {
+      if (!ended->is_forked()) delete ended;
+    });
     static std::once_flag announced;
     if (session->rank() != 0) return session;
     std::call_once(announced, [&] {
@@ -58,11 +57,11 @@ std::shared_ptr<Session> Session::start(std::unique_ptr<Bootstrap> bootstrap,
 }
 
 Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings,
-                 std::uint64_t default_heap_bytes)
+                 const HeapRequest& heap)
     : rank_(bootstrap->rank()),
       fork_count_(count_forks()),
       timeline_(settings.timeline, rank_),
-      attachment_(attach(*bootstrap, settings, default_heap_bytes)),
+      attachment_(attach(*bootstrap, settings, heap)),
       bootstrap_(std::move(bootstrap)),
       queues_(attachment_.segment->queues(job().places[rank_].local)),
       one_sided_(job(), rank_, queues_, *attachment_.doorbells),

@@ -89,7 +89,7 @@ class Session {
 
   /// Collective. The engines run when it returns, but have not yet heard from each other.
   static std::shared_ptr<Session> start(std::unique_ptr<Bootstrap> bootstrap,
-                                        std::uint64_t default_heap_bytes);
+                                        const HeapRequest& heap);
 
   int rank() const { return rank_; }
   int node() const { return attachment_.segment->config().node; }
@@ -111,8 +111,7 @@ class Session {
   std::shared_ptr<Checkpoints> checkpoints;  ///< Made by the first call that needs it.
 
  private:
-  Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings,
-          std::uint64_t default_heap_bytes);
+  Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings, const HeapRequest& heap);
 
   void progress();
 

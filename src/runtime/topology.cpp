@@ -27,6 +27,7 @@ struct Identity {
   std::uint64_t node;
   std::uint64_t limits;
   std::uint64_t heap_bytes;
+  std::uint64_t sparse_bytes;
   std::uint64_t lanes;
 };
 
@@ -60,7 +61,7 @@ cpu_set_t usable_cpus(const Settings& settings) {
   return cpus;
 }
 
-std::string introduce(const Settings& settings, std::uint64_t default_heap_bytes) {
+std::string introduce(const Settings& settings, const HeapRequest& heap) {
   // Clones of a running virtual machine share their boot id.
   std::string boot;
   std::array<char, 256> name{};
@@ -76,7 +77,8 @@ std::string introduce(const Settings& settings, std::uint64_t default_heap_bytes
                           host,
                           hash_of(host, settings.node),
                           limits.size(),
-                          settings.heap_bytes != 0 ? settings.heap_bytes : default_heap_bytes,
+                          settings.heap_bytes != 0 ? settings.heap_bytes : heap.default_bytes,
+                          heap.sparse_bytes,
                           static_cast<std::uint64_t>(settings.lanes)};
   const cpu_set_t cpus = usable_cpus(settings);
   std::string bytes(reinterpret_cast<const char*>(&cpus), sizeof cpus);
@@ -158,14 +160,14 @@ cpu_set_t engine_cpus(const Settings& settings, const Machine& machine) {
 }  // namespace
 
 Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
-                           std::uint64_t default_heap_bytes) {
+                           const HeapRequest& heap) {
   check_limit(bootstrap.size(), kMaxRanks, "ranks");
   Topology topology;
   std::vector<Identity> identities;
   std::map<std::uint64_t, Machine> machines;
   std::map<std::uint64_t, int> node_numbers;
   std::vector<int> node_sizes;
-  const auto answers = bootstrap.allgather(introduce(settings, default_heap_bytes));
+  const auto answers = bootstrap.allgather(introduce(settings, heap));
   if (std::ssize(answers) != bootstrap.size()) {
     throw Error(Code::startup, fmt::format("the bootstrap's allgather gave {} answers for {} ranks",
                                            answers.size(), bootstrap.size()));
@@ -197,6 +199,7 @@ Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
   }
   for (const Identity& identity : identities) {
     topology.heap_bytes = std::max(topology.heap_bytes, identity.heap_bytes);
+    topology.sparse_bytes = std::max(topology.sparse_bytes, identity.sparse_bytes);
     topology.lanes = std::max(topology.lanes, static_cast<int>(identity.lanes));
   }
   if (topology.heap_bytes == 0) topology.heap_bytes = heap_bytes;
@@ -204,6 +207,7 @@ Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
   for (const auto& [name, machine] : machines) {
     for (const auto& [group, pool] : machine.pools) check_heaps_fit(pool, topology);
   }
+  topology.heap_bytes += topology.sparse_bytes;
 
   const int node = topology.places[bootstrap.rank()].node;
   const Machine& machine = machines[identities[bootstrap.rank()].machine];

@@ -16,7 +16,8 @@ struct Topology {
   std::vector<int> leaders;  ///< Each node's lowest rank.
   int lanes = 0;
   std::uint64_t heap_bytes = 0;
-  bool spans_hosts = false;  ///< Whether some nodes cannot reach each other by loopback.
+  std::uint64_t sparse_bytes = 0;  ///< The first of the heap's, which are not reserved.
+  bool spans_hosts = false;        ///< Whether some nodes cannot reach each other by loopback.
 
   // About this rank's own node and machine.
   int local_ranks = 0;
@@ -28,7 +29,6 @@ struct Topology {
 };
 
 /// Collective. Throws if the job is beyond the library's limits, or its heaps do not fit.
-Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
-                           std::uint64_t default_heap_bytes);
+Topology discover_topology(Bootstrap& bootstrap, const Settings& settings, const HeapRequest& heap);
 
 }  // namespace landfall

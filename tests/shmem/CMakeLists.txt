@@ -1,3 +1,5 @@
+find_package(MPI REQUIRED COMPONENTS C)
+
 add_executable(shmem_cases collectives.c endings.c landing.c main.c memory.c one_sided.c
                            waiting.c)
 add_executable(shmem_other_cases main.c memory.c)
@@ -31,6 +33,7 @@ foreach(name
     long_strided_get deprecated_atomics a_cleared_flag_stays_clear threads_call_at_once
     waits_of_every_type empty_and_fair_wait_sets collectives_of_every_type reductions_of_every_type
     empty_collectives every_active_set nested_init no_finalize calls_from_earlier_exit_handlers
+    statics_move_under_a_thread_that_stores statics_cost_only_what_is_touched
     landing_in_statics landing_in_place_in_statics landing_in_blocks)
   shmem_case(${name} 0 "^")
 endforeach()
@@ -50,8 +53,8 @@ shmem_case(global_exit_with_status 7 "output of a polling PE")
 shmem_case(exit_with_status 3 "output of a polling PE")
 shmem_case(killed failure "PE 1: between calls: .*rank 0")
 
-shmem_case(statics_after_threads 1 "shmem_long_p: dest is a static .* threads before shmem_init")
-shmem_case(statics_beyond_the_heap 1 "shmem_long_p: dest is a static .*--heap")
+shmem_case(statics_beside_a_thread_that_blocks_faults 1 "shmem_long_p: dest is a static .*SIGSEGV")
+shmem_case(a_fault_reaches_the_programs_handler 9 "^")
 foreach(call put get atomic signal lock)
   shmem_case(foreign_static_${call} 1 "is a static variable, but PE . runs another executable")
 endforeach()
@@ -75,6 +78,19 @@ shmem_case(clear_a_free_lock 1 "shmem_clear_lock: this PE does not hold the lock
 
 shmem_test(example 0 "192 x 192, 0 wrong" ${run} -- $<TARGET_FILE:shmem_transpose>)
 shmem_test(example_without_launcher 0 "32 x 32, 0 wrong" $<TARGET_FILE:shmem_transpose>)
+
+add_executable(shmem_after_mpi after_mpi.c)
+target_link_libraries(shmem_after_mpi PRIVATE landfall_shmem MPI::MPI_C)
+shmem_test(after_mpi_init 0 "^" env OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
+  OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader OMPI_MCA_oob_tcp_if_include=lo
+  OMPI_MCA_rmaps_base_oversubscribe=1 ${MPIEXEC_EXECUTABLE} -n 3 $<TARGET_FILE:shmem_after_mpi>)
+shmem_test(valgrind 0 "64 x 64, 0 wrong" ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --nodes 2
+  --silence 1min -- valgrind -q --leak-check=no --error-exitcode=1 $<TARGET_FILE:shmem_transpose>)
+shmem_test(core_holds_statics 0 "= 4242$" gdb -batch -ex "break shmem_finalize"
+  -ex "run statics_for_a_core" -ex "gcore statics.core" -ex kill -ex "core statics.core"
+  -ex "print initialized" -ex "shell rm statics.core" $<TARGET_FILE:shmem_cases>)
+set_tests_properties(shmem.after_mpi_init shmem.valgrind shmem.core_holds_statics
+                     PROPERTIES LABELS no-sanitizer)
 
 function(shmem_build name status pattern)
   shmem_test(${name} ${status} "${pattern}" ${CMAKE_C_COMPILER} ${ARGN}

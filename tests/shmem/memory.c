@@ -1,7 +1,9 @@
 /* The heap, and static variables as symmetric objects. */
 #include <pthread.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -77,6 +79,8 @@ RAW_CASE(statics_keep_their_values) {
   EXPECT(initialized == left && big_static[sizeof(big_static) - 1] == 9);
 }
 
+CASE(statics_for_a_core) { initialized = 4242; }
+
 static const long kPrimes[] = {2, 3, 5, 7, 11, 13};
 
 CASE(constants_can_be_read) {
@@ -148,8 +152,18 @@ CASE(a_forked_child_has_its_own_statics) {
   EXPECT(shmem_g(&initialized, right) == right);
 }
 
+static void* sleep_for_ever(void* unused) {
+  pause();
+  return unused;
+}
+
 /* Reductions still take statics. A put stops the program. */
-static void use_private_statics(void) {
+RAW_CASE(statics_beside_a_thread_that_blocks_faults) {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_t thread;
+  EXPECT(pthread_sigmask(SIG_BLOCK, &all, NULL) == 0);
+  EXPECT(pthread_create(&thread, NULL, sleep_for_ever, NULL) == 0);
   start();
   shmem_sum_reduce(SHMEM_TEAM_WORLD, &initialized, &initialized, 1);
   EXPECT(initialized == 42L * pes && !shmem_addr_accessible(&initialized, right));
@@ -158,18 +172,64 @@ static void use_private_statics(void) {
   shmem_finalize();
 }
 
-static void* sleep_for_ever(void* unused) {
-  pause();
+static int stop_counting;
+static volatile long counted;
+
+static void* count_in_a_static(void* unused) {
+  for (long count = 1; !__atomic_load_n(&stop_counting, __ATOMIC_RELAXED); count++) {
+    EXPECT(++counted == count);
+  }
   return unused;
 }
 
-RAW_CASE(statics_after_threads) {
+RAW_CASE(statics_move_under_a_thread_that_stores) {
   pthread_t thread;
-  EXPECT(pthread_create(&thread, NULL, sleep_for_ever, NULL) == 0);
-  use_private_statics();
+  EXPECT(pthread_create(&thread, NULL, count_in_a_static, NULL) == 0);
+  for (long round = 0; round < 3; round++) {
+    start();
+    shmem_p(&initialized, round, right);
+    shmem_finalize();
+    EXPECT(initialized == round);
+  }
+  __atomic_store_n(&stop_counting, 1, __ATOMIC_RELAXED);
+  EXPECT(pthread_join(thread, NULL) == 0);
 }
 
-RAW_CASE(statics_beyond_the_heap) {
-  setenv("LANDFALL_HEAP", "4MiB", 1);
-  use_private_statics();
+static void on_fault(int signal) { _exit(signal == SIGSEGV ? 9 : 1); }
+
+RAW_CASE(a_fault_reaches_the_programs_handler) {
+  pthread_t thread;
+  EXPECT(signal(SIGSEGV, on_fault) != SIG_ERR);
+  EXPECT(pthread_create(&thread, NULL, sleep_for_ever, NULL) == 0);
+  start();
+  if (me == 0) *(volatile char*)mmap(NULL, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) = 1;
+  shmem_finalize();
+}
+
+static size_t resident_bytes(char* start, size_t bytes) {
+  const size_t page = getpagesize();
+  size_t resident = 0;
+  for (char* at = start - (uintptr_t)start % page; at < start + bytes; at += page) {
+    unsigned char state = 0;
+    EXPECT(mincore(at, 1, &state) == 0);
+    resident += state & 1 ? page : 0;
+  }
+  return resident;
+}
+
+/* Neither a fork nor a second start may fill them in. */
+RAW_CASE(statics_cost_only_what_is_touched) {
+  setenv("LANDFALL_HEAP", "1MiB", 1);
+  for (char round = 1; round <= 2; round++) {
+    start();
+    shmem_p(&big_static[round * kMiB], round, right);
+    shmem_barrier_all();
+    int status = -1;
+    const pid_t child = fork();
+    if (child == 0) _exit(big_static[kMiB] == 1 ? 0 : 1);
+    EXPECT(waitpid(child, &status, 0) == child && status == 0);
+    EXPECT(big_static[round * kMiB] == round);
+    EXPECT(resident_bytes(big_static + 4 * kMiB, 2 * kMiB) == 0);
+    shmem_finalize();
+  }
 }
