@@ -53,7 +53,11 @@ struct Runtime {
 
   Job job;
   pid_t process = getpid();
-  std::jthread watcher;
+  std::thread watcher;
+  // Not a stop token, whose atomics the ThreadSanitizer of a program cannot see.
+  std::mutex mutex;
+  std::condition_variable wakes;
+  bool watching = true;
 };
 
 Runtime* runtime = nullptr;
@@ -86,12 +90,10 @@ void await_flushes(int status) {
 }
 
 /// Ends a PE that computes, or polls memory, while the job fails.
-void watch(const std::stop_token& token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any timer;
-  const auto nap = [&] {
-    return !timer.wait_for(lock, token, kWatchPeriod, [&] { return token.stop_requested(); });
+void watch() {
+  const auto nap = [] {
+    std::unique_lock lock(runtime->mutex);
+    return !runtime->wakes.wait_for(lock, kWatchPeriod, [] { return !runtime->watching; });
   };
   try {
     while (nap()) runtime->job.check();
@@ -119,10 +121,15 @@ void join(const HeapRequest& heap) {
   initialized = true;
 }
 
-void start_watcher() { runtime->watcher = std::jthread(watch); }
+void start_watcher() { runtime->watcher = std::thread(watch); }
 
 void leave() {
-  runtime->watcher = {};
+  {
+    const std::scoped_lock lock(runtime->mutex);
+    runtime->watching = false;
+  }
+  runtime->wakes.notify_one();
+  runtime->watcher.join();
   runtime->job.leave();
   initialized = false;
 }
