@@ -17,6 +17,7 @@ OPERATIONS = [
     "gatherv", "gatherv --skew", "broadcast", "allreduce", "barrier", "put",
 ]
 OURS = "landfall"
+THEN_BARRIER = " + barrier"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -45,7 +46,9 @@ def steps_for(operation: str, ranks: int, block: int) -> int:
 def runs(arguments: argparse.Namespace) -> Iterator[Run]:
     ours = shlex.quote(str(arguments.bin / "landfall"))
     launchers = [(OURS, ours + " bench --nodes {nodes} --ranks-per-node {ranks_per_node}"),
-                 *arguments.peer]
+                 *arguments.peer,
+                 *((name + THEN_BARRIER, command + " --then-barrier")
+                   for name, command in arguments.peer)]
     for repeat, (nodes, per_node), operation in itertools.product(
             range(arguments.repeats), arguments.layouts, arguments.operations):
         for block in [0] if operation == "barrier" else arguments.blocks:
@@ -74,17 +77,24 @@ def describe(rows: list[Row], library: str) -> str:
     return "; ".join(parts)
 
 
+def ratio(rows: list[Row], peers: list[str]) -> str:
+    """The best of the peers' medians over Landfall's."""
+    medians = [statistics.median(times(rows, peer)) for peer in peers if times(rows, peer)]
+    ours = times(rows, OURS)
+    return f"{min(medians) / statistics.median(ours):.2f}" if ours and medians else ""
+
+
 def print_table(rows: list[Row]) -> None:
     """Each cell is the median and range of the runs' p50, in ms."""
     libraries = list(dict.fromkeys(row["library"] for row in rows))
-    print("| Layout | Operation | Block |", " | ".join(libraries), "| Best peer / Landfall |")
-    print("|---" * (len(libraries) + 4) + "|")
+    guarded = [name for name in libraries if name.endswith(THEN_BARRIER)]
+    bare = [name for name in libraries if name not in (OURS, *guarded)]
+    print("| Layout | Operation | Block |", " | ".join(libraries),
+          "| Best peer + barrier / Landfall | Best bare peer / Landfall |")
+    print("|---" * (len(libraries) + 5) + "|")
     for cell, group in campaign.grouped(rows, "layout", "operation", "block").items():
-        medians = {library: statistics.median(times(group, library))
-                   for library in libraries if times(group, library)}
-        ours = medians.pop(OURS, None)
-        ratio = f"{min(medians.values()) / ours:.2f}" if ours and medians else ""
-        print("|", " | ".join([*cell, *(describe(group, name) for name in libraries), ratio]), "|")
+        figures = [describe(group, name) for name in libraries]
+        print("|", " | ".join([*cell, *figures, ratio(group, guarded), ratio(group, bare)]), "|")
 
 
 def main() -> int:

@@ -30,8 +30,10 @@ struct MpiSide {
 
 class MpiCollective : public Subject {
  public:
-  MpiCollective(const BenchOptions& options, const Workload& workload, int rank, int ranks)
+  MpiCollective(const BenchOptions& options, const Workload& workload, int rank, int ranks,
+                bool then_barrier)
       : operation_(options.operation),
+        then_barrier_(then_barrier),
         block_(static_cast<int>(options.block_bytes)),
         rank_(rank),
         ranks_(ranks),
@@ -66,6 +68,7 @@ class MpiCollective : public Subject {
   void put_to_all();
 
   BenchOperation operation_;
+  bool then_barrier_;
   int block_;
   int rank_;
   int ranks_;
@@ -116,11 +119,11 @@ void MpiCollective::exchange() {
       break;
     case barrier:
       MPI_Barrier(world_);
-      break;
+      return;
     case put:
-      put_to_all();
-      break;
+      return put_to_all();  // Its closing fence is a barrier.
   }
+  if (then_barrier_) MPI_Barrier(world_);
 }
 
 void MpiCollective::put_to_all() {
@@ -133,14 +136,14 @@ void MpiCollective::put_to_all() {
   MPI_Win_fence(MPI_MODE_NOSTORE | MPI_MODE_NOSUCCEED, window_);
 }
 
-int run(const BenchOptions& options) {
+int run(const BenchOptions& options, bool then_barrier) {
   if (options.plan) throw std::invalid_argument("--plan is for landfall-bench only");
   int rank = 0;
   int ranks = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
   const Workload workload(options, rank, ranks);
-  MpiCollective collective(options, workload, rank, ranks);
+  MpiCollective collective(options, workload, rank, ranks, then_barrier);
   const Result result = run_steps(options, workload, collective);
   if (rank == 0) print(result, options.json);
   return result["wrong_blocks"] == 0 ? 0 : 1;
@@ -153,10 +156,13 @@ int main(int argc, char** argv) {
   CLI::App app("Times MPI's counterpart of a landfall-bench operation, and checks every byte.");
   landfall::BenchOptions options;
   landfall::add_bench_options(app, options);
+  bool then_barrier = false;
+  app.add_flag("--then-barrier", then_barrier,
+               "Time MPI_Barrier too, so that MPI also returns only when all blocks have landed");
   CLI11_PARSE(app, argc, argv);
   MPI_Init(&argc, &argv);
   try {
-    const int status = landfall::bench::run(options);
+    const int status = landfall::bench::run(options, then_barrier);
     MPI_Finalize();
     return status;
   } catch (const std::exception& error) {

@@ -76,7 +76,8 @@ class Programs(unittest.TestCase):
     def test_matrix(self):
         peer = f"{MPIEXEC} -n {{ranks}} {BIN / 'mpi-bench'}"
         rows = campaign("matrix.py", "--layouts", "2x1", "--blocks", "1000", "--peer", "mpi", peer)
-        self.assertEqual([row["library"] for row in rows], ["landfall", "mpi"] * 17)
+        self.assertEqual([row["library"] for row in rows],
+                         ["landfall", "mpi", "mpi + barrier"] * 17)
         self.assertEqual({(row["status"], row["wrong_blocks"]) for row in rows}, {("ok", "0")})
 
     def test_fences(self):
