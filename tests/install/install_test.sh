@@ -48,6 +48,21 @@ with_pkg_config() {
   run_programs "$prefix/bin/landfall" {cpp,c,fortran,shmem}.out
 }
 
+with_oshcc() {
+  local prefix=$1 usual
+  [[ ! -e $prefix/bin/oshcc && ! -e $prefix/bin/oshrun ]] || fail "these would clash with Open MPI's"
+  "$prefix/bin/landfall-oshcc" -c consumer/alltoall_shmem.c -o shmem.o
+  "$prefix/bin/landfall-oshcc" shmem.o -o oshcc.out
+  [[ $("$prefix/bin/landfall-oshrun" -np 4 ./oshcc.out) == *"4 ranks, 0 wrong"* ]] || fail oshrun
+
+  usual=$(dirname "$(find "$prefix" -name oshrun)")
+  "$usual/oshcc" -v
+  [[ $("$usual/oshc++" --show a.cpp) == "c++ -I"*" a.cpp -L"*-llandfall_shmem ]] || fail oshc++
+  [[ $("$usual/oshrun" -n 5 -N 2 -x SHMEM_VERSION=1 --network none ./oshcc.out 2>&1) == \
+    *"5 ranks on 3 nodes, network profile none"*OpenSHMEM*"5 ranks, 0 wrong"* ]] || fail "options"
+  [[ $("$usual/oshrun" -np many ./oshcc.out 2>&1) == *"-np needs a number"* ]] || fail "bad -np"
+}
+
 use_prefix() {
   local prefix=$1 language
   [[ $("$prefix/bin/landfall" --version) == *"$version"* ]] || fail "--version"
@@ -58,6 +73,7 @@ use_prefix() {
     with_cmake $language -DCMAKE_PREFIX_PATH="$prefix"
   done
   with_pkg_config "$prefix"
+  with_oshcc "$prefix"
   "$prefix/bin/landfall" bench alltoall --nodes 2 --ranks-per-node 2 --block 8192 --steps 5
 }
 
@@ -71,8 +87,8 @@ test_exports() {
   diff <(sort declared) <(grep '^lf_' exported | sort) || fail "C exports differ from the header"
 
   grep -v '^lf_' exported | sed -E 's/^(typeinfo|typeinfo name|vtable) for //' >cpp
-  local members='(Job|Team|Plan|Allocation)::~?(\w+|operator=)[[(]'
-  if grep -vE "^landfall::((to_string|detect_bootstrap|print_failure)\(|Error\$|Bootstrap\$|$members)" cpp; then
+  local members='(AllgathervBootstrap|Job|Team|Plan|Allocation)::~?(\w+|operator=)[[(]'
+  if grep -vE "^landfall::((to_string|detect_bootstrap|print_failure)\(|Error\$|(Allgatherv)?Bootstrap\$|$members)" cpp; then
     fail "these symbols are not part of the API"
   fi
 }
