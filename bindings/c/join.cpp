@@ -1,14 +1,11 @@
 // Joining and leaving.
 
-#include <limits>
-#include <vector>
-
 #include "handles.hpp"
 
 namespace landfall::c {
 namespace {
 
-class CallbackBootstrap final : public Bootstrap {
+class CallbackBootstrap final : public AllgathervBootstrap {
  public:
   explicit CallbackBootstrap(const lf_bootstrap& callback) : callback_(callback) {
     required(callback.allgather, "bootstrap.allgather");
@@ -17,40 +14,9 @@ class CallbackBootstrap final : public Bootstrap {
   int rank() const override { return callback_.rank; }
   int size() const override { return callback_.size; }
 
-  std::vector<std::string> allgather(std::string_view mine) override {
-    const int length = static_cast<int>(mine.size());
-    std::vector<int> lengths(size(), sizeof length);
-    gather(&length, lengths.data(), std::vector(lengths));
-
-    std::string all(offsets_of(lengths).back(), '\0');
-    gather(mine.empty() ? "" : mine.data(), all.data(), lengths);
-
-    std::vector<std::string> parts;
-    parts.reserve(lengths.size());
-    for (std::size_t offset = 0; const int bytes : lengths) {
-      parts.push_back(all.substr(offset, bytes));
-      offset += bytes;
-    }
-    return parts;
-  }
-
  private:
-  /// The last entry is the total.
-  static std::vector<int> offsets_of(const std::vector<int>& lengths) {
-    std::vector<int> offsets = {0};
-    for (const int bytes : lengths) {
-      if (bytes < 0 || bytes > std::numeric_limits<int>::max() - offsets.back()) {
-        throw Error(Code::startup, "bootstrap.allgather delivered impossible lengths");
-      }
-      offsets.push_back(offsets.back() + bytes);
-    }
-    return offsets;
-  }
-
-  void gather(const void* mine, void* all, const std::vector<int>& lengths) const {
-    const std::vector<int> offsets = offsets_of(lengths);
-    const lf_status status =
-        callback_.allgather(callback_.context, mine, all, lengths.data(), offsets.data());
+  void allgatherv(const void* mine, void* all, const int* bytes, const int* offsets) override {
+    const lf_status status = callback_.allgather(callback_.context, mine, all, bytes, offsets);
     if (status == LF_OK) return;
     const lf_error& error = *lf_last_error();
     const std::string reason = error.status == status ? error.message : lf_status_name(status);

@@ -45,6 +45,16 @@ class LANDFALL_API Bootstrap {
   virtual void report(const Error& /*error*/) noexcept {}
 };
 
+/// A Bootstrap for anything that has a call like MPI_Allgatherv.
+class LANDFALL_API AllgathervBootstrap : public Bootstrap {
+ public:
+  std::vector<std::string> allgather(std::string_view mine) final;
+
+ private:
+  /// Delivers `bytes[r]` bytes of each rank r at `all + offsets[r]`. `mine` is never null.
+  virtual void allgatherv(const void* mine, void* all, const int* bytes, const int* offsets) = 0;
+};
+
 /// What Job() uses: the bootstrap for `landfall run`, a PMIx or PMI launcher, or a lone process.
 /// Throws Error(Code::startup) under a launcher that it cannot talk to.
 LANDFALL_API std::unique_ptr<Bootstrap> detect_bootstrap();

@@ -6,10 +6,7 @@
 
 #include <cstddef>
 #include <memory>
-#include <numeric>
 #include <string>
-#include <string_view>
-#include <vector>
 
 #include "landfall/job.hpp"
 
@@ -17,7 +14,7 @@ namespace landfall {
 
 /// Finds the other ranks through a communicator, which it uses only until the Job is constructed.
 /// It calls the PMPI_ names, so that profilers do not count these calls as the program's.
-class MpiBootstrap final : public Bootstrap {
+class MpiBootstrap final : public AllgathervBootstrap {
  public:
   explicit MpiBootstrap(MPI_Comm communicator) : communicator_(communicator) {
     int started = 0;
@@ -36,27 +33,12 @@ class MpiBootstrap final : public Bootstrap {
   int rank() const override { return rank_; }
   int size() const override { return size_; }
 
-  std::vector<std::string> allgather(std::string_view mine) override {
-    const int length = static_cast<int>(mine.size());
-    std::vector<int> lengths(static_cast<std::size_t>(size_));
-    check(PMPI_Allgather(&length, 1, MPI_INT, lengths.data(), 1, MPI_INT, communicator_));
-
-    std::vector<int> offsets(lengths.size() + 1);
-    std::partial_sum(lengths.begin(), lengths.end(), offsets.begin() + 1);
-    std::string all(static_cast<std::size_t>(offsets.back()), '\0');
-    // MPI rejects a null buffer, which an empty view may hold.
-    check(PMPI_Allgatherv(mine.empty() ? "" : mine.data(), length, MPI_BYTE, all.data(),
-                          lengths.data(), offsets.data(), MPI_BYTE, communicator_));
-
-    std::vector<std::string> parts;
-    parts.reserve(lengths.size());
-    for (std::size_t rank = 0; rank < lengths.size(); ++rank) {
-      parts.emplace_back(all.data() + offsets[rank], static_cast<std::size_t>(lengths[rank]));
-    }
-    return parts;
+ private:
+  void allgatherv(const void* mine, void* all, const int* bytes, const int* offsets) override {
+    check(PMPI_Allgatherv(mine, bytes[rank_], MPI_BYTE, all, bytes, offsets, MPI_BYTE,
+                          communicator_));
   }
 
- private:
   static void require(bool condition, const std::string& complaint) {
     if (!condition) throw Error(Code::invalid_argument, "landfall::join: " + complaint);
   }

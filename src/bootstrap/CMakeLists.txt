@@ -2,6 +2,7 @@
 pkg_check_modules(PMIX REQUIRED pmix)
 
 add_library(landfall_bootstrap STATIC
+  allgatherv_bootstrap.cpp
   answer_board.cpp detect.cpp fields.cpp launcher_bootstrap.cpp packet.cpp pmi_bootstrap.cpp
   pmix_bootstrap.cpp pmix_library.cpp)
 target_sources(landfall_bootstrap PRIVATE failure_line.cpp)
