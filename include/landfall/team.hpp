@@ -14,9 +14,8 @@ namespace landfall {
 /// An ordered set of ranks. Copies are handles to the same team.
 ///
 /// All members make the team's calls in the same order. Every call first flushes the caller's
-/// puts. When it returns, every block has landed on every member. Blocking calls take any memory,
-/// at the price of a copy for what Job did not allocate; plans take only what it did. Send and
-/// receive areas must not overlap. Roots and layouts count in team ranks.
+/// puts. When it returns, every block has landed on every member. Buffers may be any memory. Send
+/// and receive areas must not overlap. Roots and layouts count in team ranks.
 class LANDFALL_API Team {
  public:
   class State;
@@ -38,6 +37,9 @@ class LANDFALL_API Team {
   void barrier() const;
 
   void run(const Exchange& exchange) const;
+  /// As run(), but returns at once. The plan is started, and runs only this once. The team's steps
+  /// run in the order of their calls.
+  Plan start(const Exchange& exchange) const;
   /// Collective. Copies the layouts.
   Plan plan(const Exchange& exchange) const;
 

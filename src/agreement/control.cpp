@@ -2,25 +2,23 @@
 
 #include <utility>
 
-#include "agreement/knomial.hpp"
+#include "agreement/neighbours.hpp"
 
 namespace landfall {
 namespace {
 
-constexpr Duration kPatience = std::chrono::minutes(1);
 /// How long an engine that needs nothing more stays, to repeat an acknowledgment that was lost.
 constexpr Duration kLinger = std::chrono::milliseconds(10);
 
 }  // namespace
 
-Control::Control(const Node& node, Uplink& uplink, Log log, Time now, std::uint64_t first_number)
+Control::Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t first_number)
     : node_(node),
-      log_(std::move(log)),
       counts_(node.status.threads[kControl].counts),
       egress_(node, kControl, uplink),
-      links_(node, egress_, first_number),
-      tree_(node, links_, [this](const VoteMessage& decision) { on_commit(decision); }),
-      detector_(node, egress_, links_, now),
+      links_(egress_, counts_, first_number),
+      ledger_(node),
+      detector_(node, egress_, now),
       agreement_(node, egress_),
       now_(now),
       next_beat_(now) {}
@@ -42,29 +40,35 @@ void Control::receive(Bytes bytes) {
     if (!detector_.on_heartbeat(*datagram, now_)) counts_.rejected.add();
     return;
   }
-  links_.receive(*datagram, now_, [this](int node, Kind kind, VoteMessage paper) {
-    on_paper(node, kind, std::move(paper));
-  });
+  links_.receive(*datagram, now_,
+                 [&](Bytes message) { return on_leaving(datagram->header.node, message); });
 }
 
-void Control::on_paper(int node, Kind kind, VoteMessage paper) {
-  received_ = true;
-  if (kind == Kind::vote) return tree_.receive_vote(node, std::move(paper));
-  if (paper.commits() && paper.ballot.arguments.operation == Operation::leave) {
-    know_of_leaving_.insert(node);
-  }
-  tree_.decide(paper, now_);
+bool Control::on_leaving(int node, Bytes message) {
+  const std::optional<VoteMessage> decision = VoteMessage::read(message);
+  if (!decision || !decision->commits() || decision->ballot.arguments.operation != Operation::leave)
+    return false;
+  know_of_leaving_.insert(node);
+  on_commit(*decision);
+  return true;
+}
+
+void Control::read_logs() {
+  ledger_.read_logs([this](const VoteMessage& decision) { on_commit(decision); });
 }
 
 void Control::on_commit(const VoteMessage& decision) {
   agreement_.remember(decision, now_);
   const Operation operation = decision.ballot.arguments.operation;
   if (operation == Operation::join) detector_.on_joined(now_);
-  if (operation != Operation::leave) return;
+  if (operation != Operation::leave || leaving_) return;
   // Nobody stays to be asked, so the last decision also takes the routes of an alarm.
-  leaving_ = true;
+  leaving_ = decision;
+  left_at_ = now_;
+  std::vector<std::byte> message;
+  decision.write(message);
   for (const int neighbour : neighbours_of(node_.index, node_.job.nodes)) {
-    links_.send(neighbour, Kind::decision, decision, now_);
+    links_.send(neighbour, message, now_);
   }
 }
 
@@ -79,17 +83,15 @@ void Control::on_alarm(const Datagram& alarm) {
 
 bool Control::finish() {
   if (halted()) return false;
-  bool worked = std::exchange(received_, false);
+  if (!agreement_.raised()) read_logs();
   watch();
   if (agreement_.raised()) {
     settle();
-    return worked;
+    return false;
   }
-  worked |= tree_.collect();
-  tree_.advance(now_);
-  links_.poll(now_, leaving_);
+  links_.poll(now_, leaving_.has_value());
   if (leaving_) take_leave();
-  return worked;
+  return false;
 }
 
 void Control::watch() {
@@ -97,26 +99,25 @@ void Control::watch() {
   if (now_ >= next_beat_) {
     next_beat_ = now_ + kBeatPeriod;
     if (!failure && !agreement_.raised()) failure = detector_.beat(now_);
-    detector_.show_beat(now_, leaving_);
+    detector_.show_beat(now_, left_at_);
     if (agreement_.raised()) return;
     agreement_.forget_old(now_);
-    for (const std::string& line : tree_.long_waits(now_, kPatience))
-      log_("for a minute now, " + line);
   }
   if (failure && !leaving_) raise(*failure);
 }
 
 void Control::raise(const Cause& cause) {
-  agreement_.raise(cause, tree_.undecided(), now_);
   node_.status.first_cause.offer(cause);
   node_.halt_lanes();
+  read_logs();  // After the halt: see vote_log.hpp.
+  agreement_.raise(cause, ledger_.undecided(), now_);
 }
 
 void Control::settle() {
   if (!agreement_.poll(now_)) return;
   if (settled_at_ == kNever) {
     settled_at_ = now_;
-    for (const VoteMessage& decision : agreement_.commits()) tree_.adopt(decision, now_);
+    ledger_.publish_verdict(agreement_.commits());
   }
   for (int lane = 0; lane < node_.job.lanes; ++lane) {
     if (node_.status.threads[lane].halted.load() != 0) continue;
@@ -130,11 +131,12 @@ void Control::settle() {
 void Control::take_leave() {
   const bool all_know = std::ranges::all_of(
       links_.awaited(), [&](int node) { return know_of_leaving_.contains(node); });
-  if (all_know || links_.silent_node(node_.job.silence) >= 0) {
+  if (all_know || links_.longest_silence().length() >= node_.job.silence) {
     leave_at_ = std::min(leave_at_, now_ + (node_.job.nodes == 1 ? Duration{} : kLinger));
   }
   if (now_ < leave_at_) return;
   node_.halt_lanes();
+  ledger_.publish_verdict({&*leaving_, 1});
   end(NodeStatus::Ending::left);
 }
 

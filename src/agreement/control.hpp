@@ -4,7 +4,8 @@
 
 #include "agreement/failure_agreement.hpp"
 #include "agreement/failure_detector.hpp"
-#include "agreement/tree.hpp"
+#include "agreement/vote_log.hpp"
+#include "transport/udp/links.hpp"
 
 namespace landfall {
 
@@ -12,9 +13,7 @@ namespace landfall {
 /// exactly as a Lane is.
 class Control {
  public:
-  using Log = std::function<void(const std::string&)>;
-
-  Control(const Node& node, Uplink& uplink, Log log, Time now, std::uint64_t first_number = 0);
+  Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t first_number = 0);
 
   void begin(Time now);
   void receive(Bytes bytes);
@@ -26,7 +25,8 @@ class Control {
   bool halted() const { return node_.status.ending.load() != NodeStatus::Ending::none; }
 
  private:
-  void on_paper(int node, Kind kind, VoteMessage paper);
+  bool on_leaving(int node, Bytes message);
+  void read_logs();
   void on_commit(const VoteMessage& decision);
   void on_alarm(const Datagram& alarm);
   void watch();
@@ -36,19 +36,18 @@ class Control {
   void end(NodeStatus::Ending ending);
 
   const Node& node_;
-  Log log_;
   Counts& counts_;
   Egress egress_;
   Links links_;
-  Tree tree_;
+  VoteLedger ledger_;
   FailureDetector detector_;
   FailureAgreement agreement_;
   Time now_;
   Time next_beat_;
   Time settled_at_ = kNever;
-  bool received_ = false;  ///< A vote or decision: heartbeats are no reason to stay awake.
 
-  bool leaving_ = false;
+  std::optional<VoteMessage> leaving_;  ///< The decision to leave.
+  std::optional<Time> left_at_;         ///< When it came.
   std::set<int> know_of_leaving_;
   Time leave_at_ = kNever;
 };

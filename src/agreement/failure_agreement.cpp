@@ -1,7 +1,7 @@
 #include "agreement/failure_agreement.hpp"
 
-#include "agreement/knomial.hpp"
 #include "agreement/limits.hpp"
+#include "agreement/neighbours.hpp"
 
 namespace landfall {
 namespace {
@@ -24,7 +24,7 @@ void FailureAgreement::remember(const VoteMessage& decision, Time now) {
 }
 
 void FailureAgreement::forget_old(Time now) {
-  // A decision descends at most ten edges, and each gives up after the silence limit.
+  // A vote takes at most ten rounds, and each gives up after the silence limit.
   std::erase_if(last_commits_, [&](const auto& entry) {
     return now - entry.second.when > 12 * node_.job.silence;
   });

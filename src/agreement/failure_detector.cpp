@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "agreement/knomial.hpp"
 #include "agreement/names.hpp"
+#include "agreement/neighbours.hpp"
 #include "base/format.hpp"
 
 namespace landfall {
@@ -24,10 +24,9 @@ constexpr Duration kWaking = kBeatPeriod * 3 / 2;
 
 }  // namespace
 
-FailureDetector::FailureDetector(const Node& node, Egress& egress, const Links& links, Time now)
+FailureDetector::FailureDetector(const Node& node, Egress& egress, Time now)
     : node_(node),
       egress_(egress),
-      links_(links),
       limits_(node.job.silence),
       uptime_(now),
       gossip_(node.job, node.index, now),
@@ -113,7 +112,7 @@ std::optional<Cause> FailureDetector::beat(Time now) {
   return cause || !is_back || is_out_of_touch(now) ? cause : find_remote_silence();
 }
 
-void FailureDetector::show_beat(Time now, bool is_leaving) {
+void FailureDetector::show_beat(Time now, std::optional<Time> left_at) {
   int stalest = gossip_.stalest();
   Time heard_at = gossip_.heard(stalest);
   if (const Neighbour* deaf = deafest(); deaf != nullptr && deaf->heard_us < heard_at) {
@@ -121,7 +120,8 @@ void FailureDetector::show_beat(Time now, bool is_leaving) {
     heard_at = deaf->heard_us;
   }
   const Duration age = now - heard_at - (node_limit() - node_.job.silence);
-  const std::int64_t ticks = is_leaving ? 0 : age / limits_.tick;
+  // Nobody's silence matters once all are leaving, but the ranks must not wait for ever either.
+  const std::int64_t ticks = (left_at ? now - *left_at : age) / limits_.tick;
   node_.status.beat.store(
       {static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
        static_cast<std::uint16_t>(stalest),
@@ -191,9 +191,14 @@ Time FailureDetector::look_at_own_node(Time now) {
   return whole_at;
 }
 
-/// The longest of each thread.
+/// The longest of each rank and lane.
 std::vector<Unanswered> FailureDetector::waits() const {
-  std::vector<Unanswered> waits = {links_.longest_wait()};
+  std::vector<Unanswered> waits;
+  for (const LocalRank& local : node_.ranks) {
+    const PathSilence silence = local.queues->longest_silence.load();
+    if (silence.milliseconds != 0)
+      waits.push_back({looked_at_ - silence.length(), node_.job.places[silence.peer].node});
+  }
   for (int lane = 0; lane < node_.job.lanes; ++lane)
     waits.push_back(node_.status.threads[lane].longest_wait.get());
   std::erase_if(waits, [](const Unanswered& wait) { return wait.since == Time{}; });

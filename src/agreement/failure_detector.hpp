@@ -1,7 +1,8 @@
 #pragma once
 
 #include "agreement/gossip.hpp"
-#include "agreement/links.hpp"
+#include "base/silence.hpp"
+#include "transport/udp/egress.hpp"
 
 namespace landfall {
 
@@ -9,7 +10,7 @@ namespace landfall {
 /// the first that fails, and shows the ranks how long the stalest has gone unheard.
 class FailureDetector {
  public:
-  FailureDetector(const Node& node, Egress& egress, const Links& links, Time now);
+  FailureDetector(const Node& node, Egress& egress, Time now);
 
   /// False if it is malformed.
   bool on_heartbeat(const Datagram& heartbeat, Time now);
@@ -21,7 +22,7 @@ class FailureDetector {
   /// Sends heartbeats, and looks for silence. Call every kBeatPeriod until the alarm.
   std::optional<Cause> beat(Time now);
   /// Shows the ranks that the engine is alive. Call every kBeatPeriod, after the alarm too.
-  void show_beat(Time now, bool is_leaving);
+  void show_beat(Time now, std::optional<Time> left_at);
 
  private:
   struct Rank {
@@ -63,7 +64,6 @@ class FailureDetector {
 
   const Node& node_;
   Egress& egress_;
-  const Links& links_;
   Limits limits_;
   Uptime uptime_;
   Gossip gossip_;

@@ -1,55 +1,33 @@
 #pragma once
 
-#include <map>
-#include <string>
+#include <functional>
 
+#include "agreement/recursive_k.hpp"
 #include "agreement/vote_message.hpp"
-#include "shm/node.hpp"
 
 namespace landfall {
 
-/// One engine's count of one phase of one step: its own members' votes, and its children's sums.
+/// One node's count of one vote, by recursive k-ing. Every node adds the same parts in the same
+/// order, so all get the same sum, to the bit.
 class Tally {
  public:
-  struct Voter {
-    int local;
-    std::uint16_t slot;
-    std::uint64_t ticket;
-  };
+  using Send = std::function<void(int position, Bytes message)>;
 
-  void add_member(const Node& node, int local, const Vote& vote);
-  void add_child(int child, VoteMessage paper);
+  /// `own` is the sum of this node's members.
+  Tally(std::span<const Round> rounds, VoteMessage own) : rounds_(rounds), sum_(std::move(own)) {}
 
-  bool is_complete() const {
-    return !voters_.empty() && voters_.size() == local_members_ &&
-           heard_.size() == children_.size();
-  }
-  /// Values are combined in an order that depends only on the team, so that all runs agree.
-  VoteMessage sum() const;
-
-  /// A node, or -1 at the root.
-  int parent() const { return parent_; }
-  const std::vector<int>& children() const { return children_; }
-  const std::vector<Voter>& voters() const { return voters_; }
-  /// Whether the ranks here have cast the vote that can commit the step.
-  bool may_commit() const { return is_complete() && total_.is_last != 0; }
-
-  /// Says which operation waits for whom.
-  std::string describe_wait(const Node& node) const;
+  /// Goes as far as it can. `inbox` has all that came for the step, oldest first. True once done.
+  bool advance(std::span<const VoteMessage> inbox, const Send& send);
+  bool is_done() const { return rounds_.empty(); }
+  const VoteMessage& sum() const { return sum_; }
 
  private:
-  void find_place(const Node& node, const LocalRank& rank, const Roster& roster);
-  void add(int order, VoteMessage paper);
+  bool finish_round(std::span<const VoteMessage> inbox);
 
-  VoteHeader total_;
-  std::map<int, std::vector<std::byte>> values_;
-  std::vector<Voter> voters_;
-  std::vector<int> heard_;
-
-  // Unknown until the first local member votes.
-  std::size_t local_members_ = 0;
-  int parent_ = -1;
-  std::vector<int> children_;
+  std::span<const Round> rounds_;  ///< Those that are left.
+  VoteMessage sum_;
+  std::optional<std::size_t> early_;  ///< How much of the inbox came before this round began.
+  std::size_t seen_ = 0;
 };
 
 }  // namespace landfall

@@ -1,4 +1,4 @@
-add_library(landfall SHARED allocation.cpp allreduce.cpp binding.cpp compound_call.cpp
+add_library(landfall SHARED allocation.cpp allreduce.cpp compound_call.cpp
                             deadlock_detector.cpp program_threads.cpp request.cpp job.cpp
                             one_sided.cpp plan.cpp team.cpp team_state.cpp)
 add_library(Landfall::landfall ALIAS landfall)

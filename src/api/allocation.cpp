@@ -69,7 +69,9 @@ Extent agree_on_place(CompoundCall& call, const Session& session, const Need& ne
 Extent unused_extent(Session& session, Bytes bytes, const char* action) {
   const Memory& memory = session.memory();
   const Extent reserved = memory.allocation_around({memory.offset_of(bytes.data()), 0})->extent;
-  const bool in_use = Session::Call(session, Session::Call::Finishing{}).steps().uses(reserved);
+  const bool in_use = Session::Call(session, Session::Call::Finishing{})
+                          .steps()
+                          .uses(extent_of({memory.base() + reserved.offset, reserved.bytes}));
   if (!in_use || session.is_over()) return reserved;
   throw Error(Code::invalid_argument,
               fmt::format("a buffer was {} while a released or started plan uses it", action));

@@ -1,4 +1,3 @@
-#include "api/binding.hpp"
 #include "api/compound_call.hpp"
 #include "base/reduce.hpp"
 
@@ -12,9 +11,9 @@ constexpr std::size_t kMostBytesEverywhere = 64 << 10;
 class Contributions {
  public:
   Contributions(const Team::State& team, std::size_t block_bytes)
-      : lease_(team.session()->memory(), block_bytes * team.membership().size()),
+      : lease_(team.session()->memory(), block_bytes * team.membership()->size()),
         blocks_(team.session()->memory().base() + lease_.offset(),
-                block_bytes * team.membership().size()),
+                block_bytes * team.membership()->size()),
         block_bytes_(block_bytes) {}
 
   std::span<std::byte> blocks() const { return blocks_; }
@@ -33,10 +32,6 @@ class Contributions {
   std::span<std::byte> blocks_;
   std::size_t block_bytes_;
 };
-
-Binding bind(const Team::State& team, const Exchange& exchange) {
-  return {*team.session(), team.membership(), exchange, Binding::Use::once};
-}
 
 /// Whether other ranks' one-sided calls can reach `values`. The members may differ in this.
 bool is_exposed(const Team::State& team, Bytes values) {
@@ -71,7 +66,7 @@ void reduce_in_votes(Team::State& team, std::span<std::byte> values, const Argum
 void reduce_everywhere(Team::State& team, std::span<std::byte> values, const Arguments& arguments) {
   CompoundCall call(team, arguments);
   const Contributions all(team, values.size());
-  Binding gather = bind(team, {Pattern::allgather, values, all.blocks()});
+  const Schedule gather = team.schedule({Pattern::allgather, values, all.blocks()});
   const bool any_exposed = call.exchange(gather, is_exposed(team, values));
   std::ranges::copy(all.reduce(arguments), values.begin());
   if (any_exposed) call.vote();
@@ -79,22 +74,21 @@ void reduce_everywhere(Team::State& team, std::span<std::byte> values, const Arg
 
 /// Two steps: each member reduces one slice of everybody's values, and sends the result to all.
 void reduce_in_slices(Team::State& team, std::span<std::byte> values, const Arguments& arguments) {
-  const auto members = static_cast<std::uint64_t>(team.membership().size());
+  const auto members = static_cast<std::uint64_t>(team.membership()->size());
   const std::size_t element = size_of(arguments.scalar);
   const std::uint64_t count = values.size() / element;
   // Slices smaller than a datagram would only add datagrams.
   const std::uint64_t slice = std::max(divide_up(count, members), kStagingBytes / element);
   std::vector<std::uint64_t> slices(members);
   for (std::uint64_t i = 0; i * slice < count; ++i) slices[i] = std::min(slice, count - i * slice);
-  const std::uint64_t mine = slices[team.membership().member()];
+  const std::uint64_t mine = slices[team.membership()->member()];
   const std::vector<std::uint64_t> shares(members, mine);
 
   CompoundCall call(team, arguments);
   const Contributions all(team, mine * element);
-  Binding scatter =
-      bind(team, {Pattern::alltoallv, values, all.blocks(), 0, {slices}, {shares}, element});
-  Binding gather = bind(
-      team,
+  const Schedule scatter =
+      team.schedule({Pattern::alltoallv, values, all.blocks(), 0, {slices}, {shares}, element});
+  const Schedule gather = team.schedule(
       {Pattern::allgatherv, all.blocks().first(mine * element), values, 0, {}, {slices}, element});
   call.exchange(scatter);
   all.reduce(arguments);
@@ -105,10 +99,9 @@ void reduce_in_slices(Team::State& team, std::span<std::byte> values, const Argu
 void check_not_in_use(Session& session, Bytes values) {
   session.check_not_forked();
   if (values.empty()) return;
-  const std::optional<std::uint64_t> offset = session.memory().locate(values, "values");
-  if (!offset) return;
+  session.memory().locate(values, "values");
   const Session::Call call(session, Session::Call::Finishing{});
-  if (!call.steps().uses({*offset, values.size()}) || session.is_over()) return;
+  if (!call.steps().uses(extent_of(values)) || session.is_over()) return;
   throw Error(Code::invalid_argument,
               "allreduce: `values` overlaps a buffer of a released or started plan");
 }

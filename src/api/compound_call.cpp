@@ -1,26 +1,21 @@
 #include "api/compound_call.hpp"
 
-#include "api/binding.hpp"
-
 namespace landfall {
 
 bool CompoundCall::vote(std::span<std::byte> values, bool raise) {
-  Blueprint blueprint = team_.membership().describe_vote(arguments_, values.size());
-  return step(blueprint, values, raise);
+  return step(nullptr, values, raise);
 }
 
-bool CompoundCall::exchange(Binding& binding, bool raise) {
-  const bool raised = step(binding.blueprint(), {}, raise);
-  binding.deliver();
-  return raised;
+bool CompoundCall::exchange(const Schedule& schedule, bool raise) {
+  return step(&schedule, {}, raise);
 }
 
-bool CompoundCall::step(Blueprint& blueprint, std::span<std::byte> values, bool raise) {
-  VoteHeader& header = blueprint.descriptor.ballot;
-  header.arguments = arguments_;
+bool CompoundCall::step(const Schedule* schedule, std::span<std::byte> values, bool raise) {
+  VoteHeader header =
+      vote_for(arguments_, schedule != nullptr ? schedule->shape().balance : SizeSignature{});
   header.raised = raise ? 1 : 0;
   try {
-    const VoteHeader decision = team_.step(turn_, blueprint, values);
+    const VoteHeader decision = team_.step(turn_, header, schedule, values);
     ++arguments_.part;
     return decision.raised != 0;
   } catch (const Error& error) {

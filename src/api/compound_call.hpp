@@ -4,8 +4,6 @@
 
 namespace landfall {
 
-class Binding;
-
 /// A call that takes several steps of a team. It holds the team until it ends, and numbers its
 /// parts. Once the first has run it cannot be refused, so get all memory before that.
 class CompoundCall {
@@ -17,10 +15,10 @@ class CompoundCall {
 
   /// `values` are replaced by their reduction.
   bool vote(std::span<std::byte> values = {}, bool raise = false);
-  bool exchange(Binding& binding, bool raise = false);
+  bool exchange(const Schedule& schedule, bool raise = false);
 
  private:
-  bool step(Blueprint& blueprint, std::span<std::byte> values, bool raise);
+  bool step(const Schedule* schedule, std::span<std::byte> values, bool raise);
 
   Team::State& team_;
   Team::State::Turn turn_;

@@ -34,10 +34,10 @@ DeadlockDetector::Wait::~Wait() {
 DeadlockDetector::DeadlockDetector(std::shared_ptr<Session> session,
                                    const std::vector<int>& everybody, ProgramThreads threads)
     : session_(std::move(session)),
-      table_(session_->memory(), Membership::table_bytes(everybody.size())),
-      world_(session_->job(), session_->rank(), everybody, session_->memory().base(),
-             table_.offset()),
-      threads_(std::move(threads)) {}
+      world_(std::make_shared<Membership>(session_->job(), session_->rank(), everybody)),
+      threads_(std::move(threads)) {
+  Session::Call(*session_, Session::Call::Finishing{}).steps().add(kContext, world_);
+}
 
 void DeadlockDetector::look(Session::Call& call) {
   const Time now = clock_now();
@@ -47,21 +47,19 @@ void DeadlockDetector::look(Session::Call& call) {
   Ballot ballot{};
   const auto bytes = std::as_writable_bytes(std::span(&ballot, 1));
   if (round_) {
-    if (!round_->is_decided(call)) return;
+    if (!round_->is_decided()) return;
     round_->wait(call, bytes);
     round_.reset();
     // The waits are tried again before the next vote, now that all earlier writes have landed.
     pause_.heard(now);
     return judge(call, ballot);
   }
-  if (!call.steps().has_room()) return;
   const bool is_leaving = std::ranges::count(waits_, Kind::leave, &Wait::kind_) != 0;
   ballot = {static_cast<int>(own_state(call)) * kMaxRanks + session_->rank(),
             is_leaving ? session_->rank() : -1};
-  Blueprint blueprint =
-      world_.describe_vote({Operation::watch, 0, Scalar::i32, Reduction::max}, sizeof ballot);
-  round_.emplace(*session_, call, world_, blueprint);
-  round_->enter(call, {kContext, ++rounds_}, bytes);
+  VoteHeader vote = vote_for({Operation::watch, 0, Scalar::i32, Reduction::max});
+  vote.id = {kContext, ++rounds_};
+  round_.emplace(*session_, call, *world_, vote).start(call, bytes);
 }
 
 DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call) {
@@ -75,7 +73,7 @@ DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call) {
   waits_changed_ = is_busy;
   if (!is_still || is_busy) return Kind::none;
   const bool may_time_out = std::ranges::count(waits_, Kind::condition, &Wait::kind_) != 0;
-  return may_time_out && !leaving_member(*session_, world_) ? Kind::none : foremost_wait().kind_;
+  return may_time_out && !leaving_member(*session_, *world_) ? Kind::none : foremost_wait().kind_;
 }
 
 void DeadlockDetector::judge(Session::Call& call, Ballot highest) {

@@ -59,8 +59,7 @@ class DeadlockDetector {
   const Wait& foremost_wait() const;
 
   std::shared_ptr<Session> session_;
-  Lease table_;
-  Membership world_;
+  std::shared_ptr<const Membership> world_;
   ProgramThreads threads_;
   std::vector<const Wait*> waits_;
   Silence pause_;

@@ -106,8 +106,8 @@ void Job::while_waiting(std::function<void()> hook) { session_->set_waiting_hook
 
 Counters Job::counters() const {
   Counters total;
-  for (const ThreadStatus& thread : session_->status().threads) {
-    const Counts& counts = thread.counts;
+  for (const Counts* each : session_->node_counts()) {
+    const Counts& counts = *each;
     total.datagrams += counts.datagrams.get();
     total.udp_bytes += counts.udp_bytes.get();
     total.resent += counts.resent.get();

@@ -157,10 +157,16 @@ void Job::watch(const std::function<bool()>& condition, bool is_one_word) {
   std::atomic<std::uint32_t>& watchers = session_->queues().watchers;
   ++watchers;
   const ScopeExit stops_watching([&] { --watchers; });
-  using Kind = DeadlockDetector::Kind;
+  using WaitKind = DeadlockDetector::Kind;
   const DeadlockDetector::Wait wait(*world_.state_->detector(), call,
-                                    is_one_word ? Kind::word : Kind::condition, "wait_until");
-  call.await(std::cref(condition), [&] { wait.look(); });
+                                    is_one_word ? WaitKind::word : WaitKind::condition,
+                                    "wait_until");
+  const auto holds = [&] {
+    bool result = false;
+    call.await_unlocked([&] { result = condition(); });  // It may be slow, and peers need answers.
+    return result;
+  };
+  call.await(holds, [&] { wait.look(); });
 }
 
 }  // namespace landfall

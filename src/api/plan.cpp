@@ -1,4 +1,3 @@
-#include "api/binding.hpp"
 #include "api/request.hpp"
 #include "api/team_state.hpp"
 #include "api/unwinding.hpp"
@@ -7,17 +6,29 @@ namespace landfall {
 
 class Plan::State {
  public:
-  State(std::shared_ptr<Team::State> team, const Exchange& exchange)
+  /// A single step is one of the team's own, and starts at once.
+  enum class Use { once, repeatedly };
+
+  State(std::shared_ptr<Team::State> team, const Exchange& exchange, Use use)
       : team_(std::move(team)),
         session_(*team_->session()),
-        binding_(session_, team_->membership(), exchange, Binding::Use::repeatedly),
-        allocations_(find_allocations()) {
-    const VoteHeader& ballot = binding_.blueprint().descriptor.ballot;
-    Arguments arguments = ballot.arguments;
+        schedule_(team_->schedule(exchange)),
+        vote_(vote_for(schedule_.shape().arguments, schedule_.shape().balance)),
+        allocations_(find_allocations()),
+        operation_(to_string(vote_.arguments.operation)),
+        use_(use) {
+    if (use == Use::once) {
+      start_in_team();
+      return;
+    }
+    Arguments arguments = vote_.arguments;
     arguments.planning = 1;
-    team_->vote(arguments, {}, ballot.balance);
-    context_ = team_->child_context();
-    operation_ = to_string(arguments.operation);
+    Lease room(session_.memory(), sizeof(Slot));
+    team_->vote(arguments, {}, vote_.balance);
+    vote_.id.context = team_->child_context();
+    Session::Call(session_, Session::Call::Finishing{})
+        .steps()
+        .add(vote_.id.context, team_->membership(), std::move(room));
   }
 
   bool is_forked() const { return session_.is_forked(); }
@@ -30,7 +41,7 @@ class Plan::State {
                                               ? "release: the plan is started; wait for it first"
                                               : "release: the plan is already released");
     }
-    reserve(call);
+    open(call);
   }
 
   void start() try {
@@ -38,12 +49,12 @@ class Plan::State {
     Session::Call call(session_, operation_, next_step());
     if (is_started())
       throw Error(Code::invalid_argument, "start: the plan is started; wait for it first");
-    // No block may move before this rank's puts have landed, wherever they go.
-    call.flush_all();
-    call.steps().check_send(binding_.blueprint().footprint);
-    if (!request_) reserve(call);
-    request_->enter(call, {context_, ++steps_});
+    call.steps().check_send(schedule_);
+    if (!request_) open(call);
+    schedule_.stage();
+    ++steps_;
     request_->start(call);
+    call.poll();
   } catch (const Error& error) {
     if (!is_started() && session_.is_over()) failure_ = error;
     throw;
@@ -74,7 +85,9 @@ class Plan::State {
       if (is_started()) wait();
       Session::Call call(session_, operation_, steps_, Session::Call::Finishing{});
       if (request_) request_->withdraw(call);
+      if (use_ == Use::once) return;
       if (!failure_ && !session_.is_over()) bid_farewell(call);
+      call.steps().forget(vote_.id.context);
     } catch (const std::exception& error) {
       // A destructor cannot report it, and the program would go on with the last step's blocks.
       abort(std::string("the last step of a destroyed plan failed: ") + error.what());
@@ -88,11 +101,14 @@ class Plan::State {
   using Serials = std::array<std::uint64_t, 2>;
 
   Serials find_allocations() {
-    const auto serial_around = [&](const Extent& extent) -> std::uint64_t {
-      if (extent.bytes == 0) return 0;
-      return session_.memory().allocation_around(extent).value_or(Claim{}).serial;
+    const auto serial_around = [&](const Extent& addresses) -> std::uint64_t {
+      if (addresses.bytes == 0) return 0;
+      const Memory& memory = session_.memory();
+      const std::uint64_t offset =
+          memory.offset_of(reinterpret_cast<const void*>(addresses.offset));
+      return memory.allocation_around({offset, addresses.bytes}).value_or(Claim{}).serial;
     };
-    const Footprint& footprint = binding_.blueprint().footprint;
+    const Footprint& footprint = schedule_.footprint();
     return {serial_around(footprint.send), serial_around(footprint.receive)};
   }
 
@@ -105,23 +121,32 @@ class Plan::State {
   void check_usable() {
     session_.check_not_forked();
     check_not_failed();
+    if (use_ == Use::once)
+      throw Error(Code::invalid_argument, "a plan from Team::start runs only once");
     if (find_allocations() == allocations_) return;
     throw Error(Code::invalid_argument, "a buffer of this plan has been freed");
   }
 
-  void reserve(Session::Call& call) {
-    request_.emplace(session_, call, team_->membership(), binding_.blueprint(), true);
+  void start_in_team() {
+    const Team::State::Turn turn(*team_);
+    schedule_.stage();
+    steps_ = team_->next_step();
+    Session::Call call(session_, operation_, steps_);
+    request_.emplace(team_->start(turn, call, vote_, &schedule_));
+    call.poll();
+  }
+
+  void open(Session::Call& call) {
+    vote_.id.step = steps_ + 1;
+    request_.emplace(session_, call, *team_->membership(), vote_, &schedule_);
   }
 
   /// A member that starts the next step gets a mismatch, and does not wait for this one.
   void bid_farewell(Session::Call& call) {
-    Arguments arguments = binding_.blueprint().descriptor.ballot.arguments;
-    arguments.planning = kFarewell;
-    Blueprint farewell = team_->membership().describe_vote(arguments);
-    farewell.descriptor.ballot.is_last = 0;
-    Request request(session_, call, team_->membership(), farewell);
-    request.enter(call, {context_, steps_ + 1});
-    request.withdraw(call);
+    VoteHeader farewell = vote_for(vote_.arguments);
+    farewell.id = {vote_.id.context, steps_ + 1};
+    farewell.arguments.planning = kFarewell;
+    Request(session_, call, *team_->membership(), farewell).start(call);
   }
 
   template <class Finish>
@@ -148,10 +173,11 @@ class Plan::State {
 
   std::shared_ptr<Team::State> team_;
   Session& session_;
-  Binding binding_;
+  Schedule schedule_;
+  VoteHeader vote_;
   Serials allocations_;
   const char* operation_;
-  std::uint64_t context_;
+  Use use_;
   std::uint64_t steps_ = 0;
   std::optional<Request> request_;
   std::optional<Error>
@@ -169,7 +195,11 @@ Plan::State& live(const std::unique_ptr<Plan::State>& state) {
 }  // namespace
 
 Plan Team::plan(const Exchange& exchange) const {
-  return Plan(std::make_unique<Plan::State>(state_, exchange));
+  return Plan(std::make_unique<Plan::State>(state_, exchange, Plan::State::Use::repeatedly));
+}
+
+Plan Team::start(const Exchange& exchange) const {
+  return Plan(std::make_unique<Plan::State>(state_, exchange, Plan::State::Use::once));
 }
 
 Plan::Plan(std::unique_ptr<State> state) : state_(std::move(state)) {}

@@ -7,13 +7,13 @@
 namespace landfall {
 namespace {
 
-/// Runs `body`, and closes the slot if that throws.
+/// Runs `body`, and closes the step if that throws, which it does only once the job is over.
 template <class Body>
-bool closing_on_error(Steps& steps, Steps::SlotIndex slot, Body body) {
+bool closing_on_error(Steps& steps, Step& step, Body body) {
   try {
     return body();
   } catch (...) {
-    steps.close(slot);
+    steps.close(step);
     throw;
   }
 }
@@ -33,27 +33,17 @@ std::optional<int> leaving_member(const Session& session, const Membership& team
 }
 
 Request::Request(Session& session, Session::Call& call, const Membership& team,
-                 const Blueprint& blueprint, bool unattended)
-    : session_(session),
-      team_(team),
-      slot_(call.steps().reserve(blueprint.descriptor, blueprint.footprint, unattended)) {}
+                 const VoteHeader& vote, const Schedule* schedule)
+    : session_(session), team_(team), step_(call.steps().open(vote, schedule)) {}
 
-void Request::enter(Session::Call& call, StepId id, Bytes values) {
-  called_at_ = clock_now();
-  call.steps().slot(slot_).descriptor.ballot.id = id;
-  call.steps().enter(slot_, values);
-}
-
-void Request::start(Session::Call& call) {
-  // The lane empties a full ring at once, and rings no bell for it.
-  while (!call.steps().can_start() && !session_.is_over()) std::this_thread::yield();
-  started_ = true;
-  if (call.steps().can_start()) call.steps().start(slot_);
+void Request::start(Session::Call& call, Bytes values) {
+  is_started_ = true;
+  step_.start(values, call.one_sided().mark(), clock_now());
 }
 
 bool Request::test(Session::Call& call) {
-  const bool decided = closing_on_error(call.steps(), slot_, [&] {
-    if (call.test([&] { return call.steps().is_decided(slot_); })) return true;
+  const bool decided = closing_on_error(call.steps(), step_, [&] {
+    if (call.test([&] { return is_decided(); })) return true;
     check_nobody_left(call);
     return false;
   });
@@ -63,9 +53,8 @@ bool Request::test(Session::Call& call) {
 
 VoteHeader Request::wait(Session::Call& call, std::span<std::byte> values,
                          const std::function<void()>& meanwhile) {
-  call.steps().slot(slot_).unattended.store(0);
-  closing_on_error(call.steps(), slot_, [&] {
-    call.await([&] { return call.steps().is_decided(slot_); },
+  closing_on_error(call.steps(), step_, [&] {
+    call.await([&] { return is_decided(); },
                [&] {
                  check_nobody_left(call);
                  meanwhile();
@@ -76,45 +65,35 @@ VoteHeader Request::wait(Session::Call& call, std::span<std::byte> values,
 }
 
 VoteHeader Request::conclude(Session::Call& call, std::span<std::byte> values) {
-  const Slot& slot = call.steps().slot(slot_);
-  const VoteHeader decision = slot.decision;
+  const VoteHeader decision = step_.decision().ballot;
   const Time now = clock_now();
-  const Time ready_at = std::clamp(slot.ready_at, called_at_, now);
-  const Time voted_at = std::clamp(call.steps().voted_at(slot_).value_or(ready_at), ready_at, now);
-  const StepReport report{decision.id.step, ready_at - called_at_, voted_at - ready_at,
-                          now - voted_at, slot.last_rank};
-  if (decision.agreed()) std::copy_n(slot.values.begin(), values.size(), values.begin());
-  call.steps().close(slot_);
+  const Time started_at = step_.started_at();
+  const StepReport report = step_.report(now);
+  if (decision.agreed()) std::ranges::copy(step_.decision().values, values.begin());
+  call.steps().close(step_);
   if (!decision.agreed()) throw mismatch_error(decision, team_.members());
   if (decision.arguments.operation == Operation::watch) return decision;
   if (decision.arguments.operation != Operation::join) call.last_step() = report;
-  call.timeline().record(session_.node(), slot_, decision.arguments.operation, called_at_, report);
+  call.timeline().record(session_.node(), decision.arguments.operation, started_at, report);
+  session_.memory().tidy(now);
   return decision;
 }
 
-/// A member that is leaving will never take part. In the world's own steps the tree finds that out.
+/// A member that is leaving will never take part. In the world's own steps the votes find that out.
 void Request::check_nobody_left(Session::Call& call) {
-  const VoteHeader& ballot = call.steps().slot(slot_).descriptor.ballot;
-  if (ballot.id.context == kWorldContext) return;
+  const VoteHeader& vote = step_.vote();
+  if (vote.id.context == kWorldContext) return;
   const std::optional<int> rank = leaving_member(session_, team_);
   if (!rank) return;
   // It may have left rightly, on a decision that is still on its way here. Before our last vote
-  // that can only be a mismatch, which is not worth a long wait.
-  const bool may_be_committed = ballot.is_last != 0 || call.steps().voted_at(slot_);
+  // that can only be a mismatch, which is not worth a long wait. A step that waits for its turn may
+  // be behind one that is.
+  const bool may_be_committed = vote.is_last != 0 || step_.state() != Step::State::entered;
   const Duration silence = session_.job().silence;
   if (!since_leaving_) since_leaving_.emplace(clock_now());
   if (since_leaving_->look(clock_now()) < (may_be_committed ? 4 * silence : silence / 4)) return;
   call.abort(fmt::format("its {} waits for rank {}, which is leaving the job",
-                         to_string(ballot.arguments.operation), *rank));
-}
-
-void Request::withdraw(Session::Call& call) {
-  // The engine reads the slot when it takes a vote.
-  call.await_unlocked([&] {
-    while (!session_.queues().votes.empty() && !session_.is_over())
-      std::this_thread::sleep_for(std::chrono::microseconds(20));
-  });
-  call.steps().close(slot_);
+                         to_string(vote.arguments.operation), *rank));
 }
 
 }  // namespace landfall

@@ -1,29 +1,25 @@
 #pragma once
 
-#include "collective/membership.hpp"
 #include "runtime/session.hpp"
 
 namespace landfall {
 
 inline constexpr std::uint64_t kWorldContext = 1;
 
-/// The world rank of a member that is known to be leaving the job.
+/// A member of `team` that is known to be leaving the job.
 std::optional<int> leaving_member(const Session& session, const Membership& team);
 
-/// One step on one rank, from its first vote to its verdict. Blocking calls and plans share it.
+/// A call's hold on one Step: it waits for the decision, and turns it into a result or an Error.
 class Request {
  public:
-  /// Reserves the receive area. No other rank learns of it.
-  Request(Session& session, Session::Call& call, const Membership& team, const Blueprint& blueprint,
-          bool unattended = false);
+  /// Gives up the receive area. The last two arguments are those of Steps::open.
+  Request(Session& session, Session::Call& call, const Membership& team, const VoteHeader& vote,
+          const Schedule* schedule = nullptr);
 
-  /// Opens the window and votes ready. The caller's one-sided operations must have landed.
-  void enter(Session::Call& call, StepId id, Bytes values = {});
-  /// Lets the blocks go once all are ready. Not for a step that only votes.
-  void start(Session::Call& call);
-  bool is_started() const { return started_; }
-
-  bool is_decided(Session::Call& call) const { return call.steps().is_decided(slot_); }
+  /// Does not wait, not even for the one-sided operations that must land first.
+  void start(Session::Call& call, Bytes values = {});
+  bool is_started() const { return is_started_; }
+  bool is_decided() const { return step_.state() == Step::State::decided; }
 
   // Both end the request if they return true or throw. `values` gets a reduction's result.
   bool test(Session::Call& call);
@@ -32,7 +28,7 @@ class Request {
       const std::function<void()>& meanwhile = [] {});
 
   /// Ends a request that was never started.
-  void withdraw(Session::Call& call);
+  void withdraw(Session::Call& call) { call.steps().close(step_); }
 
  private:
   VoteHeader conclude(Session::Call& call, std::span<std::byte> values);
@@ -40,9 +36,8 @@ class Request {
 
   Session& session_;
   const Membership& team_;
-  Steps::SlotIndex slot_;
-  Time called_at_;
-  bool started_ = false;
+  Step& step_;
+  bool is_started_ = false;
   std::optional<Silence> since_leaving_;
 };
 

@@ -4,11 +4,11 @@
 
 namespace landfall {
 
-int Team::rank() const noexcept { return state_->membership().member(); }
-int Team::size() const noexcept { return state_->membership().size(); }
+int Team::rank() const noexcept { return state_->membership()->member(); }
+int Team::size() const noexcept { return state_->membership()->size(); }
 
 int Team::world_rank(int member) const {
-  if (member >= 0 && member < size()) return state_->membership().members()[member];
+  if (member >= 0 && member < size()) return state_->membership()->members()[member];
   throw Error(Code::invalid_argument,
               fmt::format("`member` is {}, but the team has ranks 0 to {}", member, size() - 1));
 }
@@ -26,7 +26,7 @@ std::optional<Team> Team::split(int colour, int key) const {
   std::vector<Wish> wishes(size());
   state_->session()->check_not_forked();
   // Now, since the others would have a team that lacks this rank.
-  Lease table(state_->session()->memory(), Membership::table_bytes(size()));
+  Lease room(state_->session()->memory(), sizeof(Slot));
   state_->exchange(make_exchange(Pattern::allgather, mine, wishes),
                    Arguments{.operation = Operation::split});
   if (colour < 0) return std::nullopt;
@@ -38,7 +38,7 @@ std::optional<Team> Team::split(int colour, int key) const {
   std::ranges::stable_sort(members, {}, [&](int member) { return wishes[member].key; });
   for (int& member : members) member = world_rank(member);
   return Team(std::make_shared<State>(state_->session(), state_->detector(),
-                                      state_->child_context(colour), members, std::move(table)));
+                                      state_->child_context(colour), members, std::move(room)));
 }
 
 Team Team::subset(std::span<const int> members, std::uint64_t tag) const {

@@ -1,7 +1,5 @@
 #include "api/team_state.hpp"
 
-#include "api/binding.hpp"
-
 namespace landfall {
 
 Team::State::Turn::Turn(State& team) : team_(team) {
@@ -11,42 +9,53 @@ Team::State::Turn::Turn(State& team) : team_(team) {
 }
 
 Team::State::State(std::shared_ptr<Session> session, std::shared_ptr<DeadlockDetector> detector,
-                   std::uint64_t context, const std::vector<int>& members, Lease table)
+                   std::uint64_t context, const std::vector<int>& members, Lease room)
     : session_(std::move(session)),
       detector_(std::move(detector)),
-      table_(table ? std::move(table)
-                   : Lease(session_->memory(), Membership::table_bytes(members.size()))),
-      membership_(session_->job(), session_->rank(), members, session_->memory().base(),
-                  table_.offset()),
-      context_(context) {}
+      membership_(std::make_shared<Membership>(session_->job(), session_->rank(), members)),
+      context_(context) {
+  Session::Call(*session_, Session::Call::Finishing{})
+      .steps()
+      .add(context, membership_, std::move(room));
+}
 
-VoteHeader Team::State::step(const Turn&, Blueprint& blueprint, std::span<std::byte> values) {
-  const VoteHeader& ballot = blueprint.descriptor.ballot;
-  const Operation operation = ballot.arguments.operation;
-  Session::Call call(*session_, to_string(operation), steps_ + 1);
-  call.flush_all();
-  call.steps().check_send(blueprint.footprint);
-  Request request(*session_, call, membership_, blueprint);
-  request.enter(call, {context_, ++steps_}, values);
-  if (ballot.is_last == 0) request.start(call);
-  using Kind = DeadlockDetector::Kind;
-  const DeadlockDetector::Wait wait(*detector_, call,
-                                    operation == Operation::leave ? Kind::leave : Kind::step,
-                                    to_string(operation));
+Schedule Team::State::schedule(const Exchange& exchange) const {
+  session_->check_not_forked();
+  return {*membership_, exchange, session_->memory(), session_->job().heap_bytes};
+}
+
+Request Team::State::start(const Turn&, Session::Call& call, VoteHeader vote,
+                           const Schedule* schedule, Bytes values) {
+  if (schedule != nullptr) call.steps().check_send(*schedule);
+  vote.id = {context_, next_step()};
+  Request request(*session_, call, *membership_, vote, schedule);
+  ++steps_;
+  request.start(call, values);
+  return request;
+}
+
+VoteHeader Team::State::step(const Turn& turn, const VoteHeader& vote, const Schedule* schedule,
+                             std::span<std::byte> values) {
+  const Operation operation = vote.arguments.operation;
+  if (schedule != nullptr) schedule->stage();
+  Session::Call call(*session_, to_string(operation), next_step());
+  Request request = start(turn, call, vote, schedule, values);
+  using WaitKind = DeadlockDetector::Kind;
+  const DeadlockDetector::Wait wait(
+      *detector_, call, operation == Operation::leave ? WaitKind::leave : WaitKind::step,
+      to_string(operation));
   return request.wait(call, values, [&] { wait.look(); });
 }
 
 void Team::State::vote(const Arguments& arguments, std::span<std::byte> values,
                        const SizeSignature& balance) {
-  Blueprint blueprint = membership_.describe_vote(arguments, values.size(), balance);
-  step(Turn(*this), blueprint, values);
+  step(Turn(*this), vote_for(arguments, balance), nullptr, values);
 }
 
 void Team::State::exchange(const Exchange& exchange, std::optional<Arguments> arguments) {
-  Binding binding(*session_, membership_, exchange, Binding::Use::once);
-  if (arguments) binding.blueprint().descriptor.ballot.arguments = *arguments;
-  step(Turn(*this), binding.blueprint());
-  binding.deliver();
+  const Schedule mine = schedule(exchange);
+  step(Turn(*this), vote_for(arguments.value_or(mine.shape().arguments), mine.shape().balance),
+       &mine);
 }
 
 }  // namespace landfall

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "api/deadlock_detector.hpp"
-#include "collective/membership.hpp"
+#include "collective/schedule.hpp"
 #include "landfall/team.hpp"
 #include "runtime/session.hpp"
 
@@ -22,22 +22,33 @@ class Team::State {
     State& team_;
   };
 
-  /// `members` are world ranks in team order. `table` may bring the room that they need.
+  /// `members` are world ranks in team order. `room` is that of Steps::add.
   State(std::shared_ptr<Session> session, std::shared_ptr<DeadlockDetector> detector,
-        std::uint64_t context, const std::vector<int>& members, Lease table = {});
+        std::uint64_t context, const std::vector<int>& members, Lease room = {});
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() { session_->forget(context_); }
 
   const std::shared_ptr<Session>& session() const { return session_; }
   const std::shared_ptr<DeadlockDetector>& detector() const { return detector_; }
-  const Membership& membership() const { return membership_; }
+  const std::shared_ptr<const Membership>& membership() const { return membership_; }
+
+  /// Checks the arguments, and takes all the memory that the exchange needs.
+  Schedule schedule(const Exchange& exchange) const;
+  /// Numbers `vote` as the team's next step, and starts that. `schedule` is null if it only votes.
+  Request start(const Turn& turn, Session::Call& call, VoteHeader vote, const Schedule* schedule,
+                Bytes values = {});
 
   /// Runs the team's next step to its end, and gives the decision.
-  VoteHeader step(const Turn& turn, Blueprint& blueprint, std::span<std::byte> values = {});
+  VoteHeader step(const Turn& turn, const VoteHeader& vote, const Schedule* schedule,
+                  std::span<std::byte> values = {});
   /// A step that only votes. `values` are replaced by their reduction.
   void vote(const Arguments& arguments, std::span<std::byte> values = {},
             const SizeSignature& balance = {});
   /// `arguments` are what the ranks must agree on, if the exchange is part of another call.
   void exchange(const Exchange& exchange, std::optional<Arguments> arguments = std::nullopt);
 
+  std::uint64_t next_step() const { return steps_ + 1; }
   /// A context for what the last step made: a plan, or the team of one colour.
   std::uint64_t child_context(std::uint64_t colour = 0) const {
     return hash_of(context_, steps_.load(), colour);
@@ -50,8 +61,7 @@ class Team::State {
  private:
   std::shared_ptr<Session> session_;
   std::shared_ptr<DeadlockDetector> detector_;
-  Lease table_;
-  Membership membership_;
+  std::shared_ptr<const Membership> membership_;
   std::uint64_t context_;
   std::atomic<std::uint64_t> steps_ = 0;
   std::atomic<bool> in_call_ = false;

@@ -31,20 +31,19 @@ inline Fd make_memory_file(const char* label, std::uint64_t bytes) {
   return file;
 }
 
-/// Owns a shared, writable mapping of a whole file.
+/// Owns a shared mapping of a whole file.
 class Mapping {
  public:
   static constexpr std::size_t kAlignment = 2 << 20;
 
   Mapping() = default;
-  explicit Mapping(const Fd& file) {
+  explicit Mapping(const Fd& file, int access = PROT_READ | PROT_WRITE) {
     const auto size =
         static_cast<std::size_t>(checked(lseek(file.get(), 0, SEEK_END), "size shared memory"));
     // Aligned, so that an offset's alignment is also its address's.
     reservation_ = map(nullptr, size + kAlignment, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
     const std::size_t gap = -reinterpret_cast<std::uintptr_t>(reservation_.data()) % kAlignment;
-    bytes_ =
-        map(&reservation_[gap], size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file.get());
+    bytes_ = map(&reservation_[gap], size, access, MAP_SHARED | MAP_FIXED, file.get());
     madvise(bytes_.data(), size, MADV_DONTDUMP);  // A core dump would fill every hole.
   }
   Mapping(Mapping&& other) noexcept

@@ -1,2 +1,3 @@
-add_library(landfall_collective STATIC membership.cpp mismatch.cpp shape.cpp steps.cpp)
-target_link_libraries(landfall_collective PUBLIC landfall_rma)
+add_library(landfall_collective STATIC leader.cpp membership.cpp mismatch.cpp schedule.cpp
+            shape.cpp slots.cpp step.cpp steps.cpp transfer.cpp)
+target_link_libraries(landfall_collective PUBLIC landfall_agreement)

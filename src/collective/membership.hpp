@@ -1,51 +1,66 @@
 #pragma once
 
-#include "collective/shape.hpp"
-#include "collective/steps.hpp"
+#include <span>
+#include <vector>
+
+#include "agreement/recursive_k.hpp"
+#include "shm/job_map.hpp"
 
 namespace landfall {
 
-/// Where one side of an exchange lies in the rank's memory.
-struct Placement {
-  std::uint64_t buffer = 0;
-  std::uint64_t table = 0;  ///< Room for the side's `uneven`, if it has any.
-};
-
-/// A step's description without its number, ready to be opened any number of times.
-struct Blueprint {
-  Descriptor descriptor;
-  Footprint footprint;
-};
-
-/// A rank's place in a team, and the descriptors of that team's steps.
+/// A team as one of its members sees it: who is on which node, and who does what for a node.
+/// Members are team ranks. A position is a node's place among the team's nodes.
 class Membership {
  public:
-  /// The most that the team's table needs.
-  static std::uint64_t table_bytes(std::size_t members) {
-    return 2 * members * sizeof(std::uint16_t);
+  using Members = std::span<const std::uint16_t>;
+
+  /// `members` are world ranks in team order.
+  Membership(const JobMap& job, int rank, const std::vector<int>& members);
+
+  int member() const { return member_; }
+  int size() const { return static_cast<int>(ranks_.size()); }
+  /// Their world ranks.
+  std::span<const std::uint16_t> members() const { return ranks_; }
+
+  int nodes() const { return static_cast<int>(starts_.size()) - 1; }
+  int position_of(int member) const { return seats_[member].position; }
+  Members members_at(int position) const {
+    return Members(by_node_).subspan(starts_[position], starts_[position + 1] - starts_[position]);
   }
+  /// Those on this rank's node, itself included. The first is their leader.
+  Members neighbours() const { return members_at(position_of(member_)); }
+  /// This rank among them.
+  int index() const { return seats_[member_].index; }
+  bool is_remote(int member) const { return position_of(member) != position_of(member_); }
 
-  /// `members` are world ranks in team order. Writes the table at `table` in `memory`.
-  Membership(const JobMap& job, int rank, const std::vector<int>& members, std::byte* memory,
-             std::uint64_t table);
+  /// The members on other nodes, in an order in which no two ranks start with the same.
+  Members remote() const { return remote_; }
+  /// Those of them to whom this rank carries all its node's small blocks, which so fill a train.
+  Members carried() const { return carried_; }
+  /// The member at `position` that takes a shared block from `source` for its whole node.
+  int proxy(int source, std::uint64_t bytes, int position) const;
 
-  int member() const { return static_cast<int>(roster_.member); }
-  int size() const { return static_cast<int>(roster_.size); }
-  std::span<const std::uint16_t> members() const { return roster_.members(memory_); }
-
-  /// A step that moves no blocks, and is committed by its first vote.
-  Blueprint describe_vote(const Arguments& arguments, std::size_t value_bytes = 0,
-                          const SizeSignature& balance = {}) const;
-  Blueprint describe_exchange(const Shape& shape, const Placement& send,
-                              const Placement& receive) const;
+  std::span<const Round> rounds() const { return rounds_; }
 
  private:
-  Blocks place(const Side& side, const Placement& placement, Extent& footprint) const;
+  struct Seat {
+    std::uint16_t position;
+    std::uint16_t index;
+  };
 
-  const JobMap& job_;
-  int rank_;
-  std::byte* memory_;
-  Roster roster_;
+  void list_remote_members();
+
+  std::vector<std::uint16_t> ranks_;
+  int member_;
+  std::vector<Seat> seats_;
+  std::vector<std::uint16_t> by_node_;
+  std::vector<std::uint16_t> starts_;  ///< In by_node_, for each position and for the end.
+  std::vector<std::uint16_t> remote_;
+  std::vector<std::uint16_t> carried_;
+  std::vector<Round> rounds_;
 };
+
+/// From this size on, a block fills enough of a train by itself. See journal/who-sends.md.
+inline constexpr std::uint64_t kLargeBlockBytes = 48 << 10;
 
 }  // namespace landfall

@@ -170,16 +170,6 @@ Side Side::packed() const {
   return side;
 }
 
-void Side::copy_to(const Side& other, const std::byte* from, std::byte* to) const {
-  if (uneven.empty()) {
-    std::copy_n(from, hull().bytes, to);
-    return;
-  }
-  for_each_block(*this, [&](std::uint32_t member, const Extent& block) {
-    std::memcpy(to + other.of(member).offset, from + block.offset, block.bytes);
-  });
-}
-
 Shape shape_of(const Exchange& exchange, int member, int members) {
   const Shaper shaper(exchange, member, members);
   if (exchange.element_bytes == 0) shaper.reject("`element_bytes` is 0");

@@ -19,8 +19,6 @@ struct Side {
   Extent hull() const;
   /// The same blocks with no gaps between them, from offset 0.
   Side packed() const;
-  /// Copies each block from this layout at `from` to the same block of `other` at `to`.
-  void copy_to(const Side& other, const std::byte* from, std::byte* to) const;
 };
 
 /// What one rank sends and receives in a collective: all that differs between the patterns.

@@ -1,110 +1,142 @@
 #include "collective/steps.hpp"
 
-#include <fmt/format.h>
-
-#include <algorithm>
+#include "base/assert.hpp"
 
 namespace landfall {
 
-Steps::Steps(const JobMap& job, int rank, RankQueues& queues, Waker& waker)
-    : lane_(job.lane_of(rank)), queues_(queues), waker_(waker) {}
+Steps::Steps(StepParts parts)
+    : parts_(std::move(parts)), slots_(parts_.node, parts_.local, parts_.memory) {}
 
-Steps::SlotIndex Steps::reserve(const Descriptor& descriptor, const Footprint& footprint,
-                                bool unattended) {
-  if (uses(footprint.receive)) {
+void Steps::add(std::uint64_t context, const std::shared_ptr<const Membership>& team, Lease room) {
+  contexts_.try_emplace(context, *this, context, team, std::move(room));
+}
+
+Step& Steps::open(const VoteHeader& vote, const Schedule* schedule) {
+  if (schedule != nullptr && uses(schedule->footprint().receive)) {
     throw Error(Code::invalid_argument,
                 "`receive` overlaps a buffer of a released or started plan");
   }
-  const auto index =
-      static_cast<SlotIndex>(std::ranges::find(uses_, 0, &Use::ticket) - uses_.begin());
-  // Half the slots stay free for blocking calls.
-  if (index >= (unattended ? kSlots / 2 : kSlots)) {
-    throw Error(Code::invalid_argument,
-                unattended
-                    ? fmt::format("more than {} plans are released or started at once", kSlots / 2)
-                    : fmt::format("more than {} steps are in progress", kSlots));
-  }
-  if (index == uses_.size()) {
-    uses_.emplace_back();
-    queues_.slots_used.store(uses_.size());
-  }
-  uses_[index] = {++last_ticket_, footprint, false, std::nullopt};
-  slot(index).descriptor = descriptor;
-  slot(index).unattended.store(unattended ? 1 : 0, std::memory_order_relaxed);
-  return index;
+  Context& context = contexts_.at(vote.id.context);
+  LANDFALL_ASSERT(vote.id.step > context.last_decided);
+  Step& step =
+      context.undecided.emplace_back(parts_, context.neighbours, vote, schedule, inboxes_[vote.id]);
+  if (context.undecided.size() == 1)
+    (step.is_background() ? background_ : active_).push_back(&context);
+  if (schedule != nullptr) with_blocks_.push_back(&step);
+  return step;
 }
 
-void Steps::enter(SlotIndex index, Bytes values) {
-  Slot& opened = slot(index);
-  std::copy(values.begin(), values.end(), opened.values.begin());
-  opened.ticket.store(uses_[index].ticket, std::memory_order_release);
-  if (opened.descriptor.expected_lanes != 0) {
-    opened.window.store(opened.descriptor.ballot.id.window(), std::memory_order_release);
-  }
-  vote(index, Phase::ready);
-}
-
-void Steps::check_send(const Footprint& footprint) const {
-  for (const Use& use : uses_) {
-    if (!overlap(footprint.send, use.footprint.receive)) continue;
+void Steps::check_send(const Schedule& schedule) const {
+  for (const Step* step : with_blocks_) {
+    if (!overlap(schedule.footprint().send, step->schedule()->footprint().receive)) continue;
     throw Error(Code::invalid_argument,
                 "`send` overlaps the receive area of a released or started plan");
   }
 }
 
-void Steps::start(SlotIndex index) {
-  uses_[index].started = true;
-  queues_.commands.push({uses_[index].ticket, index});
-  // If it is not ready yet, the control thread wakes the lane then.
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (slot(index).ready.load() == uses_[index].ticket || queues_.commands.room() < kCells) {
-    waker_.wake_thread(lane_);
+void Steps::close(Step& step) {
+  const bool is_decided = step.state() == Step::State::decided;
+  LANDFALL_ASSERT(is_decided || step.state() == Step::State::released || parts_.node.has_halted());
+  const std::uint64_t id = step.vote().id.context;
+  Context& context = contexts_.at(id);
+  std::erase(with_blocks_, &step);
+  std::list<Step>& steps = is_decided ? context.decided : context.undecided;
+  steps.erase(std::ranges::find(steps, &step, [](Step& each) { return &each; }));
+  if (is_decided || !context.undecided.empty()) return;
+  std::erase(active_, &context);
+  std::erase(background_, &context);
+}
+
+void Steps::forget(std::uint64_t context) {
+  const auto found = contexts_.find(context);
+  if (found == contexts_.end()) return;
+  found->second.is_forgotten = true;
+  if (found->second.undecided.empty()) erase(context);
+}
+
+void Steps::erase(std::uint64_t context) {
+  contexts_.erase(context);
+  inboxes_.erase(inboxes_.lower_bound({context, 0}), inboxes_.upper_bound({context, UINT64_MAX}));
+  forgotten_.add(context);
+}
+
+bool Steps::receive(Bytes message) {
+  std::optional<VoteMessage> vote = VoteMessage::read(message);
+  if (!vote) return false;
+  const StepId id = vote->ballot.id;
+  const auto context = contexts_.find(id.context);
+  const bool is_stale = context == contexts_.end() ? forgotten_.contains(id.context)
+                                                   : id.step <= context->second.last_decided;
+  if (!is_stale) inboxes_[id].push_back(std::move(*vote));
+  return true;
+}
+
+/// Runs `action` on the first step of each, and moves on from those that it leaves decided.
+bool Steps::advance(std::vector<Context*>& contexts, const std::function<bool(Step&)>& action) {
+  bool worked = false;
+  std::erase_if(contexts, [&](Context* context) {
+    Step& step = context->undecided.front();
+    worked |= action(step);
+    if (step.state() != Step::State::decided) return false;
+    const StepId id = step.vote().id;
+    context->last_decided = id.step;
+    context->decided.splice(context->decided.end(), context->undecided, context->undecided.begin());
+    inboxes_.erase(id);
+    if (!context->undecided.empty()) return false;
+    if (context->is_forgotten) erase(id.context);
+    return true;
+  });
+  return worked;
+}
+
+bool Steps::advance(Time now) {
+  return advance(active_, [&](Step& step) { return step.advance(now); });
+}
+
+bool Steps::copy() {
+  return advance(active_, [](Step& step) { return step.copy(); });
+}
+
+void Steps::settle(Time now) {
+  advance(active_, [&](Step& step) { return step.settle(now), false; });
+}
+
+void Steps::tend(Time now) {
+  while (advance(background_, [&](Step& step) { return step.advance(now); })) {
   }
+  for (Context* context : active_) context->undecided.front().complain_if_stuck(now);
 }
 
-void Steps::cast_votes(Time now) {
-  for (std::size_t i = 0; i < uses_.size(); ++i) {
-    Use& use = uses_[i];
-    const Slot& used = queues_.slots[i];
-    if (!use.started || use.voted_at) continue;
-    if (!used.transferred(use.ticket, used.descriptor.expected_lanes)) continue;
-    use.voted_at = now;
-    vote(static_cast<SlotIndex>(i), Phase::commit);
-  }
+bool Steps::needs_socket() const {
+  return std::ranges::any_of(
+      active_, [](const Context* context) { return context->undecided.front().needs_socket(); });
 }
 
-void Steps::vote(SlotIndex index, Phase phase) {
-  queues_.votes.push({index, phase});
-  waker_.wake_thread(kControl);
-}
-
-void Steps::close(SlotIndex index) {
-  slot(index).window.store(0);
-  slot(index).ticket.store(0, std::memory_order_release);
-  uses_[index] = {};
+Time Steps::deadline() const {
+  Time deadline = kNever;
+  for (const Context* context : active_)
+    deadline = std::min(deadline, context->undecided.front().deadline());
+  return deadline;
 }
 
 bool Steps::uses(const Extent& extent) const {
-  return std::ranges::any_of(uses_, [&](const Use& use) {
-    return overlap(extent, use.footprint.receive) ||
-           (use.started && overlap(extent, use.footprint.send));
+  return std::ranges::any_of(with_blocks_, [&](const Step* step) {
+    const Footprint& footprint = step->schedule()->footprint();
+    return overlap(extent, footprint.receive) ||
+           (step->state() != Step::State::released && overlap(extent, footprint.send));
   });
 }
 
 bool Steps::has_started_step() const {
-  for (std::size_t i = 0; i < uses_.size(); ++i) {
-    if (uses_[i].started && !is_decided(static_cast<SlotIndex>(i))) return true;
-  }
-  return false;
+  return std::ranges::any_of(with_blocks_, [](const Step* step) {
+    return step->state() != Step::State::released && step->state() != Step::State::decided;
+  });
 }
 
 bool Steps::moves_blocks() const {
-  for (std::size_t i = 0; i < uses_.size(); ++i) {
-    const auto index = static_cast<SlotIndex>(i);
-    if (uses_[i].started && slot(index).ready.load() == uses_[i].ticket && !is_decided(index))
-      return true;
-  }
-  return false;
+  return std::ranges::any_of(with_blocks_, [](const Step* step) {
+    return step->knows_all_entered() && step->state() != Step::State::decided;
+  });
 }
 
 }  // namespace landfall

@@ -1,82 +1,76 @@
 #pragma once
 
-#include <optional>
+#include <list>
+#include <unordered_map>
 
-#include "shm/node.hpp"
+#include "base/recent.hpp"
+#include "collective/step.hpp"
 
 namespace landfall {
 
-/// The stretches of a rank's memory that a step reads and writes.
-struct Footprint {
-  Extent send;
-  Extent receive;
-};
-
-constexpr bool overlap(const Extent& a, const Extent& b) {
-  return a.bytes != 0 && b.bytes != 0 && a.offset < b.offset + b.bytes &&
-         b.offset < a.offset + a.bytes;
-}
-
-/// A rank's steps in progress. Nothing here waits.
-///
-/// A step that moves blocks goes through open(), start(), cast_votes() until is_decided(), and
-/// close(). One that only votes leaves out start().
+/// A rank's steps in progress, any number of them. Those of one team or plan run in turn. Nothing
+/// here waits.
 class Steps {
  public:
-  using SlotIndex = std::uint16_t;
+  explicit Steps(StepParts parts);
 
-  Steps(const JobMap& job, int rank, RankQueues& queues, Waker& waker);
-
-  /// Opens the window and casts the first vote. Throws if no slot is free, or if the receive area
-  /// is in use by another step. `unattended` leaves the second vote to the library's thread.
-  SlotIndex open(const Descriptor& descriptor, const Footprint& footprint, Bytes values = {},
-                 bool unattended = false) {
-    const SlotIndex index = reserve(descriptor, footprint, unattended);
-    enter(index, values);
-    return index;
-  }
-  // The two halves of open(). The engine sees nothing of the first.
-  SlotIndex reserve(const Descriptor& descriptor, const Footprint& footprint, bool unattended);
-  void enter(SlotIndex index, Bytes values);
-  bool has_room() const { return uses_.size() < kSlots; }
+  /// Makes a team or plan known. With `room` for a Slot, neither this nor its steps can be refused
+  /// for lack of memory.
+  void add(std::uint64_t context, const std::shared_ptr<const Membership>& team, Lease room = {});
+  /// Gives up the receive area, and throws if another step uses it. `vote` has the step's id and
+  /// arguments. `schedule` is null for a step that only votes, and otherwise lasts until close().
+  Step& open(const VoteHeader& vote, const Schedule* schedule = nullptr);
   /// Throws if the send area lies under an open window.
-  void check_send(const Footprint& footprint) const;
-  bool can_start() const { return queues_.commands.room() != 0; }
-  void start(SlotIndex index);
-  /// Votes to commit each step whose blocks have all left and arrived.
-  void cast_votes(Time now);
+  void check_send(const Schedule& schedule) const;
+  /// For a step that is decided or was never started, or once the node has halted.
+  void close(Step& step);
+  /// The team or plan is gone. Its last step, if that is still open, closes itself.
+  void forget(std::uint64_t context);
 
-  bool is_decided(SlotIndex index) const {
-    return slot(index).decided.load() == uses_[index].ticket;
-  }
-  /// When the second vote was cast, if it was.
-  std::optional<Time> voted_at(SlotIndex index) const { return uses_[index].voted_at; }
-  Slot& slot(SlotIndex index) const { return queues_.slots[index]; }
+  /// Takes another leader's message. False if it is malformed.
+  bool receive(Bytes message);
+  // Each returns whether it did anything. See Step.
+  bool advance(Time now);
+  bool copy();
+  void settle(Time now);
+  /// Advances the steps that nobody waits for. Call several times a second.
+  void tend(Time now);
 
-  /// Closes the window. A step that is not decided must have no vote waiting in the queues.
-  void close(SlotIndex index);
+  /// Whether advance() has any step to look at.
+  bool is_active() const { return !active_.empty(); }
+  bool needs_socket() const;
+  Time deadline() const;
 
-  /// Whether an open step reads or writes any of `extent`.
+  /// Whether an open step reads or writes any of these addresses.
   bool uses(const Extent& extent) const;
   bool has_started_step() const;
   /// Whether all members have entered a step that is not yet decided.
   bool moves_blocks() const;
 
  private:
-  struct Use {
-    std::uint64_t ticket = 0;  ///< 0 while the slot is free.
-    Footprint footprint;
-    bool started = false;
-    std::optional<Time> voted_at;
+  struct Context {
+    Context(Steps& steps, std::uint64_t id, const std::shared_ptr<const Membership>& team,
+            Lease room)
+        : neighbours(steps.parts_.node, steps.slots_, id, team, std::move(room)) {}
+
+    Neighbourhood neighbours;
+    std::list<Step> undecided;  ///< In order. Only the first runs.
+    std::list<Step> decided;
+    std::uint64_t last_decided = 0;
+    bool is_forgotten = false;
   };
 
-  void vote(SlotIndex index, Phase phase);
+  bool advance(std::vector<Context*>& contexts, const std::function<bool(Step&)>& action);
+  void erase(std::uint64_t context);
 
-  int lane_;
-  RankQueues& queues_;
-  Waker& waker_;
-  std::vector<Use> uses_;
-  std::uint64_t last_ticket_ = 0;
+  StepParts parts_;
+  SlotTable slots_;
+  std::map<StepId, std::vector<VoteMessage>> inboxes_;
+  std::unordered_map<std::uint64_t, Context> contexts_;
+  Recent<std::uint64_t, 256> forgotten_;  ///< A needless entry vote may come after the commit.
+  std::vector<Context*> active_;
+  std::vector<Context*> background_;
+  std::vector<const Step*> with_blocks_;
 };
 
 }  // namespace landfall

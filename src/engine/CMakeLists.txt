@@ -1,4 +1,4 @@
-add_executable(landfall-engine engine.cpp local_ranks.cpp main.cpp udp_socket.cpp)
+add_executable(landfall-engine engine.cpp local_ranks.cpp main.cpp)
 target_link_libraries(landfall-engine PRIVATE landfall_agreement)
 target_compile_definitions(landfall-engine PRIVATE LANDFALL_VERSION="${PROJECT_VERSION}")
 # The library looks for it here, relative to itself.

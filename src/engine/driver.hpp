@@ -1,13 +1,14 @@
 #pragma once
 
 #include <poll.h>
+#include <sys/eventfd.h>
 
 #include "base/clock.hpp"
 #include "base/home_core.hpp"
 #include "base/silence.hpp"
 #include "base/spinner.hpp"
-#include "engine/udp_socket.hpp"
 #include "shm/doorbells.hpp"
+#include "transport/udp/udp_socket.hpp"
 
 namespace landfall {
 
@@ -55,7 +56,7 @@ class Driver {
     logic.begin(now);
     int reads = 0;
     do {
-      for (const Bytes datagram : socket_.receive()) logic.receive(datagram);
+      for (const UdpSocket::Arrival& arrival : socket_.receive()) logic.receive(arrival.bytes);
     } while (socket_.may_have_more() && ++reads < most_reads_);
     const bool worked = logic.finish();
     socket_.send(logic.egress().pending());

@@ -1,12 +1,12 @@
 #include "engine/engine.hpp"
 
 #include <fmt/format.h>
+#include <sys/eventfd.h>
 #include <sys/prctl.h>
 
 #include <thread>
 
 #include "agreement/control.hpp"
-#include "base/log.hpp"
 #include "base/scope_exit.hpp"
 #include "engine/driver.hpp"
 #include "engine/local_ranks.hpp"
@@ -17,7 +17,7 @@ namespace landfall {
 namespace {
 
 /// A lane alternates reading and sending. The control thread reads all that has come before it
-/// decides anything, so that after a pause it sees an alarm before it acts on stale votes.
+/// decides anything.
 constexpr int kLaneReads = 2;
 constexpr int kControlReads = 4096;
 
@@ -73,7 +73,7 @@ class Engine {
             config_.engine_spins, most_reads};
   }
 
-  /// The control thread shares that of lane 0, which is idle whenever a step waits for the tree.
+  /// The control thread shares that of lane 0.
   HomeCore home_of(int lane) const {
     const int lanes = config_.job.lanes;
     return {config_.cpus, config_.machine_index * lanes + lane, config_.machine_nodes * lanes};
@@ -81,15 +81,12 @@ class Engine {
 
   void run_lane(const Node& node, int index) {
     prctl(PR_SET_NAME, fmt::format("lane-{}", index).c_str());
-    Lane lane(node, index, uplink_, crew_, {.buffer_bytes = sockets_[index]->capacity()});
+    Lane lane(node, index, uplink_, {.buffer_bytes = config_.job.socket_bytes});
     driver(index, kLaneReads).run(lane, home_of(index));
   }
 
   void run_control(const Node& node) {
-    const auto log = [&](const std::string& line) {
-      log_without_waiting(format_log_line("node {}: {}", node.index, line));
-    };
-    Control control(node, uplink_, log, clock_now());
+    Control control(node, uplink_, clock_now());
     driver(kControl, kControlReads).run(control, home_of(0));
   }
 
@@ -99,7 +96,6 @@ class Engine {
   Doorbells doorbells_;
   LocalRanks local_ranks_;
   Uplink uplink_;
-  Crew crew_;
   std::array<std::optional<UdpSocket>, kMaxLanes + 1> sockets_;
 };
 

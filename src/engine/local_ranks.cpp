@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include "base/clock.hpp"
@@ -17,10 +18,7 @@ namespace landfall {
 
 void LocalRanks::admit(const Fd& listener, const Segment& segment) {
   const EngineConfig& config = segment.config();
-  for (int rank = 0; rank < config.job.ranks; ++rank) {
-    const Place place = config.job.places[rank];
-    if (place.node == config.node) ranks_.push_back({rank, &segment.queues(place.local), {}});
-  }
+  ranks_ = segment.ranks();
   processes_.resize(ranks_.size());
 
   const Time deadline = clock_now() + config.job.join_limit / 2;
@@ -33,7 +31,8 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
     if (parcel.fds.size() != 2 || !parcel.fds[1] || local >= processes_.size() ||
         processes_[local].connection)
       continue;
-    processes_[local] = {std::move(connection), std::move(parcel.fds[1]), Mapping(parcel.fds[0])};
+    processes_[local] = {std::move(connection), std::move(parcel.fds[1]), Mapping(parcel.fds[0]),
+                         std::move(parcel.fds[0])};
 #ifdef __SANITIZE_THREAD__
     const Bytes heap = processes_[local].memory.bytes();
     AnnotateBenignRaceSized(__FILE__, __LINE__, heap.data(), heap.size(),
@@ -56,10 +55,17 @@ void LocalRanks::welcome(const Fd& segment_file, const JobMap& job, Doorbells& d
   const Fd self = own_pidfd();
   const Time deadline = clock_now() + job.join_limit / 2;
   for (int local = 0; local < std::ssize(processes_); ++local) {
-    send_parcel(std::exchange(processes_[local].connection, {}), "ok",
+    const Fd connection = std::move(processes_[local].connection);
+    send_parcel(connection, "ok",
                 {segment_file.get(), self.get(), doorbells.event(kControl).get(),
                  doorbells.event(job.lane_of_local(local)).get(), kill_switch_.trigger().get()},
                 deadline);
+    std::vector<int> memories;
+    for (const Process& neighbour : processes_) {
+      memories.push_back(neighbour.memory_file.get());
+      if (memories.size() == kMostFds || &neighbour == &processes_.back())
+        send_parcel(connection, "ok", std::exchange(memories, {}), deadline);
+    }
   }
 }
 

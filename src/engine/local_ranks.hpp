@@ -26,6 +26,7 @@ class LocalRanks {
     Fd connection;
     Fd pidfd;
     Mapping memory;
+    Fd memory_file;
   };
 
   KillSwitch kill_switch_;

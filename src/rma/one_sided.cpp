@@ -89,7 +89,7 @@ void OneSided::post(CellIndex index, bool is_signal) {
   ++target.open;
   ++open_;
   posted_as_[index] = ++posted_;
-  queues_.commands.push({0, index});
+  queues_.commands.push(index);
   waker_.wake_thread(lane_);
 }
 

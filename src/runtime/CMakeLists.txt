@@ -1,6 +1,10 @@
+# A rank's protocol, which the simulator runs too.
+add_library(landfall_progress STATIC progress.cpp)
+target_link_libraries(landfall_progress PUBLIC landfall_collective landfall_rma)
+
 add_library(landfall_runtime STATIC attachment.cpp topology.cpp progress_thread.cpp engine_start.cpp memory.cpp
-                                    session.cpp timeline.cpp)
+                                    rank_driver.cpp session.cpp timeline.cpp)
 target_sources(landfall_runtime PRIVATE arena.cpp backing.cpp)
-target_link_libraries(landfall_runtime PUBLIC landfall_agreement landfall_collective landfall_settings
+target_link_libraries(landfall_runtime PUBLIC landfall_progress landfall_settings
                                        PRIVATE PkgConfig::SODIUM ${CMAKE_DL_LIBS})
 target_compile_definitions(landfall_runtime PRIVATE LANDFALL_VERSION="${PROJECT_VERSION}")

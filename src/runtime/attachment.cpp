@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include "base/clock.hpp"
+#include "base/hash.hpp"
 #include "runtime/engine_start.hpp"
 #include "settings/memory.hpp"
 #include "settings/units.hpp"
@@ -14,7 +15,8 @@ namespace {
 
 constexpr Duration kTurn = std::chrono::milliseconds(5);
 
-/// The engine maps the private areas of all its ranks, and each shares a file with its heap.
+/// Every process of a node maps the private areas of all its ranks, and each shares a file with its
+/// heap.
 std::uint64_t within_limits(std::uint64_t private_bytes, const Topology& topology) {
   constexpr std::uint64_t kLeast = 1 << 20;
   const std::uint64_t mappable = soft_limit(RLIMIT_AS) / 4 / topology.local_ranks;
@@ -58,32 +60,35 @@ std::vector<std::string> on_all_ranks(Bootstrap& bootstrap, const Topology& topo
   return all;
 }
 
-/// Hands the engine this rank's memory and pidfd, and returns its answer.
-Parcel greet_engine(std::uint64_t listener, Place place, const Fd& memory, Time deadline) {
+/// Hands the engine this rank's memory and pidfd. Returns the connection.
+Fd greet_engine(std::uint64_t listener, Place place, const Fd& memory, Time deadline) {
   const Fd self = own_pidfd();
   std::vector<int> fds = {memory.get()};
   if (self) fds.push_back(self.get());
   for (;;) {
     // The engine serves one connection at a time, so one that must wait makes way for the others.
-    const Fd connection = connect_locally(listener);
+    Fd connection = connect_locally(listener);
     if (!peer_is_same_user(connection)) {
       throw Error(Code::startup, "the engine belongs to another user");
     }
     const int error =
         send_parcel(connection, std::to_string(place.local), fds, clock_now() + kTurn);
-    if (error != ETOOMANYREFS || clock_now() > deadline)
-      return receive_parcel(connection, deadline);
+    if (error != ETOOMANYREFS || clock_now() > deadline) return connection;
   }
 }
 
 void connect(Attachment& attachment, std::uint64_t listener, Place place, Duration patience) {
-  Parcel answer = greet_engine(listener, place, attachment.memory->file(), clock_now() + patience);
-  if (answer.fds.size() != 5) {
+  const Time deadline = clock_now() + patience;
+  const Fd connection = greet_engine(listener, place, attachment.memory->file(), deadline);
+  const auto receive = [&] {
+    Parcel parcel = receive_parcel(connection, deadline);
+    if (!parcel.fds.empty()) return parcel;
     throw Error(Code::startup,
-                answer.text.empty() ? fmt::format("the engine of node {} did not start", place.node)
-                                    : answer.text,
+                parcel.text.empty() ? fmt::format("the engine of node {} did not start", place.node)
+                                    : parcel.text,
                 0, -1, place.node);
-  }
+  };
+  Parcel answer = receive();
   attachment.segment = std::make_unique<Segment>(answer.fds[0]);
   attachment.engine = std::move(answer.fds[1]);
   attachment.doorbells = std::make_unique<Doorbells>(attachment.segment->status());
@@ -91,6 +96,13 @@ void connect(Attachment& attachment, std::uint64_t listener, Place place, Durati
   attachment.doorbells->event(kControl) = std::move(answer.fds[2]);
   attachment.doorbells->event(lane) = std::move(answer.fds[3]);
   attachment.kill_switch = std::move(answer.fds[4]);
+  attachment.doorbells->listen(hash_of(listener, place.local));
+  for (int mapped = 0; mapped < attachment.segment->config().local_ranks;) {
+    for (const Fd& file : receive().fds) {
+      attachment.memory->add_neighbour(file);
+      ++mapped;
+    }
+  }
 }
 
 }  // namespace
@@ -113,14 +125,22 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequ
   }
 
   Attachment attachment;
-  on_all_ranks(bootstrap, topology, [&] {
+  const std::vector<std::string> bound = on_all_ranks(bootstrap, topology, [&] {
     attachment.memory = make_memory(topology);
     attachment.memory->reserve_heap(topology.sparse_bytes);
-    return std::string();
+    BoundSocket mine = bind_rank_socket(settings, topology, nodes[place.node].endpoint.address);
+    attachment.socket = std::move(mine.socket);
+    return std::string(reinterpret_cast<const char*>(&mine.port), sizeof mine.port);
   });
+  std::vector<std::uint16_t> rank_ports;
+  for (const std::string& answer : bound) {
+    Bytes bytes = std::as_bytes(std::span(answer));
+    rank_ports.push_back(take<std::uint16_t>(bytes).value());
+  }
   on_all_ranks(bootstrap, topology, [&] {
     // Closing the listener tells the node's other ranks that an engine has not started.
-    if (auto starting = std::exchange(engine, std::nullopt)) starting->spawn(place.node, nodes);
+    if (auto starting = std::exchange(engine, std::nullopt))
+      starting->spawn(place.node, nodes, rank_ports);
     connect(attachment, nodes[place.node].listener, place, settings.startup_timeout);
     return std::string();
   });

@@ -16,6 +16,7 @@ struct Attachment {
   std::unique_ptr<Memory> memory;
   std::unique_ptr<Segment> segment;
   std::unique_ptr<Doorbells> doorbells;
+  Fd socket;  ///< For the rank's own blocks and votes.
   Fd engine;  ///< A pidfd.
   Fd kill_switch;
   HomeCore home;

@@ -60,7 +60,52 @@ void start_process(const std::vector<int>& fds) {
   TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));  // It forks, and the parent exits at once.
 }
 
+/// Binds the job's port number `index` of this machine, or any free one.
+BoundSocket bind_socket(const Settings& settings, std::uint32_t host, int index) {
+  const int port = settings.port == 0 ? 0 : settings.port + index;
+  if (port > 65535)
+    throw Error(Code::startup, "the job's ports would pass 65535: lower LANDFALL_PORT");
+  Fd fd(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "create a UDP socket"));
+  const int buffer =
+      static_cast<int>(std::min<std::uint64_t>(settings.socket_buffer_bytes, 1 << 29));
+  for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
+    checked(setsockopt(fd.get(), SOL_SOCKET, option, &buffer, sizeof buffer),
+            "size a socket's buffer");
+  }
+  sockaddr_in address{AF_INET, htons(port), {host}, {}};
+  socklen_t size = sizeof address;
+  checked(bind(fd.get(), reinterpret_cast<sockaddr*>(&address), size),
+          fmt::format("bind UDP port {}", port));
+  checked(getsockname(fd.get(), reinterpret_cast<sockaddr*>(&address), &size),
+          "read a socket's port");
+  return {std::move(fd), address.sin_port};
+}
+
+/// The kernel charges whole allocations, which only a train on loopback fills well.
+std::uint64_t capacity_of(const Fd& socket, bool has_loopback_trains) {
+  int granted = 0;
+  socklen_t size = sizeof granted;
+  checked(getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &granted, &size),
+          "read the socket's buffer size");
+  return has_loopback_trains ? granted / 4 * 3 : granted / 2;
+}
+
+/// Writing past the cache saves reading each line first, but then the program must fetch it. That
+/// pays once the machine's receive areas are several times its caches. See
+/// journal/streaming-stores.md.
+std::uint64_t streaming_bytes(int cores, int ranks) {
+  const long caches = std::max(sysconf(_SC_LEVEL3_CACHE_SIZE), 0L) +
+                      cores * std::max(sysconf(_SC_LEVEL2_CACHE_SIZE), 1L << 20);
+  return 4 * caches / ranks;
+}
+
 }  // namespace
+
+BoundSocket bind_rank_socket(const Settings& settings, const Topology& topology,
+                             std::uint32_t address) {
+  return bind_socket(settings, address,
+                     topology.machine_nodes * (topology.lanes + 1) + topology.machine_rank);
+}
 
 EngineStart::EngineStart(const Settings& settings, const Topology& topology)
     : settings_(settings), topology_(topology) {
@@ -79,34 +124,22 @@ EngineStart::EngineStart(const Settings& settings, const Topology& topology)
   randombytes_buf(&announcement_.listener, sizeof announcement_.listener);
   listener_ = listen_locally(announcement_.listener);
 
-  const int first_port = settings.port + topology.machine_index * (topology.lanes + 1);
   for (int i = 0; i <= topology.lanes; ++i) {
-    announcement_.endpoint.ports[i == 0 ? kControl : i - 1] =
-        bind_socket(settings.port == 0 ? 0 : first_port + i);
+    BoundSocket bound =
+        bind_socket(settings, interface.address, topology.machine_index * (topology.lanes + 1) + i);
+    announcement_.endpoint.ports[i == 0 ? kControl : i - 1] = bound.port;
+    sockets_.push_back(std::move(bound.socket));
   }
+  announcement_.socket_bytes =
+      capacity_of(sockets_.front(), is_loopback(interface.address) && settings.offload);
 }
 
-std::uint16_t EngineStart::bind_socket(int port) {
-  if (port > 65535)
-    throw Error(Code::startup, "the engines' ports would pass 65535: lower LANDFALL_PORT");
-  const int fd = checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "create a UDP socket");
-  sockets_.emplace_back(fd);
-  const int buffer =
-      static_cast<int>(std::min<std::uint64_t>(settings_.socket_buffer_bytes, 1 << 29));
-  for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
-    checked(setsockopt(fd, SOL_SOCKET, option, &buffer, sizeof buffer), "size a socket's buffer");
-  }
-  sockaddr_in address{AF_INET, htons(port), {announcement_.endpoint.address}, {}};
-  socklen_t size = sizeof address;
-  checked(bind(fd, reinterpret_cast<sockaddr*>(&address), size),
-          fmt::format("bind UDP port {}", port));
-  checked(getsockname(fd, reinterpret_cast<sockaddr*>(&address), &size), "read a socket's port");
-  return address.sin_port;
-}
-
-void EngineStart::spawn(int node, const std::vector<Announcement>& nodes) {
+void EngineStart::spawn(int node, const std::vector<Announcement>& nodes,
+                        std::span<const std::uint16_t> rank_ports) {
   const Fd segment = Segment::create(topology_.local_ranks);
-  configure(Segment(segment).config(), node, nodes);
+  const Segment mapped(segment);
+  configure(mapped.config(), node, nodes);
+  std::ranges::copy(rank_ports, mapped.config().rank_ports.begin());
   std::vector<int> fds = {segment.get(), listener_.get()};
   for (const Fd& each : sockets_) fds.push_back(each.get());
   start_process(fds);
@@ -122,6 +155,7 @@ void EngineStart::configure(EngineConfig& config, int node,
   job.radix = nodes[0].radix;
   job.mtu = std::ranges::min(nodes, {}, &Announcement::mtu).mtu;
   job.heap_bytes = topology_.heap_bytes;
+  job.socket_bytes = std::ranges::min(nodes, {}, &Announcement::socket_bytes).socket_bytes;
   job.silence = std::ranges::max(nodes, {}, &Announcement::silence).silence;
   job.join_limit = std::max(job.silence, std::min(kJoinLimit, settings_.startup_timeout));
   std::ranges::copy(topology_.places, job.places.begin());
@@ -132,11 +166,11 @@ void EngineStart::configure(EngineConfig& config, int node,
   config.network = settings_.network;
   config.seed = settings_.seed;
   config.offload = settings_.offload;
-  config.loopback = is_loopback(announcement_.endpoint.address);
   config.cpus = topology_.engine_cpus;
   const int cores = CPU_COUNT(&config.cpus);
   config.engine_spins = cores > 2 && topology_.machine_nodes * topology_.lanes <= 2 * cores;
   config.ranks_spin = config.engine_spins && topology_.machine_ranks <= cores;
+  config.streaming_bytes = streaming_bytes(cores, topology_.machine_ranks);
   config.machine_nodes = topology_.machine_nodes;
   config.machine_index = topology_.machine_index;
 }

@@ -10,11 +10,21 @@ struct Announcement {
   Endpoint endpoint;
   int mtu;
   std::uint64_t listener;
+  std::uint64_t socket_bytes;
   // Those of node 0 count for the job.
   JobKey key;
   int radix;
   Duration silence;
 };
+
+struct BoundSocket {
+  Fd socket;
+  std::uint16_t port = 0;  ///< In network byte order.
+};
+
+/// With LANDFALL_PORT, the ranks of a machine take the ports after those of its engines.
+BoundSocket bind_rank_socket(const Settings& settings, const Topology& topology,
+                             std::uint32_t address);
 
 /// Lets a node's first rank bind the engine's sockets, so that it can report what goes wrong, and
 /// later start the engine on them.
@@ -23,11 +33,11 @@ class EngineStart {
   EngineStart(const Settings& settings, const Topology& topology);
 
   const Announcement& announcement() const { return announcement_; }
-  void spawn(int node, const std::vector<Announcement>& nodes);
+  void spawn(int node, const std::vector<Announcement>& nodes,
+             std::span<const std::uint16_t> rank_ports);
 
  private:
   void configure(EngineConfig& config, int node, const std::vector<Announcement>& nodes) const;
-  std::uint16_t bind_socket(int port);
 
   const Settings& settings_;
   const Topology& topology_;

@@ -1,6 +1,7 @@
 #include "runtime/progress_thread.hpp"
 
 #include <fmt/format.h>
+#include <sys/prctl.h>
 
 #include <csignal>
 
@@ -12,17 +13,14 @@
 namespace landfall {
 namespace {
 
-constexpr Duration kRetryPeriod = std::chrono::microseconds(100);
 /// A thread that outlasts SIGKILL by this long is held in the kernel, and never returns from there.
 constexpr Duration kDying = std::chrono::milliseconds(50);
 
 }  // namespace
 
-ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues,
-                               std::function<bool()> cast_votes)
+ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues, RankDriver& driver)
     : attachment_(attachment),
-      queues_(queues),
-      cast_votes_(std::move(cast_votes)),
+      driver_(driver),
       watchdog_(attachment.segment->config().job, attachment.segment->config().node,
                 attachment.segment->status(), queues, clock_now()) {
   // The program's signals are for the program's threads.
@@ -40,22 +38,19 @@ ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues,
 
 ProgressThread::~ProgressThread() {
   stopping_ = true;
-  queues_.library_bell.ring();
+  driver_.interrupt();
   thread_.join();
 }
 
 void ProgressThread::run() {
-  std::uint32_t handled = 0;
-  for (Time next_beat; !is_over();) {
-    const std::uint32_t rings = queues_.library_bell.rings();
-    if (stopping_) return;
-    if (handled != rings && cast_votes_()) handled = rings;
+  prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.
+  for (Time next_beat; !is_over() && !stopping_;) {
     const Time now = clock_now();
     if (now >= next_beat) {
       next_beat = now + kBeatPeriod;
       watch_engine(now);
     }
-    queues_.library_bell.wait(rings, handled == rings ? next_beat - now : kRetryPeriod);
+    if (!is_over()) driver_.attend(next_beat);
   }
 }
 
@@ -67,7 +62,7 @@ void ProgressThread::watch_engine(Time now) {
     return;
   }
   watchdog_.on_engine_gone();
-  queues_.caller_bell.ring();
+  attachment_.doorbells->wake_rank(driver_.bell());
 }
 
 }  // namespace landfall

@@ -1,20 +1,17 @@
 #pragma once
 
-#include <functional>
 #include <thread>
 
 #include "agreement/watchdog.hpp"
-#include "runtime/attachment.hpp"
+#include "runtime/rank_driver.hpp"
 
 namespace landfall {
 
 /// The library's own thread in a rank. It shows the engine that the rank is alive, watches the
-/// engine in turn, and casts the votes of started plans.
+/// engine in turn, and does the rank's work while no caller waits.
 class ProgressThread {
  public:
-  /// `cast_votes` must not block, or the rank would seem paused. If it returns false it runs again.
-  ProgressThread(const Attachment& attachment, RankQueues& queues,
-                 std::function<bool()> cast_votes);
+  ProgressThread(const Attachment& attachment, RankQueues& queues, RankDriver& driver);
   ProgressThread(const ProgressThread&) = delete;
   ProgressThread& operator=(const ProgressThread&) = delete;
   ~ProgressThread();
@@ -28,8 +25,7 @@ class ProgressThread {
   void watch_engine(Time now);
 
   const Attachment& attachment_;
-  RankQueues& queues_;
-  std::function<bool()> cast_votes_;
+  RankDriver& driver_;
   Watchdog watchdog_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;

@@ -5,24 +5,12 @@
 
 #include "base/closed_streams.hpp"
 #include "base/log.hpp"
-#include "base/spinner.hpp"
 #include "base/waiting.hpp"
 
 namespace landfall {
 namespace {
 
-constexpr Duration kHookPeriod = std::chrono::milliseconds(4);
-
 std::atomic<unsigned> forks;
-
-/// A long wait does not spin again each time that it times out.
-void spin(const Bell& bell, std::uint32_t rings, Time now, bool is_first, const HomeCore& home) {
-  thread_local Spinner spinner;
-  if (is_first) spinner.expect_work(now);
-  if (is_first && !spinner.is_resting(now)) home.go();
-  while (bell.rings() == rings && spinner.spin(now)) now = clock_now();
-  if (bell.rings() != rings) spinner.on_work(now, bell.rung_at());
-}
 
 unsigned count_forks() {
   static const int kRegistered = pthread_atfork(nullptr, nullptr, [] { ++forks; });
@@ -64,13 +52,15 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
       attachment_(attach(*bootstrap, settings, heap)),
       bootstrap_(std::move(bootstrap)),
       queues_(attachment_.segment->queues(job().places[rank_].local)),
-      one_sided_(job(), rank_, queues_, *attachment_.doorbells),
-      steps_(job(), rank_, queues_, *attachment_.doorbells),
-      progress_thread_(attachment_, queues_, [this] {
-        const std::unique_lock lock(mutex_, std::try_to_lock);
-        if (lock) steps_.cast_votes(clock_now());
-        return lock.owns_lock();
-      }) {}
+      driver_(attachment_, rank_),
+      progress_thread_(attachment_, queues_, driver_) {}
+
+std::vector<const Counts*> Session::node_counts() const {
+  std::vector<const Counts*> all;
+  for (const ThreadStatus& thread : status().threads) all.push_back(&thread.counts);
+  for (const LocalRank& local : attachment_.segment->ranks()) all.push_back(&local.queues->counts);
+  return all;
+}
 
 bool Session::is_forked() const { return forks.load() != fork_count_; }
 
@@ -80,7 +70,7 @@ void Session::check_not_forked() const {
 }
 
 void Session::set_waiting_hook(std::function<void()> hook) {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(driver_.mutex());
   waiting_hook_ = std::move(hook);
 }
 
@@ -88,9 +78,8 @@ void Session::await_engine_exit() const {
   wait_readable(attachment_.engine, clock_now() + job().silence);
 }
 
-void Session::progress() {
-  one_sided_.reap();
-  if (steps_.has_started_step()) steps_.cast_votes(clock_now());
+void Session::forget(std::uint64_t context) {
+  if (!is_forked()) Call(*this, Call::Finishing{}).steps().forget(context);
 }
 
 Session::Call::Call(Session& session, const char* operation, std::uint64_t step)
@@ -101,28 +90,23 @@ Session::Call::Call(Session& session, const char* operation, std::uint64_t step)
 Session::Call::Call(Session& session, const char* operation, std::uint64_t step, Finishing)
     : session_(session), operation_(operation), step_(step) {
   session.check_not_forked();
-  lock_ = std::unique_lock(session.mutex_);
+  lock_ = std::unique_lock(session.driver_.mutex());
 }
 
-void Session::Call::sleep(std::uint32_t rings, Time now, bool is_first) {
+void Session::Call::rest(RankDriver::Waiter& waiter, Time now) {
+  if (!session_.waiting_hook_) return waiter.rest(now, now + kBeatPeriod);
+  if (now < hook_due_) return waiter.rest(now, hook_due_);
   const std::function<void()> hook = session_.waiting_hook_;
-  if (is_first) hook_due_ = now + kHookPeriod;
   lock_.unlock();
-  if (session_.attachment_.segment->config().ranks_spin)
-    spin(bell(), rings, now, is_first, session_.attachment_.home);
-  if (bell().rings() == rings) bell().wait(rings, hook ? kHookPeriod : kBeatPeriod);
   try {
-    // Rings that keep coming must not starve it.
-    if (hook && (bell().rings() == rings || now >= hook_due_)) {
-      hook_due_ = clock_now() + kHookPeriod;
-      hook();
-    }
+    hook();
   } catch (...) {
     lock_.lock();
-    abort("the hook of while_waiting threw");  // The engine still holds this call's buffers.
+    abort("the hook of while_waiting threw");  // A step still holds this call's buffers.
     throw;
   }
   lock_.lock();
+  hook_due_ = clock_now() + kHookPeriod;
 }
 
 void Session::Call::abort(std::string_view reason) {
@@ -136,9 +120,11 @@ void Session::Call::abort(std::string_view reason) {
 }
 
 void Session::Call::await_end() {
+  Bell& bell = session_.driver_.bell();
+  session_.driver_.hand_over();
   lock_.unlock();
-  for (std::uint32_t rings = bell().rings(); !session_.is_over(); rings = bell().rings()) {
-    bell().wait(rings, kBeatPeriod);
+  for (std::uint32_t rings = bell.rings(); !session_.is_over(); rings = bell.rings()) {
+    bell.wait(rings, kBeatPeriod);
   }
   lock_.lock();
 }

@@ -3,8 +3,7 @@
 #include <mutex>
 
 #include "base/clock.hpp"
-#include "collective/steps.hpp"
-#include "rma/one_sided.hpp"
+#include "base/scope_exit.hpp"
 #include "runtime/progress_thread.hpp"
 #include "runtime/timeline.hpp"
 
@@ -12,7 +11,7 @@ namespace landfall {
 
 class Checkpoints;
 
-/// A rank's running part of a job: adds threads, sleeping and failure to OneSided and Steps.
+/// A rank's running part of a job: adds calls and failure to its RankDriver.
 /// The public handles share it, so it outlives them all.
 class Session {
  public:
@@ -26,30 +25,37 @@ class Session {
     explicit Call(Session& session, const char* operation = nullptr, std::uint64_t step = 0);
     Call(Session& session, const char* operation, std::uint64_t step, Finishing);
     Call(Session& session, Finishing) : Call(session, nullptr, 0, Finishing{}) {}
+    Call(const Call&) = delete;
+    Call& operator=(const Call&) = delete;
+    ~Call() { session_.driver_.hand_over(); }
 
-    OneSided& one_sided() const { return session_.one_sided_; }
-    Steps& steps() const { return session_.steps_; }
+    OneSided& one_sided() const { return session_.driver_.progress().one_sided(); }
+    Steps& steps() const { return session_.driver_.progress().steps(); }
     Timeline& timeline() const { return session_.timeline_; }
     StepReport& last_step() const { return session_.last_step_; }
+
+    void poll() const { session_.driver_.poll(); }
 
     /// Makes progress, and tells whether `done` holds. Throws if it does not and the job is over.
     template <class Done>
     bool test(Done done) {
-      // The verdict on each step comes before the failure, so the failure is read first.
-      const bool over = session_.progress_thread_.is_over();
-      session_.progress();
-      if (done()) return true;
-      if (over) fail();
-      return false;
+      return test(done, session_.driver_);
     }
 
-    /// Sleeps until `done`. Calls `meanwhile` before each sleep, so several times a second.
+    /// Works or sleeps until `done`. Calls `meanwhile` several times a second.
     template <class Done, class Meanwhile>
     void await(Done done, Meanwhile meanwhile) {
-      bool is_first = true;
-      for (std::uint32_t rings = bell().rings(); !test(done); rings = bell().rings()) {
-        meanwhile();
-        sleep(rings, clock_now(), std::exchange(is_first, false));
+      if (test(std::ref(done))) return;
+      RankDriver::Waiter waiter(session_.driver_, lock_);
+      Time now = clock_now();
+      hook_due_ = now + kHookPeriod;
+      for (Time look_due = now + kLookPeriod; !test(std::ref(done), waiter); now = clock_now()) {
+        if (now >= look_due) {
+          look_due = now + kLookPeriod;
+          meanwhile();
+        } else {
+          rest(waiter, now);
+        }
       }
     }
     template <class Done>
@@ -57,12 +63,12 @@ class Session {
       await(done, [] {});
     }
 
-    /// For a short wait that no bell ends.
+    /// For a wait that no bell ends, or for the program's own code.
     template <class Wait>
     void await_unlocked(Wait wait) {
       lock_.unlock();
+      const ScopeExit relocks([&] { lock_.lock(); });
       wait();
-      lock_.lock();
     }
 
     void flush_all() {
@@ -77,8 +83,19 @@ class Session {
     [[noreturn]] void fail() const;
 
    private:
-    Bell& bell() const { return session_.queues_.caller_bell; }
-    void sleep(std::uint32_t rings, Time now, bool is_first);
+    static constexpr Duration kHookPeriod = std::chrono::milliseconds(4);
+    static constexpr Duration kLookPeriod = kBeatPeriod / 2;
+
+    template <class Done, class Poller>
+    bool test(Done done, Poller& poller) {
+      // The verdict on each step comes before the failure, so the failure is read first.
+      const bool over = session_.is_over();
+      poller.poll();
+      if (done()) return true;
+      if (over) fail();
+      return false;
+    }
+    void rest(RankDriver::Waiter& waiter, Time now);
 
     Session& session_;
     const char* operation_;
@@ -96,6 +113,8 @@ class Session {
   const JobMap& job() const { return attachment_.segment->config().job; }
   Memory& memory() const { return *attachment_.memory; }
   const NodeStatus& status() const { return attachment_.segment->status(); }
+  /// Of all the node's sockets.
+  std::vector<const Counts*> node_counts() const;
   RankQueues& queues() const { return queues_; }
 
   bool has_reported() const { return reported_; }
@@ -104,6 +123,8 @@ class Session {
   /// True in a forked child, which shares the memory but must leave the job alone.
   bool is_forked() const;
   void check_not_forked() const;
+  /// The team is gone. Not within a Call.
+  void forget(std::uint64_t context);
   void set_waiting_hook(std::function<void()> hook);
   /// Returns when the engine, which has ended the job, is gone.
   void await_engine_exit() const;
@@ -113,8 +134,6 @@ class Session {
  private:
   Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings, const HeapRequest& heap);
 
-  void progress();
-
   int rank_;
   unsigned fork_count_;
   Timeline timeline_;
@@ -122,9 +141,7 @@ class Session {
   std::unique_ptr<Bootstrap> bootstrap_;
   RankQueues& queues_;
 
-  std::mutex mutex_;
-  OneSided one_sided_;
-  Steps steps_;
+  RankDriver driver_;
   StepReport last_step_;
   std::function<void()> waiting_hook_;
   std::atomic<bool> reported_ = false;

@@ -5,10 +5,11 @@
 
 #include "base/clock.hpp"
 #include "base/log.hpp"
-#include "shm/rank_queues.hpp"
 
 namespace landfall {
 namespace {
+
+constexpr int kMostTracks = 64;
 
 /// It has one event, so that every later one can start with its comma.
 constexpr std::string_view kOpening =
@@ -29,20 +30,23 @@ Timeline::Timeline(const std::string& path, int rank)
   checked(fcntl(file_.get(), F_SETFL, O_APPEND), action);
 }
 
-void Timeline::record(int node, int track, Operation operation, Time start,
-                      const StepReport& report) {
+void Timeline::record(int node, Operation operation, Time start, const StepReport& report) {
   if (!file_) return;
   const auto out = std::back_inserter(unwritten_);
-  const auto thread_of = [&](int number) { return 1 + rank_ * static_cast<int>(kSlots) + number; };
-  for (; named_tracks_ <= track; ++named_tracks_) {
+  const auto thread_of = [&](int number) { return 1 + rank_ * kMostTracks + number; };
+  const auto unused = std::ranges::find_if(track_ends_, [&](Time end) { return end <= start; });
+  const int track = std::min<int>(unused - track_ends_.begin(), kMostTracks - 1);
+  if (track == std::ssize(track_ends_)) {
+    track_ends_.emplace_back();
     fmt::format_to(
         out,
         ",\n"
         R"({{"ph":"M","name":"process_name","pid":{0},"args":{{"name":"node {1}"}}}})"
         ",\n"
         R"({{"ph":"M","name":"thread_name","pid":{0},"tid":{2},"args":{{"name":"rank {3}"}}}})",
-        node + 1, node, thread_of(named_tracks_), rank_);
+        node + 1, node, thread_of(track), rank_);
   }
+  track_ends_[track] = start + report.ready + report.transfer + report.commit;
   Duration at = start.time_since_epoch() + to_wall_clock_;
   for (const auto& [phase, length] : {std::pair{"ready", report.ready},
                                       {"transfer", report.transfer},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/fd.hpp"
 #include "base/time.hpp"
@@ -18,8 +19,7 @@ class Timeline {
   Timeline& operator=(const Timeline&) = delete;
   ~Timeline() { flush(); }
 
-  /// `track` keeps apart steps that overlap in time.
-  void record(int node, int track, Operation operation, Time start, const StepReport& report);
+  void record(int node, Operation operation, Time start, const StepReport& report);
   void flush();
 
  private:
@@ -27,7 +27,7 @@ class Timeline {
   int rank_;
   Duration to_wall_clock_;
   std::string unwritten_;
-  int named_tracks_ = 0;
+  std::vector<Time> track_ends_;  ///< Steps that overlap in time go on different tracks.
 };
 
 }  // namespace landfall

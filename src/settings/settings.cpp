@@ -43,7 +43,8 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
      "that reaches the others)",
      [](Settings& s, Text text) { s.interface = text; }},
     {"LANDFALL_PORT", "--port", "BASE", "",
-     "First UDP port; each engine on a machine takes the next lanes + 1 (default: any free ports)",
+     "First UDP port; a machine takes lanes + 1 for each engine, and one for each rank (default: "
+     "any free ports)",
      [](Settings& s, Text text) { s.port = int_between(text, 0, 65534); }},
     {"LANDFALL_MTU", "--mtu", "BYTES", "",
      "Largest IP packet, 1280 to 65535 (default: the interface's, or 9372 on loopback with "
@@ -73,7 +74,7 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
     {"LANDFALL_LANES", "--lanes", "N", "",
      "Threads and UDP sockets of each engine, 1 to 16 (default: by the number of cores)",
      [](Settings& s, Text text) { s.lanes = int_between(text, 1, 16); }},
-    {"LANDFALL_RADIX", "--radix", "K", "8", "Radix of the tree between engines, 2 to 64",
+    {"LANDFALL_RADIX", "--radix", "K", "8", "Most nodes that meet in one round of a vote, 2 to 64",
      [](Settings& s, Text text) { s.radix = int_between(text, 2, 64); }},
     {"LANDFALL_OFFLOAD", "--offload", "on|off", "on", "UDP segmentation and receive offload",
      [](Settings& s, Text text) { s.offload = parse_switch(text); }},

@@ -16,8 +16,6 @@
 namespace landfall {
 namespace {
 
-constexpr std::size_t kMostFds = 8;
-
 struct Envelope {
   Envelope(const char* text, std::size_t size) : body{const_cast<char*>(text), size} {}
 
@@ -25,12 +23,6 @@ struct Envelope {
   alignas(cmsghdr) std::array<char, CMSG_SPACE(kMostFds * sizeof(int))> control{};
   msghdr message{nullptr, 0, &body, 1, control.data(), control.size(), 0};
 };
-
-sockaddr_un address_of(std::uint64_t name) {
-  sockaddr_un address{AF_UNIX, {}};
-  fmt::format_to(address.sun_path + 1, "landfall-{:016x}", name);
-  return address;
-}
 
 Fd make_socket() {
   return Fd(checked(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "create a local socket"));
@@ -47,9 +39,15 @@ Fd pidfd_of(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid,
 
 }  // namespace
 
+sockaddr_un local_address(std::uint64_t name) {
+  sockaddr_un address{AF_UNIX, {}};
+  fmt::format_to(address.sun_path + 1, "landfall-{:016x}", name);
+  return address;
+}
+
 Fd listen_locally(std::uint64_t name) {
   Fd listener = make_socket();
-  const sockaddr_un address = address_of(name);
+  const sockaddr_un address = local_address(name);
   checked(bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
           "bind the engine's local socket");
   checked(listen(listener.get(), kMaxRanksPerNode), "listen on the engine's local socket");
@@ -58,7 +56,7 @@ Fd listen_locally(std::uint64_t name) {
 
 Fd connect_locally(std::uint64_t name) {
   Fd connection = make_socket();
-  const sockaddr_un address = address_of(name);
+  const sockaddr_un address = local_address(name);
   const auto* generic = reinterpret_cast<const sockaddr*>(&address);
   checked(TEMP_FAILURE_RETRY(connect(connection.get(), generic, sizeof address)),
           "reach this node's engine");

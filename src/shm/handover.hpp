@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/un.h>
+
 #include <string>
 #include <vector>
 
@@ -11,10 +13,14 @@ namespace landfall {
 // How a rank and its engine swap descriptors at start-up, over a local socket.
 //   rank to engine: its local index as text; its memory, and its pidfd if it has one
 //   engine to rank: "ok"; the segment, its pidfd, and the eventfds of control and the rank's lane
+//                   then "ok" and the memories of all local ranks, in as many parcels as it takes
 // An engine that cannot start answers with the reason instead.
 
 /// The descriptors that an engine is started with. The lanes' sockets follow.
 enum EngineFd : int { kSegmentFd = 3, kListenerFd, kControlSocketFd, kFirstLaneSocketFd };
+
+/// In one parcel, so that a rank needs few to be free.
+inline constexpr std::size_t kMostFds = 5;
 
 struct Parcel {
   std::string text;
@@ -22,6 +28,7 @@ struct Parcel {
 };
 
 /// Sockets in the abstract namespace, which leave nothing behind.
+sockaddr_un local_address(std::uint64_t name);
 Fd listen_locally(std::uint64_t name);
 Fd connect_locally(std::uint64_t name);
 bool peer_is_same_user(const Fd& socket);

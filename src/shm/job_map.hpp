@@ -29,12 +29,13 @@ struct JobMap {
   int radix;
   int mtu;
   std::uint64_t heap_bytes;
+  std::uint64_t
+      socket_bytes;     ///< How many bytes of datagrams every socket can be relied on to hold.
   Duration silence;     ///< The limit once the job runs.
   Duration join_limit;  ///< The limit until then.
   std::array<Place, kMaxRanks> places;
 
-  /// A rank's one-sided calls all take this lane, so each pair keeps to one channel. It may lend
-  /// the rank's blocks to others.
+  /// A rank's one-sided calls all take this lane, so each pair keeps to one channel.
   int lane_of_local(int local) const { return local % lanes; }
   int lane_of(int rank) const { return lane_of_local(places[rank].local); }
 };

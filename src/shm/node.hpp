@@ -22,10 +22,10 @@ class Waker {
 struct LocalRank {
   int rank = 0;
   RankQueues* queues = nullptr;
-  std::span<std::byte> memory;
+  std::span<std::byte> memory;  ///< Only in the engine.
 };
 
-/// One node, as its engine's protocol logic sees it.
+/// One node, as the protocol logic of its engine or of a rank sees it.
 struct Node {
   const JobMap& job;
   int index;
@@ -33,7 +33,13 @@ struct Node {
   Waker& waker;
   std::vector<LocalRank> ranks;
 
-  /// Tells the lanes to stop for good. Each says on the status when it has.
+  /// Orders all that the caller has read and written before the look.
+  bool has_halted() const {
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    return status.halt.load() != 0;
+  }
+
+  /// Tells the lanes and ranks to stop for good. Each lane says on the status when it has.
   void halt_lanes() const {
     status.halt.store(1);
     for (int lane = 0; lane < job.lanes; ++lane) waker.wake_thread(lane);

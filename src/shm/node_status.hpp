@@ -8,27 +8,6 @@
 
 namespace landfall {
 
-/// A total that one thread writes and any process reads.
-class Count {
- public:
-  void add(std::uint64_t amount = 1) { value_.store(get() + amount, std::memory_order_relaxed); }
-  std::uint64_t get() const { return value_.load(std::memory_order_relaxed); }
-
- private:
-  std::atomic<std::uint64_t> value_;
-};
-
-/// One thread's share of the public Counters.
-struct alignas(kCacheLine) Counts {
-  Count datagrams;
-  Count udp_bytes;
-  Count resent;
-  Count duplicates;
-  Count reordered;
-  Count rejected;
-  Count control_messages;
-};
-
 inline Text to_text(std::string_view words) {
   Text text{};
   words.copy(text.data(), text.size() - 1);
@@ -96,9 +75,8 @@ struct alignas(8) EngineBeat {
 struct ThreadStatus {
   alignas(kCacheLine) std::atomic<std::uint32_t> asleep;
   std::atomic<Time> rung_at;
-  /// Odd while a lane may be writing to a heap.
-  alignas(kCacheLine) std::atomic<std::uint64_t> pass;
-  std::atomic<Time> ran_at;  ///< Its last pass, or the end of the sleep that it has begun.
+  alignas(kCacheLine)
+      std::atomic<Time> ran_at;  ///< Its last pass, or the end of the sleep that it has begun.
   alignas(kCacheLine) std::atomic<std::uint32_t> halted;
   SharedUnanswered longest_wait;
   Counts counts;
@@ -106,14 +84,16 @@ struct ThreadStatus {
 
 /// The control thread's place after the lanes, in every table of the engine's threads.
 inline constexpr int kControl = kMaxLanes;
+/// Stands for a thread where a datagram goes from one rank to another.
+inline constexpr int kRankSocket = kControl + 1;
 
 /// All that an engine shares with every one of its ranks. All zeroes is a fresh status.
 struct NodeStatus {
   enum class Ending : std::uint32_t { none, failed, left };
 
   alignas(kCacheLine) std::atomic<Ending> ending;
-  std::atomic<std::uint32_t>
-      halt;  ///< Stops the lanes for good. Set before any rank reports a failure.
+  /// Stops lanes and ranks for good. Set before any rank reports a failure.
+  std::atomic<std::uint32_t> halt;
   std::atomic<std::uint32_t> ended_local;  ///< 1 + the first local rank whose process ended, or 0.
   Cause cause;                             ///< Valid once `ending` is failed.
   FirstCause first_cause;  ///< For ranks whose engine does not live to set `ending`.
@@ -123,6 +103,12 @@ struct NodeStatus {
   /// A bit for each rank of the job that is known to be leaving.
   std::array<std::atomic<std::uint64_t>, kMaxRanks / 64> leaving;
   std::array<ThreadStatus, kMaxLanes + 1> threads;
+  /// Until when the network profile's rate limit holds the node's link.
+  alignas(kCacheLine) std::atomic<Time> uplink_busy_until;
+
+  /// Once settled: the decisions of committed steps that a rank may not know of.
+  alignas(kCacheLine) std::atomic<std::uint64_t> verdict_bytes;
+  std::array<std::byte, 1 << 20> verdict;
 };
 
 }  // namespace landfall

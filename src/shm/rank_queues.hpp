@@ -1,12 +1,14 @@
 #pragma once
 
+#include "landfall/types.hpp"
 #include "shm/bell.hpp"
+#include "shm/counts.hpp"
+#include "shm/job_map.hpp"
 #include "shm/ring.hpp"
-#include "shm/slot.hpp"
 
 namespace landfall {
 
-inline constexpr std::size_t kSlots = 1024;
+inline constexpr std::size_t kSlotBuckets = 256;
 inline constexpr std::size_t kCells = 1024;
 inline constexpr std::size_t kStagingBuffers = 384;
 inline constexpr std::size_t kStagingBytes = 8192;
@@ -36,37 +38,44 @@ struct alignas(kCacheLine) WorkRequest {
   std::array<std::byte, kInlineBytes> small;
 };
 
-/// Hands a cell to the lane or, with a ticket, starts the step in a slot.
-struct Command {
-  std::uint64_t ticket;
-  std::uint32_t index;
-};
-
-struct Vote {
-  std::uint16_t slot;
-  Phase phase;
-};
+/// What a node's leader tells its engine, for the failure agreement.
+using VoteLog = Ring<std::byte, 128 << 10>;
 
 enum class RankState : std::uint32_t { running, leaving, aborted };
 
 using Text = std::array<char, 400>;
 
-/// All that one rank shares with its engine, apart from its memory. All zeroes is a fresh queues.
+/// For how long a peer has not answered a rank, less the time for which that rank did not run.
+struct alignas(8) PathSilence {
+  std::uint32_t milliseconds = 0;
+  std::int32_t peer = 0;
+
+  void keep_longer(Duration length, int other) {
+    const auto count = static_cast<std::uint32_t>(length / std::chrono::milliseconds(1));
+    if (count > milliseconds) *this = {count, other};
+  }
+  Duration length() const { return std::chrono::milliseconds(milliseconds); }
+};
+
+/// All that one rank shares with its engine and its neighbours, apart from its memory. All zeroes
+/// is a fresh queues.
 struct RankQueues {
-  Bell caller_bell;                                         ///< Wakes the program's threads.
-  Bell library_bell;                                        ///< Wakes the library's own thread.
+  Bell caller_bell;  ///< Wakes the threads that wait or make progress.
   alignas(kCacheLine) std::atomic<std::uint32_t> watchers;  ///< Threads in wait_until.
   alignas(kCacheLine) std::atomic<std::uint64_t> beat;
   std::atomic<RankState> state;
   Text abort_reason;
 
-  Ring<Vote, 2 * kSlots> votes;
-  Ring<Command, 2 * kCells> commands;
+  std::atomic<PathSilence> longest_silence;
+  Counts counts;
+  /// The offset of the first Slot for each remainder of a context, or 0.
+  std::array<std::atomic<std::uint64_t>, kSlotBuckets> slot_buckets;
+
+  Ring<std::uint16_t, kCells> commands;
   Ring<std::uint16_t, kCells> completions;
-  std::atomic<std::size_t> slots_used;  ///< Those beyond have never been touched.
-  std::array<Slot, kSlots> slots;
   std::array<WorkRequest, kCells> cells;
   alignas(4096) std::array<std::array<std::byte, kStagingBytes>, kStagingBuffers> staging;
+  VoteLog vote_log;
 
   std::byte* data_of(WorkRequest& cell) {
     return cell.request.bytes <= WorkRequest::kInlineBytes ? cell.small.data()

@@ -12,6 +12,7 @@ namespace landfall {
 template <class T, std::size_t kCapacity>
 class Ring {
  public:
+  static constexpr std::size_t capacity() { return kCapacity; }
   bool empty() const {
     return read_.load(std::memory_order_acquire) == written_.load(std::memory_order_acquire);
   }
@@ -24,6 +25,13 @@ class Ring {
     const std::uint64_t written = written_.load(std::memory_order_relaxed);
     items_[written % kCapacity] = item;
     written_.store(written + 1, std::memory_order_release);
+  }
+
+  /// The reader sees all of `items` or none.
+  void push(std::span<const T> items) {
+    std::uint64_t written = written_.load(std::memory_order_relaxed);
+    for (const T& item : items) items_[written++ % kCapacity] = item;
+    written_.store(written, std::memory_order_release);
   }
 
   /// Handles what is there. The ring looks empty to the writer only after `handle` has returned.

@@ -18,12 +18,13 @@ struct Endpoint {
 struct EngineConfig {
   JobMap job;
   std::array<Endpoint, kMaxNodes> endpoints;
+  std::array<std::uint16_t, kMaxRanks> rank_ports;  ///< In network byte order.
   int node;
   int local_ranks;
   NetworkProfile network;
   std::uint64_t seed;
   bool offload;
-  bool loopback;
+  std::uint64_t streaming_bytes;  ///< A receive area this large is written past the cache.
   // Whether the machine has cores enough for these to spin before they sleep.
   bool engine_spins;
   bool ranks_spin;
@@ -45,6 +46,15 @@ class Segment {
   EngineConfig& config() const { return front().config; }
   NodeStatus& status() const { return front().status; }
   RankQueues& queues(int local) const { return reinterpret_cast<RankQueues*>(&front() + 1)[local]; }
+  /// Without their memories.
+  std::vector<LocalRank> ranks() const {
+    std::vector<LocalRank> all;
+    for (int rank = 0; rank < config().job.ranks; ++rank) {
+      const Place place = config().job.places[rank];
+      if (place.node == config().node) all.push_back({rank, &queues(place.local), {}});
+    }
+    return all;
+  }
 
  private:
   struct alignas(alignof(RankQueues)) Front {

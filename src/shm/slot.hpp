@@ -1,20 +1,13 @@
 #pragma once
 
+#include <array>
 #include <atomic>
-#include <bit>
 
-#include "base/bytes.hpp"
-#include "shm/job_map.hpp"
+#include "base/time.hpp"
+#include "shm/node_memory.hpp"
 #include "shm/vote_header.hpp"
 
 namespace landfall {
-
-// Offsets count from the start of a rank's memory: its symmetric heap, then its private area.
-
-struct Extent {
-  std::uint64_t offset = 0;
-  std::uint64_t bytes = 0;
-};
 
 /// The blocks that a rank sends to, or receives from, members [first, first + count) of its team.
 struct Blocks {
@@ -24,77 +17,55 @@ struct Blocks {
   std::uint64_t stride = 0;
   std::uint64_t table = 0;  ///< Otherwise the offset of `count` Extents.
 
-  /// Whether several members get the very same bytes.
-  bool is_shared() const { return table == 0 && stride == 0 && count > 1; }
   bool covers(std::uint32_t member) const { return member - first < count; }
-  Extent of(std::uint32_t member, const std::byte* memory) const {
-    if (table != 0) return reinterpret_cast<const Extent*>(memory + table)[member - first];
-    return evenly(member);
-  }
   Extent evenly(std::uint32_t member) const {
     return {even.offset + (member - first) * stride, even.bytes};
   }
-};
 
-/// A team, as its member describes it to the engine.
-struct Roster {
-  std::uint64_t table = 0;  ///< The members' world ranks, then their nodes in rising order.
-  std::uint32_t size = 0;
-  std::uint32_t member = 0;  ///< This rank.
-  std::uint32_t node_count = 0;
-  std::uint32_t node_position = 0;  ///< This node.
-  std::uint32_t local_members = 0;
-
-  std::span<const std::uint16_t> members(const std::byte* memory) const {
-    return {reinterpret_cast<const std::uint16_t*>(memory + table), size};
-  }
-  std::span<const std::uint16_t> nodes(const std::byte* memory) const {
-    return {members(memory).data() + size, node_count};
+  /// The block of `member`, for Blocks that the local rank `owner` shows. Empty if it has none.
+  Bytes view(std::uint32_t member, const NodeMemory& memory, int owner) const {
+    if (!covers(member)) return {};
+    if (table == 0) return memory.view(owner, evenly(member));
+    Bytes entry = memory.view(owner, {table + (member - first) * sizeof(Extent), sizeof(Extent)});
+    return memory.view(owner, take<Extent>(entry).value_or(Extent{}));
   }
 };
 
-/// All that the engine needs to run one rank's part of a step.
-struct Descriptor {
-  Blocks receive;
-  std::uint32_t streaming = 0;       ///< 1 if the receive area is too large to stay in cache.
-  std::uint32_t expected_lanes = 0;  ///< A bit for each lane that will receive something.
-  std::array<std::uint64_t, kMaxLanes> expected = {};  ///< Bytes, by lane.
-  Blocks send;
-  std::uint32_t skips_self = 0;
-  Roster roster;
-  VoteHeader ballot;  ///< The first vote.
-};
+/// Holds StepId::stamp() of the step for which something is true. So it is never reset.
+using Stamp = std::atomic<std::uint64_t>;
 
-/// One step in progress. Each use of a slot has a new ticket, and each word has one writer, who
-/// stores the ticket to say that its part is done. So no word is ever reset.
+/// What one rank shows its neighbours of one team or plan. It lies in the rank's private memory,
+/// and only that rank writes it. Each group of fields is valid once the stamp before it is set.
 struct Slot {
-  // The rank writes these.
-  alignas(kCacheLine) std::atomic<std::uint64_t> window;  ///< 0 while nothing may land.
-  std::atomic<std::uint64_t> ticket;
-  std::atomic<std::uint32_t> unattended;  ///< 1 if the library's thread must cast the vote.
-  Descriptor descriptor;
+  alignas(kCacheLine) std::atomic<std::uint64_t> context;
+  std::atomic<std::uint64_t> next;     ///< The offset of another slot in the same bucket, or 0.
+  std::atomic<std::uint32_t> retired;  ///< 1 once the rank has done with the context.
 
-  // The control thread writes these.
-  alignas(kCacheLine) std::atomic<std::uint64_t> ready;
-  std::atomic<std::uint64_t> decided;
+  /// The rank has entered the step, and its earlier one-sided operations have landed.
+  alignas(kCacheLine) Stamp entered;
+  std::uint64_t window;  ///< The same on members whose arguments agree.
+  Blocks send;
+  bool sends_own;     ///< It needs no neighbour to carry its blocks to other nodes.
+  bool awaits_entry;  ///< Its blocks may be read only once all members have entered.
+  VoteHeader vote;
+  Time entered_at;
+
+  /// The blocks that it takes for the whole node have come.
+  alignas(kCacheLine) Stamp relayed;
+  Blocks relay;
+
+  /// All its blocks have landed, or it has stopped because the members disagree.
+  alignas(kCacheLine) Stamp voted;
+
+  // Only the node's leader uses the next two groups.
+  alignas(kCacheLine) Stamp all_entered;
+  bool agreed;
+  Stamp decided;
   Time ready_at;
-  std::int32_t last_rank;
   VoteHeader decision;
 
-  // Lanes write these.
-  alignas(kCacheLine) std::atomic<std::uint64_t> flushed;
-  std::array<std::atomic<std::uint64_t>, kMaxLanes> landed;
-
-  /// The rank's share of a reduction, and once decided the result.
-  alignas(kCacheLine) std::array<std::byte, kMaxVoteValues> values;
-
-  /// Whether all that the rank sends is flushed and all that it expects has landed.
-  bool transferred(std::uint64_t use, std::uint32_t lanes) const {
-    for (; lanes != 0; lanes &= lanes - 1) {
-      if (landed[std::countr_zero(lanes)].load() != use) return false;
-    }
-    return flushed.load() == use;
-  }
+  alignas(kCacheLine) std::array<std::byte, kMaxVoteValues> values;  ///< With `vote`.
+  std::array<std::byte, kMaxVoteValues> result;                      ///< With `decision`.
 };
 
 }  // namespace landfall

@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 
+#include "base/bytes.hpp"
 #include "base/hash.hpp"
 #include "landfall/exchange.hpp"
 
@@ -50,8 +51,16 @@ struct StepId {
   std::uint64_t step = 0;
 
   auto operator<=>(const StepId&) const = default;  // NOLINT(modernize-use-nullptr): false report
-  /// The name that the step's datagrams carry. Never 0, which stands for a closed window.
-  std::uint64_t window() const { return (scramble(context) + step) << 1 | 1; }
+  /// Stands for the step in a Slot. Never 0.
+  std::uint64_t stamp() const { return (scramble(context) + step) << 1 | 1; }
+  /// Names the step's receive areas, so that a block finds none on a member with other arguments.
+  std::uint64_t window(Arguments arguments) const {
+    arguments.tag = {};  // The empty one matches any, and the commit vote compares the others.
+    std::uint64_t name = scramble(stamp());
+    for (Bytes rest = bytes_of(arguments); const auto word = take<std::uint32_t>(rest);)
+      name = scramble(name ^ *word);
+    return name | 1;
+  }
 };
 
 /// Sums over all blocks, plus at the sender and minus at the receiver: zero if both ends agree.
@@ -74,7 +83,7 @@ struct SizeSignature {
   }
 };
 
-enum class Phase : std::uint8_t { ready, commit };
+enum class Phase : std::uint8_t { entry, commit };
 
 /// One rank's vote, or the sum of many. The sum of all is the decision.
 struct VoteHeader {
@@ -86,8 +95,12 @@ struct VoteHeader {
   std::int32_t voter = 0;       ///< A world rank that passed `arguments`.
   std::int32_t dissenter = -1;  ///< A world rank that passed others, or -1.
   std::int32_t last_rank = 0;
+  std::uint32_t last_waited_us = 0;  ///< From when `last_rank` entered until its node voted.
+  std::uint8_t round = 0;
+  std::uint8_t part = 0;          ///< Of the nodes that meet in that round, whose sum this is.
+  std::uint16_t needs_entry = 0;  ///< 1 if a voter waits for the entry vote.
   std::uint16_t value_bytes = 0;  ///< How much of a reduction comes with the ballot.
-  Phase phase = Phase::ready;
+  Phase phase = Phase::entry;
   std::uint8_t is_last = 0;  ///< 1 if agreement in this phase commits the step.
 
   /// Counts in another vote, or sum of votes, for the same step. Not its values.
@@ -95,5 +108,12 @@ struct VoteHeader {
   bool agreed() const { return dissenter < 0 && balance.hashes == 0; }
 };
 static_assert(std::has_unique_object_representations_v<VoteHeader>);
+
+inline VoteHeader vote_for(const Arguments& arguments, const SizeSignature& balance = {}) {
+  VoteHeader vote;
+  vote.arguments = arguments;
+  vote.balance = balance;
+  return vote;
+}
 
 }  // namespace landfall

@@ -1,30 +1,11 @@
-// Datagrams of any content reach a control thread whose ranks wait in a reduction and an exchange.
+// Datagrams of any content reach a control thread whose node has a reduction in doubt.
 
-#include "collective/mismatch.hpp"
 #include "datagrams.hpp"
 
 namespace landfall::test {
 namespace {
 
-constexpr Arguments kSum{Operation::allreduce, 0, Scalar::i32, Reduction::sum, 0, 8};
-
-VoteHeader draw_ballot(FuzzedDataProvider& input) {
-  VoteHeader ballot;
-  if (input.ConsumeBool()) {
-    input.ConsumeData(&ballot, sizeof ballot);
-  } else {
-    ballot.arguments = kSum;
-    ballot.arguments.operation = static_cast<Operation>(draw<std::uint8_t>(input, 15));
-    ballot.voter = draw<std::int32_t>(input, 7);
-    ballot.phase = static_cast<Phase>(input.ConsumeBool());
-    ballot.is_last = draw<std::uint8_t>(input, 1);
-  }
-  ballot.id = {draw<std::uint64_t>(input, 2), 1};
-  ballot.value_bytes = input.ConsumeBool() ? kSum.bytes : draw<std::uint16_t>(input, 1100);
-  return ballot;
-}
-
-/// Any run of raw bytes, papers and the items of an alarm.
+/// Any run of raw bytes, votes and the items of an alarm.
 Message draw_payload(FuzzedDataProvider& input) {
   Message payload;
   for (int parts = input.ConsumeIntegralInRange(0, 4); parts > 0; --parts) {
@@ -32,8 +13,7 @@ Message draw_payload(FuzzedDataProvider& input) {
     if (what == 0) {
       append(payload, draw_bytes(input, 20));
     } else if (what == 1) {
-      const VoteHeader ballot = draw_ballot(input);
-      VoteMessage{ballot, Message(std::min<std::size_t>(ballot.value_bytes, 1100))}.write(payload);
+      append_vote(input, payload);
     } else {
       Cause cause{static_cast<Code>(draw(input, 9)), draw(input, 7), draw(input, 3), {}};
       cause.message.fill('x');
@@ -46,12 +26,7 @@ Message draw_payload(FuzzedDataProvider& input) {
 
 /// What a rank goes on to do with the answers must be safe too.
 void read_answers(FakeNode& fake) {
-  FakeNode::Rank& rank = fake.ranks[0];
-  for (const Steps::SlotIndex index : {0, 1}) {
-    const VoteHeader& decision = rank.steps.slot(index).decision;
-    if (!rank.steps.is_decided(index) || decision.agreed()) continue;
-    require(mismatch_error(decision, rank.world.members()).code() == Code::mismatch);
-  }
+  fake.pass_rank(0);
   if (fake.status.ending != NodeStatus::Ending::failed) return;
   const Cause& cause = fake.status.cause;
   require(Error(cause.code, cause.message.data()).ends_job());
@@ -59,12 +34,11 @@ void read_answers(FakeNode& fake) {
 
 void fuzz(FuzzedDataProvider input) {
   FakeNode fake(input.ConsumeIntegralInRange(0, 3), 4);
-  Control control(
-      fake.node, fake.uplink, [](const std::string&) {}, fake.now);
+  Control control(fake.node, fake.uplink, fake.now);
   fake.status.threads[0].halted = 1;
-  for (int local = 0; local < 2; ++local) {
-    fake.open_vote(local, {1, 1}, kSum, Message(kSum.bytes));
-    fake.open_alltoall(local, {2, 1}, kSum.bytes);
+  for (const int local : {1, 0}) {
+    fake.ranks[local].open({1, 1}, kSum).start(Message(kSum.bytes), 0, fake.now);
+    fake.pass_rank(local);
   }
   while (input.remaining_bytes() != 0) {
     for (FakeNode::Rank& rank : fake.ranks) ++rank.queues->beat;

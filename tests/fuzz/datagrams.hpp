@@ -35,6 +35,26 @@ inline Header draw_header(FuzzedDataProvider& input, Time now) {
           .demand = draw<std::uint32_t>(input, 1 << 20)};
 }
 
+inline constexpr Arguments kSum{Operation::allreduce, 0, Scalar::i32, Reduction::sum, 0, 8};
+
+inline void append_vote(FuzzedDataProvider& input, Message& payload) {
+  VoteHeader header;
+  if (input.ConsumeBool()) {
+    input.ConsumeData(&header, sizeof header);
+  } else {
+    header.arguments = kSum;
+    header.arguments.operation = static_cast<Operation>(draw<std::uint8_t>(input, 15));
+    header.voter = draw<std::int32_t>(input, 7);
+    header.phase = static_cast<Phase>(input.ConsumeBool());
+    header.is_last = draw<std::uint8_t>(input, 1);
+    header.round = draw<std::uint8_t>(input, 1);
+    header.part = draw<std::uint8_t>(input, 1);
+  }
+  header.id = {draw<std::uint64_t>(input, 2), 1};
+  header.value_bytes = input.ConsumeBool() ? kSum.bytes : draw<std::uint16_t>(input, 1100);
+  VoteMessage{header, Message(std::min<std::size_t>(header.value_bytes, 1100))}.write(payload);
+}
+
 /// Hands `logic` one datagram, sealed so that it gets past the key and the checksum, and checks
 /// that all it sends in reply could be sent.
 template <class Logic>

@@ -1,12 +1,9 @@
-// Datagrams of any content reach a lane that has a step, a put, a get and an atomic under way.
+// Datagrams of any content reach a lane that has a put, a get and an atomic under way.
 
 #include "datagrams.hpp"
 
 namespace landfall::test {
 namespace {
-
-constexpr StepId kStep{1, 1};
-constexpr std::uint64_t kBlock = 100;
 
 void give_work(FakeNode& fake) {
   FakeNode::Rank& rank = fake.ranks[0];
@@ -15,9 +12,6 @@ void give_work(FakeNode& fake) {
   rank.one_sided.get(2, 0, 2000);
   rank.one_sided.get(4, 0, 3);
   rank.one_sided.atomic(3, 0, {.bytes = 4, .fetches = 1}, false);
-  const Steps::SlotIndex index = fake.open_alltoall(0, kStep, kBlock);
-  rank.steps.start(index);
-  rank.steps.slot(index).ready = rank.steps.slot(index).ticket.load();
 }
 
 Message draw_payload(FuzzedDataProvider& input) {
@@ -28,26 +22,22 @@ Message draw_payload(FuzzedDataProvider& input) {
   return {bytes_of(request).begin(), bytes_of(request).end()};
 }
 
-/// All that no datagram may change: the private areas, but for the open window.
+/// All that no datagram may change: the private areas.
 Message guarded_bytes(const FakeNode& fake) {
-  const Bytes first = fake.ranks[0].memory;
   Message bytes;
-  append(bytes, first.first(FakeNode::kReceiveAt).subspan(FakeNode::kHeapBytes));
-  append(bytes, first.subspan(FakeNode::kReceiveAt + kBlock * fake.job.ranks));
-  append(bytes, Bytes(fake.ranks[1].memory).subspan(FakeNode::kHeapBytes));
+  for (const FakeNode::Rank& rank : fake.ranks)
+    append(bytes, rank.memory.subspan(FakeNode::kHeapBytes));
   return bytes;
 }
 
 void fuzz(FuzzedDataProvider input) {
   FakeNode fake(0, 3);
-  Lane lane(fake.node, 0, fake.uplink, fake.crew,
-            {.buffer_bytes = input.ConsumeBool() ? 4096U : 1U << 20});
+  Lane lane(fake.node, 0, fake.uplink, {.buffer_bytes = input.ConsumeBool() ? 4096U : 1U << 20});
   give_work(fake);
   const Message before = guarded_bytes(fake);
   fake.pass(lane);
   while (input.remaining_bytes() != 0) {
-    Header header = draw_header(input, fake.now);
-    if (input.ConsumeBool()) header.window = kStep.window();
+    const Header header = draw_header(input, fake.now);
     hand(fake, lane, 0, input, header, draw_payload(input));
     fake.ranks[0].one_sided.reap();
   }

@@ -21,16 +21,31 @@ function(plant name)
     target_sources(planted_${name} PRIVATE ${copy})
   endwhile()
   add_test(NAME planted.${name}
-           COMMAND planted_${name} ${ARG_SUITES} --count 1000 --jobs 1 --stop-after 1)
+           COMMAND planted_${name} ${ARG_SUITES} --count 1000 --jobs 1 --stop-after 20)
   set_tests_properties(planted.${name} PROPERTIES
                        PASS_REGULAR_EXPRESSION "VIOLATION ${ARG_CAUGHT_AS}" LABELS "sim;no-tsan" TIMEOUT 300)
 endfunction()
 
-plant(no_flush_before_vote CAUGHT_AS "P[135]" SUITES weather EDITS
-      collective/steps.cpp "!used.transferred(" "used.ready.load() != use.ticket && !used.transferred(")
+plant(vote_before_the_last_block CAUGHT_AS "P[15]" SUITES weather EDITS
+      collective/step.cpp "transfer_->is_complete() &&" "")
 
-plant(no_ready_phase CAUGHT_AS "P[1257]" SUITES weather EDITS
-      transport/udp/origin.cpp ".ready.load() != step.ticket" ".ticket.load() != step.ticket")
+plant(enters_before_its_flush CAUGHT_AS "P[135]" SUITES weather EDITS
+      collective/step.cpp "&& parts_.is_flushed(mark_)" "")
+
+plant(write_through_a_closed_window CAUGHT_AS "P[125]" SUITES weather EDITS
+      transport/udp/rank_endpoint.cpp "windows_.find(header.window)"
+      "header.kind == Kind::block && !windows_.contains(header.window) ? windows_.begin() : windows_.find(header.window)")
+
+plant(resend_after_commit CAUGHT_AS "P[1257]" SUITES weather EDITS
+      transport/udp/rank_endpoint.cpp "void RankEndpoint::close(WindowId id) {"
+      "void RankEndpoint::close(WindowId id) { if (planted::keeps_sending(windows_.at(id).window)) return@SEMICOLON@")
+
+plant(no_question_about_the_verdict CAUGHT_AS P6 SUITES faults EDITS
+      agreement/control.cpp "raise(cause, ledger_.undecided()," "raise(cause, {},")
+
+plant(vote_after_the_halt CAUGHT_AS "P[1456]" SUITES faults EDITS
+      agreement/vote_log.cpp "return !node_.has_halted()" "return true"
+      runtime/progress.cpp "  if (node_.has_halted()) {" "  if (steps_.settle(now), false) {")
 
 plant(fence_does_nothing CAUGHT_AS P3 SUITES weather EDITS
       rma/one_sided.cpp "= behind_fence ||" "=")
@@ -45,7 +60,7 @@ plant(resend_from_reused_source CAUGHT_AS P3 SUITES weather EDITS
       "piece.kind == Kind::put ? planted::reread_source(piece.data) : void()")
 
 plant(success_after_timeout CAUGHT_AS "P[156]" SUITES faults EDITS
-      agreement/control.cpp "agreement_.commits()" "planted::presume_committed(tree_.undecided())")
+      agreement/control.cpp "agreement_.commits()" "planted::presume_committed(ledger_.undecided())")
 
 # More, for the promises and mechanisms that those six leave alone.
 
@@ -58,9 +73,5 @@ plant(lanes_outlive_the_error CAUGHT_AS P4 SUITES faults EDITS
 plant(signal_overtakes CAUGHT_AS P3 SUITES weather EDITS
       rma/one_sided.cpp "(is_signal &&" "(false &&")
 
-plant(ready_wakes_no_lane CAUGHT_AS P7 SUITES weather EDITS
-      agreement/tree.cpp "node_.waker.wake_thread(" "static_cast<void>(")
-
-plant(loan_counts_as_flushed CAUGHT_AS "P[1357]" SUITES weather EDITS
-      transport/udp/lane.cpp "carry(loan->node, loan->put)"
-      "origin_.on_done(loan->put.owner, loan->put.bytes)")
+plant(entry_wakes_nobody CAUGHT_AS P7 SUITES weather EDITS
+      collective/slots.cpp "if (Bell* bell = bell_of(index)) node_.waker.wake_rank(*bell)" "bell_of(index)")

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "agreement/vote_message.hpp"
+#include "transport/transport.hpp"
 
 /// What the planted bugs need beyond a change of one expression.
 namespace landfall::planted {
@@ -23,16 +24,24 @@ inline void reread_source(const std::byte* piece) {
   std::memcpy(const_cast<std::byte*>(piece), found->second.data(), found->second.size());
 }
 
-/// Takes every step that this engine has voted for as committed.
+/// Leaves a closed window's streams running, with nowhere for blocks to land.
+inline bool keeps_sending(Window*& window) {
+  static class : public Window {
+    bool place(std::uint32_t /*source*/, std::uint64_t /*offset*/, Bytes /*bytes*/) override {
+      return false;
+    }
+  } nowhere;
+  window = &nowhere;
+  return true;
+}
+
+/// Takes every step that this node has voted for as committed.
 inline std::vector<VoteMessage> presume_committed(const std::vector<StepId>& undecided) {
   std::vector<VoteMessage> decisions;
   for (const StepId& id : undecided) {
-    for (const Phase phase : {Phase::ready, Phase::commit}) {
-      VoteHeader& ballot = decisions.emplace_back().ballot;
-      ballot.id = id;
-      ballot.phase = phase;
-      ballot.is_last = 1;
-    }
+    VoteHeader& header = decisions.emplace_back().ballot;
+    header.id = id;
+    header.is_last = 1;
   }
   return decisions;
 }

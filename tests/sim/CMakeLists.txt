@@ -2,9 +2,9 @@ find_package(CLI11 REQUIRED)
 
 # The programs of tests/planted link the same objects.
 add_library(simulator OBJECT campaign.cpp engine.cpp failure_judge.cpp letter_judge.cpp main.cpp
-                             network.cpp outages.cpp part.cpp rank.cpp rank_letters.cpp rank_steps.cpp
+                             network.cpp outages.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp
                              scenario.cpp script.cpp step_judge.cpp suites.cpp world.cpp)
-target_link_libraries(simulator PUBLIC landfall_agreement landfall_collective PRIVATE CLI11::CLI11)
+target_link_libraries(simulator PUBLIC landfall_progress PRIVATE CLI11::CLI11)
 
 add_executable(simulate)
 target_link_libraries(simulate PRIVATE simulator)

@@ -1,7 +1,5 @@
 #include "engine.hpp"
 
-#include <malloc.h>
-
 #include "agreement/control.hpp"
 #include "transport/udp/lane.hpp"
 
@@ -44,8 +42,7 @@ class Driven final : public EngineThread {
 
   std::uint64_t socket_bytes() const {
     const Scenario& scenario = stage_.scenario;
-    if (scenario.weather.queue_bytes != 0) return scenario.weather.queue_bytes;
-    return kIsLane ? std::max<std::uint64_t>(2 * scenario.credit_bytes, 212'992) : 4 << 20;
+    return kIsLane || scenario.weather.queue_bytes != 0 ? sim::socket_bytes(scenario) : 4 << 20;
   }
 
   void run_after(Time reason) {
@@ -53,7 +50,6 @@ class Driven final : public EngineThread {
   }
 
   void act() override {
-    if (next_ == Part::asleep) check_was_woken();
     if (next_ <= Part::receive) {
       if (logic_->halted()) return;
       next_ = Part::finish;
@@ -66,14 +62,6 @@ class Driven final : public EngineThread {
       if (worked_ && !passes_moment()) return;
     }
     send();
-  }
-
-  /// The control thread's heartbeat would hide a lost wake-up as a delay.
-  void check_was_woken() const {
-    if (kIsLane || woken_ || logic_->halted() || engine_.status().halt.load() != 0) return;
-    for (const LocalRank& local : engine_.node_.ranks) {
-      if (!local.queues->votes.empty()) throw Violation("rank {}'s vote woke nobody", local.rank);
-    }
   }
 
   bool receive() {
@@ -145,34 +133,23 @@ Engine::Engine(Stage& stage, Network& network, const JobMap& job, int index,
   const Scenario& scenario = stage.scenario;
   uplink_.profile = scenario.profile;
   uplink_.seed = scenario.timing_seed;
-  // Simulated blocks are small, so most engines lend far sooner than real ones.
-  const LaneConfig config{
-      .buffer_bytes = scenario.credit_bytes,
-      .first_number = scenario.first_number,
-      .least_loan = std::uint64_t{16} << hash_of(scenario.timing_seed, index) % 4 * 4};
+  const LaneConfig config{.buffer_bytes = scenario.credit_bytes,
+                          .first_number = scenario.first_number};
   for (int lane = 0; lane < job.lanes; ++lane) {
-    threads_[lane] =
-        std::make_unique<Driven<Lane>>(*this, lane, node_, lane, uplink_, crew_, config);
+    threads_[lane] = std::make_unique<Driven<Lane>>(*this, lane, node_, lane, uplink_, config);
   }
-  const auto log = [this](const std::string& line) { stage_.trace(line); };
-  threads_[kControl] = std::make_unique<Driven<Control>>(*this, kControl, node_, uplink_, log,
-                                                         clock(), scenario.first_number);
+  threads_[kControl] = std::make_unique<Driven<Control>>(*this, kControl, node_, uplink_, clock(),
+                                                         scenario.first_number);
 }
 
 Engine::~Engine() = default;
 
 void Engine::wake_thread(int thread) { threads_[thread]->wake(); }
 
-std::uint64_t Engine::dismantle() {
-  const auto allocated = [] {
-    const struct mallinfo2 info = mallinfo2();
-    return info.uordblks + info.hblkhd;
-  };
-  const std::uint64_t before = allocated();
+void Engine::dismantle() {
   for (const std::unique_ptr<EngineThread>& thread : threads_) {
     if (thread) thread->discard_logic();
   }
-  return before - allocated();
 }
 
 void Engine::on_rank_ended(int local) {

@@ -4,7 +4,6 @@
 
 #include "network.hpp"
 #include "pages.hpp"
-#include "transport/udp/crew.hpp"
 
 namespace landfall::sim {
 
@@ -22,11 +21,12 @@ class Engine final : public Waker {
 
   /// This node's clock, which agrees with no other's.
   Time clock() const { return stage_.now() + clock_offset_; }
+  const Node& node() const { return node_; }
   NodeStatus& status() const { return node_.status; }
   /// What the pidfd of a local rank would report.
   void on_rank_ended(int local);
-  /// Destroys the lanes and the control, and returns how many bytes that frees.
-  std::uint64_t dismantle();
+  /// Destroys the lanes and the control, to see how much that frees.
+  void dismantle();
 
   Process process;
   std::function<void(Bell&)> on_ring;
@@ -43,7 +43,6 @@ class Engine final : public Waker {
   Pages status_{sizeof(NodeStatus)};
   Node node_;
   Uplink uplink_;
-  Crew crew_;
   std::array<std::unique_ptr<EngineThread>, kMaxLanes + 1> threads_;
 };
 

@@ -164,7 +164,9 @@ std::vector<int> FailureJudge::circles() const {
   for (const auto& [fault, time] : outages_.strikes()) {
     // A fault that is over before the verdict settles excuses nothing, unless the others have gone.
     const Time end = time + fault.length;
-    if (end < first_error_ - kSettling && (fault.is_harmless() || end < first_exit_)) continue;
+    if (end < std::min(first_error_, first_exit_) - kSettling &&
+        (fault.is_harmless() || end < first_exit_))
+      continue;
     for (std::size_t rank = 0; rank < circles.size(); ++rank) {
       if (outages_.touches(fault, node_of[rank])) circles[rank] = 1 + node_of[rank];
     }

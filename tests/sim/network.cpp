@@ -23,15 +23,16 @@ std::optional<Packet> Socket::read(Time now) {
     std::pop_heap(travelling_.begin(), travelling_.end());
     if (queued_bytes_ < capacity_) {
       queued_bytes_ += charge_for(travelling_.back().packet);
-      queue_.push(std::move(travelling_.back().packet));
+      queue_.push(std::move(travelling_.back()));
     } else {
       ++overflows_;
     }
     travelling_.pop_back();
   }
   if (queue_.empty()) return std::nullopt;
-  queued_bytes_ -= charge_for(queue_.front());
-  return queue_.pop();
+  queued_bytes_ -= charge_for(queue_.front().packet);
+  arrived_ = queue_.front().arrival;
+  return queue_.pop().packet;
 }
 
 Time Socket::readable_at() const {
@@ -40,22 +41,26 @@ Time Socket::readable_at() const {
 }
 
 Network::Network(Stage& stage)
-    : stage_(stage), sockets_(stage.scenario.nodes), tree_messages_(stage.scenario.nodes) {}
+    : stage_(stage),
+      sockets_(stage.scenario.nodes),
+      rank_sockets_(stage.scenario.ranks()),
+      tree_messages_(stage.scenario.nodes) {}
 
 void Network::send(int from, int thread, const Outgoing& datagram) {
   const Header& header = datagram.header;
-  stage_.record(
-      "node {} thread {} to node {}: kind {} flags {} number {} offset {}, {} bytes, {:x}", from,
-      thread, datagram.node, static_cast<int>(header.kind), header.flags, header.number,
-      header.offset, datagram.size(), header.crc);
+  stage_.record("node {} thread {} to {}: kind {} flags {} number {} offset {}, {} bytes, {:x}",
+                from, thread, datagram.node, static_cast<int>(header.kind), header.flags,
+                header.number, header.offset, datagram.size(), header.crc);
   if (datagram.size() + kIpAndUdpHeaders > static_cast<std::size_t>(stage_.scenario.mtu)) {
     throw Violation("a datagram of {} bytes does not fit the MTU", datagram.size());
   }
-  if (header.kind == Kind::vote || header.kind == Kind::decision) ++tree_messages_[datagram.node];
+  const bool is_rank = thread == kRankSocket;
+  const int to = is_rank ? stage_.scenario.node_of[datagram.node] : datagram.node;
+  if (is_rank && header.kind == Kind::message) ++tree_messages_[to];
 
   const Weather& weather = stage_.scenario.weather;
   Dice& dice = stage_.dice;
-  const Fault* cut = find_cut(from, datagram.node, datagram.size());
+  const Fault* cut = find_cut(from, to, datagram.size());
   if (cut != nullptr && cut->is_partial() && header.kind != Kind::heartbeat &&
       header.kind != Kind::alarm) {
     // Nobody may be waiting for one acknowledgment. Whoever is asks again within milliseconds.
@@ -63,14 +68,14 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
       stage_.link_needed_at.try_emplace(cut->rank, stage_.now());
   }
   if (cut != nullptr || dice.chance(weather.loss)) return stage_.record("  lost");
-  const std::optional<Time> crossed = cross_uplink(from, datagram.node, datagram.size());
+  const std::optional<Time> crossed = cross_uplink(from, to, datagram.size());
   if (!crossed) return stage_.record("  dropped at the uplink");
   Packet packet;
   packet.reserve(datagram.size());
   for (const Bytes part : {bytes_of(header), datagram.payload}) {
     packet.insert(packet.end(), part.begin(), part.end());
   }
-  Socket& socket = *sockets_[datagram.node][thread];
+  Socket& socket = is_rank ? *rank_sockets_[datagram.node] : *sockets_[to][thread];
   Time arrival = *crossed + weather.delay;
   if (dice.chance(weather.reorder)) arrival += dice.up_to(weather.jitter);
   if (dice.chance(weather.duplicate)) socket.post(arrival + dice.scale(500'000) * 10us, packet);
@@ -102,6 +107,7 @@ std::uint64_t Network::overflows() const {
   for (const auto& of_node : sockets_) {
     for (const Socket* socket : of_node) total += socket != nullptr ? socket->overflows() : 0;
   }
+  for (const Socket* socket : rank_sockets_) total += socket->overflows();
   return total;
 }
 

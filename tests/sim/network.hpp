@@ -20,6 +20,8 @@ class Socket {
   std::optional<Packet> read(Time now);
   /// When read() next has something.
   Time readable_at() const;
+  /// When what read() last gave had come.
+  Time arrived() const { return arrived_; }
   std::uint64_t overflows() const { return overflows_; }
 
  private:
@@ -37,10 +39,17 @@ class Socket {
   std::function<void(Time)> on_arrival_;
   std::vector<Travelling> travelling_;  ///< A heap.
   std::uint64_t serial_ = 0;
-  Queue<Packet> queue_;
+  Queue<Travelling> queue_;
+  Time arrived_;
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t overflows_ = 0;
 };
+
+/// What the socket of a lane or a rank holds.
+inline std::uint64_t socket_bytes(const Scenario& scenario) {
+  if (scenario.weather.queue_bytes != 0) return scenario.weather.queue_bytes;
+  return std::max<std::uint64_t>(2 * scenario.credit_bytes, 212'992);
+}
 
 /// Carries datagrams through the scenario's weather and cuts.
 class Network {
@@ -48,13 +57,15 @@ class Network {
   explicit Network(Stage& stage);
 
   void bind(int node, int thread, Socket& socket) { sockets_[node][thread] = &socket; }
+  void bind_rank(int rank, Socket& socket) { rank_sockets_[rank] = &socket; }
+  /// `from` is a node, also for a rank's socket.
   void send(int from, int thread, const Outgoing& datagram);
   void cut(const Fault& fault);
 
   /// How many datagrams have found their socket full.
   std::uint64_t overflows() const;
 
-  /// The most votes and decisions that were sent to any one node, resends included.
+  /// The most votes that were sent to any one node, resends included.
   std::uint64_t most_tree_messages() const { return std::ranges::max(tree_messages_); }
 
  private:
@@ -69,6 +80,7 @@ class Network {
 
   Stage& stage_;
   std::vector<std::array<Socket*, kMaxLanes + 1>> sockets_;
+  std::vector<Socket*> rank_sockets_;
   std::vector<Cut> cuts_;
   int lost_acks_ = 0;
   std::array<Time, 2> uplink_busy_until_;  ///< By the half that sends.

@@ -5,19 +5,32 @@ namespace landfall::sim {
 using Type = Instruction::Type;
 
 Rank::Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job, Engine& engine,
-           const LocalRank& local)
+           Network& network, const Heaps& heaps, int rank)
     : stage_(stage),
       script_(script),
       judges_(judges),
       job_(job),
       engine_(engine),
-      rank_(local.rank),
-      queues_(*local.queues),
-      memory_(local.memory),
-      steps_(job, rank_, queues_, engine),
-      one_sided_(job, rank_, queues_, engine),
+      network_(network),
+      rank_(rank),
+      queues_(*engine.node().ranks[job.places[rank].local].queues),
+      memory_(heaps.whole(rank)),
+      node_memory_(job, heaps, rank),
+      progress_(std::in_place, engine.node(), job.places[rank].local, node_memory_,
+                Progress::Config{{stage.scenario.profile, stage.scenario.timing_seed},
+                                 std::uint64_t{1} << hash_of(stage.scenario.timing_seed, rank) % 24,
+                                 [&stage](const std::string& line) { stage.trace(line); },
+                                 stage.scenario.first_number}),
+      steps_(progress_->steps()),
+      one_sided_(progress_->one_sided()),
       watchdog_(job, job.places[rank_].node, engine.status(), queues_, engine.clock()),
+      socket_(socket_bytes(stage.scenario),
+              [this](Time arrival) {
+                if (progress_->needs_socket()) run_worker_after(arrival);
+              }),
       program_(script.programs[rank_]) {
+  network.bind_rank(rank, socket_);
+  queues_.caller_bell.doze();
   for (const Letter& letter : script.letters) {
     if (letter.source == rank_) buffer_.resize(std::max(buffer_.size(), letter.body_bytes));
   }
@@ -25,14 +38,12 @@ Rank::Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job
   stage.run_by(caller_, stage.now() + stage.draw_lag());
 }
 
-void Rank::ring(const Bell& bell) {
-  if (&bell == &queues_.library_bell) {
-    library_rung_ = true;
-    stage_.run_by(library_, stage_.now() + stage_.draw_lag());
-  } else if (std::exchange(listens_, false)) {
-    stage_.run_by(caller_, stage_.now() + stage_.draw_lag());
-  }
+void Rank::ring() {
+  wake_worker();
+  if (std::exchange(listens_, false)) stage_.run_by(caller_, stage_.now() + stage_.draw_lag());
 }
+
+void Rank::dismantle() { progress_.reset(); }
 
 void Rank::abort() {
   queues_.abort_reason = to_text("the script says so");
@@ -47,36 +58,31 @@ std::string Rank::describe() const {
 
 void Rank::run_library() {
   if (is_over()) return;
-  if (std::exchange(library_rung_, false)) cast_votes();
+  run_worker_after(stage_.now());
   if (stage_.now() >= next_beat_) {
     next_beat_ = stage_.now() + kBeatPeriod;
     if (watchdog_.beat(engine_.clock())) engine_.process.dead = true;
     if (engine_.process.dead) {
       watchdog_.on_engine_gone();
-      ring(queues_.caller_bell);
+      ring();
     }
   }
   stage_.run_by(library_, next_beat_);
 }
 
-void Rank::cast_votes() {
-  steps_.cast_votes(engine_.clock());
-  for (const auto& [call, request] : requests_) {
-    if (steps_.voted_at(request.slot)) judges_.steps.on_vote(call, request.member);
-  }
-}
-
 bool Rank::is_over() const { return watchdog_.is_over(); }
 
 void Rank::run_caller() {
+  caller_is_blocked_ = part_ > Pass::receive;
+  if (caller_is_blocked_) return;
   const Instruction& instruction = program_[next_];
-  const bool is_new = progress_.began == kNever;
-  if (is_new) progress_.began = stage_.now();
+  const bool is_new = attempt_.began == kNever;
+  if (is_new) attempt_.began = stage_.now();
   listens_ = false;
-  one_sided_.reap();
-  if (steps_.has_started_step()) cast_votes();
-
   const bool over = is_over();
+  one_sided_.reap();
+  if (over) steps_.settle(engine_.clock());
+
   const bool finishes = instruction.type == Type::wait || instruction.type == Type::poll;
   const bool outlasts_job = finishes || instruction.type == Type::await_end ||
                             instruction.type == Type::think || instruction.type == Type::read;
@@ -91,8 +97,8 @@ void Rank::run_caller() {
   }
   stage_.record("rank {} ends instruction type {} on subject {}", rank_,
                 static_cast<int>(instruction.type), instruction.subject);
-  judges_.failures.on_return(rank_, instruction.type, progress_.began, over);
-  progress_ = {};
+  judges_.failures.on_return(rank_, instruction.type, attempt_.began, over);
+  attempt_ = {};
   if (++next_ < program_.size()) stage_.run_by(caller_, stage_.now() + stage_.dice.up_to(2us));
   stage_.on_moment(job_.places[rank_].node);
 }
@@ -101,7 +107,7 @@ bool Rank::attempt(const Instruction& instruction) {
   const int call = instruction.subject;
   switch (instruction.type) {
     case Type::think:
-      return progress_.posted++ != 0 || retry_after(instruction.value * 1us);
+      return attempt_.posted++ != 0 || retry_after(instruction.value * 1us);
     case Type::flush_all:
       if (!one_sided_.is_all_flushed()) return false;
       judges_.letters.on_flushed(rank_, judges_.letters.puts_of(rank_));
@@ -113,17 +119,18 @@ bool Rank::attempt(const Instruction& instruction) {
       open(call);
       return true;
     case Type::start:
-      return start(call);
+      start(call);
+      return true;
     case Type::wait:
-      steps_.slot(requests_.at(call).slot).unattended.store(0);
       return conclude(call);
     case Type::poll:
-      return conclude(call) || retry_after(20us + (stage_.now() - progress_.began) / 16);
+      return conclude(call) || retry_after(20us + (stage_.now() - attempt_.began) / 16);
     case Type::read:
-      judges_.steps.on_read(call, team_of(call).member());
+      judges_.steps.on_read(call, team_of(call)->member());
       return true;
     case Type::withdraw:
-      return withdraw(call);
+      withdraw(call);
+      return true;
     case Type::await_end:
       return is_over();
     default:
@@ -138,6 +145,10 @@ bool Rank::retry_after(Duration pause) {
 }
 
 void Rank::fail(const Instruction& instruction) {
+  // The send areas are the program's again, whoever may still be about to read them.
+  for (const auto& [call, request] : requests_) {
+    if (!has_failed_ && request.schedule) judges_.steps.reuse_send_area(call, request.member);
+  }
   has_failed_ = true;
   const NodeStatus& status = engine_.status();
   if (status.ending.load() == NodeStatus::Ending::left) {
@@ -146,8 +157,8 @@ void Rank::fail(const Instruction& instruction) {
   if (status.halt.load() == 0) throw Violation("P4: rank {} fails before its node halts", rank_);
   judges_.failures.on_error(rank_, watchdog_.failure().value());
   if (instruction.type != Type::wait && instruction.type != Type::poll) return;
-  const Request request = requests_.extract(instruction.subject).mapped();
-  steps_.close(request.slot);
+  const Request request = std::move(requests_.extract(instruction.subject).mapped());
+  steps_.close(*request.step);
   judges_.steps.on_result(instruction.subject, request.member, Result::failure);
 }
 

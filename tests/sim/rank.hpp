@@ -3,10 +3,10 @@
 #include <map>
 
 #include "agreement/watchdog.hpp"
-#include "collective/membership.hpp"
 #include "engine.hpp"
 #include "failure_judge.hpp"
-#include "rma/one_sided.hpp"
+#include "memory.hpp"
+#include "runtime/progress.hpp"
 #include "step_judge.hpp"
 
 namespace landfall::sim {
@@ -22,18 +22,20 @@ struct Judges {
         failures(stage, script, heaps) {}
 };
 
-/// Plays one rank's program on the production Steps and OneSided, as Session and the public API
+/// Plays one rank's program on the production Progress, as Session and the public API
 /// do. Unlike theirs, its waits have no time-out: they end only when the rank's bell rings.
 class Rank {
  public:
   Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job, Engine& engine,
-       const LocalRank& local);
+       Network& network, const Heaps& heaps, int rank);
 
-  void ring(const Bell& bell);
+  void ring();
   /// Raises the alarm. The rank's calls then fail as everybody's do.
   void abort();
   bool has_ended() const { return next_ == program_.size(); }
   std::string describe() const;
+  /// Destroys the rank's protocol, to see how much that frees.
+  void dismantle();
 
   Process process;
   std::function<void(int call)> on_enter;
@@ -50,14 +52,12 @@ class Rank {
   };
 
   struct Request {
-    Steps::SlotIndex slot;
+    std::unique_ptr<Schedule> schedule;
+    Step* step;
     int member;
-    bool moves_blocks;
-    std::size_t value_bytes;
   };
 
   void run_library();
-  void cast_votes();
   bool is_over() const;
 
   void run_caller();
@@ -66,13 +66,23 @@ class Rank {
   void fail(const Instruction& instruction);
   bool retry_after(Duration pause);
 
+  // In rank_passes.cpp.
+  void wake_worker();
+  void run_worker_after(Time reason);
+  void run_worker();
+  bool receive();
+  void rest();
+  bool passes_moment();
+  void check_sources(std::span<const Outgoing> datagrams) const;
+  void note_votes();
+
   // In rank_steps.cpp.
-  const Membership& team_of(int call);
-  Blueprint describe_step(int call, const Part& part);
+  const std::shared_ptr<const Membership>& team_of(int call);
+  std::unique_ptr<Schedule> schedule_step(int call, const Part& part);
   void open(int call);
-  bool start(int call);
+  void start(int call);
   bool conclude(int call);
-  bool withdraw(int call);
+  void withdraw(int call);
 
   // In rank_letters.cpp.
   bool attempt_letter(const Instruction& instruction);
@@ -87,18 +97,34 @@ class Rank {
   Judges& judges_;
   const JobMap& job_;
   Engine& engine_;
+  Network& network_;
   int rank_;
   RankQueues& queues_;
   std::span<std::byte> memory_;
-  Steps steps_;
-  OneSided one_sided_;
-  std::map<int, Membership> teams_;
+  Memory node_memory_;
+  std::optional<Progress> progress_;
+  Steps& steps_;
+  OneSided& one_sided_;
+  std::map<int, std::shared_ptr<const Membership>> teams_;
   std::map<int, Request> requests_;  ///< By call.
 
   Thread library_{*this, &Rank::run_library};
-  bool library_rung_ = false;
   Time next_beat_;
   Watchdog watchdog_;
+
+  /// Whichever thread runs the passes: a waiting caller, or the progress thread.
+  Thread worker_{*this, &Rank::run_worker};
+  Socket socket_;
+  enum class Pass { asleep, receive, advance, send, rest } part_ = Pass::asleep;
+  bool woken_ = false;
+  bool is_prompted_ = false;
+  bool worked_ = false;
+  bool has_more_ = false;
+  bool caller_is_blocked_ = false;  ///< It waits for the lock of a pass that was paused.
+  std::span<const Outgoing> pending_;
+  std::size_t sent_ = 0;
+  Duration lag_{};
+  Duration busy_for_{};
 
   Thread caller_{*this, &Rank::run_caller};
   const std::vector<Instruction>& program_;
@@ -107,12 +133,12 @@ class Rank {
   bool has_failed_ = false;
 
   /// How far the current instruction has come.
-  struct Progress {
+  struct Attempt {
     Time began = kNever;
     std::uint64_t posted = 0;
     std::uint64_t done = 0;
     Queue<OneSided::CellIndex> cells;
-  } progress_;
+  } attempt_;
   std::vector<std::byte> buffer_;                 ///< The source of puts and destination of gets.
   std::map<int, std::uint64_t> markers_, words_;  ///< What this rank last wrote, by letter.
 };

@@ -56,7 +56,7 @@ bool Rank::put(int letter, std::uint64_t count) {
   const Letter& written = script_.letters[letter];
   const auto [extent, piece] = written.strokes[count - 1];
   const Bytes source = Bytes(buffer_).first(extent.bytes);
-  std::uint64_t& done = progress_.done;
+  std::uint64_t& done = attempt_.done;
   if (done == 0) std::ranges::copy(script_.stroke_contents(letter, count - 1), buffer_.begin());
   while (done < extent.bytes) {
     const std::uint64_t bytes = std::min(piece - done % piece, extent.bytes - done);
@@ -87,7 +87,7 @@ bool Rank::get(int letter, std::uint64_t count) {
   const auto piece_at = [&](std::size_t at) {
     return body.subspan(at, std::min(kStagingBytes, body.size() - at));
   };
-  auto& [began, asked, received, cells] = progress_;
+  auto& [began, asked, received, cells] = attempt_;
   while (!cells.empty() && one_sided_.take_reply(cells.front(), piece_at(received))) {
     cells.pop();
     received += piece_at(received).size();
@@ -117,7 +117,7 @@ bool Rank::run_atomics(int letter, std::uint64_t count) {
   const std::array<std::pair<std::uint64_t, Operands>, 2> requests = {
       {{script_.counter(), {1, 0, 8, Atomic::add, 1}}, {written.offset + 8, change}}};
 
-  auto& [began, posted, answered, cells] = progress_;
+  auto& [began, posted, answered, cells] = attempt_;
   for (; posted < requests.size(); ++posted) {
     const auto& [offset, request] = requests[posted];
     const auto cell = one_sided_.atomic(written.target, offset, request, false);

@@ -23,19 +23,16 @@ class Counts {
 
 }  // namespace
 
-const Membership& Rank::team_of(int call) {
+const std::shared_ptr<const Membership>& Rank::team_of(int call) {
   const int team = script_.calls[call].team;
-  return teams_
-      .try_emplace(team, job_, rank_, script_.teams[team], memory_.data(),
-                   script_.table(Script::kAreas + team))
-      .first->second;
+  if (!teams_.contains(team))
+    teams_[team] = std::make_shared<Membership>(job_, rank_, script_.teams[team]);
+  return teams_[team];
 }
 
-Blueprint Rank::describe_step(int call, const Part& part) {
-  const Membership& team = team_of(call);
-  if (part.arguments.operation >= Operation::barrier) {
-    return team.describe_vote(part.arguments, part.values.size());
-  }
+std::unique_ptr<Schedule> Rank::schedule_step(int call, const Part& part) {
+  if (part.arguments.operation >= Operation::barrier) return nullptr;
+  const Membership& team = *team_of(call);
   const Call& called = script_.calls[call];
   const Counts send(part.send, team.size(), called.unit);
   const Counts receive(part.receive, team.size(), called.unit);
@@ -52,47 +49,53 @@ Blueprint Rank::describe_step(int call, const Part& part) {
   if (called.pattern() == Pattern::broadcast && team.member() == exchange.root) {
     exchange.receive = span_of({part.send.extent.offset, part.arguments.bytes});
   }
-  return team.describe_exchange(shape_of(exchange, team.member(), team.size()),
-                                {part.send.extent.offset, script_.table(called.send_area)},
-                                {part.receive.extent.offset, script_.table(called.receive_area)});
+  // In half of the calls the members differ in their kind of memory.
+  node_memory_.kind = static_cast<Memory::Kind>(hash_of(called.seed, called.seed % 2 * rank_) % 3);
+  return std::make_unique<Schedule>(
+      team, exchange, node_memory_,
+      node_memory_.kind == Memory::Kind::symmetric ? job_.heap_bytes : 0);
 }
 
 void Rank::open(int call) {
-  const int member = team_of(call).member();
+  const int member = team_of(call)->member();
   const Part& part = judges_.steps.on_open(call, member);
-  Blueprint blueprint = describe_step(call, part);
-  blueprint.descriptor.ballot.id = script_.calls[call].id;
+  std::unique_ptr<Schedule> schedule = schedule_step(call, part);
+  VoteHeader vote = schedule ? vote_for(schedule->shape().arguments, schedule->shape().balance)
+                             : vote_for(part.arguments);
+  vote.id = script_.calls[call].id;
   if (part.arguments.operation == Operation::leave) {
     RankState running = RankState::running;
     queues_.state.compare_exchange_strong(running, RankState::leaving);
   }
-  const bool moves_blocks = part.arguments.operation < Operation::barrier;
-  steps_.check_send(blueprint.footprint);
-  const Steps::SlotIndex slot = steps_.open(blueprint.descriptor, blueprint.footprint, part.values,
-                                            script_.calls[call].planned);
-  requests_[call] = {slot, member, moves_blocks, part.values.size()};
-  if (!moves_blocks) judges_.steps.on_vote(call, member);
+  if (schedule) steps_.check_send(*schedule);
+  steps_.add(vote.id.context, team_of(call));
+  Step& step = steps_.open(vote, schedule.get());
+  if (!schedule) {
+    step.start(part.values, one_sided_.mark(), engine_.clock());
+    judges_.steps.on_vote(call, member);
+  }
+  requests_[call] = {std::move(schedule), &step, member};
+  wake_worker();
   on_enter(call);
 }
 
-bool Rank::start(int call) {
-  Request& request = requests_.at(call);
-  if (!request.moves_blocks) return true;  // A dissenter's barrier.
-  if (!steps_.can_start()) return retry_after(20us);
+void Rank::start(int call) {
+  const Request& request = requests_.at(call);
+  if (!request.schedule) return;  // A dissenter's barrier.
   judges_.steps.on_start(call, request.member);
-  steps_.start(request.slot);
-  return true;
+  request.schedule->stage();
+  request.step->start({}, one_sided_.mark(), engine_.clock());
+  wake_worker();
 }
 
 bool Rank::conclude(int call) {
-  const Request request = requests_.at(call);
-  if (!steps_.is_decided(request.slot)) return false;
-  const Slot& slot = steps_.slot(request.slot);
-  const bool agreed = slot.decision.agreed();
-  judges_.steps.on_result(call, request.member, agreed ? Result::success : Result::mismatch,
-                          Bytes(slot.values).first(request.value_bytes));
-  steps_.close(request.slot);
-  requests_.erase(call);
+  if (requests_.at(call).step->state() != Step::State::decided) return false;
+  const Request request = std::move(requests_.extract(call).mapped());
+  const VoteMessage& decision = request.step->decision();
+  judges_.steps.on_result(call, request.member,
+                          decision.ballot.agreed() ? Result::success : Result::mismatch,
+                          decision.values);
+  steps_.close(*request.step);
   if (script_.calls[call].dissenter_leaves && script_.calls[call].dissenter == request.member) {
     // There is no way back for a rank that others know to be leaving.
     judges_.failures.on_fault({.type = Fault::Type::abort_rank, .rank = rank_});
@@ -102,12 +105,10 @@ bool Rank::conclude(int call) {
   return true;
 }
 
-bool Rank::withdraw(int call) {
-  if (!queues_.votes.empty()) return retry_after(20us + (stage_.now() - progress_.began) / 16);
-  const Request request = requests_.extract(call).mapped();
-  steps_.close(request.slot);
+void Rank::withdraw(int call) {
+  const Request request = std::move(requests_.extract(call).mapped());
+  steps_.close(*request.step);
   judges_.steps.on_withdraw(call, request.member);
-  return true;
 }
 
 }  // namespace landfall::sim

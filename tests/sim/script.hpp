@@ -77,8 +77,7 @@ struct Instruction {
 
 /// What every rank of a job does, and where in its memory.
 ///
-/// A rank's memory holds areas for collectives, a shared counter, letters, and above the heap the
-/// tables that descriptors point to.
+/// A rank's memory holds areas for collectives, a shared counter and letters.
 struct Script {
   static constexpr int kPlans = 3;
   static constexpr int kAreas = 3 + 2 * kPlans;
@@ -94,11 +93,7 @@ struct Script {
 
   std::uint64_t area(int index) const { return first_area + index * area_bytes; }
   std::uint64_t counter() const { return area(kAreas); }
-  /// One for each area, then one for each team.
-  std::uint64_t table(std::size_t index) const {
-    return heap_bytes + index * programs.size() * sizeof(Extent);
-  }
-  std::uint64_t memory_bytes() const { return round_up(table(kAreas + teams.size()), 4096); }
+  std::uint64_t memory_bytes() const { return round_up(heap_bytes + 1, 4096); }
 
   Bytes stroke_contents(int letter, std::size_t stroke) const {
     return contents(hash_of(letter, stroke, 1, 1), letters[letter].strokes[stroke].extent.bytes);

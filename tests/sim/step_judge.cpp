@@ -84,9 +84,10 @@ void StepJudge::on_result(int call, int member, Result result, Bytes values) {
     if (!std::ranges::equal(values, record.values)) {
       throw Violation("P1: {} gave rank {} other bits than the first rank", name(call), rank);
     }
-    for (const Block& block : mine.part.receive.blocks) {
-      std::ranges::copy(block.contents, shadow(rank, block.offset));
-    }
+  }
+  // After a mismatch the blocks are undefined, but nothing between or beside them is.
+  for (const Block& block : mine.part.receive.blocks) {
+    std::copy_n(heaps_.of(rank) + block.offset, block.contents.size(), shadow(rank, block.offset));
   }
   if (!called.moves_blocks()) return;
   areas_[rank][called.receive_area].open = false;
@@ -102,14 +103,19 @@ void StepJudge::on_read(int call, int member) {
   const int rank = rank_of(call, member);
   check_areas(rank, "P2");
   const Part part = std::move(attendance(call, member).part);
-  const auto overwrite = [&](int area, const Buffer& buffer) {
-    for (const Block& block : buffer.blocks) {
-      write(rank, area, block.offset,
-            contents(called.id.step + block.offset, block.contents.size()));
-    }
-  };
-  overwrite(called.send_area, part.send);
-  overwrite(called.receive_area, part.receive);
+  overwrite(call, member, called.send_area, part.send);
+  overwrite(call, member, called.receive_area, part.receive);
+}
+
+void StepJudge::reuse_send_area(int call, int member) {
+  overwrite(call, member, script_.calls[call].send_area, attendance(call, member).part.send);
+}
+
+void StepJudge::overwrite(int call, int member, int area, const Buffer& buffer) {
+  for (const Block& block : buffer.blocks) {
+    write(rank_of(call, member), area, block.offset,
+          contents(script_.calls[call].id.step + block.offset, block.contents.size()));
+  }
 }
 
 void StepJudge::check_areas(int rank, const char* promise) const {

@@ -19,6 +19,8 @@ class StepJudge {
   void on_start(int call, int member);
   void on_vote(int call, int member) { attendance(call, member).voted = true; }
   void on_result(int call, int member, Result result, Bytes values = {});
+  /// After an error the owner may overwrite what it was sending.
+  void reuse_send_area(int call, int member);
   void on_withdraw(int call, int member);
   /// The owner reads its receive area late, and then reuses both buffers.
   void on_read(int call, int member);
@@ -57,6 +59,7 @@ class StepJudge {
   std::string name(int call) const;
   std::byte* shadow(int rank, std::uint64_t offset) const;
   void write(int rank, int area, std::uint64_t offset, Bytes bytes);
+  void overwrite(int call, int member, int area, const Buffer& buffer);
   void check_blocks(int call, int member, const char* promise);
   void check_committed(int call);
   void check_reduction(int call, Bytes values) const;

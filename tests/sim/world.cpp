@@ -1,5 +1,7 @@
 #include "world.hpp"
 
+#include <malloc.h>
+
 #include <deque>
 
 #include "rank.hpp"
@@ -8,6 +10,11 @@ namespace landfall::sim {
 namespace {
 
 constexpr Duration kSilence = 3s;
+
+std::uint64_t allocated_bytes() {
+  const struct mallinfo2 info = mallinfo2();
+  return info.uordblks + info.hblkhd;
+}
 
 JobMap map_of(const Scenario& scenario, const Script& script) {
   JobMap job{};
@@ -18,6 +25,7 @@ JobMap map_of(const Scenario& scenario, const Script& script) {
   job.radix = scenario.radix;
   job.mtu = scenario.mtu;
   job.heap_bytes = script.heap_bytes;
+  job.socket_bytes = scenario.credit_bytes;
   job.silence = job.join_limit = kSilence;
   std::vector<std::uint16_t> locals(scenario.nodes);
   for (int rank = 0; rank < job.ranks; ++rank) {
@@ -44,7 +52,7 @@ class World {
     for (int node = 0; node < job_.nodes; ++node) add_engine(node);
     for (int rank = 0; rank < job_.ranks; ++rank) {
       Engine& engine = engines_[job_.places[rank].node];
-      ranks_.emplace_back(stage_, script_, judges_, job_, engine, local_rank(rank)).on_enter =
+      ranks_.emplace_back(stage_, script_, judges_, job_, engine, network_, heaps_, rank).on_enter =
           [this](int call) { last_call_ = std::max(last_call_, call); };
     }
   }
@@ -61,13 +69,18 @@ class World {
     outcome.digest = stage_.digest();
     outcome.reductions_digest = judges_.steps.digest();
     outcome.steps = judges_.steps.successes();
+    const auto count = [&](const Counts& counts) {
+      outcome.datagrams += counts.datagrams.get();
+      outcome.resent += counts.resent.get();
+    };
+    const std::uint64_t allocated = allocated_bytes();
+    for (Rank& rank : ranks_) rank.dismantle();
     for (Engine& engine : engines_) {
-      outcome.engine_bytes += engine.dismantle();
-      for (const ThreadStatus& thread : engine.status().threads) {
-        outcome.datagrams += thread.counts.datagrams.get();
-        outcome.resent += thread.counts.resent.get();
-      }
+      engine.dismantle();
+      for (const ThreadStatus& thread : engine.status().threads) count(thread.counts);
+      for (const LocalRank& local : engine.node().ranks) count(local.queues->counts);
     }
+    outcome.engine_bytes = allocated - allocated_bytes();
     outcome.overflows = network_.overflows();
     outcome.most_tree_messages = network_.most_tree_messages();
     outcome.faults = judges_.failures.faults();
@@ -92,7 +105,7 @@ class World {
     engine.on_landing = [this, node] { judges_.letters.on_landing(node); };
     engine.on_ring = [this](Bell& bell) {
       ranks_[(reinterpret_cast<std::byte*>(&bell) - queues_.bytes().data()) / sizeof(RankQueues)]
-          .ring(bell);
+          .ring();
     };
   }
 

@@ -78,9 +78,9 @@ TEST(Footprint, IsBoundedAfterCollectivesAndPutsToEveryRank) {
     }
     job.world().barrier();
 
-    // Its memory, its engine's pidfd and kill switch, and the doorbells of the control thread and
-    // of its lane.
-    EXPECT_EQ(count_descriptors() - descriptors_before, 5);
+    // Its memory, socket, doorbell and timer; its engine's pidfd and kill switch; and the doorbells
+    // of the control thread and of its lane.
+    EXPECT_EQ(count_descriptors() - descriptors_before, 8);
     const std::int64_t rank_bytes = bytes_beyond_heaps("/proc/self");
     const std::int64_t engine_bytes = bytes_beyond_heaps(own_engine());
     EXPECT_LE(rank_bytes, 8 * kMebibyte);

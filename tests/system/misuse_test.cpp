@@ -99,7 +99,6 @@ TEST_F(Misuse, OfAOneSidedCall) {
 
 TEST_F(Misuse, OfAPlanOrOfMemoryUnderItsWindow) {
   Sizes ordinary(a_.size());
-  EXPECT_REFUSED("`send` is outside the heap", world_.plan_alltoall(ordinary, b_));
   Plan plan = world_.plan_alltoall(a_, b_);
   Plan twin = world_.plan_alltoall(a_, b_);
   plan.release();
@@ -138,15 +137,6 @@ TEST_F(Misuse, ByReducingIntoAPlansBufferIsRefusedBeforeAnyStep) {
     EXPECT_EQ(ones.back(), size_);
   }
   plan.wait();
-}
-
-TEST_F(Misuse, OfMorePlansThanTheLimit) {
-  std::vector<Plan> plans;
-  plans.reserve(513);
-  for (int i = 0; i < 513; ++i) plans.push_back(world_.plan({}));
-  for (int i = 0; i < 512; ++i) plans[i].start();
-  EXPECT_REFUSED("more than 512 plans", plans[512].start());
-  world_.barrier();
 }
 
 TEST_F(Misuse, ByDestroyingAPlanEarlyFailsItForGoodAndDelaysNobody) {

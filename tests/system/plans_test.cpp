@@ -62,6 +62,46 @@ TEST(Calls, APlanCommitsWhileItsCallerMakesNoCall) {
   EXPECT_TRUE(holds_alltoall(job.world(), it.receive, 1));
 }
 
+TEST(Calls, APlanRunsOnOrdinaryMemory) {
+  TestJob job;
+  // Blocks that neighbours carry, and blocks that their source sends itself.
+  for (const std::size_t words : {3, 1100, 9000}) {
+    Sizes send(words * job.size());
+    Sizes receive(send.size());
+    Plan plan = job.world().plan_alltoall(send, receive);
+    for (int step = 0; step < 3; ++step) {
+      if (step == 1) plan.release();
+      fill_alltoall(job.world(), send, step);
+      plan.start();
+      plan.wait();
+      EXPECT_TRUE(holds_alltoall(job.world(), receive, step));
+    }
+  }
+}
+
+TEST(Calls, ATeamsStartedStepsMatchBlockingOnesAndEndInAnyOrder) {
+  constexpr int kSteps = 100;
+  TestJob job;
+  std::vector<Sizes> sends(kSteps, Sizes(2 * job.size()));
+  std::vector<Sizes> receives = sends;
+  std::vector<Plan> plans;
+  for (int step = 0; step < kSteps; ++step) {
+    fill_alltoall(job.world(), sends[step], step);
+    const Exchange exchange = make_exchange(Pattern::alltoall, sends[step], receives[step]);
+    if (job.rank() == 1 && step % 50 == 0) {
+      job.world().run(exchange);
+    } else {
+      plans.push_back(job.world().start(exchange));
+    }
+  }
+  for (; !plans.empty(); plans.pop_back()) plans.back().wait();
+  for (int step = 0; step < kSteps; ++step)
+    EXPECT_TRUE(holds_alltoall(job.world(), receives[step], step));
+  Plan once = job.world().start({});
+  once.wait();
+  EXPECT_TRUE(fails(Code::invalid_argument, "runs only once", [&] { once.start(); }));
+}
+
 TEST(Calls, APlanCopiesItsLayouts) {
   TestJob job;
   auto send = job.allocate<std::uint64_t>(50 * job.size());

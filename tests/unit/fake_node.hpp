@@ -4,8 +4,7 @@
 
 #include "agreement/control.hpp"
 #include "base/mapping.hpp"
-#include "collective/membership.hpp"
-#include "rma/one_sided.hpp"
+#include "runtime/progress.hpp"
 #include "transport/udp/lane.hpp"
 
 namespace landfall::test {
@@ -23,41 +22,93 @@ struct Sent {
 class FakeNode final : private Waker {
  public:
   static constexpr std::uint64_t kHeapBytes = 1 << 15;
-  /// The private area follows the heap: a receive area, then the table of the world.
-  static constexpr std::uint64_t kReceiveAt = kHeapBytes + 4096;
-  static constexpr std::uint64_t kTableAt = kReceiveAt + 8192;
+  /// The private area follows the heap: a send area, a receive area, then what the library leases.
+  static constexpr std::uint64_t kSendAt = kHeapBytes;
+  static constexpr std::uint64_t kReceiveAt = kSendAt + 4096;
+  static constexpr std::uint64_t kLeasesAt = kReceiveAt + 8192;
 
-  struct Rank {
-    Rank(const JobMap& job, int rank, Waker& waker)
-        : world(job, rank, everybody(job), memory.data(), kTableAt),
-          steps(job, rank, *queues, waker),
-          one_sided(job, rank, *queues, waker) {}
+  class Rank final : NodeMemory {
+   public:
+    Rank(FakeNode& fake, int local)
+        : world(std::make_shared<Membership>(fake.job, fake.node.ranks[local].rank,
+                                             everybody(fake.job))),
+          memory(fake.node.ranks[local].memory),
+          queues(fake.node.ranks[local].queues),
+          progress(fake.node, local, *this,
+                   {{}, 1 << 20, [this](const auto& line) { log.push_back(line); }}),
+          node_(fake.node) {}
 
-    Message memory = Message(kTableAt + 4096);
-    // A mapping, since zeroing the staging area would take most of a fuzzer's time.
-    Mapping port_memory{make_memory_file("queues", sizeof(RankQueues))};
-    RankQueues* queues = reinterpret_cast<RankQueues*>(port_memory.bytes().data());
-    Membership world;
-    Steps steps;
-    OneSided one_sided;
+    /// Opens an alltoall from the send area into the receive area.
+    Step& open_alltoall(StepId id, std::uint64_t block) {
+      const std::uint64_t bytes = block * world->size();
+      const Exchange exchange{Pattern::alltoall, memory.subspan(kSendAt, bytes),
+                              memory.subspan(kReceiveAt, bytes)};
+      const Schedule& schedule =
+          schedules_.emplace_back(*world, exchange, static_cast<NodeMemory&>(*this), kHeapBytes);
+      return open(id, schedule.shape().arguments, &schedule);
+    }
+    Step& open(StepId id, const Arguments& arguments, const Schedule* schedule = nullptr) {
+      VoteHeader vote = vote_for(arguments);
+      vote.id = id;
+      progress.steps().add(id.context, world);
+      return progress.steps().open(vote, schedule);
+    }
+    Message snapshot() const { return {memory.begin(), memory.begin() + kLeasesAt}; }
+
+    std::shared_ptr<const Membership> world;
+    std::span<std::byte> memory;
+    RankQueues* queues;
+    std::vector<std::string> log;
+    Progress progress;
+    OneSided& one_sided = progress.one_sided();
+
+   private:
+    std::byte* base() const override { return memory.data(); }
+    std::uint64_t allocate_private(std::uint64_t bytes) override {
+      return std::exchange(leased_, round_up(leased_ + bytes, kCacheLine));
+    }
+    void end_lease(std::uint64_t /*offset*/) override {}
+    std::optional<std::uint64_t> locate(Bytes range, const char* /*argument*/) const override {
+      return range.data() - base();
+    }
+    Bytes view(int local, const Extent& extent) const override {
+      return node_.ranks[local].memory.subspan(extent.offset, extent.bytes);
+    }
+
+    const Node& node_;
+    std::list<Schedule> schedules_;
+    std::uint64_t leased_ = kLeasesAt;
   };
 
   FakeNode(int index, int nodes, int lanes = 1)
       : job(make_job(nodes, lanes)),
-        ranks{Rank(job, 2 * index, *this), Rank(job, 2 * index + 1, *this)},
-        node{job, index, status, *this, {}} {
-    for (int local = 0; local < 2; ++local) {
-      node.ranks.push_back({2 * index + local, ranks[local].queues, ranks[local].memory});
-    }
-  }
+        node{job, index, status, *this, {local_rank(2 * index), local_rank(2 * index + 1)}} {}
 
-  Message sealed(int from, int thread, Header header, Bytes payload = {}) const {
+  Message sealed(int from, int thread, Header header, Bytes payload = {}, int to = -1) const {
     if (header.stamp == 0) header.stamp = stamp_of(now);
-    seal(header, payload, job.key, from, node.index, thread);
+    seal(header, payload, job.key, from, to < 0 ? node.index : to, thread);
     Message message;
     append(message, bytes_of(header));
     append(message, payload);
     return message;
+  }
+
+  /// From rank `from` to the local rank `local`.
+  Message sealed_for_rank(int from, int local, Header header, Bytes payload = {}) const {
+    return sealed(from, kRankSocket, header, payload, node.ranks[local].rank);
+  }
+
+  /// Runs the passes of a rank until it rests, and returns what it queued.
+  std::vector<Sent> pass_rank(int local, std::vector<Message> arrivals = {}) {
+    Progress& progress = ranks[local].progress;
+    std::vector<Sent> sent;
+    for (bool worked = true; worked && progress.begin(now);) {
+      for (const Message& arrival : std::exchange(arrivals, {})) progress.receive(arrival, {});
+      worked = progress.advance();
+      for (const Outgoing& each : progress.pending()) sent.push_back(copy_of(each));
+      worked |= progress.finish();
+    }
+    return sent;
   }
 
   /// Runs one pass of a Lane or a Control, and returns what it queued.
@@ -71,47 +122,43 @@ class FakeNode final : private Waker {
 
   static std::vector<Sent> take_pending(Egress& egress) {
     std::vector<Sent> sent;
-    for (const Outgoing& each : egress.pending()) {
-      sent.push_back({each.node, each.header, {each.payload.begin(), each.payload.end()}});
-    }
+    for (const Outgoing& each : egress.pending()) sent.push_back(copy_of(each));
     egress.clear();
     return sent;
   }
 
-  /// Opens an alltoall from the start of the heap into the receive area.
-  Steps::SlotIndex open_alltoall(int local, StepId id, std::uint64_t block) {
-    Rank& rank = ranks[local];
-    const std::span area = std::span(rank.memory).first(block * job.ranks);
-    const Shape shape = shape_of({Pattern::alltoall, area, area}, rank.world.member(), job.ranks);
-    Blueprint blueprint = rank.world.describe_exchange(shape, {0}, {kReceiveAt});
-    blueprint.descriptor.ballot.id = id;
-    return rank.steps.open(blueprint.descriptor, blueprint.footprint);
-  }
-
-  Steps::SlotIndex open_vote(int local, StepId id, const Arguments& arguments, Bytes values = {}) {
-    Blueprint blueprint = ranks[local].world.describe_vote(arguments, values.size());
-    blueprint.descriptor.ballot.id = id;
-    return ranks[local].steps.open(blueprint.descriptor, {}, values);
-  }
-
   JobMap job;
-  NodeStatus status = {};
-  std::array<Rank, 2> ranks;
+  // Mappings, since zeroing them would take most of a fuzzer's time.
+  std::list<Mapping> mappings;
+  NodeStatus& status = *reinterpret_cast<NodeStatus*>(map(sizeof(NodeStatus)).data());
   Node node;
+  std::array<Rank, 2> ranks{Rank(*this, 0), Rank(*this, 1)};
   Uplink uplink;
-  Crew crew;
   Time now = Time{} + std::chrono::hours(1);
 
  private:
+  static Sent copy_of(const Outgoing& datagram) {
+    return {datagram.node, datagram.header, {datagram.payload.begin(), datagram.payload.end()}};
+  }
+
+  std::span<std::byte> map(std::size_t bytes) {
+    return mappings.emplace_back(make_memory_file("fake", bytes)).bytes();
+  }
+  LocalRank local_rank(int rank) {
+    return {rank, reinterpret_cast<RankQueues*>(map(sizeof(RankQueues)).data()),
+            map(2 * kLeasesAt)};
+  }
+
   static JobMap make_job(int nodes, int lanes) {
     JobMap map{};
     map.key = {11, 12};
     map.ranks = 2 * nodes;
     map.nodes = nodes;
     map.lanes = lanes;
-    map.radix = 2;
+    map.radix = 3;
     map.mtu = 1500;
     map.heap_bytes = kHeapBytes;
+    map.socket_bytes = 1 << 20;
     map.silence = map.join_limit = std::chrono::seconds(3);
     for (int rank = 0; rank < map.ranks; ++rank) {
       map.places[rank] = {static_cast<std::uint16_t>(rank / 2),

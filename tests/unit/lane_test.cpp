@@ -32,7 +32,7 @@ class LaneHandler : public testing::Test {
   FakeNode fake_{0, 2};
   FakeNode::Rank& rank_ = fake_.ranks[0];
   const Counts& counts_ = fake_.status.threads[0].counts;
-  Lane lane_{fake_.node, 0, fake_.uplink, fake_.crew, {.buffer_bytes = 1 << 20}};
+  Lane lane_{fake_.node, 0, fake_.uplink, {.buffer_bytes = 1 << 20}};
 };
 
 TEST_F(LaneHandler, ADuplicateIsAcknowledgedButNeverWrittenAgain) {
@@ -64,28 +64,8 @@ TEST_F(LaneHandler, ADuplicateAtomicIsRunAndAnsweredOnce) {
   EXPECT_EQ(word(), 7);
 }
 
-TEST_F(LaneHandler, ABlockLandsOnlyInItsOwnOpenWindow) {
-  const Message before = rank_.memory;
-  const auto block = [&](std::uint64_t step, std::uint32_t source, std::uint64_t offset) {
-    const std::uint64_t window = StepId{1, step}.window();
-    return acknowledged(
-        hand({.kind = Kind::block, .offset = offset, .window = window, .source = source},
-             bytes_of(nine_)));
-  };
-  rank_.steps.close(fake_.open_alltoall(0, {1, 4}, 16));
-  fake_.open_alltoall(0, {1, 5}, 16);
-  EXPECT_LE(block(4, 2, 0), 0) << "stale";
-  EXPECT_LE(block(6, 2, 0), 0) << "early";
-  EXPECT_LE(block(5, 4, 0), 0) << "no member";
-  EXPECT_LE(block(5, 2, 9), 0) << "beyond its block";
-  EXPECT_EQ(counts_.rejected.get(), 4);
-  EXPECT_TRUE(rank_.memory == before);
-  EXPECT_EQ(block(5, 2, 8), 1);
-  EXPECT_EQ(word(FakeNode::kReceiveAt + 2 * 16 + 8), 9);
-}
-
 TEST_F(LaneHandler, OneSidedCallsReachNothingBeyondTheHeap) {
-  const Message before = rank_.memory;
+  const Message before = rank_.snapshot();
   const Operands read{.bytes = 8};
   hand({.kind = Kind::put, .offset = FakeNode::kHeapBytes - 7}, bytes_of(nine_));
   hand({.kind = Kind::put, .number = kReach}, bytes_of(nine_));
@@ -93,7 +73,7 @@ TEST_F(LaneHandler, OneSidedCallsReachNothingBeyondTheHeap) {
   const Header get{.kind = Kind::get, .offset = FakeNode::kHeapBytes};
   EXPECT_TRUE(of_kind(Kind::reply, hand(get, bytes_of(read))).empty());
   EXPECT_EQ(counts_.rejected.get(), 4);
-  EXPECT_TRUE(rank_.memory == before);
+  EXPECT_TRUE(rank_.snapshot() == before);
 }
 
 TEST_F(LaneHandler, ALostPutIsSentAgainFromStagingAndFlushedByItsAcknowledgment) {

@@ -80,16 +80,14 @@ RC_GTEST_PROP(Shape, TakesALayoutOnlyIfItsBlocksFitAndAreApart, ()) {
     RC_ASSERT_THROWS_AS(shape_of(exchange, 0, 3), Error);
     return;
   }
-  // Packing and unpacking moves the blocks, and only them.
-  const Side side = shape_of(exchange, 0, 3).receive;
-  std::vector<std::byte> packed(side.packed().hull().bytes);
-  std::vector<std::byte> back(area.size());
-  side.copy_to(side.packed(), area.data(), packed.data());
-  side.packed().copy_to(side, packed.data(), back.data());
-  RC_ASSERT(packed.size() == kUnit * std::ranges::count(uses, 1));
-  for (std::size_t i = 0; i < area.size(); ++i) {
-    RC_ASSERT(back[i] == (uses[i / kUnit] != 0 ? area[i] : std::byte{}));
+  // Packing keeps each block's size, and leaves neither gaps nor overlaps.
+  const Side packed = shape_of(exchange, 0, 3).receive.packed();
+  std::uint64_t end = 0;
+  for (int member = 0; member < 3; ++member) {
+    RC_ASSERT(packed.of(member).offset == std::exchange(end, end + counts[member] * kUnit));
+    RC_ASSERT(packed.of(member).bytes == counts[member] * kUnit);
   }
+  RC_ASSERT(packed.hull().bytes == kUnit * std::ranges::count(uses, 1));
 }
 
 }  // namespace

@@ -5,8 +5,7 @@
 
 namespace landfall {
 
-/// Reliable, unordered, at-most-once delivery between one thread of each of two engines.
-/// Lanes and the control thread each put their own traffic on it.
+/// Reliable, unordered, at-most-once delivery between two sockets.
 template <class Item>
 class Channel {
  public:
@@ -54,7 +53,7 @@ class Channel {
 
   /// `full_payload` is the size of the largest payload that this channel may carry.
   void send_probe(Egress& egress, Path::Probe probe, std::size_t full_payload, Time now,
-                  std::uint64_t demand = 0) {
+                  std::uint64_t demand = 0, std::uint64_t window = 0) {
     static constexpr std::array<std::byte, max_payload(65535)> kZeroes = {};
     if (probe == Path::Probe::none) return;
     const bool full = probe == Path::Probe::full;
@@ -64,7 +63,8 @@ class Channel {
                  .flags = flags,
                  .number = ++probes_,
                  .stamp = stamp_of(now),
-                 .offset = demand},
+                 .offset = demand,
+                 .window = window},
                 Bytes(kZeroes).first(full ? full_payload : 0));
   }
 

@@ -14,6 +14,10 @@ namespace landfall {
 /// loss means nothing: a path that loses 1% at any speed is not congested.
 class CongestionWindow {
  public:
+  static constexpr std::uint64_t kLeast = 128 << 10;
+
+  explicit CongestionWindow(std::uint64_t least = kLeast) : least_(least), window_(least) {}
+
   /// A channel that shares the window gets no more than is still free, so a slow one cannot take
   /// all.
   bool admits(std::uint64_t channel_in_flight) {
@@ -37,9 +41,10 @@ class CongestionWindow {
   }
 
   std::uint64_t size() const { return window_; }
+  std::uint64_t least() const { return least_; }
+  std::uint64_t in_flight() const { return in_flight_; }
 
  private:
-  static constexpr std::uint64_t kLeast = 128 << 10;
   static constexpr std::uint64_t kDoublesUpTo = 2 << 20;
   static constexpr std::uint64_t kMost = 32 << 20;
   static constexpr std::uint64_t kShortestSample = 1 << 20;
@@ -67,9 +72,10 @@ class CongestionWindow {
     sample_ = lost_ = 0;
   }
 
-  void resize(std::uint64_t size) { window_ = std::clamp(size, kLeast, kMost); }
+  void resize(std::uint64_t size) { window_ = std::clamp(size, least_, kMost); }
 
-  std::uint64_t window_ = kLeast;
+  std::uint64_t least_;
+  std::uint64_t window_;
   std::uint64_t in_flight_ = 0;
 
   std::uint64_t round_ = 0;

@@ -15,12 +15,13 @@ void flip_bit(Header& header, std::span<std::byte> payload, std::uint64_t draw) 
 
 }  // namespace
 
-Egress::Egress(const Node& node, int thread, Uplink& uplink)
+Egress::Egress(const Node& node, int self, int thread, Counts& counts, const Uplink& uplink)
     : node_(node),
+      self_(self),
       thread_(thread),
       uplink_(uplink),
-      counts_(node.status.threads[thread].counts),
-      random_(hash_of(uplink.seed, node.index, thread)) {}
+      counts_(counts),
+      random_(hash_of(uplink.seed, self, thread)) {}
 
 void Egress::begin(Time now) {
   now_ = now;
@@ -33,7 +34,7 @@ void Egress::begin(Time now) {
 
 void Egress::send(int node, const Header& header, Bytes payload) {
   Outgoing datagram{header, payload, node};
-  seal(datagram.header, payload, node_.job.key, node_.index, node, thread_);
+  seal(datagram.header, payload, node_.job.key, self_, node, thread_);
   counts_.datagrams.add();
   counts_.udp_bytes.add(datagram.size());
   impair(datagram);
@@ -63,17 +64,18 @@ void Egress::impair(const Outgoing& datagram) {
 std::optional<Time> Egress::pass_rate_limit(const Outgoing& datagram) {
   const Header& header = datagram.header;
   // Signs of life go first, as on a link with priorities: a slow link is not a silent one.
-  const bool urgent =
-      thread_ == kControl || header.kind == Kind::ack || (header.flags & kFullProbe) != 0;
+  const bool urgent = thread_ == kControl || header.kind == Kind::ack ||
+                      header.kind == Kind::message || header.kind == Kind::busy ||
+                      (header.flags & kFullProbe) != 0;
   if (uplink_.profile.rate == 0 || urgent) return now_;
 
   const Duration on_wire(datagram.size() * 8 * 1'000'000'000 / uplink_.profile.rate);
-  Time busy_until = uplink_.busy_until.load();
+  Time busy_until = node_.status.uplink_busy_until.load();
   Time departure;
   do {
     if (busy_until > now_ + kLongestQueue && header.kind != Kind::probe) return std::nullopt;
     departure = std::max(busy_until, now_) + on_wire;
-  } while (!uplink_.busy_until.compare_exchange_weak(busy_until, departure));
+  } while (!node_.status.uplink_busy_until.compare_exchange_weak(busy_until, departure));
   return departure;
 }
 

@@ -19,18 +19,20 @@ struct Outgoing {
   std::size_t size() const { return sizeof header + payload.size(); }
 };
 
-/// A node's emulated link, which all its threads share.
+/// A node's emulated link, which all its sockets share.
 struct Uplink {
   NetworkProfile profile;
   std::uint64_t seed = 0;
-  std::atomic<Time> busy_until = Time{};
 };
 
 /// The way out of one thread: seals each datagram, and delays, drops, copies or damages it as the
 /// network profile says. The owner sends pending(), then calls clear().
 class Egress {
  public:
-  Egress(const Node& node, int thread, Uplink& uplink);
+  /// `self` is a node, or with kRankSocket a rank. So are those that it sends to.
+  Egress(const Node& node, int self, int thread, Counts& counts, const Uplink& uplink);
+  Egress(const Node& node, int thread, const Uplink& uplink)
+      : Egress(node, node.index, thread, node.status.threads[thread].counts, uplink) {}
 
   /// Sets the time of the sends that follow, and makes pending what was delayed until then.
   void begin(Time now);
@@ -55,8 +57,9 @@ class Egress {
   std::optional<Time> pass_rate_limit(const Outgoing& datagram);
 
   const Node& node_;
+  int self_;
   int thread_;
-  Uplink& uplink_;
+  const Uplink& uplink_;
   Counts& counts_;
   Random random_;
   Time now_;

@@ -12,13 +12,6 @@ std::uint64_t cost_of(const Put& put) {
   return cost_of(put.kind, put.bytes, (put.flags & kEndsPut) != 0);
 }
 
-/// Pieces as equal as whole cache lines allow, since a train has one segment size.
-std::uint16_t piece_size(std::uint64_t bytes, std::size_t max_payload) {
-  const std::uint64_t pieces = divide_up(bytes, max_payload);
-  return static_cast<std::uint16_t>(pieces == 1 ? bytes
-                                                : round_up(divide_up(bytes, pieces), kCacheLine));
-}
-
 }  // namespace
 
 Flow::Flow(int node, const LaneParts& lane)
@@ -42,7 +35,6 @@ void Flow::receive(const Datagram& datagram, Time now) {
   }
   channel_.receive(header, now, [&] { return deliver(datagram); });
   release_held();
-  ends_transfer_ = header.kind == Kind::block && lane_.credit.has_all(node);
   // The sender has run dry or is about to, so waiting would gain nothing.
   if (lane_.credit.has_all(node) || (peer_is_starving() && standing_ >= kTrainBytes)) {
     channel_.ack_by(now);
@@ -190,21 +182,12 @@ std::size_t Flow::emit(std::uint64_t number, const Put& piece, Time now) {
   return sizeof header + piece.bytes;
 }
 
-/// The credit to ask for, in total. What is announced cannot be lent any more, so it looks ahead
-/// only as far as keeps the grants coming.
+/// The credit to ask for, in total. It looks ahead only as far as keeps the grants coming.
 std::uint64_t Flow::announce() {
   const bool needs_grants = in_flight_ + kTrainBytes > standing_;
   const std::uint64_t ahead =
       needs_grants ? in_flight_ + 4 * kTrainBytes : kTrainBytes + kCostPerPut;
   return announced_ = std::max(announced_, spent_ + std::min(queued_, ahead));
-}
-
-std::optional<Put> Flow::lend(std::uint64_t most) {
-  if (spare() <= kCostPerPut) return {};
-  const std::size_t puts = puts_.size();
-  const std::optional<Put> loan = cut_loan(puts_, std::min(most, spare() - kCostPerPut));
-  if (loan) queued_ -= puts_.size() == puts ? loan->bytes : cost_of(*loan);
-  return loan;
 }
 
 void Flow::set_waiting(bool waiting, Time now) {
@@ -230,8 +213,6 @@ void Flow::send_owed_ack() {
   peer_may_send_ = std::max(credit.granted(node), credit.received(node) + credit.standing());
   const Header ack{.offset = credit.granted(node), .window = credit.standing()};
   channel_.send_ack(lane_.egress, ack);
-  // No later one would make up for it if it is delayed, and the whole step waits for it.
-  if (std::exchange(ends_transfer_, false)) channel_.send_ack(lane_.egress, ack);
 }
 
 }  // namespace landfall

@@ -38,11 +38,6 @@ class Flow {
   /// Sends resends, replies and up to one train. Returns how many bytes.
   std::size_t send(Time now);
 
-  /// How much of the queue the peer has not heard of, so that another lane could carry it.
-  std::uint64_t spare() const { return spent_ + queued_ - announced_; }
-  /// Gives up part of a block, of at most `most` bytes.
-  std::optional<Put> lend(std::uint64_t most);
-
   /// When poll() next has something to do.
   Time deadline() const;
   /// Sends the acknowledgment and the probe that are due.
@@ -84,7 +79,6 @@ class Flow {
   Queue<Put> replies_;
   std::map<std::uint64_t, Held> held_;
   bool waiting_ = false;
-  bool ends_transfer_ = false;  ///< The acknowledgment that we owe is the last for now.
 
   std::size_t largest_piece_ = 0;  ///< What a full-size probe must match.
 

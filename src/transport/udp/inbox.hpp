@@ -24,6 +24,7 @@ class Inbox {
 
   /// The first missing number.
   std::uint64_t next() const { return next_; }
+  std::uint32_t newest_stamp() const { return newest_stamp_; }
   bool has_gap() const { return end_ != next_; }
 
   /// Fills in an acknowledgment, and returns its payload, which is valid until the next call.

@@ -24,8 +24,8 @@ std::uint64_t run_atomic(std::byte* address, const Operands& request) {
 
 }  // namespace
 
-Landing::Landing(const Node& node, int lane, Carrier& carrier, CrewMember& crew)
-    : node_(node), lane_(lane), carrier_(carrier), crew_(crew), targets_(node.ranks.size()) {}
+Landing::Landing(const Node& node, Carrier& carrier)
+    : node_(node), carrier_(carrier), is_written_(node.ranks.size()) {}
 
 bool Landing::is_valid(const Header& header, Bytes payload) const {
   if (header.target >= node_.ranks.size()) return false;
@@ -41,7 +41,6 @@ bool Landing::is_valid(const Header& header, Bytes payload) const {
 }
 
 bool Landing::apply(const Header& header, Bytes payload) {
-  if (header.kind == Kind::block) return place_block(header, payload);
   if (!is_valid(header, payload)) return false;
 
   std::byte* address = node_.ranks[header.target].memory.data() + header.offset;
@@ -52,7 +51,8 @@ bool Landing::apply(const Header& header, Bytes payload) {
   } else {
     serve(header, *take<Operands>(payload), address);
   }
-  if (!std::exchange(targets_[header.target].written, true)) written_.push_back(header.target);
+  if (!is_written_[header.target]) written_.push_back(header.target);
+  is_written_[header.target] = true;
   return true;
 }
 
@@ -72,84 +72,9 @@ void Landing::serve(const Header& header, const Operands& request, std::byte* ad
   carrier_.carry(header.node, reply);
 }
 
-bool Landing::place_block(const Header& header, Bytes payload) {
-  if (header.target >= node_.ranks.size() || header.window == 0 || payload.empty()) return false;
-  if ((header.flags & kForAllMembers) == 0) return place_in_window(header.target, header, payload);
-  bool placed = false;
-  for (std::size_t local = 0; local < node_.ranks.size(); ++local) {
-    placed |= place_in_window(local, header, payload);
-  }
-  return placed;
-}
-
-bool Landing::place_in_window(std::size_t local, const Header& header, Bytes payload) {
-  const LocalRank& rank = node_.ranks[local];
-  const std::span slots(rank.queues->slots.data(), rank.queues->slots_used.load());
-  const auto slot = std::ranges::find_if(
-      slots, [&](const Slot& candidate) { return candidate.window.load() == header.window; });
-  if (slot == slots.end()) return false;
-
-  const Descriptor& descriptor = slot->descriptor;
-  if (!descriptor.receive.covers(header.source)) return false;
-  const Extent block = descriptor.receive.of(header.source, rank.memory.data());
-  if (!fits(header.offset, payload.size(), block.bytes)) return false;
-
-  const Landed landed{static_cast<std::uint16_t>(local),
-                      static_cast<std::uint16_t>(slot - slots.begin()), slot->ticket.load(),
-                      payload.size()};
-  const int home =
-      (header.flags & kLent) == 0
-          ? lane_
-          : node_.job.lane_of(descriptor.roster.members(rank.memory.data())[header.source]);
-  if (home == lane_ && !expects(landed)) return false;
-
-  std::byte* destination = rank.memory.data() + block.offset + header.offset;
-  if (descriptor.streaming != 0) {
-    stream_copy(destination, payload);
-    streamed_ = true;
-  } else {
-    std::memcpy(destination, payload.data(), payload.size());
-  }
-
-  if (home == lane_) {
-    count(landed);
-  } else {
-    crew_.tell(home, landed);
-  }
-  return true;
-}
-
-void Landing::on_landed(const Landed& landed) {
-  const Slot& slot = node_.ranks[landed.local].queues->slots[landed.slot];
-  if (slot.ticket.load() == landed.ticket && expects(landed)) count(landed);
-}
-
-Landing::Progress& Landing::progress_of(const Landed& landed) {
-  std::vector<Progress>& all = targets_[landed.local].slots;
-  if (all.size() <= landed.slot) all.resize(landed.slot + 1);
-  if (all[landed.slot].ticket != landed.ticket) all[landed.slot] = {landed.ticket, 0};
-  return all[landed.slot];
-}
-
-bool Landing::expects(const Landed& landed) {
-  const Slot& slot = node_.ranks[landed.local].queues->slots[landed.slot];
-  return fits(progress_of(landed).bytes, landed.bytes, slot.descriptor.expected[lane_]);
-}
-
-void Landing::count(const Landed& landed) {
-  RankQueues& queues = *node_.ranks[landed.local].queues;
-  Slot& slot = queues.slots[landed.slot];
-  Progress& progress = progress_of(landed);
-  progress.bytes += landed.bytes;
-  if (progress.bytes != slot.descriptor.expected[lane_]) return;
-  finish_streaming();
-  report_transfer(slot.landed[lane_], progress.ticket, slot, queues, node_.waker);
-}
-
 void Landing::publish() {
-  if (std::exchange(streamed_, false)) finish_streaming();
   for (const int local : written_) {
-    targets_[local].written = false;
+    is_written_[local] = false;
     RankQueues& queues = *node_.ranks[local].queues;
     // A read-modify-write, so that a thread that is just starting to watch sees the new bytes.
     if (queues.watchers.fetch_add(0) != 0) node_.waker.wake_rank(queues.caller_bell);

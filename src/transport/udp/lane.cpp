@@ -8,20 +8,18 @@ namespace {
 /// What one pass sends, and copies within the node, before it looks at its socket again.
 constexpr std::size_t kSendBytesPerPass = 220 << 10;
 constexpr std::size_t kCopyBytesPerPass = 64 << 10;
-/// Copies fill the gaps that the network leaves, and any lane can take them over at the end.
+/// Copies fill the gaps that the network leaves.
 constexpr std::size_t kCopyBytesPerBusyPass = 8 << 10;
 
 }  // namespace
 
-Lane::Lane(const Node& node, int index, Uplink& uplink, Crew& crew, const LaneConfig& config)
+Lane::Lane(const Node& node, int index, const Uplink& uplink, const LaneConfig& config)
     : node_(node),
       index_(index),
       status_(node.status.threads[index]),
-      least_loan_(config.least_loan),
-      crew_(crew, node, index),
       egress_(node, index, uplink),
-      origin_(node, index, *this, crew_),
-      landing_(node, index, *this, crew_),
+      origin_(node, index, *this),
+      landing_(node, *this),
       credit_(config.buffer_bytes, node.job.nodes),
       transit_(config.buffer_bytes),
       parts_{egress_,
@@ -42,7 +40,6 @@ void Lane::begin(Time now) {
     node_.waker.wake_thread(kControl);
   }
   if (halted_) return;
-  ++status_.pass;
   status_.ran_at.store(now, std::memory_order_relaxed);
   egress_.begin(now);
 }
@@ -59,8 +56,7 @@ void Lane::receive(Bytes bytes) {
 
 bool Lane::finish() {
   if (halted_) return false;
-  bool has_work = read_notes();
-  has_work |= origin_.collect();
+  bool has_work = origin_.collect();
   landing_.publish();  // Every acknowledgment below vouches for bytes that are visible.
 
   estimate_transit();
@@ -73,9 +69,6 @@ bool Lane::finish() {
   has_work |= copy_within_node(is_busy ? kCopyBytesPerBusyPass : kCopyBytesPerPass);
   poll_flows();
   origin_.publish();
-  share_work(is_busy);
-  crew_.deliver();  // All that its notes vouch for has been published.
-  ++status_.pass;
   return has_work || is_busy;
 }
 
@@ -98,39 +91,6 @@ void Lane::attend(int node) {
   if (peer.in_rotation || !peer.flow->has_unsent()) return;
   peer.in_rotation = true;
   rotation_.push(node);
-}
-
-bool Lane::read_notes() {
-  const std::span<const Note> notes = crew_.take_notes();
-  for (const Note& note : notes) {
-    if (const auto* loan = std::get_if<Loan>(&note)) carry(loan->node, loan->put);
-    if (const auto* flushed = std::get_if<Flushed>(&note))
-      origin_.on_done(flushed->owner, flushed->bytes);
-    if (const auto* landed = std::get_if<Landed>(&note)) landing_.on_landed(*landed);
-  }
-  return !notes.empty();
-}
-
-void Lane::share_work(bool is_busy) {
-  if (node_.job.lanes == 1) return;
-  crew_.offer_help(!is_busy && rotation_.empty() && local_puts_.empty());
-
-  std::uint64_t spare = local_puts_.spare();
-  for (std::size_t i = 0; i < rotation_.size(); ++i) spare += peers_[rotation_[i]].flow->spare();
-  const std::uint64_t shares = std::min<std::uint64_t>(spare / least_loan_, kMaxLanes);
-  const bool has_asked = std::exchange(wants_help_, shares > 1);
-  if (!wants_help_) return;
-  if (!has_asked) return crew_.ask_for_help();
-
-  for (std::uint32_t helpers = crew_.take_offers(shares - 1); helpers != 0;
-       helpers &= helpers - 1) {
-    const int helper = std::countr_zero(helpers);
-    const int parts = std::popcount(helpers) + 1;
-    crew_.lend(helper, node_.index, local_puts_, parts);
-    for (std::size_t i = 0; i < rotation_.size(); ++i) {
-      crew_.lend(helper, rotation_[i], *peers_[rotation_[i]].flow, parts);
-    }
-  }
 }
 
 bool Lane::send_trains() {

@@ -9,9 +9,8 @@
 namespace landfall {
 
 struct LaneConfig {
-  std::uint64_t buffer_bytes = 0;       ///< What the socket can hold, in units of credit.
-  std::uint64_t first_number = 0;       ///< The same throughout the job.
-  std::uint64_t least_loan = 64 << 10;  ///< Less is sent sooner than handed to another lane.
+  std::uint64_t buffer_bytes = 0;  ///< What the socket can hold, in units of credit.
+  std::uint64_t first_number = 0;  ///< The same throughout the job.
 };
 
 /// The protocol of one data thread. It owns no socket, thread or clock.
@@ -21,7 +20,7 @@ struct LaneConfig {
 /// datagram, or a wake-up.
 class Lane final : private Carrier {
  public:
-  Lane(const Node& node, int index, Uplink& uplink, Crew& crew, const LaneConfig& config);
+  Lane(const Node& node, int index, const Uplink& uplink, const LaneConfig& config);
 
   void begin(Time now);
   void receive(Bytes bytes);
@@ -42,8 +41,6 @@ class Lane final : private Carrier {
   void carry(int node, const Put& put) override;
   Flow& flow(int node);
   void attend(int node);
-  bool read_notes();
-  void share_work(bool is_busy);
   bool send_trains();
   bool copy_within_node(std::size_t most);
   void poll_flows();
@@ -52,8 +49,6 @@ class Lane final : private Carrier {
   const Node& node_;
   int index_;
   ThreadStatus& status_;
-  std::uint64_t least_loan_;
-  CrewMember crew_;
   Egress egress_;
   Origin origin_;
   Landing landing_;
@@ -65,7 +60,6 @@ class Lane final : private Carrier {
   std::vector<Peer> peers_;
   Queue<int> rotation_;  ///< Nodes with something to send, in the order of their turns.
   LocalPuts local_puts_;
-  bool wants_help_ = false;
   Time now_;
   Time next_poll_ = kNever;
   bool received_ = false;

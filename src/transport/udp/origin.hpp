@@ -1,7 +1,7 @@
 #pragma once
 
 #include "shm/node.hpp"
-#include "transport/udp/crew.hpp"
+#include "transport/udp/put.hpp"
 
 namespace landfall {
 
@@ -20,9 +20,9 @@ class Carrier {
 /// have landed.
 class Origin {
  public:
-  Origin(const Node& node, int lane, Carrier& carrier, CrewMember& crew);
+  Origin(const Node& node, int lane, Carrier& carrier);
 
-  /// Takes new commands, and expands the steps that have become ready. True if there were any.
+  /// Takes new commands. True if there were any.
   bool collect();
   /// `bytes` of what `owner` sent have taken effect.
   void on_done(Owner owner, std::uint64_t bytes);
@@ -33,43 +33,23 @@ class Origin {
 
  private:
   struct CellState {
-    std::uint64_t serial = 0;
     std::uint32_t unfinished = 0;  ///< Bytes to be acknowledged, and bytes of the reply.
     std::uint32_t reply_left = 0;
   };
 
-  struct Step {
-    std::uint64_t ticket;
-    std::uint64_t serial;      ///< It also flushes the cells with lower serials.
-    std::uint64_t unfinished;  ///< Bytes of its blocks, and 1 for each of those cells.
-    std::uint32_t slot;
-    bool expanded;
-  };
-
   struct Source {
     std::vector<CellState> cells;
-    std::vector<Step> steps;
-    std::uint64_t serial = 0;
-    std::uint64_t open_cells = 0;
     bool has_news = false;
   };
 
   Source& source(int local) { return sources_[local / node_.job.lanes]; }
   void post_cell(int local, std::uint16_t index);
-  bool expand_ready_steps(int local);
-  void expand(int local, Step& step);
   void advance_cell(int local, std::uint16_t index, std::uint64_t bytes);
-  void finish_steps(int local);
 
   const Node& node_;
   int lane_;
   Carrier& carrier_;
-  CrewMember& crew_;
   std::vector<Source> sources_;
 };
-
-/// Stores `ticket` in one of the slot's words, and wakes the rank if that lets it vote.
-void report_transfer(std::atomic<std::uint64_t>& word, std::uint64_t ticket, const Slot& slot,
-                     RankQueues& queues, Waker& waker);
 
 }  // namespace landfall

@@ -5,16 +5,16 @@
 
 namespace landfall {
 
-/// Who waits for a put: a cell or a step of one local rank. Nobody waits for a reply.
+/// Who waits for a put: a work request of one local rank. Nobody waits for a reply.
 struct Owner {
-  enum class Type : std::uint8_t { nobody, cell, step };
+  enum class Type : std::uint8_t { nobody, cell };
 
   std::uint16_t local = 0;
   std::uint16_t index = 0;
   Type type = Type::nobody;
 };
 
-/// The transport's unit of work: bytes for one rank. A collective's block, a staged put, a request
+/// The transport's unit of work: bytes for one rank. A staged put, a request
 /// and a reply are all puts. So is each piece that is cut off one to fill a datagram.
 struct Put {
   const std::byte* data = nullptr;  ///< Null for an atomic's reply, whose bytes are in `window`.
@@ -52,23 +52,6 @@ struct Put {
     return piece;
   }
 };
-
-/// Removes up to `most` bytes of a block from the back of `puts`, for another lane to carry.
-inline std::optional<Put> cut_loan(Queue<Put>& puts, std::uint64_t most) {
-  if (puts.empty() || puts.back().kind != Kind::block || most == 0) return {};
-  Put loan = puts.back();
-  if (loan.bytes <= most) {
-    puts.drop_back();
-  } else {
-    const std::uint64_t kept =
-        round_up(loan.bytes - most, std::max<std::uint64_t>(loan.piece_bytes, kCacheLine));
-    if (kept >= loan.bytes) return {};
-    loan.cut(kept);
-    puts.back().bytes = kept;
-  }
-  loan.flags |= kLent;
-  return loan;
-}
 
 /// How a request names the cell that its reply is for.
 constexpr std::uint32_t reply_address(Owner owner) {

@@ -28,7 +28,10 @@ std::optional<Datagram> unseal(Bytes bytes, const JobMap& job, int node, int thr
   Bytes rest = bytes;
   const std::optional<Header> header = take<Header>(rest);
   if (!header || ((header->key[0] ^ job.key[0]) | (header->key[1] ^ job.key[1])) != 0) return {};
-  if (header->length > rest.size() || header->node >= job.nodes || header->node == node) return {};
+  const bool is_rank = thread == kRankSocket;
+  if (header->length > rest.size() || header->node >= (is_rank ? job.ranks : job.nodes)) return {};
+  if (is_rank ? job.places[header->node].node == job.places[node].node : header->node == node)
+    return {};
   const Bytes covered = bytes.first(sizeof(Header) + header->length).subspan(sizeof header->crc);
   if (extend(seed_for(node, thread), covered) != header->crc) return {};
   return Datagram{*header, rest.first(header->length)};

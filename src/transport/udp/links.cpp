@@ -1,18 +1,18 @@
-#include "agreement/links.hpp"
+#include "transport/udp/links.hpp"
+
+#include "base/assert.hpp"
 
 namespace landfall {
 namespace {
 
 /// Long enough that most acknowledgments ride with the next vote or decision.
 constexpr Duration kAckDelay = std::chrono::microseconds(500);
+constexpr std::size_t kLargestMessage = kSmallestMtu - kIpAndUdpHeaders - sizeof(Header);
 
 }  // namespace
 
-Links::Links(const Node& node, Egress& egress, std::uint64_t first_number)
-    : node_(node),
-      egress_(egress),
-      counts_(node.status.threads[kControl].counts),
-      first_number_(first_number) {}
+Links::Links(Egress& egress, Counts& counts, std::uint64_t first_number)
+    : egress_(egress), counts_(counts), first_number_(first_number) {}
 
 Links::Link& Links::link(int node) {
   const auto found = links_.find(node);
@@ -20,30 +20,28 @@ Links::Link& Links::link(int node) {
   return links_.emplace(node, Link{{node, first_number_, kAckDelay, counts_}, {}}).first->second;
 }
 
-void Links::send(int node, Kind kind, const VoteMessage& paper, Time now) {
-  Message message{kind, {}};
-  paper.write(message.bytes);
+void Links::send(int node, Bytes message, Time now) {
+  LANDFALL_ASSERT(message.size() <= kLargestMessage);
   Link& to = link(node);
-  to.backlog.push(std::move(message));
+  to.backlog.push({message.begin(), message.end()});
   transmit(to, now);
   if (to.channel.ack_due() != kNever) to.channel.send_ack(egress_);
 }
 
 void Links::transmit(Link& link, Time now) {
   Outbox<Message>& outbox = link.channel.outbox;
-  const auto emit = [&](std::uint64_t number, Kind kind, Bytes kept) {
-    egress_.send(link.channel.node(), {.kind = kind, .number = number, .stamp = stamp_of(now)},
-                 kept);
+  const auto emit = [&](std::uint64_t number, Bytes kept) {
+    egress_.send(link.channel.node(),
+                 {.kind = Kind::message, .number = number, .stamp = stamp_of(now)}, kept);
   };
   outbox.resend(now, [&](std::uint64_t number, const Message& message) {
     counts_.resent.add();
-    emit(number, message.kind, egress_.keep(message.bytes));
+    emit(number, egress_.keep(message));
   });
   while (!link.backlog.empty() && outbox.room() != 0) {
     if (outbox.empty()) outbox.path().begin_waiting(now);
-    const Kind kind = link.backlog.front().kind;
-    const Bytes kept = egress_.keep(link.backlog.front().bytes);
-    emit(outbox.add(link.backlog.pop(), false, now), kind, kept);
+    const Bytes kept = egress_.keep(link.backlog.front());
+    emit(outbox.add(link.backlog.pop(), false, now), kept);
   }
   schedule(link);
 }
@@ -51,7 +49,6 @@ void Links::transmit(Link& link, Time now) {
 void Links::receive(const Datagram& datagram, Time now, const Receiver& receiver) {
   const Header& header = datagram.header;
   Link& from = link(header.node);
-  std::optional<VoteMessage> paper;
   if (header.kind == Kind::ack) {
     if (!from.channel.outbox.acknowledge(datagram, now, [](const Message&) {}))
       counts_.rejected.add();
@@ -59,16 +56,12 @@ void Links::receive(const Datagram& datagram, Time now, const Receiver& receiver
     from.channel.answer(header, now);
   } else {
     from.channel.receive(header, now, [&] {
-      Bytes payload = datagram.payload;
-      if (header.kind == Kind::vote || header.kind == Kind::decision)
-        paper = VoteMessage::read(payload);
-      return paper.has_value();
+      if (header.kind != Kind::message || !receiver(datagram.payload)) return false;
+      counts_.control_messages.add();
+      return true;
     });
   }
   transmit(from, now);
-  if (!paper) return;
-  counts_.control_messages.add();
-  receiver(header.node, header.kind, std::move(*paper));
 }
 
 void Links::schedule(const Link& link) {
@@ -85,25 +78,17 @@ void Links::poll(Time now, bool hurry) {
     if (channel.ack_due() <= now || (hurry && channel.ack_due() != kNever))
       channel.send_ack(egress_);
     if (!channel.outbox.empty()) {
-      channel.send_probe(egress_, channel.outbox.path().take_probe(now), max_payload(node_.job.mtu),
-                         now);
+      channel.send_probe(egress_, channel.outbox.path().take_probe(now), kLargestMessage, now);
     }
     schedule(each);
   }
 }
 
-int Links::silent_node(Duration limit) const {
-  for (const auto& [node, each] : links_) {
-    if (!each.channel.outbox.empty() && each.channel.outbox.path().silence() >= limit) return node;
-  }
-  return -1;
-}
-
-Unanswered Links::longest_wait() const {
-  Unanswered longest;
+PathSilence Links::longest_silence() const {
+  PathSilence longest;
   for (const auto& [node, each] : links_) {
     if (!each.channel.outbox.empty())
-      longest.keep_longer({each.channel.outbox.path().heard_at(), node});
+      longest.keep_longer(each.channel.outbox.path().silence(), node);
   }
   return longest;
 }

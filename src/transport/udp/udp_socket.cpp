@@ -1,4 +1,4 @@
-#include "engine/udp_socket.hpp"
+#include "transport/udp/udp_socket.hpp"
 
 #include <netinet/udp.h>
 #include <poll.h>
@@ -37,12 +37,22 @@ std::size_t train_length(std::span<const Outgoing> datagrams) {
   return length;
 }
 
-std::size_t segment_size(const msghdr& message, std::size_t whole) {
-  const cmsghdr* header = CMSG_FIRSTHDR(&message);
-  if (header == nullptr || header->cmsg_type != UDP_GRO) return whole;
-  int size = 0;
-  std::memcpy(&size, CMSG_DATA(header), sizeof size);
-  return size;
+template <class Value>
+std::optional<Value> control_value(msghdr& message, int level, int type) {
+  for (cmsghdr* each = CMSG_FIRSTHDR(&message); each != nullptr;
+       each = CMSG_NXTHDR(&message, each)) {
+    Bytes bytes(reinterpret_cast<const std::byte*>(CMSG_DATA(each)), sizeof(Value));
+    if (each->cmsg_level == level && each->cmsg_type == type) return take<Value>(bytes);
+  }
+  return std::nullopt;
+}
+
+Duration time_in_socket(msghdr& message) {
+  const auto arrived = control_value<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
+  if (!arrived) return {};
+  const Duration waited = std::chrono::system_clock::now().time_since_epoch() -
+                          std::chrono::seconds(arrived->tv_sec) - Duration(arrived->tv_nsec);
+  return std::max(waited, Duration{});
 }
 
 }  // namespace
@@ -51,22 +61,20 @@ UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread)
     : socket_(std::move(socket)),
       config_(config),
       thread_(thread),
-      inlets_(kInlets),
+      inlets_(std::make_unique_for_overwrite<Inlet[]>(kInlets)),
       arrivals_(kInlets) {
   const auto set = [&](int level, int option, int value, const char* action) {
     checked(setsockopt(fd(), level, option, &value, sizeof value), action);
   };
   set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE, "forbid IP fragments");
   set(SOL_UDP, UDP_GRO, config.offload ? 1 : 0, "set UDP_GRO");
+  if (thread == kRankSocket) set(SOL_SOCKET, SO_TIMESTAMPNS, 1, "set SO_TIMESTAMPNS");
 }
 
-std::uint64_t UdpSocket::capacity() const {
-  int granted = 0;
-  socklen_t size = sizeof granted;
-  checked(getsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &granted, &size),
-          "read the socket's buffer size");
-  // The kernel charges whole allocations, which only a train on loopback fills well.
-  return config_.loopback && config_.offload ? granted / 4 * 3 : granted / 2;
+sockaddr_in UdpSocket::address_of(int peer) const {
+  const bool is_rank = thread_ == kRankSocket;
+  const Endpoint& node = config_.endpoints[is_rank ? config_.job.places[peer].node : peer];
+  return {AF_INET, is_rank ? config_.rank_ports[peer] : node.ports[thread_], {node.address}, {}};
 }
 
 void UdpSocket::send(std::span<const Outgoing> datagrams) {
@@ -91,8 +99,7 @@ void UdpSocket::send(std::span<const Outgoing> datagrams) {
 }
 
 void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
-  const Endpoint& endpoint = config_.endpoints[datagrams[0].node];
-  Train train{parts_.size(), {AF_INET, endpoint.ports[thread_], {endpoint.address}, {}}};
+  Train train{parts_.size(), address_of(datagrams[0].node)};
   const auto segment =
       static_cast<std::uint16_t>(std::ranges::max(datagrams, {}, &Outgoing::size).size());
   for (const Outgoing& datagram : datagrams) {
@@ -142,7 +149,7 @@ void UdpSocket::warn_once(int error) {
            std::generic_category().message(error));
 }
 
-std::span<const Bytes> UdpSocket::receive() {
+std::span<const UdpSocket::Arrival> UdpSocket::receive() {
   for (std::size_t i = 0; i < kInlets; ++i) {
     Inlet& inlet = inlets_[i];
     inlet.part = {inlet.bytes.data(), inlet.bytes.size()};
@@ -154,10 +161,13 @@ std::span<const Bytes> UdpSocket::receive() {
   received_.clear();
   for (int i = 0; i < count; ++i) {
     Bytes train = Bytes(inlets_[i].bytes).first(arrivals_[i].msg_len);
-    const std::size_t segment = segment_size(arrivals_[i].msg_hdr, train.size());
+    msghdr& message = arrivals_[i].msg_hdr;
+    const std::size_t segment =
+        control_value<int>(message, SOL_UDP, UDP_GRO).value_or(train.size());
+    const Duration waited = time_in_socket(message);
     do {
-      received_.push_back(train.first(std::min(segment, train.size())));
-      train = train.subspan(received_.back().size());
+      received_.push_back({train.first(std::min(segment, train.size())), waited});
+      train = train.subspan(received_.back().bytes.size());
     } while (!train.empty());
   }
   return received_;

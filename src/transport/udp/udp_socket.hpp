@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <memory>
 #include <vector>
 
 #include "shm/segment.hpp"
@@ -10,19 +11,23 @@
 
 namespace landfall {
 
-/// One thread's socket. It hands the kernel runs of equal datagrams as trains, and takes them so.
+/// The socket of a rank, a lane or a control thread. It hands the kernel runs of equal datagrams as
+/// trains, and takes them so.
 class UdpSocket {
  public:
+  struct Arrival {
+    Bytes bytes;
+    Duration waited;  ///< In the socket. Only a rank's socket measures it.
+  };
+
   UdpSocket(Fd socket, const EngineConfig& config, int thread);
 
   int fd() const { return socket_.get(); }
-  /// How many bytes of datagrams the receive buffer can be relied on to hold.
-  std::uint64_t capacity() const;
 
   /// What the kernel refuses is lost, as on any network, and the protocol sends it again.
   void send(std::span<const Outgoing> datagrams);
   /// What has arrived, without waiting. Valid until the next call.
-  std::span<const Bytes> receive();
+  std::span<const Arrival> receive();
   /// Whether the last receive() may have left more in the socket.
   bool may_have_more() const { return may_have_more_; }
 
@@ -35,10 +40,12 @@ class UdpSocket {
 
   struct Inlet {
     alignas(kCacheLine) std::array<std::byte, 65536> bytes;
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control;
+    alignas(
+        cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> control;
     iovec part;
   };
 
+  sockaddr_in address_of(int peer) const;
   void add_train(std::span<const Outgoing> datagrams);
   void send_messages();
   void warn_once(int error);
@@ -54,9 +61,9 @@ class UdpSocket {
   std::vector<iovec> parts_;
   std::vector<mmsghdr> messages_;
 
-  std::vector<Inlet> inlets_;
+  std::unique_ptr<Inlet[]> inlets_;
   std::vector<mmsghdr> arrivals_;
-  std::vector<Bytes> received_;
+  std::vector<Arrival> received_;
 };
 
 }  // namespace landfall

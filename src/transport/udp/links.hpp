@@ -3,36 +3,31 @@
 #include <functional>
 #include <map>
 
-#include "agreement/vote_message.hpp"
 #include "transport/udp/channel.hpp"
 
 namespace landfall {
 
-/// The control thread's reliable channels, made as they are needed.
+/// One socket's channels for small reliable messages, made as they are needed.
 class Links {
  public:
-  using Receiver = std::function<void(int node, Kind kind, VoteMessage paper)>;
+  /// False if the message is malformed.
+  using Receiver = std::function<bool(Bytes message)>;
 
-  Links(const Node& node, Egress& egress, std::uint64_t first_number);
+  Links(Egress& egress, Counts& counts, std::uint64_t first_number);
 
-  void send(int node, Kind kind, const VoteMessage& paper, Time now);
-  /// Calls `receiver` exactly once for each vote or decision.
+  void send(int node, Bytes message, Time now);
+  /// Calls `receiver` exactly once for each message.
   void receive(const Datagram& datagram, Time now, const Receiver& receiver);
   /// Sends what is due. With `hurry`, no acknowledgment waits for company.
   void poll(Time now, bool hurry);
   Time deadline() const { return next_poll_; }
 
-  /// A node that has left our messages unanswered for `limit`, or -1.
-  int silent_node(Duration limit) const;
-  Unanswered longest_wait() const;
+  PathSilence longest_silence() const;
   /// The nodes that have yet to acknowledge something.
   std::vector<int> awaited() const;
 
  private:
-  struct Message {
-    Kind kind = Kind::vote;
-    std::vector<std::byte> bytes;
-  };
+  using Message = std::vector<std::byte>;
 
   struct Link {
     Channel<Message> channel;
@@ -43,7 +38,6 @@ class Links {
   void transmit(Link& link, Time now);
   void schedule(const Link& link);
 
-  const Node& node_;
   Egress& egress_;
   Counts& counts_;
   std::uint64_t first_number_;

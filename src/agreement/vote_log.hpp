@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "agreement/vote_message.hpp"
+#include "shm/node.hpp"
+
+// Ranks decide their steps, but engines settle them after a failure. So a leader first writes to
+// its log, then looks for a halt, and only then acts. The engine first halts, and then reads the
+// logs. Whatever a leader has done, its engine therefore knows, and neither ever waits for the
+// other.
+
+namespace landfall {
+
+/// A leader's end of its log.
+class VoteLogWriter {
+ public:
+  VoteLogWriter(const Node& node, int local)
+      : node_(node), log_(node.ranks[local].queues->vote_log) {}
+
+  /// For one record of each kind. False only while the engine is paused.
+  bool has_room() const;
+
+  // Each returns false if the node has halted, and the leader must not go on.
+
+  /// The node's last vote is about to leave, so others may commit the step.
+  bool note_vote(const StepId& id);
+  bool note_decision(const VoteMessage& decision);
+
+ private:
+  bool write(Bytes record, bool is_urgent);
+
+  const Node& node_;
+  VoteLog& log_;
+};
+
+/// What an engine knows of its ranks' steps, from their logs.
+class VoteLedger {
+ public:
+  explicit VoteLedger(const Node& node) : node_(node), newest_(node.ranks.size()) {}
+
+  void read_logs(const std::function<void(const VoteMessage&)>& on_commit);
+  /// The steps that may have been committed without this node hearing of it.
+  std::vector<StepId> undecided() const;
+  /// Tells the ranks which of their open steps were committed, given those that others know of.
+  void publish_verdict(std::span<const VoteMessage> commits) const;
+
+ private:
+  const Node& node_;
+  std::map<std::uint64_t, std::uint64_t> in_doubt_;  ///< Steps, by context.
+  /// By local rank. A leader that halted may not have shown its last commit to its neighbours.
+  std::vector<std::optional<VoteMessage>> newest_;
+  std::vector<std::byte> records_;
+};
+
+/// The decision for `id`, if the engine's verdict has it.
+std::optional<VoteMessage> find_in_verdict(const NodeStatus& status, const StepId& id);
+
+}  // namespace landfall

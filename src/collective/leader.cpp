@@ -1,0 +1,115 @@
+#include "collective/leader.hpp"
+
+namespace landfall {
+namespace {
+
+/// Where every member hears from all others, the entry vote only serves to find a mismatch or a
+/// lost first flight. A small step is over before it is worth its messages.
+constexpr Duration kEntryVoteDelay = std::chrono::microseconds(500);
+constexpr Duration kFullLogPause = std::chrono::milliseconds(1);
+
+}  // namespace
+
+bool Leader::advance(Time now) {
+  if (!own_ && !neighbours_.all_reached(&Slot::entered, id_)) return false;
+  if (!own_) sum_neighbours(now);
+  deadline_ = now + kFullLogPause;
+  if (!log_.has_room()) return false;
+  if (run_commit_vote(now)) return true;
+  const bool shown = run_entry_vote(now);
+  deadline_ = entry_ ? kNever : entry_due_;
+  return shown;
+}
+
+void Leader::sum_neighbours(Time now) {
+  int last = 0;
+  for (int index = 0; index < neighbours_.size(); ++index) {
+    const Slot& slot = *neighbours_.reached(index, &Slot::entered, id_);
+    const Bytes values = Bytes(slot.values).first(slot.vote.value_bytes);
+    if (own_) {
+      own_->add(slot.vote, values);
+    } else {
+      own_ = {slot.vote, {values.begin(), values.end()}};
+    }
+    if (slot.entered_at > last_entered_at_) last = index;
+    last_entered_at_ = std::max(last_entered_at_, slot.entered_at);
+  }
+  VoteHeader& header = own_->ballot;
+  header.last_rank = neighbours_.rank_of(last);
+  entry_due_ = header.needs_entry != 0 || header.dissenter >= 0 ? now : now + kEntryVoteDelay;
+}
+
+bool Leader::run_entry_vote(Time now) {
+  if (has_shown_entry_) return false;
+  if (!entry_) {
+    const auto is_entry = [](const VoteMessage& each) { return each.ballot.phase == Phase::entry; };
+    if (now < entry_due_ && std::ranges::none_of(inbox_, is_entry)) return false;
+    if (own_->ballot.is_last != 0 && !may_cast_last_vote()) return false;
+    entry_.emplace(neighbours_.team().rounds(), *own_);
+  }
+  if (!count(*entry_)) return false;
+  has_shown_entry_ = true;
+  if (entry_->sum().commits()) {
+    decide(entry_->sum(), now);
+  } else {
+    neighbours_.own().agreed = entry_->sum().ballot.agreed();
+    neighbours_.own().all_entered.store(id_.stamp());
+    neighbours_.wake_all();
+  }
+  return true;
+}
+
+bool Leader::run_commit_vote(Time now) {
+  if (!commit_) {
+    if (!neighbours_.all_reached(&Slot::voted, id_) || !may_cast_last_vote()) return false;
+    voted_at_ = now;
+    VoteMessage vote = *own_;
+    vote.ballot.phase = Phase::commit;
+    vote.ballot.is_last = 1;
+    vote.ballot.last_waited_us = static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+        (now - last_entered_at_) / std::chrono::microseconds(1), 0, UINT32_MAX));
+    commit_.emplace(neighbours_.team().rounds(), std::move(vote));
+  }
+  if (!count(*commit_)) return false;
+  const VoteMessage& decision = commit_->sum();
+  decide(decision, voted_at_ - std::chrono::microseconds(decision.ballot.last_waited_us));
+  return true;
+}
+
+bool Leader::may_cast_last_vote() { return neighbours_.team().nodes() == 1 || log_.note_vote(id_); }
+
+bool Leader::count(Tally& tally) {
+  return tally.advance(inbox_, [&](int position, Bytes message) {
+    const Membership& team = neighbours_.team();
+    parts_.transport.send(team.members()[team.members_at(position).front()], message);
+  });
+}
+
+void Leader::decide(const VoteMessage& decision, Time ready_at) {
+  if (!log_.note_decision(decision)) return;
+  Slot& slot = neighbours_.own();
+  slot.decision = decision.ballot;
+  slot.ready_at = ready_at;
+  std::ranges::copy(decision.values, slot.result.begin());
+  slot.decided.store(id_.stamp());
+  neighbours_.wake_all();
+}
+
+std::vector<int> Leader::awaited_nodes() const {
+  const Membership& team = neighbours_.team();
+  std::vector<int> nodes;
+  for (const Round& round : team.rounds()) {
+    for (int part = 0; part < round.parts; ++part) {
+      const bool heard = std::ranges::any_of(inbox_, [&](const VoteMessage& each) {
+        return each.ballot.round == round.depth && each.ballot.part == part;
+      });
+      if (heard || part == round.own_part) continue;
+      const int rank = team.members()[team.members_at(round.hear_from[part]).front()];
+      nodes.push_back(parts_.node.job.places[rank].node);
+    }
+    if (!nodes.empty()) break;
+  }
+  return nodes;
+}
+
+}  // namespace landfall

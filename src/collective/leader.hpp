@@ -1,0 +1,53 @@
+#pragma once
+
+#include "agreement/tally.hpp"
+#include "collective/parts.hpp"
+#include "collective/slots.hpp"
+
+namespace landfall {
+
+/// What a node's first member does for the others in one step: it sums their votes, meets the other
+/// nodes' leaders, and shows the results in its slot.
+class Leader {
+ public:
+  /// `inbox` gets the other leaders' messages.
+  Leader(const StepParts& parts, Neighbourhood& neighbours, const StepId& id,
+         const std::vector<VoteMessage>& inbox)
+      : parts_(parts),
+        neighbours_(neighbours),
+        id_(id),
+        inbox_(inbox),
+        log_(parts.node, parts.local) {}
+
+  /// True if it has shown a result.
+  bool advance(Time now);
+  /// When advance() next has something to do unprompted.
+  Time deadline() const { return deadline_; }
+  /// The nodes whose entry vote this one waits for.
+  std::vector<int> awaited_nodes() const;
+
+ private:
+  void sum_neighbours(Time now);
+  bool run_entry_vote(Time now);
+  bool run_commit_vote(Time now);
+  bool may_cast_last_vote();
+  bool count(Tally& tally);
+  void decide(const VoteMessage& decision, Time ready_at);
+
+  const StepParts& parts_;
+  Neighbourhood& neighbours_;
+  StepId id_;
+  const std::vector<VoteMessage>& inbox_;
+  VoteLogWriter log_;
+
+  std::optional<VoteMessage> own_;  ///< The node's sum, once all its members have entered.
+  Time last_entered_at_;
+  Time entry_due_ = kNever;
+  Time voted_at_;
+  Time deadline_ = kNever;
+  std::optional<Tally> entry_;
+  std::optional<Tally> commit_;
+  bool has_shown_entry_ = false;
+};
+
+}  // namespace landfall

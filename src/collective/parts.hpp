@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+
+#include "agreement/vote_log.hpp"
+#include "shm/node_memory.hpp"
+#include "transport/transport.hpp"
+
+namespace landfall {
+
+/// What all the steps of one rank share.
+struct StepParts {
+  const Node& node;
+  int local;
+  NodeMemory& memory;
+  Transport& transport;
+  /// A receive area this large is written past the cache.
+  std::uint64_t streaming_bytes;
+  /// Whether the rank's one-sided operations up to a mark have landed.
+  std::function<bool(std::uint64_t mark)> is_flushed;
+  std::function<void(const std::string&)> log;
+};
+
+}  // namespace landfall

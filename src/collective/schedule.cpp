@@ -1,0 +1,138 @@
+#include "collective/schedule.hpp"
+
+#include <fmt/format.h>
+
+namespace landfall {
+namespace {
+
+Bytes source_of(const Exchange& exchange) {
+  return exchange.pattern == Pattern::broadcast ? exchange.receive : exchange.send;
+}
+
+bool is_any(Pattern pattern, std::initializer_list<Pattern> patterns) {
+  return std::ranges::count(patterns, pattern) != 0;
+}
+
+}  // namespace
+
+Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory& memory,
+                   std::uint64_t heap_bytes)
+    : team_(team),
+      memory_(memory),
+      shape_(shape_of(exchange, team.member(), team.size())),
+      source_(source_of(exchange).data()),
+      destination_(exchange.receive.data()),
+      is_shared_(
+          is_any(exchange.pattern, {Pattern::allgather, Pattern::allgatherv, Pattern::broadcast})) {
+  const auto send = locate(shape_.send, source_of(exchange), "send", footprint_.send);
+  const auto receive = locate(shape_.receive, exchange.receive, "receive", footprint_.receive);
+  if (overlap(footprint_.send, footprint_.receive)) {
+    throw Error(Code::invalid_argument, fmt::format("{}: `send` and `receive` overlap",
+                                                    to_string(shape_.arguments.operation)));
+  }
+  awaits_entry_ = (send && *send + shape_.send.hull().offset < heap_bytes) ||
+                  (receive && *receive + shape_.receive.hull().offset < heap_bytes);
+  count_blocks(is_any(exchange.pattern, {Pattern::scatter, Pattern::scatterv, Pattern::broadcast}));
+
+  if (team.neighbours().size() == 1) return;
+  if (footprint_.send.bytes != 0) send_ = show(send ? shape_.send : read_by_neighbours(), send);
+  if (is_shared_ && remote_bytes_ != 0) relay_ = show(shape_.receive, receive);
+}
+
+/// The offset of `buffer`, unless it is in ordinary memory or has no blocks.
+std::optional<std::uint64_t> Schedule::locate(const Side& side, Bytes buffer, const char* argument,
+                                              Extent& footprint) const {
+  const Extent hull = side.hull();
+  if (hull.bytes == 0) return std::nullopt;
+  if (buffer.data() == nullptr) {
+    throw Error(Code::invalid_argument,
+                fmt::format("{}: `{}` is null", to_string(shape_.arguments.operation), argument));
+  }
+  const Bytes area = buffer.subspan(hull.offset, hull.bytes);
+  footprint = extent_of(area);
+  const std::optional<std::uint64_t> offset = memory_.locate(area, argument);
+  if (!offset) return std::nullopt;
+  return *offset - hull.offset;
+}
+
+void Schedule::count_blocks(bool is_from_root) {
+  const int home = team_.position_of(team_.member());
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t sent_blocks = 0;
+  for (int member = 0; member < team_.size(); ++member) {
+    const std::uint64_t bytes = block_from(member).size();
+    receive_bytes_ += bytes;
+    hears_from_all_ &= bytes != 0 || member == team_.member();
+    if (!team_.is_remote(member)) continue;
+    if (!is_shared_ || team_.proxy(member, bytes, home) == team_.member()) remote_bytes_ += bytes;
+    sent_bytes += block_to(member).size();
+    sent_blocks += block_to(member).empty() ? 0 : 1;
+  }
+  // A halo gains nothing from a carrier. A root does, since its neighbours would be idle.
+  const bool is_sparse = 4 * sent_blocks < team_.remote().size();
+  sends_own_ = team_.neighbours().size() == 1 ||
+               (!is_from_root && (is_sparse || sent_bytes >= sent_blocks * kLargeBlockBytes));
+}
+
+Side Schedule::read_by_neighbours() const {
+  if (!sends_own_ || is_shared_) return shape_.send;
+  Side side{{0, static_cast<std::uint32_t>(team_.size()), {}, 0, 0},
+            std::vector<Extent>(team_.size())};
+  for (const int member : team_.neighbours()) {
+    if (member != team_.member()) side.uneven[member].bytes = block_to(member).size();
+  }
+  return side;
+}
+
+/// Without a `buffer`, in a copy.
+Schedule::Shown Schedule::show(Side side, std::optional<std::uint64_t> buffer) const {
+  Shown shown;
+  if (!buffer) {
+    side = side.packed();
+    shown.copy = Lease(memory_, side.hull().bytes);
+    buffer = shown.copy.offset();
+  }
+  shown.blocks = side.blocks;
+  shown.blocks.even.offset += *buffer;
+  if (!side.uneven.empty()) {
+    shown.table = Lease(memory_, side.uneven.size() * sizeof(Extent));
+    shown.blocks.table = shown.table.offset();
+    std::ranges::transform(side.uneven, reinterpret_cast<Extent*>(shown.table.data()),
+                           [&](const Extent& block) {
+                             return Extent{*buffer + block.offset, block.bytes};
+                           });
+  }
+  shown.side = std::move(side);
+  return shown;
+}
+
+void Schedule::stage() const {
+  if (!send_.copy) return;
+  const Side& staged = send_.side;
+  if (staged.uneven.empty()) {
+    std::memcpy(send_.copy.data(), source_, staged.hull().bytes);
+    return;
+  }
+  for (std::uint32_t member = staged.blocks.first; staged.blocks.covers(member); ++member) {
+    const Extent block = staged.of(member);
+    if (block.bytes != 0)
+      std::memcpy(send_.copy.data() + block.offset, block_to(member).data(), block.bytes);
+  }
+}
+
+Bytes Schedule::block_to(std::uint32_t member) const {
+  const Extent block = shape_.send.blocks.covers(member) ? shape_.send.of(member) : Extent{};
+  return block.bytes == 0 ? Bytes() : Bytes(source_ + block.offset, block.bytes);
+}
+
+std::span<std::byte> Schedule::block_from(std::uint32_t member) const {
+  const Extent block = shape_.receive.blocks.covers(member) ? shape_.receive.of(member) : Extent{};
+  if (block.bytes == 0) return {};
+  return {destination_ + block.offset, block.bytes};
+}
+
+std::byte* Schedule::relay_copy(std::uint32_t member) const {
+  return relay_.copy ? relay_.copy.data() + relay_.side.of(member).offset : nullptr;
+}
+
+}  // namespace landfall

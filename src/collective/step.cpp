@@ -1,0 +1,154 @@
+#include "collective/step.hpp"
+
+#include "agreement/names.hpp"
+#include "base/assert.hpp"
+#include "base/format.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr Duration kPatience = std::chrono::minutes(1);
+
+}  // namespace
+
+Step::Step(const StepParts& parts, Neighbourhood& neighbours, const VoteHeader& vote,
+           const Schedule* schedule, const std::vector<VoteMessage>& inbox)
+    : parts_(parts),
+      neighbours_(neighbours),
+      vote_{vote, {}},
+      schedule_(schedule),
+      window_(vote.id.window(vote.arguments)) {
+  VoteHeader& header = vote_.ballot;
+  header.voter = header.last_rank = parts.node.ranks[parts.local].rank;
+  header.is_last = schedule == nullptr ? 1 : 0;
+  header.needs_entry =
+      schedule == nullptr || schedule->awaits_entry() || !schedule->hears_from_all() ? 1 : 0;
+  if (neighbours.team().index() == 0) leader_.emplace(parts, neighbours, vote.id, inbox);
+}
+
+void Step::start(Bytes values, std::uint64_t mark, Time now) {
+  LANDFALL_ASSERT(state_ == State::released && values.size() <= kMaxVoteValues);
+  vote_.values.assign(values.begin(), values.end());
+  vote_.ballot.value_bytes = static_cast<std::uint16_t>(values.size());
+  mark_ = mark;
+  started_at_ = now;
+  state_ = State::started;
+}
+
+bool Step::advance(Time now) {
+  const State before = state_;
+  if (state_ == State::started && parts_.is_flushed(mark_)) enter(now);
+  bool worked = state_ >= State::entered && learn_entry();
+  if (!transfer_ && agreed_ && may_open())
+    transfer_.emplace(parts_, neighbours_, *schedule_, id(), window_);
+  if (state_ < State::entered) return worked;
+
+  if (transfer_) worked |= transfer_->advance(all_entered_);
+  if (state_ == State::entered && may_vote()) cast_vote(now);
+  if (leader_) worked |= leader_->advance(now);
+  return learn_decision() || worked || state_ != before;
+}
+
+void Step::enter(Time now) {
+  Slot& slot = neighbours_.own();
+  slot.window = window_;
+  if (schedule_ != nullptr) {
+    slot.send = schedule_->shown_send();
+    slot.sends_own = schedule_->sends_own();
+    slot.awaits_entry = schedule_->awaits_entry();
+  }
+  slot.vote = vote_.ballot;
+  slot.entered_at = now;
+  std::ranges::copy(vote_.values, slot.values.begin());
+  slot.entered.store(id().stamp());
+  state_ = State::entered;
+
+  if (schedule_ != nullptr && !schedule_->awaits_entry()) {
+    neighbours_.wake_all();
+  } else {
+    neighbours_.wake_leader_if_all_reached(&Slot::entered, id());
+  }
+}
+
+bool Step::learn_entry() {
+  const Slot* leader = all_entered_ ? nullptr : neighbours_.reached(0, &Slot::all_entered, id());
+  if (leader == nullptr) return false;
+  all_entered_ = true;
+  agreed_ = leader->agreed;
+  if (!agreed_) transfer_.reset();
+  return true;
+}
+
+/// P5: a vote says that this rank's blocks are in place, and that it outlived the last entry.
+bool Step::may_vote() const {
+  if (!agreed_ || schedule_ == nullptr) return all_entered_;
+  return transfer_ && transfer_->is_complete() && (all_entered_ || schedule_->hears_from_all());
+}
+
+void Step::cast_vote(Time now) {
+  // A neighbour whose call has failed may have reused its buffer while this rank copied from it.
+  if (parts_.node.has_halted()) return;
+  neighbours_.own().voted.store(id().stamp());
+  neighbours_.wake_leader_if_all_reached(&Slot::voted, id());
+  voted_at_ = now;
+  state_ = State::voted;
+}
+
+bool Step::learn_decision() {
+  const Slot* leader = neighbours_.reached(0, &Slot::decided, id());
+  if (leader == nullptr) return false;
+  const Bytes result = Bytes(leader->result).first(leader->decision.value_bytes);
+  finish({leader->decision, {result.begin(), result.end()}}, leader->ready_at);
+  return true;
+}
+
+/// A commit stands for every acknowledgment, so it cancels what the transport still holds.
+void Step::finish(VoteMessage decision, Time ready_at) {
+  LANDFALL_ASSERT(state_ == State::voted || (state_ == State::entered && schedule_ == nullptr));
+  transfer_.reset();
+  leader_.reset();
+  decision_ = std::move(decision);
+  ready_at_ = ready_at;
+  state_ = State::decided;
+}
+
+void Step::settle(Time now) {
+  if (state_ < State::entered || learn_decision()) return;
+  if (std::optional<VoteMessage> commit = find_in_verdict(parts_.node.status, id()))
+    finish(std::move(*commit), now);
+}
+
+bool Step::is_background() const {
+  const Arguments& arguments = vote_.ballot.arguments;
+  return arguments.planning == kFarewell || arguments.operation == Operation::watch;
+}
+
+StepReport Step::report(Time now) const {
+  const Time ready_at = std::clamp(ready_at_, started_at_, now);
+  const Time voted_at = std::clamp(voted_at_, ready_at, now);
+  return {id().step, ready_at - started_at_, voted_at - ready_at, now - voted_at,
+          decision_.ballot.last_rank};
+}
+
+void Step::complain_if_stuck(Time now) {
+  if (state_ < State::entered || all_entered_ || complained_ || is_background()) return;
+  if (now - started_at_ < kPatience) return;
+  complained_ = true;
+  std::vector<int> ranks;
+  for (int index = 0; index < neighbours_.size(); ++index) {
+    const bool has_entered = neighbours_.reached(index, &Slot::entered, id()) != nullptr;
+    if (has_entered && index < neighbours_.team().index()) return;  // One speaks for the node.
+    if (!has_entered) ranks.push_back(neighbours_.rank_of(index));
+  }
+  std::ranges::sort(ranks);
+  std::vector<std::string> missing;
+  if (!ranks.empty()) missing.push_back(name_all("rank", ranks));
+  for (const int node : leader_ ? leader_->awaited_nodes() : std::vector<int>())
+    missing.push_back(name_node(parts_.node.job, node) + " or a node that votes through it");
+  if (missing.empty()) return;
+  parts_.log(fmt::format("for a minute now, {} step {} waits for {}",
+                         to_string(vote_.ballot.arguments.operation), id().step,
+                         fmt::join(missing, ", and for ")));
+}
+
+}  // namespace landfall

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "collective/leader.hpp"
+#include "collective/transfer.hpp"
+
+namespace landfall {
+
+/// One step on one rank: the state machine of every collective and plan.
+///
+///   released -> started -> entered -> voted -> decided
+///
+/// A step without blocks is committed by its entry vote, and goes from entered to decided. If the
+/// members disagree, each stops its transfer before it votes, so a mismatch too is safe to return.
+class Step {
+ public:
+  enum class State {
+    released,  ///< Blocks may land.
+    started,   ///< It waits for the rank's one-sided operations.
+    entered,   ///< Blocks move.
+    voted,
+    decided,
+  };
+
+  /// `schedule` is null for a step that only votes. Nothing happens before advance().
+  Step(const StepParts& parts, Neighbourhood& neighbours, const VoteHeader& vote,
+       const Schedule* schedule, const std::vector<VoteMessage>& inbox);
+
+  /// It enters once all one-sided operations up to `mark` have landed.
+  void start(Bytes values, std::uint64_t mark, Time now);
+  // Each returns whether it did anything.
+  bool advance(Time now);
+  bool copy() { return transfer_ && transfer_->copy(); }
+  /// In place of those two, once the node has halted.
+  void settle(Time now);
+  /// Says once, after a minute, whom the step waits for.
+  void complain_if_stuck(Time now);
+
+  State state() const { return state_; }
+  const VoteHeader& vote() const { return vote_.ballot; }
+  const Schedule* schedule() const { return schedule_; }
+  /// Whether nobody waits for it, so that a look now and then will do.
+  bool is_background() const;
+  bool needs_socket() const {
+    return neighbours_.team().nodes() > 1 && (leader_ || schedule_ != nullptr);
+  }
+  bool knows_all_entered() const { return all_entered_; }
+  Time deadline() const { return leader_ ? leader_->deadline() : kNever; }
+
+  // Once it is decided.
+  const VoteMessage& decision() const { return decision_; }
+  Time started_at() const { return started_at_; }
+  StepReport report(Time now) const;
+
+ private:
+  const StepId& id() const { return vote_.ballot.id; }
+  bool may_open() const {
+    return schedule_ != nullptr && (all_entered_ || !schedule_->awaits_entry());
+  }
+  void enter(Time now);
+  bool learn_entry();
+  bool may_vote() const;
+  void cast_vote(Time now);
+  bool learn_decision();
+  void finish(VoteMessage decision, Time ready_at);
+
+  const StepParts& parts_;
+  Neighbourhood& neighbours_;
+  VoteMessage vote_;
+  const Schedule* schedule_;
+  WindowId window_;
+
+  State state_ = State::released;
+  std::uint64_t mark_ = 0;
+  bool all_entered_ = false;
+  bool agreed_ = true;
+  bool complained_ = false;
+  std::optional<Transfer> transfer_;
+  std::optional<Leader> leader_;
+
+  VoteMessage decision_;
+  Time started_at_;
+  Time ready_at_;
+  Time voted_at_;
+};
+
+}  // namespace landfall

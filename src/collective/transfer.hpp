@@ -1,0 +1,61 @@
+#pragma once
+
+#include "base/queue.hpp"
+#include "collective/parts.hpp"
+#include "collective/schedule.hpp"
+#include "collective/slots.hpp"
+
+namespace landfall {
+
+/// One rank's share in moving the blocks of one step. It writes only the rank's own memory: blocks
+/// from other nodes come through its window, and it copies those of its neighbours from theirs.
+class Transfer final : private Window {
+ public:
+  Transfer(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
+           const StepId& id, WindowId window);
+  /// Nothing is read or written afterwards.
+  ~Transfer() override { parts_.transport.close(window_); }
+
+  /// For a rank that has entered. Sends and notes the blocks of neighbours that have become ready.
+  bool advance(bool all_entered);
+  /// Copies some of those. False if there was nothing to copy.
+  bool copy();
+  /// All blocks for this rank are in place, and all that it carries is with the transport.
+  bool is_complete() const {
+    return unseen_.empty() && proxies_.empty() && copies_.empty() && !sizes_differ_ &&
+           landed_ == schedule_.remote_bytes();
+  }
+
+ private:
+  struct Copy {
+    Bytes from;
+    std::byte* to = nullptr;
+  };
+
+  bool place(std::uint32_t source, std::uint64_t offset, Bytes bytes) override;
+  void write(std::byte* to, Bytes from) const;
+  bool take_neighbour(int index, bool all_entered);
+  bool take_relay(int index);
+  template <class BlockTo>
+  void send(int source, bool sends_own, BlockTo block_to);
+  void note_copy(int source, Bytes from);
+  int proxy_of(int source) const;
+
+  const StepParts& parts_;
+  Neighbourhood& neighbours_;
+  const Membership& team_;
+  const Schedule& schedule_;
+  StepId id_;
+  WindowId window_;
+  bool streams_;
+
+  std::vector<int> unseen_;   ///< Neighbours whose blocks are not ready yet.
+  std::vector<int> proxies_;  ///< Those whose shared blocks from other nodes are not.
+  Queue<Copy> copies_;
+  std::uint64_t landed_ = 0;
+  bool owes_relay_;
+  bool knows_all_entered_ = false;
+  bool sizes_differ_ = false;  ///< The entry vote will find that too.
+};
+
+}  // namespace landfall

@@ -1,0 +1,65 @@
+#include "runtime/progress.hpp"
+
+namespace landfall {
+namespace {
+
+/// A rank that is in no step still answers its peers and looks at its background steps: with each
+/// beat of its progress thread, and at most this often when it calls.
+constexpr Duration kTendingPeriod = std::chrono::milliseconds(5);
+
+}  // namespace
+
+Progress::Progress(const Node& node, int local, NodeMemory& memory, Config config)
+    : node_(node),
+      queues_(*node.ranks[local].queues),
+      config_(std::move(config)),
+      one_sided_(node.job, node.ranks[local].rank, queues_, node.waker),
+      endpoint_(
+          node, local, config_.uplink, [this](Bytes message) { return steps_.receive(message); },
+          config_.first_number),
+      steps_({node, local, memory, endpoint_, config_.streaming_bytes,
+              [this](std::uint64_t mark) { return one_sided_.is_all_flushed(mark); },
+              config_.log}) {}
+
+bool Progress::begin(Time now) {
+  now_ = now;
+  one_sided_.reap();
+  if (node_.has_halted()) {
+    steps_.settle(now);
+    return false;
+  }
+  const bool is_due = now >= std::min(next_tending_, endpoint_.deadline());
+  if (!is_due && !steps_.is_active()) return false;
+  reads_socket_ = is_due || steps_.needs_socket();
+  endpoint_.begin(now);
+  return true;
+}
+
+bool Progress::advance() {
+  if (now_ >= next_tending_) tend();
+  const bool worked = steps_.advance(now_);
+  return endpoint_.finish() || worked;
+}
+
+void Progress::tend() {
+  next_tending_ = now_ + kTendingPeriod;
+  steps_.tend(now_);
+  queues_.longest_silence.store(endpoint_.longest_silence());
+}
+
+/// A neighbour whose call has failed may have reused its buffer before these were sealed.
+std::span<const Outgoing> Progress::pending() {
+  if (node_.has_halted()) endpoint_.egress().clear();
+  return endpoint_.egress().pending();
+}
+
+bool Progress::finish() {
+  endpoint_.egress().clear();
+  return steps_.copy();
+}
+
+Time Progress::deadline() const {
+  return node_.has_halted() ? kNever : std::min(endpoint_.deadline(), steps_.deadline());
+}
+
+}  // namespace landfall

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "collective/steps.hpp"
+#include "rma/one_sided.hpp"
+#include "transport/udp/rank_endpoint.hpp"
+
+namespace landfall {
+
+/// All the protocol of one rank. It owns no socket, thread or clock: a waiting caller, the progress
+/// thread or the simulator runs its passes, one at a time.
+class Progress {
+ public:
+  struct Config {
+    Uplink uplink;
+    std::uint64_t streaming_bytes = 0;  ///< See StepParts.
+    std::function<void(const std::string&)> log;
+    std::uint64_t first_number = 0;  ///< The same throughout the job.
+  };
+
+  Progress(const Node& node, int local, NodeMemory& memory, Config config);
+
+  OneSided& one_sided() { return one_sided_; }
+  Steps& steps() { return steps_; }
+
+  /// One pass. True if it found work, so that another should follow at once. Otherwise the rank may
+  /// sleep until deadline(), its bell or, if needs_socket(), a datagram.
+  template <class Socket>
+  bool poll(Time now, Socket& socket) {
+    if (!begin(now)) return false;
+    for (int reads = 0; reads_socket() && reads < kMostReads; ++reads) {
+      for (const auto& [bytes, waited] : socket.receive()) receive(bytes, waited);
+      if (!socket.may_have_more()) break;
+    }
+    const bool worked = advance();
+    socket.send(pending());
+    return finish() || worked;
+  }
+
+  // The parts of a pass, in order.
+  /// False if there is no need for the rest.
+  bool begin(Time now);
+  bool reads_socket() const { return reads_socket_; }
+  void receive(Bytes bytes, Duration waited) { endpoint_.receive(bytes, waited); }
+  bool advance();
+  std::span<const Outgoing> pending();
+  /// Copies within the node, while what was just sent is on its way.
+  bool finish();
+
+  bool is_active() const { return steps_.is_active() && !node_.has_halted(); }
+  bool needs_socket() const { return steps_.needs_socket() && !node_.has_halted(); }
+  Time deadline() const;
+
+ private:
+  /// Each takes up to four trains. A rank alternates reading and sending.
+  static constexpr int kMostReads = 2;
+
+  void tend();
+
+  const Node& node_;
+  RankQueues& queues_;
+  Config config_;
+  OneSided one_sided_;
+  RankEndpoint endpoint_;
+  Steps steps_;
+  Time now_;
+  Time next_tending_;
+  bool reads_socket_ = false;
+};
+
+}  // namespace landfall

@@ -1,0 +1,156 @@
+#include "runtime/rank_driver.hpp"
+
+#include <sys/timerfd.h>
+
+#include "base/log.hpp"
+#include "base/scope_exit.hpp"
+#include "base/waiting.hpp"
+
+namespace landfall {
+namespace {
+
+/// A caller that starts a plan often waits for it at once, and then needs no thread woken.
+constexpr Duration kHandOverDelay = std::chrono::microseconds(100);
+
+thread_local Spinner spinner;
+
+Node node_of(const Attachment& attachment) {
+  const Segment& segment = *attachment.segment;
+  const EngineConfig& config = segment.config();
+  return {config.job, config.node, segment.status(), *attachment.doorbells, segment.ranks()};
+}
+
+void arm(const Fd& timer, Time time) {
+  const itimerspec setting{{}, to_timespec(time == kNever ? Duration{} : time.time_since_epoch())};
+  timerfd_settime(timer.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+}
+
+}  // namespace
+
+RankDriver::RankDriver(Attachment& attachment, int rank)
+    : attachment_(attachment),
+      config_(attachment.segment->config()),
+      node_(node_of(attachment)),
+      bell_(node_.ranks[config_.job.places[rank].local].queues->caller_bell),
+      socket_(std::move(attachment.socket), config_, kRankSocket),
+      timer_(
+          checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "create a timer")),
+      progress_(node_, config_.job.places[rank].local, *attachment.memory,
+                {{config_.network, config_.seed},
+                 config_.streaming_bytes,
+                 [node = config_.node](const std::string& line) {
+                   log_without_waiting(format_log_line("node {}: {}", node, line));
+                 }}) {}
+
+bool RankDriver::poll(Time now, int own_waiters) {
+  const bool worked = progress_.poll(now, socket_);
+  // The pass may have ended another thread's wait.
+  if (worked && waiters_.load() > own_waiters) node_.waker.wake_rank(bell_);
+  return worked;
+}
+
+void RankDriver::sleep(Lock& lock, Poller who, std::uint32_t rings, Time until) {
+  const Duration timeout = std::min(until, progress_.deadline()) - clock_now();
+  const bool polls = progress_.needs_socket() && poller_.load() == Poller::nobody;
+  if (polls) poller_.store(who);
+  lock.unlock();
+  if (!polls) return bell_.wait(rings, timeout);
+  attachment_.doorbells->poll(bell_, rings, socket_.fd(), timeout);
+  poller_.store(Poller::nobody);
+  // It leaves the socket to a caller that has begun to wait meanwhile.
+  if (who == Poller::progress_thread && waiters_.load() != 0) node_.waker.wake_rank(bell_);
+}
+
+RankDriver::Waiter::Waiter(RankDriver& driver, Lock& lock)
+    : driver_(driver), lock_(lock), rings_(driver.bell_.rings()) {
+  ++driver.waiters_;
+  driver.set_timer(kNever);
+  if (!driver.config_.ranks_spin) return;
+  const Time now = clock_now();
+  spinner.expect_work(now);
+  if (!spinner.is_resting(now)) driver.attachment_.home.go();
+}
+
+RankDriver::Waiter::~Waiter() {
+  set_dozing(false);
+  // Another may have to take over the socket.
+  if (--driver_.waiters_ != 0) driver_.node_.waker.wake_rank(driver_.bell_);
+}
+
+void RankDriver::Waiter::set_dozing(bool dozing) {
+  if (dozing == std::exchange(dozing_, dozing)) return;
+  if (dozing) {
+    rings_ = driver_.bell_.doze();
+  } else {
+    driver_.bell_.rouse();
+  }
+}
+
+void RankDriver::Waiter::rest(Time now, Time until) {
+  const Bell& bell = driver_.bell_;
+  const bool spins = driver_.config_.ranks_spin;
+  const std::uint32_t seen = std::exchange(rings_, bell.rings());
+  if (worked_ || rings_ != seen) {
+    if (spins) {
+      // Nobody rings a rank that spins, so work may have waited since the yield.
+      spinner.on_work(now, worked_ ? yielded_at_ + Duration(1) : bell.rung_at());
+      set_dozing(false);
+    }
+    lock_.unlock();
+  } else if (dozing_) {
+    driver_.sleep(lock_, Poller::caller, rings_, until);
+  } else {
+    lock_.unlock();
+    yielded_at_ = now;
+    // One more pass finds what was posted before anybody could see this thread doze.
+    if (!spinner.spin(now)) set_dozing(true);
+  }
+  lock_.lock();
+}
+
+void RankDriver::hand_over() {
+  if (waiters_.load() != 0) return;
+  Time due = progress_.deadline();
+  if (progress_.is_active()) due = std::min(due, clock_now() + kHandOverDelay);
+  if (due >= timer_at_) return;
+  set_timer(due);
+  if (bell_.has_dozers()) node_.waker.wake_rank(bell_);  // The thread may still sleep on the bell.
+}
+
+void RankDriver::set_timer(Time time) {
+  if (time != std::exchange(timer_at_, time)) arm(timer_, time);
+}
+
+void RankDriver::attend(Time until) {
+  const Time due = work(until);
+  std::uint64_t expiries = 0;
+  if (due > clock_now() && wait_readable(timer_, due))
+    std::ignore = read(timer_.get(), &expiries, sizeof expiries);
+}
+
+/// Returns when to come again. It never waits for the lock, or the rank could seem paused.
+Time RankDriver::work(Time until) {
+  const Time now = clock_now();
+  Lock lock(mutex_, std::try_to_lock);
+  if (waiters_.load() != 0) {
+    // The waiter may be held up in the program's own code, and peers would take that for silence.
+    if (lock) poll(now, 0);
+    return until;
+  }
+  if (!lock) return std::min(until, now + kHandOverDelay);
+  if (timer_at_ <= now) timer_at_ = kNever;
+  const std::uint32_t rings = bell_.doze();
+  const ScopeExit rouses([&] { bell_.rouse(); });
+  if (poll(now, 0)) return now;
+  if (!progress_.is_active()) return std::min(until, progress_.deadline());
+  set_timer(kNever);
+  sleep(lock, Poller::progress_thread, rings, until);
+  return now;
+}
+
+void RankDriver::interrupt() {
+  arm(timer_, clock_now());
+  node_.waker.wake_rank(bell_);
+}
+
+}  // namespace landfall

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/spinner.hpp"
+#include "runtime/attachment.hpp"
+#include "runtime/progress.hpp"
+#include "transport/udp/udp_socket.hpp"
+
+namespace landfall {
+
+/// Gives a rank's Progress a socket, a clock and threads. Whoever waits does the work, and the
+/// progress thread takes over when nobody does. Hold mutex() for every call but attend().
+class RankDriver {
+ public:
+  using Lock = std::unique_lock<std::mutex>;
+
+  /// A caller's wait: poll(), look at the state, rest(), and again.
+  class Waiter {
+   public:
+    Waiter(RankDriver& driver, Lock& lock);
+    Waiter(const Waiter&) = delete;
+    Waiter& operator=(const Waiter&) = delete;
+    ~Waiter();
+
+    void poll() { worked_ = driver_.poll(clock_now(), 1); }
+    /// Returns at once, after a yield, or after a sleep until `until` at most.
+    void rest(Time now, Time until);
+
+   private:
+    void set_dozing(bool dozing);
+
+    RankDriver& driver_;
+    Lock& lock_;
+    std::uint32_t rings_;
+    bool worked_ = true;
+    bool dozing_ = false;
+    Time yielded_at_;
+  };
+
+  RankDriver(Attachment& attachment, int rank);
+
+  std::mutex& mutex() { return mutex_; }
+  Progress& progress() { return progress_; }
+  Bell& bell() const { return bell_; }
+
+  /// One pass, by a caller that does not wait.
+  void poll() { poll(clock_now(), 0); }
+  /// Call at the end of each call. Has the progress thread woken for what is left to do.
+  void hand_over();
+
+  /// The progress thread's turn: it works, or sleeps until `until` at most.
+  void attend(Time until);
+  /// Ends that sleep. Any thread may call.
+  void interrupt();
+
+ private:
+  enum class Poller { nobody, caller, progress_thread };
+
+  bool poll(Time now, int own_waiters);
+  void sleep(Lock& lock, Poller who, std::uint32_t rings, Time until);
+  Time work(Time until);
+  void set_timer(Time time);
+
+  const Attachment& attachment_;
+  const EngineConfig& config_;
+  Node node_;
+  Bell& bell_;
+  UdpSocket socket_;
+  Fd timer_;
+
+  std::mutex mutex_;
+  Progress progress_;
+  std::atomic<int> waiters_ = 0;
+  std::atomic<Poller> poller_ = Poller::nobody;  ///< Who sleeps on the socket.
+  Time timer_at_ = kNever;
+};
+
+}  // namespace landfall

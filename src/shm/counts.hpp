@@ -1,0 +1,30 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/bytes.hpp"
+
+namespace landfall {
+
+/// A total that one thread at a time writes and any process reads.
+class Count {
+ public:
+  void add(std::uint64_t amount = 1) { value_.store(get() + amount, std::memory_order_relaxed); }
+  std::uint64_t get() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<std::uint64_t> value_;
+};
+
+/// One socket's share of the public Counters.
+struct alignas(kCacheLine) Counts {
+  Count datagrams;
+  Count udp_bytes;
+  Count resent;
+  Count duplicates;
+  Count reordered;
+  Count rejected;
+  Count control_messages;
+};
+
+}  // namespace landfall

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <utility>
+
+#include "base/extent.hpp"
+
+namespace landfall {
+
+/// The memory that the ranks of a node can read of each other, as one of them sees it. Offsets
+/// count from the start of a rank's memory: its symmetric heap, then its private area.
+class NodeMemory {
+ public:
+  NodeMemory() = default;
+  NodeMemory(const NodeMemory&) = delete;
+  NodeMemory& operator=(const NodeMemory&) = delete;
+  virtual ~NodeMemory() = default;
+
+  /// This rank's own.
+  virtual std::byte* base() const = 0;
+  virtual std::uint64_t allocate_private(std::uint64_t bytes) = 0;
+  virtual void end_lease(std::uint64_t offset) = 0;
+  /// Empty for ordinary memory. Throws if the range is here but in no single live allocation.
+  virtual std::optional<std::uint64_t> locate(Bytes range, const char* argument) const = 0;
+
+  /// Part of a local rank's memory, or nothing if it has no such part. It stays readable.
+  virtual Bytes view(int local, const Extent& extent) const = 0;
+};
+
+/// Private memory that the library itself needs for a while.
+class Lease {
+ public:
+  Lease() = default;
+  /// Takes nothing for 0 bytes.
+  Lease(NodeMemory& memory, std::uint64_t bytes)
+      : memory_(bytes == 0 ? nullptr : &memory),
+        offset_(bytes == 0 ? 0 : memory.allocate_private(bytes)) {}
+  Lease(Lease&& other) noexcept
+      : memory_(std::exchange(other.memory_, nullptr)), offset_(other.offset_) {}
+  Lease& operator=(Lease other) noexcept {
+    std::swap(memory_, other.memory_);
+    std::swap(offset_, other.offset_);
+    return *this;
+  }
+  ~Lease() {
+    if (memory_ != nullptr) memory_->end_lease(offset_);
+  }
+
+  explicit operator bool() const { return memory_ != nullptr; }
+  std::uint64_t offset() const { return offset_; }
+  /// Never gives it back, since neighbours may read it after this rank has gone. Returns offset().
+  std::uint64_t keep() {
+    memory_ = nullptr;
+    return offset_;
+  }
+  std::byte* data() const { return memory_->base() + offset_; }
+
+ private:
+  NodeMemory* memory_ = nullptr;
+  std::uint64_t offset_ = 0;
+};
+
+}  // namespace landfall

@@ -1,0 +1,183 @@
+#include <gmock/gmock.h>
+
+#include "fake_node.hpp"
+
+namespace landfall::test {
+namespace {
+
+constexpr StepId kStep{1, 7};
+constexpr Arguments kSum{Operation::allreduce, 0, Scalar::i32, Reduction::sum, 0, 4};
+
+/// The first of three nodes, which all meet in one round. Its leader is local rank 0.
+class StepHandler : public testing::Test {
+ protected:
+  static VoteMessage vote_of(int node, int value) {
+    VoteMessage vote{vote_for(kSum), {}};
+    vote.ballot.id = kStep;
+    vote.ballot.voter = vote.ballot.last_rank = 2 * node;
+    vote.ballot.part = node;
+    vote.ballot.value_bytes = sizeof value;
+    vote.ballot.is_last = 1;
+    append(vote.values, bytes_of(value));
+    return vote;
+  }
+  void hand(int node, std::uint64_t number, const VoteMessage& vote) {
+    Message payload;
+    vote.write(payload);
+    hand_rank(2 * node, {.kind = Kind::message, .number = number}, payload);
+  }
+  std::vector<Sent> hand_rank(int from, const Header& header, Bytes payload) {
+    fake_.now += std::chrono::milliseconds(10);
+    return fake_.pass_rank(0, {fake_.sealed_for_rank(from, 0, header, payload)});
+  }
+  /// Returns the votes that the leader sends.
+  std::vector<Sent> vote_locally(int local, int value) {
+    steps_[local] = &fake_.ranks[local].open(kStep, kSum);
+    steps_[local]->start(bytes_of(value), 0, fake_.now);
+    if (local != 0) fake_.pass_rank(local);
+    return of_kind(Kind::message, fake_.pass_rank(0));
+  }
+  /// The local ranks stay alive meanwhile.
+  void wait(Duration duration) {
+    for (const Time end = fake_.now + duration; fake_.now < end; fake_.now += kBeatPeriod) {
+      for (const int local : {0, 1}) fake_.pass_rank(local);
+      for (FakeNode::Rank& rank : fake_.ranks) ++rank.queues->beat;
+      fake_.pass(control_);
+    }
+  }
+  bool is_decided() const { return steps_[0]->state() == Step::State::decided; }
+  int result(int local) const {
+    Bytes values = steps_[local]->decision().values;
+    return take<int>(values).value_or(0);
+  }
+
+  FakeNode fake_{0, 3};
+  std::array<Step*, 2> steps_ = {};
+  Control control_{fake_.node, fake_.uplink, fake_.now};
+};
+
+TEST_F(StepHandler, AVoteCountsOnceHoweverOftenItComes) {
+  hand(1, 0, vote_of(1, 100));
+  EXPECT_TRUE(vote_locally(0, 1).empty());
+  EXPECT_EQ(vote_locally(1, 10).size(), 2);
+  hand(1, 0, vote_of(1, 100));
+  hand(1, 1, vote_of(1, 100));
+  EXPECT_FALSE(is_decided());
+  hand(2, 0, vote_of(2, 1000));
+  fake_.pass_rank(1);
+  EXPECT_EQ(result(0), 1111);
+  EXPECT_EQ(result(1), 1111);
+  EXPECT_EQ(steps_[0]->report(fake_.now).last_rank, 4);
+}
+
+TEST_F(StepHandler, AVoteForAnotherStepPhaseOrRoundDecidesNothing) {
+  vote_locally(0, 1);
+  vote_locally(1, 1);
+  hand(1, 0, vote_of(1, 1));
+  std::vector others(4, vote_of(2, 1));
+  --others[0].ballot.id.step;
+  ++others[1].ballot.id.step;
+  others[2].ballot.phase = Phase::commit;
+  ++others[3].ballot.round;
+  for (std::uint64_t number = 0; const VoteMessage& other : others) hand(2, number++, other);
+  EXPECT_FALSE(is_decided());
+}
+
+TEST_F(StepHandler, AMismatchNamesTheDissenterAndWaitsForTheClosingVote) {
+  vote_locally(0, 1);
+  vote_locally(1, 1);
+  std::array votes = {vote_of(1, 1), vote_of(2, 1)};
+  votes[1].ballot.dissenter = 5;
+  votes[1].ballot.value_bytes = 0;
+  votes[1].values.clear();
+  for (const int node : {1, 2}) hand(node, 0, votes[node - 1]);
+  fake_.pass_rank(1);
+  for (const int node : {1, 2}) {
+    EXPECT_FALSE(is_decided());
+    votes[node - 1].ballot.phase = Phase::commit;
+    hand(node, 1, votes[node - 1]);
+  }
+  ASSERT_TRUE(is_decided());
+  EXPECT_EQ(steps_[0]->decision().ballot.dissenter, 5);
+}
+
+TEST_F(StepHandler, AfterAMinuteItSaysOnceWhoWaitsForWhom) {
+  vote_locally(0, 1);
+  hand(1, 0, vote_of(1, 1));
+  const auto idle = [&](Duration time) {
+    for (const Time end = fake_.now + time; fake_.now < end; fake_.now += kBeatPeriod)
+      fake_.pass_rank(0);
+  };
+  idle(std::chrono::seconds(59));
+  EXPECT_TRUE(fake_.ranks[0].log.empty());
+  idle(std::chrono::minutes(3));
+  using testing::HasSubstr;
+  EXPECT_THAT(fake_.ranks[0].log,
+              testing::ElementsAre(testing::AllOf(HasSubstr("allreduce step 7 waits for rank 1"),
+                                                  HasSubstr("node 2 (ranks 4-5)"),
+                                                  testing::Not(HasSubstr("node 1")))));
+
+  // Slowness is no failure.
+  vote_locally(1, 1);
+  hand(2, 0, vote_of(2, 1));
+  EXPECT_EQ(result(0), 4);
+}
+
+TEST_F(StepHandler, OnceAlarmedItDecidesNothingAndFailsOnlyAfterItsLanesHalt) {
+  vote_locally(0, 1);
+  vote_locally(1, 1);
+  hand(1, 0, vote_of(1, 1));
+  fake_.status.ended_local = 2;
+  EXPECT_EQ(of_kind(Kind::alarm, fake_.pass(control_)).size(), 2);
+  hand(2, 0, vote_of(2, 1));
+  wait(std::chrono::seconds(5));
+  EXPECT_FALSE(control_.halted());
+
+  fake_.status.threads[0].halted = 1;
+  wait(2 * kBeatPeriod);
+  EXPECT_TRUE(control_.halted());
+  EXPECT_FALSE(is_decided());
+  EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
+  EXPECT_EQ(fake_.status.cause.rank, 1);
+}
+
+TEST_F(StepHandler, ABlockLandsOnlyInItsOwnOpenWindowAndOnlyOnce) {
+  FakeNode::Rank& rank = fake_.ranks[0];
+  const auto block = [&](std::uint64_t step, std::uint32_t source, std::uint64_t offset,
+                         std::uint64_t size = 16) {
+    const std::uint64_t window =
+        StepId{1, step}.window({.operation = operation_of(Pattern::alltoall), .bytes = size});
+    hand_rank(2, {.kind = Kind::block, .offset = offset, .window = window, .source = source},
+              bytes_of(step));
+  };
+  auto& word = reinterpret_cast<std::uint64_t&>(rank.memory[FakeNode::kReceiveAt + 2 * 16 + 8]);
+  const Message before = rank.snapshot();
+  Step& stale = rank.open_alltoall({1, 4}, 16);
+  fake_.pass_rank(0);
+  rank.progress.steps().close(stale);
+  Step& open = rank.open_alltoall({1, 5}, 16);
+  fake_.pass_rank(0);
+  block(4, 2, 8);
+  block(6, 2, 8);
+  block(5, 2, 8, 24);
+  EXPECT_EQ(rank.queues->counts.rejected.get(), 0) << "stale, early, and of other arguments";
+  block(5, 6, 0);
+  block(5, 1, 0);
+  block(5, 2, 9);
+  EXPECT_EQ(rank.queues->counts.rejected.get(), 3)
+      << "no member, a neighbour, and beyond its block";
+  EXPECT_TRUE(rank.snapshot() == before);
+
+  block(5, 2, 8);
+  EXPECT_EQ(std::exchange(word, 0), 5);
+  block(5, 2, 8);
+  EXPECT_EQ(word, 0);
+
+  rank.progress.steps().close(open);
+  rank.open_alltoall({1, 6}, 16);
+  fake_.pass_rank(0);
+  EXPECT_EQ(word, 6) << "the early block lands when its window opens";
+}
+
+}  // namespace
+}  // namespace landfall::test
