@@ -1,30 +1,38 @@
-# Static variables and active sets in OpenSHMEM
+# OpenSHMEM's static variables
 
-## Static variables
+Peers reach only the heap's file, so `shmem_init` copies the executable's variables there and maps
+them back at their old addresses. The first version had five faults, each found by a small program.
 
-OpenSHMEM counts the executable's static variables as symmetric, and the engine writes only into
-heaps. The first plan was to accept statics in collectives and stop on any one-sided call to one.
-Reading real programs changed that: locks and flags are nearly always static, OSU's put benchmark has
-a `global` mode, and most of the specification's own examples put to statics.
-
-| Option | For | Against |
+| Fault | Cause | Now |
 |---|---|---|
-| Stop with a message | No risk. | Most existing programs need edits. |
-| A thread in each PE copies from a mailbox | Nothing is remapped. | A second transport. Its thread wakes on every put, also to the heap. |
-| The engine uses `process_vm_writev` | No change of mapping. | Needs ptrace rights, and has no atomics. |
-| Move the pages into the heap, and map them back (chosen) | The same path and speed as the heap, with no change to the engine. | Threads, `fork`, and heap space. |
+| A collective on a static array missed earlier puts, and lost later ones | It was given the program's address, which the library took for ordinary memory and copied | It gets the heap's address. Calls that must copy do so between two named barriers. |
+| A 512 MiB array that was hardly touched kept 4 PEs from starting in 1 GiB | The whole heap is reserved at start-up | The variables take a sparse first part of it |
+| valgrind stopped in `shmem_init` | It refuses `mremap` with an old size of 0 | `mmap` of the heap's file |
+| Core files lacked the variables | The duplicate inherited `MADV_DONTDUMP` | The new mapping does not |
+| After `MPI_Init` they stayed private | Another thread's store between the copy and the mapping would be lost | Such a store waits |
 
-None but the last was built, so there are no timings to compare. Its three costs are handled so:
+## Sparse, or private when too large
 
-- A store between the copy and the remapping would be lost. Signals are blocked, and if any PE has a
-  second thread the variables stay private on all.
-- The mapping is shared, so a forked child would write its parent's variables. A fork handler takes
-  a snapshot before the fork, and the child maps that.
-- `SHMEM_SYMMETRIC_SIZE` is raised by the size of the variables.
+Leaving variables private when they do not fit was the smaller change. But it ties a program's
+correctness to the machine, and still reserves untouched arrays wherever there is room. Sparse pages
+behave as the executable's own did. Their trap is that reading a hole in shared memory fills it, so
+a fork's snapshot and a second `shmem_init` skip holes with `SEEK_DATA`.
 
-## Active sets
+## Other threads
 
-Only the members call an active-set collective, but `Team::split` needs the whole parent. Making all
-sets at start-up would take about P² teams. Building the collectives from puts and `pSync` would be
-a second implementation, without the commit step or the check of arguments. So an active set uses
-`Team::subset`, which its members make alone.
+| Option | Verdict |
+|---|---|
+| Move as the library loads, before most threads | The heap's file does not exist yet, and a second job must move them again |
+| Stop each thread with a signal | Interrupts the system calls of threads that never touch a variable |
+| `SIGSTOP` from a helper that shares the address space | Shells and launchers see the stop |
+| `userfaultfd` | Containers often forbid it |
+| Make 2 MiB at a time read-only, and retry faults in a `SIGSEGV` handler | Chosen, and the only one built |
+
+A thread that blocks `SIGSEGV` would die of such a fault, so the variables stay private then. The
+threads of Open MPI 4.1 and 5.0 and of MPICH 4.0 do not block it.
+
+## ThreadSanitizer
+
+A program built with it, on a library built without, got two reports. One was a race in the stop
+token of the watcher thread, whose atomics it could not see; a mutex and a condition variable replace
+it. The other was the progress thread, which had ended but was never joined; `leave` now joins it.
