@@ -27,6 +27,7 @@ ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues,
   sigset_t all{};
   sigset_t before{};
   sigfillset(&all);
+  sigdelset(&all, SIGSEGV);  // Blocked, it would kill without running any handler.
   pthread_sigmask(SIG_SETMASK, &all, &before);
   const ScopeExit unblocks([&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
   try {
@@ -36,7 +37,10 @@ ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues,
   }
 }
 
-ProgressThread::~ProgressThread() {
+ProgressThread::~ProgressThread() { stop(); }
+
+void ProgressThread::stop() {
+  if (!thread_.joinable()) return;
   stopping_ = true;
   driver_.interrupt();
   thread_.join();

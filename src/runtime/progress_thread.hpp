@@ -16,6 +16,8 @@ class ProgressThread {
   ProgressThread& operator=(const ProgressThread&) = delete;
   ~ProgressThread();
 
+  void stop();
+
   /// Why the job is over, if it is. Once it is, nothing more lands.
   std::optional<Cause> failure() const { return watchdog_.failure(); }
   bool is_over() const { return watchdog_.is_over(); }

@@ -74,7 +74,8 @@ void Session::set_waiting_hook(std::function<void()> hook) {
   waiting_hook_ = std::move(hook);
 }
 
-void Session::await_engine_exit() const {
+void Session::await_engine_exit() {
+  progress_thread_.stop();  // Now, since a session may last until the process is gone.
   wait_readable(attachment_.engine, clock_now() + job().silence);
 }
 

@@ -127,7 +127,7 @@ class Session {
   void forget(std::uint64_t context);
   void set_waiting_hook(std::function<void()> hook);
   /// Returns when the engine, which has ended the job, is gone.
-  void await_engine_exit() const;
+  void await_engine_exit();
 
   std::shared_ptr<Checkpoints> checkpoints;  ///< Made by the first call that needs it.
 

@@ -17,7 +17,7 @@ set(run ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --ranks-per-node 3,2,1 --
 function(shmem_test name status pattern)
   add_test(NAME shmem.${name}
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/expect ${status} "${pattern}" ${ARGN})
-  # The Job lives until the process is gone, so its finished thread is never joined.
+  # A PE that stops on an error joins no threads.
   set_tests_properties(shmem.${name} PROPERTIES TIMEOUT 120 PROCESSORS 2
     ENVIRONMENT_MODIFICATION "TSAN_OPTIONS=string_append: report_thread_leaks=0")
 endfunction()
@@ -81,9 +81,16 @@ shmem_test(example_without_launcher 0 "32 x 32, 0 wrong" $<TARGET_FILE:shmem_tra
 
 add_executable(shmem_after_mpi after_mpi.c)
 target_link_libraries(shmem_after_mpi PRIVATE landfall_shmem MPI::MPI_C)
-shmem_test(after_mpi_init 0 "^" env OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
+set_target_properties(shmem_after_mpi PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+set(mpirun env OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
   OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader OMPI_MCA_oob_tcp_if_include=lo
-  OMPI_MCA_rmaps_base_oversubscribe=1 ${MPIEXEC_EXECUTABLE} -n 3 $<TARGET_FILE:shmem_after_mpi>)
+  OMPI_MCA_rmaps_base_oversubscribe=1 ${MPIEXEC_EXECUTABLE} -n 3)
+shmem_test(after_mpi_init 0 "^" ${mpirun} $<TARGET_FILE:shmem_after_mpi>)
+if(TARGET landfall_mpi)
+  shmem_test(after_mpi_init_under_the_preload 0 "^" ${mpirun}
+    env LD_PRELOAD=$<TARGET_FILE:landfall_mpi> $<TARGET_FILE:shmem_after_mpi>)
+  set_tests_properties(shmem.after_mpi_init_under_the_preload PROPERTIES LABELS no-sanitizer)
+endif()
 shmem_test(valgrind 0 "64 x 64, 0 wrong" ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --nodes 2
   --silence 1min -- valgrind -q --leak-check=no --error-exitcode=1 $<TARGET_FILE:shmem_transpose>)
 shmem_test(core_holds_statics 0 "= 4242$" gdb -batch -ex "break shmem_finalize"
@@ -91,6 +98,19 @@ shmem_test(core_holds_statics 0 "= 4242$" gdb -batch -ex "break shmem_finalize"
   -ex "print initialized" -ex "shell rm statics.core" $<TARGET_FILE:shmem_cases>)
 set_tests_properties(shmem.after_mpi_init shmem.valgrind shmem.core_holds_statics
                      PROPERTIES LABELS no-sanitizer)
+
+# As users have it: their program is built with a sanitizer, and the library is not.
+if(NOT LANDFALL_SANITIZE)
+  foreach(sanitizer address thread)
+    set(program shmem_transpose_${sanitizer})
+    add_executable(${program} ${PROJECT_SOURCE_DIR}/examples/shmem/transpose.c)
+    target_compile_options(${program} PRIVATE -fsanitize=${sanitizer})
+    target_link_libraries(${program} PRIVATE landfall_shmem -fsanitize=${sanitizer})
+    set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+    shmem_test(${sanitizer}_sanitizer 0 "0 wrong"
+               ${run} -- env -u TSAN_OPTIONS $<TARGET_FILE:${program}>)
+  endforeach()
+endif()
 
 function(shmem_build name status pattern)
   shmem_test(${name} ${status} "${pattern}" ${CMAKE_C_COMPILER} ${ARGN}
