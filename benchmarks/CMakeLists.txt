@@ -5,3 +5,6 @@ set(MPI_CXX_SKIP_MPICXX ON)
 find_package(MPI REQUIRED COMPONENTS CXX)
 add_executable(mpi-bench mpi_bench.cpp)
 target_link_libraries(mpi-bench PRIVATE landfall_bench_loop MPI::MPI_CXX)
+
+add_executable(live-objects live_objects.cpp)
+target_link_libraries(live-objects PRIVATE landfall fmt::fmt)

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "api/compound_call.hpp"
+#include "base/valgrind.hpp"
 #include "landfall/job.hpp"
 #include "settings/units.hpp"
 
@@ -68,10 +69,10 @@ Extent agree_on_place(CompoundCall& call, const Session& session, const Need& ne
 /// What is reserved for an allocation that is about to be freed or moved.
 Extent unused_extent(Session& session, Bytes bytes, const char* action) {
   const Memory& memory = session.memory();
-  const Extent reserved = memory.allocation_around({memory.offset_of(bytes.data()), 0})->extent;
+  const Extent reserved = memory.allocation_around({*memory.offset_of(bytes.data()), 0})->extent;
   const bool in_use = Session::Call(session, Session::Call::Finishing{})
                           .steps()
-                          .uses(extent_of({memory.base() + reserved.offset, reserved.bytes}));
+                          .uses(extent_of({bytes.data(), reserved.bytes}));
   if (!in_use || session.is_over()) return reserved;
   throw Error(Code::invalid_argument,
               fmt::format("a buffer was {} while a released or started plan uses it", action));
@@ -86,7 +87,7 @@ Allocation Job::allocate_bytes(std::size_t count, std::size_t element_bytes,
   const Extent place = agree_on_place(call, *session_, agree_on_need(call, mine, alignment));
   Memory& memory = session_->memory();
   memory.claim_in_heap(place);
-  Allocation allocation(session_, {memory.base() + place.offset, mine});
+  Allocation allocation(session_, {memory.at(place), mine});
   call.vote();  // Nobody may put to it before everybody has zeroed it.
   return allocation;
 }
@@ -118,7 +119,7 @@ void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t ele
     throw;
   }
   memory.claim_in_heap(place, {old.offset, std::min(block.bytes_.size(), mine)});
-  block.bytes_ = {memory.base() + place.offset, mine};
+  block.bytes_ = {memory.at(place), mine};
   call.vote();  // Nobody may put to it before everybody has moved it.
 }
 
@@ -126,13 +127,16 @@ Allocation Job::allocate_private_bytes(std::size_t count, std::size_t element_by
   session_->check_not_forked();
   Memory& memory = session_->memory();
   const std::uint64_t bytes = bytes_for(count, element_bytes);
-  return {session_, {memory.base() + memory.allocate_private(bytes), bytes}};
+  const std::span block(memory.at({memory.allocate_private(bytes), bytes}), bytes);
+  mark_defined(block);
+  return {session_, block};
 }
 
 Allocation::File Allocation::file() const {
   if (!session_) throw Error(Code::invalid_argument, "the allocation is empty");
   const Memory& memory = session_->memory();
-  return {memory.file().get(), memory.locate_symmetric(bytes_.data(), bytes_.size(), "allocation")};
+  return {memory.file().get(),
+          kMemoryStart + memory.locate_symmetric(bytes_.data(), bytes_.size(), "allocation")};
 }
 
 void Allocation::reset() {

@@ -12,8 +12,7 @@ class Contributions {
  public:
   Contributions(const Team::State& team, std::size_t block_bytes)
       : lease_(team.session()->memory(), block_bytes * team.membership()->size()),
-        blocks_(team.session()->memory().base() + lease_.offset(),
-                block_bytes * team.membership()->size()),
+        blocks_(lease_.data(), block_bytes * team.membership()->size()),
         block_bytes_(block_bytes) {}
 
   std::span<std::byte> blocks() const { return blocks_; }

@@ -104,9 +104,9 @@ class Plan::State {
     const auto serial_around = [&](const Extent& addresses) -> std::uint64_t {
       if (addresses.bytes == 0) return 0;
       const Memory& memory = session_.memory();
-      const std::uint64_t offset =
-          memory.offset_of(reinterpret_cast<const void*>(addresses.offset));
-      return memory.allocation_around({offset, addresses.bytes}).value_or(Claim{}).serial;
+      const auto offset = memory.offset_of(reinterpret_cast<const void*>(addresses.offset));
+      if (!offset) return 0;
+      return memory.allocation_around({*offset, addresses.bytes}).value_or(Claim{}).serial;
     };
     const Footprint& footprint = schedule_.footprint();
     return {serial_around(footprint.send), serial_around(footprint.receive)};

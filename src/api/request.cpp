@@ -53,6 +53,7 @@ bool Request::test(Session::Call& call) {
 
 VoteHeader Request::wait(Session::Call& call, std::span<std::byte> values,
                          const std::function<void()>& meanwhile) {
+  call.timeline().begin_wait();
   closing_on_error(call.steps(), step_, [&] {
     call.await([&] { return is_decided(); },
                [&] {
@@ -74,7 +75,8 @@ VoteHeader Request::conclude(Session::Call& call, std::span<std::byte> values) {
   if (!decision.agreed()) throw mismatch_error(decision, team_.members());
   if (decision.arguments.operation == Operation::watch) return decision;
   if (decision.arguments.operation != Operation::join) call.last_step() = report;
-  call.timeline().record(session_.node(), decision.arguments.operation, started_at, report);
+  call.timeline().record(session_.node(), decision.id.context, decision.arguments.operation,
+                         started_at, report);
   session_.memory().tidy(now);
   return decision;
 }

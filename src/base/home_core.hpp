@@ -1,38 +1,43 @@
 #pragma once
 
-#include <sched.h>
+#include <cstdint>
+
+#include "base/cpu_set.hpp"
 
 namespace landfall {
+
+/// The CPUs that a job may use on a machine. Those that share a core or a NUMA node stand together.
+struct CpuOrder {
+  int cores;  ///< Fewer than `count` where a core has several hardware threads.
+  int count;
+  std::array<std::uint16_t, kMostCpus> cpus;
+};
 
 /// A spinning thread's own core. Left alone, the scheduler stacks two busy threads beside cores
 /// that only spin, since all look the same to it. But a bound one could not escape another program.
 class HomeCore {
  public:
   HomeCore() = default;
-  /// For number `index` of `count` threads. They get homes only if they fill most of `cores`, as
+  /// For number `index` of `count` threads. They get homes only if they fill most of the cores, as
   /// several small jobs would all choose the same ones.
-  HomeCore(const cpu_set_t& cores, int index, int count) {
-    const int total = CPU_COUNT(&cores);
-    if (2 * count <= total) return;
-    for (int before = index * total / count; before >= 0;) {
-      ++core_;
-      if (CPU_ISSET(core_, &cores)) --before;
-    }
-  }
+  HomeCore(const CpuOrder& order, int index, int count)
+      : cpu_(order.count != 0 && 2 * count > order.cores ? order.cpus[index * order.count / count]
+                                                         : -1) {}
+
+  /// -1 if it has none.
+  int cpu() const { return cpu_; }
 
   /// Moves the calling thread there, if it may run there, and leaves its affinity as it was.
   void go() const {
-    if (core_ < 0 || sched_getcpu() == core_) return;
-    cpu_set_t allowed{};
-    if (sched_getaffinity(0, sizeof allowed, &allowed) != 0 || !CPU_ISSET(core_, &allowed)) return;
-    cpu_set_t home{};
-    CPU_SET(core_, &home);
-    sched_setaffinity(0, sizeof home, &home);
-    sched_setaffinity(0, sizeof allowed, &allowed);
+    if (cpu_ < 0 || sched_getcpu() == cpu_) return;
+    const CpuSet allowed = CpuSet::of_this_thread();
+    if (!allowed.contains(cpu_)) return;
+    CpuSet(std::vector{cpu_}).bind_this_thread();
+    allowed.bind_this_thread();
   }
 
  private:
-  int core_ = -1;
+  int cpu_ = -1;
 };
 
 }  // namespace landfall

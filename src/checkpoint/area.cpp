@@ -18,11 +18,11 @@ void Area::free() {
 
 std::span<std::byte> Area::bytes() const {
   if (size_ == 0) return {};
-  return {memory_->base() + offset_, size_};
+  return {memory_->at({offset_, capacity_}), size_};
 }
 
 const Fd& Area::file() const { return memory_->file(); }
 
-std::uint64_t Area::offset_in_file() const { return offset_; }
+std::uint64_t Area::offset_in_file() const { return kMemoryStart + offset_; }
 
 }  // namespace landfall

@@ -1,5 +1,9 @@
+pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET hwloc>=2.8)
+add_library(landfall_cores STATIC cores.cpp)
+target_link_libraries(landfall_cores PUBLIC landfall_base PRIVATE PkgConfig::HWLOC)
+
 add_executable(landfall-engine engine.cpp local_ranks.cpp main.cpp)
-target_link_libraries(landfall-engine PRIVATE landfall_agreement)
+target_link_libraries(landfall-engine PRIVATE landfall_agreement landfall_cores)
 target_compile_definitions(landfall-engine PRIVATE LANDFALL_VERSION="${PROJECT_VERSION}")
 # The library looks for it here, relative to itself.
 set_target_properties(landfall-engine PROPERTIES

@@ -8,6 +8,7 @@
 
 #include "agreement/control.hpp"
 #include "base/scope_exit.hpp"
+#include "engine/cores.hpp"
 #include "engine/driver.hpp"
 #include "engine/local_ranks.hpp"
 #include "shm/handover.hpp"
@@ -55,12 +56,28 @@ class Engine {
  private:
   void prepare() {
     local_ranks_.admit(Fd(kListenerFd), segment_);
-    checked(sched_setaffinity(0, sizeof config_.cpus, &config_.cpus),
-            "run the engine on the cores of LANDFALL_ENGINE_CPUS");
+    settle_on_cores();
     prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.
     for (int lane = 0; lane < config_.job.lanes; ++lane)
       add_thread(lane, kFirstLaneSocketFd + lane);
     add_thread(kControl, kControlSocketFd);
+  }
+
+  void settle_on_cores() {
+    EngineConfig& config = segment_.config();
+    // First, since the engine starts out on its rank's core, beside the rank.
+    checked((config.takes_any_cpu ? CpuSet::all() : config.cpus).bind_this_thread(),
+            "run the engine on the cores of LANDFALL_ENGINE_CPUS");
+    const auto can_spin = [&](int cpus) {
+      return cpus > 2 && config.machine_nodes * config.job.lanes <= 2 * cpus;
+    };
+    // Only threads that spin have homes.
+    if (config.takes_any_cpu || can_spin(config.cpus.count()))
+      config.cpu_order = find_cores(CpuSet::of_this_thread());
+    const int cpus =
+        std::min(config.cpu_quota, std::max(config.cpus.count(), config.cpu_order.count));
+    config.engine_spins = can_spin(cpus);
+    config.ranks_spin = config.engine_spins && config.machine_ranks <= cpus;
   }
 
   void add_thread(int thread, int socket) {
@@ -76,7 +93,7 @@ class Engine {
   /// The control thread shares that of lane 0.
   HomeCore home_of(int lane) const {
     const int lanes = config_.job.lanes;
-    return {config_.cpus, config_.machine_index * lanes + lane, config_.machine_nodes * lanes};
+    return {config_.cpu_order, config_.machine_index * lanes + lane, config_.machine_nodes * lanes};
   }
 
   void run_lane(const Node& node, int index) {

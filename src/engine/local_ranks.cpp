@@ -8,11 +8,7 @@
 #include "base/clock.hpp"
 #include "base/format.hpp"
 #include "shm/handover.hpp"
-
-#ifdef __SANITIZE_THREAD__
-extern "C" void AnnotateBenignRaceSized(const char* file, int line, const volatile void* address,
-                                        std::size_t bytes, const char* reason);
-#endif
+#include "shm/memory_layout.hpp"
 
 namespace landfall {
 
@@ -31,14 +27,14 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
     if (parcel.fds.size() != 2 || !parcel.fds[1] || local >= processes_.size() ||
         processes_[local].connection)
       continue;
-    processes_[local] = {std::move(connection), std::move(parcel.fds[1]), Mapping(parcel.fds[0]),
+    processes_[local] = {std::move(connection), std::move(parcel.fds[1]),
+                         Mapping(parcel.fds[0], in_file({0, config.job.heap_bytes})),
                          std::move(parcel.fds[0])};
-#ifdef __SANITIZE_THREAD__
-    const Bytes heap = processes_[local].memory.bytes();
-    AnnotateBenignRaceSized(__FILE__, __LINE__, heap.data(), heap.size(),
-                            "the rank orders the lanes' accesses, from another process");
-#endif
+    processes_[local].memory.allow_races();
     ranks_[local].memory = processes_[local].memory.bytes();
+    const Fd& file = processes_[local].memory_file;
+    ranks_[local].private_area = &private_areas_.emplace_back(
+        file, private_area(file, config.job.heap_bytes), LazyMapping::Role::engine);
     ++arrived;
   }
 

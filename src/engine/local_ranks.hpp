@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <stop_token>
 
 #include "shm/doorbells.hpp"
@@ -31,6 +32,7 @@ class LocalRanks {
 
   KillSwitch kill_switch_;
   std::vector<Process> processes_;
+  std::deque<LazyMapping> private_areas_;
   std::vector<LocalRank> ranks_;
 };
 

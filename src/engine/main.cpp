@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <array>
@@ -8,6 +9,7 @@
 #include "base/engine_exit.hpp"
 #include "base/fd.hpp"
 #include "base/log.hpp"
+#include "base/mapping.hpp"
 #include "engine/engine.hpp"
 
 namespace {
@@ -21,6 +23,18 @@ void ignore_signals_meant_for_ranks() {
   }
 }
 
+/// For an exception on a lane, such as a lack of memory. The ranks then learn of the engine's loss.
+[[noreturn]] void die() {
+  try {
+    if (const std::exception_ptr thrown = std::current_exception()) std::rethrow_exception(thrown);
+  } catch (const std::bad_alloc&) {
+    landfall::log_line("engine: out of memory{}", landfall::address_limit_hint());
+  } catch (const std::exception& error) {
+    landfall::log_line("engine: {}", error.what());
+  }
+  std::abort();
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -31,9 +45,12 @@ int main(int argc, char** argv) {
     return 2;
   }
   ignore_signals_meant_for_ranks();
+  std::set_terminate(die);
   landfall::raise_descriptor_limit();
 
   try {
+    // An arena for each thread would take 64 MiB of what the limit allows.
+    if (landfall::soft_limit(RLIMIT_AS) != RLIM_INFINITY) mallopt(M_ARENA_MAX, 1);
     // As the rank's child it would confuse a program that waits for its own.
     if (landfall::checked(fork(), "start the engine") != 0) _exit(0);
     return landfall::run_engine() ? 0 : landfall::kEngineSawFailure;

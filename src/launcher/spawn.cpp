@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "base/cpu_set.hpp"
 #include "base/fd.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "settings/interface.hpp"
@@ -42,16 +43,6 @@ std::string find_program(const std::string& name) {
   throw Error(Code::invalid_argument, fmt::format("cannot run '{}': {}", name, obstacle));
 }
 
-std::vector<int> own_cpus() {
-  std::array<cpu_set_t, 8> mask{};
-  checked(::sched_getaffinity(0, sizeof mask, mask.data()), "read the CPU affinity");
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < static_cast<int>(mask.size()) * CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET_S(cpu, sizeof mask, mask.data())) cpus.push_back(cpu);
-  }
-  return cpus;
-}
-
 void set_variable(const char* variable, const std::string& value) {
   checked(::setenv(variable, value.c_str(), 1), "set the ranks' environment");
 }
@@ -65,7 +56,8 @@ void close_standard_input() {
 
 Spawner::Spawner(const Launch& launch, const Settings& settings)
     : program_(find_program(launch.command.at(0))),
-      engine_cpus_(settings.engine_cpus.empty() ? own_cpus() : settings.engine_cpus),
+      engine_cpus_(settings.engine_cpus.empty() ? CpuSet::of_this_thread().list()
+                                                : settings.engine_cpus),
       launcher_group_(::getpgrp()) {
   ::getrlimit(RLIMIT_NOFILE, &user_descriptor_limit_);
 }

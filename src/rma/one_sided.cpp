@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/valgrind.hpp"
+
 namespace landfall {
 
 OneSided::Pool::Pool(std::size_t size, int nodes) : free_(size), held_(nodes) {
@@ -42,6 +44,7 @@ std::size_t OneSided::put(int target, std::uint64_t offset, Bytes source) {
         prepare(Action::put, target, offset + done, {.bytes = bytes});
     if (!index) break;
     std::memcpy(queues_.data_of(queues_.cells[*index]), source.data() + done, bytes);
+    mark_defined({queues_.data_of(queues_.cells[*index]), bytes});  // A reply may come here next.
     post(*index, false);
     done += bytes;
   }

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "shm/slot.hpp"
+#include "base/extent.hpp"
 
 namespace landfall {
 

@@ -6,36 +6,12 @@
 #include "base/clock.hpp"
 #include "base/hash.hpp"
 #include "runtime/engine_start.hpp"
-#include "settings/memory.hpp"
-#include "settings/units.hpp"
 #include "shm/handover.hpp"
 
 namespace landfall {
 namespace {
 
 constexpr Duration kTurn = std::chrono::milliseconds(5);
-
-/// Every process of a node maps the private areas of all its ranks, and each shares a file with its
-/// heap.
-std::uint64_t within_limits(std::uint64_t private_bytes, const Topology& topology) {
-  constexpr std::uint64_t kLeast = 1 << 20;
-  const std::uint64_t mappable = soft_limit(RLIMIT_AS) / 4 / topology.local_ranks;
-  const std::uint64_t file_bytes = soft_limit(RLIMIT_FSIZE);
-  const std::uint64_t beside_heap = file_bytes - std::min(file_bytes, topology.heap_bytes + kLeast);
-  return std::max(kLeast, std::min({private_bytes, mappable, beside_heap}));
-}
-
-/// The private area is address space only: nothing is reserved until it is used.
-std::unique_ptr<Memory> make_memory(const Topology& topology) {
-  constexpr std::uint64_t kModest = std::uint64_t{8} << 30;
-  const std::uint64_t ample = std::max(kModest, 2 * total_memory() / topology.machine_ranks);
-  try {
-    return std::make_unique<Memory>(topology.heap_bytes, within_limits(ample, topology));
-  } catch (const Error&) {
-    // Valgrind has far less address space to give than the kernel.
-    return std::make_unique<Memory>(topology.heap_bytes, within_limits(kModest, topology));
-  }
-}
 
 /// Runs `work` on every rank, and returns what each gave, or throws the first failure on all.
 template <class Work>
@@ -84,7 +60,8 @@ void connect(Attachment& attachment, std::uint64_t listener, Place place, Durati
     Parcel parcel = receive_parcel(connection, deadline);
     if (!parcel.fds.empty()) return parcel;
     throw Error(Code::startup,
-                parcel.text.empty() ? fmt::format("the engine of node {} did not start", place.node)
+                parcel.text.empty() ? fmt::format("the engine of node {} did not start{}",
+                                                  place.node, address_limit_hint())
                                     : parcel.text,
                 0, -1, place.node);
   };
@@ -126,7 +103,7 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequ
 
   Attachment attachment;
   const std::vector<std::string> bound = on_all_ranks(bootstrap, topology, [&] {
-    attachment.memory = make_memory(topology);
+    attachment.memory = std::make_unique<Memory>(topology.heap_bytes, place.local);
     attachment.memory->reserve_heap(topology.sparse_bytes);
     BoundSocket mine = bind_rank_socket(settings, topology, nodes[place.node].endpoint.address);
     attachment.socket = std::move(mine.socket);
@@ -145,7 +122,8 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequ
     return std::string();
   });
   bootstrap.joined();
-  attachment.home = HomeCore(topology.engine_cpus, topology.machine_rank, topology.machine_ranks);
+  attachment.home = HomeCore(attachment.segment->config().cpu_order, topology.machine_rank,
+                             topology.machine_ranks);
   return attachment;
 }
 

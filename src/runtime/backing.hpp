@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/fd.hpp"
-#include "shm/slot.hpp"
+#include "shm/memory_layout.hpp"
 
 namespace landfall {
 
@@ -14,8 +14,7 @@ void reserve_pages(const Fd& file, const Extent& extent, Code code);
 /// that are likely to be used again soon. Offsets count from the area's start.
 class Backing {
  public:
-  /// No page is larger.
-  static constexpr std::uint64_t kSlice = 64 << 10;
+  static constexpr std::uint64_t kSlice = kLargestPage;
   /// Of what the program frees. glibc's malloc returns every block that is larger, too.
   static constexpr std::uint64_t kMostKept = 32 << 20;
 

@@ -166,11 +166,11 @@ void EngineStart::configure(EngineConfig& config, int node,
   config.network = settings_.network;
   config.seed = settings_.seed;
   config.offload = settings_.offload;
-  config.cpus = topology_.engine_cpus;
-  const int cores = CPU_COUNT(&config.cpus);
-  config.engine_spins = cores > 2 && topology_.machine_nodes * topology_.lanes <= 2 * cores;
-  config.ranks_spin = config.engine_spins && topology_.machine_ranks <= cores;
-  config.streaming_bytes = streaming_bytes(cores, topology_.machine_ranks);
+  config.cpus = topology_.cpus;
+  config.takes_any_cpu = topology_.engine_takes_any_cpu;
+  config.cpu_quota = topology_.cpu_quota;
+  config.machine_ranks = topology_.machine_ranks;
+  config.streaming_bytes = streaming_bytes(config.cpus.count(), topology_.machine_ranks);
   config.machine_nodes = topology_.machine_nodes;
   config.machine_index = topology_.machine_index;
 }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "settings/memory.hpp"
+
 namespace landfall {
 namespace {
 
@@ -11,19 +13,56 @@ constexpr std::uint64_t kPage = 4096;
 /// Long enough that fetching the pages again costs a program little, however it uses them.
 constexpr Duration kSweepPeriod = std::chrono::seconds(10);
 
+/// The private area costs nothing until it is used, so it is as large as could ever be of use.
+Fd make_file(std::uint64_t heap_bytes) {
+  constexpr std::uint64_t kLeast = 1 << 20;
+  const std::uint64_t before = kMemoryStart + private_start(heap_bytes);
+  const std::uint64_t most = std::min(before + 2 * total_memory(), soft_limit(RLIMIT_FSIZE));
+  return make_memory_file("landfall-heap",
+                          std::max(before + kLeast, most / kLargestPage * kLargestPage));
+}
+
 }  // namespace
 
-Memory::Memory(std::uint64_t heap_bytes, std::uint64_t private_bytes)
+Memory::Memory(std::uint64_t heap_bytes, int local)
     : heap_bytes_(heap_bytes),
-      private_start_(round_up(heap_bytes + 1, Backing::kSlice)),
-      file_(make_memory_file("landfall-heap", private_start_ + private_bytes)),
-      mapping_(file_),
+      local_(local),
+      file_(make_file(heap_bytes)),
+      private_area_(private_area(file_, heap_bytes)),
+      // With the gap, so that an empty range at the heap's end is nobody else's address.
+      heap_mapping_(file_, in_file({0, private_area_.offset}), Mapping::kWritable,
+                    Arena::kLargestAlignment),
+      private_mapping_(file_, private_area_, LazyMapping::Role::owner),
       heap_(0),
-      private_(private_start_),
-      backing_(file_, private_start_) {}
+      private_(private_area_.offset),
+      backing_(file_, in_file(private_area_).offset) {}
 
 void Memory::reserve_heap(std::uint64_t from) {
-  reserve_pages(file_, {from, heap_bytes_ - from}, Code::startup);
+  sparse_bytes_ = from;
+  reserve_pages(file_, in_file({from, heap_bytes_ - from}), Code::startup);
+}
+
+Memory::Neighbour::Neighbour(const Fd& file, std::uint64_t heap_bytes)
+    : heap(file, {0, heap_bytes}, LazyMapping::Role::neighbour),
+      privates(file, private_area(file, heap_bytes), LazyMapping::Role::neighbour) {}
+
+std::byte* Memory::at(const Extent& extent) const {
+  if (extent.offset < private_area_.offset) return heap_start() + extent.offset;
+  return private_mapping_.at({extent.offset, std::max<std::uint64_t>(extent.bytes, 1)}).data();
+}
+
+std::optional<std::uint64_t> Memory::offset_of(const void* address) const {
+  const std::uint64_t offset = offset_in_heap(address);
+  return offset < private_area_.offset ? offset : private_mapping_.offset_of(address);
+}
+
+Bytes Memory::view(int local, const Extent& extent) const try {
+  const Neighbour& neighbour = neighbours_[local];
+  if (extent.offset < heap_bytes_) return neighbour.heap.at(extent);
+  return (local == local_ ? private_mapping_ : neighbour.privates).at(extent);
+} catch (const Error& error) {
+  give_up_(error);
+  return {};
 }
 
 std::uint64_t Memory::find_in_heap(std::uint64_t bytes, std::uint64_t alignment,
@@ -37,13 +76,15 @@ void Memory::claim_in_heap(const Extent& extent, const Extent& contents) {
   heap_.claim(extent);
   const std::uint64_t end = extent.offset + extent.bytes;
   const std::uint64_t used_end = std::min(heap_high_water_, end);
+  const std::uint64_t shown = round_up(std::max(heap_high_water_, sparse_bytes_), kLargestPage);
+  if (end > shown) heap_mapping_.show_to_debuggers({shown, round_up(end, kLargestPage) - shown});
   heap_high_water_ = std::max(heap_high_water_, end);
   lock.unlock();
   if (contents.offset != extent.offset) {
-    std::memmove(base() + extent.offset, base() + contents.offset, contents.bytes);
+    std::memmove(heap_start() + extent.offset, heap_start() + contents.offset, contents.bytes);
   }
   const std::uint64_t fresh = extent.offset + contents.bytes;
-  if (used_end > fresh) std::memset(base() + fresh, 0, used_end - fresh);
+  if (used_end > fresh) std::memset(heap_start() + fresh, 0, used_end - fresh);
 }
 
 std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
@@ -53,23 +94,35 @@ std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
   const std::uint64_t alignment =
       std::clamp<std::uint64_t>(std::bit_floor(bytes), kCacheLine, kPage);
   const Extent extent{private_.find(claimed, alignment), claimed};
-  if (!fits(extent.offset, extent.bytes, mapping_.bytes().size())) {
-    throw Error(
-        Code::out_of_memory,
-        fmt::format("cannot allocate {} bytes of private memory: a rank may have {} MiB here",
-                    bytes, (mapping_.bytes().size() - private_start_) >> 20));
+  const Extent part{extent.offset - private_area_.offset, claimed};
+  try {
+    if (!fits(part.offset, part.bytes, private_area_.bytes)) {
+      const bool is_file_limit = soft_limit(RLIMIT_FSIZE) - size_of_file(file_) < kLargestPage;
+      throw Error(Code::out_of_memory,
+                  fmt::format("a rank may have {} MiB here{}", private_area_.bytes >> 20,
+                              is_file_limit ? "; raise ulimit -f" : ""));
+    }
+    backing_.use(part);
+    try {
+      private_mapping_.at(extent);
+    } catch (const Error&) {
+      backing_.release(part, Backing::User::program);
+      throw;
+    }
+  } catch (const Error& error) {
+    throw Error(Code::out_of_memory,
+                fmt::format("cannot allocate {} bytes of private memory: {}", bytes, error.what()));
   }
-  backing_.use({extent.offset - private_start_, extent.bytes});
   private_.claim(extent);
   return extent.offset;
 }
 
 void Memory::release(std::uint64_t offset, Backing::User user) {
   const std::scoped_lock lock(mutex_);
-  if (offset < private_start_) {
+  if (offset < private_area_.offset) {
     heap_.release(offset);
   } else {
-    backing_.release({offset - private_start_, private_.release(offset).bytes}, user);
+    backing_.release({offset - private_area_.offset, private_.release(offset).bytes}, user);
   }
 }
 
@@ -86,26 +139,26 @@ std::optional<Claim> Memory::allocation_around(const Extent& extent) const {
 }
 
 std::optional<std::uint64_t> Memory::locate(Bytes range, const char* argument) const {
-  const std::uint64_t offset = offset_of(range.data());
-  if (offset >= mapping_.bytes().size()) return std::nullopt;
-  if (allocation_around({offset, range.size()})) return offset;
+  const std::optional<std::uint64_t> offset = offset_of(range.data());
+  if (!offset || allocation_around({*offset, range.size()})) return offset;
   throw Error(Code::invalid_argument,
               fmt::format("`{}` ({} bytes) runs past the end of its buffer, or was freed", argument,
                           range.size()));
 }
 
 bool Memory::is_symmetric(const void* address, std::size_t bytes) const {
-  return offset_of(address) <= heap_bytes_ && allocation_around({offset_of(address), bytes});
+  const std::uint64_t offset = offset_in_heap(address);
+  return offset <= heap_bytes_ && allocation_around({offset, bytes});
 }
 
 std::uint64_t Memory::locate_symmetric(const void* address, std::size_t bytes,
                                        const char* argument) const {
-  if (is_symmetric(address, bytes)) return offset_of(address);
-  throw Error(
-      Code::invalid_argument,
-      fmt::format("`{}` ({} bytes at {}) is not inside one buffer of the symmetric heap, "
-                  "which spans {} to {}",
-                  argument, bytes, address, fmt::ptr(base()), fmt::ptr(base() + heap_bytes_)));
+  if (is_symmetric(address, bytes)) return offset_in_heap(address);
+  throw Error(Code::invalid_argument,
+              fmt::format("`{}` ({} bytes at {}) is not inside one buffer of the symmetric heap, "
+                          "which spans {} to {}",
+                          argument, bytes, address, fmt::ptr(heap_start()),
+                          fmt::ptr(heap_start() + heap_bytes_)));
 }
 
 }  // namespace landfall

@@ -1,28 +1,31 @@
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <mutex>
 
-#include "base/mapping.hpp"
 #include "base/time.hpp"
 #include "runtime/arena.hpp"
 #include "runtime/backing.hpp"
+#include "shm/lazy_mapping.hpp"
 #include "shm/node_memory.hpp"
 
 namespace landfall {
 
 /// The memory that a rank shares with its node: the symmetric heap, reserved at once, and above
-/// it the private area, reserved as it is used. Any thread may call.
+/// it the private area, reserved and mapped as it is used. Any thread may call.
 class Memory final : public NodeMemory {
  public:
-  Memory(std::uint64_t heap_bytes, std::uint64_t private_bytes);
+  /// `local` is this rank's place on its node.
+  Memory(std::uint64_t heap_bytes, int local);
   /// Takes the heap's pages from this offset on, so that no store to them can fail.
   void reserve_heap(std::uint64_t from);
 
+  /// in_file() says where an extent lies in it.
   const Fd& file() const { return file_; }
-  std::byte* base() const override { return mapping_.bytes().data(); }
-  std::uint64_t offset_of(const void* address) const {
-    return reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(base());
-  }
+  std::byte* at(const Extent& extent) const override;
+  /// Empty for ordinary memory.
+  std::optional<std::uint64_t> offset_of(const void* address) const;
 
   std::uint64_t find_in_heap(std::uint64_t bytes, std::uint64_t alignment,
                              std::uint64_t from) const;
@@ -44,19 +47,36 @@ class Memory final : public NodeMemory {
   bool is_symmetric(const void* address, std::size_t bytes) const;
 
   /// Call for each local rank in turn, this one included, before any view().
-  void add_neighbour(const Fd& file) { neighbours_.emplace_back(file, PROT_READ); }
-  Bytes view(int local, const Extent& extent) const override {
-    const Bytes all = neighbours_[local].bytes();
-    return fits(extent.offset, extent.bytes, all.size()) ? all.subspan(extent.offset, extent.bytes)
-                                                         : Bytes();
+  void add_neighbour(const Fd& file) { neighbours_.emplace_back(file, heap_bytes_); }
+  /// If a view cannot be mapped it is empty, so that its step cannot succeed, and this is called.
+  void on_failure_to_view(std::function<void(const Error&)> give_up) {
+    give_up_ = std::move(give_up);
   }
+  Bytes view(int local, const Extent& extent) const override;
 
  private:
+  struct Neighbour {
+    Neighbour(const Fd& file, std::uint64_t heap_bytes);
+
+    LazyMapping heap;
+    LazyMapping privates;
+  };
+
+  std::byte* heap_start() const { return heap_mapping_.bytes().data(); }
+  std::uint64_t offset_in_heap(const void* address) const {
+    return reinterpret_cast<std::uintptr_t>(address) - extent_of(heap_mapping_.bytes()).offset;
+  }
+
   std::uint64_t heap_bytes_;
-  std::uint64_t private_start_;
+  std::uint64_t sparse_bytes_ = 0;
+  int local_;
   Fd file_;
-  Mapping mapping_;
-  std::vector<Mapping> neighbours_;
+  Extent private_area_;
+  Mapping heap_mapping_;
+  LazyMapping private_mapping_;
+  std::deque<Neighbour> neighbours_;
+  std::function<void(const Error&)> give_up_;
+
   mutable std::mutex mutex_;
   Arena heap_;
   std::uint64_t heap_high_water_ = 0;  ///< From here on it is still zero.

@@ -33,7 +33,8 @@ ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues,
   try {
     thread_ = std::thread([this] { run(); });
   } catch (const std::system_error& error) {
-    throw Error(Code::startup, fmt::format("cannot start a thread: {}", error.what()));
+    throw Error(Code::startup,
+                fmt::format("cannot start a thread: {}{}", error.what(), address_limit_hint()));
   }
 }
 

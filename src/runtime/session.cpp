@@ -53,7 +53,9 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
       bootstrap_(std::move(bootstrap)),
       queues_(attachment_.segment->queues(job().places[rank_].local)),
       driver_(attachment_, rank_),
-      progress_thread_(attachment_, queues_, driver_) {}
+      progress_thread_(attachment_, queues_, driver_) {
+  memory().on_failure_to_view([this](const Error& error) { raise_alarm(error.what()); });
+}
 
 std::vector<const Counts*> Session::node_counts() const {
   std::vector<const Counts*> all;
@@ -110,13 +112,15 @@ void Session::Call::rest(RankDriver::Waiter& waiter, Time now) {
   hook_due_ = clock_now() + kHookPeriod;
 }
 
+void Session::raise_alarm(std::string_view reason) {
+  if (queues_.state.load() == RankState::aborted) return;
+  queues_.abort_reason = to_text(reason);
+  queues_.state.store(RankState::aborted);
+  attachment_.doorbells->wake_thread(kControl);
+}
+
 void Session::Call::abort(std::string_view reason) {
-  RankQueues& queues = session_.queues_;
-  if (queues.state.load() != RankState::aborted) {
-    queues.abort_reason = to_text(reason);
-    queues.state.store(RankState::aborted);
-    session_.attachment_.doorbells->wake_thread(kControl);
-  }
+  session_.raise_alarm(reason);
   await_end();
 }
 

@@ -134,6 +134,9 @@ class Session {
  private:
   Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings, const HeapRequest& heap);
 
+  /// With the lock held.
+  void raise_alarm(std::string_view reason);
+
   int rank_;
   unsigned fork_count_;
   Timeline timeline_;

@@ -15,6 +15,23 @@ constexpr int kMostTracks = 64;
 constexpr std::string_view kOpening =
     R"([{"ph":"M","name":"process_name","pid":1,"args":{"name":"node 0"}})";
 
+Duration thread_cpu_time() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
+}
+
+// Readings of thread_cpu_time().
+thread_local std::optional<Duration> step_ended;
+thread_local std::optional<Duration> wait_began;
+
+/// What this thread has used since its last step, without the wait that has just ended.
+Duration take_work() {
+  const Duration now = thread_cpu_time();
+  const Duration until = std::exchange(wait_began, {}).value_or(now);
+  return until - std::exchange(step_ended, now).value_or(until);
+}
+
 }  // namespace
 
 Timeline::Timeline(const std::string& path, int rank)
@@ -30,7 +47,12 @@ Timeline::Timeline(const std::string& path, int rank)
   checked(fcntl(file_.get(), F_SETFL, O_APPEND), action);
 }
 
-void Timeline::record(int node, Operation operation, Time start, const StepReport& report) {
+void Timeline::begin_wait() const {
+  if (file_) wait_began = thread_cpu_time();
+}
+
+void Timeline::record(int node, std::uint64_t context, Operation operation, Time start,
+                      const StepReport& report) {
   if (!file_) return;
   const auto out = std::back_inserter(unwritten_);
   const auto thread_of = [&](int number) { return 1 + rank_ * kMostTracks + number; };
@@ -47,6 +69,7 @@ void Timeline::record(int node, Operation operation, Time start, const StepRepor
         node + 1, node, thread_of(track), rank_);
   }
   track_ends_[track] = start + report.ready + report.transfer + report.commit;
+  const Duration work = take_work();
   Duration at = start.time_since_epoch() + to_wall_clock_;
   for (const auto& [phase, length] : {std::pair{"ready", report.ready},
                                       {"transfer", report.transfer},
@@ -55,9 +78,10 @@ void Timeline::record(int node, Operation operation, Time start, const StepRepor
     fmt::format_to(out,
                    ",\n"
                    R"({{"ph":"X","name":"{} {}","pid":{},"tid":{},"ts":{},"dur":{},)"
-                   R"("args":{{"step":{},"last_rank":{}}}}})",
+                   R"("args":{{"context":"{:x}","step":{},"last_rank":{},"cpu_us":{}}}}})",
                    to_string(operation), phase, node + 1, thread_of(track), at.count() / 1000,
-                   length.count() / 1000, report.step, report.last_rank);
+                   length.count() / 1000, context, report.step, report.last_rank,
+                   work.count() / 1000);
     at += length;
   }
   if (unwritten_.size() > 64 << 10) flush();

@@ -19,7 +19,10 @@ class Timeline {
   Timeline& operator=(const Timeline&) = delete;
   ~Timeline() { flush(); }
 
-  void record(int node, Operation operation, Time start, const StepReport& report);
+  /// The calling thread is about to wait. Its CPU time from here to record() is not its own work.
+  void begin_wait() const;
+  void record(int node, std::uint64_t context, Operation operation, Time start,
+              const StepReport& report);
   void flush();
 
  private:

@@ -12,6 +12,8 @@
 #include "base/fd.hpp"
 #include "base/format.hpp"
 #include "base/hash.hpp"
+#include "base/mapping.hpp"
+#include "settings/control_groups.hpp"
 #include "settings/memory.hpp"
 
 namespace landfall {
@@ -29,6 +31,9 @@ struct Identity {
   std::uint64_t heap_bytes;
   std::uint64_t sparse_bytes;
   std::uint64_t lanes;
+  std::uint64_t most_address_bytes;
+  std::uint64_t most_file_bytes;
+  CpuQuota quota;
 };
 
 /// The ranks whose heaps count against one limit.
@@ -42,8 +47,16 @@ struct Machine {
   std::map<std::uint64_t, MemoryPool> pools;  ///< By control group.
   int ranks = 0;
   std::vector<int> nodes;
-  cpu_set_t cpus = {};  ///< Of all its ranks together.
-  int fewest_cpus = CPU_SETSIZE;
+  CpuSet cpus;  ///< Of all its ranks together.
+  int fewest_cpus = kMostCpus;
+  std::map<std::uint64_t, double> quotas;  ///< By control group.
+
+  /// In whole CPUs.
+  int quota() const {
+    double sum = 0;
+    for (const auto& [group, share] : quotas) sum += group == 0 ? kMostCpus : share;
+    return static_cast<int>(std::clamp<double>(sum, 1, kMostCpus));
+  }
 };
 
 std::uint64_t fingerprint(const std::string& text) {
@@ -53,12 +66,8 @@ std::uint64_t fingerprint(const std::string& text) {
   return hash[0];
 }
 
-cpu_set_t usable_cpus(const Settings& settings) {
-  cpu_set_t cpus{};
-  for (const int cpu : settings.engine_cpus) CPU_SET(cpu, &cpus);
-  if (settings.engine_cpus.empty())
-    checked(sched_getaffinity(0, sizeof cpus, &cpus), "list the cores");
-  return cpus;
+CpuSet usable_cpus(const Settings& settings) {
+  return settings.engine_cpus.empty() ? CpuSet::of_this_thread() : CpuSet(settings.engine_cpus);
 }
 
 std::string introduce(const Settings& settings, const HeapRequest& heap) {
@@ -79,8 +88,11 @@ std::string introduce(const Settings& settings, const HeapRequest& heap) {
                           limits.size(),
                           settings.heap_bytes != 0 ? settings.heap_bytes : heap.default_bytes,
                           heap.sparse_bytes,
-                          static_cast<std::uint64_t>(settings.lanes)};
-  const cpu_set_t cpus = usable_cpus(settings);
+                          static_cast<std::uint64_t>(settings.lanes),
+                          soft_limit(RLIMIT_AS),
+                          soft_limit(RLIMIT_FSIZE),
+                          cpu_quota()};
+  const CpuSet cpus = usable_cpus(settings);
   std::string bytes(reinterpret_cast<const char*>(&cpus), sizeof cpus);
   bytes.erase(bytes.find_last_not_of('\0') + 1);
   return std::string(reinterpret_cast<const char*>(&identity), sizeof identity) +
@@ -92,7 +104,7 @@ Identity read_identity(const std::string& answer, int rank,
                        std::map<std::uint64_t, Machine>& machines) {
   Bytes bytes = std::as_bytes(std::span(answer));
   const std::optional<Identity> identity = take<Identity>(bytes);
-  cpu_set_t cpus{};
+  CpuSet cpus;
   if (!identity || identity->limits > bytes.size() / sizeof(MemoryLimit) ||
       bytes.size() - identity->limits * sizeof(MemoryLimit) > sizeof cpus) {
     throw Error(Code::startup, "the ranks run different versions of Landfall");
@@ -105,9 +117,10 @@ Identity read_identity(const std::string& answer, int rank,
     pool.limit.available = std::min(pool.limit.available, limit.available);
     ++pool.ranks;
   }
-  std::memcpy(&cpus, bytes.data(), bytes.size());
-  CPU_OR(&machine.cpus, &machine.cpus, &cpus);
-  machine.fewest_cpus = std::min(machine.fewest_cpus, CPU_COUNT(&cpus));
+  std::ranges::copy(bytes, reinterpret_cast<std::byte*>(&cpus));
+  machine.cpus |= cpus;
+  machine.fewest_cpus = std::min(machine.fewest_cpus, cpus.count());
+  machine.quotas[identity->quota.group] = identity->quota.cpus;
   ++machine.ranks;
   return *identity;
 }
@@ -120,9 +133,13 @@ void check_limit(std::size_t count, int limit, const char* what) {
 
 /// The program needs most of the memory for other things.
 std::uint64_t default_heap_in(const MemoryPool& pool) {
-  constexpr std::uint64_t kGrain = 1 << 20;
-  const std::uint64_t share = std::min(pool.limit.total / 4, pool.limit.available / 2) / pool.ranks;
-  return std::max(kGrain, share / kGrain * kGrain);
+  return std::min(pool.limit.total / 4, pool.limit.available / 2) / pool.ranks;
+}
+
+/// An engine maps the heaps of all its ranks, and each heap shares a file with a private area.
+std::uint64_t default_heap_of(const Identity& identity, int local_ranks) {
+  return std::min(identity.most_address_bytes / 2 / std::max(local_ranks, 2),
+                  identity.most_file_bytes / 2);
 }
 
 void check_heaps_fit(const MemoryPool& pool, const Topology& topology) {
@@ -141,20 +158,16 @@ void check_heaps_fit(const MemoryPool& pool, const Topology& topology) {
 
 /// Between machines the kernel needs cores for the network too, and each lane adds acknowledgments.
 int lanes_for(const Machine& machine, bool spans_machines) {
-  const int cores = std::max(1, CPU_COUNT(&machine.cpus) / static_cast<int>(machine.nodes.size()));
+  const int cores = std::max(
+      1, std::min(machine.cpus.count(), machine.quota()) / static_cast<int>(machine.nodes.size()));
   return spans_machines ? std::max(cores / 4, std::min(cores, 2)) : cores;
 }
 
 /// Ranks that a launcher has bound to cores of their own leave the engine any core. Ranks that
 /// share cores were confined to them, and so is the engine.
-cpu_set_t engine_cpus(const Settings& settings, const Machine& machine) {
-  if (!settings.engine_cpus.empty()) return usable_cpus(settings);
-  cpu_set_t cpus = machine.cpus;
-  const int cores = CPU_COUNT(&cpus);
-  const bool bound_apart = machine.fewest_cpus < cores || cores == 1;
-  if (!bound_apart || machine.ranks > cores) return cpus;
-  for (int cpu = 0; cpu < sysconf(_SC_NPROCESSORS_CONF); ++cpu) CPU_SET(cpu, &cpus);
-  return cpus;
+bool are_bound_apart(const Machine& machine) {
+  const int cores = machine.cpus.count();
+  return (machine.fewest_cpus < cores || cores == 1) && machine.ranks <= cores;
 }
 
 }  // namespace
@@ -198,11 +211,14 @@ Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
       heap_bytes = std::min(heap_bytes, default_heap_in(pool));
   }
   for (const Identity& identity : identities) {
+    heap_bytes =
+        std::min(heap_bytes, default_heap_of(identity, node_sizes[node_numbers[identity.node]]));
     topology.heap_bytes = std::max(topology.heap_bytes, identity.heap_bytes);
     topology.sparse_bytes = std::max(topology.sparse_bytes, identity.sparse_bytes);
     topology.lanes = std::max(topology.lanes, static_cast<int>(identity.lanes));
   }
-  if (topology.heap_bytes == 0) topology.heap_bytes = heap_bytes;
+  if (topology.heap_bytes == 0)
+    topology.heap_bytes = std::max<std::uint64_t>(heap_bytes >> 20, 1) << 20;
   if (topology.lanes == 0) topology.lanes = lanes;
   for (const auto& [name, machine] : machines) {
     for (const auto& [group, pool] : machine.pools) check_heaps_fit(pool, topology);
@@ -219,7 +235,9 @@ Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
   topology.machine_nodes = static_cast<int>(machine.nodes.size());
   topology.machine_index =
       static_cast<int>(std::ranges::find(machine.nodes, node) - machine.nodes.begin());
-  topology.engine_cpus = engine_cpus(settings, machine);
+  topology.cpus = settings.engine_cpus.empty() ? machine.cpus : usable_cpus(settings);
+  topology.engine_takes_any_cpu = settings.engine_cpus.empty() && are_bound_apart(machine);
+  topology.cpu_quota = machine.quota();
   return topology;
 }
 

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <sched.h>
-
 #include <vector>
 
+#include "base/cpu_set.hpp"
 #include "landfall/bootstrap.hpp"
 #include "settings/settings.hpp"
 #include "shm/job_map.hpp"
@@ -25,7 +24,9 @@ struct Topology {
   int machine_rank = 0;  ///< This rank among them.
   int machine_nodes = 0;
   int machine_index = 0;  ///< This node among them.
-  cpu_set_t engine_cpus = {};
+  CpuSet cpus;            ///< LANDFALL_ENGINE_CPUS, or where the machine's ranks may run.
+  bool engine_takes_any_cpu = false;
+  int cpu_quota = 0;  ///< How many CPUs' worth of time those ranks may use.
 };
 
 /// Collective. Throws if the job is beyond the library's limits, or its heaps do not fit.

@@ -32,6 +32,27 @@ std::vector<ControlGroup> control_groups(std::string_view controller, const fs::
   return groups;
 }
 
+CpuQuota cpu_quota(const fs::path& root) {
+  CpuQuota tightest;
+  // Both versions write something other than a positive number if there is no limit.
+  const auto consider = [&](const ControlGroup& group, std::istream& times, std::istream& periods) {
+    double time = 0;
+    double period = 0;
+    if (!(times >> time) || !(periods >> period) || time <= 0 || period <= 0) return;
+    if (tightest.group == 0 || time / period < tightest.cpus) tightest = {group.id, time / period};
+  };
+  for (const ControlGroup& group : control_groups("", root)) {
+    std::ifstream both(group.folder / "cpu.max");
+    consider(group, both, both);
+  }
+  for (const ControlGroup& group : control_groups("cpu", root)) {
+    std::ifstream time(group.folder / "cpu.cfs_quota_us");
+    std::ifstream period(group.folder / "cpu.cfs_period_us");
+    consider(group, time, period);
+  }
+  return tightest;
+}
+
 std::optional<std::uint64_t> read_number(const fs::path& file, std::string_view key) {
   std::ifstream stream(file);
   for (std::string line; std::getline(stream, line);) {

@@ -10,6 +10,7 @@
 #include <set>
 #include <span>
 
+#include "base/cpu_set.hpp"
 #include "landfall/error.hpp"
 
 namespace landfall {
@@ -20,7 +21,6 @@ constexpr auto kRates = std::to_array<Unit>(
 
 // Leaves room to add a few of them without overflow.
 constexpr long double kLargestQuantity = 1ULL << 60;
-constexpr int kMostCpus = 8192;
 
 [[noreturn]] void reject(std::string_view text, std::string_view expected) {
   throw Error(Code::invalid_argument, fmt::format("'{}' is not {}", text, expected));

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/valgrind.hpp"
 #include "shm/job_map.hpp"
 
 namespace landfall {
@@ -101,7 +102,8 @@ Parcel receive_parcel(const Fd& socket, Time deadline) {
   return parcel;
 }
 
-Fd own_pidfd() { return pidfd_of(getpid()); }
+// Older valgrinds refuse the call with five lines of warning.
+Fd own_pidfd() { return is_under_valgrind() ? Fd() : pidfd_of(getpid()); }
 
 Fd peer_pidfd(const Fd& socket) {
   Fd pidfd = pidfd_of(peer_of(socket).value_or(ucred{}).pid);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "shm/lazy_mapping.hpp"
 #include "shm/node_status.hpp"
 
 namespace landfall {
@@ -22,7 +23,14 @@ class Waker {
 struct LocalRank {
   int rank = 0;
   RankQueues* queues = nullptr;
-  std::span<std::byte> memory;  ///< Only in the engine.
+  std::span<std::byte> memory;  ///< Its heap. Only in the engine, like the next.
+  const LazyMapping* private_area = nullptr;
+
+  /// Any part of its memory. Throws if that cannot be mapped.
+  std::span<std::byte> at(const Extent& extent) const {
+    return extent.offset <= memory.size() ? memory.subspan(extent.offset, extent.bytes)
+                                          : private_area->at(extent);
+  }
 };
 
 /// One node, as the protocol logic of its engine or of a rank sees it.

@@ -15,8 +15,8 @@ class NodeMemory {
   NodeMemory& operator=(const NodeMemory&) = delete;
   virtual ~NodeMemory() = default;
 
-  /// This rank's own.
-  virtual std::byte* base() const = 0;
+  /// Part of a live allocation of this rank. The address lasts, but may not be its only one.
+  virtual std::byte* at(const Extent& extent) const = 0;
   virtual std::uint64_t allocate_private(std::uint64_t bytes) = 0;
   virtual void end_lease(std::uint64_t offset) = 0;
   /// Empty for ordinary memory. Throws if the range is here but in no single live allocation.
@@ -33,12 +33,16 @@ class Lease {
   /// Takes nothing for 0 bytes.
   Lease(NodeMemory& memory, std::uint64_t bytes)
       : memory_(bytes == 0 ? nullptr : &memory),
-        offset_(bytes == 0 ? 0 : memory.allocate_private(bytes)) {}
+        offset_(bytes == 0 ? 0 : memory.allocate_private(bytes)),
+        data_(bytes == 0 ? nullptr : memory.at({offset_, bytes})) {}
   Lease(Lease&& other) noexcept
-      : memory_(std::exchange(other.memory_, nullptr)), offset_(other.offset_) {}
+      : memory_(std::exchange(other.memory_, nullptr)),
+        offset_(other.offset_),
+        data_(other.data_) {}
   Lease& operator=(Lease other) noexcept {
     std::swap(memory_, other.memory_);
     std::swap(offset_, other.offset_);
+    std::swap(data_, other.data_);
     return *this;
   }
   ~Lease() {
@@ -52,11 +56,12 @@ class Lease {
     memory_ = nullptr;
     return offset_;
   }
-  std::byte* data() const { return memory_->base() + offset_; }
+  std::byte* data() const { return data_; }
 
  private:
   NodeMemory* memory_ = nullptr;
   std::uint64_t offset_ = 0;
+  std::byte* data_ = nullptr;
 };
 
 }  // namespace landfall

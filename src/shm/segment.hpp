@@ -1,7 +1,6 @@
 #pragma once
 
-#include <sched.h>
-
+#include "base/home_core.hpp"
 #include "base/mapping.hpp"
 #include "base/network_profile.hpp"
 #include "shm/node.hpp"
@@ -25,12 +24,17 @@ struct EngineConfig {
   std::uint64_t seed;
   bool offload;
   std::uint64_t streaming_bytes;  ///< A receive area this large is written past the cache.
-  // Whether the machine has cores enough for these to spin before they sleep.
-  bool engine_spins;
-  bool ranks_spin;
-  cpu_set_t cpus;
-  int machine_nodes;  ///< How many engines of the job share those cores,
+  CpuSet cpus;         ///< Where the machine's ranks, or the engines that they name, may run.
+  bool takes_any_cpu;  ///< The engine is not confined to those.
+  int cpu_quota;       ///< How many CPUs' worth of time the machine's ranks may use.
+  int machine_ranks;
+  int machine_nodes;  ///< How many engines of the job share the machine,
   int machine_index;  ///< and which of them this is.
+
+  // The engine works these out before it lets its ranks go on.
+  CpuOrder cpu_order;
+  bool engine_spins;  ///< Whether there are cores enough to spin before sleeping.
+  bool ranks_spin;
 };
 
 /// The memory that a node's processes share: the configuration, the status, and a queues for each

@@ -2,8 +2,10 @@
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 find_package(rapidcheck REQUIRED)
 
-add_executable(fit_unit_tests arena_test.cpp backing_test.cpp)
-target_link_libraries(fit_unit_tests PRIVATE landfall_runtime GTest::gmock_main rapidcheck)
+add_executable(fit_unit_tests arena_test.cpp backing_test.cpp cores_test.cpp cpu_quota_test.cpp
+                              lazy_mapping_test.cpp)
+target_link_libraries(fit_unit_tests PRIVATE landfall_cores landfall_runtime
+                                             GTest::gmock_main rapidcheck)
 gtest_discover_tests(fit_unit_tests TEST_PREFIX fit. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS unit TIMEOUT 120)
 
@@ -14,6 +16,7 @@ add_library(slow_rank MODULE slow_rank.cpp)
 target_include_directories(slow_rank PRIVATE ${PROJECT_SOURCE_DIR}/include)
 
 set(environment PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY} MPIRUN=${MPIEXEC_EXECUTABLE}
+                CC=${CMAKE_C_COMPILER} CXX=${CMAKE_CXX_COMPILER}
                 PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch)
 function(add_fit_tests file)
   cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "CLASSES;LABELS")
@@ -26,7 +29,8 @@ function(add_fit_tests file)
   endforeach()
 endfunction()
 
-add_fit_tests(limits CLASSES ControlGroups LABELS no-sanitizer)
+add_fit_tests(limits CLASSES AddressSpace ControlGroups LABELS no-sanitizer)
+add_fit_tests(tools CLASSES Debuggers Sanitizers LABELS no-sanitizer)
 add_fit_tests(slow_rank CLASSES Summary)
 add_fit_tests(slow_rank CLASSES Brinewave LABELS no-sanitizer)
 add_fit_tests(failure_lines CLASSES OwnLauncher)

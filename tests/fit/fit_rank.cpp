@@ -1,10 +1,18 @@
 // A rank that uses every kind of memory, in the way that its first argument names.
 #include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <landfall/landfall.hpp>
 #include <map>
 #include <vector>
+
+// For a debugger to find.
+int* volatile symmetric_numbers;
+int* volatile private_numbers;
 
 namespace {
 
@@ -39,14 +47,95 @@ void measure_heap(Job& job) {
   if (job.rank() == 0) fmt::print("the heap holds {} MiB\n", blocks.size());
 }
 
+std::int64_t status_kibibytes(std::string_view key) {
+  std::ifstream status("/proc/self/status");
+  std::string line;
+  while (std::getline(status, line) && !line.starts_with(key)) {
+  }
+  return std::stoll(line.substr(key.size()));
+}
+
+/// Rank 0 waits for a file named "go".
+void pause_until_told(Job& job) {
+  if (job.rank() != 0) return;
+  fmt::print(stderr, "paused\n");
+  while (unlink("go") != 0) usleep(10'000);
+}
+
+void lock_everything(Job& job) {
+  if (mlockall(MCL_CURRENT | MCL_FUTURE) != 0) return fmt::print("may not lock\n");
+  use_all_kinds(job);
+  fmt::print("resident: {} MiB\n", status_kibibytes("VmRSS:") >> 10);
+}
+
+/// Valgrind then looks for pointers in all that is mapped.
+void exit_without_leaving(Job& job) {
+  job.world().barrier();
+  std::exit(0);
+}
+
+/// Rank 0 has no address space left when it first has to read its neighbour's buffer.
+void run_out_of_addresses(Job& job) {
+  auto send = job.allocate_private<int>(std::size_t{8 << 20} * job.size());
+  auto receive = job.allocate_private<int>(send.size());
+  if (job.rank() == 0) {
+    const rlim_t most = (status_kibibytes("VmSize:") + 4096) << 10;
+    const rlimit limit{most, most};
+    setrlimit(RLIMIT_AS, &limit);
+  }
+  exchange(job, send, receive);
+  fmt::print("exchanged\n");
+}
+
+/// Reads what others wrote over bytes that were undefined, and sends undefined padding.
+void overwrite_undefined(Job& job) {
+  struct Padded {
+    char letter;
+    double number;
+  };
+  const int next = (job.rank() + 1) % job.size();
+  const auto undefined = std::make_unique_for_overwrite<Padded[]>(512);
+  const std::span<Padded> records(undefined.get(), 512);
+  for (Padded& record : records) record.number = record.letter = 1;
+  auto inbox = job.allocate<Padded>(records.size());
+  auto numbers = job.allocate<int>(2048);
+  std::ranges::fill(numbers, 7);
+  std::vector<int> copy(numbers.size());
+  job.world().barrier();
+  for (int turn = 0; turn < 100; ++turn) {
+    job.put(inbox.data(), records, next);
+    job.get(copy, numbers.data(), next);
+    if (std::ranges::count(copy, 7) != std::ssize(copy)) throw std::runtime_error("a get is wrong");
+  }
+  job.world().broadcast(records, 0);
+  if (job.world().allreduce(records[0].number, landfall::Reduction::max) != 1) {
+    throw std::runtime_error("a broadcast is wrong");
+  }
+  use_all_kinds(job);
+}
+
+void crash(Job& job) {
+  auto symmetric = job.allocate<int>(1 << 20);
+  auto own = job.allocate_private<int>(1 << 20);
+  symmetric_numbers = &(symmetric[1'000'000] = 4711);
+  private_numbers = &(own[1'000'000] = 4712);
+  std::abort();
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
-  const std::map<std::string_view, void (*)(Job&)> ways = {{"heap", measure_heap}};
+  const std::map<std::string_view, void (*)(Job&)> ways = {{"heap", measure_heap},
+                                                           {"pause", pause_until_told},
+                                                           {"lock", lock_everything},
+                                                           {"exit", exit_without_leaving},
+                                                           {"exhaust", run_out_of_addresses},
+                                                           {"undefined", overwrite_undefined},
+                                                           {"crash", crash}};
   Job job;
   use_all_kinds(job);
   if (argc > 1) ways.at(argv[1])(job);
 } catch (const std::exception& error) {
-  fmt::print(stderr, "fit_rank: {}\n", error.what());
+  landfall::print_failure("fit_rank", error.what());
   return 1;
 }

@@ -2,8 +2,9 @@
 
 import shutil
 import subprocess
+from pathlib import Path
 
-from harness import BIN, LANDFALL, LaunchTest, main
+from harness import BIN, LANDFALL, LaunchTest, main, wait_for
 
 RANK = BIN / "fit_rank"
 MIB = 1 << 20
@@ -27,9 +28,9 @@ class ControlGroups(LaunchTest):
             (group / file).parent.mkdir(parents=True, exist_ok=True)
             (group / file).write_text(f"{value}\n")
 
-    def run_in(self, group, options):
+    def run_in(self, group, options, way="heap"):
         """`group` is a word for each rank's shell."""
-        enter = f'mount --bind {group} /sys/fs/cgroup && exec "$0" heap'
+        enter = f'mount --bind {group} /sys/fs/cgroup && exec "$0" {way}'
         return self.start("unshare", "-Ur", LANDFALL, "run", *options.split(), "--",
                           "unshare", "-m", "sh", "-c", enter, RANK)
 
@@ -51,6 +52,51 @@ class ControlGroups(LaunchTest):
         self.assertIn("holds 30 MiB", self.succeeds(self.run_in(own, layout + " --heap 30MiB")))
         self.fails(self.run_in(own, layout + " --heap 50MiB"),
                    "rank 2", "control group's 40 MiB", "lower --heap")
+
+    def test_a_quota_of_cpu_time_counts_as_that_many_cores(self):
+        def count_lanes():
+            job = self.run_in("all", "--ranks-per-node 4 --engine-cpus 0-1023", "pause")
+            job.await_text("paused")
+            engine, = self.processes("landfall-engine")
+            tasks = Path(f"/proc/{engine}/task")
+            lanes = sum(name.read_text().startswith("lane-") for name in tasks.glob("*/comm"))
+            (self.folder / "go").touch()
+            self.succeeds(job)
+            wait_for(lambda: not self.processes(), "the engine's exit")
+            return lanes
+
+        self.make_group("all", 1024 * MIB)
+        self.assertEqual(count_lanes(), 4)
+        (self.folder / "all/cpu").mkdir()
+        for file, text in [("cpu.max", "2000 1000"), ("cpu/cpu.cfs_quota_us", "2000"),
+                           ("cpu/cpu.cfs_period_us", "1000")]:
+            (self.folder / "all" / file).write_text(text)
+        self.assertEqual(count_lanes(), 2)
+
+
+class AddressSpace(LaunchTest):
+    def run_within(self, kibibytes, options, *arguments):
+        return self.start("sh", "-c", f'ulimit -v {kibibytes} && exec "$@"', "sh", LANDFALL, "run",
+                          *options.split(), "--", RANK, *arguments)
+
+    def test_a_job_runs_or_names_the_limit(self):
+        for kibibytes in range(40_000, 200_000, 16_000):
+            with self.subTest(kibibytes):
+                job = self.run_within(kibibytes, "--nodes 2 --ranks-per-node 4")
+                if job.finish() != 0:
+                    self.assertIn("ulimit -v", job.text)
+
+    def test_the_default_heap_makes_way(self):
+        for kibibytes in (300_000, 700_000, 1_100_000):
+            self.succeeds(self.run_within(kibibytes, "--ranks-per-node 8"))
+
+    def test_heaps_that_the_engine_cannot_map(self):
+        self.fails(self.run_within(500_000, "--ranks-per-node 4 --heap 128MiB"), "ulimit -v")
+
+    def test_a_rank_that_cannot_map_its_neighbours_buffer_ends_the_job(self):
+        job = self.launch("--ranks-per-node 2", RANK, "exhaust")
+        self.fails(job, "rank 0", "ulimit -v")
+        self.assertNotIn("exchanged", job.text)
 
 
 if __name__ == "__main__":

@@ -21,7 +21,7 @@ class Memory final : public NodeMemory {
     }
   }
 
-  std::byte* base() const override { return base_; }
+  std::byte* at(const Extent& extent) const override { return base_ + extent.offset; }
 
   std::uint64_t allocate_private(std::uint64_t bytes) override {
     const std::uint64_t size = std::bit_ceil(bytes);

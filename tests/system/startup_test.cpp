@@ -90,43 +90,14 @@ TEST(Startup, SignalsInterruptNothing) {
   for (int step = 0; step < 50; ++step) expect_working(job.world(), step);
 }
 
-TEST(Limits, OnFileSizesAndAddressSpaceOnlyShrinkPrivateMemory) {
-  for (const auto& [resource, most] :
-       {std::pair{RLIMIT_FSIZE, rlim_t{200} << 20}, std::pair{RLIMIT_AS, rlim_t{4} << 30}}) {
-    const auto limit = lower_limit(resource, most);
+TEST(Limits, OnFileSizesAndAddressSpaceBoundOnlyWhatARankUses) {
+  for (const auto& [resource, name] :
+       {std::pair{RLIMIT_FSIZE, "ulimit -f"}, {RLIMIT_AS, "ulimit -v"}}) {
+    const auto limit = lower_limit(resource, 600 << 20);
     TestJob job;
+    EXPECT_NO_THROW(job.allocate_private<char>(200 << 20));
+    EXPECT_TRUE(fails(Code::out_of_memory, name, [&] { job.allocate_private<char>(600 << 20); }));
     expect_working(job.world());
-    EXPECT_TRUE(
-        fails(Code::out_of_memory, "private", [&] { job.allocate_private<char>(3U << 30); }));
-  }
-}
-
-TEST(Limits, OnPrivateMemoryRefuseACallBeforeItsFirstStepOrNotAtAll) {
-  const auto limit = lower_limit(RLIMIT_FSIZE, 64 << 20);
-  TestJob job;
-  const std::jthread hog([&](const std::stop_token& stop) {
-    while (job.rank() == 0 && !stop.stop_requested()) {
-      std::vector<Allocation> taken;
-      // Takes all, and for a while longer whatever comes free.
-      for (std::size_t tries = 0, bytes = 32 << 20; tries < 2000; ++tries) {
-        if (fails(Code::out_of_memory, "",
-                  [&] { taken.push_back(job.allocate_private_bytes(bytes)); }))
-          bytes = std::max<std::size_t>(bytes / 2, 1);
-      }
-      taken.clear();
-      std::this_thread::sleep_for(milliseconds(1));
-    }
-  });
-  for (int round = 0; round < 100; ++round) {
-    Sizes values(2500, 1);
-    while (fails(Code::out_of_memory, "", [&] { job.world().allreduce(values, Reduction::sum); })) {
-    }
-    ASSERT_EQ(std::ranges::count(values, job.size()), values.size());
-    std::optional<Team> team;
-    while (fails(Code::out_of_memory, "", [&] { team = job.world().split(0, 0); })) {
-    }
-    ASSERT_TRUE(team);
-    team->barrier();
   }
 }
 

@@ -63,13 +63,13 @@ class FakeNode final : private Waker {
     OneSided& one_sided = progress.one_sided();
 
    private:
-    std::byte* base() const override { return memory.data(); }
+    std::byte* at(const Extent& extent) const override { return memory.data() + extent.offset; }
     std::uint64_t allocate_private(std::uint64_t bytes) override {
       return std::exchange(leased_, round_up(leased_ + bytes, kCacheLine));
     }
     void end_lease(std::uint64_t /*offset*/) override {}
     std::optional<std::uint64_t> locate(Bytes range, const char* /*argument*/) const override {
-      return range.data() - base();
+      return range.data() - memory.data();
     }
     Bytes view(int local, const Extent& extent) const override {
       return node_.ranks[local].memory.subspan(extent.offset, extent.bytes);

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/home_core.hpp"
+
+namespace landfall {
+
+/// Those of `wanted` that the machine has and the job's cpuset allows.
+///
+/// Only engines ask, since it costs each process over 10 ms, and loads hwloc's plug-ins into it.
+CpuOrder find_cores(const CpuSet& wanted);
+
+}  // namespace landfall

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <forward_list>
+#include <mutex>
+
+#include "base/mapping.hpp"
+#include "shm/memory_layout.hpp"
+
+namespace landfall {
+
+/// An area of a rank's memory, of which only the parts that somebody has asked for are mapped. It
+/// may be far larger than what is used, and whatever is mapped counts against `ulimit -v`, and is
+/// made resident by valgrind's leak check or mlockall. Any thread may call.
+class LazyMapping {
+ public:
+  enum class Role : std::uint8_t {
+    owner,      ///< Writes, and its core dumps hold what it has mapped.
+    engine,     ///< Writes.
+    neighbour,  ///< Reads, and may close the file at once. The others keep it open.
+  };
+
+  LazyMapping(const Fd& file, const Extent& area, Role role);
+
+  /// Empty if the area has no such part. The address lasts as long as this object, but a later call
+  /// may give another for the same bytes. Throws Error(Code::out_of_memory).
+  std::span<std::byte> at(const Extent& extent) const {
+    const Extent part{extent.offset - area_.offset, extent.bytes};
+    if (part.bytes == 0 || !fits(part.offset, part.bytes, area_.bytes)) return {};
+    const Piece* piece = pieces_by_cell_[cell_of(part.offset)].load(std::memory_order_acquire);
+    if (piece == nullptr || part.offset + part.bytes > piece->end()) piece = &map(part);
+    return piece->mapping.bytes().subspan(part.offset - piece->offset, part.bytes);
+  }
+
+  /// Empty unless the address lies in what at() has mapped.
+  std::optional<std::uint64_t> offset_of(const void* address) const;
+
+ private:
+  struct Piece {
+    std::uint64_t offset;  ///< In the area.
+    Mapping mapping;
+
+    std::uint64_t end() const { return offset + mapping.bytes().size(); }
+  };
+
+  // A piece is a run of cells. They grow with the offset, four to each doubling, so that there are
+  // few pieces however much is used, and they reach at most a quarter further than that.
+  static constexpr int kSmallestCellBits = 20;
+
+  static constexpr int cell_bits(std::uint64_t offset) {
+    return std::max(kSmallestCellBits, static_cast<int>(std::bit_width(offset)) - 3);
+  }
+  static constexpr std::size_t cell_of(std::uint64_t offset) {
+    const int bits = cell_bits(offset);
+    return 4 * (bits - kSmallestCellBits) + (offset >> bits);
+  }
+
+  const Piece& map(const Extent& extent) const;
+
+  const Fd* file_;
+  Role role_;
+  Extent area_;
+  mutable std::mutex mutex_;
+  mutable Mapping page_before_;  ///< A neighbour grows all its pieces from this.
+  mutable std::forward_list<Piece> pieces_;
+  /// Of the pieces that hold a cell, the one that reaches furthest.
+  mutable std::vector<std::atomic<const Piece*>> pieces_by_cell_;
+};
+
+}  // namespace landfall

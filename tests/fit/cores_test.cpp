@@ -1,0 +1,45 @@
+#include "engine/cores.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "base/scope_exit.hpp"
+
+namespace landfall::test {
+namespace {
+
+/// 1,024 cores, numbered as Linux does: the second thread of core N is CPU 1,024 + N.
+CpuOrder cores_of_large_machine(const CpuSet& wanted) {
+  setenv("HWLOC_SYNTHETIC", "package:4 core:256 pu:2(indexes=core)", 1);
+  const ScopeExit restores([] { unsetenv("HWLOC_SYNTHETIC"); });
+  return find_cores(wanted);
+}
+
+TEST(Cores, EachRankGetsOneOfItsOwnOnAMachineOfOver1024Cpus) {
+  const CpuOrder order = cores_of_large_machine(CpuSet::all());
+  EXPECT_EQ(order.count, 2048);
+  EXPECT_EQ(order.cores, 1024);
+  for (const int ranks : {600, 1024, 2048}) {
+    std::set<int> cpus;
+    std::set<int> cores;
+    for (int rank = 0; rank < ranks; ++rank) {
+      const int cpu = HomeCore(order, rank, ranks).cpu();
+      cpus.insert(cpu);
+      cores.insert(cpu % 1024);
+    }
+    EXPECT_EQ(cpus.size(), ranks);
+    EXPECT_EQ(cores.size(), std::min(ranks, 1024));
+  }
+  EXPECT_EQ(HomeCore(order, 0, 512).cpu(), -1);
+}
+
+TEST(Cores, AreOnlyThoseThatAreWantedAndExist) {
+  const CpuOrder order = cores_of_large_machine(CpuSet({5, 6, 1029, 5000}));
+  EXPECT_EQ(order.cores, 2);
+  EXPECT_EQ(std::vector(order.cpus.begin(), order.cpus.begin() + order.count),
+            (std::vector<std::uint16_t>{5, 1029, 6}));
+}
+
+}  // namespace
+}  // namespace landfall::test

@@ -1,0 +1,69 @@
+#include "shm/lazy_mapping.hpp"
+
+#include <fstream>
+
+#include "../unit/property.hpp"
+
+namespace landfall::test {
+namespace {
+
+using Role = LazyMapping::Role;
+
+constexpr std::uint64_t kMebibyte = 1 << 20;
+constexpr std::uint64_t kArea = 4096 * kMebibyte;
+
+struct Usage {
+  std::uint64_t bytes = 0;
+  int mappings = 0;
+};
+
+Usage usage_of(std::string_view label) {
+  Usage usage;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find(label) == std::string::npos) continue;
+    usage.bytes +=
+        std::stoull(line.substr(line.find('-') + 1), nullptr, 16) - std::stoull(line, nullptr, 16);
+    ++usage.mappings;
+  }
+  return usage;
+}
+
+RC_GTEST_PROP(LazyMapping, ShowsANeighbourWhatTheOwnerWroteThroughEveryAddress, ()) {
+  const std::uint64_t size = between(1, 100 * kMebibyte);
+  const Fd file = make_memory_file("shared", in_file({0, 0}).offset + kArea + size);
+  const LazyMapping owner(file, {kArea, size}, Role::owner);
+  const LazyMapping neighbour(Fd(dup(file.get())), {kArea, size}, Role::neighbour);
+  std::vector<std::pair<std::span<std::byte>, Bytes>> views;
+  for (int turn = 0; turn < 20; ++turn) {
+    const std::uint64_t offset = between(0, size - 1);
+    const Extent extent{kArea + offset,
+                        between(1, std::max<std::uint64_t>(1, (size - offset) >> between(0, 20)))};
+    const std::span mine = views.emplace_back(owner.at(extent), neighbour.at(extent)).first;
+    RC_ASSERT(mine.size() == extent.bytes);
+    RC_ASSERT(owner.offset_of(&mine.back()) == extent.offset + extent.bytes - 1);
+    RC_ASSERT(neighbour.at({extent.offset, size - offset + 1}).empty());
+  }
+  RC_ASSERT(neighbour.at({kArea - 1, 1}).empty());
+  RC_ASSERT(!owner.offset_of(&size));
+  for (std::uint8_t mark = 0; const auto& [mine, theirs] : views) {
+    mine.front() = mine.back() = std::byte{++mark};
+    RC_ASSERT(theirs.front() == std::byte{mark} && theirs.back() == std::byte{mark});
+  }
+}
+
+TEST(LazyMapping, MapsLittleMoreThanIsUsedAndInFewPieces) {
+  constexpr std::uint64_t kUsed = 1000 * kMebibyte;
+  for (const Role role : {Role::owner, Role::neighbour}) {
+    const Fd file = make_memory_file("sparse", std::uint64_t{1} << 40);
+    const LazyMapping memory(file, {kArea, 100 * kUsed}, role);
+    EXPECT_LE(usage_of("memfd:sparse").bytes, 64 << 10);
+    for (std::uint64_t offset = 0; offset < kUsed; offset += 8192)
+      memory.at({kArea + offset, 8192});
+    EXPECT_LE(usage_of("memfd:sparse").bytes, kUsed * 5 / 4);
+    EXPECT_LE(usage_of("memfd:sparse").mappings, 40);
+  }
+}
+
+}  // namespace
+}  // namespace landfall::test
