@@ -8,3 +8,7 @@ target_link_libraries(mpi-bench PRIVATE landfall_bench_loop MPI::MPI_CXX)
 
 add_executable(live-objects live_objects.cpp)
 target_link_libraries(live-objects PRIVATE landfall fmt::fmt)
+
+find_package(CLI11 REQUIRED)
+add_executable(restart-bench restart_bench.cpp)
+target_link_libraries(restart-bench PRIVATE landfall fmt::fmt CLI11::CLI11)

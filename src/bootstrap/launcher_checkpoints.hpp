@@ -1,11 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/bytes.hpp"
-#include "landfall/error.hpp"
+#include "base/fd.hpp"
 
 // How ranks hand their checkpoints to the launcher, and get them back. A checkpoint stays where a
 // rank wrote it, in a memory file. The launcher holds that file open, and so it outlives the rank.
@@ -20,7 +23,15 @@ struct Piece {
   std::uint64_t offset = 0;  ///< In the file that holds it.
 };
 
-/// Fields: kind, rank, sequence, step, the Pieces that the rank holds. Their file is attached.
+/// A piece with the file that it lies in.
+struct HeldPiece {
+  Piece piece;
+  std::shared_ptr<const Fd> file;
+};
+
+/// Fields: kind, rank, Pieces. Their file is attached.
+inline constexpr const char* kPiecesRequest = "pieces";
+/// Fields: kind, rank, sequence, step. The pieces since the last one are all that the rank holds.
 inline constexpr const char* kStoredRequest = "stored";
 /// Fields: kind, rank, sequence. Every rank has stored it, so earlier checkpoints may be
 /// overwritten.
@@ -32,18 +43,23 @@ inline constexpr const char* kFetchRequest = "fetch";
 inline constexpr const char* kNothingAnswer = "nothing";
 /// Fields: kind, reason.
 inline constexpr const char* kRefusalAnswer = "refusal";
-/// Fields: kind, step, the number of packets that follow. Each is Pieces, with their file attached.
+/// Fields: kind, step, how many Pieces follow. They come in packets, each with their file attached.
 inline constexpr const char* kCheckpointAnswer = "checkpoint";
 
-inline std::string pack_pieces(const std::vector<Piece>& pieces) {
-  return {reinterpret_cast<const char*>(pieces.data()), pieces.size() * sizeof(Piece)};
+/// Packs the pieces of each file together, and calls `send` with them and the file's descriptor.
+inline void pack_by_file(const std::vector<HeldPiece>& pieces,
+                         const std::function<void(const std::string&, int)>& send) {
+  std::map<int, std::string> packed;
+  for (const auto& [piece, file] : pieces) {
+    packed[file->get()].append(reinterpret_cast<const char*>(&piece), sizeof piece);
+  }
+  for (const auto& [file, bytes] : packed) send(bytes, file);
 }
 
-inline std::vector<Piece> unpack_pieces(std::string_view packed) {
-  std::vector<Piece> pieces;
+inline void unpack_pieces(std::string_view packed, const std::shared_ptr<const Fd>& file,
+                          std::vector<HeldPiece>& into) {
   Bytes rest = std::as_bytes(std::span(packed));
-  while (const auto piece = take<Piece>(rest)) pieces.push_back(*piece);
-  return pieces;
+  while (const auto piece = take<Piece>(rest)) into.push_back({*piece, file});
 }
 
 }  // namespace landfall

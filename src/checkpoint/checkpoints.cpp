@@ -1,6 +1,5 @@
 #include "checkpoint/checkpoints.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <climits>
@@ -29,10 +28,23 @@ std::vector<int> find_keepers(const Job& job) {
   return choose_keepers(node_of, machine_of);
 }
 
+/// The rank's own memory file lasts as long as its checkpoints do, so this does not own it.
+HeldPiece place(Piece piece, const Area& area, std::uint64_t offset = 0) {
+  piece.offset = area.offset_in_file() + offset;
+  return {piece, {std::shared_ptr<void>(), &area.file()}};
+}
+
+std::optional<HeldPiece> find_intact(const Offer& offer, int rank) {
+  for (const HeldPiece& held : offer.pieces) {
+    if (held.piece.rank == rank && is_intact(held)) return held;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Checkpoints::Checkpoints(Job& job, Memory& memory)
-    : job_(job), holder_([&job] { job.check(); }), copies_{Copy(memory), Copy(memory)} {
+    : job_(job), holder_([&job] { job.check(); }), rooms_{Room(memory), Room(memory)} {
   const std::vector<int> keepers = find_keepers(job);
   keeper_ = keepers[job.rank()];
   for (int rank = 0; rank < job.size(); ++rank) {
@@ -49,54 +61,64 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   }
   Piece own{.rank = job_.rank(), .bytes = image_size(arrays)};
   attempt([&] {
-    next().own.resize(own.bytes);
-    own.checksum = write_image(arrays, next().own.bytes());
+    spare().own.resize(own.bytes);
+    own.checksum = write_image(arrays, spare().own.bytes());
   });
-  // Too little memory should show now, not hours later.
-  replicate(step, own, sequence_ == 0);
+  // Too little memory for the second checkpoint should show now, not hours later.
+  std::vector<HeldPiece> pieces = replicate(step, own, wards_, !confirmed_);
+  pieces.push_back(place(own, spare().own));
+  commit({step, std::move(pieces)});
 }
 
-void Checkpoints::replicate(std::uint64_t step, Piece own, bool reserves_both) {
+std::vector<HeldPiece> Checkpoints::replicate(std::uint64_t step, std::optional<Piece> own,
+                                              const std::vector<int>& wards,
+                                              bool fills_both_rooms) {
   const Team& world = job_.world();
-  Copy& copy = next();
+  const Piece mine = own.value_or(Piece{});
+  const bool sends = own && keeper_ >= 0;
   Counts to(job_.size());
   Counts from(job_.size());
-  if (keeper_ >= 0) to[keeper_] = 1;
-  for (const int ward : wards_) from[ward] = 1;
-  std::vector<Piece> kept(wards_.size());
-  world.alltoallv(std::span(&own, keeper_ < 0 ? 0 : 1), {to}, kept, {from});
+  if (sends) to[keeper_] = 1;
+  for (const int ward : wards) from[ward] = 1;
+  std::vector<Piece> theirs(wards.size());
+  world.alltoallv(std::span(&mine, sends ? 1 : 0), {to}, theirs, {from});
 
-  if (keeper_ >= 0) to[keeper_] = own.bytes;
-  for (std::size_t index = 0; index < kept.size(); ++index) from[wards_[index]] = kept[index].bytes;
+  if (sends) to[keeper_] = mine.bytes;
+  for (std::size_t index = 0; index < wards.size(); ++index)
+    from[wards[index]] = theirs[index].bytes;
   const std::uint64_t kept_bytes = std::reduce(from.begin(), from.end());
   attempt([&] {
-    copy.kept.resize(kept_bytes);
-    if (!reserves_both) return;
-    confirmed().own.resize(own.bytes);
-    confirmed().kept.resize(kept_bytes);
+    spare().kept.resize(kept_bytes);
+    if (!fills_both_rooms) return;
+    rooms_[1 - spare_].own.resize(mine.bytes);
+    rooms_[1 - spare_].kept.resize(kept_bytes);
   });
   if (error_ && error_->code() == Code::out_of_memory) {
     error_ = Error(Code::out_of_memory,
                    fmt::format("needs {} MiB, for two checkpoints of its own {} bytes and of {} "
                                "that it keeps for another node: {}",
-                               divide_up(2 * (own.bytes + kept_bytes), 1 << 20), own.bytes,
+                               divide_up(2 * (mine.bytes + kept_bytes), 1 << 20), mine.bytes,
                                kept_bytes, error_->what()));
   }
   agree(step);
-  world.alltoallv(copy.own.bytes().first(keeper_ < 0 ? 0 : own.bytes), {to}, copy.kept.bytes(),
+  world.alltoallv(spare().own.bytes().first(sends ? mine.bytes : 0), {to}, spare().kept.bytes(),
                   {from});
 
-  own.offset = copy.own.offset_in_file();
-  copy.step = step;
-  copy.pieces = {own};
-  std::uint64_t offset = copy.kept.offset_in_file();
-  for (Piece& piece : kept) {
-    piece.offset = std::exchange(offset, offset + piece.bytes);
-    copy.pieces.push_back(piece);
+  std::vector<HeldPiece> kept;
+  std::uint64_t offset = 0;
+  for (const Piece& piece : theirs) {
+    kept.push_back(place(piece, spare().kept, offset));
+    offset += piece.bytes;
   }
-  holder_.store(sequence_ + 1, step, copy.pieces, copy.own.file());
-  world.barrier();
-  holder_.confirm(++sequence_);
+  return kept;
+}
+
+void Checkpoints::commit(Offer checkpoint) {
+  holder_.store(++sequence_, checkpoint.step, checkpoint.pieces);
+  job_.world().barrier();
+  holder_.confirm(sequence_);
+  confirmed_ = std::move(checkpoint);
+  spare_ = 1 - spare_;
 }
 
 std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
@@ -106,26 +128,45 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
   agree(offer ? std::optional(offer->step) : std::nullopt);
   if (!offer) return std::nullopt;
 
-  const Piece own = recover(*offer);
+  // An earlier attempt's copies stay as they lie, if they are intact and where they belong: new
+  // memory costs more than all the rest. This attempt's must leave their room to the next
+  // checkpoint.
+  const bool may_stay = !confirmed_;
+  const int ranks = job_.size();
+  Offer rebuilt{offer->step, {}};
+  std::vector<std::int32_t> is_missing(2 * ranks);
+  std::optional<HeldPiece> own = find_intact(*offer, job_.rank());
+  is_missing[job_.rank()] = own ? 0 : 1;
+  std::vector<int> lacking;
+  for (const int ward : wards_) {
+    const std::optional<HeldPiece> kept = may_stay ? find_intact(*offer, ward) : std::nullopt;
+    kept ? rebuilt.pieces.push_back(*kept) : lacking.push_back(ward);
+    is_missing[ranks + ward] = kept ? 0 : 1;
+  }
+  job_.world().allreduce(is_missing, Reduction::max);
+  fetch_missing(*offer, std::span(is_missing).first(ranks), own);
+
+  HeldPiece image = own.value_or(HeldPiece{});
+  const bool sends = is_missing[ranks + job_.rank()] != 0;
   attempt([&] {
-    const std::string misfit = describe_misfit(next().own.bytes(), arrays);
+    const std::string misfit = describe_misfit(image, arrays);
     if (!misfit.empty()) throw Error(Code::mismatch, misfit);
+    if ((may_stay && !sends) || is_missing[job_.rank()] != 0) return;
+    spare().own.resize(image.piece.bytes);
+    copy_piece(image, spare().own.bytes());
+    image = place(image.piece, spare().own);
   });
-  // The copy that is confirmed anew is on the nodes that the job has now.
-  replicate(offer->step, own, false);
-  read_image(confirmed().own.bytes(), arrays);
+  std::ranges::move(
+      replicate(offer->step, sends ? std::optional(image.piece) : std::nullopt, lacking, false),
+      std::back_inserter(rebuilt.pieces));
+  rebuilt.pieces.push_back(image);
+  commit(std::move(rebuilt));
+  read_image(image, arrays);
   return offer->step;
 }
 
 std::optional<Offer> Checkpoints::find_offer() {
-  if (sequence_ > 0) {
-    const int copy = checked(::fcntl(confirmed().own.file().get(), F_DUPFD_CLOEXEC, 0),
-                             "copy a descriptor", Code::out_of_memory);
-    const auto file = std::make_shared<const Fd>(copy);
-    Offer offer{confirmed().step, {}};
-    for (const Piece& piece : confirmed().pieces) offer.sources.push_back({piece, file});
-    return offer;
-  }
+  if (confirmed_) return confirmed_;
   std::optional<Offer> offer = holder_.fetch();
   if (const int ranks = holder_.ranks().value_or(0); offer && ranks != job_.size()) {
     throw Error(Code::mismatch, fmt::format("is in a job of {} ranks, but the checkpoint has {}",
@@ -134,40 +175,26 @@ std::optional<Offer> Checkpoints::find_offer() {
   return offer;
 }
 
-Piece Checkpoints::recover(const Offer& offer) {
-  Piece own;
-  attempt([&] {
-    for (const Source& source : offer.sources) {
-      if (source.piece.rank != job_.rank() || own.rank >= 0) continue;
-      next().own.resize(source.piece.bytes);
-      if (source.read(next().own.bytes())) own = source.piece;
-    }
-  });
-  agree(offer.step);
-  std::vector<std::int32_t> missing(job_.size());
-  missing[job_.rank()] = own.rank < 0 ? 1 : 0;
-  job_.world().allreduce(missing, Reduction::max);
-  if (std::ranges::count(missing, 1) > 0) fetch_missing(offer, missing, own);
-  return own;
-}
-
-void Checkpoints::fetch_missing(const Offer& offer, const std::vector<std::int32_t>& missing,
-                                Piece& own) {
+void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
+                                std::optional<HeldPiece>& own) {
+  if (std::ranges::count(is_missing, 1) == 0) return;
   const Team& world = job_.world();
-  // Those that this rank can supply wait in the area that its wards' pieces will fill.
-  Area& staging = next().kept;
+  // Those that this rank can supply wait in the area that its wards' pieces may fill later.
+  Area& staging = spare().kept;
   std::vector<Piece> supplies(job_.size());
   std::vector<std::int32_t> supplier(job_.size(), -1);
   attempt([&] {
-    std::vector<Source> wanted = offer.sources;
-    std::erase_if(wanted, [&](const Source& source) { return missing.at(source.piece.rank) == 0; });
+    std::vector<HeldPiece> wanted = offer.pieces;
+    std::erase_if(wanted, [&](const HeldPiece& held) {
+      return is_missing[held.piece.rank] == 0 || !is_intact(held);
+    });
     std::uint64_t total = 0;
-    for (const Source& source : wanted) total += source.piece.bytes;
+    for (const HeldPiece& held : wanted) total += held.piece.bytes;
     staging.resize(total);
-    for (const Source& source : wanted) {
-      const Piece& piece = source.piece;
+    for (const HeldPiece& held : wanted) {
+      const Piece& piece = held.piece;
       total -= piece.bytes;
-      if (!source.read(staging.bytes().subspan(total, piece.bytes))) continue;
+      copy_piece(held, staging.bytes().subspan(total, piece.bytes));
       supplies[piece.rank] = {piece.rank, piece.bytes, piece.checksum, total};
       supplier[piece.rank] = job_.rank();
     }
@@ -180,7 +207,7 @@ void Checkpoints::fetch_missing(const Offer& offer, const std::vector<std::int32
   Counts from(job_.size());
   Counts offsets(job_.size());
   for (int rank = 0; rank < job_.size(); ++rank) {
-    if (missing[rank] != 0 && supplier[rank] < 0) lost.push_back(rank);
+    if (is_missing[rank] != 0 && supplier[rank] < 0) lost.push_back(rank);
     if (supplier[rank] == job_.rank()) to[rank] = 1;
     offsets[rank] = rank;
   }
@@ -193,17 +220,18 @@ void Checkpoints::fetch_missing(const Offer& offer, const std::vector<std::int32
   }
   const int source = supplier[job_.rank()];
   if (source >= 0) from[source] = 1;
-  world.alltoallv(supplies, {to, offsets}, std::span(&own, source < 0 ? 0 : 1), {from});
+  Piece mine;
+  world.alltoallv(supplies, {to, offsets}, std::span(&mine, source < 0 ? 0 : 1), {from});
 
-  if (source >= 0) from[source] = own.bytes;
+  if (source >= 0) from[source] = mine.bytes;
   for (int rank = 0; rank < job_.size(); ++rank) {
     to[rank] *= supplies[rank].bytes;
     offsets[rank] = supplies[rank].offset;
   }
-  attempt([&] { next().own.resize(own.bytes); });
+  attempt([&] { spare().own.resize(mine.bytes); });
   agree(offer.step);
-  world.alltoallv(staging.bytes(), {to, offsets},
-                  next().own.bytes().first(source < 0 ? 0 : own.bytes), {from});
+  world.alltoallv(staging.bytes(), {to, offsets}, spare().own.bytes(), {from});
+  if (source >= 0) own = place(mine, spare().own);
 }
 
 void Checkpoints::attempt(const std::function<void()>& work) {
@@ -226,10 +254,10 @@ void Checkpoints::agree(std::optional<std::uint64_t> step) {
   const auto [failing, highest, not_lowest, some_have_it, some_lack_it] = all;
   if (failing == 0 && highest == ~not_lowest && some_have_it != some_lack_it) return;
 
-  for (Copy& copy : copies_) {
-    if (sequence_ > 0 && &copy == &confirmed()) continue;
-    copy.own.free();
-    copy.kept.free();
+  for (Room& room : rooms_) {
+    if (confirmed_ && &room != &spare()) continue;
+    room.own.free();
+    room.kept.free();
   }
   if (failing == 0) {
     throw Error(Code::mismatch, fmt::format("{}: the ranks disagree on the step, from {} to {}",

@@ -22,23 +22,24 @@ class Checkpoints {
   std::optional<std::uint64_t> restore(Arrays arrays);
 
  private:
-  struct Copy {
-    explicit Copy(Memory& memory) : own(memory), kept(memory) {}
+  /// Room for one checkpoint.
+  struct Room {
+    explicit Room(Memory& memory) : own(memory), kept(memory) {}
 
     Area own;
     Area kept;
-    std::uint64_t step = 0;
-    std::vector<Piece> pieces;  ///< The rank's own first.
   };
 
-  Copy& confirmed() { return copies_[sequence_ % 2]; }
-  Copy& next() { return copies_[(sequence_ + 1) % 2]; }
+  Room& spare() { return rooms_[spare_]; }
 
   std::optional<Offer> find_offer();
-  Piece recover(const Offer& offer);
-  void fetch_missing(const Offer& offer, const std::vector<std::int32_t>& missing, Piece& own);
-  /// Sends the piece in next() to its keeper, and commits.
-  void replicate(std::uint64_t step, Piece own, bool reserves_both);
+  /// Brings each rank that lacks its own piece the other copy, into the spare room.
+  void fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
+                     std::optional<HeldPiece>& own);
+  /// Sends `own`, which is in the spare room, to its keeper, and returns the pieces of `wards`.
+  std::vector<HeldPiece> replicate(std::uint64_t step, std::optional<Piece> own,
+                                   const std::vector<int>& wards, bool fills_both_rooms);
+  void commit(Offer checkpoint);
 
   /// Keeps what `work` throws for agree(). Does nothing if there is such an error already.
   void attempt(const std::function<void()>& work);
@@ -49,8 +50,10 @@ class Checkpoints {
   Holder holder_;
   int keeper_ = -1;
   std::vector<int> wards_;  ///< The ranks whose keeper this is.
-  std::array<Copy, 2> copies_;
-  std::uint64_t sequence_ = 0;  ///< Of the confirmed checkpoint.
+  std::array<Room, 2> rooms_;
+  int spare_ = 0;
+  std::optional<Offer> confirmed_;
+  std::uint64_t sequence_ = 0;  ///< Of the last commit.
   const char* call_ = "";
   std::optional<Error> error_;
 };

@@ -9,31 +9,12 @@
 #include "base/waiting.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "bootstrap/packet.hpp"
-#include "checkpoint/image.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
-namespace {
 
 using namespace std::chrono_literals;
-
-constexpr std::size_t kSlice = 256 << 10;
-
-}  // namespace
-
-bool Source::read(std::span<std::byte> into) const {
-  std::uint64_t checksum = 0;
-  for (std::size_t done = 0; done < into.size();) {
-    const auto length =
-        TEMP_FAILURE_RETRY(::pread(file->get(), &into[done], std::min(kSlice, into.size() - done),
-                                   static_cast<off_t>(piece.offset + done)));
-    if (length <= 0) return false;
-    checksum = checksum_of(into.subspan(done, length), checksum);
-    done += length;
-  }
-  return checksum == piece.checksum;
-}
 
 Holder::Holder(std::function<void()> check) : check_(std::move(check)) {
   const auto link = environment_value(kLinkVariable);
@@ -57,10 +38,11 @@ void Holder::tell(const char* kind, Fields arguments, int attached) const {
   }
 }
 
-void Holder::store(std::uint64_t sequence, std::uint64_t step, const std::vector<Piece>& pieces,
-                   const Fd& file) const {
-  tell(kStoredRequest, {std::to_string(sequence), std::to_string(step), pack_pieces(pieces)},
-       file.get());
+void Holder::store(std::uint64_t sequence, std::uint64_t step,
+                   const std::vector<HeldPiece>& pieces) const {
+  pack_by_file(pieces,
+               [&](const std::string& packed, int file) { tell(kPiecesRequest, {packed}, file); });
+  tell(kStoredRequest, {std::to_string(sequence), std::to_string(step)});
 }
 
 void Holder::confirm(std::uint64_t sequence) const {
@@ -84,10 +66,10 @@ std::optional<Offer> Holder::fetch() const {
   if (answer.at(0) == kNothingAnswer) return std::nullopt;
   if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));
   Offer offer{parse_count(answer.at(1), 0, UINT64_MAX), {}};
-  for (auto left = parse_count(answer.at(2), 0, INT_MAX); left > 0; --left) {
+  while (offer.pieces.size() < parse_count(answer.at(2), 0, INT_MAX)) {
     Packet packet = receive();
-    const auto file = std::make_shared<const Fd>(std::move(packet.attached));
-    for (const Piece& piece : unpack_pieces(packet.bytes)) offer.sources.push_back({piece, file});
+    unpack_pieces(packet.bytes, std::make_shared<const Fd>(std::move(packet.attached)),
+                  offer.pieces);
   }
   return offer;
 }

@@ -1,28 +1,17 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <optional>
 
-#include "base/fd.hpp"
 #include "bootstrap/fields.hpp"
 #include "bootstrap/launcher_checkpoints.hpp"
 
 namespace landfall {
 
-/// A piece that this rank can read.
-struct Source {
-  Piece piece;
-  std::shared_ptr<const Fd> file;
-
-  /// Whether it was read, and is as it was written. `into` has the piece's size.
-  bool read(std::span<std::byte> into) const;
-};
-
 /// The checkpoint to restore, with the part of it that this rank is to read.
 struct Offer {
   std::uint64_t step = 0;
-  std::vector<Source> sources;
+  std::vector<HeldPiece> pieces;
 };
 
 /// A rank's line to the launcher that holds its checkpoints. If the job cannot restart there is
@@ -35,8 +24,8 @@ class Holder {
   /// How many ranks the launcher's checkpoints have, if there is a launcher.
   std::optional<int> ranks() const;
 
-  void store(std::uint64_t sequence, std::uint64_t step, const std::vector<Piece>& pieces,
-             const Fd& file) const;
+  void store(std::uint64_t sequence, std::uint64_t step,
+             const std::vector<HeldPiece>& pieces) const;
   void confirm(std::uint64_t sequence) const;
   /// What an earlier attempt left. Throws Error(Code::mismatch) if that is another Job's.
   std::optional<Offer> fetch() const;

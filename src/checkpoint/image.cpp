@@ -15,6 +15,28 @@ constexpr std::size_t kSlice = 64 << 10;
 
 std::uint64_t header_size(std::size_t arrays) { return (1 + arrays) * sizeof(std::uint64_t); }
 
+bool try_to_read(const HeldPiece& image, std::uint64_t at, std::span<std::byte> into) {
+  for (std::size_t done = 0; done < into.size();) {
+    const auto offset = static_cast<off_t>(image.piece.offset + at + done);
+    const auto length =
+        TEMP_FAILURE_RETRY(::pread(image.file->get(), &into[done], into.size() - done, offset));
+    if (length <= 0) return false;
+    done += length;
+  }
+  return true;
+}
+
+void read(const HeldPiece& image, std::uint64_t at, std::span<std::byte> into) {
+  checked(try_to_read(image, at, into) ? 0 : -1, "read a checkpoint into an array",
+          Code::invalid_argument);
+}
+
+std::uint64_t header_word(const HeldPiece& image, std::size_t index) {
+  std::uint64_t word = 0;
+  read(image, index * sizeof word, std::as_writable_bytes(std::span(&word, 1)));
+  return word;
+}
+
 }  // namespace
 
 std::uint64_t image_size(ConstArrays arrays) {
@@ -45,14 +67,27 @@ std::uint64_t write_image(ConstArrays arrays, std::span<std::byte> image) {
   return checksum;
 }
 
-std::string describe_misfit(Bytes image, Arrays arrays) {
-  const std::uint64_t count = take<std::uint64_t>(image).value_or(0);
+bool is_intact(const HeldPiece& image) {
+  std::vector<std::byte> buffer(kSlice);
+  std::uint64_t checksum = 0;
+  for (std::uint64_t at = 0; at < image.piece.bytes; at += kSlice) {
+    const std::span slice(buffer.data(), std::min(kSlice, image.piece.bytes - at));
+    if (!try_to_read(image, at, slice)) return false;
+    checksum = checksum_of(slice, checksum);
+  }
+  return checksum == image.piece.checksum;
+}
+
+void copy_piece(const HeldPiece& image, std::span<std::byte> into) { read(image, 0, into); }
+
+std::string describe_misfit(const HeldPiece& image, Arrays arrays) {
+  const std::uint64_t count = header_word(image, 0);
   if (count != arrays.size()) {
     return fmt::format("passes {} array{}, but saved {}", arrays.size(),
                        arrays.size() == 1 ? "" : "s", count);
   }
   for (std::size_t index = 0; index < count; ++index) {
-    const std::uint64_t saved = take<std::uint64_t>(image).value_or(0);
+    const std::uint64_t saved = header_word(image, 1 + index);
     if (saved == arrays[index].size()) continue;
     return fmt::format("passes {} bytes as array {} of {}, but saved {} bytes",
                        arrays[index].size(), index + 1, count, saved);
@@ -60,12 +95,10 @@ std::string describe_misfit(Bytes image, Arrays arrays) {
   return "";
 }
 
-void read_image(Bytes image, Arrays arrays) {
-  image = image.subspan(header_size(arrays.size()));
-  for (const std::span<std::byte> array : arrays) {
-    std::ranges::copy(image.first(array.size()), array.begin());
-    image = image.subspan(array.size());
-  }
+void read_image(const HeldPiece& image, Arrays arrays) {
+  std::uint64_t at = header_size(arrays.size());
+  for (const std::span<std::byte> array : arrays)
+    read(image, std::exchange(at, at + array.size()), array);
 }
 
 }  // namespace landfall

@@ -3,7 +3,7 @@
 #include <span>
 #include <string>
 
-#include "base/bytes.hpp"
+#include "bootstrap/launcher_checkpoints.hpp"
 
 // A rank's arrays as one run of bytes: their number, their sizes, and then each in turn.
 
@@ -17,8 +17,12 @@ std::uint64_t image_size(ConstArrays arrays);
 std::uint64_t write_image(ConstArrays arrays, std::span<std::byte> image);
 std::uint64_t checksum_of(Bytes image, std::uint64_t so_far = 0);
 
+/// Whether the piece can be read, and is as it was written.
+bool is_intact(const HeldPiece& image);
+// These are for a piece that is intact.
+void copy_piece(const HeldPiece& image, std::span<std::byte> into);
 /// How the arrays differ from those in the image, or nothing.
-std::string describe_misfit(Bytes image, Arrays arrays);
-void read_image(Bytes image, Arrays arrays);
+std::string describe_misfit(const HeldPiece& image, Arrays arrays);
+void read_image(const HeldPiece& image, Arrays arrays);
 
 }  // namespace landfall

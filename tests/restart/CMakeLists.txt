@@ -25,3 +25,4 @@ endfunction()
 
 add_restart_tests(checkpoints Calls Limits Meeting ${languages})
 add_restart_tests(machines Crashes Silences Overlaps Losses)
+add_subdirectory(sim)

@@ -136,7 +136,8 @@ class Limits(LaunchTest):
 
     def test_the_launcher_keeps_only_the_checkpoint_of_a_failed_attempt(self):
         job = self.launch("--nodes 2 --max-restarts 1 --heap 16MiB", SAVER, "save=1#0",
-                          "raise=9@0#0", "barrier", "await_file=go", "restore", "await_file=end")
+                          "raise=9@0#0", "barrier", "await_file=go", "restore", "save=2",
+                          "await_file=end")
         job.await_text("landfall: restart")
         keeper, = self.processes("landfall-keeper")
 

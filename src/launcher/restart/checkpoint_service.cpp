@@ -57,12 +57,13 @@ void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& lau
 }
 
 void CheckpointService::end_attempt() {
+  arriving_.clear();
   discard(ledger_.end_attempt());
-  using Kept = std::pair<std::shared_ptr<Fd>, std::vector<Piece>>;
-  std::map<std::shared_ptr<Fd>, std::vector<Piece>> kept;
+  using Kept = std::pair<std::shared_ptr<const Fd>, std::vector<Piece>>;
+  std::map<std::shared_ptr<const Fd>, std::vector<Piece>> kept;
   for (const Holding& holding : ledger_.holdings()) {
     for (const auto& [rank, deposit] : ledger_.deposits_of(holding.id)) {
-      if (deposit.file) std::ranges::copy(deposit.pieces, std::back_inserter(kept[deposit.file]));
+      for (const auto& [piece, file] : deposit) kept[file].push_back(piece);
     }
   }
   spread(std::vector<Kept>(kept.begin(), kept.end()), freeing_,
@@ -71,12 +72,14 @@ void CheckpointService::end_attempt() {
 
 void CheckpointService::discard(std::vector<Deposit> deposits) {
   // Most often the next checkpoint lies in the same file, and there is nothing to close.
-  std::vector<std::shared_ptr<Fd>> last;
+  std::vector<std::shared_ptr<const Fd>> last;
   for (Deposit& deposit : deposits) {
-    std::shared_ptr<Fd> file = std::move(deposit.file);
-    if (file.use_count() == 1) last.push_back(std::move(file));
+    for (HeldPiece& held : deposit) {
+      std::shared_ptr<const Fd> file = std::move(held.file);
+      if (file.use_count() == 1) last.push_back(std::move(file));
+    }
   }
-  spread(std::move(last), freeing_, [](const std::shared_ptr<Fd>&) {});
+  spread(std::move(last), freeing_, [](const std::shared_ptr<const Fd>&) {});
 }
 
 bool CheckpointService::is_freeing() {
@@ -87,13 +90,17 @@ bool CheckpointService::is_freeing() {
 }
 
 bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
-  if (is_message(request, kStoredRequest, 4)) {
+  if (is_message(request, kPiecesRequest, 2)) {
+    unpack_pieces(request[2], share(std::move(attached)), arriving_[rank]);
+  } else if (is_message(request, kStoredRequest, 3)) {
     const Checkpoint checkpoint{name(rank, request[2]), parse_count(request[3], 0, UINT64_MAX)};
-    std::vector<Piece> pieces = unpack_pieces(request[4]);
-    std::erase_if(pieces, [&](const Piece& piece) {
-      return piece.rank < 0 || piece.rank >= launch_->layout.ranks();
+    Deposit deposit = std::exchange(arriving_[rank], {});
+    // It counts as stored even if a file could not be taken, since the ranks go on to confirm it.
+    const auto unusable = std::erase_if(deposit, [&](const HeldPiece& held) {
+      return !held.file || held.piece.rank < 0 || held.piece.rank >= launch_->layout.ranks();
     });
-    ledger_.store(rank, checkpoint, {std::move(pieces), share(std::move(attached))});
+    ledger_.store(rank, checkpoint, std::move(deposit));
+    if (unusable > 0) throw Error(Code::startup, "its checkpoint cannot be held (see ulimit -n)");
   } else if (is_message(request, kConfirmedRequest, 2)) {
     discard(ledger_.confirm(name(rank, request[2])));
   } else if (is_message(request, kFetchRequest, 1)) {
@@ -108,10 +115,10 @@ CheckpointId CheckpointService::name(int rank, const std::string& sequence) {
   return {ballot_, jobs_joined_[rank], parse_count(sequence, 1, UINT64_MAX)};
 }
 
-std::shared_ptr<Fd> CheckpointService::share(Fd file) {
+std::shared_ptr<const Fd> CheckpointService::share(Fd file) {
   struct stat status {};
   if (::fstat(file.get(), &status) < 0) return nullptr;
-  std::shared_ptr<Fd> shared = files_[status.st_ino].lock();
+  std::shared_ptr<const Fd> shared = files_[status.st_ino].lock();
   if (shared) return shared;
   std::erase_if(files_, [](const auto& entry) { return entry.second.expired(); });
   files_[status.st_ino] = shared = std::make_shared<Fd>(std::move(file));
@@ -131,19 +138,16 @@ void CheckpointService::answer_fetch(int rank, const Fd& socket) {
     send_packet(socket.get(), pack({kRefusalAnswer, reason}));
     return;
   }
-  // A rank gets every copy of its own piece. The pieces of other machines' ranks are shared out.
-  const int first = launch_->first_rank();
-  const int count = launch_->end_rank() - first;
-  std::map<std::shared_ptr<Fd>, std::vector<Piece>> mine;
+  // On a node that has kept its place, each rank gets what it stored itself.
+  const int count = launch_->end_rank() - launch_->first_rank();
+  Deposit mine;
   for (const auto& [maker, deposit] : ledger_.deposits_of(base_.id)) {
-    for (const Piece& piece : deposit.pieces) {
-      if (deposit.file && (piece.rank - rank) % count == 0) mine[deposit.file].push_back(piece);
-    }
+    if ((maker - rank) % count == 0) mine.insert(mine.end(), deposit.begin(), deposit.end());
   }
   send_packet(socket.get(),
               pack({kCheckpointAnswer, std::to_string(base_.step), std::to_string(mine.size())}));
-  for (const auto& [file, pieces] : mine)
-    send_packet(socket.get(), pack_pieces(pieces), file->get());
+  pack_by_file(
+      mine, [&](const std::string& packed, int file) { send_packet(socket.get(), packed, file); });
 }
 
 }  // namespace landfall

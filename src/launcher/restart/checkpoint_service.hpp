@@ -33,7 +33,7 @@ class CheckpointService {
 
  private:
   CheckpointId name(int rank, const std::string& sequence);
-  std::shared_ptr<Fd> share(Fd file);
+  std::shared_ptr<const Fd> share(Fd file);
   void answer_fetch(int rank, const Fd& socket);
   void discard(std::vector<Deposit> deposits);
 
@@ -43,7 +43,8 @@ class CheckpointService {
   int restarts_ = 0;
   Checkpoint base_;
   std::map<int, std::uint32_t> jobs_joined_;  ///< By rank, in this attempt.
-  std::map<ino_t, std::weak_ptr<Fd>> files_;
+  std::map<int, Deposit> arriving_;           ///< By rank.
+  std::map<ino_t, std::weak_ptr<const Fd>> files_;
   std::list<std::future<void>> freeing_;
 };
 

@@ -47,8 +47,7 @@ std::vector<Holding> Ledger::holdings() const {
   for (const auto& [id, entry] : entries_) {
     std::map<int, std::set<std::int64_t>> ranks_by_place;
     for (const auto& [rank, deposit] : entry.by_rank) {
-      if (!deposit.file) continue;
-      for (const Piece& piece : deposit.pieces) {
+      for (const auto& [piece, file] : deposit) {
         const int place = places_ == 1 ? 0 : layout_.node_of(static_cast<int>(piece.rank));
         ranks_by_place[place].insert(piece.rank);
       }

@@ -1,10 +1,8 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <vector>
 
-#include "base/fd.hpp"
 #include "bootstrap/launcher_checkpoints.hpp"
 #include "launcher/layout.hpp"
 #include "launcher/restart/status.hpp"
@@ -12,10 +10,7 @@
 namespace landfall {
 
 /// What one rank stored for one checkpoint: its own piece, and those that it keeps for others.
-struct Deposit {
-  std::vector<Piece> pieces;
-  std::shared_ptr<Fd> file;  ///< Null if it could not be taken.
-};
+using Deposit = std::vector<HeldPiece>;
 
 /// The checkpoints that one launcher holds.
 class Ledger {

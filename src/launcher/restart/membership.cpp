@@ -19,6 +19,12 @@ constexpr Duration kBusyTick = 250ms;
 constexpr Duration kIdleTick = 20ms;
 /// Each member of a plan leaves the one before it this long to propose it.
 constexpr Duration kTurn = 300ms;
+/// Time for a launcher that is alive to be heard as it now is.
+constexpr Duration kSettling = 3s;
+
+std::string describe_wait(const std::string& what, Duration wait) {
+  return fmt::format("{} within {} (--startup-timeout)", what, format_duration(wait));
+}
 
 int place_in(const AttemptPlan& plan, int launcher) {
   const auto found = std::ranges::find(plan.members, launcher, &Member::launcher);
@@ -119,6 +125,7 @@ void Membership::enter(Phase phase) {
   self_.proposal.reset();
   phase_since_ = awake_;
   plannable_since_.reset();
+  lost_since_.reset();
   engines_watch_ = false;
   has_news_ = true;
 }
@@ -188,8 +195,9 @@ void Membership::catch_up() {
   std::uint64_t tag = 0;
   for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
     const Status& peer = status_of(launcher);
-    // This launcher gave up on the plan, but another heard all its members accept it.
-    if (self_.tag != self_.history.tag && peer.history.tag == self_.tag) record_start();
+    // This launcher gave up on a plan, but another heard all its members accept it.
+    const auto started = std::ranges::find(abandoned_, peer.history.tag, &AttemptPlan::tag);
+    if (started != abandoned_.end()) record_start(*started);
     if (peer.phase != Phase::running || !is_present(launcher)) continue;
     running = std::exchange(tag, peer.tag) == peer.tag ? running + 1 : 1;
   }
@@ -222,21 +230,15 @@ void Membership::accept(const AttemptPlan& plan) {
 
 void Membership::try_to_plan(const std::vector<const Status*>& idle, bool others_are_busy) {
   Prospect prospect = plan_attempt(idle, rules_.places, rules_.spares, last_members_);
-  const bool is_late = awake_ - waiting_since_ >= rules_.patience;
-  if (!prospect.plan) {
-    plannable_since_.reset();
-    const bool none_can_return =
-        std::ranges::all_of(self_.unheard, [&](int launcher) { return peers_[launcher].is_gone; });
-    if (others_are_busy && !is_late) return;
-    if (!others_obstacle_.empty()) return end(Phase::left, others_obstacle_);
-    if (prospect.is_loss && (none_can_return || is_late)) return give_up(prospect.obstacle);
+  if (!prospect.is_loss || others_are_busy) {
+    lost_since_.reset();
+  } else if (!lost_since_) {
+    lost_since_ = awake_;
   }
-  if (is_late && (!prospect.plan || awake_ - waiting_since_ >= 2 * rules_.patience)) {
-    return give_up(fmt::format("{} within {} (--startup-timeout)",
-                               prospect.plan ? "the launchers did not agree" : prospect.obstacle,
-                               format_duration(rules_.patience)));
+  if (!prospect.plan) return wait_or_give_up(prospect, others_are_busy);
+  if (awake_ - waiting_since_ >= rules_.patience + 4 * kSettling) {
+    return give_up(describe_wait("the launchers did not agree", rules_.patience));
   }
-  if (!prospect.plan) return;
 
   AttemptPlan& plan = *prospect.plan;
   if (!plannable_since_) plannable_since_ = awake_;
@@ -250,10 +252,31 @@ void Membership::try_to_plan(const std::vector<const Status*>& idle, bool others
   const auto turn = std::ranges::count_if(plan.members, [&](const Member& member) {
     return seniority(member.launcher) > seniority(self_.launcher);
   });
-  const Duration hold = waits ? std::min<Duration>(rules_.silence, 3s) : 0s;
-  if (place_in(plan, self_.launcher) < 0 || awake_ < *plannable_since_ + hold + turn * kTurn)
-    return;
+  const Duration hold = (waits ? kSettling : 0s) + turn * kTurn;
+  if (place_in(plan, self_.launcher) >= 0 && awake_ >= *plannable_since_ + hold) {
+    propose(std::move(plan), idle);
+  }
+}
 
+void Membership::wait_or_give_up(const Prospect& prospect, bool others_are_busy) {
+  plannable_since_.reset();
+  if (awake_ - waiting_since_ >= rules_.patience) {
+    return give_up(prospect.is_loss ? prospect.obstacle
+                                    : describe_wait(prospect.obstacle, rules_.patience));
+  }
+  if (others_are_busy) return;
+  if (!others_obstacle_.empty()) return end(Phase::left, others_obstacle_);
+  if (!lost_since_) return;
+  // A loss is certain once every launcher is gone, or has been heard well after it first showed.
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    const Peer& peer = peers_[launcher];
+    if (launcher == self_.launcher || peer.is_gone) continue;
+    if (!is_present(launcher) || peer.heard_at < *lost_since_ + kSettling) return;
+  }
+  give_up(prospect.obstacle);
+}
+
+void Membership::propose(AttemptPlan plan, const std::vector<const Status*>& idle) {
   plan.tag = hash_of(self_.incarnation, plan.ballot);
   plan.run = std::ranges::max(idle, {}, &Status::run)->run;
   if (plan.run == 0) plan.run = plan.tag;
@@ -285,21 +308,22 @@ void Membership::await_members() {
     }
   }
   if (agreed == rules_.places) {
-    record_start();
+    record_start(plan_);
     self_.cause.clear();
     enter(Phase::running);
   } else if (is_refused) {
+    abandoned_.push_back(plan_);
     enter(Phase::idle);
   }
 }
 
-void Membership::record_start() {
-  self_.history = {plan_.ballot, plan_.tag, plan_.restarts, place_in(plan_, self_.launcher),
-                   plan_.base};
-  self_.run = plan_.run;
+void Membership::record_start(AttemptPlan plan) {
+  std::erase_if(abandoned_, [&](const AttemptPlan& each) { return each.ballot <= plan.ballot; });
+  self_.history = {plan.ballot, plan.tag, plan.restarts, place_in(plan, self_.launcher), plan.base};
+  self_.run = plan.run;
   self_.caught_up = has_news_ = true;
   if (self_.cause.empty()) self_.cause = "the attempt could not be started on every node";
-  last_members_ = plan_.members;
+  last_members_ = std::move(plan.members);
 }
 
 void Membership::watch_attempt() {

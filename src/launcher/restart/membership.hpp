@@ -75,9 +75,11 @@ class Membership {
   void accept(const AttemptPlan& plan);
   void catch_up();
   void try_to_plan(const std::vector<const Status*>& idle, bool others_are_busy);
+  void wait_or_give_up(const Prospect& prospect, bool others_are_busy);
+  void propose(AttemptPlan plan, const std::vector<const Status*>& idle);
   void give_up(const std::string& obstacle);
   void await_members();
-  void record_start();
+  void record_start(AttemptPlan plan);
   void watch_attempt();
   std::optional<std::string> trouble_with(int place) const;
   void list_the_unheard();
@@ -86,8 +88,9 @@ class Membership {
   MembershipRules rules_;
   Status self_;
   AttemptPlan plan_;
-  std::vector<Member> last_members_;  ///< Of the last attempt that started here.
-  std::vector<Peer> peers_;           ///< By launcher.
+  std::vector<AttemptPlan> abandoned_;  ///< Accepted since the last start, and given up.
+  std::vector<Member> last_members_;    ///< Of the last attempt that started here.
+  std::vector<Peer> peers_;             ///< By launcher.
   bool engines_watch_ = false;
   bool has_news_ = true;
   bool job_has_failed_ = false;
@@ -99,6 +102,7 @@ class Membership {
   Duration phase_since_{};
   Duration waiting_since_{};  ///< For an attempt to start, here or elsewhere.
   std::optional<Duration> plannable_since_;
+  std::optional<Duration> lost_since_;
   Duration announced_at_{};
 };
 

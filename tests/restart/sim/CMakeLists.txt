@@ -1,0 +1,46 @@
+find_package(CLI11 REQUIRED)
+
+add_library(restart_simulator OBJECT judge.cpp main.cpp program.cpp world.cpp)
+target_link_libraries(restart_simulator PUBLIC landfall_membership CLI11::CLI11)
+
+add_executable(simulate-restarts)
+target_link_libraries(simulate-restarts PRIVATE restart_simulator)
+add_test(NAME restart.simulator COMMAND simulate-restarts --count $<IF:$<CONFIG:Sanitize>,300,5000>)
+set_tests_properties(restart.simulator PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
+
+# Checks the simulator, as tests/planted does: the bug goes into a copy of one file, whose symbols
+# take the place of the original's.
+file(CONFIGURE OUTPUT bugs.hpp CONTENT "")
+function(plant_in_launcher name caught_as file find replace)
+  set(source ${PROJECT_SOURCE_DIR}/src/launcher/restart/${file})
+  set(copy ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
+  add_custom_command(OUTPUT ${copy} DEPENDS ${source} VERBATIM
+    COMMAND ${CMAKE_COMMAND} -DSOURCE=${source} -DCOPY=${copy} "-DFIND=${find}"
+            "-DREPLACE=${replace}" -P ${PROJECT_SOURCE_DIR}/tests/planted/plant.cmake)
+  add_executable(planted_${name} ${copy})
+  set_target_properties(planted_${name} PROPERTIES
+                        RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_compile_options(planted_${name} PRIVATE -Wno-unused -Wno-unused-parameter)
+  target_link_libraries(planted_${name} PRIVATE restart_simulator)
+  add_test(NAME restart.planted.${name} COMMAND planted_${name} --count 50000)
+  set_tests_properties(restart.planted.${name} PROPERTIES
+    PASS_REGULAR_EXPRESSION "VIOLATION ${caught_as}" LABELS "sim;no-sanitizer" TIMEOUT 300)
+endfunction()
+
+plant_in_launcher(no_quorum_of_memory "P8: (began|restored)" planner.cpp
+                  "&Status::caught_up) <= spares" "&Status::caught_up) < 0")
+plant_in_launcher(spares_may_begin "P8: began afresh" planner.cpp
+                  "each->launcher >= places" "false")
+plant_in_launcher(newest_counts_as_confirmed "P8: a job that could" planner.cpp
+                  "history.stored.id < base.id" "history.stored.id > base.id")
+plant_in_launcher(lost_pieces_go_unnoticed "P8: .* not whole" planner.cpp
+                  "if (!base.exists()) return {}" "if (true) return {}")
+plant_in_launcher(reboot_counts_as_caught_up "P8: (began|restored)" membership.cpp
+                  "running < rules_.places" "false")
+plant_in_launcher(stale_plans_are_accepted "P8|limit" membership.cpp
+                  "seen.incarnation != self_.incarnation || seen.ballot != self_.ballot"
+                  "plan->tag == self_.tag")
+plant_in_launcher(stored_counts_as_confirmed "P8: a job that could" ledger.cpp
+                  "stored_ = checkpoint" "confirm((stored_ = checkpoint).id)")
+plant_in_launcher(one_node_decides_success "outcome|P8" membership.cpp
+                  "done == rules_.places" "done >= 0 && self_.history.restarts > 0")

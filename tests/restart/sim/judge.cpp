@@ -1,0 +1,43 @@
+#include "judge.hpp"
+
+#include <algorithm>
+#include <string>
+
+namespace restart_sim {
+
+int Judge::on_join() {
+  if (--attempts_left_ < 0) throw Violation("limit: more attempts ran than were allowed");
+  return ++newest_attempt_;
+}
+
+void Judge::require_newest(int attempt) const {
+  if (attempt != newest_attempt_) throw Violation("P8: two attempts ran side by side");
+}
+
+State Judge::on_checkpoint_call(int attempt) {
+  require_newest(attempt);
+  allowed_.insert(++last_state_);
+  return last_state_;
+}
+
+void Judge::on_confirmed(int attempt, State state) {
+  require_newest(attempt);
+  allowed_ = {state};
+}
+
+void Judge::on_read(const std::vector<State>& by_rank) const {
+  const State state = by_rank.front();
+  if (state == kGarbage || std::ranges::count(by_rank, state) != std::ssize(by_rank)) {
+    throw Violation("P8: the ranks were started on a checkpoint that is not whole");
+  }
+  if (allowed_.contains(state)) return;
+  const std::string confirmed = std::to_string(*allowed_.begin());
+  if (state == kBeginning) throw Violation("P8: began afresh after state " + confirmed);
+  throw Violation("P8: restored state " + std::to_string(state) + " after state " + confirmed);
+}
+
+void Judge::on_launcher_success() const {
+  if (!has_finished_) throw Violation("outcome: a launcher succeeded before the ranks had");
+}
+
+}  // namespace restart_sim

@@ -1,0 +1,37 @@
+// simulate-restarts: the launchers' membership logic and ledger under seeded faults.
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "judge.hpp"
+#include "world.hpp"
+
+int main(int argc, char** argv) {
+  CLI::App app("Runs the launchers of a job that restarts, under seeded faults, and judges P8.");
+  std::uint64_t first = 0;
+  std::uint64_t count = 1;
+  bool traces = false;
+  app.add_option("--seed", first, "The first schedule");
+  app.add_option("--count", count, "How many schedules");
+  app.add_flag("--trace", traces, "Print every fault and change of phase");
+  CLI11_PARSE(app, argc, argv);
+
+  long successes = 0;
+  long faults = 0;
+  long attempts = 0;
+  for (std::uint64_t seed = first; seed < first + count; ++seed) {
+    try {
+      const restart_sim::Result result = restart_sim::run_schedule(seed, traces);
+      successes += result.succeeded ? 1 : 0;
+      faults += result.faults;
+      attempts += result.attempts;
+    } catch (const restart_sim::Violation& violation) {
+      fmt::print("VIOLATION {} (replay with --seed {} --trace)\n", violation.what(), seed);
+      return 1;
+    }
+  }
+  fmt::print("{} schedules, {} faults, {} attempts, {} jobs finished, no violation\n", count,
+             faults, attempts, successes);
+  return 0;
+}

@@ -1,0 +1,107 @@
+#include "program.hpp"
+
+#include <algorithm>
+
+namespace restart_sim {
+
+Program::Program(const landfall::JobLayout& layout, const landfall::AttemptPlan& plan, Judge& judge,
+                 Contents& contents)
+    : layout_(layout),
+      plan_(plan),
+      judge_(judge),
+      contents_(contents),
+      memory_(contents.size()),
+      nodes_(layout.nodes()),
+      ranks_(layout.ranks()),
+      step_(plan.base.step) {
+  contents.resize(memory_ + 4 * layout.ranks(), kGarbage);
+}
+
+void Program::start(int place, int machine, landfall::Ledger& ledger) {
+  if (nodes_[place].machine >= 0) throw Violation("P8: two launchers ran one node");
+  nodes_[place] = {machine, &ledger};
+}
+
+std::vector<int> Program::machines() const {
+  std::vector<int> machines;
+  for (const Node& node : nodes_) {
+    if (node.ledger == nullptr) return {};
+    machines.push_back(node.machine);
+  }
+  return machines;
+}
+
+int Program::keeper_of(int rank) const {
+  const int node = (layout_.node_of(rank) + 1) % layout_.nodes();
+  const int first = layout_.first_rank(node);
+  return first + rank % (layout_.first_rank(node + 1) - first);
+}
+
+std::uint64_t Program::offset_of(int rank, bool is_second_copy) const {
+  return memory_ + 4 * rank + 2 * (sequence_ % 2) + (is_second_copy ? 1 : 0);
+}
+
+State Program::read_base() const {
+  std::vector<State> by_rank(layout_.ranks(), plan_.base.exists() ? kGarbage : kBeginning);
+  for (const Node& node : nodes_) {
+    for (const auto& [maker, deposit] : node.ledger->deposits_of(plan_.base.id)) {
+      for (const auto& [piece, file] : deposit) {
+        if (contents_[piece.offset] == piece.checksum) by_rank[piece.rank] = piece.checksum;
+      }
+    }
+  }
+  judge_.on_read(by_rank);
+  return by_rank.front();
+}
+
+void Program::begin_checkpoint(State state) {
+  state_ = state;
+  ++sequence_;
+  for (int rank = 0; rank < layout_.ranks(); ++rank) {
+    contents_[offset_of(rank, false)] = contents_[offset_of(rank, true)] = state;
+  }
+}
+
+void Program::communicate(std::uint64_t last_step) {
+  const auto all_have = [&](std::uint64_t Rank::*count) {
+    return std::ranges::count(ranks_, sequence_, count) == std::ssize(ranks_);
+  };
+  if (!has_joined()) {
+    attempt_ = judge_.on_join();
+    const State base = read_base();
+    if (base != kBeginning) begin_checkpoint(base);
+  } else if (committed_ < sequence_) {
+    if (!all_have(&Rank::stored)) return;
+    committed_ = sequence_;
+    judge_.on_confirmed(attempt_, state_);
+  } else if (all_have(&Rank::confirmed) && step_ < last_step) {
+    ++step_;
+    begin_checkpoint(judge_.on_checkpoint_call(attempt_));
+  } else if (all_have(&Rank::confirmed)) {
+    has_finished_ = true;
+    judge_.on_ranks_finished();
+  }
+}
+
+void Program::compute(int place, Dice& dice) {
+  landfall::Ledger& ledger = *nodes_[place].ledger;
+  const landfall::CheckpointId id{plan_.ballot, 1, sequence_};
+  for (int rank = layout_.first_rank(place); rank < layout_.first_rank(place + 1); ++rank) {
+    Rank& mine = ranks_[rank];
+    if (dice.chance(0.5)) continue;
+    if (mine.stored < sequence_) {
+      mine.stored = sequence_;
+      landfall::Deposit pieces{{{rank, 1, state_, offset_of(rank, false)}, nullptr}};
+      for (int ward = 0; ward < layout_.ranks(); ++ward) {
+        if (keeper_of(ward) == rank)
+          pieces.push_back({{ward, 1, state_, offset_of(ward, true)}, nullptr});
+      }
+      ledger.store(rank, {id, step_}, pieces);
+    } else if (mine.confirmed < committed_) {
+      mine.confirmed = committed_;
+      ledger.confirm(id);
+    }
+  }
+}
+
+}  // namespace restart_sim

@@ -1,0 +1,305 @@
+#include "world.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <functional>
+
+#include "launcher/restart/membership.hpp"
+#include "program.hpp"
+
+namespace restart_sim {
+namespace {
+
+using namespace std::chrono_literals;
+using landfall::kNever;
+using landfall::Phase;
+using landfall::Status;
+
+constexpr Duration kSilence = 3s;
+
+struct Message {
+  Time due;
+  std::shared_ptr<const Status> status;  ///< Null: the sender's machine refuses calls.
+};
+
+/// One direction of a TCP connection.
+struct Link {
+  std::deque<Message> queue;
+  Time cut_until;
+};
+
+struct Launcher {
+  landfall::Membership membership;
+  landfall::Ledger ledger;
+  Program* program = nullptr;  ///< While its ranks run here.
+  Time stuck_since = kNever;
+  Time reaped_at = kNever;
+};
+
+struct Machine {
+  std::unique_ptr<Launcher> launcher;
+  Time paused_until;
+  Time boots_at = kNever;
+  bool has_input = false;
+};
+
+std::string draw_layout(Dice& dice) {
+  std::string text = "1";
+  for (int more = 1 + dice.below(4); more > 0; --more) text += dice.chance(0.5) ? ",1" : ",2";
+  return text;
+}
+
+class World {
+ public:
+  World(std::uint64_t seed, bool traces)
+      : dice_(seed),
+        traces_(traces),
+        must_succeed_(seed % 2 == 0),
+        layout_(std::nullopt, draw_layout(dice_)),
+        rules_{layout_.nodes(), dice_.below(std::min(layout_.nodes(), 3)),
+               must_succeed_ || dice_.chance(0.8) ? 1000 : 1 + dice_.below(3), kSilence,
+               must_succeed_ ? 120s : 20s},
+        count_(rules_.places + rules_.spares),
+        machines_(count_),
+        links_(count_ * count_),
+        judge_(rules_.max_restarts),
+        faults_left_(1 + dice_.below(10)),
+        mean_gap_(dice_.chance(0.5) ? 600ms : 4s),
+        slow_share_(dice_.chance(0.5) ? 0 : 0.2 * dice_.fraction()) {
+    for (Machine& machine : machines_) machine.boots_at = now_ + dice_.up_to(500ms);
+    next_fault_ = now_ + 500ms + dice_.up_to(3s);
+  }
+
+  Result run() {
+    trace("{}, {} spares", layout_.describe(), rules_.spares);
+    while (!is_new_job_ && std::ranges::any_of(machines_, [](const Machine& machine) {
+      return machine.launcher || machine.boots_at != kNever;
+    })) {
+      if (now_ > Time() + 15min) throw Violation("progress: a launcher never ended");
+      now_ += 1ms + dice_.up_to(60ms);
+      if (now_ >= next_fault_ && faults_left_ > 0) strike();
+      for (auto& [tag, program] : programs_) {
+        if (can_communicate(program)) program.communicate(last_step());
+      }
+      for (int index = 0; index < count_; ++index) run_machine(index);
+    }
+    if (must_succeed_ && !result_.succeeded) throw Violation("P8: a job that could go on did not");
+    result_.attempts = static_cast<int>(programs_.size());
+    return result_;
+  }
+
+ private:
+  template <class... Values>
+  void trace(fmt::format_string<Values...> text, Values&&... values) const {
+    if (!traces_) return;
+    fmt::print("{:8} ms  {}\n", now_.time_since_epoch() / 1ms,
+               fmt::format(text, std::forward<Values>(values)...));
+  }
+
+  Link& link(int from, int to) { return links_[from * count_ + to]; }
+  /// The program outlasts all faults but the last, which may hit its end.
+  std::uint64_t last_step() const { return faults_left_ > 1 ? UINT64_MAX : 3; }
+
+  bool can_communicate(const Program& program) {
+    const std::vector<int> members = program.machines();
+    return !members.empty() && std::ranges::all_of(members, [&](int from) {
+      return machines_[from].paused_until <= now_ &&
+             std::ranges::all_of(members, [&](int to) { return link(from, to).cut_until <= now_; });
+    });
+  }
+
+  void send(int from, const std::shared_ptr<const Status>& status) {
+    for (int to = 0; to < count_; ++to) {
+      Link& line = link(from, to);
+      // TCP carries over a short cut what was sent into it.
+      if (to == from || !machines_[to].launcher || line.cut_until > now_ + kSilence) continue;
+      const Duration delay = dice_.up_to(dice_.chance(slow_share_) ? 800ms : 5ms);
+      line.queue.push_back({std::max(now_, line.cut_until) + delay, status});
+    }
+  }
+
+  void run_machine(int index) {
+    Machine& machine = machines_[index];
+    if (now_ >= machine.boots_at) {
+      trace("{} boots", index);
+      machine.boots_at = kNever;
+      machine.launcher = std::make_unique<Launcher>(
+          Launcher{{rules_, index, dice_.next(), now_}, {layout_, rules_.places}});
+    }
+    if (!machine.launcher || now_ < machine.paused_until) return;
+    Launcher& launcher = *machine.launcher;
+    landfall::Membership& membership = launcher.membership;
+    const Phase before = membership.status().phase;
+    for (int from = 0; from < count_; ++from) {
+      auto& queue = link(from, index).queue;
+      for (; !queue.empty() && queue.front().due <= now_; queue.pop_front()) {
+        const auto& status = queue.front().status;
+        status ? membership.receive(*status) : membership.note_gone(from);
+        machine.has_input = true;
+      }
+    }
+    if (launcher.program != nullptr) run_ranks(machine);
+    if (!std::exchange(machine.has_input, false) && now_ < membership.deadline()) return;
+    membership.advance(now_);
+    if (const Status* news = membership.take_announcement()) {
+      send(index, std::make_shared<Status>(*news));
+    }
+    act_on_phase(index, before);
+  }
+
+  void act_on_phase(int index, Phase before) {
+    Launcher& launcher = *machines_[index].launcher;
+    const Status& status = launcher.membership.status();
+    if (status.phase != before) {
+      trace("{} enters phase {} with ballot {}, stored step {}: {}", index,
+            static_cast<int>(status.phase), status.ballot, status.history.stored.step,
+            status.cause);
+    }
+    if (is_final(status.phase)) {
+      if (status.phase == Phase::succeeded) judge_.on_launcher_success();
+      result_.succeeded |= status.phase == Phase::succeeded;
+      return lose_memory(index, true);
+    }
+    if (launcher.program != nullptr ||
+        (status.phase != Phase::running && status.phase != Phase::ending)) {
+      return;
+    }
+    const landfall::AttemptPlan& plan = launcher.membership.plan();
+    // If all the job's own nodes are new and know of no spare, the user has begun a new job.
+    is_new_job_ =
+        has_joined_once() && std::ranges::all_of(plan.members, [&](const auto& member) {
+          return member.launcher < rules_.places && !veterans_.contains(member.incarnation);
+        });
+    launcher.program =
+        &programs_.try_emplace(plan.tag, layout_, plan, judge_, contents_).first->second;
+    launcher.ledger.begin_attempt(status.history.place);
+    launcher.program->start(status.history.place, index, launcher.ledger);
+    launcher.stuck_since = launcher.reaped_at = kNever;
+  }
+
+  bool has_joined_once() const { return !veterans_.empty(); }
+
+  void run_ranks(Machine& machine) {
+    Launcher& launcher = *machine.launcher;
+    landfall::Membership& membership = launcher.membership;
+    Program& program = *launcher.program;
+    const int place = membership.status().history.place;
+    if (launcher.reaped_at == kNever) {
+      if (program.has_joined()) veterans_.insert(membership.status().incarnation);
+      membership.note_engines_watching(program.has_joined());
+      program.compute(place, dice_);
+      const bool is_stuck = program.has_joined() && !can_communicate(program);
+      launcher.stuck_since = is_stuck ? std::min(launcher.stuck_since, now_) : kNever;
+      if (is_stuck && !program.has_finished() && now_ > launcher.stuck_since + kSilence) {
+        membership.note_failure("a node was silent");
+        machine.has_input = true;
+      }
+      const bool is_ending = membership.status().phase == Phase::ending;
+      if (!(is_ending || program.has_finished()) || dice_.chance(0.5)) return;
+      program.kill(place);
+      launcher.reaped_at = now_ + dice_.up_to(dice_.chance(0.05) ? 5s : 100ms);
+    }
+    if (now_ < launcher.reaped_at) return;
+    launcher.ledger.end_attempt();
+    membership.note_reaped(launcher.ledger.stored(), launcher.ledger.holdings(), "");
+    launcher.program = nullptr;
+    machine.has_input = true;
+  }
+
+  void lose_memory(int index, bool is_noticed) {
+    Launcher& launcher = *machines_[index].launcher;
+    if (launcher.program != nullptr)
+      launcher.program->kill(launcher.membership.status().history.place);
+    machines_[index].launcher.reset();
+    machines_[index].paused_until = {};
+    for (int from = 0; from < count_; ++from) link(from, index).queue.clear();
+    if (is_noticed) send(index, nullptr);
+  }
+
+  /// Whether the last loss has been made good, and the next would leave enough who remember.
+  bool may_lose_memory() {
+    const bool runs = std::ranges::any_of(programs_, [&](const auto& entry) {
+      return entry.second.commits() > 0 && can_communicate(entry.second);
+    });
+    if (runs && whole_since_ == kNever) whole_since_ = now_;
+    const bool all_are_up = std::ranges::all_of(
+        machines_, [](const Machine& machine) { return machine.launcher != nullptr; });
+    return whole_since_ != kNever && all_are_up &&
+           (rules_.places > rules_.spares + 1 ||
+            (runs && now_ > std::max(whole_since_, calm_from_) + 3s));
+  }
+
+  void strike() {
+    const int victim = dice_.below(count_);
+    Machine& machine = machines_[victim];
+    const Time until = now_ + dice_.up_to(dice_.chance(0.3) ? 2s : 10s);
+    const int kind = dice_.below(6);
+    next_fault_ = now_ + dice_.up_to(2 * mean_gap_);
+    if (!machine.launcher) {
+      --faults_left_;
+      return;
+    }
+    if (kind >= 4 && must_succeed_ && !may_lose_memory()) return;
+    trace("fault {} on {} until {}", kind, victim, until.time_since_epoch() / 1ms);
+    --faults_left_;
+    ++result_.faults;
+    calm_from_ = std::max(calm_from_, until);
+    if (kind == 0 && machine.launcher->program != nullptr) {
+      machine.launcher->membership.note_failure("a rank crashed");
+      machine.has_input = true;
+    } else if (kind == 1) {
+      machine.paused_until = until;
+    } else if (kind == 2) {
+      const std::uint64_t side = dice_.chance(0.5) ? dice_.next() : 1U << victim;
+      cut(until, [&](int from, int to) { return (side >> from & 1) != (side >> to & 1); });
+    } else if (kind == 3) {
+      cut(until, [&](int, int) { return dice_.chance(0.2); });
+    } else if (kind >= 4) {
+      lose_memory(victim, kind == 4);
+      whole_since_ = kNever;
+      const bool returns =
+          must_succeed_ ? rules_.spares == 0 || faults_left_ > 0 : dice_.chance(0.8);
+      if (returns) machine.boots_at = dice_.chance(0.3) ? now_ + 1ms : until;
+    }
+  }
+
+  void cut(Time until, const std::function<bool(int, int)>& is_hit) {
+    for (int from = 0; from < count_; ++from) {
+      for (int to = 0; to < count_; ++to) {
+        if (from == to || !is_hit(from, to)) continue;
+        link(from, to).cut_until = std::max(link(from, to).cut_until, until);
+        if (dice_.chance(0.5)) link(from, to).queue.clear();
+      }
+    }
+  }
+
+  Dice dice_;
+  bool traces_;
+  bool must_succeed_;
+  landfall::JobLayout layout_;
+  landfall::MembershipRules rules_;
+  int count_;
+  std::vector<Machine> machines_;
+  std::vector<Link> links_;
+  Judge judge_;
+  Contents contents_;
+  std::map<std::uint64_t, Program> programs_;  ///< By their plan's tag.
+  std::set<std::uint64_t> veterans_;           ///< The incarnations whose ranks have joined a job.
+  int faults_left_;
+  Duration mean_gap_;
+  double slow_share_;
+  Time now_;
+  Time next_fault_;
+  Time calm_from_;
+  Time whole_since_ = kNever;
+  bool is_new_job_ = false;
+  Result result_;
+};
+
+}  // namespace
+
+Result run_schedule(std::uint64_t seed, bool traces) { return World(seed, traces).run(); }
+
+}  // namespace restart_sim

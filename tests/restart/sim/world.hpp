@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace restart_sim {
+
+struct Result {
+  bool succeeded = false;
+  int faults = 0;
+  int attempts = 0;
+};
+
+/// Runs the launchers of one job, with faults drawn from `seed`. Throws Violation.
+///
+/// With an even seed a machine loses its memory only once the last loss has been made good, and
+/// the job must succeed. With an odd seed anything may happen, and every launcher must end.
+Result run_schedule(std::uint64_t seed, bool traces);
+
+}  // namespace restart_sim
