@@ -4,85 +4,100 @@
 
 #include <algorithm>
 #include <cstring>
-#include <limits>
+#include <functional>
 #include <numeric>
 
 namespace landfall::mpi {
 
-// Send and receive sides share this class. Only a receive side is ever written to.
-Blocks::Blocks(const void* buffer, MPI_Datatype type)
-    : buffer_(static_cast<std::byte*>(const_cast<void*>(buffer))), type_(describe(type)) {
+Blocks::Blocks(const void* buffer, int blocks) {
   if (buffer == MPI_IN_PLACE) throw Failure(MPI_ERR_ARG, "MPI_IN_PLACE is the wrong argument");
+  sizes_.reserve(blocks);
+  addresses_.reserve(blocks);
 }
 
-void Blocks::add(std::int64_t count, std::int64_t displacement) {
+void Blocks::add(const void* buffer, std::int64_t count, std::int64_t displacement) {
   if (count < 0) throw Failure(MPI_ERR_COUNT, fmt::format("a count is {}", count));
-  const std::int64_t size = count * type_.size;
+  const Datatype& type = types_.back();
+  const std::uintptr_t address = reinterpret_cast<std::uintptr_t>(buffer) + displacement;
+  sizes_.push_back(count * type.size);
+  addresses_.push_back(address);
+  if (sizes_.back() == 0) return;
   // MPI_BOTTOM is null too. The address is then in the type or in the displacement.
-  if (size > 0 && buffer_ == nullptr && plain() && displacement == 0) {
-    throw Failure(MPI_ERR_BUFFER, "a buffer is null");
-  }
-  sizes_.push_back(size);
-  starts_.push_back(size > 0 ? displacement * type_.extent : 0);
+  if (address + type.first_byte == 0) throw Failure(MPI_ERR_BUFFER, "a buffer is null");
+  plain_ = plain_ && type.is_plain(count);
 }
 
 Blocks Blocks::even(const void* buffer, std::int64_t count, MPI_Datatype type, int blocks) {
-  Blocks result(buffer, type);
-  for (int i = 0; i < blocks; ++i) result.add(count, i * count);
+  Blocks result(buffer, blocks);
+  const Datatype& described = result.types_.emplace_back(describe(type));
+  for (int i = 0; i < blocks; ++i) result.add(buffer, count, i * count * described.extent);
+  // An even exchange has no layout, and so no gaps between its blocks.
+  result.plain_ = count * described.size == 0 || described.is_plain(count * blocks);
   return result;
 }
 
 Blocks Blocks::only(int index) const {
-  Blocks result = *this;
+  Blocks result;
+  result.types_ = {type_of(index)};
   result.sizes_ = {sizes_[index]};
-  result.starts_ = {starts_[index]};
+  result.addresses_ = {addresses_[index]};
+  result.plain_ = sizes_[index] == 0 || is_plain(index);
   return result;
+}
+
+void Blocks::keep_types() {
+  if (plain_) return;
+  for (Datatype& type : types_) kept_.push_back(keep(type));
 }
 
 std::uint64_t Blocks::total_size() const { return std::reduce(sizes_.begin(), sizes_.end()); }
 
+bool Blocks::is_plain(std::size_t block) const {
+  const Datatype& type = type_of(block);
+  return type.is_plain(static_cast<std::int64_t>(sizes_[block]) / type.size);
+}
+
+// Send and receive sides share this class. Only a receive side is ever written to.
+std::byte* Blocks::data_of(std::size_t block) const {
+  return reinterpret_cast<std::byte*>(addresses_[block] + type_of(block).first_byte);
+}
+
 Area Blocks::area() const {
-  std::int64_t first = std::numeric_limits<std::int64_t>::max();
-  std::int64_t end = std::numeric_limits<std::int64_t>::min();
+  const std::less<> before;
+  std::byte* first = nullptr;
+  std::byte* end = nullptr;
   for (std::size_t i = 0; i < sizes_.size(); ++i) {
     if (sizes_[i] == 0) continue;
-    first = std::min(first, starts_[i]);
-    end = std::max(end, starts_[i] + static_cast<std::int64_t>(sizes_[i]));
+    first = first == nullptr ? data_of(i) : std::min(first, data_of(i), before);
+    end = std::max(end, data_of(i) + sizes_[i], before);
   }
-  if (end < first) return {};
-
-  Area area{{buffer_ + first, buffer_ + end}, std::vector<std::uint64_t>(sizes_.size())};
+  Area area{{first, end}, std::vector<std::uint64_t>(sizes_.size())};
   for (std::size_t i = 0; i < sizes_.size(); ++i) {
-    if (sizes_[i] > 0) area.offsets[i] = starts_[i] - first;
+    if (sizes_[i] > 0) area.offsets[i] = data_of(i) - first;
   }
   return area;
 }
 
-bool Blocks::packable() const {
-  const auto fits = [](std::uint64_t size) { return size <= std::numeric_limits<int>::max(); };
-  if (total_size() == 0) return true;
-  return buffer_ != MPI_BOTTOM && (plain() || std::ranges::all_of(sizes_, fits));
-}
-
-void Blocks::pack(std::span<std::byte> packed, MPI_Comm communicator) const {
+void Blocks::pack(Packer& packer, std::span<std::byte> packed) const {
   for (std::size_t i = 0; i < sizes_.size(); packed = packed.subspan(sizes_[i++])) {
     if (sizes_[i] == 0) continue;
-    if (plain()) {
-      std::memcpy(packed.data(), buffer_ + starts_[i], sizes_[i]);
-      continue;
+    if (is_plain(i)) {
+      std::memcpy(packed.data(), data_of(i), sizes_[i]);
+    } else {
+      packer.pack(addresses_[i], type_of(i), packed.first(sizes_[i]));
     }
-    int position = 0;
-    check(PMPI_Pack(buffer_ + starts_[i], count_of(i), type_.handle, packed.data(),
-                    static_cast<int>(sizes_[i]), &position, communicator));
   }
 }
 
-void Blocks::unpack(std::span<const std::byte> packed, MPI_Comm communicator) const {
-  for (std::size_t i = 0; i < sizes_.size(); packed = packed.subspan(sizes_[i++])) {
-    if (sizes_[i] == 0) continue;
-    int position = 0;
-    check(PMPI_Unpack(packed.data(), static_cast<int>(sizes_[i]), &position, buffer_ + starts_[i],
-                      count_of(i), type_.handle, communicator));
+void Blocks::unpack(Packer& packer, std::span<const std::byte> packed,
+                    std::span<const std::uint64_t> sizes) const {
+  for (std::size_t i = 0; i < sizes.size(); packed = packed.subspan(sizes[i++])) {
+    if (sizes[i] == 0) continue;
+    if (is_plain(i)) {
+      std::memcpy(data_of(i), packed.data(), sizes[i]);
+    } else {
+      packer.unpack(packed.first(sizes[i]), addresses_[i], type_of(i));
+    }
   }
 }
 

@@ -2,11 +2,13 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "datatype.hpp"
 #include "failure.hpp"
+#include "packer.hpp"
 
 namespace landfall::mpi {
 
@@ -29,40 +31,63 @@ class Blocks {
   template <class Count, class Displacement>
   static Blocks varying(const void* buffer, const Count* counts, const Displacement* displacements,
                         MPI_Datatype type, int blocks) {
-    if (counts == nullptr || displacements == nullptr) {
-      throw Failure(MPI_ERR_ARG, "an array of counts or displacements is null");
+    require_arrays(counts != nullptr && displacements != nullptr);
+    Blocks result(buffer, blocks);
+    const std::int64_t extent = result.types_.emplace_back(describe(type)).extent;
+    for (int i = 0; i < blocks; ++i) result.add(buffer, counts[i], displacements[i] * extent);
+    return result;
+  }
+
+  /// A type for each block, and displacements in bytes.
+  template <class Count, class Displacement>
+  static Blocks typed(const void* buffer, const Count* counts, const Displacement* displacements,
+                      const MPI_Datatype* types, int blocks) {
+    require_arrays(counts != nullptr && displacements != nullptr && types != nullptr);
+    Blocks result(buffer, blocks);
+    for (int i = 0; i < blocks; ++i) {
+      // MPICH lets an empty block have no type.
+      result.types_.push_back(counts[i] == 0 ? Datatype{} : describe(types[i]));
+      result.add(buffer, counts[i], displacements[i]);
     }
-    Blocks result(buffer, type);
-    for (int i = 0; i < blocks; ++i) result.add(counts[i], displacements[i]);
     return result;
   }
 
   /// Block `index` alone.
   Blocks only(int index) const;
 
+  /// Lets the blocks outlive the program's handles of their types.
+  void keep_types();
+
   /// The bytes of data in each block.
   const std::vector<std::uint64_t>& sizes() const { return sizes_; }
   std::uint64_t total_size() const;
 
   /// Whether the blocks can travel from and to where they are, which area() then describes.
-  bool plain() const { return type_.plain; }
+  bool plain() const { return plain_; }
   Area area() const;
 
-  /// False for absolute addresses, and for a block of 2 GiB that MPI_Pack would have to take.
-  bool packable() const;
-  /// `packed` holds the blocks' data one after the other.
-  void pack(std::span<std::byte> packed, MPI_Comm communicator) const;
-  void unpack(std::span<const std::byte> packed, MPI_Comm communicator) const;
+  /// `packed` holds the blocks' data one after the other. Plain blocks need no MPI call.
+  void pack(Packer& packer, std::span<std::byte> packed) const;
+  /// `sizes` are those of the packed blocks, which may be shorter than these.
+  void unpack(Packer& packer, std::span<const std::byte> packed,
+              std::span<const std::uint64_t> sizes) const;
 
  private:
-  Blocks(const void* buffer, MPI_Datatype type);
-  void add(std::int64_t count, std::int64_t displacement);
-  int count_of(std::size_t index) const { return static_cast<int>(sizes_[index] / type_.size); }
+  Blocks(const void* buffer, int blocks);
+  static void require_arrays(bool present) {
+    if (!present) throw Failure(MPI_ERR_ARG, "an array of counts, displacements or types is null");
+  }
+  /// A block of the newest type.
+  void add(const void* buffer, std::int64_t count, std::int64_t displacement);
+  const Datatype& type_of(std::size_t block) const { return types_[types_.size() > 1 ? block : 0]; }
+  bool is_plain(std::size_t block) const;
+  std::byte* data_of(std::size_t block) const;
 
-  std::byte* buffer_ = nullptr;
-  Datatype type_;
+  std::vector<Datatype> types_;  ///< One, or one for each block.
+  std::vector<std::shared_ptr<void>> kept_;
   std::vector<std::uint64_t> sizes_;
-  std::vector<std::int64_t> starts_;  ///< In bytes from buffer_, and negative before it.
+  std::vector<std::uintptr_t> addresses_;  ///< Not pointers, since MPI_BOTTOM is null.
+  bool plain_ = true;
 };
 
 }  // namespace landfall::mpi

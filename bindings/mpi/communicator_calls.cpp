@@ -42,6 +42,12 @@ int duplicate(MPI_Comm parent, Arguments... arguments) {
   return Teams::while_duplicating(parent, [&] { return call_mpi<name>(parent, arguments...); });
 }
 
+template <Name name, class... Arguments>
+int start_duplicate(MPI_Comm parent, Arguments... arguments) {
+  if (Runtime* runtime = Runtime::current()) runtime->progress.note_begun();
+  return duplicate<name>(parent, arguments...);
+}
+
 template <Name name>
 int free(MPI_Comm* communicator) {
   Runtime* runtime = Runtime::current();
@@ -66,9 +72,9 @@ std::vector<Replacement> communicator_calls() {
           replace<"MPI_Comm_create_from_group">(make_in_session),
           LANDFALL_REPLACE(MPI_Comm_dup, duplicate),
           LANDFALL_REPLACE(MPI_Comm_dup_with_info, duplicate),
-          LANDFALL_REPLACE(MPI_Comm_idup, duplicate),
+          LANDFALL_REPLACE(MPI_Comm_idup, start_duplicate),
           replace<"MPI_Comm_idup_with_info">(
-              duplicate<"MPI_Comm_idup_with_info", MPI_Info, MPI_Comm*, MPI_Request*>),
+              start_duplicate<"MPI_Comm_idup_with_info", MPI_Info, MPI_Comm*, MPI_Request*>),
           LANDFALL_REPLACE(MPI_Comm_free, free),
           LANDFALL_REPLACE(MPI_Comm_disconnect, free)};
 }

@@ -2,9 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
 #include <cstdio>
 #include <map>
 #include <mutex>
+
+#include "landfall/error.hpp"
 
 namespace landfall::mpi {
 namespace {
@@ -41,15 +44,13 @@ bool errors_are_fatal(MPI_Comm communicator) {
   return fatal;
 }
 
-int code_for(const char* call, MPI_Comm communicator, int error_class, const char* cause) {
-  const std::string message = fmt::format("landfall: {}: {}", call, cause);
-  const int code = code_with_message(error_class, message);
-  // A fatal handler cuts the message short, or it is lost as the launcher ends the job.
-  if (code == error_class || errors_are_fatal(communicator)) {
-    std::fputs((message + '\n').c_str(), stderr);
-  }
-  return code;
+int class_of(const std::exception& error) {
+  if (const auto* failure = dynamic_cast<const Failure*>(&error)) return failure->error_class();
+  const auto* own = dynamic_cast<const Error*>(&error);
+  return own != nullptr && own->code() == Code::out_of_memory ? MPI_ERR_NO_MEM : MPI_ERR_OTHER;
 }
+
+std::atomic<bool> raised = false;
 
 }  // namespace
 
@@ -60,17 +61,19 @@ void check(int status) {
   throw Failure(error_class, text_of(status));
 }
 
-int status_of(const char* call, MPI_Comm communicator, const std::function<void()>& body) {
-  int code = MPI_SUCCESS;
-  try {
-    body();
-  } catch (const Failure& failure) {
-    code = code_for(call, communicator, failure.error_class(), failure.what());
-  } catch (const std::exception& error) {
-    code = code_for(call, communicator, MPI_ERR_OTHER, error.what());
+int code_for(const char* call, MPI_Comm communicator, const std::exception& error) {
+  const auto* own = dynamic_cast<const Error*>(&error);
+  if (own != nullptr && own->ends_job()) raised = true;
+  const std::string message = fmt::format("landfall: {}: {}", call, error.what());
+  const int error_class = class_of(error);
+  const int code = code_with_message(error_class, message);
+  // A fatal handler cuts the message short, or it is lost as the launcher ends the job.
+  if (code == error_class || errors_are_fatal(communicator)) {
+    std::fputs((message + '\n').c_str(), stderr);
   }
-  if (code != MPI_SUCCESS) PMPI_Comm_call_errhandler(communicator, code);
   return code;
 }
+
+bool job_failure_raised() { return raised; }
 
 }  // namespace landfall::mpi

@@ -2,7 +2,6 @@
 
 #include <mpi.h>
 
-#include <functional>
 #include <stdexcept>
 #include <string>
 
@@ -23,9 +22,25 @@ class Failure : public std::runtime_error {
 /// Throws a Failure unless an MPI call succeeded.
 void check(int status);
 
+/// The code for `call` to return on `error`, whose MPI_Error_string is the error's message.
+int code_for(const char* call, MPI_Comm communicator, const std::exception& error);
+
 /// Runs `body`, and gives its exception to the communicator's error handler, which may itself throw
-/// or jump. Returns the code for `call` to return, whose MPI_Error_string is the exception's
-/// message.
-int status_of(const char* call, MPI_Comm communicator, const std::function<void()>& body);
+/// or jump. Returns the code.
+template <class Body>
+int status_of(const char* call, MPI_Comm communicator, Body body) {
+  int code = MPI_SUCCESS;
+  try {
+    body();
+    return code;
+  } catch (const std::exception& error) {
+    code = code_for(call, communicator, error);
+  }
+  PMPI_Comm_call_errhandler(communicator, code);
+  return code;
+}
+
+/// Whether the program has been given the error that ended the job.
+bool job_failure_raised();
 
 }  // namespace landfall::mpi

@@ -21,7 +21,8 @@ void* mpi_definition(const char* name) {
 void* landfall_mpi_replacement(const char* name, void* mpi) {
   using namespace landfall::mpi;  // NOLINT(google-build-using-namespace)
   mpi_library = mpi;
-  for (const auto list : {environment_calls, communicator_calls, collective_calls}) {
+  for (const auto list :
+       {environment_calls, communicator_calls, collective_calls, request_calls, observed_calls}) {
     for (const auto& [call, function] : list()) {
       if (call == name) return function;
     }

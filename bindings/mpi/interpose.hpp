@@ -22,6 +22,20 @@ struct Name {
   char text[size]{};
 };
 
+struct Listed {
+  std::string_view name;
+  std::size_t words;
+};
+
+#define LANDFALL_LIST(name, words) Listed{#name, words},
+inline constexpr std::array kCalls = {LANDFALL_MPI_CALLS(LANDFALL_LIST)};
+#undef LANDFALL_LIST
+
+/// Where kCalls has the function.
+constexpr std::size_t index_of(std::string_view name) {
+  return std::ranges::find(kCalls, name, &Listed::name) - kCalls.begin();
+}
+
 /// The definition of `name` in the program's MPI, or null if that has none.
 void* mpi_definition(const char* name);
 
@@ -32,15 +46,14 @@ int call_mpi(Arguments... arguments) {
   return kOwn != nullptr ? kOwn(arguments...) : MPI_ERR_UNSUPPORTED_OPERATION;
 }
 
+/// MPI's own function `name`, for one that its header declares.
+#define LANDFALL_OWN(name) static_cast<decltype(&P##name)>(call_mpi<#name>)
+
 using Replacement = std::pair<std::string_view, void*>;
 
 template <Name name, class... Arguments>
 Replacement replace(int (*function)(Arguments...)) {
-#define LANDFALL_FITS(call, words) \
-  (std::string_view(#call) == name.text && (words) == sizeof...(Arguments)),
-  static_assert(std::ranges::count(std::array{LANDFALL_MPI_CALLS(LANDFALL_FITS)}, true) == 1,
-                "loader/calls.hpp must list the function with its number of parameters");
-#undef LANDFALL_FITS
+  static_assert(kCalls.at(index_of(name.text)).words == sizeof...(Arguments));
   return {name.text, reinterpret_cast<void*>(function)};
 }
 
@@ -53,5 +66,7 @@ Replacement replace(int (*function)(Arguments...)) {
 std::vector<Replacement> environment_calls();
 std::vector<Replacement> communicator_calls();
 std::vector<Replacement> collective_calls();
+std::vector<Replacement> request_calls();
+std::vector<Replacement> observed_calls();
 
 }  // namespace landfall::mpi

@@ -4,8 +4,6 @@
 
 #include <chrono>
 #include <cstdio>
-#include <cstdlib>
-#include <string_view>
 #include <thread>
 
 #include "failure.hpp"
@@ -17,9 +15,6 @@ namespace {
 
 /// Collectives use private memory only, but a job must have some symmetric heap.
 constexpr std::size_t kUnusedHeapBytes = 4096;
-
-/// Calls too short to run the job's hook probe this seldom, since a probe may yield the core.
-constexpr unsigned kCallsPerProbe = 64;
 
 // Never deleted: exit() without MPI_Finalize does not wait for other ranks.
 Runtime* instance = nullptr;
@@ -43,28 +38,17 @@ MPI_Comm duplicate_world() {
   }
 }
 
-bool report_wanted() {
-  const char* value = std::getenv("LANDFALL_MPI_REPORT");  // NOLINT(concurrency-mt-unsafe)
-  return value != nullptr && *value != '\0' && value != std::string_view("0");
-}
-
 }  // namespace
 
 Runtime::Runtime(MPI_Comm own_world)
-    : job(join(own_world), kUnusedHeapBytes), own_world_(own_world) {
+    : options(Options::from_environment(own_world)),
+      job(join(own_world), kUnusedHeapBytes),
+      packer(own_world),
+      progress(own_world),
+      requests(own_world),
+      own_world_(own_world) {
   check(PMPI_Comm_set_errhandler(own_world, MPI_ERRORS_RETURN));
-  job.while_waiting([this] { probe(); });
-}
-
-/// Nothing is ever sent on own_world, so the probe finds nothing and drives MPI's progress engine.
-void Runtime::probe() {
-  int found = 0;
-  PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, own_world_, &found, MPI_STATUS_IGNORE);
-  calls_since_probe_ = 0;
-}
-
-void Runtime::keep_mpi_moving() {
-  if (++calls_since_probe_ >= kCallsPerProbe) probe();
+  job.while_waiting([this] { progress.probe(); });
 }
 
 void Runtime::start() {
@@ -73,11 +57,15 @@ void Runtime::start() {
 }
 
 void Runtime::stop() {
-  if (!running.exchange(false) || instance->failure_raised) return;
+  if (!running.exchange(false)) return;
+  instance->requests.stop_watching();
+  if (job_failure_raised()) return;
   // Leaving comes first, since it fails the calls of ranks that still expect this one.
   instance->job.leave();
-  const std::string summary = instance->tally.summary(instance->own_world_);
-  if (instance->job.rank() == 0 && report_wanted()) std::fputs(summary.c_str(), stderr);
+  if (instance->options.report) {
+    const std::string text = instance->report_.text(instance->own_world_);
+    if (instance->job.rank() == 0) std::fputs(text.c_str(), stderr);
+  }
   check(PMPI_Comm_free(&instance->own_world_));
 }
 

@@ -2,10 +2,13 @@
 
 #include <mpi.h>
 
-#include <atomic>
-
 #include "landfall/job.hpp"
-#include "tally.hpp"
+#include "options.hpp"
+#include "packer.hpp"
+#include "progress.hpp"
+#include "report.hpp"
+#include "requests.hpp"
+#include "scratch.hpp"
 #include "teams.hpp"
 
 namespace landfall::mpi {
@@ -20,25 +23,23 @@ class Runtime {
   /// Null before start() and after stop(), when every call is MPI's.
   static Runtime* current();
 
-  /// A copy of MPI_COMM_WORLD that returns its errors.
-  MPI_Comm own_world() const { return own_world_; }
+  void record(const Sample& sample) {
+    if (options.report) report_.add(sample);
+  }
 
-  /// MPI must progress during blocking calls, also if each is too short for the job's hook to run.
-  void keep_mpi_moving();
-
+  const Options options;
   Job job;
   Teams teams{job};
-  Tally tally;
-  /// The program has had the error that ended the job, so MPI_Finalize does not repeat it.
-  std::atomic<bool> failure_raised = false;
+  Scratch scratch{job};
+  Packer packer;
+  Progress progress;
+  Requests requests;
 
  private:
   explicit Runtime(MPI_Comm own_world);
 
-  void probe();
-
-  MPI_Comm own_world_;
-  std::atomic<unsigned> calls_since_probe_ = 0;
+  MPI_Comm own_world_;  ///< A copy of MPI_COMM_WORLD that returns its errors.
+  Report report_;
 };
 
 }  // namespace landfall::mpi

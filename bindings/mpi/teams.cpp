@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
-#include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/hash.hpp"
 #include "base/scope_exit.hpp"
 #include "failure.hpp"
+#include "interpose.hpp"
 
 namespace landfall::mpi {
 
@@ -23,7 +23,7 @@ class Teams::Entry {
   }
 
   const std::uint64_t name;
-  std::optional<Team> team;
+  std::shared_ptr<Series> series;
 
  private:
   std::uint64_t children_ = 0;
@@ -76,21 +76,30 @@ std::vector<int> world_ranks_of(MPI_Comm communicator) {
 
 }  // namespace
 
+Team Series::team_for(std::uint64_t call) const {
+  std::vector<int> members(team.size());
+  std::iota(members.begin(), members.end(), 0);
+  return team.subset(members, ~call);
+}
+
 // The predefined communicators' entries are kept here too: MPI_Finalize deletes attributes early.
 Teams::Teams(Job& job)
     : job_(job), world_(std::make_shared<Entry>(0)), self_(std::make_shared<Entry>(1)) {
   check(PMPI_Comm_create_keyval(copy_attribute, delete_attribute, &key_, nullptr));
   attach(MPI_COMM_WORLD, world_);
   attach(MPI_COMM_SELF, self_);
-  world_->team = job.world();
+  world_->series = std::make_shared<Series>(job.world());
 }
 
-const Team* Teams::of(MPI_Comm communicator) {
+std::shared_ptr<Series> Teams::of(MPI_Comm communicator) {
   const Attribute* found = find(communicator);
   if (found == nullptr) return nullptr;
   Entry& entry = **found;
-  if (!entry.team) entry.team = job_.world().subset(world_ranks_of(communicator), entry.name);
-  return &*entry.team;
+  if (!entry.series) {
+    entry.series =
+        std::make_shared<Series>(job_.world().subset(world_ranks_of(communicator), entry.name));
+  }
+  return entry.series;
 }
 
 void Teams::name(MPI_Comm made, MPI_Comm parent) {
@@ -109,7 +118,7 @@ void Teams::agree_on_name(MPI_Comm made) {
   // No two proposals in a job are equal, so neither are the largest of two communicators.
   std::array<std::uint64_t, 2> proposal = {++agreed_ * job_.size() + job_.rank() + 1,
                                            threads_may_race_};
-  check(PMPI_Allreduce(MPI_IN_PLACE, proposal.data(), 2, MPI_UINT64_T, MPI_MAX, made));
+  check(LANDFALL_OWN(MPI_Allreduce)(MPI_IN_PLACE, proposal.data(), 2, MPI_UINT64_T, MPI_MAX, made));
   if (proposal[1] == 0) attach(made, std::make_shared<Entry>(proposal[0]));
 }
 

@@ -11,6 +11,17 @@
 
 namespace landfall::mpi {
 
+/// A team, and the count of the calls that were carried on it.
+struct Series {
+  explicit Series(Team members) : team(std::move(members)) {}
+
+  /// A team of the same members for call number `call` alone. It waits for nobody.
+  Team team_for(std::uint64_t call) const;
+
+  Team team;
+  std::uint64_t calls = 0;
+};
+
 /// The team of each communicator, kept in an attribute. A communicator gets a name as it is made,
 /// on which its members agree. With that, each makes the team alone at its first carried call.
 class Teams {
@@ -20,8 +31,9 @@ class Teams {
   explicit Teams(Job& job);
 
   /// Waits for nobody. Null, on all its ranks, for an inter-communicator, one that reaches beyond
-  /// MPI_COMM_WORLD, and one of a session that may use threads where the world may not.
-  const Team* of(MPI_Comm communicator);
+  /// MPI_COMM_WORLD, and one of a session that may use threads where the world may not. Only the
+  /// communicator keeps the result alive.
+  std::shared_ptr<Series> of(MPI_Comm communicator);
 
   /// Follows a blocking call that made a communicator, or gave this rank MPI_COMM_NULL. All members
   /// of `parent` have made that call. Without a parent, this is collective over `made`.

@@ -10,7 +10,7 @@
 
 namespace {
 
-/// Six ways to hold four ints. MPI frees the types when it ends.
+/// Ways to hold four ints. MPI frees the types when it ends.
 std::vector<Unit> four_ints() {
   MPI_Datatype pair = MPI_DATATYPE_NULL;
   MPI_Datatype run = MPI_DATATYPE_NULL;
@@ -24,7 +24,17 @@ std::vector<Unit> four_ints() {
   MPI_Type_create_indexed_block(4, 1, std::array{3, 1, 0, 2}.data(), MPI_INT, &shuffled);
   MPI_Type_create_resized(MPI_INT, -4, 12, &padded);
   MPI_Type_contiguous(1, shuffled, &run_of_shuffled);
-  std::vector<Unit> units = {{run}, {strided}, {shuffled}, {padded, 4}, {run_of_shuffled}};
+  // These have no gaps, and yet are not in order.
+  MPI_Datatype backwards = MPI_DATATYPE_NULL;
+  MPI_Datatype column = MPI_DATATYPE_NULL;
+  MPI_Datatype transposed = MPI_DATATYPE_NULL;
+  MPI_Type_vector(2, 2, -2, MPI_INT, &backwards);
+  MPI_Type_vector(2, 1, 2, MPI_INT, &column);
+  MPI_Type_create_resized(column, 0, 4, &column);
+  MPI_Type_contiguous(2, column, &transposed);
+  MPI_Type_create_resized(transposed, 0, 16, &transposed);
+  std::vector<Unit> units = {{run},       {strided},         {shuffled},  {padded, 4},
+                             {backwards}, {run_of_shuffled}, {transposed}};
   for (Unit& unit : units) MPI_Type_commit(&unit.type);
   units.push_back({MPI_INT, 4});
   return units;
@@ -49,6 +59,53 @@ TEST(Buffers, EveryRankHasOtherTypesWithTheSameSignature) {
                           .units = 300,
                           .in_place = in_place});
     }
+  }
+}
+
+TEST(Buffers, InCallsThatDoNotBlock) {
+  const std::vector<Unit> units = four_ints();
+  const int rank = rank_in(MPI_COMM_WORLD);
+  for (const Form form : {Form::non_blocking, Form::persistent}) {
+    for (const bool in_place : {false, true}) {
+      expect_same_as_mpi({.units = 0, .in_place = in_place, .form = form});
+      expect_same_as_mpi({.units = 9000, .in_place = in_place, .form = form});
+      expect_same_as_mpi(
+          {.send = units[rank], .receive = units[rank + 1], .in_place = in_place, .form = form});
+    }
+  }
+}
+
+/// A plane of a cube, across one axis. Planes across the first are contiguous.
+std::vector<MPI_Datatype> planes(int edge, int axis) {
+  std::vector<MPI_Datatype> types(edge);
+  for (int plane = 0; plane < edge; ++plane) {
+    const std::array shape = {edge, edge, edge};
+    std::array part = shape;
+    std::array start = {0, 0, 0};
+    part[axis] = 1;
+    start[axis] = plane;
+    MPI_Type_create_subarray(3, shape.data(), part.data(), start.data(), MPI_ORDER_C, MPI_INT,
+                             &types[plane]);
+    MPI_Type_commit(&types[plane]);
+  }
+  return types;
+}
+
+TEST(Buffers, APencilTransposeHasATypeForEachBlock) {
+  const int size = size_of(MPI_COMM_WORLD);
+  const std::vector<int> ones(size, 1);
+  const std::vector<int> zeroes(size);
+  std::vector<int> cube(size * size * size);
+  std::iota(cube.begin(), cube.end(), 1000 * rank_in(MPI_COMM_WORLD));
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto transposed = [&](auto alltoallw) {
+      std::vector<int> result(cube.size());
+      alltoallw(cube.data(), ones.data(), zeroes.data(), planes(size, axis).data(), result.data(),
+                ones.data(), zeroes.data(), planes(size, (axis + 1) % 3).data(), MPI_COMM_WORLD);
+      return result;
+    };
+    const std::vector<int> expected = transposed(COLLECTIVE(Alltoallw, alltoallw).own());
+    EXPECT_EQ(transposed(MPI_Alltoallw), expected);
   }
 }
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <string>
@@ -141,6 +142,27 @@ TEST(Threads, EachHasItsOwnCommunicator) {
   for (MPI_Comm& copy : copies) MPI_Comm_free(&copy);
 }
 
+// Rank 0's threads all wait at once, while the other ranks make the calls one by one, backwards.
+TEST(Threads, AHundredCallsAreInProgress) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  std::vector<MPI_Comm> copies(100);
+  for (MPI_Comm& copy : copies) MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+  const auto gather_ranks = [rank](MPI_Comm copy) {
+    std::vector<int> ranks(size_of(copy));
+    MPI_Allgather(&rank, 1, MPI_INT, ranks.data(), 1, MPI_INT, copy);
+    EXPECT_EQ(ranks.back(), std::ssize(ranks) - 1);
+  };
+  if (rank == 0) {
+    std::vector<std::jthread> threads;
+    threads.reserve(copies.size());
+    for (MPI_Comm copy : copies) threads.emplace_back(gather_ranks, copy);
+  } else {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    std::for_each(copies.rbegin(), copies.rend(), gather_ranks);
+  }
+  for (MPI_Comm& copy : copies) MPI_Comm_free(&copy);
+}
+
 // The synchronous send ends only if rank 0's MPI answers it, while rank 0 waits in the collective.
 TEST(Progress, AReceiveCompletesWhileItsRankWaits) {
   const int rank = rank_in(MPI_COMM_WORLD);
@@ -183,8 +205,12 @@ TEST(Files, AreWrittenAndReadTogether) {
   const int rank = rank_in(MPI_COMM_WORLD);
   const std::string path = testing::TempDir() + "ranks";
   MPI_File file = MPI_FILE_NULL;
+  MPI_Info hints = MPI_INFO_NULL;
+  MPI_Info_create(&hints);
+  MPI_Info_set(hints, "romio_cb_write", "enable");
   MPI_File_open(MPI_COMM_WORLD, path.c_str(),
-                MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &file);
+                MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, hints, &file);
+  MPI_Info_free(&hints);
   MPI_File_write_at_all(file, rank * MPI_Offset{sizeof rank}, &rank, 1, MPI_INT, MPI_STATUS_IGNORE);
   MPI_File_sync(file);
   MPI_Barrier(MPI_COMM_WORLD);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdlib>
+#include <cstring>
 #include <functional>
 #include <memory>
 #include <random>
@@ -12,6 +13,13 @@
 #include <vector>
 
 namespace {
+
+MPI_Aint extent_of(MPI_Datatype type) {
+  MPI_Aint lower_bound = 0;
+  MPI_Aint extent = 0;
+  MPI_Type_get_extent(type, &lower_bound, &extent);
+  return extent;
+}
 
 /// Blocks in reverse order with gaps between them, some before the buffer's address.
 struct Scattered {
@@ -22,6 +30,12 @@ struct Scattered {
     }
   }
 
+  std::vector<int> byte_offsets(MPI_Datatype type) const {
+    std::vector<int> bytes = offsets;
+    for (int& offset : bytes) offset *= extent_of(type);
+    return bytes;
+  }
+
   std::vector<int> counts;
   std::vector<int> offsets;
 };
@@ -30,15 +44,16 @@ struct Scattered {
 class Twins {
  public:
   Twins(const Case& test, Unit unit) {
-    MPI_Aint lower_bound = 0;
-    MPI_Aint extent = 0;
-    MPI_Type_get_extent(unit.type, &lower_bound, &extent);
-    half_ = size_of(test.communicator) * (2 * test.units * unit.count + 1) * extent + 256;
+    half_ =
+        size_of(test.communicator) * (2 * test.units * unit.count + 1) * extent_of(unit.type) + 256;
 
     static std::atomic<unsigned> made = 0;
-    std::mt19937 random(made++ * 4096 + rank_in(MPI_COMM_WORLD));
+    std::mt19937_64 random(made++ * 4096 + rank_in(MPI_COMM_WORLD));
     reference_.resize(2 * half_);
-    std::ranges::generate(reference_, std::ref(random));
+    for (std::size_t at = 0; at < reference_.size(); at += sizeof(std::uint64_t)) {
+      const std::uint64_t word = random();
+      std::memcpy(&reference_[at], &word, std::min(sizeof word, reference_.size() - at));
+    }
     if (test.mpi_memory) {
       char* bytes = nullptr;
       MPI_Alloc_mem(2 * half_, MPI_INFO_NULL, static_cast<void*>(&bytes));
@@ -61,25 +76,25 @@ class Twins {
 
 enum class InPlace { no, send, receive, swap };
 
-/// `call(function, send, receive, tail...)` passes its arguments on to either form.
-template <class Blocking, class NonBlocking, class Call>
-void compare(const char* name, const Case& test, InPlace in_place, Blocking blocking,
-             NonBlocking non_blocking, Call call) {
+/// `call(function, send, receive, communicator)` adds the other arguments.
+template <class Collective, class Call>
+void compare(const Collective& collective, const Case& test, InPlace in_place, Call call) {
   Twins send(test, test.send);
   Twins receive(test, test.receive);
-  const auto run = [&](auto function, void* from, void* into, auto... request) {
+  const auto run = [&](auto function, void* from, void* into) {
     return call(function, in_place == InPlace::send ? MPI_IN_PLACE : from,
-                in_place == InPlace::receive ? MPI_IN_PLACE : into, test.communicator, request...);
+                in_place == InPlace::receive ? MPI_IN_PLACE : into, test.communicator);
   };
 
-  // Open MPI 4.1 gets a non-blocking all-to-all in place wrong, so the reference sends a copy.
+  // Open MPI 4.1 gets some all-to-alls in place wrong, so the reference sends a copy.
   Twins copy = receive;
   const bool swaps = in_place == InPlace::swap;
-  EXPECT_EQ(run(blocking, swaps ? MPI_IN_PLACE : send.tested(), receive.tested()), MPI_SUCCESS);
-  MPI_Request request = MPI_REQUEST_NULL;
-  run(non_blocking, swaps ? copy.reference() : send.reference(), receive.reference(), &request);
-  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  EXPECT_EQ(run(std::bind_front(collective, test.form), swaps ? MPI_IN_PLACE : send.tested(),
+                receive.tested()),
+            MPI_SUCCESS);
+  run(collective.own(), swaps ? copy.reference() : send.reference(), receive.reference());
 
+  const char* name = collective.name + std::strlen("PMPI_I");
   EXPECT_TRUE(receive.equal()) << name << " received wrong bytes, with " << test.units << " units";
   EXPECT_TRUE(send.equal()) << name << " changed the send buffer";
 }
@@ -98,35 +113,44 @@ void expect_same_as_mpi(Case test) {
   const InPlace all = test.in_place ? InPlace::send : InPlace::no;
   const InPlace swap = test.in_place ? InPlace::swap : InPlace::no;
   const InPlace at_root = test.in_place && rank == root ? InPlace::receive : InPlace::no;
+  const InPlace from_root = test.in_place && rank == root ? InPlace::send : InPlace::no;
 
   const auto even = [&](auto f, void* s, void* r, auto... tail) {
     return f(s, sent, from(s), r, received, into, tail...);
   };
-  compare("alltoall", test, swap, MPI_Alltoall, MPI_Ialltoall, even);
-  compare("allgather", test, all, MPI_Allgather, MPI_Iallgather, even);
-  compare("scatter", test, at_root, MPI_Scatter, MPI_Iscatter,
-          [&](auto f, void* s, void* r, auto... tail) { return even(f, s, r, root, tail...); });
+  compare(COLLECTIVE(Alltoall, alltoall), test, swap, even);
+  compare(COLLECTIVE(Allgather, allgather), test, all, even);
+  const auto rooted = [&](auto f, void* s, void* r, MPI_Comm c) { return even(f, s, r, root, c); };
+  compare(COLLECTIVE(Scatter, scatter), test, at_root, rooted);
+  compare(COLLECTIVE(Gather, gather), test, from_root, rooted);
 
   // In place, a pair must exchange equal amounts.
   const int skew = test.in_place ? 1 : 2;
   const Scattered out(size, sent, [&](int target) { return rank + skew * target + 1; });
   const Scattered in(size, received, [&](int source) { return source + skew * rank + 1; });
-  compare("alltoallv", test, swap, MPI_Alltoallv, MPI_Ialltoallv,
-          [&](auto f, void* s, void* r, auto... tail) {
-            return f(s, out.counts.data(), out.offsets.data(), from(s), r, in.counts.data(),
-                     in.offsets.data(), into, tail...);
-          });
+  compare(COLLECTIVE(Alltoallv, alltoallv), test, swap, [&](auto f, void* s, void* r, MPI_Comm c) {
+    return f(s, out.counts.data(), out.offsets.data(), from(s), r, in.counts.data(),
+             in.offsets.data(), into, c);
+  });
+  const std::vector<MPI_Datatype> out_types(size, test.send.type);
+  const std::vector<MPI_Datatype> in_types(size, into);
+  compare(COLLECTIVE(Alltoallw, alltoallw), test, swap, [&](auto f, void* s, void* r, MPI_Comm c) {
+    return f(s, out.counts.data(), out.byte_offsets(test.send.type).data(), out_types.data(), r,
+             in.counts.data(), in.byte_offsets(into).data(), in_types.data(), c);
+  });
 
   const Scattered dealt(size, sent, [](int member) { return member + 1; });
   const Scattered gathered(size, received, [](int member) { return member + 1; });
-  compare("allgatherv", test, all, MPI_Allgatherv, MPI_Iallgatherv,
-          [&](auto f, void* s, void* r, auto... tail) {
-            return f(s, dealt.counts[rank], from(s), r, gathered.counts.data(),
-                     gathered.offsets.data(), into, tail...);
-          });
-  compare("scatterv", test, at_root, MPI_Scatterv, MPI_Iscatterv,
-          [&](auto f, void* s, void* r, auto... tail) {
-            return f(s, dealt.counts.data(), dealt.offsets.data(), from(s), r,
-                     gathered.counts[rank], into, root, tail...);
-          });
+  compare(COLLECTIVE(Allgatherv, allgatherv), test, all, [&](auto f, void* s, void* r, MPI_Comm c) {
+    return f(s, dealt.counts[rank], from(s), r, gathered.counts.data(), gathered.offsets.data(),
+             into, c);
+  });
+  compare(COLLECTIVE(Gatherv, gatherv), test, from_root, [&](auto f, void* s, void* r, MPI_Comm c) {
+    return f(s, dealt.counts[rank], from(s), r, gathered.counts.data(), gathered.offsets.data(),
+             into, root, c);
+  });
+  compare(COLLECTIVE(Scatterv, scatterv), test, at_root, [&](auto f, void* s, void* r, MPI_Comm c) {
+    return f(s, dealt.counts.data(), dealt.offsets.data(), from(s), r, gathered.counts[rank], into,
+             root, c);
+  });
 }

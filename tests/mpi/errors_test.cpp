@@ -1,10 +1,12 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <functional>
 #include <stdexcept>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "compare.hpp"
@@ -58,8 +60,15 @@ class Errors : public testing::Test {
     return text;
   }
 
-  int alltoall(int count, MPI_Datatype type = MPI_INT) {
-    return MPI_Alltoall(send_.data(), count, type, receive_.data(), count, type, communicator_);
+  int alltoall(int count, MPI_Datatype type = MPI_INT, Form form = Form::blocking) {
+    return COLLECTIVE(Alltoall, alltoall)(form, send_.data(), count, type, receive_.data(), count,
+                                          type, communicator_);
+  }
+  MPI_Request start_alltoall(int count) {
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Ialltoall(send_.data(), count, MPI_INT, receive_.data(), count, MPI_INT, communicator_,
+                  &request);
+    return request;
   }
   int scatter(int root) {
     return MPI_Scatter(send_.data(), 1, MPI_INT, receive_.data(), 1, MPI_INT, root, communicator_);
@@ -76,6 +85,8 @@ TEST_F(Errors, BadArgumentsAreRefusedWithoutTheOtherRanks) {
     expect_handled([&] { return alltoall(-3); }, MPI_ERR_COUNT, "MPI_Alltoall: a count is -3");
     expect_handled([&] { return alltoall(1, MPI_DATATYPE_NULL); }, MPI_ERR_TYPE,
                    "MPI_DATATYPE_NULL");
+    expect_handled([&] { return alltoall(-3, MPI_INT, Form::non_blocking); }, MPI_ERR_COUNT,
+                   "MPI_Ialltoall: a count");
     expect_handled([&] { return scatter(99); }, MPI_ERR_ROOT, "the root is 99");
     expect_handled(
         [&] { return MPI_Alltoall(send_.data(), 1, MPI_INT, nullptr, 1, MPI_INT, communicator_); },
@@ -91,9 +102,32 @@ TEST_F(Errors, BadArgumentsAreRefusedWithoutTheOtherRanks) {
 }
 
 TEST_F(Errors, TooLittleRoomFailsOnEveryRank) {
-  expect_handled([&] { return alltoall(rank_ == 4 ? 2 : 1); }, MPI_ERR_TRUNCATE,
-                 "rank 4 sends 8 bytes to rank 0, which has room for 4");
+  for (const Form form : kForms) {
+    expect_handled([&] { return alltoall(rank_ == 4 ? 2 : 1, MPI_INT, form); }, MPI_ERR_TRUNCATE,
+                   "rank 4 sends 8 bytes to rank 0, which has room for 4");
+  }
   expect_same_as_mpi({.communicator = communicator_});
+}
+
+TEST_F(Errors, AStatusSaysWhichOfSeveralRequestsFailed) {
+  std::array requests = {start_alltoall(0), start_alltoall(rank_ == 4 ? 2 : 1)};
+  std::array<MPI_Status, 2> statuses{};
+  statuses[0].MPI_ERROR = -1;
+  EXPECT_EQ(MPI_Waitall(2, requests.data(), statuses.data()), MPI_ERR_IN_STATUS);
+  EXPECT_EQ(statuses[0].MPI_ERROR, MPI_SUCCESS);
+  EXPECT_EQ(std::exchange(handled_codes, {}), std::vector{statuses[1].MPI_ERROR});
+}
+
+TEST_F(Errors, ACallInProgressIsNeitherFreedNorCancelled) {
+  if (rank_ != 0) MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Request request = start_alltoall(1);
+  if (rank_ == 0) {
+    expect_handled([&] { return MPI_Request_free(&request); }, MPI_ERR_REQUEST, "in progress");
+    expect_handled([&] { return MPI_Cancel(&request); }, MPI_ERR_REQUEST, "cancelled");
+    expect_handled([&] { return MPI_Start(&request); }, MPI_ERR_REQUEST, "active");
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  EXPECT_EQ(MPI_Wait(&request, MPI_STATUS_IGNORE), MPI_SUCCESS);
 }
 
 TEST_F(Errors, DifferentRootsFailOnEveryRank) {
@@ -169,9 +203,9 @@ class Paused : public Errors {
     return victim;
   }
 
-  void pause_victim_during_alltoall() {
+  void pause_victim_during_alltoall(Form form = Form::blocking) {
     const int victim = pause_victim();
-    expect_handled([&] { return alltoall(1); }, MPI_ERR_OTHER, "rank 4");
+    expect_handled([&] { return alltoall(1, MPI_INT, form); }, MPI_ERR_OTHER, "rank 4");
     expect_handled([&] { return scatter(0); }, MPI_ERR_OTHER, "rank 4");
     if (rank_ == 0) kill(victim, SIGCONT);
   }
@@ -183,6 +217,8 @@ TEST_F(Paused, OnACommunicatorInUse) {
 }
 
 TEST_F(Paused, OnACommunicatorsFirstCall) { pause_victim_during_alltoall(); }
+
+TEST_F(Paused, WhileARequestIsAwaited) { pause_victim_during_alltoall(Form::non_blocking); }
 
 TEST_F(Paused, WithTheDefaultHandler) {
   MPI_Comm_set_errhandler(communicator_, MPI_ERRORS_ARE_FATAL);

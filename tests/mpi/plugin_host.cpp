@@ -2,8 +2,8 @@
 
 #include <dlfcn.h>
 
-int main() {
-  void* plugin = dlopen(PLUGIN, RTLD_NOW | RTLD_LOCAL);
+int main(int /*argc*/, char** argv) {
+  void* plugin = dlopen(argv[1], RTLD_NOW | RTLD_LOCAL);
   if (plugin == nullptr) return 1;
   reinterpret_cast<void (*)()>(dlsym(plugin, "run"))();
 }

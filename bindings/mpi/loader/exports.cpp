@@ -1,15 +1,10 @@
 // The MPI functions of liblandfall_mpi, which knows no MPI and passes each call on.
 //
-// MPIs differ in their handles, but every parameter is an integer or a pointer, and so travels in
-// one word. Each function has its PMPI_ name as well as its MPI_ name, since the Fortran bindings
+// Each function has its PMPI_ name as well as its MPI_ name, since the Fortran bindings
 // of an MPI convert their arguments and then call one of the two.
-
-#include <cstdint>
 
 #include "calls.hpp"
 #include "libraries.hpp"
-
-using Word = std::uintptr_t;
 
 // NOLINTBEGIN(bugprone-macro-parentheses, readability-identifier-naming)
 
@@ -33,17 +28,17 @@ using Word = std::uintptr_t;
     return target(WORDS_##words());                                     \
   }
 
-#define EXPORT(name, words)                                         \
-  extern "C" LANDFALL_API int P##name(WORDS_##words(Word)) PASS_ON( \
-      P##name, landfall::mpi::target_of(#name),                     \
+#define EXPORT(name, words)                                             \
+  extern "C" LANDFALL_API int P##name(WORDS_##words(Register)) PASS_ON( \
+      P##name, landfall::mpi::target_of(#name),                         \
       words) extern "C" LANDFALL_API decltype(P##name) name __attribute__((alias("P" #name)));
 
 LANDFALL_MPI_CALLS(EXPORT)
 
 // A linker drops a library that the program names no symbol of, and a Fortran program names only
 // Fortran symbols. These exist so that -llandfall_mpi takes effect.
-#define EXPORT_FORTRAN(name, words)                      \
-  extern "C" LANDFALL_API void name(WORDS_##words(Word)) \
+#define EXPORT_FORTRAN(name, words)                          \
+  extern "C" LANDFALL_API void name(WORDS_##words(Register)) \
       PASS_ON(name, landfall::mpi::hidden_definition(#name), words)
 
 EXPORT_FORTRAN(mpi_init_, 1)

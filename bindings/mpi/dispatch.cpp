@@ -1,0 +1,81 @@
+#include "dispatch.hpp"
+
+#include "runtime.hpp"
+
+namespace landfall::mpi {
+namespace {
+
+void run(Runtime& runtime, Series& series, Call call) {
+  Transfer transfer(runtime.scratch, runtime.packer, std::move(call));
+  if (runtime.progress.mpi_is_busy()) {
+    transfer.start(series);
+    runtime.progress.poll_until([&] { return transfer.test(); });
+    transfer.finish();
+  } else {
+    transfer.run(series);
+    runtime.progress.tick();
+  }
+}
+
+std::uint64_t bytes_sent(const Call& call, int members) {
+  std::uint64_t bytes = 0;
+  for (int member = 0; member < members; ++member) bytes += call.bytes_to(member);
+  return bytes;
+}
+
+/// Leaves the outcome in `sample`. Every member comes to the same one, without a message.
+void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, MPI_Request* handle,
+                  const std::function<Call(Member)>& read, Sample& sample) {
+  const std::shared_ptr<Series> series = runtime.teams.of(communicator);
+  if (!series) {
+    int rank = 0;
+    check(PMPI_Comm_rank(communicator, &rank));
+    sample.counts = rank == 0;
+    sample.outcome = Outcome::without_team;
+    return;
+  }
+  const Member member{series->team.rank(), series->team.size()};
+  Call call = read(member);
+  sample.counts = member.rank == 0;
+  if (runtime.options.report) sample.sent_bytes = bytes_sent(call, member.size);
+
+  if (runtime.options.leaves(call.operation)) {
+    sample.outcome = Outcome::chosen;
+  } else if (runtime.options.finds_too_small(call)) {
+    sample.outcome = Outcome::too_small;
+  } else if (function.form == Form::blocking) {
+    run(runtime, *series, std::move(call));
+    runtime.record(sample);
+  } else {
+    if (handle == nullptr) throw Failure(MPI_ERR_ARG, "the request is a null pointer");
+    auto request = std::make_unique<Request>(runtime, communicator, series, std::move(call), sample,
+                                             function.form == Form::persistent);
+    if (function.form == Form::non_blocking) request->start();
+    *handle = runtime.requests.add(std::move(request));
+  }
+}
+
+}  // namespace
+
+int dispatch(Function function, MPI_Comm communicator, MPI_Request* request,
+             const std::function<Call(Member)>& read, const std::function<int()>& leave_to_mpi) {
+  Runtime* runtime = Runtime::current();
+  if (runtime == nullptr || communicator == MPI_COMM_NULL) return leave_to_mpi();
+  int inter = 0;
+  // A bad handle has no error handler, and MPI has raised the error elsewhere.
+  if (const int status = PMPI_Comm_test_inter(communicator, &inter)) return status;
+
+  Sample sample{function.index};
+  int status = status_of(kCalls.at(function.index).name.data(), communicator, [&] {
+    try_to_carry(*runtime, function, communicator, request, read, sample);
+  });
+  if (status != MPI_SUCCESS || sample.outcome == Outcome::carried) return status;
+
+  if (inter != 0) sample.outcome = Outcome::inter;
+  status = leave_to_mpi();
+  if (function.form == Form::non_blocking) runtime->progress.note_begun();
+  runtime->record(sample);
+  return status;
+}
+
+}  // namespace landfall::mpi

@@ -1,0 +1,48 @@
+#include "progress.hpp"
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/scope_exit.hpp"
+
+namespace landfall::mpi {
+namespace {
+
+/// This seldom, since a probe may yield the core.
+constexpr unsigned kTicksPerProbe = 64;
+
+thread_local bool is_background = false;
+
+}  // namespace
+
+void Progress::note_ended(int count) {
+  int seen = pending_.load(std::memory_order_relaxed);
+  while (
+      seen > 0 && count > 0 &&
+      !pending_.compare_exchange_weak(seen, std::max(seen - count, 0), std::memory_order_relaxed)) {
+  }
+}
+
+void Progress::probe() {
+  if (is_background) return;
+  int found = 0;
+  PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, idle_, &found, MPI_STATUS_IGNORE);
+}
+
+void Progress::tick() {
+  if (++ticks_ % kTicksPerProbe == 0 || mpi_is_busy()) probe();
+}
+
+std::future<void> Progress::in_background(std::function<void()> work) {
+  sigset_t all{};
+  sigset_t before{};
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  const ScopeExit unblocks([&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
+  return std::async(std::launch::async, [body = std::move(work)] {
+    is_background = true;
+    body();
+  });
+}
+
+}  // namespace landfall::mpi

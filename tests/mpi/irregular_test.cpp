@@ -1,0 +1,131 @@
+// Calls that need more than one plain step, or that are left to MPI.
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <array>
+#include <numeric>
+#include <vector>
+
+#include "compare.hpp"
+
+namespace {
+
+TEST(LeftToMpi, OnAnInterCommunicator) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  MPI_Comm half = MPI_COMM_NULL;
+  MPI_Comm bridge = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank % 2, 0, &half);
+  MPI_Intercomm_create(half, 0, MPI_COMM_WORLD, 1 - rank % 2, 0, &bridge);
+  std::vector<int> others(size_of(MPI_COMM_WORLD) - size_of(half));
+  MPI_Allgather(&rank, 1, MPI_INT, others.data(), 1, MPI_INT, bridge);
+  for (int i = 0; i < std::ssize(others); ++i) EXPECT_EQ(others[i], 2 * i + 1 - rank % 2);
+  MPI_Comm_free(&bridge);
+  MPI_Comm_free(&half);
+}
+
+TEST(Irregular, WhenOneRankUsesAbsoluteAddresses) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  std::vector<int> ranks(size_of(MPI_COMM_WORLD));
+  if (rank == 2) {
+    MPI_Aint address = 0;
+    MPI_Datatype absolute = MPI_DATATYPE_NULL;
+    MPI_Get_address(&rank, &address);
+    MPI_Type_create_hindexed_block(1, 1, &address, MPI_INT, &absolute);
+    MPI_Type_commit(&absolute);
+    MPI_Allgather(MPI_BOTTOM, 1, absolute, ranks.data(), 1, MPI_INT, MPI_COMM_WORLD);
+    MPI_Type_free(&absolute);
+  } else {
+    MPI_Allgather(&rank, 1, MPI_INT, ranks.data(), 1, MPI_INT, MPI_COMM_WORLD);
+  }
+  for (int i = 0; i < std::ssize(ranks); ++i) EXPECT_EQ(ranks[i], i);
+}
+
+TEST(Irregular, WhenDisplacementsAreAbsoluteAddresses) {
+  const int size = size_of(MPI_COMM_WORLD);
+  void* const low = reinterpret_cast<void*>(1 << 30);  // A displacement is an int.
+  ASSERT_EQ(mmap(low, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), low);
+  *static_cast<int*>(low) = rank_in(MPI_COMM_WORLD);
+  const std::vector<int> ones(size, 1);
+  const std::vector<int> addresses(size, (1 << 30) / sizeof(int));
+  std::vector<int> in_order(size);
+  std::iota(in_order.begin(), in_order.end(), 0);
+  std::vector<int> ranks(size, -1);
+  MPI_Alltoallv(MPI_BOTTOM, ones.data(), addresses.data(), MPI_INT, ranks.data(), ones.data(),
+                in_order.data(), MPI_INT, MPI_COMM_WORLD);
+  EXPECT_EQ(ranks, in_order);
+}
+
+TEST(Irregular, WhenReceiversHaveRoomToSpare) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  const int size = size_of(MPI_COMM_WORLD);
+  const std::vector<int> ones(size, 1);
+  std::vector<int> all(size);
+  std::iota(all.begin(), all.end(), 0);
+  for (const Form form : kForms) {
+    // One receiver that cannot know, the root that does, and then everybody.
+    for (const bool spare : {rank == 3, rank == 0, true}) {
+      std::array mine = {-1, -1};
+      COLLECTIVE(Scatterv, scatterv)
+      (form, all.data(), ones.data(), all.data(), MPI_INT, mine.data(), spare ? 2 : 1, MPI_INT, 0,
+       MPI_COMM_WORLD);
+      EXPECT_EQ(mine, (std::array{rank, -1}));
+    }
+  }
+}
+
+TEST(Irregular, WhenTheLastElementIsHalfFilled) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  const int size = size_of(MPI_COMM_WORLD);
+  MPI_Datatype ends = MPI_DATATYPE_NULL;
+  MPI_Type_vector(2, 1, 2, MPI_INT, &ends);
+  MPI_Type_commit(&ends);
+  std::vector<int> all(6 * size, -1);
+  MPI_Gather(std::array{rank, 1, 2}.data(), 3, MPI_INT, all.data(), 2, ends, 0, MPI_COMM_WORLD);
+  std::vector<int> expected;
+  for (int source = 0; source < size; ++source)
+    expected.insert(expected.end(), {source, -1, 1, 2, -1, -1});
+  if (rank == 0) {
+    EXPECT_EQ(all, expected);
+  }
+}
+
+// Blocks that fit may land before the members find that one does not.
+TEST(Irregular, WhenACallInPlaceHasRoomToSpare) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  const int size = size_of(MPI_COMM_WORLD);
+  const std::vector<int> ones(size, 1);
+  std::vector<int> room = ones;
+  room[0] = 2;
+  std::vector<int> offsets(size);
+  std::vector<int> expected(2 * size, rank);
+  for (int peer = 0; peer < size; ++peer) expected[offsets[peer] = 2 * peer] = peer;
+  const std::vector<int> send(2 * size, rank);
+  std::vector<int> blocks = send;
+  MPI_Alltoallv(rank == 1 ? send.data() : MPI_IN_PLACE, ones.data(), offsets.data(), MPI_INT,
+                blocks.data(), (rank == 1 ? room : ones).data(), offsets.data(), MPI_INT,
+                MPI_COMM_WORLD);
+  EXPECT_EQ(blocks, expected);
+}
+
+TEST(Irregular, WhenARankThatMustResendIsBlockedInMpi) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  std::vector<int> all(size_of(MPI_COMM_WORLD));
+  std::iota(all.begin(), all.end(), 0);
+  std::array mine = {-1, -1};
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Iscatter(all.data(), 1, MPI_INT, mine.data(), 2, MPI_INT, 0, MPI_COMM_WORLD, &request);
+  if (rank == 1) MPI_Recv(nullptr, 0, MPI_INT, 2, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  if (rank == 2) MPI_Send(nullptr, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
+  EXPECT_EQ(mine, (std::array{rank, -1}));
+}
+
+// Run with LANDFALL_MPI_LEAVE=gatherv,MPI_Alltoallw and LANDFALL_MPI_MIN_BLOCK=1k.
+TEST(LeftToMpi, ByTheSettings) {
+  expect_same_as_mpi({.units = 255});
+  expect_same_as_mpi({.units = 256});
+  expect_same_as_mpi({.units = 255, .form = Form::non_blocking});
+}
+
+}  // namespace
