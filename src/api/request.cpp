@@ -38,7 +38,7 @@ Request::Request(Session& session, Session::Call& call, const Membership& team,
 
 void Request::start(Session::Call& call, Bytes values) {
   is_started_ = true;
-  step_.start(values, call.one_sided().mark(), clock_now());
+  call.steps().start(step_, values, call.one_sided().mark(), clock_now());
 }
 
 bool Request::test(Session::Call& call) {

@@ -26,6 +26,20 @@ Step& Steps::open(const VoteHeader& vote, const Schedule* schedule) {
   return step;
 }
 
+void Steps::start(Step& step, Bytes values, std::uint64_t mark, Time now) {
+  step.start(values, mark, now);
+  Context& context = contexts_.at(step.vote().id.context);
+  if (!context.is_parked) return;
+  set_parked(context, false);
+  active_.push_back(&context);
+}
+
+void Steps::set_parked(Context& context, bool is_parked) {
+  if (is_parked == std::exchange(context.is_parked, is_parked)) return;
+  parked_ += is_parked ? 1 : -1;
+  if (context.undecided.front().needs_socket()) parked_on_socket_ += is_parked ? 1 : -1;
+}
+
 void Steps::check_send(const Schedule& schedule) const {
   for (const Step* step : with_blocks_) {
     if (!overlap(schedule.footprint().send, step->schedule()->footprint().receive)) continue;
@@ -40,6 +54,7 @@ void Steps::close(Step& step) {
   const std::uint64_t id = step.vote().id.context;
   Context& context = contexts_.at(id);
   std::erase(with_blocks_, &step);
+  if (!is_decided) set_parked(context, false);
   std::list<Step>& steps = is_decided ? context.decided : context.undecided;
   steps.erase(std::ranges::find(steps, &step, [](Step& each) { return &each; }));
   if (is_decided || !context.undecided.empty()) return;
@@ -90,7 +105,13 @@ bool Steps::advance(std::vector<Context*>& contexts, const std::function<bool(St
 }
 
 bool Steps::advance(Time now) {
-  return advance(active_, [&](Step& step) { return step.advance(now); });
+  const bool worked = advance(active_, [&](Step& step) { return step.advance(now); });
+  std::erase_if(active_, [&](Context* context) {
+    const std::list<Step>& steps = context->undecided;
+    set_parked(*context, steps.size() == 1 && steps.front().state() == Step::State::released);
+    return context->is_parked;
+  });
+  return worked;
 }
 
 bool Steps::copy() {
@@ -108,8 +129,9 @@ void Steps::tend(Time now) {
 }
 
 bool Steps::needs_socket() const {
-  return std::ranges::any_of(
-      active_, [](const Context* context) { return context->undecided.front().needs_socket(); });
+  return parked_on_socket_ != 0 || std::ranges::any_of(active_, [](const Context* context) {
+           return context->undecided.front().needs_socket();
+         });
 }
 
 Time Steps::deadline() const {

@@ -20,6 +20,8 @@ class Steps {
   /// Gives up the receive area, and throws if another step uses it. `vote` has the step's id and
   /// arguments. `schedule` is null for a step that only votes, and otherwise lasts until close().
   Step& open(const VoteHeader& vote, const Schedule* schedule = nullptr);
+  /// See Step::start.
+  void start(Step& step, Bytes values, std::uint64_t mark, Time now);
   /// Throws if the send area lies under an open window.
   void check_send(const Schedule& schedule) const;
   /// For a step that is decided or was never started, or once the node has halted.
@@ -36,8 +38,8 @@ class Steps {
   /// Advances the steps that nobody waits for. Call several times a second.
   void tend(Time now);
 
-  /// Whether advance() has any step to look at.
-  bool is_active() const { return !active_.empty(); }
+  /// Whether any step may have to move or take blocks or votes.
+  bool is_active() const { return !active_.empty() || parked_ != 0; }
   bool needs_socket() const;
   Time deadline() const;
 
@@ -58,9 +60,11 @@ class Steps {
     std::list<Step> decided;
     std::uint64_t last_decided = 0;
     bool is_forgotten = false;
+    bool is_parked = false;
   };
 
   bool advance(std::vector<Context*>& contexts, const std::function<bool(Step&)>& action);
+  void set_parked(Context& context, bool is_parked);
   void erase(std::uint64_t context);
 
   StepParts parts_;
@@ -70,6 +74,10 @@ class Steps {
   Recent<std::uint64_t, 256> forgotten_;  ///< A needless entry vote may come after the commit.
   std::vector<Context*> active_;
   std::vector<Context*> background_;
+  // Once a released step has opened its window, it is in neither until it starts, so that a pass
+  // costs the same however many plans are released.
+  std::size_t parked_ = 0;
+  std::size_t parked_on_socket_ = 0;
   std::vector<const Step*> with_blocks_;
 };
 

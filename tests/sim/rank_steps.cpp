@@ -71,7 +71,7 @@ void Rank::open(int call) {
   steps_.add(vote.id.context, team_of(call));
   Step& step = steps_.open(vote, schedule.get());
   if (!schedule) {
-    step.start(part.values, one_sided_.mark(), engine_.clock());
+    steps_.start(step, part.values, one_sided_.mark(), engine_.clock());
     judges_.steps.on_vote(call, member);
   }
   requests_[call] = {std::move(schedule), &step, member};
@@ -84,7 +84,7 @@ void Rank::start(int call) {
   if (!request.schedule) return;  // A dissenter's barrier.
   judges_.steps.on_start(call, request.member);
   request.schedule->stage();
-  request.step->start({}, one_sided_.mark(), engine_.clock());
+  steps_.start(*request.step, {}, one_sided_.mark(), engine_.clock());
   wake_worker();
 }
 
