@@ -1,5 +1,6 @@
 #include "threads.hpp"
 
+#include <dlfcn.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -57,9 +58,11 @@ OtherThreads::OtherThreads() : tasks_(std::filesystem::directory_iterator("/proc
 }
 
 bool OtherThreads::can_be_held() const {
+  // ThreadSanitizer has one that blocks every signal, and that leaves the variables alone.
+  const int harmless = dlsym(RTLD_DEFAULT, "__tsan_init") != nullptr ? 1 : 0;
   // A thread blocks all signals until it has first run, which on a busy machine takes a while.
   for (int tries = 0; tries < 200; ++tries) {
-    if (std::ranges::none_of(tasks_, blocks_faults)) return true;
+    if (std::ranges::count_if(tasks_, blocks_faults) <= harmless) return true;
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
   return false;
