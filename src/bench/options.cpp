@@ -156,29 +156,30 @@ std::vector<std::string> to_arguments(const BenchOptions& options) {
   return arguments;
 }
 
-std::uint64_t heap_needed(const BenchOptions& options, int ranks) {
-  constexpr std::uint64_t kSlack = 1 << 20;  // Alignment, and the words that ranks signal with.
+std::uint64_t buffers_needed(const BenchOptions& options, int ranks) {
   const auto members = static_cast<std::uint64_t>(ranks);
-  if (options.operation != put && options.memory != BenchMemory::symmetric) return kSlack;
   switch (options.operation) {
     case alltoall:
     case put:
-      return 2 * members * options.block_bytes + kSlack;
+      return 2 * members * options.block_bytes;
     case allgather:
     case scatter:
     case gather:
-      return (members + 1) * options.block_bytes + kSlack;
-    case broadcast:
-    case allreduce:
-      return options.block_bytes + kSlack;
+      return (members + 1) * options.block_bytes;
     case barrier:
-      return kSlack;
-    default: {
-      // A block is up to 1.5 times the mean, and a hot rank may have nearly all of them.
-      const bool is_hot = options.operation == alltoallv && options.skew != 0;
-      return 3 * members * options.block_bytes * (is_hot ? members : 1) + kSlack;
-    }
+      return 0;
+    default:
+      return options.block_bytes;
   }
+}
+
+std::uint64_t heap_needed(const BenchOptions& options, int ranks) {
+  constexpr std::uint64_t kSlack = 1 << 20;  // Alignment, and the words that ranks signal with.
+  if (options.operation != put && options.memory != BenchMemory::symmetric) return kSlack;
+  if (!is_uneven(options.operation)) return buffers_needed(options, ranks) + kSlack;
+  // A block is up to 1.5 times the mean, and a hot rank may have nearly all of them.
+  const bool is_hot = options.operation == alltoallv && options.skew != 0;
+  return 3 * options.block_bytes * ranks * (is_hot ? ranks : 1) + kSlack;
 }
 
 }  // namespace landfall

@@ -59,6 +59,9 @@ void add_bench_options(CLI::App& app, BenchOptions& options);
 /// The arguments, without a program name, that parse back to `options`.
 std::vector<std::string> to_arguments(const BenchOptions& options);
 
+/// About the least that the largest rank's buffers take, in whatever memory.
+std::uint64_t buffers_needed(const BenchOptions& options, int ranks);
+
 /// The heap that each rank needs.
 std::uint64_t heap_needed(const BenchOptions& options, int ranks);
 

@@ -64,14 +64,15 @@ int run_bench(const LaunchOptions& options, const BenchOptions& bench) {
   auto self = std::filesystem::read_symlink("/proc/self/exe");
   command.insert(command.begin(), self.replace_filename("landfall-bench"));
   const Launch launch = make_launch(options, command);
+  const std::uint64_t heap = heap_needed(bench, launch.layout.ranks());
+  const std::uint64_t needed = std::max(heap, buffers_needed(bench, launch.layout.ranks()));
+  if (needed > total_memory()) {
+    throw Error(Code::invalid_argument,
+                fmt::format("--block: each rank would need {} {} MiB, and this machine has {} MiB",
+                            needed == heap ? "a heap of" : "buffers of", needed >> 20,
+                            total_memory() >> 20));
+  }
   if (!environment_value("LANDFALL_HEAP")) {
-    const std::uint64_t heap = heap_needed(bench, launch.layout.ranks());
-    if (heap > total_memory()) {
-      throw Error(
-          Code::invalid_argument,
-          fmt::format("--block: each rank would need a heap of {} MiB, and this machine has {} MiB",
-                      heap >> 20, total_memory() >> 20));
-    }
     ::setenv("LANDFALL_HEAP", format_size(heap).c_str(), 1);
   }
   return run_job(launch);
