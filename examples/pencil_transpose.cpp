@@ -45,30 +45,30 @@ struct Pencil {
   }
 };
 
+/// Gives each member the box of a pencil that is its share of one axis.
+struct Cut {
+  Cut(const Box& box, int axis, int members) {
+    for (int d = 2; d >= 0; --d) extents.push_back(box[d].size());  // x runs fastest.
+    for (int member = 0; member < members; ++member) {
+      const Box theirs = share(box, axis, member, members);
+      for (int d = 2; d >= 0; --d) {
+        counts.push_back(theirs[d].size());
+        offsets.push_back(theirs[d].begin - box[d].begin);
+      }
+    }
+  }
+  landfall::Layout layout() const { return {counts, offsets, extents}; }
+
+  std::vector<std::uint64_t> counts, offsets, extents;
+};
+
 /// Within a team, cuts up the axis `from` and makes the axis `to` whole.
-Pencil transpose(const landfall::Team& team, Pencil& old, int from, int to) {
+Pencil transpose(const landfall::Team& team, const Pencil& old, int from, int to) {
   Box box = share(old.box, from, team.rank(), team.size());
   box[to] = {0, kSides[to]};
   Pencil next{box};
-
-  std::vector<double> send;
-  std::vector<std::uint64_t> send_counts;
-  std::vector<std::uint64_t> receive_counts;
-  for (int member = 0; member < team.size(); ++member) {
-    const Box theirs = share(old.box, from, member, team.size());
-    for_each_cell(theirs, [&](int x, int y, int z) { send.push_back(old.at(x, y, z)); });
-    send_counts.push_back(volume(theirs));
-    receive_counts.push_back(volume(share(box, to, member, team.size())));
-  }
-
-  std::vector<double> receive(volume(box));
-  team.alltoallv(send, {send_counts}, receive, {receive_counts});
-
-  auto value = receive.begin();
-  for (int member = 0; member < team.size(); ++member) {
-    for_each_cell(share(box, to, member, team.size()),
-                  [&](int x, int y, int z) { next.at(x, y, z) = *value++; });
-  }
+  team.alltoallv(old.cells, Cut(old.box, from, team.size()).layout(), next.cells,
+                 Cut(box, to, team.size()).layout());
   return next;
 }
 
@@ -87,7 +87,7 @@ int main() {
   Pencil along_x{share(share(whole, 1, row.rank(), row.size()), 2, column.rank(), column.size())};
   for_each_cell(along_x.box, [&](int x, int y, int z) { along_x.at(x, y, z) = value_at(x, y, z); });
 
-  Pencil along_y = transpose(row, along_x, 0, 1);  // All rows do this at the same time.
+  const Pencil along_y = transpose(row, along_x, 0, 1);  // All rows do this at the same time.
   Pencil along_z = transpose(column, along_y, 1, 2);
 
   int right = 0;

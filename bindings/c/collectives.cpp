@@ -28,11 +28,16 @@ std::size_t product(std::size_t count, std::size_t bytes) {
   return result;
 }
 
-Layout to_layout(lf_layout layout, const Team& team) {
+Layout to_layout(lf_layout layout, const lf_shape& array, const Team& team) {
+  if (array.dimensions != 0) required(array.extents, "an array's extents");
+  const std::size_t count = product(team.size(), array.boxes ? array.dimensions : 1);
   const auto entries = [&](const std::uint64_t* first) {
-    return std::span(first, first != nullptr ? team.size() : 0);
+    return std::span(first, first != nullptr ? count : 0);
   };
-  return {entries(layout.counts), entries(layout.offsets)};
+  return {entries(layout.counts),
+          entries(layout.offsets),
+          {array.extents, array.dimensions},
+          {array.byte_strides, array.byte_strides != nullptr ? array.dimensions : 0}};
 }
 
 Exchange to_exchange(const lf_exchange& call, const Team& team) {
@@ -40,8 +45,8 @@ Exchange to_exchange(const lf_exchange& call, const Team& team) {
           {static_cast<const std::byte*>(call.send), call.send_bytes},
           {static_cast<std::byte*>(call.receive), call.receive_bytes},
           call.root,
-          to_layout(call.send_layout, team),
-          to_layout(call.receive_layout, team),
+          to_layout(call.send_layout, call.send_array, team),
+          to_layout(call.receive_layout, call.receive_array, team),
           std::max<std::size_t>(call.element_bytes, 1),
           landfall::Tag(call.tag != nullptr ? call.tag : "")};
 }
@@ -84,8 +89,8 @@ struct Call {
 
 Exchange to_exchange(const Call& call, const Team& team) {
   if (call.element_bytes == 0) reject("element_bytes is 0");
-  lf_exchange general = {call.pattern, call.root, call.send,          0,      call.receive, 0,
-                         {},           {},        call.element_bytes, nullptr};
+  lf_exchange general = {call.pattern, call.root, call.send,          0,       call.receive, 0,
+                         {},           {},        call.element_bytes, nullptr, {},           {}};
   const bool at_root = team.rank() == call.root;
   if (at_root || !call.from.root_only) {
     general.send_bytes = product(elements_of(call.from, team), call.element_bytes);
@@ -180,6 +185,16 @@ lf_status lf_allreduce(lf_team* team, void* values, size_t count, lf_scalar type
   return guarded([&] {
     unwrap(team).allreduce(values, count, to_enum<Scalar>(type, LF_I8, LF_F64, "type"),
                            to_enum<Reduction>(reduction, LF_SUM, LF_MAX, "reduction"));
+  });
+}
+
+lf_status lf_allreduce_array(lf_team* team, void* values, size_t bytes, lf_shape array,
+                             lf_scalar type, lf_reduction reduction) {
+  return guarded([&] {
+    const Team& members = unwrap(team);
+    members.allreduce({static_cast<std::byte*>(values), bytes}, to_layout({}, array, members),
+                      to_enum<Scalar>(type, LF_I8, LF_F64, "type"),
+                      to_enum<Reduction>(reduction, LF_SUM, LF_MAX, "reduction"));
   });
 }
 

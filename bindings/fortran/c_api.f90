@@ -78,11 +78,12 @@ module landfall_c_api
       logical(c_bool), intent(out) :: done
     end function
 
-    integer(c_int) function c_allreduce(team, values, count, scalar, reduction) &
-      bind(c, name="lf_allreduce")
+    integer(c_int) function c_allreduce(team, values, bytes, array, scalar, reduction) &
+      bind(c, name="lf_allreduce_array")
       import
       type(c_ptr), value :: team, values
-      integer(c_size_t), value :: count
+      integer(c_size_t), value :: bytes
+      type(c_shape), value :: array
       integer(c_int), value :: scalar, reduction
     end function
 

@@ -31,6 +31,12 @@ module landfall_c_types
     type(c_ptr) :: counts = c_null_ptr, offsets = c_null_ptr
   end type
 
+  type, bind(c) :: c_shape
+    integer(c_size_t) :: dimensions = 0
+    type(c_ptr) :: extents = c_null_ptr, byte_strides = c_null_ptr
+    logical(c_bool) :: boxes = .false.
+  end type
+
   type, bind(c) :: c_exchange
     integer(c_int) :: pattern, root = 0
     type(c_ptr) :: send = c_null_ptr
@@ -40,6 +46,7 @@ module landfall_c_types
     type(c_layout) :: send_layout, receive_layout
     integer(c_size_t) :: element_bytes = 1
     type(c_ptr) :: tag = c_null_ptr
+    type(c_shape) :: send_array, receive_array
   end type
 
   type, bind(c) :: lf_counters

@@ -1,10 +1,11 @@
-! The collectives for arrays of one ELEMENT type. A blocking call lets the compiler pack a section
-! with strides. A plan keeps the address, so there such a section is an error.
+! The collectives for arrays of one ELEMENT type. The library packs a section with strides
+! itself, since the compiler would copy it too early and too late for other ranks' puts and gets.
+! `send` has no intent, so that it may be the same array as `receive`.
 
 subroutine run_alltoall(team, send, receive, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target, contiguous :: send(..)
-  ELEMENT, intent(inout), target, contiguous :: receive(..)
+  ELEMENT, target :: send(..)
+  ELEMENT, intent(inout), target :: receive(..)
   integer, intent(out), optional :: stat
 
   call conclude("lf_alltoall", &
@@ -13,8 +14,8 @@ end subroutine
 
 subroutine run_alltoallv(team, send, from, receive, into, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target, contiguous :: send(..)
-  ELEMENT, intent(inout), target, contiguous :: receive(..)
+  ELEMENT, target :: send(..)
+  ELEMENT, intent(inout), target :: receive(..)
   type(lf_layout), intent(in) :: from, into
   integer, intent(out), optional :: stat
 
@@ -24,8 +25,8 @@ end subroutine
 
 subroutine run_allgather(team, send, receive, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target, contiguous :: send(..)
-  ELEMENT, intent(inout), target, contiguous :: receive(..)
+  ELEMENT, target :: send(..)
+  ELEMENT, intent(inout), target :: receive(..)
   integer, intent(out), optional :: stat
 
   call conclude("lf_allgather", &
@@ -34,8 +35,8 @@ end subroutine
 
 subroutine run_allgatherv(team, send, receive, into, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target, contiguous :: send(..)
-  ELEMENT, intent(inout), target, contiguous :: receive(..)
+  ELEMENT, target :: send(..)
+  ELEMENT, intent(inout), target :: receive(..)
   type(lf_layout), intent(in) :: into
   integer, intent(out), optional :: stat
 
@@ -45,8 +46,8 @@ end subroutine
 
 subroutine run_scatter(team, send, receive, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target, contiguous :: send(..)
-  ELEMENT, intent(inout), target, contiguous :: receive(..)
+  ELEMENT, target :: send(..)
+  ELEMENT, intent(inout), target :: receive(..)
   integer, intent(in) :: root
   integer, intent(out), optional :: stat
 
@@ -56,8 +57,8 @@ end subroutine
 
 subroutine run_scatterv(team, send, from, receive, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target, contiguous :: send(..)
-  ELEMENT, intent(inout), target, contiguous :: receive(..)
+  ELEMENT, target :: send(..)
+  ELEMENT, intent(inout), target :: receive(..)
   type(lf_layout), intent(in) :: from
   integer, intent(in) :: root
   integer, intent(out), optional :: stat
@@ -68,8 +69,8 @@ end subroutine
 
 subroutine run_gather(team, send, receive, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target, contiguous :: send(..)
-  ELEMENT, intent(inout), target, contiguous :: receive(..)
+  ELEMENT, target :: send(..)
+  ELEMENT, intent(inout), target :: receive(..)
   integer, intent(in) :: root
   integer, intent(out), optional :: stat
 
@@ -79,8 +80,8 @@ end subroutine
 
 subroutine run_gatherv(team, send, receive, into, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target, contiguous :: send(..)
-  ELEMENT, intent(inout), target, contiguous :: receive(..)
+  ELEMENT, target :: send(..)
+  ELEMENT, intent(inout), target :: receive(..)
   type(lf_layout), intent(in) :: into
   integer, intent(in) :: root
   integer, intent(out), optional :: stat
@@ -91,7 +92,7 @@ end subroutine
 
 subroutine run_broadcast(team, data, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(inout), target, contiguous :: data(..)
+  ELEMENT, intent(inout), target :: data(..)
   integer, intent(in) :: root
   integer, intent(out), optional :: stat
 
@@ -100,50 +101,47 @@ end subroutine
 
 subroutine run_allreduce(team, values, reduction, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(inout), target, contiguous :: values(..)
+  ELEMENT, intent(inout), target :: values(..)
   integer, intent(in) :: reduction
   integer, intent(out), optional :: stat
-  integer(c_int) :: status
 
-  status = size_status(size(values, kind=c_size_t) < 0)
-  if (PARTS > 1 .and. reduction /= LF_SUM) then
-    status = rejected("reduction must be LF_SUM for complex values")
-  else if (status == LF_OK) then
-    status = c_allreduce(team%handle, c_loc(values), PARTS * size(values, kind=c_size_t), SCALAR, &
-      reduction)
-  end if
-  call conclude("lf_allreduce", status, stat)
+  call conclude("lf_allreduce", allreduce(team, view(values), PARTS, SCALAR, reduction), stat)
 end subroutine
 
-subroutine plan_alltoall(team, send, receive, plan, stat)
+! A plan keeps its arrays' addresses. Without bind(c), gfortran would pass a temporary copy of a
+! section such as cells%depth. With it, an lf_layout can only be passed as type(*). The intent of
+! `send` keeps expressions out.
+
+subroutine plan_alltoall(team, send, receive, plan, stat) bind(c, name="")
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target :: send(..)
+  ELEMENT, intent(inout), target :: send(..)
   ELEMENT, intent(inout), target :: receive(..)
   type(lf_plan), intent(out) :: plan
-  integer, intent(out), optional :: stat
+  integer(c_int), intent(out), optional :: stat
 
   call conclude("lf_plan_alltoall", &
     exchange(team, ALLTOALL, view(send), view(receive), plan=plan), stat)
 end subroutine
 
-subroutine plan_alltoallv(team, send, from, receive, into, plan, stat)
+subroutine plan_alltoallv(team, send, from, receive, into, plan, stat) bind(c, name="")
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target :: send(..)
+  ELEMENT, intent(inout), target :: send(..)
   ELEMENT, intent(inout), target :: receive(..)
-  type(lf_layout), intent(in) :: from, into
+  type(*), intent(in), target :: from, into
   type(lf_plan), intent(out) :: plan
-  integer, intent(out), optional :: stat
+  integer(c_int), intent(out), optional :: stat
 
   call conclude("lf_plan_alltoallv", &
-    exchange(team, ALLTOALLV, view(send), view(receive), from=from, into=into, plan=plan), stat)
+    exchange(team, ALLTOALLV, view(send), view(receive), from=layout_at(from), &
+      into=layout_at(into), plan=plan), stat)
 end subroutine
 
-subroutine plan_allgather(team, send, receive, plan, stat)
+subroutine plan_allgather(team, send, receive, plan, stat) bind(c, name="")
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target :: send(..)
+  ELEMENT, intent(inout), target :: send(..)
   ELEMENT, intent(inout), target :: receive(..)
   type(lf_plan), intent(out) :: plan
-  integer, intent(out), optional :: stat
+  integer(c_int), intent(out), optional :: stat
 
   call conclude("lf_plan_allgather", &
     exchange(team, ALLGATHER, view(send), view(receive), plan=plan), stat)

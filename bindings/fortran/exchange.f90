@@ -5,16 +5,33 @@ module landfall_exchange
   use landfall_job
   implicit none
   private
-  public :: lf_layout, memory, exchange, reserve, copy_status, size_status
+  public :: lf_layout, layout_at, memory, find_geometry
+  public :: exchange, allreduce, reserve, copy_status, size_status
 
   ! Where each member's block lies, in elements. Offsets count from 0, as in MPI.
   type :: lf_layout
     private
     integer(c_int64_t), allocatable :: counts(:), offsets(:)
+    integer :: dimensions = 0  ! Of its boxes, if it has any.
   end type
 
   interface lf_layout
-    module procedure layout_32, layout_64
+    module procedure layout_32, layout_64, boxes_32, boxes_64
+  end interface
+
+  ! Where an array's elements lie. The last dimension runs fastest.
+  type, bind(c) :: geometry
+    type(c_ptr) :: lowest = c_null_ptr
+    integer(c_size_t) :: bytes = 0, dimensions = 0
+    integer(c_int64_t) :: extents(16) = 0, byte_strides(16) = 0
+  end type
+
+  interface
+    subroutine find_geometry(array, found) bind(c, name="lf_fortran_geometry")
+      import
+      type(*), target :: array(..)
+      type(geometry), intent(out) :: found
+    end subroutine
   end interface
 
   ! An array without its type.
@@ -26,6 +43,7 @@ module landfall_exchange
     ! It has an assumed size, or it is empty: gfortran describes some empty arrays in the same way.
     ! It counts as empty where another argument would show that to be wrong.
     logical :: unsized
+    type(geometry) :: place = geometry()
   end type
 
 contains
@@ -46,30 +64,69 @@ contains
     if (present(offsets)) allocate (layout%offsets, source=offsets)
   end function
 
+  ! counts(:, m) and offsets(:, m) have an entry for each dimension of member m - 1's box.
+  type(lf_layout) function boxes_64(counts, offsets) result(layout)
+    integer(c_int64_t), intent(in) :: counts(:, :), offsets(:, :)
+
+    layout = layout_64([counts(size(counts, 1):1:-1, :)], [offsets(size(offsets, 1):1:-1, :)])
+    layout%dimensions = size(counts, 1)
+  end function
+
+  type(lf_layout) function boxes_32(counts, offsets) result(layout)
+    integer(c_int32_t), intent(in) :: counts(:, :), offsets(:, :)
+
+    layout = boxes_64(int(counts, c_int64_t), int(offsets, c_int64_t))
+  end function
+
+  function layout_at(untyped) result(layout)
+    type(*), intent(in), target :: untyped
+    type(lf_layout), pointer :: layout
+    type(c_ptr) :: address
+
+    address = c_loc(untyped)
+    call c_f_pointer(address, layout)
+  end function
+
+  type(c_shape) function array_of(place)
+    type(geometry), intent(in), target :: place
+
+    array_of = c_shape(place%dimensions, c_loc(place%extents), c_loc(place%byte_strides))
+  end function
+
   ! Runs a collective, or plans it if `plan` is present.
   integer(c_int) function exchange(team, pattern, send, receive, root, from, into, plan) &
     result(status)
     type(lf_team), intent(in) :: team
     integer(c_int), intent(in) :: pattern
-    type(memory), intent(in) :: send, receive
+    type(memory), intent(in), target :: send, receive
     integer, intent(in), optional :: root
     type(lf_layout), intent(in), optional, target :: from, into
     type(lf_plan), intent(out), optional :: plan
     type(c_exchange) :: description
     logical :: uses_layouts
 
-    description = c_exchange(pattern, 0, send%address, send%bytes, receive%address, &
-      receive%bytes, c_layout(), c_layout(), send%element_bytes, send%tag)
+    description = c_exchange(pattern, 0, send%place%lowest, send%place%bytes, &
+      receive%place%lowest, receive%place%bytes, c_layout(), c_layout(), send%element_bytes, &
+      send%tag, c_shape(), c_shape())
+    if (has_strides(send)) then
+      description%send_array = array_of(send%place)
+    end if
+    if (has_strides(receive)) then
+      description%receive_array = array_of(receive%place)
+    end if
     if (present(root)) description%root = root
     uses_layouts = c_associated(team%handle)
     if (present(root)) uses_layouts = uses_layouts .and. root == lf_rank(team)
 
     status = size_status(send%unsized .and. receive%unsized &
       .and. .not. (present(from) .or. present(into)))
-    if (.not. send%contiguous) status = rejected("send is not contiguous")
-    if (.not. receive%contiguous) status = rejected("receive is not contiguous")
-    if (uses_layouts .and. present(from)) call describe(from, "from", description%send_layout)
-    if (uses_layouts .and. present(into)) call describe(into, "into", description%receive_layout)
+    if (uses_layouts .and. present(from)) then
+      call describe(from, "from", send%place, description%send_layout, description%send_array)
+    end if
+    if (uses_layouts .and. present(into)) then
+      call describe(into, "into", receive%place, description%receive_layout, &
+        description%receive_array)
+    end if
     if (status /= LF_OK) return
 
     if (present(plan)) then
@@ -80,23 +137,36 @@ contains
 
   contains
 
-    subroutine describe(layout, name, pointers)
+    subroutine describe(layout, name, place, pointers, array)
       type(lf_layout), intent(in), target :: layout
       character(*), intent(in) :: name
+      type(geometry), intent(in), target :: place
       type(c_layout), intent(out) :: pointers
+      type(c_shape), intent(inout) :: array
+      integer :: each
 
-      if (allocated(layout%counts)) pointers%counts = entries(layout%counts, name // "'s counts")
-      if (allocated(layout%offsets)) then
-        pointers%offsets = entries(layout%offsets, name // "'s offsets")
+      each = max(layout%dimensions, 1)
+      if (allocated(layout%counts)) then
+        pointers%counts = entries(layout%counts, each, name // "'s counts")
       end if
+      if (allocated(layout%offsets)) then
+        pointers%offsets = entries(layout%offsets, each, name // "'s offsets")
+      end if
+      if (layout%dimensions == 0) return
+      if (layout%dimensions /= place%dimensions) then
+        status = rejected(name // "'s boxes need one entry for each dimension of the array")
+      end if
+      array = array_of(place)
+      array%boxes = .true.
     end subroutine
 
-    type(c_ptr) function entries(values, name)
+    type(c_ptr) function entries(values, each, name)
       integer(c_int64_t), intent(in), target :: values(:)
+      integer, intent(in) :: each
       character(*), intent(in) :: name
 
       entries = c_null_ptr
-      if (size(values) /= lf_size(team)) then
+      if (size(values) /= each * lf_size(team)) then
         status = rejected(name // " need one entry for each member of the team")
       else if (any(values < 0)) then
         status = rejected(name // " have a negative entry")
@@ -104,6 +174,39 @@ contains
         entries = c_loc(values)
       end if
     end function
+  end function
+
+  logical function has_strides(array)
+    type(memory), intent(in) :: array
+    integer(c_int64_t) :: dense
+    integer(c_size_t) :: i
+
+    has_strides = .false.
+    if (array%bytes == 0) return
+    dense = array%element_bytes
+    do i = array%place%dimensions, 1, -1
+      has_strides = has_strides .or. array%place%byte_strides(i) /= dense
+      dense = dense * array%place%extents(i)
+    end do
+  end function
+
+  ! Each element is `parts` values of the type `scalar`.
+  integer(c_int) function allreduce(team, values, parts, scalar, reduction) result(status)
+    type(lf_team), intent(in) :: team
+    type(memory), intent(in) :: values
+    integer, intent(in) :: parts, scalar, reduction
+    type(geometry), target :: place
+
+    status = size_status(values%unsized)
+    if (parts > 1 .and. reduction /= LF_SUM) then
+      status = rejected("reduction must be LF_SUM for complex values")
+    end if
+    if (status /= LF_OK) return
+    place = values%place
+    place%dimensions = place%dimensions + 1
+    place%extents(place%dimensions) = parts
+    place%byte_strides(place%dimensions) = values%element_bytes / parts
+    status = c_allreduce(team%handle, place%lowest, place%bytes, array_of(place), scalar, reduction)
   end function
 
   ! Allocates the memory for an array of the given rank.

@@ -14,11 +14,11 @@ module landfall_job
     type(c_ptr) :: handle = c_null_ptr  ! The C API's lf_job*.
   end type
 
-  type :: lf_team
+  type, bind(c) :: lf_team
     type(c_ptr) :: handle = c_null_ptr
   end type
 
-  type :: lf_plan
+  type, bind(c) :: lf_plan
     type(c_ptr) :: handle = c_null_ptr
   end type
 

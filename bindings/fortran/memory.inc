@@ -9,6 +9,7 @@ type(memory) function view(array)
   view = memory(c_loc(array), max(count, 0_c_size_t) * element_bytes, element_bytes, &
     c_loc(type_tag), &
     contiguous=count <= 1 .or. is_contiguous(array), unsized=count < 0)
+  call find_geometry(array, view%place)
 end function
 
 #define RANKED(name) name/**/_1

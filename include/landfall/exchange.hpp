@@ -10,9 +10,18 @@
 namespace landfall {
 
 /// Where each member's block lies in a buffer, in elements, by team rank.
+///
+/// With `extents`, the buffer is an array of that many dimensions, of which the last runs fastest.
+/// Its elements, in that order, are then what counts as the buffer, in any pattern. Or each block
+/// is a box of the array: `counts` and `offsets` then have, member by member, one entry a
+/// dimension.
 struct Layout {
   std::span<const std::uint64_t> counts = {};
   std::span<const std::uint64_t> offsets = {};  ///< Empty: the blocks follow each other.
+  std::span<const std::uint64_t> extents = {};
+  /// One for each extent, or empty if the array has no gaps. They may be negative: the buffer
+  /// starts at the array's lowest byte.
+  std::span<const std::int64_t> byte_strides = {};
 };
 
 enum class Pattern : std::uint8_t {
@@ -33,14 +42,14 @@ enum class Pattern : std::uint8_t {
 /// `receive` for the scatters, `receive` for broadcast), and alltoall from send.size() / members.
 /// The other side must hold exactly one block for each member. A side that a rank does not use,
 /// such as `send` of a scatter away from the root, is ignored. Broadcast uses `receive` on every
-/// rank.
+/// rank. The sides may overlap: all of `send` is read before any of it is overwritten.
 struct Exchange {
   Pattern pattern = Pattern::alltoall;
   std::span<const std::byte> send = {};
   std::span<std::byte> receive = {};
   int root = 0;
-  Layout send_layout = {};        ///< For alltoallv, and scatterv at the root.
-  Layout receive_layout = {};     ///< For alltoallv, allgatherv, and gatherv at the root.
+  Layout send_layout = {};        ///< Its counts are for alltoallv and scatterv.
+  Layout receive_layout = {};     ///< Its counts are for alltoallv and the uneven gathers.
   std::size_t element_bytes = 1;  ///< The unit of the layouts.
   Tag tag = {};
 };

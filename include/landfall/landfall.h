@@ -128,7 +128,8 @@ LANDFALL_API int lf_team_rank(const lf_team* team);
 LANDFALL_API int lf_team_size(const lf_team* team);
 LANDFALL_API int lf_team_world_rank(const lf_team* team, int member);
 
-/* ---- Collectives. They take any memory. What only the root uses is ignored elsewhere. ---- */
+/* ---- Collectives. They take any memory, and send and receive may overlap. What only the root uses
+ * is ignored elsewhere. ---- */
 
 /* No two families share a value, so a constant in the wrong place is an error. */
 typedef int lf_pattern;
@@ -154,6 +155,17 @@ typedef struct lf_layout {
   const uint64_t* offsets; /**< Null: the blocks follow each other. */
 } lf_layout;
 
+/** Makes a buffer an array, whose last dimension runs fastest. Its elements, in that order, are
+ * then what counts as the buffer. */
+typedef struct lf_shape {
+  size_t dimensions; /**< 0: the buffer is plain. */
+  const uint64_t* extents;
+  /** Null: the array has no gaps. They may be negative: the buffer starts at the lowest byte. */
+  const int64_t* byte_strides;
+  /** Each block is a box: the layout has, member by member, a count and an offset a dimension. */
+  bool boxes;
+} lf_shape;
+
 /** The general form of the collectives that move blocks, with the sizes of both whole buffers. */
 typedef struct lf_exchange {
   lf_pattern pattern;
@@ -168,6 +180,8 @@ typedef struct lf_exchange {
   /** What the bytes mean, in up to 20 characters, such as "f64". Members that give different tags
    * get LF_MISMATCH. Null matches any. */
   const char* tag;
+  lf_shape send_array;
+  lf_shape receive_array;
 } lf_exchange;
 
 LANDFALL_API lf_status lf_barrier(lf_team* team);
@@ -191,9 +205,12 @@ LANDFALL_API lf_status lf_gatherv(lf_team* team, const void* send, size_t count,
 /** In place. Every rank gets the same bits. */
 LANDFALL_API lf_status lf_allreduce(lf_team* team, void* values, size_t count, lf_scalar type,
                                     lf_reduction reduction);
+/** The same, for the elements of an array. */
+LANDFALL_API lf_status lf_allreduce_array(lf_team* team, void* values, size_t bytes, lf_shape array,
+                                          lf_scalar type, lf_reduction reduction);
 LANDFALL_API lf_status lf_run(lf_team* team, const lf_exchange* exchange);
 
-/* ---- Plans. Making one is collective, and needs memory from the lf_allocate calls. ---- */
+/* ---- Plans. Making one is collective. Its buffers must outlive its steps. ---- */
 
 LANDFALL_API lf_status lf_plan_alltoall(lf_team* team, const void* send, void* receive,
                                         size_t block_bytes, lf_plan** plan);

@@ -14,8 +14,9 @@ namespace landfall {
 /// An ordered set of ranks. Copies are handles to the same team.
 ///
 /// All members make the team's calls in the same order. Every call first flushes the caller's
-/// puts. When it returns, every block has landed on every member. Buffers may be any memory. Send
-/// and receive areas must not overlap. Roots and layouts count in team ranks.
+/// puts. When it returns, every block has landed on every member. Buffers may be any memory, and
+/// may overlap: all of `send` is read before any of it is overwritten. Roots and layouts count in
+/// team ranks.
 class LANDFALL_API Team {
  public:
   class State;
@@ -97,6 +98,9 @@ class LANDFALL_API Team {
   /// does every run with the same placement of ranks and radix. A NaN anywhere gives NaN. Integer
   /// sums wrap.
   void allreduce(void* values, std::size_t count, Scalar type, Reduction reduction) const;
+  /// The same, for the array that `layout`'s extents and strides make of `buffer`.
+  void allreduce(std::span<std::byte> buffer, const Layout& layout, Scalar type,
+                 Reduction reduction) const;
 
   template <Elements R>
   requires Number<ElementOf<R>>

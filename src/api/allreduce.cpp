@@ -1,5 +1,6 @@
 #include "api/compound_call.hpp"
 #include "base/reduce.hpp"
+#include "collective/array.hpp"
 
 namespace landfall {
 namespace {
@@ -32,49 +33,107 @@ class Contributions {
   std::size_t block_bytes_;
 };
 
-/// Whether other ranks' one-sided calls can reach `values`. The members may differ in this.
-bool is_exposed(const Team::State& team, Bytes values) {
-  return !values.empty() && team.session()->memory().is_symmetric(values.data(), values.size());
+Side side_of_values(std::uint64_t bytes, const Layout& layout, std::size_t element_bytes) {
+  Side side{{0, 1, {0, bytes}}, {}};
+  if (layout.extents.empty() && layout.byte_strides.empty()) {
+    if (bytes % element_bytes == 0) return side;
+    throw Error(Code::invalid_argument, "allreduce: `values` is no whole number of elements");
+  }
+  const Array array(layout, element_bytes, bytes, "allreduce: `values`");
+  array.check_elements_apart();
+  Packing packing(element_bytes);
+  if (!packing.add(array.range(0, array.elements()))) side.packing = std::move(packing);
+  side.blocks.even.bytes = array.elements() * element_bytes;
+  return side;
 }
+
+/// The caller's values, which may lie in an array with gaps.
+class Values {
+ public:
+  Values(Session& session, std::span<std::byte> buffer, const Layout& layout,
+         std::size_t element_bytes)
+      : buffer_(buffer),
+        layout_{{}, {}, layout.extents, layout.byte_strides},
+        element_bytes_(element_bytes),
+        side_(side_of_values(buffer.size(), layout_, element_bytes)) {
+    session.check_not_forked();
+    if (size() == 0) return;
+    const Bytes area = buffer.first(side_.callers_hull().bytes);
+    session.memory().locate(area, "values");
+    is_exposed_ = session.memory().is_symmetric(area.data(), area.size());
+    // No step has a window over them before the last, and that is too late to refuse the call.
+    const Session::Call call(session, Session::Call::Finishing{});
+    if (!call.steps().uses(Footprint(side_, buffer.data())) || session.is_over()) return;
+    throw Error(Code::invalid_argument,
+                "allreduce: `values` overlaps a buffer of a released or started plan");
+  }
+
+  std::span<std::byte> buffer() const { return buffer_; }
+  Layout layout(std::span<const std::uint64_t> counts = {}) const {
+    return {counts, {}, layout_.extents, layout_.byte_strides};
+  }
+  std::size_t element_bytes() const { return element_bytes_; }
+  /// In bytes.
+  std::size_t size() const { return side_.hull().bytes; }
+  /// Whether other ranks' one-sided calls can reach them. The members may differ in this.
+  bool is_exposed() const { return is_exposed_; }
+
+  std::span<std::byte> read(std::span<std::byte> room) const {
+    if (side_.packing.empty()) std::copy_n(buffer_.begin(), size(), room.begin());
+    side_.packing.pack(buffer_.data(), room.data());
+    return room.first(size());
+  }
+  void write(Bytes result) const {
+    if (side_.packing.empty()) std::ranges::copy(result, buffer_.begin());
+    side_.packing.unpack(result.data(), buffer_.data());
+  }
+
+ private:
+  std::span<std::byte> buffer_;
+  Layout layout_;
+  std::size_t element_bytes_;
+  Side side_;
+  bool is_exposed_ = false;
+};
 
 /// One step, whose votes carry the values. Exposed ones take a second, so that nobody returns
 /// before all results are in place, and two more if a put changed them after they were copied.
-void reduce_in_votes(Team::State& team, std::span<std::byte> values, const Arguments& arguments) {
+void reduce_in_votes(Team::State& team, const Values& values, const Arguments& arguments) {
   CompoundCall call(team, arguments);
   std::array<std::array<std::byte, kMaxVoteValues>, 3> room;
-  const auto copy_of = [&](Bytes bytes, int place) {
-    std::ranges::copy(bytes, room[place].begin());
-    return std::span(room[place]).first(bytes.size());
-  };
-  const Bytes early = copy_of(values, 0);
-  const std::span result = copy_of(early, 1);
-  if (!call.vote(result, is_exposed(team, values))) {
-    std::ranges::copy(result, values.begin());
-    return;
-  }
+  const Bytes early = values.read(room[0]);
+  const std::span result = std::span(room[1]).first(early.size());
+  std::ranges::copy(early, result.begin());
+  if (!call.vote(result, values.is_exposed())) return values.write(result);
   // Every member has flushed by now.
-  const std::span settled = copy_of(values, 2);
-  std::ranges::copy(result, values.begin());
+  const std::span settled = values.read(room[2]);
+  values.write(result);
   if (!call.vote({}, !std::ranges::equal(early, settled))) return;
   call.vote(settled);
-  std::ranges::copy(settled, values.begin());
+  values.write(settled);
   call.vote();
 }
 
 /// One step: each member gets everybody's values, and reduces them all. Exposed ones take a second.
-void reduce_everywhere(Team::State& team, std::span<std::byte> values, const Arguments& arguments) {
+void reduce_everywhere(Team::State& team, const Values& values, const Arguments& arguments) {
   CompoundCall call(team, arguments);
   const Contributions all(team, values.size());
-  const Schedule gather = team.schedule({Pattern::allgather, values, all.blocks()});
-  const bool any_exposed = call.exchange(gather, is_exposed(team, values));
-  std::ranges::copy(all.reduce(arguments), values.begin());
+  const Schedule gather = team.schedule({Pattern::allgather,
+                                         values.buffer(),
+                                         all.blocks(),
+                                         0,
+                                         values.layout(),
+                                         {},
+                                         values.element_bytes()});
+  const bool any_exposed = call.exchange(gather, values.is_exposed());
+  values.write(all.reduce(arguments));
   if (any_exposed) call.vote();
 }
 
 /// Two steps: each member reduces one slice of everybody's values, and sends the result to all.
-void reduce_in_slices(Team::State& team, std::span<std::byte> values, const Arguments& arguments) {
+void reduce_in_slices(Team::State& team, const Values& values, const Arguments& arguments) {
   const auto members = static_cast<std::uint64_t>(team.membership()->size());
-  const std::size_t element = size_of(arguments.scalar);
+  const std::size_t element = values.element_bytes();
   const std::uint64_t count = values.size() / element;
   // Slices smaller than a datagram would only add datagrams.
   const std::uint64_t slice = std::max(divide_up(count, members), kStagingBytes / element);
@@ -85,43 +144,48 @@ void reduce_in_slices(Team::State& team, std::span<std::byte> values, const Argu
 
   CompoundCall call(team, arguments);
   const Contributions all(team, mine * element);
-  const Schedule scatter =
-      team.schedule({Pattern::alltoallv, values, all.blocks(), 0, {slices}, {shares}, element});
-  const Schedule gather = team.schedule(
-      {Pattern::allgatherv, all.blocks().first(mine * element), values, 0, {}, {slices}, element});
+  const Schedule scatter = team.schedule({Pattern::alltoallv,
+                                          values.buffer(),
+                                          all.blocks(),
+                                          0,
+                                          values.layout(slices),
+                                          {shares},
+                                          element});
+  const Schedule gather = team.schedule({Pattern::allgatherv,
+                                         all.blocks().first(mine * element),
+                                         values.buffer(),
+                                         0,
+                                         {},
+                                         values.layout(slices),
+                                         element});
   call.exchange(scatter);
   all.reduce(arguments);
   call.exchange(gather);
 }
 
-/// No step has a window over `values` before the last, and that is too late to refuse the call.
-void check_not_in_use(Session& session, Bytes values) {
-  session.check_not_forked();
-  if (values.empty()) return;
-  session.memory().locate(values, "values");
-  const Session::Call call(session, Session::Call::Finishing{});
-  if (!call.steps().uses(extent_of(values)) || session.is_over()) return;
-  throw Error(Code::invalid_argument,
-              "allreduce: `values` overlaps a buffer of a released or started plan");
-}
-
 }  // namespace
 
 void Team::allreduce(void* values, std::size_t count, Scalar type, Reduction reduction) const {
+  if (count > SIZE_MAX / 16)
+    throw Error(Code::invalid_argument, "allreduce: `count` is impossible for `values`");
+  const std::size_t element_bytes = type > Scalar::f64 ? 0 : size_of(type);
+  allreduce({static_cast<std::byte*>(values), count * element_bytes}, {}, type, reduction);
+}
+
+void Team::allreduce(std::span<std::byte> buffer, const Layout& layout, Scalar type,
+                     Reduction reduction) const {
   if (type > Scalar::f64 || reduction > Reduction::max) {
     throw Error(Code::invalid_argument,
                 "allreduce: `type` or `reduction` is none of the known ones");
   }
-  if ((values == nullptr && count != 0) || count > SIZE_MAX / 16) {
-    throw Error(Code::invalid_argument, "allreduce: `values` is null, or `count` is impossible");
-  }
-  const std::span bytes(static_cast<std::byte*>(values), count * size_of(type));
-  check_not_in_use(*state_->session(), bytes);
-  const Arguments arguments{Operation::allreduce, 0, type, reduction, 0, bytes.size()};
-  if (bytes.size() <= kMaxVoteValues) return reduce_in_votes(*state_, bytes, arguments);
-  if (bytes.size() <= kMostBytesEverywhere / size())
-    return reduce_everywhere(*state_, bytes, arguments);
-  reduce_in_slices(*state_, bytes, arguments);
+  if (buffer.data() == nullptr && !buffer.empty())
+    throw Error(Code::invalid_argument, "allreduce: `values` is null");
+  const Values values(*state_->session(), buffer, layout, size_of(type));
+  const Arguments arguments{Operation::allreduce, 0, type, reduction, 0, values.size()};
+  if (values.size() <= kMaxVoteValues) return reduce_in_votes(*state_, values, arguments);
+  if (values.size() <= kMostBytesEverywhere / size())
+    return reduce_everywhere(*state_, values, arguments);
+  reduce_in_slices(*state_, values, arguments);
 }
 
 }  // namespace landfall

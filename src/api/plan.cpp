@@ -108,8 +108,7 @@ class Plan::State {
       if (!offset) return 0;
       return memory.allocation_around({*offset, addresses.bytes}).value_or(Claim{}).serial;
     };
-    const Footprint& footprint = schedule_.footprint();
-    return {serial_around(footprint.send), serial_around(footprint.receive)};
+    return {serial_around(schedule_.reads().hull()), serial_around(schedule_.writes().hull())};
   }
 
   void check_not_failed() const {

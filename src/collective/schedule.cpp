@@ -24,35 +24,48 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
       destination_(exchange.receive.data()),
       is_shared_(
           is_any(exchange.pattern, {Pattern::allgather, Pattern::allgatherv, Pattern::broadcast})) {
-  const auto send = locate(shape_.send, source_of(exchange), "send", footprint_.send);
-  const auto receive = locate(shape_.receive, exchange.receive, "receive", footprint_.receive);
-  if (overlap(footprint_.send, footprint_.receive)) {
-    throw Error(Code::invalid_argument, fmt::format("{}: `send` and `receive` overlap",
-                                                    to_string(shape_.arguments.operation)));
-  }
-  awaits_entry_ = (send && *send + shape_.send.hull().offset < heap_bytes) ||
-                  (receive && *receive + shape_.receive.hull().offset < heap_bytes);
+  auto send = locate(shape_.send, source_of(exchange), "send");
+  auto receive = locate(shape_.receive, exchange.receive, "receive");
+  const auto is_symmetric = [&](const Side& side, std::optional<std::uint64_t> buffer) {
+    return buffer && *buffer + side.callers_hull().offset < heap_bytes;
+  };
+  awaits_entry_ = is_symmetric(shape_.send, send) || is_symmetric(shape_.receive, receive);
+  reads_ = {shape_.send, source_};
+  writes_ = {shape_.receive, destination_};
+  if (!packs() && overwrites_own_blocks()) shape_.send.pack();
+  packs_late_ = packs() && is_symmetric(shape_.send, send);
+  packed_send_ = Lease(memory, shape_.send.packing.bytes());
+  packed_receive_ = Lease(memory, shape_.receive.packing.bytes());
+  if (packed_send_) send = packed_send_.offset();
+  if (packed_receive_) receive = packed_receive_.offset();
   count_blocks(is_any(exchange.pattern, {Pattern::scatter, Pattern::scatterv, Pattern::broadcast}));
 
   if (team.neighbours().size() == 1) return;
-  if (footprint_.send.bytes != 0) send_ = show(send ? shape_.send : read_by_neighbours(), send);
+  if (reads_.hull().bytes != 0) send_ = show(send ? shape_.send : read_by_neighbours(), send);
   if (is_shared_ && remote_bytes_ != 0) relay_ = show(shape_.receive, receive);
 }
 
 /// The offset of `buffer`, unless it is in ordinary memory or has no blocks.
-std::optional<std::uint64_t> Schedule::locate(const Side& side, Bytes buffer, const char* argument,
-                                              Extent& footprint) const {
-  const Extent hull = side.hull();
+std::optional<std::uint64_t> Schedule::locate(const Side& side, Bytes buffer,
+                                              const char* argument) const {
+  const Extent hull = side.callers_hull();
   if (hull.bytes == 0) return std::nullopt;
   if (buffer.data() == nullptr) {
     throw Error(Code::invalid_argument,
                 fmt::format("{}: `{}` is null", to_string(shape_.arguments.operation), argument));
   }
   const Bytes area = buffer.subspan(hull.offset, hull.bytes);
-  footprint = extent_of(area);
   const std::optional<std::uint64_t> offset = memory_.locate(area, argument);
   if (!offset) return std::nullopt;
   return *offset - hull.offset;
+}
+
+/// A rank's block for itself may be in place already, as in an allgather in place.
+bool Schedule::overwrites_own_blocks() const {
+  const int self = team_.member();
+  const bool is_in_place =
+      shape_.receive.packing.empty() && block_to(self).data() == block_from(self).data();
+  return reads_.overlaps(writes_, is_in_place ? extent_of(block_to(self)) : Extent{});
 }
 
 void Schedule::count_blocks(bool is_from_root) {
@@ -107,6 +120,7 @@ Schedule::Shown Schedule::show(Side side, std::optional<std::uint64_t> buffer) c
 }
 
 void Schedule::stage() const {
+  if (packs() && !packs_late_) shape_.send.packing.pack(source_, packed_send_.data());
   if (!send_.copy) return;
   const Side& staged = send_.side;
   if (staged.uneven.empty()) {
@@ -120,15 +134,29 @@ void Schedule::stage() const {
   }
 }
 
+bool Schedule::pack(std::uint64_t& done) const {
+  if (done == shape_.send.packing.bytes()) return false;
+  done = shape_.send.packing.pack(source_, packed_send_.data(), done, kCopyBytesPerPass);
+  return true;
+}
+
+bool Schedule::unpack(std::uint64_t& done) const {
+  if (done == shape_.receive.packing.bytes()) return false;
+  done =
+      shape_.receive.packing.unpack(packed_receive_.data(), destination_, done, kCopyBytesPerPass);
+  return true;
+}
+
 Bytes Schedule::block_to(std::uint32_t member) const {
+  const std::byte* base = packed_send_ ? packed_send_.data() : source_;
   const Extent block = shape_.send.blocks.covers(member) ? shape_.send.of(member) : Extent{};
-  return block.bytes == 0 ? Bytes() : Bytes(source_ + block.offset, block.bytes);
+  return block.bytes == 0 ? Bytes() : Bytes(base + block.offset, block.bytes);
 }
 
 std::span<std::byte> Schedule::block_from(std::uint32_t member) const {
   const Extent block = shape_.receive.blocks.covers(member) ? shape_.receive.of(member) : Extent{};
   if (block.bytes == 0) return {};
-  return {destination_ + block.offset, block.bytes};
+  return {(packed_receive_ ? packed_receive_.data() : destination_) + block.offset, block.bytes};
 }
 
 std::byte* Schedule::relay_copy(std::uint32_t member) const {

@@ -1,31 +1,39 @@
 #pragma once
 
+#include "collective/footprint.hpp"
 #include "collective/membership.hpp"
-#include "collective/shape.hpp"
 
 namespace landfall {
 
-/// The addresses that a step reads and writes.
-struct Footprint {
-  Extent send;
-  Extent receive;
-};
+/// What one pass copies within the node before it looks at its socket again.
+inline constexpr std::size_t kCopyBytesPerPass = 256 << 10;
 
 /// One rank's part in an exchange, checked and tied to its memory. It serves any number of steps.
 ///
 /// A rank receives into any memory, and sends its own blocks from any. Only what its neighbours
-/// must read of ordinary memory goes through a copy.
+/// must read of ordinary memory goes through a copy, and a side whose blocks have gaps, and blocks
+/// that are sent from where others land.
 class Schedule {
  public:
   /// Throws Error(Code::invalid_argument) that names the argument which does not fit.
   Schedule(const Membership& team, const Exchange& exchange, NodeMemory& memory,
            std::uint64_t heap_bytes);
+  Schedule(const Schedule&) = delete;
+  Schedule& operator=(const Schedule&) = delete;
 
   /// Call before each step, once `send` holds that step's blocks.
   void stage() const;
+  /// Whether the blocks are packed, so that nothing may land before that is done.
+  bool packs() const { return !shape_.send.packing.empty(); }
+  /// Other members' puts can reach `send`, so pack() is left until all have entered.
+  bool packs_late() const { return packs_late_; }
+  // Each copies a part, from `done` on, and moves that on. False if nothing was left.
+  bool pack(std::uint64_t& done) const;
+  bool unpack(std::uint64_t& done) const;
 
   const Shape& shape() const { return shape_; }
-  const Footprint& footprint() const { return footprint_; }
+  const Footprint& reads() const { return reads_; }
+  const Footprint& writes() const { return writes_; }
   /// Each is empty where there is no block.
   Bytes block_to(std::uint32_t member) const;
   std::span<std::byte> block_from(std::uint32_t member) const;
@@ -57,8 +65,8 @@ class Schedule {
     Blocks blocks;
   };
 
-  std::optional<std::uint64_t> locate(const Side& side, Bytes buffer, const char* argument,
-                                      Extent& footprint) const;
+  std::optional<std::uint64_t> locate(const Side& side, Bytes buffer, const char* argument) const;
+  bool overwrites_own_blocks() const;
   void count_blocks(bool is_from_root);
   Side read_by_neighbours() const;
   Shown show(Side side, std::optional<std::uint64_t> buffer) const;
@@ -68,7 +76,11 @@ class Schedule {
   Shape shape_;
   const std::byte* source_;
   std::byte* destination_;
-  Footprint footprint_;
+  Footprint reads_;
+  Footprint writes_;
+  Lease packed_send_;
+  Lease packed_receive_;
+  bool packs_late_ = false;
   bool is_shared_;
   bool awaits_entry_ = false;
   bool hears_from_all_ = true;

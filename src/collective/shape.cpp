@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "collective/array.hpp"
 #include "landfall/error.hpp"
 
 namespace landfall {
@@ -17,33 +18,32 @@ class Shaper {
       : exchange_(exchange), members_(members), is_root_(member == exchange.root) {}
 
   Shape shape() const {
-    const std::uint64_t send_bytes = exchange_.send.size();
-    const std::uint64_t receive_bytes = exchange_.receive.size();
+    const Area send{exchange_.send.size(), exchange_.send_layout, "send", false};
+    const Area receive{exchange_.receive.size(), exchange_.receive_layout, "receive", true};
     switch (exchange_.pattern) {
       case Pattern::alltoall: {
-        const std::uint64_t block = block_of_alltoall();
-        return even(block, each(block, send_bytes, "send"), each(block, receive_bytes, "receive"));
+        const std::uint64_t block = block_of_alltoall(bytes_of(send));
+        return even(block, each(block, send), each(block, receive));
       }
       case Pattern::allgather:
-        return even(send_bytes, same_for_all(send_bytes),
-                    each(send_bytes, receive_bytes, "receive"));
+        return even(bytes_of(send), same_for_all(send), each(bytes_of(send), receive));
       case Pattern::scatter:
-        return even(receive_bytes, is_root_ ? each(receive_bytes, send_bytes, "send") : Side{},
-                    root_only(receive_bytes));
+        return even(bytes_of(receive), is_root_ ? each(bytes_of(receive), send) : Side{},
+                    root_only(receive));
       case Pattern::gather:
-        return even(send_bytes, root_only(send_bytes),
-                    is_root_ ? each(send_bytes, receive_bytes, "receive") : Side{});
+        return even(bytes_of(send), root_only(send),
+                    is_root_ ? each(bytes_of(send), receive) : Side{});
       case Pattern::broadcast:
-        return is_root_ ? even(receive_bytes, same_for_all(receive_bytes), {})
-                        : even(receive_bytes, {}, root_only(receive_bytes));
+        return is_root_ ? even(bytes_of(receive), same_for_all(receive), {})
+                        : even(bytes_of(receive), {}, root_only(receive));
       case Pattern::alltoallv:
-        return even(0, send_layout(), receive_layout());
+        return even(0, laid_out(send), laid_out(receive));
       case Pattern::allgatherv:
-        return even(0, same_for_all(send_bytes), receive_layout());
+        return even(0, same_for_all(send), laid_out(receive));
       case Pattern::scatterv:
-        return even(0, is_root_ ? send_layout() : Side{}, root_only(receive_bytes));
+        return even(0, is_root_ ? laid_out(send) : Side{}, root_only(receive));
       case Pattern::gatherv:
-        return even(0, root_only(send_bytes), is_root_ ? receive_layout() : Side{});
+        return even(0, root_only(send), is_root_ ? laid_out(receive) : Side{});
     }
     reject("`pattern` is none of the known ones");
   }
@@ -56,6 +56,27 @@ class Shaper {
   }
 
  private:
+  /// One of the caller's buffers.
+  struct Area {
+    std::uint64_t bytes;
+    const Layout& layout;
+    const char* name;
+    bool is_written;
+
+    bool is_array() const { return !layout.extents.empty() || !layout.byte_strides.empty(); }
+  };
+
+  Array array_of(const Area& area) const {
+    Array array(area.layout, exchange_.element_bytes, area.bytes,
+                fmt::format("{}: `{}`", to_string(operation_of(exchange_.pattern)), area.name));
+    if (area.is_written) array.check_elements_apart();
+    return array;
+  }
+
+  std::uint64_t bytes_of(const Area& area) const {
+    return area.is_array() ? array_of(area).elements() * exchange_.element_bytes : area.bytes;
+  }
+
   Shape even(std::uint64_t block, Side send, Side receive) const {
     return {std::move(send),
             std::move(receive),
@@ -64,47 +85,88 @@ class Shaper {
             {}};
   }
 
-  std::uint64_t block_of_alltoall() const {
-    const std::uint64_t elements = exchange_.send.size() / exchange_.element_bytes;
+  std::uint64_t block_of_alltoall(std::uint64_t bytes) const {
+    const std::uint64_t elements = bytes / exchange_.element_bytes;
     if (elements % members_ != 0) {
       reject("`send` has {} elements, which {} ranks cannot share evenly", elements, members_);
     }
-    return exchange_.send.size() / members_;
+    return bytes / members_;
   }
 
-  Side each(std::uint64_t block, std::uint64_t buffer_bytes, const char* name) const {
-    if (buffer_bytes % members_ != 0 || buffer_bytes / members_ != block) {
-      reject("`{}` has {} bytes, but must hold a block of {} bytes for each of {} ranks", name,
-             buffer_bytes, block, members_);
+  /// For blocks that together take the whole buffer.
+  Side whole(const Blocks& blocks, const Area& area) const {
+    Side side{blocks, {}};
+    if (!area.is_array()) return side;
+    const Array array = array_of(area);
+    Packing packing(exchange_.element_bytes);
+    if (!packing.add(array.range(0, array.elements()))) side.packing = std::move(packing);
+    return side;
+  }
+
+  Side each(std::uint64_t block, const Area& area) const {
+    const std::uint64_t bytes = bytes_of(area);
+    if (bytes % members_ != 0 || bytes / members_ != block) {
+      reject("`{}` has {} bytes, but must hold a block of {} bytes for each of {} ranks", area.name,
+             bytes, block, members_);
     }
-    return {{0, members_, {0, block}, block}, {}};
+    return whole({0, members_, {0, block}, block}, area);
   }
 
-  Side same_for_all(std::uint64_t block) const { return {{0, members_, {0, block}, 0}, {}}; }
-
-  Side root_only(std::uint64_t block) const {
-    return {{static_cast<std::uint32_t>(exchange_.root), 1, {0, block}, 0}, {}};
+  Side same_for_all(const Area& area) const {
+    return whole({0, members_, {0, bytes_of(area)}, 0}, area);
   }
 
-  Side send_layout() const {
-    return laid_out(exchange_.send_layout, exchange_.send.size(), "send");
+  Side root_only(const Area& area) const {
+    return whole({static_cast<std::uint32_t>(exchange_.root), 1, {0, bytes_of(area)}, 0}, area);
   }
 
-  Side receive_layout() const {
-    Side side = laid_out(exchange_.receive_layout, exchange_.receive.size(), "receive");
-    if (exchange_.receive_layout.offsets.empty()) return side;
-    std::vector<Extent> blocks;
-    std::ranges::copy_if(side.uneven, std::back_inserter(blocks), &Extent::bytes);
-    std::ranges::sort(blocks, {}, &Extent::offset);
+  Side laid_out(const Area& area) const {
+    const Layout& layout = area.layout;
+    const std::size_t entries = members_ * layout.extents.size();
+    if (entries > members_ && layout.counts.size() == entries && layout.offsets.size() == entries) {
+      const Array array = array_of(area);
+      Side side = of_sections([&](std::uint32_t member) { return array.box(member); });
+      if (area.is_written) array.check_boxes_apart();
+      return side;
+    }
+    Side side = in_ranges(layout, bytes_of(area), area.name);
+    if (area.is_written && !layout.offsets.empty()) check_apart(side);
+    if (!area.is_array()) return side;
+    const Array array = array_of(area);
+    const std::uint64_t unit = exchange_.element_bytes;
+    return of_sections([&](std::uint32_t member) {
+      return array.range(side.uneven[member].offset / unit, side.uneven[member].bytes / unit);
+    });
+  }
+
+  /// Packed, unless no block has gaps.
+  template <class SectionOf>
+  Side of_sections(SectionOf section_of) const {
+    Side side{{0, members_, {}, 0}, std::vector<Extent>(members_)};
+    Packing packing(exchange_.element_bytes);
+    bool has_gaps = false;
+    for (std::uint32_t member = 0; member < members_; ++member) {
+      const std::uint64_t before = packing.bytes();
+      const std::optional<Extent> block = packing.add(section_of(member));
+      side.uneven[member] = block.value_or(Extent{0, packing.bytes() - before});
+      has_gaps |= !block;
+    }
+    if (!has_gaps) return side;
+    side = side.packed();
+    side.packing = std::move(packing);
+    return side;
+  }
+
+  void check_apart(const Side& side) const {
+    const std::vector<Extent> blocks = side.pieces();
     for (std::size_t i = 1; i < blocks.size(); ++i) {
       if (blocks[i - 1].offset + blocks[i - 1].bytes <= blocks[i].offset) continue;
       reject("two blocks of `receive` overlap at element {}",
              blocks[i].offset / exchange_.element_bytes);
     }
-    return side;
   }
 
-  Side laid_out(const Layout& layout, std::uint64_t buffer_bytes, const char* name) const {
+  Side in_ranges(const Layout& layout, std::uint64_t buffer_bytes, const char* name) const {
     if (layout.counts.size() != members_ ||
         (!layout.offsets.empty() && layout.offsets.size() != members_)) {
       reject("the layout of `{}` has {} counts and {} offsets, for {} ranks", name,
@@ -164,10 +226,26 @@ Extent Side::hull() const {
 }
 
 Side Side::packed() const {
-  Side side = *this;
+  Side side{blocks, uneven};
   std::uint64_t next = 0;
   for (Extent& block : side.uneven) block.offset = std::exchange(next, next + block.bytes);
   return side;
+}
+
+void Side::pack() {
+  Packing order;
+  if (uneven.empty()) order.add(hull());
+  for (const Extent& block : uneven) order.add(block);
+  *this = packed();
+  packing = std::move(order);
+}
+
+std::vector<Extent> Side::pieces() const {
+  std::vector<Extent> all = packing.pieces();
+  if (packing.empty())
+    for_each_block(*this, [&](std::uint32_t, const Extent& block) { all.push_back(block); });
+  std::ranges::sort(all, {}, &Extent::offset);
+  return all;
 }
 
 Shape shape_of(const Exchange& exchange, int member, int members) {

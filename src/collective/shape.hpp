@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "collective/packing.hpp"
 #include "landfall/exchange.hpp"
 #include "shm/slot.hpp"
 
@@ -11,14 +12,22 @@ namespace landfall {
 struct Side {
   Blocks blocks;
   std::vector<Extent> uneven;  ///< Empty if `blocks` says it all.
+  /// Empty, unless the blocks lie in a packed copy. Their offsets then count from its start.
+  Packing packing = Packing();
 
   Extent of(std::uint32_t member) const {
     return uneven.empty() ? blocks.evenly(member) : uneven[member - blocks.first];
   }
   /// The smallest stretch that holds every block.
   Extent hull() const;
+  /// The same in the caller's buffer, even if the blocks lie in a copy.
+  Extent callers_hull() const { return packing.empty() ? hull() : packing.hull(); }
   /// The same blocks with no gaps between them, from offset 0.
   Side packed() const;
+  /// Moves blocks that have no `packing` yet into a copy.
+  void pack();
+  /// The stretches of the caller's buffer that the blocks take, in rising order.
+  std::vector<Extent> pieces() const;
 };
 
 /// What one rank sends and receives in a collective: all that differs between the patterns.

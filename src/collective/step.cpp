@@ -49,12 +49,31 @@ bool Step::advance(Time now) {
   return learn_decision() || worked || state_ != before;
 }
 
+bool Step::is_packed() const {
+  if (schedule_->packs_late()) return packed_ == schedule_->shape().send.packing.bytes();
+  return !schedule_->packs() || state_ != State::released;
+}
+
+bool Step::may_open() const {
+  return schedule_ != nullptr && (all_entered_ || !schedule_->awaits_entry()) && is_packed();
+}
+
+bool Step::pack() {
+  if (schedule_ == nullptr || !schedule_->packs_late() || !all_entered_ || !agreed_) return false;
+  if (!schedule_->pack(packed_)) return false;
+  if (!is_packed()) return true;
+  neighbours_.own().packed.store(id().stamp());
+  neighbours_.wake_all();
+  return true;
+}
+
 void Step::enter(Time now) {
   Slot& slot = neighbours_.own();
   slot.window = window_;
   if (schedule_ != nullptr) {
     slot.send = schedule_->shown_send();
     slot.sends_own = schedule_->sends_own();
+    slot.packs_late = schedule_->packs_late();
     slot.awaits_entry = schedule_->awaits_entry();
   }
   slot.vote = vote_.ballot;

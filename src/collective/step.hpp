@@ -29,7 +29,7 @@ class Step {
   void start(Bytes values, std::uint64_t mark, Time now);
   // Each returns whether it did anything.
   bool advance(Time now);
-  bool copy() { return transfer_ && transfer_->copy(); }
+  bool copy() { return transfer_ ? transfer_->copy() : pack(); }
   /// In place of those two, once the node has halted.
   void settle(Time now);
   /// Says once, after a minute, whom the step waits for.
@@ -53,9 +53,9 @@ class Step {
 
  private:
   const StepId& id() const { return vote_.ballot.id; }
-  bool may_open() const {
-    return schedule_ != nullptr && (all_entered_ || !schedule_->awaits_entry());
-  }
+  bool is_packed() const;
+  bool may_open() const;
+  bool pack();
   void enter(Time now);
   bool learn_entry();
   bool may_vote() const;
@@ -71,6 +71,7 @@ class Step {
 
   State state_ = State::released;
   std::uint64_t mark_ = 0;
+  std::uint64_t packed_ = 0;
   bool all_entered_ = false;
   bool agreed_ = true;
   bool complained_ = false;

@@ -3,6 +3,18 @@
 #include "base/assert.hpp"
 
 namespace landfall {
+namespace {
+
+template <class Addresses>
+bool any_touches(const std::vector<const Step*>& steps, const Addresses& addresses) {
+  return std::ranges::any_of(steps, [&](const Step* step) {
+    return step->schedule()->writes().overlaps(addresses) ||
+           (step->state() != Step::State::released &&
+            step->schedule()->reads().overlaps(addresses));
+  });
+}
+
+}  // namespace
 
 Steps::Steps(StepParts parts)
     : parts_(std::move(parts)), slots_(parts_.node, parts_.local, parts_.memory) {}
@@ -12,7 +24,7 @@ void Steps::add(std::uint64_t context, const std::shared_ptr<const Membership>& 
 }
 
 Step& Steps::open(const VoteHeader& vote, const Schedule* schedule) {
-  if (schedule != nullptr && uses(schedule->footprint().receive)) {
+  if (schedule != nullptr && uses(schedule->writes())) {
     throw Error(Code::invalid_argument,
                 "`receive` overlaps a buffer of a released or started plan");
   }
@@ -42,7 +54,8 @@ void Steps::set_parked(Context& context, bool is_parked) {
 
 void Steps::check_send(const Schedule& schedule) const {
   for (const Step* step : with_blocks_) {
-    if (!overlap(schedule.footprint().send, step->schedule()->footprint().receive)) continue;
+    if (step->schedule() == &schedule || !schedule.reads().overlaps(step->schedule()->writes()))
+      continue;
     throw Error(Code::invalid_argument,
                 "`send` overlaps the receive area of a released or started plan");
   }
@@ -141,13 +154,9 @@ Time Steps::deadline() const {
   return deadline;
 }
 
-bool Steps::uses(const Extent& extent) const {
-  return std::ranges::any_of(with_blocks_, [&](const Step* step) {
-    const Footprint& footprint = step->schedule()->footprint();
-    return overlap(extent, footprint.receive) ||
-           (step->state() != Step::State::released && overlap(extent, footprint.send));
-  });
-}
+bool Steps::uses(const Extent& extent) const { return any_touches(with_blocks_, extent); }
+
+bool Steps::uses(const Footprint& footprint) const { return any_touches(with_blocks_, footprint); }
 
 bool Steps::has_started_step() const {
   return std::ranges::any_of(with_blocks_, [](const Step* step) {

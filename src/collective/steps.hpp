@@ -45,6 +45,7 @@ class Steps {
 
   /// Whether an open step reads or writes any of these addresses.
   bool uses(const Extent& extent) const;
+  bool uses(const Footprint& footprint) const;
   bool has_started_step() const;
   /// Whether all members have entered a step that is not yet decided.
   bool moves_blocks() const;

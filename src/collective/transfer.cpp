@@ -3,12 +3,6 @@
 #include "base/copy.hpp"
 
 namespace landfall {
-namespace {
-
-/// What one pass copies within the node before it looks at its socket again.
-constexpr std::size_t kCopyBytesPerPass = 256 << 10;
-
-}  // namespace
 
 Transfer::Transfer(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
                    const StepId& id, WindowId window)
@@ -85,6 +79,7 @@ bool Transfer::take_neighbour(int index, bool all_entered) {
   const Slot* slot = neighbours_.reached(index, &Slot::entered, id_);
   if (slot == nullptr || slot->window != window_ || (slot->awaits_entry && !all_entered))
     return false;
+  if (slot->packs_late && neighbours_.reached(index, &Slot::packed, id_) == nullptr) return false;
   const auto block_to = [&, blocks = slot->send, owner = neighbours_.local_of(index)](int target) {
     return blocks.view(target, parts_.memory, owner);
   };
@@ -121,7 +116,8 @@ bool Transfer::take_relay(int index) {
 void Transfer::note_copy(int source, Bytes from) {
   const std::span to = schedule_.block_from(source);
   sizes_differ_ |= from.size() != to.size();
-  if (from.size() == to.size() && !to.empty()) copies_.push({from, to.data()});
+  if (from.size() == to.size() && !to.empty() && from.data() != to.data())
+    copies_.push({from, to.data()});
 }
 
 bool Transfer::copy() {
@@ -134,7 +130,7 @@ bool Transfer::copy() {
     next = {next.from.subspan(part.size()), next.to + part.size()};
     if (next.from.empty()) copies_.pop();
   }
-  return copied != 0;
+  return copied != 0 || (has_all_blocks() && schedule_.unpack(unpacked_));
 }
 
 }  // namespace landfall

@@ -22,8 +22,7 @@ class Transfer final : private Window {
   bool copy();
   /// All blocks for this rank are in place, and all that it carries is with the transport.
   bool is_complete() const {
-    return unseen_.empty() && proxies_.empty() && copies_.empty() && !sizes_differ_ &&
-           landed_ == schedule_.remote_bytes();
+    return has_all_blocks() && unpacked_ == schedule_.shape().receive.packing.bytes();
   }
 
  private:
@@ -32,6 +31,10 @@ class Transfer final : private Window {
     std::byte* to = nullptr;
   };
 
+  bool has_all_blocks() const {
+    return unseen_.empty() && proxies_.empty() && copies_.empty() && !sizes_differ_ &&
+           landed_ == schedule_.remote_bytes();
+  }
   bool place(std::uint32_t source, std::uint64_t offset, Bytes bytes) override;
   void write(std::byte* to, Bytes from) const;
   bool take_neighbour(int index, bool all_entered);
@@ -53,6 +56,7 @@ class Transfer final : private Window {
   std::vector<int> proxies_;  ///< Those whose shared blocks from other nodes are not.
   Queue<Copy> copies_;
   std::uint64_t landed_ = 0;
+  std::uint64_t unpacked_ = 0;
   bool owes_relay_;
   bool knows_all_entered_ = false;
   bool sizes_differ_ = false;  ///< The entry vote will find that too.

@@ -47,12 +47,14 @@ struct Slot {
   Blocks send;
   bool sends_own;     ///< It needs no neighbour to carry its blocks to other nodes.
   bool awaits_entry;  ///< Its blocks may be read only once all members have entered.
+  bool packs_late;    ///< And only once it has packed them.
   VoteHeader vote;
   Time entered_at;
 
   /// The blocks that it takes for the whole node have come.
   alignas(kCacheLine) Stamp relayed;
   Blocks relay;
+  Stamp packed;
 
   /// All its blocks have landed, or it has stopped because the members disagree.
   alignas(kCacheLine) Stamp voted;

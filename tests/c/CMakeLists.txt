@@ -22,7 +22,8 @@ function(add_mpirun_test name program)
 endfunction()
 
 add_binding_program(c_api_test landfall main.c collectives.c one_sided.c errors.c)
-foreach(case identity even_collectives uneven_collectives allreduce plans teams put_and_get atomics
+foreach(case arrays
+             identity even_collectives uneven_collectives allreduce plans teams put_and_get atomics
              misuse mismatch abort insight bad_bootstrap)
   add_binding_test(c.${case} c_api_test ${case})
 endforeach()

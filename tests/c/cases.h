@@ -16,6 +16,7 @@ bool last_error_is(lf_status status, const char* words);
 void test_identity(lf_job* job);
 void test_even_collectives(lf_job* job);
 void test_uneven_collectives(lf_job* job);
+void test_arrays(lf_job* job);
 void test_allreduce(lf_job* job);
 void test_plans(lf_job* job);
 void test_teams(lf_job* job);

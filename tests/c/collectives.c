@@ -118,6 +118,36 @@ void test_uneven_collectives(lf_job* job) {
     CHECK(low == (type)(least) && high == (type)(most)); \
   } while (0)
 
+/* Exchanges the columns of a matrix in place, and then sums its last row backwards. */
+void test_arrays(lf_job* job) {
+  const int rank = lf_rank(job);
+  int32_t matrix[3][kRanks];
+  uint64_t counts[kRanks][2];
+  uint64_t offsets[kRanks][2];
+  for (int peer = 0; peer < kRanks; ++peer) {
+    for (int row = 0; row < 3; ++row) matrix[row][peer] = from_to(rank, peer) + row;
+    counts[peer][0] = 2, counts[peer][1] = 1;
+    offsets[peer][0] = 0, offsets[peer][1] = peer;
+  }
+  const uint64_t extents[] = {3, kRanks};
+  const lf_layout columns = {counts[0], offsets[0]};
+  const lf_shape array = {2, extents, NULL, true};
+  const lf_exchange exchange = {
+      LF_PATTERN_ALLTOALLV, 0,    matrix, sizeof matrix, matrix, sizeof matrix, columns, columns,
+      sizeof(int32_t),      NULL, array,  array};
+  OK(lf_run(lf_world(job), &exchange));
+  for (int peer = 0; peer < kRanks; ++peer) {
+    CHECK(matrix[0][peer] == from_to(peer, rank) && matrix[1][peer] == from_to(peer, rank) + 1);
+    CHECK(matrix[2][peer] == from_to(rank, peer) + 2);
+    matrix[2][peer] = peer;
+  }
+
+  const int64_t every_other = -8;
+  OK(lf_allreduce_array(lf_world(job), matrix[2], sizeof matrix[2],
+                        (lf_shape){1, extents, &every_other, false}, LF_I32, LF_SUM));
+  for (int i = 0; i < kRanks; ++i) CHECK(matrix[2][i] == (i % 2 == 0 ? i * kRanks : i));
+}
+
 void test_allreduce(lf_job* job) {
   lf_team* world = lf_world(job);
   double sums[2] = {lf_rank(job), 0.5};

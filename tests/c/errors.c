@@ -22,7 +22,8 @@ void test_misuse(lf_job* job) {
   REJECTED(lf_allreduce(world, NULL, 1, LF_I8, LF_SUM), "`values` is null");
   REJECTED(lf_put(job, heap, NULL, 4, 0), "`source` is null");
   REJECTED(lf_alltoall(world, stack, heap, SIZE_MAX), "overflows");
-  REJECTED(lf_alltoall(world, heap, heap, 4), "overlap");
+  REJECTED(lf_allreduce_array(world, heap, 4, (lf_shape){.dimensions = 1}, LF_I32, LF_SUM),
+           "extents");
   REJECTED(lf_alltoallv(world, stack, none, heap, none, 4), "counts is null");
   REJECTED(lf_allgatherv(world, stack, 1, heap, (lf_layout){huge, NULL}, 4), "overflows");
   REJECTED(lf_broadcast(world, stack, sizeof stack, kRanks), "root");

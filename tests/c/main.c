@@ -12,6 +12,7 @@ static const struct {
 } kCases[] = {
     {"identity", test_identity, LF_OK},
     {"even_collectives", test_even_collectives, LF_OK},
+    {"arrays", test_arrays, LF_OK},
     {"uneven_collectives", test_uneven_collectives, LF_OK},
     {"allreduce", test_allreduce, LF_OK},
     {"plans", test_plans, LF_OK},

@@ -1,7 +1,7 @@
 add_executable(system_tests
   allreduce_test.cpp collectives_test.cpp endings_test.cpp footprint_test.cpp harness.cpp
   insight_test.cpp memory_test.cpp misuse_test.cpp one_sided_test.cpp other_user_test.cpp
-  concurrency_test.cpp deadlock_test.cpp mixing_test.cpp
+  concurrency_test.cpp deadlock_test.cpp layouts_test.cpp mixing_test.cpp
   plans_test.cpp startup_test.cpp strays_test.cpp teams_test.cpp)
 target_sources(system_tests PRIVATE resize_test.cpp)
 target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport

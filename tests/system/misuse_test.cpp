@@ -28,8 +28,6 @@ class Misuse : public testing::Test {
 
 TEST_F(Misuse, OfACollectiveIsLocalAndNamesTheArgument) {
   if (!is_odd_one_) return;
-  EXPECT_REFUSED("`send` and `receive` overlap", world_.alltoall(a_, a_));
-  EXPECT_REFUSED("`send` and `receive` overlap", world_.allgather(a_.subspan(8, 8), a_));
   EXPECT_REFUSED("`send` has", world_.alltoall(a_.subspan(1), b_.subspan(1)));
   EXPECT_REFUSED("`receive` has", world_.alltoall(a_, b_.subspan(1)));
   EXPECT_REFUSED("`receive` has", world_.allgather(a_, b_));
@@ -64,6 +62,34 @@ TEST_F(Misuse, OfALayoutOrATeam) {
   EXPECT_REFUSED("`members`", world_.subset(std::array{job_.rank(), job_.rank()}));
   EXPECT_REFUSED("`members`", world_.subset(std::array{job_.next()}));
   EXPECT_REFUSED("`members`", world_.subset(std::array{job_.rank(), size_}));
+}
+
+TEST_F(Misuse, OfAnArrayOrItsBoxes) {
+  using Strides = std::vector<std::int64_t>;
+  const Sizes extents = {4, 2UL * size_};
+  const auto receive_into = [&](const Layout& into) { world_.alltoallv(a_, {eights_}, b_, into); };
+  EXPECT_REFUSED("2 extents, but 1 strides", receive_into({eights_, {}, extents, Strides{8}}));
+  EXPECT_REFUSED("reaches over", receive_into({eights_, {}, Sizes{5, 2UL * size_}}));
+  EXPECT_REFUSED("reaches over", receive_into({eights_, {}, extents, Strides{-8000, 8}}));
+  EXPECT_REFUSED("no memory could hold", receive_into({eights_, {}, Sizes{1UL << 32, 1UL << 32}}));
+  EXPECT_REFUSED("no memory could hold",
+                 receive_into({eights_, {}, extents, Strides{INT64_MIN, 8}}));
+  EXPECT_REFUSED("strides that overlap", receive_into({eights_, {}, extents, Strides{8, 8}}));
+  EXPECT_REFUSED("strides that overlap",
+                 world_.allreduce(std::as_writable_bytes(std::span(a_)),
+                                  {{}, {}, Sizes{2}, Strides{4}}, Scalar::u64, Reduction::sum));
+
+  Sizes counts;
+  Sizes offsets;
+  for (std::uint64_t member = 0; member < eights_.size(); ++member) {
+    counts.insert(counts.end(), {4, 2});
+    offsets.insert(offsets.end(), {0, 2 * member});
+  }
+  EXPECT_REFUSED("layout of `receive`", receive_into({counts, {}, extents}));
+  offsets[5] = 3;
+  EXPECT_REFUSED("boxes for ranks 1 and 2 that overlap", receive_into({counts, offsets, extents}));
+  offsets[4] = 1;
+  EXPECT_REFUSED("box for rank 2 is 4 from offset 1", receive_into({counts, offsets, extents}));
 }
 
 TEST_F(Misuse, OfABootstrap) {

@@ -117,5 +117,28 @@ TEST(Calls, WritesAfterAReleaseLandBeforeTheBlocks) {
   expect_writes_before_blocks(How::put_after_release);
 }
 
+TEST(Calls, APackedCopyHasEveryEarlierPutAndIsUnpackedBeforeAnyRankReturns) {
+  TestJob job;
+  Ballast ballast(job);
+  const Sizes extents = {2000UL * job.size()};
+  const std::vector<std::int64_t> strides = {16};
+  auto words = job.allocate<std::uint64_t>(2 * extents[0]);
+  const Layout every_other{{}, {}, extents, strides};
+  const Exchange in_place =
+      make_exchange(Pattern::alltoall, words, words, 0, every_other, every_other);
+  Plan plan = job.world().plan(in_place);
+  const auto last_of = [&](int member) { return &words[4000 * (member + 1) - 2]; };
+  for (std::uint64_t round = 1; round <= kRounds; ++round) {
+    if (job.rank() == static_cast<int>(round) % job.size()) ballast.send_to(job.next());
+    job.put(last_of(job.previous()), std::array{round}, job.next());
+    round % 2 == 0 ? job.world().run(in_place) : plan.start();
+    plan.wait();
+    std::array<std::uint64_t, 1> seen{};
+    job.get(seen, last_of(job.next()), job.previous());
+    EXPECT_EQ(seen[0], round);
+    job.world().barrier();
+  }
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -1,6 +1,6 @@
 add_binding_program(fortran_api_test landfall_fortran check.f90 collectives.f90 memory.f90 main.f90)
 foreach(case allocation even_collectives uneven_collectives sections allreduce plans teams one_sided
-             misuse)
+             boxes misuse)
   add_binding_test(fortran.${case} fortran_api_test ${case})
 endforeach()
 

@@ -83,6 +83,92 @@ contains
     call check(all(grid(2, :) == -ranks .and. grid(1, :) == from_to(me, peers)), "a strided sum")
   end subroutine
 
+  subroutine named_sections()
+    type :: cell
+      complex(real64) :: wave
+      real(real64) :: depth
+    end type
+    type(cell), target :: cells(ranks)
+    complex(real64), pointer :: waves(:)
+    integer, target :: grid(3, ranks)
+    type(lf_plan) :: plan
+    integer :: step
+
+    grid = -1
+    associate (first => grid(1, :), last => grid(3, ranks:1:-1))
+      first = from_to(me, peers)
+      call lf_alltoall(world, first, last)
+      call check(all(last == from_to(peers, me)), "sections with associate names")
+      call lf_plan_alltoall(world, first, last, plan)
+      do step = 1, 3
+        first = from_to(me, peers) + step
+        call lf_plan_start(plan)
+        call lf_plan_wait(plan)
+        call check(all(last == from_to(peers, me) + step), "a plan on sections")
+      end do
+      call lf_plan_free(plan)
+    end associate
+    call check(all(grid(2, :) == -1), "the row between is untouched")
+
+    cells = cell((1, 2), 7)
+    waves => cells%wave
+    call lf_allreduce(world, waves, LF_SUM)
+    call lf_allreduce(world, cells%wave, LF_SUM)
+    call check(all(abs(cells%wave - ranks**2 * (1, 2)) < 1e-9), "a component of structures")
+    call lf_plan_alltoall(world, cells%depth, cells%depth, plan)
+    cells%depth = from_to(me, peers)
+    call lf_plan_start(plan)
+    call lf_plan_wait(plan)
+    call lf_plan_free(plan)
+    call check(all(nint(cells%depth) == from_to(peers, me)), "a plan on a component, in place")
+  end subroutine
+
+  ! A section of a symmetric array is not copied before earlier puts, or after the call's end.
+  subroutine heap_sections()
+    integer, pointer, contiguous :: grid(:, :)
+    integer :: round, seen, next
+
+    call lf_allocate(job, grid, [2, ranks])
+    next = mod(me + 1, ranks)
+    do round = 1, 100
+      grid = 0
+      call lf_barrier(world)
+      call lf_put(job, grid(1, 1), round, next)
+      call lf_alltoall(world, grid(1, :), grid(2, :))
+      call lf_get(job, seen, grid(2, me + 1), 0)
+      call check(seen == round, "the put is in the block, and the block is in place")
+      call lf_put(job, grid(1, 2), round, next)
+      call lf_allreduce(world, grid(1, :), LF_SUM)
+      call lf_get(job, seen, grid(1, 2), next)
+      call check(seen == ranks * round, "the put is in the sum, and the sum is in place")
+      call lf_barrier(world)
+    end do
+  end subroutine
+
+  ! From whole x and a share of y to a share of x and whole y, into an array with a rim.
+  subroutine boxes()
+    integer :: along_x(3 * ranks, 2, 4), along_y(0:4, 0:2 * ranks + 1, 4)
+    integer :: counts(3, ranks), from(3, ranks), into(3, ranks), x, y, z, stat
+
+    counts = spread([3, 2, 4], 2, ranks)
+    from = 0
+    from(1, :) = 3 * peers
+    into = 0
+    into(2, :) = 2 * peers
+    do concurrent (x = 1:3 * ranks, y = 1:2, z = 1:4)
+      along_x(x, y, z) = x + 100 * (2 * me + y) + 10000 * z
+    end do
+    along_y = -1
+    call lf_alltoallv(world, along_x, lf_layout(counts, from), along_y(1:3, 1:2 * ranks, :), &
+      lf_layout(counts, into))
+    call check(all([along_y(1:3, 1:2 * ranks, :)] == &
+      [(((3 * me + x + 100 * y + 10000 * z, x = 1, 3), y = 1, 2 * ranks), z = 1, 4)]), "transpose")
+    call check(count(along_y /= -1) == size(along_x), "the rim is untouched")
+    call lf_alltoallv(world, along_x(:, :, 1), lf_layout(counts, from), along_y, &
+      lf_layout(counts, into), stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "each dimension")
+  end subroutine
+
   subroutine reductions()
     integer(int8) :: i8
     integer(int16) :: i16

@@ -78,8 +78,8 @@ contains
 
     local = 0
     call lf_allocate(job, heap, [ranks, ranks])
-    call lf_plan_alltoall(world, heap(:, 1), heap(2, :), plan, stat)
-    call check_error(stat, LF_INVALID_ARGUMENT, "receive is not contiguous")
+    call lf_plan_alltoall(world, heap(:, 1), heap(2, 2:), plan, stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "`receive` has")
     call lf_put(job, heap(1, :), local, 0, stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "destination is not contiguous")
     call lf_put(job, heap(:2, 1), local, 0, stat)

@@ -1,0 +1,28 @@
+/* Fortran has no intrinsic for an array's strides, but shows them to C. */
+#include <ISO_Fortran_binding.h>
+#include <stdint.h>
+
+/* The type `geometry` of exchange.f90. The last dimension runs fastest, as in landfall.h. */
+struct geometry {
+  char* lowest;
+  size_t bytes;
+  size_t dimensions;
+  uint64_t extents[CFI_MAX_RANK + 1];
+  int64_t byte_strides[CFI_MAX_RANK + 1];
+};
+
+void lf_fortran_geometry(const CFI_cdesc_t* array, struct geometry* out) {
+  *out = (struct geometry){array->base_addr, array->elem_len, array->rank, {0}, {0}};
+  for (int i = 0; i < array->rank; ++i) {
+    const CFI_dim_t dimension = array->dim[array->rank - 1 - i];
+    if (dimension.extent <= 0) { /* Empty, or of an assumed size. */
+      *out = (struct geometry){array->base_addr, 0, array->rank, {0}, {0}};
+      return;
+    }
+    const CFI_index_t reach = (dimension.extent - 1) * dimension.sm;
+    if (reach < 0) out->lowest += reach;
+    out->bytes += reach < 0 ? -reach : reach;
+    out->extents[i] = dimension.extent;
+    out->byte_strides[i] = dimension.sm;
+  }
+}

@@ -1,0 +1,39 @@
+#include "collective/footprint.hpp"
+
+#include <algorithm>
+
+namespace landfall {
+
+Footprint::Footprint(const Side& side, const std::byte* buffer)
+    : side_(&side), buffer_(reinterpret_cast<std::uintptr_t>(buffer)), hull_(side.callers_hull()) {
+  hull_.offset += buffer_;
+}
+
+const std::vector<Extent>& Footprint::pieces() const {
+  if (!pieces_.empty()) return pieces_;
+  pieces_ = side_->pieces();
+  for (Extent& piece : pieces_) piece.offset += buffer_;
+  return pieces_;
+}
+
+bool Footprint::overlaps(const Extent& addresses) const {
+  return overlap(hull_, addresses) && std::ranges::any_of(pieces(), [&](const Extent& piece) {
+           return overlap(piece, addresses);
+         });
+}
+
+bool Footprint::overlaps(const Footprint& other, const Extent& except) const {
+  if (!overlap(hull_, other.hull_)) return false;
+  const auto is_excepted = [&](const Extent& piece) {
+    return piece.offset == except.offset && piece.bytes == except.bytes;
+  };
+  auto mine = pieces().begin();
+  auto theirs = other.pieces().begin();
+  while (mine != pieces_.end() && theirs != other.pieces_.end()) {
+    if (overlap(*mine, *theirs) && !(is_excepted(*mine) && is_excepted(*theirs))) return true;
+    ++(mine->offset + mine->bytes <= theirs->offset + theirs->bytes ? mine : theirs);
+  }
+  return false;
+}
+
+}  // namespace landfall

@@ -1,0 +1,148 @@
+#include "collective/packing.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+namespace landfall {
+namespace {
+
+using Dimension = Section::Dimension;
+
+/// The same elements in as few dimensions as possible, so that rows are long.
+std::vector<Dimension> merged(const std::vector<Dimension>& dimensions, std::uint64_t unit) {
+  std::vector<Dimension> fewer;
+  for (const Dimension& inner : dimensions) {
+    if (inner.extent == 1) continue;
+    if (fewer.empty() ||
+        fewer.back().stride != inner.stride * static_cast<std::int64_t>(inner.extent)) {
+      fewer.push_back(inner);
+    } else {
+      fewer.back() = {fewer.back().extent * inner.extent, inner.stride};
+    }
+  }
+  if (fewer.empty()) fewer.push_back({1, static_cast<std::int64_t>(unit)});
+  return fewer;
+}
+
+/// Elements along the last dimension.
+struct Row {
+  std::uint64_t offset;
+  std::uint64_t count;
+  std::int64_t stride;
+  std::uint64_t packed_offset;
+};
+
+template <class Unit>
+void copy_each(std::byte* to, std::int64_t to_stride, const std::byte* from,
+               std::int64_t from_stride, std::uint64_t count, Unit unit) {
+  for (std::int64_t i = 0; i < static_cast<std::int64_t>(count); ++i)
+    std::memcpy(to + i * to_stride, from + i * from_stride, unit);
+}
+
+void copy_row(std::byte* to, std::int64_t to_stride, const std::byte* from,
+              std::int64_t from_stride, std::uint64_t count, std::uint64_t unit) {
+  const auto copy = [&](auto size) { copy_each(to, to_stride, from, from_stride, count, size); };
+  if (to_stride == from_stride) {
+    std::memcpy(to, from, count * unit);
+  } else if (unit == 4) {
+    copy(std::integral_constant<std::size_t, 4>());
+  } else if (unit == 8) {
+    copy(std::integral_constant<std::size_t, 8>());
+  } else if (unit == 16) {
+    copy(std::integral_constant<std::size_t, 16>());
+  } else {
+    copy(unit);
+  }
+}
+
+}  // namespace
+
+std::optional<Extent> Packing::add(Section section) {
+  if (section.count == 0) return Extent{};
+  ends_.push_back((empty() ? 0 : ends_.back()) + section.count);
+  section.dimensions = merged(section.dimensions, unit_);
+  const Section& part = parts_.emplace_back(std::move(section));
+  if (part.dimensions.size() != 1 || part.dimensions[0].stride != static_cast<std::int64_t>(unit_))
+    return std::nullopt;
+  return Extent{part.origin + part.first * unit_, part.count * unit_};
+}
+
+void Packing::add(const Extent& bytes) {
+  const std::uint64_t count = bytes.bytes / unit_;
+  add({bytes.offset, {{count, static_cast<std::int64_t>(unit_)}}, 0, count});
+}
+
+Extent Packing::hull() const {
+  std::uint64_t start = UINT64_MAX;
+  std::uint64_t end = 0;
+  for (const Section& part : parts_) {
+    std::uint64_t lowest = part.origin;
+    std::uint64_t highest = part.origin;
+    for (const auto& [extent, stride] : part.dimensions)
+      (stride < 0 ? lowest : highest) += (extent - 1) * stride;
+    start = std::min(start, lowest);
+    end = std::max(end, highest + unit_);
+  }
+  return empty() ? Extent{} : Extent{start, end - start};
+}
+
+template <class Visit>
+std::uint64_t Packing::for_each_row(std::uint64_t done, std::uint64_t most, Visit visit) const {
+  std::uint64_t at = done / unit_;
+  const std::uint64_t stop =
+      at + std::min(std::max<std::uint64_t>(most / unit_, 1), bytes() / unit_ - at);
+  std::vector<std::uint64_t> index;
+  for (auto i = std::ranges::upper_bound(ends_, at) - ends_.begin(); at < stop; ++i) {
+    const Section& part = parts_[i];
+    const std::vector<Dimension>& dimensions = part.dimensions;
+    const std::size_t last = dimensions.size() - 1;
+    std::uint64_t offset = part.origin;
+    std::uint64_t rest = part.first + part.count - (ends_[i] - at);
+    index.resize(dimensions.size());
+    for (std::size_t d = last + 1; d-- > 0; rest /= dimensions[d].extent) {
+      index[d] = rest % dimensions[d].extent;
+      offset += index[d] * dimensions[d].stride;
+    }
+    for (const std::uint64_t end = std::min(stop, ends_[i]); at < end;) {
+      const std::uint64_t count = std::min(dimensions[last].extent - index[last], end - at);
+      visit(Row{offset, count, dimensions[last].stride, at * unit_});
+      at += count;
+      // On to the start of the next row.
+      for (std::size_t d = last; d > 0; --d) {
+        offset += dimensions[d - 1].stride - index[d] * dimensions[d].stride;
+        index[d] = 0;
+        if (++index[d - 1] < dimensions[d - 1].extent) break;
+      }
+    }
+  }
+  return at * unit_;
+}
+
+std::vector<Extent> Packing::pieces() const {
+  std::vector<Extent> all;
+  for_each_row(0, UINT64_MAX, [&](const Row& row) {
+    if (row.stride == static_cast<std::int64_t>(unit_))
+      return all.push_back({row.offset, row.count * unit_});
+    for (std::uint64_t i = 0; i < row.count; ++i)
+      all.push_back({row.offset + i * row.stride, unit_});
+  });
+  return all;
+}
+
+std::uint64_t Packing::pack(const std::byte* buffer, std::byte* packed, std::uint64_t done,
+                            std::uint64_t most) const {
+  return for_each_row(done, most, [&](const Row& row) {
+    copy_row(packed + row.packed_offset, static_cast<std::int64_t>(unit_), buffer + row.offset,
+             row.stride, row.count, unit_);
+  });
+}
+
+std::uint64_t Packing::unpack(const std::byte* packed, std::byte* buffer, std::uint64_t done,
+                              std::uint64_t most) const {
+  return for_each_row(done, most, [&](const Row& row) {
+    copy_row(buffer + row.offset, row.stride, packed + row.packed_offset,
+             static_cast<std::int64_t>(unit_), row.count, unit_);
+  });
+}
+
+}  // namespace landfall
