@@ -75,3 +75,21 @@ plant(signal_overtakes CAUGHT_AS P3 SUITES weather EDITS
 
 plant(entry_wakes_nobody CAUGHT_AS P7 SUITES weather EDITS
       collective/slots.cpp "if (Bell* bell = bell_of(index)) node_.waker.wake_rank(*bell)" "bell_of(index)")
+
+# One-sided calls on a step's buffers, and packed copies.
+
+plant(blocks_pass_earlier_puts CAUGHT_AS "P[15]" SUITES entangled EDITS
+      collective/step.cpp "(all_entered_ || !schedule_->awaits_entry())" "true")
+
+plant(packs_before_earlier_puts CAUGHT_AS "P[15]" SUITES entangled EDITS
+      collective/schedule.cpp "packs_late_ = packs()" "packs_late_ = false")
+
+plant(neighbour_reads_before_the_packing CAUGHT_AS "P[15]" SUITES entangled EDITS
+      collective/transfer.cpp "slot->packs_late &&" "false &&")
+
+plant(lands_on_blocks_yet_to_be_sent CAUGHT_AS "P[15]" SUITES entangled EDITS
+      collective/schedule.cpp "&& overwrites_own_blocks()" "&& false")
+
+plant(never_unpacks CAUGHT_AS "P[15]" SUITES entangled EDITS
+      collective/transfer.cpp "schedule_.unpack(unpacked_)"
+      "std::exchange(unpacked_, schedule_.shape().receive.packing.bytes()) != unpacked_")

@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 
 # The programs of tests/planted link the same objects.
 add_library(simulator OBJECT campaign.cpp engine.cpp failure_judge.cpp letter_judge.cpp main.cpp
-                             network.cpp outages.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp
+                             network.cpp outages.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp rank_touches.cpp
                              scenario.cpp script.cpp step_judge.cpp suites.cpp world.cpp)
 target_link_libraries(simulator PUBLIC landfall_progress PRIVATE CLI11::CLI11)
 
@@ -36,6 +36,8 @@ add_simulation(slow 2 400)
 add_simulation(faults 6 500)
 add_simulation(overlaps 3 500)
 add_simulation(uplink 1 40)
+add_simulation(entangled 3 300)
+add_simulation(entangled_faults 3 300)
 add_simulation(weather 6 500)
 
 # Seeds that once broke a promise. A change to the protocol shifts their timing, so each cause also

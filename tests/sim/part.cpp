@@ -1,6 +1,7 @@
 #include "part.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace landfall::sim {
 namespace {
@@ -35,16 +36,47 @@ Bytes block_between(const Call& call, const Traits& traits, int index, int sourc
 }
 
 /// Uneven blocks lie in an order and with gaps that differ from rank to rank.
-void lay_out(Buffer& buffer, const Call& call, bool may_scatter, Dice& dice) {
+void lay_out(Buffer& buffer, const Call& call, int members, bool may_scatter, Dice& dice) {
   std::uint64_t next = buffer.extent.offset += dice.below(8 / call.unit + 1) * call.unit;
-  buffer.has_offsets = may_scatter && dice.chance(0.7);
-  if (buffer.has_offsets) dice.shuffle(buffer.blocks);
+  const bool has_offsets = may_scatter && dice.chance(0.7);
+  if (has_offsets) dice.shuffle(buffer.blocks);
+  // From 0, so that offsets can exceed 4 GiB.
+  if (has_offsets && !call.has_strides) buffer.extent.offset = 0;
+  buffer.counts.resize(members);
+  buffer.offsets.resize(has_offsets ? members : 0);
   for (Block& block : buffer.blocks) {
     block.offset = next;
-    next += block.contents.size() + (buffer.has_offsets ? dice.below(2) * call.unit : 0);
+    buffer.counts[block.peer] = block.contents.size() / call.unit;
+    if (has_offsets) buffer.offsets[block.peer] = (next - buffer.extent.offset) / call.unit;
+    next += block.contents.size() + (has_offsets ? dice.below(2) * call.unit : 0);
   }
   buffer.extent.bytes = next - buffer.extent.offset;
-  if (buffer.has_offsets) buffer.extent = {0, next};  // So that offsets can exceed 4 GiB.
+}
+
+/// Cuts the buffer into rows with an element between them, which may lie in reverse order.
+void spread(Buffer& buffer, std::uint64_t unit, Dice& dice) {
+  const std::uint64_t elements = buffer.extent.bytes / unit;
+  if (elements == 0) return;
+  std::uint64_t width = dice.scale(elements);
+  while (elements % width != 0) ++width;
+  const std::uint64_t rows = elements / width;
+  const std::uint64_t row_bytes = width * unit;
+  const auto pitch = static_cast<std::int64_t>(row_bytes + unit);
+  const bool is_reversed = dice.chance(0.3);
+  buffer.extents = {rows, width};
+  buffer.byte_strides = {is_reversed ? -pitch : pitch, static_cast<std::int64_t>(unit)};
+  buffer.extent.bytes = rows * pitch - unit;
+  for (const Block& block : std::exchange(buffer.blocks, {})) {
+    for (std::uint64_t done = 0; done < block.contents.size();) {
+      const std::uint64_t at = block.offset - buffer.extent.offset + done;
+      const std::uint64_t row = is_reversed ? rows - 1 - at / row_bytes : at / row_bytes;
+      const std::uint64_t bytes =
+          std::min(row_bytes - at % row_bytes, block.contents.size() - done);
+      buffer.blocks.push_back({block.peer, buffer.extent.offset + row * pitch + at % row_bytes,
+                               block.contents.subspan(done, bytes)});
+      done += bytes;
+    }
+  }
 }
 
 void share_one_block(Buffer& buffer) {
@@ -67,10 +99,11 @@ std::vector<std::byte> values_of(const Call& call, int member) {
 /// What the dissenter calls: another operation, another root, or other sizes.
 Call dissent_from(Call call, int members) {
   Arguments& arguments = call.arguments;
-  if (!call.moves_blocks()) {
+  if (call.dissenter_leaves) {
+    arguments = {.operation = Operation::leave};
+  } else if (!call.moves_blocks()) {
     const bool is_barrier = arguments.operation == Operation::barrier;
     arguments = {.operation = is_barrier ? Operation::allocate : Operation::barrier};
-    if (call.dissenter_leaves) arguments.operation = Operation::leave;
   } else if (call.pattern() >= Pattern::scatter && call.seed % 2 == 0) {
     arguments.root = (arguments.root + 1) % members;
   } else if (!traits_of(call.pattern()).uneven) {
@@ -110,9 +143,12 @@ Part part_of(const Script& script, int call, int member) {
   Dice dice(hash_of(mine.seed, member));
   part.send.extent.offset = script.area(mine.send_area);
   part.receive.extent.offset = script.area(mine.receive_area);
-  lay_out(part.send, mine, traits.uneven && !traits.same_to_all && !traits.to_root, dice);
-  lay_out(part.receive, mine, traits.uneven && !traits.from_root, dice);
+  lay_out(part.send, mine, members, traits.uneven && !traits.same_to_all && !traits.to_root, dice);
+  lay_out(part.receive, mine, members, traits.uneven && !traits.from_root, dice);
   if (traits.same_to_all) share_one_block(part.send);
+  for (Buffer* buffer : {&part.send, &part.receive}) {
+    if (mine.has_strides && dice.chance(0.6)) spread(*buffer, mine.unit, dice);
+  }
   return part;
 }
 

@@ -4,7 +4,8 @@
 
 namespace landfall::sim {
 
-/// A block that is not empty, and where it lies in the memory of the rank that holds it.
+/// A block that is not empty, or a row of a strided one, and where it lies in the memory of the
+/// rank that holds it.
 struct Block {
   int peer = 0;  ///< The member at the other end.
   std::uint64_t offset = 0;
@@ -15,7 +16,12 @@ struct Block {
 struct Buffer {
   Extent extent;
   std::vector<Block> blocks;
-  bool has_offsets = false;  ///< False if the blocks follow each other.
+  std::vector<std::uint64_t> counts;
+  std::vector<std::uint64_t> offsets;  ///< Empty if the blocks follow each other.
+  std::vector<std::uint64_t> extents;
+  std::vector<std::int64_t> byte_strides;
+
+  Layout layout() const { return {counts, offsets, extents, byte_strides}; }
 };
 
 /// One member's part in a call, worked out from what the patterns mean, without the library.

@@ -131,6 +131,14 @@ bool Rank::attempt(const Instruction& instruction) {
     case Type::withdraw:
       withdraw(call);
       return true;
+    case Type::bid_farewell:
+      bid_farewell(call);
+      return true;
+    case Type::forget:
+      steps_.forget(script_.calls[call].id.context);
+      return true;
+    case Type::touch:
+      return touch(call, instruction.value);
     case Type::await_end:
       return is_over();
     default:

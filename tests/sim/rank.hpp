@@ -83,6 +83,10 @@ class Rank {
   void start(int call);
   bool conclude(int call);
   void withdraw(int call);
+  void bid_farewell(int call);
+
+  // In rank_touches.cpp.
+  bool touch(int call, std::size_t index);
 
   // In rank_letters.cpp.
   bool attempt_letter(const Instruction& instruction);

@@ -1,27 +1,6 @@
 #include "rank.hpp"
 
 namespace landfall::sim {
-namespace {
-
-/// A buffer's counts and offsets in elements, as a program would pass them.
-class Counts {
- public:
-  Counts(const Buffer& buffer, int members, std::uint64_t unit)
-      : counts_(members), offsets_(buffer.has_offsets ? members : 0) {
-    for (const Block& block : buffer.blocks) {
-      counts_[block.peer] = block.contents.size() / unit;
-      if (buffer.has_offsets) offsets_[block.peer] = (block.offset - buffer.extent.offset) / unit;
-    }
-  }
-
-  Layout layout() const { return {counts_, offsets_}; }
-
- private:
-  std::vector<std::uint64_t> counts_;
-  std::vector<std::uint64_t> offsets_;
-};
-
-}  // namespace
 
 const std::shared_ptr<const Membership>& Rank::team_of(int call) {
   const int team = script_.calls[call].team;
@@ -34,23 +13,21 @@ std::unique_ptr<Schedule> Rank::schedule_step(int call, const Part& part) {
   if (part.arguments.operation >= Operation::barrier) return nullptr;
   const Membership& team = *team_of(call);
   const Call& called = script_.calls[call];
-  const Counts send(part.send, team.size(), called.unit);
-  const Counts receive(part.receive, team.size(), called.unit);
   const auto span_of = [&](const Extent& extent) {
     return memory_.subspan(extent.offset, extent.bytes);
   };
-  Exchange exchange{called.pattern(),
-                    span_of(part.send.extent),
-                    span_of(part.receive.extent),
-                    part.arguments.root,
-                    send.layout(),
-                    receive.layout(),
+  Exchange exchange{called.pattern(),    span_of(part.send.extent), span_of(part.receive.extent),
+                    part.arguments.root, part.send.layout(),        part.receive.layout(),
                     called.unit};
   if (called.pattern() == Pattern::broadcast && team.member() == exchange.root) {
-    exchange.receive = span_of({part.send.extent.offset, part.arguments.bytes});
+    exchange.receive =
+        span_of({part.send.extent.offset, std::max(part.send.extent.bytes, part.arguments.bytes)});
+    exchange.receive_layout = exchange.send_layout;
   }
   // In half of the calls the members differ in their kind of memory.
   node_memory_.kind = static_cast<Memory::Kind>(hash_of(called.seed, called.seed % 2 * rank_) % 3);
+  if (std::ranges::count(called.touches, rank_, &Touch::target) != 0)
+    node_memory_.kind = Memory::Kind::symmetric;
   return std::make_unique<Schedule>(
       team, exchange, node_memory_,
       node_memory_.kind == Memory::Kind::symmetric ? job_.heap_bytes : 0);
@@ -109,6 +86,15 @@ void Rank::withdraw(int call) {
   const Request request = std::move(requests_.extract(call).mapped());
   steps_.close(*request.step);
   judges_.steps.on_withdraw(call, request.member);
+}
+
+void Rank::bid_farewell(int call) {
+  VoteHeader farewell = vote_for(script_.calls[call].arguments);
+  farewell.id = script_.calls[call].id;
+  farewell.arguments.planning = kFarewell;
+  steps_.add(farewell.id.context, team_of(call));
+  steps_.open(farewell).start({}, one_sided_.mark(), engine_.clock());
+  wake_worker();
 }
 
 }  // namespace landfall::sim

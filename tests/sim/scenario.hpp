@@ -76,13 +76,15 @@ struct Scenario {
   std::uint64_t first_microsecond = 0;
   bool beyond_4_gib = false;
 
-  enum class Work { mixed, one_of_each_phase, world_steps, long_haul, soak };
+  /// `entangled` is `mixed` with one-sided calls on the steps' buffers, strided and in-place
+  /// layouts, hundreds of steps at once, and plans that some members destroy.
+  enum class Work { mixed, entangled, one_of_each_phase, world_steps, long_haul, soak };
   Work work = Work::mixed;
   int rounds = 6;
   std::uint64_t call_bytes = 1 << 16;   ///< About the most that all ranks move in one call.
   std::uint64_t most_blocks = 1 << 14;  ///< In one call.
   Duration longest_think = 5ms;
-  bool leaves_early = false;  ///< One rank leaves while the others call a barrier.
+  bool leaves_early = false;  ///< One rank leaves while the others make a call of the world.
 
   Weather weather;
   NetworkProfile profile;  ///< The transport's own impairments, on top of the weather.

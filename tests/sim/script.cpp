@@ -4,6 +4,8 @@
 #include <numeric>
 #include <optional>
 
+#include "part.hpp"
+
 namespace landfall::sim {
 namespace {
 
@@ -48,6 +50,11 @@ class Writer {
         return block_on(exchange(0, Pattern::broadcast));
       case Scenario::Work::long_haul:
         return block_on(full_exchange(Pattern::broadcast));
+      case Scenario::Work::entangled:
+        if (dice_.chance(0.1)) return run_crowd();
+        if (dice_.chance(0.1)) return run_queue();
+        if (dice_.chance(0.15)) return abandon_plan();
+        break;
       case Scenario::Work::mixed:
       case Scenario::Work::soak:
         break;
@@ -68,6 +75,7 @@ class Writer {
     steps_.assign(script_.teams.size(), scenario_.first_step);
   }
 
+  bool is_entangled() const { return scenario_.work == Scenario::Work::entangled; }
   int any_team() { return dice_.chance(0.5) ? 0 : dice_.between(1, 4); }
   const std::vector<int>& members(const Call& call) const { return script_.teams[call.team]; }
   void emit(int rank, Type type, int subject = 0, std::uint64_t value = 0) {
@@ -101,6 +109,17 @@ class Writer {
     dice_.shuffle(areas);
     call.send_area = areas[0];
     call.receive_area = areas[1];
+    if (!is_entangled()) return call;
+    if (dice_.chance(0.25)) call.receive_area = call.send_area;
+    call.has_strides = dice_.chance(0.3);
+    if (call.has_strides) {
+      // The gaps take up to half of an area, and the judges keep every row.
+      const std::uint64_t room =
+          std::max<std::uint64_t>(std::min<std::uint64_t>(script_.area_bytes / size, 8 << 10) / 2,
+                                  16) -
+          16;
+      call.arguments.bytes = std::min(call.arguments.bytes, room / call.unit * call.unit);
+    }
     return call;
   }
 
@@ -126,7 +145,7 @@ class Writer {
     std::vector<int> areas = {0, 1, 2};
     for (const Plan& plan : plans_) {
       if (plan.released >= 0) continue;
-      areas.insert(areas.end(), {plan.call.send_area, plan.call.receive_area});
+      areas.insert(areas.end(), {plan.call.send_area, plan.call.send_area + 1});
     }
     return areas;
   }
@@ -139,6 +158,10 @@ class Writer {
     if (members(call).size() > 1 && dice_.chance(0.08)) {
       call.dissenter = static_cast<int>(dice_.below(members(call).size()));
     }
+    if (is_entangled() && scenario_.leaves_early && team == 0 && ranks_ > 1 && dice_.chance(0.4)) {
+      call.dissenter = dice_.between(0, ranks_ - 1);
+      call.dissenter_leaves = true;
+    }
     block_on(call);
   }
 
@@ -147,32 +170,170 @@ class Writer {
     return static_cast<int>(script_.calls.size()) - 1;
   }
 
-  void block_on(Call call) {
-    call.id = {static_cast<std::uint64_t>(call.team) + 1, steps_[call.team]++};
-    const int index = add(call);
-    for (const int rank : members(call)) {
-      maybe_think(rank);
-      for (const Type type : {Type::flush_all, Type::open, Type::start, Type::wait}) {
-        if (type != Type::start || call.moves_blocks()) emit(rank, type, index);
+  /// Gives some members a touch before the step and one after it, from any member.
+  void draw_touches(int index) {
+    Call& call = script_.calls[index];
+    if (!is_entangled() || !call.moves_blocks() || call.must_mismatch() || dice_.chance(0.4))
+      return;
+    const std::vector<int>& team = members(call);
+    const double share = dice_.one_of({1.0 / team.size(), 0.5});
+    using enum Touch::Kind;
+    for (int member = 0; member < std::ssize(team); ++member) {
+      if (!dice_.chance(share)) continue;
+      const Part part = part_of(script_, index, member);
+      const bool is_in_place = call.send_area == call.receive_area;
+      for (const Touch::Kind kind : {is_in_place ? feed : dice_.one_of({feed, spoil, peek}),
+                                     dice_.one_of({fetch, overwrite})}) {
+        const bool is_sent = kind == feed || (kind == overwrite && dice_.chance(0.5));
+        const std::vector<Block>& blocks = (is_sent ? part.send : part.receive).blocks;
+        if (blocks.empty()) continue;
+        call.touches.push_back(touch_within(blocks[dice_.below(blocks.size())], kind));
+        call.touches.back().source = team[dice_.below(team.size())];
+        call.touches.back().target = team[member];
       }
-      if (!call.moves_blocks()) continue;
-      maybe_think(rank);
-      emit(rank, Type::read, index);
     }
   }
 
-  void make_plan() {
+  Touch touch_within(const Block& block, Touch::Kind kind) {
+    const std::uint64_t size = block.contents.size();
+    const std::uint64_t bytes =
+        std::min<std::uint64_t>(dice_.chance(0.5) ? size : dice_.scale(size), 8 << 10);
+    Touch touch{kind, 0, 0, {block.offset + dice_.below(size - bytes + 1), bytes}, {}};
+    const Extent word{round_up(touch.place.offset, 8), 8};
+    touch.is_atomic =
+        !touch.is_get() && dice_.chance(0.3) && fits(word.offset - block.offset, 8, size);
+    if (touch.is_atomic) touch.place = word;
+    const bool is_rubbish = kind == Touch::Kind::spoil || kind == Touch::Kind::overwrite;
+    touch.contents =
+        is_rubbish ? contents(dice_.next(), touch.place.bytes)
+                   : block.contents.subspan(touch.place.offset - block.offset, touch.place.bytes);
+    return touch;
+  }
+
+  void emit_touches(int index, int rank, bool before) {
+    const std::vector<Touch>& touches = script_.calls[index].touches;
+    for (std::size_t i = 0; i < touches.size(); ++i) {
+      if (touches[i].source == rank && touches[i].is_before() == before)
+        emit(rank, Type::touch, index, i);
+    }
+  }
+
+  /// Keeps touches apart from what their targets do with the buffers before and after.
+  void guard_touches(int index) {
+    if (!script_.calls[index].touches.empty())
+      block_on(vote(script_.calls[index].team, Operation::barrier));
+  }
+
+  StepId next_step(int team) { return {static_cast<std::uint64_t>(team) + 1, steps_[team]++}; }
+
+  void block_on(const Call& call) {  // NOLINT(misc-no-recursion): a barrier has no touches.
+    const int index = add(call);
+    draw_touches(index);
+    guard_touches(index);
+    script_.calls[index].id = next_step(call.team);
+    const bool has_touches = !script_.calls[index].touches.empty();
+    const auto read = [&](int rank) {
+      maybe_think(rank);
+      emit(rank, Type::read, index);
+    };
+    for (const int rank : members(call)) {
+      maybe_think(rank);
+      emit_touches(index, rank, true);
+      // The step must flush by itself.
+      if (!is_entangled()) emit(rank, Type::flush_all, index);
+      emit(rank, Type::open, index);
+      if (call.moves_blocks()) emit(rank, Type::start, index);
+      emit(rank, Type::wait, index);
+      emit_touches(index, rank, false);
+      if (call.moves_blocks() && !has_touches) read(rank);
+    }
+    guard_touches(index);
+    if (has_touches) std::ranges::for_each(members(call), read);
+  }
+
+  /// As from many threads, each with a team of its own: ranks meet the steps in different orders.
+  void run_crowd() {
+    std::vector<std::pair<int, int>> parts;
+    for (std::uint64_t left = dice_.scale(std::min(200, 1500 / ranks_)); left > 0; --left) {
+      Call call = vote(any_team(), dice_.one_of({Operation::barrier, Operation::allreduce}));
+      call.id = {dice_.next(), scenario_.first_step};
+      const int index = add(call);
+      for (const int rank : members(call)) parts.emplace_back(index, rank);
+    }
+    dice_.shuffle(parts);
+    for (const auto& [index, rank] : parts) emit(rank, Type::open, index);
+    dice_.shuffle(parts);
+    for (const auto& [index, rank] : parts) {
+      emit(rank, Type::wait, index);
+      emit(rank, Type::forget, index);
+    }
+  }
+
+  /// As with Team::start: several steps of one team are started before any is awaited.
+  void run_queue() {
+    const int team = any_team();
+    std::vector<int> queue;
+    for (const int area : free_areas()) {
+      Call call = dice_.chance(0.2) ? vote(team, Operation::allreduce) : any_exchange(team);
+      call.send_area = call.receive_area = area;
+      call.id = next_step(team);
+      queue.push_back(add(call));
+    }
+    std::vector<int> any_order = queue;
+    for (const int rank : script_.teams[team]) {
+      for (const int index : queue) {
+        maybe_think(rank);
+        emit(rank, Type::open, index);
+        emit(rank, Type::start, index);
+      }
+      dice_.shuffle(any_order);
+      for (const int index : any_order) {
+        emit(rank, Type::wait, index);
+        if (script_.calls[index].moves_blocks()) emit(rank, Type::read, index);
+      }
+    }
+  }
+
+  /// Some members destroy a plan, released or not, while the others start its next step.
+  void abandon_plan() {
+    if (plans_.empty()) return run_plans();
+    const std::size_t which = dice_.below(plans_.size());
+    Plan& plan = plans_[which];
+    reserve_step(plan);
+    const int index = plan.released;
+    script_.calls[index].is_abandoned = true;
+    script_.calls[index].touches.clear();
+    const std::vector<int>& team = members(plan.call);
+    const int quitter = team[dice_.below(team.size())];
+    const double share = dice_.one_of({0.0, 0.5, 1.0});
+    for (const int rank : team) {
+      const bool quits = rank == quitter || dice_.chance(share);
+      if (!quits || dice_.chance(0.5)) open_plan(plan, rank);
+      maybe_think(rank);
+      if (quits && plan.is_open[rank]) emit(rank, Type::withdraw, index);
+      if (quits) emit(rank, Type::bid_farewell, index);
+      for (const Type type : {Type::start, Type::wait, Type::read}) {
+        if (!quits) emit(rank, type, index);
+      }
+      emit(rank, Type::forget, index);
+    }
+    plan = draw_plan(which);
+  }
+
+  Plan draw_plan(std::size_t number) {
     Call call = any_exchange(any_team());
+    const bool is_in_place = call.send_area == call.receive_area;
     call.planned = true;
-    call.send_area = 3 + 2 * static_cast<int>(plans_.size());
-    call.receive_area = call.send_area + 1;
+    call.send_area = 3 + 2 * static_cast<int>(number);
+    call.receive_area = call.send_area + (is_in_place ? 0 : 1);
     call.id = {dice_.next(), scenario_.first_step};
-    plans_.push_back({call, -1, std::vector<bool>(ranks_)});
+    return {call, -1, std::vector<bool>(ranks_)};
   }
 
   void reserve_step(Plan& plan) {
     if (plan.released >= 0) return;
     plan.released = add(plan.call);
+    draw_touches(plan.released);
     ++plan.call.id.step;
   }
 
@@ -193,13 +354,17 @@ class Writer {
   }
 
   void run_plans() {
-    while (plans_.empty() || (plans_.size() < Script::kPlans && dice_.chance(0.5))) make_plan();
+    while (plans_.empty() || (plans_.size() < Script::kPlans && dice_.chance(0.5)))
+      plans_.push_back(draw_plan(plans_.size()));
     std::vector<Plan*> active;
     for (Plan& plan : plans_) {
       if (dice_.chance(0.8)) active.push_back(&plan);
     }
     for (Plan* plan : active) reserve_step(*plan);
+    for (const Plan* plan : active) guard_touches(plan->released);
     in_any_order(active, [&](Plan& plan, int rank) {
+      if (is_entangled() && dice_.chance(0.5)) open_plan(plan, rank);
+      emit_touches(plan.released, rank, true);
       open_plan(plan, rank);
       emit(rank, Type::start, plan.released);
       maybe_think(rank);
@@ -207,11 +372,16 @@ class Writer {
     if (dice_.chance(0.3)) any_blocking_call();
     in_any_order(active, [&](Plan& plan, int rank) {
       emit(rank, dice_.chance(0.2) ? Type::poll : Type::wait, plan.released);
+      emit_touches(plan.released, rank, false);
       maybe_think(rank);
-      emit(rank, Type::read, plan.released);
+      if (script_.calls[plan.released].touches.empty()) emit(rank, Type::read, plan.released);
       plan.is_open[rank] = false;
     });
     for (Plan* plan : active) {
+      guard_touches(plan->released);
+      for (const int rank : members(plan->call)) {
+        if (!script_.calls[plan->released].touches.empty()) emit(rank, Type::read, plan->released);
+      }
       plan->released = -1;
       const double early = dice_.one_of({0.0, 0.7, 1.0});
       if (early > 0) reserve_step(*plan);

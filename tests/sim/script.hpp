@@ -8,6 +8,29 @@ namespace landfall::sim {
 /// Pseudo-random bytes that depend on `key`. They stay valid for ever.
 Bytes contents(std::uint64_t key, std::uint64_t bytes);
 
+/// A one-sided call on part of a block, which a member makes right before or after the step.
+struct Touch {
+  enum class Kind : std::uint8_t {
+    // Before.
+    feed,   ///< Writes part of a block that the target sends, and leaves out itself.
+    spoil,  ///< Writes where a block will land.
+    peek,   ///< Reads there, and must not find the block yet.
+    // After.
+    fetch,      ///< Reads a block that has landed.
+    overwrite,  ///< Writes over a block of either side.
+  };
+
+  Kind kind = Kind::feed;
+  int source = 0;  ///< World ranks.
+  int target = 0;
+  Extent place;
+  Bytes contents;  ///< What is written, or fetched.
+  bool is_atomic = false;
+
+  bool is_before() const { return kind < Kind::fetch; }
+  bool is_get() const { return kind == Kind::peek || kind == Kind::fetch; }
+};
+
 /// One step of a team or a plan, as all its members call it.
 struct Call {
   int team = 0;
@@ -21,7 +44,11 @@ struct Call {
   bool planned = false;
   int dissenter = -1;  ///< The member that passes other arguments.
   bool dissenter_leaves = false;
+  bool is_abandoned = false;  ///< Some members have destroyed the plan.
+  bool has_strides = false;   ///< On some members' sides.
+  std::vector<Touch> touches = {};
 
+  bool must_mismatch() const { return dissenter >= 0 || is_abandoned; }
   bool moves_blocks() const { return arguments.operation < Operation::barrier; }
   Pattern pattern() const { return static_cast<Pattern>(arguments.operation); }
 };
@@ -58,6 +85,9 @@ struct Instruction {
     poll,  ///< Waits by testing now and then.
     read,  ///< Checks the receive area again, then overwrites both buffers.
     withdraw,
+    bid_farewell,  ///< In place of the step.
+    forget,        ///< Its team or plan is destroyed.
+    touch,         ///< `value` says which.
     await_end,
     // The subject is a letter, and `value` a count of its strokes.
     put,

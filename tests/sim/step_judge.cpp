@@ -27,6 +27,15 @@ T combined(Reduction reduction, const std::vector<Bytes>& shares, std::size_t in
   return total;
 }
 
+/// What lies before and after `hole`.
+std::array<Block, 2> without(const Block& block, const Extent& hole) {
+  const std::uint64_t end = block.offset + block.contents.size();
+  const std::uint64_t from = std::clamp(hole.offset, block.offset, end);
+  const std::uint64_t to = std::clamp(hole.offset + hole.bytes, block.offset, end);
+  return {{{block.peer, block.offset, block.contents.first(from - block.offset)},
+           {block.peer, to, block.contents.subspan(to - block.offset)}}};
+}
+
 }  // namespace
 
 StepJudge::StepJudge(const Script& script, const Heaps& heaps, LetterJudge& letters)
@@ -34,6 +43,7 @@ StepJudge::StepJudge(const Script& script, const Heaps& heaps, LetterJudge& lett
       heaps_(heaps),
       letters_(letters),
       areas_(script.programs.size()),
+      unsettled_(areas_.size()),
       shadows_(areas_.size() * Script::kAreas * script.area_bytes) {
   for (const Call& call : script.calls) {
     records_.emplace_back().members.resize(script.teams[call.team].size());
@@ -58,8 +68,13 @@ void StepJudge::on_start(int call, int member) {
   const int rank = rank_of(call, member);
   Attendance& mine = attendance(call, member);
   mine.earlier_puts = letters_.puts_of(rank);
+  Extent fed;
+  for (const Touch& touch : script_.calls[call].touches) {
+    if (touch.target == rank && touch.kind == Touch::Kind::feed) fed = touch.place;
+  }
   for (const Block& block : mine.part.send.blocks) {
-    write(rank, script_.calls[call].send_area, block.offset, block.contents);
+    for (const Block& mine_to_write : without(block, fed))
+      write(rank, script_.calls[call].send_area, mine_to_write.offset, mine_to_write.contents);
   }
 }
 
@@ -69,9 +84,9 @@ void StepJudge::on_result(int call, int member, Result result, Bytes values) {
   Attendance& mine = attendance(call, member);
   mine.result = result;
   if (result == Result::failure) return;
-  if ((result == Result::mismatch) != (called.dissenter >= 0)) {
+  if ((result == Result::mismatch) != called.must_mismatch()) {
     throw Violation("{} {} on rank {}", name(call),
-                    called.dissenter >= 0 ? "missed a mismatch" : "found a false mismatch", rank);
+                    called.must_mismatch() ? "missed a mismatch" : "found a false mismatch", rank);
   }
   if (result == Result::success) {
     check_blocks(call, member, "P1");
@@ -86,21 +101,48 @@ void StepJudge::on_result(int call, int member, Result result, Bytes values) {
     }
   }
   // After a mismatch the blocks are undefined, but nothing between or beside them is.
-  for (const Block& block : mine.part.receive.blocks) {
-    std::copy_n(heaps_.of(rank) + block.offset, block.contents.size(), shadow(rank, block.offset));
-  }
+  for (const Block& block : mine.part.receive.blocks)
+    adopt(rank, {block.offset, block.contents.size()});
+  settle(call, rank, true);
   if (!called.moves_blocks()) return;
   areas_[rank][called.receive_area].open = false;
   check_areas(rank, "P1");
 }
 
 void StepJudge::on_withdraw(int call, int member) {
-  areas_[rank_of(call, member)][script_.calls[call].receive_area].open = false;
+  const int rank = rank_of(call, member);
+  for (const Block& block : attendance(call, member).part.receive.blocks)
+    adopt(rank, {block.offset, block.contents.size()});
+  areas_[rank][script_.calls[call].receive_area].open = false;
+}
+
+void StepJudge::on_got(int call, const Touch& touch, Bytes got) const {
+  const Bytes old(shadow(touch.target, touch.place.offset), touch.place.bytes);
+  if (std::ranges::equal(got, touch.is_before() ? old : touch.contents)) return;
+  throw Violation("P5: a get of rank {} {} {} found other bytes at rank {}", touch.source,
+                  touch.is_before() ? "before" : "after", name(call), touch.target);
+}
+
+void StepJudge::settle(int call, int rank, bool before) {
+  for (const Touch& touch : script_.calls[call].touches) {
+    if (touch.target != rank || touch.is_get() || touch.is_before() != before) continue;
+    if (!before && !heaps_.holds(rank, touch.place.offset, touch.contents)) {
+      throw Violation("P2: what rank {} wrote to rank {} after {} is lost", touch.source, rank,
+                      name(call));
+    }
+    adopt(rank, touch.place);
+    std::erase(unsettled_[rank], &touch);
+  }
+}
+
+void StepJudge::adopt(int rank, const Extent& place) const {
+  std::copy_n(heaps_.of(rank) + place.offset, place.bytes, shadow(rank, place.offset));
 }
 
 void StepJudge::on_read(int call, int member) {
   const Call& called = script_.calls[call];
   const int rank = rank_of(call, member);
+  settle(call, rank, false);
   check_areas(rank, "P2");
   const Part part = std::move(attendance(call, member).part);
   overwrite(call, member, called.send_area, part.send);
@@ -108,6 +150,8 @@ void StepJudge::on_read(int call, int member) {
 }
 
 void StepJudge::reuse_send_area(int call, int member) {
+  // That would destroy the blocks of a step in place, which may yet turn out to be committed.
+  if (script_.calls[call].send_area == script_.calls[call].receive_area) return;
   overwrite(call, member, script_.calls[call].send_area, attendance(call, member).part.send);
 }
 
@@ -119,6 +163,7 @@ void StepJudge::overwrite(int call, int member, int area, const Buffer& buffer) 
 }
 
 void StepJudge::check_areas(int rank, const char* promise) const {
+  for (const Touch* touch : unsettled_[rank]) adopt(rank, touch->place);
   for (int index = 0; index < Script::kAreas; ++index) {
     const Area& area = areas_[rank][index];
     const std::uint64_t offset = script_.area(index);
@@ -171,8 +216,16 @@ void StepJudge::write(int rank, int area, std::uint64_t offset, Bytes bytes) {
 
 void StepJudge::check_blocks(int call, int member, const char* promise) {
   const int rank = rank_of(call, member);
+  Extent overwritten;
+  for (const Touch& touch : script_.calls[call].touches) {
+    if (!touch.is_before() && std::ranges::count(unsettled_[rank], &touch) != 0)
+      overwritten = touch.place;
+  }
+  const auto is_there = [&](const Block& part) {
+    return heaps_.holds(rank, part.offset, part.contents);
+  };
   for (const Block& block : attendance(call, member).part.receive.blocks) {
-    if (heaps_.holds(rank, block.offset, block.contents)) continue;
+    if (std::ranges::all_of(without(block, overwritten), is_there)) continue;
     throw Violation("{}: {} succeeded, but the block from rank {} to rank {} is wrong", promise,
                     name(call), rank_of(call, block.peer), rank);
   }

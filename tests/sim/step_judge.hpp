@@ -22,6 +22,9 @@ class StepJudge {
   /// After an error the owner may overwrite what it was sending.
   void reuse_send_area(int call, int member);
   void on_withdraw(int call, int member);
+  /// From now on the place may hold the old bytes or the new, until a step vouches for them.
+  void on_write(const Touch& touch) { unsettled_[touch.target].push_back(&touch); }
+  void on_got(int call, const Touch& touch, Bytes got) const;
   /// The owner reads its receive area late, and then reuses both buffers.
   void on_read(int call, int member);
 
@@ -60,6 +63,9 @@ class StepJudge {
   std::byte* shadow(int rank, std::uint64_t offset) const;
   void write(int rank, int area, std::uint64_t offset, Bytes bytes);
   void overwrite(int call, int member, int area, const Buffer& buffer);
+  /// Ends the doubt about what the call's touches wrote to `rank`.
+  void settle(int call, int rank, bool before);
+  void adopt(int rank, const Extent& place) const;
   void check_blocks(int call, int member, const char* promise);
   void check_committed(int call);
   void check_reduction(int call, Bytes values) const;
@@ -69,6 +75,7 @@ class StepJudge {
   LetterJudge& letters_;
   std::vector<Record> records_;
   std::vector<std::array<Area, Script::kAreas>> areas_;
+  std::vector<std::vector<const Touch*>> unsettled_;  ///< By target.
   Pages shadows_;
   std::uint64_t successes_ = 0;
 };

@@ -85,6 +85,28 @@ void run_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+Scenario draw_entangled(Dice& dice) {
+  Scenario scenario = draw_small_job(dice);
+  if (dice.chance(0.8)) draw_weather(dice, scenario);
+  scenario.work = Scenario::Work::entangled;
+  return scenario;
+}
+
+void run_entangled(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_entangled(dice));
+}
+
+void run_entangled_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_entangled(dice);
+  scenario.leaves_early = dice.chance(0.25);
+  if (!scenario.leaves_early) {
+    scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
+    scenario.faults[0].armed_by *= 3;  // These scripts have more calls.
+  }
+  if (dice.chance(0.3)) add_second_fault(dice, scenario);
+  play(scenario);
+}
+
 /// Two or three faults of any kind and length, each before the error of the last can be out.
 void run_overlaps(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_small_job(dice);
@@ -289,7 +311,7 @@ void run_memory(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 }  // namespace
 
 std::span<const Suite> suites() {
-  static constexpr std::array<Suite, 17> kSuites = {{
+  static constexpr std::array<Suite, 19> kSuites = {{
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},
       {"memory", 16, run_memory},
@@ -305,6 +327,8 @@ std::span<const Suite> suites() {
       {"slow", 10'000, run_slow},
       {"faults", 40'000, run_faults},
       {"overlaps", 40'000, run_overlaps},
+      {"entangled", 20'000, run_entangled},
+      {"entangled_faults", 20'000, run_entangled_faults},
       {"uplink", 1000, run_uplink},
       {"weather", 30'000, run_weather},
   }};
