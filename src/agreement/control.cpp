@@ -10,12 +10,16 @@ namespace {
 /// How long an engine that needs nothing more stays, to repeat an acknowledgment that was lost.
 constexpr Duration kLinger = std::chrono::milliseconds(10);
 
+/// It delays an alarm by this much on each hop.
+constexpr Duration kNap = std::chrono::milliseconds(25);
+
 }  // namespace
 
 Control::Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t first_number)
     : node_(node),
       counts_(node.status.threads[kControl].counts),
       egress_(node, kControl, uplink),
+      ingress_(node.job, node.index, kControl, counts_, egress_.probes()),
       links_(egress_, counts_, first_number),
       ledger_(node),
       detector_(node, egress_, now),
@@ -31,8 +35,8 @@ void Control::begin(Time now) {
 void Control::receive(Bytes bytes) {
   if (halted()) return;
 
-  const std::optional<Datagram> datagram = unseal(bytes, node_.job, node_.index, kControl);
-  if (!datagram) return counts_.rejected.add();
+  const std::optional<Datagram> datagram = ingress_.open(bytes);
+  if (!datagram) return;
   if (datagram->header.kind == Kind::alarm) return on_alarm(*datagram);
   // An alarmed engine takes in no decision but through the verdict, which all survivors share.
   if (agreement_.raised()) return;
@@ -131,7 +135,7 @@ void Control::settle() {
 void Control::take_leave() {
   const bool all_know = std::ranges::all_of(
       links_.awaited(), [&](int node) { return know_of_leaving_.contains(node); });
-  if (all_know || links_.longest_silence().length() >= node_.job.silence) {
+  if (all_know || links_.longest_silence(now_).length() >= node_.job.silence) {
     leave_at_ = std::min(leave_at_, now_ + (node_.job.nodes == 1 ? Duration{} : kLinger));
   }
   if (now_ < leave_at_) return;
@@ -144,6 +148,8 @@ void Control::end(NodeStatus::Ending ending) {
   node_.status.ending.store(ending);
   for (const LocalRank& rank : node_.ranks) node_.waker.wake_rank(rank.queues->caller_bell);
 }
+
+Duration Control::nap() const { return agreement_.raised() || leaving_ ? Duration{} : kNap; }
 
 Time Control::deadline() const {
   if (halted()) return kNever;

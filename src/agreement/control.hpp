@@ -5,6 +5,7 @@
 #include "agreement/failure_agreement.hpp"
 #include "agreement/failure_detector.hpp"
 #include "agreement/vote_log.hpp"
+#include "transport/udp/ingress.hpp"
 #include "transport/udp/links.hpp"
 
 namespace landfall {
@@ -21,6 +22,8 @@ class Control {
 
   Egress& egress() { return egress_; }
   Time deadline() const;
+  /// For how long datagrams may lie unread, so that heartbeats do not each cost a wake-up.
+  Duration nap() const;
   /// Once true, the status says how the job ended, and the engine may exit.
   bool halted() const { return node_.status.ending.load() != NodeStatus::Ending::none; }
 
@@ -38,6 +41,7 @@ class Control {
   const Node& node_;
   Counts& counts_;
   Egress egress_;
+  Ingress ingress_;
   Links links_;
   VoteLedger ledger_;
   FailureDetector detector_;

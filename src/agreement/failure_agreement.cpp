@@ -20,7 +20,9 @@ FailureAgreement::FailureAgreement(const Node& node, Egress& egress)
       settling_time_(node.job.nodes == 1 ? Duration{} : Limits(node.job.silence).settling) {}
 
 void FailureAgreement::remember(const VoteMessage& decision, Time now) {
-  last_commits_[decision.ballot.id.context] = {decision, now};
+  // A neighbour's word of the last step may come before the ranks' logs of earlier ones are read.
+  Memory& last = last_commits_[decision.ballot.id.context];
+  if (decision.ballot.id.step >= last.decision.ballot.id.step) last = {decision, now};
 }
 
 void FailureAgreement::forget_old(Time now) {

@@ -11,7 +11,7 @@ namespace {
 
 // A heartbeat holds the readings of the nodes from Header::offset on or, with this offset, a bit
 // for each rank that is leaving. Header::source says for how many ticks its receiver has gone
-// unheard.
+// unheard, and Header::demand is Overload::hops().
 constexpr std::uint64_t kLeavingRanks = kMaxNodes;
 /// A heartbeat's flag: its sender has just come out of a stall.
 constexpr std::uint8_t kJustWoke = 1;
@@ -30,6 +30,7 @@ FailureDetector::FailureDetector(const Node& node, Egress& egress, Time now)
       limits_(node.job.silence),
       uptime_(now),
       gossip_(node.job, node.index, now),
+      overload_(node.ranks.size() + node.job.lanes, now),
       in_touch_(node.job.nodes, Uptime(now)),
       ranks_(node.ranks.size(), {Pulse(now), now}),
       started_at_(now),
@@ -66,6 +67,7 @@ bool FailureDetector::on_heartbeat(const Datagram& heartbeat, Time now) {
     const Time heard_us = from->heard - heartbeat.header.source * limits_.tick;
     from->heard_us = std::max(from->heard_us, std::min(heard_us, looked_at_));
     from->misses_us = from->heard - heard_us > kShortestCut;
+    overload_.on_news(heartbeat.header.demand);
     if (heartbeat.header.flags == kJustWoke) neighbour_woke_at_ = now;
   }
   return true;
@@ -97,7 +99,8 @@ std::optional<Cause> FailureDetector::beat(Time now) {
   notice_outages(now);
   gossip_.beat(look_at_own_node(now), now);
   for (int node = 0; node < node_.job.nodes; ++node) {
-    if (now - gossip_.heard(node) < node_.job.silence / 6) in_touch_[node].advance(now, {});
+    if (now - gossip_.heard(node) < node_.job.silence / 6 && overload_.hops() == 0)
+      in_touch_[node].advance(now, {});
     in_touch_[node].forget_before(now - 3 * node_limit());
   }
   send_heartbeats();
@@ -115,9 +118,12 @@ std::optional<Cause> FailureDetector::beat(Time now) {
 void FailureDetector::show_beat(Time now, std::optional<Time> left_at) {
   int stalest = gossip_.stalest();
   Time heard_at = gossip_.heard(stalest);
-  if (const Neighbour* deaf = deafest(); deaf != nullptr && deaf->heard_us < heard_at) {
-    stalest = deaf->node;
-    heard_at = deaf->heard_us;
+  for (const Neighbour& each : neighbours_) {
+    // Ranks never take an age back, so they are told before it is clear that a neighbour misses us.
+    const bool is_current = each.misses_us || now - each.heard < 2 * kBeatPeriod;
+    if (!is_current || each.heard_us >= heard_at) continue;
+    stalest = each.node;
+    heard_at = each.heard_us;
   }
   const Duration age = now - heard_at - (node_limit() - node_.job.silence);
   // Nobody's silence matters once all are leaving, but the ranks must not wait for ever either.
@@ -178,11 +184,16 @@ Time FailureDetector::look_at_own_node(Time now) {
                           : pulse.heard();
     heard_at = ran != Duration{} ? last : std::min(heard_at, last);
     whole_at = std::min(whole_at, heard_at);
+    overload_.look(local, node_.ranks[local].queues->counts, pulse.heard(), now);
   }
   uptime_.advance(now, ranks_ran);
 
-  for (int lane = 0; lane < node_.job.lanes; ++lane)
+  for (int lane = 0; lane < node_.job.lanes; ++lane) {
     whole_at = std::min(whole_at, lane_ran_at(lane));
+    overload_.look(ranks_.size() + lane, node_.status.threads[lane].counts, lane_ran_at(lane), now);
+  }
+  overload_.beat();
+  if (overload_.hops() != 0) return whole_at;
   // A channel that has no answer counts against the node, unless its peer is missed by everybody.
   for (const Unanswered& wait : waits()) {
     if (now - gossip_.heard(wait.node) < node_.job.silence / 4)
@@ -290,6 +301,7 @@ void FailureDetector::send_heartbeats() {
 void FailureDetector::send_to_neighbours(Header header, Bytes payload) {
   header.kind = Kind::heartbeat;
   header.number = ++heartbeats_;
+  header.demand = overload_.hops();
   header.flags = looked_at_ - stall_.end < kShortestCut ? kJustWoke : 0;
   const Bytes kept = egress_.keep(payload);
   for (const Neighbour& each : neighbours_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agreement/gossip.hpp"
+#include "agreement/overload.hpp"
 #include "base/silence.hpp"
 #include "transport/udp/egress.hpp"
 
@@ -67,6 +68,7 @@ class FailureDetector {
   Limits limits_;
   Uptime uptime_;
   Gossip gossip_;
+  Overload overload_;
   std::vector<Uptime> in_touch_;  ///< By node: the time for which its readings have been fresh.
   std::vector<Rank> ranks_;
   std::vector<Neighbour> neighbours_;

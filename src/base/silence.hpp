@@ -20,6 +20,8 @@ class Silence {
 
   void heard(Time now) { *this = Silence(now); }
 
+  void shorten_to(Duration most) { length_ = std::min(length_, most); }
+
   Duration look(Time now) {
     length_ += std::min(now - looked_, kLongestGap);
     looked_ = now;

@@ -7,6 +7,7 @@
 #include "base/home_core.hpp"
 #include "base/silence.hpp"
 #include "base/spinner.hpp"
+#include "base/waiting.hpp"
 #include "shm/doorbells.hpp"
 #include "transport/udp/udp_socket.hpp"
 
@@ -40,6 +41,10 @@ class Driver {
       } else if (!logic.halted()) {
         const Time deadline = std::min(logic.deadline(), now + kLongestSleep);
         status_.ran_at.store(deadline, std::memory_order_relaxed);
+        if constexpr (requires { logic.nap(); }) {
+          if (logic.nap() != Duration{})
+            wait_readable(doorbell_, std::min(deadline, now + logic.nap()));
+        }
         sleep_until(deadline);
         status_.asleep.store(0);
         dozing = false;

@@ -82,7 +82,8 @@ class Engine {
 
   void add_thread(int thread, int socket) {
     doorbells_.event(thread) = Fd(checked(eventfd(0, EFD_NONBLOCK), "create an eventfd"));
-    sockets_[thread].emplace(Fd(socket), config_, thread);
+    sockets_[thread].emplace(Fd(socket), config_, thread, segment_.status().paths,
+                             segment_.status().threads[thread].counts);
   }
 
   Driver driver(int thread, int most_reads) {

@@ -160,6 +160,11 @@ void EngineStart::configure(EngineConfig& config, int node,
   job.join_limit = std::max(job.silence, std::min(kJoinLimit, settings_.startup_timeout));
   std::ranges::copy(topology_.places, job.places.begin());
   std::ranges::transform(nodes, config.endpoints.begin(), &Announcement::endpoint);
+  const std::vector<Candidate> interfaces = list_interfaces();
+  for (int peer = 0; peer < job.nodes; ++peer) {
+    config.cards[peer] =
+        card_towards(interfaces, announcement_.endpoint.address, nodes[peer].endpoint.address);
+  }
 
   config.node = node;
   config.local_ranks = topology_.local_ranks;

@@ -32,7 +32,8 @@ RankDriver::RankDriver(Attachment& attachment, int rank)
       config_(attachment.segment->config()),
       node_(node_of(attachment)),
       bell_(node_.ranks[config_.job.places[rank].local].queues->caller_bell),
-      socket_(std::move(attachment.socket), config_, kRankSocket),
+      socket_(std::move(attachment.socket), config_, kRankSocket, node_.status.paths,
+              node_.ranks[config_.job.places[rank].local].queues->counts),
       timer_(
           checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "create a timer")),
       progress_(node_, config_.job.places[rank].local, *attachment.memory,

@@ -65,6 +65,22 @@ int mtu_of(const std::string& name) {
   return ::ioctl(probe.get(), SIOCGIFMTU, &request) == 0 ? request.ifr_mtu : 0;
 }
 
+bool has_strict_rp_filter(const std::string& name) {
+  int mode = 0;
+  for (const std::string& scope : {name, std::string("all")}) {
+    int value = 0;
+    std::ifstream(fs::path("/proc/sys/net/ipv4/conf") / scope / "rp_filter") >> value;
+    mode = std::max(mode, value);
+  }
+  return mode == 1;
+}
+
+std::uint32_t address_in(const sockaddr* address) {
+  return reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr;
+}
+
+bool is_link_local(std::uint32_t address) { return ntohl(address) >> 16 == 0xa9fe; }
+
 std::string describe(const std::vector<Candidate>& candidates) {
   std::vector<std::string> names;
   names.reserve(candidates.size());
@@ -77,10 +93,14 @@ std::string describe(const std::vector<Candidate>& candidates) {
 
 Interface find_wanted(const std::vector<Candidate>& candidates, const std::string& wanted,
                       bool spans_machines) {
+  bool is_only_local = false;
   for (const Candidate& candidate : candidates) {
     const Interface& interface = candidate.interface;
     if (interface.name != wanted && format_address(interface.address) != wanted) continue;
-    if (!(candidate.loopback && spans_machines)) return interface;
+    if (!is_loopback(interface.address) || !spans_machines) return interface;
+    is_only_local = true;
+  }
+  if (is_only_local) {
     throw Error(Code::startup,
                 fmt::format("interface '{}' is loopback, but the job spans machines", wanted));
   }
@@ -110,13 +130,25 @@ std::vector<Candidate> list_interfaces() {
     if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
     if ((entry->ifa_flags & IFF_UP) == 0) continue;
     const std::string name = entry->ifa_name;
-    const auto address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr;
+    const auto address = address_in(entry->ifa_addr);
     candidates.push_back({.interface = {name, address, mtu_of(name)},
                           .loopback = (entry->ifa_flags & IFF_LOOPBACK) != 0,
                           .carrier = (entry->ifa_flags & IFF_RUNNING) != 0,
                           .local_bridge = is_local_bridge(name),
                           .default_route = default_routes.contains(name),
-                          .megabits = megabits_of(name)});
+                          .megabits = megabits_of(name),
+                          .index = static_cast<int>(::if_nametoindex(name.c_str())),
+                          .netmask = address_in(entry->ifa_netmask),
+                          .strict_rp_filter = has_strict_rp_filter(name)});
+  }
+  // Routed fabrics keep a host's address on loopback, and its datagrams leave through the cards.
+  int cards_mtu = 0;
+  for (const Candidate& each : candidates) {
+    if (!each.loopback) cards_mtu = std::max(cards_mtu, each.interface.mtu);
+  }
+  for (Candidate& each : candidates) {
+    if (each.loopback && !is_loopback(each.interface.address) && cards_mtu != 0)
+      each.interface.mtu = cards_mtu;
   }
   return candidates;
 }
@@ -128,14 +160,34 @@ Interface choose_among(const std::vector<Candidate>& candidates, const std::stri
 
   const auto merit = [route](const Candidate& candidate) {
     const bool proven = candidate.interface.address == route && !is_loopback(route);
-    const bool usable = !candidate.loopback && !candidate.local_bridge && candidate.carrier;
-    return std::tuple(proven || usable, proven, candidate.default_route, candidate.megabits);
+    const std::uint32_t address = candidate.interface.address;
+    const bool usable = !is_loopback(address) && !candidate.local_bridge && candidate.carrier;
+    return std::tuple(proven || usable, proven, !is_link_local(address), !candidate.loopback,
+                      candidate.default_route, candidate.megabits);
   };
   const auto best = std::ranges::max_element(candidates, {}, merit);
   if (best != candidates.end() && std::get<0>(merit(*best))) return best->interface;
   throw Error(Code::startup, fmt::format("no interface seems to reach other machines; set "
                                          "LANDFALL_INTERFACE if one of these does: {}",
                                          describe(candidates)));
+}
+
+int card_towards(const std::vector<Candidate>& candidates, std::uint32_t own, std::uint32_t peer) {
+  const auto address_of = [](const Candidate& each) { return each.interface.address; };
+  const auto card = std::ranges::find(candidates, own, address_of);
+  if (card == candidates.end() || card->loopback ||
+      std::ranges::count(candidates, peer, address_of) != 0)
+    return 0;
+  const auto reaches_peer = [&](const Candidate& each) {
+    return ((address_of(each) ^ peer) & each.netmask) == 0;
+  };
+  const auto is_rival = [&](const Candidate& each) {
+    return each.index != card->index && reaches_peer(each);
+  };
+  // With a strict filter the answers would be dropped, unless policy routes already pick the card.
+  const bool steers =
+      reaches_peer(*card) && !card->strict_rp_filter && std::ranges::any_of(candidates, is_rival);
+  return steers ? card->index : 0;
 }
 
 Interface choose_interface(const std::string& wanted, bool spans_machines) {

@@ -23,6 +23,9 @@ struct Candidate {
   bool local_bridge = false;  ///< It leads only to this machine's containers or guests.
   bool default_route = false;
   long megabits = 0;  ///< The link's speed, or 0 if unknown.
+  int index = 0;
+  std::uint32_t netmask = UINT32_MAX;
+  bool strict_rp_filter = false;  ///< It drops what comes from where the routes would not send.
 };
 
 std::vector<Candidate> list_interfaces();
@@ -30,6 +33,10 @@ std::vector<Candidate> list_interfaces();
 /// The rule behind choose_interface. `route` is the address that reached the rendezvous, or 0.
 Interface choose_among(const std::vector<Candidate>& candidates, const std::string& wanted,
                        bool spans_machines, std::uint32_t route);
+
+/// The index of the card that has the address `own`, if `peer` is on its subnet and so is another
+/// card, which Linux might pick whatever the source address. Otherwise 0.
+int card_towards(const std::vector<Candidate>& candidates, std::uint32_t own, std::uint32_t peer);
 
 /// Dotted form of an address in network byte order.
 std::string format_address(std::uint32_t address);

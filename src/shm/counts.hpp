@@ -25,6 +25,9 @@ struct alignas(kCacheLine) Counts {
   Count reordered;
   Count rejected;
   Count control_messages;
+  // Not public: they show the engine whether the socket's reader keeps up.
+  Count reads;
+  Count drains;
 };
 
 }  // namespace landfall

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "landfall/error.hpp"
+#include "shm/path_limits.hpp"
 #include "shm/rank_queues.hpp"
 
 namespace landfall {
@@ -103,6 +104,7 @@ struct NodeStatus {
   /// A bit for each rank of the job that is known to be leaving.
   std::array<std::atomic<std::uint64_t>, kMaxRanks / 64> leaving;
   std::array<ThreadStatus, kMaxLanes + 1> threads;
+  PathLimits paths;
   /// Until when the network profile's rate limit holds the node's link.
   alignas(kCacheLine) std::atomic<Time> uplink_busy_until;
 

@@ -18,6 +18,8 @@ struct EngineConfig {
   JobMap job;
   std::array<Endpoint, kMaxNodes> endpoints;
   std::array<std::uint16_t, kMaxRanks> rank_ports;  ///< In network byte order.
+  /// By node: the index of the card that must carry its datagrams, or 0 if the route decides.
+  std::array<int, kMaxNodes> cards;
   int node;
   int local_ranks;
   NetworkProfile network;

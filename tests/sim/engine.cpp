@@ -24,7 +24,8 @@ class Driven final : public EngineThread {
         engine_(engine),
         stage_(engine.stage_),
         thread_(thread),
-        socket_(socket_bytes(), [this](Time arrival) { run_after(arrival); }),
+        socket_(socket_bytes(),
+                [this](Time arrival) { run_after(std::max(arrival, naps_until_)); }),
         logic_(std::in_place, std::forward<Arguments>(arguments)...) {
     engine.network_.bind(engine.node_.index, thread, socket_);
     wake();
@@ -99,7 +100,8 @@ class Driven final : public EngineThread {
     lag_ = stage_.draw_lag();
     const Time deadline = logic_->deadline();
     if (deadline != kNever) run_after(std::max(deadline - engine_.clock_offset_, done));
-    run_after(std::max(socket_.readable_at(), done));
+    if constexpr (!kIsLane) naps_until_ = done + logic_->nap();
+    run_after(std::max({socket_.readable_at(), done, naps_until_}));
   }
 
   /// False if a fault has just stopped the engine. The pass then goes on when the engine does.
@@ -119,6 +121,7 @@ class Driven final : public EngineThread {
   bool woken_ = false;
   bool worked_ = false;
   std::size_t sent_ = 0;
+  Time naps_until_;
   Duration lag_{};
   Duration busy_for_{};
 };

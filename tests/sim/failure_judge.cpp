@@ -42,13 +42,22 @@ Time FailureJudge::first_need(const Strike& link) const {
   return need;
 }
 
+/// A pause or cut at the very limit may alarm one node alone. If this one keeps that node's alarm
+/// in until it has ended, the others see only that node fall silent.
+bool FailureJudge::hides_only_alarm(const Strike& strike) const {
+  return outages_.doomed_at() == kNever && outages_.touches(strike.fault, first_failed_node_) &&
+         strike.time <= first_error_ && strike.end() >= first_error_ - kAtOnce &&
+         std::ranges::none_of(outages_.strikes(), &Fault::is_partial, &Strike::fault);
+}
+
 /// When the victim was last heard. Nothing that happens afterwards moves it.
 Time FailureJudge::victim_last_heard() const {
   if (!has_errors_) return outages_.doomed_at();
   // The job has ended, so one of the faults that could have gone either way was beyond the limit.
   Time start;
   for (const Strike& strike : outages_.strikes()) {
-    if (strike.time > first_error_ || !outages_.is_grave(strike)) continue;
+    if (strike.time > first_error_ || !(outages_.is_grave(strike) || hides_only_alarm(strike)))
+      continue;
     // A dead link counts from when a call needs it.
     if (strike.fault.is_partial()) start = std::max(start, first_need(strike));
     start = std::max(start, outages_.last_heard(strike));
@@ -101,7 +110,10 @@ void FailureJudge::on_return(int rank, Instruction::Type type, Time began, bool 
 void FailureJudge::on_error(int rank, const Cause& cause) {
   stage_.trace(fmt::format("rank {} fails: {}", rank, cause.message.data()));
   if (!is_doomed()) throw Violation("P7: rank {} failed: {}", rank, cause.message.data());
-  if (!std::exchange(has_errors_, true)) first_error_ = stage_.now();
+  if (!std::exchange(has_errors_, true)) {
+    first_error_ = stage_.now();
+    first_failed_node_ = stage_.scenario.node_of[rank];
+  }
   check_blame(rank, cause);
   frozen_.emplace(rank, hash_heap(rank));
 }
@@ -111,7 +123,7 @@ bool FailureJudge::explains(const Strike& strike, int observer, const Cause& cau
   const int victim = stage_.scenario.node_of[fault.rank];
   const int node = stage_.scenario.node_of[observer];
   // A short fault is the cause only where it kept the alarm of another from this node.
-  if (!outages_.is_grave(strike) &&
+  if (!outages_.is_grave(strike) && !hides_only_alarm(strike) &&
       (cause.code == Code::engine_lost || !outages_.touches(fault, node)))
     return false;
   if (fault.hits_only_rank()) {

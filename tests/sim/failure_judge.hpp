@@ -38,6 +38,7 @@ class FailureJudge {
 
   bool is_doomed() const;
   Time first_need(const Strike& link) const;
+  bool hides_only_alarm(const Strike& strike) const;
   Time victim_last_heard() const;
   Time deadline_start(int rank) const;
   Time woke_at(int rank) const;
@@ -53,6 +54,7 @@ class FailureJudge {
   Time last_progress_;
   Time last_progress_before_errors_;
   Time first_error_;
+  int first_failed_node_ = -1;
   Time first_exit_ = kNever;
   bool has_errors_ = false;
   Duration slowest_error_{};

@@ -9,8 +9,9 @@ namespace landfall {
 template <class Item>
 class Channel {
  public:
-  Channel(int node, std::uint64_t first_number, Duration ack_delay, Counts& counts)
-      : outbox(first_number, ack_delay + ack_delay / 2),
+  Channel(int node, std::uint64_t first_number, Duration ack_delay, Counts& counts,
+          Pacer* pacer = nullptr)
+      : outbox(first_number, ack_delay + ack_delay / 2, pacer),
         inbox(first_number),
         node_(node),
         ack_delay_(ack_delay),
@@ -51,11 +52,30 @@ class Channel {
     ack_due_ = kNever;
   }
 
-  /// `full_payload` is the size of the largest payload that this channel may carry.
+  /// The probe that is due, as far as the socket's budget allows. Call only while the channel
+  /// waits.
+  Path::Probe take_probe(Egress& egress, Time now) {
+    Path& path = outbox.path();
+    const Path::Probe probe = path.take_probe(now);
+    if (probe == Path::Probe::none) return probe;
+    ProbeBudget& budget = egress.probes();
+    if (probe == Path::Probe::full) {
+      if (budget.take_full(node_, egress.node_of(node_), now, path.full_probe_at())) return probe;
+      path.on_refused(now);
+    }
+    return budget.take_small(now) ? Path::Probe::small : Path::Probe::none;
+  }
+
+  /// `full_payload` is the size of the largest payload that this channel may carry. A full probe is
+  /// only as large as a datagram that every path must take.
   void send_probe(Egress& egress, Path::Probe probe, std::size_t full_payload, Time now,
                   std::uint64_t demand = 0, std::uint64_t window = 0) {
-    static constexpr std::array<std::byte, max_payload(65535)> kZeroes = {};
+    static constexpr std::array<std::byte, kSmallestMtu - kIpAndUdpHeaders - sizeof(Header)>
+        kZeroes = {};
     if (probe == Path::Probe::none) return;
+    if (const auto futile = outbox.take_futility()) {
+      egress.on_black_hole(node_, full_payload, futile->items > futile->rounds + 1);
+    }
     const bool full = probe == Path::Probe::full;
     const std::uint8_t flags = full ? kFullProbe : 0;
     egress.send(node_,
@@ -65,7 +85,7 @@ class Channel {
                  .stamp = stamp_of(now),
                  .offset = demand,
                  .window = window},
-                Bytes(kZeroes).first(full ? full_payload : 0));
+                Bytes(kZeroes).first(full ? std::min(full_payload, kZeroes.size()) : 0));
   }
 
   Outbox<Item> outbox;

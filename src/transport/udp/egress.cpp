@@ -3,6 +3,7 @@
 namespace landfall {
 namespace {
 
+constexpr int kEthernetMtu = 1500;
 /// An emulated switch drops data that would wait longer.
 constexpr Duration kLongestQueue = std::chrono::milliseconds(50);
 
@@ -25,16 +26,56 @@ Egress::Egress(const Node& node, int self, int thread, Counts& counts, const Upl
 
 void Egress::begin(Time now) {
   now_ = now;
-  while (deadline() <= now) {
+  pacer_.begin(now);
+  while (next_due() <= now) {
     const Delayed& due = delayed_.begin()->second;
-    pending_.push_back({due.header, keep(due.payload), due.node});
+    pending_.push_back({due.header, keep(due.payload), due.node, limit(due.node).takes_trains});
     delayed_.erase(delayed_.begin());
   }
 }
 
 void Egress::send(int node, const Header& header, Bytes payload) {
-  Outgoing datagram{header, payload, node};
-  seal(datagram.header, payload, node_.job.key, self_, node, thread_);
+  const PathLimits::Limit path = limit(node);
+  const Outgoing datagram{header, payload, node, path.takes_trains};
+  if (header.kind < Kind::message) pacer_.on_send(datagram.size(), now_);
+  if (datagram.size() + kIpAndUdpHeaders > static_cast<std::size_t>(path.mtu))
+    return send_fragments(datagram, path.mtu);
+  send_whole(datagram);
+}
+
+void Egress::send_fragments(Outgoing whole, int mtu) {
+  const Bytes payload = whole.payload;
+  const std::size_t size =
+      piece_size(payload.size(), landfall::max_payload(mtu - static_cast<int>(sizeof(Fragment))));
+  Fragment place{crc_of(payload), 0, static_cast<std::uint16_t>(payload.size())};
+  whole.header.flags |= kFragment;
+  for (std::size_t offset = 0; offset < payload.size(); offset += size) {
+    place.offset = static_cast<std::uint16_t>(offset);
+    std::vector<std::byte> part;
+    append(part, bytes_of(place));
+    append(part, payload.subspan(offset, std::min(size, payload.size() - offset)));
+    whole.payload = keep(part);
+    send_whole(whole);
+  }
+}
+
+/// Each call takes one step down: no trains, then trains of smaller datagrams.
+void Egress::on_black_hole(int peer, std::size_t payload_bytes, bool were_many) {
+  PathLimits::Limit path = limit(peer);
+  const int lost =
+      std::min(path.mtu, static_cast<int>(payload_bytes + sizeof(Header) + kIpAndUdpHeaders));
+  if (path.takes_trains && (were_many || lost == path.mtu)) {
+    path.takes_trains = false;
+  } else if (lost > kSmallestMtu) {
+    path = {lost > kEthernetMtu ? kEthernetMtu : kSmallestMtu, true};
+  } else {
+    return;
+  }
+  node_.status.paths.guess(node_of(peer), path, now_, pacer_.rate() != 0);
+}
+
+void Egress::send_whole(Outgoing datagram) {
+  seal(datagram.header, datagram.payload, node_.job.key, self_, datagram.node, thread_);
   counts_.datagrams.add();
   counts_.udp_bytes.add(datagram.size());
   impair(datagram);

@@ -7,6 +7,8 @@
 #include "base/hash.hpp"
 #include "base/network_profile.hpp"
 #include "shm/node.hpp"
+#include "transport/udp/pacer.hpp"
+#include "transport/udp/probe_budget.hpp"
 #include "transport/udp/wire.hpp"
 
 namespace landfall {
@@ -15,6 +17,7 @@ struct Outgoing {
   Header header;
   Bytes payload;
   int node = 0;
+  bool may_join_train = true;
 
   std::size_t size() const { return sizeof header + payload.size(); }
 };
@@ -41,10 +44,20 @@ class Egress {
   /// A copy that lasts until clear().
   Bytes keep(Bytes bytes);
 
+  /// What new pieces for `peer` should be cut to. Larger ones travel in fragments.
+  std::size_t max_payload(int peer) const { return landfall::max_payload(limit(peer).mtu); }
+  /// Data keeps vanishing on the way to `peer`, which does answer small probes.
+  void on_black_hole(int peer, std::size_t payload_bytes, bool were_many);
+  Pacer& pacer() { return pacer_; }
+  ProbeBudget& probes() { return probes_; }
+  int node_of(int peer) const {
+    return thread_ == kRankSocket ? node_.job.places[peer].node : peer;
+  }
+
   std::span<const Outgoing> pending() const { return pending_; }
   void clear();
-  /// When the next delayed datagram is due.
-  Time deadline() const { return delayed_.empty() ? kNever : delayed_.begin()->first; }
+  /// When the next delayed datagram is due, or the pacer admits one that it has refused.
+  Time deadline() const { return std::min(next_due(), pacer_.deadline()); }
 
  private:
   struct Delayed {
@@ -53,6 +66,12 @@ class Egress {
     int node;
   };
 
+  Time next_due() const { return delayed_.empty() ? kNever : delayed_.begin()->first; }
+  PathLimits::Limit limit(int peer) const {
+    return node_.status.paths.get(node_of(peer), node_.job.mtu, now_);
+  }
+  void send_fragments(Outgoing whole, int mtu);
+  void send_whole(Outgoing datagram);
   void impair(const Outgoing& datagram);
   std::optional<Time> pass_rate_limit(const Outgoing& datagram);
 
@@ -62,6 +81,8 @@ class Egress {
   const Uplink& uplink_;
   Counts& counts_;
   Random random_;
+  Pacer pacer_;
+  ProbeBudget probes_;
   Time now_;
   std::vector<Outgoing> pending_;
   std::multimap<Time, Delayed> delayed_;

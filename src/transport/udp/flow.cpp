@@ -16,11 +16,11 @@ std::uint64_t cost_of(const Put& put) {
 
 Flow::Flow(int node, const LaneParts& lane)
     : lane_(lane),
-      channel_(node, lane.first_number, kAckDelay, lane.counts),
+      channel_(node, lane.first_number, kAckDelay, lane.counts, &lane.egress.pacer()),
       standing_(lane.credit.standing()) {}
 
 void Flow::enqueue(Put put) {
-  put.piece_bytes = piece_size(put.bytes, lane_.max_payload);
+  put.piece_bytes = piece_size(put.bytes, lane_.egress.max_payload(channel_.node()));
   queued_ += cost_of(put);
   (put.kind == Kind::reply ? replies_ : puts_).push(put);
 }
@@ -100,7 +100,8 @@ std::size_t Flow::send(Time now) {
     for (CongestionWindow* window : windows()) window->on_loss(cost_of(piece));
     sent += emit(number, piece, now);
   });
-  while (!replies_.empty() && channel_.outbox.room() != 0 && sent < kTrainBytes) {
+  while (!replies_.empty() && channel_.outbox.room() != 0 && sent < kTrainBytes &&
+         lane_.egress.pacer().admits(now)) {
     const Put piece = replies_.front().cut(replies_.front().piece_bytes);
     if (replies_.front().bytes == 0) replies_.pop();
     launch(piece, now);
@@ -137,9 +138,10 @@ bool Flow::may_start_train() {
   return in_flight_ == 0 || has_credit(std::min<std::uint64_t>(queued_, kTrainBytes * 3 / 4));
 }
 
-/// False if the piece must wait for credit, or for room for its reply.
+/// False if the piece must wait for the pacer, for credit, or for room for its reply.
 bool Flow::pay_for(const Put& piece, Time now) {
   const std::uint64_t cost = cost_of(piece);
+  if (!lane_.egress.pacer().admits(now)) return false;
   if (spent_ >= granted_ && in_flight_ + cost > standing_) {
     ask_for_credit(cost, now);
     return false;
@@ -201,7 +203,7 @@ Time Flow::deadline() const {
 
 void Flow::poll(Time now) {
   if (channel_.ack_due() <= now) send_owed_ack();
-  const Path::Probe probe = waiting_ ? channel_.outbox.path().take_probe(now) : Path::Probe::none;
+  const Path::Probe probe = waiting_ ? channel_.take_probe(lane_.egress, now) : Path::Probe::none;
   if (probe != Path::Probe::none)
     channel_.send_probe(lane_.egress, probe, largest_piece_, now, announce());
 }

@@ -17,7 +17,6 @@ struct LaneParts {
   Credit& credit;
   CongestionWindow& congestion;
   Counts& counts;
-  std::size_t max_payload;
   std::uint64_t first_number;
 };
 
@@ -43,7 +42,10 @@ class Flow {
   /// Sends the acknowledgment and the probe that are due.
   void poll(Time now);
 
-  Unanswered unanswered() const { return {waiting_ ? path().heard_at() : Time{}, channel_.node()}; }
+  Unanswered unanswered(Time now) const {
+    const Duration silence = waiting_ ? path().silence(now) : Duration{};
+    return {silence == Duration{} ? Time{} : now - silence, channel_.node()};
+  }
   const Path& path() const { return channel_.outbox.path(); }
 
  private:

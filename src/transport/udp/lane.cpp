@@ -18,18 +18,12 @@ Lane::Lane(const Node& node, int index, const Uplink& uplink, const LaneConfig& 
       index_(index),
       status_(node.status.threads[index]),
       egress_(node, index, uplink),
+      ingress_(node.job, node.index, index, status_.counts, egress_.probes()),
       origin_(node, index, *this),
       landing_(node, *this),
       credit_(config.buffer_bytes, node.job.nodes),
       transit_(config.buffer_bytes),
-      parts_{egress_,
-             origin_,
-             landing_,
-             credit_,
-             congestion_,
-             status_.counts,
-             max_payload(node.job.mtu),
-             config.first_number},
+      parts_{egress_, origin_, landing_, credit_, congestion_, status_.counts, config.first_number},
       peers_(node.job.nodes) {}
 
 void Lane::begin(Time now) {
@@ -47,8 +41,8 @@ void Lane::begin(Time now) {
 void Lane::receive(Bytes bytes) {
   if (halted_) return;
   received_ = true;
-  const std::optional<Datagram> datagram = unseal(bytes, node_.job, node_.index, index_);
-  if (!datagram) return status_.counts.rejected.add();
+  const std::optional<Datagram> datagram = ingress_.open(bytes);
+  if (!datagram) return;
   transit_.on_receive(bytes.size());
   flow(datagram->header.node).receive(*datagram, now_);
   attend(datagram->header.node);
@@ -138,7 +132,7 @@ void Lane::poll_flows() {
     if (flow == nullptr) continue;
     if (flow->deadline() <= now_) flow->poll(now_);
     next_poll_ = std::min(next_poll_, flow->deadline());
-    longest.keep_longer(flow->unanswered());
+    longest.keep_longer(flow->unanswered(now_));
   }
   status_.longest_wait.set(longest);
 }

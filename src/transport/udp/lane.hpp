@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "transport/udp/flow.hpp"
+#include "transport/udp/ingress.hpp"
 #include "transport/udp/local_puts.hpp"
 #include "transport/udp/transit.hpp"
 
@@ -50,6 +51,7 @@ class Lane final : private Carrier {
   int index_;
   ThreadStatus& status_;
   Egress egress_;
+  Ingress ingress_;
   Origin origin_;
   Landing landing_;
   Credit credit_;

@@ -78,17 +78,17 @@ void Links::poll(Time now, bool hurry) {
     if (channel.ack_due() <= now || (hurry && channel.ack_due() != kNever))
       channel.send_ack(egress_);
     if (!channel.outbox.empty()) {
-      channel.send_probe(egress_, channel.outbox.path().take_probe(now), kLargestMessage, now);
+      channel.send_probe(egress_, channel.take_probe(egress_, now), kLargestMessage, now);
     }
     schedule(each);
   }
 }
 
-PathSilence Links::longest_silence() const {
+PathSilence Links::longest_silence(Time now) const {
   PathSilence longest;
   for (const auto& [node, each] : links_) {
     if (!each.channel.outbox.empty())
-      longest.keep_longer(each.channel.outbox.path().silence(), node);
+      longest.keep_longer(each.channel.outbox.path().silence(now), node);
   }
   return longest;
 }

@@ -22,7 +22,7 @@ class Links {
   void poll(Time now, bool hurry);
   Time deadline() const { return next_poll_; }
 
-  PathSilence longest_silence() const;
+  PathSilence longest_silence(Time now) const;
   /// The nodes that have yet to acknowledge something.
   std::vector<int> awaited() const;
 

@@ -10,6 +10,8 @@ constexpr Duration kFullProbePeriod = milliseconds(250);
 /// A cut of 2 s leaves one second to hear the peer again, and four probes may all be lost.
 constexpr Duration kHarmlessSilence = milliseconds(2000);
 constexpr Duration kUrgentProbePeriod = milliseconds(50);
+/// When its turn comes, a channel still has time for more than twenty probes.
+constexpr Duration kMostUnasked = milliseconds(1250);
 constexpr Duration kLeastAllowance = microseconds(300);
 constexpr Duration kMostAllowance = milliseconds(100);
 constexpr int kMostDoublings = 10;
@@ -17,6 +19,7 @@ constexpr int kMostDoublings = 10;
 }  // namespace
 
 void Path::begin_waiting(Time now) {
+  set_held(false);
   on_send(now);
   on_progress(now);
   on_life(now);
@@ -40,6 +43,7 @@ Time Path::on_ack(const Header& ack, Time now) {
   // A late copy of an answer says nothing about the path now.
   if ((ack.flags & kFullProbe) != 0 && echo > newest_full_echo_ + microseconds(1)) {
     newest_full_echo_ = echo;
+    is_proven_ = true;
     on_life(now);
   }
   return echo;
@@ -51,13 +55,13 @@ void Path::on_progress(Time now) {
 }
 
 void Path::on_life(Time now) {
-  heard_at_ = now;
   silence_.heard(now);
-  silent_for_ = {};
+  is_refused_ = false;
   full_probe_at_ = now + kFullProbePeriod;
 }
 
 Time Path::small_probe_at() const {
+  if (is_held_) return kNever;
   if (suspect_sent_ != kNever) {
     // The first moment at which a probe's stamp can prove the loss.
     const Time proof = suspect_sent_ + reorder_allowance_ + microseconds(5);
@@ -70,15 +74,26 @@ Time Path::small_probe_at() const {
   return std::max(last_sent_, last_progress_) + wait * (1 << unanswered_);
 }
 
+void Path::on_refused(Time now) {
+  is_refused_ = true;
+  silence_.shorten_to(kMostUnasked);
+  full_probe_at_ = now + kFullProbePeriod;
+}
+
 Path::Probe Path::take_probe(Time now) {
   if (now < deadline()) return Probe::none;
+  if (is_held_ && is_proven_) {
+    on_life(now);
+    return Probe::none;
+  }
   last_sent_ = now;
   if (now < full_probe_at_) {
     unanswered_ = std::min(unanswered_ + 1, kMostDoublings);
     return Probe::small;
   }
-  silent_for_ = silence_.look(now);
-  full_probe_at_ = now + (silent_for_ < kHarmlessSilence ? kFullProbePeriod : kUrgentProbePeriod);
+  is_refused_ = false;
+  const bool is_calm = silence_.look(now) < kHarmlessSilence;
+  full_probe_at_ = now + (is_calm ? kFullProbePeriod : kUrgentProbePeriod);
   return Probe::full;
 }
 

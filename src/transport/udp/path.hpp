@@ -21,6 +21,11 @@ class Path {
   void on_send(Time now) { last_sent_ = now; }
   /// Whether the sender has more to send, which will reveal a loss without any probe.
   void set_backlogged(bool backlogged) { backlogged_ = backlogged; }
+  /// Whether all that the peer lacks waits for our own pacer. One answer is enough for that time.
+  void set_held(bool held) {
+    is_held_ = held;
+    is_proven_ = is_proven_ && held;
+  }
   /// Returns when the newest datagram that the peer has seen was sent.
   Time on_ack(const Header& ack, Time now);
   /// Something new was acknowledged or granted.
@@ -39,8 +44,13 @@ class Path {
   // These count only while the channel waits.
   Time deadline() const { return std::min(small_probe_at(), full_probe_at_); }
   Probe take_probe(Time now);
-  Duration silence() const { return silent_for_; }
-  Time heard_at() const { return heard_at_; }
+  Time full_probe_at() const { return full_probe_at_; }
+  /// The full probe just taken must wait its turn. A peer that is not asked is not silent.
+  void on_refused(Time now);
+  /// Less the owner's own stalls.
+  Duration silence(Time now) const {
+    return is_refused_ ? Duration{} : Silence(silence_).look(now);
+  }
 
  private:
   Time small_probe_at() const;
@@ -59,9 +69,10 @@ class Path {
   Time full_probe_at_ = kNever;
   int unanswered_ = 0;
   bool backlogged_ = false;
-  Time heard_at_;
+  bool is_refused_ = false;
+  bool is_held_ = false;
+  bool is_proven_ = false;
   Silence silence_;
-  Duration silent_for_{};
 };
 
 }  // namespace landfall

@@ -34,9 +34,10 @@ RankEndpoint::RankEndpoint(const Node& node, int local, const Uplink& uplink, Re
       counts_(node.ranks[local].queues->counts),
       receiver_(std::move(receiver)),
       egress_(node, rank_, kRankSocket, counts_, uplink),
+      ingress_(job_, rank_, kRankSocket, counts_, egress_.probes()),
       links_(egress_, counts_, first_number),
       uplink_(least_window(node)),
-      parts_{egress_, counts_, uplink_, max_payload(job_.mtu), first_number},
+      parts_{egress_, counts_, uplink_, first_number},
       backlog_(2 * job_.socket_bytes),
       transit_(job_.socket_bytes / 2) {}
 
@@ -97,8 +98,8 @@ void RankEndpoint::begin(Time now) {
 
 void RankEndpoint::receive(Bytes bytes, Duration waited) {
   received_ = true;
-  const std::optional<Datagram> datagram = unseal(bytes, job_, rank_, kRankSocket);
-  if (!datagram) return counts_.rejected.add();
+  const std::optional<Datagram> datagram = ingress_.open(bytes);
+  if (!datagram) return;
   const Header& header = datagram->header;
   if (header.window == 0) {
     worked_ |= header.kind == Kind::message;
@@ -189,9 +190,9 @@ void RankEndpoint::estimate_transit() {
 }
 
 PathSilence RankEndpoint::longest_silence() const {
-  PathSilence longest = links_.longest_silence();
+  PathSilence longest = links_.longest_silence(now_);
   for (const auto& [id, open] : windows_) {
-    for (const auto& [peer, each] : open.streams) longest.keep_longer(each.silence(), peer);
+    for (const auto& [peer, each] : open.streams) longest.keep_longer(each.silence(now_), peer);
   }
   return longest;
 }

@@ -5,6 +5,7 @@
 
 #include "base/recent.hpp"
 #include "transport/udp/backlog.hpp"
+#include "transport/udp/ingress.hpp"
 #include "transport/udp/links.hpp"
 #include "transport/udp/stream.hpp"
 #include "transport/udp/transit.hpp"
@@ -62,6 +63,7 @@ class RankEndpoint final : public Transport {
   Counts& counts_;
   Receiver receiver_;
   Egress egress_;
+  Ingress ingress_;
   Links links_;
   Bottleneck uplink_;
   StreamParts parts_;

@@ -31,7 +31,7 @@ Stream::Stream(WindowId id, int peer, StreamParts& parts, Route& route)
     : id_(id),
       parts_(parts),
       route_(route),
-      channel_(peer, parts.first_number, kAckDelay, parts.counts) {
+      channel_(peer, parts.first_number, kAckDelay, parts.counts, &parts.egress.pacer()) {
   path() = route.path;
 }
 
@@ -43,7 +43,8 @@ Stream::~Stream() {
 
 void Stream::write(const Write& block, std::uint64_t first_flight) {
   LANDFALL_ASSERT(!block.bytes.empty());
-  blocks_.push({block.bytes, 0, block.source, piece_size(block.bytes.size(), parts_.max_payload)});
+  blocks_.push({block.bytes, 0, block.source,
+                piece_size(block.bytes.size(), parts_.egress.max_payload(peer()))});
   total_ += blocks_.back().cost();
   first_flight_ = std::max(first_flight_, first_flight);
 }
@@ -158,7 +159,8 @@ std::size_t Stream::send(Time now) {
 }
 
 std::size_t Stream::send_train(Time now) {
-  if (!has_credit()) return 0;
+  Pacer& pacer = parts_.egress.pacer();
+  if (!has_credit() || !pacer.admits(now)) return 0;
   std::uint64_t longest = kTrainBytes;
   for (Bottleneck* each : bottlenecks()) {
     if (!each->admits(peer_is_open_)) return 0;
@@ -184,7 +186,7 @@ std::size_t Stream::send_train(Time now) {
     const std::uint64_t number = channel_.outbox.add(piece, false, now);
     sent += sizeof(Header) + piece.most;
 
-    const bool is_last = !has_credit() || count + 1 == kTrainDatagrams ||
+    const bool is_last = !has_credit() || count + 1 == kTrainDatagrams || !pacer.admits(now) ||
                          sent + sizeof(Header) + blocks_.front().most > longest;
     emit(number, piece, is_last && is_filling ? kAckNow : 0, now);
     if (is_last) return sent;
@@ -232,7 +234,7 @@ Time Stream::deadline() const {
 }
 
 void Stream::poll(Time now) {
-  const Path::Probe probe = waiting_ ? path().take_probe(now) : Path::Probe::none;
+  const Path::Probe probe = waiting_ ? channel_.take_probe(parts_.egress, now) : Path::Probe::none;
   if (probe != Path::Probe::none) {
     send_probe(probe, now);
     if (promised() != 0) channel_.ack_by(now);

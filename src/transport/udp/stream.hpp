@@ -33,7 +33,6 @@ struct StreamParts {
   Egress& egress;
   Counts& counts;
   Bottleneck& uplink;
-  std::size_t max_payload;
   std::uint64_t first_number;
   std::uint64_t promised = 0;  ///< Granted to all peers, and not yet received.
 };
@@ -73,7 +72,9 @@ class Stream {
   Time deadline() const;
   /// Sends the acknowledgment and the probe that are due.
   void poll(Time now);
-  Duration silence() const { return waiting_ ? channel_.outbox.path().silence() : Duration{}; }
+  Duration silence(Time now) const {
+    return waiting_ ? channel_.outbox.path().silence(now) : Duration{};
+  }
 
   // The places in its endpoint's queues.
   bool in_rotation = false;

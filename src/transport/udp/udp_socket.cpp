@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "base/log.hpp"
+#include "base/clock.hpp"
 
 namespace landfall {
 namespace {
@@ -14,6 +14,9 @@ namespace {
 constexpr std::size_t kInlets = 4;
 /// A full send buffer drains in far less, unless the link is down.
 constexpr int kSendWaitMs = 5;
+
+/// Linux takes no less from ICMP.
+constexpr int kLeastRouteMtu = 552;
 
 constexpr std::size_t kUsefulPerPadding = 5;
 constexpr std::array<std::byte, kTrainBytes / kUsefulPerPadding> kPadding = {};
@@ -47,6 +50,31 @@ std::optional<Value> control_value(msghdr& message, int level, int type) {
   return std::nullopt;
 }
 
+/// Returns the space that it takes.
+template <class Value>
+std::size_t write_control(char* at, int level, int type, const Value& value) {
+  auto* header = reinterpret_cast<cmsghdr*>(at);
+  *header = {CMSG_LEN(sizeof value), level, type};
+  std::memcpy(CMSG_DATA(header), &value, sizeof value);
+  return CMSG_SPACE(sizeof value);
+}
+
+/// What the kernel knows, from the route or from ICMP. Empty while there is no route.
+std::optional<int> route_mtu(std::uint32_t from, std::uint32_t to, int card) {
+  const Fd asker(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in source{AF_INET, 0, {from}, {}};
+  const sockaddr_in target{AF_INET, 0, {to}, {}};
+  const std::uint32_t index = htonl(card);
+  int mtu = 0;
+  socklen_t size = sizeof mtu;
+  const bool known =
+      setsockopt(asker.get(), IPPROTO_IP, IP_UNICAST_IF, &index, sizeof index) == 0 &&
+      bind(asker.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source) == 0 &&
+      connect(asker.get(), reinterpret_cast<const sockaddr*>(&target), sizeof target) == 0 &&
+      getsockopt(asker.get(), IPPROTO_IP, IP_MTU, &mtu, &size) == 0;
+  return known ? std::optional(mtu) : std::nullopt;
+}
+
 Duration time_in_socket(msghdr& message) {
   const auto arrived = control_value<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
   if (!arrived) return {};
@@ -57,24 +85,21 @@ Duration time_in_socket(msghdr& message) {
 
 }  // namespace
 
-UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread)
+UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread, PathLimits& paths,
+                     Counts& counts)
     : socket_(std::move(socket)),
       config_(config),
       thread_(thread),
+      paths_(paths),
+      counts_(counts),
       inlets_(std::make_unique_for_overwrite<Inlet[]>(kInlets)),
       arrivals_(kInlets) {
   const auto set = [&](int level, int option, int value, const char* action) {
     checked(setsockopt(fd(), level, option, &value, sizeof value), action);
   };
-  set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE, "forbid IP fragments");
+  set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO, "forbid IP fragments");
   set(SOL_UDP, UDP_GRO, config.offload ? 1 : 0, "set UDP_GRO");
   if (thread == kRankSocket) set(SOL_SOCKET, SO_TIMESTAMPNS, 1, "set SO_TIMESTAMPNS");
-}
-
-sockaddr_in UdpSocket::address_of(int peer) const {
-  const bool is_rank = thread_ == kRankSocket;
-  const Endpoint& node = config_.endpoints[is_rank ? config_.job.places[peer].node : peer];
-  return {AF_INET, is_rank ? config_.rank_ports[peer] : node.ports[thread_], {node.address}, {}};
 }
 
 void UdpSocket::send(std::span<const Outgoing> datagrams) {
@@ -83,7 +108,8 @@ void UdpSocket::send(std::span<const Outgoing> datagrams) {
   parts_.clear();
   messages_.clear();
   while (!datagrams.empty()) {
-    const std::size_t length = config_.offload && !trains_refused_ ? train_length(datagrams) : 1;
+    const std::size_t length =
+        config_.offload && datagrams[0].may_join_train ? train_length(datagrams) : 1;
     add_train(datagrams.first(length));
     datagrams = datagrams.subspan(length);
   }
@@ -99,9 +125,15 @@ void UdpSocket::send(std::span<const Outgoing> datagrams) {
 }
 
 void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
-  Train train{parts_.size(), address_of(datagrams[0].node)};
   const auto segment =
       static_cast<std::uint16_t>(std::ranges::max(datagrams, {}, &Outgoing::size).size());
+  const int peer = datagrams[0].node;
+  const int node = thread_ == kRankSocket ? config_.job.places[peer].node : peer;
+  const Endpoint& endpoint = config_.endpoints[node];
+  const std::uint16_t port =
+      thread_ == kRankSocket ? config_.rank_ports[peer] : endpoint.ports[thread_];
+  Train train{
+      parts_.size(), node, segment, datagrams.size() == 1, {AF_INET, port, {endpoint.address}, {}}};
   for (const Outgoing& datagram : datagrams) {
     parts_.push_back(part_of(bytes_of(datagram.header)));
     if (!datagram.payload.empty()) parts_.push_back(part_of(datagram.payload));
@@ -111,11 +143,11 @@ void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
 
   mmsghdr message{};
   message.msg_hdr.msg_iovlen = parts_.size() - train.first_part;
-  if (datagrams.size() > 1) {
-    auto* header = reinterpret_cast<cmsghdr*>(train.control.data());
-    *header = {CMSG_LEN(sizeof segment), SOL_UDP, UDP_SEGMENT};
-    std::memcpy(CMSG_DATA(header), &segment, sizeof segment);
-    message.msg_hdr.msg_controllen = train.control.size();
+  std::size_t& used = message.msg_hdr.msg_controllen;
+  if (!train.is_single) used += write_control(train.control.data(), SOL_UDP, UDP_SEGMENT, segment);
+  if (const int card = config_.cards[node]; card != 0) {
+    const in_pktinfo way{card, {config_.endpoints[config_.node].address}, {}};
+    used += write_control(&train.control[used], IPPROTO_IP, IP_PKTINFO, way);
   }
   trains_.push_back(train);
   messages_.push_back(message);
@@ -130,23 +162,29 @@ void UdpSocket::send_messages() {
     } else if (errno == EAGAIN) {
       pollfd writable{fd(), POLLOUT, 0};
       if (poll(&writable, 1, kSendWaitMs) == 0) return;
-    } else if ((errno == EIO || errno == EINVAL) && messages_[done].msg_hdr.msg_controllen != 0) {
-      // The route cannot segment. Single probes would still pass, so nothing would ever time out.
-      trains_refused_ = true;
-      ++done;
     } else if (errno != EINTR) {
-      warn_once(errno);
+      // Other errors are passing states of the network.
+      if (errno == EMSGSIZE || errno == EINVAL || errno == EIO) on_refusal(trains_[done]);
       ++done;
     }
   }
 }
 
-/// Most errors are passing states of the network. These three will not pass.
-void UdpSocket::warn_once(int error) {
-  if (error != EMSGSIZE && error != EINVAL && error != EIO) return;
-  if (std::exchange(warned_, true)) return;
-  log_line("node {} cannot send: {}. Lower LANDFALL_MTU", config_.node,
-           std::generic_category().message(error));
+/// The same errors mean a route with a smaller MTU, one that cannot segment, and none at all.
+void UdpSocket::on_refusal(const Train& train) {
+  const Time now = clock_now();
+  const int bytes = train.segment + static_cast<int>(kIpAndUdpHeaders);
+  const PathLimits::Limit known = paths_.get(train.node, config_.job.mtu, now);
+  if (bytes > known.mtu) return;
+  const std::optional<int> mtu =
+      route_mtu(config_.endpoints[config_.node].address, train.address.sin_addr.s_addr,
+                config_.cards[train.node]);
+  if (!mtu) return;
+  if (*mtu < bytes) {
+    paths_.learn(train.node, std::max(*mtu, kLeastRouteMtu), now);
+  } else if (!train.is_single && known.takes_trains) {
+    paths_.guess(train.node, {known.mtu, false}, now);
+  }
 }
 
 std::span<const UdpSocket::Arrival> UdpSocket::receive() {
@@ -158,6 +196,8 @@ std::span<const UdpSocket::Arrival> UdpSocket::receive() {
   }
   const int count = recvmmsg(fd(), arrivals_.data(), kInlets, MSG_DONTWAIT, nullptr);
   may_have_more_ = count == kInlets;
+  counts_.reads.add();
+  if (!may_have_more_) counts_.drains.add();
   received_.clear();
   for (int i = 0; i < count; ++i) {
     Bytes train = Bytes(inlets_[i].bytes).first(arrivals_[i].msg_len);

@@ -20,7 +20,7 @@ class UdpSocket {
     Duration waited;  ///< In the socket. Only a rank's socket measures it.
   };
 
-  UdpSocket(Fd socket, const EngineConfig& config, int thread);
+  UdpSocket(Fd socket, const EngineConfig& config, int thread, PathLimits& paths, Counts& counts);
 
   int fd() const { return socket_.get(); }
 
@@ -34,8 +34,12 @@ class UdpSocket {
  private:
   struct Train {
     std::size_t first_part = 0;
+    int node = 0;
+    std::uint16_t segment = 0;
+    bool is_single = true;
     sockaddr_in address = {};
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> control = {};
+    alignas(cmsghdr)
+        std::array<char, CMSG_SPACE(sizeof segment) + CMSG_SPACE(sizeof(in_pktinfo))> control = {};
   };
 
   struct Inlet {
@@ -45,16 +49,15 @@ class UdpSocket {
     iovec part;
   };
 
-  sockaddr_in address_of(int peer) const;
   void add_train(std::span<const Outgoing> datagrams);
   void send_messages();
-  void warn_once(int error);
+  void on_refusal(const Train& train);
 
   Fd socket_;
   const EngineConfig& config_;
   int thread_;
-  bool warned_ = false;
-  bool trains_refused_ = false;
+  PathLimits& paths_;
+  Counts& counts_;
   bool may_have_more_ = false;
 
   std::vector<Train> trains_;

@@ -16,6 +16,8 @@ std::uint32_t seed_for(int node, int thread) {
 
 }  // namespace
 
+std::uint32_t crc_of(Bytes bytes) { return extend(~0U, bytes); }
+
 void seal(Header& header, Bytes payload, const JobKey& key, int from, int to, int thread) {
   header.key = key;
   header.node = static_cast<std::uint16_t>(from);

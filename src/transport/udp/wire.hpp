@@ -29,6 +29,7 @@ enum Flag : std::uint8_t {
   kFullProbe = 4,    ///< A probe of full size, or the acknowledgment that answers one.
   kWantsCredit = 8,  ///< `demand` is valid.
   kAckNow = 16,      ///< Its sender is running out of window.
+  kFragment = 128,   ///< The payload is a Fragment, and then that part of the real one.
 };
 
 /// The front of every datagram. An acknowledgment reads the fields as the comments' second halves
@@ -49,6 +50,12 @@ struct Header {
   std::uint32_t demand = 0;  ///< The low bits of all the credit that the sender has wanted so far.
 };
 static_assert(sizeof(Header) == 64 && std::has_unique_object_representations_v<Header>);
+
+struct Fragment {
+  std::uint32_t payload_crc;
+  std::uint16_t offset;  ///< In whole cache lines.
+  std::uint16_t total;
+};
 
 struct Datagram {
   Header header;
@@ -76,6 +83,8 @@ constexpr std::uint16_t piece_size(std::uint64_t bytes, std::size_t max_payload)
 inline std::uint32_t stamp_of(Time time) {
   return static_cast<std::uint32_t>(time.time_since_epoch() / std::chrono::microseconds(1));
 }
+
+std::uint32_t crc_of(Bytes bytes);
 
 /// Adds the key, the sender, the length and the checksum, for `thread` of node `to`, or with
 /// kRankSocket for rank `to`.

@@ -1,0 +1,64 @@
+#include "transport/udp/ingress.hpp"
+
+#include <algorithm>
+
+namespace landfall {
+namespace {
+
+/// Beyond these the oldest is lost, as on any network.
+constexpr std::size_t kMostPartials = 256;
+
+}  // namespace
+
+std::optional<Datagram> Ingress::open(Bytes bytes) {
+  std::optional<Datagram> datagram = unseal(bytes, job_, self_, thread_);
+  if (!datagram) {
+    counts_.rejected.add();
+    return datagram;
+  }
+  const Header& header = datagram->header;
+  if (header.kind == Kind::ack || header.kind == Kind::busy) {
+    probes_.on_answer(header.node, header.kind == Kind::busy || (header.flags & kFullProbe) != 0);
+  }
+  if ((header.flags & kFragment) != 0) datagram = join(*datagram);
+  return datagram;
+}
+
+std::optional<Datagram> Ingress::join(const Datagram& fragment) {
+  Bytes part = fragment.payload;
+  const std::optional<Fragment> place = take<Fragment>(part);
+  const auto is_valid = [&] {
+    const std::size_t end = place->offset + part.size();
+    return !part.empty() && place->offset % kCacheLine == 0 &&
+           (end == place->total || (end < place->total && end % kCacheLine == 0));
+  };
+  if (!place || !is_valid()) {
+    counts_.rejected.add();
+    return std::nullopt;
+  }
+
+  Header header = fragment.header;
+  auto partial = std::ranges::find_if(partials_, [&](const Partial& each) {
+    return each.payload_crc == place->payload_crc && each.payload.size() == place->total &&
+           each.header.number == header.number && each.header.node == header.node &&
+           each.header.kind == header.kind && each.header.window == header.window;
+  });
+  if (partial == partials_.end()) {
+    if (partials_.size() == kMostPartials) partials_.pop_back();
+    partials_.push_front({header, place->payload_crc, std::vector<std::byte>(place->total), {}});
+    partial = partials_.begin();
+  }
+  std::ranges::copy(part, partial->payload.begin() + place->offset);
+  for (std::size_t line = 0; line < divide_up(part.size(), kCacheLine); ++line) {
+    partial->lines.set(place->offset / kCacheLine + line);
+  }
+  if (partial->lines.count() != divide_up(place->total, kCacheLine)) return std::nullopt;
+
+  joined_ = std::move(partial->payload);
+  partials_.erase(partial);
+  header.flags &= ~kFragment;
+  header.length = place->total;
+  return Datagram{header, joined_};
+}
+
+}  // namespace landfall

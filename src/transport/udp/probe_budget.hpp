@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "base/time.hpp"
+
+namespace landfall {
+
+/// Bounds the probes of one socket, however many of its channels wait. A thousand that all probed
+/// would make the very silence that they look for. See journal/shared-links.md.
+class ProbeBudget {
+ public:
+  /// Each answer pays for another small probe.
+  bool take_small(Time now) {
+    if (paid_until_ > now + kBurst * kPeriod) return false;
+    paid_until_ = std::max(paid_until_, now) + kPeriod;
+    return true;
+  }
+
+  /// Full probes go to two peers at a time, on different nodes, so that a paused one hides no dead
+  /// link. A peer keeps its turn until it answers, or misses its next probe, which is due at
+  /// `next`.
+  bool take_full(int peer, int node, Time now, Time next) {
+    auto* turn = std::ranges::find_if(
+        turns_, [&](const Turn& each) { return each.until > now && each.node == node; });
+    if (turn != turns_.end() && turn->peer != peer) return false;
+    if (turn == turns_.end())
+      turn = std::ranges::find_if(turns_, [&](const Turn& each) { return each.until <= now; });
+    if (turn == turns_.end()) return false;
+    *turn = {peer, node, next + kPeriod};
+    return true;
+  }
+
+  void on_answer(int peer, bool is_full) {
+    paid_until_ -= paid_until_ > Time{} ? kPeriod : Duration{};
+    if (!is_full) return;
+    for (Turn& turn : turns_) {
+      if (turn.peer == peer) turn.until = {};
+    }
+  }
+
+ private:
+  static constexpr int kBurst = 32;
+  static constexpr Duration kPeriod = std::chrono::milliseconds(50);
+
+  struct Turn {
+    int peer = -1;
+    int node = -1;
+    Time until;
+  };
+
+  Time paid_until_;
+  std::array<Turn, 2> turns_;
+};
+
+}  // namespace landfall

@@ -1,0 +1,18 @@
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
+add_executable(traffic_rank traffic_rank.cpp)
+target_link_libraries(traffic_rank PRIVATE landfall)
+
+function(add_network_tests)
+  cmake_parse_arguments(PARSE_ARGV 0 ARG "" "" "CLASSES;LABELS")
+  foreach(class IN LISTS ARG_CLASSES)
+    add_test(NAME network.${class}
+             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_paths.py ${class})
+    set_tests_properties(network.${class} PROPERTIES
+      ENVIRONMENT "PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch"
+      LABELS "network;${ARG_LABELS}" PROCESSORS 2 SKIP_RETURN_CODE 77 TIMEOUT 300)
+  endforeach()
+endfunction()
+
+add_network_tests(CLASSES PathMtu Trains Addresses)
+add_network_tests(CLASSES SharedLink LABELS no-sanitizer)

@@ -1,0 +1,127 @@
+"""Real jobs on networks where TCP works, but a careless sender of UDP does not."""
+
+import time
+
+from harness import wait_for
+from lab import NetworkTest, main
+
+
+class PathMtu(NetworkTest):
+    def setUp(self):
+        """Two hosts with jumbo frames, and a router between them."""
+        super().setUp()
+        self.router = self.host()
+        self.router.run("sysctl -qw net.ipv4.ip_forward=1")
+        self.hosts = [self.host(), self.host()]
+        for side, host in enumerate(self.hosts):
+            host.plug("e0", self.router, f"r{side}", mtu=9000)
+            self.router.run(f"ip address add 10.{side}.0.1/24 dev r{side}")
+            host.run(f"ip address add 10.{side}.0.2/24 dev e0", "ip link set e0 gso_max_segs 1",
+                     f"ip route add default via 10.{side}.0.1")
+
+    def narrow_router(self, mtu):
+        for side in (0, 1):
+            self.router.run(f"ip route replace 10.{side}.0.0/24 dev r{side} mtu {mtu}")
+
+    def expect_full_datagrams(self, mtu):
+        self.await_rounds()
+        self.assertGreater(self.packet_size(self.hosts[0]), 0.7 * mtu)
+        fragments = self.hosts[0].run("nstat -asz IpFragCreates")
+        self.assertRegex(fragments, r"IpFragCreates +0 ")
+
+    def test_is_followed_from_the_start(self):
+        self.narrow_router(1500)
+        self.start_job(self.hosts, "10.0.0.2", "--ranks-per-node 2")
+        self.expect_full_datagrams(1500)
+        self.stop_job()
+
+    def test_is_followed_when_it_shrinks_below_the_size_of_a_heartbeat(self):
+        self.start_job(self.hosts, "10.0.0.2", "--ranks-per-node 2", block=1 << 20)
+        self.expect_full_datagrams(9000)
+        for mtu in (4000, 1400, 600):
+            self.narrow_router(mtu)
+            self.expect_full_datagrams(mtu)
+        self.stop_job()
+
+    def test_is_taken_from_a_route(self):
+        for side, host in enumerate(self.hosts):
+            host.run(f"ip route replace default via 10.{side}.0.1 mtu 1400")
+        self.router.drop("forward", "meta length gt 1400")
+        self.start_job(self.hosts, "10.0.0.2")
+        self.expect_full_datagrams(1400)
+        self.stop_job()
+
+    def test_is_found_without_icmp_and_regained(self):
+        self.router.drop("forward", "meta length gt 1450")
+        self.start_job(self.hosts, "10.0.0.2")
+        self.await_rounds()
+        self.router.run("nft flush ruleset")
+        wait_for(lambda: self.packet_size(self.hosts[0]) > 3000, "jumbo frames")
+        self.stop_job()
+
+
+class CabledPair(NetworkTest):
+    def setUp(self):
+        super().setUp()
+        self.hosts = [self.host(), self.host()]
+        self.hosts[0].plug("e0", self.hosts[1], "e0")
+        for side, host in enumerate(self.hosts):
+            host.run(f"ip address add 10.1.0.{side + 1}/24 dev e0")
+
+
+class Trains(CabledPair):
+    def await_trains(self):
+        wait_for(lambda: self.packet_size(self.hosts[0]) > 3000, "trains")
+
+    def test_that_vanish_are_given_up_until_they_pass_again(self):
+        self.hosts[0].drop("output", "meta length gt 1500")
+        self.start_job(self.hosts, "10.1.0.1")
+        self.await_rounds(20)
+        self.hosts[0].run("nft flush ruleset")
+        self.await_trains()
+        self.stop_job()
+
+    def test_outlast_a_route_flap(self):
+        self.start_job(self.hosts, "10.1.0.1", block=1 << 20)
+        self.await_trains()
+        for _ in range(3):
+            self.hosts[0].run("ip route add blackhole 10.1.0.2/32", "sleep 0.2",
+                              "ip route del blackhole 10.1.0.2/32")
+            time.sleep(0.1)
+        self.await_trains()
+        self.stop_job()
+
+
+class Addresses(CabledPair):
+    def test_on_loopback(self):
+        for side, host in enumerate(self.hosts):
+            host.run(f"ip address add 10.7.0.{side + 1}/32 dev lo",
+                     f"ip route add 10.7.0.{2 - side} via 10.1.0.{2 - side} src 10.7.0.{side + 1}")
+        for options in ("", "--interface lo"):
+            self.start_job(self.hosts, "10.7.0.1", options, rounds=5)
+            self.finish_job()
+
+    def test_a_named_card_carries_the_job_though_another_is_in_its_subnet(self):
+        self.hosts[0].plug("e1", self.hosts[1], "e1", mtu=9000)
+        for side, host in enumerate(self.hosts):
+            host.run(f"ip address add 10.1.0.{side + 11}/24 dev e1",
+                     "sysctl -qw net.ipv4.conf.all.rp_filter=2")
+        self.start_job(self.hosts, "10.1.0.1", "--interface e1", rounds=20)
+        self.finish_job()
+        for host in self.hosts:
+            self.assertGreater(host.sent("e1")[0], 20 * 65536)
+            self.assertLess(host.sent("e0")[0], 65536)
+
+
+class SharedLink(CabledPair):
+    def test_a_job_that_floods_it_is_only_slow(self):
+        for host in self.hosts:
+            host.run("tc qdisc add dev e0 root tbf rate 20mbit burst 20k latency 20ms",
+                     "ip link set e0 mtu 9000")
+        self.start_job(16 * self.hosts, "10.1.0.1", "--ranks-per-node 2 --network none", block=8192,
+                       rounds=1)
+        self.finish_job()
+
+
+if __name__ == "__main__":
+    main()
