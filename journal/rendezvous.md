@@ -33,10 +33,7 @@ to exit in the first layout, and 3.83, 4.47 and 3.50 s in the second.
 On a real network node 0 sends each answer 255 times: up to 200 MB at 4,096 ranks of 200 bytes.
 That has not been measured.
 
-A key derived from the token alone would let anybody who records a session test guesses offline,
-and people do pick tokens like "secret". So the token is hashed with a fresh X25519 secret, and
-the caller proves itself first. A password-authenticated key exchange would also stop a false
-node 0 from guessing offline, but libsodium has none, and building one was the greater risk.
+The connections are TLS 1.3 with a pre-shared key; `restart.md` says what that gained and lost.
 
 Refusing every caller once the job runs looked right, but breaks a script that runs two jobs in a
 row: node 1 may start the second while node 0 is still finishing the first. A launcher now says

@@ -44,7 +44,7 @@ std::optional<HeldPiece> find_intact(const Offer& offer, int rank) {
 }  // namespace
 
 Checkpoints::Checkpoints(Job& job, Memory& memory)
-    : job_(job), holder_([&job] { job.check(); }), rooms_{Room(memory), Room(memory)} {
+    : job_(job), holder_(job), rooms_{Room(memory), Room(memory)} {
   const std::vector<int> keepers = find_keepers(job);
   keeper_ = keepers[job.rank()];
   for (int rank = 0; rank < job.size(); ++rank) {

@@ -1,5 +1,6 @@
 #include "checkpoint/holder.hpp"
 
+#include <fmt/format.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -16,7 +17,7 @@ namespace landfall {
 
 using namespace std::chrono_literals;
 
-Holder::Holder(std::function<void()> check) : check_(std::move(check)) {
+Holder::Holder(Job& job) : job_(job), silence_(settings_from_environment().silence) {
   const auto link = environment_value(kLinkVariable);
   if (link && environment_value(kRestartsVariable)) socket_ = open_link(*link).socket;
 }
@@ -26,16 +27,28 @@ std::optional<int> Holder::ranks() const {
   return parse_count(environment_value(kSizeVariable).value_or(""), 1, INT_MAX);
 }
 
+void Holder::keep_trying(Duration each_try, const std::function<bool()>& succeeds) const {
+  // Engines do not watch the launcher, so one that is paused alone would hold the job for ever.
+  // Counting tries leaves out this rank's own pauses.
+  for (Duration waited{}; !succeeds(); waited += each_try) {
+    if (waited >= silence_) {
+      job_.abort(fmt::format("its launcher did not answer for {}", format_duration(waited)));
+    }
+    job_.check();
+  }
+}
+
 void Holder::tell(const char* kind, Fields arguments, int attached) const {
   if (socket_ < 0) return;
   arguments.insert(arguments.begin(), {kind, environment_value(kRankVariable).value_or("")});
   const std::string request = pack(arguments);
-  while (send_packet(socket_, request, attached) != 0) {
+  keep_trying(2ms, [&] {
+    if (send_packet(socket_, request, attached) == 0) return true;
     // The second is a limit on the descriptors that all of a user's processes have in flight.
     if (errno != EAGAIN && errno != ETOOMANYREFS) checked(-1, "reach the launcher");
-    check_();
-    std::this_thread::sleep_for(1ms);
-  }
+    std::this_thread::sleep_for(2ms);
+    return false;
+  });
 }
 
 void Holder::store(std::uint64_t sequence, std::uint64_t step,
@@ -56,7 +69,7 @@ std::optional<Offer> Holder::fetch() const {
   const Fd answers(ends[0]);
   tell(kFetchRequest, {}, Fd(ends[1]).get());
   const auto receive = [&] {
-    while (!wait_readable(answers, clock_now() + 100ms)) check_();
+    keep_trying(100ms, [&] { return wait_readable(answers, clock_now() + 100ms); });
     std::optional<Packet> packet = receive_packet(answers.get());
     if (!packet) throw Error(Code::startup, "the launcher did not hand over the checkpoint");
     return std::move(*packet);

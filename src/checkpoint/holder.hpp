@@ -3,8 +3,10 @@
 #include <functional>
 #include <optional>
 
+#include "base/time.hpp"
 #include "bootstrap/fields.hpp"
 #include "bootstrap/launcher_checkpoints.hpp"
+#include "landfall/job.hpp"
 
 namespace landfall {
 
@@ -18,8 +20,7 @@ struct Offer {
 /// none, and the calls do nothing.
 class Holder {
  public:
-  /// `check` throws once the job has ended, which ends any wait.
-  explicit Holder(std::function<void()> check);
+  explicit Holder(Job& job);
 
   /// How many ranks the launcher's checkpoints have, if there is a launcher.
   std::optional<int> ranks() const;
@@ -32,8 +33,11 @@ class Holder {
 
  private:
   void tell(const char* kind, Fields arguments, int attached = -1) const;
+  /// Tries until `succeeds`, which takes about `each_try`. Throws once the job has ended.
+  void keep_trying(Duration each_try, const std::function<bool()>& succeeds) const;
 
-  std::function<void()> check_;
+  Job& job_;
+  Duration silence_;
   int socket_ = -1;
 };
 

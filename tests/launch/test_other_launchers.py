@@ -112,6 +112,16 @@ class Slurm(LaunchTest):
         text = self.in_slurm(f"batch {EXAMPLES}/without_pmix.sbatch stepping_rank 2")
         self.assertEqual(text.count("of 4 on 2 nodes"), 4, text)
 
+    def test_the_example_with_a_spare_outlives_a_launcher(self):
+        # The first rank kills its launcher's keeper, and with it the node that the others called.
+        rank = "[ $LANDFALL_RANK$LANDFALL_RESTARTS = 00 ] && K=$PPID"
+        text = self.in_slurm(
+            f"sbatch --wait --output=out -N3 --ntasks-per-node=2 {EXAMPLES}/with_spare.sbatch "
+            f"sh -c '{rank}; saving_rank save=3#0 restore#1 && ${{K:+kill -9 $K}}'; "
+            "status=$?; cat out; exit $status")
+        self.assertIn("launcher 2 replaces launcher 0 as node 0", text)
+        self.assertEqual(text.count("restored 3 whole"), 4, text)
+
     def test_a_batch_script_needs_no_srun(self):
         text = self.in_slurm(
             "batch --wrap 'stepping_rank 1; landfall run --nodes 3 stepping_rank 1'")

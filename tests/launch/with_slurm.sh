@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs a command beside a private Slurm of two nodes, both on this machine. The daemons live in
+# Runs a command beside a private Slurm of three nodes, all on this machine. The daemons live in
 # their own network and process namespaces, so nothing else can reach them and they end with it.
 set -euo pipefail
 
@@ -16,8 +16,8 @@ ip link set inner up
 ip link set inner-peer up
 
 state=$PWD/slurm
-mkdir -p "$state"/{control,one,two}
-echo "127.0.0.1 localhost sandbox one two" >"$state/hosts"
+mkdir -p "$state"/{control,one,two,three}
+echo "127.0.0.1 localhost sandbox one two three" >"$state/hosts"
 mount --bind "$state/hosts" /etc/hosts
 export SLURM_CONF=$state/slurm.conf
 cat >"$SLURM_CONF" <<END
@@ -37,12 +37,13 @@ SlurmdPidFile=$state/%n.pid
 TmpFS=$state/%n
 NodeName=one NodeHostname=sandbox NodeAddr=127.0.0.1 Port=7001 CPUs=16
 NodeName=two NodeHostname=sandbox NodeAddr=127.0.0.1 Port=7002 CPUs=16
-PartitionName=all Nodes=one,two Default=YES
+NodeName=three NodeHostname=sandbox NodeAddr=127.0.0.1 Port=7003 CPUs=16
+PartitionName=all Nodes=one,two,three Default=YES
 END
 slurmctld -D >"$state/control.log" 2>&1 &
-for node in one two; do slurmd -D -N "$node" >"$state/$node.log" 2>&1 & done
+for node in one two three; do slurmd -D -N "$node" >"$state/$node.log" 2>&1 & done
 for _ in {1..300}; do
-  [[ $(sinfo --noheader --format='%D %t' 2>/dev/null) == "2 idle" ]] && break
+  [[ $(sinfo --noheader --format='%D %t' 2>/dev/null) == "3 idle" ]] && break
   sleep 0.1
 done
 

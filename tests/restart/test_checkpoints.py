@@ -3,7 +3,7 @@
 import os
 import signal
 
-from harness import BIN, LANDFALL, LaunchTest, main, wait_for
+from harness import BIN, LANDFALL, LaunchTest, main, status_of, wait_for
 
 SAVER = str(BIN / "saving_rank")
 
@@ -128,6 +128,18 @@ class Limits(LaunchTest):
         (self.folder / "go").touch()
         for job in members:
             self.succeeds(job)
+
+    def test_a_launcher_that_is_paused_alone_is_replaced(self):
+        jobs = self.start_three("save=1#0", "await_file=go", "restore#1", *["save=2#0"] * 400)
+        keeper, = [pid for pid in self.processes("landfall-keeper")
+                   if status_of(pid, "PPid") == str(jobs[1].process.pid)]
+        os.kill(keeper, signal.SIGSTOP)
+        (self.folder / "go").touch()
+        jobs[2].await_text("restored 2 whole")
+        os.kill(keeper, signal.SIGCONT)
+        for job in jobs:
+            self.succeeds(job)
+        self.assertIn("its launcher did not answer for 3s; launcher 2 replaces", jobs[0].text)
 
     def test_ranks_of_a_later_attempt_stay_in_the_launchers_group(self):
         script = '[ "$LANDFALL_RESTARTS" = 1 ] && echo "group $(ps -o pgid= $$)"'

@@ -260,12 +260,12 @@ void Membership::try_to_plan(const std::vector<const Status*>& idle, bool others
 
 void Membership::wait_or_give_up(const Prospect& prospect, bool others_are_busy) {
   plannable_since_.reset();
+  // Its own reason would now name the launcher that has just left, too.
+  if (!others_are_busy && !others_obstacle_.empty()) return end(Phase::left, others_obstacle_);
   if (awake_ - waiting_since_ >= rules_.patience) {
     return give_up(prospect.is_loss ? prospect.obstacle
                                     : describe_wait(prospect.obstacle, rules_.patience));
   }
-  if (others_are_busy) return;
-  if (!others_obstacle_.empty()) return end(Phase::left, others_obstacle_);
   if (!lost_since_) return;
   // A loss is certain once every launcher is gone, or has been heard well after it first showed.
   for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
@@ -357,9 +357,10 @@ std::optional<std::string> Membership::trouble_with(int place) const {
 
 /// Every launcher hears every other, so a large job beats more slowly.
 Duration Membership::heartbeat_period() const {
-  const Duration steady = std::clamp<Duration>(std::ssize(peers_) * 8ms, 250ms, 1s);
-  const bool is_forming = self_.phase == Phase::idle && awake_ - waiting_since_ > kBusyTick;
-  return is_forming ? steady / 4 : steady;
+  const Duration steady = std::clamp<Duration>(std::ssize(peers_) * 16ms, 250ms, 1s);
+  // A plan may be waiting for the news that two launchers now hear each other.
+  const bool is_awaited = self_.phase == Phase::idle && self_.unheard != announced_unheard_;
+  return is_awaited ? std::min<Duration>(steady, std::ssize(peers_) * 4ms) : steady;
 }
 
 Time Membership::deadline() const {
@@ -373,6 +374,7 @@ const Status* Membership::take_announcement() {
   if (!std::exchange(has_news_, false) && awake_ < announced_at_ + heartbeat_period())
     return nullptr;
   announced_at_ = awake_;
+  announced_unheard_ = self_.unheard;
   return &self_;
 }
 

@@ -104,6 +104,7 @@ class Membership {
   std::optional<Duration> plannable_since_;
   std::optional<Duration> lost_since_;
   Duration announced_at_{};
+  std::vector<int> announced_unheard_;
 };
 
 }  // namespace landfall

@@ -23,6 +23,8 @@ constexpr Duration kShortestPause = 5ms;
 constexpr Duration kLongestPause = 250ms;
 /// The kernel's own retries back off for minutes, so an unanswered call is made afresh.
 constexpr Duration kLongestCall = 3s;
+/// At start-up all handshakes come at once, and giving up on the slow ones would only add more.
+constexpr Duration kHandshakeShare = 40ms;
 /// What a launcher sent before it ended has arrived by this long after its successor's call.
 constexpr Duration kStragglingTime = 1s;
 
@@ -170,7 +172,7 @@ void Mesh::call(int launcher, Time now) {
   Peer& peer = peers_[launcher];
   Connection& connection = peer.outgoing.emplace(
       switchboard_.call(address_of(meeting_.endpoint, peer.address, launcher)));
-  peer.next_call = now + kLongestCall;
+  peer.next_call = now + kLongestCall + party_.nodes * kHandshakeShare;
   connection.send({message::kJoin, std::to_string(party_.node), party_.layout,
                    format_duration(party_.timeout)});
   Fields directory{kDirectory};

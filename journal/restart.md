@@ -1,0 +1,80 @@
+# Restarts: where checkpoints lie, and how launchers agree
+
+Killing one rank of Brinewave threw away the whole run. The aim was a first new step within 2 s of a
+crash at 16×16 with 8 MiB a rank, a checkpoint for at most 1.5 times one send, and no host that the
+job depends on. All figures are from one virtual machine of 32 cores.
+
+## Where a checkpoint lies
+
+| Option | Passes over the bytes, besides the send | Verdict |
+|---|---|---|
+| The launcher receives them over a socket | 2 copies of both pieces, in one thread | Not built. |
+| Memory files of their own, filled from staging buffers | 3 copies, and 6 times the state | Not built. |
+| The rank's private memory, whose file the launcher holds open | 1 copy, with the checksum in the same pass | Chosen: 76 ms against 57 ms for the bare send. |
+
+The price is that the launcher holds the whole heap too, so it punches out all but the pieces when the
+ranks are gone. That runs on other threads, or a large node would miss its heartbeats.
+
+## What a restore does
+
+The first version read each piece into new memory and then made an ordinary checkpoint of it. That was
+short, and a crash cost 4.8 s. I had guessed that the network would dominate. It was new pages: this
+machine hands out only a few GiB a second, whatever the number of cores.
+
+| Change | Until joined | Restore | First step ends |
+|---|---|---|---|
+| First version, default heap (16 GiB in all), 2 runs | 3.5 to 3.8 s | 0.9 to 1.1 s | 4.8 to 4.9 s |
+| `--heap 1MiB`, and intact copies stay where they lie, 5 runs | 0.6 to 0.9 s | 0.6 to 0.7 s | 1.3 to 1.6 s |
+
+The two changes were measured together, but fall into different columns: the heap is the larger part.
+The restore still reads 6 GiB, since it checks both copies and then fills the arrays. It could check its
+own copy while filling them, but a damaged piece would then have changed the arrays.
+
+## Who decides
+
+| Option | Verdict |
+|---|---|
+| A star, with an election when its centre is lost | Fewest connections. But finding the next centre costs a timeout for each dead candidate, and the election is a second protocol. Not built. |
+| An outside store, such as etcd | A service that users would have to run. Not built. |
+| A mesh in which each launcher repeats its whole state | Chosen. Any message may be lost, and there is one kind. |
+
+The mesh costs N² connections. With 66 launchers on one machine, a keeper used 1.4% of a core
+at two heartbeats a second, and uses 0.7% now that they come once a second. A restart took 0.8 s. 258 launchers on
+one busy machine did not start within 45 s, with 66,000 handshakes and heartbeats four times a second
+while forming. Both were since made to scale with the job, but that size was not tried again.
+
+While all ranks are in a job, a launcher's silence ends nothing: TCP backs off under congestion that the
+engines ride out. That left a launcher that is paused alone holding the job for ever, once its socket was
+full. A rank now aborts if its launcher takes nothing for the silence limit.
+
+## Which checkpoint
+
+"The newest that is whole" is wrong. With both holders of a piece gone it falls back to an older one, and
+passes that off as current. "The newest known to be confirmed" is wrong too, since every rank may be killed
+between the commit and telling its launcher. What a launcher does know is the newest checkpoint that all
+its ranks stored. A confirmed one was stored everywhere, so the least of these over the last attempt's
+members is never too old, and is on every one of them. If it has a hole, that is an error.
+
+A spare cannot tell a reboot from its first start, yet with 2 nodes and 1 spare it must count towards the
+K + 1 that remember. It counts once it has seen all N members run one attempt. Seeing that they had
+*accepted* one is not enough: they may since have accepted a plan that named its former self.
+
+## What the simulator found
+
+Together they broke about one schedule in 10,000. No real run showed either.
+
+- One member saw all accept the first plan and started. The others had given up on it, and accepted and
+  dropped a second. Only one launcher then counted as remembering, and nothing could start. A launcher now
+  keeps the plans that it gave up, and adopts one that another has started.
+- A spare that woke from a pause took stale statuses for the present, found a piece missing and ended the
+  job. A loss now counts only if it lasts 3 s, with every launcher that is not gone heard after that. My
+  first two tries at this were wrong as well: one kept the time of a "loss" that a spare saw while the job
+  ran, and one counted a launcher that had been heard and was absent again.
+
+## TLS
+
+The home-made handshake mixed the token with an X25519 secret, so a recording was useless for guessing.
+TLS 1.3's pre-shared keys lose that, because the first message carries a hash of the key. The fabric is
+trusted not to be tapped, so scrypt (8 MiB) only makes guesses dear. Asking for a peer's certificate on the
+listening side breaks OpenSSL's handling of such keys ("session id context uninitialized"), so only the
+caller asks, which is what keeps out a listener with a certificate and no key.
