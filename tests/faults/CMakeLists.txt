@@ -1,13 +1,19 @@
 find_package(CLI11 REQUIRED)
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 
+add_library(workload_base STATIC workload/area.cpp workload/history.cpp workload/pages.cpp)
+target_link_libraries(workload_base PUBLIC landfall CLI11::CLI11 fmt::fmt
+                                           nlohmann_json::nlohmann_json)
+
 add_executable(fault-workload
-  workload/allreduce.cpp workload/area.cpp workload/buffers.cpp workload/collectives.cpp
-  workload/history.cpp workload/main.cpp workload/mix.cpp workload/one_sided.cpp workload/pages.cpp
+  workload/allreduce.cpp workload/buffers.cpp workload/collectives.cpp
+  workload/main.cpp workload/mix.cpp workload/one_sided.cpp
   workload/plans.cpp workload/rank.cpp workload/second_thread.cpp workload/surround.cpp
   workload/threads.cpp workload/transfer.cpp workload/tripwire.cpp)
-target_link_libraries(fault-workload PRIVATE landfall CLI11::CLI11 fmt::fmt
-                                             nlohmann_json::nlohmann_json)
+target_link_libraries(fault-workload PRIVATE workload_base)
+
+add_executable(checkpoint-workload workload/checkpoints.cpp)
+target_link_libraries(checkpoint-workload PRIVATE workload_base)
 
 add_test(NAME faults.checker COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/test_checker.py)
 set_tests_properties(faults.checker PROPERTIES TIMEOUT 60 LABELS faults)
@@ -25,7 +31,8 @@ execute_process(COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/faults
                 OUTPUT_VARIABLE scenarios COMMAND_ERROR_IS_FATAL ANY)
 string(REGEX MATCHALL "[^\n]+" scenarios "${scenarios}")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS driver/fatal.py driver/harmless.py
-                                                               driver/midway.py driver/overlapping.py)
+                                                               driver/midway.py driver/overlapping.py
+                                                               driver/restarts.py)
 set(seed 0)
 foreach(scenario IN LISTS scenarios)
   math(EXPR seed "${seed} + 1")

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from dataclasses import asdict
 from pathlib import Path
 
-from checker import judge
+from checker import checkpoints, judge
 from checker.faults import read_faults
 from driver import campaign, network, processes
 from driver.soak import soak
@@ -22,10 +22,15 @@ SKIPPED = 77
 
 
 def check(options: argparse.Namespace) -> int:
-    faults = read_faults(options.faults) if options.faults else []
-    run = judge.load(options.folder, faults, options.skew)
-    violations = judge.judge(run)
-    print(judge.summarize(run), *judge.digest(violations), sep="\n")
+    summary: object
+    if any(options.folder.rglob("*.life")):
+        summary = restarts = checkpoints.load(options.folder, options.skew)
+        violations = checkpoints.judge(restarts)
+    else:
+        faults = read_faults(options.faults) if options.faults else []
+        run = judge.load(options.folder, faults, options.skew)
+        summary, violations = judge.summarize(run), judge.judge(run)
+    print(summary, *judge.digest(violations), sep="\n")
     print(f"{len(violations)} violations")
     return 1 if violations else 0
 
@@ -40,10 +45,9 @@ def perform(name: str, scenario: Callable[[Trial], None], options: argparse.Name
         trial.overrides["mix"] = options.mix
     processes.adopt_orphans()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
-    summary, skipped = None, ""
+    skipped = ""
     try:
         scenario(trial)
-        summary = judge.summarize(trial.run)
     except Skip as reason:
         skipped = str(reason)
         trial.demand(os.environ.get("CI") != "true", "test", "CI must run every scenario")
@@ -52,10 +56,10 @@ def perform(name: str, scenario: Callable[[Trial], None], options: argparse.Name
     finally:
         processes.kill_descendants()
 
-    setup, violations = trial.setup, judge.digest(trial.violations)
+    setup, summary, violations = trial.setup, trial.summary, judge.digest(trial.violations)
     place = f"{setup.nodes}x{setup.ranks_per_node} {setup.profile}"
     outcome = "FAILED" if violations else "skipped" if skipped else "ok"
-    details = "; ".join([str(summary or skipped), *trial.notes])
+    details = "; ".join(str(part) for part in (summary, skipped, *trial.notes) if part)
     lines = [f"{outcome} {name} seed {options.seed} ({place}): {details}", *violations]
     if violations or options.keep:
         lines.append(f"histories and output: {folder}")

@@ -5,7 +5,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from checker import judge
+from checker import checkpoints, judge
 from checker.data import CHECKS
 from checker.faults import Fault, read_faults
 from checker.history import MISMATCH, OK, RECORD, UNFINISHED, Call, Rank, read_ranks
@@ -514,6 +514,84 @@ class NoFalseAlarm(Case):
         self.expect(story, "P7")
         story.faults = [Fault("destroy_node", FAULT_AT, nodes=[2])]
         self.expect(story)
+
+
+class Checkpoints(unittest.TestCase):
+    """Two ranks. Attempt 1 saves three checkpoints, of which only rank 0 hears of the second."""
+
+    def setUp(self):
+        self.lives = []
+        for rank, confirmed in ((0, 2), (1, 1)):
+            life = self.live(1, rank, restores=(0, 0))
+            for sequence in (1, 2, 3):
+                self.save(life, sequence, 1 + sequence / 10, sequence <= confirmed)
+
+    def live(self, attempt, rank, restores, **changes):
+        restored = {"attempt": restores[0], "sequence": restores[1], "whole": True, "at": attempt}
+        restored["step"] = 100 - restores[1] if restores[0] else None
+        events = [{"event": "start", "rank": rank, "ranks": 2}]
+        events += [{"event": "attempt", "attempt": attempt}]
+        self.lives.append([*events, {"event": "restored"} | restored | changes])
+        return self.lives[-1]
+
+    def save(self, life, sequence, at, confirmed=True):
+        life.append({"event": "saving", "sequence": sequence, "step": 100 - sequence, "at": at})
+        if confirmed:
+            life.append({"event": "confirmed", "sequence": sequence, "at": at})
+
+    def expect(self, *complaints):
+        run = checkpoints.Restarts([checkpoints.Life(events) for events in self.lives])
+        found = checkpoints.judge(run)
+        self.assertEqual(len(found), len(complaints), found)
+        for violation, complaint in zip(found, complaints):
+            self.assertIn(complaint, violation.text)
+
+    def test_a_restore_is_no_older_than_what_any_rank_was_told(self):
+        for name, complaints in (
+            ((1, 2), []),
+            ((1, 3), []),
+            ((1, 1), ["was confirmed"]),
+            ((0, 0), ["was confirmed"]),
+            ((1, 4), ["not every rank"]),
+        ):
+            self.setUp()
+            self.live(2, 0, name)
+            self.expect(*complaints)
+
+    def test_a_restore_confirms_its_checkpoint(self):
+        self.live(2, 0, (1, 3))
+        self.live(3, 0, (1, 2))
+        self.expect("was confirmed")
+
+    def test_a_later_attempt_outranks_a_higher_number(self):
+        for rank in (0, 1):
+            self.save(self.live(2, rank, (1, 2)), 1, 2.1)
+        self.live(3, 0, (1, 3))
+        self.expect("was confirmed")
+
+    def test_ranks_restore_the_same(self):
+        self.live(2, 0, (1, 2))
+        self.live(2, 1, (1, 3))
+        self.expect("different checkpoints")
+
+    def test_wrong_bytes_or_step(self):
+        self.live(2, 0, (1, 2), whole=False)
+        self.live(2, 1, (1, 2), step=7)
+        self.expect("wrong bytes", "step 7")
+
+    def test_a_failed_restore_changes_nothing(self):
+        self.live(2, 0, (1, 2), event="not_restored", untouched=False)
+        self.expect("changed the arrays")
+
+    def test_a_confirmation_needs_every_rank(self):
+        self.save(self.lives[0], 4, 1.4)
+        self.expect("confirmed without")
+
+    def test_two_attempts_run_at_once(self):
+        for life in self.lives:
+            self.save(life, 4, 2.5)
+        self.live(2, 0, (1, 4))
+        self.expect("while a later", "while a later")
 
 
 class Files(unittest.TestCase):

@@ -7,9 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from driver import fatal, harmless, midway, overlapping
+from driver import fatal, harmless, midway, overlapping, restarts
 
 SCENARIOS = fatal.SCENARIOS | harmless.SCENARIOS | midway.SCENARIOS | overlapping.SCENARIOS
+SCENARIOS |= restarts.SCENARIOS
 # Run again at full size. Their seeds pick the root, an inner node and a leaf in turn.
 AT_SCALE = [
     "kill_rank",

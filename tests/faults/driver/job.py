@@ -28,12 +28,19 @@ class Setup:
     link_rate: str = ""
     uplink_rate: str = ""  # Between the lower and the upper half of the nodes.
     heap: str = "16M"
+    program: str = "fault-workload"
+    spare_nodes: int = 0
+    max_restarts: int = 0
     environment: dict[str, str] = field(default_factory=dict)
     workload: dict[str, object] = field(default_factory=dict)
 
     @property
     def ranks(self) -> int:
         return self.nodes * self.ranks_per_node
+
+    @property
+    def machines(self) -> int:
+        return self.nodes + self.spare_nodes
 
 
 class Job:
@@ -51,7 +58,7 @@ class Job:
     def start(self) -> None:
         if not self.setup.namespaces:
             return self.launch([], [], 0)
-        for node in range(self.setup.nodes):
+        for node in range(self.setup.machines):
             self.start_node(node)
 
     def start_node(self, node: int) -> None:
@@ -68,7 +75,11 @@ class Job:
         command += ["--nodes", str(setup.nodes), "--ranks-per-node", str(setup.ranks_per_node)]
         command += ["--network", setup.node_profiles.get(node, setup.profile)]
         command += ["--seed", str(setup.seed), "--heap", setup.heap]
-        command += ["--", str(self.programs / "fault-workload"), "--logs", str(self.logs)]
+        if setup.max_restarts:
+            command += ["--max-restarts", str(setup.max_restarts)]
+        if setup.spare_nodes:
+            command += ["--spare-nodes", str(setup.spare_nodes)]
+        command += ["--", str(self.programs / setup.program), "--logs", str(self.logs)]
         for name, value in ({"seed": setup.seed} | setup.workload).items():
             command += [f"--{name}", str(value)]
         with open(self.folder / "output.txt", "ab") as output:

@@ -32,6 +32,7 @@ class Trial:
         self.faults: list[Fault] = []
         self.violations: list[Violation] = []
         self.notes: list[str] = []
+        self.summary: judge.Summary | None = None
         self.stopped: list[tuple[Fault, processes.Victims]] = []
 
         radix = self.random.choice([2, 2, 3, 4])
@@ -65,17 +66,20 @@ class Trial:
     def other_node(self) -> int:
         return self.random.choice([n for n in range(self.setup.nodes) if n != self.node])
 
-    def launch(self) -> None:
-        """Returns once all ranks are at work."""
+    def create_job(self) -> None:
         self.setup.workload |= self.overrides
         if self.setup.namespaces:
-            network.build(self.setup.nodes, self.setup.mtu, self.setup.split_trains)
+            network.build(self.setup.machines, self.setup.mtu, self.setup.split_trains)
         if self.setup.link_rate:
             network.throttle(self.setup.nodes, self.setup.link_rate)
         if self.setup.uplink_rate:
             network.split_racks(self.setup.nodes, self.setup.mtu, self.setup.uplink_rate)
         self.job = Job(self.setup, self.programs, self.folder / "job")
         self.job.start()
+
+    def launch(self) -> None:
+        """Returns once all ranks are at work."""
+        self.create_job()
         if not self.job.await_load(START_SECONDS):
             output = (self.job.folder / "output.txt").read_text().splitlines()
             raise RuntimeError(" ".join(["the job did not start:", *output[-1:]]))
@@ -117,7 +121,7 @@ class Trial:
         return fault
 
     def cut(self, kind: str, nodes: list[int], peers: list[int] | None = None) -> Fault:
-        far = peers or [node for node in range(self.setup.nodes) if node not in nodes]
+        far = peers or [node for node in range(self.setup.machines) if node not in nodes]
         paths = [(nodes, far), (far, nodes)]
         if kind != "cut":
             paths = self.random.sample(paths, 1)
@@ -170,6 +174,7 @@ class Trial:
         (self.folder / "faults.jsonl").write_text("".join(f.to_json() + "\n" for f in self.faults))
         self.run = judge.load(self.job.logs, self.faults)
         self.violations += judge.judge(self.run)
+        self.summary = judge.summarize(self.run)
         if self.run.doom is None:
             self.demand(not any(statuses), "P7", f"the launchers exited with {statuses}")
         else:

@@ -15,11 +15,6 @@ constexpr std::uint8_t kUnfinished = 255;
 constexpr int kMostFindings = 20;
 constexpr int kMostErrors = 4;
 
-std::int64_t wall_microseconds() {
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  return std::chrono::duration_cast<std::chrono::microseconds>(now).count();
-}
-
 std::ofstream create(const std::filesystem::path& folder, int rank, std::string_view extension) {
   std::filesystem::create_directories(folder);
   const auto path = folder / fmt::format("{}.{}", rank, extension);
@@ -33,6 +28,11 @@ std::ofstream create(const std::filesystem::path& folder, int rank, std::string_
 }
 
 }  // namespace
+
+std::int64_t wall_microseconds() {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  return std::chrono::duration_cast<std::chrono::microseconds>(now).count();
+}
 
 /// checker/history.py reads this layout.
 struct History::Record {

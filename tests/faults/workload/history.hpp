@@ -13,6 +13,8 @@
 
 namespace workload {
 
+std::int64_t wall_microseconds();
+
 /// Names one step of a team or plan alike on all its members. Sequence 0 is for other calls.
 struct Step {
   std::uint32_t sequence = 0;

@@ -1,0 +1,179 @@
+// Takes checkpoints without end and restores them after a restart. It logs both for
+// checker/checkpoints.py to judge.
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "area.hpp"
+#include "draw.hpp"
+
+namespace workload {
+namespace {
+
+constexpr int kJobFailed = 3;
+constexpr std::uint64_t kLatestTripMicroseconds = 3000;
+
+struct Settings {
+  std::filesystem::path logs;
+  std::uint64_t seed = 1;
+  std::uint64_t bytes = 1 << 20;
+  double seconds = 60;
+};
+
+/// One process's events, in a file of its own.
+class Log {
+ public:
+  Log(const std::filesystem::path& folder, const landfall::Job& job) {
+    std::filesystem::create_directories(folder);
+    file_.exceptions(std::ios::failbit | std::ios::badbit);
+    file_.open(folder / fmt::format("{}-{}.life", job.rank(), wall_microseconds()));
+    write("start", {{"rank", job.rank()}, {"ranks", job.size()}, {"pid", getpid()}});
+  }
+
+  void write(std::string_view kind, nlohmann::json fields = nlohmann::json::object()) {
+    fields["event"] = kind;
+    fields["at"] = static_cast<double>(wall_microseconds()) / 1e6;
+    file_ << fields.dump() << '\n' << std::flush;
+  }
+
+ private:
+  std::ofstream file_;
+};
+
+/// Names a checkpoint without the library's help.
+struct Name {
+  std::int64_t attempt = 0;  ///< When its rank 0 started.
+  std::uint64_t sequence = 0;
+};
+
+/// A name, and an array in each kind of memory whose contents follow from it.
+class State {
+ public:
+  State(landfall::Job& job, const Settings& settings) : job_(&job) {
+    Draw draw(tag_of(settings.seed, job.rank()));
+    ordinary_.resize(draw.one_in(8) ? 0 : draw.size(settings.bytes));
+    symmetric_ = job.allocate<std::byte>(draw.size(settings.bytes));
+    private_ = job.allocate_private<std::byte>(draw.size(settings.bytes));
+    become({});
+  }
+
+  const Name& name() const { return name_; }
+  void become(Name name) {
+    name_ = name;
+    for (std::size_t i = 0; i < arrays().size(); ++i) fill(arrays()[i], tag(i));
+  }
+  bool whole() {
+    for (std::size_t i = 0; i < arrays().size(); ++i) {
+      std::vector<std::byte> wanted(arrays()[i].size());
+      fill(wanted, tag(i));
+      if (!std::ranges::equal(wanted, arrays()[i])) return false;
+    }
+    return true;
+  }
+
+  void save(std::uint64_t step) { job_->checkpoint(step, name_, ordinary_, symmetric_, private_); }
+  std::optional<std::uint64_t> restore() {
+    return job_->restore(name_, ordinary_, symmetric_, private_);
+  }
+
+ private:
+  std::array<std::span<std::byte>, 3> arrays() {
+    return {ordinary_, symmetric_.subspan(0), private_.subspan(0)};
+  }
+  std::uint64_t tag(std::size_t array) const {
+    return tag_of(name_.attempt, name_.sequence, job_->rank(), array);
+  }
+
+  landfall::Job* job_;
+  Name name_;
+  std::vector<std::byte> ordinary_;
+  landfall::Buffer<std::byte> symmetric_;
+  landfall::Buffer<std::byte> private_;
+};
+
+void restore(State& state, Log& log, const Settings& settings, int rank) {
+  std::jthread trip;
+  if (std::filesystem::remove(settings.logs / fmt::format("{}.trip", rank))) {
+    trip = std::jthread([delay = Draw(settings.seed).size(kLatestTripMicroseconds)] {
+      std::this_thread::sleep_for(std::chrono::microseconds(delay));
+      kill(getpid(), SIGSTOP);
+    });
+  }
+  log.write("restoring", {{"trips", trip.joinable()}});
+  try {
+    const std::optional step = state.restore();
+    log.write("restored", {{"step", step ? nlohmann::json(*step) : nullptr},
+                           {"attempt", state.name().attempt},
+                           {"sequence", state.name().sequence},
+                           {"whole", state.whole()}});
+  } catch (const landfall::Error&) {
+    log.write("not_restored", {{"untouched", state.name().attempt == 0 && state.whole()}});
+    throw;
+  }
+}
+
+void work(landfall::Job& job, Log& log, const Settings& settings) {
+  const std::int64_t attempt =
+      job.world().allreduce(job.rank() == 0 ? wall_microseconds() : 0, landfall::Reduction::max);
+  log.write("attempt", {{"attempt", attempt}});
+  State state(job, settings);
+  restore(state, log, settings, job.rank());
+
+  for (std::uint64_t sequence = 1;; ++sequence) {
+    // The model's steps go back and forth, so they cannot order the checkpoints.
+    const std::uint64_t step = tag_of(attempt, sequence) % 1000;
+    state.become({attempt, sequence});
+    log.write("saving", {{"sequence", sequence}, {"step", step}});
+    state.save(step);
+    log.write("confirmed", {{"sequence", sequence}});
+    state.become({});  // The arrays are the caller's again.
+
+    const bool wish = std::filesystem::exists(settings.logs / "finish") ||
+                      static_cast<double>(wall_microseconds() - attempt) / 1e6 > settings.seconds;
+    if (job.world().allreduce(wish ? 1 : 0, landfall::Reduction::max) != 0) break;
+  }
+  job.leave();
+  log.write("end");
+}
+
+int run(const Settings& settings) {
+  landfall::Job job;
+  Log log(settings.logs, job);
+  try {
+    work(job, log, settings);
+    return 0;
+  } catch (const landfall::Error& error) {
+    log.write("error", {{"code", to_string(error.code())}, {"message", error.what()}});
+    if (!error.ends_job()) throw;
+    return kJobFailed;
+  }
+}
+
+}  // namespace
+}  // namespace workload
+
+int main(int argc, char** argv) {
+  try {
+    workload::Settings settings;
+    CLI::App app("Takes and restores checkpoints, and logs the results");
+    app.option_defaults()->always_capture_default();
+    app.add_option("--logs", settings.logs,
+                   "A new folder for the histories. A file `finish` there ends the job, and a file "
+                   "RANK.trip makes that rank stop in its next restore")
+        ->required();
+    app.add_option("--seed", settings.seed, "Chooses the sizes");
+    app.add_option("--bytes", settings.bytes, "The most in each of a rank's three arrays")
+        ->transform(CLI::AsSizeValue(false));
+    app.add_option("--seconds", settings.seconds, "Finish when an attempt has lasted this long");
+    CLI11_PARSE(app, argc, argv);
+    return workload::run(settings);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "checkpoint-workload: %s\n", error.what());
+    return 1;
+  }
+}
