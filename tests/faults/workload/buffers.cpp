@@ -3,6 +3,16 @@
 #include "transfer.hpp"
 
 namespace workload {
+namespace {
+
+constexpr std::size_t kSymmetric = 2;
+
+Buffers::Pair two_of(std::span<Area* const> areas, Draw& draw) {
+  const std::size_t first = draw.below(areas.size());
+  return {*areas[first], *areas[(first + 1 + draw.below(areas.size() - 1)) % areas.size()]};
+}
+
+}  // namespace
 
 Buffers::Buffers(Rank& rank, std::size_t lead) {
   constexpr std::array kMemories = {Memory::symmetric, Memory::symmetric, Memory::engine_private,
@@ -13,10 +23,16 @@ Buffers::Buffers(Rank& rank, std::size_t lead) {
   }
 }
 
-Buffers::Pair Buffers::any(Draw& draw) const {
-  const std::size_t choices = draw.one_in(2) ? 2 : areas_.size();
-  const std::size_t first = draw.below(choices);
-  return {*areas_[first], *areas_[(first + 1 + draw.below(choices - 1)) % choices]};
+Buffers::Pair Buffers::any(Draw& own, std::uint64_t step) const {
+  const std::span<Area* const> all(areas_);
+  if (Draw(step).one_in(3)) return two_of(all.subspan(kSymmetric), own);
+  return two_of(own.one_in(2) ? all.first(kSymmetric) : all, own);
+}
+
+Buffers::Pair Buffers::others(Pair pair, Draw& own) const {
+  std::vector<Area*> rest(areas_.begin(), areas_.end());
+  std::erase_if(rest, [&](Area* area) { return area == &pair.send || area == &pair.receive; });
+  return two_of(rest, own);
 }
 
 void Buffers::verify(std::string_view check) const {

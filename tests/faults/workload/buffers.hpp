@@ -18,8 +18,11 @@ class Buffers {
   Buffers(Rank& rank, std::size_t lead);
 
   Pair symmetric() const { return {*areas_[0], *areas_[1]}; }
-  /// Two different areas in any memory, more often symmetric than not.
-  Pair any(Draw& draw) const;
+  /// Two different areas. `step` is alike on all members: in some steps none of them uses
+  /// symmetric memory, and in the others most do.
+  Pair any(Draw& own, std::uint64_t step) const;
+  /// Two areas beside those of `pair`.
+  Pair others(Pair pair, Draw& own) const;
   void verify(std::string_view check) const;
 
  private:

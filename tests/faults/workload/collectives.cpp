@@ -8,6 +8,8 @@
 #include <optional>
 #include <thread>
 
+#include "plans.hpp"
+
 namespace workload {
 
 using landfall::Pattern;
@@ -33,8 +35,45 @@ void Collectives::run_full(Pattern pattern, Draw& shared) {
   run(rank_->world(), Shape(pattern, rank_->job().size(), rank_->block(), shared, true));
 }
 
+void Collectives::run_behind_started(Draw& shared) {
+  Group* group = rank_->any_group(shared);
+  if (group == nullptr) return;
+  const int members = group->team.size();
+  const Shape first(Shape::any_pattern(shared), members, rank_->block(), shared);
+  const Shape second(Shape::any_pattern(shared), members, rank_->block(), shared);
+  const Buffers::Pair pair = buffers_->any(rank_->own(), first.seed());
+  buffers_->verify("held");
+
+  Transfer transfer(*rank_, *group, first, pair);
+  const Step step = group->steps.advance();
+  transfer.prepare(step);
+  std::optional<landfall::Plan> started;
+  rank_->history().call("start", step, [&] { started = group->team.start(transfer.exchange()); });
+  const auto finish = [&] {
+    await_step(*rank_, *started, transfer, step);
+    transfer.consume();
+  };
+  const bool in_order = rank_->own().one_in(4);
+  if (in_order) finish();
+  try {
+    run(*group, second, buffers_->others(pair, rank_->own()));
+  } catch (const landfall::Error&) {
+    if (!in_order) finish();  // Its verdict counts too.
+    throw;
+  }
+  if (!in_order) finish();
+}
+
 void Collectives::run(Group& group, const Shape& shape) {
-  const Buffers::Pair pair = buffers_->any(rank_->own());
+  try {
+    run(group, shape, buffers_->any(rank_->own(), shape.seed()));
+  } catch (const landfall::Error&) {
+    buffers_->verify("held");
+    throw;
+  }
+}
+
+void Collectives::run(Group& group, const Shape& shape, Buffers::Pair pair) {
   pair.send.verify("held");
   pair.receive.verify("held");
 
@@ -45,12 +84,11 @@ void Collectives::run(Group& group, const Shape& shape) {
   try {
     rank_->history().call_for_value(shape.name(), step, [&] {
       const std::optional tripwire = lay_tripwire(transfer, step);
-      group.team.run(transfer.exchange());
+      run_either_way(group.team, transfer.exchange(), rank_->own());
       return transfer.dense();
     });
   } catch (const landfall::Error&) {
     transfer.record_remains(step);
-    buffers_->verify("held");
     throw;
   }
   if (frees) pair.send.give_back("freed");
@@ -116,8 +154,8 @@ void Collectives::withdraw_plan(Draw& shared) {
   const bool full = shared.one_in(2);
   const Pattern pattern = full ? Pattern::alltoall : Shape::any_pattern(shared);
   buffers_->verify("held");
-  Transfer transfer(*rank_, *group, Shape(pattern, members, rank_->block(), shared, full),
-                    buffers_->symmetric());
+  const Shape shape(pattern, members, rank_->block(), shared, full);
+  Transfer transfer(*rank_, *group, shape, buffers_->any(own, shape.seed()));
   std::optional<landfall::Plan> plan;
   history.call("plan", group->steps.advance(),
                [&] { plan = group->team.plan(transfer.exchange()); });
@@ -194,14 +232,14 @@ void Collectives::run_mismatch(Draw& shared) {
   const int members = group->team.size();
   const bool mistaken = shared.member(members) == group->team.rank();
   const Shape shape(Shape::any_pattern(shared), members, rank_->block(), shared);
-  const Buffers::Pair pair = buffers_->any(rank_->own());
+  const Buffers::Pair pair = buffers_->any(rank_->own(), shape.seed());
   pair.send.verify("held");
   pair.receive.verify("held");
 
   Transfer transfer(*rank_, *group, mistaken ? shape.mistaken(members, shared) : shape, pair);
   const Step step = group->steps.advance();
   transfer.prepare(step);
-  expect_mismatch(step, [&] { group->team.run(transfer.exchange()); });
+  expect_mismatch(step, [&] { run_either_way(group->team, transfer.exchange(), rank_->own()); });
   transfer.discard("mismatch");
 }
 

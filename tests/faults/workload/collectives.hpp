@@ -17,6 +17,8 @@ class Collectives {
   void run_any(landfall::Pattern pattern, Draw& shared);
   /// One step of the world with the largest blocks.
   void run_full(landfall::Pattern pattern, Draw& shared);
+  /// Two steps of one team, of which the first is only started.
+  void run_behind_started(Draw& shared);
   /// An alltoall, after which each rank looks at a block between two others.
   void run_and_look_elsewhere(Draw& shared);
   /// A new plan, whose block must land on top of a put from before a fence.
@@ -32,6 +34,7 @@ class Collectives {
 
  private:
   void run(Group& group, const Shape& shape);
+  void run(Group& group, const Shape& shape, Buffers::Pair pair);
   void expect_mismatch(Step step, const std::function<void()>& call);
   /// For --act trip: stops a rank in the middle of a block.
   std::optional<Tripwire> lay_tripwire(const Transfer& transfer, Step step);

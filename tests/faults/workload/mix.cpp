@@ -28,6 +28,7 @@ std::vector<Mix::Round> Mix::make_exchanges() {
       collectives_.run_any(Shape::any_pattern(shared), shared);
     });
   });
+  deck.emplace_back([this](Draw& shared) { collectives_.run_behind_started(shared); });
   for (int pattern = 0; pattern < kPatterns; ++pattern) {
     deck.emplace_back([this, pattern](Draw& shared) {
       collectives_.run_any(static_cast<Pattern>(pattern), shared);

@@ -6,16 +6,39 @@ namespace workload {
 
 using landfall::Pattern;
 
-Plans::Plans(Rank& rank, Draw shared) : rank_(&rank) {
-  add(rank.world(), Pattern::alltoall, Memory::symmetric, shared);
-  add(rank.row(), Pattern::alltoallv, Memory::symmetric, shared);
-  add(rank.column(), Pattern::allgather, Memory::engine_private, shared);
+void run_either_way(const landfall::Team& team, const landfall::Exchange& exchange, Draw& own) {
+  if (own.one_in(4)) return team.start(exchange).wait();
+  team.run(exchange);
 }
 
-void Plans::add(Group& group, Pattern pattern, Memory memory, Draw& shared) {
+void await_step(Rank& rank, landfall::Plan& plan, const Transfer& transfer, Step step) {
+  const bool polls = rank.own().one_in(4);
+  try {
+    rank.history().call_for_value(polls ? "test" : "wait", step, [&] {
+      if (!polls) plan.wait();
+      while (polls && !plan.test()) std::this_thread::sleep_for(std::chrono::microseconds(300));
+      return transfer.dense();
+    });
+  } catch (const landfall::Error&) {
+    transfer.record_remains(step);
+    throw;
+  }
+}
+
+Plans::Plans(Rank& rank, Draw shared) : rank_(&rank) {
+  add(rank.world(), Pattern::alltoall, Memory::symmetric, Memory::symmetric, shared);
+  add(rank.row(), Pattern::alltoallv, Memory::symmetric, Memory::symmetric, shared);
+  add(rank.column(), Pattern::allgather, Memory::engine_private, Memory::engine_private, shared);
+  const auto unreachable = [&] {
+    return rank.own().one_in(4) ? Memory::engine_private : Memory::ordinary;
+  };
+  add(rank.world(), Pattern::alltoall, unreachable(), unreachable(), shared);
+}
+
+void Plans::add(Group& group, Pattern pattern, Memory from, Memory into, Draw& shared) {
   const int members = group.team.size();
-  Area& send = rank_->new_area(memory, Transfer::area_bytes(members, rank_->block()));
-  Area& receive = rank_->new_area(memory, send.all().bytes);
+  Area& send = rank_->new_area(from, Transfer::area_bytes(members, rank_->block()));
+  Area& receive = rank_->new_area(into, send.all().bytes);
   const Shape shape(pattern, members, rank_->block(), shared);
   entries_.push_back(
       {Transfer(*rank_, group, shape, {send, receive}), rank_->new_sequence(group), &receive});
@@ -49,19 +72,7 @@ void Plans::start(Entry& entry) {
 
 void Plans::finish(Entry& entry) {
   entry.started = false;
-  const bool polls = rank_->own().one_in(4);
-  try {
-    rank_->history().call_for_value(polls ? "test" : "wait", entry.steps.current(), [&] {
-      if (!polls) entry.plan->wait();
-      while (polls && !entry.plan->test()) {
-        std::this_thread::sleep_for(std::chrono::microseconds(300));
-      }
-      return entry.transfer.dense();
-    });
-  } catch (const landfall::Error&) {
-    entry.transfer.record_remains(entry.steps.current());
-    throw;
-  }
+  await_step(*rank_, *entry.plan, entry.transfer, entry.steps.current());
   entry.transfer.consume();
 }
 

@@ -8,7 +8,12 @@
 
 namespace workload {
 
-/// Three plans on overlapping teams, often active at once.
+/// A blocking call, or the same step started and awaited. The two must match each other.
+void run_either_way(const landfall::Team& team, const landfall::Exchange& exchange, Draw& own);
+/// Waits or polls for a started step.
+void await_step(Rank& rank, landfall::Plan& plan, const Transfer& transfer, Step step);
+
+/// Four plans on overlapping teams, often active at once.
 class Plans {
  public:
   Plans(Rank& rank, Draw shared);
@@ -29,7 +34,7 @@ class Plans {
     bool started = false;
   };
 
-  void add(Group& group, landfall::Pattern pattern, Memory memory, Draw& shared);
+  void add(Group& group, landfall::Pattern pattern, Memory from, Memory into, Draw& shared);
   void start(Entry& entry);
   void finish(Entry& entry);
 

@@ -4,6 +4,8 @@
 #include <optional>
 #include <thread>
 
+#include "plans.hpp"
+
 namespace workload {
 namespace {
 
@@ -107,11 +109,7 @@ void Surround::run_exchange(Draw& shared) {
   const std::uint64_t seed = shared.next();
   const auto transfer_of = [&](int member) {
     Draw draw(tag_of(seed, member));
-    Buffers::Pair pair = buffers_->any(draw);
-    const bool plain =
-        pair.send.memory() == Memory::ordinary || pair.receive.memory() == Memory::ordinary;
-    return Transfer(*rank_, member, members, shape, planned && plain ? buffers_->symmetric() : pair,
-                    draw);
+    return Transfer(*rank_, member, members, shape, buffers_->any(draw, seed), draw);
   };
   Transfer mine = transfer_of(group->team.rank());
   const Transfer hosts = transfer_of((group->team.rank() + distance) % members);
@@ -124,7 +122,7 @@ void Surround::run_exchange(Draw& shared) {
         Cast(*group, distance, shared), mine, hosts, step, [] {},
         [&] {
           history_->call(shape.name(), group->steps.advance(),
-                         [&] { group->team.run(mine.exchange()); });
+                         [&] { run_either_way(group->team, mine.exchange(), rank_->own()); });
         });
   }
   std::optional<landfall::Plan> plan;
@@ -221,7 +219,7 @@ void Surround::run_allreduce(Draw& shared) {
   const Bytes later = contents_of(range.bytes, tag);
   const auto area_of = [&](int member) {
     Draw draw = cast.about(member);
-    return &buffers_->any(draw).send;
+    return &buffers_->any(draw, tag).send;
   };
   Area& mine = *area_of(cast.me());
   Area& hosts = *area_of(cast.host());

@@ -21,6 +21,7 @@ class Shape {
 
   landfall::Pattern pattern() const { return pattern_; }
   std::string_view name() const;
+  std::uint64_t seed() const { return seed_; }
   int root() const { return root_; }
   std::size_t element_bytes() const { return element_bytes_; }
   std::uint64_t elements(int source, int target) const;
