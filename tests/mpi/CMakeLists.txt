@@ -31,7 +31,7 @@ endfunction()
 # The tests of C programs that link to `library`, under names that begin with `mpi`.
 function(add_c_tests library)
   add_executable(${mpi}_tests main.cpp compare.cpp buffers_test.cpp callbacks_test.cpp
-    communicators_test.cpp errors_test.cpp irregular_test.cpp requests_test.cpp)
+    communicators_test.cpp errors_test.cpp irregular_test.cpp pace_test.cpp requests_test.cpp)
   target_compile_definitions(${mpi}_tests PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(${mpi}_tests PRIVATE GTest::gtest ${library} ${CMAKE_DL_LIBS})
   add_dependencies(${mpi}_tests landfall_mpi)
