@@ -6,7 +6,7 @@ module landfall_exchange
   implicit none
   private
   public :: lf_layout, layout_at, memory, find_geometry
-  public :: exchange, allreduce, reserve, copy_status, size_status
+  public :: exchange, allreduce, reserve, copy_status, size_status, packed, unpack_into
 
   ! Where each member's block lies, in elements. Offsets count from 0, as in MPI.
   type :: lf_layout
@@ -31,6 +31,15 @@ module landfall_exchange
       import
       type(*), target :: array(..)
       type(geometry), intent(out) :: found
+    end subroutine
+
+    subroutine copy_elements(array, first, element_bytes, packed, bytes, unpack) &
+      bind(c, name="lf_fortran_copy")
+      import
+      type(geometry), intent(in) :: array
+      type(c_ptr), value :: first, packed
+      integer(c_size_t), value :: element_bytes, bytes
+      logical(c_bool), value :: unpack
     end subroutine
   end interface
 
@@ -242,6 +251,29 @@ contains
       status = error%status
     end if
   end function
+
+  ! The array itself, or its copy in `room` if it has strides. A CONTIGUOUS dummy would not do:
+  ! gfortran leaves a section unpacked if it has an associate name.
+  type(memory) function packed(array, room)
+    type(memory), intent(in) :: array
+    integer(c_int8_t), allocatable, target, intent(out) :: room(:)
+
+    packed = array
+    if (array%contiguous) return
+    allocate (room(array%bytes))
+    packed%address = c_loc(room)
+    packed%contiguous = .true.
+    call copy_elements(array%place, array%address, array%element_bytes, packed%address, &
+      array%bytes, .false._c_bool)
+  end function
+
+  subroutine unpack_into(array, copy)
+    type(memory), intent(in) :: array, copy
+
+    if (array%contiguous) return
+    call copy_elements(array%place, array%address, array%element_bytes, copy%address, &
+      array%bytes, .true._c_bool)
+  end subroutine
 
   ! Whether a one-sided call can copy between the two.
   integer(c_int) function copy_status(destination, source) result(status)

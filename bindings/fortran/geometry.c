@@ -1,6 +1,8 @@
 /* Fortran has no intrinsic for an array's strides, but shows them to C. */
 #include <ISO_Fortran_binding.h>
+#include <stdbool.h>
 #include <stdint.h>
+#include <string.h>
 
 /* The type `geometry` of exchange.f90. The last dimension runs fastest, as in landfall.h. */
 struct geometry {
@@ -24,5 +26,18 @@ void lf_fortran_geometry(const CFI_cdesc_t* array, struct geometry* out) {
     out->bytes += reach < 0 ? -reach : reach;
     out->extents[i] = dimension.extent;
     out->byte_strides[i] = dimension.sm;
+  }
+}
+
+/* Copies the elements, in order, to `packed` or back from it. `first` is the array's first. */
+void lf_fortran_copy(const struct geometry* array, char* first, size_t element_bytes, char* packed,
+                     size_t bytes, bool unpack) {
+  for (size_t done = 0; done < bytes; done += element_bytes) {
+    char* element = first;
+    for (size_t i = array->dimensions, rest = done / element_bytes; i-- > 0;
+         rest /= array->extents[i]) {
+      element += (int64_t)(rest % array->extents[i]) * array->byte_strides[i];
+    }
+    memcpy(unpack ? element : packed + done, unpack ? packed + done : element, element_bytes);
   }
 }

@@ -57,13 +57,14 @@ end subroutine
 subroutine put(job, destination, source, target, stat)
   type(lf_job), intent(in) :: job
   ELEMENT, intent(inout), target :: destination(..)
-  ELEMENT, intent(in), target, contiguous :: source(..)
+  ELEMENT, intent(in), target :: source(..)
   integer, intent(in) :: target
   integer, intent(out), optional :: stat
+  integer(c_int8_t), allocatable, target :: room(:)
   type(memory) :: from
   integer(c_int) :: status
 
-  from = view(source)
+  from = packed(view(source), room)
   status = copy_status(view(destination), from)
   if (status == LF_OK) then
     status = c_put(job%handle, c_loc(destination), from%address, from%bytes, target)
@@ -74,15 +75,16 @@ end subroutine
 subroutine put_signal(job, destination, source, signal, value, how, target, stat)
   type(lf_job), intent(in) :: job
   ELEMENT, intent(inout), target :: destination(..)
-  ELEMENT, intent(in), target, contiguous :: source(..)
+  ELEMENT, intent(in), target :: source(..)
   integer(c_int64_t), intent(inout), target :: signal
   integer(c_int64_t), intent(in) :: value
   integer, intent(in) :: how, target
   integer, intent(out), optional :: stat
+  integer(c_int8_t), allocatable, target :: room(:)
   type(memory) :: from
   integer(c_int) :: status
 
-  from = view(source)
+  from = packed(view(source), room)
   status = copy_status(view(destination), from)
   if (status == LF_OK) then
     status = c_put_signal(job%handle, c_loc(destination), from%address, from%bytes, &
@@ -93,17 +95,20 @@ end subroutine
 
 subroutine get(job, destination, source, target, stat)
   type(lf_job), intent(in) :: job
-  ELEMENT, intent(inout), target, contiguous :: destination(..)
+  ELEMENT, intent(inout), target :: destination(..)
   ELEMENT, intent(in), target :: source(..)
   integer, intent(in) :: target
   integer, intent(out), optional :: stat
-  type(memory) :: from
+  integer(c_int8_t), allocatable, target :: room(:)
+  type(memory) :: from, into
   integer(c_int) :: status
 
   from = view(source)
-  status = copy_status(view(destination), from)
+  into = packed(view(destination), room)
+  status = copy_status(into, from)
   if (status == LF_OK) then
-    status = c_get(job%handle, c_loc(destination), from%address, from%bytes, target)
+    status = c_get(job%handle, into%address, from%address, from%bytes, target)
   end if
+  if (status == LF_OK) call unpack_into(view(destination), into)
   call conclude("lf_get", status, stat)
 end subroutine

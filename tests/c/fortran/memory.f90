@@ -57,6 +57,21 @@ contains
     call lf_put(job, cells(:0, 1), pack(peers, peers < -me), right)
     call check(all([fetched] == [0, me, 0, me + 10]), "get into a strided section")
 
+    fetched = 0
+    associate (row => fetched(1, 2:1:-1))
+      call lf_get(job, row, cells(:, 1), right)
+      call check(all([fetched] == [me + 10, 0, me, 0]), "get into an associate name")
+      row = row + 100
+      call lf_put(job, cells(:, 1), row, right)
+      call lf_barrier(world)
+      call check(all(cells(:, 1) == [left + 100, left + 110]), "put from an associate name")
+      call lf_barrier(world)
+      row = row + 100
+      call lf_put_signal(job, cells(:, 1), row, words(1), 6_int64, LF_SIGNAL_SET, right)
+      call lf_wait_until(job, words(1), LF_EQUAL, 6_int64)
+      call check(all(cells(:, 1) == [left + 200, left + 210]), "a signal from an associate name")
+    end associate
+
     call lf_atomic_add(job, cells(1, 2), -3, right)
     call lf_wait_until(job, cells(1, 2), LF_LESS, 0)
     call lf_barrier(world)
