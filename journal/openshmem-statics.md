@@ -5,7 +5,7 @@ them back at their old addresses. The first version had five faults, each found 
 
 | Fault | Cause | Now |
 |---|---|---|
-| A collective on a static array missed earlier puts, and lost later ones | It was given the program's address, which the library took for ordinary memory and copied | It gets the heap's address. Calls that must copy do so between two named barriers. |
+| A collective on a static array missed earlier puts, and lost later ones | It was given the program's address, which the library took for ordinary memory and copied | It gets the heap's address. A sum, minimum or maximum copies between two named barriers, and a team's broadcast ends with one. |
 | A 512 MiB array that was hardly touched kept 4 PEs from starting in 1 GiB | The whole heap is reserved at start-up | The variables take a sparse first part of it |
 | valgrind stopped in `shmem_init` | It refuses `mremap` with an old size of 0 | `mmap` of the heap's file |
 | Core files lacked the variables | The duplicate inherited `MADV_DONTDUMP` | The new mapping does not |

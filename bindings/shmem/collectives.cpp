@@ -1,7 +1,7 @@
 // Barriers, and the collectives that move data. Each serves teams and active sets alike.
+#include <array>
 #include <cstdint>
 #include <cstring>
-#include <functional>
 #include <numeric>
 #include <span>
 #include <vector>
@@ -39,50 +39,36 @@ int collective(const Members& members, const Body& body) {
   return 0;
 }
 
-/// Programs collect in place, which Team::run refuses.
-bool is_in_place(const Exchange& exchange) {
-  const std::less<> before;
-  return before(exchange.send.data(), std::to_address(exchange.receive.end())) &&
-         before(exchange.receive.data(), std::to_address(exchange.send.end()));
-}
-
-void run_from_copy(const Team& team, Exchange exchange) {
-  const std::vector copy(exchange.send.begin(), exchange.send.end());
-  exchange.send = copy;
-  team.run(exchange);
-}
-
-void run_from_copy_if_overlapping(const Team& team, const Exchange& exchange) {
-  if (!is_in_place(exchange)) return team.run(exchange);
-  meet(team, "in place");
-  run_from_copy(team, exchange);
-}
-
 int barrier(const Members& members) {
   return collective(members, [](const Team& team) { team.barrier(); });
 }
 
 int alltoall(const Members& members, const Blocks& data) {
   return collective(members, [&](const Team& team) {
-    run_from_copy_if_overlapping(team, {.pattern = Pattern::alltoall,
-                                        .send = data.send(team.size()),
-                                        .receive = data.receive(team.size()),
-                                        .tag = data.type});
+    team.run({.pattern = Pattern::alltoall,
+              .send = data.send(team.size()),
+              .receive = data.receive(team.size()),
+              .tag = data.type});
   });
 }
 
 int alltoalls(const Members& members, const Blocks& data, std::ptrdiff_t dst, std::ptrdiff_t sst) {
   return collective(members, [&](const Team& team) {
-    const std::size_t bytes = data.bytes(team.size());
-    const Strides into("dst", dst, 1, bytes / data.element_bytes, data.element_bytes);
-    const Strides from("sst", sst, 1, bytes / data.element_bytes, data.element_bytes);
-    const auto send = job().allocate_private<std::byte>(bytes);
-    const auto receive = job().allocate_private<std::byte>(bytes);
-    meet(team, "alltoalls");
-    from.pack(send.data(), data.source);
-    team.run({.pattern = Pattern::alltoall, .send = send, .receive = receive, .tag = data.type});
-    into.unpack(data.dest, receive.data());
-    meet(team, "end of alltoalls");
+    const std::uint64_t elements = data.bytes(team.size()) / data.element_bytes;
+    const Strides into("dst", dst, 1, elements, data.element_bytes);
+    const Strides from("sst", sst, 1, elements, data.element_bytes);
+    const std::array extents{elements};
+    const std::array dest_step{static_cast<std::int64_t>(into.offset(1))};
+    const std::array source_step{static_cast<std::int64_t>(from.offset(1))};
+    const std::span source(static_cast<const std::byte*>(data.source), from.extent());
+    const std::span dest(static_cast<std::byte*>(data.dest), into.extent());
+    team.run({.pattern = Pattern::alltoall,
+              .send = in_heap_if_symmetric(source),
+              .receive = in_heap_if_symmetric(dest),
+              .send_layout = {.extents = extents, .byte_strides = source_step},
+              .receive_layout = {.extents = extents, .byte_strides = dest_step},
+              .element_bytes = data.element_bytes,
+              .tag = data.type});
   });
 }
 
@@ -104,10 +90,10 @@ int broadcast(const Members& members, const Blocks& data, int root) {
 
 int fcollect(const Members& members, const Blocks& data) {
   return collective(members, [&](const Team& team) {
-    run_from_copy_if_overlapping(team, {.pattern = Pattern::allgather,
-                                        .send = data.send(1),
-                                        .receive = data.receive(team.size()),
-                                        .tag = data.type});
+    team.run({.pattern = Pattern::allgather,
+              .send = data.send(1),
+              .receive = data.receive(team.size()),
+              .tag = data.type});
   });
 }
 
@@ -120,13 +106,11 @@ int collect(const Members& members, const Blocks& data) {
     team.run(of_sizes);
     const std::span receive(static_cast<std::byte*>(data.dest),
                             std::reduce(sizes.begin(), sizes.end()));
-    // Earlier puts have landed with the sizes, so a source inside dest can be copied at once.
-    Exchange exchange{.pattern = Pattern::allgatherv,
-                      .send = data.send(1),
-                      .receive = in_heap_if_symmetric(receive),
-                      .receive_layout = {sizes},
-                      .tag = data.type};
-    is_in_place(exchange) ? run_from_copy(team, exchange) : team.run(exchange);
+    team.run({.pattern = Pattern::allgatherv,
+              .send = data.send(1),
+              .receive = in_heap_if_symmetric(receive),
+              .receive_layout = {sizes},
+              .tag = data.type});
   });
 }
 

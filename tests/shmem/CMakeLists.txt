@@ -34,7 +34,7 @@ foreach(name
     waits_of_every_type empty_and_fair_wait_sets collectives_of_every_type reductions_of_every_type
     empty_collectives every_active_set nested_init no_finalize calls_from_earlier_exit_handlers
     statics_move_under_a_thread_that_stores statics_cost_only_what_is_touched
-    landing_in_statics landing_in_place_in_statics landing_in_blocks)
+    landing_in_statics landing_in_place_in_statics landing_in_blocks in_place_on_one_pe)
   shmem_case(${name} 0 "^")
 endforeach()
 

@@ -72,6 +72,13 @@ CASE(landing_in_statics) { check_every_call(static_dest, static_source); }
 
 CASE(landing_in_place_in_statics) { check_every_call(static_dest, static_dest); }
 
+/* Only one PE's source lies inside its dest. */
+CASE(in_place_on_one_pe) {
+  static_dest[me] = static_source[0] = me + 1;
+  shmem_fcollect(SHMEM_TEAM_WORLD, static_dest, me == 1 ? &static_dest[me] : static_source, 1);
+  for (int pe = 0; pe < pes; pe++) EXPECT(static_dest[pe] == pe + 1);
+}
+
 CASE(landing_in_blocks) {
   long* both = shmem_malloc(sizeof(long) * 2 * kLong);
   check_every_call(both, both + kLong);
