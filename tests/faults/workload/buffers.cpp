@@ -1,6 +1,6 @@
 #include "buffers.hpp"
 
-#include "transfer.hpp"
+#include "side.hpp"
 
 namespace workload {
 namespace {
@@ -9,7 +9,8 @@ constexpr std::size_t kSymmetric = 2;
 
 Buffers::Pair two_of(std::span<Area* const> areas, Draw& draw) {
   const std::size_t first = draw.below(areas.size());
-  return {*areas[first], *areas[(first + 1 + draw.below(areas.size() - 1)) % areas.size()]};
+  const std::size_t distance = draw.one_in(6) ? 0 : 1 + draw.below(areas.size() - 1);
+  return {*areas[first], *areas[(first + distance) % areas.size()]};
 }
 
 }  // namespace
@@ -17,7 +18,7 @@ Buffers::Pair two_of(std::span<Area* const> areas, Draw& draw) {
 Buffers::Buffers(Rank& rank, std::size_t lead) {
   constexpr std::array kMemories = {Memory::symmetric, Memory::symmetric, Memory::engine_private,
                                     Memory::ordinary, Memory::ordinary};
-  const std::size_t bytes = Transfer::area_bytes(rank.job().size(), rank.block());
+  const std::size_t bytes = Side::area_bytes(rank.job().size(), rank.block());
   for (std::size_t i = 0; i < areas_.size(); ++i) {
     areas_[i] = &rank.new_area(kMemories.at(i), bytes, i == 0 ? lead : 0);
   }

@@ -12,13 +12,15 @@ class Buffers {
   struct Pair {
     Area& send;
     Area& receive;
+
+    bool in_place() const { return &send == &receive; }
   };
 
   /// Collective.
   Buffers(Rank& rank, std::size_t lead);
 
   Pair symmetric() const { return {*areas_[0], *areas_[1]}; }
-  /// Two different areas. `step` is alike on all members: in some steps none of them uses
+  /// Sometimes the same area twice. `step` is alike on all members: in some steps none of them uses
   /// symmetric memory, and in the others most do.
   Pair any(Draw& own, std::uint64_t step) const;
   /// Two areas beside those of `pair`.

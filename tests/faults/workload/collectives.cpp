@@ -80,7 +80,8 @@ void Collectives::run(Group& group, const Shape& shape, Buffers::Pair pair) {
   Transfer transfer(*rank_, group, shape, pair);
   const Step step = group.steps.advance();
   transfer.prepare(step);
-  const bool frees = pair.send.memory() == Memory::ordinary && rank_->own().one_in(4);
+  const bool frees =
+      pair.send.memory() == Memory::ordinary && !pair.in_place() && rank_->own().one_in(4);
   try {
     rank_->history().call_for_value(shape.name(), step, [&] {
       const std::optional tripwire = lay_tripwire(transfer, step);

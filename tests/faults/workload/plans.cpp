@@ -37,7 +37,7 @@ Plans::Plans(Rank& rank, Draw shared) : rank_(&rank) {
 
 void Plans::add(Group& group, Pattern pattern, Memory from, Memory into, Draw& shared) {
   const int members = group.team.size();
-  Area& send = rank_->new_area(from, Transfer::area_bytes(members, rank_->block()));
+  Area& send = rank_->new_area(from, Side::area_bytes(members, rank_->block()));
   Area& receive = rank_->new_area(into, send.all().bytes);
   const Shape shape(pattern, members, rank_->block(), shared);
   entries_.push_back(

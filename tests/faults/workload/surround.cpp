@@ -77,7 +77,10 @@ struct Surround::Sights {
         old_tag(draw.next()),
         later_tag(draw.next()),
         mends(!draw.one_in(3)),
-        overwrites(draw.one_in(2)) {}
+        overwrites(draw.one_in(2)),
+        in_place(transfer.buffers().in_place()) {
+    if (in_place) (draw.one_in(2) ? sent : received).reset();  // They may overlap.
+  }
 
   static std::optional<Transfer::Block> reachable(const std::vector<Transfer::Block>& blocks,
                                                   Draw& draw) {
@@ -93,6 +96,7 @@ struct Surround::Sights {
   std::uint64_t later_tag;  ///< Of what the visitor puts after it.
   bool mends;               ///< The block to send is only right once the visitor has been there.
   bool overwrites;          ///< The visitor puts on both blocks after the step.
+  bool in_place;            ///< Until the step, the received block's bytes may be for sending.
 };
 
 Surround::Surround(Rank& rank, const Buffers& buffers)
@@ -151,7 +155,8 @@ void Surround::run_step(const Cast& cast, Transfer& mine, const Transfer& hosts,
   const Sights there(hosts, step, cast.about(cast.host()));
   mine.buffers().send.verify("held");
   mine.buffers().receive.verify("held");
-  if (here.received) here.received->area->write(here.received->range, here.old_tag);
+  if (here.received && !here.in_place)
+    here.received->area->write(here.received->range, here.old_tag);
   mine.prepare(step);
   if (here.sent && here.mends && cast.visits_before(cast.visitor())) damage(here.sent->place());
   rank_->barrier(cast.group());
@@ -176,7 +181,7 @@ void Surround::run_step(const Cast& cast, Transfer& mine, const Transfer& hosts,
 
 void Surround::visit_before(const Cast& cast, const Sights& sights) {
   const int host = cast.host_in_world();
-  if (const auto& block = sights.received) {
+  if (const auto& block = sights.received; block && !sights.in_place) {
     if (rank_->own().one_in(3)) {
       get("get_before", block->place(), contents_of(block->range.bytes, sights.old_tag), host);
     }

@@ -10,9 +10,8 @@ namespace {
 
 using landfall::Pattern;
 
-constexpr std::size_t kGuardBytes = 64;
 constexpr std::size_t kLargestElement = 8;
-constexpr std::size_t kGapElements = 4;
+constexpr std::uint64_t kMostArrayElements = 4096;
 
 std::vector<int> everyone(int members) {
   std::vector<int> all(members);
@@ -29,7 +28,15 @@ Shape::Shape(Pattern pattern, int members, std::size_t limit, Draw& shared, bool
       most_elements_(std::max<std::size_t>(1, limit / element_bytes_)),
       seed_(shared.next()),
       empty_(!full && shared.one_in(16)),
-      full_(full) {}
+      full_(full) {
+  if (full || !shared.one_in(4)) return;
+  const std::uint64_t elements = shared.size(1 + kMostArrayElements / members);
+  const std::size_t room = Side::array_element_bytes(limit, elements);
+  if (room == 0) return;
+  in_arrays_ = true;
+  most_elements_ = elements;
+  element_bytes_ = shared.one_in(2) ? std::min(room, kLargestElement) : shared.size(room);
+}
 
 Pattern Shape::any_pattern(Draw& shared) { return static_cast<Pattern>(shared.below(kPatterns)); }
 
@@ -77,70 +84,46 @@ std::uint64_t Shape::drawn_elements(int source, int target) const {
   return pair.one_in(3) == sparse ? pair.size(most_elements_) : 0;
 }
 
-std::size_t Transfer::area_bytes(int members, std::size_t limit) {
-  return members * (limit + (kGapElements + 1) * kLargestElement) + 3 * kGuardBytes;
-}
-
 Transfer::Transfer(Rank& rank, const Group& group, const Shape& shape, Buffers::Pair buffers)
     : Transfer(rank, group.team.rank(), group.team.size(), shape, buffers, rank.own()) {}
 
 Transfer::Transfer(Rank& rank, int member, int members, const Shape& shape, Buffers::Pair buffers,
                    Draw& layout)
-    : rank_(&rank), shape_(shape), me_(member), members_(members) {
+    : rank_(&rank), shape_(shape), me_(member), from_(&buffers.send), into_(&buffers.receive) {
   const bool at_root = me_ == shape.root();
   if (shape.pattern() != Pattern::broadcast && (at_root || !shape.only_root_sends())) {
-    send_.peers = shape.one_block_a_source() ? std::vector{shape.root()} : everyone(members_);
+    targets_ = shape.one_block_a_source() ? std::vector{shape.root()} : everyone(members);
+    send_ = lay_out(*from_, targets_, true, layout);
   }
   if (at_root || !shape.only_root_receives()) {
-    receive_.peers = shape.only_root_sends() ? std::vector{shape.root()} : everyone(members_);
+    sources_ = shape.only_root_sends() ? std::vector{shape.root()} : everyone(members);
+    receive_ = lay_out(*into_, sources_, false, layout);
   }
-  for (const int target : send_.peers) send_.counts.push_back(shape.elements(me_, target));
-  for (const int source : receive_.peers) receive_.counts.push_back(shape.elements(source, me_));
-  send_.area = &buffers.send;
-  receive_.area = &buffers.receive;
-  lay_out(send_, shape.uneven() && !shape.one_block_a_source(), layout);
-  lay_out(receive_, shape.uneven() && !shape.only_root_sends(), layout);
 }
 
-void Transfer::lay_out(Side& side, bool may_scatter, Draw& own) const {
-  const std::size_t count = side.peers.size();
-  if (count == 0) return;
-  const bool scattered = may_scatter && !own.one_in(4);
-  const std::size_t element = shape_.element_bytes();
-  const std::size_t begin = kGuardBytes + own.below(kGuardBytes / element) * element;
-  const std::size_t first = scattered ? own.below(count) : 0;
-  std::size_t end = begin;
-  side.blocks.resize(count);
-  for (std::size_t turn = 0; turn < count; ++turn) {
-    const std::size_t index = (first + turn) % count;
-    if (scattered) end += own.below(kGapElements) * element;
-    side.blocks[index] = {end, side.counts[index] * element};
-    end += side.blocks[index].bytes;
+Side Transfer::lay_out(Area& area, const std::vector<int>& peers, bool sending, Draw& draw) const {
+  const bool one_block = sending ? shape_.one_block_a_source() : shape_.only_root_sends();
+  Side::Blocks blocks{{}, shape_.element_bytes(), shape_.uneven() && !one_block};
+  for (const int peer : peers) {
+    blocks.counts.push_back(sending ? shape_.elements(me_, peer) : shape_.elements(peer, me_));
   }
-  side.span = side.area->bytes({begin, end - begin});
-  if (!scattered) return;
-  // Counting from the start of the allocation makes the offsets as large as the lead.
-  const std::size_t lead = side.area->lead();
-  side.span = {side.span.data() - begin - lead, lead + end};
-  for (const Range& block : side.blocks) side.offsets.push_back((lead + block.offset) / element);
+  return shape_.in_arrays() ? Side::array(area, blocks, draw) : Side::plain(area, blocks, draw);
 }
 
 landfall::Exchange Transfer::exchange() const {
-  landfall::Exchange exchange{shape_.pattern(), send_.span, receive_.span, shape_.root()};
-  if (!shape_.only_root_sends() && !shape_.only_root_receives()) exchange.root = 0;
-  exchange.element_bytes = shape_.element_bytes();
-  if (!shape_.uneven()) return exchange;
-  if (!shape_.one_block_a_source()) exchange.send_layout = {send_.counts, send_.offsets};
-  if (!shape_.only_root_sends()) exchange.receive_layout = {receive_.counts, receive_.offsets};
-  return exchange;
+  const bool rooted = shape_.only_root_sends() || shape_.only_root_receives();
+  return {shape_.pattern(), send_.span(),      receive_.span(),       rooted ? shape_.root() : 0,
+          send_.layout(),   receive_.layout(), shape_.element_bytes()};
 }
 
 bool Transfer::dense() const {
-  return shape_.name().starts_with("all") && !shape_.uneven() && receive_.counts[0] > 0;
+  return shape_.name().starts_with("all") && !shape_.uneven() && shape_.elements(me_, me_) > 0;
 }
 
-std::uint64_t Transfer::contents(Step step, int source, int target) const {
-  return tag_of(step.sequence, step.number, source, shape_.one_block_a_source() ? 0 : target);
+std::uint64_t Transfer::contents(Step step, int source, int target,
+                                 const Side::Piece& piece) const {
+  return tag_of(step.sequence, step.number, source, shape_.one_block_a_source() ? 0 : target,
+                piece.number);
 }
 
 bool Transfer::broadcasts() const {
@@ -148,11 +131,11 @@ bool Transfer::broadcasts() const {
 }
 
 std::vector<Transfer::Block> Transfer::sent(Step step) const {
-  if (broadcasts()) return {{receive_.area, receive_.blocks[0], contents(step, me_, me_)}};
   std::vector<Block> blocks;
-  blocks.reserve(send_.peers.size());
-  for (std::size_t i = 0; i < send_.peers.size(); ++i) {
-    blocks.push_back({send_.area, send_.blocks[i], contents(step, me_, send_.peers[i])});
+  for (const Side::Piece& piece : (broadcasts() ? receive_ : send_).pieces()) {
+    const int target = broadcasts() ? me_ : targets_[piece.block];
+    blocks.push_back(
+        {broadcasts() ? into_ : from_, piece.range, contents(step, me_, target, piece)});
   }
   return blocks;
 }
@@ -160,9 +143,8 @@ std::vector<Transfer::Block> Transfer::sent(Step step) const {
 std::vector<Transfer::Block> Transfer::received(Step step) const {
   if (broadcasts()) return {};
   std::vector<Block> blocks;
-  blocks.reserve(receive_.peers.size());
-  for (std::size_t i = 0; i < receive_.peers.size(); ++i) {
-    blocks.push_back({receive_.area, receive_.blocks[i], contents(step, receive_.peers[i], me_)});
+  for (const Side::Piece& piece : receive_.pieces()) {
+    blocks.push_back({into_, piece.range, contents(step, sources_[piece.block], me_, piece)});
   }
   return blocks;
 }
@@ -173,22 +155,22 @@ void Transfer::prepare(Step step) {
 }
 
 void Transfer::consume() {
-  for (const Range& block : receive_.blocks) receive_.area->verify("block", block);
-  receive_.area->verify("guard");
+  for (const Side::Piece& piece : receive_.pieces()) into_->verify("block", piece.range);
+  into_->verify("guard");
   // Only on changed bytes does a late duplicate show.
-  for (const Range& block : receive_.blocks) receive_.area->write(block, rank_->own().next());
+  for (const Side::Piece& piece : receive_.pieces()) into_->write(piece.range, rank_->own().next());
   rank_->read_slowly();
-  receive_.area->verify("held");
-  send_.area->verify("guard");
+  into_->verify("held");
+  from_->verify("guard");
 }
 
 bool Transfer::whole() const {
-  return std::ranges::all_of(receive_.blocks,
-                             [&](const Range& block) { return receive_.area->as_expected(block); });
+  return std::ranges::all_of(
+      receive_.pieces(), [&](const Side::Piece& piece) { return into_->as_expected(piece.range); });
 }
 
 void Transfer::record_remains(Step step) const {
-  if (receive_.area->memory() != Memory::ordinary) {
+  if (into_->memory() != Memory::ordinary) {
     rank_->history().event(
         "remains", {{"sequence", step.sequence}, {"step", step.number}, {"whole", whole()}});
   }
@@ -197,8 +179,8 @@ void Transfer::record_remains(Step step) const {
 
 void Transfer::discard(std::string_view check) const {
   for (const Block& block : received({})) block.area->write(block.range, rank_->own().next());
-  receive_.area->verify(check);
-  send_.area->verify(check);
+  into_->verify(check);
+  from_->verify(check);
 }
 
 }  // namespace workload

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "buffers.hpp"
+#include "side.hpp"
 
 namespace workload {
 
@@ -26,6 +27,8 @@ class Shape {
   std::size_t element_bytes() const { return element_bytes_; }
   std::uint64_t elements(int source, int target) const;
 
+  /// Whether the buffers are arrays with strides.
+  bool in_arrays() const { return in_arrays_; }
   bool uneven() const;
   bool only_root_sends() const;
   bool only_root_receives() const;
@@ -42,12 +45,14 @@ class Shape {
   std::uint64_t seed_;
   bool empty_;
   bool full_;
+  bool in_arrays_ = false;
   std::uint64_t surplus_ = 0;
 };
 
 /// One rank's blocks in a collective: where they lie, and what they hold in each step.
 class Transfer {
  public:
+  /// In an array, each element counts as one.
   struct Block {
     Area* area;
     Range range;
@@ -56,15 +61,12 @@ class Transfer {
     std::span<std::byte> place() const { return area->bytes(range); }
   };
 
-  /// How large an area must be for any shape.
-  static std::size_t area_bytes(int members, std::size_t limit);
-
   Transfer(Rank& rank, const Group& group, const Shape& shape, Buffers::Pair buffers);
   /// That of any member, whose layout comes from `layout`.
   Transfer(Rank& rank, int member, int members, const Shape& shape, Buffers::Pair buffers,
            Draw& layout);
 
-  Buffers::Pair buffers() const { return {*send_.area, *receive_.area}; }
+  Buffers::Pair buffers() const { return {*from_, *into_}; }
   /// A broadcast's root only sends.
   std::vector<Block> sent(Step step) const;
   std::vector<Block> received(Step step) const;
@@ -87,23 +89,17 @@ class Transfer {
   void discard(std::string_view check) const;
 
  private:
-  struct Side {
-    Area* area = nullptr;
-    std::vector<int> peers;
-    std::vector<std::uint64_t> counts;
-    std::vector<std::uint64_t> offsets;
-    std::vector<Range> blocks;
-    std::span<std::byte> span;
-  };
-
-  void lay_out(Side& side, bool may_scatter, Draw& own) const;
+  Side lay_out(Area& area, const std::vector<int>& peers, bool sending, Draw& draw) const;
   bool broadcasts() const;
-  std::uint64_t contents(Step step, int source, int target) const;
+  std::uint64_t contents(Step step, int source, int target, const Side::Piece& piece) const;
 
   Rank* rank_;
   Shape shape_;
   int me_;
-  int members_;
+  Area* from_;
+  Area* into_;
+  std::vector<int> targets_;
+  std::vector<int> sources_;
   Side send_;
   Side receive_;
 };
