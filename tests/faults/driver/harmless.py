@@ -157,6 +157,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "far_target": far_target,
     "crawl_in_queue": partial(crawl, True),
     "crowd_of_nodes": partial(crowd, 32),
+    "shared_uplink": shared_uplink,
     "suspend": suspend,
     **{mix: partial(play, mix) for mix in ("surround", "threads", "withdraw")},
 }
