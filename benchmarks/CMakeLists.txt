@@ -1,5 +1,7 @@
 add_executable(failures-at-scale failures/exchanges.cpp failures/main.cpp)
 target_link_libraries(failures-at-scale PRIVATE landfall_bench_job)
+add_executable(one-sided-latency one_sided_latency.cpp)
+target_link_libraries(one-sided-latency PRIVATE landfall_bench_job)
 
 set(MPI_CXX_SKIP_MPICXX ON)
 find_package(MPI REQUIRED COMPONENTS CXX)

@@ -19,7 +19,7 @@ UNFINISHED = 3
 
 @dataclasses.dataclass
 class Run:
-    """A command whose last line is JSON, and the columns that tell it from all other runs."""
+    """A command that prints each row as a line of JSON, and the columns that name the run."""
 
     key: dict[str, object]
     command: list[str]
@@ -51,23 +51,23 @@ def grouped(rows: Iterable[Row], *columns: str) -> dict[tuple[str, ...], list[Ro
     return dict(groups)
 
 
-def execute(command: list[str], timeout: float) -> dict[str, object]:
-    """Returns the command's figures and a status. A run that fails is a result too."""
+def execute(command: list[str], timeout: float) -> list[dict[str, object]]:
+    """Returns the command's figures, each with a status. A run that fails is a result too."""
     with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
                           stderr=subprocess.PIPE, text=True, start_new_session=True) as process:
         try:
             output, errors = process.communicate(timeout=timeout)
         except subprocess.TimeoutExpired:
-            return {"status": f"unfinished in {timeout:g} s"}
+            return [{"status": f"unfinished in {timeout:g} s"}]
         finally:
             if process.returncode is None:
                 os.killpg(process.pid, signal.SIGKILL)
-    results = [line for line in output.splitlines() if line.startswith("{")]
-    figures = json.loads(results[-1]) if results else {}
-    if figures and process.returncode == 0:
-        return figures | {"status": "ok"}
+    results = [json.loads(line) for line in output.splitlines() if line.startswith("{")]
+    if results and process.returncode == 0:
+        return [figures | {"status": "ok"} for figures in results]
     print(errors[-2000:], file=sys.stderr)
-    return figures | {"status": f"failed with {process.returncode}"}
+    return [figures | {"status": f"failed with {process.returncode}"}
+            for figures in results or [{}]]
 
 
 def complete(runs: Sequence[Run], figures: Sequence[str], path: pathlib.Path,
@@ -86,8 +86,8 @@ def complete(runs: Sequence[Run], figures: Sequence[str], path: pathlib.Path,
             if time.monotonic() - start > arguments.seconds:
                 print(f"{len(left) - count} runs are left: start this again to continue")
                 return False
-            result = execute(run.command, arguments.timeout)
-            writer.writerow(result | run.key)
-            print(*run.key.values(), "->", result.get("p50_ms", "no"), "ms,", result["status"],
-                  flush=True)
+            for result in execute(run.command, arguments.timeout):
+                writer.writerow(result | run.key)
+                print(*run.key.values(), "->", result.get("p50_ms", "no"), "ms,", result["status"],
+                      flush=True)
     return True

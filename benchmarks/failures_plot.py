@@ -17,7 +17,8 @@ PICTURE = pathlib.Path(__file__).parent.parent / "docs" / "failures-at-scale.png
 
 # Naive variants are warm, and Landfall's are cool.
 COLOURS = {"unfenced": "#777777", "target-fence": "#0072b2", "put-signal": "#009e73",
-           "global-fence": "#d55e00", "global-fence --batch 16": "#e69f00",
+           "global-fence": "#d55e00", "global-fence/16": "#e69f00", "global-fence/64": "#cc79a7",
+           "global-fence/1024": "#8c510a",
            "counter-barrier": "#d55e00", "tree-barrier": "#0072b2",
            "leave-early": "#d55e00", "alltoall": "#0072b2"}
 
@@ -47,15 +48,17 @@ PANELS = [
     Panel("counter", "Barrier: tree messages at the busiest node", "nodes",
           lambda row: float(row["max_control_messages"]), only="tree-barrier"),
 ]
+DELAYED = Panel("fence-delayed", "Fences, a core for each rank, 1 ms delay: ms", "nodes",
+                lambda row: float(row["p50_ms"]))
 
 Series = dict[int, list[float]]
 
 
 def series_by_variant(panel: Panel, rows: list[Row]) -> dict[str, Series]:
     chosen = [row for row in rows
-              if row["experiment"] == panel.experiment and panel.only in ("", row["variant"])]
+              if row["experiment"] == panel.experiment and panel.only in ("", row["operation"])]
     variants: dict[str, Series] = {}
-    for (variant, size), group in campaign.grouped(chosen, "variant", panel.across).items():
+    for (variant, size), group in campaign.grouped(chosen, "operation", panel.across).items():
         variants.setdefault(variant, {})[int(size)] = [panel.value(row) for row in group]
     return variants
 
@@ -107,6 +110,7 @@ def main() -> None:
         variants = series_by_variant(panel, good)
         print_table(panel, variants)
         draw(figure, place, panel, variants)
+    print_table(DELAYED, series_by_variant(DELAYED, good))
     figure.savefig(arguments.picture, dpi=90)
 
 

@@ -29,13 +29,18 @@ void CounterBarrier::wait() {
   job_.wait_until(released_.data(), Compare::at_least, round_);
 }
 
-VariantExchange::VariantExchange(Job& job, Variant variant, int batch, const Workload& workload)
+VariantExchange::VariantExchange(Job& job, bool no_copy, const Workload& workload)
     : JobSubject(job, BenchMemory::symmetric, workload),
-      variant_(variant),
-      batch_(batch),
+      no_copy_(no_copy),
       workload_(workload),
       flags_(job.allocate<std::uint64_t>(job.size())),
       counter_barrier_(job) {}
+
+void VariantExchange::select(Variant variant, int batch) {
+  variant_ = variant;
+  batch_ = batch;
+  wrong_on_return_ = 0;
+}
 
 void VariantExchange::exchange() {
   ++steps_;
@@ -47,7 +52,7 @@ void VariantExchange::exchange() {
       barrier();
       break;
     case Variant::leave_early:
-      for (int turn = 0; turn < ranks(); ++turn) put_block(target(turn));
+      for (int turn = 0; turn < ranks(); ++turn) put_block(target(turn), no_copy_);
       counter_barrier_.wait();
       break;
     case Variant::alltoall:
@@ -62,7 +67,7 @@ void VariantExchange::exchange() {
 }
 
 void VariantExchange::put_batch(int first_turn, int end_turn) {
-  for (int turn = first_turn; turn < end_turn; ++turn) put_block(target(turn));
+  for (int turn = first_turn; turn < end_turn; ++turn) put_block(target(turn), no_copy_);
   if (variant_ == Variant::global_fence) job().flush_all();
   std::uint64_t* flag = &flags_[job().rank()];
   for (int turn = first_turn; turn < end_turn; ++turn) {

@@ -37,25 +37,29 @@ class CounterBarrier {
   std::uint64_t round_ = 0;
 };
 
-/// One variant, as a subject of the benchmark's loop.
+/// The variants, as a subject of the benchmark's loop.
 class VariantExchange : public JobSubject {
  public:
+  VariantExchange(Job& job, bool no_copy, const Workload& workload);
+
   /// `batch` is how many targets get their blocks before the fence and their flags.
-  VariantExchange(Job& job, Variant variant, int batch, const Workload& workload);
+  void select(Variant variant, int batch);
+  std::uint64_t steps() const { return steps_; }
 
   void exchange() override;
   void after_timed_step() override;
 
-  /// This rank's blocks that were wrong when a timed exchange returned. The loop's own check comes
-  /// after a barrier, which flushes, and so cannot see them.
+  /// This rank's blocks that were wrong when a timed exchange returned, since select(). The loop's
+  /// own check comes after a barrier, which flushes, and so cannot see them.
   std::uint64_t wrong_on_return() const { return wrong_on_return_; }
 
  private:
   int target(int turn) const { return (job().rank() + 1 + turn) % ranks(); }
   void put_batch(int first_turn, int end_turn);
 
-  Variant variant_;
-  int batch_;
+  Variant variant_ = Variant::unfenced;
+  int batch_ = 1;
+  bool no_copy_;
   const Workload& workload_;
   Buffer<std::uint64_t> flags_;
   CounterBarrier counter_barrier_;

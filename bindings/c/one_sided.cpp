@@ -3,7 +3,9 @@
 using landfall::Atomic;
 using landfall::Compare;
 using landfall::Signal;
+using landfall::TransferId;
 using landfall::c::guarded;
+using landfall::c::required;
 using landfall::c::to_enum;
 using landfall::c::unwrap;
 
@@ -30,6 +32,14 @@ lf_status atomic(lf_job* job, Atomic operation, T* word, T expected, T value, in
   });
 }
 
+template <class Start>
+lf_status start(lf_transfer* transfer, Start body) {
+  lf_transfer started = 0;
+  const lf_status status = guarded([&] { started = static_cast<lf_transfer>(body()); });
+  if (transfer != nullptr) *transfer = started;
+  return status;
+}
+
 }  // namespace
 
 lf_status lf_put(lf_job* job, void* destination, const void* source, size_t bytes, int target) {
@@ -46,6 +56,39 @@ lf_status lf_put_signal(lf_job* job, void* destination, const void* source, size
 
 lf_status lf_get(lf_job* job, void* destination, const void* source, size_t bytes, int target) {
   return guarded([&] { unwrap(job).get_bytes(destination, source, bytes, target); });
+}
+
+lf_status lf_start_put(lf_job* job, void* destination, const void* source, size_t bytes, int target,
+                       lf_transfer* transfer) {
+  return start(transfer,
+               [&] { return unwrap(job).start_put_bytes(destination, source, bytes, target); });
+}
+
+lf_status lf_start_put_signal(lf_job* job, void* destination, const void* source, size_t bytes,
+                              uint64_t* signal, uint64_t value, lf_signal how, int target,
+                              lf_transfer* transfer) {
+  return start(transfer, [&] {
+    return unwrap(job).start_put_signal_bytes(
+        destination, source, bytes, signal, value, target,
+        to_enum<Signal>(how, LF_SIGNAL_SET, LF_SIGNAL_ADD, "how"));
+  });
+}
+
+lf_status lf_start_get(lf_job* job, void* destination, const void* source, size_t bytes, int target,
+                       lf_transfer* transfer) {
+  return start(transfer,
+               [&] { return unwrap(job).start_get_bytes(destination, source, bytes, target); });
+}
+
+lf_status lf_transfer_test(lf_job* job, lf_transfer transfer, bool* done) {
+  return guarded([&] {
+    required(done, "done") = false;
+    *done = unwrap(job).test(TransferId{transfer});
+  });
+}
+
+lf_status lf_transfer_wait(lf_job* job, lf_transfer transfer) {
+  return guarded([&] { unwrap(job).wait(TransferId{transfer}); });
 }
 
 lf_status lf_fence(lf_job* job, int target) {

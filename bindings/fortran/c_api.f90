@@ -243,5 +243,46 @@ module landfall_c_api
       integer(c_size_t), value :: bytes
       integer(c_int), value :: target
     end function
+
+    integer(c_int) function c_start_put(job, destination, source, bytes, target, transfer) &
+      bind(c, name="lf_start_put")
+      import
+      type(c_ptr), value :: job, destination, source
+      integer(c_size_t), value :: bytes
+      integer(c_int), value :: target
+      type(lf_transfer), intent(out), optional :: transfer
+    end function
+
+    integer(c_int) function c_start_get(job, destination, source, bytes, target, transfer) &
+      bind(c, name="lf_start_get")
+      import
+      type(c_ptr), value :: job, destination, source
+      integer(c_size_t), value :: bytes
+      integer(c_int), value :: target
+      type(lf_transfer), intent(out), optional :: transfer
+    end function
+
+    integer(c_int) function c_start_put_signal(job, destination, source, bytes, signal, value, &
+      how, target, transfer) bind(c, name="lf_start_put_signal")
+      import
+      type(c_ptr), value :: job, destination, source, signal
+      integer(c_size_t), value :: bytes
+      integer(c_int64_t), value :: value
+      integer(c_int), value :: how, target
+      type(lf_transfer), intent(out), optional :: transfer
+    end function
+
+    integer(c_int) function c_transfer_test(job, transfer, done) bind(c, name="lf_transfer_test")
+      import
+      type(c_ptr), value :: job
+      integer(c_int64_t), value :: transfer
+      logical(c_bool), intent(out) :: done
+    end function
+
+    integer(c_int) function c_transfer_wait(job, transfer) bind(c, name="lf_transfer_wait")
+      import
+      type(c_ptr), value :: job
+      integer(c_int64_t), value :: transfer
+    end function
   end interface
 end module

@@ -49,6 +49,10 @@ module landfall_c_types
     type(c_shape) :: send_array, receive_array
   end type
 
+  type, bind(c) :: lf_transfer
+    integer(c_int64_t) :: handle = 0  ! The C API's lf_transfer.
+  end type
+
   type, bind(c) :: lf_counters
     integer(c_int64_t) :: datagrams, udp_bytes, resent, duplicates, reordered, rejected
     integer(c_int64_t) :: control_messages

@@ -8,7 +8,7 @@ module landfall_job
   public :: lf_rank, lf_size, lf_node, lf_nodes, lf_node_of
   public :: lf_team, lf_world, lf_world_rank, lf_team_split, lf_team_subset, lf_team_free, lf_barrier
   public :: lf_plan, lf_plan_release, lf_plan_start, lf_plan_test, lf_plan_wait, lf_plan_free
-  public :: lf_fence, lf_fence_all, lf_flush, lf_flush_all
+  public :: lf_fence, lf_fence_all, lf_flush, lf_flush_all, lf_transfer_test, lf_transfer_wait
 
   type :: lf_job
     type(c_ptr) :: handle = c_null_ptr  ! The C API's lf_job*.
@@ -191,6 +191,25 @@ contains
 
     call conclude("lf_plan_free", c_plan_free(plan%handle), stat)
     plan%handle = c_null_ptr
+  end subroutine
+
+  subroutine lf_transfer_test(job, transfer, done, stat)
+    type(lf_job), intent(in) :: job
+    type(lf_transfer), intent(in) :: transfer
+    logical, intent(out) :: done
+    integer, intent(out), optional :: stat
+    logical(c_bool) :: answer
+
+    call conclude("lf_transfer_test", c_transfer_test(job%handle, transfer%handle, answer), stat)
+    done = answer
+  end subroutine
+
+  subroutine lf_transfer_wait(job, transfer, stat)
+    type(lf_job), intent(in) :: job
+    type(lf_transfer), intent(in) :: transfer
+    integer, intent(out), optional :: stat
+
+    call conclude("lf_transfer_wait", c_transfer_wait(job%handle, transfer%handle), stat)
   end subroutine
 
   subroutine lf_fence(job, target, stat)

@@ -5,7 +5,7 @@ module landfall
   use landfall_c_api, only: lf_counters, lf_step_report, LF_OK, LF_INVALID_ARGUMENT, LF_MISMATCH, &
     LF_OUT_OF_MEMORY, LF_STARTUP, LF_RANK_DIED, LF_RANK_SILENT, LF_RANK_ABORTED, LF_ENGINE_LOST, &
     LF_NODE_SILENT, LF_INTERNAL, LF_SUM, LF_MIN, LF_MAX, LF_SIGNAL_SET, LF_SIGNAL_ADD, LF_EQUAL, &
-    LF_NOT_EQUAL, LF_GREATER, LF_AT_LEAST, LF_LESS, LF_AT_MOST
+    LF_NOT_EQUAL, LF_GREATER, LF_AT_LEAST, LF_LESS, LF_AT_MOST, lf_transfer
   use landfall_status, only: lf_error, lf_last_error
   use landfall_job
   use landfall_exchange, only: lf_layout

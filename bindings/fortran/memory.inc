@@ -112,3 +112,61 @@ subroutine get(job, destination, source, target, stat)
   if (status == LF_OK) call unpack_into(view(destination), into)
   call conclude("lf_get", status, stat)
 end subroutine
+
+! No array below is declared contiguous: the compiler's packed copy would end with the call.
+subroutine start_put(job, destination, source, target, transfer, stat)
+  type(lf_job), intent(in) :: job
+  ELEMENT, intent(inout), target, asynchronous :: destination(..)
+  ELEMENT, intent(in), target, asynchronous :: source(..)
+  integer, intent(in) :: target
+  type(lf_transfer), intent(out), optional :: transfer
+  integer, intent(out), optional :: stat
+  type(memory) :: from
+  integer(c_int) :: status
+
+  from = view(source)
+  status = copy_status(view(destination), from)
+  if (status == LF_OK) then
+    status = c_start_put(job%handle, c_loc(destination), from%address, from%bytes, target, transfer)
+  end if
+  call conclude("lf_start_put", status, stat)
+end subroutine
+
+subroutine start_put_signal(job, destination, source, signal, value, how, target, transfer, stat)
+  type(lf_job), intent(in) :: job
+  ELEMENT, intent(inout), target, asynchronous :: destination(..)
+  ELEMENT, intent(in), target, asynchronous :: source(..)
+  integer(c_int64_t), intent(inout), target :: signal
+  integer(c_int64_t), intent(in) :: value
+  integer, intent(in) :: how, target
+  type(lf_transfer), intent(out), optional :: transfer
+  integer, intent(out), optional :: stat
+  type(memory) :: from
+  integer(c_int) :: status
+
+  from = view(source)
+  status = copy_status(view(destination), from)
+  if (status == LF_OK) then
+    status = c_start_put_signal(job%handle, c_loc(destination), from%address, from%bytes, &
+      c_loc(signal), value, how, target, transfer)
+  end if
+  call conclude("lf_start_put_signal", status, stat)
+end subroutine
+
+subroutine start_get(job, destination, source, target, transfer, stat)
+  type(lf_job), intent(in) :: job
+  ELEMENT, intent(inout), target, asynchronous :: destination(..)
+  ELEMENT, intent(in), target, asynchronous :: source(..)
+  integer, intent(in) :: target
+  type(lf_transfer), intent(out), optional :: transfer
+  integer, intent(out), optional :: stat
+  type(memory) :: from
+  integer(c_int) :: status
+
+  from = view(source)
+  status = copy_status(view(destination), from)
+  if (status == LF_OK) then
+    status = c_start_get(job%handle, c_loc(destination), from%address, from%bytes, target, transfer)
+  end if
+  call conclude("lf_start_get", status, stat)
+end subroutine

@@ -6,6 +6,7 @@ use landfall_exchange
 implicit none
 private
 public :: lf_allocate, lf_free, lf_put, lf_put_signal, lf_get, lf_broadcast, lf_allreduce
+public :: lf_start_put, lf_start_put_signal, lf_start_get
 public :: lf_alltoall, lf_alltoallv, lf_allgather, lf_allgatherv, lf_scatter, lf_scatterv
 public :: lf_gather, lf_gatherv, lf_plan_alltoall, lf_plan_alltoallv, lf_plan_allgather
 
@@ -65,6 +66,15 @@ interface lf_put
 end interface
 interface lf_put_signal
   module procedure put_signal
+end interface
+interface lf_start_put
+  module procedure start_put
+end interface
+interface lf_start_put_signal
+  module procedure start_put_signal
+end interface
+interface lf_start_get
+  module procedure start_get
 end interface
 interface lf_get
   module procedure get

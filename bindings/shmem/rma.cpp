@@ -1,4 +1,4 @@
-// Puts and gets. The _nbi forms are the blocking ones: a put only waits to copy its source.
+// Puts and gets. A quiet completes the _nbi forms, so they keep no handle.
 #include <algorithm>
 #include <cstring>
 #include <vector>
@@ -13,6 +13,8 @@ namespace {
 
 /// How much a strided get reads at once, gaps included, to save round trips.
 constexpr std::size_t kGetSpanBytes = 64 << 10;
+
+enum class Mode : std::uint8_t { blocking, nonblocking };
 
 struct Transfer {
   void* dest;
@@ -32,25 +34,36 @@ struct Spacing {
   std::size_t blocks;
 };
 
-void put(const Target& target, const Transfer& data) {
+/// Lets the library use a static variable in place, as it does the heap.
+template <class Void>
+Void* local(Void* address, std::size_t bytes) {
+  void* found = find_symmetric(address, bytes);
+  return found != nullptr ? found : address;
+}
+
+void put(const Target& target, const Transfer& data, Mode mode = Mode::blocking) {
   guarded(target.call, [&] {
-    if (const std::size_t bytes = data.bytes()) {
-      const int rank = target.world_rank();
-      job().put_bytes(symmetric("dest", data.dest, bytes, rank), data.source, bytes, rank);
-    }
+    const std::size_t bytes = data.bytes();
+    if (bytes == 0) return;
+    const int rank = target.world_rank();
+    void* dest = symmetric("dest", data.dest, bytes, rank);
+    if (mode == Mode::blocking) return job().put_bytes(dest, data.source, bytes, rank);
+    job().start_put_bytes(dest, local(data.source, bytes), bytes, rank);
   });
 }
 
-void get(const Target& target, const Transfer& data) {
+void get(const Target& target, const Transfer& data, Mode mode = Mode::blocking) {
   guarded(target.call, [&] {
     const std::size_t bytes = data.bytes();
     if (bytes == 0) return;
     const int rank = target.world_rank();
     if (is_same_constant(data.source, bytes, rank)) {
       std::memcpy(data.dest, data.source, bytes);
-    } else {
-      job().get_bytes(data.dest, symmetric("source", data.source, bytes, rank), bytes, rank);
+      return;
     }
+    const void* source = symmetric("source", data.source, bytes, rank);
+    if (mode == Mode::blocking) return job().get_bytes(data.dest, source, bytes, rank);
+    job().start_get_bytes(local(data.dest, bytes), source, bytes, rank);
   });
 }
 
@@ -62,7 +75,7 @@ T get_one(const Target& target, const T* source) {
 }
 
 void put_signal(const Target& target, const Transfer& data, std::uint64_t* signal,
-                std::uint64_t value, int operation) {
+                std::uint64_t value, int operation, Mode mode) {
   guarded(target.call, [&] {
     if (operation != SHMEM_SIGNAL_SET && operation != SHMEM_SIGNAL_ADD) {
       refuse("sig_op is {}, not SHMEM_SIGNAL_SET or SHMEM_SIGNAL_ADD", operation);
@@ -71,9 +84,12 @@ void put_signal(const Target& target, const Transfer& data, std::uint64_t* signa
     auto* word =
         static_cast<std::uint64_t*>(symmetric_words("sig_addr", signal, sizeof(*signal), rank));
     const std::size_t bytes = data.bytes();
-    job().put_signal_bytes(bytes > 0 ? symmetric("dest", data.dest, bytes, rank) : word,
-                           data.source, bytes, word, value, rank,
-                           operation == SHMEM_SIGNAL_ADD ? Signal::add : Signal::set);
+    void* dest = bytes > 0 ? symmetric("dest", data.dest, bytes, rank) : word;
+    const Signal how = operation == SHMEM_SIGNAL_ADD ? Signal::add : Signal::set;
+    if (mode == Mode::blocking) {
+      return job().put_signal_bytes(dest, data.source, bytes, word, value, rank, how);
+    }
+    job().start_put_signal_bytes(dest, local(data.source, bytes), bytes, word, value, rank, how);
   });
 }
 
@@ -130,23 +146,24 @@ using namespace landfall::shmem;  // NOLINT(google-build-using-namespace): C cal
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the arguments are types
 
-#define DEFINE_COPY(T, BYTES, NAME, MOVE)                                           \
-  DEFINE_WITH_CTX(void, NAME, MOVE(target, {dest, source, BYTES, nelems}), T* dest, \
+#define DEFINE_COPY(T, BYTES, NAME, MOVE, MODE)                                                 \
+  DEFINE_WITH_CTX(void, NAME, MOVE(target, {dest, source, BYTES, nelems}, Mode::MODE), T* dest, \
                   const T* source, size_t nelems, int pe)
 
-#define DEFINE_PUT_SIGNAL(T, BYTES, NAME)                                                       \
-  DEFINE_WITH_CTX(void, NAME,                                                                   \
-                  put_signal(target, {dest, source, BYTES, nelems}, sig_addr, signal, sig_op),  \
-                  T* dest, const T* source, size_t nelems, uint64_t* sig_addr, uint64_t signal, \
-                  int sig_op, int pe)
+#define DEFINE_PUT_SIGNAL(T, BYTES, NAME, MODE)                                                 \
+  DEFINE_WITH_CTX(                                                                              \
+      void, NAME,                                                                               \
+      put_signal(target, {dest, source, BYTES, nelems}, sig_addr, signal, sig_op, Mode::MODE),  \
+      T* dest, const T* source, size_t nelems, uint64_t* sig_addr, uint64_t signal, int sig_op, \
+      int pe)
 
-#define DEFINE_CONTIGUOUS(T, BYTES, PUT, GET) \
-  DEFINE_COPY(T, BYTES, PUT, put)             \
-  DEFINE_COPY(T, BYTES, GET, get)             \
-  DEFINE_COPY(T, BYTES, PUT##_nbi, put)       \
-  DEFINE_COPY(T, BYTES, GET##_nbi, get)       \
-  DEFINE_PUT_SIGNAL(T, BYTES, PUT##_signal)   \
-  DEFINE_PUT_SIGNAL(T, BYTES, PUT##_signal_nbi)
+#define DEFINE_CONTIGUOUS(T, BYTES, PUT, GET)         \
+  DEFINE_COPY(T, BYTES, PUT, put, blocking)           \
+  DEFINE_COPY(T, BYTES, GET, get, blocking)           \
+  DEFINE_COPY(T, BYTES, PUT##_nbi, put, nonblocking)  \
+  DEFINE_COPY(T, BYTES, GET##_nbi, get, nonblocking)  \
+  DEFINE_PUT_SIGNAL(T, BYTES, PUT##_signal, blocking) \
+  DEFINE_PUT_SIGNAL(T, BYTES, PUT##_signal_nbi, nonblocking)
 
 #define DEFINE_STRIDED(T, BYTES, ELEMENTS, BLOCKS, MOVE)                                        \
   DEFINE_WITH_CTX(void, ELEMENTS,                                                               \

@@ -74,7 +74,7 @@ class LANDFALL_API Job {
                         std::size_t alignment = 64);
 
   /// Not collective, not zeroed, and not counted against the heap's size. Collectives and plans use
-  /// it without a copy, like the heap, but one-sided calls cannot name it.
+  /// it without a copy, like the heap, but other ranks cannot name it.
   Allocation allocate_private_bytes(std::size_t count, std::size_t element_bytes = 1);
   template <class T>
   requires std::is_trivially_copyable_v<T> Buffer<T> allocate_private(std::size_t count) {
@@ -108,6 +108,44 @@ class LANDFALL_API Job {
   void get(R&& destination, const ElementOf<R>* source, int target) {
     get_bytes(std::ranges::data(destination), source, std::span(destination).size_bytes(), target);
   }
+
+  // The start_ calls wait only for room in this rank's queue. They use symmetric and private memory
+  // in place, and stage other memory. The local buffer is the library's until wait() or test() says
+  // that the transfer is done, or until a flush or a collective returns, or the job fails.
+
+  /// As put. Done means that `source` may be reused, not that anything has landed.
+  TransferId start_put_bytes(void* destination, const void* source, std::size_t bytes, int target);
+  template <LentElements S>
+  TransferId start_put(ElementOf<S>* destination, S&& source, int target) {
+    return start_put_bytes(destination, std::ranges::data(source), std::span(source).size_bytes(),
+                           target);
+  }
+
+  TransferId start_put_signal_bytes(void* destination, const void* source, std::size_t bytes,
+                                    std::uint64_t* signal, std::uint64_t value, int target,
+                                    Signal how = Signal::set);
+  template <LentElements S>
+  TransferId start_put_signal(ElementOf<S>* destination, S&& source, std::uint64_t* signal,
+                              std::uint64_t value, int target, Signal how = Signal::set) {
+    return start_put_signal_bytes(destination, std::ranges::data(source),
+                                  std::span(source).size_bytes(), signal, value, target, how);
+  }
+
+  /// As get. Done means that the bytes are in `destination`.
+  TransferId start_get_bytes(void* destination, const void* source, std::size_t bytes, int target);
+  template <LentElements R>
+  TransferId start_get(R&& destination, const ElementOf<R>* source, int target) {
+    return start_get_bytes(std::ranges::data(destination), source,
+                           std::span(destination).size_bytes(), target);
+  }
+
+  /// As atomic() with `fetch`. Done means that the `bytes` of the old value are in `old`.
+  TransferId start_atomic(Atomic operation, void* word, std::size_t bytes, std::uint64_t operand,
+                          std::uint64_t expected, int target, void* old);
+
+  /// Whether it is done. A transfer may be asked about any number of times, or never.
+  bool test(TransferId transfer);
+  void wait(TransferId transfer);
 
   /// The untyped atomic on an aligned word of 4 or 8 bytes. With `fetch` it waits and returns the
   /// old value; without, it returns 0 at once, like a put.

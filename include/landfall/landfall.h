@@ -246,6 +246,24 @@ LANDFALL_API lf_status lf_put_signal(lf_job* job, void* destination, const void*
                                      int target);
 LANDFALL_API lf_status lf_get(lf_job* job, void* destination, const void* source, size_t bytes,
                               int target);
+
+/** Names a started put or get. 0 is one that is done. */
+typedef uint64_t lf_transfer;
+
+/* These wait only for room in this rank's queue. They use symmetric and private memory in place,
+ * and stage other memory. The local buffer is the library's until the transfer is done: a put's
+ * source may then be reused, and a get's bytes are there. After a flush or a collective it is done,
+ * so `transfer` may be null. */
+LANDFALL_API lf_status lf_start_put(lf_job* job, void* destination, const void* source,
+                                    size_t bytes, int target, lf_transfer* transfer);
+LANDFALL_API lf_status lf_start_put_signal(lf_job* job, void* destination, const void* source,
+                                           size_t bytes, uint64_t* signal, uint64_t value,
+                                           lf_signal how, int target, lf_transfer* transfer);
+LANDFALL_API lf_status lf_start_get(lf_job* job, void* destination, const void* source,
+                                    size_t bytes, int target, lf_transfer* transfer);
+LANDFALL_API lf_status lf_transfer_test(lf_job* job, lf_transfer transfer, bool* done);
+LANDFALL_API lf_status lf_transfer_wait(lf_job* job, lf_transfer transfer);
+
 /** Does not wait. Earlier operations on `target` take effect there before later ones. */
 LANDFALL_API lf_status lf_fence(lf_job* job, int target);
 LANDFALL_API lf_status lf_fence_all(lf_job* job);

@@ -15,6 +15,10 @@ template <class R>
 concept Elements = std::ranges::contiguous_range<R> && std::ranges::sized_range<R> &&
     std::is_trivially_copyable_v<std::ranges::range_value_t<R>>;
 
+/// Elements that outlive the call: not a temporary container.
+template <class R>
+concept LentElements = Elements<R> && std::ranges::borrowed_range<R>;
+
 template <Elements R>
 using ElementOf = std::ranges::range_value_t<R>;
 
@@ -36,6 +40,9 @@ enum class Scalar : std::uint8_t { i8, i16, i32, i64, u8, u16, u32, u64, f32, f6
 enum class Signal : std::uint8_t { set, add };
 enum class Compare : std::uint8_t { equal, not_equal, greater, at_least, less, at_most };
 enum class Atomic : std::uint8_t { add, swap, bit_and, bit_or, bit_xor, compare_swap };
+
+/// Names a started put or get to its job's test() and wait(). `TransferId{}` is one that is done.
+enum class TransferId : std::uint64_t {};
 
 template <Number T>
 constexpr Scalar scalar_of() {

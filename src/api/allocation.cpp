@@ -70,9 +70,10 @@ Extent agree_on_place(CompoundCall& call, const Session& session, const Need& ne
 Extent unused_extent(Session& session, Bytes bytes, const char* action) {
   const Memory& memory = session.memory();
   const Extent reserved = memory.allocation_around({*memory.offset_of(bytes.data()), 0})->extent;
-  const bool in_use = Session::Call(session, Session::Call::Finishing{})
-                          .steps()
-                          .uses(extent_of({bytes.data(), reserved.bytes}));
+  Session::Call call(session, Session::Call::Finishing{});
+  // The program need not wait for a started put or get, so this does.
+  call.await([&] { return session.is_over() || call.one_sided().is_done_with(reserved); });
+  const bool in_use = call.steps().uses(extent_of({bytes.data(), reserved.bytes}));
   if (!in_use || session.is_over()) return reserved;
   throw Error(Code::invalid_argument,
               fmt::format("a buffer was {} while a released or started plan uses it", action));

@@ -1,16 +1,12 @@
 #include <fmt/format.h>
 
 #include "api/team_state.hpp"
-#include "base/queue.hpp"
 #include "base/scope_exit.hpp"
 #include "landfall/job.hpp"
 #include "runtime/session.hpp"
 
 namespace landfall {
 namespace {
-
-/// Leaves staging room for the puts of other threads.
-constexpr std::size_t kMostGetsInFlight = 48;
 
 void check_target(const Session& session, int target) {
   session.check_not_forked();
@@ -36,23 +32,56 @@ std::uint64_t locate_word(const Session& session, const void* word, std::size_t 
               fmt::format("`{}` is not aligned to its {} bytes", argument, bytes));
 }
 
-void stage(Session::Call& call, int target, std::uint64_t offset, const void* source,
-           std::size_t bytes) {
-  const Bytes all(static_cast<const std::byte*>(source), bytes);
-  std::size_t done = 0;
-  call.await([&] {
-    done += call.one_sided().put(target, offset + done, all.subspan(done));
-    return done == bytes;
-  });
+/// Where `local` lies in the memory that this rank's lane can reach, if it does.
+std::optional<Extent> locate_local(const Session& session, const void* local, std::size_t bytes,
+                                   const char* argument) {
+  if (bytes == 0) return std::nullopt;
+  const std::optional<std::uint64_t> offset =
+      session.memory().locate({static_cast<const std::byte*>(local), bytes}, argument);
+  return offset ? std::optional(Extent{*offset, bytes}) : std::nullopt;
 }
 
-OneSided::CellIndex post_atomic(Session::Call& call, int target, std::uint64_t offset,
-                                const Operands& request, bool is_signal) {
-  std::optional<OneSided::CellIndex> cell;
-  call.await([&] {
-    return (cell = call.one_sided().atomic(target, offset, request, is_signal)).has_value();
-  });
-  return *cell;
+void stage(Session::Call& call, int target, std::uint64_t offset, const void* source,
+           std::size_t bytes) {
+  OneSided::Remote remote = call.one_sided().begin(target, offset);
+  Bytes rest(static_cast<const std::byte*>(source), bytes);
+  call.await([&] { return call.one_sided().put(remote, rest); });
+}
+
+OneSided::Serial post_in_place(Session::Call& call, Opcode opcode, int target, std::uint64_t offset,
+                               const Extent& local) {
+  const OneSided::Remote remote = call.one_sided().begin(target, offset);
+  call.await([&] { return call.one_sided().post_in_place(opcode, remote, local); });
+  return remote.serial;
+}
+
+OneSided::Serial post_atomic(Session::Call& call, int target, std::uint64_t offset,
+                             const Operands& operands, bool is_signal, void* old = nullptr) {
+  const OneSided::Remote remote = call.one_sided().begin(target, offset);
+  call.await([&] { return call.one_sided().atomic(remote, operands, is_signal, old); });
+  return remote.serial;
+}
+
+/// The atomic fetches unless `old` is null.
+TransferId post_checked_atomic(Session& session, Atomic operation, void* word, std::size_t bytes,
+                               std::uint64_t operand, std::uint64_t expected, int target,
+                               void* old) {
+  check_target(session, target);
+  if ((bytes != 4 && bytes != 8) || operation > Atomic::compare_swap) {
+    throw Error(Code::invalid_argument,
+                "an atomic needs a known `operation`, and `bytes` of 4 or 8");
+  }
+  const std::uint64_t offset = locate_word(session, word, bytes, "word");
+  const Operands operands{operand, expected, static_cast<std::uint32_t>(bytes), operation,
+                          static_cast<std::uint8_t>(old != nullptr)};
+  Session::Call call(session);
+  return TransferId{post_atomic(call, target, offset, operands, false, old)};
+}
+
+OneSided::Serial serial_of(const Session::Call& call, TransferId transfer) {
+  const auto serial = static_cast<OneSided::Serial>(transfer);
+  if (serial <= call.one_sided().mark()) return serial;
+  throw Error(Code::invalid_argument, "`transfer` is not one that this rank has started");
 }
 
 }  // namespace
@@ -81,50 +110,73 @@ void Job::put_signal_bytes(void* destination, const void* source, std::size_t by
               {value, 0, sizeof *signal, how == Signal::add ? Atomic::add : Atomic::swap}, true);
 }
 
-void Job::get_bytes(void* destination, const void* source, std::size_t bytes, int target) {
+TransferId Job::start_put_bytes(void* destination, const void* source, std::size_t bytes,
+                                int target) {
+  check_target(*session_, target);
+  const std::uint64_t offset =
+      locate(*session_, destination, "destination", source, "source", bytes);
+  const std::optional<Extent> local = locate_local(*session_, source, bytes, "source");
+  Session::Call call(*session_);
+  if (local && bytes > WorkRequest::kInlineBytes) {
+    return TransferId{post_in_place(call, Opcode::write, target, offset, *local)};
+  }
+  stage(call, target, offset, source, bytes);
+  return {};
+}
+
+TransferId Job::start_put_signal_bytes(void* destination, const void* source, std::size_t bytes,
+                                       std::uint64_t* signal, std::uint64_t value, int target,
+                                       Signal how) {
+  check_target(*session_, target);
+  locate_word(*session_, signal, sizeof *signal, "signal");  // A call that is refused puts nothing.
+  const TransferId transfer = start_put_bytes(destination, source, bytes, target);
+  put_signal_bytes(nullptr, nullptr, 0, signal, value, target, how);
+  return transfer;
+}
+
+TransferId Job::start_get_bytes(void* destination, const void* source, std::size_t bytes,
+                                int target) {
   check_target(*session_, target);
   const std::uint64_t offset =
       locate(*session_, source, "source", destination, "destination", bytes);
-  const auto piece_at = [&](std::size_t at) {
-    return std::span(static_cast<std::byte*>(destination) + at,
-                     std::min(kStagingBytes, bytes - at));
-  };
+  const std::optional<Extent> local = locate_local(*session_, destination, bytes, "destination");
   Session::Call call(*session_);
-  Queue<OneSided::CellIndex> cells;
-  std::size_t asked = 0;
-  std::size_t received = 0;
-  call.await([&] {
-    while (!cells.empty() && call.one_sided().take_reply(cells.front(), piece_at(received))) {
-      cells.pop();
-      received += piece_at(received).size();
-    }
-    while (asked < bytes && cells.size() < kMostGetsInFlight) {
-      const auto cell = call.one_sided().get(target, offset + asked, piece_at(asked).size());
-      if (!cell) break;
-      cells.push(*cell);
-      asked += piece_at(asked).size();
-    }
-    return received == bytes;
-  });
+  std::span rest(static_cast<std::byte*>(destination), bytes);
+  if (bytes == 0 || call.one_sided().load(target, offset, rest)) return {};
+  if (local) return TransferId{post_in_place(call, Opcode::read, target, offset, *local)};
+  OneSided::Remote remote = call.one_sided().begin(target, offset);
+  call.await([&] { return call.one_sided().get(remote, rest); });
+  return TransferId{remote.serial};
+}
+
+void Job::get_bytes(void* destination, const void* source, std::size_t bytes, int target) {
+  const TransferId transfer = start_get_bytes(destination, source, bytes, target);
+  if (transfer != TransferId{}) wait(transfer);
+}
+
+bool Job::test(TransferId transfer) {
+  Session::Call call(*session_);
+  return call.test(
+      [&, serial = serial_of(call, transfer)] { return call.one_sided().is_done(serial); });
+}
+
+void Job::wait(TransferId transfer) {
+  Session::Call call(*session_);
+  call.await([&, serial = serial_of(call, transfer)] { return call.one_sided().is_done(serial); });
+}
+
+TransferId Job::start_atomic(Atomic operation, void* word, std::size_t bytes, std::uint64_t operand,
+                             std::uint64_t expected, int target, void* old) {
+  if (old == nullptr) throw Error(Code::invalid_argument, "`old` is null");
+  return post_checked_atomic(*session_, operation, word, bytes, operand, expected, target, old);
 }
 
 std::uint64_t Job::atomic(Atomic operation, void* word, std::size_t bytes, std::uint64_t operand,
                           std::uint64_t expected, int target, bool fetch) {
-  check_target(*session_, target);
-  if ((bytes != 4 && bytes != 8) || operation > Atomic::compare_swap) {
-    throw Error(Code::invalid_argument,
-                "an atomic needs a known `operation`, and `bytes` of 4 or 8");
-  }
-  const std::uint64_t offset = locate_word(*session_, word, bytes, "word");
-  const Operands request{operand, expected, static_cast<std::uint32_t>(bytes), operation,
-                         static_cast<std::uint8_t>(fetch)};
-  Session::Call call(*session_);
-  const OneSided::CellIndex cell = post_atomic(call, target, offset, request, false);
   std::uint64_t old = 0;
-  if (fetch)
-    call.await([&] {
-      return call.one_sided().take_reply(cell, std::as_writable_bytes(std::span(&old, 1)));
-    });
+  const TransferId transfer = post_checked_atomic(*session_, operation, word, bytes, operand,
+                                                  expected, target, fetch ? &old : nullptr);
+  if (fetch) wait(transfer);
   return old;
 }
 

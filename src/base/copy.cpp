@@ -13,10 +13,20 @@ namespace {
 template <class Word>
 bool copy_if_word(std::byte* destination, Bytes source) {
   if (source.size() != sizeof(Word)) return false;
-  if (reinterpret_cast<std::uintptr_t>(destination) % sizeof(Word) != 0) return false;
+  const auto is_aligned = [](const std::byte* address) {
+    return reinterpret_cast<std::uintptr_t>(address) % sizeof(Word) == 0;
+  };
   Word word = 0;
-  std::memcpy(&word, source.data(), sizeof(Word));
-  __atomic_store_n(reinterpret_cast<Word*>(destination), word, __ATOMIC_RELEASE);
+  if (is_aligned(source.data())) {
+    word = __atomic_load_n(reinterpret_cast<const Word*>(source.data()), __ATOMIC_ACQUIRE);
+  } else {
+    std::memcpy(&word, source.data(), sizeof(Word));
+  }
+  if (is_aligned(destination)) {
+    __atomic_store_n(reinterpret_cast<Word*>(destination), word, __ATOMIC_RELEASE);
+  } else {
+    std::memcpy(destination, &word, sizeof(Word));
+  }
   return true;
 }
 
@@ -26,7 +36,7 @@ void word_safe_copy(std::byte* destination, Bytes source) {
   if (copy_if_word<std::uint64_t>(destination, source)) return;
   if (copy_if_word<std::uint32_t>(destination, source)) return;
   if (copy_if_word<std::uint16_t>(destination, source)) return;
-  std::memcpy(destination, source.data(), source.size());
+  std::memmove(destination, source.data(), source.size());
 }
 
 #ifdef __x86_64__

@@ -9,8 +9,7 @@ namespace landfall {
 void stream_copy(std::byte* destination, Bytes source);
 void finish_streaming();
 
-/// Copies, and writes an aligned word in one store, so that a reader who polls it never sees a
-/// part.
+/// As memmove, but an aligned word is one load and one store, so that nobody sees a part of it.
 void word_safe_copy(std::byte* destination, Bytes source);
 
 }  // namespace landfall

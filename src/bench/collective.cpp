@@ -29,6 +29,7 @@ Collective::Collective(Job& job, const BenchOptions& options, const Workload& wo
                  options.operation == BenchOperation::put ? BenchMemory::symmetric : options.memory,
                  workload),
       operation_(options.operation),
+      no_copy_(options.no_copy),
       exchange_(describe(operation_, workload, JobSubject::buffers())) {
   if (options.plan) plan_ = job.world().plan(exchange_);
 }
@@ -52,7 +53,7 @@ void Collective::exchange() {
 /// Both barriers are timed: one keeps the puts off a buffer that is being read, one flushes them.
 void Collective::put_to_all() {
   barrier();
-  for (int i = 1; i <= ranks(); ++i) put_block((job().rank() + i) % ranks());
+  for (int i = 1; i <= ranks(); ++i) put_block((job().rank() + i) % ranks(), no_copy_);
   barrier();
 }
 

@@ -25,6 +25,7 @@ class Collective : public JobSubject {
   void run_plan(Plan& plan) const;
 
   BenchOperation operation_;
+  bool no_copy_;
   Exchange exchange_;
   std::optional<Plan> plan_;
   Duration compute_{};

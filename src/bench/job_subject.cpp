@@ -24,10 +24,15 @@ void JobSubject::sum_over_ranks(std::span<std::uint64_t> values) {
   job_.world().allreduce(values, Reduction::sum);
 }
 
-void JobSubject::put_block(int target) {
+void JobSubject::put_block(int target, bool no_copy) {
   const std::size_t block = send_.bytes().size() / job_.size();
-  job_.put_bytes(receive_.bytes().data() + job_.rank() * block,
-                 send_.bytes().data() + target * block, block, target);
+  std::byte* destination = receive_.bytes().data() + job_.rank() * block;
+  const std::span source = send_.bytes().subspan(target * block, block);
+  if (no_copy) {
+    job_.start_put(destination, source, target);
+  } else {
+    job_.put(destination, source, target);
+  }
 }
 
 }  // namespace landfall::bench

@@ -19,7 +19,7 @@ class JobSubject : public Subject {
  protected:
   Job& job() const { return job_; }
   /// Puts this rank's block for `target` into its place there. For even all-to-all workloads.
-  void put_block(int target);
+  void put_block(int target, bool no_copy);
 
  private:
   class Area {

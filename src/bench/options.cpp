@@ -57,6 +57,7 @@ void check(const BenchOptions& options) {
   require(options.density == 1 || operation == alltoallv, "--density", "needs alltoallv");
   require(operation != put || options.memory != BenchMemory::ordinary, "--memory",
           "put needs symmetric memory");
+  require(!options.no_copy || operation == put, "--no-copy", "needs put");
   require(!options.plan || (operation != allreduce && operation != barrier && operation != put),
           "--plan", fmt::format("{} has no plan", to_string(operation)));
 }
@@ -126,6 +127,7 @@ void add_bench_options(CLI::App& app, BenchOptions& options) {
               [&](const std::string& text) { options.memory = parse_memory(text); })
       ->type_name("KIND")
       ->default_str("private");
+  app.add_flag("--no-copy", options.no_copy, "For put: read the source in place, with start_put");
   app.add_flag("--json", options.json, "Print the result as one line of JSON");
 
   // Callbacks run in the order of their options, so this one sees all the others' values.
@@ -152,6 +154,7 @@ std::vector<std::string> to_arguments(const BenchOptions& options) {
   if (options.late) arguments.push_back("--late=" + in_seconds(*options.late));
   arguments.push_back(
       fmt::format("--memory={}", kMemories.at(static_cast<std::size_t>(options.memory))));
+  if (options.no_copy) arguments.emplace_back("--no-copy");
   if (options.json) arguments.emplace_back("--json");
   return arguments;
 }

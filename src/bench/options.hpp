@@ -43,6 +43,7 @@ struct BenchOptions {
   std::uint64_t sizes_seed = 1;
   BenchMemory memory = BenchMemory::engine_private;
   std::optional<Duration> late;  ///< Runs free of barriers, with one rank this late in each step.
+  bool no_copy = false;          ///< Puts read their source in place.
   bool plan = false;
   Duration compute{};  ///< Between a plan's start and its wait.
   bool json = false;

@@ -2,8 +2,11 @@ pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET hwloc>=2.8)
 add_library(landfall_cores STATIC cores.cpp)
 target_link_libraries(landfall_cores PUBLIC landfall_base PRIVATE PkgConfig::HWLOC)
 
+add_library(landfall_lane STATIC lane.cpp)
+target_link_libraries(landfall_lane PUBLIC landfall_rma landfall_transport)
+
 add_executable(landfall-engine engine.cpp local_ranks.cpp main.cpp)
-target_link_libraries(landfall-engine PRIVATE landfall_agreement landfall_cores)
+target_link_libraries(landfall-engine PRIVATE landfall_agreement landfall_cores landfall_lane)
 target_compile_definitions(landfall-engine PRIVATE LANDFALL_VERSION="${PROJECT_VERSION}")
 # The library looks for it here, relative to itself.
 set_target_properties(landfall-engine PROPERTIES

@@ -10,9 +10,9 @@
 #include "base/scope_exit.hpp"
 #include "engine/cores.hpp"
 #include "engine/driver.hpp"
+#include "engine/lane.hpp"
 #include "engine/local_ranks.hpp"
 #include "shm/handover.hpp"
-#include "transport/udp/lane.hpp"
 
 namespace landfall {
 namespace {

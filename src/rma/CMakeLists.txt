@@ -1,2 +1,2 @@
-add_library(landfall_rma STATIC one_sided.cpp)
+add_library(landfall_rma STATIC landing.cpp one_sided.cpp origin.cpp)
 target_link_libraries(landfall_rma PUBLIC landfall_shm)

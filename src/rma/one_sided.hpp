@@ -3,81 +3,115 @@
 #include <optional>
 
 #include "shm/node.hpp"
+#include "shm/node_memory.hpp"
 
 namespace landfall {
 
-/// A rank's one-sided operations, cut into cells. Nothing here waits: a call that finds no room
-/// returns nothing, and its caller tries again after reap().
+/// A rank's one-sided operations, as work requests for its lane. Nothing here waits: a call that
+/// finds no room does less or nothing, and its caller tries again after reap(). After any answer
+/// that means "not yet", the rank's bell rings when the answer may have changed.
 class OneSided {
  public:
-  using CellIndex = std::uint16_t;
+  /// Operations are numbered from 1 as they begin. All the requests of one carry its number.
+  using Serial = std::uint64_t;
 
-  OneSided(const JobMap& job, int rank, RankQueues& queues, Waker& waker);
+  /// An operation, and the place in the target's heap where its next request starts.
+  struct Remote {
+    Serial serial;
+    int target;
+    std::uint64_t offset;
+  };
 
-  /// Copies as much as there is room for, and returns how many bytes.
-  std::size_t put(int target, std::uint64_t offset, Bytes source);
-  /// At most kStagingBytes. Collect the answer with take_reply().
-  std::optional<CellIndex> get(int target, std::uint64_t offset, std::uint32_t bytes);
-  /// A signal takes effect after everything earlier to `target`. If the request fetches, collect
-  /// the answer with take_reply().
-  std::optional<CellIndex> atomic(int target, std::uint64_t offset, const Operands& request,
-                                  bool is_signal);
-  /// False until the answer is there. Then copies it and frees the cell.
-  bool take_reply(CellIndex cell, std::span<std::byte> destination);
+  /// It stages up to `staging_bytes`, and more for a node whose round trip needs that.
+  OneSided(const Node& node, int local, const NodeMemory& memory, std::uint64_t staging_bytes);
 
-  void fence(int target) { targets_[target].fenced = targets_[target].open != 0; }
+  /// Reads a neighbour's heap at once. False if the get must go to the lane instead.
+  bool load(int target, std::uint64_t offset, std::span<std::byte> destination) const;
+
+  Remote begin(int target, std::uint64_t offset) { return {++begun_, target, offset}; }
+
+  // These stage as much as there is room for, and move both their arguments past it. True when
+  // nothing is left. It is reap() that writes to `destination`.
+  bool put(Remote& remote, Bytes& source);
+  bool get(Remote& remote, std::span<std::byte>& destination);
+  /// A write from, or a read into, this rank's own memory. The lane uses `local` until it is done.
+  bool post_in_place(Opcode opcode, const Remote& remote, const Extent& local);
+  /// A signal takes effect after everything earlier to its target. If the atomic fetches, reap()
+  /// writes the word to `old`.
+  bool atomic(const Remote& remote, const Operands& operands, bool is_signal, void* old = nullptr);
+
+  void fence(int target) { targets_[target].has_new_fence = true; }
   void fence_all() { ++fence_all_count_; }
 
-  /// Stands for all that has been posted so far. A flush need not wait for what other threads add.
-  std::uint64_t mark() const { return posted_; }
-  bool is_flushed(int target, std::uint64_t mark = UINT64_MAX) const {
-    return targets_[target].open == 0 || has_landed(mark, target);
-  }
-  bool is_all_flushed(std::uint64_t mark = UINT64_MAX) const {
-    return open_ == 0 || has_landed(mark, std::nullopt);
-  }
+  /// Stands for all that has begun so far. A flush need not wait for what other threads add.
+  Serial mark() const { return begun_; }
+  bool is_flushed(int target, Serial mark = UINT64_MAX) const;
+  bool is_all_flushed(Serial mark = UINT64_MAX) const;
+  /// Whether all that an operation has posted is complete.
+  bool is_done(Serial operation) const;
+  /// Whether the lane is done with all that it uses in place within `extent`.
+  bool is_done_with(const Extent& extent) const;
 
-  /// Takes note of what has completed.
+  /// Takes note of what has completed, and delivers what was fetched. Does nothing once the job has
+  /// halted, since a program frees its buffers after an error.
   void reap();
 
  private:
+  using Index = std::uint16_t;
+
   struct Target {
-    std::uint64_t fence_all_count = 0;  ///< When `open` last rose from 0.
+    std::uint64_t fence_all_count = 0;  ///< At its last request.
     std::uint32_t open = 0;
-    bool fenced = false;
+    bool has_new_fence = false;  ///< Since its last request.
+    bool is_fenced = false;      ///< Since `open` last rose from 0.
   };
 
-  /// Cells or buffers. A node gets no more than remain free, so a slow one cannot take them all.
+  /// What only the rank knows of a request.
+  struct Open {
+    Serial serial = 0;  ///< 0 while it is free.
+    std::byte* destination = nullptr;
+  };
+
+  /// Requests or buffers. A node gets no more than remain free, so a slow one cannot take them all.
   class Pool {
    public:
     Pool(std::size_t size, int nodes);
     bool has_room(int node) const { return held_[node] < free_.size(); }
-    std::uint16_t take(int node);
-    void give_back(int node, std::uint16_t index);
+    std::size_t held(int node) const { return held_[node]; }
+    std::size_t held() const { return size_ - free_.size(); }
+    Index take(int node);
+    void give_back(int node, Index index);
 
    private:
-    std::vector<std::uint16_t> free_;
+    std::size_t size_;
+    std::vector<Index> free_;
     std::vector<std::uint16_t> held_;
   };
 
-  std::optional<CellIndex> prepare(Action action, int target, std::uint64_t offset,
-                                   const Operands& request);
-  void post(CellIndex index, bool is_signal);
-  void free(CellIndex index);
-  /// Given that something to `target` is open: whether all of that came after `mark`.
-  bool has_landed(std::uint64_t mark, std::optional<int> target) const;
+  bool has_staging_room(int node) const;
+  void await_room(const Pool& pool, int node) const;
+  WorkRequest* prepare(Opcode opcode, const Remote& remote, std::uint64_t bytes,
+                       WorkRequest::Storage storage);
+  WorkRequest* prepare_piece(Opcode opcode, Remote& remote, std::uint64_t left);
+  void post(WorkRequest& request, const Open& open, bool is_signal = false);
+  Order order_next(Target& target, bool is_signal) const;
+  /// Whether no open request is among those that `selects(request, serial)`.
+  template <class Selects>
+  bool none_open(Selects selects) const;
+  bool needs_no_completions(std::size_t count) const;
 
-  const JobMap& job_;
+  const Node& node_;
+  const NodeMemory& memory_;
+  std::size_t usual_buffers_;
   int lane_;
   RankQueues& queues_;
-  Waker& waker_;
   std::vector<Target> targets_;
-  Pool cells_;
+  Pool requests_;
   Pool buffers_;
-  std::vector<bool> answered_;
-  std::vector<std::uint64_t> posted_as_;  ///< By cell: its count from 1 while it is open, or 0.
-  std::uint64_t posted_ = 0;
+  std::vector<Open> opens_;  ///< By request, up to the highest that was ever used.
+  Serial begun_ = 0;
   std::uint64_t open_ = 0;
+  std::uint64_t burst_bytes_ = 0;  ///< Posted since nothing was open.
   std::uint64_t fence_all_count_ = 0;
 };
 

@@ -90,13 +90,19 @@ std::uint64_t capacity_of(const Fd& socket, bool has_loopback_trains) {
   return has_loopback_trains ? granted / 4 * 3 : granted / 2;
 }
 
+long core_cache_bytes() { return std::max(sysconf(_SC_LEVEL2_CACHE_SIZE), 1L << 20); }
+
 /// Writing past the cache saves reading each line first, but then the program must fetch it. That
 /// pays once the machine's receive areas are several times its caches. See
 /// journal/streaming-stores.md.
 std::uint64_t streaming_bytes(int cores, int ranks) {
-  const long caches = std::max(sysconf(_SC_LEVEL3_CACHE_SIZE), 0L) +
-                      cores * std::max(sysconf(_SC_LEVEL2_CACHE_SIZE), 1L << 20);
-  return 4 * caches / ranks;
+  return 4 * (std::max(sysconf(_SC_LEVEL3_CACHE_SIZE), 0L) + cores * core_cache_bytes()) / ranks;
+}
+
+/// Ranks that share a core fill their staging in turn, and push each other's out of its cache
+/// before a lane has sent it. See journal/full-pipeline.md.
+std::uint64_t staging_bytes(int cores, int ranks) {
+  return ranks <= cores ? kStagingBuffers * kStagingBytes : cores * core_cache_bytes() / ranks;
 }
 
 }  // namespace
@@ -176,6 +182,7 @@ void EngineStart::configure(EngineConfig& config, int node,
   config.cpu_quota = topology_.cpu_quota;
   config.machine_ranks = topology_.machine_ranks;
   config.streaming_bytes = streaming_bytes(config.cpus.count(), topology_.machine_ranks);
+  config.staging_bytes = staging_bytes(config.cpus.count(), topology_.machine_ranks);
   config.machine_nodes = topology_.machine_nodes;
   config.machine_index = topology_.machine_index;
 }

@@ -13,7 +13,7 @@ Progress::Progress(const Node& node, int local, NodeMemory& memory, Config confi
     : node_(node),
       queues_(*node.ranks[local].queues),
       config_(std::move(config)),
-      one_sided_(node.job, node.ranks[local].rank, queues_, node.waker),
+      one_sided_(node, local, memory, config_.staging_bytes),
       endpoint_(
           node, local, config_.uplink, [this](Bytes message) { return steps_.receive(message); },
           config_.first_number),

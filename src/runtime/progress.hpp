@@ -14,7 +14,8 @@ class Progress {
     Uplink uplink;
     std::uint64_t streaming_bytes = 0;  ///< See StepParts.
     std::function<void(const std::string&)> log;
-    std::uint64_t first_number = 0;  ///< The same throughout the job.
+    std::uint64_t first_number = 0;   ///< The same throughout the job.
+    std::uint64_t staging_bytes = 0;  ///< See OneSided.
   };
 
   Progress(const Node& node, int local, NodeMemory& memory, Config config);

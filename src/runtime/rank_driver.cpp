@@ -41,7 +41,9 @@ RankDriver::RankDriver(Attachment& attachment, int rank)
                  config_.streaming_bytes,
                  [node = config_.node](const std::string& line) {
                    log_without_waiting(format_log_line("node {}: {}", node, line));
-                 }}) {}
+                 },
+                 0,
+                 config_.staging_bytes}) {}
 
 bool RankDriver::poll(Time now, int own_waiters) {
   const bool worked = progress_.poll(now, socket_);

@@ -72,6 +72,20 @@ struct alignas(8) EngineBeat {
   std::uint32_t age;  ///< How long that node has gone unheard, in units of Limits::tick.
 };
 
+/// The best round trip that any lane has seen to one node, or zero.
+class LeastRoundTrip {
+ public:
+  /// Two lanes may race, and the loser then wins with its next sample.
+  void keep_least(Duration sample) {
+    if (sample == Duration::max() || (get() != Duration{} && get() <= sample)) return;
+    least_.store(sample, std::memory_order_relaxed);
+  }
+  Duration get() const { return least_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<Duration> least_;
+};
+
 /// What one of the engine's threads shows to the others and to the ranks.
 struct ThreadStatus {
   alignas(kCacheLine) std::atomic<std::uint32_t> asleep;
@@ -105,6 +119,7 @@ struct NodeStatus {
   std::array<std::atomic<std::uint64_t>, kMaxRanks / 64> leaving;
   std::array<ThreadStatus, kMaxLanes + 1> threads;
   PathLimits paths;
+  std::array<LeastRoundTrip, kMaxNodes> round_trips;
   /// Until when the network profile's rate limit holds the node's link.
   alignas(kCacheLine) std::atomic<Time> uplink_busy_until;
 

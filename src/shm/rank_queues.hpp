@@ -1,7 +1,8 @@
 #pragma once
 
-#include "landfall/types.hpp"
+#include "base/remote_access.hpp"
 #include "shm/bell.hpp"
+#include "shm/completion_queue.hpp"
 #include "shm/counts.hpp"
 #include "shm/job_map.hpp"
 #include "shm/ring.hpp"
@@ -9,33 +10,27 @@
 namespace landfall {
 
 inline constexpr std::size_t kSlotBuckets = 256;
-inline constexpr std::size_t kCells = 1024;
+inline constexpr std::size_t kWorkRequests = 1024;
 inline constexpr std::size_t kStagingBuffers = 384;
 inline constexpr std::size_t kStagingBytes = 8192;
 
-/// The payload of a get or an atomic.
-struct Operands {
-  std::uint64_t operand = 0;
-  std::uint64_t expected = 0;
-  std::uint32_t bytes = 0;  ///< To read, or the width of the word.
-  Atomic operation = {};
-  std::uint8_t fetches = 0;
-  std::uint16_t unused = 0;
-};
-
-enum class Action : std::uint8_t { put, get, atomic };
-
-/// One piece of a one-sided operation. It belongs to the lane until that reports it complete.
+/// A one-sided operation, or a piece of a staged one. It belongs to the lane until that reports it
+/// complete.
 struct alignas(kCacheLine) WorkRequest {
   static constexpr std::size_t kInlineBytes = 64;
+  /// Where the bytes lie on this side.
+  enum class Storage : std::uint8_t { inlined, staged, in_place };
 
-  Operands request;  ///< For a put, only `bytes` counts.
-  std::uint64_t offset;
+  Opcode opcode;
+  Order order;
+  Storage storage;
+  bool is_bulk;
   std::int32_t target;
-  std::uint16_t buffer;  ///< Holds the data if it does not fit in `small`.
-  Action action;
-  bool ordered;  ///< It follows a fence, or is a signal.
-  std::array<std::byte, kInlineBytes> small;
+  std::uint64_t offset;
+  std::uint64_t bytes;
+  std::uint64_t local;  ///< The staging buffer, or the offset in the rank's memory.
+  Operands operands;
+  alignas(kCacheLine) std::array<std::byte, kInlineBytes> small;
 };
 
 /// What a node's leader tells its engine, for the failure agreement.
@@ -71,15 +66,16 @@ struct RankQueues {
   /// The offset of the first Slot for each remainder of a context, or 0.
   std::array<std::atomic<std::uint64_t>, kSlotBuckets> slot_buckets;
 
-  Ring<std::uint16_t, kCells> commands;
-  Ring<std::uint16_t, kCells> completions;
-  std::array<WorkRequest, kCells> cells;
+  Ring<std::uint16_t, kWorkRequests> commands;
+  CompletionQueue<kWorkRequests> completions;
+  std::array<WorkRequest, kWorkRequests> requests;
   alignas(4096) std::array<std::array<std::byte, kStagingBytes>, kStagingBuffers> staging;
   VoteLog vote_log;
 
-  std::byte* data_of(WorkRequest& cell) {
-    return cell.request.bytes <= WorkRequest::kInlineBytes ? cell.small.data()
-                                                           : staging[cell.buffer].data();
+  /// For a request that is not in place.
+  std::span<std::byte> data_of(WorkRequest& request) {
+    const bool is_staged = request.storage == WorkRequest::Storage::staged;
+    return {is_staged ? staging[request.local].data() : request.small.data(), request.bytes};
   }
 };
 

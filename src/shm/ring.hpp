@@ -45,6 +45,11 @@ class Ring {
     return true;
   }
 
+ protected:
+  // Totals since the start.
+  std::uint64_t written() const { return written_.load(std::memory_order_acquire); }
+  std::uint64_t read() const { return read_.load(std::memory_order_relaxed); }
+
  private:
   alignas(kCacheLine) std::atomic<std::uint64_t> written_;
   alignas(kCacheLine) std::atomic<std::uint64_t> read_;

@@ -26,6 +26,7 @@ struct EngineConfig {
   std::uint64_t seed;
   bool offload;
   std::uint64_t streaming_bytes;  ///< A receive area this large is written past the cache.
+  std::uint64_t staging_bytes;    ///< What a rank stages, unless a long path needs more.
   CpuSet cpus;         ///< Where the machine's ranks, or the engines that they name, may run.
   bool takes_any_cpu;  ///< The engine is not confined to those.
   int cpu_quota;       ///< How many CPUs' worth of time the machine's ranks may use.

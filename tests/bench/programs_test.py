@@ -35,7 +35,7 @@ class Programs(unittest.TestCase):
         blocks = {"alltoall": 36, "allgather": 36, "put": 36, "scatter": 6, "gather": 6,
                   "broadcast": 6, "barrier": 0}
         others = ["alltoallv --skew", "alltoallv --density 30%", "allgatherv --skew", "scatterv",
-                  "gatherv --skew", "alltoallv --plan", "broadcast --plan"]
+                  "gatherv --skew", "alltoallv --plan", "broadcast --plan", "put --no-copy"]
         for operation in [*blocks, *others]:
             with self.subTest(operation):
                 result = bench(f"{operation} --nodes 3 --ranks-per-node 3,1,2 --block 8193"
@@ -80,21 +80,31 @@ class Programs(unittest.TestCase):
                          ["landfall", "mpi", "mpi + barrier"] * 17)
         self.assertEqual({(row["status"], row["wrong_blocks"]) for row in rows}, {("ok", "0")})
 
+    def test_one_sided_latency(self):
+        output = output_of(BIN / "landfall", "run", "--nodes", "2", "--ranks-per-node", "2",
+                           "--heap", "80MiB", "--", BIN / "one-sided-latency")
+        result = json.loads(output.splitlines()[-1])
+        self.assertEqual(len(result), 4)
+        self.assertGreater(min(result.values()), 0)
+
     def test_fences(self):
-        rows = campaign("failures_measure.py", "--experiments", "fence", "--layouts", "3x2")
-        self.assertEqual([(row["status"], row["wrong_blocks"]) for row in rows], [("ok", "0")] * 5)
+        rows = campaign("failures_measure.py", "--rounds", "1",
+                        "--experiments", "fence", "--layouts", "3x2")
+        self.assertEqual([(row["status"], row["wrong_blocks"]) for row in rows], [("ok", "0")] * 7)
 
     def test_tree_messages(self):
-        rows = campaign("failures_measure.py", "--experiments", "counter",
+        rows = campaign("failures_measure.py", "--rounds", "1",
+                        "--experiments", "counter",
                         "--layouts", "6x1", "36x1")
         self.assertEqual({row["status"] for row in rows}, {"ok"})
         few, many = (int(row["max_control_messages"]) for row in rows
-                     if row["variant"] == "tree-barrier")
+                     if row["operation"] == "tree-barrier")
         self.assertLess(few, many)
         self.assertLess(many, 3 * few, "squaring the nodes should about double the messages")
 
     def test_leaving_early(self):
-        naive, ours = campaign("failures_measure.py", "--experiments", "early", "--layouts", "4x2")
+        naive, ours = campaign("failures_measure.py", "--rounds", "1",
+                               "--experiments", "early", "--layouts", "4x2")
         self.assertGreater(int(naive["wrong_on_return"]), 0)
         self.assertEqual((ours["status"], ours["wrong_on_return"]), ("ok", "0"))
 

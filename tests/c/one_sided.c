@@ -4,6 +4,28 @@
 
 static void count_call(void* calls) { ++*(int*)calls; }
 
+static void start_transfers(lf_job* job, int left, int right) {
+  enum { kCount = 5000 };
+  int* box = lf_allocate(job, 2 * kCount, sizeof *box);
+  int* mine = lf_allocate_private(job, kCount, sizeof *mine);
+  uint64_t* signal = lf_allocate(job, 1, sizeof *signal);
+  const size_t bytes = kCount * sizeof *box;
+  for (int i = 0; i < kCount; ++i) mine[i] = lf_rank(job) + i;
+
+  lf_transfer transfer = 0;
+  OK(lf_start_put(job, box, mine, bytes, right, NULL));
+  OK(lf_start_put_signal(job, box + kCount, mine, bytes, signal, 1, LF_SIGNAL_ADD, right, NULL));
+  OK(lf_wait_until(job, signal, LF_EQUAL, 1, NULL));
+  for (int i = 0; i < 2 * kCount; ++i) CHECK(box[i] == left + i % kCount);
+  OK(lf_barrier(lf_world(job)));
+
+  OK(lf_start_get(job, mine, box + 1, bytes, right, &transfer));
+  for (bool done = false; !done;) OK(lf_transfer_test(job, transfer, &done));
+  for (int i = 0; i < kCount; ++i) CHECK(mine[i] == lf_rank(job) + (i + 1) % kCount);
+  OK(lf_transfer_wait(job, transfer));
+  CHECK(lf_transfer_wait(job, UINT64_MAX) == LF_INVALID_ARGUMENT);
+}
+
 void test_put_and_get(lf_job* job) {
   const int rank = lf_rank(job);
   const int right = (rank + 1) % kRanks;
@@ -34,6 +56,7 @@ void test_put_and_get(lf_job* job) {
   OK(lf_get(job, fetched, cells, sizeof fetched, right));
   CHECK(fetched[0] == rank && fetched[1] == second);
   OK(lf_flush_all(job));
+  start_transfers(job, left, right);
 }
 
 void test_atomics(lf_job* job) {

@@ -8,7 +8,7 @@ endif()
 
 foreach(handler lane control rank)
   add_executable(${handler}_fuzzer ${handler}_fuzzer.cpp)
-  target_link_libraries(${handler}_fuzzer PRIVATE landfall_progress)
+  target_link_libraries(${handler}_fuzzer PRIVATE landfall_lane landfall_progress)
   target_link_options(${handler}_fuzzer PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers ${handler}_fuzzer)
   add_test(NAME fuzz.${handler} COMMAND ${handler}_fuzzer -max_total_time=20 -len_control=0 -max_len=1000)

@@ -5,13 +5,15 @@
 namespace landfall::test {
 namespace {
 
-void give_work(FakeNode& fake) {
-  FakeNode::Rank& rank = fake.ranks[0];
-  rank.one_sided.put(2, 0, Message(3000));
-  rank.one_sided.fence(2);
-  rank.one_sided.get(2, 0, 2000);
-  rank.one_sided.get(4, 0, 3);
-  rank.one_sided.atomic(3, 0, {.bytes = 4, .fetches = 1}, false);
+void give_work(FakeNode& fake, Message& fetched) {
+  OneSided& one_sided = fake.ranks[0].one_sided;
+  fake.ranks[0].put(2, 0, Message(3000));
+  one_sided.fence(2);
+  one_sided.post_in_place(Opcode::read, one_sided.begin(2, 0), {FakeNode::kHeapBytes - 2000, 2000});
+  OneSided::Remote remote = one_sided.begin(4, 0);
+  std::span destination = std::span(fetched).first(3);
+  one_sided.get(remote, destination);
+  one_sided.atomic(one_sided.begin(3, 0), {.bytes = 4, .fetches = 1}, false, &fetched[3]);
 }
 
 Message draw_payload(FuzzedDataProvider& input) {
@@ -33,11 +35,13 @@ Message guarded_bytes(const FakeNode& fake) {
 void fuzz(FuzzedDataProvider input) {
   FakeNode fake(0, 3);
   Lane lane(fake.node, 0, fake.uplink, {.buffer_bytes = input.ConsumeBool() ? 4096U : 1U << 20});
-  give_work(fake);
+  Message fetched(7);
+  give_work(fake, fetched);
   const Message before = guarded_bytes(fake);
   fake.pass(lane);
   while (input.remaining_bytes() != 0) {
-    const Header header = draw_header(input, fake.now);
+    Header header = draw_header(input, fake.now);
+    if (input.ConsumeBool()) header.source <<= 16;  // The index of an AccessId.
     hand(fake, lane, 0, input, header, draw_payload(input));
     fake.ranks[0].one_sided.reap();
   }

@@ -48,16 +48,17 @@ plant(vote_after_the_halt CAUGHT_AS "P[1456]" SUITES faults EDITS
       runtime/progress.cpp "  if (node_.has_halted()) {" "  if (steps_.settle(now), false) {")
 
 plant(fence_does_nothing CAUGHT_AS P3 SUITES weather EDITS
-      rma/one_sided.cpp "= behind_fence ||" "=")
+      rma/one_sided.cpp "follows_fence = target.has_new_fence ||" "follows_fence = false &&")
 
 plant(duplicates_written_again CAUGHT_AS P3 SUITES weather EDITS
       transport/udp/flow.cpp "channel_.receive(header,"
-      "header.kind == Kind::put && header.number < channel_.inbox.next() && lane_.landing.apply(header, datagram.payload), channel_.receive(header,")
+      "header.kind == Kind::put && header.number < channel_.inbox.next() && (shared_.regions.write(header.target, header.offset, datagram.payload, false), true), channel_.receive(header,")
 
 plant(resend_from_reused_source CAUGHT_AS P3 SUITES weather EDITS
-      rma/one_sided.cpp "std::memcpy(queues_.data_of(" "planted::stage_and_remember(queues_.data_of("
-      transport/udp/flow.cpp "lane_.counts.resent.add()"
-      "piece.kind == Kind::put ? planted::reread_source(piece.data) : void()")
+      rma/one_sided.cpp "std::memcpy(queues_.data_of(*request)"
+      "planted::stage_and_remember(queues_.data_of(*request)"
+      transport/udp/flow.cpp "shared_.counts.resent.add()"
+      "piece.kind == Kind::put ? planted::reread_source(piece.data.data()) : void()")
 
 plant(success_after_timeout CAUGHT_AS "P[156]" SUITES faults EDITS
       agreement/control.cpp "agreement_.commits()" "planted::presume_committed(ledger_.undecided())")
@@ -68,10 +69,23 @@ plant(no_verdict CAUGHT_AS P6 SUITES faults EDITS
       agreement/control.cpp "agreement_.commits()" "std::vector<VoteMessage>()")
 
 plant(lanes_outlive_the_error CAUGHT_AS P4 SUITES faults EDITS
-      transport/udp/lane.cpp "halted_ = true" "halted_ = false")
+      engine/lane.cpp "halted_ = true" "halted_ = false")
 
 plant(signal_overtakes CAUGHT_AS P3 SUITES weather EDITS
-      rma/one_sided.cpp "(is_signal &&" "(false &&")
+      rma/one_sided.cpp "(follows_fence || is_signal)" "follows_fence")
+
+plant(fence_passes_a_get CAUGHT_AS P3 SUITES weather EDITS
+      transport/send_queue.cpp "from.open_reads != 0" "false")
+
+plant(source_is_given_back_early CAUGHT_AS P3 SUITES weather EDITS
+      rma/one_sided.cpp "/*request*/, Serial serial) { return serial == operation"
+      "request, Serial serial) { return request.opcode != Opcode::write && serial == operation")
+
+plant(load_passes_a_put CAUGHT_AS P3 SUITES weather EDITS
+      rma/one_sided.cpp "|| targets_[target].open != 0" "")
+
+plant(small_piece_is_passed CAUGHT_AS P3 SUITES weather EDITS
+      transport/udp/flow.cpp "piece.region == earlier.region" "false")
 
 plant(entry_wakes_nobody CAUGHT_AS P7 SUITES weather EDITS
       collective/slots.cpp "if (Bell* bell = bell_of(index)) node_.waker.wake_rank(*bell)" "bell_of(index)")

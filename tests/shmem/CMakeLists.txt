@@ -30,6 +30,7 @@ foreach(name
     heap_blocks realloc_needs_no_room_for_two symmetric_size_excludes_statics statics_keep_their_values
     default_heap_excludes_statics constants_can_be_read two_executables init_after_finalize
     a_forked_child_has_its_own_statics atomics_of_every_type sized_puts_count_elements
+    a_quiet_completes_nbi_calls
     long_strided_get deprecated_atomics a_cleared_flag_stays_clear threads_call_at_once
     waits_of_every_type empty_and_fair_wait_sets collectives_of_every_type reductions_of_every_type
     empty_collectives every_active_set nested_init no_finalize calls_from_earlier_exit_handlers

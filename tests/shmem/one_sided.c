@@ -99,6 +99,33 @@ CASE(sized_puts_count_elements) {
   }
 }
 
+/* From and into the heap, static variables and the stack. */
+CASE(a_quiet_completes_nbi_calls) {
+  enum { kCount = 20000 };
+  static int box[3][kCount], in_statics[kCount];
+  static uint64_t signal;
+  int on_stack[kCount];
+  int* const local[3] = {shmem_malloc(sizeof(on_stack)), in_statics, on_stack};
+  for (int k = 0; k < 3; k++) {
+    for (int i = 0; i < kCount; i++) local[k][i] = me + k + i;
+    shmem_int_put_nbi(box[k], local[k], kCount / 2, right);
+    shmem_int_put_signal_nbi(box[k] + kCount / 2, local[k] + kCount / 2, kCount / 2, &signal, 1,
+                             SHMEM_SIGNAL_ADD, right);
+  }
+  shmem_quiet();
+  for (int k = 0; k < 3; k++) {
+    memset(local[k], 0, sizeof(on_stack));
+    shmem_int_get_nbi(local[k], box[k], kCount, right);
+  }
+  uint64_t old = 0;
+  shmem_uint64_atomic_fetch_nbi(&old, &signal, right);
+  shmem_quiet();
+  EXPECT(old == 3);
+  for (int k = 0; k < 3; k++) {
+    for (int i = 0; i < kCount; i++) EXPECT(local[k][i] == me + k + i);
+  }
+}
+
 CASE(long_strided_get) {
   enum { kCount = 30000 };
   static int spread[kCount][3], packed[kCount];

@@ -4,7 +4,7 @@ find_package(CLI11 REQUIRED)
 add_library(simulator OBJECT campaign.cpp engine.cpp failure_judge.cpp letter_judge.cpp main.cpp
                              network.cpp outages.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp rank_touches.cpp
                              scenario.cpp script.cpp step_judge.cpp suites.cpp world.cpp)
-target_link_libraries(simulator PUBLIC landfall_progress PRIVATE CLI11::CLI11)
+target_link_libraries(simulator PUBLIC landfall_lane landfall_progress PRIVATE CLI11::CLI11)
 
 add_executable(simulate)
 target_link_libraries(simulate PRIVATE simulator)

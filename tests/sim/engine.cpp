@@ -1,7 +1,7 @@
 #include "engine.hpp"
 
 #include "agreement/control.hpp"
-#include "transport/udp/lane.hpp"
+#include "engine/lane.hpp"
 
 namespace landfall::sim {
 

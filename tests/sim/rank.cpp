@@ -17,10 +17,12 @@ Rank::Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job
       memory_(heaps.whole(rank)),
       node_memory_(job, heaps, rank),
       progress_(std::in_place, engine.node(), job.places[rank].local, node_memory_,
-                Progress::Config{{stage.scenario.profile, stage.scenario.timing_seed},
-                                 std::uint64_t{1} << hash_of(stage.scenario.timing_seed, rank) % 24,
-                                 [&stage](const std::string& line) { stage.trace(line); },
-                                 stage.scenario.first_number}),
+                Progress::Config{
+                    {stage.scenario.profile, stage.scenario.timing_seed},
+                    std::uint64_t{1} << hash_of(stage.scenario.timing_seed, rank) % 24,
+                    [&stage](const std::string& line) { stage.trace(line); },
+                    stage.scenario.first_number,
+                    std::uint64_t{1} << (16 + hash_of(stage.scenario.timing_seed, rank, 1) % 8)}),
       steps_(progress_->steps()),
       one_sided_(progress_->one_sided()),
       watchdog_(job, job.places[rank_].node, engine.status(), queues_, engine.clock()),
@@ -81,6 +83,7 @@ void Rank::run_caller() {
   listens_ = false;
   const bool over = is_over();
   one_sided_.reap();
+  if (!over) collect_transfers();
   if (over) steps_.settle(engine_.clock());
 
   const bool finishes = instruction.type == Type::wait || instruction.type == Type::poll;

@@ -93,6 +93,9 @@ class Rank {
   bool put(int letter, std::uint64_t count);
   bool signal(int letter, std::uint64_t mark);
   bool get(int letter, std::uint64_t count);
+  bool start_get(int letter, std::uint64_t count);
+  void collect_transfers();
+  std::span<std::byte> local_area(int letter, int half) const;
   bool run_atomics(int letter, std::uint64_t count);
   bool await_letter(int letter);
 
@@ -141,9 +144,20 @@ class Rank {
     Time began = kNever;
     std::uint64_t posted = 0;
     std::uint64_t done = 0;
-    Queue<OneSided::CellIndex> cells;
+    std::optional<OneSided::Remote> remote;
+    std::array<OneSided::Serial, 2> atomics{};
   } attempt_;
-  std::vector<std::byte> buffer_;                 ///< The source of puts and destination of gets.
+  struct OpenGet {
+    OneSided::Serial serial;
+    std::uint64_t count;
+    std::vector<std::byte> staged;  ///< Empty if it is in place.
+    bool is_posted = false;
+  };
+  std::vector<std::byte> buffer_;              ///< The source of staged puts.
+  std::map<int, OneSided::Serial> open_puts_;  ///< Those in place, by letter.
+  std::map<int, OpenGet> open_gets_;           ///< By letter.
+  std::array<std::uint64_t, 2> fetched_{};
+  std::vector<std::byte> touched_;                ///< What a touch gets.
   std::map<int, std::uint64_t> markers_, words_;  ///< What this rank last wrote, by letter.
 };
 

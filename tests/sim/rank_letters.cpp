@@ -6,6 +6,8 @@ namespace {
 
 using Type = Instruction::Type;
 
+constexpr std::byte kReused{0xee};
+
 std::uint64_t result_of(const Operands& request, std::uint64_t word) {
   switch (request.operation) {
     case Atomic::add:
@@ -31,9 +33,12 @@ bool Rank::attempt_letter(const Instruction& instruction) {
   switch (instruction.type) {
     case Type::put:
       return put(index, instruction.value);
-    case Type::put_marker:
+    case Type::put_marker: {
       markers_[index] = instruction.value;
-      return one_sided_.put(letter.target, letter.offset, bytes_of(instruction.value)) != 0;
+      OneSided::Remote remote = one_sided_.begin(letter.target, letter.offset);
+      Bytes marker = bytes_of(instruction.value);
+      return one_sided_.put(remote, marker);
+    }
     case Type::signal:
       return signal(index, instruction.value);
     case Type::fence:
@@ -45,6 +50,8 @@ bool Rank::attempt_letter(const Instruction& instruction) {
       return true;
     case Type::get:
       return get(index, instruction.value);
+    case Type::start_get:
+      return start_get(index, instruction.value);
     case Type::atomic:
       return run_atomics(index, instruction.value);
     default:
@@ -52,20 +59,58 @@ bool Rank::attempt_letter(const Instruction& instruction) {
   }
 }
 
+std::span<std::byte> Rank::local_area(int letter, int half) const {
+  const Letter& owner = script_.letters[letter];
+  return memory_.subspan(script_.heap_bytes + owner.local + half * owner.body_bytes,
+                         owner.body_bytes);
+}
+
+/// Reuses each source, and judges each get, at the first moment that the library allows.
+void Rank::collect_transfers() {
+  std::erase_if(open_puts_, [&](const auto& open) {
+    const auto& [letter, serial] = open;
+    if (!one_sided_.is_done(serial)) return false;
+    std::ranges::fill(local_area(letter, 0), kReused);
+    return true;
+  });
+  std::erase_if(open_gets_, [&](const auto& open) {
+    const auto& [letter, get] = open;
+    if (!get.is_posted || !one_sided_.is_done(get.serial)) return false;
+    judges_.letters.on_got(letter, get.count,
+                           get.staged.empty() ? local_area(letter, 1) : Bytes(get.staged));
+    std::ranges::fill(local_area(letter, 1), kReused);
+    return true;
+  });
+}
+
 bool Rank::put(int letter, std::uint64_t count) {
   const Letter& written = script_.letters[letter];
   const auto [extent, piece] = written.strokes[count - 1];
-  const Bytes source = Bytes(buffer_).first(extent.bytes);
-  std::uint64_t& done = attempt_.done;
-  if (done == 0) std::ranges::copy(script_.stroke_contents(letter, count - 1), buffer_.begin());
-  while (done < extent.bytes) {
-    const std::uint64_t bytes = std::min(piece - done % piece, extent.bytes - done);
-    const std::size_t taken = one_sided_.put(written.target, written.body() + extent.offset + done,
-                                             source.subspan(done, bytes));
-    done += taken;
-    if (taken < bytes) return false;
+  const bool is_in_place = hash_of(letter, count, stage_.scenario.script_seed, 1) % 2 == 0;
+  if (is_in_place && open_puts_.contains(letter)) return false;
+  const std::span source = (is_in_place ? local_area(letter, 0) : buffer_).first(extent.bytes);
+  if (!attempt_.remote) {
+    attempt_.remote = one_sided_.begin(written.target, written.body() + extent.offset);
+    std::ranges::copy(script_.stroke_contents(letter, count - 1), source.begin());
   }
-  std::fill_n(buffer_.begin(), extent.bytes, std::byte{0xee});  // The source is the caller's again.
+  OneSided::Remote& remote = *attempt_.remote;
+  for (;;) {
+    const std::uint64_t done = remote.offset - written.body() - extent.offset;
+    if (done == extent.bytes) break;
+    Bytes part = source.subspan(done, std::min(piece - done % piece, extent.bytes - done));
+    if (is_in_place) {
+      const Extent local{static_cast<std::uint64_t>(part.data() - memory_.data()), part.size()};
+      if (!one_sided_.post_in_place(Opcode::write, remote, local)) return false;
+      remote.offset += part.size();
+    } else if (!one_sided_.put(remote, part)) {
+      return false;
+    }
+  }
+  if (is_in_place) {
+    open_puts_[letter] = remote.serial;
+  } else {
+    std::ranges::fill(source, kReused);
+  }
   judges_.letters.on_put(letter, count);
   return true;
 }
@@ -75,32 +120,41 @@ bool Rank::signal(int letter, std::uint64_t mark) {
   const bool adds = letter % 2 == 0;
   const Operands request{adds ? mark - markers_[letter] : mark, 0, sizeof mark,
                          adds ? Atomic::add : Atomic::swap};
-  if (!one_sided_.atomic(written.target, written.offset, request, true)) return false;
+  if (!one_sided_.atomic(one_sided_.begin(written.target, written.offset), request, true))
+    return false;
   markers_[letter] = mark;
   return true;
 }
 
 bool Rank::get(int letter, std::uint64_t count) {
-  constexpr std::size_t kMostInFlight = 48;
+  if (attempt_.done == 0 && !start_get(letter, count)) return false;
+  attempt_.done = 1;
+  collect_transfers();
+  return !open_gets_.contains(letter);
+}
+
+bool Rank::start_get(int letter, std::uint64_t count) {
   const Letter& read = script_.letters[letter];
-  const std::span body = std::span(buffer_).first(read.body_bytes);
-  const auto piece_at = [&](std::size_t at) {
-    return body.subspan(at, std::min(kStagingBytes, body.size() - at));
-  };
-  auto& [began, asked, received, cells] = attempt_;
-  while (!cells.empty() && one_sided_.take_reply(cells.front(), piece_at(received))) {
-    cells.pop();
-    received += piece_at(received).size();
+  const std::span area = local_area(letter, 1);
+  if (!attempt_.remote) {
+    if (open_gets_.contains(letter)) return false;
+    if (one_sided_.load(read.target, read.body(), area)) {
+      judges_.letters.on_got(letter, count, area);
+      return true;
+    }
+    attempt_.remote = one_sided_.begin(read.target, read.body());
+    const bool is_staged = hash_of(letter, count, stage_.scenario.script_seed, 2) % 2 == 0;
+    open_gets_[letter] = {attempt_.remote->serial, count,
+                          std::vector<std::byte>(is_staged ? area.size() : 0)};
   }
-  while (asked < body.size() && cells.size() < kMostInFlight) {
-    const auto cell = one_sided_.get(read.target, read.body() + asked, piece_at(asked).size());
-    if (!cell) break;
-    cells.push(*cell);
-    asked += piece_at(asked).size();
+  OneSided::Remote& remote = *attempt_.remote;
+  OpenGet& open = open_gets_.at(letter);
+  if (open.staged.empty()) {
+    const Extent local{static_cast<std::uint64_t>(area.data() - memory_.data()), area.size()};
+    return open.is_posted = one_sided_.post_in_place(Opcode::read, remote, local);
   }
-  if (received < body.size()) return false;
-  judges_.letters.on_got(letter, count, body);
-  return true;
+  std::span rest = std::span(open.staged).subspan(remote.offset - read.body());
+  return open.is_posted = one_sided_.get(remote, rest);
 }
 
 /// Adds to the counter that all sources share, and at the same time changes the letter's own word.
@@ -117,19 +171,17 @@ bool Rank::run_atomics(int letter, std::uint64_t count) {
   const std::array<std::pair<std::uint64_t, Operands>, 2> requests = {
       {{script_.counter(), {1, 0, 8, Atomic::add, 1}}, {written.offset + 8, change}}};
 
-  auto& [began, posted, answered, cells] = attempt_;
-  for (; posted < requests.size(); ++posted) {
+  for (std::uint64_t& posted = attempt_.posted; posted < requests.size(); ++posted) {
     const auto& [offset, request] = requests[posted];
-    const auto cell = one_sided_.atomic(written.target, offset, request, false);
-    if (!cell) return false;
-    cells.push(*cell);
+    const OneSided::Remote remote = one_sided_.begin(written.target, offset);
+    fetched_[posted] = 0;
+    if (!one_sided_.atomic(remote, request, false, &fetched_[posted])) return false;
+    attempt_.atomics[posted] = remote.serial;
   }
-  std::uint64_t old = 0;
-  for (; !cells.empty(); cells.pop()) {
-    if (!one_sided_.take_reply(cells.front(), std::as_writable_bytes(std::span(&old, 1))))
-      return false;
-    if (answered++ == 0) judges_.letters.on_counted(written.target, old);
-  }
+  if (!one_sided_.is_done(attempt_.atomics[0])) return false;
+  if (attempt_.done++ == 0) judges_.letters.on_counted(written.target, fetched_[0]);
+  if (!one_sided_.is_done(attempt_.atomics[1])) return false;
+  const std::uint64_t old = fetched_[1];
   if (old != before)
     throw Violation("P3: an atomic on letter {} found {}, not {}", letter, old, before);
   words_[letter] = result_of(change, before) & mask;

@@ -5,26 +5,29 @@ namespace landfall::sim {
 bool Rank::touch(int call, std::size_t index) {
   const Touch& mine = script_.calls[call].touches[index];
   const Extent& place = mine.place;
-  if (mine.is_get()) {
-    Queue<OneSided::CellIndex>& cells = attempt_.cells;
-    if (cells.empty()) {
-      const auto cell = one_sided_.get(mine.target, place.offset, place.bytes);
-      if (!cell) return false;
-      cells.push(*cell);
+  if (!attempt_.remote) {
+    attempt_.remote = one_sided_.begin(mine.target, place.offset);
+    if (mine.is_get()) {
+      touched_.resize(place.bytes);
+      // A load leaves nothing to ask for.
+      if (one_sided_.load(mine.target, place.offset, touched_))
+        attempt_.remote->offset += place.bytes;
+    } else {
+      judges_.steps.on_write(mine);
     }
-    std::vector<std::byte> got(place.bytes);
-    if (!one_sided_.take_reply(cells.front(), got)) return false;
-    judges_.steps.on_got(call, mine, got);
+  }
+  OneSided::Remote& remote = *attempt_.remote;
+  const std::uint64_t done = remote.offset - place.offset;
+  if (mine.is_get()) {
+    std::span rest = std::span(touched_).subspan(done);
+    if (!one_sided_.get(remote, rest) || !one_sided_.is_done(remote.serial)) return false;
+    judges_.steps.on_got(call, mine, touched_);
     return true;
   }
-  if (attempt_.posted++ == 0) judges_.steps.on_write(mine);
-  Bytes rest = mine.contents.subspan(attempt_.done);
-  if (mine.is_atomic) {
-    const Operands swap{take<std::uint64_t>(rest).value(), 0, sizeof(std::uint64_t), Atomic::swap};
-    return one_sided_.atomic(mine.target, place.offset, swap, false).has_value();
-  }
-  attempt_.done += one_sided_.put(mine.target, place.offset + attempt_.done, rest);
-  return attempt_.done == place.bytes;
+  Bytes rest = mine.contents.subspan(done);
+  if (!mine.is_atomic) return one_sided_.put(remote, rest);
+  const Operands swap{take<std::uint64_t>(rest).value(), 0, sizeof(std::uint64_t), Atomic::swap};
+  return one_sided_.atomic(remote, swap, false);
 }
 
 }  // namespace landfall::sim

@@ -1,6 +1,7 @@
 #include "script.hpp"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <optional>
 
@@ -428,6 +429,8 @@ class Writer {
       const std::uint64_t puts = bursts && dice_.chance(0.03) ? 700 : dice_.one_of({1, 1, 1, 7});
       letter.strokes.push_back({{offset, bytes}, divide_up(bytes, puts)});
     }
+    letter.local = std::exchange(locals_end_[source], locals_end_[source] + 2 * letter.body_bytes);
+    script_.private_bytes = std::max(script_.private_bytes, locals_end_[source]);
     script_.letters.push_back(std::move(letter));
   }
 
@@ -435,12 +438,14 @@ class Writer {
   void follow_stroke(int letter, std::uint64_t count) {
     const int source = script_.letters[letter].source;
     const Type fence = dice_.chance(0.25) ? Type::fence_all : Type::fence;
-    const Type how = dice_.one_of({Type::fence, Type::put_marker, Type::put_marker, Type::signal,
-                                   Type::flush, Type::flush_all, Type::get, Type::atomic});
-    if (how == Type::put_marker || how == Type::get || how == Type::atomic)
+    const Type how =
+        dice_.one_of({Type::fence, Type::put_marker, Type::put_marker, Type::signal, Type::flush,
+                      Type::flush_all, Type::get, Type::atomic, Type::start_get});
+    if (how == Type::put_marker || how == Type::get || how == Type::start_get ||
+        how == Type::atomic)
       emit(source, fence, letter);
     emit(source, how == Type::fence ? fence : how, letter, count);
-    if (how == Type::signal) emit(source, fence, letter);
+    if (how == Type::signal || how == Type::start_get) emit(source, fence, letter);
   }
 
   void leave() {
@@ -463,8 +468,9 @@ class Writer {
   Dice dice_;
   int ranks_;
   Script script_;
-  std::vector<std::uint64_t> steps_;        ///< The next of each team.
-  std::vector<std::uint64_t> letters_end_;  ///< By target.
+  std::vector<std::uint64_t> steps_;         ///< The next of each team.
+  std::vector<std::uint64_t> letters_end_;   ///< By target.
+  std::map<int, std::uint64_t> locals_end_;  ///< By source.
   std::vector<Plan> plans_;
 };
 

@@ -67,6 +67,8 @@ struct Letter {
   std::uint64_t offset = 0;
   std::uint64_t body_bytes = 0;
   std::vector<Stroke> strokes;
+  /// In the source's private memory: what it puts from in place, then what it gets into.
+  std::uint64_t local = 0;
 
   std::uint64_t body() const { return offset + kHeadBytes; }
   /// The marker once the source has done with the letter.
@@ -96,6 +98,7 @@ struct Instruction {
     fence,
     flush,
     get,
+    start_get,
     atomic,
     await_letter,
   };
@@ -120,10 +123,11 @@ struct Script {
   std::uint64_t first_area = 0;
   std::uint64_t area_bytes = 0;
   std::uint64_t heap_bytes = 0;
+  std::uint64_t private_bytes = 0;
 
   std::uint64_t area(int index) const { return first_area + index * area_bytes; }
   std::uint64_t counter() const { return area(kAreas); }
-  std::uint64_t memory_bytes() const { return round_up(heap_bytes + 1, 4096); }
+  std::uint64_t memory_bytes() const { return round_up(heap_bytes + private_bytes + 1, 4096); }
 
   Bytes stroke_contents(int letter, std::size_t stroke) const {
     return contents(hash_of(letter, stroke, 1, 1), letters[letter].strokes[stroke].extent.bytes);

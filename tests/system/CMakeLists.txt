@@ -4,6 +4,7 @@ add_executable(system_tests
   concurrency_test.cpp deadlock_test.cpp layouts_test.cpp mixing_test.cpp
   plans_test.cpp startup_test.cpp strays_test.cpp teams_test.cpp)
 target_sources(system_tests PRIVATE resize_test.cpp)
+target_sources(system_tests PRIVATE transfers_test.cpp)
 target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport
                                            GTest::gmock nlohmann_json::nlohmann_json)
 

@@ -4,8 +4,8 @@
 
 #include "agreement/control.hpp"
 #include "base/mapping.hpp"
+#include "engine/lane.hpp"
 #include "runtime/progress.hpp"
-#include "transport/udp/lane.hpp"
 
 namespace landfall::test {
 
@@ -35,7 +35,7 @@ class FakeNode final : private Waker {
           memory(fake.node.ranks[local].memory),
           queues(fake.node.ranks[local].queues),
           progress(fake.node, local, *this,
-                   {{}, 1 << 20, [this](const auto& line) { log.push_back(line); }}),
+                   {{}, 1 << 20, [this](const auto& line) { log.push_back(line); }, 0, 1 << 20}),
           node_(fake.node) {}
 
     /// Opens an alltoall from the send area into the receive area.
@@ -52,6 +52,11 @@ class FakeNode final : private Waker {
       vote.id = id;
       progress.steps().add(id.context, world);
       return progress.steps().open(vote, schedule);
+    }
+    /// A staged put, which must find room.
+    void put(int target, std::uint64_t offset, Bytes source) {
+      OneSided::Remote remote = one_sided.begin(target, offset);
+      if (!one_sided.put(remote, source)) throw std::length_error("no room for the put");
     }
     Message snapshot() const { return {memory.begin(), memory.begin() + kLeasesAt}; }
 
@@ -134,6 +139,7 @@ class FakeNode final : private Waker {
   Node node;
   std::array<Rank, 2> ranks{Rank(*this, 0), Rank(*this, 1)};
   Uplink uplink;
+  int rank_wakeups = 0;
   Time now = Time{} + std::chrono::hours(1);
 
  private:
@@ -174,7 +180,7 @@ class FakeNode final : private Waker {
   }
 
   void wake_thread(int /*thread*/) override {}
-  void wake_rank(Bell& /*bell*/) override {}
+  void wake_rank(Bell& /*bell*/) override { ++rank_wakeups; }
 };
 
 inline std::vector<Sent> of_kind(Kind kind, std::vector<Sent> sent) {

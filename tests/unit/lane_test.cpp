@@ -78,7 +78,7 @@ TEST_F(LaneHandler, OneSidedCallsReachNothingBeyondTheHeap) {
 
 TEST_F(LaneHandler, ALostPutIsSentAgainFromStagingAndFlushedByItsAcknowledgment) {
   word() = 7;
-  rank_.one_sided.put(2, 64, bytes_of(word()));
+  rank_.put(2, 64, bytes_of(word()));
   word() = 0;
   EXPECT_EQ(of_kind(Kind::put, settle()).size(), 1);
   fake_.now += std::chrono::milliseconds(200);
@@ -92,12 +92,95 @@ TEST_F(LaneHandler, ALostPutIsSentAgainFromStagingAndFlushedByItsAcknowledgment)
   EXPECT_TRUE(rank_.one_sided.is_flushed(3));
 
   const std::uint64_t mark = rank_.one_sided.mark();
-  rank_.one_sided.put(2, 64, bytes_of(nine_));
+  rank_.put(2, 64, bytes_of(nine_));
   EXPECT_FALSE(rank_.one_sided.is_flushed(2, mark));
   hand({.kind = Kind::ack, .number = 1});
   rank_.one_sided.reap();
   EXPECT_TRUE(rank_.one_sided.is_flushed(2, mark));
   EXPECT_FALSE(rank_.one_sided.is_all_flushed());
+}
+
+TEST_F(LaneHandler, FlagsDoNotBreakUpATrainOfBlocks) {
+  const Message block(1024);
+  for (const int target : {2, 3}) {
+    rank_.put(target, 64, block);
+    rank_.one_sided.fence(target);
+    rank_.put(target, 0, bytes_of(seven_));
+  }
+  rank_.one_sided.fence(3);
+  rank_.put(3, 64, block);
+  std::vector<std::size_t> sizes;
+  for (const Sent& sent : of_kind(Kind::put, fake_.pass(lane_))) {
+    EXPECT_EQ(sent.header.number, sizes.size());
+    sizes.push_back(sent.payload.size());
+  }
+  // The last block is fenced from a flag, and so stays behind it.
+  EXPECT_EQ(sizes, (std::vector<std::size_t>{1024, 1024, 8, 8, 1024}));
+}
+
+TEST_F(LaneHandler, ASmallPutPassesTheLargePutsOfAnotherRank) {
+  for (int i = 0; i < 400; ++i) {
+    const OneSided::Remote remote = rank_.one_sided.begin(2, 0);
+    ASSERT_TRUE(rank_.one_sided.post_in_place(Opcode::write, remote, {0, FakeNode::kHeapBytes}));
+  }
+  const std::vector<Sent> first = of_kind(Kind::put, fake_.pass(lane_));
+  fake_.ranks[1].put(2, 0, bytes_of(seven_));
+  const std::vector<Sent> next =
+      of_kind(Kind::put, hand({.kind = Kind::ack, .number = first.size(), .window = 1 << 19}));
+  EXPECT_TRUE(std::ranges::any_of(next, [](const Sent& sent) { return sent.payload.size() == 8; }));
+  EXPECT_LT(next.size(), 400);
+}
+
+TEST_F(LaneHandler, AFencedPutWaitsForTheReplyToAGet) {
+  const OneSided::Remote get = rank_.one_sided.begin(2, 0);
+  rank_.one_sided.post_in_place(Opcode::read, get, {64, 8});
+  rank_.one_sided.fence(2);
+  rank_.put(2, 0, bytes_of(nine_));
+  const std::vector<Sent> asked = settle();
+  ASSERT_EQ(of_kind(Kind::get, asked).size(), 1);
+  EXPECT_TRUE(of_kind(Kind::put, asked).empty());
+  const Header ack{.kind = Kind::ack, .number = 1, .window = 1 << 19};
+  EXPECT_TRUE(of_kind(Kind::put, hand(ack)).empty());
+
+  const Header reply{.kind = Kind::reply, .source = asked[0].header.source};
+  EXPECT_EQ(of_kind(Kind::put, hand(reply, bytes_of(seven_))).size(), 1);
+  EXPECT_EQ(word(64), 7);
+  rank_.one_sided.reap();
+  EXPECT_TRUE(rank_.one_sided.is_done(get.serial));
+}
+
+TEST_F(LaneHandler, AFlushIsWokenOnlyByItsLastCompletion) {
+  for (int i = 0; i < 3; ++i) rank_.put(2, 0, bytes_of(seven_));
+  settle();
+  EXPECT_FALSE(rank_.one_sided.is_all_flushed());
+  hand({.kind = Kind::ack, .number = 2});
+  EXPECT_EQ(fake_.rank_wakeups, 0);
+  hand({.kind = Kind::ack, .number = 3});
+  EXPECT_EQ(fake_.rank_wakeups, 1);
+}
+
+TEST_F(LaneHandler, ALongRoundTripAllowsMoreStaging) {
+  const Message large(kStagingBuffers * kStagingBytes);
+  OneSided::Remote remote = rank_.one_sided.begin(2, 0);
+  Bytes rest = large;
+  EXPECT_FALSE(rank_.one_sided.put(remote, rest));
+  EXPECT_EQ(remote.offset, 1 << 19) << "half of the rank's usual share";
+  fake_.status.round_trips[1].keep_least(std::chrono::milliseconds(2));
+  EXPECT_FALSE(rank_.one_sided.put(remote, rest));
+  EXPECT_EQ(remote.offset, large.size() / 2);
+}
+
+TEST_F(LaneHandler, AStagedGetIsNotDeliveredAfterTheHalt) {
+  std::uint64_t value = 0;
+  OneSided::Remote remote = rank_.one_sided.begin(1, 0);
+  std::span destination = std::as_writable_bytes(std::span(&value, 1));
+  std::ranges::fill(fake_.ranks[1].memory.first(8), std::byte{1});
+  rank_.one_sided.get(remote, destination);
+  settle();
+  fake_.status.halt = 1;
+  fake_.pass_rank(0);
+  EXPECT_EQ(value, 0);
+  EXPECT_FALSE(rank_.one_sided.is_done(remote.serial));
 }
 
 TEST_F(LaneHandler, NothingLandsOnceItHasHalted) {

@@ -11,8 +11,8 @@ enum class Kind : std::uint8_t {
   // Numbered, and resent until acknowledged.
   block,    ///< Part of a collective's block, for an open window.
   put,      ///< Part of a one-sided put.
-  get,      ///< Carries a Operands.
-  atomic,   ///< Carries a Operands.
+  get,      ///< Carries Operands: see Piece.
+  atomic,   ///< Carries Operands.
   reply,    ///< To a get or a fetching atomic.
   message,  ///< A vote or a decision.
   // Not numbered.
@@ -29,6 +29,7 @@ enum Flag : std::uint8_t {
   kFullProbe = 4,    ///< A probe of full size, or the acknowledgment that answers one.
   kWantsCredit = 8,  ///< `demand` is valid.
   kAckNow = 16,      ///< Its sender is running out of window.
+  kBulk = 32,        ///< A put that the cache should not keep.
   kFragment = 128,   ///< The payload is a Fragment, and then that part of the real one.
 };
 
@@ -44,9 +45,9 @@ struct Header {
   std::uint32_t stamp = 0;   ///< The sender's clock | the newest stamp received
   std::uint16_t length = 0;  ///< Of the payload. Padding may follow it.
   std::uint16_t target = 0;  ///< A local rank of the receiving node | how long it was held
-  std::uint64_t offset = 0;  ///< In the block, heap or cell; a probe's demand | credit granted
+  std::uint64_t offset = 0;  ///< In the block, heap or reply; a probe's demand | credit granted
   std::uint64_t window = 0;  ///< Of a stream | that, or a lane's standing credit
-  std::uint32_t source = 0;  ///< A block's team rank, or the asking cell | reordering seen, in µs
+  std::uint32_t source = 0;  ///< A block's team rank, or an AccessId | reordering seen, in µs
   std::uint32_t demand = 0;  ///< The low bits of all the credit that the sender has wanted so far.
 };
 static_assert(sizeof(Header) == 64 && std::has_unique_object_representations_v<Header>);

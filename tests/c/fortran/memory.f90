@@ -83,6 +83,38 @@ contains
     call lf_barrier(world)
     call check(old32 == -3 .and. cells(1, 2) == 4, "32-bit atomics")
     call check(old64 == 2_int64**40 .and. words(2) == old64 + 1, "64-bit atomics")
+    call started_transfers(left, right)
+  end subroutine
+
+  subroutine started_transfers(left, right)
+    integer, intent(in) :: left, right
+    real(real64), pointer, contiguous, asynchronous :: box(:, :), mine(:)
+    real(real64), asynchronous :: fetched(300)
+    integer(int64), pointer, contiguous :: signal(:)
+    type(lf_transfer) :: put, get
+    logical :: done
+    integer :: stat
+
+    call lf_allocate(job, box, [300, 2])
+    call lf_allocate(job, signal, 1)
+    call lf_allocate(job, mine, 300, symmetric=.false.)
+    mine = me
+    call lf_start_put(job, box(:, 1), mine, right, put)
+    call lf_transfer_wait(job, put)
+    mine = me + 10
+    call lf_start_put_signal(job, box(:, 2), mine, signal(1), 1_int64, LF_SIGNAL_SET, right)
+    call lf_wait_until(job, signal(1), LF_EQUAL, 1_int64)
+    call check(all(nint(box(:, 1)) == left .and. nint(box(:, 2)) == left + 10), "started puts")
+
+    call lf_fence(job, right)
+    call lf_start_get(job, fetched, box(:, 2), right, get)
+    done = .false.
+    do while (.not. done)
+      call lf_transfer_test(job, get, done)
+    end do
+    call check(all(nint(fetched) == me + 10), "a started get")
+    call lf_start_get(job, fetched(::2), box(:150, 2), right, stat=stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "destination is not contiguous")
   end subroutine
 
   subroutine misuse()

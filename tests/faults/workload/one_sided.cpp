@@ -16,6 +16,7 @@ OneSided::OneSided(Rank& rank)
       job_(&rank.job()),
       history_(&rank.history()),
       window_(&rank.new_area(Memory::symmetric, kMostPuts * (rank.block() + kProbeBytes))),
+      in_place_(&rank.new_area(Memory::engine_private, 2 * window_->all().bytes)),
       source_(window_->all().bytes) {
   history_->call("allocate", rank.world().steps.advance(),
                  [&] { words_ = job_->allocate<Words>(1); });
@@ -40,10 +41,20 @@ std::vector<OneSided::Put> OneSided::draw_puts(int source, bool overlapping) con
 }
 
 void OneSided::put(const Put& put, int target) {
+  if (rank_->own().one_in(3)) return put_in_place(put, target);
   const auto source = std::span(source_).first(put.range.bytes);
   fill(source, put.tag);
   history_->call("put", [&] { job_->put(window_->bytes(put.range).data(), source, target); });
   fill(source, ~put.tag);  // The source is the caller's again.
+}
+
+void OneSided::put_in_place(const Put& put, int target) {
+  const Range source{0, put.range.bytes};
+  in_place_->write(source, put.tag);
+  history_->call("start_put", [&] {
+    job_->wait(job_->start_put(window_->bytes(put.range).data(), in_place_->bytes(source), target));
+  });
+  in_place_->write(source, ~put.tag);
 }
 
 void OneSided::fence(int target) {
@@ -57,6 +68,20 @@ void OneSided::read_back(const Put& put, int target) {
   history_->call(
       "get", [&] { job_->get(seen.bytes(seen.all()), window_->bytes(put.range).data(), target); });
   seen.verify("get");
+}
+
+/// The get is still open when the next put, which may overlap it, follows its fence.
+void OneSided::read_between(const Put& put, const Put& next, int target) {
+  const Range seen{window_->all().bytes, put.range.bytes};
+  landfall::TransferId get{};
+  in_place_->expect(seen, put.tag);
+  history_->call("start_get", [&] {
+    get = job_->start_get(in_place_->bytes(seen), window_->bytes(put.range).data(), target);
+  });
+  fence(target);
+  this->put(next, target);
+  history_->call("wait", [&] { job_->wait(get); });
+  in_place_->verify("get", seen);
 }
 
 void OneSided::signal(std::uint64_t* word, int target) {
@@ -86,6 +111,11 @@ void OneSided::run_puts(Notice notice, Draw& shared) {
     if (!overlapping) continue;
     fence(target);
     if (rank_->own().one_in(8)) read_back(each, target);
+    if (!rank_->own().one_in(4)) continue;
+    read_between(each, {each.range, ~each.tag}, target);
+    fence(target);
+    put(each, target);
+    fence(target);
   }
   const std::vector<Put> arriving = draw_puts(ahead(-distance), overlapping);
   for (const Put& each : arriving) window_->expect(each.range, each.tag);

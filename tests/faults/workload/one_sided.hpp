@@ -36,8 +36,10 @@ class OneSided {
   int ahead(int distance) const;
   std::vector<Put> draw_puts(int source, bool overlapping) const;
   void put(const Put& put, int target);
+  void put_in_place(const Put& put, int target);
   void fence(int target);
   void read_back(const Put& put, int target);
+  void read_between(const Put& put, const Put& next, int target);
   void signal(std::uint64_t* word, int target);
   void await(std::uint64_t* word, std::uint64_t value);
   void finish_with(Notice notice, const Put& last, int distance, int detour);
@@ -48,6 +50,7 @@ class OneSided {
   landfall::Job* job_;
   History* history_;
   Area* window_;
+  Area* in_place_;  ///< The source of started puts, then the destination of started gets.
   landfall::Buffer<Words> words_;
   std::vector<std::byte> source_;
   std::uint64_t round_ = 0;

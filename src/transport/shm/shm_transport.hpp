@@ -1,0 +1,26 @@
+#pragma once
+
+#include "transport/send_queue.hpp"
+
+namespace landfall {
+
+/// Carries out accesses to the regions of this node, by copying.
+class ShmTransport final : public RmaTransport {
+ public:
+  explicit ShmTransport(Regions& regions) : regions_(regions) {}
+
+  void post(const Access& access) override { queue_.push(access); }
+  Queue<AccessId>& completions() override { return table_.completions(); }
+
+  /// Copies about `most` bytes. False if there was nothing to do.
+  bool progress(std::uint64_t most);
+
+ private:
+  void carry_out(const OpenAccess& access, std::span<std::byte> part);
+
+  Regions& regions_;
+  AccessTable table_;
+  SendQueue queue_{table_};
+};
+
+}  // namespace landfall
