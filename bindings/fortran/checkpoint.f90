@@ -13,10 +13,10 @@ module landfall_checkpoint
   end type
 
   ! Where a variable lies. The variable needs the TARGET or POINTER attribute.
-  type :: lf_array
+  type, bind(c) :: lf_array
     private
     type(c_array) :: place
-    logical :: whole
+    logical(c_bool) :: whole
   end type
 
   interface lf_array
@@ -32,6 +32,11 @@ module landfall_checkpoint
   end interface
 
   interface
+    integer(c_int64_t) function dense_bytes(array) bind(c, name="lf_fortran_dense_bytes")
+      import
+      type(*), target :: array(..)
+    end function
+
     integer(c_int) function c_checkpoint(job, step, arrays, count) bind(c, name="lf_checkpoint")
       import
       type(c_ptr), value :: job
@@ -52,22 +57,15 @@ module landfall_checkpoint
 
 contains
 
-  type(lf_array) function array_of(variable) result(array)
-    class(*), target :: variable(..)
-
-    call locate(variable, storage_size(variable, c_size_t) / 8, array)
-  end function
-
-  subroutine locate(variable, element_bytes, array)
+  ! Without BIND(C), gfortran would pass a section such as points%x as a copy that ends with the call.
+  type(lf_array) function array_of(variable) result(array) bind(c, name="")
     type(*), target :: variable(..)
-    integer(c_size_t), intent(in) :: element_bytes
-    type(lf_array), intent(out) :: array
-    integer(c_size_t) :: count
+    integer(c_int64_t) :: bytes
 
-    count = size(variable, kind=c_size_t)
-    array%place = c_array(c_loc(variable), max(count, 0_c_size_t) * element_bytes)
-    array%whole = count >= 0 .and. (count <= 1 .or. is_contiguous(variable))
-  end subroutine
+    bytes = dense_bytes(variable)
+    array%place = c_array(c_loc(variable), max(bytes, 0_c_int64_t))
+    array%whole = bytes >= 0
+  end function
 
   integer(c_int) function check_whole(arrays) result(status)
     type(lf_array), intent(in) :: arrays(:)

@@ -41,3 +41,16 @@ void lf_fortran_copy(const struct geometry* array, char* first, size_t element_b
     memcpy(unpack ? element : packed + done, unpack ? packed + done : element, element_bytes);
   }
 }
+
+/* The size of an array whose elements follow each other, or else -1. */
+int64_t lf_fortran_dense_bytes(const CFI_cdesc_t* array) {
+  int64_t bytes = (int64_t)array->elem_len;
+  bool dense = true;
+  for (int i = 0; i < array->rank; ++i) {
+    const CFI_dim_t dimension = array->dim[i];
+    if (dimension.extent <= 0) return dimension.extent == 0 ? 0 : -1;
+    dense = dense && (dimension.extent == 1 || dimension.sm == bytes);
+    bytes *= dimension.extent;
+  }
+  return dense ? bytes : -1;
+}

@@ -121,6 +121,10 @@ contains
     integer, pointer, contiguous :: heap(:, :)
     integer :: local(ranks), stat
     real :: reals(ranks)
+    type :: point
+      real :: x = 0, y = 0
+    end type
+    type(point), target :: points(4)
     type(lf_plan) :: plan
 
     local = 0
@@ -137,6 +141,10 @@ contains
     call check_error(stat, LF_INVALID_ARGUMENT, "one entry for each member")
     call lf_allgatherv(world, me, local, lf_layout(peers - 1), stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "negative")
+    call lf_checkpoint(job, 1, [lf_array(points%x)], stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
+    call lf_checkpoint(job, 1, [lf_array(points), lf_array(points(2)), lf_array(heap(:, 2))], stat)
+    call check(stat == LF_OK, "whole variables of any type can be saved")
     call with_assumed_size(local)
     call lf_broadcast(world, local, merge(1, 0, me == 4), stat)
     call check_error(stat, LF_MISMATCH, "")
