@@ -11,7 +11,6 @@
 #include <csignal>
 #include <cstdio>
 #include <filesystem>
-#include <regex>
 
 #include "landfall/landfall.hpp"
 
@@ -84,6 +83,15 @@ void save_a_terabyte(landfall::Job& job) {
   job.checkpoint_bytes(99, std::vector(1024, part));
 }
 
+/// Removes `mark` and what follows it, and returns the latter.
+std::string take_suffix(std::string& text, char mark) {
+  const std::size_t at = text.find(mark);
+  if (at == std::string::npos) return "";
+  std::string suffix = text.substr(at + 1);
+  text.resize(at);
+  return suffix;
+}
+
 void take_step(landfall::Job& job, State& state, const std::string& action,
                const std::string& value) {
   if (action == "save") {
@@ -116,12 +124,14 @@ int main(int argc, char** argv) try {
   State state(job);
   const char* restarts = std::getenv("LANDFALL_RESTARTS");
   for (int index = 1; index < argc; ++index) {
-    std::cmatch step;
-    std::regex_match(argv[index], step, std::regex("([a-z_]+)=?([^@#]*)@?([0-9]*)#?([0-9]*)"));
-    if (step.length(3) > 0 && step[3] != std::to_string(job.rank())) continue;
-    if (step.length(4) > 0 && step[4] != (restarts != nullptr ? restarts : "")) continue;
+    std::string step = argv[index];
+    const std::string attempt = take_suffix(step, '#');
+    const std::string rank = take_suffix(step, '@');
+    const std::string value = take_suffix(step, '=');
+    if (!rank.empty() && rank != std::to_string(job.rank())) continue;
+    if (!attempt.empty() && attempt != (restarts != nullptr ? restarts : "")) continue;
     try {
-      take_step(job, state, step[1], step[2]);
+      take_step(job, state, step, value);
     } catch (const landfall::Error& error) {
       state.say(fmt::format("{}: {}", to_string(error.code()), error.what()));
       if (error.ends_job()) return 1;

@@ -37,10 +37,10 @@ plant_in_launcher(lost_pieces_go_unnoticed "P8: .* not whole" planner.cpp
                   "if (!base.exists()) return {}" "if (true) return {}")
 plant_in_launcher(reboot_counts_as_caught_up "P8: (began|restored)" membership.cpp
                   "running < rules_.places" "false")
-plant_in_launcher(stale_plans_are_accepted "P8|limit" membership.cpp
+plant_in_launcher(stale_plans_are_accepted P8 membership.cpp
                   "seen.incarnation != self_.incarnation || seen.ballot != self_.ballot"
                   "plan->tag == self_.tag")
 plant_in_launcher(stored_counts_as_confirmed "P8: a job that could" ledger.cpp
                   "stored_ = checkpoint" "confirm((stored_ = checkpoint).id)")
-plant_in_launcher(one_node_decides_success "outcome|P8" membership.cpp
-                  "done == rules_.places" "done >= 0 && self_.history.restarts > 0")
+plant_in_launcher(one_restart_too_many limit membership.cpp
+                  "restarts >= rules_.max_restarts" "restarts > rules_.max_restarts")
