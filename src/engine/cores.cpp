@@ -34,4 +34,10 @@ CpuOrder find_cores(const CpuSet& wanted) {
   return order;
 }
 
+CpuOrder in_numerical_order(const CpuSet& cpus) {
+  CpuOrder order{cpus.count(), cpus.count(), {}};
+  std::ranges::copy(cpus.list(), order.cpus.begin());
+  return order;
+}
+
 }  // namespace landfall

@@ -9,4 +9,7 @@ namespace landfall {
 /// Only engines ask, since it costs each process over 10 ms, and loads hwloc's plug-ins into it.
 CpuOrder find_cores(const CpuSet& wanted);
 
+/// As if each were a core.
+CpuOrder in_numerical_order(const CpuSet& cpus);
+
 }  // namespace landfall

@@ -68,15 +68,13 @@ class Engine {
     // First, since the engine starts out on its rank's core, beside the rank.
     checked((config.takes_any_cpu ? CpuSet::all() : config.cpus).bind_this_thread(),
             "run the engine on the cores of LANDFALL_ENGINE_CPUS");
-    const auto can_spin = [&](int cpus) {
-      return cpus > 2 && config.machine_nodes * config.job.lanes <= 2 * cpus;
-    };
-    // Only threads that spin have homes.
-    if (config.takes_any_cpu || can_spin(config.cpus.count()))
-      config.cpu_order = find_cores(CpuSet::of_this_thread());
+    // Where ranks share CPUs no order helps, and a machine may be starting hundreds of engines.
+    config.cpu_order = config.machine_ranks <= config.cpus.count()
+                           ? find_cores(CpuSet::of_this_thread())
+                           : in_numerical_order(config.cpus);
     const int cpus =
         std::min(config.cpu_quota, std::max(config.cpus.count(), config.cpu_order.count));
-    config.engine_spins = can_spin(cpus);
+    config.engine_spins = cpus > 2 && config.machine_nodes * config.job.lanes <= 2 * cpus;
     config.ranks_spin = config.engine_spins && config.machine_ranks <= cpus;
   }
 

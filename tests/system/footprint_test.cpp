@@ -57,9 +57,41 @@ std::int64_t nanoseconds_on_cpu(const fs::path& process) {
   return total;
 }
 
-void report_largest(const Job& job, const char* what, double value) {
+/// The table under "Limits" in docs/api.md.
+struct Bounds {
+  double rank_mebibytes;
+  double engine_mebibytes;
+  double percent_of_a_core = 1;
+};
+const std::map<int, Bounds> kBoundsByRanks = {{4, {3, 6}}, {64, {4, 48}}};
+
+void expect_at_most(const Job& job, const char* what, double value, double bound) {
+  EXPECT_LE(value, bound) << what;
   value = job.world().allreduce(value, Reduction::max);
   if (job.rank() == 0) std::cout << what << ": " << value << '\n';
+}
+
+/// Percent of a core for this rank and for its engine, while all wait in a barrier for rank 0.
+std::array<double, 2> measure_idle_load(const Job& job) {
+  constexpr milliseconds kSettling(500);
+  constexpr milliseconds kMeasured(2000);
+  const std::array<fs::path, 2> processes = {"/proc/self", own_engine()};
+  std::array<double, 2> load{};
+  std::jthread meter([&] {
+    std::this_thread::sleep_for(kSettling);
+    const auto start = std::chrono::steady_clock::now();
+    const std::array before = {nanoseconds_on_cpu(processes[0]), nanoseconds_on_cpu(processes[1])};
+    std::this_thread::sleep_for(kMeasured);
+    for (std::size_t i = 0; i < load.size(); ++i) {
+      const std::chrono::nanoseconds used(nanoseconds_on_cpu(processes[i]) - before[i]);
+      load[i] = 100.0 * used / (std::chrono::steady_clock::now() - start);
+    }
+  });
+  if (job.rank() == 0) std::this_thread::sleep_for(kMeasured + 2 * kSettling);
+  job.world().barrier();
+  meter.join();
+  job.world().barrier();
+  return load;
 }
 
 TEST(Footprint, IsBoundedAfterCollectivesAndPutsToEveryRank) {
@@ -81,22 +113,14 @@ TEST(Footprint, IsBoundedAfterCollectivesAndPutsToEveryRank) {
     // Its memory, socket, doorbell and timer; its engine's pidfd and kill switch; and the doorbells
     // of the control thread and of its lane.
     EXPECT_EQ(count_descriptors() - descriptors_before, 8);
-    const std::int64_t rank_bytes = bytes_beyond_heaps("/proc/self");
-    const std::int64_t engine_bytes = bytes_beyond_heaps(own_engine());
-    EXPECT_LE(rank_bytes, 8 * kMebibyte);
-    EXPECT_LE(engine_bytes, 128 * kMebibyte);
-    report_largest(job, "MiB of a rank", static_cast<double>(rank_bytes) / kMebibyte);
-    report_largest(job, "MiB of an engine", static_cast<double>(engine_bytes) / kMebibyte);
-
-    const fs::path engine = own_engine();
-    const std::array before = {nanoseconds_on_cpu("/proc/self"), nanoseconds_on_cpu(engine)};
-    if (job.rank() == 0) std::this_thread::sleep_for(milliseconds(3000));
-    job.world().barrier();
-    const std::array after = {nanoseconds_on_cpu("/proc/self"), nanoseconds_on_cpu(engine)};
-    report_largest(job, "% of a core, waiting rank",
-                   static_cast<double>(after[0] - before[0]) / 3e7);
-    report_largest(job, "% of a core, idle engine",
-                   static_cast<double>(after[1] - before[1]) / 3e7);
+    const Bounds bounds = kBoundsByRanks.at(job.size());
+    const double rank_size = static_cast<double>(bytes_beyond_heaps("/proc/self")) / kMebibyte;
+    const double engine_size = static_cast<double>(bytes_beyond_heaps(own_engine())) / kMebibyte;
+    expect_at_most(job, "MiB of a rank", rank_size, bounds.rank_mebibytes);
+    expect_at_most(job, "MiB of an engine", engine_size, bounds.engine_mebibytes);
+    const auto [rank_load, engine_load] = measure_idle_load(job);
+    expect_at_most(job, "% of a core, waiting rank", rank_load, bounds.percent_of_a_core);
+    expect_at_most(job, "% of a core, idle engine", engine_load, bounds.percent_of_a_core);
   }
   EXPECT_EQ(count_descriptors(), descriptors_before);
 }
