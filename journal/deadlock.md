@@ -14,7 +14,7 @@ wait for a word names nobody, and any rank that still runs may be the one to wri
 **How.** After a quarter of a silence limit in one wait, a rank votes in a context of its own: has it left a
 wait, posted a one-sided operation, or had one or a block in flight since its last vote? A round in
 which nobody has, after one in which all had flushed, shows that no write is on its way (Mattern's
-two waves). A step's decision may still be, so collectives get sixteen such rounds. A rank that
+two waves). A step's decision may still be, so collectives get three silence limits of such rounds. A rank that
 computes never votes, so a healthy job pays for at most one open round.
 
 **Threads.** A listener thread may wait while the main thread computes, and a false alarm is worse

@@ -7,10 +7,9 @@ namespace landfall {
 namespace {
 
 constexpr std::uint64_t kContext = 2;
-// Rounds are a quarter of a silence limit apart. A step's decision may be that late on each of its
-// hops.
-constexpr int kRoundsForAWord = 2;
-constexpr int kRoundsForAStep = 16;
+constexpr int kStillRounds = 2;
+/// A step's decision may be up to a silence limit late on each of its hops.
+constexpr int kSilenceLimitsForAStep = 3;
 
 pid_t this_thread() {
   thread_local const pid_t kId = gettid();
@@ -41,6 +40,7 @@ DeadlockDetector::DeadlockDetector(std::shared_ptr<Session> session,
 
 void DeadlockDetector::look(Session::Call& call) {
   const Time now = clock_now();
+  stillness_.look(now);
   if (std::exchange(pause_is_stale_, false)) pause_.heard(now);
   if (pause_.look(now) < session_->job().silence / 4) return;
 
@@ -80,8 +80,11 @@ void DeadlockDetector::judge(Session::Call& call, Ballot highest) {
   const auto kind = static_cast<Kind>(highest.kind_and_rank / kMaxRanks);
   const int waiter = highest.kind_and_rank % kMaxRanks;
   still_rounds_ = kind == Kind::none ? 0 : still_rounds_ + 1;
+  if (still_rounds_ <= 1) stillness_.heard(clock_now());
   const bool is_for_a_write = kind == Kind::word || kind == Kind::condition;
-  if (still_rounds_ < (is_for_a_write ? kRoundsForAWord : kRoundsForAStep) || waits_changed_)
+  if (still_rounds_ < kStillRounds || waits_changed_) return;
+  if (!is_for_a_write &&
+      stillness_.look(clock_now()) < kSilenceLimitsForAStep * session_->job().silence)
     return;
   // A leaver takes the blame, so that the job's exit status is its own.
   if (highest.leaver == session_->rank()) {

@@ -67,6 +67,7 @@ class DeadlockDetector {
   std::optional<Request> round_;
   std::uint64_t rounds_ = 0;
   int still_rounds_ = 0;
+  Silence stillness_;  ///< Since the first of those.
 
   // As of this rank's last vote.
   bool waits_changed_ = true;
