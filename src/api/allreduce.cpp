@@ -6,7 +6,14 @@ namespace landfall {
 namespace {
 
 /// With more values than this from all members together, copying costs more than a second step.
-constexpr std::size_t kMostBytesEverywhere = 64 << 10;
+/// Measured on 32 ranks: see journal/small-steps.md.
+constexpr std::size_t kMostBytesEverywhere = 256 << 10;
+constexpr std::size_t kMostBytesEverywhereInANode = 64 << 10;
+/// Between nodes, slices smaller than a datagram would only add datagrams.
+constexpr std::size_t kLeastSliceBytes = 8 << 10;
+constexpr std::size_t kLeastSliceBytesInANode = 256;
+
+bool is_one_node(const Team::State& team) { return team.membership()->nodes() == 1; }
 
 /// Room for one block from each member.
 class Contributions {
@@ -135,8 +142,8 @@ void reduce_in_slices(Team::State& team, const Values& values, const Arguments& 
   const auto members = static_cast<std::uint64_t>(team.membership()->size());
   const std::size_t element = values.element_bytes();
   const std::uint64_t count = values.size() / element;
-  // Slices smaller than a datagram would only add datagrams.
-  const std::uint64_t slice = std::max(divide_up(count, members), kStagingBytes / element);
+  const std::size_t least = is_one_node(team) ? kLeastSliceBytesInANode : kLeastSliceBytes;
+  const std::uint64_t slice = std::max(divide_up(count, members), least / element);
   std::vector<std::uint64_t> slices(members);
   for (std::uint64_t i = 0; i * slice < count; ++i) slices[i] = std::min(slice, count - i * slice);
   const std::uint64_t mine = slices[team.membership()->member()];
@@ -183,8 +190,9 @@ void Team::allreduce(std::span<std::byte> buffer, const Layout& layout, Scalar t
   const Values values(*state_->session(), buffer, layout, size_of(type));
   const Arguments arguments{Operation::allreduce, 0, type, reduction, 0, values.size()};
   if (values.size() <= kMaxVoteValues) return reduce_in_votes(*state_, values, arguments);
-  if (values.size() <= kMostBytesEverywhere / size())
-    return reduce_everywhere(*state_, values, arguments);
+  const std::size_t most =
+      is_one_node(*state_) ? kMostBytesEverywhereInANode : kMostBytesEverywhere;
+  if (values.size() <= most / size()) return reduce_everywhere(*state_, values, arguments);
   reduce_in_slices(*state_, values, arguments);
 }
 

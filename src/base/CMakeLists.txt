@@ -1,3 +1,4 @@
 add_library(landfall_base STATIC copy.cpp error.cpp log.cpp mapping.cpp reduce.cpp)
 target_include_directories(landfall_base PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(landfall_base PUBLIC fmt::fmt Threads::Threads)
+set_source_files_properties(reduce.cpp PROPERTIES COMPILE_OPTIONS -O3)  # Vectorizes its loops.

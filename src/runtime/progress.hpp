@@ -50,6 +50,10 @@ class Progress {
   bool is_active() const { return steps_.is_active() && !node_.has_halted(); }
   bool needs_socket() const { return steps_.needs_socket() && !node_.has_halted(); }
   Time deadline() const;
+  /// For a rank in no step: the same, but without acknowledging votes and asking after its own.
+  Time urgent_deadline() {
+    return endpoint_.has_windows() ? deadline() : endpoint_.egress().deadline();
+  }
 
  private:
   /// Each takes up to four trains. A rank alternates reading and sending.

@@ -12,6 +12,12 @@ namespace {
 /// A caller that starts a plan often waits for it at once, and then needs no thread woken.
 constexpr Duration kHandOverDelay = std::chrono::microseconds(100);
 
+/// A timer beyond the kernel's next tick is set and cancelled without touching the hardware, which
+/// in a virtual machine saves 25 us a call. See journal/small-steps.md.
+constexpr Duration kSafetyNet = std::chrono::milliseconds(5);
+/// For so long after a resend, a lost vote is not left to the safety net.
+constexpr Duration kLossMemory = std::chrono::seconds(1);
+
 thread_local Spinner spinner;
 
 Node node_of(const Attachment& attachment) {
@@ -32,6 +38,7 @@ RankDriver::RankDriver(Attachment& attachment, int rank)
       config_(attachment.segment->config()),
       node_(node_of(attachment)),
       bell_(node_.ranks[config_.job.places[rank].local].queues->caller_bell),
+      counts_(node_.ranks[config_.job.places[rank].local].queues->counts),
       socket_(std::move(attachment.socket), config_, kRankSocket, node_.status.paths,
               node_.ranks[config_.job.places[rank].local].queues->counts),
       timer_(
@@ -111,13 +118,27 @@ void RankDriver::Waiter::rest(Time now, Time until) {
   lock_.lock();
 }
 
-void RankDriver::hand_over() {
+void RankDriver::hand_over(bool comes_back) {
   if (waiters_.load() != 0) return;
   Time due = progress_.deadline();
-  if (progress_.is_active()) due = std::min(due, clock_now() + kHandOverDelay);
+  if (due == kNever && !progress_.is_active()) return;
+  const Time now = clock_now();
+  if (comes_back) {
+    due = now + kSafetyNet;
+  } else if (progress_.is_active()) {
+    due = std::min(due, now + kHandOverDelay);
+  } else if (!is_lossy(now)) {
+    due = std::min(std::max(due, now + kSafetyNet), progress_.urgent_deadline());
+  }
   if (due >= timer_at_) return;
   set_timer(due);
   if (bell_.has_dozers()) node_.waker.wake_rank(bell_);  // The thread may still sleep on the bell.
+}
+
+bool RankDriver::is_lossy(Time now) {
+  const std::uint64_t resent = counts_.resent.get();
+  if (resent != std::exchange(resent_, resent)) lossy_until_ = now + kLossMemory;
+  return now < lossy_until_;
 }
 
 void RankDriver::set_timer(Time time) {

@@ -47,7 +47,8 @@ class RankDriver {
   /// One pass, by a caller that does not wait.
   void poll() { poll(clock_now(), 0); }
   /// Call at the end of each call. Has the progress thread woken for what is left to do.
-  void hand_over();
+  /// If the caller `comes_back` to wait at once, that is only a safety net.
+  void hand_over(bool comes_back = false);
 
   /// The progress thread's turn: it works, or sleeps until `until` at most.
   void attend(Time until);
@@ -60,12 +61,14 @@ class RankDriver {
   bool poll(Time now, int own_waiters);
   void sleep(Lock& lock, Poller who, std::uint32_t rings, Time until);
   Time work(Time until);
+  bool is_lossy(Time now);
   void set_timer(Time time);
 
   const Attachment& attachment_;
   const EngineConfig& config_;
   Node node_;
   Bell& bell_;
+  const Counts& counts_;
   UdpSocket socket_;
   Fd timer_;
 
@@ -74,6 +77,8 @@ class RankDriver {
   std::atomic<int> waiters_ = 0;
   std::atomic<Poller> poller_ = Poller::nobody;  ///< Who sleeps on the socket.
   Time timer_at_ = kNever;
+  std::uint64_t resent_ = 0;
+  Time lossy_until_;
 };
 
 }  // namespace landfall

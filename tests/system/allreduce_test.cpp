@@ -91,7 +91,8 @@ double wild_value(int rank, std::size_t index) {
 
 TEST(Calls, AllreduceAddsInRankOrderInOneStepOrTwo) {
   TestJob job;
-  const std::size_t most_in_one_step = (64 << 10) / job.size() / sizeof(double);
+  const std::size_t most_in_one_step =
+      ((job.nodes() == 1 ? 64 : 256) << 10) / job.size() / sizeof(double);
   for (const std::size_t count : {most_in_one_step, most_in_one_step + 1}) {
     std::vector<double> values(count);
     std::vector<double> wanted(count);

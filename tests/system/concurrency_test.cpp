@@ -22,7 +22,7 @@ TEST(Concurrency, RanksMayEnterManyTeamsInOppositeOrders) {
   for (const Team& team : teams) {
     threads.emplace_back([&] {
       expect_working(team);
-      expect_sums(team, 2500);
+      expect_sums(team, 9000);
     });
     std::this_thread::sleep_for(milliseconds(1));
   }
@@ -70,7 +70,7 @@ void compete(Job& job, const std::function<void()>& call) {
 
 TEST(Concurrency, AnotherThreadCannotGetBetweenThePartsOfAnAllreduce) {
   TestJob job;
-  compete(job, [&] { expect_sums(job.world(), 2500); });
+  compete(job, [&] { expect_sums(job.world(), 9000); });
 }
 
 TEST(Concurrency, AnotherThreadCannotGetBetweenThePartsOfAnAllocation) {

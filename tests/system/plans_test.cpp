@@ -47,10 +47,11 @@ TEST(Calls, PlansAreAwaitedInAnyOrder) {
   }
 }
 
-TEST(Calls, APlanCommitsWhileItsCallerMakesNoCall) {
+void expect_commit_without_a_call(int prompt_steps) {
   TestJob job;
   auto flag = job.allocate<std::uint64_t>(1);
   Planned it(job);
+  for (int step = 0; step < prompt_steps; ++step) it.plan.start(), it.plan.wait();
   fill_alltoall(job.world(), it.send, 1);
   it.plan.start();
   if (job.rank() == 0) {
@@ -101,6 +102,9 @@ TEST(Calls, ATeamsStartedStepsMatchBlockingOnesAndEndInAnyOrder) {
   once.wait();
   EXPECT_TRUE(fails(Code::invalid_argument, "runs only once", [&] { once.start(); }));
 }
+
+TEST(Calls, APlanCommitsWhileItsCallerMakesNoCall) { expect_commit_without_a_call(0); }
+TEST(Calls, APlanCommitsAloneThoughItsCallerUsedToWaitAtOnce) { expect_commit_without_a_call(6); }
 
 TEST(Calls, APlanCopiesItsLayouts) {
   TestJob job;
