@@ -10,7 +10,7 @@ module landfall_job
   public :: lf_plan, lf_plan_release, lf_plan_start, lf_plan_test, lf_plan_wait, lf_plan_free
   public :: lf_fence, lf_fence_all, lf_flush, lf_flush_all, lf_transfer_test, lf_transfer_wait
 
-  type :: lf_job
+  type, bind(c) :: lf_job
     type(c_ptr) :: handle = c_null_ptr  ! The C API's lf_job*.
   end type
 

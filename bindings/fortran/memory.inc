@@ -114,13 +114,14 @@ subroutine get(job, destination, source, target, stat)
 end subroutine
 
 ! No array below is declared contiguous: the compiler's packed copy would end with the call.
-subroutine start_put(job, destination, source, target, transfer, stat)
+! BIND(C) keeps gfortran from making one of a section such as points%x.
+subroutine start_put(job, destination, source, target, transfer, stat) bind(c, name="")
   type(lf_job), intent(in) :: job
   ELEMENT, intent(inout), target, asynchronous :: destination(..)
   ELEMENT, intent(in), target, asynchronous :: source(..)
-  integer, intent(in) :: target
+  integer(c_int), intent(in) :: target
   type(lf_transfer), intent(out), optional :: transfer
-  integer, intent(out), optional :: stat
+  integer(c_int), intent(out), optional :: stat
   type(memory) :: from
   integer(c_int) :: status
 
@@ -132,15 +133,16 @@ subroutine start_put(job, destination, source, target, transfer, stat)
   call conclude("lf_start_put", status, stat)
 end subroutine
 
-subroutine start_put_signal(job, destination, source, signal, value, how, target, transfer, stat)
+subroutine start_put_signal(job, destination, source, signal, value, how, target, transfer, stat) &
+  bind(c, name="")
   type(lf_job), intent(in) :: job
   ELEMENT, intent(inout), target, asynchronous :: destination(..)
   ELEMENT, intent(in), target, asynchronous :: source(..)
   integer(c_int64_t), intent(inout), target :: signal
   integer(c_int64_t), intent(in) :: value
-  integer, intent(in) :: how, target
+  integer(c_int), intent(in) :: how, target
   type(lf_transfer), intent(out), optional :: transfer
-  integer, intent(out), optional :: stat
+  integer(c_int), intent(out), optional :: stat
   type(memory) :: from
   integer(c_int) :: status
 
@@ -153,13 +155,13 @@ subroutine start_put_signal(job, destination, source, signal, value, how, target
   call conclude("lf_start_put_signal", status, stat)
 end subroutine
 
-subroutine start_get(job, destination, source, target, transfer, stat)
+subroutine start_get(job, destination, source, target, transfer, stat) bind(c, name="")
   type(lf_job), intent(in) :: job
   ELEMENT, intent(inout), target, asynchronous :: destination(..)
   ELEMENT, intent(in), target, asynchronous :: source(..)
-  integer, intent(in) :: target
+  integer(c_int), intent(in) :: target
   type(lf_transfer), intent(out), optional :: transfer
-  integer, intent(out), optional :: stat
+  integer(c_int), intent(out), optional :: stat
   type(memory) :: from
   integer(c_int) :: status
 

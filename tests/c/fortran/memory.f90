@@ -125,6 +125,7 @@ contains
       real :: x = 0, y = 0
     end type
     type(point), target :: points(4)
+    real, pointer :: line(:), component(:)
     type(lf_plan) :: plan
 
     local = 0
@@ -145,6 +146,16 @@ contains
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
     call lf_checkpoint(job, 1, [lf_array(points), lf_array(points(2)), lf_array(heap(:, 2))], stat)
     call check(stat == LF_OK, "whole variables of any type can be saved")
+    call lf_allocate(job, line, 4)
+    call lf_start_get(job, points%x, line, 0, stat=stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "destination is not contiguous")
+    call lf_start_put(job, line, points%x, 0, stat=stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "source is not contiguous")
+    points%y = [1, 2, 3, 4]
+    component => points%y
+    call lf_put(job, line, component, me)
+    call lf_flush(job, me)
+    call check(all(nint(line) == [1, 2, 3, 4]), "a put from a pointer to a component")
     call with_assumed_size(local)
     call lf_broadcast(world, local, merge(1, 0, me == 4), stat)
     call check_error(stat, LF_MISMATCH, "")
