@@ -29,4 +29,5 @@ program restart
   print "(3(a, i0))", "rank ", lf_rank(job), " resumed after step ", first, " and ended with ", &
     nint(field(40, size(field, 2)))
   call lf_leave(job)
+  deallocate (field)
 end program
