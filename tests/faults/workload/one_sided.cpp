@@ -1,6 +1,7 @@
 #include "one_sided.hpp"
 
 #include <array>
+#include <thread>
 
 namespace workload {
 namespace {
@@ -16,8 +17,10 @@ OneSided::OneSided(Rank& rank)
       job_(&rank.job()),
       history_(&rank.history()),
       window_(&rank.new_area(Memory::symmetric, kMostPuts * (rank.block() + kProbeBytes))),
-      in_place_(&rank.new_area(Memory::engine_private, 2 * window_->all().bytes)),
-      source_(window_->all().bytes) {
+      fetched_(&rank.new_area(Memory::engine_private, window_->all().bytes)) {
+  for (const Memory memory : {Memory::ordinary, Memory::engine_private, Memory::symmetric}) {
+    sources_.push_back(&rank.new_area(memory, window_->all().bytes));
+  }
   history_->call("allocate", rank.world().steps.advance(),
                  [&] { words_ = job_->allocate<Words>(1); });
 }
@@ -41,21 +44,24 @@ std::vector<OneSided::Put> OneSided::draw_puts(int source, bool overlapping) con
 }
 
 void OneSided::put(const Put& put, int target) {
-  if (rank_->own().one_in(3)) return put_in_place(put, target);
-  const auto source = std::span(source_).first(put.range.bytes);
-  fill(source, put.tag);
-  history_->call("put", [&] { job_->put(window_->bytes(put.range).data(), source, target); });
-  fill(source, ~put.tag);  // The source is the caller's again.
+  Area& source = any_source();
+  std::byte* place = window_->bytes(put.range).data();
+  source.write(put.range, put.tag);
+  if (rank_->own().one_in(2)) {
+    history_->call("put", [&] { job_->put(place, source.bytes(put.range), target); });
+  } else {
+    history_->call("start_put",
+                   [&] { finish(job_->start_put(place, source.bytes(put.range), target)); });
+  }
+  source.write(put.range, ~put.tag);  // The source is the caller's again.
 }
 
-void OneSided::put_in_place(const Put& put, int target) {
-  const Range source{0, put.range.bytes};
-  in_place_->write(source, put.tag);
-  history_->call("start_put", [&] {
-    job_->wait(job_->start_put(window_->bytes(put.range).data(), in_place_->bytes(source), target));
-  });
-  in_place_->write(source, ~put.tag);
+void OneSided::finish(landfall::TransferId transfer) {
+  if (!rank_->own().one_in(4)) return job_->wait(transfer);
+  while (!job_->test(transfer)) std::this_thread::sleep_for(std::chrono::microseconds(100));
 }
+
+Area& OneSided::any_source() { return *sources_[rank_->own().below(sources_.size())]; }
 
 void OneSided::fence(int target) {
   if (rank_->own().one_in(4)) return history_->call("fence_all", [&] { job_->fence_all(); });
@@ -63,25 +69,31 @@ void OneSided::fence(int target) {
 }
 
 void OneSided::read_back(const Put& put, int target) {
-  Area seen(*history_, put.range.bytes);
-  seen.expect(seen.all(), put.tag);
-  history_->call(
-      "get", [&] { job_->get(seen.bytes(seen.all()), window_->bytes(put.range).data(), target); });
+  Area& seen = any_source();
+  const std::byte* place = window_->bytes(put.range).data();
+  seen.write(put.range, ~put.tag);
+  seen.expect(put.range, put.tag);
+  if (rank_->own().one_in(2)) {
+    history_->call("get", [&] { job_->get(seen.bytes(put.range), place, target); });
+  } else {
+    history_->call("start_get",
+                   [&] { finish(job_->start_get(seen.bytes(put.range), place, target)); });
+  }
   seen.verify("get");
+  seen.write(put.range, ~put.tag);
 }
 
 /// The get is still open when the next put, which may overlap it, follows its fence.
 void OneSided::read_between(const Put& put, const Put& next, int target) {
-  const Range seen{window_->all().bytes, put.range.bytes};
   landfall::TransferId get{};
-  in_place_->expect(seen, put.tag);
+  fetched_->expect(put.range, put.tag);
   history_->call("start_get", [&] {
-    get = job_->start_get(in_place_->bytes(seen), window_->bytes(put.range).data(), target);
+    get = job_->start_get(fetched_->bytes(put.range), window_->bytes(put.range).data(), target);
   });
   fence(target);
   this->put(next, target);
-  history_->call("wait", [&] { job_->wait(get); });
-  in_place_->verify("get", seen);
+  history_->call("finish_get", [&] { finish(get); });
+  fetched_->verify("get", put.range);
 }
 
 void OneSided::signal(std::uint64_t* word, int target) {
@@ -130,13 +142,17 @@ void OneSided::finish_with(Notice notice, const Put& last, int distance, int det
   if (notice == Notice::signal_set || notice == Notice::signal_add) {
     const bool adds = notice == Notice::signal_add;
     std::uint64_t* word = adds ? &words.added : &words.set;
-    const auto source = std::span(source_).first(last.range.bytes);
-    fill(source, last.tag);
+    const auto how = adds ? landfall::Signal::add : landfall::Signal::set;
+    const std::uint64_t value = adds ? 1 : round_;
+    std::byte* place = window_->bytes(last.range).data();
+    Area& source = any_source();
+    source.write(last.range, last.tag);
     history_->call("put_signal", [&] {
-      job_->put_signal(window_->bytes(last.range).data(), source, word, adds ? 1 : round_, target,
-                       adds ? landfall::Signal::add : landfall::Signal::set);
+      const auto bytes = source.bytes(last.range);
+      if (rank_->own().one_in(2)) return job_->put_signal(place, bytes, word, value, target, how);
+      finish(job_->start_put_signal(place, bytes, word, value, target, how));
     });
-    fill(source, ~last.tag);
+    source.write(last.range, ~last.tag);
     return await(word, adds ? ++additions_ : round_);
   }
   put(last, target);
@@ -197,7 +213,7 @@ void OneSided::run_beside_far_target(bool bulk) {
          (job_->node_of(near) == job_->node() || job_->node_of(near) == job_->node_of(far))) {
     near = (near + 1) % job_->size();
   }
-  const auto source = std::span(source_).first(bulk ? rank_->block() : kProbeBytes);
+  const auto source = sources_[0]->bytes({0, bulk ? rank_->block() : kProbeBytes});
   const auto fenced_puts = [&](int target, int count) {
     for (int i = 0; i < count; ++i) {
       job_->put(window_->bytes({}).data(), source, target);

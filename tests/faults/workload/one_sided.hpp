@@ -36,7 +36,9 @@ class OneSided {
   int ahead(int distance) const;
   std::vector<Put> draw_puts(int source, bool overlapping) const;
   void put(const Put& put, int target);
-  void put_in_place(const Put& put, int target);
+  /// Waits or polls.
+  void finish(landfall::TransferId transfer);
+  Area& any_source();
   void fence(int target);
   void read_back(const Put& put, int target);
   void read_between(const Put& put, const Put& next, int target);
@@ -50,9 +52,9 @@ class OneSided {
   landfall::Job* job_;
   History* history_;
   Area* window_;
-  Area* in_place_;  ///< The source of started puts, then the destination of started gets.
+  Area* fetched_;  ///< The destination of gets that stay open.
   landfall::Buffer<Words> words_;
-  std::vector<std::byte> source_;
+  std::vector<Area*> sources_;  ///< One in each kind of memory.
   std::uint64_t round_ = 0;
   std::uint64_t additions_ = 0;
   std::uint32_t ticket_rounds_ = 0;

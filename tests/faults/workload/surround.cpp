@@ -165,8 +165,10 @@ void Surround::run_step(const Cast& cast, Transfer& mine, const Transfer& hosts,
   cast.wait_if_late();
   if (cast.visits_before(cast.me())) visit_before(cast, there);
   call();
+  take_back_loans();
   visit_after(cast, there);
   rank_->barrier(cast.group());
+  take_back_loans();
 
   for (const auto& block : {here.sent, here.received}) {
     if (!block || !here.overwrites) continue;
@@ -182,10 +184,12 @@ void Surround::run_step(const Cast& cast, Transfer& mine, const Transfer& hosts,
 void Surround::visit_before(const Cast& cast, const Sights& sights) {
   const int host = cast.host_in_world();
   if (const auto& block = sights.received; block && !sights.in_place) {
-    if (rank_->own().one_in(3)) {
-      get("get_before", block->place(), contents_of(block->range.bytes, sights.old_tag), host);
+    const bool spoils = !rank_->own().one_in(3);
+    if (!spoils || rank_->own().one_in(4)) {
+      get("get_before", block->place(), contents_of(block->range.bytes, sights.old_tag), host,
+          !spoils);
     }
-    if (!rank_->own().one_in(4)) spoil(block->place(), host);
+    if (spoils) spoil(block->place(), host);
   }
   if (const auto& block = sights.sent; block && sights.mends) {
     mend(block->place(), contents_of(block->range.bytes, block->tag), host);
@@ -196,7 +200,8 @@ void Surround::visit_before(const Cast& cast, const Sights& sights) {
 void Surround::visit_after(const Cast& cast, const Sights& sights) {
   const int host = cast.host_in_world();
   if (const auto& block = sights.received; block && rank_->own().one_in(2)) {
-    get("elsewhere", block->place(), contents_of(block->range.bytes, block->tag), host);
+    get("elsewhere", block->place(), contents_of(block->range.bytes, block->tag), host,
+        !sights.overwrites);
   }
   for (const auto& block : {sights.sent, sights.received}) {
     if (!block || !sights.overwrites) continue;
@@ -247,9 +252,12 @@ void Surround::run_allreduce(Draw& shared) {
     group->team.allreduce(mine.bytes(range).data(), count, landfall::scalar_of<std::uint64_t>(),
                           landfall::Reduction::sum);
   });
-  if (visits && rank_->own().one_in(2)) get("elsewhere", hosts.bytes(range), sums, host);
+  take_back_loans();
+  if (visits && rank_->own().one_in(2))
+    get("elsewhere", hosts.bytes(range), sums, host, !overwrites);
   if (visits && overwrites) put(hosts.bytes(range), later, host);
   rank_->barrier(*group);
+  take_back_loans();
 
   mine.expect(range.offset, visited && overwrites ? later : sums);
   mine.verify(visited && overwrites ? "put_after" : "put_before", range);
@@ -270,15 +278,39 @@ void Surround::spoil(std::span<std::byte> place, int host) {
 }
 
 void Surround::put(std::span<std::byte> place, std::span<const std::byte> contents, int host) {
-  history_->call("put", [&] { job_->put(place.data(), contents, host); });
+  if (rank_->own().one_in(2)) {
+    return history_->call("put", [&] { job_->put(place.data(), contents, host); });
+  }
+  Area& source = lend(place.size());
+  source.write(0, contents);
+  history_->call("start_put",
+                 [&] { job_->start_put(place.data(), source.bytes(source.all()), host); });
 }
 
 void Surround::get(std::string_view check, std::span<std::byte> place,
-                   std::span<const std::byte> wanted, int host) {
-  Area seen(*history_, place.size());
+                   std::span<const std::byte> wanted, int host, bool alone) {
+  Area& seen = lend(place.size());
   seen.expect(0, wanted);
+  if (alone && rank_->own().one_in(2)) {
+    started_gets_.emplace_back(&seen, check);
+    return history_->call("start_get",
+                          [&] { job_->start_get(seen.bytes(seen.all()), place.data(), host); });
+  }
   history_->call("get", [&] { job_->get(seen.bytes(seen.all()), place.data(), host); });
   seen.verify(check);
+}
+
+Area& Surround::lend(std::size_t bytes) {
+  if (rank_->own().one_in(2)) return loans_.emplace_back(*history_, bytes);
+  landfall::Allocation allocation;
+  history_->call("allocate_private", [&] { allocation = job_->allocate_private_bytes(bytes); });
+  return loans_.emplace_back(*history_, Memory::engine_private, std::move(allocation));
+}
+
+void Surround::take_back_loans() {
+  for (const auto& [seen, check] : std::exchange(started_gets_, {})) seen->verify(check);
+  for (Area& loan : loans_) loan.write(loan.all(), 0);
+  loans_.clear();
 }
 
 void Surround::settle(int host) {

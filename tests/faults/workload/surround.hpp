@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <utility>
+
 #include "buffers.hpp"
 #include "transfer.hpp"
 
@@ -32,8 +35,12 @@ class Surround {
   /// Changes the host's `place` in any way.
   void spoil(std::span<std::byte> place, int host);
   void put(std::span<std::byte> place, std::span<const std::byte> contents, int host);
+  /// If it is `alone`, with no write to follow it, it may only be started.
   void get(std::string_view check, std::span<std::byte> place, std::span<const std::byte> wanted,
-           int host);
+           int host, bool alone);
+  /// Memory for a started call, until the next step has returned.
+  Area& lend(std::size_t bytes);
+  void take_back_loans();
   /// Sometimes fences, or flushes so that nothing is outstanding at the step's entry.
   void settle(int host);
 
@@ -41,6 +48,8 @@ class Surround {
   landfall::Job* job_;
   History* history_;
   const Buffers* buffers_;
+  std::deque<Area> loans_;
+  std::vector<std::pair<Area*, std::string_view>> started_gets_;  ///< With their checks.
 };
 
 }  // namespace workload
