@@ -1,5 +1,6 @@
 """Faults that a job with checkpoints, restarts and spare nodes must outlive, or report."""
 
+import re
 import signal
 import time
 from collections.abc import Callable
@@ -12,7 +13,7 @@ from driver.trial import END_SECONDS, START_SECONDS, Trial
 
 # For the silence limit, the ranks' end and a new start, on a machine that may be crowded.
 RESUME_SECONDS = 30
-GIVING_UP = "cannot restart"
+GIVING_UP = re.compile("cannot restart|the checkpoint of step .* is lost")
 PROCESS_LOSSES = ["kill_rank", "kill_engine", "stop_rank", "stop_engine"]
 NODE_LOSSES = ["kill_launcher", "kill_node", "stop_node", "cut"]
 
@@ -44,7 +45,7 @@ class Forecast:
     def last_words(self) -> str:
         """Why the launchers did not restart, if they said so."""
         lines = (self.job.folder / "output.txt").read_text().splitlines()
-        return " ".join(([line for line in lines if GIVING_UP in line] or lines)[-1:])
+        return " ".join(([line for line in lines if GIVING_UP.search(line)] or lines)[-1:])
 
     def resumes(self, seconds: float = RESUME_SECONDS) -> bool:
         """Waits until a new attempt has restored on all ranks, and then for a random moment."""
@@ -129,7 +130,8 @@ class Forecast:
         restoring = {life.attempt for life in run.lives if ended_in(life, "restoring")}
         trial.notes.insert(0, f"{run}, {len(saving)} ended in one, {len(restoring)} in a restore")
         if not finished:
-            trial.demand(GIVING_UP in self.last_words(), "P8", "nobody said why the job ended")
+            said = bool(GIVING_UP.search(self.last_words()))
+            trial.demand(said, "P8", "nobody said why the job ended")
             trial.notes.append(self.last_words())
 
 

@@ -29,13 +29,14 @@ Shape::Shape(Pattern pattern, int members, std::size_t limit, Draw& shared, bool
       seed_(shared.next()),
       empty_(!full && shared.one_in(16)),
       full_(full) {
-  if (full || !shared.one_in(4)) return;
-  const std::uint64_t elements = shared.size(1 + kMostArrayElements / members);
+  Draw draw(~seed_);  // Teams of different sizes must take equally much from `shared`.
+  if (full || !draw.one_in(4)) return;
+  const std::uint64_t elements = draw.size(1 + kMostArrayElements / members);
   const std::size_t room = Side::array_element_bytes(limit, elements);
   if (room == 0) return;
   in_arrays_ = true;
   most_elements_ = elements;
-  element_bytes_ = shared.one_in(2) ? std::min(room, kLargestElement) : shared.size(room);
+  element_bytes_ = draw.one_in(2) ? std::min(room, kLargestElement) : draw.size(room);
 }
 
 Pattern Shape::any_pattern(Draw& shared) { return static_cast<Pattern>(shared.below(kPatterns)); }
