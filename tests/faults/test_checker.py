@@ -173,6 +173,13 @@ class Errors(Case):
             story.error(1).update(change)
             self.expect(story, "P4")
 
+    def test_a_ranks_node_is_named_instead_only_behind_a_second_fault(self):
+        for stopped, named, broken in ((0, 2, []), (1, 2, ["P4"]), (0, 1, ["P4"])):
+            story = killed()
+            story.faults.append(Fault("stop_engine", 6, nodes=[stopped]))
+            story.error(1).update(code="node_silent", node=named, message=f"node {named} is silent")
+            self.expect(story, *broken)
+
     def test_cut_blamed_on_a_reachable_node(self):
         story = cut_off()
         story.error(0).update(node=1, message="node 1 is silent")

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterator
 
-from checker.faults import Blame
+from checker.faults import Blame, Fault
 from checker.history import MISMATCH, OK, UNFINISHED, Call, Rank
 from checker.run import AT_ONCE_SECONDS, ERROR_SECONDS, Run, Violation
 
@@ -109,6 +109,16 @@ def numbers_after(word: str, message: str) -> set[int]:
     return {int(number) for number in re.findall(rf"\b{word} (\d+)", message)}
 
 
+def nodes_of_hidden_victims(run: Run, observer: Rank, faults: list[Fault]) -> set[int]:
+    """Only engines can tell which rank of a node is missing, and a second fault may stop them."""
+    victims = [run.by_number[fault.rank] for fault in faults if fault.rank in run.by_number]
+    return {
+        victim.node
+        for victim in victims
+        if any(f.deafens(observer) or f.deafens(victim) for f in run.faults_at_the_end)
+    }
+
+
 def error_names_cause(run: Run) -> Iterator[Violation]:
     if run.doom is None:
         return
@@ -124,7 +134,8 @@ def error_names_cause(run: Run) -> Iterator[Violation]:
             # A node that slept through the alarm can only say that it is alone.
             faults = run.grave_faults + [f for f in run.faults_at_the_end if f.halts(rank)]
             faults = [fault for fault in faults if fault.at < error["at"] + run.skew]
-            if not any(fault.explains(rank, blame) for fault in faults):
+            by_node = code == "node_silent" and node in nodes_of_hidden_victims(run, rank, faults)
+            if not by_node and not any(fault.explains(rank, blame) for fault in faults):
                 yield Violation("P4", f"the error names a wrong cause: {told}")
             name = f"rank {culprit}" if code.startswith("rank") else f"node {node}"
             if not re.search(rf"\b{name}\b", error["message"], re.IGNORECASE):
