@@ -10,7 +10,7 @@ job depends on. All figures are from one virtual machine of 32 cores.
 |---|---|---|
 | The launcher receives them over a socket | 2 copies of both pieces, in one thread | Not built. |
 | Memory files of their own, filled from staging buffers | 3 copies, and 6 times the state | Not built. |
-| The rank's private memory, whose file the launcher holds open | 1 copy, with the checksum in the same pass | Chosen: 76 ms against 57 ms for the bare send. |
+| The rank's private memory, whose file the launcher holds open | 1 copy, with the checksum in the same pass | Chosen: 1.34 to 1.38 times the bare send, in five runs. |
 
 The price is that the launcher holds the whole heap too, so it punches out all but the pieces when the
 ranks are gone. That runs on other threads, or a large node would miss its heartbeats.
@@ -24,9 +24,10 @@ machine hands out only a few GiB a second, whatever the number of cores.
 | Change | Until joined | Restore | First step ends |
 |---|---|---|---|
 | First version, default heap (16 GiB in all), 2 runs | 3.5 to 3.8 s | 0.9 to 1.1 s | 4.8 to 4.9 s |
-| `--heap 1MiB`, and intact copies stay where they lie, 5 runs | 0.6 to 0.9 s | 0.6 to 0.7 s | 1.3 to 1.6 s |
+| Intact copies stay where they lie, 2 runs | 2.9 to 3.4 s | 0.6 to 0.7 s | 3.6 to 4.0 s |
+| And `--heap 1MiB`, 5 runs | 0.6 to 0.9 s | 0.6 to 0.7 s | 1.3 to 1.6 s |
 
-The two changes were measured together, but fall into different columns: the heap is the larger part.
+So with the default heap the aim is missed on one machine, which then reserves for sixteen.
 The restore still reads 6 GiB, since it checks both copies and then fills the arrays. It could check its
 own copy while filling them, but a damaged piece would then have changed the arrays.
 
@@ -70,6 +71,8 @@ Together they broke about one schedule in 10,000. No real run showed either.
   job. A loss now counts only if it lasts 3 s, with every launcher that is not gone heard after that. My
   first two tries at this were wrong as well: one kept the time of a "loss" that a spare saw while the job
   ran, and one counted a launcher that had been heard and was absent again.
+
+After that, 200,000 schedules (seeds 0 to 199,999) with 940,000 faults showed no violation.
 
 ## TLS
 

@@ -19,8 +19,13 @@ module landfall_checkpoint
     logical(c_bool) :: whole
   end type
 
+  ! Without BIND(C), gfortran would pass a section such as points%x as a copy that ends with the call.
+  ! It is written in C, because gfortran 12's own BIND(C) code reads past a scalar's descriptor.
   interface lf_array
-    module procedure array_of
+    type(lf_array) function array_of(variable) bind(c, name="lf_fortran_array")
+      import
+      type(*), target :: variable(..)
+    end function
   end interface
 
   interface lf_checkpoint
@@ -32,11 +37,6 @@ module landfall_checkpoint
   end interface
 
   interface
-    integer(c_int64_t) function dense_bytes(array) bind(c, name="lf_fortran_dense_bytes")
-      import
-      type(*), target :: array(..)
-    end function
-
     integer(c_int) function c_checkpoint(job, step, arrays, count) bind(c, name="lf_checkpoint")
       import
       type(c_ptr), value :: job
@@ -56,16 +56,6 @@ module landfall_checkpoint
   end interface
 
 contains
-
-  ! Without BIND(C), gfortran would pass a section such as points%x as a copy that ends with the call.
-  type(lf_array) function array_of(variable) result(array) bind(c, name="")
-    type(*), target :: variable(..)
-    integer(c_int64_t) :: bytes
-
-    bytes = dense_bytes(variable)
-    array%place = c_array(c_loc(variable), max(bytes, 0_c_int64_t))
-    array%whole = bytes >= 0
-  end function
 
   integer(c_int) function check_whole(arrays) result(status)
     type(lf_array), intent(in) :: arrays(:)

@@ -43,7 +43,7 @@ void lf_fortran_copy(const struct geometry* array, char* first, size_t element_b
 }
 
 /* The size of an array whose elements follow each other, or else -1. */
-int64_t lf_fortran_dense_bytes(const CFI_cdesc_t* array) {
+static int64_t dense_bytes(const CFI_cdesc_t* array) {
   int64_t bytes = (int64_t)array->elem_len;
   bool dense = true;
   for (int i = 0; i < array->rank; ++i) {
@@ -53,4 +53,16 @@ int64_t lf_fortran_dense_bytes(const CFI_cdesc_t* array) {
     bytes *= dimension.extent;
   }
   return dense ? bytes : -1;
+}
+
+/* The type `lf_array` of checkpoint.f90. */
+struct array {
+  void* data;
+  size_t bytes;
+  bool whole;
+};
+
+struct array lf_fortran_array(const CFI_cdesc_t* variable) {
+  const int64_t bytes = dense_bytes(variable);
+  return (struct array){variable->base_addr, bytes < 0 ? 0 : bytes, bytes >= 0};
 }
