@@ -241,3 +241,62 @@ Nothing failed or was left out.
   sets off its own crash before the alarm is sent. To all others the crash is the only fault, and they
   name it 3.50 s later. The judge starts the clock at any pause of over 2 s, which is stricter than P4.
   It was left so: the seed still fails.
+
+## Mixing what was kept apart
+
+The released library passed 533 runs and still returned wrong data: the workload never aimed a
+one-sided call at the buffer of a plan or a reduction, never had more than two threads, and never let
+a rank leave. Its judge also restarted the 5 s at a second fault. The new checks were written from the
+wording of the promises, and first run against the released library.
+
+| Check | The released library | As |
+|---|---|---|
+| `--mix surround` | 3 of 3 runs fail: 159 findings on plans, 50 on `allreduce`, 27 early gets, none after a blocking exchange | P5 |
+| `--mix threads` | 2 of 2: refused beyond 60 plans | P7 |
+| `--mix withdraw` | 2 of 2 hang | P7 |
+| `leave` | 2 of 2 hang | P4 |
+| `overlap_two`, `overlap_three` | 0 of 5, and 1 of 5 at 6.1 s | P4 |
+| `overlap_ahead_of_alarm` | 2 of 2, at 6.2 s | P4 |
+| `pauses_in_turn`, `pauses_staggered` | 1 of 5 each | P4, P7 |
+| `stop_lane` | 2 of 2: the lane's own node gets no error | P4 |
+| `shared_uplink` | 2 of 2 | P7 |
+
+Random overlaps seldom hit the few tenths of a second that matter, so `overlap_ahead_of_alarm` aims
+there.
+
+### Hitting the middle of a step
+
+`lent_*` never showed that a loan happened, and `*_in_release` assumed a root.
+
+| Wanted | Options | Chosen because |
+|---|---|---|
+| A rank stops inside a block | A hook in the library; a random moment; a timer signal that looks at the block; **a thread that does** | A hook ties the test to one design. Most of a round is filling and comparing, so random moments miss. ThreadSanitizer defers signals. Only the thread was built. It trips on two cores and under both sanitizers, and the scenario fails if it never does. |
+| A node is lost when only some have decided | Straggling messages; **muting one node towards some others until their logs are a step apart** | Straggling only makes it likely, and stays as `*_straggler`. The logs prove it. |
+| Nobody reads a freed array | Poison that a receiver might find; `PROT_NONE`; **fresh pages and `mincore`** | Poison shows only if it is delivered. A system call on protected pages just fails. A fresh page is resident after any read or write, also by the kernel. |
+
+### Silence that adds up
+
+The checker cannot see when a rank was last heard, so it keeps two bounds. Faults on one rank that
+overlap for certain start the 5 s. Faults less than 0.3 s apart may explain an error. A rank's pause
+does not surely continue its engine's: the engine wakes and reports the sign of life from just before
+that pause.
+
+Three rules asked for too much at first:
+
+- A rank that leaves early is still heard, so P4's 5 s are not its deadline. It gets 15 s, for the
+  manual's four silence limits. Its leave may also meet a call of the world, as a `mismatch`.
+- Behind a second fault, an error may name a paused rank's node instead of the rank.
+- A launcher has two ways of saying that a checkpoint is lost.
+
+One fault was the workload's own. Teams of different sizes took different amounts from a shared
+random sequence, and 2 of 200 jobs began with a true `mismatch`.
+
+### What it found in the new code
+
+| Finding | Seen in |
+|---|---|
+| A rank pauses, then its engine, then its node is cut off. The node's own ranks got their error after up to 6.4 s. | `pauses_in_turn`, 5 of 8 seeds |
+| Ranks stranded by a leaver were told after 18 s, because rounds were counted and not time. | `leave`, seed 3023, under load |
+| Engines grew by about 200 bytes for each plan that was destroyed unstarted. | `soak --mix plans`, 3 of 3 |
+
+[campaigns.md](campaigns.md) has the totals.

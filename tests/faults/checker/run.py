@@ -90,6 +90,10 @@ class Run:
     def grave_faults(self) -> list[Fault]:
         return [fault for silence in self.grave_silences(possibly) for fault in silence.faults]
 
+    @property
+    def only_left(self) -> bool:
+        return {fault.kind for fault in self.grave_faults} == {"leave"}
+
     def ended_job(self, silence: Silence) -> bool:
         return self.first_error is not None and self.first_error <= silence.end + ERROR_SECONDS
 
@@ -143,6 +147,5 @@ class Run:
 
     def deadline(self, rank: Rank) -> float:
         """A paused rank cannot return an error, but finds it waiting when it wakes."""
-        only_left = all(fault.kind == "leave" for fault in self.grave_faults)
-        due = self.clock_start(rank) + (STRANDED_SECONDS if only_left else ERROR_SECONDS)
+        due = self.clock_start(rank) + (STRANDED_SECONDS if self.only_left else ERROR_SECONDS)
         return max(due, self.woke(rank) + AT_ONCE_SECONDS) + self.skew

@@ -25,6 +25,7 @@ AT_SCALE = [
     "wake_node_while_settling",
     "two_faults",
     "pause_node_2s",
+    "overlap_three",
 ]
 
 Result = dict[str, Any]
@@ -59,7 +60,8 @@ def run_all(trials: list[tuple[str, int]], jobs: int, options: list[str]) -> lis
 
 def report(results: list[Result]) -> bool:
     """Prints the totals, and returns whether all promises held."""
-    summaries = [result["summary"] for result in results if result.get("summary")]
+    # A leaver has a deadline of its own.
+    summaries = [r["summary"] for r in results if r.get("summary") and r["scenario"] != "leave"]
     for label, group in (
         ("under 1,024 ranks", [each for each in summaries if each["ranks"] < 1024]),
         ("1,024 ranks or more", [each for each in summaries if each["ranks"] >= 1024]),
