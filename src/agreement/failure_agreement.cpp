@@ -1,5 +1,9 @@
 #include "agreement/failure_agreement.hpp"
 
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
 #include "agreement/limits.hpp"
 #include "agreement/neighbours.hpp"
 
@@ -113,6 +117,12 @@ void FailureAgreement::flood() {
     if (messages.back().size() + item.size() > max_payload(kSmallestMtu)) messages.emplace_back();
     append(messages.back(), item);
   }
+  // With many steps in doubt a flood overflows sockets, which would drop the same tail every time.
+  // Turning by the golden ratio brings each message near the front within a few floods.
+  const double turn = std::fmod(floods_++ / std::numbers::phi, 1.0);
+  const auto rest = std::span(messages).subspan(1);
+  std::ranges::rotate(rest,
+                      rest.begin() + static_cast<int>(turn * static_cast<double>(rest.size())));
   for (const std::vector<std::byte>& message : messages) {
     const Bytes kept = egress_.keep(message);
     for (const int neighbour : neighbours_of(node_.index, node_.job.nodes)) {

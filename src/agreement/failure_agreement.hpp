@@ -54,6 +54,7 @@ class FailureAgreement {
   std::map<int, Duration> heard_;  ///< What elapsed_ was at each node's last alarm.
   Duration last_heard_{};
   Time last_flood_;
+  int floods_ = 0;
   Time next_flood_ = kNever;
 };
 

@@ -78,7 +78,7 @@ struct Scenario {
 
   /// `entangled` is `mixed` with one-sided calls on the steps' buffers, strided and in-place
   /// layouts, hundreds of steps at once, and plans that some members destroy.
-  enum class Work { mixed, entangled, one_of_each_phase, world_steps, long_haul, soak };
+  enum class Work { mixed, entangled, crowd, one_of_each_phase, world_steps, long_haul, soak };
   Work work = Work::mixed;
   int rounds = 6;
   std::uint64_t call_bytes = 1 << 16;   ///< About the most that all ranks move in one call.

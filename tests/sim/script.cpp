@@ -51,8 +51,10 @@ class Writer {
         return block_on(exchange(0, Pattern::broadcast));
       case Scenario::Work::long_haul:
         return block_on(full_exchange(Pattern::broadcast));
+      case Scenario::Work::crowd:
+        return run_crowd(200);
       case Scenario::Work::entangled:
-        if (dice_.chance(0.1)) return run_crowd();
+        if (dice_.chance(0.1)) return run_crowd(dice_.scale(std::min(200, 1500 / ranks_)));
         if (dice_.chance(0.1)) return run_queue();
         if (dice_.chance(0.15)) return abandon_plan();
         break;
@@ -253,9 +255,9 @@ class Writer {
   }
 
   /// As from many threads, each with a team of its own: ranks meet the steps in different orders.
-  void run_crowd() {
+  void run_crowd(std::uint64_t steps) {
     std::vector<std::pair<int, int>> parts;
-    for (std::uint64_t left = dice_.scale(std::min(200, 1500 / ranks_)); left > 0; --left) {
+    for (std::uint64_t left = steps; left > 0; --left) {
       Call call = vote(any_team(), dice_.one_of({Operation::barrier, Operation::allreduce}));
       call.id = {dice_.next(), scenario_.first_step};
       const int index = add(call);

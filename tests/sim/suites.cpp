@@ -107,6 +107,22 @@ void run_entangled_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play
   play(scenario);
 }
 
+/// A fault amid some 200 steps, so that the alarms overflow the engines' sockets.
+void run_crowded_alarm(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(4, 7);
+  Scenario scenario = draw_job(dice, nodes, nodes);
+  scenario.work = Scenario::Work::crowd;
+  scenario.weather.queue_bytes = dice.one_of({24 << 10, 100 << 10});
+  scenario.rounds = 1;
+  scenario.weather.delay = 2ms;
+  scenario.faults = {
+      draw_fault(dice, scenario, dice.one_of({Type::cut_inbound, Type::crash_node}))};
+  scenario.faults[0].length = Fault::kForever;
+  scenario.faults[0].armed_by = 1;
+  scenario.faults[0].moment = 200 + dice.below(600);
+  play(scenario);
+}
+
 /// Two or three faults of any kind and length, each before the error of the last can be out.
 void run_overlaps(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_small_job(dice);
@@ -311,7 +327,7 @@ void run_memory(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 }  // namespace
 
 std::span<const Suite> suites() {
-  static constexpr std::array<Suite, 19> kSuites = {{
+  static constexpr std::array<Suite, 20> kSuites = {{
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},
       {"memory", 16, run_memory},
@@ -327,6 +343,7 @@ std::span<const Suite> suites() {
       {"slow", 10'000, run_slow},
       {"faults", 40'000, run_faults},
       {"overlaps", 40'000, run_overlaps},
+      {"crowded_alarm", 2000, run_crowded_alarm},
       {"entangled", 20'000, run_entangled},
       {"entangled_faults", 20'000, run_entangled_faults},
       {"uplink", 1000, run_uplink},
