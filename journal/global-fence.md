@@ -29,3 +29,5 @@ A fair answer needs separate machines.
 Before the speed work, three rounds at 1,024 ranks gave per-target fences 1.5, 2.3 and 2.3 times the
 bandwidth of a fence after each block. One round afterwards gave 2.1. So the aim of twice is met
 without margin. The batch of 16 still wins, by 1.3 times instead of 1.7.
+
+The cause was the guess that was not tested: see `full-pipeline.md`.
