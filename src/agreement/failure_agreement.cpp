@@ -120,9 +120,8 @@ void FailureAgreement::flood() {
   // With many steps in doubt a flood overflows sockets, which would drop the same tail every time.
   // Turning by the golden ratio brings each message near the front within a few floods.
   const double turn = std::fmod(floods_++ / std::numbers::phi, 1.0);
-  const auto rest = std::span(messages).subspan(1);
-  std::ranges::rotate(rest,
-                      rest.begin() + static_cast<int>(turn * static_cast<double>(rest.size())));
+  const auto turned = static_cast<int>(turn * static_cast<double>(messages.size() - 1));
+  std::rotate(messages.begin() + 1, messages.begin() + 1 + turned, messages.end());
   for (const std::vector<std::byte>& message : messages) {
     const Bytes kept = egress_.keep(message);
     for (const int neighbour : neighbours_of(node_.index, node_.job.nodes)) {
