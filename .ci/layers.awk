@@ -27,8 +27,9 @@ FNR == 1 {
 
 /^#include / {
   header = substr($2, 2, length($2) - 2)
-  if (from ~ /^(collective|rma|agreement|transport)$/ &&
-      header ~ /^(base\/(clock|waiting)\.hpp|thread|poll\.h|sys\/socket\.h)$/) {
+  # The transport's system calls stand in one class, which its protocol logic must not use.
+  if (from ~ /^(collective|rma|agreement|transport)$/ && FILENAME !~ /\/udp_socket\./ &&
+      header ~ /^(base\/(clock|waiting)\.hpp|thread|poll\.h|sys\/socket\.h|.*\/udp_socket\.hpp)$/) {
     complain(from " must own no clock, thread or socket, but includes " header)
   }
   to = substr(header, 1, index(header, "/") - 1)
