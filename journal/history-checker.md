@@ -274,6 +274,10 @@ there.
 | A node is lost when only some have decided | Straggling messages; **muting one node towards some others until their logs are a step apart** | Straggling only makes it likely, and stays as `*_straggler`. The logs prove it. |
 | Nobody reads a freed array | Poison that a receiver might find; `PROT_NONE`; **fresh pages and `mincore`** | Poison shows only if it is delivered. A system call on protected pages just fails. A fresh page is resident after any read or write, also by the kernel. |
 
+With a planted bug, by which no node asks for the verdict, `*_in_decision` at first reported P6 in 3 of
+6 runs. It had mistaken logs read in turn for nodes a step apart, and healed the cut while the victim's
+ranks could still resend. With both mended it reports P6 in 8 of 8.
+
 ### Silence that adds up
 
 The checker cannot see when a rank was last heard, so it keeps two bounds. Faults on one rank that

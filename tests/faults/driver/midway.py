@@ -113,9 +113,10 @@ def part_the_nodes(trial: Trial) -> tuple[int, Fault]:
         victim, *others = trial.random.sample(nodes, len(nodes))
         cut = trial.mute([victim], others[: trial.random.randrange(1, len(others))])
         time.sleep(0.2)
-        logs = (trial.job.logs / f"{node * trial.setup.ranks_per_node}.calls" for node in others)
-        first = [last_step(log) for log in logs]
-        if len(set(first)) > 1:
+        logs = [trial.job.logs / f"{node * trial.setup.ranks_per_node}.calls" for node in others]
+        steps = [last_step(log) for log in logs]
+        time.sleep(0.1)  # Logs that are read in turn also differ while the job goes on.
+        if len(set(steps)) > 1 and steps == [last_step(log) for log in logs]:
             return victim, cut
         trial.undo(cut, 0)
         time.sleep(0.5)
@@ -139,7 +140,7 @@ def lose_in_decision(kind: str, trial: Trial) -> None:
     trial.start()
     victim, cut = part_the_nodes(trial)
     loss = trial.hit(kind, victim)
-    trial.undo(cut, 0)
+    trial.undo(cut, loss.at - cut.at + 0.8)  # Its ranks may outlive its engine, and resend.
     trial.demand(steps_in_doubt(trial.finish(), loss) > 0, "test", "no step was in doubt")
 
 
