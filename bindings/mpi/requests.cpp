@@ -1,5 +1,9 @@
 #include "requests.hpp"
 
+#include <sys/eventfd.h>
+
+#include "base/clock.hpp"
+#include "base/waiting.hpp"
 #include "runtime.hpp"
 
 namespace landfall::mpi {
@@ -52,11 +56,16 @@ void Request::wait() {
   runtime_.progress.poll_until([&] { return test(); });
 }
 
+Requests::Requests(MPI_Comm communicator)
+    : communicator_(communicator),
+      bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an event")),
+      watcher_(Progress::in_background([this] { watch(); })) {}
+
 MPI_Request Requests::add(std::unique_ptr<Request> request) {
   MPI_Request handle = MPI_REQUEST_NULL;
   check(PMPI_Recv_init(nullptr, 0, MPI_BYTE, 0, 0, communicator_, &handle));
   const std::scoped_lock lock(mutex_);
-  if (!watcher_.valid()) watcher_ = Progress::in_background([this] { watch(); });
+  if (std::exchange(watcher_state_, Watcher::busy) == Watcher::idle) eventfd_write(bell_.get(), 1);
   live_.emplace(handle, std::move(request));
   ++count_;
   return handle;
@@ -80,16 +89,27 @@ void Requests::remove(MPI_Request& handle) {
 /// A step ends by itself. But if the members disagreed on it, all must resend, also one that is
 /// blocked in some other MPI call until a peer's request completes.
 void Requests::watch() {
-  const std::future<void> stopped = stop_.get_future();
-  while (stopped.wait_for(kWatchPeriod) == std::future_status::timeout) {
+  for (Time next = kNever;;) {
+    eventfd_t rings = 0;
+    if (wait_readable(bell_, next)) eventfd_read(bell_.get(), &rings);
     const std::scoped_lock lock(mutex_);
-    for (const auto& [handle, request] : live_) request->nudge();
+    if (watcher_state_ == Watcher::stopped) return;
+    // A ring only says that there is a new request, which its caller is likely to attend to.
+    if (rings == 0) {
+      for (const auto& [handle, request] : live_) request->nudge();
+      if (live_.empty()) watcher_state_ = Watcher::idle;
+    }
+    next = watcher_state_ == Watcher::idle ? kNever : clock_now() + kWatchPeriod;
   }
 }
 
 void Requests::stop_watching() {
-  stop_.set_value();
-  watcher_ = {};
+  {
+    const std::scoped_lock lock(mutex_);
+    watcher_state_ = Watcher::stopped;
+  }
+  eventfd_write(bell_.get(), 1);
+  watcher_.wait();
 }
 
 }  // namespace landfall::mpi

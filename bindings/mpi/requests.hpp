@@ -9,6 +9,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "base/fd.hpp"
 #include "progress.hpp"
 #include "report.hpp"
 #include "transfer.hpp"
@@ -57,7 +58,8 @@ class Request {
 class Requests {
  public:
   /// `communicator` is the library's own.
-  explicit Requests(MPI_Comm communicator) : communicator_(communicator) {}
+  explicit Requests(MPI_Comm communicator);
+  ~Requests() { stop_watching(); }
 
   MPI_Request add(std::unique_ptr<Request> request);
   /// Null for a request of MPI's own.
@@ -75,7 +77,8 @@ class Requests {
   std::atomic<std::size_t> count_ = 0;
   std::mutex mutex_;
   std::unordered_map<MPI_Request, std::unique_ptr<Request>> live_;
-  std::promise<void> stop_;
+  enum class Watcher : std::uint8_t { idle, busy, stopped } watcher_state_ = Watcher::idle;
+  Fd bell_;
   std::future<void> watcher_;
 };
 

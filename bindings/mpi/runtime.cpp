@@ -42,10 +42,10 @@ MPI_Comm duplicate_world() {
 
 Runtime::Runtime(MPI_Comm own_world)
     : options(Options::from_environment(own_world)),
+      requests(own_world),
       job(join(own_world), kUnusedHeapBytes),
       packer(own_world),
       progress(own_world),
-      requests(own_world),
       own_world_(own_world) {
   check(PMPI_Comm_set_errhandler(own_world, MPI_ERRORS_RETURN));
   job.while_waiting([this] { progress.probe(); });

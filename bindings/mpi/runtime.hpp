@@ -28,12 +28,14 @@ class Runtime {
   }
 
   const Options options;
+  /// Its thread is older than the job, which therefore takes it for one of MPI's event loops, and
+  /// still finds deadlocks.
+  Requests requests;
   Job job;
   Teams teams{job};
   Scratch scratch{job};
   Packer packer;
   Progress progress;
-  Requests requests;
 
  private:
   explicit Runtime(MPI_Comm own_world);

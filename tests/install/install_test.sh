@@ -63,6 +63,18 @@ with_oshcc() {
   [[ $("$usual/oshrun" -np many ./oshcc.out 2>&1) == *"-np needs a number"* ]] || fail "bad -np"
 }
 
+with_preload() {
+  local mpi output
+  export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 UCX_TLS=self,sm \
+    OMPI_MCA_rmaps_base_oversubscribe=1 OMPI_MCA_btl=self,vader OMPI_MCA_oob_tcp_if_include=lo
+  for mpi in openmpi mpich; do
+    "mpicc.$mpi" "$checkout/examples/mpi/transpose.c" -o transpose
+    output=$(TMPDIR=$scratch "mpiexec.$mpi" -n 2 env LD_PRELOAD="$1/lib/liblandfall_mpi.so" \
+      LANDFALL_MPI_REPORT=1 ./transpose 2>&1)
+    [[ $output == *"carried 1 of 1"* ]] || fail "the preload under $mpi printed: $output"
+  done
+}
+
 use_prefix() {
   local prefix=$1 language
   [[ $("$prefix/bin/landfall" --version) == *"$version"* ]] || fail "--version"
@@ -99,6 +111,11 @@ test_package() {
   [[ $(dpkg-deb --field "${package[0]}" Depends) == *libisal* ]] || fail "Depends lacks libisal"
   dpkg-deb --extract "${package[0]}" root
   use_prefix "$scratch/root/usr"
+  with_preload "$scratch/root/usr"
+
+  rm root/usr/lib/landfall/mpi-*.so
+  [[ $(LD_PRELOAD=$scratch/root/usr/lib/liblandfall_mpi.so ./transpose 2>&1) == \
+    *"built for another MPI"* ]] || fail "an MPI without a backend is not refused"
 }
 
 test_moved_prefix() {

@@ -53,7 +53,8 @@ function(add_c_tests library)
                ENVIRONMENT LANDFALL_MPI_LEAVE=gatherv,MPI_Alltoallw LANDFALL_MPI_MIN_BLOCK=1k)
   add_mpi_test(Report succeeds "MPI_Barrier +1 +- +[0-9.]+ +left to MPI" FILTER Errors.BadArg*)
 
-  foreach(test Unmatched.OnTheWorld Unmatched.OnACommunicatorsFirstCall Paused.OnACommunicatorInUse
+  foreach(test Unmatched.OnTheWorld Unmatched.OnACommunicatorsFirstCall
+               Unmatched.WhenEveryRankWaitsForAnother Paused.OnACommunicatorInUse
                Paused.OnACommunicatorsFirstCall Paused.WhileARequestIsAwaited)
     add_mpi_test(${test} succeeds "PASSED.* 1 test" FILTER ${test})
   endforeach()

@@ -189,6 +189,17 @@ TEST(Unmatched, OnACommunicatorsFirstCall) {
   call_alone(copy);
 }
 
+TEST(Unmatched, WhenEveryRankWaitsForAnother) {
+  std::array<MPI_Comm, 2> copies{};
+  for (MPI_Comm& copy : copies) {
+    MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+    MPI_Comm_set_errhandler(copy, MPI_ERRORS_RETURN);
+  }
+  EXPECT_NE(COLLECTIVE(Alltoall, alltoall)(Form::non_blocking, nullptr, 0, MPI_INT, nullptr, 0,
+                                           MPI_INT, copies.at(rank_in(MPI_COMM_WORLD) % 2)),
+            MPI_SUCCESS);
+}
+
 /// Each of these ends the Landfall job, so each needs a launch of its own.
 class Paused : public Errors {
  protected:
