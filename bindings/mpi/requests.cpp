@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include <algorithm>
+
 #include "base/clock.hpp"
 #include "base/waiting.hpp"
 #include "runtime.hpp"
@@ -9,7 +11,9 @@
 namespace landfall::mpi {
 namespace {
 
-constexpr auto kWatchPeriod = std::chrono::milliseconds(100);
+// The period grows while requests stay open: a thread that is seen to run hides a deadlock.
+constexpr Duration kShortestWatchPeriod = std::chrono::milliseconds(100);
+constexpr Duration kLongestWatchPeriod = std::chrono::seconds(10);
 
 Call with_own_types(Call call) {
   call.send.keep_types();
@@ -89,6 +93,7 @@ void Requests::remove(MPI_Request& handle) {
 /// A step ends by itself. But if the members disagreed on it, all must resend, also one that is
 /// blocked in some other MPI call until a peer's request completes.
 void Requests::watch() {
+  Duration period = kShortestWatchPeriod;
   for (Time next = kNever;;) {
     eventfd_t rings = 0;
     if (wait_readable(bell_, next)) eventfd_read(bell_.get(), &rings);
@@ -99,7 +104,8 @@ void Requests::watch() {
       for (const auto& [handle, request] : live_) request->nudge();
       if (live_.empty()) watcher_state_ = Watcher::idle;
     }
-    next = watcher_state_ == Watcher::idle ? kNever : clock_now() + kWatchPeriod;
+    period = rings != 0 ? kShortestWatchPeriod : std::min(2 * period, kLongestWatchPeriod);
+    next = watcher_state_ == Watcher::idle ? kNever : clock_now() + period;
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <mutex>
@@ -46,6 +47,8 @@ struct SystemCall {
   bool waits_for_events() const {
 #ifdef SYS_poll
     if (number == SYS_poll || number == SYS_epoll_wait) return true;
+    // A poll that a signal has interrupted. A sleep would name a clock, and a futex its timeout.
+    if (number == SYS_restart_syscall) return arguments[0] > CLOCK_TAI && arguments[3] == 0;
 #endif
     return number == SYS_ppoll || number == SYS_epoll_pwait;
   }
