@@ -33,7 +33,7 @@ std::span<Complex> Model::await_tiles() {
 void Model::end_step() {
   audit_.note_received(arrivals_);
   slab_.turn(arrivals_);
-  transpose_.release();  // The next step's ready phase now runs behind the arithmetic.
+  transpose_.release();  // The next step's blocks may land during the arithmetic.
   disperse();
   focusing_owed_ = kTimeStep / 2;
 }

@@ -37,7 +37,7 @@ int shmem_addr_accessible(const void* addr, int pe) {
 
 void* shmem_ptr(const void* dest, int pe) { return shmem_team_ptr(SHMEM_TEAM_WORLD, dest, pe); }
 
-// Only the engine maps the heaps of other PEs.
+// A PE may not store to another's memory: only the engine does.
 void* shmem_team_ptr(shmem_team_t team, const void* dest, int pe) {
   const bool mine = pe >= 0 && pe == shmem_team_my_pe(team);
   return mine && shmem_addr_accessible(dest, shmem_my_pe()) != 0 ? const_cast<void*>(dest)

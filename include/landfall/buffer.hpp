@@ -12,7 +12,7 @@ namespace landfall {
 
 class Session;
 
-/// Owns bytes that the engine can reach. Freeing is local: it waits for no other rank.
+/// Owns symmetric or private memory. Freeing is local: it waits for no other rank.
 class LANDFALL_API Allocation {
  public:
   Allocation() = default;

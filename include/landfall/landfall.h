@@ -22,7 +22,7 @@ typedef struct lf_plan lf_plan;
 typedef int lf_status;
 enum {
   LF_OK = 0,
-  /* The call changed nothing, and the job goes on. */
+  /* The job goes on. The call changed nothing, except the receive blocks after LF_MISMATCH. */
   LF_INVALID_ARGUMENT = 1, /**< Misuse on this rank. The other ranks did not see the call. */
   LF_MISMATCH = 2,         /**< Ranks disagree on a collective's arguments. All members get this. */
   LF_OUT_OF_MEMORY = 3,
@@ -64,7 +64,7 @@ typedef struct lf_bootstrap {
   void* context;
 } lf_bootstrap;
 
-/** Joins through `landfall run` or PMIx, or as the only rank when there is no launcher. */
+/** Joins through `landfall run`, PMIx or PMI, or as the only rank when there is no launcher. */
 LANDFALL_API lf_status lf_join(lf_job** job);
 LANDFALL_API lf_status lf_join_with(const lf_bootstrap* bootstrap, lf_job** job);
 /** Collective. Even if it fails, it frees the job with its remaining plans, teams and memory. */
@@ -295,7 +295,7 @@ LANDFALL_API lf_status lf_atomic_compare_swap_i64(lf_job* job, int64_t* word, in
 
 /* ---- Insight ---- */
 
-/** Totals of this node's engine since start-up. */
+/** Totals of this node's engine and ranks since start-up. */
 typedef struct lf_counters {
   uint64_t datagrams, udp_bytes, resent, duplicates, reordered, rejected, control_messages;
 } lf_counters;

@@ -70,7 +70,7 @@ constexpr bool holds(T left, Compare compare, T right) {
   return false;
 }
 
-/// Totals of this node's engine since start-up. Ranks of one node see the same numbers.
+/// Totals of this node's engine and ranks since start-up. Ranks of one node see the same numbers.
 struct Counters {
   std::uint64_t datagrams = 0;         ///< Sent, of every kind.
   std::uint64_t udp_bytes = 0;         ///< Sent, with Landfall's headers.
@@ -78,14 +78,14 @@ struct Counters {
   std::uint64_t duplicates = 0;        ///< Received again, and dropped.
   std::uint64_t reordered = 0;         ///< Received after a later one.
   std::uint64_t rejected = 0;          ///< Dropped for their key, checksum, form or bounds.
-  std::uint64_t control_messages = 0;  ///< Votes and decisions received from other nodes.
+  std::uint64_t control_messages = 0;  ///< Votes received from other nodes.
 };
 
 /// Where the time of a step went, as this rank saw it.
 struct StepReport {
   std::uint64_t step = 0;               ///< Counted from 1 by its team or plan. 0: none yet.
-  std::chrono::nanoseconds ready{};     ///< From the call until every member had released.
-  std::chrono::nanoseconds transfer{};  ///< Then until this rank's blocks had left and arrived.
+  std::chrono::nanoseconds ready{};     ///< From the call until every member had entered.
+  std::chrono::nanoseconds transfer{};  ///< Then until this rank's blocks had arrived.
   std::chrono::nanoseconds commit{};    ///< Then until the decision came.
   int last_rank = -1;                   ///< The world rank whose first vote came last.
 };

@@ -6,7 +6,7 @@
 
 namespace landfall {
 
-/// A ballot with the values of its reduction, as it travels between nodes.
+/// A vote header with the values of its reduction, as it travels between nodes.
 struct VoteMessage {
   VoteHeader ballot;
   std::vector<std::byte> values;

@@ -14,9 +14,8 @@ std::vector<int> first_ranks(const Job& job) {
   return firsts;
 }
 
-/// Reads the tree's counter while it stands still. A node cannot vote without its first rank, so
-/// those ranks wait for each other after reading, by one-sided calls, which the tree does not
-/// carry.
+/// Reads the count of votes while it stands still. A node cannot vote without its first rank, so
+/// those ranks wait for each other after reading, by one-sided calls, which take no vote.
 class StillCounter {
  public:
   explicit StillCounter(Job& job)

@@ -8,11 +8,10 @@
 
 namespace landfall::bench {
 
-/// Collective. The engines' counters since start-up, summed over the nodes.
+/// Collective. The counters since start-up, summed over the nodes.
 Result traffic_totals(Job& job);
 
-/// Collective. Runs `step` once, and returns the most tree messages that one engine received for
-/// it.
+/// Collective. Runs `step` once, and returns the most votes that one node received for it.
 std::uint64_t max_control_messages(Job& job, const std::function<void()>& step);
 
 }  // namespace landfall::bench

@@ -26,7 +26,7 @@ function(add_fault_test name)
                                                  LABELS faults)
 endfunction()
 
-# Every scenario once. Successive seeds hit the root, an inner node and a leaf in turn.
+# Every scenario once. Successive seeds hit three different nodes in turn.
 execute_process(COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/faults.py list
                 OUTPUT_VARIABLE scenarios COMMAND_ERROR_IS_FATAL ANY)
 string(REGEX MATCHALL "[^\n]+" scenarios "${scenarios}")

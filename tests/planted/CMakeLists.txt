@@ -63,7 +63,7 @@ plant(resend_from_reused_source CAUGHT_AS P3 SUITES weather EDITS
 plant(success_after_timeout CAUGHT_AS "P[156]" SUITES faults EDITS
       agreement/control.cpp "agreement_.commits()" "planted::presume_committed(ledger_.undecided())")
 
-# More, for the promises and mechanisms that those six leave alone.
+# More, for the promises and mechanisms that those leave alone.
 
 plant(no_verdict CAUGHT_AS P6 SUITES faults EDITS
       agreement/control.cpp "agreement_.commits()" "std::vector<VoteMessage>()")

@@ -157,7 +157,7 @@ void run_uplink(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 }
 
 /// Replays one job with one kind of fault at each moment of one node in turn, from its first vote
-/// to its last datagram. In a binary tree of six, node 0 is the root, 2 inner and 3 a leaf.
+/// to its last datagram. With six nodes at radix 2, the victims have different places in a vote.
 void run_moments(std::uint64_t seed, Dice& dice, const Player& play) {
   constexpr int kNodes = 6;
   constexpr std::array kVictims = {0, 2, 3};
@@ -180,8 +180,8 @@ void run_moments(std::uint64_t seed, Dice& dice, const Player& play) {
   }
 }
 
-/// The root is out of touch for a moment, perhaps with a decision that nobody else knows. A rank
-/// dies meanwhile, and the root comes back about when the others finish settling.
+/// Node 0 is out of touch for a moment, perhaps with a decision that nobody else knows. A rank
+/// dies meanwhile, and node 0 comes back about when the others finish settling.
 void run_latecomer(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.between(3, 8);
   Scenario scenario = draw_job(dice, nodes, nodes);
@@ -269,7 +269,7 @@ void run_calm(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
                   outcome.resent, outcome.datagrams, outcome.overflows, describe(scenario));
 }
 
-/// In each of a step's two phases, a k-nomial root hears from k - 1 children on each level.
+/// In each round of a step's two votes, a node hears from at most k - 1 others.
 void run_tree(std::uint64_t seed, Dice& dice, const Player& play) {
   const int nodes = 2 << seed % 8;
   Scenario scenario = draw_job(dice, 2 * nodes, nodes);

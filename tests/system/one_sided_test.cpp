@@ -11,7 +11,7 @@ namespace {
 
 using Bytes = std::vector<std::uint8_t>;
 
-/// Either side of what fits in a cell and in a staging buffer, and more than all staging.
+/// Either side of what fits in a work request and in a staging buffer, and more than all staging.
 constexpr std::array<std::size_t, 7> kSizes = {0, 1, 64, 65, 8192, 8193, 2'000'003};
 
 TEST(Calls, PutsAndGetsOfAnySize) {

@@ -11,7 +11,7 @@ from driver import fatal, harmless, midway, overlapping, restarts
 
 SCENARIOS = fatal.SCENARIOS | harmless.SCENARIOS | midway.SCENARIOS | overlapping.SCENARIOS
 SCENARIOS |= restarts.SCENARIOS
-# Run again at full size. Their seeds pick the root, an inner node and a leaf in turn.
+# Run again at full size. Their seeds pick three different nodes in turn.
 AT_SCALE = [
     "kill_rank",
     "kill_node",

@@ -46,7 +46,7 @@ class Trial:
             environment={"LANDFALL_RADIX": str(radix), "LANDFALL_LANES": str(1 + seed % 2)},
             workload={"seconds": 120},
         )
-        # In a k-nomial tree, node `radix` is the first with a parent and children.
+        # Node `radix` is in another group of a vote's first round than node 0.
         self.node = [0, radix, 1][seed % 3]
 
     def enlarge(self, nodes: int, ranks_per_node: int) -> None:
