@@ -134,7 +134,7 @@ class Plan::State {
 
   void start_in_team() {
     const Team::State::Turn turn(*team_);
-    schedule_.stage();
+    session_.stage(schedule_);
     steps_ = team_->next_step();
     Session::Call call(session_, operation_, steps_);
     request_.emplace(team_->start(turn, call, vote_, &schedule_));

@@ -128,6 +128,9 @@ class Session {
   void check_not_forked() const;
   /// The team is gone. Not within a Call.
   void forget(std::uint64_t context);
+  /// Schedule::stage() outside a Call, so that other steps go on during a long copy. Throws first
+  /// if another step may be writing the send area.
+  void stage(const Schedule& schedule);
   void set_waiting_hook(std::function<void()> hook);
   /// Returns when the engine, which has ended the job, is gone.
   void await_engine_exit();
