@@ -2,6 +2,22 @@
 
 What was run on which code, and what came of it. The rules and scenarios are those of the time.
 
+## While the step was rebuilt
+
+Real runs on one machine with 32 cores, at load averages of up to 200, on commits from 47beb30 to
+4e2c346. Started steps, arrays and transfers that do not wait joined the workload as they arrived, so
+the earlier runs lack them. [history-checker.md](history-checker.md#mixing-what-was-kept-apart) has the findings.
+
+| Runs | Count | Violations | Other reports |
+|---|--:|---|---|
+| P1 to P7, up to 48 ranks | 695 | 5 of `pauses_in_turn` (P4), 1 of `leave` (18 s) | 3 from a rule about naming that was too strict, 2 from the workload's own mismatch |
+| Of those, with overlapping faults of drawn kinds | 321 | None. The slowest error took 4.91 s. | The same 5 |
+| 1,024 ranks: `kill_rank`, `stop_node`, `overlap_three` | 3 | None. The slowest error took 3.70 s. | |
+| P8, up to 21 ranks | 252 | None | 4 where the driver expected other words for a lost checkpoint |
+
+The runs of P8 had 678 attempts and 104,806 confirmed checkpoints. 405 attempts ended inside a
+checkpoint and 27 inside a restore. 22 jobs lost too many nodes at once, and said so.
+
 ## Release 0.1.0
 
 Its judges restarted the 5 s at a second fault. `lent_*` is now `bulk_*`.
