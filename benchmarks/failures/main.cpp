@@ -12,7 +12,7 @@ namespace {
 
 constexpr int kMost = 1 << 20;
 
-/// The datagrams that the busiest engine sends for a step, over steps made back to back.
+/// The datagrams that the busiest node sends for a step, over steps made back to back.
 double busiest_datagrams(Job& job, VariantExchange& exchange, int steps) {
   job.world().barrier();
   const std::uint64_t before = job.counters().datagrams;
