@@ -14,22 +14,80 @@ miss every Fortran program on Open MPI.
 A Fortran program then names no symbol of the library, so `--as-needed` would drop it without a word.
 Four forwarders for the Fortran forms of `MPI_Init` keep it linked.
 
+## One library for every MPI
+
+Linked to its MPI, the library brought Open MPI 4.1 into a program that loaded Open MPI 5 late, under
+the same soname. Four ranks then ran as four jobs of one. It could also serve only one MPI.
+
+| Option | For | Against |
+|---|---|---|
+| Compare the launcher's size with MPI's, and refuse | Ten lines | The program still cannot run, and each launcher has its own variable |
+| One library for each MPI | Simple | The user must pick, and a late MPI is still displaced |
+| **A front that knows no MPI, and a backend for each binary interface** | Follows the program | Passes arguments as untyped words, and exports names that some MPIs lack |
+
+Backends built on Debian's Open MPI 4.1 and MPICH 4.0 passed the C tests of results, requests and errors,
+and the `mpif.h` program, under conda-forge's Open MPI 5.0 and MPICH 5.0.
+
+`MPI_Alloc_mem` used to return the job's shared memory, which a forked child shared too. A copy at each
+`fork` would double the memory. Steps now take ordinary memory, so the call is MPI's again.
+
 ## Teams
 
-Splitting a team wherever a communicator is made needs a dozen wrappers, charges programs for
-communicators that they never use for these calls, and cannot serve `MPI_Comm_create_group`,
-`MPI_Comm_idup` or `MPI_Intercomm_merge`. So the first carried call makes the team with `Team::subset`,
-under a number that the first member broadcasts. A count kept by each rank would not do: two threads may
-first use two duplicates in either order. The broadcast is polled, so a paused rank is still an error.
+The first carried call used to broadcast a name for the team. That hung if a member went to
+`MPI_Finalize` instead, and `MPI_Ialltoall` must not wait for it. Now a communicator is named as it is
+made, from its parent's name and a count, which takes no message. Only `MPI_Comm_create_group`,
+`MPI_Intercomm_merge` and `MPI_Comm_create_from_group` need an allreduce, and they block anyway.
 
-## Falling back together
+## When sizes disagree
 
-An agreement before every call would add a tree round to each. Instead, a rank that cannot carry enters
-a barrier, which mismatches whatever the others run, so all learn of it and the usual path pays nothing.
-The members then compare arguments. Receive counts that are too large go to MPI, which tolerates them.
-Anything on which MPI would hang, or fail on some ranks only, is an error on all.
+An agreement before every call would add a round to each. Instead, a rank that cannot run the call as
+it stands runs a step that matches no MPI call, so all learn of it and the usual path pays nothing.
 
-## First figures
+The members used to fall back to MPI then. A request cannot: ranks find the mismatch at different times,
+and would start MPI's collectives in different orders. A mismatch may now also spoil a buffer in place.
+So the members compare sizes and send again, on a team for that call alone. A thread looks at open
+requests after 100 ms and then ever more seldom, or a rank in `MPI_Recv` would hold up its peers' second attempt. That thread at
+first hid deadlocks from the job, since it could always wake by itself. So did Open MPI's event loop,
+which Linux shows in `restart_syscall` once a signal has interrupted it.
+
+## Requests
+
+A generalized request cannot be restarted, and MPI's waits would not drive its step. So all completion
+calls are replaced, and a handle is a persistent receive that is never started. MPI passes over those
+in an array, and converts them for Fortran.
+
+With a 1 MiB `MPI_Isend` pending across a small all-to-all, a step took 7.7 ms against 0.25, since a
+waiting rank probed MPI every 4 ms. Always polling would keep ranks that share a core from sleeping
+(17.1 against 15.8 ms in heFFTe on 8 ranks a core, single runs). So the library counts the program's
+requests and polls only while there are some: 338 µs against 343 for MPI alone.
+
+## Where the time goes
+
+An all-to-all of 8 KiB at 4×8 took 1.55 ms preloaded and 0.37 ms from C. With unpinned ranks it took
+11.8 ms, and with Open MPI yielding 1.8. The likely cause: the engine's threads moved the blocks, and
+competed for cores with ranks that spin in MPI. Once ranks moved their own blocks, the same runs gave
+0.44, 0.40 and 0.33 ms. The backend itself takes 1.5% of the processor time of heFFTe at 64³.
+
+Unmodified programs on Debian's Open MPI 4.1 over TCP, nodes as network namespaces, every transpose
+carried and results right to 4e-14. These are single runs, in ms, and they are noisy: the first row's
+MPI also took 1.38 and 1.41 in earlier runs.
+
+| Program | Ranks | Carried | MPI alone |
+|---|---|---|---|
+| heFFTe 2.4.1, 64³ | 4×3, a core each | 0.96 | 1.85 |
+| heFFTe, 256³, before small steps were made cheaper | 4×3, a core each | 113 | 103 |
+| mpi4py-fft 2.0.4, 64³, forward and back | 4×3, a core each | 1.20 | 1.03 |
+| heFFTe, 64³ | 4×8 on 4 cores | 8.0 | 7.2 |
+
+The aims, no slower with a core each and twice as fast on 8 ranks a core, are missed in the last three.
+At 256³ half the bytes stay within a node, where a step copies ordinary memory twice. mpi4py-fft's
+subarrays are packed whole before the step and unpacked after it. On shared cores half the time was the
+kernel's, with 9 context switches a rank and step against MPI's 6.
+
+`LANDFALL_MPI_LEAVE` and `LANDFALL_MPI_MIN_BLOCK` give such calls MPI's time back. They are off, since
+a call that MPI runs has no deadline for a silent rank.
+
+## First figures, at 0.1.0
 
 An all-to-all of 8 KiB a pair between two MPI barriers, every byte checked, the slowest rank's median of
 30 steps. 16 network namespaces of 16 pinned ranks on one 32-core machine, Open MPI 4.1.4 over TCP,
@@ -46,6 +104,13 @@ ranks share each core here. One round on Open MPI 5.0 over UCX took 85.9 ms alon
 
 ## Wrong guesses
 
+- Counting a parent's children in the attribute's copy callback looked free. Open MPI also runs that in
+  `MPI_Comm_create_group`, which only some members call, so later communicators never met. The test
+  that shows it had been cut off by a time limit, and was taken for a pass.
+- Open MPI 4.1's own `MPI_Allgatherv` hangs when ranks use different types, since each picks another
+  algorithm. The tests' reference therefore stays MPI's non-blocking form.
+- mpi4py-fft seemed ten times slower than it is. `OMP_NUM_THREADS=1` makes `nproc` print 1, and the
+  script that pins ranks had put them all on one core.
 - The tests compare each call with MPI's non-blocking form. `MPI_Alltoallv` in place differed, and did so
   without Landfall too: Open MPI 4.1's non-blocking form was the odd one out. The reference now sends
   from a copy.
