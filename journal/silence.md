@@ -33,6 +33,9 @@ Each was a schedule of `overlaps`, `staggered` or `echoes` that broke P4 or P7 i
 | Two nodes pause in turn, and the first one's socket overflows. | An engine that hears nobody after a stall leaves the deadline to its ranks. |
 | Two nodes are cut off in turn, so that they miss each other for 3.9 s. | A lone node waits for its own limit, and a link is dead only after 2.25 s with both ends heard. |
 
+A rank, then its engine, then its link, each out for 2 s, showed that a node must not take its own word
+for being whole. Its ranks now count from the reading that the others echo.
+
 A node that only cannot hear would look healthy until its alarm, so heartbeats also say how long their
 receiver has been missed. A test on real processes found what the simulator had not: after a suspension
 a rank paired the engine's new age with its own old look, and gave up at once.
@@ -42,3 +45,16 @@ a rank paired the engine's new age with its own old look, and gave up at once.
 `pidfd_send_signal` refuses a process outside the sender's PID namespace. A pipe with `F_SETOWN`,
 `F_SETSIG` set to SIGKILL and `O_ASYNC` does not, and costs each rank one descriptor. The rank no longer
 waits for the exit beyond 50 ms: a thread with SIGKILL pending never returns to user code.
+
+## What still fails
+
+`simulate overlaps` passes its first 84,000 seeds. Of about 188,000, thirteen fail, each with three faults.
+Only those of the first two rows were looked into, and from their schedules alone.
+
+| Seeds | Violation | Likely cause |
+|---|---|---|
+| 84622, 87106, 96790, 109190, 171236 | The error comes after 5.2 to 5.9 s | One outage begins under half a second before another ends, so a fresh reading gets out. A third fault then hides the local alarm. |
+| 181335, 188169 | A call returns in the moment that its rank wakes | The engine has ended itself over a stuck lane, and the rank's watchdog has not run yet. |
+| 99989, 151692, 186662 | The error comes after 5.2 to 6.0 s | |
+| 103930, 120807 | Survivors fail different steps | |
+| 143042 | The wrong node is blamed | |

@@ -24,6 +24,7 @@ Control::Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t
       ledger_(node),
       detector_(node, egress_, now),
       agreement_(node, egress_),
+      jitter_(hash_of(node.index)),
       now_(now),
       next_beat_(now) {}
 
@@ -69,6 +70,7 @@ void Control::on_commit(const VoteMessage& decision) {
   // Nobody stays to be asked, so the last decision also takes the routes of an alarm.
   leaving_ = decision;
   left_at_ = now_;
+  since_leaving_.heard(now_);
   std::vector<std::byte> message;
   decision.write(message);
   for (const int neighbour : neighbours_of(node_.index, node_.job.nodes)) {
@@ -101,7 +103,8 @@ bool Control::finish() {
 void Control::watch() {
   std::optional<Cause> failure = agreement_.raised() ? std::nullopt : detector_.announced_failure();
   if (now_ >= next_beat_) {
-    next_beat_ = now_ + kBeatPeriod;
+    // Engines that beat in step would lose the same heartbeats in a shared queue each time.
+    next_beat_ = now_ + kBeatPeriod * static_cast<int>(100 + jitter_.next() % 11) / 100;
     if (!failure && !agreement_.raised()) failure = detector_.beat(now_);
     detector_.show_beat(now_, left_at_);
     if (agreement_.raised()) return;
@@ -118,7 +121,8 @@ void Control::raise(const Cause& cause) {
 }
 
 void Control::settle() {
-  if (!agreement_.poll(now_)) return;
+  // A short settling is better than none, which is what ranks have once they give up.
+  if (!agreement_.poll(now_) && !detector_.is_overdue()) return;
   if (settled_at_ == kNever) {
     settled_at_ = now_;
     ledger_.publish_verdict(agreement_.commits());
@@ -133,9 +137,10 @@ void Control::settle() {
 }
 
 void Control::take_leave() {
-  const bool all_know = std::ranges::all_of(
-      links_.awaited(), [&](int node) { return know_of_leaving_.contains(node); });
-  if (all_know || links_.longest_silence(now_).length() >= node_.job.silence) {
+  const bool all_know = std::ranges::all_of(links_.awaited(), [&](int node) {
+    return know_of_leaving_.contains(node) || detector_.has_lost(node);
+  });
+  if (all_know || since_leaving_.look(now_) >= node_.job.silence) {
     leave_at_ = std::min(leave_at_, now_ + (node_.job.nodes == 1 ? Duration{} : kLinger));
   }
   if (now_ < leave_at_) return;

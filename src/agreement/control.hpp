@@ -24,8 +24,12 @@ class Control {
   Time deadline() const;
   /// For how long datagrams may lie unread, so that heartbeats do not each cost a wake-up.
   Duration nap() const;
-  /// Once true, the status says how the job ended, and the engine may exit.
-  bool halted() const { return node_.status.ending.load() != NodeStatus::Ending::none; }
+  /// Once true, the status says how the job ended, or that a lane is stuck, and the engine must
+  /// exit.
+  bool halted() const {
+    return node_.status.ending.load() != NodeStatus::Ending::none ||
+           node_.status.lane_is_stuck.load() != 0;
+  }
 
  private:
   bool on_leaving(int node, Bytes message);
@@ -46,6 +50,7 @@ class Control {
   VoteLedger ledger_;
   FailureDetector detector_;
   FailureAgreement agreement_;
+  Random jitter_;
   Time now_;
   Time next_beat_;
   Time settled_at_ = kNever;
@@ -53,6 +58,7 @@ class Control {
   std::optional<VoteMessage> leaving_;  ///< The decision to leave.
   std::optional<Time> left_at_;         ///< When it came.
   std::set<int> know_of_leaving_;
+  Silence since_leaving_;
   Time leave_at_ = kNever;
 };
 

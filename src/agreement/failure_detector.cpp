@@ -15,6 +15,8 @@ namespace {
 constexpr std::uint64_t kLeavingRanks = kMaxNodes;
 /// A heartbeat's flag: its sender has just come out of a stall.
 constexpr std::uint8_t kJustWoke = 1;
+/// That stall was longer than any harmless one.
+constexpr std::uint8_t kOverslept = 2;
 constexpr std::size_t kReadingsPerHeartbeat = max_payload(kSmallestMtu) / sizeof(Gossip::Reading);
 
 /// A few heartbeats in a row may be lost in any weather.
@@ -32,8 +34,9 @@ FailureDetector::FailureDetector(const Node& node, Egress& egress, Time now)
       gossip_(node.job, node.index, now),
       overload_(node.ranks.size() + node.job.lanes, now),
       in_touch_(node.job.nodes, Uptime(now)),
-      ranks_(node.ranks.size(), {Pulse(now), now}),
-      started_at_(now),
+      pulses_(node.ranks.size(), Pulse(now)),
+      ranks_(node.ranks.size(), {now, now}),
+      lanes_(node.job.lanes, {now, now}),
       looked_at_(now),
       heard_us_(now) {
   for (const int neighbour : neighbours_of(node.index, node.job.nodes)) {
@@ -56,19 +59,25 @@ bool FailureDetector::on_heartbeat(const Datagram& heartbeat, Time now) {
   }
   const std::size_t nodes = node_.job.nodes;
   if (first > nodes || payload.size() > (nodes - first) * sizeof(Gossip::Reading)) return false;
+  // We may have taken its silence for a cut of our own.
+  if ((heartbeat.header.flags & kOverslept) != 0 && uptime_.since(heard(*from)) >= node_limit())
+    overslept_ = from->node;
   for (int node = static_cast<int>(first); const auto reading = take<Gossip::Reading>(payload);) {
     gossip_.merge(node++, *reading, now);
   }
   // A copy that the network delivers late says nothing about its sender now.
   if (heartbeat.header.number > from->newest_heartbeat) {
     from->newest_heartbeat = heartbeat.header.number;
+    if (now - from->heard > kLongestGap) from->back_at = now;
     // It may have waited in the socket for as long as the engine was stalled.
     from->heard = now - looked_at_ > kLongestGap ? looked_at_ : now;
     const Time heard_us = from->heard - heartbeat.header.source * limits_.tick;
-    from->heard_us = std::max(from->heard_us, std::min(heard_us, looked_at_));
+    // One that has only just come back has had no chance to hear us, and takes back no excuse.
+    const Time excused = now - from->back_at > kShortestCut ? Time::min() : from->heard_us;
+    from->heard_us = std::max(excused, std::min(heard_us, looked_at_));
     from->misses_us = from->heard - heard_us > kShortestCut;
     overload_.on_news(heartbeat.header.demand);
-    if (heartbeat.header.flags == kJustWoke) neighbour_woke_at_ = now;
+    if ((heartbeat.header.flags & kJustWoke) != 0) neighbour_woke_at_ = now;
   }
   return true;
 }
@@ -105,8 +114,10 @@ std::optional<Cause> FailureDetector::beat(Time now) {
   }
   send_heartbeats();
   notice_isolation(now);
+  is_isolated_ = is_isolated_ && !overslept_;
   uptime_.forget_before(gossip_.heard(gossip_.stalest()) - node_limit());
 
+  if (overslept_) return blame_node(*overslept_, "has been silent to");
   if (now - stall_.end < kWaking) return std::nullopt;
   // After a stall, what others said may have found no room in the socket. If it hears none of them
   // it has nobody to settle with either, and can leave the deadline to its ranks.
@@ -117,7 +128,8 @@ std::optional<Cause> FailureDetector::beat(Time now) {
 
 void FailureDetector::show_beat(Time now, std::optional<Time> left_at) {
   int stalest = gossip_.stalest();
-  Time heard_at = gossip_.heard(stalest);
+  Time heard_at = std::min(gossip_.heard(stalest), gossip_.echoed());
+  if (now - gossip_.heard(stalest) < (now - heard_at) / 2) stalest = node_.index;
   for (const Neighbour& each : neighbours_) {
     // Ranks never take an age back, so they are told before it is clear that a neighbour misses us.
     const bool is_current = each.misses_us || now - each.heard < 2 * kBeatPeriod;
@@ -128,6 +140,7 @@ void FailureDetector::show_beat(Time now, std::optional<Time> left_at) {
   const Duration age = now - heard_at - (node_limit() - node_.job.silence);
   // Nobody's silence matters once all are leaving, but the ranks must not wait for ever either.
   const std::int64_t ticks = (left_at ? now - *left_at : age) / limits_.tick;
+  is_overdue_ = now - stall_.end > limits_.settling && age >= limits_.last_resort - 3 * kBeatPeriod;
   node_.status.beat.store(
       {static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
        static_cast<std::uint16_t>(stalest),
@@ -150,7 +163,7 @@ void FailureDetector::notice_outages(Time now) {
   for (const Outage& outage : {stall_, cut_}) {
     if (heard_us_ < outage.end) continue;
     for (Neighbour& each : neighbours_) {
-      if (each.heard_us > outage.begin - 2 * kLongestGap)
+      if (each.heard_us > outage.begin - 2 * kLongestGap && each.heard < outage.end + kLongestGap)
         each.heard_us = std::max(each.heard_us, outage.end);
     }
   }
@@ -170,29 +183,42 @@ Time FailureDetector::heard(const Neighbour& neighbour) const {
   return std::max(neighbour.heard, gossip_.heard(neighbour.node));
 }
 
+/// A part that stopped while something else kept it unheard has not been heard since before that.
+/// A rank depends on the lanes, and they on it, but no rank depends on another.
+void FailureDetector::look_at(Part& part, Time alive_at, Outage& of_its_kind,
+                              const Outage& of_other_kind) {
+  if (alive_at != part.alive_at) {
+    if (alive_at - part.alive_at > kShortestCut) of_its_kind = {part.heard, looked_at_};
+    part = {alive_at, alive_at};
+  }
+  if (looked_at_ - alive_at <= kLongestGap) return;
+  part.heard = cut_.backdate(stall_.backdate(of_other_kind.backdate(part.heard)));
+}
+
 /// Returns when the node was last whole.
 Time FailureDetector::look_at_own_node(Time now) {
-  Time whole_at = now;
+  for (int lane = 0; lane < node_.job.lanes; ++lane) {
+    const ThreadStatus& thread = node_.status.threads[lane];
+    const Time ran_at =
+        std::clamp(thread.ran_at.load(std::memory_order_relaxed), lanes_[lane].alive_at, now);
+    look_at(lanes_[lane], ran_at, lane_stall_, rank_stall_);
+    overload_.look(ranks_.size() + lane, thread.counts, ran_at, now);
+  }
   Duration ranks_ran{};
   for (int local = 0; local < std::ssize(ranks_); ++local) {
-    auto& [pulse, heard_at] = ranks_[local];
-    const Duration ran = pulse.look(node_.ranks[local].queues->beat.load(), now);
-    ranks_ran = std::max(ranks_ran, ran);
-    // If it stopped while the node was out of touch, nobody has heard it since before that.
-    const Time last = now - pulse.heard() > kLongestGap
-                          ? cut_.backdate(stall_.backdate(pulse.heard()))
-                          : pulse.heard();
-    heard_at = ran != Duration{} ? last : std::min(heard_at, last);
-    whole_at = std::min(whole_at, heard_at);
-    overload_.look(local, node_.ranks[local].queues->counts, pulse.heard(), now);
+    const RankQueues& queues = *node_.ranks[local].queues;
+    Pulse& pulse = pulses_[local];
+    ranks_ran = std::max(ranks_ran, pulse.look(queues.beat.load(), now));
+    look_at(ranks_[local], pulse.heard(), rank_stall_, lane_stall_);
+    overload_.look(local, queues.counts, pulse.heard(), now);
   }
   uptime_.advance(now, ranks_ran);
-
-  for (int lane = 0; lane < node_.job.lanes; ++lane) {
-    whole_at = std::min(whole_at, lane_ran_at(lane));
-    overload_.look(ranks_.size() + lane, node_.status.threads[lane].counts, lane_ran_at(lane), now);
-  }
+  // A rank may have come back only now.
+  for (Part& lane : lanes_) look_at(lane, lane.alive_at, lane_stall_, rank_stall_);
   overload_.beat();
+
+  Time whole_at = std::min(std::ranges::min(ranks_, {}, &Part::heard).heard,
+                           std::ranges::min(lanes_, {}, &Part::heard).heard);
   if (overload_.hops() != 0) return whole_at;
   // A channel that has no answer counts against the node, unless its peer is missed by everybody.
   for (const Unanswered& wait : waits()) {
@@ -202,22 +228,21 @@ Time FailureDetector::look_at_own_node(Time now) {
   return whole_at;
 }
 
-/// The longest of each rank and lane.
+/// The longest of each rank and lane that runs, and so can read an answer.
 std::vector<Unanswered> FailureDetector::waits() const {
   std::vector<Unanswered> waits;
-  for (const LocalRank& local : node_.ranks) {
-    const PathSilence silence = local.queues->longest_silence.load();
-    if (silence.milliseconds != 0)
-      waits.push_back({looked_at_ - silence.length(), node_.job.places[silence.peer].node});
+  for (int local = 0; local < std::ssize(ranks_); ++local) {
+    const PathSilence silence = node_.ranks[local].queues->longest_silence.load();
+    const Time alive_at = ranks_[local].alive_at;
+    if (silence.milliseconds != 0 && looked_at_ - alive_at <= kLongestGap)
+      waits.push_back({alive_at - silence.length(), node_.job.places[silence.peer].node});
   }
-  for (int lane = 0; lane < node_.job.lanes; ++lane)
+  for (int lane = 0; lane < node_.job.lanes; ++lane) {
+    if (looked_at_ - lanes_[lane].alive_at > kLongestGap) continue;
     waits.push_back(node_.status.threads[lane].longest_wait.get());
+  }
   std::erase_if(waits, [](const Unanswered& wait) { return wait.since == Time{}; });
   return waits;
-}
-
-Time FailureDetector::lane_ran_at(int lane) const {
-  return std::max(started_at_, node_.status.threads[lane].ran_at.load(std::memory_order_relaxed));
 }
 
 std::optional<Cause> FailureDetector::find_local_silence() const {
@@ -227,7 +252,7 @@ std::optional<Cause> FailureDetector::find_local_silence() const {
                       fmt::format("has been paused for {}", format_duration(node_limit())));
   }
   for (int lane = 0; lane < node_.job.lanes; ++lane) {
-    if (uptime_.since(lane_ran_at(lane)) < node_limit()) continue;
+    if (uptime_.since(lanes_[lane].heard) < node_limit()) continue;
     return Cause{
         Code::node_silent, -1, node_.index,
         to_text(fmt::format("lane {} of the engine of {} has been stuck for {}", lane,
@@ -238,10 +263,11 @@ std::optional<Cause> FailureDetector::find_local_silence() const {
 
 /// Such a node may only have missed somebody's return. It waits for its own limit, or for news.
 bool FailureDetector::is_out_of_touch(Time now) {
-  if (neighbours_.empty()) return false;
+  if (neighbours_.size() < 2) return false;
   const Duration alone = uptime_.since(std::ranges::max(neighbours_, {}, &Neighbour::heard).heard);
   if (alone > kShortestCut) alone_at_ = now;
-  return alone < node_limit() && now - alone_at_ < kShortestCut;
+  // One stray heartbeat does not end that.
+  return alone < node_limit() && now - alone_at_ < kShortestCut + 2 * kBeatPeriod;
 }
 
 std::optional<Cause> FailureDetector::find_remote_silence() const {
@@ -303,6 +329,7 @@ void FailureDetector::send_to_neighbours(Header header, Bytes payload) {
   header.number = ++heartbeats_;
   header.demand = overload_.hops();
   header.flags = looked_at_ - stall_.end < kShortestCut ? kJustWoke : 0;
+  if (header.flags != 0 && stall_.end - stall_.begin >= node_limit()) header.flags |= kOverslept;
   const Bytes kept = egress_.keep(payload);
   for (const Neighbour& each : neighbours_) {
     header.source = static_cast<std::uint32_t>((looked_at_ - heard(each)) / limits_.tick);

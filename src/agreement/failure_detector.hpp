@@ -24,10 +24,14 @@ class FailureDetector {
   std::optional<Cause> beat(Time now);
   /// Shows the ranks that the engine is alive. Call every kBeatPeriod, after the alarm too.
   void show_beat(Time now, std::optional<Time> left_at);
+  bool has_lost(int node) const { return uptime_.since(gossip_.heard(node)) >= limits_.hearsay; }
+  /// Whether the ranks are about to give up on a verdict.
+  bool is_overdue() const { return is_overdue_; }
 
  private:
-  struct Rank {
-    Pulse pulse;
+  /// A rank or a lane.
+  struct Part {
+    Time alive_at;
     Time heard;  ///< By the rest of the job.
   };
 
@@ -42,7 +46,8 @@ class FailureDetector {
   struct Neighbour {
     int node;
     Time heard;
-    Time heard_us;  ///< As far as it has told us.
+    Time heard_us;      ///< As far as it has told us.
+    Time back_at = {};  ///< After the last gap in its heartbeats.
     bool misses_us = false;
     std::uint64_t newest_heartbeat = 0;
   };
@@ -50,9 +55,9 @@ class FailureDetector {
   void notice_outages(Time now);
   const Neighbour* deafest() const;
   Time heard(const Neighbour& neighbour) const;
+  void look_at(Part& part, Time alive_at, Outage& of_its_kind, const Outage& of_other_kind);
   Time look_at_own_node(Time now);
   std::vector<Unanswered> waits() const;
-  Time lane_ran_at(int lane) const;
   std::optional<Cause> find_local_silence() const;
   bool is_out_of_touch(Time now);
   std::optional<Cause> find_remote_silence() const;
@@ -70,18 +75,23 @@ class FailureDetector {
   Gossip gossip_;
   Overload overload_;
   std::vector<Uptime> in_touch_;  ///< By node: the time for which its readings have been fresh.
-  std::vector<Rank> ranks_;
+  std::vector<Pulse> pulses_;
+  std::vector<Part> ranks_;
+  std::vector<Part> lanes_;
   std::vector<Neighbour> neighbours_;
   std::uint64_t heartbeats_ = 0;
-  Time started_at_;
   Time looked_at_;
   Time heard_us_;  ///< By any neighbour.
   Outage stall_;   ///< The engine's last.
   Outage cut_;
+  Outage rank_stall_;
+  Outage lane_stall_;
   Time neighbour_woke_at_;
   Time alone_at_;
   Time isolated_until_;
   bool is_isolated_ = false;
+  std::optional<int> overslept_;  ///< A neighbour that has admitted it.
+  bool is_overdue_ = false;
   bool joined_ = false;
 };
 

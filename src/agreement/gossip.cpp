@@ -24,9 +24,11 @@ Gossip::Gossip(const JobMap& job, int self, Time now)
       nodes_(job.nodes, {.heard = now}) {}
 
 void Gossip::merge(int node, Reading reading, Time now) {
-  const auto ticks = static_cast<std::int16_t>(reading - readings_[node]);
-  if (ticks <= 0 || node == self_) return;
-  readings_[node] = reading;
+  Reading& known = node == self_ ? echo_ : readings_[node];
+  const auto ticks = static_cast<std::int16_t>(reading - known);
+  if (ticks <= 0) return;
+  known = reading;
+  if (node == self_) return;
   Record& record = nodes_[node];
   const Duration younger = std::min<std::int64_t>(ticks, kLongestJump) * (tick_ + tick_ / kDrift);
   record.heard = std::min(record.heard + younger, now);
@@ -49,6 +51,11 @@ void Gossip::beat(Time whole_at, Time now) {
 
 void Gossip::forgive(Duration allowance, Time now) {
   for (Record& record : nodes_) record.heard = std::min(record.heard + allowance, now);
+}
+
+Time Gossip::echoed() const {
+  const auto unheard = static_cast<std::int16_t>(readings_[self_] - echo_);
+  return nodes_[self_].heard - (nodes_.size() == 1 ? 0 : std::max<int>(unheard, 0)) * tick_;
 }
 
 int Gossip::stalest() const {

@@ -29,6 +29,8 @@ class Gossip {
 
   Time heard(int node) const { return nodes_[node].heard; }
   int stalest() const;
+  /// When this node was last whole, as far as any other has heard.
+  Time echoed() const;
 
  private:
   struct Record {
@@ -39,6 +41,7 @@ class Gossip {
 
   Duration tick_;
   int self_;
+  Reading echo_ = 0;
   std::vector<Reading> readings_;
   std::vector<Record> nodes_;
 };

@@ -38,9 +38,10 @@ class Uptime {
  public:
   explicit Uptime(Time now) : now_(now) {}
 
-  /// Time for which another process of the node is known to have run, `vouched`, is no stall.
+  /// Time for which another process of the node is known to have run, `vouched`, is no stall. It
+  /// is counted in whole beats, which come a little late.
   void advance(Time now, Duration vouched) {
-    const Time stalled_at = now_ + std::max(kLongestGap, vouched);
+    const Time stalled_at = now_ + std::max(kLongestGap, vouched + vouched / 8 + kBeatPeriod);
     if (stalled_at < now) stalls_.push_back({stalled_at, now});
     now_ = now;
   }

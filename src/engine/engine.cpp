@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "agreement/control.hpp"
+#include "base/engine_exit.hpp"
 #include "base/scope_exit.hpp"
 #include "engine/cores.hpp"
 #include "engine/driver.hpp"
@@ -50,6 +51,7 @@ class Engine {
     });
     local_ranks_.welcome(segment_file_, config_.job, doorbells_);
     run_control(node);
+    if (node.status.lane_is_stuck.load() != 0) _exit(kEngineSawFailure);
     return node.status.ending.load() == NodeStatus::Ending::left;
   }
 

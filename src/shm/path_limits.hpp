@@ -24,14 +24,14 @@ class PathLimits {
   }
 
   /// A guess holds for 250 ms, and four times as long each time that it is needed again at once.
-  /// A sender that `crawls` needs 4 s to find out whether it has helped.
-  void guess(int node, Limit limit, Time now, bool crawls = false) {
+  /// It starts at 4 s if it `is_costly` to find out again.
+  void guess(int node, Limit limit, Time now, bool is_costly = false) {
     const Entry last = entries_[node].load(std::memory_order_relaxed);
     const std::uint32_t tick = ticks_of(now);
     const bool recurs = tick < last.until + ticks_for(last.strikes) + ticks_for(1);
     int strikes = last.mtu != 0 && recurs ? last.strikes : -1;
     if (tick >= last.until) ++strikes;
-    set(node, limit, std::clamp(strikes, crawls ? 2 : 0, kMostStrikes), now);
+    set(node, limit, std::clamp(strikes, is_costly ? 2 : 0, kMostStrikes), now);
   }
   /// The kernel has named the MTU of the route.
   void learn(int node, int mtu, Time now) { set(node, {mtu, true}, kMostStrikes - 1, now); }

@@ -15,4 +15,4 @@ function(add_network_tests)
 endfunction()
 
 add_network_tests(CLASSES PathMtu Trains Addresses)
-add_network_tests(CLASSES SharedLink LABELS no-sanitizer)
+add_network_tests(CLASSES SharedLink Crowd LABELS no-sanitizer)

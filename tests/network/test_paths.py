@@ -1,9 +1,10 @@
 """Real jobs on networks where TCP works, but a careless sender of UDP does not."""
 
+import os
 import time
 
-from harness import wait_for
-from lab import NetworkTest, main
+from harness import LANDFALL, wait_for
+from lab import TRAFFIC, NetworkTest, main
 
 
 class PathMtu(NetworkTest):
@@ -121,6 +122,13 @@ class SharedLink(CabledPair):
         self.start_job(16 * self.hosts, "10.1.0.1", "--ranks-per-node 2 --network none", block=8192,
                        rounds=1)
         self.finish_job()
+
+
+class Crowd(NetworkTest):
+    def test_nodes_that_share_one_core_are_only_slow(self):
+        core = min(os.sched_getaffinity(0))
+        self.succeeds(self.start(*self.host().inside, "taskset", "--cpu-list", core, LANDFALL,
+                                 "run", "--nodes", 64, "--heap", "2MiB", "--", TRAFFIC, 1024, 2))
 
 
 if __name__ == "__main__":

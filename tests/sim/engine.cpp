@@ -50,7 +50,12 @@ class Driven final : public EngineThread {
     if (next_ == Part::asleep && reason != kNever) stage_.run_by(*this, reason + lag_);
   }
 
+  bool is_stuck(int thread) const {
+    return thread == 0 && !engine_.first_lane.runs_at(stage_.now());
+  }
+
   void act() override {
+    if (is_stuck(thread_)) return stage_.run_by(*this, engine_.first_lane.paused_until);
     if (next_ <= Part::receive) {
       if (logic_->halted()) return;
       next_ = Part::finish;
@@ -59,6 +64,7 @@ class Driven final : public EngineThread {
     if (next_ == Part::finish) {
       next_ = Part::send;
       worked_ = logic_->finish();
+      if (engine_.status().lane_is_stuck.load() != 0) engine_.process.dead = true;
       if (kIsLane && worked_) engine_.on_landing();
       if (worked_ && !passes_moment()) return;
     }
@@ -69,7 +75,8 @@ class Driven final : public EngineThread {
     woken_ = false;
     // Stands in for the passes of idle lanes, which would make up for a lost wake-up.
     for (int lane = 0; !kIsLane && lane < engine_.node_.job.lanes; ++lane)
-      engine_.status().threads[lane].ran_at = engine_.clock() - kBeatPeriod / 2;
+      if (!is_stuck(lane))
+        engine_.status().threads[lane].ran_at = engine_.clock() - kBeatPeriod / 2;
     logic_->begin(engine_.clock());
     const std::uint64_t most = kIsLane ? stage_.dice.one_of({1, 8, 64, 64}) : UINT64_MAX;
     std::uint64_t count = 0;
@@ -107,7 +114,7 @@ class Driven final : public EngineThread {
   /// False if a fault has just stopped the engine. The pass then goes on when the engine does.
   bool passes_moment() {
     stage_.on_moment(engine_.node_.index);
-    if (engine_.process.runs_at(stage_.now())) return true;
+    if (engine_.process.runs_at(stage_.now()) && !is_stuck(thread_)) return true;
     stage_.run_by(*this, stage_.now());
     return false;
   }

@@ -29,6 +29,7 @@ class Engine final : public Waker {
   void dismantle();
 
   Process process;
+  Process first_lane;  ///< It can be stuck by itself.
   std::function<void(Bell&)> on_ring;
   /// Called whenever a lane may have written to a heap.
   std::function<void()> on_landing;

@@ -27,55 +27,49 @@ bool FailureJudge::is_doomed() const {
                              [&](const Strike& each) { return outages_.is_grave(each); });
 }
 
-/// The link has lost something, no call has returned since, and neither end was paused.
+/// The link has lost something, and no call has returned since. Only its two ends can see that, so
+/// time in which one of them did not run is left out.
 Time FailureJudge::first_need(const Strike& link) const {
   const auto lost = stage_.link_needed_at.find(link.fault.rank);
   if (lost == stage_.link_needed_at.end()) return link.time;
-  Time need = std::max({link.time, lost->second, last_progress_before_errors_});
+  const Time first = std::max({link.time, lost->second, last_progress_before_errors_});
+  Time need = first;
+  Time paused_until;
   for (const Strike& strike : outages_.strikes()) {
     const Fault& fault = strike.fault;
     const bool pauses_an_end =
         !fault.is_cut() && outages_.touches(link.fault, stage_.scenario.node_of[fault.rank]);
-    if (pauses_an_end && strike.time <= need + kAtOnce && strike.end() < first_error_)
-      need = std::max(need, strike.end());
+    if (pauses_an_end && strike.time < need + 3s && strike.end() < first_error_)
+      need += std::max(strike.end() - std::max({strike.time, first, paused_until}), Duration{});
+    if (pauses_an_end) paused_until = std::max(paused_until, strike.end());
   }
   return need;
 }
 
-/// A pause or cut at the very limit may alarm one node alone. If this one keeps that node's alarm
-/// in until it has ended, the others see only that node fall silent.
-bool FailureJudge::hides_only_alarm(const Strike& strike) const {
-  return outages_.doomed_at() == kNever && outages_.touches(strike.fault, first_failed_node_) &&
-         strike.time <= first_error_ && strike.end() >= first_error_ - kAtOnce &&
+/// A pause or cut near the limit may alarm some nodes only. If this one keeps the alarm from `rank`
+/// until they have ended, the rank sees only them fall silent.
+bool FailureJudge::hides_only_alarm(const Strike& strike, int rank) const {
+  const bool is_between = outages_.touches(strike.fault, first_failed_node_) ||
+                          outages_.touches(strike.fault, stage_.scenario.node_of[rank]);
+  return outages_.doomed_at() == kNever && is_between && strike.time <= first_error_ &&
+         strike.end() >= first_error_ - kSettling / 2 &&
          std::ranges::none_of(outages_.strikes(), &Fault::is_partial, &Strike::fault);
 }
 
 /// When the victim was last heard. Nothing that happens afterwards moves it.
-Time FailureJudge::victim_last_heard() const {
+Time FailureJudge::victim_last_heard(int rank) const {
   if (!has_errors_) return outages_.doomed_at();
   // The job has ended, so one of the faults that could have gone either way was beyond the limit.
   Time start;
   for (const Strike& strike : outages_.strikes()) {
-    if (strike.time > first_error_ || !(outages_.is_grave(strike) || hides_only_alarm(strike)))
+    if (strike.time > first_error_ ||
+        !(outages_.is_grave(strike) || hides_only_alarm(strike, rank)))
       continue;
     // A dead link counts from when a call needs it.
     if (strike.fault.is_partial()) start = std::max(start, first_need(strike));
     start = std::max(start, outages_.last_heard(strike));
   }
   return std::min(start, outages_.doomed_at());
-}
-
-/// A node that is paused or cut off as a whole is no survivor of its own silence. It counts from
-/// then.
-Time FailureJudge::deadline_start(int rank) const {
-  const Time start = victim_last_heard();
-  for (const Strike& strike : outages_.strikes()) {
-    const bool is_whole = strike.fault.type == Fault::Type::pause_node || strike.fault.is_cut();
-    if (is_whole && outages_.touches(strike.fault, stage_.scenario.node_of[rank]) &&
-        outages_.last_heard(strike) == start && strike.time != start)
-      return strike.time;
-  }
-  return start;
 }
 
 Time FailureJudge::woke_at(int rank) const {
@@ -92,7 +86,7 @@ void FailureJudge::on_return(int rank, Instruction::Type type, Time began, bool 
   // Only a rank that was computing or paused may find the error late, and then at once.
   const bool finds_error = job_is_over && (type == Instruction::Type::think ||
                                            now - std::max(began, woke_at(rank)) <= kAtOnce);
-  if (const Time start = deadline_start(rank); start != kNever && !finds_error) {
+  if (const Time start = victim_last_heard(rank); start != kNever && !finds_error) {
     // Leaving is committed by then, and only waits for its last acknowledgments.
     const bool shuts_down = type == Instruction::Type::await_end;
     const Duration waited =
@@ -123,7 +117,7 @@ bool FailureJudge::explains(const Strike& strike, int observer, const Cause& cau
   const int victim = stage_.scenario.node_of[fault.rank];
   const int node = stage_.scenario.node_of[observer];
   // A short fault is the cause only where it kept the alarm of another from this node.
-  if (!outages_.is_grave(strike) && !hides_only_alarm(strike) &&
+  if (!outages_.is_grave(strike) && !hides_only_alarm(strike, fault.rank) &&
       (cause.code == Code::engine_lost || !outages_.touches(fault, node)))
     return false;
   if (fault.hits_only_rank()) {
@@ -144,7 +138,7 @@ bool FailureJudge::explains(const Strike& strike, int observer, const Cause& cau
   // so, if it cannot tell that the cut is its own. It must then name itself too.
   const bool heals_unaware = fault.length < 4s && fault.type != Fault::Type::cut_node;
   const bool may_be_heard =
-      fault.is_cut() && (heals_unaware || faults() > 1 || stage_.scenario.nodes == 2);
+      faults() > 1 || (fault.is_cut() && (heals_unaware || stage_.scenario.nodes == 2));
   return (node == victim || may_be_heard) && names_node(cause, victim);
 }
 
@@ -170,6 +164,16 @@ void FailureJudge::on_end() const {
   }
 }
 
+/// A node whose ranks have all crashed settles without any error to show when.
+bool FailureJudge::overlaps_crash(const Strike& strike) const {
+  return std::ranges::any_of(outages_.strikes(), [&](const Strike& crash) {
+    return crash.fault.type == Fault::Type::crash_rank &&
+           (outages_.touches(strike.fault, stage_.scenario.node_of[crash.fault.rank]) ||
+            stage_.scenario.nodes == 2) &&
+           strike.end() > crash.time && strike.time < crash.time + kSettling;
+  });
+}
+
 std::vector<int> FailureJudge::circles() const {
   const std::vector<int>& node_of = stage_.scenario.node_of;
   std::vector<int> circles(node_of.size());
@@ -177,7 +181,7 @@ std::vector<int> FailureJudge::circles() const {
     // A fault that is over before the verdict settles excuses nothing, unless the others have gone.
     const Time end = time + fault.length;
     if (end < std::min(first_error_, first_exit_) - kSettling &&
-        (fault.is_harmless() || end < first_exit_))
+        (fault.is_harmless() || end < first_exit_) && !overlaps_crash({fault, time}))
       continue;
     for (std::size_t rank = 0; rank < circles.size(); ++rank) {
       if (outages_.touches(fault, node_of[rank])) circles[rank] = 1 + node_of[rank];

@@ -38,9 +38,9 @@ class FailureJudge {
 
   bool is_doomed() const;
   Time first_need(const Strike& link) const;
-  bool hides_only_alarm(const Strike& strike) const;
-  Time victim_last_heard() const;
-  Time deadline_start(int rank) const;
+  bool hides_only_alarm(const Strike& strike, int rank) const;
+  bool overlaps_crash(const Strike& strike) const;
+  Time victim_last_heard(int rank) const;
   Time woke_at(int rank) const;
   bool explains(const Strike& strike, int observer, const Cause& cause) const;
   void check_blame(int rank, const Cause& cause) const;

@@ -68,6 +68,8 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
       stage_.link_needed_at.try_emplace(cut->rank, stage_.now());
   }
   if (cut != nullptr || dice.chance(weather.loss)) return stage_.record("  lost");
+  if (std::cmp_greater(datagram.size() + kIpAndUdpHeaders, weather.path_mtu))
+    return stage_.record("  too large");
   const std::optional<Time> crossed = cross_uplink(from, to, datagram.size());
   if (!crossed) return stage_.record("  dropped at the uplink");
   Packet packet;

@@ -102,7 +102,7 @@ bool Outages::is_stopped(int rank, Time time) const {
   bool engine_is = false;
   for (const Strike& strike : strikes_) {
     const Fault& fault = strike.fault;
-    if (time < strike.time || time >= strike.end() || fault.is_cut() ||
+    if (time < strike.time || time >= strike.end() || fault.is_cut() || fault.only_lane ||
         fault.type == Type::abort_rank || node_of(fault) != scenario_.node_of[rank])
       continue;
     engine_is |= !fault.hits_only_rank();

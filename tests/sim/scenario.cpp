@@ -94,7 +94,9 @@ std::string describe(const Fault& fault) {
       : fault.armed_by == Fault::kAlarm
           ? fmt::format("{} moments after the alarm", fault.moment)
           : fmt::format("{} moments after call {}", fault.moment, fault.armed_by);
-  return fmt::format("{} at rank {}{} for {}, {}", kNames[static_cast<int>(fault.type)], fault.rank,
+  return fmt::format("{} at rank {}{} for {}, {}",
+                     fault.only_lane ? "pause_lane" : kNames[static_cast<int>(fault.type)],
+                     fault.rank,
                      fault.is_partial() ? fmt::format(" towards node {}", fault.other) : "",
                      std::chrono::duration_cast<std::chrono::milliseconds>(fault.length), when);
 }
@@ -108,6 +110,7 @@ std::string describe(const Scenario& scenario) {
       scenario.credit_bytes, weather.queue_bytes, scenario.call_bytes, weather.delay / 1us,
       weather.jitter / 1us, weather.reorder, weather.loss, weather.duplicate, weather.corrupt,
       weather.stall, scenario.profile.rate);
+  if (weather.path_mtu < scenario.mtu) text += fmt::format("; a path MTU of {}", weather.path_mtu);
   if (weather.uplink_rate != 0) {
     text += fmt::format("; an uplink of {} bit/s that queues {} ms", weather.uplink_rate,
                         weather.uplink_queue / 1ms);

@@ -20,6 +20,7 @@ struct Weather {
   /// Bits a second, each way, of one drop-tail link between the two halves of the nodes. 0: none.
   std::uint64_t uplink_rate = 0;
   Duration uplink_queue = 50ms;
+  int path_mtu = 65535;  ///< Larger packets vanish without a word.
 };
 
 struct Fault {
@@ -52,6 +53,7 @@ struct Fault {
   std::uint64_t moment = 0;
   /// If not zero, it strikes this long after the fault before it instead.
   Duration after{};
+  bool only_lane = false;  ///< Of pause_engine: the first lane is stuck, and the other threads run.
 
   bool is_cut() const { return type >= Type::cut_node; }
   bool hits_only_rank() const { return type <= Type::abort_rank || type == Type::pause_rank; }

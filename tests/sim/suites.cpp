@@ -133,6 +133,7 @@ void run_overlaps(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
     if (fault.type >= Type::pause_rank && dice.chance(0.5)) {
       fault.length = dice.chance(0.5) ? 2s : dice.up_to(2s);
     }
+    fault.only_lane = fault.type == Type::pause_engine && dice.chance(0.5);
     if (!scenario.faults.empty()) {
       const Fault& last = scenario.faults.back();
       fault.after = 1us + dice.up_to(std::min<Duration>(last.length + 300ms, 4s));
@@ -145,14 +146,23 @@ void run_overlaps(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 
 /// The job's own traffic floods one slow link, which its heartbeats must cross too.
 void run_uplink(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
-  const int nodes = dice.between(2, 24);
-  Scenario scenario = draw_job(dice, nodes, nodes);
+  const int nodes = dice.chance(0.1) ? dice.between(25, 64) : dice.between(2, 24);
+  Scenario scenario = draw_job(dice, nodes * (nodes <= 16 ? dice.one_of({1, 4}) : 1), nodes);
   scenario.mtu = dice.one_of({1500, 9000});
   scenario.work = Scenario::Work::one_of_each_phase;
   scenario.rounds = 2;
   scenario.call_bytes = 4 << 20;
   scenario.weather.uplink_rate = dice.one_of({10'000'000, 100'000'000});
   scenario.weather.uplink_queue = dice.one_of({5ms, 50ms, 500ms});
+  play(scenario);
+}
+
+/// No ICMP says that the path takes less than the cards, and the weather makes it hard to tell.
+void run_black_hole(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_small_job(dice);
+  draw_weather(dice, scenario);
+  scenario.mtu = dice.one_of({1500, 9000, 65535});
+  scenario.weather.path_mtu = dice.one_of({1280, 1450, 1500, 4000});
   play(scenario);
 }
 
@@ -327,7 +337,7 @@ void run_memory(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 }  // namespace
 
 std::span<const Suite> suites() {
-  static constexpr std::array<Suite, 20> kSuites = {{
+  static constexpr std::array<Suite, 21> kSuites = {{
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},
       {"memory", 16, run_memory},
@@ -346,6 +356,7 @@ std::span<const Suite> suites() {
       {"crowded_alarm", 2000, run_crowded_alarm},
       {"entangled", 20'000, run_entangled},
       {"entangled_faults", 20'000, run_entangled_faults},
+      {"black_hole", 3000, run_black_hole},
       {"uplink", 1000, run_uplink},
       {"weather", 30'000, run_weather},
   }};

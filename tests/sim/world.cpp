@@ -169,6 +169,7 @@ class World {
       process.paused_until = std::max(process.paused_until, until);
     };
     const Place place = job_.places[fault.rank];
+    if (fault.only_lane) return hit(engines_[place.node].first_lane);
     hit(fault.hits_only_rank() ? ranks_[fault.rank].process : engines_[place.node].process);
     if (fault.type == crash_rank) engines_[place.node].on_rank_ended(place.local);
     if (fault.type != crash_node && fault.type != pause_node) return;

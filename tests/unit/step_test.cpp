@@ -123,6 +123,14 @@ TEST_F(StepHandler, AfterAMinuteItSaysOnceWhoWaitsForWhom) {
   EXPECT_EQ(result(0), 4);
 }
 
+TEST_F(StepHandler, WithALaneThatNeverHaltsItShowsNoEndingAndMustDie) {
+  fake_.status.ended_local = 2;
+  wait(std::chrono::seconds(5));
+  EXPECT_EQ(fake_.status.ending, NodeStatus::Ending::none);
+  EXPECT_EQ(fake_.status.lane_is_stuck, 1);
+  EXPECT_TRUE(control_.halted());
+}
+
 TEST_F(StepHandler, OnceAlarmedItDecidesNothingAndFailsOnlyAfterItsLanesHalt) {
   vote_locally(0, 1);
   vote_locally(1, 1);
@@ -130,7 +138,7 @@ TEST_F(StepHandler, OnceAlarmedItDecidesNothingAndFailsOnlyAfterItsLanesHalt) {
   fake_.status.ended_local = 2;
   EXPECT_EQ(of_kind(Kind::alarm, fake_.pass(control_)).size(), 2);
   hand(2, 0, vote_of(2, 1));
-  wait(std::chrono::seconds(5));
+  wait(std::chrono::milliseconds(900));
   EXPECT_FALSE(control_.halted());
 
   fake_.status.threads[0].halted = 1;

@@ -74,7 +74,9 @@ class Channel {
         kZeroes = {};
     if (probe == Path::Probe::none) return;
     if (const auto futile = outbox.take_futility()) {
-      egress.on_black_hole(node_, full_payload, futile->items > futile->rounds + 1);
+      egress.on_black_hole(node_, full_payload, futile->items > futile->rounds + 1,
+                           outbox.path().round_trip());
+      outbox.path().on_progress(now);  // The next try deserves a quick answer.
     }
     const bool full = probe == Path::Probe::full;
     const std::uint8_t flags = full ? kFullProbe : 0;

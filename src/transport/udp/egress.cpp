@@ -4,6 +4,8 @@ namespace landfall {
 namespace {
 
 constexpr int kEthernetMtu = 1500;
+/// Five rounds of resends, with their back-off, then fit in the shortest life of a guess.
+constexpr Duration kQuickRoundTrip = std::chrono::milliseconds(2);
 /// An emulated switch drops data that would wait longer.
 constexpr Duration kLongestQueue = std::chrono::milliseconds(50);
 
@@ -49,7 +51,11 @@ void Egress::send_fragments(Outgoing whole, int mtu) {
       piece_size(payload.size(), landfall::max_payload(mtu - static_cast<int>(sizeof(Fragment))));
   Fragment place{crc_of(payload), 0, static_cast<std::uint16_t>(payload.size())};
   whole.header.flags |= kFragment;
-  for (std::size_t offset = 0; offset < payload.size(); offset += size) {
+  // A full queue drops the end of a burst, which must not be the same fragments each time.
+  const std::size_t count = divide_up(payload.size(), size);
+  const std::size_t first = random_.next() % count;
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::size_t offset = (first + index) % count * size;
     place.offset = static_cast<std::uint16_t>(offset);
     std::vector<std::byte> part;
     append(part, bytes_of(place));
@@ -60,18 +66,24 @@ void Egress::send_fragments(Outgoing whole, int mtu) {
 }
 
 /// Each call takes one step down: no trains, then trains of smaller datagrams.
-void Egress::on_black_hole(int peer, std::size_t payload_bytes, bool were_many) {
+void Egress::on_black_hole(int peer, std::size_t payload_bytes, bool were_many,
+                           Duration round_trip) {
   PathLimits::Limit path = limit(peer);
   const int lost =
       std::min(path.mtu, static_cast<int>(payload_bytes + sizeof(Header) + kIpAndUdpHeaders));
-  if (path.takes_trains && (were_many || lost == path.mtu)) {
+  if (pacer_.rate() != 0) {
+    path = {kSmallestMtu, false};  // There is no time to try each step, and no speed to lose.
+  } else if (path.takes_trains && (were_many || lost == path.mtu) &&
+             2 * lost <= static_cast<int>(kTrainBytes)) {
     path.takes_trains = false;
   } else if (lost > kSmallestMtu) {
     path = {lost > kEthernetMtu ? kEthernetMtu : kSmallestMtu, true};
   } else {
     return;
   }
-  node_.status.paths.guess(node_of(peer), path, now_, pacer_.rate() != 0);
+  node_.status.paths.guess(
+      node_of(peer), path, now_,
+      round_trip > kQuickRoundTrip || path.mtu < node_.job.mtu || pacer_.rate() != 0);
 }
 
 void Egress::send_whole(Outgoing datagram) {

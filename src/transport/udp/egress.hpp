@@ -47,7 +47,7 @@ class Egress {
   /// What new pieces for `peer` should be cut to. Larger ones travel in fragments.
   std::size_t max_payload(int peer) const { return landfall::max_payload(limit(peer).mtu); }
   /// Data keeps vanishing on the way to `peer`, which does answer small probes.
-  void on_black_hole(int peer, std::size_t payload_bytes, bool were_many);
+  void on_black_hole(int peer, std::size_t payload_bytes, bool were_many, Duration round_trip);
   Pacer& pacer() { return pacer_; }
   ProbeBudget& probes() { return probes_; }
   int node_of(int peer) const {

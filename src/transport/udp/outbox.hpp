@@ -82,9 +82,11 @@ class Outbox {
     int items = 0;
   };
 
-  /// Once, if that is too much for chance.
+  /// Once, if that is too much for chance, or the pacer leaves no time to find out.
   std::optional<Futility> take_futility() {
-    if (futile_.rounds < (futile_.items >= 8 ? 2 : 5)) return std::nullopt;
+    const bool is_paced = pacer_ != nullptr && pacer_->rate() != 0;
+    if (is_paced ? futile_.items == 0 : futile_.rounds < (futile_.items >= 8 ? 2 : 5))
+      return std::nullopt;
     return std::exchange(futile_, {});
   }
 

@@ -166,9 +166,11 @@ std::size_t Stream::send_train(Time now) {
     if (!each->admits(peer_is_open_)) return 0;
     longest = std::min(longest, each->window.size() / 2);
   }
+  const std::size_t fitting = parts_.egress.max_payload(peer());  // The path may have shrunk.
   std::size_t sent = 0;
   for (std::size_t count = 1;; ++count) {
     Piece& block = blocks_.front();
+    if (block.most > fitting) block.most = piece_size(block.bytes.size(), fitting);
     const Piece piece = block.front();
     block.bytes = block.bytes.subspan(piece.bytes.size());
     block.offset += piece.bytes.size();

@@ -102,5 +102,6 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "overlap_two": partial(overlap, 2),
     "overlap_three": partial(overlap, 3),
     "overlap_ahead_of_alarm": ahead_of_alarm,
+    "pauses_in_turn": in_turn,
     "pauses_staggered": staggered,
 }

@@ -1,0 +1,120 @@
+#include <gtest/gtest.h>
+
+#include "fake_node.hpp"
+#include "transport/udp/ingress.hpp"
+
+namespace landfall::test {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Time kStart = Time{} + std::chrono::hours(1);
+
+TEST(PathLimits, AGuessExpiresAndHoldsLongerWhenItRecurs) {
+  PathLimits paths{};
+  paths.guess(1, {9000, false}, kStart);
+  EXPECT_TRUE(paths.get(0, 9000, kStart).takes_trains);
+  EXPECT_FALSE(paths.get(1, 9000, kStart + milliseconds(200)).takes_trains);
+  EXPECT_TRUE(paths.get(1, 9000, kStart + milliseconds(500)).takes_trains);
+  paths.guess(1, {9000, false}, kStart + milliseconds(500));
+  EXPECT_FALSE(paths.get(1, 9000, kStart + milliseconds(1400)).takes_trains);
+  paths.guess(1, {9000, false}, kStart + seconds(60));
+  EXPECT_TRUE(paths.get(1, 9000, kStart + seconds(61)).takes_trains);
+}
+
+TEST(Fragments, OfSeveralSendsAddUpToOneDatagram) {
+  FakeNode fake(0, 2);
+  Egress egress(fake.node, 0, fake.uplink);
+  Ingress ingress(fake.job, 1, 0, fake.status.threads[0].counts, egress.probes());
+  fake.status.paths.learn(1, 600, fake.now);
+  Message payload(1400);
+  for (std::size_t i = 0; i < payload.size(); ++i) payload[i] = static_cast<std::byte>(i / 7);
+
+  // Only one fragment of each send gets through.
+  for (int sends = 1; sends < 100; ++sends) {
+    egress.begin(fake.now);
+    egress.send(1, {.kind = Kind::put, .flags = kEndsPut, .number = 5}, payload);
+    const Sent first = FakeNode::take_pending(egress).front();
+    Message bytes;
+    append(bytes, bytes_of(first.header));
+    append(bytes, first.payload);
+    ASSERT_LE(bytes.size() + kIpAndUdpHeaders, 600);
+    const std::optional<Datagram> whole = ingress.open(bytes);
+    if (!whole) continue;
+    EXPECT_GE(sends, 4);
+    EXPECT_EQ(whole->header.flags, kEndsPut);
+    EXPECT_TRUE(std::ranges::equal(whole->payload, payload));
+    return;
+  }
+  FAIL() << "the datagram never became whole";
+}
+
+/// Offers 20 datagrams every 25 ms, of which `lost` are lost. Returns when it has finished.
+Time offer(Pacer& pacer, Time now, int samples, int lost) {
+  for (int sample = 0; sample < samples; ++sample) {
+    for (int datagram = 0; datagram < 20; ++datagram) {
+      if (pacer.admits(now)) pacer.on_send(1000, now);
+    }
+    now += milliseconds(25);
+    pacer.on_outcomes(20 - lost, lost, now);
+  }
+  return now;
+}
+
+TEST(Pacer, IgnoresRandomLossAndOneCut) {
+  Pacer pacer;
+  offer(pacer, offer(pacer, offer(pacer, kStart, 100, 3), 2, 20), 1, 0);
+  EXPECT_EQ(pacer.rate(), 0);
+}
+
+TEST(Pacer, FallsBelowADatagramARoundTripAndThenLetsGo) {
+  Pacer pacer;
+  const Time congested = offer(pacer, kStart, 20, 18);
+  EXPECT_GT(pacer.rate(), 0);
+  EXPECT_LT(pacer.rate(), 10'000);
+  offer(pacer, congested, 60, 0);
+  EXPECT_EQ(pacer.rate(), 0);
+}
+
+TEST(ProbeBudget, OnlyAnswersPayForMoreThanABurst) {
+  ProbeBudget budget;
+  int sent = 0;
+  while (sent < 1000 && budget.take_small(kStart)) ++sent;
+  EXPECT_LT(sent, 40);
+  budget.on_answer(1, false);
+  EXPECT_TRUE(budget.take_small(kStart));
+  EXPECT_FALSE(budget.take_small(kStart));
+}
+
+TEST(ProbeBudget, APausedNodeTakesOnlyOneTurn) {
+  ProbeBudget budget;
+  const Time next = kStart + milliseconds(250);
+  EXPECT_TRUE(budget.take_full(10, 1, kStart, next));
+  EXPECT_FALSE(budget.take_full(11, 1, kStart, next));
+  EXPECT_TRUE(budget.take_full(20, 2, kStart, next));
+  EXPECT_FALSE(budget.take_full(30, 3, kStart, next));
+  budget.on_answer(20, true);
+  EXPECT_TRUE(budget.take_full(30, 3, kStart, next));
+}
+
+TEST(Overload, IsAReaderThatReadsButNeverCatchesUp) {
+  const auto hops_after_a_while = [](bool reads, bool drains) {
+    Overload overload(1, kStart);
+    Counts counts{};
+    counts.reads.add();
+    for (Time now = kStart; now < kStart + seconds(3); now += kBeatPeriod) {
+      counts.reads.add(reads ? 1 : 0);
+      counts.drains.add(drains ? 1 : 0);
+      overload.look(0, counts, now, now);
+      overload.beat();
+    }
+    return overload.hops();
+  };
+  EXPECT_NE(hops_after_a_while(true, false), 0);
+  EXPECT_EQ(hops_after_a_while(true, true), 0);
+  EXPECT_EQ(hops_after_a_while(false, false), 0) << "one that is stuck has no excuse";
+}
+
+}  // namespace
+}  // namespace landfall::test
