@@ -21,7 +21,7 @@ using testing::Not;
 
 TcpEndpoint listen_somewhere(const std::function<void(const TcpEndpoint&)>& listen) {
   for (std::random_device random;;) {
-    const auto endpoint = resolve_endpoint("127.0.0.1:" + std::to_string(10000 + random() % 20000));
+    auto endpoint = resolve_endpoint("127.0.0.1:" + std::to_string(10000 + random() % 20000));
     try {
       listen(endpoint);
       return endpoint;
