@@ -24,6 +24,11 @@ FailureAgreement::FailureAgreement(const Node& node, Egress& egress)
       settling_time_(node.job.nodes == 1 ? Duration{} : Limits(node.job.silence).settling) {}
 
 void FailureAgreement::remember(const VoteMessage& decision, Time now) {
+  // Every member has finished the plan's steps, and nobody waits for a farewell.
+  if (decision.ballot.arguments.planning == kFarewell) {
+    last_commits_.erase(decision.ballot.id.context);
+    return;
+  }
   // A neighbour's word of the last step may come before the ranks' logs of earlier ones are read.
   Memory& last = last_commits_[decision.ballot.id.context];
   if (decision.ballot.id.step >= last.decision.ballot.id.step) last = {decision, now};
