@@ -183,6 +183,10 @@ Time FailureDetector::heard(const Neighbour& neighbour) const {
   return std::max(neighbour.heard, gossip_.heard(neighbour.node));
 }
 
+Time FailureDetector::last_heard_any() const {
+  return std::ranges::max(neighbours_, {}, &Neighbour::heard).heard;
+}
+
 /// A part that stopped while something else kept it unheard has not been heard since before that.
 /// A rank depends on the lanes, and they on it, but no rank depends on another.
 void FailureDetector::look_at(Part& part, Time alive_at, Outage& of_its_kind,
@@ -220,6 +224,8 @@ Time FailureDetector::look_at_own_node(Time now) {
   Time whole_at = std::min(std::ranges::min(ranks_, {}, &Part::heard).heard,
                            std::ranges::min(lanes_, {}, &Part::heard).heard);
   if (overload_.hops() != 0) return whole_at;
+  // A node that hears nobody would seem whole to all but its neighbours, for they still hear it.
+  if (neighbours_.size() > 1) whole_at = std::min(whole_at, last_heard_any() + kBeatPeriod);
   // A channel that has no answer counts against the node, unless its peer is missed by everybody.
   for (const Unanswered& wait : waits()) {
     if (now - gossip_.heard(wait.node) < node_.job.silence / 4)
@@ -264,7 +270,7 @@ std::optional<Cause> FailureDetector::find_local_silence() const {
 /// Such a node may only have missed somebody's return. It waits for its own limit, or for news.
 bool FailureDetector::is_out_of_touch(Time now) {
   if (neighbours_.size() < 2) return false;
-  const Duration alone = uptime_.since(std::ranges::max(neighbours_, {}, &Neighbour::heard).heard);
+  const Duration alone = uptime_.since(last_heard_any());
   if (alone > kShortestCut) alone_at_ = now;
   // One stray heartbeat does not end that.
   return alone < node_limit() && now - alone_at_ < kShortestCut + 2 * kBeatPeriod;
