@@ -140,7 +140,10 @@ void FailureDetector::show_beat(Time now, std::optional<Time> left_at) {
   const Duration age = now - heard_at - (node_limit() - node_.job.silence);
   // Nobody's silence matters once all are leaving, but the ranks must not wait for ever either.
   const std::int64_t ticks = (left_at ? now - *left_at : age) / limits_.tick;
-  is_overdue_ = now - stall_.end > limits_.settling && age >= limits_.last_resort - 3 * kBeatPeriod;
+  // The ranks leave out a stall of the whole node, and a verdict that is hurried may differ.
+  const Duration stalled = looked_at_ - heard_at - uptime_.since(heard_at);
+  is_overdue_ = now - stall_.end > limits_.settling &&
+                age - stalled >= limits_.last_resort - 3 * kBeatPeriod;
   node_.status.beat.store(
       {static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
        static_cast<std::uint16_t>(stalest),
