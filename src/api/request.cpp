@@ -58,7 +58,8 @@ VoteHeader Request::wait(Session::Call& call, std::span<std::byte> values,
     call.await([&] { return is_decided(); },
                [&] {
                  check_nobody_left(call);
-                 meanwhile();
+                 // This wait now has its own deadline, and a better diagnosis than "deadlock".
+                 if (!since_leaving_) meanwhile();
                });
     return true;
   });
