@@ -103,6 +103,8 @@ plant(neighbour_reads_before_the_packing CAUGHT_AS "P[15]" SUITES entangled EDIT
 
 plant(lands_on_blocks_yet_to_be_sent CAUGHT_AS "P[15]" SUITES entangled EDITS
       collective/schedule.cpp "&& overwrites_own_blocks()" "&& false")
+# AddressSanitizer stops at the overlapping copy, before a judge can see the result.
+set_property(TEST planted.lands_on_blocks_yet_to_be_sent APPEND PROPERTY LABELS no-sanitizer)
 
 plant(never_unpacks CAUGHT_AS "P[15]" SUITES entangled EDITS
       collective/transfer.cpp "schedule_.unpack(unpacked_)"
