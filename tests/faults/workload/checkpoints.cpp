@@ -97,14 +97,15 @@ class State {
 };
 
 void restore(State& state, Log& log, const Settings& settings, int rank) {
+  const bool trips = std::filesystem::remove(settings.logs / fmt::format("{}.trip", rank));
+  log.write("restoring", {{"trips", trips}});  // First, since a stopped rank writes nothing.
   std::jthread trip;
-  if (std::filesystem::remove(settings.logs / fmt::format("{}.trip", rank))) {
+  if (trips) {
     trip = std::jthread([delay = Draw(settings.seed).size(kLatestTripMicroseconds)] {
       std::this_thread::sleep_for(std::chrono::microseconds(delay));
       kill(getpid(), SIGSTOP);
     });
   }
-  log.write("restoring", {{"trips", trip.joinable()}});
   try {
     const std::optional step = state.restore();
     log.write("restored", {{"step", step ? nlohmann::json(*step) : nullptr},
