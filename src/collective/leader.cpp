@@ -3,9 +3,6 @@
 namespace landfall {
 namespace {
 
-/// Where every member hears from all others, the entry vote only serves to find a mismatch or a
-/// lost first flight. A small step is over before it is worth its messages.
-constexpr Duration kEntryVoteDelay = std::chrono::microseconds(500);
 constexpr Duration kFullLogPause = std::chrono::milliseconds(1);
 
 }  // namespace
@@ -36,7 +33,10 @@ void Leader::sum_neighbours(Time now) {
   }
   VoteHeader& header = own_->ballot;
   header.last_rank = neighbours_.rank_of(last);
-  entry_due_ = header.needs_entry != 0 || header.dissenter >= 0 ? now : now + kEntryVoteDelay;
+  // Where every member hears from all others, the entry vote only serves to find a mismatch or a
+  // lost first flight. A small step is over before it is worth its messages.
+  const bool is_urgent = header.needs_entry != 0 || header.dissenter >= 0;
+  entry_due_ = is_urgent ? now : now + parts_.node.job.small_step();
 }
 
 bool Leader::run_entry_vote(Time now) {

@@ -43,7 +43,7 @@ bool Step::advance(Time now) {
     transfer_.emplace(parts_, neighbours_, *schedule_, id(), window_);
   if (state_ < State::entered) return worked;
 
-  if (transfer_) worked |= transfer_->advance(all_entered_);
+  if (transfer_) worked |= transfer_->advance(all_entered_, now);
   if (state_ == State::entered && may_vote()) cast_vote(now);
   if (leader_) worked |= leader_->advance(now);
   return learn_decision() || worked || state_ != before;
@@ -82,8 +82,9 @@ void Step::enter(Time now) {
   slot.entered.store(id().stamp());
   state_ = State::entered;
 
+  // A neighbour that sleeps finds the earlier entrants by its transfer's timer.
   if (schedule_ != nullptr && !schedule_->awaits_entry()) {
-    neighbours_.wake_all();
+    neighbours_.wake_all_if_all_reached(&Slot::entered, id());
   } else {
     neighbours_.wake_leader_if_all_reached(&Slot::entered, id());
   }

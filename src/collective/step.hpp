@@ -44,7 +44,10 @@ class Step {
     return neighbours_.team().nodes() > 1 && (leader_ || schedule_ != nullptr);
   }
   bool knows_all_entered() const { return all_entered_; }
-  Time deadline() const { return leader_ ? leader_->deadline() : kNever; }
+  Time deadline() const {
+    return std::min(leader_ ? leader_->deadline() : kNever,
+                    transfer_ ? transfer_->deadline() : kNever);
+  }
 
   // Once it is decided.
   const VoteMessage& decision() const { return decision_; }

@@ -3,6 +3,11 @@
 #include "base/copy.hpp"
 
 namespace landfall {
+namespace {
+
+constexpr Duration kMostPatience = std::chrono::milliseconds(100);
+
+}  // namespace
 
 Transfer::Transfer(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
                    const StepId& id, WindowId window)
@@ -14,6 +19,7 @@ Transfer::Transfer(const StepParts& parts, Neighbourhood& neighbours, const Sche
       window_(window),
       streams_(schedule.receive_bytes() >= parts.streaming_bytes),
       unseen_(neighbours.size()),
+      patience_(parts.node.job.sweep(team_.nodes())),
       owes_relay_(schedule.shown_relay().count != 0) {
   // Each rank starts with itself, so that no neighbour's memory is read by all at once.
   for (int i = 0; i < neighbours.size(); ++i) unseen_[i] = (team_.index() + i) % neighbours.size();
@@ -54,11 +60,13 @@ void Transfer::write(std::byte* to, Bytes from) const {
   }
 }
 
-bool Transfer::advance(bool all_entered) {
+bool Transfer::advance(bool all_entered, Time now) {
   if (all_entered && !std::exchange(knows_all_entered_, true))
     parts_.transport.assume_open(window_);
   std::size_t taken =
       std::erase_if(unseen_, [&](int index) { return take_neighbour(index, all_entered); });
+  if (carry_at_ == kNever) carry_at_ = now + patience_;
+  if (unseen_.empty() || now >= carry_at_) carry(now);
   taken += std::erase_if(proxies_, [&](int index) { return take_relay(index); });
   if (owes_relay_ && landed_ == schedule_.remote_bytes()) {
     owes_relay_ = false;
@@ -72,26 +80,41 @@ bool Transfer::advance(bool all_entered) {
 bool Transfer::take_neighbour(int index, bool all_entered) {
   const int source = team_.neighbours()[index];
   if (source == team_.member()) {
-    send(source, schedule_.sends_own(), [&](int target) { return schedule_.block_to(target); });
-    if (!schedule_.shape().skips_self) note_copy(source, schedule_.block_to(source));
-    return true;
+    if (schedule_.sends_own()) {
+      send(index, true);
+    } else {
+      gathered_.push_back(index);
+    }
+    if (schedule_.shape().skips_self) return true;
+  } else {
+    const Slot* slot = neighbours_.reached(index, &Slot::entered, id_);
+    if (slot == nullptr || slot->window != window_ || (slot->awaits_entry && !all_entered))
+      return false;
+    if (slot->packs_late && neighbours_.reached(index, &Slot::packed, id_) == nullptr) return false;
+    if (!slot->sends_own) gathered_.push_back(index);
   }
-  const Slot* slot = neighbours_.reached(index, &Slot::entered, id_);
-  if (slot == nullptr || slot->window != window_ || (slot->awaits_entry && !all_entered))
-    return false;
-  if (slot->packs_late && neighbours_.reached(index, &Slot::packed, id_) == nullptr) return false;
-  const auto block_to = [&, blocks = slot->send, owner = neighbours_.local_of(index)](int target) {
-    return blocks.view(target, parts_.memory, owner);
-  };
-  if (!slot->sends_own) send(source, false, block_to);
-  note_copy(source, block_to(team_.member()));
+  note_copy(source, block_of(index, team_.member()));
   return true;
 }
 
-template <class BlockTo>
-void Transfer::send(int source, bool sends_own, BlockTo block_to) {
+/// A short train costs as much as a full one, so stragglers get about the time that sending takes.
+void Transfer::carry(Time now) {
+  for (const int index : gathered_) send(index, false);
+  gathered_.clear();
+  patience_ = std::min(2 * patience_, kMostPatience);
+  carry_at_ = now + patience_;
+}
+
+Bytes Transfer::block_of(int index, int target) {
+  if (index == team_.index()) return schedule_.block_to(target);
+  return neighbours_.reached(index, &Slot::entered, id_)
+      ->send.view(target, parts_.memory, neighbours_.local_of(index));
+}
+
+void Transfer::send(int index, bool sends_own) {
+  const int source = team_.neighbours()[index];
   for (const int target : sends_own ? team_.remote() : team_.carried()) {
-    const Bytes block = block_to(target);
+    const Bytes block = block_of(index, target);
     if (block.empty()) continue;
     const int position = team_.position_of(target);
     if (schedule_.is_shared() && team_.proxy(source, block.size(), position) != target) continue;

@@ -17,7 +17,9 @@ class Transfer final : private Window {
   ~Transfer() override { parts_.transport.close(window_); }
 
   /// For a rank that has entered. Sends and notes the blocks of neighbours that have become ready.
-  bool advance(bool all_entered);
+  bool advance(bool all_entered, Time now);
+  /// When advance() next has something to do unprompted.
+  Time deadline() const { return unseen_.empty() ? kNever : carry_at_; }
   /// Copies some of those. False if there was nothing to copy.
   bool copy();
   /// All blocks for this rank are in place, and all that it carries is with the transport.
@@ -38,9 +40,10 @@ class Transfer final : private Window {
   bool place(std::uint32_t source, std::uint64_t offset, Bytes bytes) override;
   void write(std::byte* to, Bytes from) const;
   bool take_neighbour(int index, bool all_entered);
+  Bytes block_of(int index, int target);
+  void carry(Time now);
   bool take_relay(int index);
-  template <class BlockTo>
-  void send(int source, bool sends_own, BlockTo block_to);
+  void send(int index, bool sends_own);
   void note_copy(int source, Bytes from);
   int proxy_of(int source) const;
 
@@ -54,6 +57,9 @@ class Transfer final : private Window {
 
   std::vector<int> unseen_;   ///< Neighbours whose blocks are not ready yet.
   std::vector<int> proxies_;  ///< Those whose shared blocks from other nodes are not.
+  std::vector<int> gathered_;  ///< Those whose small blocks wait for the others', to fill trains.
+  Duration patience_;
+  Time carry_at_ = kNever;
   Queue<Copy> copies_;
   std::uint64_t landed_ = 0;
   std::uint64_t unpacked_ = 0;

@@ -93,11 +93,9 @@ std::uint64_t capacity_of(const Fd& socket, bool has_loopback_trains) {
 long core_cache_bytes() { return std::max(sysconf(_SC_LEVEL2_CACHE_SIZE), 1L << 20); }
 
 /// Writing past the cache saves reading each line first, but then the program must fetch it. That
-/// pays once the machine's receive areas are several times its caches. See
-/// journal/streaming-stores.md.
-std::uint64_t streaming_bytes(int cores, int ranks) {
-  return 4 * (std::max(sysconf(_SC_LEVEL3_CACHE_SIZE), 0L) + cores * core_cache_bytes()) / ranks;
-}
+/// pays once a core's receive areas are several times its own cache. A virtual machine's share of
+/// the last level is unknown. See journal/streaming-stores.md.
+std::uint64_t streaming_bytes(int crowding) { return 8 * core_cache_bytes() / crowding; }
 
 /// Ranks that share a core fill their staging in turn, and push each other's out of its cache
 /// before a lane has sent it. See journal/full-pipeline.md.
@@ -162,6 +160,7 @@ void EngineStart::configure(EngineConfig& config, int node,
   job.mtu = std::ranges::min(nodes, {}, &Announcement::mtu).mtu;
   job.heap_bytes = topology_.heap_bytes;
   job.socket_bytes = std::ranges::min(nodes, {}, &Announcement::socket_bytes).socket_bytes;
+  job.crowding = topology_.crowding;
   job.silence = std::ranges::max(nodes, {}, &Announcement::silence).silence;
   job.join_limit = std::max(job.silence, std::min(kJoinLimit, settings_.startup_timeout));
   std::ranges::copy(topology_.places, job.places.begin());
@@ -181,7 +180,7 @@ void EngineStart::configure(EngineConfig& config, int node,
   config.takes_any_cpu = topology_.engine_takes_any_cpu;
   config.cpu_quota = topology_.cpu_quota;
   config.machine_ranks = topology_.machine_ranks;
-  config.streaming_bytes = streaming_bytes(config.cpus.count(), topology_.machine_ranks);
+  config.streaming_bytes = streaming_bytes(job.crowding);
   config.staging_bytes = staging_bytes(config.cpus.count(), topology_.machine_ranks);
   config.machine_nodes = topology_.machine_nodes;
   config.machine_index = topology_.machine_index;

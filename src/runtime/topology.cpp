@@ -57,6 +57,7 @@ struct Machine {
     for (const auto& [group, share] : quotas) sum += group == 0 ? kMostCpus : share;
     return static_cast<int>(std::clamp<double>(sum, 1, kMostCpus));
   }
+  int cores() const { return std::clamp(cpus.count(), 1, quota()); }
 };
 
 std::uint64_t fingerprint(const std::string& text) {
@@ -158,8 +159,7 @@ void check_heaps_fit(const MemoryPool& pool, const Topology& topology) {
 
 /// Between machines the kernel needs cores for the network too, and each lane adds acknowledgments.
 int lanes_for(const Machine& machine, bool spans_machines) {
-  const int cores = std::max(
-      1, std::min(machine.cpus.count(), machine.quota()) / static_cast<int>(machine.nodes.size()));
+  const int cores = std::max(1, machine.cores() / static_cast<int>(machine.nodes.size()));
   return spans_machines ? std::max(cores / 4, std::min(cores, 2)) : cores;
 }
 
@@ -207,6 +207,7 @@ Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
   int lanes = std::min(kMostDefaultLanes, std::ranges::max(node_sizes));
   for (const auto& [name, machine] : machines) {
     lanes = std::min(lanes, lanes_for(machine, machines.size() > 1));
+    topology.crowding = std::max(topology.crowding, (machine.ranks - 1) / machine.cores() + 1);
     for (const auto& [group, pool] : machine.pools)
       heap_bytes = std::min(heap_bytes, default_heap_in(pool));
   }

@@ -14,6 +14,7 @@ struct Topology {
   std::vector<Place> places;
   std::vector<int> leaders;  ///< Each node's lowest rank.
   int lanes = 0;
+  int crowding = 1;  ///< See JobMap.
   std::uint64_t heap_bytes = 0;
   std::uint64_t sparse_bytes = 0;  ///< The first of the heap's, which are not reserved.
   bool spans_hosts = false;        ///< Whether some nodes cannot reach each other by loopback.

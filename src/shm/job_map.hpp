@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -29,11 +30,21 @@ struct JobMap {
   int radix;
   int mtu;
   std::uint64_t heap_bytes;
-  std::uint64_t
-      socket_bytes;     ///< How many bytes of datagrams every socket can be relied on to hold.
+  /// How many bytes of datagrams every socket can be relied on to hold.
+  std::uint64_t socket_bytes;
+  int crowding;         ///< Ranks to a core on the fullest machine, rounded up.
   Duration silence;     ///< The limit once the job runs.
   Duration join_limit;  ///< The limit until then.
   std::array<Place, kMaxRanks> places;
+
+  /// About how long a rank needs to send something to each of so many nodes. Timers that should
+  /// not fire in a small step are multiples of this. See journal/timers.md.
+  Duration sweep(int node_count) const {
+    return std::min<Duration>(crowding * node_count * std::chrono::microseconds(30),
+                              std::chrono::milliseconds(20));
+  }
+  /// A step of small blocks is mostly over by then.
+  Duration small_step() const { return std::chrono::milliseconds(1) + 3 * sweep(nodes); }
 
   /// A rank's one-sided calls all take this lane, so each pair keeps to one channel.
   int lane_of_local(int local) const { return local % lanes; }

@@ -26,6 +26,7 @@ JobMap map_of(const Scenario& scenario, const Script& script) {
   job.mtu = scenario.mtu;
   job.heap_bytes = script.heap_bytes;
   job.socket_bytes = scenario.credit_bytes;
+  job.crowding = 1 << scenario.script_seed % 4;
   job.silence = job.join_limit = kSilence;
   std::vector<std::uint16_t> locals(scenario.nodes);
   for (int rank = 0; rank < job.ranks; ++rank) {

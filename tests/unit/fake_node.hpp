@@ -165,6 +165,7 @@ class FakeNode final : private Waker {
     map.mtu = 1500;
     map.heap_bytes = kHeapBytes;
     map.socket_bytes = 1 << 20;
+    map.crowding = 1;
     map.silence = map.join_limit = std::chrono::seconds(3);
     for (int rank = 0; rank < map.ranks; ++rank) {
       map.places[rank] = {static_cast<std::uint16_t>(rank / 2),

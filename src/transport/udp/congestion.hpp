@@ -51,9 +51,13 @@ class CongestionWindow {
   static constexpr std::uint64_t kToleratedPercent = 3;
   /// More than the time slices of a crowded machine add, and less than a switch holds.
   static constexpr Duration kToleratedQueueing = std::chrono::milliseconds(10);
+  /// A window this many times the least is worth no queue at all, as it could overflow a switch.
+  static constexpr std::uint64_t kAmple = 16;
+  static constexpr Duration kNoQueueing = std::chrono::milliseconds(1);
 
   void end_round() {
-    if (least_queueing_ > kToleratedQueueing && least_queueing_ != Duration::max()) {
+    const Duration tolerated = window_ > kAmple * least_ ? kNoQueueing : kToleratedQueueing;
+    if (least_queueing_ > tolerated && least_queueing_ != Duration::max()) {
       resize(window_ - window_ / 4);
       starting_ = false;
     } else if (limited_ && !lossy_) {

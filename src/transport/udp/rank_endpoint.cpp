@@ -18,6 +18,9 @@ std::uint64_t least_window(const Node& node) {
   return std::max<std::uint64_t>(CongestionWindow::kLeast / node.ranks.size(), 4 << 10);
 }
 
+/// What all peers together may send to a rank unasked. The rest of its socket is for its grants.
+std::uint64_t first_flight_bytes(const JobMap& job) { return job.socket_bytes / 4 * 3; }
+
 void remove_from(Queue<Stream*>& queue, bool Stream::*is_in) {
   for (std::size_t left = queue.size(); left > 0; --left) {
     Stream* stream = queue.pop();
@@ -37,7 +40,7 @@ RankEndpoint::RankEndpoint(const Node& node, int local, const Uplink& uplink, Re
       ingress_(job_, rank_, kRankSocket, counts_, egress_.probes()),
       links_(egress_, counts_, first_number),
       uplink_(least_window(node)),
-      parts_{egress_, counts_, uplink_, first_number},
+      parts_{egress_, counts_, uplink_, first_number, job_.small_step()},
       backlog_(2 * job_.socket_bytes),
       transit_(job_.socket_bytes / 2) {}
 
@@ -52,8 +55,7 @@ void RankEndpoint::open(WindowId id, Window& window) {
 
 void RankEndpoint::write(WindowId id, const Write& block) {
   Stream& to = stream(id, windows_.at(id), block.target);
-  // Half of the target's socket is for first flights, and half for its grants.
-  to.write(block, job_.socket_bytes / 2 / block.writers);
+  to.write(block, first_flight_bytes(job_) / block.writers);
   attend(to);
 }
 
@@ -77,7 +79,7 @@ void RankEndpoint::close(WindowId id) {
 
 Stream& RankEndpoint::stream(WindowId id, OpenWindow& open, int peer) {
   if (const auto found = open.streams.find(peer); found != open.streams.end()) return found->second;
-  Route& route = routes_.try_emplace(job_.places[peer].node, uplink_.window.least()).first->second;
+  Route& route = routes_.try_emplace(job_.places[peer].node, uplink_.window.least(), parts_.ack_delay).first->second;
   Stream& made = open.streams.try_emplace(peer, id, peer, parts_, route).first->second;
   if (open.all_open) made.on_open(now_);
   return made;
@@ -142,7 +144,7 @@ bool RankEndpoint::finish() {
 }
 
 void RankEndpoint::grant() {
-  const std::uint64_t pool = job_.socket_bytes / 2 + in_transit_;
+  const std::uint64_t pool = job_.socket_bytes - first_flight_bytes(job_) + in_transit_;
   const std::uint64_t bytes = std::min(kGrantBytes, pool / 2);
   while (!grant_queue_.empty() && parts_.promised + bytes <= pool) {
     Stream& needy = *grant_queue_.pop();

@@ -6,8 +6,8 @@
 namespace landfall {
 namespace {
 
-/// Longer than a small step, which then needs no acknowledgment at all.
-constexpr Duration kAckDelay = std::chrono::microseconds(700);
+/// A gap may be only reordering, which is over by then.
+constexpr Duration kGapAckDelay = std::chrono::microseconds(700);
 /// The unit in which an acknowledgment says how long it was held.
 constexpr Duration kHoldUnit = std::chrono::microseconds(32);
 /// A datagram carries the low 32 bits of the demand, so that cannot leap further.
@@ -15,8 +15,8 @@ constexpr std::uint64_t kFurthestDemand = 1 << 30;
 
 }  // namespace
 
-Route::Route(std::uint64_t least_window)
-    : path(kAckDelay + kAckDelay / 2), bottleneck(least_window) {
+Route::Route(std::uint64_t least_window, Duration ack_delay)
+    : path(ack_delay + ack_delay / 2), bottleneck(least_window) {
   // A target that has no core answers late to the very end, so nothing is probed early.
   path.set_backlogged(true);
 }
@@ -31,7 +31,7 @@ Stream::Stream(WindowId id, int peer, StreamParts& parts, Route& route)
     : id_(id),
       parts_(parts),
       route_(route),
-      channel_(peer, parts.first_number, kAckDelay, parts.counts, &parts.egress.pacer()) {
+      channel_(peer, parts.first_number, parts.ack_delay, parts.counts, &parts.egress.pacer()) {
   path() = route.path;
 }
 
@@ -96,6 +96,7 @@ void Stream::receive_block(const Datagram& block, Time now, Window& window) {
     if (channel_.outbox.empty() && !is_requesting()) path().begin_waiting(now);
     return true;
   });
+  if (channel_.inbox.has_gap()) channel_.ack_by(now + kGapAckDelay);
 }
 
 void Stream::receive_ack(const Datagram& ack, Time arrived, Time now) {

@@ -21,7 +21,7 @@ struct Bottleneck {
 
 /// What a rank has learnt about the way to one node. It outlives the streams that take it.
 struct Route {
-  explicit Route(std::uint64_t least_window);
+  Route(std::uint64_t least_window, Duration ack_delay);
 
   Path path;
   Bottleneck bottleneck;
@@ -34,6 +34,7 @@ struct StreamParts {
   Counts& counts;
   Bottleneck& uplink;
   std::uint64_t first_number;
+  Duration ack_delay;  ///< A step that is over by then needs no acknowledgment at all.
   std::uint64_t promised = 0;  ///< Granted to all peers, and not yet received.
 };
 
