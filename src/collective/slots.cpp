@@ -83,10 +83,6 @@ void Neighbourhood::wake_all() const {
   }
 }
 
-void Neighbourhood::wake_all_if_all_reached(Stamp Slot::*stamp, const StepId& id) {
-  if (all_reached(stamp, id)) wake_all();
-}
-
 void Neighbourhood::wake_leader_if_all_reached(Stamp Slot::*stamp, const StepId& id) {
   Bell* bell = bell_of(0);
   if (bell != nullptr && all_reached(stamp, id)) node_.waker.wake_rank(*bell);

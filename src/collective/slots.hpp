@@ -56,7 +56,6 @@ class Neighbourhood {
 
   // Call these after storing a stamp.
   void wake_all() const;
-  void wake_all_if_all_reached(Stamp Slot::*stamp, const StepId& id);
   void wake_leader_if_all_reached(Stamp Slot::*stamp, const StepId& id);
 
  private:

@@ -82,9 +82,8 @@ void Step::enter(Time now) {
   slot.entered.store(id().stamp());
   state_ = State::entered;
 
-  // A neighbour that sleeps finds the earlier entrants by its transfer's timer.
   if (schedule_ != nullptr && !schedule_->awaits_entry()) {
-    neighbours_.wake_all_if_all_reached(&Slot::entered, id());
+    neighbours_.wake_all();
   } else {
     neighbours_.wake_leader_if_all_reached(&Slot::entered, id());
   }

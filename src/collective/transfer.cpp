@@ -3,11 +3,6 @@
 #include "base/copy.hpp"
 
 namespace landfall {
-namespace {
-
-constexpr Duration kMostPatience = std::chrono::milliseconds(100);
-
-}  // namespace
 
 Transfer::Transfer(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
                    const StepId& id, WindowId window)
@@ -19,7 +14,7 @@ Transfer::Transfer(const StepParts& parts, Neighbourhood& neighbours, const Sche
       window_(window),
       streams_(schedule.receive_bytes() >= parts.streaming_bytes),
       unseen_(neighbours.size()),
-      patience_(parts.node.job.sweep(team_.nodes())),
+      patience_(parts.node.job.sweep(team_.nodes() - 1)),
       owes_relay_(schedule.shown_relay().count != 0) {
   // Each rank starts with itself, so that no neighbour's memory is read by all at once.
   for (int i = 0; i < neighbours.size(); ++i) unseen_[i] = (team_.index() + i) % neighbours.size();
@@ -65,8 +60,7 @@ bool Transfer::advance(bool all_entered, Time now) {
     parts_.transport.assume_open(window_);
   std::size_t taken =
       std::erase_if(unseen_, [&](int index) { return take_neighbour(index, all_entered); });
-  if (carry_at_ == kNever) carry_at_ = now + patience_;
-  if (unseen_.empty() || now >= carry_at_) carry(now);
+  carry(now);
   taken += std::erase_if(proxies_, [&](int index) { return take_relay(index); });
   if (owes_relay_ && landed_ == schedule_.remote_bytes()) {
     owes_relay_ = false;
@@ -99,10 +93,13 @@ bool Transfer::take_neighbour(int index, bool all_entered) {
 
 /// A short train costs as much as a full one, so stragglers get about the time that sending takes.
 void Transfer::carry(Time now) {
+  if (gathered_.empty()) return;
+  if (carry_at_ == kNever) carry_at_ = now + patience_;
+  if (!unseen_.empty() && now < carry_at_) return;
   for (const int index : gathered_) send(index, false);
   gathered_.clear();
-  patience_ = std::min(2 * patience_, kMostPatience);
-  carry_at_ = now + patience_;
+  carry_at_ = kNever;
+  patience_ = std::min(2 * patience_, parts_.node.job.small_step());
 }
 
 Bytes Transfer::block_of(int index, int target) {

@@ -19,7 +19,7 @@ class Transfer final : private Window {
   /// For a rank that has entered. Sends and notes the blocks of neighbours that have become ready.
   bool advance(bool all_entered, Time now);
   /// When advance() next has something to do unprompted.
-  Time deadline() const { return unseen_.empty() ? kNever : carry_at_; }
+  Time deadline() const { return carry_at_; }
   /// Copies some of those. False if there was nothing to copy.
   bool copy();
   /// All blocks for this rank are in place, and all that it carries is with the transport.
@@ -55,8 +55,8 @@ class Transfer final : private Window {
   WindowId window_;
   bool streams_;
 
-  std::vector<int> unseen_;   ///< Neighbours whose blocks are not ready yet.
-  std::vector<int> proxies_;  ///< Those whose shared blocks from other nodes are not.
+  std::vector<int> unseen_;    ///< Neighbours whose blocks are not ready yet.
+  std::vector<int> proxies_;   ///< Those whose shared blocks from other nodes are not.
   std::vector<int> gathered_;  ///< Those whose small blocks wait for the others', to fill trains.
   Duration patience_;
   Time carry_at_ = kNever;

@@ -52,7 +52,7 @@ class Outbox {
     }
     read_bits(next / 64 * 64, ack.payload, now, done);
     if (arrivals_ != 0) futile_ = {};
-    find_losses(echo);
+    if (find_losses(echo) && pacer_ != nullptr) pacer_->on_lost_resend();
     if (pacer_ != nullptr) pacer_->on_outcomes(arrivals_, lost_.size() - known_lost, now);
     path_.set_held(travelling_ == 0 && !lost_.empty());
     return true;
@@ -121,7 +121,8 @@ class Outbox {
     }
   }
 
-  void find_losses(Time echo) {
+  /// True if a resend was among them.
+  bool find_losses(Time echo) {
     Time suspect = kNever;
     bool is_again = false;
     for (std::size_t i = 0; i < entries_.size(); ++i) {
@@ -141,6 +142,7 @@ class Outbox {
     }
     path_.suspect(suspect);
     if (is_again) ++futile_.rounds;
+    return is_again;
   }
 
   Queue<Entry> entries_;

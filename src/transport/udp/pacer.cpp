@@ -42,7 +42,7 @@ void Pacer::on_outcomes(std::uint64_t arrived, std::uint64_t lost, Time now) {
   end_sample(length);
   sample_began_ = now;
   sent_bytes_ = arrived_ = lost_ = 0;
-  is_limiting_ = false;
+  is_limiting_ = lost_resend_ = false;
 }
 
 void Pacer::end_sample(Duration length) {
@@ -51,7 +51,8 @@ void Pacer::end_sample(Duration length) {
   severe_samples_ = loss >= 0.5 ? severe_samples_ + 1 : 0;
   clean_samples_ = loss <= kLowLoss ? clean_samples_ + 1 : 0;
   if (rate_ == 0) {
-    if (severe_samples_ >= kSevereSamples)
+    // The losses of one overflow come to light over many samples, but their resends arrive.
+    if (severe_samples_ >= kSevereSamples && lost_resend_)
       rate_ = std::max(sent * std::max(1 - loss, 0.125), kLeastRate);
   } else if (loss > kHighLoss) {
     rate_ = std::max(rate_ * std::max(1 - loss, 0.5), kLeastRate);

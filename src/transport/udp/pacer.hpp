@@ -27,6 +27,7 @@ class Pacer {
   void begin(Time now) { refused_ = refused_ && now < free_at_; }
   Time deadline() const { return refused_ ? free_at_ : kNever; }
 
+  void on_lost_resend() { lost_resend_ = true; }
   /// What one acknowledgment has shown, in datagrams.
   void on_outcomes(std::uint64_t arrived, std::uint64_t lost, Time now);
   /// In bytes a second, or 0 if there is no limit.
@@ -44,6 +45,7 @@ class Pacer {
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t arrived_ = 0;
   std::uint64_t lost_ = 0;
+  bool lost_resend_ = false;
   bool is_limiting_ = false;
   int severe_samples_ = 0;
   int clean_samples_ = 0;

@@ -18,8 +18,16 @@ std::uint64_t least_window(const Node& node) {
   return std::max<std::uint64_t>(CongestionWindow::kLeast / node.ranks.size(), 4 << 10);
 }
 
-/// What all peers together may send to a rank unasked. The rest of its socket is for its grants.
-std::uint64_t first_flight_bytes(const JobMap& job) { return job.socket_bytes / 4 * 3; }
+// What is on its way to a rank must fit its socket. What is on its way to a node waits at one link,
+// in front of the node's own acknowledgments, and is held to three sockets' worth.
+std::uint64_t share_of_link(const JobMap& job) { return job.socket_bytes * job.nodes / job.ranks; }
+/// What all peers together may send to a rank unasked.
+std::uint64_t first_flight_bytes(const JobMap& job) {
+  return std::min(job.socket_bytes / 2, 2 * share_of_link(job));
+}
+std::uint64_t grant_pool_bytes(const JobMap& job) {
+  return std::min(job.socket_bytes / 2, std::max(share_of_link(job), job.socket_bytes / 16));
+}
 
 void remove_from(Queue<Stream*>& queue, bool Stream::*is_in) {
   for (std::size_t left = queue.size(); left > 0; --left) {
@@ -39,7 +47,7 @@ RankEndpoint::RankEndpoint(const Node& node, int local, const Uplink& uplink, Re
       egress_(node, rank_, kRankSocket, counts_, uplink),
       ingress_(job_, rank_, kRankSocket, counts_, egress_.probes()),
       links_(egress_, counts_, first_number),
-      uplink_(least_window(node)),
+      uplink_(least_window(node), least_window(node)),
       parts_{egress_, counts_, uplink_, first_number, job_.small_step()},
       backlog_(2 * job_.socket_bytes),
       transit_(job_.socket_bytes / 2) {}
@@ -79,7 +87,9 @@ void RankEndpoint::close(WindowId id) {
 
 Stream& RankEndpoint::stream(WindowId id, OpenWindow& open, int peer) {
   if (const auto found = open.streams.find(peer); found != open.streams.end()) return found->second;
-  Route& route = routes_.try_emplace(job_.places[peer].node, uplink_.window.least(), parts_.ack_delay).first->second;
+  Route& route =
+      routes_.try_emplace(job_.places[peer].node, uplink_.window.least(), parts_.ack_delay)
+          .first->second;
   Stream& made = open.streams.try_emplace(peer, id, peer, parts_, route).first->second;
   if (open.all_open) made.on_open(now_);
   return made;
@@ -144,7 +154,7 @@ bool RankEndpoint::finish() {
 }
 
 void RankEndpoint::grant() {
-  const std::uint64_t pool = job_.socket_bytes - first_flight_bytes(job_) + in_transit_;
+  const std::uint64_t pool = grant_pool_bytes(job_) + in_transit_;
   const std::uint64_t bytes = std::min(kGrantBytes, pool / 2);
   while (!grant_queue_.empty() && parts_.promised + bytes <= pool) {
     Stream& needy = *grant_queue_.pop();
@@ -184,9 +194,8 @@ void RankEndpoint::poll_streams() {
 void RankEndpoint::estimate_transit() {
   if (!received_) transit_.on_empty_socket();
   if (!transit_.is_due(now_)) return;
-  Duration best = Duration::max();
-  for (const auto& [node, route] : routes_) best = std::min(best, route.least_round_trip);
-  if (best == Duration::max()) best = {};
+  const Duration best =
+      parts_.least_round_trip == Duration::max() ? Duration{} : parts_.least_round_trip;
   in_transit_ = transit_.estimate(now_, best, best);
   backlog_.drop_older_than(now_ - kLongestHold);
 }

@@ -10,13 +10,14 @@ namespace {
 constexpr Duration kGapAckDelay = std::chrono::microseconds(700);
 /// The unit in which an acknowledgment says how long it was held.
 constexpr Duration kHoldUnit = std::chrono::microseconds(32);
+constexpr std::uint64_t kLongestBurst = 3 * kTrainBytes;
 /// A datagram carries the low 32 bits of the demand, so that cannot leap further.
 constexpr std::uint64_t kFurthestDemand = 1 << 30;
 
 }  // namespace
 
 Route::Route(std::uint64_t least_window, Duration ack_delay)
-    : path(ack_delay + ack_delay / 2), bottleneck(least_window) {
+    : path(ack_delay + ack_delay / 2), bottleneck(least_window, CongestionWindow::kLeast) {
   // A target that has no core answers late to the very end, so nothing is probed early.
   path.set_backlogged(true);
 }
@@ -38,7 +39,7 @@ Stream::Stream(WindowId id, int peer, StreamParts& parts, Route& route)
 Stream::~Stream() {
   route_.path = path();
   parts_.promised -= promised();
-  if (in_flight_ != 0) on_done(in_flight_);
+  on_arrival(last_burst_);
 }
 
 void Stream::write(const Write& block, std::uint64_t first_flight) {
@@ -51,7 +52,6 @@ void Stream::write(const Write& block, std::uint64_t first_flight) {
 
 void Stream::on_open(Time now) {
   if (std::exchange(peer_is_open_, true)) return;
-  for (Bottleneck* each : bottlenecks()) each->unasked -= in_flight_;
   update_waiting(now);
 }
 
@@ -106,10 +106,12 @@ void Stream::receive_ack(const Datagram& ack, Time arrived, Time now) {
   if (header.target != UINT16_MAX) {
     const Duration round_trip = std::max(arrived - echo - header.target * kHoldUnit, Duration{});
     route_.least_round_trip = std::min(route_.least_round_trip, round_trip);
-    for (Bottleneck* each : bottlenecks())
-      each->window.on_queueing(round_trip - route_.least_round_trip);
+    parts_.least_round_trip = std::min(parts_.least_round_trip, round_trip);
+    // A route's own best may have been measured behind the uplink's queue.
+    parts_.uplink.window.on_queueing(round_trip - parts_.least_round_trip);
+    route_.bottleneck.window.on_queueing(round_trip - route_.least_round_trip);
   }
-  if (!channel_.outbox.acknowledge(ack, now, [&](const Piece& piece) { on_done(piece.cost()); }))
+  if (!channel_.outbox.acknowledge(ack, now, [&](const Piece& piece) { on_arrival(piece.burst); }))
     return parts_.counts.rejected.add();
 
   if (header.offset < credit_) return;
@@ -118,12 +120,8 @@ void Stream::receive_ack(const Datagram& ack, Time arrived, Time now) {
   if (growth > 0) peer_knows_ += growth;
 }
 
-void Stream::on_done(std::uint64_t cost) {
-  in_flight_ -= cost;
-  for (Bottleneck* each : bottlenecks()) {
-    each->window.on_done(cost);
-    if (!peer_is_open_) each->unasked -= cost;
-  }
+void Stream::on_arrival(std::uint64_t burst) {
+  for (Bottleneck* each : bottlenecks()) each->on_arrival(burst);
 }
 
 void Stream::grant(std::uint64_t bytes, Time now) {
@@ -148,7 +146,7 @@ std::size_t Stream::send(Time now) {
     emit(number, piece, kAckNow, now);
     sent += sizeof(Header) + piece.bytes.size();
   });
-  sent += send_train(now);
+  sent += send_burst(now);
   if (owes_request()) {
     path().on_send(now);
     send_probe(Path::Probe::small, now);
@@ -159,41 +157,49 @@ std::size_t Stream::send(Time now) {
   return sent;
 }
 
-std::size_t Stream::send_train(Time now) {
+/// One train, or all that is left if that is little more, so that it takes one acknowledgment.
+std::size_t Stream::send_burst(Time now) {
   Pacer& pacer = parts_.egress.pacer();
   if (!has_credit() || !pacer.admits(now)) return 0;
-  std::uint64_t longest = kTrainBytes;
+  const std::size_t datagram = sizeof(Header) + blocks_.front().most;
+  std::uint64_t longest = total_ - spent_ <= kLongestBurst
+                              ? kLongestBurst
+                              : std::min<std::uint64_t>(kTrainBytes, kTrainDatagrams * datagram);
   for (Bottleneck* each : bottlenecks()) {
     if (!each->admits(peer_is_open_)) return 0;
     longest = std::min(longest, each->window.size() / 2);
   }
-  const std::size_t fitting = parts_.egress.max_payload(peer());  // The path may have shrunk.
-  std::size_t sent = 0;
-  for (std::size_t count = 1;; ++count) {
-    Piece& block = blocks_.front();
-    if (block.most > fitting) block.most = piece_size(block.bytes.size(), fitting);
-    const Piece piece = block.front();
-    block.bytes = block.bytes.subspan(piece.bytes.size());
-    block.offset += piece.bytes.size();
-    if (piece.ends_block) blocks_.pop();
-
-    spent_ += piece.cost();
-    in_flight_ += piece.cost();
-    bool is_filling = false;
-    for (Bottleneck* each : bottlenecks()) {
-      each->window.on_send(piece.cost());
-      if (!peer_is_open_) each->unasked += piece.cost();
-      is_filling |= !each->window.admits(each->window.in_flight());
-    }
-    largest_piece_ = std::max<std::size_t>(largest_piece_, piece.most);
+  last_burst_ = ++parts_.bursts;
+  const std::uint64_t spent_before = spent_;
+  for (std::size_t sent = 0;;) {
+    const Piece piece = take_piece();
     const std::uint64_t number = channel_.outbox.add(piece, false, now);
     sent += sizeof(Header) + piece.most;
-
-    const bool is_last = !has_credit() || count + 1 == kTrainDatagrams || !pacer.admits(now) ||
-                         sent + sizeof(Header) + blocks_.front().most > longest;
-    emit(number, piece, is_last && is_filling ? kAckNow : 0, now);
-    if (is_last) return sent;
+    if (has_credit() && pacer.admits(now) &&
+        sent + sizeof(Header) + blocks_.front().most <= longest) {
+      emit(number, piece, 0, now);
+      continue;
+    }
+    bool wants_ack = false;
+    for (Bottleneck* each : bottlenecks())
+      wants_ack |= each->on_send(last_burst_, spent_ - spent_before, peer_is_open_);
+    emit(number, piece, wants_ack ? kAckNow : 0, now);
+    return sent;
   }
+}
+
+Stream::Piece Stream::take_piece() {
+  Piece& block = blocks_.front();
+  const std::size_t fitting = parts_.egress.max_payload(peer());  // The path may have shrunk.
+  if (block.most > fitting) block.most = piece_size(block.bytes.size(), fitting);
+  Piece piece = block.front();
+  piece.burst = last_burst_;
+  block.bytes = block.bytes.subspan(piece.bytes.size());
+  block.offset += piece.bytes.size();
+  if (piece.ends_block) blocks_.pop();
+  spent_ += piece.cost();
+  largest_piece_ = std::max<std::size_t>(largest_piece_, piece.most);
+  return piece;
 }
 
 void Stream::emit(std::uint64_t number, const Piece& piece, std::uint8_t flags, Time now) {

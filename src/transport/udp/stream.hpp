@@ -1,23 +1,10 @@
 #pragma once
 
 #include "transport/transport.hpp"
+#include "transport/udp/bottleneck.hpp"
 #include "transport/udp/channel.hpp"
-#include "transport/udp/congestion.hpp"
 
 namespace landfall {
-
-/// A congestion window for streams. A late target acknowledges nothing, so what is sent to windows
-/// that may still be closed can take only half of it.
-struct Bottleneck {
-  explicit Bottleneck(std::uint64_t least) : window(least) {}
-
-  bool admits(bool is_open) {
-    return window.admits(is_open ? 0 : unasked) || (is_open && window.in_flight() == unasked);
-  }
-
-  CongestionWindow window;
-  std::uint64_t unasked = 0;
-};
 
 /// What a rank has learnt about the way to one node. It outlives the streams that take it.
 struct Route {
@@ -34,8 +21,10 @@ struct StreamParts {
   Counts& counts;
   Bottleneck& uplink;
   std::uint64_t first_number;
-  Duration ack_delay;  ///< A step that is over by then needs no acknowledgment at all.
+  Duration ack_delay;          ///< A step that is over by then needs no acknowledgment at all.
   std::uint64_t promised = 0;  ///< Granted to all peers, and not yet received.
+  std::uint64_t bursts = 0;
+  Duration least_round_trip = Duration::max();  ///< Of all routes.
 };
 
 /// The blocks of one step between two ranks, in both directions.
@@ -61,7 +50,7 @@ class Stream {
   /// Whether send() has something to do, as soon as the congestion windows allow.
   bool has_unsent() const { return has_losses() || has_credit() || owes_request(); }
   bool has_losses() const { return channel_.outbox.has_losses(); }
-  /// Sends resends and up to one train. Returns how many bytes.
+  /// Sends resends and up to one burst. Returns how many bytes.
   std::size_t send(Time now);
 
   bool wants_grant() const { return wanted_ > std::max(granted_, received_); }
@@ -89,6 +78,7 @@ class Stream {
     std::uint32_t source = 0;
     std::uint16_t most = 0;  ///< The size of the block's pieces.
     bool ends_block = true;
+    std::uint64_t burst = 0;
 
     Piece front() const;
     std::uint64_t cost() const;
@@ -96,13 +86,14 @@ class Stream {
 
   void receive_block(const Datagram& block, Time now, Window& window);
   void receive_ack(const Datagram& ack, Time arrived, Time now);
-  void on_done(std::uint64_t cost);
+  void on_arrival(std::uint64_t burst);
   void send_owed_ack(Time now);
 
   bool has_credit() const;
   bool is_requesting() const { return !blocks_.empty() && !has_credit() && peer_knows_ <= spent_; }
   bool owes_request() const { return is_requesting() && announced_ <= spent_; }
-  std::size_t send_train(Time now);
+  std::size_t send_burst(Time now);
+  Piece take_piece();
   void emit(std::uint64_t number, const Piece& piece, std::uint8_t flags, Time now);
   void send_probe(Path::Probe probe, Time now);
   std::uint64_t announce();
@@ -122,7 +113,7 @@ class Stream {
   Queue<Piece> blocks_;
   std::uint64_t total_ = 0;
   std::uint64_t spent_ = 0;
-  std::uint64_t in_flight_ = 0;
+  std::uint64_t last_burst_ = 0;
   std::uint64_t announced_ = 0;
   std::uint64_t first_flight_ = 0;
   std::uint64_t credit_ = 0;
