@@ -10,7 +10,8 @@ namespace landfall {
 /// See journal/slow-nodes.md.
 class Bottleneck {
  public:
-  Bottleneck(std::uint64_t least, std::uint64_t first) : window(least, first, kLongQueue) {}
+  Bottleneck(std::uint64_t least, std::uint64_t first, std::uint64_t ample)
+      : window(least, first, ample, kLongQueue) {}
 
   /// The window may be full of bursts that late targets will not answer. One that is open will.
   bool admits(bool is_open) { return window.admits(0) || (is_open && last_open_ <= passed_); }

@@ -17,8 +17,10 @@ class CongestionWindow {
   static constexpr std::uint64_t kLeast = 128 << 10;
 
   CongestionWindow() = default;
-  CongestionWindow(std::uint64_t least, std::uint64_t first, Duration tolerated_queueing)
-      : least_(least), window_(first), tolerated_queueing_(tolerated_queueing) {}
+  /// A window above `ample` is worth no queue at all, as it could overflow a switch.
+  CongestionWindow(std::uint64_t least, std::uint64_t first, std::uint64_t ample,
+                   Duration tolerated_queueing)
+      : least_(least), window_(first), ample_(ample), tolerated_queueing_(tolerated_queueing) {}
 
   /// A channel that shares the window gets no more than is still free, so a slow one cannot take
   /// all.
@@ -47,22 +49,22 @@ class CongestionWindow {
   std::uint64_t in_flight() const { return in_flight_; }
 
  private:
+  static constexpr std::uint64_t kDoublesUpTo = 2 << 20;
   static constexpr std::uint64_t kMost = 32 << 20;
   static constexpr std::uint64_t kShortestSample = 1 << 20;
   static constexpr std::uint64_t kToleratedPercent = 3;
   /// More than the time slices of a crowded machine add, and less than a switch holds.
   static constexpr Duration kShortQueue = std::chrono::milliseconds(10);
-  /// A window this many times the least is worth no queue at all, as it could overflow a switch.
-  static constexpr std::uint64_t kAmple = 16;
   static constexpr Duration kNoQueueing = std::chrono::milliseconds(1);
 
   void end_round() {
-    const Duration tolerated = window_ > kAmple * least_ ? kNoQueueing : tolerated_queueing_;
+    const Duration tolerated = window_ > ample_ ? kNoQueueing : tolerated_queueing_;
     if (least_queueing_ > tolerated && least_queueing_ != Duration::max()) {
       resize(window_ - window_ / 4);
       starting_ = false;
     } else if (limited_ && !lossy_) {
-      resize(window_ + (starting_ && window_ < kAmple * least_ ? window_ : window_ / 8));
+      const bool doubles = starting_ && window_ < std::min(ample_, kDoublesUpTo);
+      resize(doubles ? std::min(2 * window_, ample_) : window_ + window_ / 8);
     }
     round_ = 0;
     least_queueing_ = Duration::max();
@@ -81,6 +83,7 @@ class CongestionWindow {
 
   std::uint64_t least_ = kLeast;
   std::uint64_t window_ = kLeast;
+  std::uint64_t ample_ = kMost;
   Duration tolerated_queueing_ = kShortQueue;
   std::uint64_t in_flight_ = 0;
 

@@ -13,21 +13,16 @@ constexpr std::uint64_t kGrantBytes = 256 << 10;
 constexpr Duration kTimerGrain = std::chrono::microseconds(100);
 constexpr Duration kLongestHold = std::chrono::seconds(10);
 
-/// The ranks of a node share its link, so together they start as one lane does.
-std::uint64_t least_window(const Node& node) {
-  return std::max<std::uint64_t>(CongestionWindow::kLeast / node.ranks.size(), 4 << 10);
+/// The ranks of a node share its link, so together they start as one lane does. The more nodes
+/// there are, the more of them are slow to answer.
+Bottleneck uplink_of(const Node& node) {
+  const std::uint64_t least =
+      std::max<std::uint64_t>(CongestionWindow::kLeast / node.ranks.size(), 4 << 10);
+  return {least, least, least * std::clamp(node.job.nodes, 16, 48)};
 }
 
-// What is on its way to a rank must fit its socket. What is on its way to a node waits at one link,
-// in front of the node's own acknowledgments, and is held to three sockets' worth.
-std::uint64_t share_of_link(const JobMap& job) { return job.socket_bytes * job.nodes / job.ranks; }
-/// What all peers together may send to a rank unasked.
-std::uint64_t first_flight_bytes(const JobMap& job) {
-  return std::min(job.socket_bytes / 2, 2 * share_of_link(job));
-}
-std::uint64_t grant_pool_bytes(const JobMap& job) {
-  return std::min(job.socket_bytes / 2, std::max(share_of_link(job), job.socket_bytes / 16));
-}
+/// What all peers together may send to a rank unasked. The rest of its socket is for its grants.
+std::uint64_t first_flight_bytes(const JobMap& job) { return job.socket_bytes / 8 * 5; }
 
 void remove_from(Queue<Stream*>& queue, bool Stream::*is_in) {
   for (std::size_t left = queue.size(); left > 0; --left) {
@@ -47,7 +42,7 @@ RankEndpoint::RankEndpoint(const Node& node, int local, const Uplink& uplink, Re
       egress_(node, rank_, kRankSocket, counts_, uplink),
       ingress_(job_, rank_, kRankSocket, counts_, egress_.probes()),
       links_(egress_, counts_, first_number),
-      uplink_(least_window(node), least_window(node)),
+      uplink_(uplink_of(node)),
       parts_{egress_, counts_, uplink_, first_number, job_.small_step()},
       backlog_(2 * job_.socket_bytes),
       transit_(job_.socket_bytes / 2) {}
@@ -154,7 +149,7 @@ bool RankEndpoint::finish() {
 }
 
 void RankEndpoint::grant() {
-  const std::uint64_t pool = grant_pool_bytes(job_) + in_transit_;
+  const std::uint64_t pool = job_.socket_bytes - first_flight_bytes(job_) + in_transit_;
   const std::uint64_t bytes = std::min(kGrantBytes, pool / 2);
   while (!grant_queue_.empty() && parts_.promised + bytes <= pool) {
     Stream& needy = *grant_queue_.pop();

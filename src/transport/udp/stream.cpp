@@ -17,7 +17,8 @@ constexpr std::uint64_t kFurthestDemand = 1 << 30;
 }  // namespace
 
 Route::Route(std::uint64_t least_window, Duration ack_delay)
-    : path(ack_delay + ack_delay / 2), bottleneck(least_window, CongestionWindow::kLeast) {
+    : path(ack_delay + ack_delay / 2),
+      bottleneck(least_window, CongestionWindow::kLeast, 16 * least_window) {
   // A target that has no core answers late to the very end, so nothing is probed early.
   path.set_backlogged(true);
 }
