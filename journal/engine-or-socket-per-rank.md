@@ -1,5 +1,7 @@
 # An engine for each node, or a socket for each rank
 
+This is about the engine-driven step, up to 6d22acf. [The step protocol](step-protocol.md) replaced it.
+
 ## The problem
 
 1,024 ranks make a million pairs, and at 8 KiB a pair each sends one datagram a step. Somebody must

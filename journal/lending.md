@@ -1,5 +1,7 @@
 # Idle lanes carry blocks for busy ones
 
+This is about the engine-driven step, up to 6d22acf. [The step protocol](step-protocol.md) replaced it.
+
 ## The problem
 
 All that a rank sent went through its own lane, and the step waited for the slowest of 32. At 4×8 and

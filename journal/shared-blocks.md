@@ -1,5 +1,7 @@
 # A block that every member gets
 
+This is about the engine-driven step, up to 6d22acf. [The step protocol](step-protocol.md) replaced it.
+
 ## The problem
 
 Timed beside Open MPI, `allgather` at 16×16 only tied, where `alltoallv` won two to three times. Each

@@ -70,3 +70,14 @@ that the drift did not hide. The ceiling was faster earlier in the hour, at 609 
 sizes, and so was Landfall before the change.
 
 Still 31% more datagrams are sent than there are blocks, mostly acknowledgments that carry grants.
+
+## The release's figures, on an earlier fleet
+
+| Machines × ranks | Block | Runs | Landfall | MPICH | Ratio | Aim |
+|---|---|---|---|---|---|---|
+| 64×16 | 8 KiB | 5 | 733 (703–817) | 1,468 (1,295–1,532) | 2.0 | 2, **with no margin** |
+| 64×8 | 8 KiB | 3 | 241 (234–243) | 393 (365–415) | 1.6 | Ahead |
+| 64×8 | 64 KiB | 3 | 1,372 (1,348–1,397) | 3,693 (3,631–3,698) | 2.7 | Ahead |
+| 4×8 | 8 KiB | 3 | 19.7 (19.5–19.8) | 12.0 (11.3–13.1) | 0.61 | 1, **missed** |
+| 4×8 | 64 KiB | 3 | 137 (127–141) | 170 (167–172) | 1.2 | 1 |
+| 4×8 | 1 MiB | 3 | 2,026 (2,016–2,148) | 3,292 (3,048–3,620) | 1.6 | 1 |

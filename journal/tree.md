@@ -1,5 +1,7 @@
 # The tree: its shape, its radix, and waiting for it
 
+This is about the engine-driven step, up to 6d22acf. [The step protocol](step-protocol.md) replaced it.
+
 ## The problem
 
 A step needs two agreements: that every receive area is free and the arguments match, and that every

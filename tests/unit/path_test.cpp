@@ -57,6 +57,7 @@ Time offer(Pacer& pacer, Time now, int samples, int lost) {
       if (pacer.admits(now)) pacer.on_send(1000, now);
     }
     now += milliseconds(25);
+    if (lost != 0) pacer.on_lost_resend();
     pacer.on_outcomes(20 - lost, lost, now);
   }
   return now;
@@ -65,6 +66,13 @@ Time offer(Pacer& pacer, Time now, int samples, int lost) {
 TEST(Pacer, IgnoresRandomLossAndOneCut) {
   Pacer pacer;
   offer(pacer, offer(pacer, offer(pacer, kStart, 100, 3), 2, 20), 1, 0);
+  EXPECT_EQ(pacer.rate(), 0);
+}
+
+TEST(Pacer, IgnoresAnOverflowWhoseResendsArrive) {
+  Pacer pacer;
+  for (int sample = 1; sample <= 20; ++sample)
+    pacer.on_outcomes(2, 18, kStart + sample * milliseconds(25));
   EXPECT_EQ(pacer.rate(), 0);
 }
 
