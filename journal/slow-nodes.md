@@ -17,10 +17,10 @@ Step in ms at 8 KiB, with b249408 on the same machines in brackets.
 
 | | 64×8 | 64×16 | What went wrong |
 |---|---|---|---|
-| 1. A window counts all that is unacknowledged (RIVAL1) | 305 (245); 869 (524) | 1,192 to 1,370 (1,002) | A slow target holds the window |
+| 1. A window counts all that is unacknowledged (3ebff54) | 305 (245); 869 (524) | 1,192 to 1,370 (1,002) | A slow target holds the window |
 | 2. Any later acknowledgment releases earlier bursts | 482 (298) | 5,389 | Each route's first round trip was its best, so no queue was seen. Windows overflowed the interface, 4% was lost, and the ranks then sat idle for 3 s |
 | 3. As 2, judged by the best round trip of all routes | Unfinished | One step in 16 s | A slow node's acknowledgments wait behind its incoming blocks. It took that for its own queue, and shrank to one datagram |
-| 4. As 3, tolerating 300 ms of queue up to 2 MiB a node; 12 MiB at most on the way to a node (RIVAL2) | 422 (310); 748 (524) | 1,856 (1,010) | More round trips for grants, and too small a window |
+| 4. As 3, tolerating 300 ms of queue up to 2 MiB a node; 12 MiB at most on the way to a node (7c6e8b6) | 422 (310); 748 (524) | 1,856 (1,010) | More round trips for grants, and too small a window |
 | **5. As 4, with up to 6 MiB a node, and each rank's whole socket** | 459 (478) | See [the figures](../docs/performance-machines.md) | |
 
 After 2 the pacer also waits for a lost resend before it acts. We took the idle seconds for its doing,
@@ -29,6 +29,12 @@ by reading the code, and did not isolate that.
 Above its ample size a window tolerates only 1 ms of queue. That took the step behind a 4 MB switch
 queue (4×8, 64 KiB, 10 Gbit/s) from 19.0 to 11.1 ms. The same 1.5 ms for windows of every size cost 48%
 on 4 separate machines.
+
+At 64×16 nothing more helped beyond the noise. Option 5 took 919 ms, between two runs of the release at
+1,625 and 839. Tolerating any queue took 1,032; that with ten times the delays 952, with a third of the
+credit 872, with no first flight 1,033, with no grants 922, and with twice the window 914. They saved up to
+17% of the packets, but the slowest machine sets the step, and sixteen ranks must each be run on it where
+two lanes were enough.
 
 ## Wrong guesses
 
