@@ -1,8 +1,11 @@
 add_binding_program(fortran_api_test landfall_fortran check.f90 collectives.f90 memory.f90 main.f90)
 foreach(case allocation even_collectives uneven_collectives sections allreduce plans teams one_sided
-             boxes misuse)
+             boxes misuse scalar_plan)
   add_binding_test(fortran.${case} fortran_api_test ${case})
 endforeach()
+# On entry to a BIND(C) procedure, gfortran 12 reads the first stride of an assumed-rank argument,
+# even of a scalar, whose descriptor has none. The value goes unused, but AddressSanitizer objects.
+set_property(TEST fortran.scalar_plan APPEND PROPERTY LABELS no-sanitizer)
 
 add_binding_test(fortran.stops_without_stat fortran_api_test no_stat)
 set_tests_properties(fortran.stops_without_stat PROPERTIES

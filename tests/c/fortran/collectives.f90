@@ -198,7 +198,8 @@ contains
     call check_error(stat, LF_INVALID_ARGUMENT, "complex")
   end subroutine
 
-  subroutine plans()
+  subroutine plans(with_scalar)
+    logical, intent(in) :: with_scalar
     integer, pointer, contiguous :: send(:), receive(:, :)
     type(lf_plan) :: plan(3)
     type(lf_layout) :: ones
@@ -210,7 +211,11 @@ contains
     ones = lf_layout(spread(1, 1, ranks))
     call lf_plan_alltoall(world, send, receive(:, 1), plan(1))
     call lf_plan_alltoallv(world, send, ones, receive(:, 2), ones, plan(2))
-    call lf_plan_allgather(world, send(1), receive(:, 3), plan(3))
+    if (with_scalar) then
+      call lf_plan_allgather(world, send(1), receive(:, 3), plan(3))
+    else
+      call lf_plan_allgather(world, send(1:1), receive(:, 3), plan(3))
+    end if
     do step = 1, 20
       send = from_to(me, peers) + step
       call lf_plan_release(plan(1))
