@@ -129,7 +129,7 @@ void Control::settle() {
   }
   for (int lane = 0; lane < node_.job.lanes; ++lane) {
     if (node_.status.threads[lane].halted.load() != 0) continue;
-    if (now_ - settled_at_ > kLongestGap) node_.status.lane_is_stuck.store(1);
+    if (now_ - settled_at_ > kLongestGap) node_.status.engine_must_die.store(1);
     return;
   }
   node_.status.cause = agreement_.cause();

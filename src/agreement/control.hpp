@@ -28,7 +28,7 @@ class Control {
   /// exit.
   bool halted() const {
     return node_.status.ending.load() != NodeStatus::Ending::none ||
-           node_.status.lane_is_stuck.load() != 0;
+           node_.status.engine_must_die.load() != 0;
   }
 
  private:

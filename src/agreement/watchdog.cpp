@@ -17,7 +17,7 @@ Watchdog::Watchdog(const JobMap& job, int node, NodeStatus& status, RankQueues& 
       engine_(now),
       all_heard_(now) {}
 
-bool Watchdog::beat(Time now) {
+void Watchdog::beat(Time now) {
   ++queues_.beat;
   const Limits limits(job_.silence);
   const EngineBeat shown = status_.beat.load();
@@ -26,15 +26,14 @@ bool Watchdog::beat(Time now) {
   const Duration engine_silence = uptime_.since(engine_.heard());
   const bool is_overdue = uptime_.since(all_heard_) >= limits.last_resort;
   uptime_.forget_before(all_heard_);
-  if (!is_overdue && engine_silence < job_.silence && status_.lane_is_stuck.load() == 0)
-    return false;
+  if (!is_overdue && engine_silence < job_.silence) return;
 
   // A pause of the engine that would have been harmless by itself is not the cause.
   status_.first_cause.offer(engine_silence > job_.silence * 3 / 4
                                 ? engine_lost("was paused beyond the silence limit")
                                 : unheard(shown.stalest_node));
   status_.halt.store(1);
-  return true;
+  status_.engine_must_die.store(1);
 }
 
 void Watchdog::on_engine_gone() {

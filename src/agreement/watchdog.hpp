@@ -13,13 +13,15 @@ class Watchdog {
  public:
   Watchdog(const JobMap& job, int node, NodeStatus& status, RankQueues& queues, Time now);
 
-  /// Call every kBeatPeriod. If it returns true the rank gives up: kill the engine, which could
-  /// otherwise wake and finish a copy, and then call on_engine_gone().
-  bool beat(Time now);
-  /// None of the engine's threads will ever run again.
-  void on_engine_gone();
+  /// Call every kBeatPeriod.
+  void beat(Time now);
 
   // For any thread.
+  /// The node has given up: kill the engine, which could otherwise wake and finish a copy, and then
+  /// call on_engine_gone(). Callers ask too, since one may wake from a pause before the next beat.
+  bool must_kill_engine() const { return status_.engine_must_die.load() != 0 && !is_over(); }
+  /// None of the engine's threads will ever run again.
+  void on_engine_gone();
   bool is_over() const {
     return status_.ending.load() != NodeStatus::Ending::none || engine_is_gone_.load();
   }

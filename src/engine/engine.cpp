@@ -51,7 +51,7 @@ class Engine {
     });
     local_ranks_.welcome(segment_file_, config_.job, doorbells_);
     run_control(node);
-    if (node.status.lane_is_stuck.load() != 0) _exit(kEngineSawFailure);
+    if (node.status.engine_must_die.load() != 0) _exit(kEngineSawFailure);
     return node.status.ending.load() == NodeStatus::Ending::left;
   }
 

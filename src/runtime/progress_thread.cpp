@@ -53,19 +53,20 @@ void ProgressThread::run() {
     const Time now = clock_now();
     if (now >= next_beat) {
       next_beat = now + kBeatPeriod;
-      watch_engine(now);
+      watchdog_.beat(now);
+      if (wait_readable(attachment_.engine, now)) on_engine_gone();
     }
     if (!is_over()) driver_.attend(next_beat);
   }
 }
 
-void ProgressThread::watch_engine(Time now) {
-  if (watchdog_.beat(now)) {
-    KillSwitch::pull(attachment_.kill_switch);
-    wait_readable(attachment_.engine, clock_now() + kDying);
-  } else if (!wait_readable(attachment_.engine, now)) {
-    return;
-  }
+void ProgressThread::kill_engine() {
+  KillSwitch::pull(attachment_.kill_switch);
+  wait_readable(attachment_.engine, clock_now() + kDying);
+  on_engine_gone();
+}
+
+void ProgressThread::on_engine_gone() {
   watchdog_.on_engine_gone();
   attachment_.doorbells->wake_rank(driver_.bell());
 }

@@ -20,11 +20,15 @@ class ProgressThread {
 
   /// Why the job is over, if it is. Once it is, nothing more lands.
   std::optional<Cause> failure() const { return watchdog_.failure(); }
-  bool is_over() const { return watchdog_.is_over(); }
+  bool is_over() {
+    if (watchdog_.must_kill_engine()) kill_engine();
+    return watchdog_.is_over();
+  }
 
  private:
   void run();
-  void watch_engine(Time now);
+  void kill_engine();
+  void on_engine_gone();
 
   const Attachment& attachment_;
   RankDriver& driver_;

@@ -122,7 +122,7 @@ class Session {
 
   bool has_reported() const { return reported_; }
   void report_leaving() const { bootstrap_->left(); }
-  bool is_over() const { return progress_thread_.is_over(); }
+  bool is_over() { return progress_thread_.is_over(); }
   /// True in a forked child, which shares the memory but must leave the job alone.
   bool is_forked() const;
   void check_not_forked() const;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <array>
+#include <cerrno>
 #include <csignal>
 
 #include "base/fd.hpp"
@@ -25,8 +26,18 @@ class KillSwitch {
 
   const Fd& trigger() const { return trigger_; }
 
-  /// The caller must block SIGPIPE, which it gets if the creator is gone.
-  static void pull(const Fd& trigger) { static_cast<void>(write(trigger.get(), "!", 1) < 0); }
+  /// Swallows the SIGPIPE that it causes if the creator is gone.
+  static void pull(const Fd& trigger) {
+    sigset_t broken{};
+    sigset_t before{};
+    sigemptyset(&broken);
+    sigaddset(&broken, SIGPIPE);
+    pthread_sigmask(SIG_BLOCK, &broken, &before);
+    const timespec at_once{};
+    if (write(trigger.get(), "!", 1) < 0 && errno == EPIPE)
+      sigtimedwait(&broken, nullptr, &at_once);
+    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  }
 
  private:
   Fd trigger_;

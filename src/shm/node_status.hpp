@@ -112,8 +112,8 @@ struct NodeStatus {
   std::atomic<std::uint32_t> ended_local;  ///< 1 + the first local rank whose process ended, or 0.
   Cause cause;                             ///< Valid once `ending` is failed.
   FirstCause first_cause;  ///< For ranks whose engine does not live to set `ending`.
-  /// The verdict is out but a lane has not halted, so the engine must die before ranks report.
-  std::atomic<std::uint32_t> lane_is_stuck;
+  /// A lane has not halted, or a rank has given up, so the engine must die before ranks report.
+  std::atomic<std::uint32_t> engine_must_die;
   alignas(kCacheLine) std::atomic<EngineBeat> beat;
   /// A bit for each rank of the job that is known to be leaving.
   std::array<std::atomic<std::uint64_t>, kMaxRanks / 64> leaving;

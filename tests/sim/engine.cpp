@@ -64,7 +64,7 @@ class Driven final : public EngineThread {
     if (next_ == Part::finish) {
       next_ = Part::send;
       worked_ = logic_->finish();
-      if (engine_.status().lane_is_stuck.load() != 0) engine_.process.dead = true;
+      if (engine_.status().engine_must_die.load() != 0) engine_.process.dead = true;
       if (kIsLane && worked_) engine_.on_landing();
       if (worked_ && !passes_moment()) return;
     }

@@ -59,17 +59,21 @@ std::string Rank::describe() const {
 }
 
 void Rank::run_library() {
+  if (watchdog_.must_kill_engine()) end_engine();
   if (is_over()) return;
   run_worker_after(stage_.now());
   if (stage_.now() >= next_beat_) {
     next_beat_ = stage_.now() + kBeatPeriod;
-    if (watchdog_.beat(engine_.clock())) engine_.process.dead = true;
-    if (engine_.process.dead) {
-      watchdog_.on_engine_gone();
-      ring();
-    }
+    watchdog_.beat(engine_.clock());
+    if (engine_.process.dead || watchdog_.must_kill_engine()) end_engine();
   }
   stage_.run_by(library_, next_beat_);
+}
+
+void Rank::end_engine() {
+  engine_.process.dead = true;
+  watchdog_.on_engine_gone();
+  ring();
 }
 
 bool Rank::is_over() const { return watchdog_.is_over(); }
@@ -81,6 +85,7 @@ void Rank::run_caller() {
   const bool is_new = attempt_.began == kNever;
   if (is_new) attempt_.began = stage_.now();
   listens_ = false;
+  if (watchdog_.must_kill_engine()) end_engine();
   const bool over = is_over();
   one_sided_.reap();
   if (!over) collect_transfers();

@@ -58,6 +58,7 @@ class Rank {
   };
 
   void run_library();
+  void end_engine();
   bool is_over() const;
 
   void run_caller();

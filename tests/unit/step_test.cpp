@@ -127,7 +127,7 @@ TEST_F(StepHandler, WithALaneThatNeverHaltsItShowsNoEndingAndMustDie) {
   fake_.status.ended_local = 2;
   wait(std::chrono::seconds(5));
   EXPECT_EQ(fake_.status.ending, NodeStatus::Ending::none);
-  EXPECT_EQ(fake_.status.lane_is_stuck, 1);
+  EXPECT_EQ(fake_.status.engine_must_die, 1);
   EXPECT_TRUE(control_.halted());
 }
 
