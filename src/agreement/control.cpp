@@ -140,7 +140,7 @@ void Control::take_leave() {
   const bool all_know = std::ranges::all_of(links_.awaited(), [&](int node) {
     return know_of_leaving_.contains(node) || detector_.has_lost(node);
   });
-  if (all_know || since_leaving_.look(now_) >= node_.job.silence) {
+  if (all_know || detector_.is_overdue() || since_leaving_.look(now_) >= node_.job.silence) {
     leave_at_ = std::min(leave_at_, now_ + (node_.job.nodes == 1 ? Duration{} : kLinger));
   }
   if (now_ < leave_at_) return;

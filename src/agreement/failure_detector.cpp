@@ -142,8 +142,8 @@ void FailureDetector::show_beat(Time now, std::optional<Time> left_at) {
   const std::int64_t ticks = (left_at ? now - *left_at : age) / limits_.tick;
   // The ranks leave out a stall of the whole node, and a verdict that is hurried may differ.
   const Duration stalled = looked_at_ - heard_at - uptime_.since(heard_at);
-  is_overdue_ = now - stall_.end > limits_.settling &&
-                age - stalled >= limits_.last_resort - 3 * kBeatPeriod;
+  is_overdue_ =
+      now - stall_.end > limits_.settling && age - stalled >= limits_.last_resort - 3 * kBeatPeriod;
   node_.status.beat.store(
       {static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
        static_cast<std::uint16_t>(stalest),
@@ -186,10 +186,6 @@ Time FailureDetector::heard(const Neighbour& neighbour) const {
   return std::max(neighbour.heard, gossip_.heard(neighbour.node));
 }
 
-Time FailureDetector::last_heard_any() const {
-  return std::ranges::max(neighbours_, {}, &Neighbour::heard).heard;
-}
-
 /// A part that stopped while something else kept it unheard has not been heard since before that.
 /// A rank depends on the lanes, and they on it, but no rank depends on another.
 void FailureDetector::look_at(Part& part, Time alive_at, Outage& of_its_kind,
@@ -199,7 +195,11 @@ void FailureDetector::look_at(Part& part, Time alive_at, Outage& of_its_kind,
     part = {alive_at, alive_at};
   }
   if (looked_at_ - alive_at <= kLongestGap) return;
-  part.heard = cut_.backdate(stall_.backdate(of_other_kind.backdate(part.heard)));
+  part.heard = backdate(part.heard, of_other_kind);
+}
+
+Time FailureDetector::backdate(Time heard, const Outage& of_other_kind) const {
+  return cut_.backdate(stall_.backdate(of_other_kind.backdate(heard)));
 }
 
 /// Returns when the node was last whole.
@@ -224,11 +224,12 @@ Time FailureDetector::look_at_own_node(Time now) {
   for (Part& lane : lanes_) look_at(lane, lane.alive_at, lane_stall_, rank_stall_);
   overload_.beat();
 
-  Time whole_at = std::min(std::ranges::min(ranks_, {}, &Part::heard).heard,
-                           std::ranges::min(lanes_, {}, &Part::heard).heard);
+  // A reading cannot be taken back, so each part must first have run since the last outage.
+  Time whole_at = std::min(backdate(std::ranges::min(ranks_, {}, &Part::heard).heard, lane_stall_),
+                           backdate(std::ranges::min(lanes_, {}, &Part::heard).heard, rank_stall_));
   if (overload_.hops() != 0) return whole_at;
-  // A node that hears nobody would seem whole to all but its neighbours, for they still hear it.
-  if (neighbours_.size() > 1) whole_at = std::min(whole_at, last_heard_any() + kBeatPeriod);
+  // Otherwise a node that is deaf would seem whole, and so would one just back from a cut.
+  if (neighbours_.size() > 1) whole_at = std::min(whole_at, heard_us_ + 2 * kBeatPeriod);
   // A channel that has no answer counts against the node, unless its peer is missed by everybody.
   for (const Unanswered& wait : waits()) {
     if (now - gossip_.heard(wait.node) < node_.job.silence / 4)
@@ -273,7 +274,7 @@ std::optional<Cause> FailureDetector::find_local_silence() const {
 /// Such a node may only have missed somebody's return. It waits for its own limit, or for news.
 bool FailureDetector::is_out_of_touch(Time now) {
   if (neighbours_.size() < 2) return false;
-  const Duration alone = uptime_.since(last_heard_any());
+  const Duration alone = uptime_.since(std::ranges::max(neighbours_, {}, &Neighbour::heard).heard);
   if (alone > kShortestCut) alone_at_ = now;
   // One stray heartbeat does not end that.
   return alone < node_limit() && now - alone_at_ < kShortestCut + 2 * kBeatPeriod;

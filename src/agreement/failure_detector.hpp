@@ -55,8 +55,8 @@ class FailureDetector {
   void notice_outages(Time now);
   const Neighbour* deafest() const;
   Time heard(const Neighbour& neighbour) const;
-  Time last_heard_any() const;
   void look_at(Part& part, Time alive_at, Outage& of_its_kind, const Outage& of_other_kind);
+  Time backdate(Time heard, const Outage& of_other_kind) const;
   Time look_at_own_node(Time now);
   std::vector<Unanswered> waits() const;
   std::optional<Cause> find_local_silence() const;

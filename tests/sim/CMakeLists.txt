@@ -49,7 +49,8 @@ add_test(NAME sim.regression.latecomer COMMAND simulate latecomer --seed 527 665
 add_test(NAME sim.regression.late_probe COMMAND simulate echoes --seed 27103 48205 56679 --jobs 1)
 add_test(NAME sim.regression.healed_cut COMMAND simulate faults --seed 3460 3522 12551 --jobs 1)
 add_test(NAME sim.regression.three_faults
-         COMMAND simulate overlaps --seed 84622 103930 120807 181335 186662 188169 --jobs 1)
+         COMMAND simulate overlaps --seed 84622 87106 96790 99989 103930 109190 120807 171236
+                 181335 186662 188169 --jobs 1)
 set_tests_properties(sim.regression.three_faults PROPERTIES LABELS "sim;no-tsan" TIMEOUT 60)
 set_tests_properties(sim.regression.late_heartbeat sim.regression.latecomer sim.regression.healed_cut
                      sim.regression.late_probe PROPERTIES LABELS "sim;no-tsan" TIMEOUT 60)
