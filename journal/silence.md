@@ -46,15 +46,41 @@ a rank paired the engine's new age with its own old look, and gave up at once.
 `F_SETSIG` set to SIGKILL and `O_ASYNC` does not, and costs each rank one descriptor. The rank no longer
 waits for the exit beyond 50 ms: a thread with SIGKILL pending never returns to user code.
 
+## Three faults
+
+Thirteen of about 188,000 schedules of `overlaps` failed, and one of `moments`. A first guess, made from
+the schedules alone, found only the third cause below.
+
+| Seeds | Violation | Cause and fix |
+|---|---|---|
+| `moments` 67, 84622, 186662 | Error after 5.5 to 6.0 s | A deaf node wrote its peers off and called itself whole again. Its reading now stops when no neighbour confirms that it is heard. |
+| 103930, 120807 | Survivors fail different steps | An engine counted its node's own pause towards the last resort, which its ranks do not, and skipped the settling. |
+| 87106, 96790, 109190, 171236 | Error after 5.2 to 5.9 s | A part stopped just before another outage ended, and a fresh reading got out. Each part must now have run since. |
+| 181335, 188169 | A call returns as its rank wakes | Only the progress thread noticed that the node had given up. Callers now look too. The first draft killed a real rank with SIGPIPE, which only `stop_lane` showed. |
+| 99989 | Leaving takes 5.4 s | An engine that woke began a new 3 s wait. It now ends at the last resort. |
+
+A hang behind an MTU black hole (`entangled_faults` 3621) was seen before guesses were given a life of
+4 s. It shows neither in that seed nor in 20,000 of that suite and 5,000 of `black_hole`, but was not
+traced, so that change is only the likely cure.
+
 ## What still fails
 
-`simulate overlaps` passes its first 84,000 seeds. Of about 188,000, thirteen fail, each with three faults.
-Only those of the first two rows were looked into, and from their schedules alone.
+Two of about 150,000 schedules of `overlaps`, and none of the 67,924 of `moments`. Neither was traced to the end.
 
-| Seeds | Violation | Likely cause |
-|---|---|---|
-| 84622, 87106, 96790, 109190, 171236 | The error comes after 5.2 to 5.9 s | One outage begins under half a second before another ends, so a fresh reading gets out. A third fault then hides the local alarm. |
-| 181335, 188169 | A call returns in the moment that its rank wakes | The engine has ended itself over a stuck lane, and the rank's watchdog has not run yet. |
-| 99989, 151692, 186662 | The error comes after 5.2 to 6.0 s | |
-| 103930, 120807 | Survivors fail different steps | |
-| 143042 | The wrong node is blamed | |
+| Seed | Violation |
+|---|---|
+| 151692 | The error comes after 5.2 s. A link into a node dies while another into the same node is down. |
+| 143042 | A rank aborts while two nodes are cut off. The third hears the alarm and ends, and the two blame it. |
+
+The judge is also looser than the promises in four places. Each was taken out in turn, for 10,000 seeds
+each of `overlaps`, `staggered` and `echoes`. All failures were in `overlaps`.
+
+| Leniency | Fail without it | What they are |
+|---|--:|---|
+| `add_up`: a one-way cut or dead link adds up with faults on other nodes | 8 | Bugs. P7: 3638, 4749, 6700. Late: 4258, 7848. Blame: 2168, 3895, 4152. |
+| `explains`: with several faults, any node's message may do if it mentions the victim | 1 | A bug: 3895. |
+| `hides_only_alarm`: the 5 s restart when a short fault hides the alarm of a 3 to 4 s one | 0 | None either in 80,000 more, or in `moments`. One bug in 6,000 of `entangled_faults`: 3052. |
+| `overlaps_crash`: P6 is not judged on a node that is cut off as its rank crashes | 0 | 11 in 80,000 more, such as 20473. Only the crashed rank, on the far side of the cut, had the other result, and P6 allows that. |
+
+So the code cannot yet do without any of them. These counts and seeds predate the last tuning of
+the windows, which shifts timing: 151692 has passed since, while 143042, 3895 and 3052 are unchanged.
