@@ -55,6 +55,21 @@ Three refinements, each measured against the one before:
 
 Before the last, a control thread sat behind another node's busy lane, and ready took 0.35 ms, not 0.1.
 
+## On a crowded machine
+
+`faults.far_target` failed at a load of 150: a near flush took 68 ms. On 8 cores shared with 32 busy
+loops it took 15 to 18 ms, and 0.3 to 0.4 with spinning off. Threads seldom rested, for three reasons:
+a datagram rings no bell, a flush finds no work but its own end, and two late finds lay over 0.1 s apart.
+
+| Counted as late | That flush | Idle machine, 4×8, 8 KiB: `alltoall`, `put` (ms) |
+|---|---|---|
+| Only after a ring | 15–18 ms | 0.30–0.42, 0.34–0.43 (8 runs) |
+| One or two of the three mended | 4–15 ms | not run |
+| All three, always | 0.3–3.5 ms | in 4 runs, one of 6.3 and one of 11.9; perhaps resting after stalls of the host |
+| **All three, if under 8 prompt finds lie between** | 0.5–3.8 ms | 0.29–0.36, 0.36–0.45 (8 runs) |
+
+The median of `put` rose from 0.38 to 0.42 ms, which eight runs cannot tell from noise.
+
 ## What failed
 
 - Resting by the *share* of long yields never triggered: a step has hundreds of short ones.

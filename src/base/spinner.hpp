@@ -3,6 +3,8 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <cstdint>
+#include <utility>
 
 #include "base/time.hpp"
 
@@ -22,8 +24,14 @@ class Spinner {
   }
 
   /// `rung_at` is when this thread was last told of new work.
-  void on_work(Time now, Time rung_at) {
-    if (yielded_ && rung_at > yielded_at_ && now - rung_at > kLate) on_late(now);
+  void on_work(Time now, Time rung_at = {}) {
+    if (yielded_ && now - std::max(rung_at, yielded_at_) <= kLate) {
+      ++prompt_finds_;
+    } else if (yielded_) {
+      // A datagram rings no bell, so it may have only just come. That counts if it is the rule.
+      const bool is_usual = std::exchange(prompt_finds_, 0) < kFewFinds;
+      if (is_usual || rung_at > yielded_at_) on_late(now, is_usual ? kMemory : kShortestRest);
+    }
     expect_work(now);
   }
 
@@ -42,10 +50,13 @@ class Spinner {
   static constexpr Duration kLate = std::chrono::microseconds(1500);
   static constexpr Duration kShortestRest = std::chrono::milliseconds(100);
   static constexpr Duration kLongestRest = std::chrono::seconds(5);
+  /// On a crowded machine one exchange may take a tenth of a second.
+  static constexpr Duration kMemory = std::chrono::milliseconds(500);
+  static constexpr std::uint64_t kFewFinds = 8;
 
   /// Once may be an accident. If it goes on, each rest is longer than the last.
-  void on_late(Time now) {
-    const bool again = now < resting_until_ + kShortestRest;
+  void on_late(Time now, Duration memory) {
+    const bool again = now < resting_until_ + memory;
     rest_ = again ? std::clamp(4 * rest_, kShortestRest, kLongestRest) : Duration{};
     resting_until_ = now + rest_;
   }
@@ -54,6 +65,7 @@ class Spinner {
   Time resting_until_;
   Duration rest_{};
   Time yielded_at_;
+  std::uint64_t prompt_finds_ = 0;  ///< Since the last late one.
   bool yielded_ = false;
 };
 

@@ -82,6 +82,8 @@ RankDriver::Waiter::Waiter(RankDriver& driver, Lock& lock)
 }
 
 RankDriver::Waiter::~Waiter() {
+  // The end of a wait may be the only work that it finds, as in a flush.
+  if (driver_.config_.ranks_spin) spinner.on_work(clock_now());
   set_dozing(false);
   // Another may have to take over the socket.
   if (--driver_.waiters_ != 0) driver_.node_.waker.wake_rank(driver_.bell_);
