@@ -9,7 +9,8 @@
 
 namespace landfall {
 
-inline constexpr std::size_t kSlotBuckets = 256;
+/// Few, since a slot is reused only within its bucket, and each keeps the most that it ever needed.
+inline constexpr std::size_t kSlotBuckets = 16;
 inline constexpr std::size_t kWorkRequests = 1024;
 inline constexpr std::size_t kStagingBuffers = 384;
 inline constexpr std::size_t kStagingBytes = 8192;
