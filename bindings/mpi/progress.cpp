@@ -37,6 +37,7 @@ std::future<void> Progress::in_background(std::function<void()> work) {
   sigset_t all{};
   sigset_t before{};
   sigfillset(&all);
+  sigdelset(&all, SIGSEGV);  // shmem_init holds other threads in its handler while statics move.
   pthread_sigmask(SIG_SETMASK, &all, &before);
   const ScopeExit unblocks([&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
   return std::async(std::launch::async, [body = std::move(work)] {
