@@ -71,7 +71,9 @@ class Programs(unittest.TestCase):
         result = bench("alltoall --nodes 2 --ranks-per-node 1 --steps 5 --plan --compute 20ms")
         self.assertEqual(result["wrong_blocks"], 0)
         self.assertGreaterEqual(result["p50_ms"], 20)
-        self.assertLessEqual(result["hidden_share"], 1)
+        self.assertEqual(result["compute_ms"], 20)
+        exposed_share = (result["p50_ms"] - 20) / result["alone_p50_ms"]
+        self.assertAlmostEqual(result["hidden_share"], 1 - exposed_share, delta=0.001)
 
     def test_matrix(self):
         peer = f"{MPIEXEC} -n {{ranks}} {BIN / 'mpi-bench'}"
