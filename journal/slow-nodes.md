@@ -21,7 +21,12 @@ Step in ms at 8 KiB, with b249408 on the same machines in brackets.
 | 2. Any later acknowledgment releases earlier bursts | 482 (298) | 5,389 | Each route's first round trip was its best, so no queue was seen. Windows overflowed the interface, 4% was lost, and the ranks then sat idle for 3 s |
 | 3. As 2, judged by the best round trip of all routes | Unfinished | One step in 16 s | A slow node's acknowledgments wait behind its incoming blocks. It took that for its own queue, and shrank to one datagram |
 | 4. As 3, tolerating 300 ms of queue up to 2 MiB a node; 12 MiB at most on the way to a node (7c6e8b6) | 422 (310); 748 (524) | 1,856 (1,010) | More round trips for grants, and too small a window |
-| **5. As 4, with up to 6 MiB a node, and each rank's whole socket** | 459 (478) | See [the figures](../docs/performance-machines.md) | |
+| 5. As 4, with up to 6 MiB a node, and each rank's whole socket (a6c3619) | 459 (478) | 991 to 1,921 (782 to 2,107) | At 512 KiB a block, a healthy job was declared dead |
+| **6. As 5, with 24 MiB at most on the way to a node** | 528 (524), with 12 MiB | 872 (839), with 20 MiB and any queue tolerated | |
+
+Under 5, the slowest machine heard no answer from a healthy peer for 3 s, which breaks P7. Up to 64 MiB
+could be queued for it. With 20 MiB the same job ran, in 53 s. That is one run each, so the cause is likely
+and not proved.
 
 After 2 the pacer also waits for a lost resend before it acts. We took the idle seconds for its doing,
 by reading the code, and did not isolate that.

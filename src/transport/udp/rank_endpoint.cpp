@@ -21,8 +21,18 @@ Bottleneck uplink_of(const Node& node) {
   return {least, least, least * std::clamp(node.job.nodes, 16, 48)};
 }
 
-/// What all peers together may send to a rank unasked. The rest of its socket is for its grants.
-std::uint64_t first_flight_bytes(const JobMap& job) { return job.socket_bytes / 8 * 5; }
+/// What is on its way to a rank must fit its socket. What is on its way to a node waits at one
+/// link, and must not hold up the answers that show its peers alive. See journal/slow-nodes.md.
+std::uint64_t share_of_node(const JobMap& job) {
+  return job.socket_bytes / std::clamp(job.ranks / job.nodes, 1, 64);
+}
+/// What all peers together may send to a rank unasked.
+std::uint64_t first_flight_bytes(const JobMap& job) {
+  return std::min(job.socket_bytes / 8 * 5, 4 * share_of_node(job));
+}
+std::uint64_t grant_pool_bytes(const JobMap& job) {
+  return std::min(job.socket_bytes / 8 * 3, 2 * share_of_node(job));
+}
 
 void remove_from(Queue<Stream*>& queue, bool Stream::*is_in) {
   for (std::size_t left = queue.size(); left > 0; --left) {
@@ -149,7 +159,7 @@ bool RankEndpoint::finish() {
 }
 
 void RankEndpoint::grant() {
-  const std::uint64_t pool = job_.socket_bytes - first_flight_bytes(job_) + in_transit_;
+  const std::uint64_t pool = grant_pool_bytes(job_) + in_transit_;
   const std::uint64_t bytes = std::min(kGrantBytes, pool / 2);
   while (!grant_queue_.empty() && parts_.promised + bytes <= pool) {
     Stream& needy = *grant_queue_.pop();
