@@ -2,6 +2,41 @@
 
 What was run on which code, and what came of it. The rules and scenarios are those of the time.
 
+## Before release 0.3.0
+
+On bb41ba1, on one machine with 32 cores, at load averages of 89 to 537. The soaks and the simulator ran
+beside the other runs. Real runs are those of `faults.py campaign --seed 501 --rounds 4 --jobs 24`. The
+simulator's seeds begin at 1,000,000. No limit or seed was changed, and no failed run was tried again.
+
+| Runs | Count | With violations | Notes |
+|---|--:|--:|---|
+| P1 to P7, up to 48 ranks | 299 | 1 | The slowest error took 4.74 s. 6 verdicts were split as P6 allows. |
+| P8 | 36 | 0 | 98 attempts and 6,804 checkpoints |
+| 1,024 ranks on 64 nodes | 13 | 0 | The slowest error took 3.85 s. 1 verdict was split across a cut. |
+| Soak of 480 s, `--size 2x2 --block 1k` | 1 | 0 | 132,877 steps, and 108 KiB of growth |
+| Soak of 480 s, `--size 16x16 --network congested` | 1 | 1 | 5,252 steps |
+| `simulate overlaps` | 60,000 | 6 | |
+| `faults`, `moments`, `entangled_faults`, `weather` | 40,000, 64,506, 25,000, 15,000 | 0 | The slowest error took 4.93 s. |
+
+None of the eight is a wrong byte or a hang. The readings come from histories and traces, and no fix has
+confirmed them. Each schedule of `overlaps` below has three faults.
+
+| Replay | Violation | Reading |
+|---|---|---|
+| `faults.py run throw --seed 3204` | P4, P7: `mismatch` in place of `rank_aborted` | An exception destroys a rank's unstarted plans before its `Job` aborts. Peers that have started those plans hear of that first. |
+| The soak of 16×16 | One rank's address space grew by 7,164 KiB, where 2,048 are allowed | Cause unknown. Resident anonymous memory grew by 384 KiB at most. |
+| `simulate overlaps --seed 1003176` | P4: 5.75 s | An engine pauses, its node is cut off, and it pauses again. Its own rank is told late. |
+| 1025806 | P4: 5.66 s | Of three nodes, one pauses and then cannot send, and another loses its engine. |
+| 1021971 | P4: 5.49 s | Of three nodes, one cannot send, and then the other two are cut too. |
+| 1025468 | P4: 5.11 s | A node cannot hear, and a short cut keeps its alarm from another. |
+| 1006551 | P4: 5.07 s | Two links into one node die in turn, and that node pauses. |
+| 1000547 | P6: two ranks differ on a step | Probably the judge's mistake. A node settles during a cut, where P6 allows a split, but its only rank is paused and shows the error 1.9 s later. |
+
+The simulator's judge has [four leniencies](silence.md#what-still-fails), so its count is a lower bound.
+P8 was not run at 1,024 ranks, and nothing here ran on separate machines.
+
+a63aaf1 then changed the windows. On it, the 101 small runs of `--seed 505 --rounds 1` had no violation.
+
 ## While the step was rebuilt
 
 Real runs on one machine with 32 cores, at load averages of up to 200, on commits from 47beb30 to
