@@ -22,7 +22,7 @@ The socket for each rank was not built. Its cost was bounded with a bare UDP sen
 existed: at 64×16 and 8 KiB, 437 ms a step without segmentation offload and 206 ms with it, and at
 MTU 1,500 and 16×16, 115 ms against 22 ms. A socket for each rank can only have the first figure
 of each pair at 8 KiB. `LANDFALL_OFFLOAD=off` shows the same effect on the real engine, in
-`docs/performance.md`.
+[the earlier figures](scoreboard.md#the-earlier-figures).
 
 ## Choice
 

@@ -1,0 +1,238 @@
+# The all-to-all against its aims
+
+**Problem.** The earlier figures, at the end of this page, came mostly from ranks that enter together and share
+cores. Models have a core for each rank, late ranks, slow links and ordinary memory. So 25 cases each got an
+aim: the best MPI's time over ours. **3 of the 25 meet their aim.** [Performance](../docs/performance.md) has the
+medians and the method.
+
+## Every run
+
+Commit `a6c3619`, in three rounds, with `b249408` before each. A figure is p50/p99 in ms, or mean/p99 where
+ranks run free. A dash is a run that gave no figure. No run had a wrong block. An aim counts as met only if
+the rounds' ratios differ by at most 1.6 times.
+
+| Case | Steps | Landfall | MPI | Ratios | Aim | `b249408` |
+|---|--:|---|---|---|---|---|
+| 4×8, 8 KiB | 1000 | 0.548/1.16, 7.199/14.9, 0.582/2.94 | Open MPI, TCP: 0.623/1.25, 1.086/28.2, 0.633/1.82 | 1.14, 0.15, 1.09 | 1.35, missed | 0.666/1.43, 0.634/1.12, 0.663/2.23 |
+| 4×8, 8 KiB, `none` | 1000 | 0.504/1, 5.97/14.4, 0.495/1.48 | Open MPI, TCP: 0.63/1.32, 1.109/40.6, 0.656/2.29 | 1.25, 0.19, 1.33 | 1.8, missed | 0.656/1.93, 0.904/2.41, 0.626/1.76 |
+| 4×8, 8 KiB, `none`, batched peer | 1000 | 0.51/1.18, 3.927/12.9, 0.497/3.12 | MPICH, UCX, batched: 0.657/1.44, 0.722/7.58, 0.616/2.58 | 1.29, 0.18, 1.24 | 1.0, noisy | as above |
+| 4×8, 8 KiB, MTU 1,500 | 1000 | 0.628/1.32, 0.93/9.79, 0.666/2.2 | Open MPI, TCP: 0.717/1.67, 0.832/26.3, 0.686/2.59 | 1.14, 0.89, 1.03 | 1.35, missed | 0.743/1.7, 0.652/0.925, 0.708/1.77 |
+| 16×2, 8 KiB, `none` | 500 | 0.7/1.26, 1.263/11.5, 0.598/1.41 | Open MPI, UCX: 0.718/1.28, 0.871/6.21, 0.707/1.72 | 1.03, 0.69, 1.18 | 1.2, missed | 0.974/2.03, 0.904/1.43, 0.932/3.04 |
+| 4×8, 64 KiB | 200 | 3.543/5.63, 4.513/12.1, 3.395/5.28 | Open MPI, UCX: 3.392/4.38, 6.83/52.6, 3.248/6.1 | 0.96, 1.51, 0.96 | 1.2, missed | 4.222/6.96, 4.174/5.17, 4.476/6.6 |
+| 4×8, 1 MiB | 15 | 57.4/68, 53.6/65.5, 56.32/61.4 | MPICH, UCX, `MPI_Put`: 58.81/64.1, 56.68/58.7, 57.67/62.9 | 1.02, 1.06, 1.02 | 1.45, missed | 45.7/59.1, 48.28/56.2, 49.53/52.8 |
+| 1×32, 8 KiB | 1000 | 0.207/0.729, 0.173/0.965, 0.173/0.681 | Open MPI, TCP: 0.316/0.637, 0.331/1.17, 0.324/1.5 | 1.53, 1.91, 1.87 | 2.0, missed | 0.644/1.79, 0.6/1.12, 0.457/1.43 |
+| 1×32, 1 MiB | 15 | 22.77/25.1, 21.8/24.8, 21.7/25.3 | Open MPI, TCP: 31.01/34.8, 30.34/31.7, 31.12/32.1 | 1.36, 1.39, 1.43 | 1.5, missed | 27.28/30.6, 25.46/302, 24.73/28.1 |
+| 4×8, 8 KiB, nobody late | 1000 | 0.676/1.33, 0.759/1.93, 0.741/1.47 | Open MPI, TCP: 0.713/3, 0.601/1.61, 0.675/2.16 | 1.05, 0.79, 0.91 | 1.35, missed | 0.852/2.05, 0.944/4.53, 0.774/1.82 |
+| 4×8, 8 KiB, 0.5 ms late | 1000 | 0.925/1.43, 0.921/1.5, 0.952/1.88 | Open MPI, TCP: 0.784/1.29, 0.826/2.38, 0.837/2.22 | 0.85, 0.90, 0.88 | 1.0, missed | 1.623/5.5, 1.306/2, 1.337/3.21 |
+| 4×8, 256 KiB, 8 ms late | 60 | 23.37/42.9, 22.33/24, 22.54/27.5 | Open MPI, UCX: 21.42/47.9, 22.05/33.1, 22.43/30.9 | 0.92, 0.99, 1.00 | 1.05, missed | 25.64/31.2, 27.56/40.1, 25.68/34.4 |
+| 16×16, 8 KiB, 20 ms late | 20 | 67.02/117, –, 64.39/109 | Open MPI, UCX: 91.86/250, –, 83.17/175 | 1.37, 1.29 | 2.0, missed | 65.95/85.2, 66.01/83, 65.51/81.4 |
+| 4×8, 8 KiB, 10 Gbit/s | 500 | 1.383/2.62, 1.394/2.67, 1.411/2.73 | Open MPI, TCP: 1.433/2.17, 1.402/2.68, 1.419/3.89 | 1.04, 1.01, 1.01 | 1.85, missed | 1.603/2.65, 1.611/2.74, 1.644/3.3 |
+| 4×8, 64 KiB, 10 Gbit/s | 80 | 10.48/15.6, 10.46/13.5, 10.47/12 | MPICH, UCX: 11.95/13.9, 11.91/15.1, 12/16.6 | 1.14, 1.14, 1.15 | 1.05, met | 11.78/21.5, 11.62/21.7, 11.76/21.8 |
+| 4×8, 64 KiB, 10 ms late, 10 Gbit/s | 80 | 13/13.6, 12.98/15.5, 13.16/15 | MPICH, UCX: 12.49/19.5, 12.41/23.1, 12.86/30.4 | 0.96, 0.96, 0.98 | 0.95, met | 23.97/33, 23.57/39.5, 23.85/34 |
+| 4×8, 64 KiB, 4 MiB queue, 10 Gbit/s | 40 | 10.44/10.7, 10.42/14.7, 10.9/16.9 | Open MPI, TCP: 13.92/262, 14.29/261, 14.75/261 | 1.33, 1.37, 1.35 | 1.2, met | 11.37/15.1, 11.54/15, 11.55/14.9 |
+| 16×16, 8 KiB | 20 | 40.74/45.4, 43.44/53.6, 41.49/46.8 | Open MPI, UCX: 62.37/124, 71.21/123, 82.62/173 | 1.53, 1.64, 1.99 | 3.2, missed | 35.36/47.6, 38.13/46.2, 35.23/49.5 |
+| 64×16, 8 KiB | 5 | 763.5/784, –, 681.5/701 | MPICH, TCP, batched: 1067/1190, –, 1051/1110 | 1.40, 1.54 | 2.8, missed | 618.4/668, 1328/1900, – |
+| 4×8, 8 KiB, `malloc` | 500 | 0.626/1.04, –, 0.718/2.41 | Open MPI, TCP: 0.537/2, –, 0.637/2.73 | 0.86, 0.89 | 1.1, missed | 0.935/2.21, 0.945/1.71, 0.979/3.4 |
+| 4×8, 256 KiB, `malloc` | 60 | 16.77/21, –, 16.82/23.9 | Open MPI, UCX: 14.28/15.3, –, 13.71/15.8 | 0.85, 0.82 | 1.0, missed | 29.3/33.7, 31.93/36.3, 29.36/34.8 |
+| 4×8, 8 KiB, preloaded | 500 | 0.695/3.14, –, 0.694/2.55 | Open MPI, UCX: 0.565/0.812, –, 0.624/1.39 | 0.81, 0.90 | 1.0, missed | 2.843/13.1, 2.551/11.8, 2.551/11.9 |
+| 4×8, 256 KiB, preloaded | 60 | 16.38/28.5, –, 15.46/30.7 | Open MPI, UCX: 13.46/20.9, –, 14.06/17.7 | 0.82, 0.91 | 1.0, missed | 42.97/51.9, 40.67/47.4, 40.22/51.5 |
+| 1×32, 256 KiB, preloaded | 60 | 11.9/18.2, –, 12.04/17.1 | Open MPI, TCP: 7.49/9.78, –, 7.772/12.1 | 0.63, 0.65 | 1.0, missed | 22.48/25.5, 23.86/38.7, 23.19/27.9 |
+| 16×16, 8 KiB, preloaded | 20 | 68.33/110, –, 59.09/61.9 | Open MPI, UCX: 72.21/109, –, 63.8/123 | 1.06, 1.08 | 2.3, missed | 83.36/97.3, 86.07/350, 69.99/85.3 |
+
+The slower peers, which ran only in the first round:
+
+| Case | Peer | Run |
+|---|---|---|
+| 4×8, 8 KiB | Open MPI, UCX | 0.659/1.28 |
+| 4×8, 8 KiB, `none` | Open MPI, UCX | 0.648/1.84 |
+| 4×8, 8 KiB, MTU 1,500 | Open MPI, UCX | 0.735/1.23 |
+| 16×2, 8 KiB, `none` | Open MPI, TCP | 0.766/1.76 |
+| 4×8, 64 KiB | MPICH, UCX | 3.526/5.69 |
+| 4×8, 1 MiB | MPICH, UCX | 58.88/62.6 |
+| 4×8, 8 KiB, nobody late | Open MPI, UCX | 0.731/1.82 |
+| 4×8, 8 KiB, 0.5 ms late | Open MPI, UCX | 0.894/2.81 |
+| 4×8, 256 KiB, 8 ms late | MPICH, UCX | 21.53/34.3 |
+| 16×16, 8 KiB, 20 ms late | MPICH, TCP, batched | 205.2/259 |
+| 4×8, 8 KiB, 10 Gbit/s | Open MPI, UCX | 1.482/2.15 |
+| 4×8, 64 KiB, 10 Gbit/s | Open MPI, TCP | 13.09/21.7 |
+| 4×8, 64 KiB, 10 ms late, 10 Gbit/s | Open MPI, UCX | 12.64/21.2 |
+| 4×8, 8 KiB, `malloc` | Open MPI, UCX | 0.593/1.17 |
+| 4×8, 256 KiB, `malloc` | MPICH, UCX | 14.3/17.8 |
+| 4×8, 8 KiB, preloaded | Open MPI, TCP | 0.605/0.912 |
+| 4×8, 256 KiB, preloaded | Open MPI, TCP | 14.23/16.2 |
+
+Brinewave at 4×8 over loopback, 2,000 steps, in steps a second. All twelve runs gave the hash `f08373bc2a847285`.
+
+| Profile | `a6c3619` | `b249408` |
+|---|---|---|
+| `jitter` | 408, 422, 391 | 509, 496, 524 |
+| `none` | 439, 168, 343 | 505, 376, 523 |
+
+## What went wrong
+
+- **Three cases are slower than `b249408`**, each outside its range: Brinewave by 20% in steps a second, and
+  the aligned step by 17% at 16×16 and by 17% at 4×8 with 1 MiB. The causes were not looked for in these runs.
+- **The second round was disturbed.** The cores waited 189 s for the host, against 9 and 33 s in the other two.
+  The round ran out of time before eight cases. Its figures are kept. In its first three cases Landfall's p50
+  rose 8 to 13 times and MPI's less than twice, though MPI's p99 rose to as much as 41 ms. The two ran one after
+  the other, so this suggests, and does not show, that Landfall suffers more from stolen cores.
+- At 64×16 the three runs of `b249408` gave 618 ms, 1,328 ms, and nothing within a limit of 30 s, so no gain is stated.
+- The cases at 16×16 ran 20 steps instead of 30, to save time.
+- The aim at 10 Gbit/s and 8 KiB cannot be met here: MPI is within 13% of the links' 1.26 ms.
+
+## The earlier figures
+
+These describe the code before ranks moved their own blocks, on a faster machine. Its plot and data,
+`docs/performance.png`, `benchmarks/alltoall/results.csv` and `benchmarks/collectives.csv`, are in commit `b249408`.
+
+A step's time is that of its slowest rank, with the ready phase and the commit included, checksums on,
+the default `jitter` profile, and every byte checked. No run had a wrong block. Unless a section says
+otherwise, a cell is the median and range, in ms, of the p50 of three runs (five up to 128 ranks) that
+alternated with the peer's. See the [method](#its-method), and [64 separate machines](../docs/performance-machines.md).
+
+### The all-to-all on one machine
+
+| Nodes × ranks | Block | Landfall | Best MPI | Which | Ratio | Aim |
+|---|---|---|---|---|---|---|
+| 64×16 | 8 KiB | 324 (308–325) | 865 (771–913) | MPICH, batched by node | **2.7** | 2.5 |
+| 16×16 | 8 KiB | 19.0 (18.4–19.7) | 63.7 (63.3–64.0) | Open MPI, UCX | **3.3** | 2.5 |
+| | | | 43.5 (40.5–43.7) | MPICH, batched by node | **2.3** | 1.7 |
+| 16×16 | 8 KiB, MTU 1,500 | 23.4 (21.0–24.3) | 67.2 (65.4–72.6) | Open MPI, UCX | **2.9** | 2 |
+| 16×16 | 64 KiB | 109 (109–113) | 178 (177–195) | MPICH, UCX | **1.6** | 1.3 |
+| 8×16 | 8 KiB | 6.51 (6.26–7.96) | 13.7 (13.1–14.7) | Open MPI, UCX | **2.1** | |
+| 4×8 | 8 KiB | 0.370 (0.325–0.543) | 0.460 (0.416–0.478) | Open MPI, TCP | 1.24 | 1.3, missed |
+| 8×4 | 8 KiB | 0.453 (0.403–0.475) | 0.530 (0.478–0.554) | Open MPI, UCX | 1.17 | 1.3, missed |
+| 4×8 | 64 KiB | 1.98 (1.81–2.25) | 2.06 (1.96–2.35) | Open MPI, UCX | 1.04 | 1.3, missed |
+| 4×8 | 1 MiB | 26.5 (24.4–30.4) | 33.6 (33.2–35.2) | MPICH, UCX | 1.27 | 1.3, missed |
+
+The first row's three pairs of runs gave from 2.4 to 3.0. In each 4×8 row, one pair of the five went to
+MPI. A byte takes 6% longer at 1,024 ranks than at 256.
+
+The *ceiling* is a bare UDP sender with checksums. It moves only the bytes between nodes, with no ranks,
+tree or streaming stores, and gives a mean.
+
+| Nodes × ranks | Block | Ceiling | Landfall's share of its rate | Landfall with offload off |
+|---|---|---|---|---|
+| 16×16 | 8 KiB | 20.5 (20.2–21.6) | 108% | 33.1 (31.2–34.8) |
+| 16×16 | 8 KiB, MTU 1,500 | | | 109 (106–116) |
+| 4×8 | 8 KiB | 0.27 (0.23–0.27) | 73% | 0.482 (0.468–0.521) |
+| 4×8 | 1 MiB | 30.3 (25.5–30.6) | 114% | 24.5 (22.9–27.2) |
+
+#### The four misses
+
+With a core for each rank, MPI loses nothing to scheduling, and both sides pay the same limit: the
+kernel clears a page and copies twice for every byte, between cores that often share no cache. The
+ceiling itself is only 1.7 times MPI at 8 KiB, and 1.1 times at 1 MiB.
+
+| Block | Where the time goes |
+|---|---|
+| 8 KiB | About 0.1 ms each in the kernel's sending and in receiving, 0.1 ms in two passes of the tree, which MPI does not make, and 0.045 ms in the profile's delays. |
+| 1 MiB | Of the lanes' working time, 40% is the kernel's clearing and copying, 30% the checksums with the first read of the source, and 20% the stores into the heap. |
+
+At 64 KiB a byte costs a fifth more than at 1 MiB, and lanes gain nothing by sharing so short a step.
+[Sending without a copy, receiving into the heap, a fused checksum, io_uring](data-path.md) and
+[readiness without the tree](tree.md) were built and closed none of these gaps.
+
+### Under other conditions
+
+16×16 at 8 KiB, against the 19.0 ms above.
+
+| Condition | Step | Change |
+|---|---|---|
+| `--network none` | 19.5 (18.2–19.9) | None. At 4×8 it is 0.324 (0.305–0.334), so there the default costs 14%, and misses its aim of 5%. |
+| `--network jitter,loss=1%` | 19.9 (19.4–21.7) | +5% |
+| `--socket-buffer 212992`, the limit of an untuned Linux | 20.8 (20.7–23.0) | +9% |
+
+Without loss, none of 4.5 million datagrams a run was resent.
+
+**The tail is above its aim of 1.5 times the median, and so is MPI's.** In three runs of 1,000 steps p99
+was 1.6, 1.7 and 1.9 times p50 (29.7 to 35.0 ms against 18.3 to 18.7). Between them Open MPI's was 1.9 times
+(124 against 64.9 ms). This machine stops a core for over 5 ms about once a second, even under a bare
+counting loop, and a step waits for all 32.
+
+### Thirty steps a second
+
+| On this machine, 8 KiB a pair, single runs | Largest job that holds it |
+|---|---|
+| The exchange alone | 352 ranks (16×22): 31.4 ms |
+| Brinewave, with its transforms and checks | 128 ranks: 35 steps a second as 8×16, and 40 as 16×8. 160 ranks make 27. |
+
+At 64×16 each node sends 132 MB a step with 8 KiB blocks, so 30 steps a second need **32 Gbit/s** a node
+in each direction. With 1 MiB blocks they need **4.1 Tbit/s**.
+
+### Through each interface
+
+8 KiB blocks, three runs. The programs are `landfall bench`, `c_step_loop`, `fortran_step_loop`, and the
+same loop on `shmem_alltoall64`.
+
+| Nodes × ranks | C++ | C | Fortran | OpenSHMEM |
+|---|---|---|---|---|
+| 4×8 | 0.332 (0.325–0.363) | 0.337 (0.315–0.353) | 0.335 (0.328–0.338) | 0.336 (0.326–0.354) |
+| 16×16 | 18.0 (17.5–18.9) | 18.1 (16.9–21.0) | 17.8 (17.3–18.3) | 18.0 (17.9–18.3) |
+
+An unmodified MPI program at 16×16, on Open MPI 4.1 over TCP:
+
+| | Step | Ratio |
+|---|---|---|
+| MPI alone | 85.3 (80.2–99.0) | |
+| Preloaded, buffers from `MPI_Alloc_mem` | 25.7 (24.7–26.5) | 3.3 |
+| Preloaded, buffers from `malloc`, which are copied in and out | 43.1 (41.1–43.3) | 2.0 |
+
+At 4×8, with a core for each rank, **preloading is slower than MPI alone**: 1.56 against 0.49 ms at 8 KiB,
+and 22.8 against 10.4 at 256 KiB, in single runs.
+
+### Every collective
+
+Landfall / Open MPI over UCX in ms, and their ratio. These are **single runs** of `benchmarks/matrix.py`,
+with sizes from a seed that was not used for tuning.
+
+| Operation | 4×8, 8 KiB | 4×8, 32 KiB | 16×16, 8 KiB | 16×16, 32 KiB |
+|---|---|---|---|---|
+| `alltoallv` | 0.427 / 0.571: 1.3 | 1.11 / 1.05: 0.94 | 28.6 / 89.7: **3.1** | 66.5 / 147: **2.2** |
+| `alltoallv --skew` | 0.446 / 0.708: 1.6 | 1.58 / 2.88: 1.8 | 34 / 124: **3.6** | 105 / 295: **2.8** |
+| `alltoallv --density 0.1` | 0.194 / 0.0684: 0.35 | 0.287 / 0.0953: 0.33 | 6.13 / 9.25: 1.5 | 11.5 / 14.3: 1.2 |
+| `allgather` | 0.257 / 0.59: **2.3** | 0.431 / 2.2: **5.1** | 6.6 / 15.5: **2.4** | 16.9 / 49.2: **2.9** |
+| `allgatherv --skew` | 0.284 / 0.439: 1.5 | 0.594 / 1.51: **2.5** | 7.49 / 52.8: **7.1** | 18.2 / 126: **6.9** |
+| `scatter` | 0.206 / 0.156: 0.76 | 0.339 / 0.418: 1.2 | 1.79 / 1.73: 0.97 | 2.5 / 3.24: 1.3 |
+| `scatterv --skew` | 0.243 / 0.419: 1.7 | 0.375 / 0.599: 1.6 | 2.03 / 4.65: **2.3** | 3.41 / 5.6: 1.6 |
+| `gather` | 0.184 / 0.101: 0.55 | 0.24 / 0.421: 1.8 | 1.46 / 1.6: 1.1 | 2.45 / 4.24: 1.7 |
+| `gatherv --skew` | 0.185 / 0.0752: 0.41 | 0.243 / 0.242: 1.00 | 1.85 / 1.24: 0.67 | 2.42 / 4.58: 1.9 |
+| `broadcast` | 0.125 / 0.0622: 0.50 | 0.168 / 0.119: 0.71 | 1.43 / 0.282: 0.20 | 1.44 / 0.485: 0.34 |
+| `allreduce` | 0.31 / 0.139: 0.45 | 0.407 / 0.276: 0.68 | 3.52 / 0.758: 0.22 | 4.18 / 1.33: 0.32 |
+| `barrier` | 0.0438 / 0.0379: 0.87 |  | 0.772 / 0.377: 0.49 |  |
+
+Landfall loses where there is little data. A rooted or sparse exchange still takes two passes of the
+tree, so that all ranks get one verdict, where MPI lets a rank go once its own part is done. A
+`broadcast` is not relayed, and an `allreduce` of these sizes is two exchanges.
+
+A sparse exchange pays for its blocks and the tree: at 16×16 and 8 KiB, `alltoallv` with 1% of its pairs
+takes 2.2 ms. With spare cores a plan hides 99% of its exchange behind computing
+(`landfall bench alltoall --nodes 4 --ranks-per-node 2 --block 1m --plan --compute 20ms`, three runs).
+
+### Against 0.1.0
+
+On another 32-core AMD EPYC virtual machine, of an older generation, with the two versions in turn.
+
+| Nodes × ranks | Block | 0.1.0 | Now | Gain |
+|---|---|---|---|---|
+| 4×8 | 8 KiB | 1.79 (1.77–1.83) | 0.712 (0.696–0.730) | 2.5× |
+| 4×8 | 64 KiB | 6.52 (6.43–6.92) | 4.61 (4.59–4.94) | 1.4× |
+| 4×8 | 1 MiB | 57.9 (55.0–58.1) | 49.9 (49.0–50.9) | 1.16× |
+| 16×16 | 8 KiB | 39.5 (39.2–39.9) | 34.5 (34.5–35.5) | 1.14× |
+| 16×16 | 8 KiB, 1% loss | 56.6 (51.8–61.3) | 36.1 (36.0–36.5) | 1.6× |
+
+### Its method
+
+One 32-core AMD EPYC virtual machine with 125 GB and Linux 7.3. Its speed drifts by up to 2×, so compare
+figures only within a table. Landfall's nodes talk over loopback UDP:
+
+```sh
+build/bin/landfall bench alltoall --nodes 16 --ranks-per-node 16 --block 8KiB --steps 60 --json
+```
+
+The peers are Open MPI 5.0 and MPICH 5.0, in [the same loop](../docs/benchmarks.md). Each of their nodes is a
+network namespace with its own shared memory, on a bridge of MTU 65,535, which costs them about 8% more
+than loopback. They are tuned: ranks pinned, Reno, UCX segments of 128 KiB, and yielding or sleeping when
+ranks outnumber cores. *Batched by node* is MPICH's composition that gathers a node's blocks into larger
+messages, which Landfall does not do. Each row names the best of the one or two peers that had won that
+case in a wider survey.
