@@ -165,3 +165,15 @@ Votes and decisions that the busiest engine receives in one step (`simulate tree
 | Radix 2 | 2 | 4 | 6 | 8 | 10 | 12 | 14 | 16 |
 | Radix 4 | 2 | 6 | 8 | 12 | 14 | 18 | 20 | 24 |
 | Radix 8 (default) | 2 | 6 | 14 | 16 | 20 | 28 | 30 | 34 |
+
+## On eight machines, at a63aaf1
+
+Four jobs of 8×4 ranks on virtual machines, with `--mtu 1500` and 1% of packets lost in the network.
+`faults.py check` judged their histories, and found no violation in 79 GB compared.
+
+| Fault | Slowest error |
+|---|---|
+| A machine's processes are paused for 1 s | None |
+| Two machines are cut off | 4.13 s |
+| A machine is destroyed | 3.98 s |
+| A machine's processes are paused for 7 s | 3.62 s |

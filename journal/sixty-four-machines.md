@@ -71,7 +71,7 @@ sizes, and so was Landfall before the change.
 
 Still 31% more datagrams are sent than there are blocks, mostly acknowledgments that carry grants.
 
-## The release's figures, on an earlier fleet
+## The figures of b249408, on an earlier fleet
 
 | Machines × ranks | Block | Runs | Landfall | MPICH | Ratio | Aim |
 |---|---|---|---|---|---|---|

@@ -47,12 +47,13 @@ class Programs(unittest.TestCase):
         self.assertEqual((result["wrong_blocks"], result["bytes_per_step"]), (0, 480))
 
     def test_counters(self):
+        # Symmetric buffers always take the entry vote. Others skip it if the step is quick.
         result = bench("alltoall --nodes 2 --ranks-per-node 4 --block 64k --steps 10 --warmup 0"
-                       " --network none")
+                       " --network none --memory symmetric")
         between_nodes = 10 * 8 * 4 * 65536
         self.assertGreater(result["udp_bytes"], between_nodes)
         self.assertLess(result["udp_bytes"], 4 * between_nodes, "each node must count only once")
-        self.assertEqual(result["max_control_messages"], 2, "ready and commit, from the other node")
+        self.assertEqual(result["max_control_messages"], 2, "entry and commit, from the other node")
 
     def test_memory(self):
         for memory in ["symmetric", "malloc"]:
