@@ -236,3 +236,22 @@ than loopback. They are tuned: ranks pinned, Reno, UCX segments of 128 KiB, and 
 ranks outnumber cores. *Batched by node* is MPICH's composition that gathers a node's blocks into larger
 messages, which Landfall does not do. Each row names the best of the one or two peers that had won that
 case in a wider survey.
+
+## After the bound on a node's incoming bytes
+
+a63aaf1 bounds what is on its way to a node, to keep P7 ([slow nodes](slow-nodes.md)). At 16×16 the first
+flight then no longer holds a step, and every stream waits for a grant. We kept it, since a false failure
+is worse. p50 in ms, in turn, on a quiet machine:
+
+| | b249408 | 0.2.0 | fd4c1c6 | MPI |
+|---|---|---|---|---|
+| 16×16, 8 KiB | 19.6, 18.8, 18.8 | 25.4, 18.3, 19.0 | 32.1, 30.1, 30.1 | |
+| 64×16, 8 KiB | 545 | 429 | 584 | |
+| 4×8, 8 KiB | 0.347 | | 0.301 | 0.416 |
+| 4×8, 64 KiB | 2.21 | | 1.87 | 2.19 |
+| 4×8, 1 MiB | 23.9 | | 29.4 | |
+
+Brinewave at 4×8 made 468 and 457 steps a second, against the release's 646 and 628. Our guess was the
+progress thread, which a released plan wakes during the arithmetic. Leaving it asleep for 5 ms gave 546 and
+477, and leaving it asleep for started plans too 534 and 508. So it is a third of the gap at most, and
+neither change was kept. The rest is not explained.
