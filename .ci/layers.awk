@@ -28,7 +28,7 @@ FNR == 1 {
 /^#include / {
   header = substr($2, 2, length($2) - 2)
   # The transport's system calls stand in one class, which its protocol logic must not use.
-  if (from ~ /^(collective|rma|agreement|transport)$/ && FILENAME !~ /\/udp_socket\./ &&
+  if (from ~ /^(collective|rma|failure|vote|transport)$/ && FILENAME !~ /\/udp_socket\./ &&
       header ~ /^(base\/(clock|waiting)\.hpp|thread|poll\.h|sys\/socket\.h|.*\/udp_socket\.hpp)$/) {
     complain(from " must own no clock, thread or socket, but includes " header)
   }

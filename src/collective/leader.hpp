@@ -1,8 +1,8 @@
 #pragma once
 
-#include "agreement/tally.hpp"
 #include "collective/parts.hpp"
 #include "collective/slots.hpp"
+#include "vote/tally.hpp"
 
 namespace landfall {
 

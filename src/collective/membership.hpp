@@ -3,8 +3,8 @@
 #include <span>
 #include <vector>
 
-#include "agreement/recursive_k.hpp"
 #include "shm/job_map.hpp"
+#include "vote/recursive_k.hpp"
 
 namespace landfall {
 

@@ -2,9 +2,9 @@
 
 #include <functional>
 
-#include "agreement/vote_log.hpp"
 #include "shm/node_memory.hpp"
 #include "transport/transport.hpp"
+#include "vote/vote_log.hpp"
 
 namespace landfall {
 

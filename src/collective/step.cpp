@@ -1,8 +1,8 @@
 #include "collective/step.hpp"
 
-#include "agreement/names.hpp"
 #include "base/assert.hpp"
 #include "base/format.hpp"
+#include "shm/names.hpp"
 
 namespace landfall {
 namespace {

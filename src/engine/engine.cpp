@@ -6,13 +6,13 @@
 
 #include <thread>
 
-#include "agreement/control.hpp"
 #include "base/engine_exit.hpp"
 #include "base/scope_exit.hpp"
 #include "engine/cores.hpp"
 #include "engine/driver.hpp"
 #include "engine/lane.hpp"
 #include "engine/local_ranks.hpp"
+#include "failure/control.hpp"
 #include "shm/handover.hpp"
 
 namespace landfall {

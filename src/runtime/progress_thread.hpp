@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "agreement/watchdog.hpp"
+#include "failure/watchdog.hpp"
 #include "runtime/rank_driver.hpp"
 
 namespace landfall {

@@ -41,10 +41,10 @@ plant(resend_after_commit CAUGHT_AS "P[1257]" SUITES weather EDITS
       "void RankEndpoint::close(WindowId id) { if (planted::keeps_sending(windows_.at(id).window)) return@SEMICOLON@")
 
 plant(no_question_about_the_verdict CAUGHT_AS P6 SUITES faults EDITS
-      agreement/control.cpp "raise(cause, ledger_.undecided()," "raise(cause, {},")
+      failure/control.cpp "raise(cause, ledger_.undecided()," "raise(cause, {},")
 
 plant(vote_after_the_halt CAUGHT_AS "P[1456]" SUITES faults EDITS
-      agreement/vote_log.cpp "return !node_.has_halted()" "return true"
+      vote/vote_log.cpp "return !node_.has_halted()" "return true"
       runtime/progress.cpp "  if (node_.has_halted()) {" "  if (steps_.settle(now), false) {")
 
 plant(fence_does_nothing CAUGHT_AS P3 SUITES weather EDITS
@@ -61,12 +61,12 @@ plant(resend_from_reused_source CAUGHT_AS P3 SUITES weather EDITS
       "piece.kind == Kind::put ? planted::reread_source(piece.data.data()) : void()")
 
 plant(success_after_timeout CAUGHT_AS "P[156]" SUITES faults EDITS
-      agreement/control.cpp "agreement_.commits()" "planted::presume_committed(ledger_.undecided())")
+      failure/control.cpp "agreement_.commits()" "planted::presume_committed(ledger_.undecided())")
 
 # More, for the promises and mechanisms that those leave alone.
 
 plant(no_verdict CAUGHT_AS P6 SUITES faults EDITS
-      agreement/control.cpp "agreement_.commits()" "std::vector<VoteMessage>()")
+      failure/control.cpp "agreement_.commits()" "std::vector<VoteMessage>()")
 
 plant(lanes_outlive_the_error CAUGHT_AS P4 SUITES faults EDITS
       engine/lane.cpp "halted_ = true" "halted_ = false")

@@ -3,8 +3,8 @@
 #include <cstring>
 #include <map>
 
-#include "agreement/vote_message.hpp"
 #include "transport/transport.hpp"
+#include "vote/vote_message.hpp"
 
 /// What the planted bugs need beyond a change of one expression.
 namespace landfall::planted {

@@ -1,7 +1,7 @@
 #include "engine.hpp"
 
-#include "agreement/control.hpp"
 #include "engine/lane.hpp"
+#include "failure/control.hpp"
 
 namespace landfall::sim {
 

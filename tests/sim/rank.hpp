@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "agreement/watchdog.hpp"
 #include "engine.hpp"
+#include "failure/watchdog.hpp"
 #include "failure_judge.hpp"
 #include "memory.hpp"
 #include "runtime/progress.hpp"

@@ -2,9 +2,9 @@
 
 #include <numeric>
 
-#include "agreement/control.hpp"
 #include "base/mapping.hpp"
 #include "engine/lane.hpp"
+#include "failure/control.hpp"
 #include "runtime/progress.hpp"
 
 namespace landfall::test {

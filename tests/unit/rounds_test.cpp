@@ -1,9 +1,9 @@
 #include <set>
 
-#include "agreement/neighbours.hpp"
-#include "agreement/recursive_k.hpp"
+#include "failure/neighbours.hpp"
 #include "property.hpp"
 #include "shm/job_map.hpp"
+#include "vote/recursive_k.hpp"
 
 namespace landfall::test {
 namespace {

@@ -1,4 +1,4 @@
-#include "agreement/names.hpp"
+#include "shm/names.hpp"
 
 #include "base/format.hpp"
 

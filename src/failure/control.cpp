@@ -1,8 +1,8 @@
-#include "agreement/control.hpp"
+#include "failure/control.hpp"
 
 #include <utility>
 
-#include "agreement/neighbours.hpp"
+#include "failure/neighbours.hpp"
 
 namespace landfall {
 namespace {

@@ -1,11 +1,11 @@
-#include "agreement/failure_agreement.hpp"
+#include "failure/failure_agreement.hpp"
 
 #include <algorithm>
 #include <cmath>
 #include <numbers>
 
-#include "agreement/limits.hpp"
-#include "agreement/neighbours.hpp"
+#include "failure/limits.hpp"
+#include "failure/neighbours.hpp"
 
 namespace landfall {
 namespace {

@@ -1,4 +1,4 @@
-#include "agreement/vote_log.hpp"
+#include "vote/vote_log.hpp"
 
 namespace landfall {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <set>
 
-#include "agreement/failure_agreement.hpp"
-#include "agreement/failure_detector.hpp"
-#include "agreement/vote_log.hpp"
+#include "failure/failure_agreement.hpp"
+#include "failure/failure_detector.hpp"
 #include "transport/udp/ingress.hpp"
 #include "transport/udp/links.hpp"
+#include "vote/vote_log.hpp"
 
 namespace landfall {
 

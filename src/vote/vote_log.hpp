@@ -3,8 +3,8 @@
 #include <functional>
 #include <map>
 
-#include "agreement/vote_message.hpp"
 #include "shm/node.hpp"
+#include "vote/vote_message.hpp"
 
 // Ranks decide their steps, but engines settle them after a failure. So a leader first writes to
 // its log, then looks for a halt, and only then acts. The engine first halts, and then reads the

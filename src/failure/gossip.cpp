@@ -1,4 +1,4 @@
-#include "agreement/gossip.hpp"
+#include "failure/gossip.hpp"
 
 #include <algorithm>
 #include <utility>

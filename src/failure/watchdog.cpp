@@ -1,10 +1,10 @@
-#include "agreement/watchdog.hpp"
+#include "failure/watchdog.hpp"
 
 #include <fmt/format.h>
 
-#include "agreement/limits.hpp"
-#include "agreement/names.hpp"
 #include "base/format.hpp"
+#include "failure/limits.hpp"
+#include "shm/names.hpp"
 
 namespace landfall {
 

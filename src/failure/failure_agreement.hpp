@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "agreement/vote_message.hpp"
 #include "base/silence.hpp"
 #include "transport/udp/egress.hpp"
+#include "vote/vote_message.hpp"
 
 namespace landfall {
 

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "agreement/limits.hpp"
+#include "failure/limits.hpp"
 
 namespace landfall {
 

@@ -1,10 +1,10 @@
-#include "agreement/failure_detector.hpp"
+#include "failure/failure_detector.hpp"
 
 #include <fmt/format.h>
 
-#include "agreement/names.hpp"
-#include "agreement/neighbours.hpp"
 #include "base/format.hpp"
+#include "failure/neighbours.hpp"
+#include "shm/names.hpp"
 
 namespace landfall {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "agreement/gossip.hpp"
-#include "agreement/overload.hpp"
 #include "base/silence.hpp"
+#include "failure/gossip.hpp"
+#include "failure/overload.hpp"
 #include "transport/udp/egress.hpp"
 
 namespace landfall {

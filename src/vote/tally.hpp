@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "agreement/recursive_k.hpp"
-#include "agreement/vote_message.hpp"
+#include "vote/recursive_k.hpp"
+#include "vote/vote_message.hpp"
 
 namespace landfall {
 

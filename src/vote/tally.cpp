@@ -1,4 +1,4 @@
-#include "agreement/tally.hpp"
+#include "vote/tally.hpp"
 
 namespace landfall {
 
