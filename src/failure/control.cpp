@@ -31,6 +31,9 @@ Control::Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t
 void Control::begin(Time now) {
   now_ = now;
   egress_.begin(now);
+  if (!std::exchange(has_just_halted_, false)) return;
+  read_logs();  // After the halt: see vote_log.hpp.
+  for (const StepId& id : ledger_.undecided()) agreement_.ask(id);
 }
 
 void Control::receive(Bytes bytes) {
@@ -93,7 +96,7 @@ bool Control::finish() {
   watch();
   if (agreement_.raised()) {
     settle();
-    return false;
+    return has_just_halted_;
   }
   links_.poll(now_, leaving_.has_value());
   if (leaving_) take_leave();
@@ -116,13 +119,13 @@ void Control::watch() {
 void Control::raise(const Cause& cause) {
   node_.status.first_cause.offer(cause);
   node_.halt_lanes();
-  read_logs();  // After the halt: see vote_log.hpp.
-  agreement_.raise(cause, ledger_.undecided(), now_);
+  has_just_halted_ = true;
+  agreement_.raise(cause, now_);
 }
 
 void Control::settle() {
   // A short settling is better than none, which is what ranks have once they give up.
-  if (!agreement_.poll(now_) && !detector_.is_overdue()) return;
+  if ((!agreement_.poll(now_) && !detector_.is_overdue()) || has_just_halted_) return;
   if (settled_at_ == kNever) {
     settled_at_ = now_;
     ledger_.publish_verdict(agreement_.commits());

@@ -53,6 +53,8 @@ class Control {
   Random jitter_;
   Time now_;
   Time next_beat_;
+  /// The next pass reads the logs. Ranks run in between, also in the simulator.
+  bool has_just_halted_ = false;
   Time settled_at_ = kNever;
 
   std::optional<VoteMessage> leaving_;  ///< The decision to leave.

@@ -29,6 +29,8 @@ void FailureAgreement::remember(const VoteMessage& decision, Time now) {
     last_commits_.erase(decision.ballot.id.context);
     return;
   }
+  if (const auto asked = fates_.find(decision.ballot.id); asked != fates_.end())
+    asked->second = decision;
   // A neighbour's word of the last step may come before the ranks' logs of earlier ones are read.
   Memory& last = last_commits_[decision.ballot.id.context];
   if (decision.ballot.id.step >= last.decision.ballot.id.step) last = {decision, now};
@@ -50,11 +52,10 @@ std::optional<Cause> FailureAgreement::cause_in(const Datagram& alarm) {
   return cause;
 }
 
-void FailureAgreement::raise(const Cause& cause, const std::vector<StepId>& undecided, Time now) {
+void FailureAgreement::raise(const Cause& cause, Time now) {
   cause_ = cause;
   since_alarm_.heard(now);
   next_flood_ = now;
-  for (const StepId& id : undecided) ask(id);
 }
 
 void FailureAgreement::ask(const StepId& id) {

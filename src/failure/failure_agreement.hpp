@@ -21,8 +21,9 @@ class FailureAgreement {
   void forget_old(Time now);
 
   static std::optional<Cause> cause_in(const Datagram& alarm);
-  void raise(const Cause& cause, const std::vector<StepId>& undecided, Time now);
-  /// Call after raise().
+  void raise(const Cause& cause, Time now);
+  // Call these after raise().
+  void ask(const StepId& id);
   void receive(const Datagram& alarm);
   /// True once the settling time is over.
   bool poll(Time now);
@@ -39,7 +40,6 @@ class FailureAgreement {
   };
 
   bool listens_to(int node);
-  void ask(const StepId& id);
   void flood();
 
   const Node& node_;

@@ -38,6 +38,7 @@ bool VoteLogWriter::write(Bytes record, bool is_urgent) {
 
 void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_commit) {
   for (std::size_t local = 0; local < node_.ranks.size(); ++local) {
+    std::vector<VoteMessage>& unshown = unshown_[local];
     records_.clear();
     node_.ranks[local].queues->vote_log.drain([&](std::byte byte) { records_.push_back(byte); });
     for (Bytes rest = records_; const std::optional<Record> kind = take<Record>(rest);) {
@@ -46,9 +47,11 @@ void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_com
         in_doubt_[id.context] = id.step;
       } else if (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
         in_doubt_.erase(decision->ballot.id.context);
-        if (decision->commits()) on_commit(newest_[local].emplace(std::move(*decision)));
+        if (decision->commits()) on_commit(unshown.emplace_back(std::move(*decision)));
       }
     }
+    if (unshown.size() > 1 && !node_.has_halted())
+      unshown.erase(unshown.begin(), unshown.end() - 1);
   }
 }
 
@@ -62,8 +65,8 @@ std::vector<StepId> VoteLedger::undecided() const {
 void VoteLedger::publish_verdict(std::span<const VoteMessage> commits) const {
   NodeStatus& status = node_.status;
   std::vector<std::byte> verdict;
-  for (const std::optional<VoteMessage>& commit : newest_) {
-    if (commit) commit->write(verdict);
+  for (const std::vector<VoteMessage>& of_rank : unshown_) {
+    for (const VoteMessage& commit : of_rank) commit.write(verdict);
   }
   for (const VoteMessage& commit : commits) {
     if (in_doubt_.contains(commit.ballot.id.context)) commit.write(verdict);

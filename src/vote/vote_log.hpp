@@ -38,7 +38,7 @@ class VoteLogWriter {
 /// What an engine knows of its ranks' steps, from their logs.
 class VoteLedger {
  public:
-  explicit VoteLedger(const Node& node) : node_(node), newest_(node.ranks.size()) {}
+  explicit VoteLedger(const Node& node) : node_(node), unshown_(node.ranks.size()) {}
 
   void read_logs(const std::function<void(const VoteMessage&)>& on_commit);
   /// The steps that may have been committed without this node hearing of it.
@@ -49,8 +49,9 @@ class VoteLedger {
  private:
   const Node& node_;
   std::map<std::uint64_t, std::uint64_t> in_doubt_;  ///< Steps, by context.
-  /// By local rank. A leader that halted may not have shown its last commit to its neighbours.
-  std::vector<std::optional<VoteMessage>> newest_;
+  /// By local rank: the commits that it may not have shown to the node's other ranks. That is its
+  /// last one, and from the halt on, when it shows none, the last of each team or plan.
+  std::vector<std::vector<VoteMessage>> unshown_;
   std::vector<std::byte> records_;
 };
 

@@ -41,7 +41,10 @@ plant(resend_after_commit CAUGHT_AS "P[1257]" SUITES weather EDITS
       "void RankEndpoint::close(WindowId id) { if (planted::keeps_sending(windows_.at(id).window)) return@SEMICOLON@")
 
 plant(no_question_about_the_verdict CAUGHT_AS P6 SUITES faults EDITS
-      failure/control.cpp "raise(cause, ledger_.undecided()," "raise(cause, {},")
+      failure/control.cpp "agreement_.ask(id)" "void()")
+
+plant(only_the_last_commit_is_kept CAUGHT_AS P6 SUITES late_decisions EDITS
+      vote/vote_log.cpp "&& !node_.has_halted())" ")")
 
 plant(vote_after_the_halt CAUGHT_AS "P[1456]" SUITES faults EDITS
       vote/vote_log.cpp "return !node_.has_halted()" "return true"

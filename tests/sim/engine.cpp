@@ -66,6 +66,8 @@ class Driven final : public EngineThread {
       worked_ = logic_->finish();
       if (engine_.status().engine_must_die.load() != 0) engine_.process.dead = true;
       if (kIsLane && worked_) engine_.on_landing();
+      // The control thread has halted its node, and may lose its core before it reads the logs.
+      if (!kIsLane && worked_) busy_for_ += stage_.dice.up_to(5ms);
       if (worked_ && !passes_moment()) return;
     }
     send();

@@ -123,6 +123,22 @@ void run_crowded_alarm(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+/// A leader with many steps in flight is held up in the middle of a pass, and its node halts
+/// meanwhile. So the leader may decide several steps before the engine reads its log.
+void run_late_decisions(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(2, 3);
+  Scenario scenario = draw_job(dice, nodes, nodes);
+  scenario.work = Scenario::Work::crowd;
+  scenario.rounds = 1;
+  scenario.weather.delay = 20us;
+  scenario.faults = {{.type = Type::pause_rank,
+                      .length = dice.up_to(3ms),
+                      .armed_by = 1,
+                      .moment = dice.below(700)},
+                     {.type = Type::abort_rank, .after = 1us}};
+  play(scenario);
+}
+
 /// Two or three faults of any kind and length, each before the error of the last can be out.
 void run_overlaps(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_small_job(dice);
@@ -337,7 +353,7 @@ void run_memory(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 }  // namespace
 
 std::span<const Suite> suites() {
-  static constexpr std::array<Suite, 21> kSuites = {{
+  static constexpr auto kSuites = std::to_array<Suite>({
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},
       {"memory", 16, run_memory},
@@ -354,12 +370,13 @@ std::span<const Suite> suites() {
       {"faults", 40'000, run_faults},
       {"overlaps", 40'000, run_overlaps},
       {"crowded_alarm", 2000, run_crowded_alarm},
+      {"late_decisions", 2000, run_late_decisions},
       {"entangled", 20'000, run_entangled},
       {"entangled_faults", 20'000, run_entangled_faults},
       {"black_hole", 3000, run_black_hole},
       {"uplink", 1000, run_uplink},
       {"weather", 30'000, run_weather},
-  }};
+  });
   return kSuites;
 }
 
