@@ -48,6 +48,18 @@ void stage(Session::Call& call, int target, std::uint64_t offset, const void* so
   call.await([&] { return call.one_sided().put(remote, rest); });
 }
 
+/// A get within the node, in parts, between which the rank answers its peers. They end at aligned
+/// offsets, so no word is torn.
+bool load(Session::Call& call, int target, std::uint64_t offset, std::span<std::byte> rest) {
+  for (;; call.poll()) {
+    const std::size_t bytes = std::min(rest.size(), kCopyBytesPerPass - offset % kCopyBytesPerPass);
+    if (!call.one_sided().load(target, offset, rest.first(bytes))) return false;
+    offset += bytes;
+    rest = rest.subspan(bytes);
+    if (rest.empty()) return true;
+  }
+}
+
 OneSided::Serial post_in_place(Session::Call& call, Opcode opcode, int target, std::uint64_t offset,
                                const Extent& local) {
   const OneSided::Remote remote = call.one_sided().begin(target, offset);
@@ -142,7 +154,7 @@ TransferId Job::start_get_bytes(void* destination, const void* source, std::size
   const std::optional<Extent> local = locate_local(*session_, destination, bytes, "destination");
   Session::Call call(*session_);
   std::span rest(static_cast<std::byte*>(destination), bytes);
-  if (bytes == 0 || call.one_sided().load(target, offset, rest)) return {};
+  if (bytes == 0 || load(call, target, offset, rest)) return {};
   if (local) return TransferId{post_in_place(call, Opcode::read, target, offset, *local)};
   OneSided::Remote remote = call.one_sided().begin(target, offset);
   call.await([&] { return call.one_sided().get(remote, rest); });

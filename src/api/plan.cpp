@@ -51,7 +51,8 @@ class Plan::State {
       throw Error(Code::invalid_argument, "start: the plan is started; wait for it first");
     call.steps().check_send(schedule_);
     if (!request_) open(call);
-    schedule_.stage();
+    // A long copy must not keep the progress thread from answering peers.
+    call.await_unlocked([&] { schedule_.stage(); });
     ++steps_;
     request_->start(call);
     call.poll();

@@ -3,7 +3,7 @@ add_executable(system_tests
   insight_test.cpp memory_test.cpp misuse_test.cpp one_sided_test.cpp other_user_test.cpp
   concurrency_test.cpp deadlock_test.cpp layouts_test.cpp mixing_test.cpp
   plans_test.cpp startup_test.cpp strays_test.cpp teams_test.cpp)
-target_sources(system_tests PRIVATE resize_test.cpp)
+target_sources(system_tests PRIVATE long_copies_test.cpp resize_test.cpp)
 target_sources(system_tests PRIVATE transfers_test.cpp)
 target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport
                                            GTest::gmock nlohmann_json::nlohmann_json)
@@ -39,6 +39,7 @@ foreach(case ALeaverEnds ALeaverStrands RanksThatAll TeamsAndPlans NotWhileOne N
   add_system_test(Deadlock.${case} Deadlock.${case}* "${two_by_two}")
   set_tests_properties(system.Deadlock.${case} PROPERTIES PROCESSORS 1)
 endforeach()
+add_system_test(LongCopies LongCopies.* "${two_by_two}" LABELS no-sanitizer)
 add_system_test(Limits Limits.* "${two_by_two}" LABELS no-sanitizer)
 add_system_test(Huge Huge.* "--nodes 2 --ranks-per-node 1" LABELS no-sanitizer)
 add_system_test(ManyRanks ManyRanks.* "--nodes 4 --ranks-per-node 16" LABELS no-sanitizer)

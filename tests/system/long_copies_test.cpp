@@ -1,0 +1,69 @@
+// A rank must answer its peers during its own long copies, or they take the link for dead.
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "harness.hpp"
+
+namespace landfall::test {
+namespace {
+
+/// Memory whose first use takes longer than any silence that a job outlives.
+class SlowMemory {
+ public:
+  static constexpr std::size_t kBytes = 4 << 20;
+
+  SlowMemory() {
+    struct sigaction action = {};
+    action.sa_flags = SA_SIGINFO;
+    action.sa_sigaction = [](int /*signal*/, siginfo_t* fault, void* /*context*/) {
+      usleep(6'000'000 / (kBytes / kPieceBytes));
+      const std::size_t offset = static_cast<std::byte*>(fault->si_addr) - start;
+      mprotect(start + offset / kPieceBytes * kPieceBytes, kPieceBytes, PROT_READ | PROT_WRITE);
+    };
+    start = static_cast<std::byte*>(
+        mmap(nullptr, kBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    sigaction(SIGSEGV, &action, &before_);
+  }
+  SlowMemory(const SlowMemory&) = delete;
+  SlowMemory& operator=(const SlowMemory&) = delete;
+  ~SlowMemory() {
+    sigaction(SIGSEGV, &before_, nullptr);
+    munmap(start, kBytes);
+  }
+
+  static inline std::byte* start = nullptr;
+
+ private:
+  static constexpr std::size_t kPieceBytes = 128 << 10;
+
+  struct sigaction before_ = {};
+};
+
+TEST(LongCopies, ThePackingAtAPlansStartIsNoSilence) {
+  TestJob job;
+  const SlowMemory slow;
+  std::vector<std::byte> quick(SlowMemory::kBytes);
+  const std::span<std::byte> both(job.rank() == 0 ? SlowMemory::start : quick.data(), quick.size());
+  Plan plan = job.world().plan_alltoall(both, both);
+  if (job.rank() != 0) std::this_thread::sleep_for(milliseconds(100));
+  plan.start();
+  EXPECT_NO_THROW(plan.wait());
+}
+
+TEST(LongCopies, AGetWithinTheNodeIsNoSilence) {
+  TestJob job;
+  const SlowMemory slow;
+  auto source = job.allocate<std::byte>(SlowMemory::kBytes);
+  if (job.rank() == 0) {
+    job.get_bytes(SlowMemory::start, source.data(), SlowMemory::kBytes, 1);
+  } else {
+    std::this_thread::sleep_for(milliseconds(100));
+  }
+  EXPECT_NO_THROW(job.world().barrier());
+}
+
+}  // namespace
+}  // namespace landfall::test
