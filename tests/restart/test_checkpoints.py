@@ -194,6 +194,22 @@ class Meeting(LaunchTest):
         jobs[2].process.terminate()
         jobs[2].finish()
 
+    def test_returned_nodes_do_not_begin_afresh_when_the_spare_gives_up(self):
+        def start(node, patience):
+            return self.launch_node(node, f"{self.OPTIONS} --max-restarts 9 --startup-timeout "
+                                    f"{patience}", SAVER, "restore", "save=1", "await_file=never")
+        first, second, spare = (start(node, "5s") for node in range(3))
+        first.await_text("saved")
+        first.process.kill()
+        spare.await_text("saved")
+        second.process.kill()
+        wait_for(lambda: len(self.processes("landfall-keeper")) == 1, "the two nodes' end")
+        returned = [start(node, "10s") for node in (0, 1)]
+        self.fails(spare, "too few launchers remember the job")
+        for job in returned:
+            self.fails(job, "job failed")
+            self.assertNotIn("restored", job.text)
+
 
 class C(LaunchTest):
     PROGRAM = "c_restart"

@@ -65,6 +65,10 @@ void Membership::receive(Status status) {
   const bool knew_it = peer.status && peer.status->incarnation == status.incarnation &&
                        !is_final(peer.status->phase);
   if (self_.run == 0 && status.phase == Phase::running) self_.run = status.run;
+  if (status.caught_up && !is_final(status.phase) && self_.heard_of_run == 0) {
+    self_.heard_of_run = status.run;
+    has_news_ = true;
+  }
   peer.is_done |= status.phase == Phase::done && status.history.tag == plan_.tag;
   peer.heard_at = awake_;
   peer.is_gone = false;
@@ -78,6 +82,8 @@ void Membership::heed_ending(const Status& peer, bool knew_it) {
     self_.interrupted = has_news_ = true;
     if (self_.phase == Phase::idle) self_.cause = peer.cause;
   }
+  const bool job_is_over = peer.phase == Phase::succeeded || peer.phase == Phase::failed;
+  if (job_is_over && peer.run == self_.heard_of_run) self_.heard_of_run = 0;
   const bool has_ranks = self_.phase == Phase::running || self_.phase == Phase::ending;
   if (peer.phase == Phase::succeeded && is_ours) {
     end(Phase::succeeded, "");
@@ -214,6 +220,7 @@ bool Membership::accept_a_proposal() {
     if (!plan || place < 0) continue;
     const Member& seen = plan->members[place];
     if (seen.incarnation != self_.incarnation || seen.ballot != self_.ballot) continue;
+    if (plan->restarts == 0 && self_.heard_of_run != 0) continue;
     accept(*plan);
     return true;
   }

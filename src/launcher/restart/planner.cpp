@@ -134,7 +134,8 @@ Prospect plan_attempt(const Launchers& idle, int places, int spares,
   }
 
   // Only the job's own nodes may begin it, or a spare and a rebooted node could begin it again.
-  const bool is_first = std::ranges::none_of(idle, &Status::caught_up);
+  const bool is_first = std::ranges::none_of(
+      idle, [](const Status* each) { return each->caught_up || each->heard_of_run != 0; });
   Launchers chosen = idle;
   if (is_first) std::erase_if(chosen, [&](const Status* each) { return each->launcher >= places; });
   std::ranges::stable_sort(chosen, std::greater(), [&](const Status* each) {

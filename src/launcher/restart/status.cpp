@@ -12,7 +12,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, restarts, members, base, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, ballot, tag,
-                                   caught_up, interrupted, history, holdings, unheard, cause)
+                                   caught_up, heard_of_run, interrupted, history, holdings, unheard,
+                                   cause)
 
 namespace {
 

@@ -89,6 +89,9 @@ struct Status {
   std::uint64_t tag = 0;
   /// It has forgotten no attempt that matters: it was in one, or has watched one run.
   bool caught_up = false;
+  /// The run of a launcher that it has met. That job must not begin again, even once all who
+  /// remember it are gone.
+  std::uint64_t heard_of_run = 0;
   bool interrupted = false;  ///< A signal has ruled out further attempts.
   History history;
   std::vector<Holding> holdings;

@@ -31,6 +31,8 @@ plant_in_launcher(no_quorum_of_memory "P8: (began|restored)" planner.cpp
                   "&Status::caught_up) <= spares" "&Status::caught_up) < 0")
 plant_in_launcher(spares_may_begin "P8: began afresh" planner.cpp
                   "each->launcher >= places" "false")
+plant_in_launcher(a_met_job_is_forgotten "P8: began afresh" membership.cpp
+                  "self_.heard_of_run = status.run" "self_.heard_of_run = 0")
 plant_in_launcher(newest_counts_as_confirmed "P8: a job that could" planner.cpp
                   "history.stored.id < base.id" "history.stored.id > base.id")
 plant_in_launcher(lost_pieces_go_unnoticed "P8: .* not whole" planner.cpp

@@ -137,12 +137,19 @@ class World {
       for (; !queue.empty() && queue.front().due <= now_; queue.pop_front()) {
         const auto& status = queue.front().status;
         status ? membership.receive(*status) : membership.note_gone(from);
+        if (status && !is_final(status->phase) && veterans_.contains(status->incarnation)) {
+          informed_.insert(membership.status().incarnation);
+        }
         machine.has_input = true;
       }
     }
     if (launcher.program != nullptr) run_ranks(machine);
     if (!std::exchange(machine.has_input, false) && now_ < membership.deadline()) return;
+    const std::uint64_t tag = membership.status().tag;
     membership.advance(now_);
+    if (membership.status().tag != tag && informed_.contains(membership.status().incarnation)) {
+      accepted_informed_.insert(membership.status().incarnation);
+    }
     if (const Status* news = membership.take_announcement()) {
       send(index, std::make_shared<Status>(*news));
     }
@@ -167,11 +174,13 @@ class World {
       return;
     }
     const landfall::AttemptPlan& plan = launcher.membership.plan();
-    // If all the job's own nodes are new and know of no spare, the user has begun a new job.
-    is_new_job_ =
-        has_joined_once() && std::ranges::all_of(plan.members, [&](const auto& member) {
-          return member.launcher < rules_.places && !veterans_.contains(member.incarnation);
-        });
+    // If all the job's own nodes are new and have met none that ran it, the user has begun a new
+    // job.
+    is_new_job_ = has_joined_once() && std::ranges::all_of(plan.members, [&](const auto& member) {
+                    return member.launcher < rules_.places &&
+                           !veterans_.contains(member.incarnation) &&
+                           !accepted_informed_.contains(member.incarnation);
+                  });
     launcher.program =
         &programs_.try_emplace(plan.tag, layout_, plan, judge_, contents_).first->second;
     launcher.ledger.begin_attempt(status.history.place);
@@ -287,6 +296,8 @@ class World {
   Contents contents_;
   std::map<std::uint64_t, Program> programs_;  ///< By their plan's tag.
   std::set<std::uint64_t> veterans_;           ///< The incarnations whose ranks have joined a job.
+  std::set<std::uint64_t> informed_;           ///< Those that have heard a veteran.
+  std::set<std::uint64_t> accepted_informed_;  ///< And have accepted a plan since.
   int faults_left_;
   Duration mean_gap_;
   double slow_share_;
