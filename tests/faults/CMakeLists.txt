@@ -30,9 +30,8 @@ endfunction()
 execute_process(COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/faults.py list
                 OUTPUT_VARIABLE scenarios COMMAND_ERROR_IS_FATAL ANY)
 string(REGEX MATCHALL "[^\n]+" scenarios "${scenarios}")
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS driver/fatal.py driver/harmless.py
-                                                               driver/midway.py driver/overlapping.py
-                                                               driver/restarts.py)
+file(GLOB drivers driver/*.py)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${drivers})
 set(seed 0)
 foreach(scenario IN LISTS scenarios)
   math(EXPR seed "${seed} + 1")

@@ -15,6 +15,7 @@ from pathlib import Path
 from checker import checkpoints, judge
 from checker.faults import read_faults
 from driver import campaign, network, processes
+from driver.job import DRIVERS
 from driver.soak import soak
 from driver.trial import Skip, Trial
 
@@ -43,6 +44,7 @@ def perform(name: str, scenario: Callable[[Trial], None], options: argparse.Name
         trial.enlarge(*options.size)
     if options.mix:
         trial.overrides["mix"] = options.mix
+    trial.forced_driver = options.driver
     processes.adopt_orphans()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     skipped = ""
@@ -57,7 +59,7 @@ def perform(name: str, scenario: Callable[[Trial], None], options: argparse.Name
         processes.kill_descendants()
 
     setup, summary, violations = trial.setup, trial.summary, judge.digest(trial.violations)
-    place = f"{setup.nodes}x{setup.ranks_per_node} {setup.profile}"
+    place = f"{setup.nodes}x{setup.ranks_per_node} {setup.profile}, driver {setup.driver}"
     outcome = "FAILED" if violations else "skipped" if skipped else "ok"
     details = "; ".join(str(part) for part in (summary, skipped, *trial.notes) if part)
     lines = [f"{outcome} {name} seed {options.seed} ({place}): {details}", *violations]
@@ -77,7 +79,7 @@ def run_scenario(options: argparse.Namespace) -> int:
         os.execvp(command[0], command)
     if options.sandboxed:
         network.raise_loopback()
-    return perform(options.scenario, campaign.SCENARIOS[options.scenario], options)
+    return perform(options.scenario, campaign.ALL[options.scenario], options)
 
 
 def run_soak(options: argparse.Namespace) -> int:
@@ -93,6 +95,7 @@ def run_soak(options: argparse.Namespace) -> int:
 def run_campaign(options: argparse.Namespace) -> int:
     programs = ["--programs", str(options.programs)]
     programs += ["--mix", options.mix] if options.mix else []
+    programs += ["--driver", options.driver] if options.driver else []
     small = campaign.schedule(options.rounds, options.seed, options.only)
     results = campaign.run_all(small, options.jobs, programs)
     names = [name for name in campaign.AT_SCALE if name in (options.only or campaign.AT_SCALE)]
@@ -104,8 +107,8 @@ def run_campaign(options: argparse.Namespace) -> int:
     return 0 if campaign.report(results) else 1
 
 
-def list_scenarios(_: argparse.Namespace) -> int:
-    print(*campaign.SCENARIOS, sep="\n")
+def list_scenarios(options: argparse.Namespace) -> int:
+    print(*(campaign.ALL if options.all else campaign.SCENARIOS), sep="\n")
     return 0
 
 
@@ -123,14 +126,15 @@ def make_parser() -> argparse.ArgumentParser:
         child.set_defaults(action=action)
         return child
 
-    command("list", list_scenarios, "name the scenarios")
+    listing = command("list", list_scenarios, "name the scenarios that CTest runs")
+    listing.add_argument("--all", action="store_true", help="also those that run only by name")
     judging = command("check", check, "judge histories that were recorded elsewhere")
     judging.add_argument("folder", type=Path, help="holds the histories, at any depth")
     judging.add_argument("--faults", type=Path, help="lines of JSON: see docs/guarantees.md")
     judging.add_argument("--skew", type=float, default=0.1, help="seconds that clocks may differ")
 
     one = command("run", run_scenario, "run and judge one scenario")
-    one.add_argument("scenario", choices=campaign.SCENARIOS, metavar="SCENARIO")
+    one.add_argument("scenario", choices=campaign.ALL, metavar="SCENARIO")
     one.add_argument("--size", type=size, help="such as 64x16; otherwise the seed picks one")
 
     long = command("soak", run_soak, "run without faults, and watch memory and descriptors")
@@ -144,13 +148,19 @@ def make_parser() -> argparse.ArgumentParser:
     many.add_argument("--rounds", type=int, default=10, help="seeds for each fault")
     many.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
     many.add_argument("--large", default="64x16", help="the size of the large runs, or none")
-    many.add_argument("--only", nargs="+", default=[], choices=campaign.SCENARIOS, metavar="NAME")
+    many.add_argument("--only", nargs="+", default=[], choices=campaign.ALL, metavar="NAME")
     many.add_argument("--results", type=Path, help="add to this file, and total all that it holds")
 
     for child in (one, long, many):
         child.add_argument("--programs", type=Path, default=Path("build/bin"))
         child.add_argument("--seed", type=int, default=1)
         child.add_argument("--mix", help="other calls than the usual: see fault-workload --help")
+        child.add_argument(
+            "--driver",
+            choices=DRIVERS,
+            default=os.environ.get("LANDFALL_DRIVER"),
+            help="who moves the blocks; otherwise LANDFALL_DRIVER or the seed says",
+        )
     for child in (one, long):
         child.add_argument("--keep", action="store_true", help="keep the histories of a good run")
         child.add_argument("--json", action="store_true", help="print the result as JSON")

@@ -8,12 +8,12 @@ from pathlib import Path
 from checker import checkpoints, judge
 from checker.data import CHECKS
 from checker.faults import Fault, read_faults
-from checker.history import MISMATCH, OK, RECORD, UNFINISHED, Call, Rank, read_ranks
+from checker.hearing import Hearing, Span, Subject
+from checker.history import MISMATCH, OK, RECORD, UNFINISHED, WORLD, Call, Rank, read_ranks
 from checker.run import Run
 from driver.soak import growth
 
 CODES = {"rank_died": 5, "rank_silent": 6, "rank_aborted": 7, "engine_lost": 8, "node_silent": 9}
-WORLD = 1
 FAULT_AT = 3.5
 
 
@@ -174,11 +174,32 @@ class Errors(Case):
             self.expect(story, "P4")
 
     def test_a_ranks_node_is_named_instead_only_behind_a_second_fault(self):
-        for stopped, named, broken in ((0, 2, []), (1, 2, ["P4"]), (0, 1, ["P4"])):
+        for second, named, broken in (
+            ([], 2, ["P4"]),
+            ([Fault("stop_engine", 1, 1.5, nodes=[0])], 2, ["P4"]),
+            ([Fault("stop_engine", 7.5, nodes=[0])], 2, ["P4"]),
+            ([Fault("stop_engine", 6, nodes=[0])], 2, []),
+            ([Fault("stop_engine", 6, nodes=[0])], 1, ["P4"]),
+        ):
             story = killed()
-            story.faults.append(Fault("stop_engine", 6, nodes=[stopped]))
+            story.faults += second
             story.error(1).update(code="node_silent", node=named, message=f"node {named} is silent")
             self.expect(story, *broken)
+
+    def test_after_several_faults_the_witness_must_have_missed_the_node(self):
+        for witness, broken in ((0, []), (2, ["P4"])):
+            story = killed()
+            story.faults.append(Fault("cut_one_way", 4, nodes=[0], inward=True))
+            story.error(4).update(
+                code="node_silent", node=1, message=f"node 1 has been silent to node {witness}"
+            )
+            self.expect(story, *broken)
+
+    def test_a_harmless_pause_takes_no_blame(self):
+        story = killed()
+        story.faults.append(Fault("stop_rank", 5, 6, rank=2))
+        story.error(0).update(code="rank_silent", rank=2, node=1, message="rank 2 is paused")
+        self.expect(story, "P4")
 
     def test_cut_blamed_on_a_reachable_node(self):
         story = cut_off()
@@ -280,20 +301,6 @@ class Errors(Case):
         later.update(rank=0, node=0, message="rank 0 on node 0 is gone")
         self.expect(story, "P4")
 
-    def test_a_leaver_is_named_within_five_silence_limits(self):
-        story = Story()
-        story.faults = [Fault("leave", FAULT_AT, rank=5)]
-        story.fail(story.ranks, "rank_aborted", 5, 2)
-        story.doctor(1, 3, end=FAULT_AT + 14.9)
-        self.expect(story)
-        story.error(2).update(rank=4, message="rank 4 aborted: rank 5 is leaving")
-        self.expect(story)
-        story.doctor(1, 3, end=FAULT_AT + 15.1)
-        self.expect(story, "P4")
-        story.doctor(1, 3, end=7)
-        story.error(2).update(message="rank 4 aborted")
-        self.expect(story, "P4")
-
     def test_an_error_without_a_cause(self):
         story = killed()
         story.ranks[1].events.remove(story.error(1))
@@ -327,6 +334,73 @@ class Errors(Case):
         self.expect(story, "P4")
 
 
+class Leaving(Case):
+    """Rank 5 leaves in place of the world's fourth step, while the others wait in a team."""
+
+    def setUp(self):
+        self.story = story = Story()
+        story.faults = [Fault("leave", FAULT_AT, rank=5)]
+        story.fail(story.ranks, "rank_aborted", 5, 2)
+        for rank in range(5):
+            story.doctor(rank, 3, sequence=7)
+        story.doctor(5, 3, name="leave_early", sequence=0, step=0)
+
+    def test_it_is_found_after_four_silence_limits(self):
+        for seconds, broken in ((12.9, []), (13.1, ["P4"])):
+            for rank in range(6):
+                self.story.doctor(rank, 3, end=FAULT_AT + seconds)
+            self.expect(self.story, *broken)
+
+    def test_a_step_of_the_world_finds_it_sooner(self):
+        self.story.doctor(1, 3, end=9.1)
+        for rank in range(5):
+            self.expect(self.story)
+            self.story.doctor(rank, 3, sequence=WORLD)
+        self.expect(self.story, "P4")
+
+    def test_a_crash_keeps_its_own_deadline(self):
+        self.story.faults.append(Fault("kill_rank", 4, rank=0))
+        self.story.doctor(1, 3, end=9.1)
+        self.expect(self.story, "P4")
+
+    def test_the_error_names_it(self):
+        self.story.error(2).update(rank=4, message="rank 4 aborted: rank 5 is leaving")
+        self.expect(self.story)
+        self.story.error(2).update(message="rank 4 aborted")
+        self.expect(self.story, "P4")
+
+    def test_only_the_step_that_meets_it_is_a_mismatch(self):
+        for sequence, step, broken in ((WORLD, 4, []), (WORLD, 5, ["P7"]), (7, 4, ["P7"])):
+            self.story.doctor(1, 3, result=MISMATCH, sequence=sequence, step=step)
+            self.story.error(1)["serial"] = 5
+            self.expect(self.story, *broken)
+
+
+class WhoHeardWhom(unittest.TestCase):
+    def gaps(self, *faults, subject=Subject(2), halts=None):
+        spans = [Span(fault.at, fault.end, fault) for fault in faults]
+        gaps = Hearing(3, Story().ranks, spans, halts or {}).gaps()
+        return {(gap.observer, gap.begin, gap.end) for gap in gaps if gap.subject == subject}
+
+    def test_any_fault_of_a_node_hides_it_from_all(self):
+        for kind in ("stop_engine", "stop_lane", "stop_node", "cut", "cut_one_way"):
+            for inward in (False, True):
+                fault = Fault(kind, 1, 3, nodes=[2], inward=inward)
+                self.assertEqual(self.gaps(fault), {(0, 1, 3), (1, 1, 3), (2, 1, 3)})
+
+    def test_a_dead_link_is_bypassed_while_a_third_engine_runs(self):
+        link = Fault("cut", 1, 9, nodes=[2], peers=[0])
+        self.assertEqual(self.gaps(link), set())
+        self.assertEqual(self.gaps(link, Fault("stop_lane", 2, 3, nodes=[1])), set())
+        self.assertIn((0, 2, 3), self.gaps(link, Fault("stop_engine", 2, 3, nodes=[1])))
+        self.assertIn((0, 4, 9), self.gaps(link, halts={1: 4}))
+
+    def test_old_news_keeps_its_date(self):
+        pause = Fault("stop_rank", 2, 6, rank=5)
+        gaps = self.gaps(Fault("cut", 1, 3, nodes=[0]), pause, subject=Subject(2, 5))
+        self.assertEqual(gaps, {(0, 1, 3), (0, 2, 6), (1, 2, 6), (2, 2, 6)})
+
+
 class Silences(Case):
     def test_the_clock_runs_from_a_pause_that_leads_into_the_crash(self):
         for pause, broken in (
@@ -344,8 +418,45 @@ class Silences(Case):
         self.expect(story)
         story.faults.append(Fault("cut", 7.6, 9.6, nodes=[2]))
         self.expect(story, "P4")
-        story.faults[2].nodes = [1]
+        story.faults[2] = Fault("cut", 8, 10, nodes=[2])
         self.expect(story)
+
+    def test_one_observer_that_misses_a_rank_for_too_long_ends_the_job(self):
+        for until, broken in ((8.5, []), (8.7, ["P4"])):
+            story = Story().leave()
+            story.faults = [Fault("stop_rank", 4, 7, rank=5), Fault("cut", 6.8, until, nodes=[0])]
+            self.expect(story, *broken)
+
+    def test_four_seconds_are_enough_only_for_a_fault_alone(self):
+        story = Story().leave()
+        story.faults = [Fault("stop_rank", 4, 8.1, rank=5)]
+        self.expect(story, "P4")
+        story.faults.append(Fault("cut", 5, 6, nodes=[0]))
+        self.expect(story)
+
+    def test_a_single_pause_that_ended_the_job_starts_the_clock(self):
+        story = cut_off(until=FAULT_AT + 3)
+        story.doctor(1, 3, end=FAULT_AT + 5.01)
+        self.expect(story, "P4")
+
+    def test_a_node_that_has_halted_is_unheard(self):
+        for end, broken in ((11.8, []), (12.1, ["P4"])):
+            story = cut_off(until=6.6)
+            story.faults.append(Fault("cut", 6.9, 8, nodes=[0]))
+            for rank in (0, 1):
+                story.doctor(rank, 3, end=end)
+            self.expect(story, *broken)
+
+    def test_a_dead_link_has_five_seconds_in_which_nothing_else_is_wrong(self):
+        for others, due in (([], 8.5), ([Fault("stop_rank", 5, 6, rank=2)], 11)):
+            for late, broken in ((-0.01, []), (0.01, ["P4"])):
+                story = Story()
+                story.faults = [Fault("cut", FAULT_AT, nodes=[2], peers=[0]), *others]
+                story.fail(story.ranks, "node_silent", node=2)
+                for rank in range(6):
+                    story.error(rank)["message"] = "node 2 has been silent to node 0"
+                story.doctor(1, 3, end=due + late)
+                self.expect(story, *broken)
 
     def test_two_short_pauses_may_end_the_job_only_back_to_back_on_one_rank(self):
         for second, broken in (
@@ -430,6 +541,24 @@ class Agreement(Case):
                 story.event(rank, "end")
             self.expect(story, *broken)
 
+    def test_a_fault_touches_a_node_until_one_second_before_the_first_halt(self):
+        for until, broken in ((5.9, []), (5.7, ["P6"])):
+            story = killed(in_step=True)
+            story.faults = [Fault("kill_rank", 6.8, rank=5), Fault("cut", 5, until, nodes=[1])]
+            story.succeed_instead(2)
+            story.succeed_instead(3)
+            self.expect(story, *broken)
+
+    def test_untouched_nodes_may_differ_on_leaving_only_after_several_faults(self):
+        for second, broken in (([], ["P6"]), ([Fault("cut", 4, 5, nodes=[2])], [])):
+            story = killed(in_step=True)
+            story.faults += second
+            for rank in range(6):
+                story.doctor(rank, 3, name="leave")
+            story.succeed_instead(0)
+            story.succeed_instead(1)
+            self.expect(story, *broken)
+
     def test_a_cut_from_a_lost_node_splits_no_verdict(self):
         story = Story()
         story.call(story.ranks[4], "alltoall", 3.4, 3.4, UNFINISHED, step=4)
@@ -505,6 +634,33 @@ class NoFalseAlarm(Case):
         story = Story().leave()
         story.faults = [Fault("cut", FAULT_AT, FAULT_AT + 3, nodes=[2])]
         self.expect(story)
+
+    def test_an_error_comes_no_sooner_than_two_seconds_into_a_cut(self):
+        for at, broken in ((4.9, []), (5.1, ["P7"])):
+            story = cut_off()
+            story.faults[0].at = at
+            self.expect(story, *broken)
+
+    def test_a_muted_node_and_then_another_cut_off(self):
+        for peers in ([], [1, 2]):
+            story = cut_off()
+            story.faults = [Fault("cut_one_way", 2, 3.98, nodes=[0], peers=peers)]
+            story.faults.append(Fault("cut", 3.88, 5.78, nodes=[2]))
+            self.expect(story, "P7")
+
+    def test_pauses_at_the_ends_of_a_link_do_not_add_up_but_its_cuts_do(self):
+        for kind, peers, broken in (("stop_node", ([], []), ["P7"]), ("cut", ([2], [0]), [])):
+            story = cut_off()
+            story.faults = [Fault(kind, 2, 4, nodes=[0], peers=peers[0])]
+            story.faults.append(Fault(kind, 3.9, 5.9, nodes=[2], peers=peers[1]))
+            for rank in range(6):
+                story.error(rank).update(node=2, message="node 2 has been silent to node 0")
+            self.expect(story, *broken)
+
+    def test_a_gap_that_the_job_outlived_allows_no_later_error(self):
+        story = cut_off()
+        story.faults = [Fault("cut", -2, 1, nodes=[2])]
+        self.expect(story, "P7")
 
     def test_hang_without_a_fault(self):
         self.expect(Story(), "P7")

@@ -1,6 +1,7 @@
 """P5 and P6: what one rank's result says about the others'."""
 
 from collections.abc import Iterator
+from math import inf
 
 from checker.faults import CUTS
 from checker.history import Rank
@@ -9,8 +10,8 @@ from checker.run import Run, Step, Violation
 # Their value is not 0 if every member gets bytes from every member.
 DENSE_CALLS = {"alltoall", "allgather", "wait", "test"}
 CALLS_OF_MANY_STEPS = {"allreduce", "allocate"}
-# From the first alarm to the first error, on a machine that may be crowded.
-SETTLING_SECONDS = 1.5
+# P6 binds the nodes that no fault touched from this long before the first halt.
+CALM_SECONDS = 1.0
 
 
 def all_entered(run: Run) -> Iterator[Violation]:
@@ -45,7 +46,7 @@ def all_alive(run: Run) -> Iterator[Violation]:
             if max(step.entered.values()) <= fault.done + run.skew:
                 continue
             # Waking many processes takes a while, and `until` is the end of that.
-            asleep_until = fault.at + fault.seconds - run.skew - 0.25
+            asleep_until = fault.end - run.skew - 0.25
             for rank, call in step.successes().items():
                 if call.name in DENSE_CALLS and call.value and call.end < asleep_until:
                     yield Violation(
@@ -63,33 +64,36 @@ def all_landed(run: Run) -> Iterator[Violation]:
                 yield Violation("P5", f"{call} succeeded on rank {winner}, but {rank} lacks blocks")
 
 
+def is_touched(run: Run, rank: Rank) -> bool:
+    """By a fault, from 1 s before the first halt until the rank's verdict. Leaving halts too."""
+    since = min(run.ending.first_halt - CALM_SECONDS, run.first_exit - run.skew)
+    told = rank.first_failure.end if rank.first_failure else inf
+    lost = {node for f in run.faults if f.kind not in CUTS and f.lasting for node in f.nodes}
+    return any(
+        fault.touches(rank.node) and fault.end > since and fault.at < told + run.skew
+        for fault in run.faults
+        # A link to a lost node carries nothing that a cut could drop.
+        if rank.node in fault.nodes or not lost.issuperset(fault.nodes)
+    )
+
+
 def circle(run: Run, rank: Rank) -> tuple[str, int]:
-    """Ranks of one circle can hear each other, and so owe the same verdict."""
+    """Ranks of one circle owe the same verdict. On a touched node, only the engine joins them."""
+    if run.doom is None or not is_touched(run, rank):
+        return "job", 0
     if any(error["code"] == "engine_lost" for error in rank.events_of("error")):
         return "rank", rank.rank
-    settling_from = (run.first_error or 0) - SETTLING_SECONDS
-    told = rank.first_failure.end if rank.first_failure else float("inf")
-    lost = {node for f in run.faults if f.kind not in CUTS and f.lasting for node in f.nodes}
-    for fault in run.faults_at_the_end:
-        if rank.node not in fault.nodes and lost.issuperset(fault.nodes):
-            continue  # Nobody hears those nodes.
-        end = fault.at + fault.seconds
-        grave = fault in run.grave_faults
-        # A fault that is over before the verdict settles excuses nothing, unless others have gone.
-        in_force = end > settling_from or (grave and end + run.skew > run.first_exit)
-        if fault.deafens(rank) and in_force and fault.at < told + run.skew:
-            return "node", rank.node
-    return "job", 0
+    return "node", rank.node
 
 
 def same_verdict(run: Run) -> Iterator[Violation]:
     circles = {rank.rank: circle(run, rank) for rank in run.ranks}
     for step in run.steps.values():
-        failures = step.failures()
-        if not failures:
-            continue
-        losers = {circles[rank]: rank for rank in failures}
+        losers = {circles[rank]: rank for rank in step.failures()}
         for rank, call in step.successes().items():
+            # Nodes that have left pass on no verdict, and a second fault can stop all others.
+            if call.name == "leave" and len(run.faults_at_the_end) > 1:
+                break
             if circles[rank] in losers:
                 loser = losers[circles[rank]]
                 yield Violation("P6", f"{call} succeeded on rank {rank} and failed on rank {loser}")

@@ -2,10 +2,12 @@
 
 import re
 from collections.abc import Iterator
+from math import inf
 
-from checker.faults import Blame, Fault
-from checker.history import MISMATCH, OK, UNFINISHED, Call, Rank
-from checker.run import AT_ONCE_SECONDS, ERROR_SECONDS, Run, Violation
+from checker.ending import ERROR_SECONDS
+from checker.faults import Blame
+from checker.history import MISMATCH, OK, UNFINISHED, WORLD, Call, Rank
+from checker.run import AT_ONCE_SECONDS, Run, Violation
 
 SHUTDOWN_CALLS = {"drop_plans", "shutdown"}
 
@@ -13,23 +15,26 @@ SHUTDOWN_CALLS = {"drop_plans", "shutdown"}
 def histories_present(run: Run) -> Iterator[Violation]:
     missing = set(range(run.ranks[0].job_size)) - run.by_number.keys()
     destroyed = {n for fault in run.faults if fault.kind == "destroy_node" for n in fault.nodes}
-    nodes = set(range(run.ranks[0].events[0]["nodes"]))
+    nodes = set(range(run.ending.nodes))
     lost_nodes = nodes - {rank.node for rank in run.ranks}
     if missing and not (lost_nodes and lost_nodes <= destroyed):
         yield Violation("P7", f"no history of ranks {sorted(missing)}")
 
 
+def meets_early_leave(run: Run, call: Call) -> bool:
+    met = call.sequence == WORLD and call.step in run.early_leaves.values()
+    return met or call.name == "leave_early"
+
+
 def no_false_error(run: Run) -> Iterator[Violation]:
-    left = min((fault.at for fault in run.faults if fault.kind == "leave"), default=float("inf"))
+    allowed_from = min((cause.ripe for cause in run.ending.recent_causes), default=inf)
     for rank in run.ranks:
         for call in rank.calls:
-            if call.result == MISMATCH and call.end + run.skew > left:
-                continue  # It met the early leave.
-            wanted = MISMATCH if call.name == "mismatch" else OK
+            wanted = MISMATCH if call.name == "mismatch" or meets_early_leave(run, call) else OK
             if call.result not in (wanted, UNFINISHED) and not call.failed:
                 yield Violation("P7", f"{call} on {rank} gave code {call.result}, not {wanted}")
         failure = rank.first_failure
-        if failure and (run.doom is None or failure.end + run.skew < run.doom):
+        if failure and failure.end + run.skew < allowed_from:
             reason = "".join(error["message"] for error in rank.events_of("error")[:1])
             yield Violation("P7", f"{failure} failed on {rank} without a fault: {reason}")
         elif run.doom is None and not (rank.left and rank.events_of("end")):
@@ -45,8 +50,10 @@ def last_sign(rank: Rank) -> str:
 
 def error_delay(run: Run, rank: Rank) -> float:
     """From the fault to the rank's first error."""
-    assert rank.first_failure
-    return rank.first_failure.end - max(run.clock_start(rank), run.woke(rank))
+    assert rank.first_failure and run.doom is not None
+    if run.ending.last_heard(rank) == inf:
+        return rank.first_failure.end - run.doom
+    return rank.first_failure.end - max(run.due(rank) - ERROR_SECONDS, run.woke(rank))
 
 
 def error_in_time(run: Run) -> Iterator[Violation]:
@@ -87,7 +94,7 @@ def later_calls_fail(run: Run) -> Iterator[Violation]:
         failure = rank.first_failure
         if failure is None:
             continue
-        pauses = [fault for fault in run.faults if fault.halts(rank)]
+        own = [fault for fault in run.faults if fault.halts(rank)]
         for call in rank.calls:
             if call.serial <= failure.serial or call.result == UNFINISHED:
                 continue
@@ -95,10 +102,7 @@ def later_calls_fail(run: Run) -> Iterator[Violation]:
             if not call.failed and not shutdown and not collects_step(call):
                 yield Violation("P4", f"{call} did not fail on {rank}, after its error")
             took = call.end - call.begin
-            paused = any(
-                f.at - run.skew < call.end and call.begin < f.at + f.seconds + run.skew
-                for f in pauses
-            )
+            paused = any(f.at - run.skew < call.end and call.begin < f.end + run.skew for f in own)
             if took > (ERROR_SECONDS if shutdown else AT_ONCE_SECONDS) and not paused:
                 yield Violation("P4", f"{call} took {took:.2f} s on {rank}, after its error")
         if run.survives(rank) and not rank.events_of("end"):
@@ -109,14 +113,15 @@ def numbers_after(word: str, message: str) -> set[int]:
     return {int(number) for number in re.findall(rf"\b{word} (\d+)", message)}
 
 
-def nodes_of_hidden_victims(run: Run, observer: Rank, faults: list[Fault]) -> set[int]:
-    """Only engines can tell which rank of a node is missing, and a second fault may stop them."""
-    victims = [run.by_number[fault.rank] for fault in faults if fault.rank in run.by_number]
-    return {
-        victim.node
-        for victim in victims
-        if any(f.deafens(observer) or f.deafens(victim) for f in run.faults_at_the_end)
-    }
+def is_true(run: Run, observer: Rank, blame: Blame, at: float) -> bool:
+    """After a single fault the error names its victim. After several, at least who missed whom."""
+    faults = [fault for fault in run.faults_at_the_end if fault.at < at]
+    if any(fault.explains(observer, blame) and run.ending.is_grave(fault) for fault in faults):
+        return True
+    if len(faults) < 2 or blame.code != "node_silent":
+        return False
+    witnesses = blame.nodes_in_message - {blame.node} or {observer.node}
+    return run.ending.missed(witnesses, blame.node, at)
 
 
 def error_names_cause(run: Run) -> Iterator[Violation]:
@@ -131,11 +136,7 @@ def error_names_cause(run: Run) -> Iterator[Violation]:
             nodes, ranks = (numbers_after(word, error["message"]) for word in ("node", "rank"))
             blame = Blame(code, culprit, node, nodes, ranks, home)
             told = f"{rank} was told {code}, rank {culprit}, node {node}: {error['message']}"
-            # A node that slept through the alarm can only say that it is alone.
-            faults = run.grave_faults + [f for f in run.faults_at_the_end if f.halts(rank)]
-            faults = [fault for fault in faults if fault.at < error["at"] + run.skew]
-            by_node = code == "node_silent" and node in nodes_of_hidden_victims(run, rank, faults)
-            if not by_node and not any(fault.explains(rank, blame) for fault in faults):
+            if not is_true(run, rank, blame, error["at"] + run.skew):
                 yield Violation("P4", f"the error names a wrong cause: {told}")
             name = f"rank {culprit}" if code.startswith("rank") else f"node {node}"
             if not re.search(rf"\b{name}\b", error["message"], re.IGNORECASE):

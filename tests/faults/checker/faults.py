@@ -1,16 +1,12 @@
-"""What was done to a job, and what the promises make of it."""
+"""What was done to a job."""
 
 import json
 from dataclasses import asdict, dataclass, field
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
 from checker.history import Rank
-
-# A pause or cut of 2 s must be ridden out. The margin covers the time that injecting it takes.
-HARMLESS_SECONDS = 2.25
-# The silence limit is "about 3 s": between these two, either outcome is right.
-FATAL_SECONDS = 4.0
 
 RANK_FAULTS = {
     "kill_rank": "rank_died",
@@ -49,6 +45,7 @@ class Fault:
     rank: int | None = None
     nodes: list[int] = field(default_factory=list)
     peers: list[int] = field(default_factory=list)  # The far end of a cut. Empty: all others.
+    inward: bool = False  # A one-way cut drops what the nodes would get, not what they send.
 
     def __post_init__(self) -> None:
         if self.kind not in {*RANK_FAULTS, *ENGINE_FAULTS, *NODE_FAULTS, *CUTS, SUSPENSION}:
@@ -59,13 +56,61 @@ class Fault:
             raise ValueError(f'{self.kind} needs "nodes"')
 
     @property
+    def pauses(self) -> bool:
+        return self.kind.startswith("stop")
+
+    @property
+    def leaves(self) -> bool:
+        """A rank that leaves too early is still heard."""
+        return self.kind == "leave"
+
+    @property
+    def crashes(self) -> bool:
+        """An abort or exit counts as a crash."""
+        return not (self.pauses or self.leaves or self.kind in CUTS)
+
+    @property
+    def end(self) -> float:
+        return inf if self.until is None or self.crashes or self.leaves else self.until
+
+    @property
     def seconds(self) -> float:
-        undone = self.kind.startswith("stop") or self.kind in CUTS
-        return self.until - self.at if undone and self.until is not None else float("inf")
+        return self.end - self.at
 
     @property
     def lasting(self) -> bool:
-        return self.seconds == float("inf")
+        return self.end == inf
+
+    @property
+    def stopped_engines(self) -> list[int]:
+        return [] if self.kind in CUTS or self.kind == "stop_lane" else self.nodes
+
+    def pauses_node(self, node: int) -> bool:
+        return self.kind in ("stop_node", SUSPENSION) and node in self.nodes
+
+    def strikes(self, node: int, rank: int | None) -> bool:
+        return node in self.nodes or (rank is not None and rank == self.rank)
+
+    def silences(self, node: int, rank: int | None) -> bool:
+        """Whether it stops the rank, its engine or a lane."""
+        return self.kind not in CUTS and self.strikes(node, rank)
+
+    def far_end(self, nodes: int) -> set[int]:
+        return set(self.peers or range(nodes)) - set(self.nodes)
+
+    def drops_all(self, source: int, target: int) -> bool:
+        def crosses(near: int, far: int) -> bool:
+            is_far = far in self.peers if self.peers else far not in self.nodes
+            return near in self.nodes and is_far
+
+        if self.kind == "cut_one_way":
+            return crosses(target, source) if self.inward else crosses(source, target)
+        return self.kind == "cut" and (crosses(source, target) or crosses(target, source))
+
+    def spares_a_path(self, nodes: int) -> bool:
+        """Whether it kills links whose ends still hear each other, in small packets or by relay."""
+        spared = nodes - len(self.nodes) - len(self.far_end(nodes))
+        return self.kind == "drop_large" or (self.kind in CUTS and spared > 0)
 
     def halts(self, rank: Rank) -> bool:
         """Whether the rank's own process was ended or paused."""
@@ -73,14 +118,9 @@ class Fault:
             return rank.node in self.nodes
         return self.kind in RANK_FAULTS and self.kind not in STAYS and rank.rank == self.rank
 
-    def mutes(self, rank: Rank) -> bool:
-        """Whether no other node can hear of the rank."""
-        partly = self.kind in CUTS and (self.kind != "cut" or bool(self.peers))
-        return self.halts(rank) or (rank.node in self.nodes and not partly)
-
-    def deafens(self, rank: Rank) -> bool:
-        """Whether the rank's engine may miss the verdict. A paused rank's engine does not."""
-        return rank.node in self.nodes or rank.node in self.peers
+    def touches(self, node: int) -> bool:
+        """Whether the node's engine may miss the verdict. A paused rank's engine does not."""
+        return node in self.nodes or node in self.peers
 
     def explains(self, observer: Rank, blame: Blame) -> bool:
         """Whether the error that the observer got is a true account of the fault."""
@@ -114,7 +154,7 @@ class Fault:
         return bool(near and far) and (leaks or inside or blame.node in near)
 
     def to_json(self) -> str:
-        return json.dumps({k: v for k, v in asdict(self).items() if v is not None and v != []})
+        return json.dumps({k: v for k, v in asdict(self).items() if v not in (None, [])})
 
 
 def read_faults(path: Path) -> list[Fault]:

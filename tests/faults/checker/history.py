@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 RECORD = struct.Struct("<IBBxxIIqIIQ")
+WORLD = 1  # The sequence of the world's steps.
 OK, MISMATCH, FIRST_FATAL, UNFINISHED = 0, 2, 4, 255
 
 Event = dict[str, Any]

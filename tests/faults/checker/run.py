@@ -3,17 +3,18 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
+from math import inf
 from typing import NamedTuple
 
-from checker.faults import SUSPENSION, Fault
-from checker.history import Call, Rank
-from checker.silence import Continues, Silence, possibly, silences, surely
+from checker.ending import ERROR_SECONDS, Ending
+from checker.faults import Fault
+from checker.hearing import time_after
+from checker.history import WORLD, Call, Rank
 
-ERROR_SECONDS = 5.0
-# A rank that leaves too early is still heard. Those who wait for it must still be told.
-STRANDED_SECONDS = 15.0
 # "At once", for a process that may have to wait for a core.
 AT_ONCE_SECONDS = 1.0
+# Ranks that wait for a leaver give up after four silence limits, and must be told at once.
+STRANDED_SECONDS = 12.0 + AT_ONCE_SECONDS
 
 
 class Violation(NamedTuple):
@@ -78,74 +79,63 @@ class Run:
     def first_exit(self) -> float:
         """When the first rank had left the job in order."""
         leaves = (call for rank in self.ranks if rank.left for call in rank.calls[-2:])
-        return min((call.end for call in leaves if call.name == "leave"), default=float("inf"))
-
-    def grave_silences(self, continues: Continues) -> list[Silence]:
-        """Those that may have ended the job."""
-        last = max((rank.calls[-1].end for rank in self.ranks if rank.left), default=float("inf"))
-        faults = [f for f in self.faults if f.at < last + self.skew and f.kind != SUSPENSION]
-        return [each for each in silences(faults, self.ranks, continues) if each.may_end_job]
+        return min((call.end for call in leaves if call.name == "leave"), default=inf)
 
     @cached_property
-    def grave_faults(self) -> list[Fault]:
-        return [fault for silence in self.grave_silences(possibly) for fault in silence.faults]
-
-    @property
-    def only_left(self) -> bool:
-        return {fault.kind for fault in self.grave_faults} == {"leave"}
-
-    def ended_job(self, silence: Silence) -> bool:
-        return self.first_error is not None and self.first_error <= silence.end + ERROR_SECONDS
-
-    @cached_property
-    def last_heard(self) -> float | None:
-        """By then a rank had certainly begun the silence that ended the job, or had to."""
-        grave = self.grave_silences(surely)
-        return min((s.begin for s in grave if s.must_end_job or self.ended_job(s)), default=None)
+    def ending(self) -> Ending:
+        last = max((rank.calls[-1].end for rank in self.ranks if rank.left), default=inf)
+        return Ending(self.ranks, [fault for fault in self.faults if fault.at < last + self.skew])
 
     @cached_property
     def doom(self) -> float | None:
-        """Before then nothing had happened that explains an error."""
-        begins = [s.begin for s in self.grave_silences(possibly) if self.ended_job(s)]
-        return min(begins + ([] if self.last_heard is None else [self.last_heard]), default=None)
+        """When that began which ended the job, or had to."""
+        if self.first_error is None:
+            begins = [fault.at for fault in self.ending.faults if fault.leaves]
+            begins += [self.ending.last_heard(rank) for rank in self.ranks]
+        else:
+            begins = [cause.begin for cause in self.ending.recent_causes]
+        return min((begin for begin in begins if begin < inf), default=None)
 
     @cached_property
     def faults_at_the_end(self) -> list[Fault]:
         """Those in force while the job was failing, even if harmless by themselves."""
         doom = self.doom
-        return [] if doom is None else [f for f in self.faults if f.at + f.seconds > doom]
+        return [] if doom is None else [fault for fault in self.faults if fault.end > doom]
+
+    @cached_property
+    def early_leaves(self) -> dict[int, int]:
+        """By rank, the step of the world that its leave took the place of."""
+        return {
+            rank.rank: 1 + max(c.step for c in rank.calls[:index] if c.sequence == WORLD)
+            for rank in self.ranks
+            for index, call in enumerate(rank.calls)
+            if call.name == "leave_early"
+        }
+
+    @cached_property
+    def stranded_start(self) -> float:
+        """5 s before the errors for a leaver are due. A step of the world finds it at once."""
+        starts = []
+        for fault in (fault for fault in self.faults if fault.leaves):
+            starts.append(fault.at + STRANDED_SECONDS - ERROR_SECONDS)
+            met = self.steps.get((WORLD, self.early_leaves.get(fault.rank, 0)), Step()).entered
+            if len(met) == len(self.ranks) - 1:
+                starts.append(max([fault.at, *met.values()]))
+        return min(starts, default=inf)
 
     def survives(self, rank: Rank) -> bool:
         return not any(f.halts(rank) and f.lasting for f in self.faults)
 
-    def unwatched(self, rank: Rank) -> list[tuple[float, float]]:
-        """The times in which neither the rank nor its engine ran, in order."""
-        stops = [f for f in self.faults if f.kind.startswith("stop")]
-        return sorted(
-            (max(pause.at, stop.at), min(pause.at + pause.seconds, stop.at + stop.seconds))
-            for pause in stops
-            if pause.halts(rank)
-            for stop in stops
-            if rank.node in stop.nodes
-        )
-
-    def clock_start(self, rank: Rank) -> float:
-        """When the victim was last heard, plus the time for which nobody here could watch it."""
-        assert self.doom is not None
-        start = counted = self.doom if self.last_heard is None else self.last_heard
-        for begin, end in self.unwatched(rank):
-            if begin <= start + ERROR_SECONDS and end > max(begin, counted):
-                start += end - max(begin, counted)
-                counted = end
-        return start
+    def due(self, rank: Rank) -> float:
+        """5 s after the victim was last heard, not counting time in which nobody here ran."""
+        start = min(self.ending.last_heard(rank), self.stranded_start)
+        return time_after(start, ERROR_SECONDS, self.ending.unwatched(rank))
 
     def woke(self, rank: Rank) -> float:
         """The end of the rank's last pause that can have delayed its error."""
-        due = self.clock_start(rank) + ERROR_SECONDS
-        pauses = (f for f in self.faults if f.halts(rank) and f.at <= due)
-        return max((pause.at + pause.seconds for pause in pauses), default=0.0)
+        due = self.due(rank)
+        return max((f.end for f in self.faults if f.halts(rank) and f.at <= due), default=0.0)
 
     def deadline(self, rank: Rank) -> float:
         """A paused rank cannot return an error, but finds it waiting when it wakes."""
-        due = self.clock_start(rank) + (STRANDED_SECONDS if self.only_left else ERROR_SECONDS)
-        return max(due, self.woke(rank) + AT_ONCE_SECONDS) + self.skew
+        return max(self.due(rank), self.woke(rank) + AT_ONCE_SECONDS) + self.skew

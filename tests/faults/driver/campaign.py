@@ -7,10 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from driver import fatal, harmless, midway, overlapping, restarts
+from driver import fatal, harmless, lanes, midway, overlapping, restarts, slow_port
 
 SCENARIOS = fatal.SCENARIOS | harmless.SCENARIOS | midway.SCENARIOS | overlapping.SCENARIOS
-SCENARIOS |= restarts.SCENARIOS
+SCENARIOS |= restarts.SCENARIOS | lanes.SCENARIOS
+# CTest and a campaign leave these out, unless they are named.
+ON_REQUEST = slow_port.SCENARIOS | overlapping.MUTE_THEN_CUT | slow_port.ON_64_NODES
+ALL = SCENARIOS | ON_REQUEST
 # Run again at full size. Their seeds pick three different nodes in turn.
 AT_SCALE = [
     "kill_rank",
@@ -36,8 +39,9 @@ def schedule(rounds: int, seed: int, names: list[str]) -> list[tuple[str, int]]:
     return [
         (name, 300 * index + number)
         for number in range(seed, seed + rounds)
-        for index, name in enumerate(SCENARIOS)
-        if (name in names if names else name not in harmless.SCENARIOS or number % 4 == 1)
+        for index, name in enumerate(ALL)
+        if name in (names or SCENARIOS)
+        if names or name not in harmless.SCENARIOS or number % 4 == 1
     ]
 
 

@@ -6,7 +6,8 @@ from dataclasses import replace
 from functools import partial
 
 from checker import judge
-from checker.faults import FATAL_SECONDS, Fault
+from checker.ending import LONE_FAULT_SECONDS
+from checker.faults import Fault
 from driver import processes
 from driver.job import Job
 from driver.trial import END_SECONDS, Trial
@@ -31,7 +32,9 @@ def fault_in_threads(trial: Trial) -> None:
 def stop_lane(trial: Trial) -> None:
     trial.start()
     trial.faults.append(Fault("stop_lane", time.time(), nodes=[trial.node]))
-    processes.stall_thread(trial.job.engines[trial.node], "lane-0")
+    with processes.Stall(trial.job.engines[trial.node], "lane-0") as stall:
+        stall.hold(END_SECONDS)
+    trial.demand(not stall.alive, "P4", "the engine outlived its stuck lane")
     trial.finish()
 
 
@@ -66,7 +69,7 @@ def draw_waking(when: str, trial: Trial) -> float:
 
 def wake_after(trial: Trial, fault: Fault, after: float) -> None:
     trial.undo(fault, after)
-    if fault.seconds < FATAL_SECONDS:
+    if fault.seconds < LONE_FAULT_SECONDS:
         time.sleep(1.5)
     trial.finish_in_order()
 

@@ -12,6 +12,8 @@ from driver import network, processes
 
 RENDEZVOUS_PORT = 7400
 ENGINE_PORT = 7500
+# Who moves the blocks of a step. With "rule", the library chooses.
+DRIVERS = ["rule", "lanes", "ranks"]
 
 
 @dataclass
@@ -20,12 +22,14 @@ class Setup:
     ranks_per_node: int
     seed: int
     profile: str = "jitter"
+    driver: str = "rule"
     node_profiles: dict[int, str] = field(default_factory=dict)
     # Each node gets a network namespace and a launcher of its own. Otherwise: one on loopback.
     namespaces: bool = False
     mtu: int = 1500
     split_trains: bool = False
     link_rate: str = ""
+    port_rate: str = ""  # Into node 0.
     uplink_rate: str = ""  # Between the lower and the upper half of the nodes.
     heap: str = "16M"
     program: str = "fault-workload"
@@ -82,6 +86,10 @@ class Job:
         command += ["--", str(self.programs / setup.program), "--logs", str(self.logs)]
         for name, value in ({"seed": setup.seed} | setup.workload).items():
             command += [f"--{name}", str(value)]
+        environment = os.environ | setup.environment | {"LANDFALL_TOKEN": self.token}
+        environment["LANDFALL_DRIVER"] = setup.driver
+        if setup.driver == "rule":
+            del environment["LANDFALL_DRIVER"]
         with open(self.folder / "output.txt", "ab") as output:
             self.launchers.append(
                 subprocess.Popen(
@@ -89,7 +97,7 @@ class Job:
                     stdin=subprocess.DEVNULL,
                     stdout=output,
                     stderr=output,
-                    env=os.environ | setup.environment | {"LANDFALL_TOKEN": self.token},
+                    env=environment,
                     preexec_fn=processes.die_with_parent,
                 )
             )

@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from checker.agreement import CALM_SECONDS
 from checker.faults import Fault
 from checker.history import last_step, read_events
 from checker.run import Run
@@ -119,7 +120,7 @@ def part_the_nodes(trial: Trial) -> tuple[int, Fault]:
         if len(set(steps)) > 1 and steps == [last_step(log) for log in logs]:
             return victim, cut
         trial.undo(cut, 0)
-        time.sleep(0.5)
+        time.sleep(CALM_SECONDS)  # Or this cut would let the verdict split at the next.
     raise RuntimeError("no cut left the nodes a step apart")
 
 

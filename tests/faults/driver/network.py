@@ -66,6 +66,11 @@ def throttle(nodes: int, rate: str) -> None:
         tool(*inside(node), "tc", *queue.split())
 
 
+def throttle_port(node: int, rate: str) -> None:
+    """What comes to the node waits in the switch, for as long as it takes."""
+    tool("tc", *f"qdisc add dev port{node} root tbf rate {rate} burst 70k limit 256m".split())
+
+
 def split_racks(nodes: int, mtu: int, rate: str) -> None:
     """Moves half of the nodes to a second bridge, behind one link with a queue of 50 ms."""
     lines = [

@@ -86,6 +86,14 @@ def in_turn(trial: Trial) -> None:
     trial.finish_in_order()
 
 
+def outlive(table: Timetable) -> None:
+    """The checker would allow an error if a fault had been undone late."""
+    table.trial.start()
+    table.play()
+    run = table.trial.finish_in_order()
+    table.trial.demand(run.first_error is None, "P7", "short faults in turn ended the job")
+
+
 def staggered(trial: Trial) -> None:
     """Pauses of 2 s on three nodes, which overlap. No rank is unheard for longer."""
     trial.use_namespaces()
@@ -93,9 +101,17 @@ def staggered(trial: Trial) -> None:
     for node in trial.random.sample(range(trial.setup.nodes), 3):
         table.add(at, partial(trial.strike, trial.random.choice(PAUSES), node), 2)
         at += trial.random.choice([trial.random.uniform(0, 2), 1.9])
-    trial.start()
-    table.play()
-    trial.finish_in_order()
+    outlive(table)
+
+
+def mute_then_cut(mix: str, trial: Trial) -> None:
+    """Nobody hears one node for 2 s. Just before that ends, another node is cut off for 1.9 s."""
+    trial.use_namespaces()
+    trial.setup.workload["mix"] = mix
+    table = Timetable(trial)
+    table.add(0, partial(trial.mute, [trial.node]), 1.98)
+    table.add(1.88, partial(trial.strike, "cut", trial.other_node()), 1.9)
+    outlive(table)
 
 
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
@@ -104,4 +120,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "overlap_ahead_of_alarm": ahead_of_alarm,
     "pauses_in_turn": in_turn,
     "pauses_staggered": staggered,
+}
+MUTE_THEN_CUT: dict[str, Callable[[Trial], None]] = {
+    f"mute_then_cut_{mix}": partial(mute_then_cut, mix) for mix in ("alltoall", "gather")
 }

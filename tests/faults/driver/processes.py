@@ -4,7 +4,6 @@ import contextlib
 import ctypes
 import os
 import signal
-import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Container
@@ -12,7 +11,7 @@ from pathlib import Path
 
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36
-PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 WAIT_ALL = 0x40000000
 
 
@@ -93,18 +92,31 @@ def ptrace(request: int, thread: int) -> None:
         raise OSError(ctypes.get_errno(), "ptrace")
 
 
-def stall_thread(pid: int, name: str) -> None:
-    """For good, as on a page fault that is never served. The process can still die."""
-    threads = (int(thread) for thread in os.listdir(f"/proc/{pid}/task"))
-    thread = next(each for each in threads if read(each, "comm").strip() == name)
-    ptrace(PTRACE_SEIZE, thread)
-    ptrace(PTRACE_INTERRUPT, thread)
+class Stall(contextlib.AbstractContextManager["Stall"]):
+    """Stops one thread, as a page fault does that is served late."""
 
-    def reap() -> None:
-        while os.WIFSTOPPED(os.waitpid(thread, WAIT_ALL)[1]):
-            pass
+    def __init__(self, pid: int, name: str) -> None:
+        threads = (int(thread) for thread in os.listdir(f"/proc/{pid}/task"))
+        self.thread = next(each for each in threads if read(each, "comm").strip() == name)
+        ptrace(PTRACE_SEIZE, self.thread)
+        ptrace(PTRACE_INTERRUPT, self.thread)
+        self.alive = os.WIFSTOPPED(os.waitpid(self.thread, WAIT_ALL)[1])
 
-    threading.Thread(target=reap, daemon=True).start()
+    def hold(self, seconds: float) -> None:
+        """Returns early if the process is killed, which cannot end until we reap the thread."""
+
+        def has_died() -> bool:
+            reaped, status = os.waitpid(self.thread, WAIT_ALL | os.WNOHANG)
+            return reaped != 0 and not os.WIFSTOPPED(status)
+
+        self.alive = self.alive and not wait_for(has_died, seconds, 0.001)
+
+    def __exit__(self, *_: object) -> None:
+        try:
+            if self.alive:
+                ptrace(PTRACE_DETACH, self.thread)
+        except ProcessLookupError:
+            os.waitpid(self.thread, WAIT_ALL)
 
 
 def kill_descendants() -> None:

@@ -10,7 +10,7 @@ from checker import judge
 from checker.faults import CUTS, Fault
 from checker.run import Run, Violation
 from driver import network, processes
-from driver.job import Job, Setup
+from driver.job import DRIVERS, Job, Setup
 
 PROFILES = ["jitter", "jitter", "none", "congested", "hostile", "loss=2%,duplicate=2%,jitter=1ms"]
 START_SECONDS = 90
@@ -29,6 +29,7 @@ class Trial:
         self.folder = folder
         self.sandboxed = sandboxed
         self.overrides: dict[str, object] = {}  # Of the scenario's options for the workload.
+        self.forced_driver: str | None = None
         self.faults: list[Fault] = []
         self.violations: list[Violation] = []
         self.notes: list[str] = []
@@ -41,6 +42,7 @@ class Trial:
             ranks_per_node=self.random.randint(1, 3),
             seed=seed,
             profile=self.random.choice(PROFILES),
+            driver=random.Random(f"driver {seed}").choice(DRIVERS),
             namespaces=self.random.random() < 0.5 and sandboxed,
             mtu=self.random.choice([1500, 9000]),
             environment={"LANDFALL_RADIX": str(radix), "LANDFALL_LANES": str(1 + seed % 2)},
@@ -53,6 +55,7 @@ class Trial:
         """Takes this size, and the library's defaults."""
         self.setup.nodes, self.setup.ranks_per_node = nodes, ranks_per_node
         self.setup.profile, self.setup.environment, self.setup.heap = "jitter", {}, "4M"
+        self.setup.driver = "rule"
         self.node = min([0, 8, 1][self.setup.seed % 3], nodes - 1)
 
     def use_namespaces(self) -> None:
@@ -68,10 +71,13 @@ class Trial:
 
     def create_job(self) -> None:
         self.setup.workload |= self.overrides
+        self.setup.driver = self.forced_driver or self.setup.driver
         if self.setup.namespaces:
             network.build(self.setup.machines, self.setup.mtu, self.setup.split_trains)
         if self.setup.link_rate:
             network.throttle(self.setup.nodes, self.setup.link_rate)
+        if self.setup.port_rate:
+            network.throttle_port(0, self.setup.port_rate)
         if self.setup.uplink_rate:
             network.split_racks(self.setup.nodes, self.setup.mtu, self.setup.uplink_rate)
         self.job = Job(self.setup, self.programs, self.folder / "job")
@@ -121,18 +127,18 @@ class Trial:
         return fault
 
     def cut(self, kind: str, nodes: list[int], peers: list[int] | None = None) -> Fault:
-        far = peers or [node for node in range(self.setup.machines) if node not in nodes]
-        paths = [(nodes, far), (far, nodes)]
-        if kind != "cut":
-            paths = self.random.sample(paths, 1)
-        return self.drop(Fault(kind, time.time(), nodes=nodes, peers=peers or []), paths)
+        inward = kind != "cut" and self.random.randrange(2) == 1
+        return self.drop(Fault(kind, time.time(), nodes=nodes, peers=peers or [], inward=inward))
 
-    def mute(self, nodes: list[int], peers: list[int]) -> Fault:
-        """The peers no longer hear the nodes."""
-        fault = Fault("cut_one_way", time.time(), nodes=nodes, peers=peers)
-        return self.drop(fault, [(nodes, peers)])
+    def mute(self, nodes: list[int], peers: list[int] | None = None) -> Fault:
+        """The peers, or all others, no longer hear the nodes."""
+        return self.drop(Fault("cut_one_way", time.time(), nodes=nodes, peers=peers or []))
 
-    def drop(self, fault: Fault, paths: list[tuple[list[int], list[int]]]) -> Fault:
+    def drop(self, fault: Fault) -> Fault:
+        far = sorted(fault.far_end(self.setup.machines))
+        paths = [(fault.nodes, far), (far, fault.nodes)]
+        if fault.kind != "cut":
+            paths = [paths[fault.inward]]
         network.drop(f"cut{len(self.faults)}", paths, only_large=fault.kind == "drop_large")
         fault.done = time.time()
         self.faults.append(fault)
