@@ -1,6 +1,10 @@
+#include <fmt/format.h>
+
 #include <limits>
 
+#include "bootstrap/launcher_link.hpp"
 #include "landfall/bootstrap.hpp"
+#include "settings/settings.hpp"
 
 namespace landfall {
 namespace {
@@ -17,9 +21,21 @@ std::vector<int> offsets_of(const std::vector<int>& lengths) {
   return offsets;
 }
 
+/// `landfall run` does not start MPI, so each of its ranks has a world of its own.
+void refuse_lone_rank_of_many() {
+  const std::string started = environment_value(kSizeVariable).value_or("1");
+  if (started == "1") return;
+  throw Error(Code::startup,
+              fmt::format("`landfall run` started {} ranks, but each would join a job of its own, "
+                          "since it does not start MPI. Start an MPI program with mpirun, mpiexec "
+                          "or srun, or join without a communicator",
+                          started));
+}
+
 }  // namespace
 
 std::vector<std::string> AllgathervBootstrap::allgather(std::string_view mine) {
+  if (size() == 1) refuse_lone_rank_of_many();
   const int length = static_cast<int>(mine.size());
   const std::vector<int> even(size(), sizeof length);
   std::vector<int> lengths(size());

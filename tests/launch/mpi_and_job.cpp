@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "landfall/landfall.hpp"
+#include "landfall/mpi.hpp"
 
 int main(int argc, char** argv) {
   std::optional<landfall::Job> job;
@@ -15,6 +16,7 @@ int main(int argc, char** argv) {
     if (step == "init") MPI_Init(nullptr, nullptr);
     if (step == "finalize") MPI_Finalize();
     if (step == "join") job.emplace();
+    if (step == "join_mpi") job.emplace(landfall::join(MPI_COMM_WORLD));
     if (step == "leave") job.reset();
     if (step == "mpi") {
       int rank = 0;

@@ -12,11 +12,14 @@ EXAMPLES = HERE.parents[1] / "examples" / "slurm"
 
 
 class OpenMpi(LaunchTest):
+    def environment(self):
+        return {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
+                "OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,vader",
+                "OMPI_MCA_oob_tcp_if_include": "lo", "TMPDIR": str(self.folder)}
+
     def mpirun(self, *command, **variables):
-        env = {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
-               "OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,vader",
-               "OMPI_MCA_oob_tcp_if_include": "lo", "TMPDIR": str(self.folder), **variables}
-        return self.start(os.environ["MPIRUN"], "--oversubscribe", "-np", 3, *command, env=env)
+        return self.start(os.environ["MPIRUN"], "--oversubscribe", "-np", 3, *command,
+                          env={**self.environment(), **variables})
 
     def test_forms_one_job_after_another(self):
         self.assertEqual(self.succeeds(self.mpirun(STEPPER, 3)).count("of 3 on 1 nodes"), 3)
@@ -35,6 +38,13 @@ class OpenMpi(LaunchTest):
                 text = self.succeeds(self.mpirun(BIN / "mpi_and_job", *steps.split()))
                 for rank in range(3):
                     self.assertEqual(text.count(f"{rank}: sum 3\n"), 2, text)
+
+    def test_lone_worlds_under_landfall_run_are_refused(self):
+        job = self.launch("--nodes 2", BIN / "mpi_and_job", "init", "join_mpi", "landfall", "leave",
+                          "finalize", env=self.environment())
+        self.assertNotEqual(job.finish(), 0, job.text)
+        self.assertIn("started 2 ranks, but each would join a job of its own", job.text)
+        self.assertNotIn("sum", job.text)
 
     def test_the_deadline_names_the_missing_rank(self):
         job = self.mpirun(GATHER, "sleep=1h@1", "gather=1", LANDFALL_STARTUP_TIMEOUT="4s")
