@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 namespace landfall {
 
@@ -17,6 +18,13 @@ template <class... Values>
 constexpr std::uint64_t hash_of(Values... values) {
   std::uint64_t hash = 0;
   ((hash = scramble(hash ^ static_cast<std::uint64_t>(values))), ...);
+  return hash;
+}
+
+/// The same on every machine. For short texts, since it takes a byte at a time.
+constexpr std::uint64_t hash_text(std::string_view text) {
+  std::uint64_t hash = 0;
+  for (const char letter : text) hash = scramble(hash ^ static_cast<unsigned char>(letter));
   return hash;
 }
 

@@ -5,8 +5,10 @@
 #include <sys/stat.h>
 
 #include <climits>
+#include <fstream>
 
 #include "base/fd.hpp"
+#include "base/hash.hpp"
 #include "bootstrap/answer_board.hpp"
 #include "bootstrap/failure_line.hpp"
 #include "bootstrap/fields.hpp"
@@ -29,6 +31,11 @@ int number_from(const char* variable) {
   return number_in(environment_value(variable).value_or(""), variable);
 }
 
+std::uint64_t hash_own_command() {
+  std::ifstream file("/proc/self/cmdline");
+  return hash_text(std::string(std::istreambuf_iterator<char>(file), {}));
+}
+
 class LauncherBootstrap final : public Bootstrap {
  public:
   // The descriptors are never closed: a later Job in this process needs them too.
@@ -38,16 +45,26 @@ class LauncherBootstrap final : public Bootstrap {
   int size() const override { return size_; }
 
   std::vector<std::string> allgather(std::string_view mine) override {
-    const std::string request = pack({kGatherRequest, std::to_string(rank_), std::string(mine)});
+    const std::string request =
+        pack({kGatherRequest, std::to_string(rank_), pack({own_command_, std::string(mine)})});
     if (request.size() > kLargestRequest) {
       throw Error(Code::startup, fmt::format("{} bytes are too many for start-up", mine.size()));
     }
     const std::uint32_t answers = board_.answers();
     checked(tell(request), "reach the launcher");
-    return unpack(board_.await(answers));
+    std::vector<std::string> all = unpack(board_.await(answers));
+    all_commands_ = 0;
+    for (std::string& each : all) {
+      Fields fields = unpack(each);
+      all_commands_ = hash_of(all_commands_, hash_text(fields.at(0)));
+      each = std::move(fields.at(1));
+    }
+    return all;
   }
 
-  void joined() noexcept override { tell(pack({kJoinedRequest, std::to_string(rank_)})); }
+  void joined() noexcept override {
+    tell(pack({kJoinedRequest, std::to_string(rank_), std::to_string(all_commands_)}));
+  }
   void left() noexcept override { tell(pack({kLeftRequest, std::to_string(rank_)})); }
 
   void report(const Error& error) noexcept override {
@@ -75,6 +92,8 @@ class LauncherBootstrap final : public Bootstrap {
 
   int rank_ = number_from(kRankVariable);
   int size_ = number_from(kSizeVariable);
+  std::string own_command_ = std::to_string(hash_own_command());
+  std::uint64_t all_commands_ = 0;
   int socket_;
   AnswerBoard board_;
 };

@@ -21,8 +21,9 @@ inline constexpr const char* kLinkVariable = "LANDFALL_LAUNCHER";
 
 /// Fields: kind, rank, bytes.
 inline constexpr const char* kGatherRequest = "gather";
-/// Fields: kind, rank.
+/// Fields: kind, rank, a hash of all ranks' command lines.
 inline constexpr const char* kJoinedRequest = "joined";
+/// Fields: kind, rank.
 inline constexpr const char* kLeftRequest = "left";
 /// Fields: kind, rank, the rank at fault or nothing, message.
 inline constexpr const char* kReportRequest = "report";

@@ -49,9 +49,12 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
   if (is_message(request, kGatherRequest, 2)) {
     joined_[rank] = sender;
     contribute(rank, request[2], now);
-  } else if (is_message(request, kJoinedRequest, 1)) {
+  } else if (is_message(request, kJoinedRequest, 2)) {
+    if (checkpoints_ != nullptr) {
+      checkpoints_->note_join(rank, parse_count(request[2], 0, UINT64_MAX),
+                              outcome_.is_in_a_job(rank));
+    }
     outcome_.note_join(rank);
-    if (checkpoints_ != nullptr) checkpoints_->note_join(rank);
   } else if (is_message(request, kLeftRequest, 1)) {
     outcome_.note_leave(rank);
   } else if (is_message(request, kReportRequest, 3)) {

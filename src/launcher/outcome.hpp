@@ -26,6 +26,7 @@ class Outcome {
 
   /// Whether somebody has asked for the job's end, through the launcher or by signalling a rank.
   bool end_was_wanted() const { return end_was_wanted_; }
+  bool is_in_a_job(int rank) const { return open_jobs_.contains(rank) && open_jobs_.at(rank) > 0; }
   bool all_ranks_are_in_a_job(int ranks) const;
   bool failed() const { return !cause_.empty(); }
   const std::string& cause() const { return cause_; }

@@ -29,6 +29,6 @@ function(add_restart_tests file)
   endforeach()
 endfunction()
 
-add_restart_tests(checkpoints Calls Limits Meeting ${languages})
+add_restart_tests(checkpoints Calls Ensembles Limits Meeting ${languages})
 add_restart_tests(machines Crashes Silences Overlaps Losses)
 add_subdirectory(sim)

@@ -110,6 +110,8 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     job.world().barrier();
   } else if (action == "raise") {
     std::raise(std::stoi(value));
+  } else if (action == "raise_if_file") {
+    if (std::filesystem::exists(value)) std::raise(SIGKILL);
   } else if (action == "await_file") {
     while (!std::filesystem::exists(value)) ::usleep(10'000);
   } else {

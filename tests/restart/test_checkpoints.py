@@ -1,6 +1,7 @@
 """The checkpoint calls and the launcher's options, step by step, over loopback."""
 
 import os
+import re
 import signal
 
 from harness import BIN, LANDFALL, LaunchTest, main, status_of, wait_for
@@ -67,8 +68,36 @@ class Calls(LaunchTest):
         script = f"{SAVER} restore save=1#0; {SAVER} restore save=2#0 barrier raise=9@0#0"
         text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
         self.assertEqual([text.count(what) for what in (
-            "restored nothing", "Job number 1, but the checkpoint is of number 2",
+            "restored nothing", "checkpoint of step 2: a later Job made it",
             "restored 2 whole")], [4, 2, 2], text)
+
+
+class Ensembles(LaunchTest):
+    def run_members(self, steps):
+        """Runs members 1 to 3 in turn, and after a restart skips those that had finished."""
+        script = ("for m in 1 2 3; do [ -e $m.$LANDFALL_RANK ] && continue; "
+                  f"{SAVER} {steps} || exit; touch $m.$LANDFALL_RANK; done")
+        return self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
+
+    def test_a_member_without_a_checkpoint_gets_none(self):
+        text = self.run_members("restore $([ $m = 3 ] && echo raise=9@1#0) save=$m")
+        self.assertIn("restart 1 of 1", text)
+        self.assertNotRegex(text, "whole|mismatch")
+
+    def test_a_member_gets_its_own_checkpoint(self):
+        text = self.run_members("restore save=$m barrier $([ $m = 2 ] && echo raise=9@1#0)")
+        self.assertEqual(re.findall("restored . whole|mismatch", text), ["restored 2 whole"] * 2)
+
+    def test_a_member_with_the_same_command_line_gets_an_error(self):
+        script = (f"set -- {SAVER} restore raise_if_file=first@1#0 save=1#0; "
+                  '[ $LANDFALL_RESTARTS = 0 ] && "$@" && touch first; "$@"')
+        text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
+        self.assertEqual(text.count("step 1: its Job has finished"), 2, text)
+
+    def test_another_program_neither_gets_an_unfinished_checkpoint_nor_begins_in_silence(self):
+        script = f"{SAVER} restore save=1$LANDFALL_RESTARTS#0 barrier raise=9@1#0"
+        text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
+        self.assertEqual(text.count("step 10: a program with another command line"), 2, text)
 
 
 class Limits(LaunchTest):

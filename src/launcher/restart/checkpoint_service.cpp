@@ -45,6 +45,30 @@ void spread(std::vector<Item> items, std::list<std::future<void>>& futures, Work
   }
 }
 
+std::uint32_t count_of(const JobName& job, std::uint64_t command) {
+  return job.counts.contains(command) ? job.counts.at(command) : 0;
+}
+
+/// The answer to `asker`, unless it is to get `checkpoint`. Only a Job that is sure to come after
+/// the checkpoint's own may start from the beginning.
+std::optional<Fields> deny(const JobName& asker, const Checkpoint& checkpoint) {
+  if (!checkpoint.exists()) return Fields{kNothingAnswer};
+  const auto refuse = [&](const char* reason) {
+    return Fields{kRefusalAnswer, fmt::format("cannot have the checkpoint of step {}: {}",
+                                              checkpoint.step, reason)};
+  };
+  const JobName& owner = checkpoint.owner;
+  const bool is_at_or_past_owner = count_of(asker, owner.command) >= count_of(owner, owner.command);
+  if (count_of(asker, asker.command) > count_of(owner, asker.command)) {
+    if (is_at_or_past_owner || checkpoint.successor != Successor::none)
+      return Fields{kNothingAnswer};
+    return refuse("a program with another command line made it");
+  }
+  if (asker.command != owner.command || !is_at_or_past_owner) return refuse("a later Job made it");
+  if (checkpoint.successor != Successor::same_command) return std::nullopt;
+  return refuse("its Job has finished, and this may be the next one of the same command line");
+}
+
 }  // namespace
 
 void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& launch) {
@@ -53,6 +77,8 @@ void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& lau
   restarts_ = plan.restarts;
   base_ = plan.base;
   jobs_joined_.clear();
+  jobs_ = 0;
+  job_ = {};
   ledger_.begin_attempt(launch.seat ? launch.seat->node : 0);
 }
 
@@ -89,11 +115,20 @@ bool CheckpointService::is_freeing() {
   return !freeing_.empty();
 }
 
+void CheckpointService::note_join(int rank, std::uint64_t command, bool is_nested) {
+  if (++jobs_joined_[rank] <= jobs_) return;
+  ++jobs_;
+  job_.command = command;
+  ++job_.counts[command];
+  if (!is_nested) ledger_.note_successor(command);
+}
+
 bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
   if (is_message(request, kPiecesRequest, 2)) {
     unpack_pieces(request[2], share(std::move(attached)), arriving_[rank]);
   } else if (is_message(request, kStoredRequest, 3)) {
-    const Checkpoint checkpoint{name(rank, request[2]), parse_count(request[3], 0, UINT64_MAX)};
+    const Checkpoint checkpoint{name(rank, request[2]), parse_count(request[3], 0, UINT64_MAX),
+                                job_};
     Deposit deposit = std::exchange(arriving_[rank], {});
     // It counts as stored even if a file could not be taken, since the ranks go on to confirm it.
     const auto unusable = std::erase_if(deposit, [&](const HeldPiece& held) {
@@ -126,16 +161,8 @@ std::shared_ptr<const Fd> CheckpointService::share(Fd file) {
 }
 
 void CheckpointService::answer_fetch(int rank, const Fd& socket) {
-  const std::uint32_t job = jobs_joined_[rank];
-  if (!base_.exists() || base_.id.job < job) {
-    send_packet(socket.get(), pack({kNothingAnswer}));
-    return;
-  }
-  if (base_.id.job > job) {
-    const std::string reason =
-        fmt::format("this is the program's Job number {}, but the checkpoint is of number {}", job,
-                    base_.id.job);
-    send_packet(socket.get(), pack({kRefusalAnswer, reason}));
+  if (const auto denial = deny(job_, base_)) {
+    send_packet(socket.get(), pack(*denial));
     return;
   }
   // On a node that has kept its place, each rank gets what it stored itself.

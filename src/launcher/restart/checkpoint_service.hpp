@@ -24,7 +24,8 @@ class CheckpointService {
   /// Memory is freed on other threads, since it can take longer than a launcher may be silent.
   bool is_freeing();
 
-  void note_join(int rank) { ++jobs_joined_[rank]; }
+  /// `is_nested` if the rank has yet to leave an earlier Job.
+  void note_join(int rank, std::uint64_t command, bool is_nested);
   /// False if the request is not about checkpoints.
   bool serve(int rank, const Fields& request, Fd attached);
 
@@ -43,6 +44,8 @@ class CheckpointService {
   int restarts_ = 0;
   Checkpoint base_;
   std::map<int, std::uint32_t> jobs_joined_;  ///< By rank, in this attempt.
+  std::uint32_t jobs_ = 0;                    ///< The most of those.
+  JobName job_;                               ///< The last to join.
   std::map<int, Deposit> arriving_;           ///< By rank.
   std::map<ino_t, std::weak_ptr<const Fd>> files_;
   std::list<std::future<void>> freeing_;

@@ -1,5 +1,6 @@
 #include "launcher/restart/ledger.hpp"
 
+#include <algorithm>
 #include <set>
 
 namespace landfall {
@@ -36,6 +37,12 @@ void Ledger::store(int rank, const Checkpoint& checkpoint, Deposit deposit) {
 
 std::vector<Deposit> Ledger::confirm(const CheckpointId& id) {
   return remove_if([&](const CheckpointId& other, const Entry&) { return other < id; });
+}
+
+void Ledger::note_successor(std::uint64_t command) {
+  const bool is_same = command == stored_.owner.command;
+  stored_.successor =
+      std::max(stored_.successor, is_same ? Successor::same_command : Successor::other_command);
 }
 
 std::vector<Deposit> Ledger::end_attempt() {

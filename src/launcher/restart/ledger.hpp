@@ -22,6 +22,8 @@ class Ledger {
   void store(int rank, const Checkpoint& checkpoint, Deposit deposit);
   /// Gives up all earlier checkpoints, and returns what they held.
   std::vector<Deposit> confirm(const CheckpointId& id);
+  /// A Job of `command` has joined, after every earlier one had left.
+  void note_successor(std::uint64_t command);
   /// Gives up what only some of the ranks stored, and returns it.
   std::vector<Deposit> end_attempt();
 

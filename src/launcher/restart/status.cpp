@@ -6,7 +6,8 @@
 namespace landfall {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointId, ballot, job, sequence)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobName, command, counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, successor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, id, own_place, places)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, restarts, members, base, news)

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,9 +22,22 @@ struct CheckpointId {
   auto operator<=>(const CheckpointId&) const = default;
 };
 
+/// Tells a Job from the others that the command forms in turn. Its number among them would not do,
+/// since a script may skip those that are finished.
+struct JobName {
+  std::uint64_t command = 0;  ///< A hash of its ranks' command lines.
+  /// How many Jobs each command had formed in the attempt, this one included.
+  std::map<std::uint64_t, std::uint32_t> counts;
+};
+
+/// What has joined since a Job left.
+enum class Successor { none, other_command, same_command };
+
 struct Checkpoint {
   CheckpointId id;
   std::uint64_t step = 0;
+  JobName owner{};
+  Successor successor = Successor::none;
 
   bool exists() const { return id.ballot != 0; }
 };
