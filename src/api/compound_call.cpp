@@ -2,6 +2,11 @@
 
 namespace landfall {
 
+CompoundCall::CompoundCall(Team::State& team, const Arguments& arguments)
+    : team_(team), turn_(team), arguments_(arguments) {
+  Session::Call(*team.session(), to_string(arguments.operation), team.next_step()).flush_all();
+}
+
 bool CompoundCall::vote(std::span<std::byte> values, bool raise) {
   return step(nullptr, values, raise);
 }

@@ -8,8 +8,8 @@ namespace landfall {
 /// parts. Once the first has run it cannot be refused, so get all memory before that.
 class CompoundCall {
  public:
-  CompoundCall(Team::State& team, const Arguments& arguments)
-      : team_(team), turn_(team), arguments_(arguments) {}
+  /// Flushes, since the call may read its caller's memory before any step would.
+  CompoundCall(Team::State& team, const Arguments& arguments);
 
   // Each returns whether any member gave `raise`.
 

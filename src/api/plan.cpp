@@ -51,8 +51,6 @@ class Plan::State {
       throw Error(Code::invalid_argument, "start: the plan is started; wait for it first");
     call.steps().check_send(schedule_);
     if (!request_) open(call);
-    // A long copy must not keep the progress thread from answering peers.
-    call.await_unlocked([&] { schedule_.stage(); });
     ++steps_;
     request_->start(call);
     call.poll();
@@ -135,7 +133,6 @@ class Plan::State {
 
   void start_in_team() {
     const Team::State::Turn turn(*team_);
-    session_.stage(schedule_);
     steps_ = team_->next_step();
     Session::Call call(session_, operation_, steps_);
     request_.emplace(team_->start(turn, call, vote_, &schedule_));

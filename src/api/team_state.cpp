@@ -37,7 +37,6 @@ Request Team::State::start(const Turn&, Session::Call& call, VoteHeader vote,
 VoteHeader Team::State::step(const Turn& turn, const VoteHeader& vote, const Schedule* schedule,
                              std::span<std::byte> values) {
   const Operation operation = vote.arguments.operation;
-  if (schedule != nullptr) session_->stage(*schedule);
   Session::Call call(*session_, to_string(operation), next_step());
   Request request = start(turn, call, vote, schedule, values);
   using WaitKind = DeadlockDetector::Kind;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <climits>
-#include <numeric>
 
 #include "base/format.hpp"
 #include "checkpoint/keepers.hpp"
@@ -60,20 +59,17 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
         fmt::format("checkpoint: this job has {} of the launcher's {} ranks", job_.size(), ranks));
   }
   Piece own{.rank = job_.rank(), .bytes = image_size(arrays)};
-  attempt([&] {
-    spare().own.resize(own.bytes);
-    own.checksum = write_image(arrays, spare().own.bytes());
-  });
+  attempt([&] { spare().own.resize(own.bytes); });
   // Too little memory for the second checkpoint should show now, not hours later.
-  std::vector<HeldPiece> pieces = replicate(step, own, wards_, !confirmed_);
+  make_room(step, own.bytes, announce(own, wards_), !confirmed_);
+  // Only now have the earlier puts and gets of all ranks landed in the arrays.
+  own.checksum = write_image(arrays, spare().own.bytes());
+  std::vector<HeldPiece> pieces = replicate(own, announce(own, wards_));
   pieces.push_back(place(own, spare().own));
   commit({step, std::move(pieces)});
 }
 
-std::vector<HeldPiece> Checkpoints::replicate(std::uint64_t step, std::optional<Piece> own,
-                                              const std::vector<int>& wards,
-                                              bool fills_both_rooms) {
-  const Team& world = job_.world();
+std::vector<Piece> Checkpoints::announce(std::optional<Piece> own, const std::vector<int>& wards) {
   const Piece mine = own.value_or(Piece{});
   const bool sends = own && keeper_ >= 0;
   Counts to(job_.size());
@@ -81,28 +77,38 @@ std::vector<HeldPiece> Checkpoints::replicate(std::uint64_t step, std::optional<
   if (sends) to[keeper_] = 1;
   for (const int ward : wards) from[ward] = 1;
   std::vector<Piece> theirs(wards.size());
-  world.alltoallv(std::span(&mine, sends ? 1 : 0), {to}, theirs, {from});
+  job_.world().alltoallv(std::span(&mine, sends ? 1 : 0), {to}, theirs, {from});
+  return theirs;
+}
 
-  if (sends) to[keeper_] = mine.bytes;
-  for (std::size_t index = 0; index < wards.size(); ++index)
-    from[wards[index]] = theirs[index].bytes;
-  const std::uint64_t kept_bytes = std::reduce(from.begin(), from.end());
+void Checkpoints::make_room(std::uint64_t step, std::uint64_t own_bytes,
+                            const std::vector<Piece>& theirs, bool fills_both_rooms) {
+  std::uint64_t kept_bytes = 0;
+  for (const Piece& piece : theirs) kept_bytes += piece.bytes;
   attempt([&] {
     spare().kept.resize(kept_bytes);
     if (!fills_both_rooms) return;
-    rooms_[1 - spare_].own.resize(mine.bytes);
+    rooms_[1 - spare_].own.resize(own_bytes);
     rooms_[1 - spare_].kept.resize(kept_bytes);
   });
   if (error_ && error_->code() == Code::out_of_memory) {
     error_ = Error(Code::out_of_memory,
                    fmt::format("needs {} MiB, for two checkpoints of its own {} bytes and of {} "
                                "that it keeps for another node: {}",
-                               divide_up(2 * (mine.bytes + kept_bytes), 1 << 20), mine.bytes,
+                               divide_up(2 * (own_bytes + kept_bytes), 1 << 20), own_bytes,
                                kept_bytes, error_->what()));
   }
   agree(step);
-  world.alltoallv(spare().own.bytes().first(sends ? mine.bytes : 0), {to}, spare().kept.bytes(),
-                  {from});
+}
+
+std::vector<HeldPiece> Checkpoints::replicate(std::optional<Piece> own,
+                                              const std::vector<Piece>& theirs) {
+  const std::uint64_t sent = own && keeper_ >= 0 ? own->bytes : 0;
+  Counts to(job_.size());
+  Counts from(job_.size());
+  if (sent != 0) to[keeper_] = sent;
+  for (const Piece& piece : theirs) from[piece.rank] = piece.bytes;
+  job_.world().alltoallv(spare().own.bytes().first(sent), {to}, spare().kept.bytes(), {from});
 
   std::vector<HeldPiece> kept;
   std::uint64_t offset = 0;
@@ -156,13 +162,25 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
     copy_piece(image, spare().own.bytes());
     image = place(image.piece, spare().own);
   });
-  std::ranges::move(
-      replicate(offer->step, sends ? std::optional(image.piece) : std::nullopt, lacking, false),
-      std::back_inserter(rebuilt.pieces));
+  const std::optional sent = sends ? std::optional(image.piece) : std::nullopt;
+  const std::vector<Piece> theirs = announce(sent, lacking);
+  make_room(offer->step, sends ? image.piece.bytes : 0, theirs, false);
+  std::ranges::move(replicate(sent, theirs), std::back_inserter(rebuilt.pieces));
   rebuilt.pieces.push_back(image);
   commit(std::move(rebuilt));
-  read_image(image, arrays);
+  hand_out(image, arrays, offer->step);
   return offer->step;
+}
+
+void Checkpoints::hand_out(const HeldPiece& image, Arrays arrays, std::uint64_t step) {
+  attempt([&] { read_image(image, arrays); });
+  const bool is_whole = !error_;
+  try {
+    agree(step);  // No rank may put to the arrays, or get from them, before all are filled.
+  } catch (const Error& error) {
+    // An error would promise untouched arrays. The next call reports it, and no put can come.
+    if (!is_whole || !error.ends_job()) throw;
+  }
 }
 
 std::optional<Offer> Checkpoints::find_offer() {

@@ -36,10 +36,16 @@ class Checkpoints {
   /// Brings each rank that lacks its own piece the other copy, into the spare room.
   void fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
                      std::optional<HeldPiece>& own);
-  /// Sends `own`, which is in the spare room, to its keeper, and returns the pieces of `wards`.
-  std::vector<HeldPiece> replicate(std::uint64_t step, std::optional<Piece> own,
-                                   const std::vector<int>& wards, bool fills_both_rooms);
+  /// Describes `own` to its keeper, and returns what `wards` describe.
+  std::vector<Piece> announce(std::optional<Piece> own, const std::vector<int>& wards);
+  /// For `theirs`. Ends with agree().
+  void make_room(std::uint64_t step, std::uint64_t own_bytes, const std::vector<Piece>& theirs,
+                 bool fills_both_rooms);
+  /// Sends `own`, which is in the spare room, to its keeper, and receives `theirs`.
+  std::vector<HeldPiece> replicate(std::optional<Piece> own, const std::vector<Piece>& theirs);
   void commit(Offer checkpoint);
+  /// Fills the arrays from a checkpoint that is committed.
+  void hand_out(const HeldPiece& image, Arrays arrays, std::uint64_t step);
 
   /// Keeps what `work` throws for agree(). Does nothing if there is such an error already.
   void attempt(const std::function<void()>& work);

@@ -119,19 +119,25 @@ Schedule::Shown Schedule::show(Side side, std::optional<std::uint64_t> buffer) c
   return shown;
 }
 
-void Schedule::stage() const {
-  if (packs() && !packs_late_) shape_.send.packing.pack(source_, packed_send_.data());
-  if (!send_.copy) return;
+bool Schedule::stage(std::uint64_t& done) const {
+  if (packs() && !packs_late_) return !pack(done) || done == shape_.send.packing.bytes();
+  if (!send_.copy) return true;
   const Side& staged = send_.side;
+  const std::uint64_t bytes = staged.hull().bytes;
+  const std::uint64_t end = std::min(done + kCopyBytesPerPass, bytes);
+  const auto copy = [&](const Extent& block, const std::byte* source) {
+    const std::uint64_t from = std::max(block.offset, done);
+    const std::uint64_t to = std::min(block.offset + block.bytes, end);
+    if (from < to) std::memcpy(send_.copy.data() + from, source + (from - block.offset), to - from);
+  };
   if (staged.uneven.empty()) {
-    std::memcpy(send_.copy.data(), source_, staged.hull().bytes);
-    return;
+    copy({0, bytes}, source_);
+  } else {
+    for (std::uint32_t member = staged.blocks.first; staged.blocks.covers(member); ++member)
+      copy(staged.of(member), block_to(member).data());
   }
-  for (std::uint32_t member = staged.blocks.first; staged.blocks.covers(member); ++member) {
-    const Extent block = staged.of(member);
-    if (block.bytes != 0)
-      std::memcpy(send_.copy.data() + block.offset, block_to(member).data(), block.bytes);
-  }
+  done = end;
+  return done == bytes;
 }
 
 bool Schedule::pack(std::uint64_t& done) const {

@@ -21,8 +21,9 @@ class Schedule {
   Schedule(const Schedule&) = delete;
   Schedule& operator=(const Schedule&) = delete;
 
-  /// Call before each step, once `send` holds that step's blocks.
-  void stage() const;
+  /// Copies a part of what a step needs copied before it enters, from `done` on, and moves that on.
+  /// True once nothing is left.
+  bool stage(std::uint64_t& done) const;
   /// Whether the blocks are packed, so that nothing may land before that is done.
   bool packs() const { return !shape_.send.packing.empty(); }
   /// Other members' puts can reach `send`, so pack() is left until all have entered.

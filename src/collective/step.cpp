@@ -37,8 +37,9 @@ void Step::start(Bytes values, std::uint64_t mark, Time now) {
 
 bool Step::advance(Time now) {
   const State before = state_;
-  if (state_ == State::started && parts_.is_flushed(mark_)) enter(now);
-  bool worked = state_ >= State::entered && learn_entry();
+  bool worked = state_ == State::started && parts_.is_flushed(mark_);
+  if (worked && (schedule_ == nullptr || schedule_->stage(staged_))) enter(now);
+  worked |= state_ >= State::entered && learn_entry();
   if (!transfer_ && agreed_ && may_open())
     transfer_.emplace(parts_, neighbours_, *schedule_, id(), window_);
   if (state_ < State::entered) return worked;
@@ -55,7 +56,8 @@ bool Step::is_packed() const {
 }
 
 bool Step::may_open() const {
-  return schedule_ != nullptr && (all_entered_ || !schedule_->awaits_entry()) && is_packed();
+  return schedule_ != nullptr && (all_entered_ || !schedule_->awaits_entry()) && is_packed() &&
+         (state_ >= State::entered || (state_ == State::released && parts_.is_flushed(mark_)));
 }
 
 bool Step::pack() {

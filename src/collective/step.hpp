@@ -11,11 +11,14 @@ namespace landfall {
 ///
 /// A step without blocks is committed by its entry vote, and goes from entered to decided. If the
 /// members disagree, each stops its transfer before it votes, so a mismatch too is safe to return.
+///
+/// The rank's earlier one-sided operations may have their local ends in the step's buffers. So the
+/// step neither stages nor opens its window before they have landed.
 class Step {
  public:
   enum class State {
     released,  ///< Blocks may land.
-    started,   ///< It waits for the rank's one-sided operations.
+    started,   ///< It waits for the rank's one-sided operations, and then stages its blocks.
     entered,   ///< Blocks move.
     voted,
     decided,
@@ -73,7 +76,8 @@ class Step {
   WindowId window_;
 
   State state_ = State::released;
-  std::uint64_t mark_ = 0;
+  std::uint64_t mark_ = UINT64_MAX;
+  std::uint64_t staged_ = 0;
   std::uint64_t packed_ = 0;
   bool all_entered_ = false;
   bool agreed_ = true;

@@ -85,15 +85,6 @@ void Session::forget(std::uint64_t context) {
   if (!is_forked()) Call(*this, Call::Finishing{}).steps().forget(context);
 }
 
-void Session::stage(const Schedule& schedule) {
-  {
-    const std::scoped_lock lock(driver_.mutex());
-    if (is_over()) return;  // The Call that follows reports it.
-    driver_.progress().steps().check_send(schedule);
-  }
-  schedule.stage();
-}
-
 Session::Call::Call(Session& session, const char* operation, std::uint64_t step)
     : Call(session, operation, step, Finishing{}) {
   if (session.is_over()) fail();

@@ -72,6 +72,7 @@ class Session {
     }
 
     void flush_all() {
+      if (one_sided().is_all_flushed()) return;
       await([&, mark = one_sided().mark()] { return one_sided().is_all_flushed(mark); });
     }
     /// Raises the alarm, and waits until the job is over.
@@ -128,9 +129,6 @@ class Session {
   void check_not_forked() const;
   /// The team is gone. Not within a Call.
   void forget(std::uint64_t context);
-  /// Schedule::stage() outside a Call, so that other steps go on during a long copy. Throws first
-  /// if another step may be writing the send area.
-  void stage(const Schedule& schedule);
   void set_waiting_hook(std::function<void()> hook);
   /// Returns when the engine, which has ended the job, is gone.
   void await_engine_exit();

@@ -30,7 +30,7 @@ plant(vote_before_the_last_block CAUGHT_AS "P[15]" SUITES weather EDITS
       collective/step.cpp "transfer_->is_complete() &&" "")
 
 plant(enters_before_its_flush CAUGHT_AS "P[135]" SUITES weather EDITS
-      collective/step.cpp "&& parts_.is_flushed(mark_)" "")
+      collective/step.cpp "started && parts_.is_flushed(mark_)" "started")
 
 plant(write_through_a_closed_window CAUGHT_AS "P[125]" SUITES weather EDITS
       transport/udp/rank_endpoint.cpp "windows_.find(header.window)"

@@ -60,7 +60,6 @@ void Rank::start(int call) {
   const Request& request = requests_.at(call);
   if (!request.schedule) return;  // A dissenter's barrier.
   judges_.steps.on_start(call, request.member);
-  request.schedule->stage();
   steps_.start(*request.step, {}, one_sided_.mark(), engine_.clock());
   wake_worker();
 }

@@ -140,5 +140,103 @@ TEST(Calls, APackedCopyHasEveryEarlierPutAndIsUnpackedBeforeAnyRankReturns) {
   }
 }
 
+/// Runs `body(remote, local, round)`, with `local` in each kind of memory. The get or put that it
+/// starts at the successor's `remote` is slow.
+template <class Body>
+void with_slow_transfers(TestJob& job, std::size_t count, Body body) {
+  Ballast ballast(job);
+  auto remote = job.allocate<std::uint64_t>(count);
+  auto symmetric = job.allocate<std::uint64_t>(count);
+  auto own = job.allocate_private<std::uint64_t>(count);
+  Sizes ordinary(count);
+  std::uint64_t round = 0;
+  for (const Words local : {Words(symmetric), Words(own), Words(ordinary)}) {
+    std::ranges::fill(remote, ++round);
+    std::ranges::fill(local, 100 + round);
+    job.world().barrier();
+    ballast.send_to(job.next());
+    body(Words(remote), local, round);
+    job.world().barrier();
+  }
+}
+
+/// Each way to run an alltoall. `transfer` comes just before it, and before any release.
+void alltoall_after(const std::function<void()>& transfer, Job& job, int way, Words send,
+                    Words receive) {
+  const Exchange exchange = make_exchange(Pattern::alltoall, send, receive);
+  if (way < 2) {
+    transfer();
+    return way == 0 ? job.world().run(exchange) : job.world().start(exchange).wait();
+  }
+  Plan plan = job.world().plan(exchange);
+  transfer();
+  if (way == 3) plan.release();
+  plan.start();
+  plan.wait();
+}
+
+TEST(Calls, AnExchangeWaitsForTransfersThatUseItsBuffers) {
+  TestJob job;
+  Sizes other(400UL * job.size());
+  for (int way = 0; way < 4; ++way) {
+    for (const std::string_view use : {"get to send", "in place", "get to receive", "put"}) {
+      with_slow_transfers(job, other.size(), [&](Words remote, Words local, std::uint64_t round) {
+        std::ranges::fill(other, 0);
+        const auto transfer = [&] {
+          use == "put" ? job.start_put(remote.data(), local, job.next())
+                       : job.start_get(local, remote.data(), job.next());
+        };
+        const bool sends = use == "get to send" || use == "in place";
+        const Words receive = use == "get to send" ? other : local;
+        alltoall_after(transfer, job, way, sends ? local : other, receive);
+        EXPECT_EQ(std::ranges::count(receive, sends ? round : 0), receive.size()) << use << way;
+        EXPECT_EQ(std::ranges::count(remote, use == "put" ? 100 + round : round), remote.size());
+      });
+    }
+  }
+}
+
+TEST(Calls, AnAllreduceWaitsForAGetIntoItsValues) {
+  TestJob job;
+  for (const std::size_t count : kCounts) {
+    with_slow_transfers(job, count, [&](Words remote, Words local, std::uint64_t round) {
+      job.start_get(local, remote.data(), job.next());
+      job.world().allreduce(local, Reduction::sum);
+      EXPECT_EQ(std::ranges::count(local, round * job.size()), count);
+    });
+  }
+}
+
+TEST(Calls, ACheckpointHasEveryEarlierPutAndGet) {
+  TestJob job;
+  job.checkpoint(0);  // The first has further steps.
+  with_slow_transfers(job, 400, [&](Words remote, Words local, std::uint64_t round) {
+    job.start_get(local.subspan(1), &remote[1], job.next());
+    job.put(remote.data(), std::array{round + 1}, job.next());
+    job.checkpoint(round, remote, local);
+    job.restore(remote, local);
+    EXPECT_EQ(remote[0], round + 1);
+    EXPECT_EQ(local.back(), round);
+  });
+}
+
+TEST(Calls, ARestoresArraysAreInPlaceEverywhereWhenAnyRankReturns) {
+  TestJob job;
+  auto halo = job.allocate<std::uint64_t>(2);
+  Sizes field(job.rank() == 0 ? 1 << 20 : 0);  // So that rank 0 comes to its halo late.
+  halo[0] = halo[1] = 1;
+  job.checkpoint(0, field, halo);
+  for (int round = 0; round < kRounds / 3; ++round) {
+    halo[0] = 0;
+    job.restore(field, halo);
+    std::array<std::uint64_t, 1> seen{};
+    job.get(seen, halo.data(), job.next());
+    job.atomic_add(&halo[1], 1, job.next());
+    job.world().barrier();
+    EXPECT_EQ(seen[0], 1);
+    EXPECT_EQ(halo[1], 2);
+  }
+}
+
 }  // namespace
 }  // namespace landfall::test

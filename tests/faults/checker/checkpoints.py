@@ -89,6 +89,9 @@ def restores_are_whole(run: Restarts) -> Iterator[str]:
     for life, event in run.all_of("not_restored"):
         if not event["untouched"]:
             yield f"a restore that failed changed the arrays of {life}"
+    for life, event in run.all_of("went_back"):
+        if not event["whole"]:
+            yield f"{life} restored wrong bytes from its own checkpoint {event['sequence']}"
     for life, event in run.all_of("restored"):
         attempt, sequence = name_of(event)
         savers = [each for each in run.attempts.get(attempt, []) if sequence in each.saves]

@@ -16,7 +16,7 @@ namespace workload {
 namespace {
 
 constexpr int kJobFailed = 3;
-constexpr std::uint64_t kLatestTripMicroseconds = 3000;
+constexpr std::uint64_t kLatestMicroseconds = 3000;
 
 struct Settings {
   std::filesystem::path logs;
@@ -51,10 +51,48 @@ struct Name {
   std::uint64_t sequence = 0;
 };
 
+/// Saved words that one-sided calls write and read just before and after each call. Nothing but the
+/// call orders them.
+class Halo {
+ public:
+  explicit Halo(landfall::Job& job)
+      : job_(&job), next_((job.rank() + 1) % job.size()), words_(job.allocate<std::uint64_t>(3)) {}
+
+  std::span<std::uint64_t> symmetric() { return words_.subspan(0); }
+  std::span<std::uint64_t> ordinary() { return fetched_; }
+
+  void before_save(std::uint64_t tag) {
+    if (Draw(tag).member(job_->size()) == job_->rank())
+      std::this_thread::sleep_for(std::chrono::microseconds(Draw(tag).size(kLatestMicroseconds)));
+    job_->put(&words_[kDepot], std::array{tag}, next_);
+    job_->fence(next_);
+    job_->start_get(fetched_, &words_[kDepot], next_);
+    job_->put(&words_[kBefore], std::array{tag}, next_);
+  }
+  void after_save() { job_->put(&words_[kBefore], std::array<std::uint64_t, 1>{}, next_); }
+
+  /// Collective.
+  bool is_restored(std::uint64_t tag) {
+    std::array<std::uint64_t, 1> seen{};
+    job_->put(&words_[kAfter], std::array{tag}, next_);
+    job_->get(seen, &words_[kBefore], next_);
+    job_->world().barrier();
+    return std::exchange(words_[kAfter], 0) == tag && seen[0] == tag && fetched_[0] == tag;
+  }
+
+ private:
+  enum Word { kDepot, kBefore, kAfter };
+
+  landfall::Job* job_;
+  int next_;
+  landfall::Buffer<std::uint64_t> words_;
+  std::array<std::uint64_t, 1> fetched_{};
+};
+
 /// A name, and an array in each kind of memory whose contents follow from it.
 class State {
  public:
-  State(landfall::Job& job, const Settings& settings) : job_(&job) {
+  State(landfall::Job& job, const Settings& settings) : job_(&job), halo_(job) {
     Draw draw(tag_of(settings.seed, job.rank()));
     ordinary_.resize(draw.one_in(8) ? 0 : draw.size(settings.bytes));
     symmetric_ = job.allocate<std::byte>(draw.size(settings.bytes));
@@ -76,9 +114,21 @@ class State {
     return true;
   }
 
-  void save(std::uint64_t step) { job_->checkpoint(step, name_, ordinary_, symmetric_, private_); }
+  void save(std::uint64_t step) {
+    halo_.before_save(halo_tag());
+    job_->checkpoint(step, name_, ordinary_, symmetric_, private_, halo_.symmetric(),
+                     halo_.ordinary());
+  }
   std::optional<std::uint64_t> restore() {
-    return job_->restore(name_, ordinary_, symmetric_, private_);
+    return job_->restore(name_, ordinary_, symmetric_, private_, halo_.symmetric(),
+                         halo_.ordinary());
+  }
+  /// Call it right after each.
+  void spoil_halo() { halo_.after_save(); }
+  bool has_halo() try {
+    return name_.attempt == 0 || halo_.is_restored(halo_tag());
+  } catch (const landfall::Error& error) {
+    return error.ends_job();  // The next call reports it.
   }
 
  private:
@@ -89,7 +139,10 @@ class State {
     return tag_of(name_.attempt, name_.sequence, job_->rank(), array);
   }
 
+  std::uint64_t halo_tag() const { return tag_of(name_.attempt, name_.sequence); }
+
   landfall::Job* job_;
+  Halo halo_;
   Name name_;
   std::vector<std::byte> ordinary_;
   landfall::Buffer<std::byte> symmetric_;
@@ -101,17 +154,18 @@ void restore(State& state, Log& log, const Settings& settings, int rank) {
   log.write("restoring", {{"trips", trips}});  // First, since a stopped rank writes nothing.
   std::jthread trip;
   if (trips) {
-    trip = std::jthread([delay = Draw(settings.seed).size(kLatestTripMicroseconds)] {
+    trip = std::jthread([delay = Draw(settings.seed).size(kLatestMicroseconds)] {
       std::this_thread::sleep_for(std::chrono::microseconds(delay));
       kill(getpid(), SIGSTOP);
     });
   }
   try {
     const std::optional step = state.restore();
+    const bool whole = state.has_halo() && state.whole();
     log.write("restored", {{"step", step ? nlohmann::json(*step) : nullptr},
                            {"attempt", state.name().attempt},
                            {"sequence", state.name().sequence},
-                           {"whole", state.whole()}});
+                           {"whole", whole}});
   } catch (const landfall::Error&) {
     log.write("not_restored", {{"untouched", state.name().attempt == 0 && state.whole()}});
     throw;
@@ -132,7 +186,13 @@ void work(landfall::Job& job, Log& log, const Settings& settings) {
     log.write("saving", {{"sequence", sequence}, {"step", step}});
     state.save(step);
     log.write("confirmed", {{"sequence", sequence}});
+    state.spoil_halo();
     state.become({});  // The arrays are the caller's again.
+    if (step % 4 == 0) {
+      state.restore();
+      const bool whole = state.has_halo() && state.name().sequence == sequence && state.whole();
+      log.write("went_back", {{"sequence", sequence}, {"whole", whole}});
+    }
 
     const bool wish = std::filesystem::exists(settings.logs / "finish") ||
                       static_cast<double>(wall_microseconds() - attempt) / 1e6 > settings.seconds;

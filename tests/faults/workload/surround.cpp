@@ -13,6 +13,7 @@ using Bytes = std::vector<std::byte>;
 
 constexpr std::uint64_t kLatestMicroseconds = 5000;
 constexpr std::uint32_t kDamage = 0x01010101;
+constexpr std::size_t kMostLentBytes = 4096;
 
 Bytes contents_of(std::size_t bytes, std::uint64_t tag) {
   Bytes contents(bytes);
@@ -100,7 +101,11 @@ struct Surround::Sights {
 };
 
 Surround::Surround(Rank& rank, const Buffers& buffers)
-    : rank_(&rank), job_(&rank.job()), history_(&rank.history()), buffers_(&buffers) {}
+    : rank_(&rank),
+      job_(&rank.job()),
+      history_(&rank.history()),
+      buffers_(&buffers),
+      depot_(&rank.new_area(Memory::symmetric, 2 * kMostLentBytes)) {}
 
 void Surround::run_exchange(Draw& shared) {
   const bool planned = shared.one_in(2);
@@ -161,14 +166,18 @@ void Surround::run_step(const Cast& cast, Transfer& mine, const Transfer& hosts,
   if (here.sent && here.mends && cast.visits_before(cast.visitor())) damage(here.sent->place());
   rank_->barrier(cast.group());
 
+  const Bytes deposited = lend_blocks(cast, mine, here, step);
   arrive();
   cast.wait_if_late();
   if (cast.visits_before(cast.me())) visit_before(cast, there);
   call();
   take_back_loans();
   visit_after(cast, there);
-  rank_->barrier(cast.group());
-  take_back_loans();
+  if (!deposited.empty()) {
+    get("put_before", depot_->bytes({kMostLentBytes, deposited.size()}), deposited,
+        cast.host_in_world(), true);
+  }
+  end_visits(cast.group());
 
   for (const auto& block : {here.sent, here.received}) {
     if (!block || !here.overwrites) continue;
@@ -179,6 +188,47 @@ void Surround::run_step(const Cast& cast, Transfer& mine, const Transfer& hosts,
     block.area->verify("put_before", block.range);
   }
   mine.consume();
+}
+
+Bytes Surround::lend_blocks(const Cast& cast, const Transfer& mine, const Sights& here, Step step) {
+  const int host = cast.host_in_world();
+  const auto draw_place = [&](const std::vector<Transfer::Block>& blocks) -> std::span<std::byte> {
+    if (blocks.empty() || rank_->own().one_in(3)) return {};
+    const Transfer::Block& block = blocks[rank_->own().below(blocks.size())];
+    const bool is_visited =
+        block.area->memory() == Memory::symmetric && (here.sent || here.received);
+    return block.place().first(is_visited ? 0 : std::min(block.range.bytes, kMostLentBytes));
+  };
+  fetch_again(draw_place(mine.sent(step)), host);
+  const std::span<std::byte> place = draw_place(mine.received(step));
+  if (place.empty() || here.in_place) return {};
+  if (rank_->own().one_in(2)) {
+    history_->call("start_get", [&] {
+      job_->start_get(place, depot_->bytes({kMostLentBytes, place.size()}).data(), host);
+    });
+    return {};
+  }
+  Bytes contents(place.begin(), place.end());
+  history_->call("start_put", [&] {
+    job_->start_put(depot_->bytes({kMostLentBytes, place.size()}).data(), place, host);
+  });
+  return contents;
+}
+
+void Surround::fetch_again(std::span<std::byte> place, int host) {
+  if (place.empty()) return;
+  place = place.first(std::min(place.size(), kMostLentBytes));
+  std::byte* depot = depot_->bytes({0, place.size()}).data();
+  history_->call("put", [&] { job_->put(depot, place, host); });
+  history_->call("fence", [&] { job_->fence(host); });
+  damage(place);
+  history_->call("start_get", [&] { job_->start_get(place, depot, host); });
+}
+
+void Surround::end_visits(Group& group) {
+  rank_->barrier(group);
+  take_back_loans();
+  depot_->write(depot_->all(), rank_->own().next());
 }
 
 void Surround::visit_before(const Cast& cast, const Sights& sights) {
@@ -248,6 +298,7 @@ void Surround::run_allreduce(Draw& shared) {
     mend(hosts.bytes(range), multiple(cast.host() + 1), host);
     settle(host);
   }
+  if (!visited && rank_->own().one_in(2)) fetch_again(mine.bytes(range), host);
   history_->call("allreduce", group->steps.advance(), [&] {
     group->team.allreduce(mine.bytes(range).data(), count, landfall::scalar_of<std::uint64_t>(),
                           landfall::Reduction::sum);
@@ -256,8 +307,7 @@ void Surround::run_allreduce(Draw& shared) {
   if (visits && rank_->own().one_in(2))
     get("elsewhere", hosts.bytes(range), sums, host, !overwrites);
   if (visits && overwrites) put(hosts.bytes(range), later, host);
-  rank_->barrier(*group);
-  take_back_loans();
+  end_visits(*group);
 
   mine.expect(range.offset, visited && overwrites ? later : sums);
   mine.verify(visited && overwrites ? "put_after" : "put_before", range);

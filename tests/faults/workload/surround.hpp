@@ -11,9 +11,11 @@ namespace workload {
 /// One-sided calls on the buffers of a step, just before and just after it.
 ///
 /// Each member visits the symmetric buffers of the member a drawn distance ahead, its host. Nothing
-/// but the step itself orders those calls with the blocks.
+/// but the step itself orders those calls with the blocks. It also starts transfers between its own
+/// buffers, in any memory, and the host's depot.
 class Surround {
  public:
+  /// Collective.
   Surround(Rank& rank, const Buffers& buffers);
 
   /// A drawn pattern, as a blocking call or as a few steps of a new plan.
@@ -27,6 +29,13 @@ class Surround {
 
   void run_step(const Cast& cast, Transfer& mine, const Transfer& hosts, Step step,
                 const std::function<void()>& arrive, const std::function<void()>& call);
+  /// Starts transfers whose local ends are blocks that no visitor touches. Returns what the host's
+  /// depot must hold after the step.
+  std::vector<std::byte> lend_blocks(const Cast& cast, const Transfer& mine, const Sights& here,
+                                     Step step);
+  /// Damages the start of `place`, and starts a get that undoes that.
+  void fetch_again(std::span<std::byte> place, int host);
+  void end_visits(Group& group);
   void visit_before(const Cast& cast, const Sights& sights);
   void visit_after(const Cast& cast, const Sights& sights);
 
@@ -48,6 +57,7 @@ class Surround {
   landfall::Job* job_;
   History* history_;
   const Buffers* buffers_;
+  Area* depot_;  ///< One half for gets, and one for puts.
   std::deque<Area> loans_;
   std::vector<std::pair<Area*, std::string_view>> started_gets_;  ///< With their checks.
 };
