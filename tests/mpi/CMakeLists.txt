@@ -55,7 +55,8 @@ function(add_c_tests library)
 
   foreach(test Unmatched.OnTheWorld Unmatched.OnACommunicatorsFirstCall
                Unmatched.WhenEveryRankWaitsForAnother Paused.OnACommunicatorInUse
-               Paused.OnACommunicatorsFirstCall Paused.WhileARequestIsAwaited)
+               Paused.OnACommunicatorsFirstCall Paused.WhileARequestIsAwaited
+               Paused.LeavesNothingPendingOnTheStack)
     add_mpi_test(${test} succeeds "PASSED.* 1 test" FILTER ${test})
   endforeach()
   add_mpi_test(Paused.WithTheDefaultHandler fails "^landfall: MPI_Alltoall: .*rank 4"

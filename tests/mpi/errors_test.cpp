@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <functional>
@@ -206,11 +207,11 @@ class Paused : public Errors {
   static constexpr int kVictim = 4;
 
   /// Returns its process id.
-  int pause_victim() const {
+  int pause_victim(int victims_rank = kVictim) const {
     int victim = getpid();
-    MPI_Bcast(&victim, 1, MPI_INT, kVictim, MPI_COMM_WORLD);
+    MPI_Bcast(&victim, 1, MPI_INT, victims_rank, MPI_COMM_WORLD);
     MPI_Barrier(MPI_COMM_WORLD);
-    if (rank_ == kVictim) raise(SIGSTOP);
+    if (rank_ == victims_rank) raise(SIGSTOP);
     return victim;
   }
 
@@ -230,6 +231,25 @@ TEST_F(Paused, OnACommunicatorInUse) {
 TEST_F(Paused, OnACommunicatorsFirstCall) { pause_victim_during_alltoall(); }
 
 TEST_F(Paused, WhileARequestIsAwaited) { pause_victim_during_alltoall(Form::non_blocking); }
+
+/// Lets MPI finish what is pending, beneath a frame that covers those of the calls before.
+[[gnu::noinline]] bool stack_survives_progress() {
+  std::array<volatile char, 1 << 16> frame;
+  std::ranges::fill(frame, 'x');
+  for (int round = 0; round < 20; ++round) MPI_Barrier(MPI_COMM_WORLD);
+  return std::ranges::all_of(frame, [](char byte) { return byte == 'x'; });
+}
+
+// Whatever a communicator's first call expects from rank 0 arrives here after the call has failed.
+TEST_F(Paused, LeavesNothingPendingOnTheStack) {
+  const int victim = pause_victim(0);
+  expect_handled([&] { return alltoall(1); }, MPI_ERR_OTHER, "rank 0");
+  if (rank_ == 1) {
+    sleep(1);  // The other survivors fail too.
+    kill(victim, SIGCONT);
+  }
+  EXPECT_TRUE(stack_survives_progress());
+}
 
 TEST_F(Paused, WithTheDefaultHandler) {
   MPI_Comm_set_errhandler(communicator_, MPI_ERRORS_ARE_FATAL);

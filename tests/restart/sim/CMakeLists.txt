@@ -44,5 +44,7 @@ plant_in_launcher(stale_plans_are_accepted P8 membership.cpp
                   "plan->tag == self_.tag")
 plant_in_launcher(stored_counts_as_confirmed "P8: a job that could" ledger.cpp
                   "stored_ = checkpoint" "confirm((stored_ = checkpoint).id)")
+plant_in_launcher(one_node_decides_success "outcome|progress" membership.cpp
+                  "done == rules_.places" "done >= 0 && self_.history.restarts > 0")
 plant_in_launcher(one_restart_too_many limit membership.cpp
                   "restarts >= rules_.max_restarts" "restarts > rules_.max_restarts")
