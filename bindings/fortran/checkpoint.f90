@@ -3,6 +3,7 @@ module landfall_checkpoint
   use landfall_c_api
   use landfall_status
   use landfall_job
+  use landfall_flush_units
   implicit none
   private
   public :: lf_array, lf_checkpoint, lf_restore
@@ -73,6 +74,7 @@ contains
 
     status = check_whole(arrays)
     if (status == LF_OK) then
+      call flush_units()
       status = c_checkpoint(job%handle, step, [arrays%place], size(arrays, kind=c_size_t))
     end if
     call conclude("lf_checkpoint", status, stat)

@@ -1,2 +1,2 @@
-add_library(landfall_checkpoint OBJECT area.cpp checkpoints.cpp holder.cpp image.cpp keepers.cpp)
+add_library(landfall_checkpoint OBJECT area.cpp checkpoints.cpp flush_output.cpp holder.cpp image.cpp keepers.cpp)
 target_link_libraries(landfall_checkpoint PUBLIC landfall_bootstrap landfall_runtime PkgConfig::ISAL)

@@ -10,6 +10,7 @@
 #include "base/waiting.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "bootstrap/packet.hpp"
+#include "checkpoint/flush_output.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
@@ -53,6 +54,7 @@ void Holder::tell(const char* kind, Fields arguments, int attached) const {
 
 void Holder::store(std::uint64_t sequence, std::uint64_t step,
                    const std::vector<HeldPiece>& pieces) const {
+  if (socket_ >= 0) flush_output();
   pack_by_file(pieces,
                [&](const std::string& packed, int file) { tell(kPiecesRequest, {packed}, file); });
   tell(kStoredRequest, {std::to_string(sequence), std::to_string(step)});

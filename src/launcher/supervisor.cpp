@@ -24,8 +24,8 @@ constexpr Duration kLeftoverGrace = 3s;
 /// `timeout` and batch systems deliver one signal by several ways at once. That is not a second
 /// one.
 constexpr Duration kSameInterrupt = 1s;
-/// Before a restart: enough for the rank at fault to print why, and to be reaped with its status.
-constexpr Duration kLastWords = 100ms;
+/// Takes the place of kShortGrace before a restart, which every other node is waiting for.
+constexpr Duration kGraceBeforeRestart = 100ms;
 /// A process may fork while its family is being killed.
 constexpr Duration kKillInterval = 100ms;
 
@@ -80,7 +80,14 @@ void Supervisor::advance(Time now) {
   next_kill_ = std::min(next_kill_, now + kLeftoverGrace);
 }
 
-void Supervisor::cut_short(Time now) { next_kill_ = std::min(next_kill_, now + kLastWords); }
+void Supervisor::fail(const std::string& cause) {
+  outcome_.note_error(cause);
+  gather_.close(outcome_.cause());
+}
+
+void Supervisor::expect_restart(Time now) {
+  next_sweep_ = std::min(next_sweep_, now + kGraceBeforeRestart);
+}
 
 void Supervisor::handle(const Fields& message) {
   if (is_message(message, message::kStart, 1)) {
@@ -108,8 +115,7 @@ void Supervisor::start_ranks(const std::string& route) {
     end_descendants();
     has_children_ = false;
     const std::string place = launch_.seat ? " on " + name_all("node", {launch_.seat->node}) : "";
-    outcome_.note_error(error.what() + place);
-    gather_.close(outcome_.cause());
+    fail(error.what() + place);
   }
   // Ranks stay in the launcher's process group, where they can use the terminal. The keeper leaves
   // it, to outlive a SIGKILL for the whole group.

@@ -27,8 +27,11 @@ class Supervisor {
   Time deadline() const;
   void advance(Time now);
   void handle_signal(const ReceivedSignal& signal, Time now);
-  /// A failed attempt will be repeated, so its survivors have nothing to save.
-  void cut_short(Time now);
+  /// For a failure that the ranks may not learn of otherwise, while they wait to join.
+  void fail(const std::string& cause);
+  /// Ends sooner the ranks that cannot handle an error. The others keep their grace, in which they
+  /// write out their buffers, their reason or their core.
+  void expect_restart(Time now);
 
   /// Whether every process that the attempt started is gone.
   bool is_over() const { return ranks_are_gone() && !has_children_; }

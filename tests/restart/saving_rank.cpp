@@ -11,6 +11,8 @@
 #include <csignal>
 #include <cstdio>
 #include <filesystem>
+#include <iostream>
+#include <thread>
 
 #include "landfall/landfall.hpp"
 
@@ -83,6 +85,18 @@ void save_a_terabyte(landfall::Job& job) {
   job.checkpoint_bytes(99, std::vector(1024, part));
 }
 
+/// Leaves a line in the buffer of std::cout and in that of a file, while a thread waits for input.
+void buffer_output(const std::string& path) {
+  std::array<int, 2> ends{};
+  if (::pipe(ends.data()) != 0) throw std::runtime_error("no pipe");
+  FILE* input = ::fdopen(ends[0], "r");
+  std::thread([input] { std::fgetc(input); }).detach();
+  for (; ::ftrylockfile(input) == 0; ::usleep(1000)) ::funlockfile(input);
+  std::ios::sync_with_stdio(false);
+  std::cout << "buffered\n";
+  std::fputs("buffered\n", std::fopen(path.c_str(), "w"));
+}
+
 /// Removes `mark` and what follows it, and returns the latter.
 std::string take_suffix(std::string& text, char mark) {
   const std::size_t at = text.find(mark);
@@ -112,6 +126,16 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     std::raise(std::stoi(value));
   } else if (action == "raise_if_file") {
     if (std::filesystem::exists(value)) std::raise(SIGKILL);
+  } else if (action == "buffer") {
+    buffer_output(value);
+  } else if (action == "sleep") {
+    std::this_thread::sleep_for(std::chrono::seconds(std::stoi(value)));
+  } else if (action == "abort") {
+    job.abort(value);
+  } else if (action == "say") {
+    state.say(value);
+  } else if (action == "await_error") {
+    for (;; ::usleep(10'000)) job.check();
   } else if (action == "await_file") {
     while (!std::filesystem::exists(value)) ::usleep(10'000);
   } else {

@@ -76,7 +76,7 @@ class Ensembles(LaunchTest):
     def run_members(self, steps):
         """Runs members 1 to 3 in turn, and after a restart skips those that had finished."""
         script = ("for m in 1 2 3; do [ -e $m.$LANDFALL_RANK ] && continue; "
-                  f"{SAVER} {steps} || exit; touch $m.$LANDFALL_RANK; done")
+                  f"{SAVER} {steps} barrier || exit; touch $m.$LANDFALL_RANK; done")
         return self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
 
     def test_a_member_without_a_checkpoint_gets_none(self):
@@ -98,6 +98,24 @@ class Ensembles(LaunchTest):
         script = f"{SAVER} restore save=1$LANDFALL_RESTARTS#0 barrier raise=9@1#0"
         text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
         self.assertEqual(text.count("step 10: a program with another command line"), 2, text)
+
+
+class Output(LaunchTest):
+    def test_of_a_killed_rank_is_kept_up_to_its_checkpoint(self):
+        job = self.launch("--max-restarts 1", SAVER, "buffer=history#0", "save=1#0", "raise=9#0")
+        self.assertEqual(self.succeeds(job).count("buffered"), 1)
+        self.assertEqual((self.folder / "history").read_text(), "buffered\n")
+
+    def test_of_a_busy_survivor_and_of_the_rank_at_fault_comes_before_the_restart(self):
+        # The spare could take the place of a slow node, and the launchers' patience could run out.
+        steps = "barrier abort=depth@1#0 sleep=1@1#0 say=reason@1#0 sleep=7@0#0 barrier say=again"
+        jobs = [self.launch_node(node, "--nodes 2 --spare-nodes 1 --max-restarts 1 "
+                                 "--startup-timeout 5s", SAVER, *steps.split())
+                for node in range(3)]
+        first, second, spare = (self.succeeds(job) for job in jobs)
+        self.assertRegex(first, r"(?s)rank 0: rank_aborted.*restart 1 of 1.*again")
+        self.assertRegex(second, r"(?s)reason.*again")
+        self.assertEqual(spare, "")
 
 
 class Limits(LaunchTest):
@@ -223,10 +241,18 @@ class Meeting(LaunchTest):
         jobs[2].process.terminate()
         jobs[2].finish()
 
+    def test_ranks_that_wait_to_join_are_told_of_a_lost_launcher(self):
+        script = f"[ $LANDFALL_RANK$LANDFALL_RESTARTS = 10 ] && sleep 1 && kill -9 $PPID; {SAVER}"
+        options = f"{self.OPTIONS} --grace 1h --startup-timeout 1h"
+        jobs = [self.launch_node(node, options, "sh", "-c", script) for node in range(3)]
+        self.assertIn("start-up failed: the launcher of node 1 is gone", self.succeeds(jobs[0]))
+        self.succeeds(jobs[2])
+        jobs[1].finish()
+
     def test_returned_nodes_do_not_begin_afresh_when_the_spare_gives_up(self):
         def start(node, patience):
             return self.launch_node(node, f"{self.OPTIONS} --max-restarts 9 --startup-timeout "
-                                    f"{patience}", SAVER, "restore", "save=1", "await_file=never")
+                                    f"{patience}", SAVER, "restore", "save=1", "await_error")
         first, second, spare = (start(node, "5s") for node in range(3))
         first.await_text("saved")
         first.process.kill()
@@ -253,6 +279,11 @@ class C(LaunchTest):
 
 class Fortran(C):
     PROGRAM = "fortran_restart"
+
+    def test_units_are_flushed_at_a_checkpoint(self):
+        job = self.launch("--max-restarts 1", BIN / "buffering_rank")
+        self.assertEqual(self.succeeds(job).count("buffered"), 1)
+        self.assertEqual((self.folder / "history").read_text(), "buffered\n")
 
 
 if __name__ == "__main__":

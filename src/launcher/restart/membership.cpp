@@ -130,10 +130,14 @@ void Membership::enter(Phase phase) {
   self_.phase = phase;
   self_.proposal.reset();
   phase_since_ = awake_;
-  plannable_since_.reset();
-  lost_since_.reset();
+  forget_prospects();
   engines_watch_ = false;
   has_news_ = true;
+}
+
+void Membership::forget_prospects() {
+  plannable_since_.reset();
+  lost_since_.reset();
 }
 
 void Membership::end(Phase phase, const std::string& cause) {
@@ -178,21 +182,24 @@ void Membership::wait_as_idle() {
   std::vector<const Status*> idle;
   bool others_are_busy = false;
   bool job_runs = false;
+  bool others_are_ending = false;
   for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
     if (!is_present(launcher)) continue;
     const Status& status = status_of(launcher);
     if (status.phase == Phase::idle) idle.push_back(&status);
     others_are_busy |= status.phase != Phase::idle;
     job_runs |= status.phase == Phase::running;
+    others_are_ending |= status.phase == Phase::ending;
   }
-  if (job_runs) waiting_since_ = awake_;
+  if (job_runs || others_are_ending) waiting_since_ = awake_;
   if (self_.interrupted || job_has_failed_) {
     // A spare has nothing to say about how the last attempt ends.
     if (!self_.cause.empty() || !others_are_busy) {
       end(Phase::failed, self_.cause.empty() ? "the job was interrupted" : self_.cause);
     }
   } else if (!accept_a_proposal()) {
-    try_to_plan(idle, others_are_busy);
+    // Ranks in their grace period still write to the files that their successors would open.
+    others_are_ending ? forget_prospects() : try_to_plan(idle, others_are_busy);
   }
 }
 
@@ -249,7 +256,7 @@ void Membership::try_to_plan(const std::vector<const Status*>& idle, bool others
 
   AttemptPlan& plan = *prospect.plan;
   if (!plannable_since_) plannable_since_ = awake_;
-  // Those still reaping are better members than spares. And a spare that has not called before
+  // Those about to be idle are better members than spares. And a spare that has not called before
   // the rendezvous host is lost would never be found.
   const bool waits = others_are_busy || (plan.restarts == 0 && !self_.unheard.empty());
   // Members of the last attempt go first, since they know whom the plan replaces.

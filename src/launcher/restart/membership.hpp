@@ -67,6 +67,7 @@ class Membership {
   const Status& status_of(int launcher) const;
   void heed_ending(const Status& peer, bool knew_it);
   void enter(Phase phase);
+  void forget_prospects();
   void end(Phase phase, const std::string& cause);
 
   void step();

@@ -102,8 +102,8 @@ class Restarter {
     }
     if (!attempt_ && (phase() == Phase::running || phase() == Phase::ending)) begin_attempt(now);
     if (attempt_ && phase() == Phase::ending) {
-      attempt_->supervisor.outcome().note_error(membership_.status().cause);
-      if (membership_.may_restart()) attempt_->supervisor.cut_short(now);
+      attempt_->supervisor.fail(membership_.status().cause);
+      if (membership_.may_restart()) attempt_->supervisor.expect_restart(now);
     }
   }
 
