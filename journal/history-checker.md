@@ -304,3 +304,49 @@ random sequence, and 2 of 200 jobs began with a true `mismatch`.
 | Engines grew by about 200 bytes for each plan that was destroyed unstarted. | `soak --mix plans`, 3 of 3 |
 
 [campaigns.md](campaigns.md) has the totals.
+
+## Working from the definition of hearing
+
+The checker chained faults that "mute" or "deafen" a rank, and had a rule for each account that a
+second fault could bring. It let a job die when one node was muted for 2 s and another then cut off
+for 1.9 s, because a mute "deafened" all its listeners and so joined the two faults.
+
+| Option | Verdict |
+|---|---|
+| Mend that chain | Each earlier mend had added a rule, and none came from the promises. |
+| Step through time on a grid of 20 ms, as the simulator's first oracle did | Not built: 64 nodes would take 64³ comparisons at each of some 500 points, in Python. |
+| Work out who heard whom once for each time in which no fault begins or ends | Chosen: `checker/hearing.py`. It is exact, and a run has a few such times. |
+
+A history does not show when a fault took hold, or when a node halted. So the model runs twice. An
+error must be allowed by the faults at their longest. It is due by the faults at their shortest, with
+each node halted from its first error.
+
+We guessed that the definition alone would catch the muted node. It does not: the node that is cut
+off misses the muted one for 3.8 s, and such a gap may go either way. The checker is therefore
+stricter than P7. Up to a gap of 4 s, time in which a node hears nobody counts only against that node.
+
+| It accepted | Now |
+|---|---|
+| An error 0.1 s into a pause or cut, if that went on to last | None in the first 2 s |
+| A job that outlived a gap of 4.6 s at only one observer | That ends the job. |
+| 15 s for a leaver | 13 s: four silence limits, and the verdict. 5 s once all others are in the world's step that meets it. |
+| Any `mismatch` after a leave | Only in that step |
+| A verdict of its own from any rank with `engine_lost` | Only on a node that a fault touched |
+
+It asks less only where faults overlap, as the promises do. The 5 s count from when the observer last
+heard the victim, and a dead link needs 5 s in which nothing else is wrong. An error need only say truly
+who missed whom. A fault touches a node for 1 s after it ends, and any nodes may differ on `leave`.
+`*_in_decision` now waits that second between its attempts, so that an earlier cut frees no node.
+
+Both checkers judged 40,000 doctored histories with one drawn fault each. The new one reported every
+promise that the old one did, and rejected 666 histories that the old one had passed.
+
+One allowance is in no promise: two faults less than 0.3 s apart may count as one, since a sign of
+life takes time to be sent and to arrive. Without it, a millisecond between two cuts of 2 s would have
+to save the job.
+
+### Lanes that use a buffer too late
+
+A late write shows because ranks overwrite what they take back, and compare it later. But a lane is
+seldom late by itself. `pause_lanes*` stop one with ptrace for 1 to 30 ms, again and again, while ranks
+commit, disagree and withdraw. `wake_lane` lets one go on after a crash elsewhere.
