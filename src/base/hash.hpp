@@ -21,9 +21,9 @@ constexpr std::uint64_t hash_of(Values... values) {
   return hash;
 }
 
-/// The same on every machine. For short texts, since it takes a byte at a time.
-constexpr std::uint64_t hash_text(std::string_view text) {
-  std::uint64_t hash = 0;
+/// The same on every machine. For short texts, since it takes a byte at a time. `hash` is that of
+/// what came before.
+constexpr std::uint64_t hash_text(std::string_view text, std::uint64_t hash = 0) {
   for (const char letter : text) hash = scramble(hash ^ static_cast<unsigned char>(letter));
   return hash;
 }

@@ -11,6 +11,7 @@ add_library(landfall_launcher STATIC
   gather_service.cpp keeper.cpp launch.cpp outcome.cpp process_table.cpp spawn.cpp supervisor.cpp
   rendezvous/connection.cpp rendezvous/endpoint.cpp rendezvous/event_loop.cpp rendezvous/guest.cpp
   rendezvous/host.cpp rendezvous/hub.cpp rendezvous/tls.cpp
-  restart/attempt_line.cpp restart/checkpoint_service.cpp restart/mesh.cpp restart/restarter.cpp)
+  restart/attempt_line.cpp restart/checkpoint_service.cpp restart/mesh.cpp restart/restarter.cpp
+  restart/standard_input.cpp)
 target_include_directories(landfall_launcher SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})
 target_link_libraries(landfall_launcher PUBLIC landfall_membership PRIVATE OpenSSL::SSL)

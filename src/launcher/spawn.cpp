@@ -98,6 +98,7 @@ void Spawner::become_rank(const Launch& launch, int rank, const Inheritance& inh
   ::setenv(kRankVariable, std::to_string(rank).c_str(), 1);
   ::setenv("LANDFALL_NODE", std::to_string(launch.layout.node_of(rank)).c_str(), 1);
   ::setpgid(0, launcher_group_);  // The keeper has left it if this is a restart.
+  ::dup2(inheritance.input, STDIN_FILENO);
   if (rank != 0) close_standard_input();
   ::fcntl(inheritance.socket, F_SETFD, 0);
   ::fcntl(inheritance.board, F_SETFD, 0);

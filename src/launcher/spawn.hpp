@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 #include <sys/types.h>
+#include <unistd.h>
 
 #include <string>
 #include <vector>
@@ -17,6 +18,7 @@ struct Inheritance {
   int board = -1;
   std::string route;            ///< The local address that reached the rendezvous, or nothing.
   std::optional<int> restarts;  ///< So far, if the job may have any.
+  int input = STDIN_FILENO;     ///< For rank 0.
 };
 
 /// Starts this machine's ranks.

@@ -105,7 +105,7 @@ void Supervisor::start_ranks(const std::string& route) {
   started_ = true;
   try {
     int rank = launch_.first_rank();
-    Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}};
+    Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}, input_};
     if (checkpoints_ != nullptr) inheritance.restarts = checkpoints_->restarts();
     has_children_ = true;
     for (const pid_t pid : spawner_.start_ranks(launch_, inheritance)) {

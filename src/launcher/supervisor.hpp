@@ -27,6 +27,8 @@ class Supervisor {
   Time deadline() const;
   void advance(Time now);
   void handle_signal(const ReceivedSignal& signal, Time now);
+  /// Replaces the launcher's standard input as rank 0's. Before the first advance().
+  void set_input(int fd) { input_ = fd; }
   /// For a failure that the ranks may not learn of otherwise, while they wait to join.
   void fail(const std::string& cause);
   /// Ends sooner the ranks that cannot handle an error. The others keep their grace, in which they
@@ -61,6 +63,7 @@ class Supervisor {
   Outcome outcome_;
   GatherService gather_;
   std::map<pid_t, Rank> running_;
+  int input_ = STDIN_FILENO;
   bool started_ = false;
   bool has_children_ = false;
   bool failure_announced_ = false;

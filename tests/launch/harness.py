@@ -120,9 +120,10 @@ class LaunchTest(unittest.TestCase):
     def launch(self, options, *command, **keywords):
         return self.start(LANDFALL, "run", *options.split(), "--", *command, **keywords)
 
-    def launch_node(self, node, options, *command, token="open sesame"):
+    def launch_node(self, node, options, *command, token="open sesame", **keywords):
         meeting = f"--node-rank {node} --rendezvous 127.0.0.1:{self.port}"
-        return self.launch(f"{options} {meeting}", *command, env={"LANDFALL_TOKEN": token})
+        return self.launch(f"{options} {meeting}", *command, env={"LANDFALL_TOKEN": token},
+                           **keywords)
 
     def succeeds(self, started):
         self.assertEqual(started.finish(), 0, started.text)

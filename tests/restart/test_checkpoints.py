@@ -3,6 +3,8 @@
 import os
 import re
 import signal
+import socket
+import subprocess
 
 from harness import BIN, LANDFALL, LaunchTest, main, status_of, wait_for
 
@@ -98,6 +100,58 @@ class Ensembles(LaunchTest):
         script = f"{SAVER} restore save=1$LANDFALL_RESTARTS#0 barrier raise=9@1#0"
         text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
         self.assertEqual(text.count("step 10: a program with another command line"), 2, text)
+
+
+class Input(LaunchTest):
+    TEXT = "".join(f"line {number}\n" for number in range(20000))
+
+    def open_input(self, kind, text=TEXT):
+        path = self.folder / f"input{len(self.started)}"
+        path.write_text(text)
+        if kind == "file":
+            source = path.open()
+        else:
+            source, sink = socket.socketpair() if kind == "socket" else map(open, os.pipe(), "rw")
+            with sink:
+                writer = subprocess.Popen(["cat", path], stdout=sink)
+            self.addCleanup(writer.wait)
+        self.addCleanup(source.close)
+        return source
+
+    def test_is_the_same_in_every_attempt(self):
+        script = ("case $LANDFALL_RESTARTS in 0) head -c 10000 > part; false;; "
+                  "1) cat > whole; false;; 2) cat > again;; esac")
+        for kind in ("file", "pipe", "socket"):
+            with self.subTest(kind):
+                self.succeeds(self.launch("--max-restarts 2", "sh", "-c", script,
+                                          stdin=self.open_input(kind)))
+                self.assertTrue([(self.folder / name).read_text() for name in
+                                 ("part", "whole", "again")] == [self.TEXT[:10000], *[self.TEXT] * 2])
+
+    def test_that_no_rank_reads_stays_for_the_next_program(self):
+        source = self.open_input("pipe", "next\n")
+        self.succeeds(self.launch("--max-restarts 1", "sleep", "0.3", stdin=source))
+        self.assertEqual(source.read(), "next\n")
+
+    def move_node_0(self, *inputs):
+        script = f"cat > got$LANDFALL_RANK$LANDFALL_RESTARTS; {SAVER} save=1#0 await_error#0"
+        jobs = [self.launch_node(node, "--nodes 2 --spare-nodes 1 --max-restarts 5", "sh", "-c",
+                                 script, stdin=self.open_input(*each))
+                for node, each in enumerate(inputs)]
+        jobs[0].await_text("saved")
+        jobs[0].process.kill()
+        return jobs[1:]
+
+    def test_follows_node_0_to_a_spare_that_has_it(self):
+        for job in self.move_node_0(["file"], ["file", ""], ["pipe"]):
+            self.succeeds(job)
+        self.assertTrue((self.folder / "got01").read_text() == self.TEXT)
+
+    def test_that_a_spare_lacks_ends_the_job(self):
+        jobs = self.move_node_0(["pipe"], ["file", ""], ["file", ""])
+        for job in jobs:
+            self.fails(job, "standard input", "give every launcher the same")
+        self.assertEqual(jobs[1].text.count("landfall: restart"), 1)
 
 
 class Output(LaunchTest):

@@ -69,6 +69,7 @@ void Membership::receive(Status status) {
     self_.heard_of_run = status.run;
     has_news_ = true;
   }
+  if (status.run == self_.run) note_input(status.input);
   peer.is_done |= status.phase == Phase::done && status.history.tag == plan_.tag;
   peer.heard_at = awake_;
   peer.is_gone = false;
@@ -108,6 +109,13 @@ void Membership::note_interrupt(const std::string& cause) {
   if (is_spare) return end(Phase::left, "");
   self_.interrupted = has_news_ = true;
   if (self_.phase != Phase::running && self_.phase != Phase::ending) end(Phase::failed, cause);
+}
+
+void Membership::note_input(const InputDigest& input) {
+  if (input.bytes <= self_.input.bytes) return;
+  // The first bytes must be known at once. Later ones can wait for a heartbeat.
+  has_news_ |= self_.input.bytes == 0;
+  self_.input = input;
 }
 
 void Membership::note_failure(const std::string& cause) {
@@ -335,6 +343,7 @@ void Membership::record_start(AttemptPlan plan) {
   std::erase_if(abandoned_, [&](const AttemptPlan& each) { return each.ballot <= plan.ballot; });
   self_.history = {plan.ballot, plan.tag, plan.restarts, place_in(plan, self_.launcher), plan.base};
   self_.run = plan.run;
+  note_input(plan.input);
   self_.caught_up = has_news_ = true;
   if (self_.cause.empty()) self_.cause = "the attempt could not be started on every node";
   last_members_ = std::move(plan.members);

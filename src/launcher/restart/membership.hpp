@@ -38,6 +38,7 @@ class Membership {
   // About the attempt here, while the phase is `running` or `ending`.
   /// While all ranks here are in a Job, the engines judge silence, and allow for congestion.
   void note_engines_watching(bool watching) { engines_watch_ = watching; }
+  void note_input(const InputDigest& input);
   void note_failure(const std::string& cause);
   /// Its processes are all gone. `stored` is as in History, or nothing. `cause` is what has
   /// become known about a failure by now.

@@ -166,6 +166,8 @@ Prospect plan_attempt(const Launchers& idle, int places, int spares,
   for (const Status* each : idle) plan.ballot = std::max(plan.ballot, each->ballot + 1);
   plan.restarts = latest.ballot == 0 ? 0 : latest.restarts + 1;
   plan.base = base;
+  plan.input =
+      std::ranges::max(idle, {}, [](const Status* each) { return each->input.bytes; })->input;
   for (const Status* each : assign_places(chosen, base)) {
     plan.members.push_back({each->launcher, each->incarnation, each->ballot});
   }

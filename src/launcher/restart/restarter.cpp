@@ -8,6 +8,7 @@
 #include "base/log.hpp"
 #include "launcher/restart/attempt_line.hpp"
 #include "launcher/restart/membership.hpp"
+#include "launcher/restart/standard_input.hpp"
 #include "launcher/supervisor.hpp"
 
 namespace landfall {
@@ -146,9 +147,17 @@ class Restarter {
     }
     attempt_.emplace(*this, plan, place);
     checkpoints_.begin_attempt(plan, attempt_->launch);
+    if (place == 0) repeat_input();
     for (const auto& [launcher, fields] : std::exchange(early_, {})) {
       attempt_->line.deliver(launcher, fields, now);
     }
+  }
+
+  void repeat_input() try {
+    attempt_->supervisor.set_input(input_.begin_attempt(membership_.status().input));
+  } catch (const Error& error) {
+    attempt_->supervisor.fail(error.what());
+    membership_.note_interrupt(error.what());
   }
 
   void supervise(Time now) {
@@ -158,6 +167,7 @@ class Restarter {
     if (outcome.end_was_wanted() && !membership_.status().interrupted) {
       membership_.note_interrupt(outcome.cause());
     }
+    membership_.note_input(input_.digest());
     if (outcome.failed()) membership_.note_failure(outcome.cause());
     const Launch& here = attempt_->launch;
     membership_.note_engines_watching(
@@ -166,6 +176,7 @@ class Restarter {
 
     if (!std::exchange(attempt_->is_reaped, true)) checkpoints_.end_attempt();
     if (checkpoints_.is_freeing()) return;
+    input_.end_attempt();
     last_status_ = outcome.exit_status();
     const Ledger& ledger = checkpoints_.ledger();
     membership_.note_reaped(ledger.stored(), ledger.holdings(), outcome.cause());
@@ -194,6 +205,7 @@ class Restarter {
   MembershipRules rules_;
   Membership membership_;
   CheckpointService checkpoints_;
+  StandardInput input_;
   std::optional<Mesh> mesh_;
   std::optional<Attempt> attempt_;
   std::vector<std::pair<int, Fields>> early_;

@@ -9,12 +9,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointId, ballot, job, sequence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobName, command, counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, successor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, id, own_place, places)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, restarts, members, base, news)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, restarts, members, base, input,
+                                   news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, ballot, tag,
-                                   caught_up, heard_of_run, interrupted, history, holdings, unheard,
-                                   cause)
+                                   caught_up, heard_of_run, interrupted, history, input, holdings,
+                                   unheard, cause)
 
 namespace {
 

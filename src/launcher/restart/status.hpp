@@ -49,6 +49,12 @@ struct Holding {
   std::vector<int> places;  ///< Those whose pieces are all here.
 };
 
+/// How the standard input that rank 0 was given begins.
+struct InputDigest {
+  std::uint64_t bytes = 0;
+  std::uint64_t hash = 0;
+};
+
 /// A launcher as a plan's author saw it. If it has changed since, it refuses the plan.
 struct Member {
   int launcher = 0;
@@ -64,7 +70,8 @@ struct AttemptPlan {
   int restarts = 0;
   std::vector<Member> members;  ///< By place.
   Checkpoint base;              ///< What the ranks restore.
-  std::string news;             ///< The cause of the restart, and who replaces whom.
+  InputDigest input;
+  std::string news;  ///< The cause of the restart, and who replaces whom.
 };
 
 /// The last attempt that a launcher knows all members, itself included, to have accepted.
@@ -108,6 +115,7 @@ struct Status {
   std::uint64_t heard_of_run = 0;
   bool interrupted = false;  ///< A signal has ruled out further attempts.
   History history;
+  InputDigest input;  ///< The longest that it has heard of.
   std::vector<Holding> holdings;
   std::vector<int> unheard;  ///< The launchers that it does not hear.
   std::string cause;         ///< Of the last attempt's failure, or of the end.
