@@ -1,5 +1,6 @@
 #include "launcher/keeper.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
@@ -7,6 +8,7 @@
 
 #include <cstdio>
 #include <cstring>
+#include <thread>
 
 #include "base/log.hpp"
 #include "launcher/process_table.hpp"
@@ -47,14 +49,26 @@ int keep(const std::function<int(KeeperSignals&)>& work, const sigset_t& signals
   return status;
 }
 
+bool has_terminal() { return static_cast<bool>(Fd(::open("/dev/tty", O_RDONLY | O_NONBLOCK))); }
+
+/// The kernel also sends SIGHUP to a group that has a stopped member, when the last member with a
+/// parent outside it exits. Ranks are such members.
+bool has_lost_terminal(bool had_terminal) {
+  if (!had_terminal) return false;
+  // A session leader that exits sends the signal before it gives up the terminal.
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  return !has_terminal();
+}
+
 /// Returns the keeper's wait status.
-int pass_signals_to(pid_t keeper, const sigset_t& signals) {
+int pass_signals_to(pid_t keeper, const sigset_t& signals, bool had_terminal) {
   for (;;) {
     siginfo_t info{};
     const int number = ::sigwaitinfo(&signals, &info);
     int status = 0;
     if (::waitpid(keeper, &status, WNOHANG) == keeper) return status;
     if (number <= 0 || number == SIGCHLD) continue;
+    if (number == SIGHUP && info.si_code == SI_KERNEL && !has_lost_terminal(had_terminal)) continue;
     const bool from_terminal = number == SIGINT && info.si_code == SI_KERNEL;
     ::sigqueue(keeper, number, {.sival_int = from_terminal ? kFromTerminal : 0});
   }
@@ -80,6 +94,7 @@ std::optional<ReceivedSignal> KeeperSignals::next() {
 }
 
 int run_in_keeper(const std::function<int(KeeperSignals&)>& work) {
+  const bool had_terminal = has_terminal();
   const sigset_t signals = watched_signals();
   sigset_t blocked = signals;
   // Printing to a closed pipe, or to the terminal from the background, must not end the clean-up.
@@ -95,7 +110,7 @@ int run_in_keeper(const std::function<int(KeeperSignals&)>& work) {
   const pid_t keeper = checked(::fork(), "start a process");
   if (keeper == 0) ::_exit(keep(work, signals, self));
 
-  const int status = pass_signals_to(keeper, signals);
+  const int status = pass_signals_to(keeper, signals, had_terminal);
   if (WIFEXITED(status)) return WEXITSTATUS(status);
   end_descendants(inherited);
   log_line("job failed: landfall-keeper was killed by {}", signal_name(WTERMSIG(status)));

@@ -7,15 +7,27 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <sstream>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "base/format.hpp"
+#include "base/log.hpp"
 
 namespace landfall {
+namespace {
+
+std::set<pid_t> abandoned;
+
+}  // namespace
 
 ProcessTable::ProcessTable() {
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
     Process process;
     if (!(std::istringstream(entry.path().filename()) >> process.pid)) continue;
+    if (abandoned.contains(process.pid)) continue;
     // "pid (name) state parent ...", where the name may hold any character.
     std::string line;
     std::getline(std::ifstream(entry.path() / "stat"), line, '\0');
@@ -45,6 +57,28 @@ std::vector<Process> ProcessTable::family(pid_t root) const {
   return found;
 }
 
+void abandon(pid_t pid) {
+  abandoned.insert(pid);
+  log_line(
+      "process {} has not ended {} after SIGKILL, and is left behind; it may be waiting for "
+      "a file server or a device",
+      pid, format_duration(kKillPatience));
+}
+
+std::optional<ChildExit> reap_child() {
+  ChildExit child;
+  child.pid = ::waitpid(-1, &child.status, WNOHANG);
+  if (child.pid <= 0) return std::nullopt;
+  abandoned.erase(child.pid);
+  return child;
+}
+
+bool has_children() {
+  siginfo_t unused{};
+  if (::waitid(P_ALL, 0, &unused, WEXITED | WNOHANG | WNOWAIT) < 0) return false;
+  return abandoned.empty() || !ProcessTable().children(::getpid()).empty();
+}
+
 void end_descendants(const std::vector<Process>& spared) {
   for (;;) {
     std::vector<pid_t> killed;
@@ -54,7 +88,16 @@ void end_descendants(const std::vector<Process>& spared) {
       if (::kill(child.pid, SIGKILL) == 0) killed.push_back(child.pid);
     }
     if (killed.empty()) return;
-    for (const pid_t pid : killed) ::waitpid(pid, nullptr, 0);
+    const Time deadline = clock_now() + kKillPatience;
+    for (const pid_t pid : killed) {
+      while (::waitpid(pid, nullptr, WNOHANG) == 0) {
+        if (clock_now() >= deadline) {
+          abandon(pid);
+          break;
+        }
+        std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      }
+    }
   }
 }
 

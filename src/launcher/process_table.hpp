@@ -3,7 +3,10 @@
 #include <sys/types.h>
 
 #include <map>
+#include <optional>
 #include <vector>
+
+#include "base/time.hpp"
 
 namespace landfall {
 
@@ -12,7 +15,10 @@ struct Process {
   bool stopped = false;  ///< By a signal, and not by a debugger.
 };
 
-/// The machine's processes at one moment.
+/// How long a process may take to die of SIGKILL. One that waits for a dead file server never does.
+inline constexpr Duration kKillPatience = std::chrono::seconds(10);
+
+/// The machine's processes at one moment, without those that were abandoned.
 class ProcessTable {
  public:
   ProcessTable();
@@ -25,6 +31,19 @@ class ProcessTable {
   std::map<pid_t, Process> by_pid_;
   std::multimap<pid_t, Process> by_parent_;
 };
+
+/// Says that a killed process has not died, and waits for it no more. It cannot run again.
+void abandon(pid_t pid);
+
+struct ChildExit {
+  pid_t pid = 0;
+  int status = 0;  ///< As waitpid gives it.
+};
+
+/// Never blocks.
+std::optional<ChildExit> reap_child();
+/// Whether a child is left that has not been abandoned.
+bool has_children();
 
 /// Kills and reaps every child but the spared ones, until there is none. In a subreaper that ends
 /// all descendants, since each orphan becomes a child in its turn.

@@ -56,6 +56,10 @@ int Supervisor::run(EventLoop& loop, KeeperSignals& signals) {
   return outcome_.exit_status();
 }
 
+bool Supervisor::is_over() const {
+  return ranks_are_gone() && (can_end_no_more_ || !has_children());
+}
+
 Time Supervisor::deadline() const {
   const Time own = std::min(next_sweep_, next_kill_);
   return hung_up_ ? own : std::min({own, gather_.deadline(), rendezvous_.deadline()});
@@ -107,13 +111,11 @@ void Supervisor::start_ranks(const std::string& route) {
     int rank = launch_.first_rank();
     Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}, input_};
     if (checkpoints_ != nullptr) inheritance.restarts = checkpoints_->restarts();
-    has_children_ = true;
     for (const pid_t pid : spawner_.start_ranks(launch_, inheritance)) {
       running_[pid] = {rank++};
     }
   } catch (const Error& error) {
     end_descendants();
-    has_children_ = false;
     const std::string place = launch_.seat ? " on " + name_all("node", {launch_.seat->node}) : "";
     fail(error.what() + place);
   }
@@ -148,11 +150,8 @@ void Supervisor::pass_on(int signal) const {
 }
 
 void Supervisor::reap(Time now) {
-  for (;;) {
-    int status = 0;
-    const pid_t pid = ::waitpid(-1, &status, WNOHANG);
-    has_children_ = pid >= 0;
-    if (pid <= 0) return;
+  while (const auto child = reap_child()) {
+    const auto [pid, status] = *child;
     const auto ended = running_.extract(pid);
     if (ended.empty()) {
       if (WIFEXITED(status) && WEXITSTATUS(status) == kEngineSawFailure) {
@@ -175,6 +174,7 @@ void Supervisor::begin_ending(Time now, Duration allowance) {
 
 void Supervisor::end_stragglers(Time now) {
   const ProcessTable table;
+  std::vector<pid_t> killed;
   for (auto& [pid, rank] : running_) {
     const auto family = table.family(pid);
     const bool stopped = any_stopped(family);
@@ -186,12 +186,17 @@ void Supervisor::end_stragglers(Time now) {
     rank.told_to_end = rank.told_to_end.value_or(now);
     for (const Process& process : family) ::kill(process.pid, kill ? SIGKILL : SIGTERM);
     outcome_.note_straggler(rank.number);
+    if (kill) killed.push_back(pid);
+  }
+  // A rank that is stuck in the kernel is never reaped. It goes the way of other leftovers.
+  for (const pid_t pid : killed) {
+    gather_.close(outcome_.describe_exit(running_.extract(pid).mapped().number, SIGKILL));
   }
   next_sweep_ = now + kSweepInterval;
 }
 
 void Supervisor::end_leftovers(Time now) {
-  if (now < next_sweep_ || !has_children_) return;
+  if (now < next_sweep_ || !has_children()) return;
   for (const Process& child : ProcessTable().children(::getpid())) {
     if (child.stopped) ::kill(child.pid, SIGKILL);
   }
@@ -199,15 +204,13 @@ void Supervisor::end_leftovers(Time now) {
 }
 
 void Supervisor::kill_everything(Time now) {
-  for (auto& [pid, rank] : running_) rank.told_to_end = now;
-  int killed = 0;
+  give_up_at_ = std::min(give_up_at_, now + kKillPatience);
+  can_end_no_more_ = true;
   for (const Process& process : ProcessTable().family(::getpid())) {
     // This fails for a process that changed its user, and waiting for that one might never end.
-    if (process.pid != ::getpid() && ::kill(process.pid, SIGKILL) == 0) ++killed;
-  }
-  if (killed == 0) {
-    running_.clear();
-    has_children_ = false;
+    if (process.pid == ::getpid() || ::kill(process.pid, SIGKILL) < 0) continue;
+    if (now >= give_up_at_) abandon(process.pid);
+    can_end_no_more_ = false;
   }
   next_kill_ = now + kKillInterval;
 }

@@ -35,8 +35,8 @@ class Supervisor {
   /// write out their buffers, their reason or their core.
   void expect_restart(Time now);
 
-  /// Whether every process that the attempt started is gone.
-  bool is_over() const { return ranks_are_gone() && !has_children_; }
+  /// Whether every process that the attempt started is gone, or cannot be ended.
+  bool is_over() const;
   Outcome& outcome() { return outcome_; }
 
  private:
@@ -65,13 +65,14 @@ class Supervisor {
   std::map<pid_t, Rank> running_;
   int input_ = STDIN_FILENO;
   bool started_ = false;
-  bool has_children_ = false;
+  bool can_end_no_more_ = false;
   bool failure_announced_ = false;
   bool hung_up_ = false;
   Time interrupted_at_ = kNever;
   Time next_sweep_ = kNever;    ///< For ranks that cannot handle an error anyway.
   Time end_of_grace_ = kNever;  ///< For all ranks.
   Time next_kill_ = kNever;     ///< For every process that is left.
+  Time give_up_at_ = kNever;    ///< On those that SIGKILL does not end.
 };
 
 }  // namespace landfall

@@ -1,5 +1,7 @@
 """Starts launchers for the tests, and checks that each leaves no process behind."""
 
+import contextlib
+import ctypes
 import os
 import random
 import signal
@@ -100,6 +102,20 @@ class LaunchTest(unittest.TestCase):
         if os.environ.get("CI") == "true":
             self.fail(reason)
         self.skipTest(reason)
+
+    @contextlib.contextmanager
+    def unkillable(self, pid):
+        """Stands in for a process that is stuck in the kernel: a tracee stops at each signal, and
+        its parent cannot reap it before its tracer has."""
+        ptrace_seize = 0x4206
+        if ctypes.CDLL(None).ptrace(ptrace_seize, pid, None, None) != 0:
+            self.cannot_run("ptrace is not allowed")
+        try:
+            yield
+        finally:
+            os.kill(pid, signal.SIGKILL)
+            while os.WIFSTOPPED(os.waitpid(pid, 0)[1]):
+                continue
 
     def processes(self, name=None, **variables):
         """This test's live processes, by name and by LANDFALL_* variables."""

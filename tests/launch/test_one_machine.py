@@ -185,6 +185,16 @@ class Failures(LaunchTest):
                           "sleep=1h")
         self.fails(job, "rank 0 (node 0) exited with status 3", "had to end rank 1", status=3)
 
+    def test_a_rank_that_outlasts_sigkill_is_left_behind(self):
+        job = self.launch("--nodes 2 --grace 0", GATHER, "gather=1", "say=ready", "await_file=go",
+                          "exit=3@0", "sleep=1h")
+        job.await_text("ready", 2)
+        rank, = self.processes(rank=1)
+        with self.unkillable(rank):
+            (self.folder / "go").touch()
+            self.fails(job, "rank 0 (node 0) exited with status 3", "had to end rank 1")
+        self.assertEqual(job.text.count(f"process {rank} has not ended"), 1, job.text)
+
 
 class Signals(LaunchTest):
     def test_reach_the_program_inside_a_wrapper(self):
@@ -223,6 +233,30 @@ class Signals(LaunchTest):
         self.assertEqual(self.succeeds(job).count("signal 10"), 2)
         os.close(keyboard)
         os.close(terminal)
+
+    def test_the_end_of_the_ranks_is_no_hangup_for_a_paused_launcher(self):
+        job = self.launch("--max-restarts 1", "sh", "-c",
+                          f"{GATHER} say=ready await_file=go$LANDFALL_RESTARTS; "
+                          "[ $LANDFALL_RESTARTS = 1 ]")
+        job.await_text("ready")
+        job.process.send_signal(signal.SIGSTOP)
+        wait_for(lambda: status_of(job.process.pid, "State") == "T", "the pause")
+        (self.folder / "go0").touch()
+        job.await_text("ready", 2)
+        job.process.send_signal(signal.SIGCONT)
+        time.sleep(0.5)
+        (self.folder / "go1").touch()
+        self.succeeds(job)
+
+    def test_the_loss_of_the_terminal_is_a_hangup(self):
+        keyboard, terminal = pty.openpty()
+        name = os.ttyname(terminal)
+        job = self.launch("--nodes 2", GATHER, "say=ready", "sleep=1h",
+                          preexec_fn=lambda: os.close(os.open(name, os.O_RDWR)))
+        job.await_text("ready", 2)
+        os.close(terminal)
+        os.close(keyboard)
+        self.fails(job, "SIGHUP", status=129)
 
 
 class Cleanup(LaunchTest):

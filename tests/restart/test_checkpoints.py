@@ -125,8 +125,8 @@ class Input(LaunchTest):
             with self.subTest(kind):
                 self.succeeds(self.launch("--max-restarts 2", "sh", "-c", script,
                                           stdin=self.open_input(kind)))
-                self.assertTrue([(self.folder / name).read_text() for name in
-                                 ("part", "whole", "again")] == [self.TEXT[:10000], *[self.TEXT] * 2])
+                got = [(self.folder / name).read_text() for name in ("part", "whole", "again")]
+                self.assertTrue(got == [self.TEXT[:10000], self.TEXT, self.TEXT])
 
     def test_that_no_rank_reads_stays_for_the_next_program(self):
         source = self.open_input("pipe", "next\n")
@@ -241,6 +241,15 @@ class Limits(LaunchTest):
         for job in jobs:
             self.succeeds(job)
         self.assertIn("its launcher did not answer for 3s; launcher 2 replaces", jobs[0].text)
+
+    def test_a_rank_that_outlasts_sigkill_does_not_hold_up_the_restart(self):
+        job = self.launch("--nodes 2 --max-restarts 1 --grace 0", SAVER, "save=1#0",
+                          "await_file=go", "raise=9@0#0", "sleep=3600#0", "restore")
+        job.await_text("saved", 2)
+        with self.unkillable(*self.processes("saving_rank", rank=1)):
+            (self.folder / "go").touch()
+            self.assertEqual(self.succeeds(job).count("restored 1 whole"), 2)
+        self.assertEqual(job.text.count("is left behind"), 1, job.text)
 
     def test_ranks_of_a_later_attempt_stay_in_the_launchers_group(self):
         script = '[ "$LANDFALL_RESTARTS" = 1 ] && echo "group $(ps -o pgid= $$)"'
