@@ -118,6 +118,12 @@ module landfall_c_api
       type(c_ptr), value :: handle
     end function
 
+    integer(c_int) function c_while_waiting(job, hook, context) bind(c, name="lf_while_waiting")
+      import
+      type(c_ptr), value :: job, context
+      type(c_funptr), value :: hook
+    end function
+
     integer(c_int) function c_team_free(handle) bind(c, name="lf_team_free")
       import
       type(c_ptr), value :: handle

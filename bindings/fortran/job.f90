@@ -5,7 +5,7 @@ module landfall_job
   implicit none
   private
   public :: lf_job, lf_join, lf_leave, lf_abort, lf_check, lf_get_counters, lf_get_last_step
-  public :: lf_rank, lf_size, lf_node, lf_nodes, lf_node_of
+  public :: lf_rank, lf_size, lf_node, lf_nodes, lf_node_of, lf_while_waiting
   public :: lf_team, lf_world, lf_world_rank, lf_team_split, lf_team_subset, lf_team_free, lf_barrier
   public :: lf_plan, lf_plan_release, lf_plan_start, lf_plan_test, lf_plan_wait, lf_plan_free
   public :: lf_fence, lf_fence_all, lf_flush, lf_flush_all, lf_transfer_test, lf_transfer_wait
@@ -59,6 +59,22 @@ contains
     integer, intent(out), optional :: stat
 
     call conclude("lf_check", c_check(job%handle), stat)
+  end subroutine
+
+  ! A waiting call runs `hook` every few milliseconds. Without one, that ends.
+  subroutine lf_while_waiting(job, hook, stat)
+    type(lf_job), intent(in) :: job
+    interface
+      subroutine hook()
+      end subroutine
+    end interface
+    optional :: hook
+    integer, intent(out), optional :: stat
+    type(c_funptr) :: address
+
+    address = c_null_funptr
+    if (present(hook)) address = c_funloc(hook)
+    call conclude("lf_while_waiting", c_while_waiting(job%handle, address, c_null_ptr), stat)
   end subroutine
 
   pure integer function job_rank(job)

@@ -1,5 +1,5 @@
 ! Joins through an MPI communicator. MPI's Fortran calls are the same in every implementation, and
-! only its constants differ. This module uses none, so one object serves whichever MPI is linked.
+! only its handles differ. This module names none, so one object serves whichever MPI is linked.
 module landfall_join_mpi
   use landfall_c_api
   use landfall_status
@@ -10,11 +10,17 @@ module landfall_join_mpi
 
   ! The PMPI_ names, which liblandfall_mpi and profilers do not see.
   external :: pmpi_initialized, pmpi_finalized, pmpi_comm_test_inter, pmpi_comm_rank
-  external :: pmpi_comm_size, pmpi_type_create_f90_integer, pmpi_allgatherv
+  external :: pmpi_comm_size, pmpi_type_create_f90_integer, pmpi_allgatherv, pmpi_comm_split
+  external :: pmpi_comm_free, pmpi_query_thread, pmpi_is_thread_main, pmpi_iprobe
+
+  integer, parameter :: thread_funneled = 1, thread_multiple = 3
+  ! A communicator of this process alone, on which no message waits. All jobs share it.
+  integer, allocatable, target, save :: idle
 
 contains
 
   ! Collective over the communicator, which is used only during the call. Ranks keep their numbers.
+  ! The job keeps MPI moving while it waits, until lf_while_waiting gives it another hook.
   subroutine lf_join_mpi(communicator, job, stat)
     integer, intent(in), target :: communicator
     type(lf_job), intent(out) :: job
@@ -27,7 +33,7 @@ contains
     integer, intent(in), target :: communicator
     type(lf_job), intent(out) :: job
     logical :: started, finished, inter
-    integer :: rank, ranks, error
+    integer :: rank, ranks, alone, error
 
     call pmpi_initialized(started, error)
     call pmpi_finalized(finished, error)
@@ -43,9 +49,35 @@ contains
     end if
     call pmpi_comm_rank(communicator, rank, error)
     call pmpi_comm_size(communicator, ranks, error)
+    call pmpi_comm_split(communicator, rank, 0, alone, error)
+    if (error /= 0) then
+      status = c_fail(LF_STARTUP, "MPI_Comm_split returned an error" // c_null_char)
+      return
+    end if
+    if (allocated(idle)) then
+      call pmpi_comm_free(alone, error)
+    else
+      idle = alone
+    end if
     status = c_join_with(c_bootstrap(rank, ranks, c_funloc(gather_bytes), c_loc(communicator)), &
       job%handle)
+    if (status == LF_OK) status = c_while_waiting(job%handle, c_funloc(progress), c_loc(idle))
   end function
+
+  ! As lf_mpi_progress in landfall/mpi_progress.h, which needs the header of the program's MPI.
+  subroutine progress(communicator) bind(c, name="lf_fortran_mpi_progress")
+    integer(c_int), intent(in) :: communicator
+    logical :: finished, is_main, found
+    integer :: level, status(32), error
+
+    call pmpi_finalized(finished, error)
+    if (finished) return
+    call pmpi_query_thread(level, error)
+    call pmpi_is_thread_main(is_main, error)
+    if (level == thread_multiple .or. (level <= thread_funneled .and. is_main)) then
+      call pmpi_iprobe(0, 0, communicator, found, status, error)
+    end if
+  end subroutine
 
   integer(c_int) function gather_bytes(communicator, mine, all, bytes, offsets) &
     bind(c, name="lf_fortran_gather_bytes") result(status)

@@ -55,6 +55,14 @@ class LANDFALL_API AllgathervBootstrap : public Bootstrap {
   virtual void allgatherv(const void* mine, void* all, const int* bytes, const int* offsets) = 0;
 };
 
+/// A second base for a Bootstrap whose library progresses only within its own calls. The job starts
+/// with this as its hook: see Job::while_waiting.
+class LANDFALL_API WaitingHook {
+ public:
+  virtual ~WaitingHook() = default;
+  virtual void while_waiting() = 0;
+};
+
 /// What Job() uses: the bootstrap for `landfall run`, a PMIx or PMI launcher, or a lone process.
 /// Throws Error(Code::startup) under a launcher that it cannot talk to.
 LANDFALL_API std::unique_ptr<Bootstrap> detect_bootstrap();

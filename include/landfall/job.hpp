@@ -213,6 +213,7 @@ class LANDFALL_API Job {
   /// Throws the error that ended the job, if one has. For loops that poll without other calls.
   void check() const;
   /// A waiting call runs `hook` every few milliseconds, so that another library can progress.
+  /// It replaces the last hook, or the bootstrap's.
   void while_waiting(std::function<void()> hook);
 
   Counters counters() const;

@@ -6,6 +6,7 @@
 #include <mpi.h>
 
 #include "landfall/landfall.h"
+#include "landfall/mpi_progress.h"
 
 static inline lf_status lf_mpi_allgather(void* context, const void* mine, void* all,
                                          const int* bytes, const int* offsets) {
@@ -22,7 +23,7 @@ static inline lf_status lf_mpi_allgather(void* context, const void* mine, void* 
 }
 
 /** Collective over the communicator, which is used only during the call. Ranks keep their numbers.
- */
+ * The job keeps MPI moving while it waits, until lf_while_waiting gives it another hook. */
 static inline lf_status lf_join_mpi(MPI_Comm communicator, lf_job** job) {
   int started = 0;
   int finished = 0;
@@ -38,7 +39,8 @@ static inline lf_status lf_join_mpi(MPI_Comm communicator, lf_job** job) {
   lf_bootstrap bootstrap = {0, 0, lf_mpi_allgather, &communicator};
   PMPI_Comm_rank(communicator, &bootstrap.rank);
   PMPI_Comm_size(communicator, &bootstrap.size);
-  return lf_join_with(&bootstrap, job);
+  const lf_status status = lf_join_with(&bootstrap, job);
+  return status == LF_OK ? lf_while_waiting(*job, lf_mpi_progress, NULL) : status;
 }
 
 #endif

@@ -9,12 +9,13 @@
 #include <string>
 
 #include "landfall/job.hpp"
+#include "landfall/mpi_progress.h"
 
 namespace landfall {
 
 /// Finds the other ranks through a communicator, which it uses only until the Job is constructed.
 /// It calls the PMPI_ names, so that profilers do not count these calls as the program's.
-class MpiBootstrap final : public AllgathervBootstrap {
+class MpiBootstrap final : public AllgathervBootstrap, public WaitingHook {
  public:
   explicit MpiBootstrap(MPI_Comm communicator) : communicator_(communicator) {
     int started = 0;
@@ -32,6 +33,7 @@ class MpiBootstrap final : public AllgathervBootstrap {
 
   int rank() const override { return rank_; }
   int size() const override { return size_; }
+  void while_waiting() override { lf_mpi_progress(nullptr); }
 
  private:
   void allgatherv(const void* mine, void* all, const int* bytes, const int* offsets) override {
@@ -58,7 +60,7 @@ class MpiBootstrap final : public AllgathervBootstrap {
 };
 
 /// `landfall::Job job(landfall::join(communicator));` is collective over the communicator, and
-/// every rank keeps its number.
+/// every rank keeps its number. The job keeps MPI moving while it waits.
 inline std::unique_ptr<Bootstrap> join(MPI_Comm communicator) {
   return std::make_unique<MpiBootstrap>(communicator);
 }

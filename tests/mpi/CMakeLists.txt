@@ -124,6 +124,24 @@ set(transpose $<TARGET_FILE:example_mpi_transpose>)
 add_mpi_test(example.transpose succeeds "carried 1 of 1" ${transpose})
 add_mpi_test(example.join succeeds "^0 wrong" $<TARGET_FILE:example_mpi_join> NO_PRELOAD)
 add_mpi_test(example.join_beside_preload succeeds "^0 wrong" $<TARGET_FILE:example_mpi_join>)
+
+# Over TCP, a large send moves only while its sender is in MPI.
+set(over_tcp NO_PRELOAD ENVIRONMENT OMPI_MCA_btl=self,tcp OMPI_MCA_btl_tcp_if_include=lo)
+add_executable(mpi_pending_send pending_send.cpp)
+target_compile_definitions(mpi_pending_send PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+target_link_libraries(mpi_pending_send PRIVATE landfall MPI::MPI_C)
+foreach(interface c cpp)
+  add_mpi_test(pending_send.${interface} succeeds "^0 wrong" $<TARGET_FILE:mpi_pending_send>
+               ${interface} ${over_tcp})
+endforeach()
+if(LANDFALL_FORTRAN AND MPI_Fortran_HAVE_F90_MODULE)
+  add_executable(mpi_fortran_pending_send pending_send.f90)
+  target_link_libraries(mpi_fortran_pending_send PRIVATE landfall_fortran MPI::MPI_Fortran)
+  set(program $<TARGET_FILE:mpi_fortran_pending_send>)
+  add_mpi_test(pending_send.fortran succeeds "^0 wrong" ${program} ${over_tcp})
+  add_mpi_test(pending_send.fortran_hook succeeds "^0 wrong" ${program} hook ${over_tcp})
+endif()
+
 add_mpi_test(bad_setting fails "MPI_Init: .*LANDFALL_NETWORK" ${transpose}
              ENVIRONMENT LANDFALL_NETWORK=stormy)
 add_mpi_test(bad_call_to_leave fails "LANDFALL_MPI_LEAVE: 'bcast' is none of MPI_Alltoall,"

@@ -1,0 +1,46 @@
+// Rank 0 waits in Landfall for rank 1, which waits for a send that only rank 0's MPI can move.
+// The argument is the interface through which the ranks join: c or cpp.
+
+#include <landfall/mpi.h>
+
+#include <algorithm>
+#include <iostream>
+#include <landfall/mpi.hpp>
+#include <string_view>
+#include <vector>
+
+#include "world.hpp"
+
+namespace {
+
+template <class Barrier>
+void send_across(Barrier barrier) {
+  constexpr int kCount = 1 << 20;
+  const int rank = rank_in(MPI_COMM_WORLD);
+  std::vector<int> halo(kCount, rank);
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Isend(halo.data(), kCount, MPI_INT, rank == 0 ? 1 : MPI_PROC_NULL, 0, MPI_COMM_WORLD,
+            &request);
+  if (rank == 1) {
+    MPI_Recv(halo.data(), kCount, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    std::cout << kCount - std::ranges::count(halo, 0) << " wrong\n";
+  }
+  barrier();
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  if (std::string_view(argv[1]) == "c") {
+    lf_job* job = nullptr;
+    if (lf_join_mpi(MPI_COMM_WORLD, &job) != LF_OK) return 1;
+    send_across([&] { lf_barrier(lf_world(job)); });
+    if (lf_leave(job) != LF_OK) return 1;
+  } else {
+    landfall::Job job(landfall::join(MPI_COMM_WORLD));
+    send_across([&] { job.world().barrier(); });
+  }
+  return MPI_Finalize();
+}
