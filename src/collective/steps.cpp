@@ -5,9 +5,9 @@
 namespace landfall {
 namespace {
 
-template <class Addresses>
-bool any_touches(const std::vector<const Step*>& steps, const Addresses& addresses) {
-  return std::ranges::any_of(steps, [&](const Step* step) {
+bool any_touches(const auto& steps, const auto& addresses, const Extent hull) {
+  return std::ranges::any_of(steps, [&](const auto& step) {
+    if (!overlap(step.writes, hull) && !overlap(step.reads, hull)) return false;
     return step->schedule()->writes().overlaps(addresses) ||
            (step->state() != Step::State::released &&
             step->schedule()->reads().overlaps(addresses));
@@ -34,7 +34,8 @@ Step& Steps::open(const VoteHeader& vote, const Schedule* schedule) {
       context.undecided.emplace_back(parts_, context.neighbours, vote, schedule, inboxes_[vote.id]);
   if (context.undecided.size() == 1)
     (step.is_background() ? background_ : active_).push_back(&context);
-  if (schedule != nullptr) with_blocks_.push_back(&step);
+  if (schedule != nullptr)
+    with_blocks_.push_back({&step, schedule->reads().hull(), schedule->writes().hull()});
   return step;
 }
 
@@ -53,7 +54,8 @@ void Steps::set_parked(Context& context, bool is_parked) {
 }
 
 void Steps::check_send(const Schedule& schedule) const {
-  for (const Step* step : with_blocks_) {
+  for (const WithBlocks& step : with_blocks_) {
+    if (!overlap(step.writes, schedule.reads().hull())) continue;
     if (step->schedule() == &schedule || !schedule.reads().overlaps(step->schedule()->writes()))
       continue;
     throw Error(Code::invalid_argument,
@@ -66,7 +68,7 @@ void Steps::close(Step& step) {
   LANDFALL_ASSERT(is_decided || step.state() == Step::State::released || parts_.node.has_halted());
   const std::uint64_t id = step.vote().id.context;
   Context& context = contexts_.at(id);
-  std::erase(with_blocks_, &step);
+  std::erase_if(with_blocks_, [&](const WithBlocks& each) { return each.step == &step; });
   if (!is_decided) set_parked(context, false);
   std::list<Step>& steps = is_decided ? context.decided : context.undecided;
   steps.erase(std::ranges::find(steps, &step, [](Step& each) { return &each; }));
@@ -154,18 +156,20 @@ Time Steps::deadline() const {
   return deadline;
 }
 
-bool Steps::uses(const Extent& extent) const { return any_touches(with_blocks_, extent); }
+bool Steps::uses(const Extent& extent) const { return any_touches(with_blocks_, extent, extent); }
 
-bool Steps::uses(const Footprint& footprint) const { return any_touches(with_blocks_, footprint); }
+bool Steps::uses(const Footprint& footprint) const {
+  return any_touches(with_blocks_, footprint, footprint.hull());
+}
 
 bool Steps::has_started_step() const {
-  return std::ranges::any_of(with_blocks_, [](const Step* step) {
+  return std::ranges::any_of(with_blocks_, [](const WithBlocks& step) {
     return step->state() != Step::State::released && step->state() != Step::State::decided;
   });
 }
 
 bool Steps::moves_blocks() const {
-  return std::ranges::any_of(with_blocks_, [](const Step* step) {
+  return std::ranges::any_of(with_blocks_, [](const WithBlocks& step) {
     return step->knows_all_entered() && step->state() != Step::State::decided;
   });
 }

@@ -64,6 +64,15 @@ class Steps {
     bool is_parked = false;
   };
 
+  /// The hulls are copies, so that a search among thousands of steps need not visit each.
+  struct WithBlocks {
+    const Step* operator->() const { return step; }
+
+    const Step* step;
+    Extent reads;
+    Extent writes;
+  };
+
   bool advance(std::vector<Context*>& contexts, const std::function<bool(Step&)>& action);
   void set_parked(Context& context, bool is_parked);
   void erase(std::uint64_t context);
@@ -79,7 +88,7 @@ class Steps {
   // costs the same however many plans are released.
   std::size_t parked_ = 0;
   std::size_t parked_on_socket_ = 0;
-  std::vector<const Step*> with_blocks_;
+  std::vector<WithBlocks> with_blocks_;
 };
 
 }  // namespace landfall
