@@ -92,7 +92,9 @@ Datatype describe(MPI_Datatype handle) {  // NOLINT(misc-no-recursion)
 
 std::shared_ptr<void> keep(Datatype& type) {
   if (is_predefined(envelope_of(type.handle).combiner)) return nullptr;
-  check(PMPI_Type_dup(type.handle, &type.handle));
+  // MPI_Type_dup would run the callbacks of the program's attributes.
+  check(PMPI_Type_contiguous(1, type.handle, &type.handle));
+  check(PMPI_Type_commit(&type.handle));
   return {nullptr, [copy = type.handle](void* /*nothing*/) { release(copy); }};
 }
 

@@ -26,15 +26,15 @@ std::uint64_t bytes_sent(const Call& call, int members) {
 /// Leaves the outcome in `sample`. Every member comes to the same one, without a message.
 void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, MPI_Request* handle,
                   const std::function<Call(Member)>& read, Sample& sample) {
-  const std::shared_ptr<Series> series = runtime.teams.of(communicator);
-  if (!series) {
+  const std::shared_ptr<Communicator> shared = runtime.teams.of(communicator);
+  if (!shared) {
     int rank = 0;
     check(PMPI_Comm_rank(communicator, &rank));
     sample.counts = rank == 0;
     sample.outcome = Outcome::without_team;
     return;
   }
-  const Member member{series->team.rank(), series->team.size()};
+  const Member member{shared->series.team.rank(), shared->series.team.size()};
   Call call = read(member);
   sample.counts = member.rank == 0;
   if (runtime.options.report) sample.sent_bytes = bytes_sent(call, member.size);
@@ -44,14 +44,15 @@ void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, MP
   } else if (runtime.options.finds_too_small(call)) {
     sample.outcome = Outcome::too_small;
   } else if (function.form == Form::blocking) {
-    run(runtime, *series, std::move(call));
+    run(runtime, shared->series, std::move(call));
     runtime.record(sample);
   } else {
     if (handle == nullptr) throw Failure(MPI_ERR_ARG, "the request is a null pointer");
-    auto request = std::make_unique<Request>(runtime, communicator, series, std::move(call), sample,
+    auto request = std::make_unique<Request>(runtime, shared, std::move(call), sample,
                                              function.form == Form::persistent);
     if (function.form == Form::non_blocking) request->start();
     *handle = runtime.requests.add(std::move(request));
+    if (function.form == Form::non_blocking) runtime.requests.note_started();
   }
 }
 

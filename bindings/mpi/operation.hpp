@@ -24,19 +24,18 @@ enum class Operation : std::uint8_t {
 struct OperationTraits {
   const char* name;
   Pattern pattern;
-  bool even;  ///< All blocks have one size, which every member therefore knows.
 };
 
 inline constexpr auto kOperations = std::to_array<OperationTraits>({
-    {"MPI_Alltoall", Pattern::alltoall, true},
-    {"MPI_Alltoallv", Pattern::alltoallv, false},
-    {"MPI_Alltoallw", Pattern::alltoallv, false},
-    {"MPI_Allgather", Pattern::allgather, true},
-    {"MPI_Allgatherv", Pattern::allgatherv, false},
-    {"MPI_Scatter", Pattern::scatter, true},
-    {"MPI_Scatterv", Pattern::scatterv, false},
-    {"MPI_Gather", Pattern::gather, true},
-    {"MPI_Gatherv", Pattern::gatherv, false},
+    {"MPI_Alltoall", Pattern::alltoall},
+    {"MPI_Alltoallv", Pattern::alltoallv},
+    {"MPI_Alltoallw", Pattern::alltoallv},
+    {"MPI_Allgather", Pattern::allgather},
+    {"MPI_Allgatherv", Pattern::allgatherv},
+    {"MPI_Scatter", Pattern::scatter},
+    {"MPI_Scatterv", Pattern::scatterv},
+    {"MPI_Gather", Pattern::gather},
+    {"MPI_Gatherv", Pattern::gatherv},
 });
 
 constexpr const OperationTraits& traits_of(Operation operation) {

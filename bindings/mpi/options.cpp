@@ -52,10 +52,12 @@ Options Options::from_environment(MPI_Comm world) {
   return options;
 }
 
+// Members must choose alike without a message, and a sender may leave room unused. So the room
+// decides, and only in calls where every member has room for every block.
 bool Options::finds_too_small(const Call& call) const {
-  if (least_block_bytes == 0 || !traits_of(call.operation).even) return false;
-  const Blocks& side = call.send.sizes().empty() ? call.receive : call.send;
-  return side.sizes().front() < least_block_bytes;
+  if (least_block_bytes == 0) return false;
+  if (call.operation != Operation::alltoall && call.operation != Operation::allgather) return false;
+  return call.room_for(0) < least_block_bytes;
 }
 
 }  // namespace landfall::mpi

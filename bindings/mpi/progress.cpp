@@ -1,5 +1,7 @@
 #include "progress.hpp"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <csignal>
 
@@ -33,14 +35,15 @@ void Progress::tick() {
   if (++ticks_ % kTicksPerProbe == 0 || mpi_is_busy()) probe();
 }
 
-std::future<void> Progress::in_background(std::function<void()> work) {
+std::future<void> Progress::in_background(const char* name, std::function<void()> work) {
   sigset_t all{};
   sigset_t before{};
   sigfillset(&all);
   sigdelset(&all, SIGSEGV);  // shmem_init holds other threads in its handler while statics move.
   pthread_sigmask(SIG_SETMASK, &all, &before);
   const ScopeExit unblocks([&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
-  return std::async(std::launch::async, [body = std::move(work)] {
+  return std::async(std::launch::async, [name, body = std::move(work)] {
+    pthread_setname_np(pthread_self(), name);
     is_background = true;
     body();
   });

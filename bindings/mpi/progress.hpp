@@ -35,7 +35,7 @@ class Progress {
   }
 
   /// Runs `work` on a new thread, which calls no MPI and takes none of the program's signals.
-  static std::future<void> in_background(std::function<void()> work);
+  static std::future<void> in_background(const char* name, std::function<void()> work);
 
  private:
   MPI_Comm idle_;

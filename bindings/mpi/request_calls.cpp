@@ -2,8 +2,10 @@
 // takes the handles of carried requests for inactive ones.
 
 #include <algorithm>
+#include <optional>
 #include <span>
 
+#include "base/scope_exit.hpp"
 #include "interpose.hpp"
 #include "runtime.hpp"
 
@@ -18,19 +20,30 @@ class Batch {
     Request* request;
   };
 
+  /// How far to look. A call that completes one request would otherwise take time for all others.
+  enum class Until : std::uint8_t { last, first_ended };
+
   /// MPI_Request_get_status and its kin `peek`: they leave requests as they are.
-  Batch(int count, MPI_Request* handles, bool peek = false) : handles_(handles), peek_(peek) {
+  Batch(int count, MPI_Request* handles, bool peek = false, Until until = Until::last)
+      : handles_(handles), peek_(peek) {
     if (runtime_ == nullptr || handles == nullptr) return;
-    for (int index = 0; index < count; ++index) {
+    for (int index = 0; index < count && !ended_; ++index) {
       if (handles[index] == MPI_REQUEST_NULL) continue;
       Request* request = runtime_->requests.find(handles[index]);
       if (request == nullptr) ++foreign_;
-      if (request != nullptr && request->is_active()) active_.push_back({index, request});
+      if (request == nullptr || !request->is_active()) continue;
+      active_.push_back({index, request});
+      if (until == Until::first_ended && request->test()) ended_ = active_.back();
     }
   }
 
   /// The carried requests that are active.
   const std::vector<Carried>& active() const { return active_; }
+  const std::optional<Carried>& first_ended() const { return ended_; }
+  bool all_have_ended() const {
+    return std::ranges::all_of(active_, &Request::test, &Carried::request);
+  }
+  bool is_mixed() const { return foreign_ > 0 && !active_.empty(); }
   Progress& progress() const { return runtime_->progress; }
 
   /// MPI has completed that many of its own requests, or all of them.
@@ -39,12 +52,15 @@ class Batch {
   }
   void note_all_completed() const { note_completed(foreign_); }
 
-  /// Hands an ended request back to the program.
+  /// Hands an ended request back to the program. The status keeps its error field.
   void complete(const Carried& carried, MPI_Status* status) {
     MPI_Request none = MPI_REQUEST_NULL;
-    LANDFALL_OWN(MPI_Wait)(&none, status);  // A collective's status is empty.
+    if (status != MPI_STATUS_IGNORE) {
+      const int error_field = status->MPI_ERROR;
+      LANDFALL_OWN(MPI_Wait)(&none, status);  // A collective's status is empty.
+      status->MPI_ERROR = error_field;
+    }
     const int code = carried.request->code();
-    if (status != MPI_STATUS_IGNORE) status->MPI_ERROR = code;
     if (code != MPI_SUCCESS) failure_ = {carried.request->communicator(), code};
     if (peek_) return;
     carried.request->deactivate();
@@ -53,7 +69,8 @@ class Batch {
 
   /// What a call that completes one request returns, after it has run any error handler.
   int result() const {
-    if (failure_.code != MPI_SUCCESS) PMPI_Comm_call_errhandler(failure_.handler, failure_.code);
+    if (failure_.code == MPI_SUCCESS) return MPI_SUCCESS;
+    PMPI_Comm_call_errhandler(failure_.communicator->handle(), failure_.code);
     return failure_.code;
   }
 
@@ -66,8 +83,9 @@ class Batch {
   bool peek_;
   int foreign_ = 0;
   std::vector<Carried> active_;
+  std::optional<Carried> ended_;
   struct {
-    MPI_Comm handler = MPI_COMM_NULL;
+    std::shared_ptr<Communicator> communicator;
     int code = MPI_SUCCESS;
   } failure_;
 };
@@ -76,18 +94,47 @@ MPI_Status* nth(MPI_Status* statuses, int index) {
   return statuses == MPI_STATUSES_IGNORE ? MPI_STATUS_IGNORE : statuses + index;
 }
 
-/// After success MPI leaves the error fields alone, and a failure of ours has them read.
-void clear_errors(int status, MPI_Status* statuses, int count) {
-  if (status != MPI_SUCCESS || statuses == MPI_STATUSES_IGNORE) return;
-  for (MPI_Status& each : std::span(statuses, count)) each.MPI_ERROR = MPI_SUCCESS;
+/// Completes `ended` within a call that fills `count` statuses, and in which MPI's part has
+/// returned `result`. `place` gives each one's status. Error fields are set only if a request
+/// failed.
+template <class Place>
+int complete_several(Batch& batch, const std::vector<Batch::Carried>& ended, int result,
+                     MPI_Status* statuses, int count, Place place) {
+  const auto failed = [](const auto& carried) { return carried.request->code() != MPI_SUCCESS; };
+  const bool sets_errors = statuses != MPI_STATUSES_IGNORE &&
+                           (result != MPI_SUCCESS || std::ranges::any_of(ended, failed));
+  if (sets_errors && result == MPI_SUCCESS) {
+    for (MPI_Status& each : std::span(statuses, count)) each.MPI_ERROR = MPI_SUCCESS;
+  }
+  for (const auto& carried : ended) {
+    const int index = place(carried);
+    if (sets_errors) statuses[index].MPI_ERROR = carried.request->code();
+    batch.complete(carried, nth(statuses, index));
+  }
+  return batch.result(result);
 }
 
-int complete_all(Batch& batch, int status, MPI_Status* statuses, int count) {
+int complete_all(Batch& batch, int result, MPI_Status* statuses, int count) {
   batch.note_all_completed();
-  if (batch.active().empty()) return status;
-  clear_errors(status, statuses, count);
-  for (const auto& carried : batch.active()) batch.complete(carried, nth(statuses, carried.index));
-  return batch.result(status);
+  return complete_several(batch, batch.active(), result, statuses, count,
+                          [](const auto& carried) { return carried.index; });
+}
+
+/// Runs `call` with a request of MPI's own, which is in progress, in the place of `handle`.
+template <class Call>
+int with_unfinished(MPI_Request& handle, Call call) {
+  const auto query = [](void* /*state*/, MPI_Status* /*status*/) { return MPI_SUCCESS; };
+  const auto free = [](void* /*state*/) { return MPI_SUCCESS; };
+  const auto cancel = [](void* /*state*/, int /*complete*/) { return MPI_SUCCESS; };
+  MPI_Request unfinished = MPI_REQUEST_NULL;
+  if (const int status = PMPI_Grequest_start(query, free, cancel, nullptr, &unfinished))
+    return status;
+  const ScopeExit restores([&, own = std::exchange(handle, unfinished)] {
+    handle = own;
+    PMPI_Grequest_complete(unfinished);
+    LANDFALL_OWN(MPI_Request_free)(&unfinished);
+  });
+  return call();
 }
 
 template <Name name>
@@ -96,23 +143,26 @@ constexpr bool kPeeks = std::string_view(name.text).starts_with("MPI_Request_get
 template <Name name>
 int test_all(int count, MPI_Request* handles, int* done, MPI_Status* statuses) {
   Batch batch(count, handles, kPeeks<name>);
-  if (!std::ranges::all_of(batch.active(), &Request::test, &Batch::Carried::request)) {
-    batch.progress().tick();
+  if (!batch.all_have_ended()) {
     *done = 0;
-    return MPI_SUCCESS;
+    batch.progress().tick();
+    if (!batch.is_mixed()) return MPI_SUCCESS;
+    // MPI moves some requests, such as a file's, only in a call that is given them. It must
+    // complete none of them yet.
+    return with_unfinished(handles[batch.active().front().index],
+                           [&] { return call_mpi<name>(count, handles, done, statuses); });
   }
   const int status = call_mpi<name>(count, handles, done, statuses);
   return done != nullptr && *done != 0 ? complete_all(batch, status, statuses, count) : status;
 }
 
 template <Name name>
-int test_any(int count, MPI_Request* handles, int* index, int* done, MPI_Status* status) {
-  Batch batch(count, handles, kPeeks<name>);
-  for (const auto& carried : batch.active()) {
-    if (!carried.request->test()) continue;
-    *index = carried.index;
+int test_any_of(Batch& batch, int count, MPI_Request* handles, int* index, int* done,
+                MPI_Status* status) {
+  if (const auto& carried = batch.first_ended()) {
+    *index = carried->index;
     *done = 1;
-    batch.complete(carried, status);
+    batch.complete(*carried, status);
     return batch.result();
   }
   const int result = call_mpi<name>(count, handles, index, done, status);
@@ -127,6 +177,12 @@ int test_any(int count, MPI_Request* handles, int* index, int* done, MPI_Status*
 }
 
 template <Name name>
+int test_any(int count, MPI_Request* handles, int* index, int* done, MPI_Status* status) {
+  Batch batch(count, handles, kPeeks<name>, Batch::Until::first_ended);
+  return test_any_of<name>(batch, count, handles, index, done, status);
+}
+
+template <Name name>
 int test_some(int count, MPI_Request* handles, int* done, int* indices, MPI_Status* statuses) {
   Batch batch(count, handles, kPeeks<name>);
   const int status = call_mpi<name>(count, handles, done, indices, statuses);
@@ -134,14 +190,15 @@ int test_some(int count, MPI_Request* handles, int* done, int* indices, MPI_Stat
   if (*done != MPI_UNDEFINED) batch.note_completed(*done);
   if (batch.active().empty()) return status;
   if (*done == MPI_UNDEFINED) *done = 0;
-  clear_errors(status, statuses, *done);
+  std::vector<Batch::Carried> ended;
   for (const auto& carried : batch.active()) {
-    if (!carried.request->test()) continue;
-    indices[*done] = carried.index;
-    batch.complete(carried, nth(statuses, (*done)++));
+    if (carried.request->test()) ended.push_back(carried);
   }
   batch.progress().tick();
-  return batch.result(status);
+  return complete_several(batch, ended, status, statuses, *done, [&](const auto& carried) {
+    indices[*done] = carried.index;
+    return (*done)++;
+  });
 }
 
 /// `own` is MPI's call, for a request that is not both carried and active.
@@ -185,25 +242,34 @@ int wait(MPI_Request* handle, MPI_Status* status) {
 template <Name name>
 int wait_all(int count, MPI_Request* handles, MPI_Status* statuses) {
   Batch batch(count, handles);
+  int result = MPI_SUCCESS;
+  int done = 0;
+  // MPI moves some requests, such as a file's, only in a call that is given them.
+  if (batch.is_mixed()) {
+    batch.progress().poll_until([&] {
+      result = LANDFALL_OWN(MPI_Testall)(count, handles, &done, statuses);
+      return result != MPI_SUCCESS || done != 0 || batch.all_have_ended();
+    });
+  }
   for (const auto& carried : batch.active()) carried.request->wait();
-  return complete_all(batch, call_mpi<name>(count, handles, statuses), statuses, count);
+  if (result == MPI_SUCCESS && done == 0) result = call_mpi<name>(count, handles, statuses);
+  return complete_all(batch, result, statuses, count);
 }
 
 template <Name name>
 int wait_any(int count, MPI_Request* handles, int* index, MPI_Status* status) {
-  const Batch batch(count, handles);
-  int result = MPI_SUCCESS;
-  if (batch.active().empty()) {
-    result = call_mpi<name>(count, handles, index, status);
-    if (result == MPI_SUCCESS && *index != MPI_UNDEFINED) batch.note_completed(1);
-    return result;
-  }
-  batch.progress().poll_until([&] {
+  for (;; std::this_thread::yield()) {
+    Batch batch(count, handles, false, Batch::Until::first_ended);
+    if (batch.active().empty()) {
+      const int result = call_mpi<name>(count, handles, index, status);
+      if (result == MPI_SUCCESS && *index != MPI_UNDEFINED) batch.note_completed(1);
+      return result;
+    }
     int done = 0;
-    result = test_any<"MPI_Testany">(count, handles, index, &done, status);
-    return result != MPI_SUCCESS || done != 0;
-  });
-  return result;
+    const int result = test_any_of<"MPI_Testany">(batch, count, handles, index, &done, status);
+    if (result != MPI_SUCCESS || done != 0) return result;
+    batch.progress().probe();
+  }
 }
 
 template <Name name>
@@ -228,13 +294,17 @@ Request* carried_by(const MPI_Request* handle) {
 }
 
 int refuse(const char* call, const Request& request, const char* why) {
-  return status_of(call, request.communicator(), [&] { throw Failure(MPI_ERR_REQUEST, why); });
+  return status_of(call, request.communicator()->handle(),
+                   [&] { throw Failure(MPI_ERR_REQUEST, why); });
 }
 
 template <Name name>
 int start(MPI_Request* handle) {
   if (Request* request = carried_by(handle)) {
-    return status_of(name.text, request->communicator(), [&] { request->start(); });
+    return status_of(name.text, request->communicator()->handle(), [&] {
+      request->start();
+      Runtime::current()->requests.note_started();
+    });
   }
   if (Runtime* runtime = Runtime::current()) runtime->progress.note_begun();
   return call_mpi<name>(handle);

@@ -1,19 +1,17 @@
 #include "requests.hpp"
 
-#include <sys/eventfd.h>
-
 #include <algorithm>
+#include <chrono>
 
-#include "base/clock.hpp"
-#include "base/waiting.hpp"
+#include "base/watcher_thread.hpp"
 #include "runtime.hpp"
 
 namespace landfall::mpi {
 namespace {
 
-// The period grows while requests stay open: a thread that is seen to run hides a deadlock.
-constexpr Duration kShortestWatchPeriod = std::chrono::milliseconds(100);
-constexpr Duration kLongestWatchPeriod = std::chrono::seconds(10);
+constexpr auto kWatchPeriod = std::chrono::milliseconds(25);
+/// With very many requests, the watcher rests this many times as long as it has worked.
+constexpr int kRestPerWork = 20;
 
 Call with_own_types(Call call) {
   call.send.keep_types();
@@ -23,20 +21,20 @@ Call with_own_types(Call call) {
 
 }  // namespace
 
-Request::Request(Runtime& runtime, MPI_Comm communicator, const std::shared_ptr<Series>& series,
-                 Call call, const Sample& sample, bool persistent)
+Request::Request(Runtime& runtime, std::shared_ptr<Communicator> communicator, Call call,
+                 const Sample& sample, bool persistent)
     : runtime_(runtime),
-      communicator_(communicator),
-      series_(series),
+      communicator_(std::move(communicator)),
       transfer_(runtime.scratch, runtime.packer, with_own_types(std::move(call))),
       sample_(sample) {
-  if (persistent) own_series_.emplace(series->team_for(series->calls++));
+  Series& series = communicator_->series;
+  if (persistent) own_series_.emplace(series.team_for(series.calls++));
 }
 
 void Request::start() {
   if (active_) throw Failure(MPI_ERR_REQUEST, "the request is active already");
   if (is_persistent()) sample_.began = Sample::Clock::now();
-  transfer_.start(is_persistent() ? *own_series_ : *series_.lock());
+  transfer_.start(is_persistent() ? *own_series_ : communicator_->series);
   active_ = true;
   ended_ = false;
 }
@@ -50,7 +48,7 @@ bool Request::test() {
     transfer_.finish();
     runtime_.record(sample_);
   } catch (const std::exception& error) {
-    code_ = code_for(kCalls.at(sample_.function).name.data(), communicator(), error);
+    code_ = code_for(kCalls.at(sample_.function).name.data(), communicator_->handle(), error);
   }
   return true;
 }
@@ -60,16 +58,13 @@ void Request::wait() {
   runtime_.progress.poll_until([&] { return test(); });
 }
 
-Requests::Requests(MPI_Comm communicator)
-    : communicator_(communicator),
-      bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an event")),
-      watcher_(Progress::in_background([this] { watch(); })) {}
+Requests::Requests(OwnSelf& own_self)
+    : own_self_(own_self),
+      watcher_(Progress::in_background(kWatcherThreadName, [this] { watch(); })) {}
 
 MPI_Request Requests::add(std::unique_ptr<Request> request) {
-  MPI_Request handle = MPI_REQUEST_NULL;
-  check(PMPI_Recv_init(nullptr, 0, MPI_BYTE, 0, 0, communicator_, &handle));
+  MPI_Request handle = own_self_.make_handle(request->is_persistent());
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(watcher_state_, Watcher::busy) == Watcher::idle) eventfd_write(bell_.get(), 1);
   live_.emplace(handle, std::move(request));
   ++count_;
   return handle;
@@ -87,26 +82,33 @@ void Requests::remove(MPI_Request& handle) {
   const auto request = live_.extract(handle);
   --count_;
   lock.unlock();
-  LANDFALL_OWN(MPI_Request_free)(&handle);
+  own_self_.free_handle(handle, request.mapped()->is_persistent());
 }
 
 /// A step ends by itself. But if the members disagreed on it, all must resend, also one that is
 /// blocked in some other MPI call until a peer's request completes.
 void Requests::watch() {
-  Duration period = kShortestWatchPeriod;
-  for (Time next = kNever;;) {
-    eventfd_t rings = 0;
-    if (wait_readable(bell_, next)) eventfd_read(bell_.get(), &rings);
-    const std::scoped_lock lock(mutex_);
-    if (watcher_state_ == Watcher::stopped) return;
-    // A ring only says that there is a new request, which its caller is likely to attend to.
-    if (rings == 0) {
-      for (const auto& [handle, request] : live_) request->nudge();
-      if (live_.empty()) watcher_state_ = Watcher::idle;
+  using Clock = std::chrono::steady_clock;
+  std::unique_lock lock(mutex_);
+  for (Clock::duration work{};;) {
+    watcher_changed_.wait(lock, [&] { return watcher_state_ != Watcher::idle; });
+    // The caller is likely to attend to a request that it has just started.
+    const auto is_stopped = [&] { return watcher_state_ == Watcher::stopped; };
+    if (watcher_changed_.wait_for(lock, kWatchPeriod + kRestPerWork * work, is_stopped)) return;
+    const Clock::time_point began = Clock::now();
+    watcher_state_ = Watcher::idle;
+    for (const auto& [handle, request] : live_) {
+      if (!request->nudge()) watcher_state_ = Watcher::busy;
     }
-    period = rings != 0 ? kShortestWatchPeriod : std::min(2 * period, kLongestWatchPeriod);
-    next = watcher_state_ == Watcher::idle ? kNever : clock_now() + period;
+    work = std::min<Clock::duration>(Clock::now() - began, kWatchPeriod);
   }
+}
+
+void Requests::note_started() {
+  const std::scoped_lock lock(mutex_);
+  if (watcher_state_ != Watcher::idle) return;
+  watcher_state_ = Watcher::busy;
+  watcher_changed_.notify_one();
 }
 
 void Requests::stop_watching() {
@@ -114,7 +116,7 @@ void Requests::stop_watching() {
     const std::scoped_lock lock(mutex_);
     watcher_state_ = Watcher::stopped;
   }
-  eventfd_write(bell_.get(), 1);
+  watcher_changed_.notify_one();
   watcher_.wait();
 }
 

@@ -42,7 +42,7 @@ MPI_Comm duplicate_world() {
 
 Runtime::Runtime(MPI_Comm own_world)
     : options(Options::from_environment(own_world)),
-      requests(own_world),
+      own_self(own_world),
       job(join(own_world), kUnusedHeapBytes),
       packer(own_world),
       progress(own_world),

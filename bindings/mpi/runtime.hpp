@@ -28,14 +28,13 @@ class Runtime {
   }
 
   const Options options;
-  /// Its thread is older than the job, which therefore takes it for one of MPI's event loops, and
-  /// still finds deadlocks.
-  Requests requests;
+  OwnSelf own_self;
   Job job;
-  Teams teams{job};
+  Teams teams{job, own_self};
   Scratch scratch{job};
   Packer packer;
   Progress progress;
+  Requests requests{own_self};
 
  private:
   explicit Runtime(MPI_Comm own_world);

@@ -23,7 +23,7 @@ class Teams::Entry {
   }
 
   const std::uint64_t name;
-  std::shared_ptr<Series> series;
+  std::shared_ptr<Communicator> shared;  ///< From the first carried call on.
 
  private:
   std::uint64_t children_ = 0;
@@ -76,30 +76,48 @@ std::vector<int> world_ranks_of(MPI_Comm communicator) {
 
 }  // namespace
 
+Team Series::named(const Team& parent, std::span<const int> members, std::uint64_t name) {
+  return parent.subset(members, name, true);
+}
+
 Team Series::team_for(std::uint64_t call) const {
   std::vector<int> members(team.size());
   std::iota(members.begin(), members.end(), 0);
-  return team.subset(members, ~call);
+  return named(team, members, ~call);
+}
+
+Communicator::~Communicator() {
+  MPI_Comm handle = handle_;
+  if (has_stand_in_) LANDFALL_OWN(MPI_Comm_free)(&handle);
+}
+
+void Communicator::stand_in(OwnSelf& self, MPI_Errhandler handler) {
+  if (has_stand_in_) return;
+  handle_ = self.make_with(handler);
+  has_stand_in_ = true;
 }
 
 // The predefined communicators' entries are kept here too: MPI_Finalize deletes attributes early.
-Teams::Teams(Job& job)
-    : job_(job), world_(std::make_shared<Entry>(0)), self_(std::make_shared<Entry>(1)) {
+Teams::Teams(Job& job, OwnSelf& own_self)
+    : job_(job),
+      own_self_(own_self),
+      world_(std::make_shared<Entry>(0)),
+      self_(std::make_shared<Entry>(1)) {
   check(PMPI_Comm_create_keyval(copy_attribute, delete_attribute, &key_, nullptr));
   attach(MPI_COMM_WORLD, world_);
   attach(MPI_COMM_SELF, self_);
-  world_->series = std::make_shared<Series>(job.world());
+  world_->shared = std::make_shared<Communicator>(MPI_COMM_WORLD, job.world());
 }
 
-std::shared_ptr<Series> Teams::of(MPI_Comm communicator) {
+std::shared_ptr<Communicator> Teams::of(MPI_Comm communicator) {
   const Attribute* found = find(communicator);
   if (found == nullptr) return nullptr;
   Entry& entry = **found;
-  if (!entry.series) {
-    entry.series =
-        std::make_shared<Series>(job_.world().subset(world_ranks_of(communicator), entry.name));
+  if (!entry.shared) {
+    entry.shared = std::make_shared<Communicator>(
+        communicator, Series::named(job_.world(), world_ranks_of(communicator), entry.name));
   }
-  return entry.series;
+  return entry.shared;
 }
 
 void Teams::name(MPI_Comm made, MPI_Comm parent) {
@@ -138,9 +156,22 @@ int Teams::while_freeing(MPI_Comm communicator, const std::function<int()>& free
   const Attribute* entry = find(communicator);
   if (entry == nullptr) return free();
   const Freeing freeing{communicator, *entry, innermost};
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  PMPI_Comm_get_errhandler(communicator, &handler);
   innermost = &freeing;
-  const ScopeExit ends([&] { innermost = freeing.outer; });
-  return free();
+  const ScopeExit ends([&] {
+    innermost = freeing.outer;
+    PMPI_Errhandler_free(&handler);
+  });
+  const auto keep_handler_for_requests = [&](MPI_Comm on_failure) {
+    return status_of("MPI_Comm_free", on_failure, [&] {
+      const std::shared_ptr<Communicator>& shared = freeing.entry->shared;
+      if (shared.use_count() > 1) shared->stand_in(own_self_, handler);
+    });
+  };
+  if (const int status = keep_handler_for_requests(communicator)) return status;
+  if (const int status = free()) return status;
+  return keep_handler_for_requests(MPI_COMM_WORLD);  // A callback may have made the first.
 }
 
 const Attribute* Teams::find(MPI_Comm communicator) const {

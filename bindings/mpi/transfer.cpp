@@ -110,7 +110,8 @@ bool Transfer::advance(Await is_done) {
       if (agreed) failure_ = std::current_exception();
     }
     step_.reset();
-    if (!agreed) resending_ = Progress::in_background([this] { resend(*series_); });
+    if (!agreed)
+      resending_ = Progress::in_background("landfall-resend", [this] { resend(*series_); });
   }
   return !resending_.valid() ||
          resending_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
@@ -121,9 +122,9 @@ bool Transfer::test() {
   return advance(std::mem_fn(&Plan::test));
 }
 
-void Transfer::nudge() {
+bool Transfer::nudge() {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (lock) advance(std::mem_fn(&Plan::test));
+  return lock && advance(std::mem_fn(&Plan::test));
 }
 
 void Transfer::wait() {

@@ -29,8 +29,8 @@ class Transfer {
   void start(Series& series);
   /// Any thread may ask, since this makes no MPI call. Keeps a failure for finish().
   bool test();
-  /// As test(), unless another thread is at it.
-  void nudge();
+  /// As test(), but false if another thread is at it.
+  bool nudge();
   /// Sleeps until the step has ended. Where members disagreed on it, test() may still be false.
   void wait();
   /// Unpacks what was received, or throws why the call failed.

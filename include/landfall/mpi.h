@@ -40,6 +40,7 @@ static inline lf_status lf_join_mpi(MPI_Comm communicator, lf_job** job) {
   PMPI_Comm_rank(communicator, &bootstrap.rank);
   PMPI_Comm_size(communicator, &bootstrap.size);
   const lf_status status = lf_join_with(&bootstrap, job);
+  /* NOLINTNEXTLINE(modernize-use-nullptr): this header is C. */
   return status == LF_OK ? lf_while_waiting(*job, lf_mpi_progress, NULL) : status;
 }
 

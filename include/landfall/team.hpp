@@ -11,6 +11,10 @@
 
 namespace landfall {
 
+namespace mpi {
+struct Series;
+}
+
 /// An ordered set of ranks. Copies are handles to the same team.
 ///
 /// All members make the team's calls in the same order. Every call first flushes the caller's
@@ -116,6 +120,10 @@ class LANDFALL_API Team {
 
  private:
   friend class Job;
+  friend struct mpi::Series;
+
+  /// A tag that is unique needs no count of its uses, which would stay as long as this team.
+  Team subset(std::span<const int> members, std::uint64_t tag, bool is_unique) const;
 
   std::shared_ptr<State> state_;
 };

@@ -1,5 +1,6 @@
 #include "api/program_threads.hpp"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -10,6 +11,9 @@
 #include <filesystem>
 #include <fstream>
 #include <mutex>
+#include <string_view>
+
+#include "base/watcher_thread.hpp"
 
 namespace landfall {
 namespace {
@@ -54,6 +58,35 @@ struct SystemCall {
   }
 };
 
+bool is_in_mpi_library(void* address) {
+  static constexpr auto kPrefixes = std::to_array<std::string_view>(
+      {"libmpi", "libopen-", "mca_", "libpmi", "libucs", "libfabric", "libpsm"});
+  Dl_info owner{};
+  if (dladdr(address, &owner) == 0) return false;
+  const std::string file = std::filesystem::path(owner.dli_fname).filename();
+  return std::ranges::any_of(kPrefixes, [&](auto prefix) { return file.starts_with(prefix); });
+}
+
+/// Neither a thread's age nor its system call tells MPI's event loops from the program's. Its start
+/// routine does. glibc keeps that in the thread's descriptor, shortly after the robust futex list.
+bool was_started_by_mpi(pid_t thread) {
+  std::streamoff list = 0;
+  std::size_t list_bytes = 0;
+  if (syscall(SYS_get_robust_list, thread, &list, &list_bytes) != 0) return false;
+  std::array<void*, 128> words{};
+  std::ifstream memory;  // Not by a pointer, since the thread may end meanwhile.
+  memory.rdbuf()->pubsetbuf(nullptr, 0);
+  memory.open("/proc/self/mem");
+  memory.seekg(list).read(reinterpret_cast<char*>(words.data()), sizeof words);
+  return std::ranges::any_of(words, is_in_mpi_library);
+}
+
+bool is_watcher(pid_t thread) {
+  std::string name;
+  open_about(thread, "comm") >> name;
+  return name == kWatcherThreadName;
+}
+
 std::string context_switches(pid_t thread) {
   std::ifstream file = open_about(thread, "status");
   std::string counts;
@@ -80,9 +113,9 @@ std::optional<std::string> ProgramThreads::parked(const std::set<pid_t>& waiting
   std::string state;
   for (const pid_t thread : threads) {
     if (waiting.contains(thread) || library_threads.contains(thread)) continue;
+    if (is_watcher(thread)) continue;
     const SystemCall call(thread);
-    // The event loops of MPI and PMIx.
-    if (thread != getpid() && before_joining_.contains(thread) && call.waits_for_events()) continue;
+    if (thread != getpid() && call.waits_for_events() && was_started_by_mpi(thread)) continue;
     if (!call.waits_for_another_thread()) return std::nullopt;
     state += context_switches(thread);
   }

@@ -42,6 +42,10 @@ std::optional<Team> Team::split(int colour, int key) const {
 }
 
 Team Team::subset(std::span<const int> members, std::uint64_t tag) const {
+  return subset(members, tag, false);
+}
+
+Team Team::subset(std::span<const int> members, std::uint64_t tag, bool is_unique) const {
   std::vector<int> ranks;
   std::vector<bool> listed(size());
   std::uint64_t name = tag;
@@ -59,7 +63,7 @@ Team Team::subset(std::span<const int> members, std::uint64_t tag) const {
   std::uint64_t context = 0;
   {
     const Session::Call call(*state_->session());
-    context = state_->named_context(name);
+    context = state_->named_context(name, is_unique);
   }
   return Team(std::make_shared<State>(state_->session(), state_->detector(), context, ranks));
 }

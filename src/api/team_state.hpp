@@ -54,8 +54,8 @@ class Team::State {
     return hash_of(context_, steps_.load(), colour);
   }
   /// A context for a team that is made without a step. Each call gives a new one.
-  std::uint64_t named_context(std::uint64_t name) {
-    return hash_of(context_, 0, name, uses_of_name_[name]++);
+  std::uint64_t named_context(std::uint64_t name, bool is_unique) {
+    return hash_of(context_, 0, name, is_unique ? 0 : uses_of_name_[name]++);
   }
 
  private:

@@ -31,14 +31,15 @@ endfunction()
 # The tests of C programs that link to `library`, under names that begin with `mpi`.
 function(add_c_tests library)
   add_executable(${mpi}_tests main.cpp compare.cpp buffers_test.cpp callbacks_test.cpp
-    communicators_test.cpp errors_test.cpp irregular_test.cpp pace_test.cpp requests_test.cpp)
+    communicators_test.cpp errors_test.cpp irregular_test.cpp memory_test.cpp pace_test.cpp
+    requests_test.cpp)
   target_compile_definitions(${mpi}_tests PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(${mpi}_tests PRIVATE GTest::gtest ${library} ${CMAKE_DL_LIBS})
   add_dependencies(${mpi}_tests landfall_mpi)
 
   set(all_carried "carried ([1-9][0-9]*) of \\1 MPI calls")
-  foreach(suite Buffers Callbacks Communicators Errors Files Irregular ManyRequests Progress
-                Requests Threads)
+  foreach(suite Buffers Callbacks Communicators Errors Files Irregular ManyRequests Memory
+                Progress Requests Threads)
     add_mpi_test(${suite} succeeds ${all_carried} FILTER ${suite}.*)
   endforeach()
   add_mpi_test(Buffers.hostile_network succeeds ${all_carried} FILTER Buffers.Every*
@@ -47,10 +48,12 @@ function(add_c_tests library)
   add_mpi_test(LeftToMpi.OnAnInterCommunicator succeeds
                "MPI_Allgather +2 .* left to MPI: on an inter-communicator"
                FILTER LeftToMpi.OnAnInter*)
+  set(settings LANDFALL_MPI_LEAVE=gatherv,MPI_Alltoallw LANDFALL_MPI_MIN_BLOCK=1k)
   add_mpi_test(LeftToMpi.ByTheSettings succeeds
-               "carried 13 of 27 .*MPI_Alltoall 1 of 2, MPI_Ialltoall 0 of 1.*MPI_Gatherv 0 of 2"
-               FILTER LeftToMpi.ByTheSettings
-               ENVIRONMENT LANDFALL_MPI_LEAVE=gatherv,MPI_Alltoallw LANDFALL_MPI_MIN_BLOCK=1k)
+               "carried 17 of 27 .*MPI_Alltoall 1 of 2, MPI_Ialltoall 0 of 1.*MPI_Gatherv 0 of 2"
+               FILTER LeftToMpi.ByTheSettings ENVIRONMENT ${settings})
+  add_mpi_test(LeftToMpi.ByAllMembersOrNone succeeds "carried 4 of 4"
+               FILTER LeftToMpi.ByAllMembersOrNone ENVIRONMENT ${settings})
   add_mpi_test(Report succeeds "MPI_Barrier +1 +- +[0-9.]+ +left to MPI" FILTER Errors.BadArg*)
 
   foreach(test Unmatched.OnTheWorld Unmatched.OnACommunicatorsFirstCall
@@ -163,4 +166,17 @@ if(MPICH_LAUNCHER AND MPICH_FORTRAN AND NOT MPI_C_LIBRARIES MATCHES "libmpich")
   set(fortran ${MPICH_FORTRAN})
   add_c_tests(PkgConfig::MPICH)
   add_fortran_tests(mpif_h mpi mpi_f08)
+  add_fortran_program(persistent persistent.f90)
+  add_mpi_test(fortran.persistent succeeds "carried 10 of 10" ${program})
+endif()
+
+# Debian has no Open MPI 5. OPENMPI_PREFIX may name one with UCX, whose requests are the smallest.
+if(DEFINED ENV{OPENMPI_PREFIX} AND TARGET mpi-40)
+  set(mpi openmpi5)
+  set(launcher $ENV{OPENMPI_PREFIX}/bin/mpirun)
+  set(fortran ${CMAKE_COMMAND} -E env OMPI_FC=${CMAKE_Fortran_COMPILER}
+              $ENV{OPENMPI_PREFIX}/bin/mpifort)
+  add_fortran_program(persistent persistent.f90)
+  add_mpi_test(fortran.persistent succeeds "carried 10 of 10" ${program} ENVIRONMENT OMPI_MCA_pml=ucx
+               OMPI_MCA_btl=self OMPI_MCA_pml_ucx_tls=any OMPI_MCA_pml_ucx_devices=any)
 endif()

@@ -220,4 +220,35 @@ TEST(Files, AreWrittenAndReadTogether) {
   for (int i = 0; i < std::ssize(ranks); ++i) EXPECT_EQ(ranks[i], i);
 }
 
+#ifdef MPICH
+// MPICH moves such a write only in completion calls that are given its request. The other ranks
+// need rank 0's part of it before they start the all-to-all.
+TEST(Files, AreWrittenWhileACarriedRequestIsAwaitedWithThem) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  const int size = size_of(MPI_COMM_WORLD);
+  const std::vector<int> column(256, rank);
+  MPI_Datatype interleaved = MPI_DATATYPE_NULL;
+  MPI_Type_vector(std::ssize(column), 1, size, MPI_INT, &interleaved);
+  MPI_Type_commit(&interleaved);
+  MPI_File file = MPI_FILE_NULL;
+  MPI_File_open(MPI_COMM_WORLD, (testing::TempDir() + "columns").c_str(),
+                MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &file);
+  MPI_File_set_view(file, rank * MPI_Offset{sizeof rank}, MPI_INT, interleaved, "native",
+                    MPI_INFO_NULL);
+  for (const bool waits : {true, false}) {
+    std::array<MPI_Request, 2> requests{};
+    std::vector<int> ranks(size);
+    MPI_File_iwrite_all(file, column.data(), std::ssize(column), MPI_INT, requests.data());
+    if (rank != 0) MPI_Wait(requests.data(), MPI_STATUS_IGNORE);
+    MPI_Ialltoall(column.data(), 1, MPI_INT, ranks.data(), 1, MPI_INT, MPI_COMM_WORLD,
+                  &requests[1]);
+    if (waits) MPI_Waitall(2, requests.data(), MPI_STATUSES_IGNORE);
+    for (int done = 0; done == 0;) MPI_Testall(2, requests.data(), &done, MPI_STATUSES_IGNORE);
+    EXPECT_EQ(ranks.back(), size - 1);
+  }
+  MPI_File_close(&file);
+  MPI_Type_free(&interleaved);
+}
+#endif
+
 }  // namespace

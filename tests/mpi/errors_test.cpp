@@ -119,6 +119,22 @@ TEST_F(Errors, AStatusSaysWhichOfSeveralRequestsFailed) {
   EXPECT_EQ(std::exchange(handled_codes, {}), std::vector{statuses[1].MPI_ERROR});
 }
 
+TEST_F(Errors, ARequestKeepsTheHandlerOfItsFreedCommunicator) {
+  for (const bool persistent : {false, true}) {
+    MPI_Comm copy = MPI_COMM_NULL;
+    MPI_Comm_dup(communicator_, &copy);
+    MPI_Request request = MPI_REQUEST_NULL;
+    const auto call = [&](auto function, auto... tail) {
+      function(send_.data(), 2, MPI_INT, receive_.data(), 1, MPI_INT, copy, tail..., &request);
+    };
+    persistent ? call(PERSISTENT(Alltoall), MPI_INFO_NULL) : call(MPI_Ialltoall);
+    MPI_Comm_free(&copy);
+    if (persistent) MPI_Start(&request);
+    expect_handled([&] { return MPI_Wait(&request, MPI_STATUS_IGNORE); }, MPI_ERR_TRUNCATE, "room");
+    if (persistent) MPI_Request_free(&request);
+  }
+}
+
 TEST_F(Errors, ACallInProgressIsNeitherFreedNorCancelled) {
   if (rank_ != 0) MPI_Barrier(MPI_COMM_WORLD);
   MPI_Request request = start_alltoall(1);

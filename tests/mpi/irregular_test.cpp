@@ -5,6 +5,7 @@
 
 #include <array>
 #include <numeric>
+#include <utility>
 #include <vector>
 
 #include "compare.hpp"
@@ -114,11 +115,23 @@ TEST(Irregular, WhenARankThatMustResendIsBlockedInMpi) {
   std::iota(all.begin(), all.end(), 0);
   std::array mine = {-1, -1};
   MPI_Request request = MPI_REQUEST_NULL;
+  const auto complete = [&] {
+    if (rank == 1) MPI_Recv(nullptr, 0, MPI_INT, 2, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    if (rank == 2) MPI_Send(nullptr, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
+    EXPECT_EQ(std::exchange(mine, {-1, -1}), (std::array{rank, -1}));
+  };
   MPI_Iscatter(all.data(), 1, MPI_INT, mine.data(), 2, MPI_INT, 0, MPI_COMM_WORLD, &request);
-  if (rank == 1) MPI_Recv(nullptr, 0, MPI_INT, 2, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-  MPI_Wait(&request, MPI_STATUS_IGNORE);
-  if (rank == 2) MPI_Send(nullptr, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
-  EXPECT_EQ(mine, (std::array{rank, -1}));
+  complete();
+
+  // A request that gets less attention as it ages does not last this long.
+  PERSISTENT(Scatter)
+  (all.data(), 1, MPI_INT, mine.data(), 2, MPI_INT, 0, MPI_COMM_WORLD, MPI_INFO_NULL, &request);
+  for (int step = 0; step < 25; ++step) {
+    MPI_Start(&request);
+    complete();
+  }
+  MPI_Request_free(&request);
 }
 
 // Run with LANDFALL_MPI_LEAVE=gatherv,MPI_Alltoallw and LANDFALL_MPI_MIN_BLOCK=1k.
@@ -126,6 +139,24 @@ TEST(LeftToMpi, ByTheSettings) {
   expect_same_as_mpi({.units = 255});
   expect_same_as_mpi({.units = 256});
   expect_same_as_mpi({.units = 255, .form = Form::non_blocking});
+}
+
+// The same settings. The blocks are below the least size, or only some are, and the room is above.
+TEST(LeftToMpi, ByAllMembersOrNone) {
+  constexpr int kRoom = 2048;
+  const int rank = rank_in(MPI_COMM_WORLD);
+  const int size = size_of(MPI_COMM_WORLD);
+  const int sent = rank % 2 == 0 ? 1 : kRoom;
+  const std::vector<char> send(size * kRoom, static_cast<char>(rank + 1));
+  const auto source_of = [&](auto call, int block, auto... tail) {
+    std::vector<char> receive(send.size());
+    call(send.data(), sent, MPI_CHAR, receive.data(), kRoom, MPI_CHAR, tail..., MPI_COMM_WORLD);
+    return receive[block * kRoom] - 1;
+  };
+  EXPECT_EQ(source_of(MPI_Scatter, 0, 2), 2);
+  EXPECT_EQ(source_of(MPI_Gather, size - 1, 0), rank == 0 ? size - 1 : -1);
+  EXPECT_EQ(source_of(MPI_Allgather, size - 1), size - 1);
+  EXPECT_EQ(source_of(MPI_Alltoall, size - 1), size - 1);
 }
 
 }  // namespace

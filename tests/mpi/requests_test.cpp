@@ -1,6 +1,8 @@
 // Non-blocking and persistent calls, beside requests of MPI's own.
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <array>
 #include <functional>
@@ -42,6 +44,7 @@ class Transpose {
     }
   }
 
+  MPI_Datatype type() const { return type_; }
   void free_type() { MPI_Type_free(&type_); }
 
  private:
@@ -201,6 +204,37 @@ TEST_F(Requests, OutliveTheirTypeAndCommunicator) {
   call.check();
 }
 
+TEST_F(Requests, RunNoCallbackOfTheirType) {
+  static int calls = 0;
+  const auto on_copy = [](MPI_Datatype, int, void*, void*, void*, int* copied) {
+    *copied = ++calls;
+    return MPI_SUCCESS;
+  };
+  const auto on_delete = [](MPI_Datatype, int, void*, void*) { return ++calls, MPI_SUCCESS; };
+  int key = MPI_KEYVAL_INVALID;
+  MPI_Type_create_keyval(on_copy, on_delete, &key, nullptr);
+  MPI_Type_set_attr(calls_[0].type(), key, nullptr);
+  start_all();
+  MPI_Waitall(kCount, handles_.data(), statuses_.data());
+  check_all(statuses_[kReceive]);
+  EXPECT_EQ(calls, 0);
+}
+
+TEST_F(Requests, LeaveTheErrorFieldOfASingleStatusAlone) {
+  constexpr int kMark = 4242;
+  for (const int way : {0, 1, 2}) {
+    MPI_Request request = calls_[0].start(way);
+    MPI_Status status{};
+    status.MPI_ERROR = kMark;
+    int result = 0;
+    if (way == 0) MPI_Wait(&request, &status);
+    if (way == 1) MPI_Waitany(1, &request, &result, &status);
+    while (way == 2 && result == 0) MPI_Test(&request, &result, &status);
+    EXPECT_EQ(status.MPI_ERROR, kMark);
+    EXPECT_EQ(status.MPI_TAG, MPI_ANY_TAG);
+  }
+}
+
 // Each rank starts only after its predecessor has, on a communicator that has carried nothing yet.
 // Then it blocks in MPI until its successor's request is complete.
 TEST_F(Requests, NeitherWaitToStartNorNeedTheirRankToEnd) {
@@ -231,6 +265,22 @@ TEST(ManyRequests, AreInProgressAcrossABlockingCall) {
     MPI_Wait(&handles[i], MPI_STATUS_IGNORE);
     calls[i].check();
   }
+}
+
+// Otherwise completing them one by one takes quadratic time. The array's rest is unreadable here.
+TEST(ManyRequests, AreReadNoFurtherThanTheFirstThatHasEnded) {
+  const std::size_t page = getpagesize();
+  auto* const pages = static_cast<char*>(
+      mmap(nullptr, 2 * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  ASSERT_EQ(mprotect(pages + page, page, PROT_NONE), 0);
+  MPI_Request* const handles = reinterpret_cast<MPI_Request*>(pages + page) - 1;
+  Transpose call;
+  *handles = call.start(1);
+  for (int done = 0; done == 0;) MPI_Request_get_status(*handles, &done, MPI_STATUS_IGNORE);
+  int index = -1;
+  MPI_Waitany(100, handles, &index, MPI_STATUS_IGNORE);
+  EXPECT_EQ(index, 0);
+  call.check();
 }
 
 }  // namespace

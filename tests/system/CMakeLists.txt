@@ -35,7 +35,7 @@ foreach(suite AlignedWords AnotherUser Concurrency Endings Insight Leaving Leavi
 endforeach()
 # These mostly sleep, so they run side by side.
 foreach(case ALeaverEnds ALeaverStrands RanksThatAll TeamsAndPlans NotWhileOne NotWhileAnother
-             NotWhileConditions)
+             NotWhileAThread NotWhileConditions)
   add_system_test(Deadlock.${case} Deadlock.${case}* "${two_by_two}")
   set_tests_properties(system.Deadlock.${case} PROPERTIES PROCESSORS 1)
 endforeach()

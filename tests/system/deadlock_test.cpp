@@ -1,5 +1,9 @@
 // Ranks that wait for one that will never answer, and ranks that only seem to.
 
+#include <poll.h>
+
+#include <future>
+
 #include "harness.hpp"
 
 namespace landfall::test {
@@ -75,6 +79,20 @@ TEST(Deadlock, NotWhileAnotherThreadOfAWaiterMayStillAct) {
     sleeper = std::jthread([&] { std::this_thread::sleep_for(seconds(6)), job.set_flags(); });
   if (job.rank() != 0) job.await_flag();
   sleeper = {};
+  job.leave();
+}
+
+// MPI's event loops look the same: they are older than the job, and they sleep in poll().
+TEST(Deadlock, NotWhileAThreadFromBeforeTheJobAwaitsInput) {
+  std::promise<Stuck*> joined;
+  std::jthread reader([future = joined.get_future()]() mutable {
+    Stuck& job = *future.get();
+    if (job.rank() == 1) poll(nullptr, 0, 6000), job.set_flags();
+  });
+  Stuck job;
+  joined.set_value(&job);
+  job.await_flag();
+  reader.join();
   job.leave();
 }
 
