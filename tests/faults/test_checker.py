@@ -375,6 +375,12 @@ class Leaving(Case):
             self.story.error(1)["serial"] = 5
             self.expect(self.story, *broken)
 
+    def test_the_step_that_meets_it_can_be_started_but_cannot_succeed(self):
+        self.story.error(1)["serial"] = 5
+        for name, broken in (("start", []), ("wait", ["P5", "P7"])):
+            self.story.doctor(1, 3, name=name, result=OK, sequence=WORLD)
+            self.expect(self.story, *broken)
+
 
 class WhoHeardWhom(unittest.TestCase):
     def gaps(self, *faults, subject=Subject(2), halts=None):

@@ -6,6 +6,7 @@ from math import inf
 
 from checker.ending import ERROR_SECONDS
 from checker.faults import Blame
+from checker.hearing import time_after
 from checker.history import MISMATCH, OK, UNFINISHED, WORLD, Call, Rank
 from checker.run import AT_ONCE_SECONDS, Run, Violation
 
@@ -23,7 +24,7 @@ def histories_present(run: Run) -> Iterator[Violation]:
 
 def meets_early_leave(run: Run, call: Call) -> bool:
     met = call.sequence == WORLD and call.step in run.early_leaves.values()
-    return met or call.name == "leave_early"
+    return (met and call.name != "start") or call.name == "leave_early"
 
 
 def no_false_error(run: Run) -> Iterator[Violation]:
@@ -49,11 +50,10 @@ def last_sign(rank: Rank) -> str:
 
 
 def error_delay(run: Run, rank: Rank) -> float:
-    """From the fault to the rank's first error."""
+    """From the first fault to the rank's error, less the time for which it could not have one."""
     assert rank.first_failure and run.doom is not None
-    if run.ending.last_heard(rank) == inf:
-        return rank.first_failure.end - run.doom
-    return rank.first_failure.end - max(run.due(rank) - ERROR_SECONDS, run.woke(rank))
+    watched = time_after(run.doom, ERROR_SECONDS, run.ending.unwatched(rank)) - ERROR_SECONDS
+    return rank.first_failure.end - max(watched, run.woke(rank))
 
 
 def error_in_time(run: Run) -> Iterator[Violation]:
