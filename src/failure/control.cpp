@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "failure/diagnosis.hpp"
 #include "failure/neighbours.hpp"
 
 namespace landfall {
@@ -13,17 +14,22 @@ constexpr Duration kLinger = std::chrono::milliseconds(10);
 /// It delays an alarm by this much on each hop.
 constexpr Duration kNap = std::chrono::milliseconds(25);
 
+/// Heartbeats and alarms must pass a path that drops large datagrams.
+constexpr std::size_t kLargestPayload = max_payload(kSmallestMtu);
+
 }  // namespace
 
 Control::Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t first_number)
     : node_(node),
+      limits_(node.job.silence),
+      neighbours_(neighbours_of(node.index, node.job.nodes)),
       counts_(node.status.threads[kControl].counts),
       egress_(node, kControl, uplink),
       ingress_(node.job, node.index, kControl, counts_, egress_.probes()),
       links_(egress_, counts_, first_number),
       ledger_(node),
-      detector_(node, egress_, now),
-      agreement_(node, egress_),
+      lease_(node, now),
+      agreement_(node.job, node.index, kLargestPayload),
       jitter_(hash_of(node.index)),
       now_(now),
       next_beat_(now) {}
@@ -31,9 +37,11 @@ Control::Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t
 void Control::begin(Time now) {
   now_ = now;
   egress_.begin(now);
-  if (!std::exchange(has_just_halted_, false)) return;
-  read_logs();  // After the halt: see vote_log.hpp.
-  for (const StepId& id : ledger_.undecided()) agreement_.ask(id);
+  lease_.look(now);
+  if (!agreement_.raised() || agreement_.has_joined()) return;
+  // After the halt: see vote_log.hpp. It is a pass later, so that simulated ranks run in between.
+  read_logs();
+  agreement_.join(ledger_.undecided());
 }
 
 void Control::receive(Bytes bytes) {
@@ -41,15 +49,15 @@ void Control::receive(Bytes bytes) {
 
   const std::optional<Datagram> datagram = ingress_.open(bytes);
   if (!datagram) return;
-  if (datagram->header.kind == Kind::alarm) return on_alarm(*datagram);
-  // An alarmed engine takes in no decision but through the verdict, which all survivors share.
-  if (agreement_.raised()) return;
+  const int sender = datagram->header.node;
+  if (datagram->header.kind == Kind::alarm) return on_alarm(sender, datagram->payload);
   if (datagram->header.kind == Kind::heartbeat) {
-    if (!detector_.on_heartbeat(*datagram, now_)) counts_.rejected.add();
+    if (!lease_.on_heartbeat(sender, datagram->payload)) counts_.rejected.add();
     return;
   }
-  links_.receive(*datagram, now_,
-                 [&](Bytes message) { return on_leaving(datagram->header.node, message); });
+  // An alarmed engine takes in no decision but through the verdict, which all survivors share.
+  if (agreement_.raised()) return;
+  links_.receive(*datagram, now_, [&](Bytes message) { return on_leaving(sender, message); });
 }
 
 bool Control::on_leaving(int node, Bytes message) {
@@ -66,67 +74,79 @@ void Control::read_logs() {
 }
 
 void Control::on_commit(const VoteMessage& decision) {
-  agreement_.remember(decision, now_);
+  agreement_.remember(decision, lease_.clock().now());
   const Operation operation = decision.ballot.arguments.operation;
-  if (operation == Operation::join) detector_.on_joined(now_);
+  if (operation == Operation::join) lease_.end_start_up();
   if (operation != Operation::leave || leaving_) return;
   // Nobody stays to be asked, so the last decision also takes the routes of an alarm.
   leaving_ = decision;
-  left_at_ = now_;
   since_leaving_.heard(now_);
   std::vector<std::byte> message;
   decision.write(message);
-  for (const int neighbour : neighbours_of(node_.index, node_.job.nodes)) {
-    links_.send(neighbour, message, now_);
-  }
+  for (const int neighbour : neighbours_) links_.send(neighbour, message, now_);
 }
 
-void Control::on_alarm(const Datagram& alarm) {
+void Control::on_alarm(int sender, Bytes alarm) {
   if (!agreement_.raised()) {
     const std::optional<Cause> cause = FailureAgreement::cause_in(alarm);
-    if (!cause) return counts_.rejected.add();
+    if (!cause) return;
     raise(*cause);
   }
-  agreement_.receive(alarm);
+  agreement_.receive(sender, alarm, now_);
 }
 
 bool Control::finish() {
   if (halted()) return false;
   if (!agreement_.raised()) read_logs();
-  watch();
+  if (now_ >= next_beat_) beat();
+  if (!agreement_.raised() && !leaving_) {
+    if (const std::optional<Cause> cause = diagnose(node_, lease_)) raise(*cause);
+  }
   if (agreement_.raised()) {
     settle();
-    return has_just_halted_;
+    return !agreement_.has_joined();
   }
   links_.poll(now_, leaving_.has_value());
   if (leaving_) take_leave();
   return false;
 }
 
-void Control::watch() {
-  std::optional<Cause> failure = agreement_.raised() ? std::nullopt : detector_.announced_failure();
-  if (now_ >= next_beat_) {
-    // Engines that beat in step would lose the same heartbeats in a shared queue each time.
-    next_beat_ = now_ + kBeatPeriod * static_cast<int>(100 + jitter_.next() % 11) / 100;
-    if (!failure && !agreement_.raised()) failure = detector_.beat(now_);
-    detector_.show_beat(now_, left_at_);
-    if (agreement_.raised()) return;
-    agreement_.forget_old(now_);
+void Control::beat() {
+  for (const std::vector<std::byte>& part : lease_.beat(kLargestPayload)) {
+    const Bytes kept = egress_.keep(part);
+    for (const int neighbour : neighbours_)
+      egress_.send(neighbour, {.kind = Kind::heartbeat}, kept);
   }
-  if (failure && !leaving_) raise(*failure);
+  const bool is_leaving = leaving_ && !agreement_.raised();
+  // Nobody's silence matters once all are leaving, but the ranks must not wait for ever either.
+  const Duration age = is_leaving ? time_leaving() : lease_.oldest_age();
+  node_.status.beat.store({static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
+                           static_cast<std::uint16_t>(lease_.stalest()),
+                           static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+                               age / std::chrono::milliseconds(1), 0, UINT32_MAX))});
+  const Duration period = age >= limits_.hurry && !agreement_.raised() ? kNap : kBeatPeriod;
+  // Engines that beat in step would lose the same heartbeats in a shared queue each time.
+  next_beat_ = now_ + period * static_cast<int>(100 + jitter_.next() % 11) / 100;
+  if (agreement_.raised()) return;
+  // A vote takes at most ten rounds, and each gives up after the silence limit.
+  agreement_.forget_older_than(lease_.clock().now() - 12 * (node_.job.silence + lease_.queue()));
 }
 
 void Control::raise(const Cause& cause) {
   node_.status.first_cause.offer(cause);
   node_.halt_lanes();
-  has_just_halted_ = true;
-  agreement_.raise(cause, now_);
+  agreement_.raise(cause, lease_.in_touch_within(limits_.harmless), now_);
+  lease_.halt();
 }
 
 void Control::settle() {
-  // A short settling is better than none, which is what ranks have once they give up.
-  if ((!agreement_.poll(now_) && !detector_.is_overdue()) || has_just_halted_) return;
+  const Duration age = lease_.oldest_age();
+  if (age >= limits_.last_news) agreement_.refuse_latecomers();
+  const bool is_agreed = agreement_.poll(now_, [&](int node, Bytes alarm) {
+    egress_.send(node, {.kind = Kind::alarm}, egress_.keep(alarm));
+  });
   if (settled_at_ == kNever) {
+    if (!agreement_.has_joined() || (!is_agreed && age < limits_.verdict)) return;
     settled_at_ = now_;
     ledger_.publish_verdict(agreement_.commits());
   }
@@ -139,11 +159,13 @@ void Control::settle() {
   end(NodeStatus::Ending::failed);
 }
 
+Duration Control::time_leaving() { return since_leaving_.look(now_) - lease_.queue(); }
+
 void Control::take_leave() {
   const bool all_know = std::ranges::all_of(links_.awaited(), [&](int node) {
-    return know_of_leaving_.contains(node) || detector_.has_lost(node);
+    return know_of_leaving_.contains(node) || lease_.age(node) >= limits_.hearsay;
   });
-  if (all_know || detector_.is_overdue() || since_leaving_.look(now_) >= node_.job.silence) {
+  if (all_know || lease_.oldest_age() >= limits_.verdict || time_leaving() >= node_.job.silence) {
     leave_at_ = std::min(leave_at_, now_ + (node_.job.nodes == 1 ? Duration{} : kLinger));
   }
   if (now_ < leave_at_) return;

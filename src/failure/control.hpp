@@ -3,7 +3,7 @@
 #include <set>
 
 #include "failure/failure_agreement.hpp"
-#include "failure/failure_detector.hpp"
+#include "failure/node_lease.hpp"
 #include "transport/udp/ingress.hpp"
 #include "transport/udp/links.hpp"
 #include "vote/vote_log.hpp"
@@ -35,30 +35,30 @@ class Control {
   bool on_leaving(int node, Bytes message);
   void read_logs();
   void on_commit(const VoteMessage& decision);
-  void on_alarm(const Datagram& alarm);
-  void watch();
+  void on_alarm(int sender, Bytes alarm);
+  void beat();
   void raise(const Cause& cause);
   void settle();
+  Duration time_leaving();
   void take_leave();
   void end(NodeStatus::Ending ending);
 
   const Node& node_;
+  Limits limits_;
+  std::vector<int> neighbours_;
   Counts& counts_;
   Egress egress_;
   Ingress ingress_;
   Links links_;
   VoteLedger ledger_;
-  FailureDetector detector_;
+  NodeLease lease_;
   FailureAgreement agreement_;
   Random jitter_;
   Time now_;
   Time next_beat_;
-  /// The next pass reads the logs. Ranks run in between, also in the simulator.
-  bool has_just_halted_ = false;
   Time settled_at_ = kNever;
 
   std::optional<VoteMessage> leaving_;  ///< The decision to leave.
-  std::optional<Time> left_at_;         ///< When it came.
   std::set<int> know_of_leaving_;
   Silence since_leaving_;
   Time leave_at_ = kNever;

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <utility>
 
-#include "failure/limits.hpp"
+#include "base/hash.hpp"
+#include "base/silence.hpp"
 #include "failure/neighbours.hpp"
 
 namespace landfall {
@@ -12,16 +14,20 @@ namespace {
 
 constexpr Duration kFloodPeriod = std::chrono::milliseconds(30);
 constexpr Duration kShortestFloodGap = std::chrono::milliseconds(3);
+/// A neighbour that misses all floods of this time has the same verdict, but only at its deadline.
+constexpr Duration kLinger = 10 * kFloodPeriod;
+/// A neighbour that is further behind gets one flood a beat.
+constexpr std::uint32_t kMostUnanswered = 8;
 
-// An alarm's payload is a run of these, each followed by what it names.
-enum class Item : std::uint8_t { cause, question, commit };
+/// An alarm is a run of these, each followed by what it names.
+enum class Item : std::uint8_t { cause, summary, question, commit };
 
 }  // namespace
 
-FailureAgreement::FailureAgreement(const Node& node, Egress& egress)
-    : node_(node),
-      egress_(egress),
-      settling_time_(node.job.nodes == 1 ? Duration{} : Limits(node.job.silence).settling) {}
+FailureAgreement::FailureAgreement(const JobMap& job, int self, std::size_t most_bytes)
+    : self_(self), most_bytes_(most_bytes) {
+  for (const int neighbour : neighbours_of(self, job.nodes)) neighbours_[neighbour] = {};
+}
 
 void FailureAgreement::remember(const VoteMessage& decision, Time now) {
   // Every member has finished the plan's steps, and nobody waits for a farewell.
@@ -29,117 +35,175 @@ void FailureAgreement::remember(const VoteMessage& decision, Time now) {
     last_commits_.erase(decision.ballot.id.context);
     return;
   }
-  if (const auto asked = fates_.find(decision.ballot.id); asked != fates_.end())
-    asked->second = decision;
+  if (fates_.contains(decision.ballot.id)) learn(decision);
   // A neighbour's word of the last step may come before the ranks' logs of earlier ones are read.
   Memory& last = last_commits_[decision.ballot.id.context];
   if (decision.ballot.id.step >= last.decision.ballot.id.step) last = {decision, now};
 }
 
-void FailureAgreement::forget_old(Time now) {
-  // A vote takes at most ten rounds, and each gives up after the silence limit.
-  std::erase_if(last_commits_, [&](const auto& entry) {
-    return now - entry.second.when > 12 * node_.job.silence;
-  });
+void FailureAgreement::forget_older_than(Time time) {
+  std::erase_if(last_commits_, [&](const auto& entry) { return entry.second.when < time; });
 }
 
-std::optional<Cause> FailureAgreement::cause_in(const Datagram& alarm) {
-  Bytes payload = alarm.payload;
-  if (take<Item>(payload) != Item::cause) return std::nullopt;
-  std::optional<Cause> cause = take<Cause>(payload);
+std::optional<Cause> FailureAgreement::cause_in(Bytes alarm) {
+  if (take<Item>(alarm) != Item::cause) return std::nullopt;
+  std::optional<Cause> cause = take<Cause>(alarm);
   if (!cause || cause->code < Code::startup || cause->code > Code::node_silent) return std::nullopt;
   cause->message.back() = '\0';
   return cause;
 }
 
-void FailureAgreement::raise(const Cause& cause, Time now) {
+void FailureAgreement::raise(const Cause& cause, const std::vector<int>& in_touch, Time now) {
   cause_ = cause;
-  since_alarm_.heard(now);
   next_flood_ = now;
+  state_.members.set(self_);
+  for (const int node : in_touch) state_.members.set(node);
+  for (auto& [node, neighbour] : neighbours_) neighbour.heard = now;
+}
+
+void FailureAgreement::join(const std::vector<StepId>& undecided) {
+  has_joined_ = true;
+  for (const StepId& id : undecided) ask(id);
+  on_change();
 }
 
 void FailureAgreement::ask(const StepId& id) {
-  const auto [fate, is_new] = fates_.try_emplace(id);
-  if (!is_new) return;
+  if (!fates_.try_emplace(id, Fate{{}, version_ + 1}).second) return;
+  state_.digest += hash_of(id.context, id.step, 0);
+  on_change();
   const auto known = last_commits_.find(id.context);
-  if (known != last_commits_.end() && known->second.decision.ballot.id == id) {
-    fate->second = known->second.decision;
-  }
+  if (known != last_commits_.end() && known->second.decision.ballot.id == id)
+    learn(known->second.decision);
+}
+
+/// Call after ask().
+void FailureAgreement::learn(const VoteMessage& decision) {
+  Fate& fate = fates_.at(decision.ballot.id);
+  if (fate.commit) return;
+  fate = {decision, version_ + 1};
+  state_.digest += hash_of(decision.ballot.id.context, decision.ballot.id.step, 1);
+  on_change();
+}
+
+void FailureAgreement::on_change() {
+  ++version_;
+  state_.holders.reset().set(self_, has_joined_);
+  agreed_at_ = kNever;
+  flood_soon();
+}
+
+void FailureAgreement::flood_soon() {
   next_flood_ = std::min(next_flood_, last_flood_ + kShortestFloodGap);
 }
 
-/// A node that was paused or cut off may be back at any moment, and news that it brings late could
-/// reach only some of us. An engine that hears nobody else has nobody to disagree with.
-bool FailureAgreement::listens_to(int node) {
-  const auto is_recent = [&](Duration heard) { return elapsed_ - heard <= settling_time_ / 2; };
-  if (!is_recent(heard_[node]) && is_recent(last_heard_)) return false;
-  heard_[node] = last_heard_ = elapsed_;
-  return true;
+bool FailureAgreement::listens_to(int node, Time now) const {
+  if (!neighbours_.contains(node) || !state_.members.test(node)) return false;
+  return !refuses_latecomers_ || now - neighbours_.at(node).heard <= kLongestGap;
 }
 
-void FailureAgreement::receive(const Datagram& alarm) {
-  if (!listens_to(alarm.header.node)) return;
+void FailureAgreement::receive(int sender, Bytes alarm, Time now) {
+  if (!listens_to(sender, now)) return;
+  Neighbour& from = neighbours_.at(sender);
+  from.heard = now;
 
-  for (Bytes payload = alarm.payload; const std::optional<Item> item = take<Item>(payload);) {
+  while (const std::optional<Item> item = take<Item>(alarm)) {
     if (item == Item::cause) {
-      if (!take<Cause>(payload)) return;
+      if (!take<Cause>(alarm)) return;
+    } else if (item == Item::summary) {
+      const std::optional<Summary> other = take<Summary>(alarm);
+      if (!other) return;
+      if (other->serial > from.newest.serial) from.newest = *other;
+      on_state(other->state);
     } else if (item == Item::question) {
-      const std::optional<StepId> id = take<StepId>(payload);
+      const std::optional<StepId> id = take<StepId>(alarm);
       if (!id) return;
       ask(*id);
     } else {
-      std::optional<VoteMessage> decision = VoteMessage::read(payload);
+      const std::optional<VoteMessage> decision = VoteMessage::read(alarm);
       if (!decision || !decision->commits()) return;
-      std::optional<VoteMessage>& fate = fates_[decision->ballot.id];
-      if (!fate) next_flood_ = std::min(next_flood_, last_flood_ + kShortestFloodGap);
-      fate = std::move(decision);
+      ask(decision->ballot.id);
+      learn(*decision);
     }
   }
 }
 
-bool FailureAgreement::poll(Time now) {
-  elapsed_ = since_alarm_.look(now);
+void FailureAgreement::on_state(const State& other) {
+  is_left_out_ |= other.holders == other.members && !other.members.test(self_);
+  if ((other.members & ~state_.members).any()) {
+    state_.members |= other.members;
+    on_change();
+  }
+  if (other.digest != state_.digest || other.members != state_.members) return;
+  if ((other.holders & ~state_.holders).any()) flood_soon();
+  state_.holders |= other.holders;
+}
+
+bool FailureAgreement::poll(Time now, const Send& send) {
   if (now >= next_flood_) {
-    flood();
+    for (auto& [node, neighbour] : neighbours_) flood(node, neighbour, now, send);
     last_flood_ = now;
     next_flood_ = now + kFloodPeriod;
   }
-  return elapsed_ >= settling_time_;
+  if (state_.holders != state_.members && !is_left_out_) return false;
+  agreed_at_ = std::min(agreed_at_, now);
+  return neighbours_.empty() || now - agreed_at_ >= kLinger;
 }
 
-void FailureAgreement::flood() {
-  std::vector<std::vector<std::byte>> messages(1);
-  append(messages[0], bytes_of(Item::cause));
-  append(messages[0], bytes_of(*cause_));
+/// Steps are sent once, and again only after a loss. Otherwise the floods would fill a slow link.
+void FailureAgreement::flood(int node, Neighbour& neighbour, Time now, const Send& send) {
+  const Summary& newest = neighbour.newest;
+  const bool is_current = neighbour.version_sent == version_;
+  const bool is_answering = neighbour.serial - newest.echo < kMostUnanswered;
+  if (!is_answering && now - neighbour.sent < kBeatPeriod) return;
+  neighbour.sent = now;
+  ++neighbour.serial;
+
+  std::vector<std::byte> message;
+  if (newest.serial == 0) {
+    append(message, bytes_of(Item::cause));
+    append(message, bytes_of(*cause_));
+    send(node, std::exchange(message, {}));
+  }
+  const bool differs = newest.state.digest != state_.digest;
+  const bool has_lost_some = is_current && newest.echo >= neighbour.steps_sent_with;
+  if (differs && (!is_current || has_lost_some)) {
+    for (const auto& steps : write_steps(is_current ? 0 : neighbour.version_sent))
+      send(node, steps);
+    neighbour.steps_sent_with = neighbour.serial;
+  }
+  neighbour.version_sent = version_;
+  append(message, bytes_of(Item::summary));
+  append(message, bytes_of(Summary{state_, neighbour.serial, newest.serial}));
+  send(node, message);
+}
+
+std::vector<std::vector<std::byte>> FailureAgreement::write_steps(int newer_than) {
+  std::vector<std::vector<std::byte>> messages;
   for (const auto& [id, fate] : fates_) {
+    if (fate.version <= newer_than) continue;
     std::vector<std::byte> item;
-    append(item, bytes_of(fate ? Item::commit : Item::question));
-    if (fate) {
-      fate->write(item);
+    append(item, bytes_of(fate.commit ? Item::commit : Item::question));
+    if (fate.commit) {
+      fate.commit->write(item);
     } else {
       append(item, bytes_of(id));
     }
-    // The alarm must pass a path that drops large datagrams.
-    if (messages.back().size() + item.size() > max_payload(kSmallestMtu)) messages.emplace_back();
+    if (messages.empty() || messages.back().size() + item.size() > most_bytes_)
+      messages.emplace_back();
     append(messages.back(), item);
   }
   // With many steps in doubt a flood overflows sockets, which would drop the same tail every time.
   // Turning by the golden ratio brings each message near the front within a few floods.
-  const double turn = std::fmod(floods_++ / std::numbers::phi, 1.0);
-  const auto turned = static_cast<int>(turn * static_cast<double>(messages.size() - 1));
-  std::rotate(messages.begin() + 1, messages.begin() + 1 + turned, messages.end());
-  for (const std::vector<std::byte>& message : messages) {
-    const Bytes kept = egress_.keep(message);
-    for (const int neighbour : neighbours_of(node_.index, node_.job.nodes)) {
-      egress_.send(neighbour, {.kind = Kind::alarm}, kept);
-    }
-  }
+  const double turn = std::fmod(resends_++ / std::numbers::phi, 1.0);
+  const auto turned = static_cast<int>(turn * static_cast<double>(messages.size()));
+  std::rotate(messages.begin(), messages.begin() + turned, messages.end());
+  return messages;
 }
 
 std::vector<VoteMessage> FailureAgreement::commits() const {
   std::vector<VoteMessage> decisions;
   for (const auto& [id, fate] : fates_) {
-    if (fate) decisions.push_back(*fate);
+    if (fate.commit) decisions.push_back(*fate.commit);
   }
   return decisions;
 }

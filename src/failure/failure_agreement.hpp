@@ -1,60 +1,107 @@
 #pragma once
 
+#include <bitset>
+#include <functional>
 #include <map>
 
-#include "base/silence.hpp"
-#include "transport/udp/egress.hpp"
+#include "shm/node_status.hpp"
 #include "vote/vote_message.hpp"
 
 namespace landfall {
 
 /// After an alarm, gives all survivors the same answer on which steps were committed.
 ///
-/// For a settling time each engine floods the cause, the steps whose fate somebody needs to know,
-/// and the decisions that anybody had for them when the alarm reached it.
+/// Each engine floods a state that only grows: the members, which are the nodes that any member had
+/// in touch when it halted; the steps whose fate some member needs; and the decisions that any had
+/// for them. It listens only to members. So once all have held the same state, none can learn more,
+/// however slow the network. If a member fails meanwhile, the caller's deadline ends the wait.
 class FailureAgreement {
  public:
-  FailureAgreement(const Node& node, Egress& egress);
+  using Send = std::function<void(int node, Bytes alarm)>;
+
+  FailureAgreement(const JobMap& job, int self, std::size_t most_bytes);
 
   /// Keeps a commit for as long as another engine could still be waiting for it.
   void remember(const VoteMessage& decision, Time now);
-  void forget_old(Time now);
+  void forget_older_than(Time time);
 
-  static std::optional<Cause> cause_in(const Datagram& alarm);
-  void raise(const Cause& cause, Time now);
+  static std::optional<Cause> cause_in(Bytes alarm);
+  void raise(const Cause& cause, const std::vector<int>& in_touch, Time now);
+
   // Call these after raise().
-  void ask(const StepId& id);
-  void receive(const Datagram& alarm);
-  /// True once the settling time is over.
-  bool poll(Time now);
+  /// Call once all of the node's commits are remembered.
+  void join(const std::vector<StepId>& undecided);
+  void receive(int sender, Bytes alarm, Time now);
+  /// The deadline is near. News from a member that comes back now could reach only some of us.
+  void refuse_latecomers() { refuses_latecomers_ = true; }
+  /// Floods when that is due. True once the verdict stands, and the others have had time to see so.
+  bool poll(Time now, const Send& send);
   Time deadline() const { return next_flood_; }
 
   bool raised() const { return cause_.has_value(); }
+  bool has_joined() const { return has_joined_; }
   const Cause& cause() const { return *cause_; }
   std::vector<VoteMessage> commits() const;
 
  private:
+  using Nodes = std::bitset<kMaxNodes>;
+
+  struct State {
+    std::uint64_t digest = 0;  ///< Of the steps, and of which are known to be committed.
+    Nodes members;
+    Nodes holders;  ///< The members that have held this very state.
+  };
+
+  /// Follows the steps in each flood to a neighbour.
+  struct Summary {
+    State state;
+    std::uint32_t serial;
+    std::uint32_t echo;  ///< The newest serial from that neighbour.
+  };
+
+  struct Fate {
+    std::optional<VoteMessage> commit;
+    int version = 0;  ///< That of the state which first had it so.
+  };
+
   struct Memory {
     VoteMessage decision;
     Time when;
   };
 
-  bool listens_to(int node);
-  void flood();
+  struct Neighbour {
+    Time heard;
+    Time sent;
+    std::uint32_t serial = 0;
+    std::uint32_t steps_sent_with = 0;  ///< The serial of the last flood that had steps.
+    int version_sent = 0;
+    Summary newest{};
+  };
 
-  const Node& node_;
-  Egress& egress_;
-  Duration settling_time_;
+  bool listens_to(int node, Time now) const;
+  void on_state(const State& other);
+  void ask(const StepId& id);
+  void learn(const VoteMessage& decision);
+  void on_change();
+  void flood_soon();
+  void flood(int node, Neighbour& neighbour, Time now, const Send& send);
+  std::vector<std::vector<std::byte>> write_steps(int newer_than);
+
+  int self_;
+  std::size_t most_bytes_;
+  std::map<int, Neighbour> neighbours_;
   std::map<std::uint64_t, Memory> last_commits_;  ///< By context: no member is two steps behind.
 
   std::optional<Cause> cause_;
-  std::map<StepId, std::optional<VoteMessage>> fates_;
-  Silence since_alarm_;
-  Duration elapsed_{};
-  std::map<int, Duration> heard_;  ///< What elapsed_ was at each node's last alarm.
-  Duration last_heard_{};
+  std::map<StepId, Fate> fates_;
+  State state_;
+  int version_ = 0;
+  bool has_joined_ = false;
+  bool refuses_latecomers_ = false;
+  bool is_left_out_ = false;  ///< The others have agreed without this node.
+  Time agreed_at_ = kNever;
   Time last_flood_;
-  int floods_ = 0;
+  int resends_ = 0;
   Time next_flood_ = kNever;
 };
 

@@ -1,20 +1,30 @@
 #pragma once
 
-#include "shm/job_map.hpp"
+#include "base/time.hpp"
 
 namespace landfall {
 
 /// How the 5 s of P4 are spent, counted from when the victim was last heard. The figures are for
-/// the default silence limit, at which whoever watches the victim directly raises the alarm.
+/// the default silence limit of 3 s, at which whoever watches the victim directly raises the alarm.
 struct Limits {
   explicit Limits(Duration silence)
-      : tick(silence / 120), hearsay(136 * tick), settling(silence / 5), last_resort(188 * tick) {}
+      : harmless(silence * 40 / 60),
+        hearsay(silence * 66 / 60),
+        hurry(silence * 70 / 60),
+        last_news(silence * 84 / 60),
+        lease(silence * 88 / 60),
+        verdict(silence * 92 / 60),
+        last_resort(silence * 95 / 60) {}
 
-  Duration tick;  ///< 25 ms: the unit of the times and ages that travel.
-  /// 3.4 s: any engine raises the alarm. The direct watcher knows the cause better, and goes first.
+  Duration harmless;  ///< 2 s: the verdict waits for a node that was heard this recently.
+  /// 3.3 s: any engine that is itself heard raises the alarm. The direct watcher knows the cause
+  /// better, and goes first.
   Duration hearsay;
-  Duration settling;     ///< 0.6 s from the alarm to the verdict.
-  Duration last_resort;  ///< 4.7 s: a rank that has no verdict gives up alone.
+  Duration hurry;        ///< 3.5 s: heartbeats come faster, to renew the lease in time.
+  Duration last_news;    ///< 4.2 s: the verdict takes no news from a node that comes back later.
+  Duration lease;        ///< 4.4 s, for two harmless faults in turn: any engine raises the alarm.
+  Duration verdict;      ///< 4.6 s: the verdict waits for nobody any longer.
+  Duration last_resort;  ///< 4.75 s: a rank that has no verdict gives up alone.
 };
 
 }  // namespace landfall

@@ -1,58 +1,61 @@
 #pragma once
 
-#include <utility>
-#include <vector>
-
-#include "base/silence.hpp"
-#include "shm/counts.hpp"
+#include "failure/vitals.hpp"
 
 namespace landfall {
 
-/// Whether some rank or lane of the job is alive, but far behind in reading its socket. A probe or
-/// its answer may then wait there for seconds, which is slowness and no dead link.
+/// Tells slowness from silence, by two kinds of evidence from anywhere in the job:
+///
+/// - Datagrams that keep arriving late, but in order, have been in a queue. Heartbeats wait there
+///   too, so its delay is not silence.
+/// - While there is such a queue, or a rank or lane is far behind in reading its socket, a probe or
+///   its answer may wait or be dropped. The job is then overloaded, and no link is taken for dead.
 class Overload {
  public:
-  Overload(std::size_t readers, Time now)
-      : readers_(readers, {.read_at = now, .drained_at = now}) {}
+  /// What heartbeats spread. It is all dates on the job's clock, so none outlives its cause.
+  struct News {
+    // The last stretch in which datagrams kept coming late. What one slow sender sends is spread
+    // over many nodes, so no single one need see that.
+    Time late_since;
+    Time late_until;
+    Time queued_until;  ///< When the longest queue would be empty, if nothing joined it.
+    Time overloaded_until;
+  };
 
-  /// Call for each of the node's readers, and then beat().
-  void look(std::size_t index, const Counts& counts, Time alive_at, Time now) {
-    Reader& reader = readers_[index];
-    const std::uint64_t reads = counts.reads.get();
-    const std::uint64_t drains = counts.drains.get();
-    if (std::exchange(reader.reads, reads) != reads) reader.read_at = now;
-    if (std::exchange(reader.drains, drains) != drains) reader.drained_at = now;
-    const bool is_behind = reader.reads != 0 && alive_at - reader.drained_at > kFarBehind &&
-                           now - reader.read_at < kStuck;
-    // One that wakes from a pause is behind for a moment only.
-    if (std::exchange(reader.was_behind, is_behind) && is_behind) on_news(kHops + 1);
-  }
-  void on_news(std::uint32_t hops) {
-    heard_hops_ = std::max(heard_hops_, std::min(hops, kHops + 1));
-  }
-  void beat() { hops_ = std::max(std::exchange(heard_hops_, 0U), 1U) - 1; }
+  Overload(const Node& node, const JobClock& clock);
 
-  /// How much further heartbeats should carry the news. 0 if there is no overload.
-  std::uint32_t hops() const { return hops_; }
+  /// `delay` is how long a new heartbeat has been on its way.
+  void on_delay(Duration delay);
+  void merge(const News& other);
+  /// Call every beat. True if something has just come to this node through a queue.
+  bool look(const Vitals& vitals);
+
+  const News& news() const { return news_; }
+  /// The delay of the job's longest queue.
+  Duration queue() const { return std::max(news_.queued_until - clock_.now(), Duration{}); }
+  bool is_overloaded() const { return clock_.now() < news_.overloaded_until; }
 
  private:
-  static constexpr Duration kFarBehind = 5 * kBeatPeriod;
-  /// One that does not read at all gets no excuse, and its peers still have time to report it.
-  static constexpr Duration kStuck = 15 * kBeatPeriod;
-  /// More than the heartbeats of 1,024 nodes need.
-  static constexpr std::uint32_t kHops = 6;
-
+  /// A rank's or lane's socket, as of the last look.
   struct Reader {
     std::uint64_t reads = 0;
     std::uint64_t drains = 0;
+    std::uint64_t late = 0;
+    std::uint64_t late_ms = 0;
     Time read_at;
     Time drained_at;
     bool was_behind = false;
   };
 
+  bool is_behind(Reader& reader, const Counts& counts, Time ran_at) const;
+  static Duration take_delay(Reader& reader, const Counts& counts);
+  void on_late(Duration delay);
+
+  const Node& node_;
+  const JobClock& clock_;
   std::vector<Reader> readers_;
-  std::uint32_t heard_hops_ = 0;
-  std::uint32_t hops_ = 0;
+  Duration heartbeat_delay_{};  ///< The longest since the last look.
+  News news_;
 };
 
 }  // namespace landfall

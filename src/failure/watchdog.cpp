@@ -9,29 +9,25 @@
 namespace landfall {
 
 Watchdog::Watchdog(const JobMap& job, int node, NodeStatus& status, RankQueues& queues, Time now)
-    : job_(job),
-      node_(node),
-      status_(status),
-      queues_(queues),
-      uptime_(now),
-      engine_(now),
-      all_heard_(now) {}
+    : job_(job), node_(node), status_(status), queues_(queues), engine_(now) {}
 
 void Watchdog::beat(Time now) {
   ++queues_.beat;
-  const Limits limits(job_.silence);
-  const EngineBeat shown = status_.beat.load();
-  uptime_.advance(now, engine_.look(shown.count, now));
-  all_heard_ = std::max(all_heard_, engine_.heard() - shown.age * limits.tick);
-  const Duration engine_silence = uptime_.since(engine_.heard());
-  const bool is_overdue = uptime_.since(all_heard_) >= limits.last_resort;
-  uptime_.forget_before(all_heard_);
-  if (!is_overdue && engine_silence < job_.silence) return;
+  const EngineBeat beat = status_.beat.load();
+  // An engine that wakes may first show what it had worked out before its pause.
+  const int least_beats = engine_.look(now) > kLongestGap ? 2 : 1;
+  if (static_cast<std::uint16_t>(beat.count - shown_.count) >= least_beats) {
+    shown_ = beat;
+    engine_.heard(now - kBeatPeriod);  // It may have come right after the last look.
+  }
+  const Duration engine_silence = engine_.look(now);
+  const Duration age = std::chrono::milliseconds(shown_.age_ms) + engine_silence;
+  if (age < Limits(job_.silence).last_resort && engine_silence < job_.silence) return;
 
   // A pause of the engine that would have been harmless by itself is not the cause.
   status_.first_cause.offer(engine_silence > job_.silence * 3 / 4
                                 ? engine_lost("was paused beyond the silence limit")
-                                : unheard(shown.stalest_node));
+                                : unheard(shown_.stalest_node));
   status_.halt.store(1);
   status_.engine_must_die.store(1);
 }
@@ -55,9 +51,12 @@ Cause Watchdog::engine_lost(std::string_view fate) const {
 }
 
 Cause Watchdog::unheard(int node) const {
+  const std::string hearer = node == node_ && job_.nodes != 1
+                                 ? "the other nodes"
+                                 : fmt::format("the ranks of node {}", node_);
   return {Code::node_silent, -1, node,
-          to_text(fmt::format("{} has gone unheard by the ranks of node {} for over {}",
-                              name_node(job_, node), node_, format_duration(job_.silence)))};
+          to_text(fmt::format("{} has gone unheard by {} for over {}", name_node(job_, node),
+                              hearer, format_duration(job_.silence)))};
 }
 
 }  // namespace landfall

@@ -37,9 +37,8 @@ class Watchdog {
   int node_;
   NodeStatus& status_;
   RankQueues& queues_;
-  Uptime uptime_;
-  Pulse engine_;
-  Time all_heard_;  ///< When the stalest node of the job was last heard.
+  Silence engine_;
+  EngineBeat shown_{};
   std::atomic<bool> engine_is_gone_ = false;
 };
 

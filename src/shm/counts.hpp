@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/bytes.hpp"
+#include "base/time.hpp"
 
 namespace landfall {
 
@@ -28,6 +29,12 @@ struct alignas(kCacheLine) Counts {
   // Not public: they show the engine whether the socket's reader keeps up.
   Count reads;
   Count drains;
+  // Nor these: the datagrams that came in order after kLate or more, and the sum of their delays.
+  Count late;
+  Count late_ms;
+
+  /// Longer than the queues that the job's own traffic may build on a steady network.
+  static constexpr Duration kLate = std::chrono::milliseconds(400);
 };
 
 }  // namespace landfall

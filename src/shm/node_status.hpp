@@ -69,7 +69,7 @@ class SharedUnanswered {
 struct alignas(8) EngineBeat {
   std::uint16_t count;
   std::uint16_t stalest_node;
-  std::uint32_t age;  ///< How long that node has gone unheard, in units of Limits::tick.
+  std::uint32_t age_ms;  ///< How long that node has gone unheard.
 };
 
 /// The best round trip that any lane has seen to one node, or zero.
@@ -115,6 +115,10 @@ struct NodeStatus {
   /// A lane has not halted, or a rank has given up, so the engine must die before ranks report.
   std::atomic<std::uint32_t> engine_must_die;
   alignas(kCacheLine) std::atomic<EngineBeat> beat;
+  /// What to add to the node's clock to get the job's wall clock, which QueueMeter stamps with.
+  alignas(kCacheLine) std::atomic<Duration> wall_offset;
+  /// Somebody is far behind, so no link is taken for dead, and full probes would only add to that.
+  std::atomic<bool> is_overloaded;
   /// A bit for each rank of the job that is known to be leaving.
   std::array<std::atomic<std::uint64_t>, kMaxRanks / 64> leaving;
   std::array<ThreadStatus, kMaxLanes + 1> threads;

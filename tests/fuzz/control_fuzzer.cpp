@@ -5,15 +5,30 @@
 namespace landfall::test {
 namespace {
 
-/// Any run of raw bytes, votes and the items of an alarm.
+/// Any run of raw bytes, votes, heartbeats and the items of an alarm.
 Message draw_payload(FuzzedDataProvider& input) {
   Message payload;
   for (int parts = input.ConsumeIntegralInRange(0, 4); parts > 0; --parts) {
-    const int what = input.ConsumeIntegralInRange(0, 2);
+    const int what = input.ConsumeIntegralInRange(0, 4);
     if (what == 0) {
       append(payload, draw_bytes(input, 20));
     } else if (what == 1) {
       append_vote(input, payload);
+    } else if (what == 2) {
+      const auto date = [&] {
+        return Time(std::chrono::milliseconds(draw<std::uint32_t>(input, 9000)));
+      };
+      const Heartbeat::Head head{{date(), date()},
+                                 date(),
+                                 {date(), date(), date(), date()},
+                                 draw<std::uint32_t>(input, 4),
+                                 draw<std::uint32_t>(input, 1)};
+      append(payload, bytes_of(head));
+    } else if (what == 3) {
+      Message summary = draw_bytes(input, 9);
+      summary.insert(summary.begin(), std::byte{1});
+      summary.resize(1 + 2 * kMaxNodes / 8 + 16);
+      append(payload, summary);
     } else {
       Cause cause{static_cast<Code>(draw(input, 9)), draw(input, 7), draw(input, 3), {}};
       cause.message.fill('x');

@@ -21,7 +21,7 @@ function(plant name)
     target_sources(planted_${name} PRIVATE ${copy})
   endwhile()
   add_test(NAME planted.${name}
-           COMMAND planted_${name} ${ARG_SUITES} --count 1000 --jobs 1 --stop-after 20)
+           COMMAND planted_${name} ${ARG_SUITES} --count 1000 --jobs 1 --stop-after 1)
   set_tests_properties(planted.${name} PROPERTIES
                        PASS_REGULAR_EXPRESSION "VIOLATION ${ARG_CAUGHT_AS}" LABELS "sim;no-tsan" TIMEOUT 300)
 endfunction()
@@ -33,22 +33,22 @@ plant(enters_before_its_flush CAUGHT_AS "P[135]" SUITES weather EDITS
       collective/step.cpp "started && parts_.is_flushed(mark_)" "started")
 
 plant(write_through_a_closed_window CAUGHT_AS "P[125]" SUITES weather EDITS
-      transport/udp/rank_endpoint.cpp "windows_.find(header.window)"
-      "header.kind == Kind::block && !windows_.contains(header.window) ? windows_.begin() : windows_.find(header.window)")
+      transport/udp/rank_endpoint.cpp "counts_.duplicates.add()"
+      "!windows_.empty() && windows_.begin()->second.window->place(header.source, header.offset, datagram.payload)")
 
 plant(resend_after_commit CAUGHT_AS "P[1257]" SUITES weather EDITS
       transport/udp/rank_endpoint.cpp "void RankEndpoint::close(WindowId id) {"
       "void RankEndpoint::close(WindowId id) { if (planted::keeps_sending(windows_.at(id).window)) return@SEMICOLON@")
 
 plant(no_question_about_the_verdict CAUGHT_AS P6 SUITES faults EDITS
-      failure/control.cpp "agreement_.ask(id)" "void()")
+      failure/control.cpp "join(ledger_.undecided())" "join({})")
 
 plant(only_the_last_commit_is_kept CAUGHT_AS P6 SUITES late_decisions EDITS
       vote/vote_log.cpp "&& !node_.has_halted())" ")")
 
 plant(vote_after_the_halt CAUGHT_AS "P[1456]" SUITES faults EDITS
       vote/vote_log.cpp "return !node_.has_halted()" "return true"
-      runtime/progress.cpp "  if (node_.has_halted()) {" "  if (steps_.settle(now), false) {")
+      runtime/progress.cpp "  if (node_.has_halted()) {" "  if (node_.has_halted() && (steps_.settle(now), false)) {")
 
 plant(fence_does_nothing CAUGHT_AS P3 SUITES weather EDITS
       rma/one_sided.cpp "follows_fence = target.has_new_fence ||" "follows_fence = false &&")
@@ -92,6 +92,36 @@ plant(small_piece_is_passed CAUGHT_AS P3 SUITES weather EDITS
 
 plant(entry_wakes_nobody CAUGHT_AS P7 SUITES weather EDITS
       collective/slots.cpp "if (Bell* bell = bell_of(index)) node_.waker.wake_rank(*bell)" "bell_of(index)")
+
+# The lease and the failure agreement.
+
+plant(lease_never_runs_out CAUGHT_AS P4 SUITES in_turn EDITS
+      failure/node_lease.cpp "return age_of(proofs_[node]) -" "return Duration{} -")
+
+plant(node_takes_its_own_word CAUGHT_AS P4 SUITES in_turn EDITS
+      failure/node_lease.cpp "if (node_.job.nodes == 1) proofs_[0] = std::max(proofs_[0],"
+      "proofs_[node_.index] = std::max(clock_.now(),")
+
+plant(deaf_node_seems_alive CAUGHT_AS P4 SUITES in_turn EDITS
+      failure/vitals.cpp "if (node_.job.nodes != 1) intersect(hearing_)" "")
+
+plant(outages_in_turn_are_forgiven CAUGHT_AS P4 SUITES in_turn EDITS
+      failure/vitals.cpp "since = back_by" "since = {}")
+
+plant(late_copy_renews_the_lease CAUGHT_AS P4 SUITES echoes EDITS
+      failure/node_lease.cpp "head.sign_of_life)" "head.sign_of_life + (clock_.now() - head.sent.job))")
+
+plant(own_cut_ages_the_others CAUGHT_AS P7 SUITES staggered EDITS
+      failure/node_lease.cpp "echoed_.since(proofs_[node])" "clock_.now() - proofs_[node]")
+
+plant(queue_is_silence CAUGHT_AS P7 SUITES slow_port EDITS
+      failure/overload.cpp "if (longest != Duration{}) on_late(longest)" "")
+
+plant(engine_counts_a_suspension CAUGHT_AS P7 SUITES suspension EDITS
+      failure/vitals.cpp "bool counts = counts_alone" "bool counts = true")
+
+plant(verdict_waits_for_nobody CAUGHT_AS P6 SUITES slow_verdict EDITS
+      failure/failure_agreement.cpp "state_.holders != state_.members && !is_left_out_" "false")
 
 # One-sided calls on a step's buffers, and packed copies.
 

@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 
 # The programs of tests/planted link the same objects.
 add_library(simulator OBJECT campaign.cpp engine.cpp failure_judge.cpp letter_judge.cpp main.cpp
-                             network.cpp outages.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp rank_touches.cpp
+                             network.cpp hearing.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp rank_touches.cpp
                              scenario.cpp script.cpp step_judge.cpp suites.cpp world.cpp)
 target_link_libraries(simulator PUBLIC landfall_lane landfall_progress PRIVATE CLI11::CLI11)
 
@@ -35,23 +35,15 @@ add_simulation(lossy_cut 1 1000)
 add_simulation(slow 2 400)
 add_simulation(faults 6 500)
 add_simulation(overlaps 3 500)
+add_simulation(in_turn 1 500)
 add_simulation(black_hole 1 200)
 add_simulation(uplink 1 40)
+add_simulation(slow_port 2 8)
+add_simulation(slow_port_faults 1 30)
+add_simulation(slow_verdict 1 100)
+add_simulation(suspension 1 200)
 add_simulation(crowded_alarm 1 100)
 add_simulation(late_decisions 1 200)
 add_simulation(entangled 3 300)
 add_simulation(entangled_faults 3 300)
 add_simulation(weather 6 500)
-
-# Seeds that once broke a promise. A change to the protocol shifts their timing, so each cause also
-# has schedules of its own in a suite above.
-add_test(NAME sim.regression.late_heartbeat COMMAND simulate faults --seed 36632)
-add_test(NAME sim.regression.latecomer COMMAND simulate latecomer --seed 527 665 1214 --jobs 1)
-add_test(NAME sim.regression.late_probe COMMAND simulate echoes --seed 27103 48205 56679 --jobs 1)
-add_test(NAME sim.regression.healed_cut COMMAND simulate faults --seed 3460 3522 12551 --jobs 1)
-add_test(NAME sim.regression.three_faults
-         COMMAND simulate overlaps --seed 84622 87106 96790 99989 103930 109190 120807 171236
-                 181335 186662 188169 --jobs 1)
-set_tests_properties(sim.regression.three_faults PROPERTIES LABELS "sim;no-tsan" TIMEOUT 60)
-set_tests_properties(sim.regression.late_heartbeat sim.regression.latecomer sim.regression.healed_cut
-                     sim.regression.late_probe PROPERTIES LABELS "sim;no-tsan" TIMEOUT 60)

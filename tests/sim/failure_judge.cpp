@@ -3,149 +3,68 @@
 namespace landfall::sim {
 namespace {
 
+using Type = Fault::Type;
+
+// The figures of P4, P6 and P7.
 constexpr Duration kErrorDeadline = 5s;
+constexpr Duration kFatalGap = 4600ms;
+constexpr Duration kFatalFault = 4s;
+constexpr Duration kHarmless = 2s;
+constexpr Duration kBeforeTheHalt = 1s;
+
+/// Hearing takes time, so P7 counts two faults as one if less than this lies between them.
+constexpr Duration kToBeHeard = 500ms;
 constexpr Duration kAtOnce = 100ms;
-/// From the first alarm to the first error, with room for stalled threads.
-constexpr Duration kSettling = 700ms;
 /// Longer than any schedule's slowest step.
 constexpr Duration kHang = 40s;
+
+double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 
 bool names_node(const Cause& cause, int node) {
   return std::string_view(cause.message.data()).find(fmt::format("node {} ", node)) !=
          std::string_view::npos;
 }
 
+/// Whether a gap of `slow` hearing had lasted for longer than P7 allows by `time`.
+bool is_long(const Hearing::Gap& gap, Time time) {
+  return std::min(gap.to - kToBeHeard, time) - gap.from > kHarmless;
+}
+
 }  // namespace
 
 void FailureJudge::on_fault(const Fault& fault) {
   stage_.trace("FAULT " + describe(fault));
-  outages_.add(fault, stage_.now());
+  strikes_.push_back({fault, stage_.now()});
 }
 
-bool FailureJudge::is_doomed() const {
-  return std::ranges::any_of(outages_.strikes(),
-                             [&](const Strike& each) { return outages_.is_grave(each); });
+void FailureJudge::look_at(int node, const NodeStatus& status) {
+  Fate& fate = fates_[node];
+  if (status.halt.load() == 0) return;
+  if (fate.halted == kNever) stage_.trace(fmt::format("node {} has halted", node));
+  fate.halted = std::min(fate.halted, stage_.now());
+  if (status.ending.load() != NodeStatus::Ending::none) on_engine_gone(node);
+  fate.has_left = status.ending.load() == NodeStatus::Ending::left;
 }
 
-/// The link has lost something, and no call has returned since. Only its two ends can see that, so
-/// time in which one of them did not run is left out.
-Time FailureJudge::first_need(const Strike& link) const {
-  const auto lost = stage_.link_needed_at.find(link.fault.rank);
-  if (lost == stage_.link_needed_at.end()) return link.time;
-  const Time first = std::max({link.time, lost->second, last_progress_before_errors_});
-  Time need = first;
-  Time paused_until;
-  for (const Strike& strike : outages_.strikes()) {
-    const Fault& fault = strike.fault;
-    const bool pauses_an_end =
-        !fault.is_cut() && outages_.touches(link.fault, stage_.scenario.node_of[fault.rank]);
-    if (pauses_an_end && strike.time < need + 3s && strike.end() < first_error_)
-      need += std::max(strike.end() - std::max({strike.time, first, paused_until}), Duration{});
-    if (pauses_an_end) paused_until = std::max(paused_until, strike.end());
-  }
-  return need;
-}
-
-/// A pause or cut near the limit may alarm some nodes only. If this one keeps the alarm from `rank`
-/// until they have ended, the rank sees only them fall silent.
-bool FailureJudge::hides_only_alarm(const Strike& strike, int rank) const {
-  const bool is_between = outages_.touches(strike.fault, first_failed_node_) ||
-                          outages_.touches(strike.fault, stage_.scenario.node_of[rank]);
-  return outages_.doomed_at() == kNever && is_between && strike.time <= first_error_ &&
-         strike.end() >= first_error_ - kSettling / 2 &&
-         std::ranges::none_of(outages_.strikes(), &Fault::is_partial, &Strike::fault);
-}
-
-/// When the victim was last heard. Nothing that happens afterwards moves it.
-Time FailureJudge::victim_last_heard(int rank) const {
-  if (!has_errors_) return outages_.doomed_at();
-  // The job has ended, so one of the faults that could have gone either way was beyond the limit.
-  Time start;
-  for (const Strike& strike : outages_.strikes()) {
-    if (strike.time > first_error_ ||
-        !(outages_.is_grave(strike) || hides_only_alarm(strike, rank)))
-      continue;
-    // A dead link counts from when a call needs it.
-    if (strike.fault.is_partial()) start = std::max(start, first_need(strike));
-    start = std::max(start, outages_.last_heard(strike));
-  }
-  return std::min(start, outages_.doomed_at());
-}
-
-Time FailureJudge::woke_at(int rank) const {
-  Time woke;
-  for (const auto& [fault, time] : outages_.strikes()) {
-    if (fault.type != Fault::Type::pause_rank || fault.rank != rank) continue;
-    woke = std::max(woke, time + fault.length);
-  }
-  return woke;
+void FailureJudge::on_engine_gone(int node) {
+  Fate& fate = fates_[node];
+  fate.halted = std::min(fate.halted, stage_.now());
+  fate.ended = std::min(fate.ended, stage_.now());
 }
 
 void FailureJudge::on_return(int rank, Instruction::Type type, Time began, bool job_is_over) {
-  const Time now = stage_.now();
-  // Only a rank that was computing or paused may find the error late, and then at once.
-  const bool finds_error = job_is_over && (type == Instruction::Type::think ||
-                                           now - std::max(began, woke_at(rank)) <= kAtOnce);
-  if (const Time start = victim_last_heard(rank); start != kNever && !finds_error) {
-    // Leaving is committed by then, and only waits for its last acknowledgments.
-    const bool shuts_down = type == Instruction::Type::await_end;
-    const Duration waited =
-        outages_.running_time(rank, std::max(start, shuts_down ? began : Time{}), now);
-    slowest_error_ = std::max(slowest_error_, waited);
-    if (waited > kErrorDeadline) {
-      throw Violation("P4: rank {} had no error {:.2f} s after the fault", rank, waited / 1.0s);
-    }
-  }
-  if (type == Instruction::Type::await_end) first_exit_ = std::min(first_exit_, now);
-  last_progress_ = now;
-  if (!has_errors_) last_progress_before_errors_ = now;
+  last_progress_ = stage_.now();
+  if (errors_.empty()) last_progress_before_errors_ = stage_.now();
+  if (!strikes_.empty()) returns_.push_back({rank, type, began, stage_.now(), job_is_over});
 }
 
 void FailureJudge::on_error(int rank, const Cause& cause) {
   stage_.trace(fmt::format("rank {} fails: {}", rank, cause.message.data()));
-  if (!is_doomed()) throw Violation("P7: rank {} failed: {}", rank, cause.message.data());
-  if (!std::exchange(has_errors_, true)) {
-    first_error_ = stage_.now();
-    first_failed_node_ = stage_.scenario.node_of[rank];
-  }
-  check_blame(rank, cause);
-  frozen_.emplace(rank, hash_heap(rank));
-}
-
-bool FailureJudge::explains(const Strike& strike, int observer, const Cause& cause) const {
-  const Fault& fault = strike.fault;
-  const int victim = stage_.scenario.node_of[fault.rank];
-  const int node = stage_.scenario.node_of[observer];
-  // A short fault is the cause only where it kept the alarm of another from this node.
-  if (!outages_.is_grave(strike) && !hides_only_alarm(strike, fault.rank) &&
-      (cause.code == Code::engine_lost || !outages_.touches(fault, node)))
-    return false;
-  if (fault.hits_only_rank()) {
-    // Only its own engine can name the rank, and another fault may keep that from being heard.
-    if (cause.code == Code::node_silent && faults() > 1) return cause.node == victim;
-    const Code code = fault.type == Fault::Type::crash_rank   ? Code::rank_died
-                      : fault.type == Fault::Type::abort_rank ? Code::rank_aborted
-                                                              : Code::rank_silent;
-    return cause.code == code && cause.rank == fault.rank && cause.node == victim;
-  }
-  if (cause.code == Code::engine_lost)
-    return !fault.is_cut() && node == victim && cause.node == victim;
-  if (cause.code != Code::node_silent && cause.code != Code::startup) return false;
-  if (outages_.touches(fault, cause.node)) return true;
-  // The last node standing cannot tell that from a cut.
-  if (names_node(cause, victim) && outages_.touches_all_but(cause.node)) return true;
-  // To a node that is cut off or wakes late it is the others that are silent. They may hear it say
-  // so, if it cannot tell that the cut is its own. It must then name itself too.
-  const bool heals_unaware = fault.length < 4s && fault.type != Fault::Type::cut_node;
-  const bool may_be_heard =
-      faults() > 1 || (fault.is_cut() && (heals_unaware || stage_.scenario.nodes == 2));
-  return (node == victim || may_be_heard) && names_node(cause, victim);
-}
-
-void FailureJudge::check_blame(int rank, const Cause& cause) const {
-  const auto is_cause = [&](const Strike& strike) { return explains(strike, rank, cause); };
-  if (std::ranges::any_of(outages_.strikes(), is_cause)) return;
-  throw Violation("P4: rank {} was given the wrong cause: {}", rank, cause.message.data());
+  if (strikes_.empty() || stage_.scenario.must_succeed)
+    throw Violation("P7: rank {} failed: {}", rank, cause.message.data());
+  if (frozen_.contains(rank)) return;
+  frozen_[rank] = hash_heap(rank);
+  errors_.push_back({rank, cause, stage_.now()});
 }
 
 void FailureJudge::check_progress() const {
@@ -153,38 +72,195 @@ void FailureJudge::check_progress() const {
 }
 
 void FailureJudge::report_hang() const {
-  throw Violation("{}: the job hangs since {:.6f} s", is_doomed() ? "P4" : "P7",
+  const bool is_harmless = std::ranges::all_of(strikes_, &Fault::is_harmless, &Strike::fault);
+  throw Violation("{}: the job hangs since {:.6f} s", is_harmless ? "P7" : "P4",
                   last_progress_.time_since_epoch() / 1.0s);
 }
 
-void FailureJudge::on_end() const {
+void FailureJudge::on_end() {
   for (const auto& [rank, hash] : frozen_) {
     if (hash_heap(rank) == hash) continue;
     throw Violation("P4: something landed at rank {} after its error", rank);
   }
+  if (strikes_.empty()) return;
+  check_deadlines();
+  if (errors_.empty()) return;
+  const Hearing slow(stage_.scenario, strikes_, fates_, kToBeHeard);
+  check_patience(slow);
+  for (const Failure& failure : errors_) check_blame(slow, failure);
 }
 
-/// A node whose ranks have all crashed settles without any error to show when.
-bool FailureJudge::overlaps_crash(const Strike& strike) const {
-  return std::ranges::any_of(outages_.strikes(), [&](const Strike& crash) {
-    return crash.fault.type == Fault::Type::crash_rank &&
-           (outages_.touches(strike.fault, stage_.scenario.node_of[crash.fault.rank]) ||
-            stage_.scenario.nodes == 2) &&
-           strike.end() > crash.time && strike.time < crash.time + kSettling;
-  });
+/// Whether `fault` strikes the engine of `node`, or a path from or to it.
+bool FailureJudge::touches(const Fault& fault, int node) const {
+  if (fault.hits_only_rank()) return false;
+  return node == node_of(fault.rank) || (fault.is_partial() && node == fault.other);
+}
+
+Time FailureJudge::first_alarm() const {
+  Time first = kNever;
+  for (const Fate& fate : fates_) {
+    if (!fate.has_left) first = std::min(first, fate.halted);
+  }
+  return first;
+}
+
+/// P7: no alarm, unless a rank or engine has crashed, or a gap or a dead link has lasted over 2 s.
+void FailureJudge::check_patience(const Hearing& slow) const {
+  const Time alarm = first_alarm();
+  const auto is_cause = [&](const Strike& strike) {
+    return strike.time <= alarm &&
+           (strike.fault.type < Type::pause_rank || is_dead_link(slow, strike.fault, alarm));
+  };
+  if (std::ranges::any_of(strikes_, is_cause) ||
+      std::ranges::any_of(slow.gaps(), [&](const auto& gap) { return is_long(gap, alarm); }))
+    return;
+  throw Violation("P7: rank {} failed: {}", errors_[0].rank, errors_[0].cause.message.data());
+}
+
+bool FailureJudge::is_dead_link(const Hearing& slow, const Fault& fault, Time time) const {
+  return fault.is_partial() && slow.longest_cut(node_of(fault.rank), fault.other,
+                                                time + kToBeHeard) > kHarmless + kToBeHeard;
+}
+
+/// P4: the error says who was missed. After a single fault it names the victim.
+void FailureJudge::check_blame(const Hearing& slow, const Failure& failure) const {
+  const Cause& cause = failure.cause;
+  bool is_true = false;
+  for (const auto& [fault, time] : strikes_) {
+    if (time > failure.time) continue;
+    if (faults() == 1 || cause.code != Code::node_silent) {
+      is_true |= names_victim(fault, failure);
+    } else {
+      is_true |= touches(fault, cause.node) && is_dead_link(slow, fault, failure.time);
+    }
+  }
+  if (faults() > 1 && cause.code == Code::node_silent) {
+    is_true |= std::ranges::any_of(slow.gaps(), [&](const Hearing::Gap& gap) {
+      return gap.subject == cause.node && is_long(gap, failure.time);
+    });
+  }
+  if (is_true && names_node(cause, cause.node)) return;
+  throw Violation("P4: rank {} was given the wrong cause: {}", failure.rank, cause.message.data());
+}
+
+bool FailureJudge::names_victim(const Fault& fault, const Failure& failure) const {
+  const Cause& cause = failure.cause;
+  const int victim = node_of(fault.rank);
+  const int observer = node_of(failure.rank);
+  if (fault.hits_only_rank()) {
+    const Code code = fault.type == Type::crash_rank   ? Code::rank_died
+                      : fault.type == Type::abort_rank ? Code::rank_aborted
+                                                       : Code::rank_silent;
+    return cause.code == code && cause.rank == fault.rank && cause.node == victim;
+  }
+  if (cause.code == Code::engine_lost)
+    return fault.stops_engine() && observer == victim && cause.node == victim;
+  if (cause.code != Code::node_silent) return false;
+  if (touches(fault, cause.node)) return true;
+  // It is the others that are silent to the victim, and of two nodes each is all the others.
+  return names_node(cause, victim) &&
+         (observer == victim || (fault.is_cut() && stage_.scenario.nodes == 2));
+}
+
+/// P4: no call outlasts by 5 s the start of a gap of 4.6 s, or of a need for a dead link. The
+/// delay of a queue is added to both figures.
+void FailureJudge::check_deadlines() {
+  const Duration deadline = kErrorDeadline + stage_.longest_queue;
+  const Scenario& scenario = stage_.scenario;
+  std::vector<Strike> strikes = strikes_;
+  for (Strike& strike : strikes) {
+    if (!strike.fault.is_cut()) continue;
+    // What is on the wire when a link is cut still arrives.
+    const Duration in_flight =
+        std::min(scenario.weather.delay + scenario.weather.jitter, strike.fault.length);
+    strike.time += in_flight;
+    strike.fault.length -= in_flight;
+  }
+  const Hearing hearing(scenario, strikes, fates_);
+  Time for_all = doomed_by_one_fault();
+  for (const Strike& link : strikes_) {
+    if (!link.fault.is_partial() || errors_.empty()) continue;
+    // The 5 s are those in which nothing else is wrong.
+    Time start = when_needed(link);
+    if (start == kNever) continue;
+    for (const Strike& other : strikes_) {
+      if (&other != &link && other.time < start + deadline) start = std::max(start, other.end());
+    }
+    if (link.end() >= start + kFatalGap) for_all = std::min(for_all, start);
+  }
+  std::vector<std::vector<int>> ranks_of(scenario.nodes);
+  for (int rank = 0; rank < scenario.ranks(); ++rank) ranks_of[node_of(rank)].push_back(rank);
+  std::vector<Time> starts(scenario.ranks(), for_all);
+  for (const Hearing::Gap& gap : hearing.gaps()) {
+    for (const int rank : ranks_of[gap.observer]) {
+      if (gap.from < starts[rank] &&
+          hearing.running_time(rank, gap.from, gap.to) >= kFatalGap + stage_.longest_queue)
+        starts[rank] = gap.from;
+    }
+  }
+
+  for (const Return& each : returns_) {
+    if (starts[each.rank] >= each.ended || finds_error_waiting(each)) continue;
+    // Leaving is committed by then, and only waits for its last acknowledgments.
+    const bool shuts_down = each.type == Instruction::Type::await_end;
+    const Time start = std::max(starts[each.rank], shuts_down ? each.began : Time{});
+    // A rank that polls computes between its calls.
+    const bool polls = each.type == Instruction::Type::poll && each.job_is_over;
+    const Duration waited = hearing.running_time(
+        each.rank, start,
+        polls ? std::max(each.began, fates_[node_of(each.rank)].ended) : each.ended);
+    slowest_error_ = std::max(slowest_error_, waited);
+    if (waited <= deadline) continue;
+    throw Violation("P4: rank {} had no error {:.2f} s after the silence that began at {:.2f} s",
+                    each.rank, seconds(waited), seconds(start.time_since_epoch()));
+  }
+}
+
+/// The link has lost something, no call has returned since, and the network is not congested.
+Time FailureJudge::when_needed(const Strike& link) const {
+  const auto lost = stage_.link_needed_at.find(link.fault.rank);
+  if (lost == stage_.link_needed_at.end()) return kNever;
+  return std::max({link.time, lost->second, last_progress_before_errors_, stage_.congested_until});
+}
+
+/// A single fault of 4 s is enough, and the 5 s also hold for a shorter one that ends the job.
+Time FailureJudge::doomed_by_one_fault() const {
+  if (faults() != 1) return kNever;
+  const auto& [fault, time] = strikes_[0];
+  if (fault.is_partial()) {
+    const Time needed = when_needed(strikes_[0]);
+    return errors_.empty() ? kNever : needed == kNever ? time : needed;
+  }
+  const bool cuts_nothing = fault.is_cut() && stage_.scenario.nodes == 1;
+  // A job whose every rank is paused is suspended.
+  const bool suspends = fault.type >= Type::pause_rank && stage_.scenario.nodes == 1 &&
+                        (fault.type == Type::pause_node ||
+                         (fault.type == Type::pause_rank && stage_.scenario.ranks() == 1));
+  const bool is_fatal = fault.length >= kFatalFault && !cuts_nothing && !suspends;
+  return is_fatal || !errors_.empty() ? time : kNever;
+}
+
+/// Only a rank that was computing or paused may find the error late, and then at once.
+bool FailureJudge::finds_error_waiting(const Return& each) const {
+  Time could_look = each.began;
+  for (const Strike& strike : strikes_) {
+    if (strike.fault.type == Type::pause_rank && strike.fault.rank == each.rank &&
+        strike.time <= each.ended)
+      could_look = std::max(could_look, strike.end());
+  }
+  return each.job_is_over &&
+         (each.type == Instruction::Type::think || each.ended - could_look <= kAtOnce);
 }
 
 std::vector<int> FailureJudge::circles() const {
-  const std::vector<int>& node_of = stage_.scenario.node_of;
-  std::vector<int> circles(node_of.size());
-  for (const auto& [fault, time] : outages_.strikes()) {
-    // A fault that is over before the verdict settles excuses nothing, unless the others have gone.
-    const Time end = time + fault.length;
-    if (end < std::min(first_error_, first_exit_) - kSettling &&
-        (fault.is_harmless() || end < first_exit_) && !overlaps_crash({fault, time}))
-      continue;
-    for (std::size_t rank = 0; rank < circles.size(); ++rank) {
-      if (outages_.touches(fault, node_of[rank])) circles[rank] = 1 + node_of[rank];
+  const Time first_halt = std::ranges::min(fates_, {}, &Fate::halted).halted;
+  const Time from = first_halt - (faults() > 1 ? kBeforeTheHalt : Duration{});
+  std::vector<int> circles(stage_.scenario.ranks());
+  for (int rank = 0; rank < std::ssize(circles); ++rank) {
+    const int node = node_of(rank);
+    for (const Strike& strike : strikes_) {
+      if (touches(strike.fault, node) && strike.end() >= from && strike.time <= fates_[node].ended)
+        circles[rank] = 1 + node;
     }
   }
   return circles;

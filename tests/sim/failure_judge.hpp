@@ -3,60 +3,79 @@
 #include <map>
 
 #include "heaps.hpp"
-#include "outages.hpp"
+#include "hearing.hpp"
 #include "script.hpp"
 #include "shm/node_status.hpp"
 #include "stage.hpp"
 
 namespace landfall::sim {
 
-/// Holds errors to P4 and P7: none without a fault, and after one in time and with its name.
+/// Holds a schedule to P4 and P7, by what Hearing says of it: no error without a long silence, and
+/// after one an error in time, which says who was missed. It also says whom P6 binds.
 class FailureJudge {
  public:
   FailureJudge(const Stage& stage, const Script& script, const Heaps& heaps)
-      : stage_(stage), script_(script), heaps_(heaps), outages_(stage.scenario) {}
+      : stage_(stage), script_(script), heaps_(heaps), fates_(stage.scenario.nodes) {}
 
   void on_fault(const Fault& fault);
+  /// Call whenever `node` may have halted or ended.
+  void look_at(int node, const NodeStatus& status);
+  /// The ranks of `node` have found their engine gone, or killed it.
+  void on_engine_gone(int node);
   /// A rank has come to the end of an instruction that it began at `began`.
   void on_return(int rank, Instruction::Type type, Time began, bool job_is_over);
   void on_error(int rank, const Cause& cause);
   /// Throws if some rank has waited for longer than anything explains.
   void check_progress() const;
   [[noreturn]] void report_hang() const;
-  /// Nothing may have landed since a rank was told of the failure.
-  void on_end() const;
+  void on_end();
 
-  /// By rank. P6 binds the ranks of one circle: those that hear each other as the verdict settles.
+  /// By rank. P6 binds the ranks of one circle: a node that a fault touched has its own.
   std::vector<int> circles() const;
-  bool has_errors() const { return has_errors_; }
-  int faults() const { return static_cast<int>(outages_.strikes().size()); }
+  bool has_errors() const { return !errors_.empty(); }
+  int faults() const { return static_cast<int>(strikes_.size()); }
   /// The longest that a survivor waited for its error, counted as P4 says.
   Duration slowest_error() const { return slowest_error_; }
 
  private:
-  using Strike = Outages::Strike;
+  struct Return {
+    int rank;
+    Instruction::Type type;
+    Time began;
+    Time ended;
+    bool job_is_over;
+  };
 
-  bool is_doomed() const;
-  Time first_need(const Strike& link) const;
-  bool hides_only_alarm(const Strike& strike, int rank) const;
-  bool overlaps_crash(const Strike& strike) const;
-  Time victim_last_heard(int rank) const;
-  Time woke_at(int rank) const;
-  bool explains(const Strike& strike, int observer, const Cause& cause) const;
-  void check_blame(int rank, const Cause& cause) const;
+  struct Failure {
+    int rank;
+    Cause cause;
+    Time time;
+  };
+
+  int node_of(int rank) const { return stage_.scenario.node_of[rank]; }
+  bool touches(const Fault& fault, int node) const;
+  Time first_alarm() const;
+
+  void check_patience(const Hearing& slow) const;
+  bool is_dead_link(const Hearing& slow, const Fault& fault, Time time) const;
+  void check_blame(const Hearing& slow, const Failure& failure) const;
+  bool names_victim(const Fault& fault, const Failure& failure) const;
+  void check_deadlines();
+  Time when_needed(const Strike& link) const;
+  Time doomed_by_one_fault() const;
+  bool finds_error_waiting(const Return& each) const;
   std::size_t hash_heap(int rank) const;
 
   const Stage& stage_;
   const Script& script_;
   const Heaps& heaps_;
-  Outages outages_;
+  std::vector<Strike> strikes_;
+  std::vector<Fate> fates_;
+  std::vector<Return> returns_;  ///< Since the first fault.
+  std::vector<Failure> errors_;
   std::map<int, std::size_t> frozen_;  ///< The hash of each rank's heap at its first error.
   Time last_progress_;
   Time last_progress_before_errors_;
-  Time first_error_;
-  int first_failed_node_ = -1;
-  Time first_exit_ = kNever;
-  bool has_errors_ = false;
   Duration slowest_error_{};
 };
 

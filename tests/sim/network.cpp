@@ -6,6 +6,9 @@ namespace {
 /// What fits in the least MTU that a job accepts.
 constexpr std::size_t kSmallDatagram = 1280 - kIpAndUdpHeaders;
 
+/// What the job may queue on a network of steady speed.
+constexpr Duration kShortQueue = 250ms;
+
 /// Linux charges a socket for more than a datagram's bytes.
 std::uint64_t charge_for(const Packet& packet) { return packet.size() + 640; }
 
@@ -79,6 +82,8 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   }
   Socket& socket = is_rank ? *rank_sockets_[datagram.node] : *sockets_[to][thread];
   Time arrival = *crossed + weather.delay;
+  if (from == 0) arrival = pass_port(outward_, weather.slow_rate_out, arrival, datagram.size());
+  if (to == 0) arrival = pass_port(inward_, weather.slow_rate_in, arrival, datagram.size());
   if (dice.chance(weather.reorder)) arrival += dice.up_to(weather.jitter);
   if (dice.chance(weather.duplicate)) socket.post(arrival + dice.scale(500'000) * 10us, packet);
   if (dice.chance(weather.corrupt)) damage(packet);
@@ -94,6 +99,17 @@ std::optional<Time> Network::cross_uplink(int from, int to, std::size_t bytes) {
   if (busy_until > stage_.now() + weather.uplink_queue) return std::nullopt;
   const Duration on_wire((bytes + kIpAndUdpHeaders) * 8'000'000'000 / weather.uplink_rate);
   return busy_until = std::max(busy_until, stage_.now()) + on_wire;
+}
+
+Time Network::pass_port(Port& port, std::uint64_t rate, Time arrival, std::size_t bytes) {
+  port.bytes += bytes;
+  if (rate == 0 || port.bytes <= stage_.scenario.weather.fast_bytes) return arrival;
+  const Duration on_wire((bytes + kIpAndUdpHeaders) * 8'000'000'000 / rate);
+  port.busy_until = std::max(port.busy_until, arrival) + on_wire;
+  stage_.longest_queue = std::max(stage_.longest_queue, port.busy_until - arrival);
+  if (port.busy_until - arrival > kShortQueue)
+    stage_.congested_until = std::max(stage_.congested_until, port.busy_until);
+  return port.busy_until;
 }
 
 void Network::damage(Packet& packet) {
@@ -117,24 +133,8 @@ void Network::cut(const Fault& fault) { cuts_.push_back({fault, stage_.now() + f
 
 const Fault* Network::find_cut(int from, int to, std::size_t bytes) const {
   const auto found = std::ranges::find_if(cuts_, [&](const Cut& cut) {
-    if (stage_.now() >= cut.until) return false;
-    const int victim = stage_.scenario.node_of[cut.fault.rank];
-    const bool outward = from == victim && to == cut.fault.other;
-    const bool inward = to == victim && from == cut.fault.other;
-    switch (cut.fault.type) {
-      case Fault::Type::cut_outbound:
-        return from == victim;
-      case Fault::Type::cut_inbound:
-        return to == victim;
-      case Fault::Type::cut_link:
-        return outward || inward;
-      case Fault::Type::cut_link_one_way:
-        return outward;
-      case Fault::Type::drop_large:
-        return outward && bytes > kSmallDatagram;
-      default:
-        return from == victim || to == victim;
-    }
+    return stage_.now() < cut.until &&
+           cut.fault.drops(from, to, bytes > kSmallDatagram, stage_.scenario.node_of);
   });
   return found == cuts_.end() ? nullptr : &found->fault;
 }

@@ -74,8 +74,15 @@ class Network {
     Time until;
   };
 
+  /// One direction of node 0's port.
+  struct Port {
+    std::uint64_t bytes = 0;
+    Time busy_until;
+  };
+
   const Fault* find_cut(int from, int to, std::size_t bytes) const;
   std::optional<Time> cross_uplink(int from, int to, std::size_t bytes);
+  Time pass_port(Port& port, std::uint64_t rate, Time arrival, std::size_t bytes);
   void damage(Packet& packet);
 
   Stage& stage_;
@@ -83,6 +90,8 @@ class Network {
   std::vector<Socket*> rank_sockets_;
   std::vector<Cut> cuts_;
   int lost_acks_ = 0;
+  Port inward_;
+  Port outward_;
   std::array<Time, 2> uplink_busy_until_;  ///< By the half that sends.
   std::vector<std::uint64_t> tree_messages_;
 };

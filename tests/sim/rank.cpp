@@ -73,6 +73,7 @@ void Rank::run_library() {
 void Rank::end_engine() {
   engine_.process.dead = true;
   watchdog_.on_engine_gone();
+  judges_.failures.on_engine_gone(job_.places[rank_].node);
   ring();
 }
 

@@ -29,6 +29,32 @@ std::uint64_t draw_start(Dice& dice, std::uint64_t least, std::uint64_t margin) 
 
 }  // namespace
 
+bool Fault::stops(int a_rank, const std::vector<int>& node_of) const {
+  if (type == Type::crash_node || type == Type::pause_node) return node_of[a_rank] == node_of[rank];
+  return hits_only_rank() && a_rank == rank;
+}
+
+bool Fault::drops(int from, int to, bool is_large, const std::vector<int>& node_of) const {
+  const int victim = node_of[rank];
+  const bool outward = from == victim && to == other;
+  switch (type) {
+    case Type::cut_node:
+      return from == victim || to == victim;
+    case Type::cut_outbound:
+      return from == victim;
+    case Type::cut_inbound:
+      return to == victim;
+    case Type::cut_link:
+      return outward || (to == victim && from == other);
+    case Type::cut_link_one_way:
+      return outward;
+    case Type::drop_large:
+      return outward && is_large;
+    default:
+      return false;
+  }
+}
+
 Scenario draw_job(Dice& dice, int ranks, int nodes) {
   Scenario scenario;
   scenario.script_seed = dice.next();
@@ -114,6 +140,10 @@ std::string describe(const Scenario& scenario) {
   if (weather.uplink_rate != 0) {
     text += fmt::format("; an uplink of {} bit/s that queues {} ms", weather.uplink_rate,
                         weather.uplink_queue / 1ms);
+  }
+  if (weather.slow_rate_in != 0 || weather.slow_rate_out != 0) {
+    text += fmt::format("; a slow port of {} bit/s in and {} out", weather.slow_rate_in,
+                        weather.slow_rate_out);
   }
   for (const Fault& fault : scenario.faults) {
     text += fmt::format("; {} (node {})", describe(fault), scenario.node_of[fault.rank]);

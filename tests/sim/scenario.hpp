@@ -4,6 +4,7 @@
 
 #include "base/network_profile.hpp"
 #include "dice.hpp"
+#include "landfall/exchange.hpp"
 
 namespace landfall::sim {
 
@@ -20,6 +21,11 @@ struct Weather {
   /// Bits a second, each way, of one drop-tail link between the two halves of the nodes. 0: none.
   std::uint64_t uplink_rate = 0;
   Duration uplink_queue = 50ms;
+  /// Bits a second of node 0's port, behind a queue that drops nothing, once the port has carried
+  /// `fast_bytes`. 0: it stays fast.
+  std::uint64_t slow_rate_in = 0;
+  std::uint64_t slow_rate_out = 0;
+  std::uint64_t fast_bytes = 0;
   int path_mtu = 65535;  ///< Larger packets vanish without a word.
 };
 
@@ -53,12 +59,17 @@ struct Fault {
   std::uint64_t moment = 0;
   /// If not zero, it strikes this long after the fault before it instead.
   Duration after{};
+  bool with_the_last = false;  ///< It strikes together with the fault before it instead.
   bool only_lane = false;  ///< Of pause_engine: the first lane is stuck, and the other threads run.
 
   bool is_cut() const { return type >= Type::cut_node; }
   bool hits_only_rank() const { return type <= Type::abort_rank || type == Type::pause_rank; }
   /// Whether it stays unnoticed until somebody needs the path.
   bool is_partial() const { return type >= Type::cut_link; }
+  bool stops_engine() const { return !is_cut() && !hits_only_rank(); }
+  bool stops(int a_rank, const std::vector<int>& node_of) const;
+  /// Whether it loses a datagram from one node to another.
+  bool drops(int from, int to, bool is_large, const std::vector<int>& node_of) const;
   bool is_harmless() const { return length <= 2s; }
 };
 
@@ -80,8 +91,18 @@ struct Scenario {
 
   /// `entangled` is `mixed` with one-sided calls on the steps' buffers, strided and in-place
   /// layouts, hundreds of steps at once, and plans that some members destroy.
-  enum class Work { mixed, entangled, crowd, one_of_each_phase, world_steps, long_haul, soak };
+  enum class Work {
+    mixed,
+    entangled,
+    crowd,
+    one_of_each_phase,
+    world_steps,
+    long_haul,
+    soak,
+    bulk
+  };
   Work work = Work::mixed;
+  Pattern bulk_pattern = Pattern::alltoall;  ///< Of the full-size steps of `bulk`, whose root is 0.
   int rounds = 6;
   std::uint64_t call_bytes = 1 << 16;   ///< About the most that all ranks move in one call.
   std::uint64_t most_blocks = 1 << 14;  ///< In one call.
@@ -91,6 +112,7 @@ struct Scenario {
   Weather weather;
   NetworkProfile profile;  ///< The transport's own impairments, on top of the weather.
   std::vector<Fault> faults;
+  bool must_succeed = false;  ///< Even where P7 would let the faults go either way.
 
   int ranks() const { return static_cast<int>(node_of.size()); }
 };

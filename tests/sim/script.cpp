@@ -47,6 +47,8 @@ class Writer {
         if (round == 2) return run_plans();
         return block_on(round == 0 ? full_exchange(Pattern::alltoall)
                                    : vote(0, Operation::allreduce));
+      case Scenario::Work::bulk:
+        return block_on(full_exchange(scenario_.bulk_pattern));
       case Scenario::Work::world_steps:
         return block_on(exchange(0, Pattern::broadcast));
       case Scenario::Work::long_haul:

@@ -47,6 +47,9 @@ class Stage : public Scheduler {
   Dice dice;
   /// By Fault::rank: when a dead link first lost something other than a heartbeat or an alarm.
   std::map<int, Time> link_needed_at;
+  /// The longest wait at the slow port, and when it last delivered from a long queue.
+  Duration longest_queue{};
+  Time congested_until;
   /// Called wherever a fault may strike `node`.
   std::function<void(int node)> on_moment;
 

@@ -57,7 +57,7 @@ void run_lossy_cut(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 }
 
 /// Two nodes pause or are cut off for 2 s each, the second while the first still is or as it
-/// returns.
+/// returns. That may keep one from hearing the other for 4 s, but must not end the job.
 void run_staggered(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.between(2, 6);
   Scenario scenario = draw_job(dice, 2 * nodes, nodes);
@@ -73,6 +73,29 @@ void run_staggered(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
       std::ranges::find(scenario.node_of, scenario.faults[0].other) - scenario.node_of.begin();
   second.armed_by = 0;
   if (dice.chance(0.5)) second.after = 1us + dice.up_to(2s);
+  // With no third node, pauses that just follow each other are one gap, which outlasts the lease.
+  scenario.must_succeed = nodes > 2 || (second.after != Duration{} && second.after < 1700ms);
+  play(scenario);
+  if (nodes == 2) return;
+  scenario.faults[0].type = dice.one_of({Type::cut_outbound, Type::cut_inbound});
+  play(scenario);
+}
+
+/// A scheduler stops every rank for a long time, and perhaps every engine.
+void run_suspension(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(1, 4);
+  Scenario scenario = draw_job(dice, nodes + dice.between(0, nodes), nodes);
+  draw_weather(dice, scenario);
+  const Type type = dice.one_of({Type::pause_rank, Type::pause_node});
+  const Duration length = 4s + dice.up_to(20s);
+  for (int rank = 0; rank < scenario.ranks(); ++rank) {
+    scenario.faults.push_back({.type = type,
+                               .rank = rank,
+                               .length = length + dice.up_to(1s),
+                               .armed_by = dice.between(0, 2),
+                               .with_the_last = rank != 0});
+  }
+  scenario.must_succeed = true;
   play(scenario);
 }
 
@@ -160,6 +183,24 @@ void run_overlaps(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+/// Three pauses or cuts strike one node, each too short for its direct watcher, and each just
+/// before the last ends. Only the lease sees that they are one silence.
+void run_in_turn(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_small_job(dice);
+  if (dice.chance(0.5)) draw_weather(dice, scenario);
+  Fault fault = draw_fault(dice, scenario, Type::pause_rank);
+  fault.armed_by = 0;
+  for (int left = 3; left > 0; --left) {
+    fault.type = static_cast<Type>(
+        dice.between(static_cast<int>(Type::pause_rank), static_cast<int>(Type::cut_inbound)));
+    fault.only_lane = fault.type == Type::pause_engine && dice.chance(0.5);
+    if (!scenario.faults.empty()) fault.after = fault.length - dice.up_to(600ms);
+    fault.length = 1500ms + dice.up_to(1300ms);
+    scenario.faults.push_back(fault);
+  }
+  play(scenario);
+}
+
 /// The job's own traffic floods one slow link, which its heartbeats must cross too.
 void run_uplink(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.chance(0.1) ? dice.between(25, 64) : dice.between(2, 24);
@@ -170,6 +211,70 @@ void run_uplink(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   scenario.call_bytes = 4 << 20;
   scenario.weather.uplink_rate = dice.one_of({10'000'000, 100'000'000});
   scenario.weather.uplink_queue = dice.one_of({5ms, 50ms, 500ms});
+  play(scenario);
+}
+
+/// Node 0's port becomes slow, one way or both, and drops nothing. Its share of one step then takes
+/// 1 to 12 s.
+Scenario draw_slow_port(Dice& dice, int nodes, std::uint64_t share) {
+  Scenario scenario = draw_job(dice, nodes * dice.one_of({1, 2, 4}), nodes);
+  scenario.mtu = 9000;
+  scenario.beyond_4_gib = false;
+  scenario.credit_bytes = 4 << 20;
+  scenario.work = Scenario::Work::bulk;
+  scenario.bulk_pattern = dice.one_of({Pattern::alltoall, Pattern::gather, Pattern::scatter});
+  scenario.rounds = 3;
+  const bool has_root = scenario.bulk_pattern != Pattern::alltoall;
+  scenario.call_bytes = share * (has_root ? scenario.ranks() : nodes);
+  const std::uint64_t rate = 8 * share / dice.between(1, 12);
+  const int ways = dice.between(1, 3);
+  scenario.weather.fast_bytes = share;
+  scenario.weather.slow_rate_in = (ways & 1) != 0 ? rate : 0;
+  scenario.weather.slow_rate_out = (ways & 2) != 0 ? rate : 0;
+  return scenario;
+}
+
+void run_slow_port(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_slow_port(dice, dice.one_of({2, 4, 8, 16}), 2 << 20));
+}
+
+/// Up to three faults strike a job whose port is slow.
+Scenario draw_slow_port_faults(Dice& dice) {
+  Scenario scenario = draw_slow_port(dice, dice.between(2, 6), 1 << 20);
+  for (int left = dice.one_of({1, 1, 2, 3}); left > 0; --left) {
+    Fault fault = draw_fault(dice, scenario, draw_fault_type(dice));
+    if (!scenario.faults.empty()) fault.after = 1us + dice.up_to(4s);
+    scenario.faults.push_back(fault);
+  }
+  return scenario;
+}
+
+/// On the way out, one step's share takes at most 2 s.
+void run_slow_port_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_slow_port_faults(dice);
+  scenario.weather.slow_rate_out *= 6;
+  play(scenario);
+}
+
+/// Without that bound about one schedule in 500 breaks P4 or P6, so no campaign runs this by
+/// default. See "Queues that nobody sees" in journal/lease.md.
+void run_unseen_queue(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_slow_port_faults(dice));
+}
+
+/// A rank dies while one node lags behind a queue, so that it decides steps, or learns of the
+/// alarm, long after the others.
+void run_slow_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(3, 5);
+  Scenario scenario = draw_job(dice, nodes, nodes);
+  scenario.work = Scenario::Work::crowd;
+  scenario.rounds = 2;
+  // Its votes and alarms alone then queue for up to about 3 s.
+  (dice.chance(0.5) ? scenario.weather.slow_rate_in : scenario.weather.slow_rate_out) =
+      (nodes - 1) * dice.between(400, 1200) * 1000;
+  scenario.faults = {draw_fault(dice, scenario, Type::crash_rank)};
+  scenario.faults[0].armed_by = 1;
+  scenario.faults[0].moment = 200 + dice.below(1000);
   play(scenario);
 }
 
@@ -369,12 +474,18 @@ std::span<const Suite> suites() {
       {"slow", 10'000, run_slow},
       {"faults", 40'000, run_faults},
       {"overlaps", 40'000, run_overlaps},
+      {"in_turn", 20'000, run_in_turn},
       {"crowded_alarm", 2000, run_crowded_alarm},
       {"late_decisions", 2000, run_late_decisions},
       {"entangled", 20'000, run_entangled},
       {"entangled_faults", 20'000, run_entangled_faults},
       {"black_hole", 3000, run_black_hole},
       {"uplink", 1000, run_uplink},
+      {"slow_port", 500, run_slow_port},
+      {"slow_port_faults", 2000, run_slow_port_faults},
+      {"unseen_queue", 0, run_unseen_queue},
+      {"slow_verdict", 2000, run_slow_verdict},
+      {"suspension", 2000, run_suspension},
       {"weather", 30'000, run_weather},
   });
   return kSuites;

@@ -104,7 +104,8 @@ class World {
     }
     Engine& engine = engines_.emplace_back(stage_, network_, job_, node, std::move(locals));
     engine.on_landing = [this, node] { judges_.letters.on_landing(node); };
-    engine.on_ring = [this](Bell& bell) {
+    engine.on_ring = [this, node](Bell& bell) {
+      judges_.failures.look_at(node, engines_[node].status());
       ranks_[(reinterpret_cast<std::byte*>(&bell) - queues_.bytes().data()) / sizeof(RankQueues)]
           .ring();
     };
@@ -124,13 +125,16 @@ class World {
     }
   }
 
-  void judge_the_end() const {
+  void judge_the_end() {
     judges_.failures.on_end();
     judges_.steps.check_agreement(judges_.failures.circles());
     judges_.letters.on_end(judges_.failures.faults() == 0);
     for (int rank = 0; rank < job_.ranks; ++rank) judges_.steps.check_areas(rank, "P2");
-    for (int node = 0; node < job_.nodes; ++node) {
+    for (int rank = 0; rank < job_.ranks; ++rank) {
+      const int node = job_.places[rank].node;
       const Engine& engine = engines_[node];
+      // An engine waits for a rank that is suspended.
+      if (!ranks_[rank].process.dead && ranks_[rank].process.is_gone()) continue;
       if (engine.process.is_gone() || engine.status().ending.load() != NodeStatus::Ending::none)
         continue;
       throw Violation("P4: the engine of node {} outlives its job", node);
@@ -144,6 +148,7 @@ class World {
   }
 
   void on_moment(int node) {
+    judges_.failures.look_at(node, engines_[node].status());
     if (pending_.empty()) return;
     alarmed_ = alarmed_ || engines_[node].status().halt.load() != 0;
     Fault& fault = pending_.front();
@@ -153,8 +158,10 @@ class World {
             : !armed || job_.places[fault.rank].node != node || moments_++ < fault.moment)
       return;
     struck_at_ = stage_.now();
-    strike(fault);
-    pending_.erase(pending_.begin());
+    do {
+      strike(pending_.front());
+      pending_.erase(pending_.begin());
+    } while (!pending_.empty() && pending_.front().with_the_last);
     moments_ = 0;
   }
 

@@ -106,23 +106,5 @@ TEST(ProbeBudget, APausedNodeTakesOnlyOneTurn) {
   EXPECT_TRUE(budget.take_full(30, 3, kStart, next));
 }
 
-TEST(Overload, IsAReaderThatReadsButNeverCatchesUp) {
-  const auto hops_after_a_while = [](bool reads, bool drains) {
-    Overload overload(1, kStart);
-    Counts counts{};
-    counts.reads.add();
-    for (Time now = kStart; now < kStart + seconds(3); now += kBeatPeriod) {
-      counts.reads.add(reads ? 1 : 0);
-      counts.drains.add(drains ? 1 : 0);
-      overload.look(0, counts, now, now);
-      overload.beat();
-    }
-    return overload.hops();
-  };
-  EXPECT_NE(hops_after_a_while(true, false), 0);
-  EXPECT_EQ(hops_after_a_while(true, true), 0);
-  EXPECT_EQ(hops_after_a_while(false, false), 0) << "one that is stuck has no excuse";
-}
-
 }  // namespace
 }  // namespace landfall::test

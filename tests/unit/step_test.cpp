@@ -124,6 +124,7 @@ TEST_F(StepHandler, AfterAMinuteItSaysOnceWhoWaitsForWhom) {
 }
 
 TEST_F(StepHandler, WithALaneThatNeverHaltsItShowsNoEndingAndMustDie) {
+  wait(std::chrono::milliseconds(2100));  // The verdict waits for no node that is silent so long.
   fake_.status.ended_local = 2;
   wait(std::chrono::seconds(5));
   EXPECT_EQ(fake_.status.ending, NodeStatus::Ending::none);
@@ -132,13 +133,15 @@ TEST_F(StepHandler, WithALaneThatNeverHaltsItShowsNoEndingAndMustDie) {
 }
 
 TEST_F(StepHandler, OnceAlarmedItDecidesNothingAndFailsOnlyAfterItsLanesHalt) {
+  wait(std::chrono::milliseconds(2100));
   vote_locally(0, 1);
   vote_locally(1, 1);
   hand(1, 0, vote_of(1, 1));
   fake_.status.ended_local = 2;
-  EXPECT_EQ(of_kind(Kind::alarm, fake_.pass(control_)).size(), 2);
+  EXPECT_EQ(of_kind(Kind::alarm, fake_.pass(control_)).size(), 4)
+      << "the cause and a summary, twice";
   hand(2, 0, vote_of(2, 1));
-  wait(std::chrono::milliseconds(900));
+  wait(std::chrono::milliseconds(600));
   EXPECT_FALSE(control_.halted());
 
   fake_.status.threads[0].halted = 1;

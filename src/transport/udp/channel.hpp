@@ -60,7 +60,9 @@ class Channel {
     if (probe == Path::Probe::none) return probe;
     ProbeBudget& budget = egress.probes();
     if (probe == Path::Probe::full) {
-      if (budget.take_full(node_, egress.node_of(node_), now, path.full_probe_at())) return probe;
+      if (!egress.is_overloaded() &&
+          budget.take_full(node_, egress.node_of(node_), now, path.full_probe_at()))
+        return probe;
       path.on_refused(now);
     }
     return budget.take_small(now) ? Path::Probe::small : Path::Probe::none;
@@ -85,6 +87,7 @@ class Channel {
                  .flags = flags,
                  .number = ++probes_,
                  .stamp = stamp_of(now),
+                 .target = egress.wall_stamp(now),
                  .offset = demand,
                  .window = window},
                 Bytes(kZeroes).first(full ? std::min(full_payload, kZeroes.size()) : 0));

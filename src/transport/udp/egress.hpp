@@ -9,6 +9,7 @@
 #include "shm/node.hpp"
 #include "transport/udp/pacer.hpp"
 #include "transport/udp/probe_budget.hpp"
+#include "transport/udp/queue_meter.hpp"
 #include "transport/udp/wire.hpp"
 
 namespace landfall {
@@ -48,6 +49,10 @@ class Egress {
   std::size_t max_payload(int peer) const { return landfall::max_payload(limit(peer).mtu); }
   /// Data keeps vanishing on the way to `peer`, which does answer small probes.
   void on_black_hole(int peer, std::size_t payload_bytes, bool were_many, Duration round_trip);
+  QueueMeter::WallStamp wall_stamp(Time time) const {
+    return QueueMeter::wall_stamp(node_.status, time);
+  }
+  bool is_overloaded() const { return node_.status.is_overloaded.load(std::memory_order_relaxed); }
   Pacer& pacer() { return pacer_; }
   ProbeBudget& probes() { return probes_; }
   int node_of(int peer) const {

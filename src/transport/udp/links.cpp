@@ -32,7 +32,11 @@ void Links::transmit(Link& link, Time now) {
   Outbox<Message>& outbox = link.channel.outbox;
   const auto emit = [&](std::uint64_t number, Bytes kept) {
     egress_.send(link.channel.node(),
-                 {.kind = Kind::message, .number = number, .stamp = stamp_of(now)}, kept);
+                 {.kind = Kind::message,
+                  .number = number,
+                  .stamp = stamp_of(now),
+                  .target = egress_.wall_stamp(now)},
+                 kept);
   };
   outbox.resend(now, [&](std::uint64_t number, const Message& message) {
     counts_.resent.add();

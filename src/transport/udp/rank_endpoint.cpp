@@ -48,6 +48,7 @@ RankEndpoint::RankEndpoint(const Node& node, int local, const Uplink& uplink, Re
     : job_(node.job),
       rank_(node.ranks[local].rank),
       counts_(node.ranks[local].queues->counts),
+      queue_meter_(node.status, counts_),
       receiver_(std::move(receiver)),
       egress_(node, rank_, kRankSocket, counts_, uplink),
       ingress_(job_, rank_, kRankSocket, counts_, egress_.probes()),
@@ -118,6 +119,8 @@ void RankEndpoint::receive(Bytes bytes, Duration waited) {
   const std::optional<Datagram> datagram = ingress_.open(bytes);
   if (!datagram) return;
   const Header& header = datagram->header;
+  if (header.kind == Kind::block || header.kind == Kind::message || header.kind == Kind::probe)
+    queue_meter_.on_arrival(header.node, header.stamp, header.number, header.target, now_ - waited);
   if (header.window == 0) {
     worked_ |= header.kind == Kind::message;
     return links_.receive(*datagram, now_, receiver_);

@@ -61,6 +61,7 @@ class RankEndpoint final : public Transport {
   const JobMap& job_;
   int rank_;
   Counts& counts_;
+  QueueMeter queue_meter_;
   Receiver receiver_;
   Egress egress_;
   Ingress ingress_;

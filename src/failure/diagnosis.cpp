@@ -1,0 +1,96 @@
+#include "failure/diagnosis.hpp"
+
+#include <fmt/format.h>
+
+#include "base/format.hpp"
+#include "shm/names.hpp"
+
+namespace landfall {
+namespace {
+
+class Diagnosis {
+ public:
+  Diagnosis(const Node& node, const NodeLease& lease)
+      : node_(node), lease_(lease), limit_(node.job.silence + lease.allowance()) {}
+
+  std::optional<Cause> find_ended_rank() const {
+    for (int local = 0; local < std::ssize(node_.ranks); ++local) {
+      const RankQueues& queues = *node_.ranks[local].queues;
+      if (queues.state.load() != RankState::aborted) continue;
+      return blame_rank(Code::rank_aborted, local,
+                        fmt::format("aborted: {}", queues.abort_reason.data()));
+    }
+    const int ended = static_cast<int>(node_.status.ended_local.load());
+    if (ended == 0) return std::nullopt;
+    return blame_rank(Code::rank_died, ended - 1, "died, or exited without leaving");
+  }
+
+  std::optional<Cause> find_local_silence() const {
+    if (const std::optional<int> local = lease_.vitals().paused_rank(lease_.clock(), limit_)) {
+      return blame_rank(Code::rank_silent, *local,
+                        fmt::format("has been paused for {}", format_duration(limit_)));
+    }
+    const std::optional<int> lane = lease_.vitals().stuck_lane(limit_);
+    if (!lane) return std::nullopt;
+    return Cause{Code::node_silent, -1, node_.index,
+                 to_text(fmt::format("lane {} of the engine of {} has been stuck for {}", *lane,
+                                     name_node(node_.job, node_.index), format_duration(limit_)))};
+  }
+
+  std::optional<Cause> find_remote_silence() const {
+    const Limits limits(node_.job.silence);
+    const int self = node_.index;
+    const int next = (self + 1) % node_.job.nodes;
+    if (lease_.time_alone() >= node_.job.silence) {
+      if (node_.job.nodes == 2) return blame_node(next, "has been silent to node {}", self);
+      return blame_node(self, "is cut off: it has heard neither node {} nor any other", next);
+    }
+    const int stalest = lease_.stalest();
+    if (lease_.age(stalest) < limits.lease && lease_.age_while_heard(stalest) < limits.hearsay)
+      return std::nullopt;
+    if (stalest != self) return blame_node(stalest, "has been silent to node {}", self);
+    return blame_node(self, "has gone unheard, in whole or in part, by node {}", next);
+  }
+
+  std::optional<Cause> find_dead_link() const {
+    for (const Vitals::Wait& wait : lease_.vitals().waits()) {
+      if (lease_.unexplained(wait) < limit_) continue;
+      return blame_node(wait.node, "has not answered full-size datagrams from node {}",
+                        node_.index);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  Cause blame_rank(Code code, int local, std::string_view deed) const {
+    const int rank = node_.ranks[local].rank;
+    return {code, rank, node_.index,
+            to_text(fmt::format("rank {} on node {} {}", rank, node_.index, deed))};
+  }
+
+  Cause blame_node(int node, fmt::format_string<int&> deed, int witness) const {
+    const bool has_started = lease_.allowance() == Duration{};
+    const char* advice =
+        has_started ? "" : ", so it is unreachable over UDP: check the interface and firewall";
+    return {has_started ? Code::node_silent : Code::startup, -1, node,
+            to_text(fmt::format("{} {} for {}{}", name_node(node_.job, node),
+                                fmt::format(deed, witness), format_duration(limit_), advice))};
+  }
+
+  const Node& node_;
+  const NodeLease& lease_;
+  Duration limit_;
+};
+
+}  // namespace
+
+std::optional<Cause> diagnose(const Node& node, const NodeLease& lease) {
+  const Diagnosis diagnosis(node, lease);
+  for (const auto find : {&Diagnosis::find_ended_rank, &Diagnosis::find_local_silence,
+                          &Diagnosis::find_remote_silence, &Diagnosis::find_dead_link}) {
+    if (std::optional<Cause> cause = (diagnosis.*find)()) return cause;
+  }
+  return std::nullopt;
+}
+
+}  // namespace landfall

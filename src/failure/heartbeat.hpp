@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "failure/overload.hpp"
+
+namespace landfall {
+
+/// One datagram of what an engine tells its heartbeat neighbours each beat.
+///
+/// It carries a part of a table of 16-bit entries: the age of the sender's proof of each node, and
+/// then a bit for each rank that is leaving, up to the last one.
+struct Heartbeat {
+  using Entry = std::uint16_t;
+
+  struct Head {
+    JobClock::Reading sent;
+    Time sign_of_life;  ///< See Vitals.
+    Overload::News overload;
+    std::uint32_t first = 0;       ///< Where in the table this part begins.
+    std::uint32_t is_hearing = 0;  ///< 1 if the sender hears some other node.
+  };
+  static_assert(std::has_unique_object_representations_v<Head>);
+
+  static constexpr Duration kAgeUnit = std::chrono::milliseconds(5);
+  static constexpr Entry kUnknownAge = UINT16_MAX;
+
+  /// Rounds up, so that passing a date on never makes it newer.
+  static Entry age_entry(Duration age) {
+    return static_cast<Entry>(
+        std::clamp<std::int64_t>((age + kAgeUnit - Duration(1)) / kAgeUnit, 0, kUnknownAge));
+  }
+  /// Moves `date` on to what `age` says, if that is newer.
+  void merge(Entry age, Time& date) const {
+    if (age != kUnknownAge) date = std::max(date, head.sent.job - age * kAgeUnit);
+  }
+
+  /// Cuts `table` into datagrams of at most `most_bytes`.
+  static std::vector<std::vector<std::byte>> write(Head head, std::span<const Entry> table,
+                                                   std::size_t most_bytes) {
+    std::vector<std::vector<std::byte>> parts;
+    while (head.first < table.size()) {
+      const std::size_t count =
+          std::min((most_bytes - sizeof head) / sizeof(Entry), table.size() - head.first);
+      append(parts.emplace_back(), bytes_of(head));
+      append(parts.back(), std::as_bytes(table.subspan(head.first, count)));
+      head.first += count;
+    }
+    return parts;
+  }
+
+  /// Empty if it is malformed.
+  static std::optional<Heartbeat> read(Bytes payload) {
+    const std::optional<Head> head = take<Head>(payload);
+    if (!head || payload.size() % sizeof(Entry) != 0) return std::nullopt;
+    const Overload::News& news = head->overload;
+    for (const Time time : {head->sent.job, head->sent.wall, head->sign_of_life, news.late_since,
+                            news.late_until, news.queued_until, news.overloaded_until}) {
+      if (time < Time{} || time > Time(std::chrono::years(20))) return std::nullopt;
+    }
+    return Heartbeat{*head, payload};
+  }
+
+  Head head;
+  Bytes entries;
+};
+
+}  // namespace landfall

@@ -1,0 +1,157 @@
+#include "failure/node_lease.hpp"
+
+#include "failure/neighbours.hpp"
+
+namespace landfall {
+namespace {
+
+using Entry = Heartbeat::Entry;
+constexpr int kEntryBits = 16;
+constexpr int kEntriesPerWord = 64 / kEntryBits;
+
+}  // namespace
+
+NodeLease::NodeLease(const Node& node, Time now)
+    : node_(node),
+      clock_(node.status, now),
+      vitals_(node, now),
+      overload_(node, clock_),
+      allowance_(node.job.join_limit - node.job.silence),
+      last_pass_(now),
+      proofs_(node.job.nodes),
+      in_touch_(node.job.nodes, Uptime({})) {
+  for (const int neighbour : neighbours_of(node.index, node.job.nodes)) neighbours_[neighbour] = {};
+}
+
+void NodeLease::look(Time now) {
+  last_pass_ = clock_.local();
+  clock_.advance(now, vitals_.look(clock_, now, has_halted_));
+  if (has_halted_) queue_since_halt_ = queue();
+}
+
+bool NodeLease::on_heartbeat(int sender, Bytes payload) {
+  const auto found = neighbours_.find(sender);
+  const std::optional<Heartbeat> heartbeat = Heartbeat::read(payload);
+  if (found == neighbours_.end() || !heartbeat) return false;
+  Neighbour& from = found->second;
+  const Heartbeat::Head& head = heartbeat->head;
+  if (head.first + heartbeat->entries.size() / sizeof(Entry) >
+      proofs_.size() + divide_up(node_.job.ranks, kEntryBits))
+    return false;
+
+  clock_.merge(head.sent);
+  overload_.merge(head.overload);
+  if (!has_halted_) {
+    merge_table(*heartbeat);
+    proofs_[sender] = std::max(proofs_[sender], head.sign_of_life);
+    echoed_.advance(proofs_[node_.index], {});
+  }
+  newest_ = std::max(newest_, head.sent.job);
+  if (head.is_hearing != 0) from.in_touch_at = std::max(from.in_touch_at, head.sent.job);
+  // A copy that the network delivers late shows nothing about the link now.
+  if (head.sent.wall <= from.newest_wall) return true;
+  from.newest_wall = head.sent.wall;
+  const Duration delay = clock_.reading().wall - head.sent.wall;
+  // It may have waited in the socket since the last pass.
+  overload_.on_delay(delay - (clock_.local() - last_pass_));
+  vitals_.on_heard(clock_.local() - delay);
+  return true;
+}
+
+void NodeLease::merge_table(const Heartbeat& heartbeat) {
+  std::size_t index = heartbeat.head.first;
+  for (Bytes rest = heartbeat.entries; const std::optional<Entry> entry = take<Entry>(rest);
+       ++index) {
+    if (index < proofs_.size()) {
+      heartbeat.merge(*entry, proofs_[index]);
+    } else {
+      const std::size_t first_rank = (index - proofs_.size()) * kEntryBits;
+      node_.status.leaving[first_rank / 64] |= std::uint64_t{*entry} << first_rank % 64;
+    }
+  }
+}
+
+std::vector<std::vector<std::byte>> NodeLease::beat(std::size_t most_bytes) {
+  if (overload_.look(vitals_)) vitals_.on_heard(clock_.local());
+  for (int node = 0; node < node_.job.nodes; ++node) {
+    if (!overload_.is_overloaded())
+      in_touch_[node].advance(std::min(proofs_[node], proofs_[node_.index]), {});
+    in_touch_[node].forget_before(clock_.now() - 20 * node_.job.join_limit);
+  }
+  outward_queue_ = std::max(
+      queue(), std::min(outward_queue_, clock_.now() - proofs_[node_.index] - kLongestGap));
+  echoed_.forget_before(proofs_[stalest()]);
+  if (!has_halted_) sign_of_life_ = vitals_.sign_of_life(clock_);
+  if (node_.job.nodes == 1) proofs_[0] = std::max(proofs_[0], sign_of_life_);
+
+  std::vector<Entry> table;
+  table.reserve(proofs_.size());
+  for (const Time proof : proofs_) table.push_back(Heartbeat::age_entry(clock_.now() - proof));
+  append_leaving_ranks(table);
+  return Heartbeat::write(
+      {clock_.reading(), sign_of_life_, overload_.news(), 0, vitals_.is_hearing() ? 1U : 0U}, table,
+      most_bytes);
+}
+
+/// For ranks that would wait for them in another team.
+void NodeLease::append_leaving_ranks(std::vector<Entry>& table) const {
+  auto& leaving = node_.status.leaving;
+  for (const LocalRank& local : node_.ranks) {
+    if (local.queues->state.load() != RankState::leaving) continue;
+    leaving[local.rank / 64] |= std::uint64_t{1} << local.rank % 64;
+  }
+  const std::size_t ages = table.size();
+  for (std::size_t entry = 0; entry < divide_up(node_.job.ranks, kEntryBits); ++entry) {
+    table.push_back(static_cast<Entry>(leaving[entry / kEntriesPerWord].load() >>
+                                       entry % kEntriesPerWord * kEntryBits));
+  }
+  while (table.size() > ages && table.back() == 0) table.pop_back();
+}
+
+void NodeLease::end_start_up() {
+  const Time floor = std::min(clock_.now(), Time(std::exchange(allowance_, {})));
+  for (Time& proof : proofs_) proof = std::max(proof, floor);
+  newest_ = std::max(newest_, floor);
+}
+
+void NodeLease::halt() {
+  end_start_up();
+  has_halted_ = true;
+}
+
+Duration NodeLease::age(int node) const {
+  return age_of(proofs_[node]) - (node == node_.index ? outward_queue_ : Duration{});
+}
+
+Duration NodeLease::age_while_heard(int node) const {
+  return echoed_.since(proofs_[node]) - queue() - allowance_;
+}
+
+Duration NodeLease::time_alone() const {
+  return node_.job.nodes == 1 ? Duration{} : age_of(newest_);
+}
+
+int NodeLease::stalest() const {
+  int stalest = node_.index;
+  Time oldest = proofs_[stalest] + outward_queue_;
+  for (int node = 0; node < node_.job.nodes; ++node) {
+    if (node == node_.index || proofs_[node] > oldest) continue;
+    stalest = node;
+    oldest = proofs_[node];
+  }
+  return stalest;
+}
+
+std::vector<int> NodeLease::in_touch_within(Duration time) const {
+  std::vector<int> nodes;
+  for (const auto& [node, neighbour] : neighbours_) {
+    if (age_of(neighbour.in_touch_at) < time) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+Duration NodeLease::unexplained(const Vitals::Wait& wait) const {
+  return in_touch_[wait.node].since(clock_.now() - wait.length) - 2 * queue();
+}
+
+}  // namespace landfall

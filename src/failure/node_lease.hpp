@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+
+#include "failure/heartbeat.hpp"
+#include "failure/limits.hpp"
+
+namespace landfall {
+
+/// A node goes on only while it has proof that every node was alive less than Limits::lease ago.
+/// Its proof of itself is the echo: what the others say they have heard. Heartbeats spread the
+/// newest proof of each node, dated on the job's clock.
+class NodeLease {
+ public:
+  NodeLease(const Node& node, Time now);
+
+  /// Moves the clock on. Call first in each pass.
+  void look(Time now);
+  /// False if it is malformed.
+  bool on_heartbeat(int sender, Bytes payload);
+  /// Returns the datagrams for each heartbeat neighbour.
+  std::vector<std::vector<std::byte>> beat(std::size_t most_bytes);
+  /// Every engine has started, so the allowance for that is over.
+  void end_start_up();
+  /// From now on the node gives no sign of life, and takes none, so nothing puts off its verdict.
+  void halt();
+
+  /// For how long `node` has gone unheard, less the delay of queues and the start-up allowance.
+  Duration age(int node) const;
+  /// The part of that in which this node was heard, so that no outage of its own adds to it.
+  Duration age_while_heard(int node) const;
+  /// The age of the newest heartbeat from anybody.
+  Duration time_alone() const;
+  int stalest() const;
+  Duration oldest_age() const { return age(stalest()); }
+  /// The heartbeat neighbours that have heard others, and been heard here, within `time`.
+  std::vector<int> in_touch_within(Duration time) const;
+  /// How much of `wait` had both its ends heard and the job not overloaded, less queues.
+  Duration unexplained(const Vitals::Wait& wait) const;
+
+  Duration allowance() const { return allowance_; }
+  /// After the halt it is the longest since, because halted sockets report no queue.
+  Duration queue() const { return std::max(overload_.queue(), queue_since_halt_); }
+  const JobClock& clock() const { return clock_; }
+  const Vitals& vitals() const { return vitals_; }
+
+ private:
+  struct Neighbour {
+    Time newest_wall;  ///< Of its heartbeats.
+    Time in_touch_at;
+  };
+
+  Duration age_of(Time date) const { return clock_.now() - date - queue() - allowance_; }
+  void merge_table(const Heartbeat& heartbeat);
+  void append_leaving_ranks(std::vector<Heartbeat::Entry>& table) const;
+
+  const Node& node_;
+  JobClock clock_;
+  Vitals vitals_;
+  Overload overload_;
+  Duration allowance_;
+  bool has_halted_ = false;
+  Duration queue_since_halt_{};
+  Time last_pass_;  ///< The one before this, on the node's clock. The others are on the job's.
+  /// The echo may have passed a queue on its way out too, when that was longer than now.
+  Duration outward_queue_{};
+  Time sign_of_life_;
+  Time newest_;  ///< When the newest heartbeat was sent.
+  std::map<int, Neighbour> neighbours_;
+  std::vector<Time> proofs_;
+  Uptime echoed_{Time{}};         ///< The time for which this node was heard.
+  std::vector<Uptime> in_touch_;  ///< By node: the time for which it and this one were both heard.
+};
+
+}  // namespace landfall

@@ -1,0 +1,100 @@
+#include "failure/vitals.hpp"
+
+namespace landfall {
+namespace {
+
+/// A thread may be kept off its core, and a few heartbeats in a row be lost, in any healthy job.
+constexpr Duration kShortestOutage = 5 * kBeatPeriod;
+
+}  // namespace
+
+void Vitals::Run::extend(Time time, Time back_by) {
+  if (time - until > kShortestOutage) since = back_by;
+  until = std::max(until, time);
+}
+
+Vitals::Vitals(const Node& node, Time now)
+    : node_(node),
+      uptime_(now),
+      engine_{now, now},
+      hearing_{now, now},
+      ranks_(node.ranks.size(), {Pulse(now), {now, now}, {}, {}}),
+      lanes_(node.job.lanes, {now, now}) {}
+
+Duration Vitals::look(const JobClock& clock, Time now, bool counts_alone) {
+  const Time looked_at = engine_.until;
+  engine_.extend(now, now);
+  Time oldest = looked_at;
+  Duration vouched{};
+  bool counts = counts_alone;
+  for (int local = 0; local < std::ssize(ranks_); ++local) {
+    Rank& rank = ranks_[local];
+    const Duration ran = rank.pulse.look(node_.ranks[local].queues->beat.load(), now);
+    rank.run.extend(rank.pulse.heard(), now);
+    if (ran != Duration{}) rank.ran_at = clock.date_of(rank.run.until);
+    vouched = std::max(vouched, ran);
+    counts = counts || ran != Duration{} || is_fresh(rank.run.until);
+    oldest = std::min(oldest, rank.run.until);
+  }
+  for (int lane = 0; lane < node_.job.lanes; ++lane) {
+    const Time ran_at = node_.status.threads[lane].ran_at.load(std::memory_order_relaxed);
+    lanes_[lane].extend(std::clamp(ran_at, lanes_[lane].until, now), now);
+    oldest = std::min(oldest, lanes_[lane].until);
+  }
+  uptime_.advance(now, vouched);
+  uptime_.forget_before(oldest - node_.job.join_limit);  // Lanes date their waits before that.
+  return counts ? uptime_.since(looked_at) : Duration{};
+}
+
+bool Vitals::is_hearing() const { return engine_.until - hearing_.until <= kShortestOutage; }
+
+Time Vitals::sign_of_life(const JobClock& clock) {
+  Run rest = engine_;
+  const auto intersect = [&](const Run& run) {
+    rest = {std::max(rest.since, run.since), std::min(rest.until, run.until)};
+  };
+  if (node_.job.nodes != 1) intersect(hearing_);
+  std::ranges::for_each(lanes_, intersect);
+  for (Rank& rank : ranks_) {
+    if (std::max(rest.since, rank.run.since) > rest.until || rest.since >= rank.run.until) continue;
+    rank.sign = std::max(rank.sign, clock.date_of(std::min(rest.until, rank.run.until)));
+  }
+  return std::ranges::min(ranks_, {}, &Rank::sign).sign;
+}
+
+/// The job's clock also runs while the whole node is paused, and the node's while the job is
+/// suspended. Neither is the fault of one rank.
+std::optional<int> Vitals::paused_rank(const JobClock& clock, Duration limit) const {
+  for (int local = 0; local < std::ssize(ranks_); ++local) {
+    const Rank& rank = ranks_[local];
+    // The job's clock may be a beat behind, since it then moves only with heartbeats.
+    if (uptime_.since(rank.run.until) >= limit && clock.now() - rank.ran_at >= limit - kBeatPeriod)
+      return local;
+  }
+  return std::nullopt;
+}
+
+std::optional<int> Vitals::stuck_lane(Duration limit) const {
+  for (int lane = 0; lane < node_.job.lanes; ++lane) {
+    if (uptime_.since(lanes_[lane].until) >= limit) return lane;
+  }
+  return std::nullopt;
+}
+
+std::vector<Vitals::Wait> Vitals::waits() const {
+  std::vector<Wait> waits;
+  for (int local = 0; local < std::ssize(ranks_); ++local) {
+    const PathSilence silence = node_.ranks[local].queues->longest_silence.load();
+    if (silence.milliseconds == 0 || !is_fresh(rank_ran_at(local))) continue;
+    waits.push_back({node_.job.places[silence.peer].node,
+                     silence.length() + uptime_.since(rank_ran_at(local))});
+  }
+  for (int lane = 0; lane < node_.job.lanes; ++lane) {
+    const Unanswered wait = node_.status.threads[lane].longest_wait.get();
+    if (wait.since != Time{} && is_fresh(lane_ran_at(lane)))
+      waits.push_back({wait.node, uptime_.since(wait.since)});
+  }
+  return waits;
+}
+
+}  // namespace landfall

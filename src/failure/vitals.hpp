@@ -1,0 +1,68 @@
+#pragma once
+
+#include "base/silence.hpp"
+#include "failure/job_clock.hpp"
+#include "shm/node.hpp"
+
+namespace landfall {
+
+/// What an engine sees of its own node: when its ranks and lanes ran, and when it heard another
+/// node. Times are on the node's own clock.
+class Vitals {
+ public:
+  /// For an answer from `node`, up to now.
+  struct Wait {
+    int node;
+    Duration length;
+  };
+
+  Vitals(const Node& node, Time now);
+
+  /// Returns for how long the node has run since the last look. An engine whose ranks are all
+  /// stopped does not count that time, unless `counts_alone`: a scheduler that suspends a job may
+  /// not know of its engines.
+  Duration look(const JobClock& clock, Time now, bool counts_alone);
+  void on_heard(Time time) { hearing_.extend(time, time); }
+  bool is_hearing() const;
+
+  /// The time, on the job's clock, as of which the node can vouch for all its ranks. Each counts
+  /// only when it ran together with all of the engine, while the node heard another. So faults that
+  /// follow each other are one silence, but the pauses of different ranks do not add up.
+  Time sign_of_life(const JobClock& clock);
+
+  Time rank_ran_at(int local) const { return ranks_[local].run.until; }
+  Time lane_ran_at(int lane) const { return lanes_[lane].until; }
+  std::optional<int> paused_rank(const JobClock& clock, Duration limit) const;
+  std::optional<int> stuck_lane(Duration limit) const;
+  /// The longest wait of each rank and lane that runs, and so can read an answer.
+  std::vector<Wait> waits() const;
+
+ private:
+  /// The last stretch of time for which something has worked without an outage.
+  struct Run {
+    Time since;
+    Time until;
+
+    /// It worked at `time`. If that ends an outage, it was back by `back_by`.
+    void extend(Time time, Time back_by);
+  };
+
+  struct Rank {
+    Pulse pulse;
+    Run run;
+    // On the job's clock.
+    Time ran_at;
+    Time sign;
+  };
+
+  bool is_fresh(Time time) const { return engine_.until - time <= kLongestGap; }
+
+  const Node& node_;
+  Uptime uptime_;
+  Run engine_;
+  Run hearing_;
+  std::vector<Rank> ranks_;
+  std::vector<Run> lanes_;
+};
+
+}  // namespace landfall

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <vector>
+
+#include "shm/node_status.hpp"
+
+namespace landfall {
+
+/// Shows the engine that one socket's datagrams come through a long queue, which holds heartbeats
+/// back too. A datagram that comes late, but in order, has been in one. A stray copy has not.
+class QueueMeter {
+ public:
+  /// The job's wall clock, in 16 bits that wrap.
+  using WallStamp = std::uint16_t;
+
+  QueueMeter(const NodeStatus& status, Counts& counts) : status_(status), counts_(counts) {}
+
+  /// What a datagram that leaves at `time` must carry.
+  static WallStamp wall_stamp(const NodeStatus& status, Time time) {
+    const Time wall = time + status.wall_offset.load(std::memory_order_relaxed);
+    return static_cast<WallStamp>(wall.time_since_epoch() / kUnit);
+  }
+
+  /// Call for each datagram whose `stamp` is its sender's clock in microseconds. `sender` is a node
+  /// or a rank, and `number` orders its datagrams of one stamp.
+  void on_arrival(std::size_t sender, std::uint32_t stamp, std::uint64_t number, WallStamp sent,
+                  Time arrived) {
+    if (sender >= newest_.size()) newest_.resize(sender + 1);
+    Newest& newest = newest_[sender];
+    const auto count = static_cast<std::uint16_t>(number);
+    const bool is_old = stamp == newest.stamp ? static_cast<std::int16_t>(count - newest.count) <= 0
+                                              : newest.stamp - stamp < kOldestCopy;
+    if (newest.is_known && is_old) return;
+    newest = {stamp, count, true};
+    const auto delay = static_cast<std::int16_t>(wall_stamp(status_, arrived) - sent) * kUnit;
+    if (delay < Counts::kLate) return;
+    counts_.late_ms.add(delay.count());
+    counts_.late.add();
+  }
+
+ private:
+  static constexpr std::chrono::milliseconds kUnit{10};
+  /// In microseconds. A stamp that seems older has wrapped since its sender's last datagram.
+  static constexpr std::uint32_t kOldestCopy = 30'000'000;
+
+  struct Newest {
+    std::uint32_t stamp = 0;
+    std::uint16_t count = 0;
+    bool is_known = false;
+  };
+
+  const NodeStatus& status_;
+  Counts& counts_;
+  std::vector<Newest> newest_;  ///< By sender.
+};
+
+}  // namespace landfall

@@ -1,0 +1,160 @@
+#include <gtest/gtest.h>
+
+#include "failure/diagnosis.hpp"
+#include "fake_node.hpp"
+#include "transport/udp/queue_meter.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Node 0 of three, whose ranks and lane run, and whose heartbeats the test writes.
+class LeaseOfNode : public testing::Test {
+ protected:
+  /// From a node that has just heard everybody.
+  Message heartbeat() const {
+    const Time now{fake_.now - started_};
+    return Heartbeat::write({{now, now}, now, {}, 0, 1}, std::vector<Heartbeat::Entry>(3), 1024)[0];
+  }
+  void run(Duration time, const std::function<void()>& each_beat) {
+    for (const Time end = fake_.now + time; fake_.now < end;) {
+      fake_.now += kBeatPeriod;
+      for (FakeNode::Rank& rank : fake_.ranks) ++rank.queues->beat;
+      fake_.status.threads[0].ran_at = fake_.now;
+      lease_.look(fake_.now);
+      each_beat();
+      lease_.beat(1024);
+    }
+  }
+  void count_late(Duration delay) {
+    lane_.late.add();
+    lane_.late_ms.add(delay / 1ms);
+  }
+  bool is_alarmed() const { return diagnose(fake_.node, lease_).has_value(); }
+
+  FakeNode fake_{0, 3};
+  Time started_ = fake_.now;
+  Counts& lane_ = fake_.status.threads[0].counts;
+  NodeLease lease_{fake_.node, fake_.now};
+};
+
+TEST_F(LeaseOfNode, IsRenewedByNewHeartbeatsAndNotByCopies) {
+  run(10s, [&] { EXPECT_TRUE(lease_.on_heartbeat(1, heartbeat())); });
+  EXPECT_EQ(lease_.oldest_age(), 0s);
+  const Message last = heartbeat();
+  run(3s, [&] { EXPECT_TRUE(lease_.on_heartbeat(1, last)); });
+  EXPECT_EQ(lease_.oldest_age(), 3s);
+  EXPECT_FALSE(lease_.vitals().is_hearing());
+  EXPECT_TRUE(is_alarmed());
+}
+
+TEST_F(LeaseOfNode, RefusesAMalformedHeartbeat) {
+  Message cut_short = heartbeat();
+  cut_short.pop_back();
+  EXPECT_FALSE(lease_.on_heartbeat(1, cut_short));
+  const std::vector<Heartbeat::Entry> too_many(5);
+  EXPECT_FALSE(lease_.on_heartbeat(1, Heartbeat::write({}, too_many, 1024)[0]));
+  EXPECT_FALSE(lease_.on_heartbeat(0, heartbeat()));
+}
+
+TEST_F(LeaseOfNode, OutlastsAQueueButNotItsEnd) {
+  run(20s, [&] { count_late(fake_.now - started_); });
+  EXPECT_FALSE(is_alarmed());
+  EXPECT_TRUE(fake_.status.is_overloaded);
+  run(3s, [] {});
+  EXPECT_TRUE(is_alarmed());
+  EXPECT_FALSE(fake_.status.is_overloaded);
+}
+
+TEST_F(LeaseOfNode, TakesOneBurstOfLateDatagramsForNoQueue) {
+  run(1s, [] {});
+  run(2 * kBeatPeriod, [&] { count_late(2s); });
+  EXPECT_EQ(lease_.queue(), 0s);
+}
+
+TEST_F(LeaseOfNode, IsOverloadedByAReaderThatReadsButNeverCatchesUp) {
+  const auto is_overloaded_if = [&](bool reads, bool drains) {
+    run(3s, [&] {
+      lane_.reads.add(reads ? 1 : 0);
+      lane_.drains.add(drains ? 1 : 0);
+    });
+    return fake_.status.is_overloaded.load();
+  };
+  EXPECT_TRUE(is_overloaded_if(true, false));
+  EXPECT_FALSE(is_overloaded_if(true, true));
+  EXPECT_FALSE(is_overloaded_if(false, false)) << "one that is stuck is not slow";
+}
+
+TEST_F(LeaseOfNode, CountsOnlyDatagramsThatComeLateAndInOrder) {
+  QueueMeter meter(fake_.status, lane_);
+  const auto arrive = [&](std::uint32_t stamp, std::uint64_t number, Duration delay) {
+    meter.on_arrival(2, stamp, number, QueueMeter::wall_stamp(fake_.status, fake_.now),
+                     fake_.now + delay);
+    return lane_.late.get();
+  };
+  EXPECT_EQ(arrive(UINT32_MAX, 7, 250ms), 0);
+  EXPECT_EQ(arrive(UINT32_MAX, 7, 1s), 0) << "a copy";
+  EXPECT_EQ(arrive(UINT32_MAX, 8, 1s), 1);
+  EXPECT_EQ(arrive(5, 0, 2s), 2) << "the stamp has wrapped";
+  EXPECT_EQ(arrive(UINT32_MAX, 9, 2s), 2) << "it was overtaken";
+  EXPECT_EQ(lane_.late_ms.get(), 3000);
+}
+
+/// Three engines after an alarm. Only the last knows that a step in doubt was committed.
+class Verdict : public testing::Test {
+ protected:
+  static constexpr StepId kStep{1, 7};
+
+  void raise(const std::vector<int>& in_touch) {
+    VoteMessage commit{vote_for({.operation = Operation::barrier}), {}};
+    commit.ballot.id = kStep;
+    commit.ballot.voter = 0;
+    commit.ballot.is_last = 1;
+    for (int node = 0; node < 3; ++node) {
+      FailureAgreement& engine = engines_.emplace_back(fake_.job, node, 1024);
+      if (node == 2) engine.remember(commit, fake_.now);
+      engine.raise({Code::rank_died, 0, 0, {}}, in_touch, fake_.now);
+      engine.join(std::vector(node == 2 ? 0 : 1, kStep));
+    }
+  }
+  /// Whether node 0 has its verdict after `time`, in which so many nodes took part.
+  bool run(Duration time, int nodes) {
+    std::array<bool, 3> has_verdict{};
+    for (const Time end = fake_.now + time; fake_.now < end; fake_.now += 10ms) {
+      for (int from = 0; from < nodes; ++from) {
+        has_verdict[from] = engines_[from].poll(fake_.now, [&](int to, Bytes alarm) {
+          if (to < nodes) engines_[to].receive(from, alarm, fake_.now);
+        });
+      }
+    }
+    return has_verdict[0];
+  }
+
+  FakeNode fake_{0, 3};
+  std::vector<FailureAgreement> engines_;
+};
+
+TEST_F(Verdict, WaitsForAMemberHoweverLateItIs) {
+  raise({0, 1, 2});
+  EXPECT_FALSE(run(1min, 2));
+  EXPECT_TRUE(run(1s, 3));
+  for (const FailureAgreement& engine : engines_) EXPECT_EQ(engine.commits().size(), 1);
+}
+
+TEST_F(Verdict, TakesNoNewsFromANodeThatWasOutOfTouch) {
+  raise({0, 1});
+  EXPECT_TRUE(run(1s, 3));
+  EXPECT_TRUE(engines_[0].commits().empty() && engines_[1].commits().empty());
+}
+
+TEST_F(Verdict, TakesNoNewsFromAMemberThatComesBackAtTheDeadline) {
+  raise({0, 1, 2});
+  run(1s, 2);
+  for (FailureAgreement& engine : engines_) engine.refuse_latecomers();
+  run(1s, 3);
+  EXPECT_TRUE(engines_[0].commits().empty() && engines_[1].commits().empty());
+}
+
+}  // namespace
+}  // namespace landfall::test
