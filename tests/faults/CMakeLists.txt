@@ -36,6 +36,9 @@ set(seed 0)
 foreach(scenario IN LISTS scenarios)
   math(EXPR seed "${seed} + 1")
   add_fault_test(${scenario} run ${scenario} --seed ${seed})
+  if(scenario MATCHES "^slow_receiver")
+    list(APPEND costly faults.${scenario})
+  endif()
 endforeach()
 # The rendezvous host is killed and a node's only rank is stopped, which once hung its launcher.
 add_fault_test(regression.hung_launcher run two_faults --seed 8703)
@@ -44,4 +47,4 @@ add_fault_test(soak_plans soak --seconds 10 --mix plans)
 
 # Sanitizers hold on to freed memory, and make these crowds and heaps too costly.
 set_property(TEST faults.soak faults.soak_plans faults.large_offsets faults.crowd faults.incast
-             faults.churn APPEND PROPERTY LABELS no-sanitizer)
+             faults.churn ${costly} APPEND PROPERTY LABELS no-sanitizer)

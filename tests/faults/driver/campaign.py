@@ -10,10 +10,9 @@ from typing import Any
 from driver import fatal, harmless, lanes, midway, overlapping, restarts, slow_port
 
 SCENARIOS = fatal.SCENARIOS | harmless.SCENARIOS | midway.SCENARIOS | overlapping.SCENARIOS
-SCENARIOS |= restarts.SCENARIOS | lanes.SCENARIOS
-# CTest and a campaign leave these out, unless they are named.
-ON_REQUEST = slow_port.SCENARIOS | overlapping.MUTE_THEN_CUT | slow_port.ON_64_NODES
-ALL = SCENARIOS | ON_REQUEST
+SCENARIOS |= restarts.SCENARIOS | lanes.SCENARIOS | slow_port.SCENARIOS | overlapping.MUTE_THEN_CUT
+# CTest and a campaign leave out those that need 64 nodes, unless they are named.
+ALL = SCENARIOS | slow_port.ON_64_NODES
 # Run again at full size. Their seeds pick three different nodes in turn.
 AT_SCALE = [
     "kill_rank",
