@@ -39,7 +39,7 @@ void check_nodes(const Launch& launch) {
 }
 
 /// Removes the token from the environment, so that ranks do not inherit it.
-std::optional<Meeting> take_meeting(const Launch& launch) {
+std::optional<Meeting> take_meeting(const Launch& launch, Duration timeout) {
   const auto token = environment_value(kTokenVariable);
   ::unsetenv(kTokenVariable);
   if (!launch.seat) return std::nullopt;
@@ -48,7 +48,9 @@ std::optional<Meeting> take_meeting(const Launch& launch) {
                 "joining across machines needs the same secret in LANDFALL_TOKEN on each. Make one "
                 "with: head -c 24 /dev/urandom | base64");
   }
-  Meeting meeting{resolve_endpoint(launch.seat->rendezvous), *token};
+  Meeting meeting{resolve_endpoint(launch.seat->rendezvous,
+                                   launch.seat->node == 0 ? std::optional(timeout) : std::nullopt),
+                  *token};
   const int launchers = launch.layout.nodes() + launch.restarts.spare_nodes;
   if (launch.restarts.max_restarts > 0 &&
       ntohs(meeting.endpoint.address.sin_port) + launchers - 1 > UINT16_MAX) {
@@ -78,7 +80,7 @@ int run_job(const Launch& launch) {
   check_nodes(launch);
   const Settings settings = settings_from_environment();
   if (!settings.interface.empty()) choose_interface(settings.interface, false);
-  const std::optional<Meeting> meeting = take_meeting(launch);
+  const std::optional<Meeting> meeting = take_meeting(launch, settings.startup_timeout);
   Spawner spawner(launch, settings);
   return run_in_keeper([&](KeeperSignals& signals) {
     // Node 0 holds a connection to each other node. Ranks keep the limit of the user.

@@ -44,7 +44,7 @@ std::string find_program(const std::string& name) {
 }
 
 void set_variable(const char* variable, const std::string& value) {
-  checked(::setenv(variable, value.c_str(), 1), "set the ranks' environment");
+  if (::setenv(variable, value.c_str(), 1) < 0) std::abort();
 }
 
 void close_standard_input() {
@@ -64,13 +64,6 @@ Spawner::Spawner(const Launch& launch, const Settings& settings)
 
 std::vector<pid_t> Spawner::start_ranks(const Launch& launch,
                                         const Inheritance& inheritance) const {
-  set_variable(kSizeVariable, std::to_string(launch.layout.ranks()));
-  set_variable(kLinkVariable, describe_link(inheritance.socket, inheritance.board));
-  set_variable("LANDFALL_ENGINE_CPUS", format_ranges(engine_cpus_));
-  if (!inheritance.route.empty()) set_variable(kRouteVariable, inheritance.route);
-  ::unsetenv(kRestartsVariable);
-  if (inheritance.restarts) set_variable(kRestartsVariable, std::to_string(*inheritance.restarts));
-
   // The pipe closes when the last child has executed the program, or carries the reason why not.
   std::array<int, 2> ends{};
   checked(::pipe2(ends.data(), O_CLOEXEC), "open a pipe");
@@ -95,8 +88,15 @@ std::vector<pid_t> Spawner::start_ranks(const Launch& launch,
 }
 
 void Spawner::become_rank(const Launch& launch, int rank, const Inheritance& inheritance) const {
-  ::setenv(kRankVariable, std::to_string(rank).c_str(), 1);
-  ::setenv("LANDFALL_NODE", std::to_string(launch.layout.node_of(rank)).c_str(), 1);
+  // Only the child changes its environment: the keeper has a thread that reads it to look up names.
+  set_variable(kSizeVariable, std::to_string(launch.layout.ranks()));
+  set_variable(kRankVariable, std::to_string(rank));
+  set_variable("LANDFALL_NODE", std::to_string(launch.layout.node_of(rank)));
+  set_variable(kLinkVariable, describe_link(inheritance.socket, inheritance.board));
+  set_variable("LANDFALL_ENGINE_CPUS", format_ranges(engine_cpus_));
+  if (!inheritance.route.empty()) set_variable(kRouteVariable, inheritance.route);
+  ::unsetenv(kRestartsVariable);
+  if (inheritance.restarts) set_variable(kRestartsVariable, std::to_string(*inheritance.restarts));
   ::setpgid(0, launcher_group_);  // The keeper has left it if this is a restart.
   ::dup2(inheritance.input, STDIN_FILENO);
   if (rank != 0) close_standard_input();

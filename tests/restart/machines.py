@@ -22,6 +22,7 @@ class MachinesTest(LaunchTest):
         MachinesTest.made += 1
         self.bridge = f"fabric{self.made}"
         self.launchers = {}
+        self.point_name_at(0)
         for bridge in (self.bridge, self.bridge + "b"):
             ip(f"link add {bridge} up type bridge")
         for machine in range(self.NODES + self.SPARES):
@@ -35,10 +36,15 @@ class MachinesTest(LaunchTest):
     def name(self, machine):
         return f"test{self.made}m{machine}"
 
+    def point_name_at(self, machine):
+        """Makes `first` the name of a machine, or of none."""
+        with open("/etc/hosts", "w") as hosts:
+            hosts.write("" if machine is None else f"10.20.30.{machine + 1} first\n")
+
     def boot(self, machine, options, *command):
         self.launchers[machine] = self.start(
             "ip", "netns", "exec", self.name(machine), LANDFALL, "run", "--nodes", self.NODES,
-            "--spare-nodes", self.SPARES, "--node-rank", machine, "--rendezvous", "10.20.30.1:7400",
+            "--spare-nodes", self.SPARES, "--node-rank", machine, "--rendezvous", "first:7400",
             *options.split(), "--", *command,
             env={"LANDFALL_TOKEN": "open sesame", "LANDFALL_MACHINE": str(machine)})
 
@@ -83,5 +89,9 @@ def main_in_a_sandbox():
         os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc",
                               "--kill-child", sys.executable, "-B", *sys.argv])
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
+    for name, text in (("hosts", ""), ("nsswitch.conf", "hosts: files\n")):
+        with open(f"/run/{name}", "w") as own:
+            own.write(text)
+        subprocess.run(["mount", "--bind", f"/run/{name}", f"/etc/{name}"], check=True)
     ip("link set lo up")
     main()

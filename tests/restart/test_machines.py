@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from harness import BIN, wait_for
-from machines import MachinesTest, main_in_a_sandbox
+from machines import MachinesTest, ip, main_in_a_sandbox
 
 HASHES = {}
 
@@ -145,6 +145,46 @@ class Losses(ForecastTest):
             self.kill(machine)
         self.boot_model(0)
         self.ends_well("launcher 0 is back as node 0")
+
+
+class Names(MachinesTest):
+    NODES, SPARES = 2, 0
+    MODEL = (BIN / "saving_rank", "restore", "save=1", "await_error#0")
+
+    def name_appears_late(self, options):
+        self.point_name_at(None)
+        for machine in (0, 1):
+            self.boot(machine, options, *self.MODEL[:-1])
+        self.await_text("waiting for it", 2)
+        self.point_name_at(0)
+        for launcher in self.launchers.values():
+            self.succeeds(launcher)
+
+    def test_may_appear_late(self):
+        self.name_appears_late("")
+
+    def test_may_appear_late_for_a_job_that_restarts(self):
+        self.name_appears_late("--max-restarts 1")
+
+    def test_that_never_appear_are_named(self):
+        self.point_name_at(None)
+        for machine in (0, 1):
+            self.boot(machine, "--startup-timeout 1s", "true")
+        for launcher in self.launchers.values():
+            self.assertNotEqual(launcher.finish(), 0)
+            self.assertRegex(launcher.text.splitlines()[-1], "first.* within 1s")
+
+    def test_lead_to_node_0_at_its_new_address(self):
+        for machine in (0, 1):
+            self.boot(machine, "--max-restarts 1", *self.MODEL)
+        self.await_text("saved", 2)
+        self.kill(0)
+        ip(f"-n {self.name(0)} address flush dev wire")
+        ip(f"-n {self.name(0)} address add 10.20.30.9/24 dev wire")
+        self.point_name_at(8)
+        self.boot(0, "--max-restarts 1", *self.MODEL)
+        for launcher in self.launchers.values():
+            self.assertIn("restored 1 whole", self.succeeds(launcher))
 
 
 if __name__ == "__main__":

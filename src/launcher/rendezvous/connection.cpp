@@ -39,7 +39,19 @@ void keep_from_ranks(auto& socket) { ::fcntl(socket.native_handle(), F_SETFD, FD
 /// Pending operations share it with its Connection.
 class Connection::Stream : public std::enable_shared_from_this<Stream> {
  public:
-  Stream(tcp::socket socket, TokenTls& tls) : tls_(std::move(socket), tls.context()) {}
+  Stream(tcp::socket socket, TokenTls& tls)
+      : tls_(std::move(socket), tls.context()), resolver_(tls_.get_executor()) {}
+
+  void call(const TcpEndpoint& target) {
+    resolver_.async_resolve(tcp::v4(), target.host(),
+                            std::to_string(ntohs(target.address.sin_port)),
+                            tcp::resolver::numeric_service,
+                            [self = shared_from_this()](const std::error_code& error,
+                                                        const tcp::resolver::results_type& found) {
+                              if (error) self->end(error);
+                              if (self->ending.empty()) self->call(found.begin()->endpoint());
+                            });
+  }
 
   void call(const tcp::endpoint& target) {
     std::error_code error;
@@ -95,6 +107,7 @@ class Connection::Stream : public std::enable_shared_from_this<Stream> {
     }
     std::error_code ignored;
     socket().close(ignored);
+    resolver_.cancel();
   }
 
   tcp::socket& socket() { return tls_.next_layer(); }
@@ -150,6 +163,7 @@ class Connection::Stream : public std::enable_shared_from_this<Stream> {
   }
 
   asio::ssl::stream<tcp::socket> tls_;
+  tcp::resolver resolver_;
   std::string reading_;
   std::string writing_;
   std::string queued_;
@@ -216,6 +230,13 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
         });
   }
 
+  Connection call(const auto& target) {
+    const auto stream =
+        std::make_shared<Connection::Stream>(tcp::socket(acceptor.get_executor()), tls);
+    stream->call(target);
+    return Connection(stream);
+  }
+
   TokenTls tls;
   tcp::acceptor acceptor;
   std::size_t most_strangers = 0;
@@ -241,12 +262,9 @@ Switchboard::Switchboard(EventLoop& loop, std::string_view token)
 
 Switchboard::~Switchboard() { stop_listening(); }
 
-Connection Switchboard::call(const sockaddr_in& address) {
-  const auto stream = std::make_shared<Connection::Stream>(
-      tcp::socket(state_->acceptor.get_executor()), state_->tls);
-  stream->call(to_asio(address));
-  return Connection(stream);
-}
+Connection Switchboard::call(const sockaddr_in& address) { return state_->call(to_asio(address)); }
+
+Connection Switchboard::call(const TcpEndpoint& endpoint) { return state_->call(endpoint); }
 
 void Switchboard::listen(const TcpEndpoint& endpoint, int node, int expected_callers) {
   tcp::endpoint address = to_asio(endpoint.address);

@@ -56,6 +56,8 @@ class Switchboard {
   ~Switchboard();
 
   Connection call(const sockaddr_in& address);
+  /// Looks the host up afresh, without waiting.
+  Connection call(const TcpEndpoint& endpoint);
 
   /// `node` is for the error. Of those who have not shown the token, the oldest are dropped.
   void listen(const TcpEndpoint& endpoint, int node, int expected_callers);

@@ -51,7 +51,7 @@ std::vector<Fields> Guest::advance(Time now) {
 }
 
 void Guest::call(Time now) {
-  connection_ = switchboard_.call(meeting_.endpoint.address);
+  connection_ = switchboard_.call(meeting_.endpoint);
   connection_->send({message::kJoin, std::to_string(party_.node), party_.layout,
                      format_duration(std::max<Duration>(join_deadline_ - now, 0s))});
   next_call_ = now + kLongestCall;

@@ -104,7 +104,7 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
   if (peer.incoming && now < peer.heard_at + std::min(silence_, kLongestCall)) return false;
 
   if (!peer.is_reached || peer.address != caller.connection.peer_address()) {
-    if (launcher != 0 || peer.address == 0) peer.address = caller.connection.peer_address();
+    peer.address = caller.connection.peer_address();
     if (!peer.outgoing) peer.next_call = now;
   }
   peer.incoming = std::move(caller.connection);
@@ -148,6 +148,7 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
     if (connection.authenticated() && !std::exchange(peer.is_reached, true)) {
       connection.limit_silence(silence_);
       peer.pause = {};
+      peer.address = connection.peer_address();
       if (launcher == 0) node_0_trouble_.clear();
       news.reached.push_back(launcher);
     }
@@ -165,13 +166,21 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
     peer.pause = std::clamp(2 * peer.pause, kShortestPause, kLongestPause);
     peer.next_call = now + peer.pause;
   }
-  if (peer.address != 0 && now >= peer.next_call) call(launcher, now);
+  if (can_call(launcher) && now >= peer.next_call) call(launcher, now);
+}
+
+bool Mesh::can_call(int launcher) const {
+  return launcher != party_.node && (launcher == 0 || peers_[launcher].address != 0);
 }
 
 void Mesh::call(int launcher, Time now) {
   Peer& peer = peers_[launcher];
+  // By name and by address in turn, since the name server may be what has failed.
+  if (launcher == 0) called_node_0_by_name_ = !called_node_0_by_name_ || peer.address == 0;
   Connection& connection = peer.outgoing.emplace(
-      switchboard_.call(address_of(meeting_.endpoint, peer.address, launcher)));
+      launcher == 0 && called_node_0_by_name_
+          ? switchboard_.call(meeting_.endpoint)
+          : switchboard_.call(address_of(meeting_.endpoint, peer.address, launcher)));
   peer.next_call = now + kLongestCall + party_.nodes * kHandshakeShare;
   connection.send({message::kJoin, std::to_string(party_.node), party_.layout,
                    format_duration(party_.timeout)});
@@ -184,8 +193,9 @@ void Mesh::call(int launcher, Time now) {
 
 Time Mesh::deadline() const {
   Time earliest = kNever;
-  for (const Peer& peer : peers_) {
-    if (peer.address != 0 && !peer.is_reached) earliest = std::min(earliest, peer.next_call);
+  for (int launcher = 0; launcher < party_.nodes; ++launcher) {
+    const Peer& peer = peers_[launcher];
+    if (can_call(launcher) && !peer.is_reached) earliest = std::min(earliest, peer.next_call);
   }
   return earliest;
 }

@@ -13,7 +13,8 @@ namespace landfall {
 ///
 /// Launcher I listens on the rendezvous port plus I. It sends on connections that it made, and
 /// reads those that others made. Each begins with the addresses that the caller knows. Lost ones
-/// are made again, for as long as the launcher runs.
+/// are made again, for as long as the launcher runs. Launcher 0 is also called by name, since it
+/// knows nobody if it returns at a new address.
 class Mesh {
  public:
   struct News {
@@ -59,6 +60,7 @@ class Mesh {
   void read(int launcher, std::vector<Fields> messages, Time now, News& news);
   void learn_addresses(const Fields& directory, std::uint32_t sender_address);
   void keep_calling(int launcher, Time now, News& news);
+  bool can_call(int launcher) const;
   void call(int launcher, Time now);
 
   Party party_;
@@ -68,6 +70,7 @@ class Mesh {
   Switchboard switchboard_;
   std::vector<Peer> peers_;
   std::list<Caller> callers_;
+  bool called_node_0_by_name_ = false;
   std::string node_0_trouble_ = "no answer";
 };
 
