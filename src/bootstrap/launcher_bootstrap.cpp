@@ -73,6 +73,7 @@ class LauncherBootstrap final : public Bootstrap {
     constexpr int kMillisecondsBetween = 50;
     const std::string request = pack({kReportRequest, std::to_string(rank_),
                                       error.rank() < 0 ? "" : std::to_string(error.rank()),
+                                      error.node() < 0 ? "" : std::to_string(error.node()),
                                       std::string(error.what()).substr(0, kLongestMessage)});
     // A launcher that is stopped or swamped must not hold up this rank's error.
     for (int tries = 0; tries < kTries; ++tries) {

@@ -48,6 +48,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
       static_cast<int>(parse_count(request[1], launch_.first_rank(), launch_.end_rank() - 1));
   if (is_message(request, kGatherRequest, 2)) {
     joined_[rank] = sender;
+    outcome_.note_gather(rank);
     contribute(rank, request[2], now);
   } else if (is_message(request, kJoinedRequest, 2)) {
     if (checkpoints_ != nullptr) {
@@ -57,10 +58,11 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
     outcome_.note_join(rank);
   } else if (is_message(request, kLeftRequest, 1)) {
     outcome_.note_leave(rank);
-  } else if (is_message(request, kReportRequest, 3)) {
-    const int at_fault =
-        request[2].empty() ? -1 : static_cast<int>(parse_count(request[2], 0, kMaxRanks));
-    outcome_.note_error(request[3], at_fault);
+  } else if (is_message(request, kReportRequest, 4)) {
+    const auto number = [](const std::string& text) {
+      return text.empty() ? -1 : static_cast<int>(parse_count(text, 0, kMaxRanks));
+    };
+    outcome_.note_report(rank, request[4], number(request[2]), number(request[3]));
   } else if (checkpoints_ == nullptr || !checkpoints_->serve(rank, request, std::move(attached))) {
     throw Error(Code::startup, "it is of no known kind");
   }

@@ -15,15 +15,21 @@ constexpr int kSignalStatus = 128;
 
 }  // namespace
 
+void Outcome::note_leave(int rank) {
+  if (--open_jobs_[rank] == 0) have_left_.insert(rank);
+}
+
 void Outcome::note_exit(int rank, int status) {
+  if (!failed() && (status != 0 || is_in_a_job(rank))) blame(layout_.node_of(rank));
   if (status == 0) {
     if (open_jobs_[rank] > 0)
       note_error(layout_.name_rank(rank) + " exited without leaving the job");
     return;
   }
+  has_bad_exit_ = true;
   // A shell reports a signal as an exit status.
   const int code = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalStatus + WTERMSIG(status);
-  end_was_wanted_ |= code == kSignalStatus + SIGINT || code == kSignalStatus + SIGTERM;
+  a_rank_was_interrupted_ |= code == kSignalStatus + SIGINT || code == kSignalStatus + SIGTERM;
   if (!failed()) {
     note_error(describe_exit(rank, status));
   } else if (rank == at_fault_) {
@@ -34,10 +40,23 @@ void Outcome::note_exit(int rank, int status) {
   if (interrupt_ == 0) exit_status_ = code;
 }
 
-void Outcome::note_error(const std::string& message, int at_fault) {
+void Outcome::note_report(int reporter, const std::string& message, int rank, int node) {
+  have_left_.erase(reporter);
+  if (rank >= 0 && rank < layout_.ranks()) blame(layout_.node_of(rank));
+  if (node >= 0 && node < layout_.nodes()) blame(node);
+  if (failed()) return;
+  blame(layout_.node_of(reporter));
+  at_fault_ = rank;
+  note_error(message);
+}
+
+void Outcome::blame(int node) {
+  if (blamed_node_ < 0) blamed_node_ = node;
+}
+
+void Outcome::note_error(const std::string& message) {
   if (failed()) return;
   cause_ = message.empty() ? "an error without a message" : message;
-  at_fault_ = at_fault;
   if (interrupt_ == 0) return;
   cause_ = fmt::format("interrupted by {}: {}", signal_name(interrupt_), cause_);
   exit_status_ = kSignalStatus + interrupt_;
@@ -48,7 +67,6 @@ bool Outcome::all_ranks_are_in_a_job(int ranks) const {
 }
 
 void Outcome::note_interrupt(int signal) {
-  end_was_wanted_ = true;
   if (!failed() && interrupt_ == 0) interrupt_ = signal;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,19 +14,29 @@ class Outcome {
  public:
   explicit Outcome(const JobLayout& layout) : layout_(layout) {}
 
+  void note_gather(int rank) { have_left_.erase(rank); }
   void note_join(int rank) { ++open_jobs_[rank]; }
-  void note_leave(int rank) { --open_jobs_[rank]; }
+  void note_leave(int rank);
   /// A rank ended by itself, with this wait status.
   void note_exit(int rank, int status);
-  /// An error, from a rank, another node or the launcher. `at_fault` is a rank or -1.
-  void note_error(const std::string& message, int at_fault = -1);
+  /// An error from another node or the launcher.
+  void note_error(const std::string& message);
+  /// An error from `reporter`. The rank and the node at fault are -1 if it names none.
+  void note_report(int reporter, const std::string& message, int rank, int node);
+  /// The first node to be blamed stays so.
+  void blame(int node);
   /// SIGINT or the like. It is a failure only if a rank then fails.
   void note_interrupt(int signal);
   /// The launcher had to end a rank.
   void note_straggler(int rank);
 
-  /// Whether somebody has asked for the job's end, through the launcher or by signalling a rank.
-  bool end_was_wanted() const { return end_was_wanted_; }
+  /// Whether a rank has died of SIGINT or SIGTERM, which somebody must have sent.
+  bool a_rank_was_interrupted() const { return a_rank_was_interrupted_; }
+  /// Whether this many ranks have left their last job in good order, however they then exited.
+  bool all_ranks_have_left(int ranks) const { return std::ssize(have_left_) == ranks; }
+  bool has_bad_exit() const { return has_bad_exit_; }
+  /// Where the failure seems to have begun, or -1.
+  int blamed_node() const { return blamed_node_; }
   bool is_in_a_job(int rank) const { return open_jobs_.contains(rank) && open_jobs_.at(rank) > 0; }
   bool all_ranks_are_in_a_job(int ranks) const;
   bool failed() const { return !cause_.empty(); }
@@ -43,7 +54,10 @@ class Outcome {
   int exit_status_ = 1;
   int at_fault_ = -1;
   int interrupt_ = 0;
-  bool end_was_wanted_ = false;
+  int blamed_node_ = -1;
+  bool a_rank_was_interrupted_ = false;
+  bool has_bad_exit_ = false;
+  std::set<int> have_left_;
   std::map<int, int> open_jobs_;  ///< By rank.
   std::vector<int> stragglers_;
 };

@@ -117,6 +117,7 @@ void Supervisor::start_ranks(const std::string& route) {
   } catch (const Error& error) {
     end_descendants();
     const std::string place = launch_.seat ? " on " + name_all("node", {launch_.seat->node}) : "";
+    outcome_.blame(launch_.layout.node_of(launch_.first_rank()));
     fail(error.what() + place);
   }
   // Ranks stay in the launcher's process group, where they can use the terminal. The keeper leaves

@@ -32,6 +32,6 @@ function(add_restart_tests file)
   endforeach()
 endfunction()
 
-add_restart_tests(checkpoints Calls Ensembles Input Output Limits Meeting ${languages})
-add_restart_tests(machines Crashes Silences Overlaps Losses)
+add_restart_tests(checkpoints Calls Ensembles Input Output Limits Spares Meeting ${languages})
+add_restart_tests(machines Crashes Silences Overlaps Losses Names)
 add_subdirectory(sim)

@@ -209,16 +209,32 @@ class Limits(LaunchTest):
         self.assertEqual(sum(job.text.count("landfall: restart") for job in jobs), 2)
 
     def test_an_interrupt_causes_no_restart(self):
-        for number in (signal.SIGINT, signal.SIGTERM):
-            for target in ("landfall", "saving_rank"):
-                with self.subTest(f"{number.name} for {target}"):
-                    jobs = self.start_three("save=1", "await_file=never@1", "barrier")
-                    ranks = self.processes(target, rank=1)
-                    os.kill(ranks[0] if ranks else jobs[1].process.pid, number)
-                    for job in jobs:
-                        self.assertNotEqual(job.finish(), 0)
-                        self.assertNotIn("landfall: restart", job.text)
-                    self.assertEqual(jobs[1].finish(), 128 + number)
+        for number, target in ((signal.SIGINT, "launcher"), (signal.SIGINT, "rank"),
+                               (signal.SIGTERM, "all launchers"), (signal.SIGTERM, "rank")):
+            with self.subTest(f"{number.name} for {target}"):
+                jobs = self.start_three("save=1", "await_file=never@1", "barrier")
+                for pid in {"launcher": [jobs[1].process.pid],
+                            "all launchers": [job.process.pid for job in reversed(jobs)],
+                            "rank": self.processes("saving_rank", rank=1)}[target]:
+                    os.kill(pid, number)
+                for job in jobs:
+                    self.assertNotEqual(job.finish(), 0)
+                    self.assertNotIn("landfall: restart", job.text)
+                self.assertEqual(jobs[1].finish(), 128 + number)
+
+    def test_a_job_that_has_left_is_finished_whatever_its_exit_status(self):
+        script = f"{SAVER} restore save=1 && exit $((LANDFALL_RANK * 99))"
+        options = "--nodes 2 --spare-nodes 1 --max-restarts 2"
+        jobs = [self.launch(options, "sh", "-c", script),
+                *(self.launch_node(node, options, "sh", "-c", script) for node in range(3))]
+        for job, status in zip(jobs, (99, 1, 99, 1)):
+            self.fails(job, "rank 1 (node 1) exited with status 99", status=status)
+            self.assertNotIn("restart", job.text)
+
+    def test_a_failure_while_the_next_job_forms_is_restarted(self):
+        script = f"{SAVER} && [ $LANDFALL_RANK$LANDFALL_RESTARTS != 10 ] && {SAVER}"
+        job = self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script)
+        self.assertIn("restart 1 of 1", self.succeeds(job))
 
     def test_an_interrupted_spare_leaves_alone(self):
         *members, spare = self.start_three("save=1", "raise=9@0#0", "barrier", "save=2",
@@ -276,6 +292,40 @@ class Limits(LaunchTest):
         wait_for(lambda: not old.keys() & files().keys(), "the old checkpoint's release")
         (self.folder / "end").touch()
         self.succeeds(job)
+
+
+class Spares(LaunchTest):
+    OPTIONS = "--nodes 3 --spare-nodes 1 --max-restarts 4"
+
+    def test_replace_a_machine_that_is_shut_down(self):
+        for number, ranks_first in ((signal.SIGTERM, False), (signal.SIGTERM, True),
+                                    (signal.SIGHUP, False)):
+            with self.subTest(f"{number.name}, ranks first: {ranks_first}"):
+                jobs = [self.launch_node(node, self.OPTIONS, SAVER, "restore", "save=1",
+                                         "await_error#0") for node in range(4)]
+                jobs[1].await_text("saved")
+                if ranks_first:
+                    os.kill(*self.processes("saving_rank", rank=1), number)
+                    wait_for(lambda: not self.processes("saving_rank", rank=1), "the rank's end")
+                jobs[1].process.send_signal(number)
+                self.assertEqual(jobs.pop(1).finish(), 128 + number)
+                for job in jobs:
+                    self.assertIn("restored 1 whole", self.succeeds(job))
+                self.assertRegex(jobs[0].text, "restart 1 .* launcher 3 replaces launcher 1")
+
+    def test_replace_a_machine_that_keeps_failing(self):
+        # After the first attempt, the script fails before its rank joins, or the rank fails again.
+        for fault in ("exit 1", "true"):
+            with self.subTest(fault):
+                script = ("mkdir -p disk$0; cd disk$0; [ $0 = 1 ] && touch bad && "
+                          f"[ $LANDFALL_RESTARTS != 0 ] && {fault}; "
+                          f"{SAVER} restore save=1 barrier raise_if_file=bad barrier")
+                jobs = [self.launch_node(node, self.OPTIONS, "sh", "-c", script, node)
+                        for node in range(4)]
+                for job in jobs:
+                    self.succeeds(job)
+                self.assertRegex(jobs[0].text, "restart 2 .* launcher 3 replaces launcher 1")
+                self.assertIn("restored 1 whole", jobs[3].text)
 
 
 class Meeting(LaunchTest):

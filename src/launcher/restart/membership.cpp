@@ -111,6 +111,11 @@ void Membership::note_interrupt(const std::string& cause) {
   if (self_.phase != Phase::running && self_.phase != Phase::ending) end(Phase::failed, cause);
 }
 
+void Membership::note_shutdown() {
+  is_shutting_down_ = true;
+  if (self_.phase == Phase::accepted) end(Phase::left, "");
+}
+
 void Membership::note_input(const InputDigest& input) {
   if (input.bytes <= self_.input.bytes) return;
   // The first bytes must be known at once. Later ones can wait for a heartbeat.
@@ -124,12 +129,17 @@ void Membership::note_failure(const std::string& cause) {
   enter(Phase::ending);
 }
 
-void Membership::note_reaped(const Checkpoint& stored, std::vector<Holding> holdings,
-                             const std::string& cause) {
+void Membership::note_reaped(Reaping reaping) {
   if (is_final(self_.phase)) return;
-  if (!cause.empty()) self_.cause = cause;
-  if (stored.exists()) self_.history.stored = stored;
-  self_.holdings = std::move(holdings);
+  if (!reaping.cause.empty()) self_.cause = reaping.cause;
+  History& history = self_.history;
+  if (reaping.stored.exists()) history.stored = reaping.stored;
+  history.ranks_have_left = reaping.ranks_have_left;
+  history.has_bad_exit = reaping.has_bad_exit;
+  if (reaping.blamed_place >= 0) {
+    history.blamed_launcher = plan_.members.at(reaping.blamed_place).launcher;
+  }
+  self_.holdings = std::move(reaping.holdings);
   enter(self_.phase == Phase::running ? Phase::done : Phase::idle);
 }
 
@@ -182,7 +192,10 @@ void Membership::list_the_unheard() {
 }
 
 void Membership::wait_as_idle() {
+  if (is_shutting_down_) return end(Phase::left, "");
   catch_up();
+  // The job is finished, and a restart would repeat its end.
+  if (failed_only_after_leaving()) return end(Phase::failed, self_.cause);
   if (self_.history.ballot != 0 && self_.history.restarts >= rules_.max_restarts) {
     return end(Phase::failed, fmt::format("{}; no restart is left (--max-restarts {})", self_.cause,
                                           rules_.max_restarts));
@@ -226,6 +239,16 @@ void Membership::catch_up() {
   if (running < rules_.places) return;
   self_.cause.clear();
   has_news_ |= !std::exchange(self_.caught_up, true);
+}
+
+bool Membership::failed_only_after_leaving() const {
+  bool has_bad_exit = false;
+  for (const Member& member : last_members_) {
+    const History& history = status_of(member.launcher).history;
+    if (history.tag != self_.history.tag || !history.ranks_have_left) return false;
+    has_bad_exit |= history.has_bad_exit;
+  }
+  return has_bad_exit;
 }
 
 bool Membership::accept_a_proposal() {
@@ -341,7 +364,8 @@ void Membership::await_members() {
 
 void Membership::record_start(AttemptPlan plan) {
   std::erase_if(abandoned_, [&](const AttemptPlan& each) { return each.ballot <= plan.ballot; });
-  self_.history = {plan.ballot, plan.tag, plan.restarts, place_in(plan, self_.launcher), plan.base};
+  self_.history = {plan.ballot, plan.tag,   plan.restarts, place_in(plan, self_.launcher),
+                   plan.base,   plan.faults};
   self_.run = plan.run;
   note_input(plan.input);
   self_.caught_up = has_news_ = true;

@@ -17,6 +17,16 @@ struct MembershipRules {
   Duration patience{};  ///< How long to wait for those that an attempt needs.
 };
 
+/// What an attempt has left on this machine.
+struct Reaping {
+  Checkpoint stored;  ///< As in History, or nothing.
+  std::vector<Holding> holdings;
+  std::string cause{};  ///< What has become known about a failure by now.
+  int blamed_place = -1;
+  bool ranks_have_left = false;  ///< All of them left the job in good order.
+  bool has_bad_exit = false;     ///< One of them ended by itself, and not with status 0.
+};
+
 /// One launcher's part in deciding who runs each attempt, and from which checkpoint. It owns no
 /// socket and reads no clock.
 ///
@@ -33,17 +43,18 @@ class Membership {
   void receive(Status status);
   /// Its machine says that its process is no more.
   void note_gone(int launcher);
+  /// The whole job is to end.
   void note_interrupt(const std::string& cause);
+  /// This machine is going away. The launcher leaves once its ranks are gone, and the others go on.
+  void note_shutdown();
 
   // About the attempt here, while the phase is `running` or `ending`.
   /// While all ranks here are in a Job, the engines judge silence, and allow for congestion.
   void note_engines_watching(bool watching) { engines_watch_ = watching; }
   void note_input(const InputDigest& input);
   void note_failure(const std::string& cause);
-  /// Its processes are all gone. `stored` is as in History, or nothing. `cause` is what has
-  /// become known about a failure by now.
-  void note_reaped(const Checkpoint& stored, std::vector<Holding> holdings,
-                   const std::string& cause);
+  /// Its processes are all gone.
+  void note_reaped(Reaping reaping);
 
   void advance(Time now);
   Time deadline() const;
@@ -73,6 +84,7 @@ class Membership {
 
   void step();
   void wait_as_idle();
+  bool failed_only_after_leaving() const;
   bool accept_a_proposal();
   void accept(const AttemptPlan& plan);
   void catch_up();
@@ -96,6 +108,7 @@ class Membership {
   bool engines_watch_ = false;
   bool has_news_ = true;
   bool job_has_failed_ = false;
+  bool is_shutting_down_ = false;
   std::string others_obstacle_;  ///< Why another launcher has just given up.
 
   // Times count only while this launcher runs, so that its own pause makes nobody absent.

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <climits>
 #include <functional>
+#include <set>
 #include <tuple>
 
 #include "base/format.hpp"
@@ -12,6 +14,9 @@ namespace landfall {
 namespace {
 
 using Launchers = std::vector<const Status*>;
+
+/// One fault is most often the program's, and moving a node costs a transfer of its checkpoint.
+constexpr int kFaultsOfABadMachine = 2;
 
 const History& latest_history(const Launchers& idle) {
   return std::ranges::max(idle, {}, [](const Status* each) { return each->history.ballot; })
@@ -120,10 +125,24 @@ Prospect obstacle(std::string text, bool is_loss = false) {
   return {std::nullopt, std::move(text), is_loss};
 }
 
-}  // namespace
+/// The last attempt counts against the launcher that most of its members blame. A node with a dead
+/// network card blames others, so its own word would not do.
+Faults count_faults(const Launchers& idle) {
+  const History& latest = latest_history(idle);
+  Faults votes;
+  for (const Status* each : idle) {
+    const History& history = each->history;
+    if (history.tag == latest.tag && history.blamed_launcher >= 0) ++votes[history.blamed_launcher];
+  }
+  Faults faults = latest.faults;
+  if (!votes.empty())
+    ++faults[std::ranges::max_element(votes, {}, &Faults::value_type::second)->first];
+  return faults;
+}
 
-Prospect plan_attempt(const Launchers& idle, int places, int spares,
-                      const std::vector<Member>& previous) {
+/// Leaves out the launchers with `too_many` faults or more.
+Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle, int places,
+                      int spares, const std::vector<Member>& previous) {
   const History& latest = latest_history(idle);
   const Checkpoint base = choose_base(idle);
   if (const auto lost = lost_places(idle, base, places); !lost.empty()) {
@@ -138,6 +157,9 @@ Prospect plan_attempt(const Launchers& idle, int places, int spares,
       idle, [](const Status* each) { return each->caught_up || each->heard_of_run != 0; });
   Launchers chosen = idle;
   if (is_first) std::erase_if(chosen, [&](const Status* each) { return each->launcher >= places; });
+  std::erase_if(chosen, [&](const Status* each) {
+    return faults.contains(each->launcher) && faults.at(each->launcher) >= too_many;
+  });
   std::ranges::stable_sort(chosen, std::greater(), [&](const Status* each) {
     return std::tuple(holding_of(*each, base) != nullptr, each->history.ballot, each->caught_up);
   });
@@ -166,6 +188,7 @@ Prospect plan_attempt(const Launchers& idle, int places, int spares,
   for (const Status* each : idle) plan.ballot = std::max(plan.ballot, each->ballot + 1);
   plan.restarts = latest.ballot == 0 ? 0 : latest.restarts + 1;
   plan.base = base;
+  plan.faults = faults;
   plan.input =
       std::ranges::max(idle, {}, [](const Status* each) { return each->input.bytes; })->input;
   for (const Status* each : assign_places(chosen, base)) {
@@ -173,6 +196,23 @@ Prospect plan_attempt(const Launchers& idle, int places, int spares,
   }
   plan.news = describe_changes(plan.members, previous);
   return {std::move(plan), {}, false};
+}
+
+}  // namespace
+
+Prospect plan_attempt(const Launchers& idle, int places, int spares,
+                      const std::vector<Member>& previous) {
+  const Faults faults = count_faults(idle);
+  std::set<int> limits;
+  for (const auto& [launcher, count] : faults) {
+    if (count >= kFaultsOfABadMachine) limits.insert(count);
+  }
+  // A bad machine is still better than no attempt, so the least bad are let in again in turn.
+  for (const int too_many : limits) {
+    Prospect prospect = plan_without(too_many, faults, idle, places, spares, previous);
+    if (prospect.plan) return prospect;
+  }
+  return plan_without(INT_MAX, faults, idle, places, spares, previous);
 }
 
 }  // namespace landfall

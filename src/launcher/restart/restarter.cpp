@@ -19,6 +19,8 @@ using namespace std::chrono_literals;
 /// Fields: an encoded Status.
 constexpr const char* kStatusMessage = "status";
 constexpr Duration kFreeingPoll = 2ms;
+/// A machine that shuts down signals all its processes within this time, in any order.
+constexpr Duration kShutdownSpread = 1s;
 
 std::uint64_t draw_incarnation() {
   std::random_device source;
@@ -78,6 +80,7 @@ class Restarter {
     AttemptLine line;
     Supervisor supervisor;
     bool is_reaped = false;
+    Time cancels_at = kNever;  ///< A rank was interrupted, but not this launcher so far.
   };
 
   Phase phase() const { return membership_.status().phase; }
@@ -112,7 +115,12 @@ class Restarter {
     if (attempt_) attempt_->supervisor.handle_signal(signal, now);
     if (signal.number == SIGCHLD || signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
     interrupt_ = signal.number;
-    membership_.note_interrupt("interrupted by " + signal_name(signal.number));
+    // Whoever cancels a job with SIGTERM sends it to every launcher.
+    if (signal.number != SIGINT && mesh_ && membership_.may_restart()) {
+      membership_.note_shutdown();
+    } else {
+      membership_.note_interrupt("interrupted by " + signal_name(signal.number));
+    }
   }
 
   void handle(const Mesh::News& news, Time now) {
@@ -164,22 +172,29 @@ class Restarter {
     Supervisor& supervisor = attempt_->supervisor;
     const Outcome& outcome = supervisor.outcome();
     if (!attempt_->is_reaped) supervisor.advance(now);
-    if (outcome.end_was_wanted() && !membership_.status().interrupted) {
-      membership_.note_interrupt(outcome.cause());
+    const bool may_cancel =
+        outcome.a_rank_was_interrupted() && interrupt_ == 0 && !membership_.status().interrupted;
+    if (may_cancel) {
+      attempt_->cancels_at = std::min(attempt_->cancels_at, now + (mesh_ ? kShutdownSpread : 0s));
+      if (now >= attempt_->cancels_at) membership_.note_interrupt(outcome.cause());
     }
     membership_.note_input(input_.digest());
     if (outcome.failed()) membership_.note_failure(outcome.cause());
-    const Launch& here = attempt_->launch;
-    membership_.note_engines_watching(
-        outcome.all_ranks_are_in_a_job(here.end_rank() - here.first_rank()));
+    const int ranks = attempt_->launch.end_rank() - attempt_->launch.first_rank();
+    membership_.note_engines_watching(outcome.all_ranks_are_in_a_job(ranks));
     if (!supervisor.is_over()) return;
 
     if (!std::exchange(attempt_->is_reaped, true)) checkpoints_.end_attempt();
-    if (checkpoints_.is_freeing()) return;
+    if (checkpoints_.is_freeing() || may_cancel) return;
     input_.end_attempt();
     last_status_ = outcome.exit_status();
     const Ledger& ledger = checkpoints_.ledger();
-    membership_.note_reaped(ledger.stored(), ledger.holdings(), outcome.cause());
+    membership_.note_reaped({.stored = ledger.stored(),
+                             .holdings = ledger.holdings(),
+                             .cause = outcome.cause(),
+                             .blamed_place = mesh_ ? outcome.blamed_node() : -1,
+                             .ranks_have_left = outcome.all_ranks_have_left(ranks),
+                             .has_bad_exit = outcome.has_bad_exit()});
     attempt_.reset();
   }
 
@@ -187,7 +202,8 @@ class Restarter {
     const Status& status = membership_.status();
     if (status.phase == Phase::succeeded) return 0;
     if (status.cause.empty()) {
-      log_line("this spare was interrupted by {}; the job goes on", signal_name(interrupt_));
+      log_line("this launcher leaves after {}; the others go on if they can",
+               signal_name(interrupt_));
     } else if (const auto trouble = mesh_ ? mesh_->trouble_reaching_node_0() : "";
                !trouble.empty() && status.run == 0 && interrupt_ == 0) {
       log_line("job failed: {}; {}", status.cause, trouble);

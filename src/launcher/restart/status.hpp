@@ -62,6 +62,9 @@ struct Member {
   std::uint32_t ballot = 0;
 };
 
+/// By launcher, how many attempts failed on its machine.
+using Faults = std::map<int, int>;
+
 /// A proposed attempt.
 struct AttemptPlan {
   std::uint64_t run = 0;  ///< Tells this job from the next one at the same address.
@@ -71,6 +74,7 @@ struct AttemptPlan {
   std::vector<Member> members;  ///< By place.
   Checkpoint base;              ///< What the ranks restore.
   InputDigest input;
+  Faults faults;     ///< Of the attempts before it.
   std::string news;  ///< The cause of the restart, and who replaces whom.
 };
 
@@ -83,6 +87,11 @@ struct History {
   /// The newest checkpoint that the attempt's ranks here stored in full, or else its base. No newer
   /// one can have been confirmed in it. Meaningful once the launcher is idle.
   Checkpoint stored;
+  Faults faults{};  ///< Of the attempts before it.
+  // As in Reaping.
+  bool ranks_have_left = false;
+  bool has_bad_exit = false;
+  int blamed_launcher = -1;
 };
 
 enum class Phase {
@@ -94,7 +103,7 @@ enum class Phase {
   // The launcher exits.
   succeeded,
   failed,
-  left,  ///< It gave up, or was a spare that was interrupted. The job may go on without it.
+  left,  ///< It gave up, or was told to leave. The job may go on without it.
 };
 
 inline bool is_final(Phase phase) { return phase >= Phase::succeeded; }

@@ -36,6 +36,7 @@ struct Launcher {
   Program* program = nullptr;  ///< While its ranks run here.
   Time stuck_since = kNever;
   Time reaped_at = kNever;
+  bool has_crashed = false;  ///< A rank here did. If the job must succeed, it had not left yet.
 };
 
 struct Machine {
@@ -140,6 +141,9 @@ class World {
         if (status && !is_final(status->phase) && veterans_.contains(status->incarnation)) {
           informed_.insert(membership.status().incarnation);
         }
+        if (status && status->phase == Phase::succeeded) {
+          informed_.erase(membership.status().incarnation);
+        }
         machine.has_input = true;
       }
     }
@@ -186,6 +190,7 @@ class World {
     launcher.ledger.begin_attempt(status.history.place);
     launcher.program->start(status.history.place, index, launcher.ledger);
     launcher.stuck_since = launcher.reaped_at = kNever;
+    launcher.has_crashed = false;
   }
 
   bool has_joined_once() const { return !veterans_.empty(); }
@@ -212,7 +217,13 @@ class World {
     }
     if (now_ < launcher.reaped_at) return;
     launcher.ledger.end_attempt();
-    membership.note_reaped(launcher.ledger.stored(), launcher.ledger.holdings(), "");
+    // Ranks may blame anybody.
+    membership.note_reaped(
+        {.stored = launcher.ledger.stored(),
+         .holdings = launcher.ledger.holdings(),
+         .blamed_place = dice_.below(rules_.places + 1) - 1,
+         .ranks_have_left = program.has_finished() && !(must_succeed_ && launcher.has_crashed),
+         .has_bad_exit = launcher.has_crashed});
     launcher.program = nullptr;
     machine.has_input = true;
   }
@@ -257,6 +268,7 @@ class World {
     calm_from_ = std::max(calm_from_, until);
     if (kind == 0 && machine.launcher->program != nullptr) {
       machine.launcher->membership.note_failure("a rank crashed");
+      machine.launcher->has_crashed = true;
       machine.has_input = true;
     } else if (kind == 1) {
       machine.paused_until = until;
@@ -266,12 +278,27 @@ class World {
     } else if (kind == 3) {
       cut(until, [&](int, int) { return dice_.chance(0.2); });
     } else if (kind >= 4) {
+      if (kind == 4 && dice_.chance(0.5)) announce_shutdown(victim);
       lose_memory(victim, kind == 4);
       whole_since_ = kNever;
       const bool returns =
           must_succeed_ ? rules_.spares == 0 || faults_left_ > 0 : dice_.chance(0.8);
       if (returns) machine.boots_at = dice_.chance(0.3) ? now_ + 1ms : until;
     }
+  }
+
+  /// The launcher gets SIGTERM, reaps its ranks at once, and has its last word.
+  void announce_shutdown(int index) {
+    Launcher& launcher = *machines_[index].launcher;
+    landfall::Membership& membership = launcher.membership;
+    membership.note_shutdown();
+    if (launcher.program != nullptr) {
+      membership.note_failure("interrupted");
+      launcher.ledger.end_attempt();
+      membership.note_reaped({launcher.ledger.stored(), launcher.ledger.holdings()});
+    }
+    membership.advance(now_);
+    send(index, std::make_shared<Status>(membership.status()));
   }
 
   void cut(Time until, const std::function<bool(int, int)>& is_hit) {
@@ -296,7 +323,7 @@ class World {
   Contents contents_;
   std::map<std::uint64_t, Program> programs_;  ///< By their plan's tag.
   std::set<std::uint64_t> veterans_;           ///< The incarnations whose ranks have joined a job.
-  std::set<std::uint64_t> informed_;           ///< Those that have heard a veteran.
+  std::set<std::uint64_t> informed_;  ///< Those that have heard a veteran, and of no success.
   std::set<std::uint64_t> accepted_informed_;  ///< And have accepted a plan since.
   int faults_left_;
   Duration mean_gap_;
