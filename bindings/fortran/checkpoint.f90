@@ -4,30 +4,10 @@ module landfall_checkpoint
   use landfall_status
   use landfall_job
   use landfall_flush_units
+  use landfall_any_type
   implicit none
   private
-  public :: lf_array, lf_checkpoint, lf_restore
-
-  type, bind(c) :: c_array
-    type(c_ptr) :: data
-    integer(c_size_t) :: bytes
-  end type
-
-  ! Where a variable lies. The variable needs the TARGET or POINTER attribute.
-  type, bind(c) :: lf_array
-    private
-    type(c_array) :: place
-    logical(c_bool) :: whole
-  end type
-
-  ! Without BIND(C), gfortran would pass a section such as points%x as a copy that ends with the call.
-  ! It is written in C, because gfortran 12's own BIND(C) code reads past a scalar's descriptor.
-  interface lf_array
-    type(lf_array) function array_of(variable) bind(c, name="lf_fortran_array")
-      import
-      type(*), target :: variable(..)
-    end function
-  end interface
+  public :: lf_checkpoint, lf_restore
 
   interface lf_checkpoint
     module procedure checkpoint_64, checkpoint_32
@@ -58,13 +38,6 @@ module landfall_checkpoint
 
 contains
 
-  integer(c_int) function check_whole(arrays) result(status)
-    type(lf_array), intent(in) :: arrays(:)
-
-    status = LF_OK
-    if (.not. all(arrays%whole)) status = rejected("an array is not contiguous, or has no size")
-  end function
-
   subroutine checkpoint_64(job, step, arrays, stat)
     type(lf_job), intent(in) :: job
     integer(c_int64_t), intent(in) :: step
@@ -72,10 +45,10 @@ contains
     integer, intent(out), optional :: stat
     integer(c_int) :: status
 
-    status = check_whole(arrays)
+    status = array_status(arrays)
     if (status == LF_OK) then
       call flush_units()
-      status = c_checkpoint(job%handle, step, [arrays%place], size(arrays, kind=c_size_t))
+      status = c_checkpoint(job%handle, step, places_of(arrays), size(arrays, kind=c_size_t))
     end if
     call conclude("lf_checkpoint", status, stat)
   end subroutine
@@ -100,9 +73,9 @@ contains
     logical(c_bool) :: found
 
     found = .false.
-    status = check_whole(arrays)
+    status = array_status(arrays)
     if (status == LF_OK) then
-      status = c_restore(job%handle, step, [arrays%place], size(arrays, kind=c_size_t), found)
+      status = c_restore(job%handle, step, places_of(arrays), size(arrays, kind=c_size_t), found)
     end if
     if (present(restored)) restored = found
     call conclude("lf_restore", status, stat)

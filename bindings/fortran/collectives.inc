@@ -90,15 +90,6 @@ subroutine run_gatherv(team, send, receive, into, root, stat)
     exchange(team, GATHERV, view(send), view(receive), root, into=into), stat)
 end subroutine
 
-subroutine run_broadcast(team, data, root, stat)
-  type(lf_team), intent(in) :: team
-  ELEMENT, intent(inout), target :: data(..)
-  integer, intent(in) :: root
-  integer, intent(out), optional :: stat
-
-  call conclude("lf_broadcast", exchange(team, BROADCAST, view(data), view(data), root), stat)
-end subroutine
-
 subroutine run_allreduce(team, values, reduction, stat)
   type(lf_team), intent(in) :: team
   ELEMENT, intent(inout), target :: values(..)

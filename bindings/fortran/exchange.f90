@@ -5,7 +5,7 @@ module landfall_exchange
   use landfall_job
   implicit none
   private
-  public :: lf_layout, layout_at, memory, find_geometry
+  public :: lf_layout, layout_at, memory, view
   public :: exchange, allreduce, reserve, copy_status, size_status, packed, unpack_into
 
   ! Where each member's block lies, in elements. Offsets count from 0, as in MPI.
@@ -26,7 +26,18 @@ module landfall_exchange
     integer(c_int64_t) :: extents(16) = 0, byte_strides(16) = 0
   end type
 
+  type, bind(c) :: element
+    integer(c_size_t) :: bytes
+    type(c_ptr) :: tag
+    logical(c_bool) :: is_derived
+  end type
+
   interface
+    type(element) function element_of(array) bind(c, name="lf_fortran_element")
+      import
+      type(*), target :: array(..)
+    end function
+
     subroutine find_geometry(array, found) bind(c, name="lf_fortran_geometry")
       import
       type(*), target :: array(..)
@@ -48,7 +59,7 @@ module landfall_exchange
     type(c_ptr) :: address
     integer(c_size_t) :: bytes, element_bytes
     type(c_ptr) :: tag
-    logical :: contiguous
+    logical :: is_derived, contiguous
     ! It has an assumed size, or it is empty: gfortran describes some empty arrays in the same way.
     ! It counts as empty where another argument would show that to be wrong.
     logical :: unsized
@@ -100,6 +111,18 @@ contains
     type(geometry), intent(in), target :: place
 
     array_of = c_shape(place%dimensions, c_loc(place%extents), c_loc(place%byte_strides))
+  end function
+
+  type(memory) function view(array)
+    type(*), intent(in), target :: array(..)
+    type(element) :: each
+    integer(c_size_t) :: count
+
+    each = element_of(array)
+    count = size(array, kind=c_size_t)
+    view = memory(c_loc(array), max(count, 0_c_size_t) * each%bytes, each%bytes, each%tag, &
+      each%is_derived, contiguous=count <= 1 .or. is_contiguous(array), unsized=count < 0)
+    call find_geometry(array, view%place)
   end function
 
   ! Runs a collective, or plans it if `plan` is present.

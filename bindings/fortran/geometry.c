@@ -42,27 +42,26 @@ void lf_fortran_copy(const struct geometry* array, char* first, size_t element_b
   }
 }
 
-/* The size of an array whose elements follow each other, or else -1. */
-static int64_t dense_bytes(const CFI_cdesc_t* array) {
-  int64_t bytes = (int64_t)array->elem_len;
-  bool dense = true;
-  for (int i = 0; i < array->rank; ++i) {
-    const CFI_dim_t dimension = array->dim[i];
-    if (dimension.extent <= 0) return dimension.extent == 0 ? 0 : -1;
-    dense = dense && (dimension.extent == 1 || dimension.sm == bytes);
-    bytes *= dimension.extent;
-  }
-  return dense ? bytes : -1;
-}
-
-/* The type `lf_array` of checkpoint.f90. */
-struct array {
-  void* data;
+/* The type `element` of exchange.f90. */
+struct element {
   size_t bytes;
-  bool whole;
+  const char* tag;
+  bool is_derived;
 };
 
-struct array lf_fortran_array(const CFI_cdesc_t* variable) {
-  const int64_t bytes = dense_bytes(variable);
-  return (struct array){variable->base_addr, bytes < 0 ? 0 : bytes, bytes >= 0};
+/* As tag_of names them in C++. Other types are compared by their size alone. */
+static const char* tag_of(CFI_type_t type) {
+  if (type == CFI_type_int8_t) return "i8";
+  if (type == CFI_type_int16_t) return "i16";
+  if (type == CFI_type_int32_t) return "i32";
+  if (type == CFI_type_int64_t) return "i64";
+  if (type == CFI_type_float) return "f32";
+  if (type == CFI_type_double) return "f64";
+  if (type == CFI_type_float_Complex) return "complex f32";
+  if (type == CFI_type_double_Complex) return "complex f64";
+  return "";
+}
+
+struct element lf_fortran_element(const CFI_cdesc_t* array) {
+  return (struct element){array->elem_len, tag_of(array->type), array->type == CFI_type_struct};
 }

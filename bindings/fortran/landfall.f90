@@ -9,6 +9,7 @@ module landfall
   use landfall_status, only: lf_error, lf_last_error
   use landfall_job
   use landfall_exchange, only: lf_layout
+  use landfall_any_type, only: lf_array, lf_broadcast
   use landfall_checkpoint
   use landfall_join_mpi
   use landfall_i8

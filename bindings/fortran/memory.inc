@@ -1,17 +1,5 @@
 ! Allocation, put and get for arrays of one ELEMENT type.
 
-type(memory) function view(array)
-  ELEMENT, intent(in), target :: array(..)
-  integer(c_size_t) :: count, element_bytes
-
-  count = size(array, kind=c_size_t)
-  element_bytes = storage_size(array) / 8
-  view = memory(c_loc(array), max(count, 0_c_size_t) * element_bytes, element_bytes, &
-    c_loc(type_tag), &
-    contiguous=count <= 1 .or. is_contiguous(array), unsized=count < 0)
-  call find_geometry(array, view%place)
-end function
-
 #define RANKED(name) name/**/_1
 #define DIMENSIONS :
 #include "allocation.inc"

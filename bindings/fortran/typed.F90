@@ -2,7 +2,6 @@
 ! `landfall` merges their generic names, so the compiler checks that send and receive agree in type.
 
 module landfall_i8
-#define TAG "i8"
 #define ELEMENT integer(c_int8_t)
 #define SCALAR LF_I8
 #define PARTS 1
@@ -10,7 +9,6 @@ module landfall_i8
 end module
 
 module landfall_i16
-#define TAG "i16"
 #define ELEMENT integer(c_int16_t)
 #define SCALAR LF_I16
 #define PARTS 1
@@ -18,7 +16,6 @@ module landfall_i16
 end module
 
 module landfall_i32
-#define TAG "i32"
 #define ELEMENT integer(c_int32_t)
 #define SCALAR LF_I32
 #define PARTS 1
@@ -26,7 +23,6 @@ module landfall_i32
 end module
 
 module landfall_i64
-#define TAG "i64"
 #define ELEMENT integer(c_int64_t)
 #define SCALAR LF_I64
 #define PARTS 1
@@ -34,7 +30,6 @@ module landfall_i64
 end module
 
 module landfall_f32
-#define TAG "f32"
 #define ELEMENT real(c_float)
 #define SCALAR LF_F32
 #define PARTS 1
@@ -42,7 +37,6 @@ module landfall_f32
 end module
 
 module landfall_f64
-#define TAG "f64"
 #define ELEMENT real(c_double)
 #define SCALAR LF_F64
 #define PARTS 1
@@ -50,7 +44,6 @@ module landfall_f64
 end module
 
 module landfall_c32
-#define TAG "complex f32"
 #define ELEMENT complex(c_float_complex)
 #define SCALAR LF_F32
 #define PARTS 2
@@ -58,7 +51,6 @@ module landfall_c32
 end module
 
 module landfall_c64
-#define TAG "complex f64"
 #define ELEMENT complex(c_double_complex)
 #define SCALAR LF_F64
 #define PARTS 2

@@ -5,12 +5,10 @@ use landfall_job
 use landfall_exchange
 implicit none
 private
-public :: lf_allocate, lf_free, lf_put, lf_put_signal, lf_get, lf_broadcast, lf_allreduce
+public :: lf_allocate, lf_free, lf_put, lf_put_signal, lf_get, lf_allreduce
 public :: lf_start_put, lf_start_put_signal, lf_start_get
 public :: lf_alltoall, lf_alltoallv, lf_allgather, lf_allgatherv, lf_scatter, lf_scatterv
 public :: lf_gather, lf_gatherv, lf_plan_alltoall, lf_plan_alltoallv, lf_plan_allgather
-
-character(len(TAG) + 1, c_char), target :: type_tag = TAG // c_null_char
 
 interface lf_allocate
   module procedure allocate_count_64, allocate_count_32
@@ -45,9 +43,6 @@ interface lf_gather
 end interface
 interface lf_gatherv
   module procedure run_gatherv
-end interface
-interface lf_broadcast
-  module procedure run_broadcast
 end interface
 interface lf_allreduce
   module procedure run_allreduce
@@ -88,4 +83,3 @@ contains
 #undef ELEMENT
 #undef SCALAR
 #undef PARTS
-#undef TAG

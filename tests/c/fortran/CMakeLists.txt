@@ -1,6 +1,7 @@
-add_binding_program(fortran_api_test landfall_fortran check.f90 collectives.f90 memory.f90 main.f90)
+add_binding_program(fortran_api_test landfall_fortran check.f90 collectives.f90 memory.f90
+                    any_type.f90 main.f90)
 foreach(case allocation even_collectives uneven_collectives sections allreduce plans teams one_sided
-             boxes misuse scalar_plan)
+             boxes any_type misuse scalar_plan)
   add_binding_test(fortran.${case} fortran_api_test ${case})
 endforeach()
 # On entry to a BIND(C) procedure, gfortran 12 reads the first stride of an assumed-rank argument,

@@ -3,6 +3,7 @@ program fortran_api_test
   use test_support
   use test_collectives
   use test_memory
+  use test_any_type
   implicit none
   character(32) :: name
 
@@ -36,6 +37,9 @@ program fortran_api_test
       call teams()
     case ("one_sided")
       call one_sided()
+    case ("any_type")
+      call plain_types()
+      call owning_types()
     case ("misuse")
       call misuse()
     case ("no_stat")

@@ -170,7 +170,7 @@ contains
     integer, intent(inout) :: array(*)
     integer :: stat
 
-    call lf_broadcast(world, array, root, stat)
+    call lf_alltoall(world, array, array, stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "assumed size")
     call lf_allreduce(world, array, LF_SUM, stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "assumed size")
