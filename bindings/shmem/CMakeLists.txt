@@ -5,6 +5,7 @@ add_library(landfall_shmem SHARED
 add_library(Landfall::shmem ALIAS landfall_shmem)
 target_include_directories(landfall_shmem PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                                  $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+target_include_directories(landfall_shmem PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(landfall_shmem PRIVATE landfall fmt::fmt Threads::Threads ${CMAKE_DL_LIBS})
 # A call that <shmem.h> does not declare would be compiled and then hidden.
 target_compile_options(landfall_shmem PRIVATE -Wmissing-declarations)

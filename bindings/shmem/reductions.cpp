@@ -10,13 +10,14 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/sliced_reduction.hpp"
 #include "statics.hpp"
 #include "teams.hpp"
 
 namespace landfall::shmem {
 namespace {
 
-/// Smaller slices would only add datagrams. Every element size divides this.
+/// Smaller slices would only add datagrams.
 constexpr std::size_t kLeastSliceBytes = 1024;
 
 // Integers wrap and a NaN wins, as in Team::allreduce.
@@ -106,25 +107,22 @@ void combine_in_slices(const Team& team, const Arrays& arrays, std::size_t eleme
       in_heap_if_symmetric(std::span(static_cast<const std::byte*>(arrays.source), bytes));
   const auto dest = in_heap_if_symmetric(std::span(static_cast<std::byte*>(arrays.dest), bytes));
   const auto members = static_cast<std::size_t>(team.size());
-  const std::size_t slice =
-      std::max((arrays.count / members + 1) * element_bytes, kLeastSliceBytes);
-  std::vector<std::uint64_t> slices(members);
-  for (std::size_t i = 0; i * slice < bytes; ++i) slices[i] = std::min(slice, bytes - i * slice);
-  const std::size_t row_bytes = slices[team.rank()];
-  const std::vector<std::uint64_t> row_sizes(members, row_bytes);
+  const SlicedReduction sliced(arrays.count, element_bytes, kLeastSliceBytes, team.rank(),
+                               team.size());
+  const std::size_t row_bytes = sliced.row_bytes();
 
   // Row 0 is zero. Row i + 1 arrives from member i, and becomes the result of members 0 to i.
   std::vector<std::byte> table((members + 1) * row_bytes);
   const auto rows = [&](std::size_t first, std::size_t count) {
     return std::span(table).subspan(first * row_bytes, count * row_bytes);
   };
-  team.run({Pattern::alltoallv, source, rows(1, members), 0, {slices}, {row_sizes}, 1, tag});
+  team.run(sliced.collect(source, rows(1, members), tag));
   for (std::size_t i = 1; i < members; ++i) {
     combine(rows(i, 1).data(), rows(i + 1, 1).data(), row_bytes / element_bytes);
   }
-  if (outcome == Outcome::total) return team.allgatherv(rows(members, 1), dest, {slices});
+  if (outcome == Outcome::total) return team.run(sliced.share(rows(members, 1), dest));
   const std::size_t first = outcome == Outcome::inclusive_prefix ? 1 : 0;
-  team.alltoallv(rows(first, members), {row_sizes}, dest, {slices});
+  team.run(sliced.deal(rows(first, members), dest));
 }
 
 int sliced(const Members& members, const Arrays& arrays, std::size_t element_bytes,

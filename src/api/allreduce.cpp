@@ -1,5 +1,6 @@
 #include "api/compound_call.hpp"
 #include "base/reduce.hpp"
+#include "base/sliced_reduction.hpp"
 #include "collective/array.hpp"
 
 namespace landfall {
@@ -76,9 +77,7 @@ class Values {
   }
 
   std::span<std::byte> buffer() const { return buffer_; }
-  Layout layout(std::span<const std::uint64_t> counts = {}) const {
-    return {counts, {}, layout_.extents, layout_.byte_strides};
-  }
+  const Layout& layout() const { return layout_; }
   std::size_t element_bytes() const { return element_bytes_; }
   /// In bytes.
   std::size_t size() const { return side_.hull().bytes; }
@@ -139,32 +138,16 @@ void reduce_everywhere(Team::State& team, const Values& values, const Arguments&
 
 /// Two steps: each member reduces one slice of everybody's values, and sends the result to all.
 void reduce_in_slices(Team::State& team, const Values& values, const Arguments& arguments) {
-  const auto members = static_cast<std::uint64_t>(team.membership()->size());
   const std::size_t element = values.element_bytes();
-  const std::uint64_t count = values.size() / element;
-  const std::size_t least = is_one_node(team) ? kLeastSliceBytesInANode : kLeastSliceBytes;
-  const std::uint64_t slice = std::max(divide_up(count, members), least / element);
-  std::vector<std::uint64_t> slices(members);
-  for (std::uint64_t i = 0; i * slice < count; ++i) slices[i] = std::min(slice, count - i * slice);
-  const std::uint64_t mine = slices[team.membership()->member()];
-  const std::vector<std::uint64_t> shares(members, mine);
-
+  const SlicedReduction sliced(values.size() / element, element,
+                               is_one_node(team) ? kLeastSliceBytesInANode : kLeastSliceBytes,
+                               team.membership()->member(), team.membership()->size(),
+                               values.layout());
   CompoundCall call(team, arguments);
-  const Contributions all(team, mine * element);
-  const Schedule scatter = team.schedule({Pattern::alltoallv,
-                                          values.buffer(),
-                                          all.blocks(),
-                                          0,
-                                          values.layout(slices),
-                                          {shares},
-                                          element});
-  const Schedule gather = team.schedule({Pattern::allgatherv,
-                                         all.blocks().first(mine * element),
-                                         values.buffer(),
-                                         0,
-                                         {},
-                                         values.layout(slices),
-                                         element});
+  const Contributions all(team, sliced.row_bytes());
+  const Schedule scatter = team.schedule(sliced.collect(values.buffer(), all.blocks()));
+  const Schedule gather =
+      team.schedule(sliced.share(all.blocks().first(sliced.row_bytes()), values.buffer()));
   call.exchange(scatter);
   all.reduce(arguments);
   call.exchange(gather);
