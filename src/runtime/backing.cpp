@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/format.hpp"
 #include "settings/memory.hpp"
@@ -13,8 +14,24 @@ namespace {
 
 /// A signal undoes the whole of a call, so each is short.
 constexpr std::uint64_t kMostInOneCall = 2 << 20;
-/// Smaller reservations are not worth a look at the machine's memory.
-constexpr std::uint64_t kLargeReservation = 16 << 20;
+/// A rank takes this part of what is free before it looks again, since so many may reserve at once.
+constexpr std::uint64_t kMostRivals = 512;
+constexpr std::uint64_t kLeastBetweenLooks = 16 << 10;
+constexpr std::uint64_t kMostBetweenLooks = 16 << 20;
+
+/// How much of the `left` bytes of `extent` to take before the next look. Linux would sooner kill a
+/// process than refuse it memory.
+std::uint64_t look_at_memory(const Extent& extent, std::uint64_t left, Code code) {
+  // For the rivals' last turns, and for the page tables.
+  const std::uint64_t slack = kMostRivals * kLeastBetweenLooks + extent.bytes / 256;
+  const std::uint64_t spare = std::max(available_memory(), slack) - slack;
+  if (left > spare) {
+    throw Error(code, fmt::format("cannot reserve {}: the machine has only {} MiB free",
+                                  format_size(extent.bytes), (extent.bytes - left + spare) >> 20));
+  }
+  return std::min(
+      left, std::clamp(std::bit_floor(spare / kMostRivals), kLeastBetweenLooks, kMostBetweenLooks));
+}
 
 void drop_pages(const Fd& file, const Extent& extent) {
   fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
@@ -26,17 +43,12 @@ void drop_pages(const Fd& file, const Extent& extent) {
 void reserve_pages(const Fd& file, const Extent& extent, Code code) {
   std::uint64_t done = 0;
   try {
-    for (; done < extent.bytes; done += kMostInOneCall) {
-      // Linux would sooner kill a process than refuse, so ask, and again as others take theirs.
-      const std::uint64_t left = extent.bytes - done;
-      if (done % kLargeReservation == 0 && left >= kLargeReservation && left > available_memory()) {
-        throw Error(code,
-                    fmt::format("cannot reserve {}: the machine has only {} MiB free",
-                                format_size(extent.bytes), (done + available_memory()) >> 20));
-      }
+    for (std::uint64_t allowed = 0; done < extent.bytes;) {
+      if (done == allowed) allowed += look_at_memory(extent, extent.bytes - done, code);
       const auto offset = static_cast<off_t>(extent.offset + done);
-      const auto bytes = static_cast<off_t>(std::min(kMostInOneCall, left));
+      const auto bytes = static_cast<off_t>(std::min(kMostInOneCall, allowed - done));
       checked(TEMP_FAILURE_RETRY(fallocate(file.get(), 0, offset, bytes)), "reserve memory", code);
+      done += bytes;
     }
   } catch (const Error&) {
     drop_pages(file, {extent.offset, done});

@@ -114,6 +114,15 @@ void overwrite_undefined(Job& job) {
   use_all_kinds(job);
 }
 
+void take_checkpoint(Job& job) try {
+  const std::vector<char> state(12 << 20, 1);
+  job.world().barrier();
+  job.checkpoint(1, state);
+} catch (const landfall::Error& error) {
+  if (error.ends_job()) throw;
+  fmt::print("{}\n", to_string(error.code()));
+}
+
 void crash(Job& job) {
   auto symmetric = job.allocate<int>(1 << 20);
   auto own = job.allocate_private<int>(1 << 20);
@@ -131,6 +140,7 @@ int main(int argc, char** argv) try {
                                                            {"exit", exit_without_leaving},
                                                            {"exhaust", run_out_of_addresses},
                                                            {"undefined", overwrite_undefined},
+                                                           {"checkpoint", take_checkpoint},
                                                            {"crash", crash}};
   Job job;
   use_all_kinds(job);

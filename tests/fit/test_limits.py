@@ -1,5 +1,7 @@
 """Jobs under the limits that containers and batch systems set."""
 
+import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -53,6 +55,11 @@ class ControlGroups(LaunchTest):
         self.fails(self.run_in(own, layout + " --heap 50MiB"),
                    "rank 2", "control group's 40 MiB", "lower --heap")
 
+    def test_a_checkpoint_leaves_some_of_the_group_free(self):
+        self.make_group("all", 1024 * MIB, used=1008 * MIB)
+        text = self.succeeds(self.run_in("all", "--nodes 2 --heap 1MiB", "checkpoint"))
+        self.assertEqual(text.count("out_of_memory"), 2, text)
+
     def test_a_quota_of_cpu_time_counts_as_that_many_cores(self):
         def count_lanes():
             job = self.run_in("all", "--ranks-per-node 4 --engine-cpus 0-1023", "pause")
@@ -72,6 +79,22 @@ class ControlGroups(LaunchTest):
                            ("cpu/cpu.cfs_period_us", "1000")]:
             (self.folder / "all" / file).write_text(text)
         self.assertEqual(count_lanes(), 2)
+
+
+class RealControlGroup(LaunchTest):
+    def test_ranks_that_reserve_too_much_at_once_are_refused_and_not_killed(self):
+        own = re.search(r":memory:(.*)|$", Path("/proc/self/cgroup").read_text())[1]
+        group = Path(f"/sys/fs/cgroup/memory{own}/landfall-test-{os.getpid()}")
+        if not os.access(group.parent / "memory.limit_in_bytes", os.W_OK):
+            self.skipTest("needs root, and the memory controller of version 1")
+        group.mkdir()
+        self.addCleanup(group.rmdir)
+        self.addCleanup(wait_for, lambda: not (group / "cgroup.procs").read_text(), "all exits")
+        (group / "memory.limit_in_bytes").write_text(str(600 * MIB))
+        job = self.start("sh", "-c", 'echo $$ > "$0" && exec "$@"', group / "cgroup.procs",
+                         LANDFALL, "run", *"--nodes 2 --ranks-per-node 8 --heap 1MiB".split(), "--",
+                         RANK, "checkpoint")
+        self.assertEqual(self.succeeds(job).count("out_of_memory"), 16)
 
 
 class AddressSpace(LaunchTest):
