@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <regex>
 #include <vector>
 
 namespace brinewave {
@@ -32,6 +33,11 @@ void set_sides(Grid& grid, const std::vector<std::size_t>& sides) {
   }
   grid.tile_x = sides.front() / grid.ranks;
   grid.tile_y = sides.back() / grid.ranks;
+}
+
+/// CLI11 would read a number with a leading zero as octal.
+std::string without_padding(const std::string& text) {
+  return std::regex_replace(text, std::regex(R"(^(\s*\+?)0+(?=\d))"), "$1");
 }
 
 }  // namespace
@@ -65,6 +71,8 @@ void add_options(CLI::App& app, Options& options) {
          "--no-picture", [&] { options.picture.clear(); }, "Draw nothing")
       ->excludes(picture);
   app.add_flag("--json", options.json, "Print only the result, as one line of JSON");
+  for (const char* number : {"--block", "--grid", "--steps", "--checkpoint-every", "--seed"})
+    app.get_option(number)->transform(without_padding);
 }
 
 }  // namespace brinewave

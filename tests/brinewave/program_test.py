@@ -60,6 +60,13 @@ class Program(unittest.TestCase):
                 self.assertNotEqual(run.returncode, 0)
                 self.assertIn(cause, run.stderr)
 
+    def test_zeros_in_front_change_no_number(self):
+        for padded in ("--grid 010x012 --steps 010 --seed 010", "--block 0160 --steps 09"):
+            first = self.result("--nodes 1", padded)
+            second = self.result("--nodes 1", padded.replace(" 0", " ").replace("x0", "x"))
+            for field in ("block_bytes", "field_hash"):
+                self.assertEqual(first[field], second[field])
+
     def test_lost_output(self):
         command = [BIN / "brinewave", "--steps", "1"]
         with open(__file__) as read_only:
