@@ -103,6 +103,7 @@ struct Lateness {
   int who = 0;
   std::size_t steps = 0;       ///< That it shared with others.
   std::vector<double> delays;  ///< Behind the last of the others.
+  std::vector<double> waits;   ///< The part of each delay for which all others were blocked.
 
   bool is_habit() const { return steps >= kFewestSteps && 2 * delays.size() > steps; }
 };
@@ -119,18 +120,24 @@ std::vector<Lateness> find_lateness(const Trace& trace, Group group) {
     }
     if (entries.size() < 2) continue;
     for (const auto& [who, entry] : entries)
-      ++all.try_emplace(who, Lateness{who, 0, {}}).first->second.steps;
+      ++all.try_emplace(who, Lateness{who, 0, {}, {}}).first->second.steps;
     const auto latest = [&] {
       return std::ranges::max_element(entries, {}, &std::pair<const int, double>::second);
     };
     const auto last = entries.extract(latest());
-    all[last.key()].delays.push_back(last.mapped() - latest()->second);
+    double wait = all[last.key()].delays.emplace_back(last.mapped() - latest()->second);
+    for (const Part& part : step.parts) {
+      if (group(part) != last.key()) wait = std::min(wait, part.wait);
+    }
+    all[last.key()].waits.push_back(wait);
   }
   std::vector<Lateness> late;
   for (auto& [who, lateness] : all) {
     if (!lateness.delays.empty()) late.push_back(std::move(lateness));
   }
-  std::ranges::sort(late, std::greater(), [](const Lateness& each) { return sum(each.delays); });
+  std::ranges::sort(late, std::greater(), [](const Lateness& each) {
+    return std::pair(sum(each.waits), sum(each.delays));
+  });
   return late;
 }
 
@@ -145,12 +152,12 @@ std::vector<std::string> print_lateness(std::string_view title, const std::vecto
   std::vector<std::string> findings;
   for (const Lateness& each : std::span(late).first(std::min(late.size(), kRows))) {
     const std::string steps = fmt::format("{} of {}", each.delays.size(), each.steps);
-    const std::string total = format_time(sum(each.delays));
-    fmt::print(kRow, name(each.who), steps, format_time(median(each.delays)), total);
-    const double usual = median(each.delays) * static_cast<double>(each.delays.size());
+    fmt::print(kRow, name(each.who), steps, format_time(median(each.delays)),
+               format_time(sum(each.delays)));
+    const double usual = median(each.waits) * static_cast<double>(each.waits.size());
     if (!each.is_habit() || usual < kNotableDelay * span) continue;
     findings.push_back(fmt::format("{} came last in {} steps, and kept all others waiting for {}",
-                                   name(each.who), steps, total));
+                                   name(each.who), steps, format_time(sum(each.waits))));
   }
   return findings;
 }

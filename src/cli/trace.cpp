@@ -83,6 +83,7 @@ class Reader {
     const Json& arguments = event.at("args");
     const std::string operation = name.substr(0, space);
     part.cpu = arguments.value("cpu_us", 0.0);
+    part.wait = arguments.value("wait_us", part.end() - part.start);
     const auto [entry, is_new] = numbers_.try_emplace(
         {arguments.value("context", operation), arguments.at("step")}, trace_.steps.size());
     if (is_new) trace_.steps.push_back({operation, {}});

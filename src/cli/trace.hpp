@@ -16,7 +16,8 @@ struct Trace {
     double ready = 0;
     double transfer = 0;
     double commit = 0;
-    double cpu = 0;  ///< Used since its previous step, without that spent waiting.
+    double cpu = 0;   ///< Used since its previous step, without that spent waiting.
+    double wait = 0;  ///< How long it was blocked. A started step may overlap work instead.
 
     double end() const { return start + ready + transfer + commit; }
   };

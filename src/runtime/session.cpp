@@ -36,6 +36,8 @@ std::shared_ptr<Session> Session::start(std::unique_ptr<Bootstrap> bootstrap,
       const JobMap& job = session->job();
       log_line("{} rank{} on {} node{}, network profile {}", job.ranks, job.ranks == 1 ? "" : "s",
                job.nodes, job.nodes == 1 ? "" : "s", settings.network_name);
+      for (const std::string& variable : settings.unknown_variables)
+        log_line("{} is no setting, and is ignored", variable);
     });
     return session;
   } catch (const Error& error) {
@@ -48,7 +50,7 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
                  const HeapRequest& heap)
     : rank_(bootstrap->rank()),
       fork_count_(count_forks()),
-      timeline_(settings.timeline, rank_),
+      timeline_(settings.timeline, settings.restarts, rank_),
       attachment_(attach(*bootstrap, settings, heap)),
       bootstrap_(std::move(bootstrap)),
       queues_(attachment_.segment->queues(job().places[rank_].local)),

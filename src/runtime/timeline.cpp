@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <filesystem>
+
 #include "base/clock.hpp"
 #include "base/log.hpp"
 
@@ -25,6 +27,8 @@ Duration thread_cpu_time() {
 thread_local std::optional<Duration> step_ended;
 thread_local std::optional<Duration> wait_began;
 
+thread_local Time blocked_since = kNever;
+
 /// What this thread has used since its last step, without the wait that has just ended.
 Duration take_work() {
   const Duration now = thread_cpu_time();
@@ -34,21 +38,26 @@ Duration take_work() {
 
 }  // namespace
 
-Timeline::Timeline(const std::string& path, int rank)
+Timeline::Timeline(const std::string& path, int restarts, int rank)
     : rank_(rank),
       to_wall_clock_(std::chrono::system_clock::now().time_since_epoch() -
                      clock_now().time_since_epoch()) {
   if (path.empty()) return;
-  const std::string action = "write the timeline " + path;
+  std::filesystem::path own = path;
+  if (restarts != 0)
+    own.replace_extension(fmt::format(".restart{}{}", restarts, own.extension().c_str()));
+  const std::string action = "write the timeline " + own.string();
   // All ranks write the same opening at the same place, whether or not they share the file.
-  file_ = Fd(checked(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666), action));
+  file_ = Fd(checked(open(own.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666), action));
   checked(write(file_.get(), kOpening.data(), kOpening.size()), action);
   checked(ftruncate(file_.get(), kOpening.size()), action);
   checked(fcntl(file_.get(), F_SETFL, O_APPEND), action);
 }
 
 void Timeline::begin_wait() const {
-  if (file_) wait_began = thread_cpu_time();
+  if (!file_) return;
+  wait_began = thread_cpu_time();
+  blocked_since = clock_now();
 }
 
 void Timeline::record(int node, std::uint64_t context, Operation operation, Time start,
@@ -70,6 +79,8 @@ void Timeline::record(int node, std::uint64_t context, Operation operation, Time
   }
   track_ends_[track] = start + report.ready + report.transfer + report.commit;
   const Duration work = take_work();
+  const Time end = track_ends_[track];
+  const Duration blocked = end - std::min(end, std::exchange(blocked_since, kNever));
   Duration at = start.time_since_epoch() + to_wall_clock_;
   for (const auto& [phase, length] : {std::pair{"ready", report.ready},
                                       {"transfer", report.transfer},
@@ -78,10 +89,11 @@ void Timeline::record(int node, std::uint64_t context, Operation operation, Time
     fmt::format_to(out,
                    ",\n"
                    R"({{"ph":"X","name":"{} {}","pid":{},"tid":{},"ts":{},"dur":{},)"
-                   R"("args":{{"context":"{:x}","step":{},"last_rank":{},"cpu_us":{}}}}})",
+                   R"("args":{{"context":"{:x}","step":{},"last_rank":{},"cpu_us":{},)"
+                   R"("wait_us":{}}}}})",
                    to_string(operation), phase, node + 1, thread_of(track), at.count() / 1000,
                    length.count() / 1000, context, report.step, report.last_rank,
-                   work.count() / 1000);
+                   work.count() / 1000, blocked.count() / 1000);
     at += length;
   }
   if (unwritten_.size() > 64 << 10) flush();

@@ -14,7 +14,8 @@ namespace landfall {
 class Timeline {
  public:
   /// Does nothing if `path` is empty. Every rank makes its own before any records a step.
-  Timeline(const std::string& path, int rank);
+  /// After a restart it writes beside the file, since the attempt that failed is the one to study.
+  Timeline(const std::string& path, int restarts, int rank);
   Timeline(const Timeline&) = delete;
   Timeline& operator=(const Timeline&) = delete;
   ~Timeline() { flush(); }

@@ -8,6 +8,7 @@
 
 #include "landfall/error.hpp"
 #include "settings/profiles.hpp"
+#include "settings/spelling.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -83,6 +84,8 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
      [](Settings& s, Text text) { s.socket_buffer_bytes = size_between(text, "4KiB", "1GiB"); }},
     {"LANDFALL_TIMELINE", "--timeline", "FILE", "", "Write a timeline of the steps to this file",
      [](Settings& s, Text text) { s.timeline = text; }},
+    {"LANDFALL_RESTARTS", nullptr, "N", "", "How often the job has been started again",
+     [](Settings& s, Text text) { s.restarts = int_between(text, 0, INT_MAX); }},
     {"LANDFALL_NODE", nullptr, "N", "", "Ranks of one machine share an engine if this is equal",
      [](Settings& s, Text text) { s.node = int_between(text, 0, INT_MAX); }},
 });
@@ -99,6 +102,7 @@ std::optional<std::string> environment_value(const char* variable) {
 
 Settings settings_from_environment() {
   Settings settings;
+  settings.unknown_variables = check_variable_names();
   for (const SettingSpec& spec : kSpecs) {
     const std::string text = environment_value(spec.variable).value_or(spec.fallback);
     try {

@@ -31,7 +31,9 @@ struct Settings {
   std::uint64_t socket_buffer_bytes = 0;  ///< SOCKET_BUFFER: what to ask for.
   std::string timeline;                   ///< TIMELINE: a file's path.
   Duration grace{};                       ///< GRACE: only `landfall run` uses it.
+  int restarts = 0;                       ///< RESTARTS
   int node = -1;  ///< NODE: ranks of one machine share an engine only if this is equal.
+  std::vector<std::string> unknown_variables;
 };
 
 /// What a rank gets without LANDFALL_HEAP, unless memory is short.
@@ -53,7 +55,7 @@ std::span<const SettingSpec> setting_specs();
 /// A variable's value, or nothing if it is unset or empty.
 std::optional<std::string> environment_value(const char* variable);
 
-/// Throws Error(Code::startup) that names the variable with a bad value.
+/// Throws Error(Code::startup) that names the variable with a bad value or a misspelt name.
 Settings settings_from_environment();
 
 }  // namespace landfall

@@ -8,7 +8,7 @@ from harness import BIN, LANDFALL, LaunchTest, main
 PERIOD = 10_000  # Microseconds, like all times in a timeline.
 
 
-def write_timeline(path, ranks, entry, clock=0, cpu=lambda rank: 5000):
+def write_timeline(path, ranks, entry, clock=0, cpu=lambda rank: 5000, **arguments):
     """Twenty steps of ranks that sit two to a node. `entry` says how late a rank is in a step."""
     events = [{"ph": "M", "name": "thread_name", "pid": 1 + rank // 2, "tid": rank,
                "args": {"name": f"rank {rank}"}} for rank in ranks]
@@ -19,7 +19,8 @@ def write_timeline(path, ranks, entry, clock=0, cpu=lambda rank: 5000):
             for phase, at, length in [("ready", start, ready), ("commit", start + ready, 1000)]:
                 events.append({"ph": "X", "name": f"alltoall {phase}", "pid": 1 + rank // 2,
                                "tid": rank, "ts": at, "dur": length,
-                               "args": {"context": "1", "step": step, "cpu_us": cpu(rank)}})
+                               "args": {"context": "1", "step": step, "cpu_us": cpu(rank),
+                                        **arguments}})
     path.write_text("[" + ",\n".join(map(json.dumps, events)))
     return path
 
@@ -63,6 +64,14 @@ class Summary(LaunchTest):
         for entry in (lambda rank, step: 3000 * (step % 4 == rank), lambda rank, step: rank):
             text = self.summarize(write_timeline(self.folder / "a", range(4), entry))
             self.assertIn("No rank or node stands out", text)
+
+    def test_a_late_rank_costs_only_the_time_for_which_the_others_were_blocked(self):
+        def blame(wait_us):
+            return findings(self.summarize(write_timeline(
+                self.folder / "a", [0, 1], lambda rank, step: 3000 * rank, wait_us=wait_us)))
+
+        self.assertEqual(blame(10), [])
+        self.assertRegex(blame(1000)[0], "rank 1 .* waiting for 20.000 ms")
 
     def test_more_cpu_time_is_found_in_a_rank_that_is_not_late(self):
         file = write_timeline(self.folder / "a", range(4), lambda rank, step: 0,

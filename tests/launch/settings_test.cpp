@@ -8,6 +8,7 @@
 #include <fstream>
 #include <set>
 
+#include "base/scope_exit.hpp"
 #include "landfall/error.hpp"
 #include "settings/interface.hpp"
 #include "settings/memory.hpp"
@@ -136,6 +137,23 @@ TEST(Settings, ComeFromTheEnvironment) {
   ::setenv("LANDFALL_SILENCE", "2s", 1);
   EXPECT_THAT(settings_from_environment, ThrowsMessage<Error>(HasSubstr("LANDFALL_SILENCE: '2s'")));
   ::unsetenv("LANDFALL_SILENCE");
+}
+
+TEST(Settings, AMisspeltNameIsRefusedAndAnyOtherIsListed) {
+  const auto with = [](const char* variable) {
+    ::setenv(variable, "1", 1);
+    const ScopeExit unsets([&] { ::unsetenv(variable); });
+    return settings_from_environment().unknown_variables;
+  };
+  for (const auto& each : {std::pair{"LANDFALL_HAEP", "mean LANDFALL_HEAP?"},
+                           {"LANDFALL_heap", "mean LANDFALL_HEAP?"},
+                           {"LANDFALL_LANE", "mean LANDFALL_LANES?"},
+                           {"LANDFALL_SILENSES", "mean LANDFALL_SILENCE?"},
+                           {"LANDFALL_MPI_MINBLOCK", "mean LANDFALL_MPI_MIN_BLOCK?"}}) {
+    EXPECT_THAT([&] { with(each.first); }, ThrowsMessage<Error>(HasSubstr(each.second)));
+  }
+  EXPECT_THAT(with("LANDFALL_HEAP_SIZE"), testing::ElementsAre("LANDFALL_HEAP_SIZE"));
+  EXPECT_THAT(with("LANDFALL_ROOT"), testing::IsEmpty());
 }
 
 Candidate candidate(const char* name, const char* address) {
