@@ -1,5 +1,6 @@
 // Checkpoints.
 
+#include <algorithm>
 #include <vector>
 
 #include "handles.hpp"
@@ -34,5 +35,14 @@ lf_status lf_restore(lf_job* job, uint64_t* step, const lf_array* arrays, size_t
     const auto saved = unwrap(job).restore_bytes(spans_of<std::byte>(arrays, count));
     *step = saved.value_or(*step);
     if (restored != nullptr) *restored = saved.has_value();
+  });
+}
+
+lf_status lf_saved_sizes(lf_job* job, size_t* bytes, size_t room, size_t* count) {
+  return guarded([&] {
+    if (room > 0) required(bytes, "bytes");
+    const std::vector<size_t> sizes = unwrap(job).saved_sizes();
+    std::copy_n(sizes.begin(), std::min(room, sizes.size()), bytes);
+    if (count != nullptr) *count = sizes.size();
   });
 }

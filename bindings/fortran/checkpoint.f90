@@ -7,7 +7,7 @@ module landfall_checkpoint
   use landfall_any_type
   implicit none
   private
-  public :: lf_checkpoint, lf_restore
+  public :: lf_checkpoint, lf_restore, lf_saved_sizes
 
   interface lf_checkpoint
     module procedure checkpoint_64, checkpoint_32
@@ -33,6 +33,13 @@ module landfall_checkpoint
       type(c_array), intent(in) :: arrays(*)
       integer(c_size_t), value :: count
       logical(c_bool), intent(inout) :: restored
+    end function
+
+    integer(c_int) function c_saved_sizes(job, bytes, room, count) bind(c, name="lf_saved_sizes")
+      import
+      type(c_ptr), value :: job
+      integer(c_size_t), intent(inout) :: bytes(*), count
+      integer(c_size_t), value :: room
     end function
   end interface
 
@@ -92,5 +99,19 @@ contains
     wide = step
     call restore_64(job, wide, arrays, restored, stat)
     step = int(wide, c_int32_t)
+  end subroutine
+
+  ! Leaves the entries of `bytes` beyond the saved arrays as they are.
+  subroutine lf_saved_sizes(job, bytes, count, stat)
+    type(lf_job), intent(in) :: job
+    integer(c_int64_t), intent(inout) :: bytes(:)
+    integer, intent(out), optional :: count, stat
+    integer(c_size_t) :: saved
+    integer(c_int) :: status
+
+    saved = 0
+    status = c_saved_sizes(job%handle, bytes, size(bytes, kind=c_size_t), saved)
+    if (present(count)) count = int(saved)
+    call conclude("lf_saved_sizes", status, stat)
   end subroutine
 end module

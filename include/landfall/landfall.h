@@ -111,6 +111,10 @@ LANDFALL_API lf_status lf_checkpoint(lf_job* job, uint64_t step, const lf_array*
  * they stay as they are. `restored` may be null. */
 LANDFALL_API lf_status lf_restore(lf_job* job, uint64_t* step, const lf_array* arrays, size_t count,
                                   bool* restored);
+/** Gives the bytes of each array that this rank saved in the checkpoint that lf_restore would take.
+ * It fills at most `room` entries, and leaves the others as they are. `count`, which may be null,
+ * gets the number of saved arrays, or 0 if there has been no checkpoint. */
+LANDFALL_API lf_status lf_saved_sizes(lf_job* job, size_t* bytes, size_t room, size_t* count);
 
 /* ---- Teams ---- */
 

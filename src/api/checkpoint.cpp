@@ -6,12 +6,22 @@
 namespace landfall {
 namespace {
 
+/// Beyond any memory, yet safe to add up over all ranks.
+constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 48;
+
 Checkpoints& prepare(Job& job, Session& session, const char* call, const auto& arrays) {
   job.check();
+  std::uint64_t room = kMostBytes;
   for (std::size_t index = 0; index < arrays.size(); ++index) {
-    if (arrays[index].data() != nullptr || arrays[index].empty()) continue;
-    throw Error(Code::invalid_argument,
-                fmt::format("{}: array {} of {} is null", call, index + 1, arrays.size()));
+    const auto refuse = [&](std::string_view why) {
+      throw Error(Code::invalid_argument,
+                  fmt::format("{}: array {} of {} {}", call, index + 1, arrays.size(), why));
+    };
+    const std::size_t bytes = arrays[index].size();
+    if (arrays[index].data() == nullptr && bytes != 0) refuse("is null");
+    if (bytes > room)
+      refuse(fmt::format("has the impossible size of {} bytes", static_cast<std::int64_t>(bytes)));
+    room -= bytes;
   }
   if (!session.checkpoints) {
     session.checkpoints = std::make_shared<Checkpoints>(job, session.memory());
@@ -23,6 +33,10 @@ Checkpoints& prepare(Job& job, Session& session, const char* call, const auto& a
 
 void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays) {
   prepare(*this, *session_, "checkpoint", arrays).save(step, arrays);
+}
+
+std::vector<std::size_t> Job::saved_sizes() {
+  return prepare(*this, *session_, "saved_sizes", Arrays()).saved_sizes();
 }
 
 std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::byte>> arrays) {

@@ -129,9 +129,7 @@ void Checkpoints::commit(Offer checkpoint) {
 
 std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
   call_ = "restore";
-  std::optional<Offer> offer;
-  attempt([&] { offer = find_offer(); });
-  agree(offer ? std::optional(offer->step) : std::nullopt);
+  const std::optional<Offer> offer = agree_on_offer();
   if (!offer) return std::nullopt;
 
   // An earlier attempt's copies stay as they lie, if they are intact and where they belong: new
@@ -183,6 +181,25 @@ void Checkpoints::hand_out(const HeldPiece& image, Arrays arrays, std::uint64_t 
   }
 }
 
+std::vector<std::size_t> Checkpoints::saved_sizes() {
+  call_ = "saved_sizes";
+  const std::optional<Offer> offer = agree_on_offer();
+  if (!offer) return {};
+  std::optional<HeldPiece> own = find_intact(*offer, job_.rank());
+  std::vector<std::int32_t> is_missing(job_.size());
+  is_missing[job_.rank()] = own ? 0 : 1;
+  job_.world().allreduce(is_missing, Reduction::max);
+  fetch_missing(*offer, is_missing, own);
+  return read_sizes(own.value_or(HeldPiece{}));
+}
+
+std::optional<Offer> Checkpoints::agree_on_offer() {
+  std::optional<Offer> offer;
+  attempt([&] { offer = find_offer(); });
+  agree(offer ? std::optional(offer->step) : std::nullopt);
+  return offer;
+}
+
 std::optional<Offer> Checkpoints::find_offer() {
   if (confirmed_) return confirmed_;
   std::optional<Offer> offer = holder_.fetch();
@@ -231,7 +248,7 @@ void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
   }
   if (!lost.empty()) {
     const std::string cause =
-        fmt::format("restore: the checkpoint of step {} is lost: no intact copy is left for {}",
+        fmt::format("{}: the checkpoint of step {} is lost: no intact copy is left for {}", call_,
                     offer.step, name_all("rank", lost));
     job_.abort(cause);
     throw Error(Code::startup, cause);

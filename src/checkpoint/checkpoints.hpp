@@ -13,13 +13,14 @@ namespace landfall {
 /// One rank's checkpoints: the last that was confirmed, and room for the next.
 ///
 /// Each holds the rank's own piece, and the second copies that it keeps for ranks of another node.
-/// Both calls are collective, and fail on all ranks or on none.
+/// All calls are collective, and fail on all ranks or on none.
 class Checkpoints {
  public:
   Checkpoints(Job& job, Memory& memory);
 
   void save(std::uint64_t step, ConstArrays arrays);
   std::optional<std::uint64_t> restore(Arrays arrays);
+  std::vector<std::size_t> saved_sizes();
 
  private:
   /// Room for one checkpoint.
@@ -32,6 +33,7 @@ class Checkpoints {
 
   Room& spare() { return rooms_[spare_]; }
 
+  std::optional<Offer> agree_on_offer();
   std::optional<Offer> find_offer();
   /// Brings each rank that lacks its own piece the other copy, into the spare room.
   void fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,

@@ -31,12 +31,6 @@ void read(const HeldPiece& image, std::uint64_t at, std::span<std::byte> into) {
           Code::invalid_argument);
 }
 
-std::uint64_t header_word(const HeldPiece& image, std::size_t index) {
-  std::uint64_t word = 0;
-  read(image, index * sizeof word, std::as_writable_bytes(std::span(&word, 1)));
-  return word;
-}
-
 }  // namespace
 
 std::uint64_t image_size(ConstArrays arrays) {
@@ -80,17 +74,24 @@ bool is_intact(const HeldPiece& image) {
 
 void copy_piece(const HeldPiece& image, std::span<std::byte> into) { read(image, 0, into); }
 
+std::vector<std::size_t> read_sizes(const HeldPiece& image) {
+  std::uint64_t count = 0;
+  read(image, 0, std::as_writable_bytes(std::span(&count, 1)));
+  std::vector<std::size_t> sizes(count);
+  read(image, sizeof count, std::as_writable_bytes(std::span(sizes)));
+  return sizes;
+}
+
 std::string describe_misfit(const HeldPiece& image, Arrays arrays) {
-  const std::uint64_t count = header_word(image, 0);
-  if (count != arrays.size()) {
+  const std::vector<std::size_t> saved = read_sizes(image);
+  if (saved.size() != arrays.size()) {
     return fmt::format("passes {} array{}, but saved {}", arrays.size(),
-                       arrays.size() == 1 ? "" : "s", count);
+                       arrays.size() == 1 ? "" : "s", saved.size());
   }
-  for (std::size_t index = 0; index < count; ++index) {
-    const std::uint64_t saved = header_word(image, 1 + index);
-    if (saved == arrays[index].size()) continue;
+  for (std::size_t index = 0; index < saved.size(); ++index) {
+    if (saved[index] == arrays[index].size()) continue;
     return fmt::format("passes {} bytes as array {} of {}, but saved {} bytes",
-                       arrays[index].size(), index + 1, count, saved);
+                       arrays[index].size(), index + 1, saved.size(), saved[index]);
   }
   return "";
 }

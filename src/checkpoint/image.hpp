@@ -2,6 +2,7 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "bootstrap/launcher_checkpoints.hpp"
 
@@ -21,6 +22,7 @@ std::uint64_t checksum_of(Bytes image, std::uint64_t so_far = 0);
 bool is_intact(const HeldPiece& image);
 // These are for a piece that is intact.
 void copy_piece(const HeldPiece& image, std::span<std::byte> into);
+std::vector<std::size_t> read_sizes(const HeldPiece& image);
 /// How the arrays differ from those in the image, or nothing.
 std::string describe_misfit(const HeldPiece& image, Arrays arrays);
 void read_image(const HeldPiece& image, Arrays arrays);

@@ -26,6 +26,12 @@ class State {
 
   void resize(std::size_t count) { field_.resize(count); }
 
+  void resize_as_saved() {
+    const std::vector<std::size_t> sizes = job_.saved_sizes();
+    if (!sizes.empty()) resize(sizes[0] / sizeof field_[0]);
+    say(fmt::format("{} sizes", sizes.size()));
+  }
+
   void save(std::uint64_t step) {
     for (std::size_t index = 0; index < field_.size(); ++index) field_[index] = value(step, index);
     std::ranges::fill(shared_, static_cast<int>(step));
@@ -118,6 +124,11 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     state.restore();
   } else if (action == "resize") {
     state.resize(std::stoi(value));
+  } else if (action == "resize_as_saved") {
+    state.resize_as_saved();
+  } else if (action == "save_bytes") {
+    const std::byte one{};
+    job.checkpoint_bytes(99, std::vector(2, std::span(&one, std::stoll(value))));
   } else if (action == "damage") {
     state.damage(std::stoi(value), std::stoi(value.substr(value.find(',') + 1)));
   } else if (action == "barrier") {

@@ -45,6 +45,27 @@ class Calls(LaunchTest):
                                     "but saved 134704 bytes"), 3, text)
         self.assertEqual(text.count("restored 5 whole"), 3)
 
+    def test_a_state_that_has_grown_is_restored_by_its_saved_sizes(self):
+        text = self.run_saver("--nodes 3 --max-restarts 1",
+                              "resize_as_saved#0 resize=50000@1#0 save=5#0 damage=5,1@1#0 barrier "
+                              "raise=9@0#0 barrier resize_as_saved restore resize=1 "
+                              "resize_as_saved restore")
+        self.assertEqual([text.count(what) for what in ("0 sizes", "3 sizes", "restored 5 whole")],
+                         [3, 6, 6], text)
+
+    def test_impossible_sizes_are_refused(self):
+        for size in (-8, -800, -2**63, 2**48 - 1):
+            text = self.run_saver("--nodes 2", f"save=5 save_bytes={size} restore")
+            self.assertEqual(text.count(f"has the impossible size of {size} bytes"), 2, text)
+            self.assertEqual(text.count("restored 5 whole"), 2)
+
+    def test_each_attempt_keeps_its_timeline(self):
+        self.run_saver("--nodes 2 --max-restarts 1 --timeline steps.json",
+                       "save=5#0 raise=9@1#0 barrier#0 restore")
+        for name in ("steps.json", "steps.restart1.json"):
+            self.assertRegex((self.folder / name).read_text(), '"barrier commit"')
+        self.assertNotIn("leave", (self.folder / "steps.json").read_text())
+
     def test_steps_that_differ_are_refused(self):
         text = self.run_saver("--nodes 2", "save=5 save_rank restore")
         self.assertEqual(text.count("mismatch: checkpoint: the ranks disagree on the step"), 2)

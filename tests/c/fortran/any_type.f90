@@ -39,7 +39,8 @@ contains
     class(settings), allocatable, target :: dynamic, dynamics(:)
     type(pair), target :: pairs(2)
     type(settings), pointer :: seconds(:)
-    integer :: step, stat
+    integer(int64) :: bytes(4)
+    integer :: saved, step, stat
 
     name = merge("ocean", "     ", me == root)
     names = [name, name]
@@ -70,8 +71,13 @@ contains
     allocate (none(0))
     grid = me
     call lf_broadcast(world, none, root)
+    bytes = -1
+    call lf_saved_sizes(job, bytes, saved)
+    call check(saved == 0 .and. all(bytes == -1), "no sizes without a checkpoint")
     call lf_checkpoint(job, 1, [lf_array(one), lf_array(many), lf_array(names), lf_array(mask), &
       lf_array(none), lf_array(grid(:2, 2:2))])
+    call lf_saved_sizes(job, bytes(:3), saved)
+    call check(saved == 6 .and. all(bytes == [24, 72, 14, -1]), "the first saved sizes")
     one = settings()
     many = settings()
     names = ""
