@@ -34,3 +34,22 @@ Open MPI 4.1 and with MPICH 4.0.
   only where a layout or the other array would expose the mistake.
 
 The cost of the layer is below the noise between runs: see `docs/c-and-fortran.md`.
+
+## Variables of any type
+
+`lf_array` took `type(*)`, and saved the descriptor of an allocatable component in place of its data.
+`lf_broadcast` took numbers only. Both must take plain derived types and refuse the others, and Fortran
+has no inquiry for that.
+
+| Option | Why not |
+|---|---|
+| Refuse every derived type | Arrays of particles are saved today, and settings are such a type. |
+| Look for addresses in the bytes | A real beside an integer near 22,000 looks like one. |
+| Compare the bytes with a deep copy | Padding may differ, and every element must be copied. |
+| One `class(*)` argument of assumed rank | gfortran 12 leaves a derived array's `span` unset there, so a pointer to a component passes for contiguous. It also describes `cells%depth` as all of `cells`, which a broadcast must take. |
+| `class(*)` of fixed rank, passed on to a C descriptor | gfortran rebuilds the descriptor, with the wrong type, size and strides. |
+| **`class(*)` of fixed rank, read by C in gfortran's own layout** | Chosen. The run-time type has a finalizer exactly if the type has allocatable components or a final procedure. |
+
+A generic name cannot have both a polymorphic procedure and one of assumed rank, so dummies of assumed
+rank are no longer taken. Broadcasts of arrays stay `type(*)`, and so refuse arrays of derived types.
+Nothing shows a pointer component. We first guessed that passing a polymorphic argument on would keep it intact.

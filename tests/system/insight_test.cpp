@@ -66,6 +66,9 @@ TEST(Insight, TheTimelineHoldsEveryStepOfEveryRank) {
     const Setting timeline("LANDFALL_TIMELINE", path);
     TestJob job;
     for (int step = 0; step < kSteps; ++step) job.world().run({});
+    Plan overlapped = job.world().start({.pattern = Pattern::allgather});
+    std::this_thread::sleep_for(milliseconds(20));
+    overlapped.wait();
   }
   launcher->allgather("");
   if (launcher->rank() != 0) return;
@@ -75,6 +78,7 @@ TEST(Insight, TheTimelineHoldsEveryStepOfEveryRank) {
 
   std::map<int, std::string> names;
   std::map<std::string, int> commits;
+  std::map<int, std::int64_t> starts;
   std::map<int, std::int64_t> ends;
   for (const nlohmann::json& event : nlohmann::json::parse(text + "]")) {
     if (event.at("name") == "thread_name") names[event.at("tid")] = event.at("args").at("name");
@@ -82,6 +86,13 @@ TEST(Insight, TheTimelineHoldsEveryStepOfEveryRank) {
     const int track = event.at("tid");
     EXPECT_GE(event.at("ts"), ends[track]) << "slices of one track overlap";
     ends[track] = event.at("ts").get<std::int64_t>() + event.at("dur").get<std::int64_t>();
+    if (event.at("name").get<std::string>().starts_with("allgather")) {
+      const std::int64_t began = starts.try_emplace(track, event.at("ts")).first->second;
+      const std::int64_t waited = event.at("args").at("wait_us");
+      if (event.at("name") == "allgather commit") {
+        EXPECT_LE(waited, ends[track] - began - 19'000) << "work between start and wait is no wait";
+      }
+    }
     if (event.at("name") != "alltoall commit") continue;
     EXPECT_EQ(event.at("args").at("step"), ++commits[names.at(track)]);
   }
