@@ -46,6 +46,7 @@ class Step {
   bool needs_socket() const {
     return neighbours_.team().nodes() > 1 && (leader_ || schedule_ != nullptr);
   }
+  bool is_staging() const { return state_ == State::started && staged_ != 0; }
   bool knows_all_entered() const { return all_entered_; }
   Time deadline() const {
     return std::min(leader_ ? leader_->deadline() : kNever,

@@ -170,7 +170,8 @@ bool Steps::has_started_step() const {
 
 bool Steps::moves_blocks() const {
   return std::ranges::any_of(with_blocks_, [](const WithBlocks& step) {
-    return step->knows_all_entered() && step->state() != Step::State::decided;
+    return step->is_staging() ||
+           (step->knows_all_entered() && step->state() != Step::State::decided);
   });
 }
 

@@ -47,7 +47,7 @@ class Steps {
   bool uses(const Extent& extent) const;
   bool uses(const Footprint& footprint) const;
   bool has_started_step() const;
-  /// Whether all members have entered a step that is not yet decided.
+  /// Whether this rank stages a step, or all members have entered one that is not yet decided.
   bool moves_blocks() const;
 
  private:

@@ -1,7 +1,7 @@
-// A rank must answer its peers during its own long copies, or they take the link for dead.
+// A rank must answer its peers during its own long copies, or they take the link for dead. Nor is
+// it deadlocked then.
 
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include <csignal>
 
@@ -10,35 +10,39 @@
 namespace landfall::test {
 namespace {
 
-/// Memory whose first use takes longer than any silence that a job outlives.
+/// Memory whose first use takes 6 s, or longer.
 class SlowMemory {
  public:
   static constexpr std::size_t kBytes = 4 << 20;
 
-  SlowMemory() {
+  explicit SlowMemory(std::size_t bytes = kBytes, milliseconds time = milliseconds(6000))
+      : bytes_(bytes) {
+    piece_time = time / (bytes / kPieceBytes);
     struct sigaction action = {};
     action.sa_flags = SA_SIGINFO;
     action.sa_sigaction = [](int /*signal*/, siginfo_t* fault, void* /*context*/) {
-      usleep(6'000'000 / (kBytes / kPieceBytes));
+      std::this_thread::sleep_for(piece_time);
       const std::size_t offset = static_cast<std::byte*>(fault->si_addr) - start;
       mprotect(start + offset / kPieceBytes * kPieceBytes, kPieceBytes, PROT_READ | PROT_WRITE);
     };
     start = static_cast<std::byte*>(
-        mmap(nullptr, kBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+        mmap(nullptr, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
     sigaction(SIGSEGV, &action, &before_);
   }
   SlowMemory(const SlowMemory&) = delete;
   SlowMemory& operator=(const SlowMemory&) = delete;
   ~SlowMemory() {
     sigaction(SIGSEGV, &before_, nullptr);
-    munmap(start, kBytes);
+    munmap(start, bytes_);
   }
 
   static inline std::byte* start = nullptr;
 
  private:
   static constexpr std::size_t kPieceBytes = 128 << 10;
+  static inline milliseconds piece_time;
 
+  std::size_t bytes_;
   struct sigaction before_ = {};
 };
 
@@ -51,6 +55,14 @@ TEST(LongCopies, ThePackingAtAPlansStartIsNoSilence) {
   if (job.rank() != 0) std::this_thread::sleep_for(milliseconds(100));
   plan.start();
   EXPECT_NO_THROW(plan.wait());
+}
+
+TEST(LongCopies, ThePackingInACallIsNoDeadlock) {
+  TestJob job;
+  std::vector<std::byte> quick(8 * SlowMemory::kBytes);
+  const SlowMemory slow(quick.size(), milliseconds(15'000));
+  const std::span<std::byte> both(job.rank() == 0 ? SlowMemory::start : quick.data(), quick.size());
+  EXPECT_NO_THROW(job.world().alltoall(both, both));
 }
 
 TEST(LongCopies, AGetWithinTheNodeIsNoSilence) {
