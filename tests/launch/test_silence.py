@@ -59,17 +59,23 @@ class Containers(SilenceTest):
 
 
 class Suspension(LaunchTest):
-    def signal_job(self, number):
-        for pid in self.processes("landfall-engine") + self.processes("stepping_rank"):
+    def signal_job(self, programs, number):
+        for pid in [pid for program in programs for pid in self.processes(program)]:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
 
     def test_a_job_that_is_suspended_as_a_whole_resumes(self):
+        self.resumes("landfall-engine", "stepping_rank")
+
+    def test_a_scheduler_need_not_know_of_the_engines(self):
+        self.resumes("stepping_rank")
+
+    def resumes(self, *programs):
         job = self.launch("--nodes 7", STEPPER)
         job.await_text("stepping", 7)
-        self.signal_job(signal.SIGSTOP)
+        self.signal_job(programs, signal.SIGSTOP)
         time.sleep(8)
-        self.signal_job(signal.SIGCONT)
+        self.signal_job(programs, signal.SIGCONT)
         time.sleep(ERROR_DEADLINE + CHECKPOINT)
         self.assertNotIn("checkpoint written", job.text)
         os.kill(self.processes("stepping_rank", rank=3)[0], signal.SIGKILL)
