@@ -7,6 +7,7 @@
 #include <system_error>
 #include <utility>
 
+#include "base/limit_hint.hpp"
 #include "landfall/error.hpp"
 
 namespace landfall {
@@ -36,8 +37,9 @@ class Fd {
 template <class Result>
 Result checked(Result result, std::string_view action, Code code = Code::startup) {
   if (result >= 0) return result;
-  const std::string reason = std::generic_category().message(errno);
-  throw Error(code, "cannot " + std::string(action) + ": " + reason);
+  const int error = errno;
+  throw Error(code, "cannot " + std::string(action) + ": " +
+                        std::generic_category().message(error) + limit_hint(error));
 }
 
 }  // namespace landfall

@@ -20,6 +20,7 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
   const Time deadline = clock_now() + config.job.join_limit / 2;
   for (std::size_t arrived = 0; arrived < processes_.size() && wait_readable(listener, deadline);) {
     Fd connection(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!connection && (errno == EMFILE || errno == ENFILE)) checked(-1, "accept a rank");
     if (!connection || !peer_is_same_user(connection)) continue;
     Parcel parcel = receive_parcel(connection, deadline);
     const std::size_t local = std::strtoul(parcel.text.c_str(), nullptr, 10);
@@ -49,6 +50,7 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
 
 void LocalRanks::welcome(const Fd& segment_file, const JobMap& job, Doorbells& doorbells) {
   const Fd self = own_pidfd();
+  checked(self.get(), "open a pidfd");
   const Time deadline = clock_now() + job.join_limit / 2;
   for (int local = 0; local < std::ssize(processes_); ++local) {
     const Fd connection = std::move(processes_[local].connection);

@@ -54,6 +54,9 @@ int main(int argc, char** argv) {
     // As the rank's child it would confuse a program that waits for its own.
     if (landfall::checked(fork(), "start the engine") != 0) _exit(0);
     return landfall::run_engine() ? 0 : landfall::kEngineSawFailure;
+  } catch (const std::system_error& error) {
+    landfall::log_line("engine: {}{}", error.what(), landfall::limit_hint(error.code().value()));
+    return 1;
   } catch (const std::exception& error) {
     landfall::log_line("engine: {}", error.what());
     return 1;

@@ -42,6 +42,8 @@ int keep(const std::function<int(KeeperSignals&)>& work, const sigset_t& signals
     adopt_orphans();
     KeeperSignals source(signals, parent);
     status = work(source);
+  } catch (const std::system_error& error) {
+    log_line("{}{}", error.what(), limit_hint(error.code().value()));
   } catch (const std::exception& error) {
     log_line("{}", error.what());
   }

@@ -4,9 +4,11 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <utility>
 
 #include "base/closed_streams.hpp"
 #include "base/descriptor_limit.hpp"
+#include "base/mapping.hpp"
 #include "launcher/keeper.hpp"
 #include "launcher/rendezvous/guest.hpp"
 #include "launcher/rendezvous/host.hpp"
@@ -62,6 +64,19 @@ std::optional<Meeting> take_meeting(const Launch& launch, Duration timeout) {
   return meeting;
 }
 
+/// A launcher that cannot accept a call would only see that somebody did not join.
+void check_descriptors(const Launch& launch) {
+  constexpr int kForOtherUses = 16;
+  if (!launch.seat) return;
+  const int launchers = launch.layout.nodes() + launch.restarts.spare_nodes;
+  const int connections = launch.restarts.max_restarts > 0 ? 2 * launchers
+                          : launch.seat->node == 0         ? launchers
+                                                           : 1;
+  if (std::cmp_less_equal(connections + kForOtherUses, soft_limit(RLIMIT_NOFILE))) return;
+  throw Error(Code::startup, fmt::format("this launcher needs {} descriptors to meet the others{}",
+                                         connections + kForOtherUses, limit_hint(EMFILE)));
+}
+
 std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
                                             const std::optional<Meeting>& meeting, Duration timeout,
                                             EventLoop& loop) {
@@ -85,6 +100,7 @@ int run_job(const Launch& launch) {
   return run_in_keeper([&](KeeperSignals& signals) {
     // Node 0 holds a connection to each other node. Ranks keep the limit of the user.
     raise_descriptor_limit();
+    check_descriptors(launch);
     EventLoop loop;
     if (launch.restarts.max_restarts > 0) {
       return run_with_restarts(launch, settings, spawner, meeting, loop, signals);

@@ -72,7 +72,7 @@ std::vector<pid_t> Spawner::start_ranks(const Launch& launch,
   const pid_t keeper = ::getpid();
   std::vector<pid_t> pids;
   for (int rank = launch.first_rank(); rank < launch.end_rank(); ++rank) {
-    pids.push_back(checked(::fork(), fmt::format("start rank {} (see ulimit -u)", rank)));
+    pids.push_back(checked(::fork(), fmt::format("start rank {}", rank)));
     if (pids.back() != 0) continue;
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (::getppid() == keeper) become_rank(launch, rank, inheritance);

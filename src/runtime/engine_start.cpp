@@ -74,8 +74,13 @@ BoundSocket bind_socket(const Settings& settings, std::uint32_t host, int index)
   }
   sockaddr_in address{AF_INET, htons(port), {host}, {}};
   socklen_t size = sizeof address;
-  checked(bind(fd.get(), reinterpret_cast<sockaddr*>(&address), size),
-          fmt::format("bind UDP port {}", port));
+  const int bound = bind(fd.get(), reinterpret_cast<sockaddr*>(&address), size);
+  if (bound < 0 && port == 0 && errno == EADDRINUSE) {
+    throw Error(
+        Code::startup,
+        fmt::format("cannot bind a UDP socket: {}, or give --port (LANDFALL_PORT)", kNoFreePort));
+  }
+  checked(bound, fmt::format("bind UDP port {}", port));
   checked(getsockname(fd.get(), reinterpret_cast<sockaddr*>(&address), &size),
           "read a socket's port");
   return {std::move(fd), address.sin_port};

@@ -33,8 +33,8 @@ ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues,
   try {
     thread_ = std::thread([this] { run(); });
   } catch (const std::system_error& error) {
-    throw Error(Code::startup,
-                fmt::format("cannot start a thread: {}{}", error.what(), address_limit_hint()));
+    throw Error(Code::startup, fmt::format("cannot start a thread: {}{}{}", error.what(),
+                                           limit_hint(error.code().value()), address_limit_hint()));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/limit_hint.hpp"
 #include "landfall/error.hpp"
 #include "settings/control_groups.hpp"
 
@@ -32,7 +33,7 @@ std::uint64_t room_in(const fs::path& group, const Hierarchy& hierarchy, std::ui
 MemoryLimit machine_memory(const fs::path& root) {
   const auto total = read_number(root / "proc/meminfo", "MemTotal:");
   const auto available = read_number(root / "proc/meminfo", "MemAvailable:");
-  if (!total) throw Error(Code::startup, "cannot read /proc/meminfo");
+  if (!total) throw Error(Code::startup, "cannot read /proc/meminfo" + limit_hint(errno));
   return {0, *total * 1024, available.value_or(*total) * 1024};
 }
 

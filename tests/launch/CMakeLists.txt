@@ -52,7 +52,7 @@ add_launch_tests(rendezvous CLASSES Meeting Outsiders Losses)
 add_launch_tests(whole_jobs CLASSES Starts Refusals Faults)
 add_launch_tests(silence CLASSES Suspension)
 add_launch_tests(silence CLASSES StuckLane Containers Startup LABELS no-sanitizer)
-add_launch_tests(whole_jobs CLASSES Wrappers LABELS no-sanitizer)
+add_launch_tests(whole_jobs CLASSES Wrappers Limits LABELS no-sanitizer)
 add_launch_tests(other_launchers CLASSES Mpich Strangers Slurm LABELS no-sanitizer)
 
 find_package(MPI COMPONENTS C)

@@ -83,6 +83,32 @@ class Refusals(LaunchTest):
         self.assertIn("--heap", job.text)
 
 
+class Limits(LaunchTest):
+    def run_after(self, setup, options, *wrapper):
+        return self.start(*wrapper, "sh", "-c", f'{setup} && exec "$@"', "sh", LANDFALL, "run",
+                          *options.split(), "--", STEPPER, 1, env={"LANDFALL_TOKEN": "t"})
+
+    def test_a_job_runs_or_names_the_limit_on_descriptors(self):
+        for limit in range(10, 40):
+            with self.subTest(limit):
+                job = self.run_after(f"ulimit -n {limit}", "--nodes 2 --ranks-per-node 4 --lanes 4 "
+                                     "--heap 1MiB --startup-timeout 10s")
+                if job.finish() != 0:
+                    self.assertIn("raise ulimit -n", job.text)
+
+    def test_a_launcher_that_could_not_take_all_calls_says_so(self):
+        for options in ("--nodes 60", "--nodes 30 --max-restarts 1"):
+            job = self.run_after("ulimit -n 50", f"{options} --node-rank 0 --startup-timeout 1s "
+                                 f"--rendezvous 127.0.0.1:{self.port}")
+            self.fails(job, "raise ulimit -n, which is 50")
+
+    def test_a_lack_of_ports_is_named(self):
+        ports = "echo 40000 40005 > /proc/sys/net/ipv4/ip_local_port_range"
+        job = self.run_after(f"ip link set lo up && {ports}", "--ranks-per-node 8",
+                             "unshare", "--map-root-user", "--net")
+        self.fails(job, "ip_local_port_range", "--port")
+
+
 class Faults(LaunchTest):
     def start_stepping(self):
         job = self.launch("--nodes 2 --ranks-per-node 2", STEPPER)

@@ -14,6 +14,7 @@
 #include <deque>
 
 #include "base/clock.hpp"
+#include "base/limit_hint.hpp"
 #include "landfall/error.hpp"
 #include "launcher/rendezvous/tls.hpp"
 #include "settings/interface.hpp"
@@ -100,6 +101,10 @@ class Connection::Stream : public std::enable_shared_from_this<Stream> {
     if (!ending.empty()) return;
     const bool closed = error == asio::error::eof || error == asio::ssl::error::stream_truncated;
     ending = closed ? "the connection was closed" : error.message();
+    if (error.category() == asio::error::get_system_category()) {
+      ending += error.value() == EADDRNOTAVAIL ? fmt::format(": {}", kNoFreePort)
+                                               : limit_hint(error.value());
+    }
     fault = Fault::other;
     if (error == asio::error::connection_refused) fault = Fault::refused;
     if (!authenticated && error.category() == asio::error::get_ssl_category()) {
@@ -275,7 +280,7 @@ void Switchboard::listen(const TcpEndpoint& endpoint, int node, int expected_cal
     const std::string reason =
         error.code().value() == EADDRNOTAVAIL
             ? address.address().to_string() + " is not an address of this machine"
-            : error.code().message();
+            : error.code().message() + limit_hint(error.code().value());
     throw Error(Code::startup,
                 fmt::format("cannot listen on {} as node {}: {}", endpoint.name, node, reason));
   }
