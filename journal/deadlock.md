@@ -21,8 +21,14 @@ computes never votes, so a healthy job pays for at most one open round.
 than a hang. Counting threads would switch the detector off for every OpenMP program, and CPU time
 takes a thread in `sleep` for an idle one. So `/proc/self/task` decides: every other thread must be
 in a futex wait without a timeout, with no context switch since the last round. Threads that the
-library started, and event loops from before the join (MPI's, PMIx's), are left out. Without `/proc`
-nothing is detected.
+library started, and the event loops of MPI and PMIx, are left out. Without `/proc` nothing is
+detected.
+
+Those loops were first known by being older than the job, which ended a healthy program whose own early
+thread slept in `poll`. Listing the threads around `MPI_Init` would serve only the preload. Their names
+are the program's, and signalling one for a backtrace would interrupt its call. So the library of a
+thread's start routine decides, which glibc keeps in the thread's descriptor. Where that is not found,
+the thread counts as the program's, and a deadlock hangs.
 
 **Measured** on 2×2 with the default silence limit, from launch to exit: 3.2 s where ranks wait for
 a word, 14.4 s with a collective among the waits (`ctest -R system.Deadlock`).

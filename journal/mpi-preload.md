@@ -45,16 +45,49 @@ it stands runs a step that matches no MPI call, so all learn of it and the usual
 
 The members used to fall back to MPI then. A request cannot: ranks find the mismatch at different times,
 and would start MPI's collectives in different orders. A mismatch may now also spoil a buffer in place.
-So the members compare sizes and send again, on a team for that call alone. A thread looks at open
-requests after 100 ms and then ever more seldom, or a rank in `MPI_Recv` would hold up its peers' second attempt. That thread at
-first hid deadlocks from the job, since it could always wake by itself. So did Open MPI's event loop,
-which Linux shows in `restart_syscall` once a signal has interrupted it.
+So the members compare sizes and send again, on a team for that call alone. A thread looks at started
+requests every 25 ms, or a rank in `MPI_Recv` would hold up its peers' second attempt. That thread at
+first hid deadlocks from the job, since it could always wake by itself. Letting its period grow to 10 s
+cured that, but a step of an old persistent request then took 9.4 s. Now the detector knows it by its
+name, and that step takes 29 ms. Open MPI's event loop hid deadlocks too: Linux shows it in
+`restart_syscall` once a signal has interrupted it.
+
+`LANDFALL_MPI_MIN_BLOCK` once went by the size that a rank sends, and a scatter's root then left for MPI
+alone. A rank that leaves sends no message, so the rule must be local. A broadcast of the choice would
+be exact, but adds a tree's latency to just the calls that the setting is for, and a request cannot wait
+for it. So the receive size decides, and only in `MPI_Alltoall` and `MPI_Allgather`. Members that give
+different receive sizes, on both sides of the limit, still part ways.
+
+## Large calls with gaps
+
+A transpose of subarrays on 4 ranks and 1 GiB of buffers took 2,070 MiB, against MPI's 1,045.
+
+| Option | Verdict |
+|---|---|
+| Leave such calls to MPI | They are the calls that the library is for, and no rank knows the others' sizes. |
+| Rounds of whole blocks | Any type, but with 4 ranks a block is a quarter of a side. Kept for irregular types. |
+| **Eight rounds of pieces** | 1,174 MiB. `MPI_Pack` takes only whole elements, so vectors and subarrays are decoded. |
+
+A rank that wants rounds vetoes the step, so other calls pay nothing. Requests cannot take rounds,
+since only their own thread may call MPI.
+
+Best of 12 calls in ms, 4 ranks on one node, three alternating runs on a heavily loaded machine:
+
+| Block | One step | Rounds |
+|---|---|---|
+| 4.5 MiB in rows of 6 KiB | 13.4, 9.6, 6.8 | 7.4, 5.9, 7.9 |
+| 32 MiB in rows of 16 KiB | 58, 47, 49 | 50, 49, 54 |
+| 4.5 MiB in single doubles | 26, 25, 23 | 25, 31, 17 |
+
+With a call of `memcpy` for each double, the last row took 30 to 35.
 
 ## Requests
 
 A generalized request cannot be restarted, and MPI's waits would not drive its step. So all completion
 calls are replaced, and a handle is a persistent receive that is never started. MPI passes over those
-in an array, and converts them for Fortran.
+in an array, and converts them for Fortran. Open MPI 5's Fortran layer writes 200 bytes into the request
+of a persistent collective, so there the handle is a persistent allgather of one rank. Open MPI leaks
+144 bytes for each of those, so they are reused.
 
 With a 1 MiB `MPI_Isend` pending across a small all-to-all, a step took 7.7 ms against 0.25, since a
 waiting rank probed MPI every 4 ms. Always polling would keep ranks that share a core from sleeping

@@ -80,24 +80,48 @@ Area Blocks::area() const {
 
 void Blocks::pack(Packer& packer, std::span<std::byte> packed) const {
   for (std::size_t i = 0; i < sizes_.size(); packed = packed.subspan(sizes_[i++])) {
-    if (sizes_[i] == 0) continue;
-    if (is_plain(i)) {
-      std::memcpy(packed.data(), data_of(i), sizes_[i]);
-    } else {
-      packer.pack(addresses_[i], type_of(i), packed.first(sizes_[i]));
-    }
+    if (sizes_[i] > 0) pack(packer, i, 0, packed.first(sizes_[i]));
   }
 }
 
 void Blocks::unpack(Packer& packer, std::span<const std::byte> packed,
                     std::span<const std::uint64_t> sizes) const {
   for (std::size_t i = 0; i < sizes.size(); packed = packed.subspan(sizes[i++])) {
-    if (sizes[i] == 0) continue;
-    if (is_plain(i)) {
-      std::memcpy(data_of(i), packed.data(), sizes[i]);
-    } else {
-      packer.unpack(packed.first(sizes[i]), addresses_[i], type_of(i));
-    }
+    if (sizes[i] > 0) unpack(packer, packed.first(sizes[i]), i, 0);
+  }
+}
+
+std::optional<Grid> Blocks::grid_of(std::size_t block) const {
+  const Datatype& type = type_of(block);
+  return mpi::grid_of(type, static_cast<std::int64_t>(sizes_[block]) / type.size);
+}
+
+bool Blocks::can_split(std::uint64_t least_bytes) const {
+  for (std::size_t i = 0; i < sizes_.size(); ++i) {
+    if (sizes_[i] >= least_bytes && !grid_of(i)) return false;
+  }
+  return true;
+}
+
+void Blocks::pack(Packer& packer, std::size_t block, std::uint64_t start,
+                  std::span<std::byte> packed) const {
+  if (is_plain(block)) {
+    std::memcpy(packed.data(), data_of(block) + start, packed.size());
+  } else if (const auto grid = packed.size() < sizes_[block] ? grid_of(block) : std::nullopt) {
+    grid->pack(addresses_[block], start, packed);
+  } else {
+    packer.pack(addresses_[block], type_of(block), packed);
+  }
+}
+
+void Blocks::unpack(Packer& packer, std::span<const std::byte> packed, std::size_t block,
+                    std::uint64_t start) const {
+  if (is_plain(block)) {
+    std::memcpy(data_of(block) + start, packed.data(), packed.size());
+  } else if (const auto grid = packed.size() < sizes_[block] ? grid_of(block) : std::nullopt) {
+    grid->unpack(packed, addresses_[block], start);
+  } else {
+    packer.unpack(packed, addresses_[block], type_of(block));
   }
 }
 

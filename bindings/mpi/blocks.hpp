@@ -61,6 +61,8 @@ class Blocks {
   /// The bytes of data in each block.
   const std::vector<std::uint64_t>& sizes() const { return sizes_; }
   std::uint64_t total_size() const;
+  /// A side with one block has it for whichever member.
+  std::size_t block_for(int member) const { return sizes_.size() == 1 ? 0 : member; }
 
   /// Whether the blocks can travel from and to where they are, which area() then describes.
   bool plain() const { return plain_; }
@@ -72,6 +74,14 @@ class Blocks {
   void unpack(Packer& packer, std::span<const std::byte> packed,
               std::span<const std::uint64_t> sizes) const;
 
+  /// Whether pieces can be taken of each block with at least that many bytes.
+  bool can_split(std::uint64_t least_bytes) const;
+  // One block, or the piece of it from `start` in its packed bytes on.
+  void pack(Packer& packer, std::size_t block, std::uint64_t start,
+            std::span<std::byte> packed) const;
+  void unpack(Packer& packer, std::span<const std::byte> packed, std::size_t block,
+              std::uint64_t start) const;
+
  private:
   Blocks(const void* buffer, int blocks);
   static void require_arrays(bool present) {
@@ -81,6 +91,7 @@ class Blocks {
   void add(const void* buffer, std::int64_t count, std::int64_t displacement);
   const Datatype& type_of(std::size_t block) const { return types_[types_.size() > 1 ? block : 0]; }
   bool is_plain(std::size_t block) const;
+  std::optional<Grid> grid_of(std::size_t block) const;
   std::byte* data_of(std::size_t block) const;
 
   std::vector<Datatype> types_;  ///< One, or one for each block.

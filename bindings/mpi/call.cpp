@@ -7,7 +7,7 @@ namespace {
 
 std::uint64_t size_for(const Blocks& side, int member) {
   const std::vector<std::uint64_t>& sizes = side.sizes();
-  return sizes.empty() ? 0 : sizes[sizes.size() == 1 ? 0 : member];
+  return sizes.empty() ? 0 : sizes[side.block_for(member)];
 }
 
 }  // namespace
@@ -18,6 +18,12 @@ std::uint64_t Call::bytes_to(int member) const {
 
 std::uint64_t Call::room_for(int member) const {
   return is_scatter(operation) && member != root ? 0 : size_for(receive, member);
+}
+
+std::vector<std::uint64_t> Call::bytes_to_each(int members) const {
+  std::vector<std::uint64_t> bytes(members);
+  for (int member = 0; member < members; ++member) bytes[member] = bytes_to(member);
+  return bytes;
 }
 
 bool Member::is_root(int root) const {

@@ -13,12 +13,14 @@ struct Call {
   /// The bytes that this rank sends to a member, and has room for from one.
   std::uint64_t bytes_to(int member) const;
   std::uint64_t room_for(int member) const;
+  std::vector<std::uint64_t> bytes_to_each(int members) const;
 
   Operation operation;
   Blocks send;
   Blocks receive;
   int root = 0;
   bool keeps_own_block = false;  ///< The root of a scatter gave MPI_IN_PLACE.
+  bool swaps_in_place = false;   ///< An all-to-all got MPI_IN_PLACE.
 };
 
 /// The caller's place in the communicator.
@@ -110,7 +112,10 @@ struct Readers {
 
   template <class ReadSend>
   static Call to_all(Operation operation, Blocks receive, const void* send, ReadSend read_send) {
-    return {operation, send == MPI_IN_PLACE ? receive : read_send(), std::move(receive)};
+    const bool in_place = send == MPI_IN_PLACE;
+    Call call{operation, in_place ? receive : read_send(), std::move(receive)};
+    call.swaps_in_place = in_place;
+    return call;
   }
 
   static Call gathering(Operation operation, Blocks receive, Member member, const void* send,

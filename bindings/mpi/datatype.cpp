@@ -45,34 +45,70 @@ void release(MPI_Datatype type) {
   if (!is_predefined(envelope_of(type).combiner)) PMPI_Type_free(&type);
 }
 
-/// The one type that `type` is made of, if its maker keeps the elements in ascending order.
-/// Equal size and extent do not show that: an indexed type can reorder without leaving a gap.
-std::optional<MPI_Datatype> ascending_part(MPI_Datatype type, const Envelope& envelope) {
-  constexpr std::array<int, 6> kOrderly = {MPI_COMBINER_DUP,     MPI_COMBINER_CONTIGUOUS,
-                                           MPI_COMBINER_RESIZED, MPI_COMBINER_SUBARRAY,
-                                           MPI_COMBINER_VECTOR,  MPI_COMBINER_HVECTOR};
-  if (std::ranges::count(kOrderly, envelope.combiner) == 0) return std::nullopt;
-  std::vector<int> integers(envelope.integers + 1);
-  std::vector<MPI_Aint> addresses(envelope.addresses + 1);
-  MPI_Datatype part = MPI_DATATYPE_NULL;
-  check(PMPI_Type_get_contents(type, envelope.integers, envelope.addresses, 1, integers.data(),
-                               addresses.data(), &part));
-  const bool descends = (envelope.combiner == MPI_COMBINER_VECTOR && integers[2] < 0) ||
-                        (envelope.combiner == MPI_COMBINER_HVECTOR && addresses[0] < 0);
-  if (!descends) return part;
-  release(part);
-  return std::nullopt;
-}
+/// The arguments of a call that made a type by repeating one other at regular distances.
+class Repetition {
+ public:
+  static bool made(const Envelope& envelope) {
+    constexpr std::array<int, 6> kRegular = {MPI_COMBINER_DUP,     MPI_COMBINER_CONTIGUOUS,
+                                             MPI_COMBINER_RESIZED, MPI_COMBINER_SUBARRAY,
+                                             MPI_COMBINER_VECTOR,  MPI_COMBINER_HVECTOR};
+    return std::ranges::count(kRegular, envelope.combiner) != 0;
+  }
 
+  Repetition(MPI_Datatype type, const Envelope& envelope)
+      : combiner_(envelope.combiner),
+        integers_(envelope.integers + 1),
+        addresses_(envelope.addresses + 1) {
+    check(PMPI_Type_get_contents(type, envelope.integers, envelope.addresses, 1, integers_.data(),
+                                 addresses_.data(), &part_));
+  }
+  Repetition(const Repetition&) = delete;
+  Repetition& operator=(const Repetition&) = delete;
+  ~Repetition() { release(part_); }
+
+  MPI_Datatype part() const { return part_; }
+  bool descends() const {
+    return (combiner_ == MPI_COMBINER_VECTOR && integers_[2] < 0) ||
+           (combiner_ == MPI_COMBINER_HVECTOR && addresses_[0] < 0);
+  }
+
+  /// Turns the grid of one part, whose extent is given, into that of the type.
+  void apply(Grid& grid, std::int64_t extent) const {
+    if (combiner_ == MPI_COMBINER_CONTIGUOUS) grid.repeat(integers_[0], extent);
+    if (combiner_ == MPI_COMBINER_VECTOR || combiner_ == MPI_COMBINER_HVECTOR) {
+      grid.repeat(integers_[1], extent);
+      grid.repeat(integers_[0],
+                  combiner_ == MPI_COMBINER_VECTOR ? integers_[2] * extent : addresses_[0]);
+    }
+    if (combiner_ != MPI_COMBINER_SUBARRAY) return;
+    const int dimensions = integers_[0];
+    const int* sizes = &integers_[1];
+    const int* subsizes = sizes + dimensions;
+    const int* starts = subsizes + dimensions;
+    const bool last_is_fastest = starts[dimensions] == MPI_ORDER_C;
+    for (int i = 0; i < dimensions; ++i) {
+      const int d = last_is_fastest ? dimensions - 1 - i : i;
+      grid.shift(starts[d] * extent);
+      grid.repeat(subsizes[d], extent);
+      extent *= sizes[d];
+    }
+  }
+
+ private:
+  int combiner_;
+  std::vector<int> integers_;
+  std::vector<MPI_Aint> addresses_;
+  MPI_Datatype part_ = MPI_DATATYPE_NULL;
+};
+
+/// Equal size and extent do not show that: an indexed type can reorder without leaving a gap.
 // NOLINTNEXTLINE(misc-no-recursion): types nest.
 bool is_in_order(MPI_Datatype type) {
   const Envelope envelope = envelope_of(type);
   if (is_predefined(envelope.combiner)) return true;
-  const std::optional<MPI_Datatype> part = ascending_part(type, envelope);
-  if (!part) return false;
-  const bool plain = describe(*part).is_plain(2);
-  release(*part);
-  return plain;
+  if (!Repetition::made(envelope)) return false;
+  const Repetition repetition(type, envelope);
+  return !repetition.descends() && describe(repetition.part()).is_plain(2);
 }
 
 }  // namespace
@@ -88,6 +124,21 @@ Datatype describe(MPI_Datatype handle) {  // NOLINT(misc-no-recursion)
   check(PMPI_Type_get_extent_x(handle, &lower_bound, &extent));
   check(PMPI_Type_get_true_extent_x(handle, &first_byte, &true_extent));
   return {handle, size, extent, first_byte, size == true_extent && is_in_order(handle)};
+}
+
+// NOLINTNEXTLINE(misc-no-recursion)
+std::optional<Grid> grid_of(const Datatype& type, std::int64_t count) {
+  std::optional<Grid> grid;
+  if (type.dense) {
+    grid.emplace(type.first_byte, type.size);
+  } else if (const Envelope envelope = envelope_of(type.handle); Repetition::made(envelope)) {
+    const Repetition repetition(type.handle, envelope);
+    const Datatype part = describe(repetition.part());
+    grid = grid_of(part, 1);
+    if (grid) repetition.apply(*grid, part.extent);
+  }
+  if (grid) grid->repeat(count, type.extent);
+  return grid;
 }
 
 std::shared_ptr<void> keep(Datatype& type) {

@@ -4,6 +4,9 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
+
+#include "grid.hpp"
 
 namespace landfall::mpi {
 
@@ -21,6 +24,9 @@ struct Datatype {
 
 /// Throws a Failure for MPI_DATATYPE_NULL.
 Datatype describe(MPI_Datatype handle);
+
+/// Where the data of `count` elements lies, if that is regular. There must be some.
+std::optional<Grid> grid_of(const Datatype& type, std::int64_t count);
 
 /// Makes `type` valid for as long as the result lives, even if the program frees its own handle.
 std::shared_ptr<void> keep(Datatype& type);

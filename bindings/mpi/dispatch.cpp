@@ -5,18 +5,6 @@
 namespace landfall::mpi {
 namespace {
 
-void run(Runtime& runtime, Series& series, Call call) {
-  Transfer transfer(runtime.scratch, runtime.packer, std::move(call));
-  if (runtime.progress.mpi_is_busy()) {
-    transfer.start(series);
-    runtime.progress.poll_until([&] { return transfer.test(); });
-    transfer.finish();
-  } else {
-    transfer.run(series);
-    runtime.progress.tick();
-  }
-}
-
 std::uint64_t bytes_sent(const Call& call, int members) {
   std::uint64_t bytes = 0;
   for (int member = 0; member < members; ++member) bytes += call.bytes_to(member);
@@ -44,7 +32,8 @@ void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, MP
   } else if (runtime.options.finds_too_small(call)) {
     sample.outcome = Outcome::too_small;
   } else if (function.form == Form::blocking) {
-    run(runtime, shared->series, std::move(call));
+    Transfer(runtime.scratch, runtime.packer, std::move(call))
+        .run(shared->series, runtime.progress);
     runtime.record(sample);
   } else {
     if (handle == nullptr) throw Failure(MPI_ERR_ARG, "the request is a null pointer");

@@ -15,6 +15,7 @@ struct Statement {
   int oversized_source = -1;  ///< A member that sends this rank more than it has room for.
   std::uint64_t sent = 0;
   std::uint64_t room = 0;
+  RoundsVote rounds = {};
 };
 
 Statement own_statement(const Call& call, const std::vector<std::uint64_t>& incoming) {
@@ -28,12 +29,13 @@ Statement own_statement(const Call& call, const std::vector<std::uint64_t>& inco
 
 }  // namespace
 
-std::vector<std::uint64_t> agree_on_sizes(const Team& team, const Call& call,
-                                          const std::vector<std::uint64_t>& outgoing) {
+Agreement agree(const Team& team, const Call& call, RoundsVote vote) {
   std::vector<std::uint64_t> incoming(team.size());
-  team.alltoall(outgoing, incoming);
+  team.alltoall(call.bytes_to_each(team.size()), incoming);
   std::vector<Statement> all(team.size());
-  team.allgather(std::array{own_statement(call, incoming)}, all);
+  Statement own = own_statement(call, incoming);
+  own.rounds = vote;
+  team.allgather(std::array{own}, all);
 
   const Statement& first = all.front();
   for (int rank = 1; rank < team.size(); ++rank) {
@@ -53,7 +55,12 @@ std::vector<std::uint64_t> agree_on_sizes(const Team& team, const Call& call,
                   fmt::format("rank {} sends {} bytes to rank {}, which has room for {}",
                               full->oversized_source, full->sent, full - all.begin(), full->room));
   }
-  return incoming;
+  const auto votes = [&](bool RoundsVote::*yes) {
+    return std::ranges::count_if(all, [&](const Statement& each) { return each.rounds.*yes; });
+  };
+  return {std::move(incoming),
+          votes(&RoundsVote::is_able) == team.size() && votes(&RoundsVote::wants) > 0,
+          votes(&RoundsVote::can_split) == team.size()};
 }
 
 }  // namespace landfall::mpi

@@ -35,6 +35,16 @@ void Progress::tick() {
   if (++ticks_ % kTicksPerProbe == 0 || mpi_is_busy()) probe();
 }
 
+void Progress::run(const Team& team, const Exchange& exchange) {
+  if (mpi_is_busy()) {
+    Plan step = team.start(exchange);
+    poll_until([&] { return step.test(); });
+  } else {
+    team.run(exchange);
+    tick();
+  }
+}
+
 std::future<void> Progress::in_background(const char* name, std::function<void()> work) {
   sigset_t all{};
   sigset_t before{};

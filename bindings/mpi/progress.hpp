@@ -7,6 +7,8 @@
 #include <future>
 #include <thread>
 
+#include "landfall/team.hpp"
+
 namespace landfall::mpi {
 
 /// Keeps MPI moving while a rank is in carried calls, since MPI progresses only inside its own.
@@ -33,6 +35,9 @@ class Progress {
       std::this_thread::yield();
     }
   }
+
+  /// Team::run, but it polls if MPI is busy.
+  void run(const Team& team, const Exchange& exchange);
 
   /// Runs `work` on a new thread, which calls no MPI and takes none of the program's signals.
   static std::future<void> in_background(const char* name, std::function<void()> work);

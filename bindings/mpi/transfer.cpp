@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "mismatch.hpp"
-#include "progress.hpp"
+#include "rounds.hpp"
 
 namespace landfall::mpi {
 namespace {
@@ -29,7 +29,12 @@ Area Transfer::packed_send() {
 }
 
 template <class Launch>
-void Transfer::begin(Series& series, Launch launch) {
+void Transfer::begin(Series& series, bool vetoes, Launch launch) {
+  if (vetoes) {
+    number_ = series.calls++;
+    vetoed_ = true;
+    return launch(kVeto);
+  }
   packed_send_ = {};
   Area receive;
   if (call_.receive.plain() && !call_.keeps_own_block) {
@@ -62,14 +67,10 @@ void Transfer::begin(Series& series, Launch launch) {
 }
 
 /// Collective, after a veto or a mismatch: sends the blocks again, at the sizes that their senders
-/// gave. It has a team of its own, since later calls may have begun. It makes no MPI call, since a
-/// send side that is still to be packed is plain.
-void Transfer::resend(const Series& series) {
-  const Team team = series.team_for(number_);
-  std::vector<std::uint64_t> outgoing(team.size());
-  for (int member = 0; member < team.size(); ++member) outgoing[member] = call_.bytes_to(member);
-  const std::vector<std::uint64_t> incoming = agree_on_sizes(team, call_, outgoing);
-
+/// gave. `team` is for this call alone, since later calls may have begun. After start() it makes no
+/// MPI call, since a send side that is still to be packed is plain.
+void Transfer::resend(const Team& team, const std::vector<std::uint64_t>& incoming) {
+  const std::vector<std::uint64_t> outgoing = call_.bytes_to_each(team.size());
   Area send = packed_send();
   if (call_.send.sizes().size() == 1) send.offsets.resize(team.size());
   packed_receive_ = scratch_.take(std::reduce(incoming.begin(), incoming.end()));
@@ -81,21 +82,35 @@ void Transfer::resend(const Series& series) {
   received_sizes_ = is_scatter(call_.operation) ? std::vector{incoming[call_.root]} : incoming;
 }
 
-void Transfer::run(Series& series) {
+void Transfer::run_again(const Series& series, Progress& progress, bool wants_rounds) {
+  const Team team = series.team_for(number_);
+  const auto [incoming, in_rounds, splits] = agree(
+      team, call_, {.is_able = true, .wants = wants_rounds, .can_split = Rounds::can_split(call_)});
+  if (!in_rounds) return resend(team, incoming);
+  packed_receive_ = {};
+  received_sizes_.clear();
+  // Pieces of other sizes could land on what is yet to be sent.
+  if (call_.swaps_in_place && incoming != call_.send.sizes()) packed_send();
+  Rounds{team, call_, incoming, splits, packed_send_.bytes()}.run(scratch_, packer_, progress);
+}
+
+void Transfer::run(Series& series, Progress& progress) {
+  const bool wants_rounds = Rounds::would_help(call_);
   bool agreed = true;
   try {
-    begin(series, [&](const Exchange& exchange) { series.team.run(exchange); });
+    begin(series, wants_rounds,
+          [&](const Exchange& exchange) { progress.run(series.team, exchange); });
   } catch (const Error& error) {
     if (error.code() != Code::mismatch) throw;
     agreed = false;
   }
-  if (!agreed || vetoed_) resend(series);
+  if (!agreed || vetoed_) run_again(series, progress, wants_rounds);
   finish();
 }
 
 void Transfer::start(Series& series) {
   const std::scoped_lock lock(mutex_);
-  begin(series, [&](const Exchange& exchange) { step_ = series.team.start(exchange); });
+  begin(series, false, [&](const Exchange& exchange) { step_ = series.team.start(exchange); });
   series_ = series;
 }
 
@@ -110,8 +125,12 @@ bool Transfer::advance(Await is_done) {
       if (agreed) failure_ = std::current_exception();
     }
     step_.reset();
-    if (!agreed)
-      resending_ = Progress::in_background("landfall-resend", [this] { resend(*series_); });
+    if (!agreed) {
+      resending_ = Progress::in_background("landfall-resend", [this] {
+        const Team team = series_->team_for(number_);
+        resend(team, agree(team, call_, {}).incoming);
+      });
+    }
   }
   return !resending_.valid() ||
          resending_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;

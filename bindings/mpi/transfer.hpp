@@ -7,13 +7,15 @@
 #include <optional>
 
 #include "call.hpp"
+#include "progress.hpp"
 #include "scratch.hpp"
 #include "teams.hpp"
 
 namespace landfall::mpi {
 
 /// Moves the blocks of one MPI call, as a step of its communicator's team. Contiguous blocks travel
-/// from and to where they lie, and others are packed.
+/// from and to where they lie, and others are packed. If the copies would be large, run() takes
+/// Rounds.
 ///
 /// Either run() it, or start() it, test() or wait() until it is done, and finish() it. It can then
 /// be started again.
@@ -24,7 +26,7 @@ class Transfer {
 
   const Call& call() const { return call_; }
 
-  void run(Series& series);
+  void run(Series& series, Progress& progress);
 
   void start(Series& series);
   /// Any thread may ask, since this makes no MPI call. Keeps a failure for finish().
@@ -38,11 +40,12 @@ class Transfer {
 
  private:
   template <class Launch>
-  void begin(Series& series, Launch launch);
+  void begin(Series& series, bool vetoes, Launch launch);
   template <class Await>
   bool advance(Await is_done);
   Area packed_send();
-  void resend(const Series& series);
+  void resend(const Team& team, const std::vector<std::uint64_t>& incoming);
+  void run_again(const Series& series, Progress& progress, bool wants_rounds);
 
   Scratch& scratch_;
   Packer& packer_;

@@ -39,7 +39,7 @@ function(add_c_tests library)
 
   set(all_carried "carried ([1-9][0-9]*) of \\1 MPI calls")
   foreach(suite Buffers Callbacks Communicators Errors Files Irregular ManyRequests Memory
-                Progress Requests Threads)
+                Progress Requests Rounds Threads)
     add_mpi_test(${suite} succeeds ${all_carried} FILTER ${suite}.*)
   endforeach()
   add_mpi_test(Buffers.hostile_network succeeds ${all_carried} FILTER Buffers.Every*

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <numeric>
+#include <utility>
 #include <vector>
 
 #include "compare.hpp"
@@ -60,6 +61,90 @@ TEST(Buffers, EveryRankHasOtherTypesWithTheSameSignature) {
                           .in_place = in_place});
     }
   }
+}
+
+/// Calls in which only rank 0's block for itself is large enough to ask for rounds. Other blocks
+/// are empty, or go whole or in pieces that end within elements.
+class Rounds : public testing::Test {
+ protected:
+  /// A block for each member, of units of four ints.
+  struct Side {
+    // NOLINTNEXTLINE(google-explicit-constructor)
+    Side(Unit unit, int spare_units = 0) : types(size_of(MPI_COMM_WORLD), unit.type) {
+      MPI_Aint lower_bound = 0;
+      MPI_Aint extent = 0;
+      MPI_Type_get_extent(unit.type, &lower_bound, &extent);
+      const int rank = rank_in(MPI_COMM_WORLD);
+      int elements = 4;  // Some types reach below their address.
+      for (int member = 0; member < std::ssize(types); ++member) {
+        const int sum = rank + member;
+        const int units = sum == 0 ? 2'100'001 : std::array{0, 50'003, 9, 33'001}[sum % 4];
+        // Where MPI itself tolerates it.
+        const bool has_spare = units > 0 && member != rank;
+        counts.push_back((units + (has_spare ? spare_units : 0)) * unit.count);
+        offsets.push_back(std::exchange(elements, elements + counts.back() + 1));
+        byte_offsets.push_back(static_cast<int>(offsets.back() * extent));
+      }
+      values.resize(elements * extent / sizeof(int));
+      std::iota(values.begin(), values.end(), rank << 26);
+    }
+
+    std::vector<MPI_Datatype> types;
+    std::vector<int> counts;
+    std::vector<int> offsets;
+    std::vector<int> byte_offsets;
+    std::vector<int> values;
+  };
+
+  /// `call(function, values, tested)` receives into a copy of `before`, by Landfall and by MPI.
+  template <class Collective, class Call>
+  static void compare(Collective collective, const std::vector<int>& before, Call call) {
+    std::vector<int> tested = before;
+    std::vector<int> reference = before;
+    call(collective.blocking, tested.data(), true);
+    call(collective.own(), reference.data(), false);
+    EXPECT_TRUE(tested == reference) << collective.name;
+  }
+
+  static void alltoallw(const Side& from, const Side& into, bool in_place = false) {
+    compare(COLLECTIVE(Alltoallw, alltoallw), into.values, [&](auto f, int* values, bool tested) {
+      f(in_place && tested ? MPI_IN_PLACE : from.values.data(), from.counts.data(),
+        from.byte_offsets.data(), from.types.data(), values, into.counts.data(),
+        into.byte_offsets.data(), into.types.data(), MPI_COMM_WORLD);
+    });
+  }
+
+  /// This rank's choice among four_ints().
+  Unit pick(const std::array<int, 6>& choices) const { return units_[choices.at(rank_)]; }
+
+  int rank_ = rank_in(MPI_COMM_WORLD);
+  std::vector<Unit> units_ = four_ints();
+  Unit regular_ = pick({1, 3, 0, 4, 6, 7});
+  Unit other_regular_ = pick({7, 4, 3, 6, 1, 0});
+};
+
+TEST_F(Rounds, SplitBlocksOfRegularTypes) { alltoallw(regular_, other_regular_); }
+
+TEST_F(Rounds, MoveBlocksWholeIfATypeIsIrregular) { alltoallw(regular_, pick({7, 2, 5, 1, 7, 7})); }
+
+TEST_F(Rounds, SendEachPieceBeforeItIsOverwrittenInPlace) {
+  const Side both(other_regular_);
+  alltoallw(both, both, true);
+}
+
+TEST_F(Rounds, LeaveSpareRoomAlone) { alltoallw(regular_, Side(other_regular_, 20'000)); }
+
+TEST_F(Rounds, ServeScattersAndGathers) {
+  const Side all(regular_);
+  const Side own(other_regular_);
+  compare(COLLECTIVE(Scatterv, scatterv), own.values, [&](auto f, int* values, bool /*tested*/) {
+    f(all.values.data(), all.counts.data(), all.offsets.data(), all.types[0],
+      rank_ == 0 ? MPI_IN_PLACE : values + 16, own.counts[0], own.types[0], 0, MPI_COMM_WORLD);
+  });
+  compare(COLLECTIVE(Gatherv, gatherv), all.values, [&](auto f, int* values, bool /*tested*/) {
+    f(own.values.data() + 16, own.counts[0], own.types[0], values, all.counts.data(),
+      all.offsets.data(), all.types[0], 0, MPI_COMM_WORLD);
+  });
 }
 
 TEST(Buffers, InCallsThatDoNotBlock) {

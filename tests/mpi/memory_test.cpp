@@ -2,9 +2,12 @@
 
 #include <gtest/gtest.h>
 #include <malloc.h>
+#include <sys/resource.h>
 
 #include <array>
 #include <functional>
+#include <numeric>
+#include <vector>
 
 #include "compare.hpp"
 
@@ -36,6 +39,65 @@ TEST(Memory, IsNotKeptForCallsThatAreOver) {
   EXPECT_LT(bytes_kept_by_each([&] { alltoall(Form::blocking, 2, MPI_COMM_SELF); }), 16);
   EXPECT_LT(bytes_kept_by_each([&] { alltoall(Form::persistent, 1, MPI_COMM_SELF); }), 16);
   EXPECT_LT(bytes_kept_by_each(on_a_copy), 16);
+}
+
+constexpr int kSide = 1024;
+
+/// A rank's rows of a square matrix, with a type for the tile that each rank gets.
+struct Rows {
+  explicit Rows(int order) {
+    for (int tile = 0; tile < ranks; ++tile) {
+      const auto in_order = [&](int slow, int fast) {
+        return order == MPI_ORDER_C ? std::array{slow, fast} : std::array{fast, slow};
+      };
+      MPI_Type_create_subarray(2, in_order(kSide, ranks * kSide).data(),
+                               in_order(kSide, kSide).data(), in_order(0, tile * kSide).data(),
+                               order, MPI_INT, &tiles[tile]);
+      MPI_Type_commit(&tiles[tile]);
+    }
+    std::iota(values.begin(), values.end(), rank * std::ssize(values));
+  }
+
+  void receive(const void* send, const MPI_Datatype* types) {
+    const std::vector<int> ones(ranks, 1);
+    const std::vector<int> zeroes(ranks);
+    MPI_Alltoallw(send, ones.data(), zeroes.data(), types, values.data(), ones.data(),
+                  zeroes.data(), tiles.data(), MPI_COMM_WORLD);
+  }
+
+  int wrong_after_exchange() const {
+    const int size = static_cast<int>(values.size());
+    int wrong = 0;
+    for (int i = 0; i < size; ++i) {
+      const int source = i / kSide % ranks;
+      wrong += values[i] != source * size + i + (rank - source) * kSide ? 1 : 0;
+    }
+    return wrong;
+  }
+
+  int rank = rank_in(MPI_COMM_WORLD);
+  int ranks = size_of(MPI_COMM_WORLD);
+  std::vector<MPI_Datatype> tiles = std::vector<MPI_Datatype>(ranks);
+  std::vector<int> values = std::vector<int>(std::size_t{kSide} * kSide * ranks);
+};
+
+long peak_kib() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_maxrss;
+}
+
+// The peak also has the pages that a rank has read of its neighbour's copy.
+TEST(Memory, ALargeTransposeCopiesOnlyAPartAtATime) {
+  Rows send(MPI_ORDER_C);
+  Rows receive(MPI_ORDER_FORTRAN);
+  const long buffer_kib = static_cast<long>(send.values.size() * sizeof(int) >> 10);
+  const long before = peak_kib();
+  receive.receive(send.values.data(), send.tiles.data());
+  send.receive(MPI_IN_PLACE, nullptr);
+  EXPECT_LT(peak_kib() - before, buffer_kib / 2);
+  EXPECT_EQ(receive.wrong_after_exchange(), 0);
+  EXPECT_EQ(send.wrong_after_exchange(), 0);
 }
 
 }  // namespace
