@@ -12,8 +12,8 @@ in four ways: a start from step 0, another ensemble member's checkpoint, no inpu
 | Command line, folder and environment | The last two differ between a node and its spare. |
 | Command lines, and a count for each | Chosen. Where that leaves a doubt, `restore` gives `mismatch`. |
 
-One case stays open. Members with one command line look alike, so if the fault comes after a script has
-marked one as finished and before the next has joined, the next gets its checkpoint.
+One case stays open. Members with one command line look alike, so if a script skips the member that made
+the last checkpoint, and the next had not joined before the fault, the next gets that checkpoint.
 
 ## Input
 

@@ -117,6 +117,15 @@ class Ensembles(LaunchTest):
         text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
         self.assertEqual(text.count("step 1: its Job has finished"), 2, text)
 
+    def test_a_refused_checkpoint_does_not_pass_to_the_next_member_of_that_command_line(self):
+        script = ("mkdir -p 1 2 3; touch 2/bad; for m in 1 2 3; do "
+                  '[ $m$LANDFALL_RESTARTS = 11 ] || (cd $m; "$@"); done')
+        job = self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script, "sh", SAVER, "restore",
+                          "save=1#0", "barrier", "raise_if_file=bad@1#0", "barrier")
+        text = self.succeeds(job)
+        self.assertEqual(text.count("mismatch"), 4, text)
+        self.assertNotIn("whole", text)
+
     def test_another_program_neither_gets_an_unfinished_checkpoint_nor_begins_in_silence(self):
         script = f"{SAVER} restore save=1$LANDFALL_RESTARTS#0 barrier raise=9@1#0"
         text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))

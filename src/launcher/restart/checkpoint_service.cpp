@@ -50,8 +50,9 @@ std::uint32_t count_of(const JobName& job, std::uint64_t command) {
 }
 
 /// The answer to `asker`, unless it is to get `checkpoint`. Only a Job that is sure to come after
-/// the checkpoint's own may start from the beginning.
-std::optional<Fields> deny(const JobName& asker, const Checkpoint& checkpoint) {
+/// the checkpoint's own may start from the beginning. `was_refused` if an earlier Job of the
+/// asker's command was, which may have been the owner under a lower count.
+std::optional<Fields> deny(const JobName& asker, bool was_refused, const Checkpoint& checkpoint) {
   if (!checkpoint.exists()) return Fields{kNothingAnswer};
   const auto refuse = [&](const char* reason) {
     return Fields{kRefusalAnswer, fmt::format("cannot have the checkpoint of step {}: {}",
@@ -65,6 +66,7 @@ std::optional<Fields> deny(const JobName& asker, const Checkpoint& checkpoint) {
     return refuse("a program with another command line made it");
   }
   if (asker.command != owner.command || !is_at_or_past_owner) return refuse("a later Job made it");
+  if (was_refused) return refuse("an earlier Job of the same command line may have made it");
   if (checkpoint.successor != Successor::same_command) return std::nullopt;
   return refuse("its Job has finished, and this may be the next one of the same command line");
 }
@@ -79,6 +81,7 @@ void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& lau
   jobs_joined_.clear();
   jobs_ = 0;
   job_ = {};
+  refused_.clear();
   ledger_.begin_attempt(launch.seat ? launch.seat->node : 0);
 }
 
@@ -161,7 +164,8 @@ std::shared_ptr<const Fd> CheckpointService::share(Fd file) {
 }
 
 void CheckpointService::answer_fetch(int rank, const Fd& socket) {
-  if (const auto denial = deny(job_, base_)) {
+  if (const auto denial = deny(job_, refused_.contains(job_.command), base_)) {
+    if (denial->front() == kRefusalAnswer) refused_.insert(job_.command);
     send_packet(socket.get(), pack(*denial));
     return;
   }

@@ -5,6 +5,7 @@
 #include <future>
 #include <list>
 #include <map>
+#include <set>
 
 #include "bootstrap/fields.hpp"
 #include "launcher/launch.hpp"
@@ -46,6 +47,7 @@ class CheckpointService {
   std::map<int, std::uint32_t> jobs_joined_;  ///< By rank, in this attempt.
   std::uint32_t jobs_ = 0;                    ///< The most of those.
   JobName job_;                               ///< The last to join.
+  std::set<std::uint64_t> refused_;           ///< The commands that were denied the base.
   std::map<int, Deposit> arriving_;           ///< By rank.
   std::map<ino_t, std::weak_ptr<const Fd>> files_;
   std::list<std::future<void>> freeing_;
