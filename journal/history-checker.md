@@ -350,3 +350,17 @@ to save the job.
 A late write shows because ranks overwrite what they take back, and compare it later. But a lane is
 seldom late by itself. `pause_lanes*` stop one with ptrace for 1 to 30 ms, again and again, while ranks
 commit, disagree and withdraw. `wake_lane` lets one go on after a crash elsewhere.
+
+### The lease under this checker
+
+On ea4e30f, at load averages of up to 110 on 32 cores. No failed run was tried again.
+
+| Runs | Count | Reports | Slowest error of the others |
+|---|--:|--:|--:|
+| Every scenario but `crowd*`, `churn` and `large_offsets`, and 14 more seeds each of ten | 248 | 1 | 4.74 s |
+| `slow_port_*`, on 64 nodes | 18 | 0 | 4.23 s |
+
+The report is `drop_large_link`, seed 5018, with an error after 6.05 s. Calls went on succeeding for
+2.46 s after large packets began to vanish, and the first that blocked failed 3.6 s later. P4 counts a
+dead link from when a call needs it. A history does not show that, so the checker counts from the fault,
+as it always has. It was left so.
