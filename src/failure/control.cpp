@@ -88,7 +88,7 @@ void Control::on_commit(const VoteMessage& decision) {
 
 void Control::on_alarm(int sender, Bytes alarm) {
   if (!agreement_.raised()) {
-    const std::optional<Cause> cause = FailureAgreement::cause_in(alarm);
+    const std::optional<Cause> cause = agreement_.cause_in(alarm);
     if (!cause) return;
     raise(*cause);
   }
@@ -136,7 +136,7 @@ void Control::raise(const Cause& cause) {
   node_.status.first_cause.offer(cause);
   node_.halt_lanes();
   agreement_.raise(cause, lease_.in_touch_within(limits_.harmless), now_);
-  lease_.halt();
+  lease_.halt(cause);
 }
 
 void Control::settle() {

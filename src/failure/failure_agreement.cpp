@@ -25,7 +25,7 @@ enum class Item : std::uint8_t { cause, summary, question, commit };
 }  // namespace
 
 FailureAgreement::FailureAgreement(const JobMap& job, int self, std::size_t most_bytes)
-    : self_(self), most_bytes_(most_bytes) {
+    : nodes_(job.nodes), self_(self), most_bytes_(most_bytes) {
   for (const int neighbour : neighbours_of(self, job.nodes)) neighbours_[neighbour] = {};
 }
 
@@ -45,10 +45,11 @@ void FailureAgreement::forget_older_than(Time time) {
   std::erase_if(last_commits_, [&](const auto& entry) { return entry.second.when < time; });
 }
 
-std::optional<Cause> FailureAgreement::cause_in(Bytes alarm) {
+std::optional<Cause> FailureAgreement::cause_in(Bytes alarm) const {
   if (take<Item>(alarm) != Item::cause) return std::nullopt;
   std::optional<Cause> cause = take<Cause>(alarm);
   if (!cause || cause->code < Code::startup || cause->code > Code::node_silent) return std::nullopt;
+  if (cause->node < 0 || cause->node >= nodes_) return std::nullopt;
   cause->message.back() = '\0';
   return cause;
 }

@@ -25,7 +25,7 @@ class FailureAgreement {
   void remember(const VoteMessage& decision, Time now);
   void forget_older_than(Time time);
 
-  static std::optional<Cause> cause_in(Bytes alarm);
+  std::optional<Cause> cause_in(Bytes alarm) const;
   void raise(const Cause& cause, const std::vector<int>& in_touch, Time now);
 
   // Call these after raise().
@@ -87,6 +87,7 @@ class FailureAgreement {
   void flood(int node, Neighbour& neighbour, Time now, const Send& send);
   std::vector<std::vector<std::byte>> write_steps(int newer_than);
 
+  int nodes_;
   int self_;
   std::size_t most_bytes_;
   std::map<int, Neighbour> neighbours_;

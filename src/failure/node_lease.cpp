@@ -25,8 +25,8 @@ NodeLease::NodeLease(const Node& node, Time now)
 
 void NodeLease::look(Time now) {
   last_pass_ = clock_.local();
-  clock_.advance(now, vitals_.look(clock_, now, has_halted_));
-  if (has_halted_) queue_since_halt_ = queue();
+  clock_.advance(now, vitals_.look(clock_, now, victim_heard_.has_value()));
+  if (victim_heard_) queue_since_halt_ = queue();
 }
 
 bool NodeLease::on_heartbeat(int sender, Bytes payload) {
@@ -41,11 +41,9 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload) {
 
   clock_.merge(head.sent);
   overload_.merge(head.overload);
-  if (!has_halted_) {
-    merge_table(*heartbeat);
-    proofs_[sender] = std::max(proofs_[sender], head.sign_of_life);
-    echoed_.advance(proofs_[node_.index], {});
-  }
+  merge_table(*heartbeat);
+  proofs_[sender] = std::max(proofs_[sender], head.sign_of_life);
+  echoed_.advance(proofs_[node_.index], {});
   newest_ = std::max(newest_, head.sent.job);
   if (head.is_hearing != 0) from.in_touch_at = std::max(from.in_touch_at, head.sent.job);
   // A copy that the network delivers late shows nothing about the link now.
@@ -81,7 +79,7 @@ std::vector<std::vector<std::byte>> NodeLease::beat(std::size_t most_bytes) {
   outward_queue_ = std::max(
       queue(), std::min(outward_queue_, clock_.now() - proofs_[node_.index] - kLongestGap));
   echoed_.forget_before(proofs_[stalest()]);
-  if (!has_halted_) sign_of_life_ = vitals_.sign_of_life(clock_);
+  if (!victim_heard_) sign_of_life_ = vitals_.sign_of_life(clock_);
   if (node_.job.nodes == 1) proofs_[0] = std::max(proofs_[0], sign_of_life_);
 
   std::vector<Entry> table;
@@ -114,9 +112,14 @@ void NodeLease::end_start_up() {
   newest_ = std::max(newest_, floor);
 }
 
-void NodeLease::halt() {
+void NodeLease::halt(const Cause& cause) {
   end_start_up();
-  has_halted_ = true;
+  const bool is_own_rank = cause.node == node_.index && cause.rank >= 0;
+  victim_heard_ = is_own_rank ? sign_of_life_ : proofs_[cause.node];
+}
+
+Duration NodeLease::oldest_age() const {
+  return std::max(age(stalest()), age_of(victim_heard_.value_or(clock_.now())));
 }
 
 Duration NodeLease::age(int node) const {

@@ -22,8 +22,8 @@ class NodeLease {
   std::vector<std::vector<std::byte>> beat(std::size_t most_bytes);
   /// Every engine has started, so the allowance for that is over.
   void end_start_up();
-  /// From now on the node gives no sign of life, and takes none, so nothing puts off its verdict.
-  void halt();
+  /// From now on the node gives no sign of life, and no news of the victim puts off its verdict.
+  void halt(const Cause& cause);
 
   /// For how long `node` has gone unheard, less the delay of queues and the start-up allowance.
   Duration age(int node) const;
@@ -32,7 +32,7 @@ class NodeLease {
   /// The age of the newest heartbeat from anybody.
   Duration time_alone() const;
   int stalest() const;
-  Duration oldest_age() const { return age(stalest()); }
+  Duration oldest_age() const;
   /// The heartbeat neighbours that have heard others, and been heard here, within `time`.
   std::vector<int> in_touch_within(Duration time) const;
   /// How much of `wait` had both its ends heard and the job not overloaded, less queues.
@@ -59,7 +59,7 @@ class NodeLease {
   Vitals vitals_;
   Overload overload_;
   Duration allowance_;
-  bool has_halted_ = false;
+  std::optional<Time> victim_heard_;  ///< Set at the halt.
   Duration queue_since_halt_{};
   Time last_pass_;  ///< The one before this, on the node's clock. The others are on the job's.
   /// The echo may have passed a queue on its way out too, when that was longer than now.

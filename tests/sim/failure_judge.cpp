@@ -14,6 +14,7 @@ constexpr Duration kBeforeTheHalt = 1s;
 
 /// Hearing takes time, so P7 counts two faults as one if less than this lies between them.
 constexpr Duration kToBeHeard = 500ms;
+constexpr Duration kSettling = 700ms;
 constexpr Duration kAtOnce = 100ms;
 /// Longer than any schedule's slowest step.
 constexpr Duration kHang = 40s;
@@ -169,12 +170,13 @@ void FailureJudge::check_deadlines() {
   const Scenario& scenario = stage_.scenario;
   std::vector<Strike> strikes = strikes_;
   for (Strike& strike : strikes) {
-    if (!strike.fault.is_cut()) continue;
-    // What is on the wire when a link is cut still arrives.
-    const Duration in_flight =
-        std::min(scenario.weather.delay + scenario.weather.jitter, strike.fault.length);
-    strike.time += in_flight;
-    strike.fault.length -= in_flight;
+    // A fault strikes just after a move of the job, and what is on the wire still arrives.
+    Duration in_flight = scenario.weather.delay + scenario.weather.jitter;
+    if (touches(strike.fault, 0)) in_flight += stage_.longest_queue;
+    if (!strike.fault.is_cut()) in_flight = {};
+    const Duration later = std::min(in_flight + 1ns, strike.fault.length);
+    strike.time += later;
+    strike.fault.length -= later;
   }
   const Hearing hearing(scenario, strikes, fates_);
   Time for_all = doomed_by_one_fault();
@@ -223,9 +225,10 @@ Time FailureJudge::when_needed(const Strike& link) const {
   return std::max({link.time, lost->second, last_progress_before_errors_, stage_.congested_until});
 }
 
-/// A single fault of 4 s is enough, and the 5 s also hold for a shorter one that ends the job.
+/// With no queue, a single fault of 4 s is enough, and the 5 s also hold for a shorter one that
+/// ends the job.
 Time FailureJudge::doomed_by_one_fault() const {
-  if (faults() != 1) return kNever;
+  if (faults() != 1 || stage_.longest_queue != Duration{}) return kNever;
   const auto& [fault, time] = strikes_[0];
   if (fault.is_partial()) {
     const Time needed = when_needed(strikes_[0]);
@@ -254,7 +257,10 @@ bool FailureJudge::finds_error_waiting(const Return& each) const {
 
 std::vector<int> FailureJudge::circles() const {
   const Time first_halt = std::ranges::min(fates_, {}, &Fate::halted).halted;
-  const Time from = first_halt - (faults() > 1 ? kBeforeTheHalt : Duration{});
+  Time from = first_halt - kBeforeTheHalt;
+  // A single fault that was over well before the first node ended splits nothing.
+  if (faults() == 1)
+    from = std::max(from, std::ranges::min(fates_, {}, &Fate::ended).ended - kSettling);
   std::vector<int> circles(stage_.scenario.ranks());
   for (int rank = 0; rank < std::ssize(circles); ++rank) {
     const int node = node_of(rank);
