@@ -14,8 +14,17 @@ constexpr Duration kLinger = std::chrono::milliseconds(10);
 /// It delays an alarm by this much on each hop.
 constexpr Duration kNap = std::chrono::milliseconds(25);
 
+/// Leads each heartbeat and alarm, for the QueueMeter. After a halt no other socket measures
+/// queues.
+struct Postmark {
+  std::uint32_t stamp;
+  std::uint16_t number;
+  QueueMeter::WallStamp wall;
+};
+
 /// Heartbeats and alarms must pass a path that drops large datagrams.
-constexpr std::size_t kLargestPayload = max_payload(kSmallestMtu);
+/// Only the commit of the very largest reductions is larger, and may travel in fragments.
+constexpr std::size_t kLargestPayload = max_payload(kSmallestMtu) - sizeof(Postmark);
 
 }  // namespace
 
@@ -27,15 +36,17 @@ Control::Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t
       egress_(node, kControl, uplink),
       ingress_(node.job, node.index, kControl, counts_, egress_.probes()),
       links_(egress_, counts_, first_number),
+      queue_meter_(node.status, counts_),
       ledger_(node),
       lease_(node, now),
       agreement_(node.job, node.index, kLargestPayload),
       jitter_(hash_of(node.index)),
       now_(now),
+      last_pass_(now),
       next_beat_(now) {}
 
 void Control::begin(Time now) {
-  now_ = now;
+  last_pass_ = std::exchange(now_, now);
   egress_.begin(now);
   lease_.look(now);
   if (!agreement_.raised() || agreement_.has_joined()) return;
@@ -50,14 +61,28 @@ void Control::receive(Bytes bytes) {
   const std::optional<Datagram> datagram = ingress_.open(bytes);
   if (!datagram) return;
   const int sender = datagram->header.node;
-  if (datagram->header.kind == Kind::alarm) return on_alarm(sender, datagram->payload);
-  if (datagram->header.kind == Kind::heartbeat) {
-    if (!lease_.on_heartbeat(sender, datagram->payload)) counts_.rejected.add();
+  if (const Kind kind = datagram->header.kind; kind == Kind::heartbeat || kind == Kind::alarm) {
+    Bytes payload = datagram->payload;
+    const std::optional<Postmark> mark = take<Postmark>(payload);
+    if (!mark) return counts_.rejected.add();
+    // It may have waited in the socket since the last pass.
+    queue_meter_.on_arrival(sender, mark->stamp, mark->number, mark->wall, last_pass_);
+    if (kind == Kind::alarm) return on_alarm(sender, payload);
+    if (!lease_.on_heartbeat(sender, payload)) counts_.rejected.add();
     return;
   }
   // An alarmed engine takes in no decision but through the verdict, which all survivors share.
   if (agreement_.raised()) return;
   links_.receive(*datagram, now_, [&](Bytes message) { return on_leaving(sender, message); });
+}
+
+void Control::post(Kind kind, std::span<const int> nodes, Bytes payload) {
+  std::vector<std::byte> marked;
+  append(marked,
+         bytes_of(Postmark{stamp_of(now_), ++posted_, QueueMeter::wall_stamp(node_.status, now_)}));
+  append(marked, payload);
+  const Bytes kept = egress_.keep(marked);
+  for (const int node : nodes) egress_.send(node, {.kind = kind}, kept);
 }
 
 bool Control::on_leaving(int node, Bytes message) {
@@ -112,11 +137,7 @@ bool Control::finish() {
 }
 
 void Control::beat() {
-  for (const std::vector<std::byte>& part : lease_.beat(kLargestPayload)) {
-    const Bytes kept = egress_.keep(part);
-    for (const int neighbour : neighbours_)
-      egress_.send(neighbour, {.kind = Kind::heartbeat}, kept);
-  }
+  for (const auto& part : lease_.beat(kLargestPayload)) post(Kind::heartbeat, neighbours_, part);
   const bool is_leaving = leaving_ && !agreement_.raised();
   // Nobody's silence matters once all are leaving, but the ranks must not wait for ever either.
   const Duration age = is_leaving ? time_leaving() : lease_.oldest_age();
@@ -143,7 +164,7 @@ void Control::settle() {
   const Duration age = lease_.oldest_age();
   if (age >= limits_.last_news) agreement_.refuse_latecomers();
   const bool is_agreed = agreement_.poll(now_, [&](int node, Bytes alarm) {
-    egress_.send(node, {.kind = Kind::alarm}, egress_.keep(alarm));
+    post(Kind::alarm, {&node, 1}, alarm);
   });
   if (settled_at_ == kNever) {
     if (!agreement_.has_joined() || (!is_agreed && age < limits_.verdict)) return;

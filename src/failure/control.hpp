@@ -6,6 +6,7 @@
 #include "failure/node_lease.hpp"
 #include "transport/udp/ingress.hpp"
 #include "transport/udp/links.hpp"
+#include "transport/udp/queue_meter.hpp"
 #include "vote/vote_log.hpp"
 
 namespace landfall {
@@ -32,6 +33,7 @@ class Control {
   }
 
  private:
+  void post(Kind kind, std::span<const int> nodes, Bytes payload);
   bool on_leaving(int node, Bytes message);
   void read_logs();
   void on_commit(const VoteMessage& decision);
@@ -50,11 +52,14 @@ class Control {
   Egress egress_;
   Ingress ingress_;
   Links links_;
+  QueueMeter queue_meter_;
   VoteLedger ledger_;
   NodeLease lease_;
   FailureAgreement agreement_;
   Random jitter_;
+  std::uint16_t posted_ = 0;
   Time now_;
+  Time last_pass_;
   Time next_beat_;
   Time settled_at_ = kNever;
 

@@ -129,7 +129,8 @@ void FailureAgreement::receive(int sender, Bytes alarm, Time now) {
 }
 
 void FailureAgreement::on_state(const State& other) {
-  is_left_out_ |= other.holders == other.members && !other.members.test(self_);
+  is_left_out_ |=
+      other.holders == other.members && (state_.members & ~other.members) == Nodes().set(self_);
   if ((other.members & ~state_.members).any()) {
     state_.members |= other.members;
     on_change();

@@ -99,7 +99,7 @@ class FailureAgreement {
   int version_ = 0;
   bool has_joined_ = false;
   bool refuses_latecomers_ = false;
-  bool is_left_out_ = false;  ///< The others have agreed without this node.
+  bool is_left_out_ = false;  ///< All the others have agreed without this node.
   Time agreed_at_ = kNever;
   Time last_flood_;
   int resends_ = 0;

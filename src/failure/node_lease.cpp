@@ -17,14 +17,12 @@ NodeLease::NodeLease(const Node& node, Time now)
       vitals_(node, now),
       overload_(node, clock_),
       allowance_(node.job.join_limit - node.job.silence),
-      last_pass_(now),
       proofs_(node.job.nodes),
       in_touch_(node.job.nodes, Uptime({})) {
   for (const int neighbour : neighbours_of(node.index, node.job.nodes)) neighbours_[neighbour] = {};
 }
 
 void NodeLease::look(Time now) {
-  last_pass_ = clock_.local();
   clock_.advance(now, vitals_.look(clock_, now, victim_heard_.has_value()));
   if (victim_heard_) queue_since_halt_ = queue();
 }
@@ -33,7 +31,6 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload) {
   const auto found = neighbours_.find(sender);
   const std::optional<Heartbeat> heartbeat = Heartbeat::read(payload);
   if (found == neighbours_.end() || !heartbeat) return false;
-  Neighbour& from = found->second;
   const Heartbeat::Head& head = heartbeat->head;
   if (head.first + heartbeat->entries.size() / sizeof(Entry) >
       proofs_.size() + divide_up(node_.job.ranks, kEntryBits))
@@ -45,14 +42,9 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload) {
   proofs_[sender] = std::max(proofs_[sender], head.sign_of_life);
   echoed_.advance(proofs_[node_.index], {});
   newest_ = std::max(newest_, head.sent.job);
-  if (head.is_hearing != 0) from.in_touch_at = std::max(from.in_touch_at, head.sent.job);
-  // A copy that the network delivers late shows nothing about the link now.
-  if (head.sent.wall <= from.newest_wall) return true;
-  from.newest_wall = head.sent.wall;
-  const Duration delay = clock_.reading().wall - head.sent.wall;
-  // It may have waited in the socket since the last pass.
-  overload_.on_delay(delay - (clock_.local() - last_pass_));
-  vitals_.on_heard(clock_.local() - delay);
+  if (head.is_hearing != 0) found->second = std::max(found->second, head.sent.job);
+  // It counts as of when it was sent, so a late copy shows nothing about the link now.
+  vitals_.on_heard(clock_.local() - (clock_.reading().wall - head.sent.wall));
   return true;
 }
 
@@ -147,8 +139,8 @@ int NodeLease::stalest() const {
 
 std::vector<int> NodeLease::in_touch_within(Duration time) const {
   std::vector<int> nodes;
-  for (const auto& [node, neighbour] : neighbours_) {
-    if (age_of(neighbour.in_touch_at) < time) nodes.push_back(node);
+  for (const auto& [node, in_touch_at] : neighbours_) {
+    if (age_of(in_touch_at) < time) nodes.push_back(node);
   }
   return nodes;
 }

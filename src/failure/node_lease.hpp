@@ -45,11 +45,6 @@ class NodeLease {
   const Vitals& vitals() const { return vitals_; }
 
  private:
-  struct Neighbour {
-    Time newest_wall;  ///< Of its heartbeats.
-    Time in_touch_at;
-  };
-
   Duration age_of(Time date) const { return clock_.now() - date - queue() - allowance_; }
   void merge_table(const Heartbeat& heartbeat);
   void append_leaving_ranks(std::vector<Heartbeat::Entry>& table) const;
@@ -59,14 +54,15 @@ class NodeLease {
   Vitals vitals_;
   Overload overload_;
   Duration allowance_;
+
+  // Times are on the job's clock.
   std::optional<Time> victim_heard_;  ///< Set at the halt.
   Duration queue_since_halt_{};
-  Time last_pass_;  ///< The one before this, on the node's clock. The others are on the job's.
   /// The echo may have passed a queue on its way out too, when that was longer than now.
   Duration outward_queue_{};
   Time sign_of_life_;
-  Time newest_;  ///< When the newest heartbeat was sent.
-  std::map<int, Neighbour> neighbours_;
+  Time newest_;                     ///< When the newest heartbeat was sent.
+  std::map<int, Time> neighbours_;  ///< When each last said that it hears others.
   std::vector<Time> proofs_;
   Uptime echoed_{Time{}};         ///< The time for which this node was heard.
   std::vector<Uptime> in_touch_;  ///< By node: the time for which it and this one were both heard.

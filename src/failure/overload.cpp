@@ -23,10 +23,6 @@ Overload::Overload(const Node& node, const JobClock& clock)
       readers_(node.ranks.size() + node.job.lanes,
                {.read_at = clock.local(), .drained_at = clock.local()}) {}
 
-void Overload::on_delay(Duration delay) {
-  if (delay >= Counts::kLate) heartbeat_delay_ = std::max(heartbeat_delay_, delay);
-}
-
 void Overload::merge(const News& other) {
   if (other.late_since > news_.late_until + kLongestLull) {
     news_.late_since = other.late_since;
@@ -51,7 +47,8 @@ bool Overload::look(const Vitals& vitals) {
   for (int lane = 0; lane < node_.job.lanes; ++lane)
     look_at(node_.status.threads[lane].counts, vitals.lane_ran_at(lane));
 
-  const Duration longest = std::max(delay, std::exchange(heartbeat_delay_, {}));
+  const Duration longest =
+      std::max(delay, take_delay(control_, node_.status.threads[kControl].counts));
   if (longest != Duration{}) on_late(longest);
   // Late heartbeats alone do not count, or a long path would hide a dead link for ever.
   if (has_slow_reader || (delay != Duration{} && queue() != Duration{}))

@@ -24,8 +24,6 @@ class Overload {
 
   Overload(const Node& node, const JobClock& clock);
 
-  /// `delay` is how long a new heartbeat has been on its way.
-  void on_delay(Duration delay);
   void merge(const News& other);
   /// Call every beat. True if something has just come to this node through a queue.
   bool look(const Vitals& vitals);
@@ -36,7 +34,7 @@ class Overload {
   bool is_overloaded() const { return clock_.now() < news_.overloaded_until; }
 
  private:
-  /// A rank's or lane's socket, as of the last look.
+  /// A socket, as of the last look.
   struct Reader {
     std::uint64_t reads = 0;
     std::uint64_t drains = 0;
@@ -54,7 +52,7 @@ class Overload {
   const Node& node_;
   const JobClock& clock_;
   std::vector<Reader> readers_;
-  Duration heartbeat_delay_{};  ///< The longest since the last look.
+  Reader control_;
   News news_;
 };
 

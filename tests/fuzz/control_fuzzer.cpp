@@ -7,7 +7,8 @@ namespace {
 
 /// Any run of raw bytes, votes, heartbeats and the items of an alarm.
 Message draw_payload(FuzzedDataProvider& input) {
-  Message payload;
+  Message payload = draw_bytes(input, 8);
+  if (input.ConsumeBool()) payload.resize(8);  // A postmark.
   for (int parts = input.ConsumeIntegralInRange(0, 4); parts > 0; --parts) {
     const int what = input.ConsumeIntegralInRange(0, 4);
     if (what == 0) {

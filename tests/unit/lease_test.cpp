@@ -142,6 +142,15 @@ TEST_F(Verdict, WaitsForAMemberHoweverLateItIs) {
   for (const FailureAgreement& engine : engines_) EXPECT_EQ(engine.commits().size(), 1);
 }
 
+TEST_F(Verdict, IsNotCutShortByAMemberThatSettlesAlone) {
+  raise({0, 1, 2});
+  FailureAgreement alone(fake_.job, 1, 1024);
+  alone.raise(engines_[0].cause(), {}, fake_.now);
+  alone.join({});
+  alone.poll(fake_.now, [&](int /*to*/, Bytes alarm) { engines_[0].receive(1, alarm, fake_.now); });
+  EXPECT_FALSE(run(1s, 1));
+}
+
 TEST_F(Verdict, TakesNoNewsFromANodeThatWasOutOfTouch) {
   raise({0, 1});
   EXPECT_TRUE(run(1s, 3));
