@@ -12,7 +12,7 @@ class Plan::State {
   State(std::shared_ptr<Team::State> team, const Exchange& exchange, Use use)
       : team_(std::move(team)),
         session_(*team_->session()),
-        schedule_(team_->schedule(exchange)),
+        schedule_(team_->schedule(exchange, use == Use::repeatedly)),
         vote_(vote_for(schedule_.shape().arguments, schedule_.shape().balance)),
         allocations_(find_allocations()),
         operation_(to_string(vote_.arguments.operation)),

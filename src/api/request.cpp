@@ -66,6 +66,15 @@ VoteHeader Request::wait(Session::Call& call, std::span<std::byte> values,
   return conclude(call, values);
 }
 
+void Request::withdraw(Session::Call& call) {
+  step_.withdraw();
+  closing_on_error(call.steps(), step_, [&] {
+    call.await([&] { return step_.has_given_back() || session_.is_over(); });
+    return true;
+  });
+  call.steps().close(step_);
+}
+
 VoteHeader Request::conclude(Session::Call& call, std::span<std::byte> values) {
   const VoteHeader decision = step_.decision().ballot;
   const Time now = clock_now();

@@ -28,7 +28,7 @@ class Request {
       const std::function<void()>& meanwhile = [] {});
 
   /// Ends a request that was never started.
-  void withdraw(Session::Call& call) { call.steps().close(step_); }
+  void withdraw(Session::Call& call);
 
  private:
   VoteHeader conclude(Session::Call& call, std::span<std::byte> values);

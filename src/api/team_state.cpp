@@ -19,9 +19,9 @@ Team::State::State(std::shared_ptr<Session> session, std::shared_ptr<DeadlockDet
       .add(context, membership_, std::move(room));
 }
 
-Schedule Team::State::schedule(const Exchange& exchange) const {
+Schedule Team::State::schedule(const Exchange& exchange, bool is_plan) const {
   session_->check_not_forked();
-  return {*membership_, exchange, session_->memory(), session_->job().heap_bytes};
+  return {*membership_, exchange, session_->memory(), session_->job().heap_bytes, is_plan};
 }
 
 Request Team::State::start(const Turn&, Session::Call& call, VoteHeader vote,

@@ -34,7 +34,7 @@ class Team::State {
   const std::shared_ptr<const Membership>& membership() const { return membership_; }
 
   /// Checks the arguments, and takes all the memory that the exchange needs.
-  Schedule schedule(const Exchange& exchange) const;
+  Schedule schedule(const Exchange& exchange, bool is_plan = false) const;
   /// Numbers `vote` as the team's next step, and starts that. `schedule` is null if it only votes.
   Request start(const Turn& turn, Session::Call& call, VoteHeader vote, const Schedule* schedule,
                 Bytes values = {});

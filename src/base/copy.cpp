@@ -39,19 +39,45 @@ void word_safe_copy(std::byte* destination, Bytes source) {
   std::memmove(destination, source.data(), source.size());
 }
 
+void copy_bytes(std::byte* destination, Bytes source, bool is_bulk) {
+  if (is_bulk) {
+    stream_copy(destination, source);
+    finish_streaming();
+  } else {
+    std::memcpy(destination, source.data(), source.size());
+  }
+}
+
 #ifdef __x86_64__
+
+namespace {
+
+// The loader picks one of each pair of functions for the processor.
+[[gnu::target("default")]] void stream_lines(std::byte* to, const std::byte* from,
+                                             std::size_t bytes) {
+#pragma GCC unroll 4
+  for (std::size_t at = 0; at < bytes; at += sizeof(__m128i)) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(to + at),
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(from + at)));
+  }
+}
+
+[[gnu::target("avx512f")]] void stream_lines(std::byte* to, const std::byte* from,
+                                             std::size_t bytes) {
+  for (std::size_t at = 0; at < bytes; at += sizeof(__m512i))
+    _mm512_stream_si512(reinterpret_cast<__m512i*>(to + at), _mm512_loadu_si512(from + at));
+}
+
+}  // namespace
 
 void stream_copy(std::byte* destination, Bytes source) {
   const std::size_t to_line = -reinterpret_cast<std::uintptr_t>(destination) % kCacheLine;
-  std::size_t done = std::min(to_line, source.size());
-  std::memcpy(destination, source.data(), done);
-  for (; done + kCacheLine <= source.size(); done += kCacheLine) {
-    const auto* from = reinterpret_cast<const __m128i*>(source.data() + done);
-    auto* to = reinterpret_cast<__m128i*>(destination + done);
-#pragma GCC unroll 4
-    for (int i = 0; i < 4; ++i) _mm_stream_si128(to + i, _mm_loadu_si128(from + i));
-  }
-  std::memcpy(destination + done, source.data() + done, source.size() - done);
+  const std::size_t head = std::min(to_line, source.size());
+  const std::size_t tail = head + (source.size() - head) / kCacheLine * kCacheLine;
+  if (head != 0) std::memcpy(destination, source.data(), head);
+  stream_lines(destination + head, source.data() + head, tail - head);
+  if (tail != source.size())
+    std::memcpy(destination + tail, source.data() + tail, source.size() - tail);
 }
 
 void finish_streaming() { _mm_sfence(); }

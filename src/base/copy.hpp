@@ -9,6 +9,9 @@ namespace landfall {
 void stream_copy(std::byte* destination, Bytes source);
 void finish_streaming();
 
+/// A copy that all cores see, past the cache if it `is_bulk`.
+void copy_bytes(std::byte* destination, Bytes source, bool is_bulk);
+
 /// As memmove, but an aligned word is one load and one store, so that nobody sees a part of it.
 void word_safe_copy(std::byte* destination, Bytes source);
 

@@ -16,7 +16,7 @@
 namespace landfall {
 
 /// One copy of one rank's part of a checkpoint.
-struct Piece {
+struct CheckpointPiece {
   std::int64_t rank = -1;
   std::uint64_t bytes = 0;
   std::uint64_t checksum = 0;
@@ -25,7 +25,7 @@ struct Piece {
 
 /// A piece with the file that it lies in.
 struct HeldPiece {
-  Piece piece;
+  CheckpointPiece piece;
   std::shared_ptr<const Fd> file;
 };
 
@@ -59,7 +59,7 @@ inline void pack_by_file(const std::vector<HeldPiece>& pieces,
 inline void unpack_pieces(std::string_view packed, const std::shared_ptr<const Fd>& file,
                           std::vector<HeldPiece>& into) {
   Bytes rest = std::as_bytes(std::span(packed));
-  while (const auto piece = take<Piece>(rest)) into.push_back({*piece, file});
+  while (const auto piece = take<CheckpointPiece>(rest)) into.push_back({*piece, file});
 }
 
 }  // namespace landfall

@@ -28,7 +28,7 @@ std::vector<int> find_keepers(const Job& job) {
 }
 
 /// The rank's own memory file lasts as long as its checkpoints do, so this does not own it.
-HeldPiece place(Piece piece, const Area& area, std::uint64_t offset = 0) {
+HeldPiece place(CheckpointPiece piece, const Area& area, std::uint64_t offset = 0) {
   piece.offset = area.offset_in_file() + offset;
   return {piece, {std::shared_ptr<void>(), &area.file()}};
 }
@@ -58,7 +58,7 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
         Code::mismatch,
         fmt::format("checkpoint: this job has {} of the launcher's {} ranks", job_.size(), ranks));
   }
-  Piece own{.rank = job_.rank(), .bytes = image_size(arrays)};
+  CheckpointPiece own{.rank = job_.rank(), .bytes = image_size(arrays)};
   attempt([&] { spare().own.resize(own.bytes); });
   // Too little memory for the second checkpoint should show now, not hours later.
   make_room(step, own.bytes, announce(own, wards_), !confirmed_);
@@ -69,22 +69,23 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   commit({step, std::move(pieces)});
 }
 
-std::vector<Piece> Checkpoints::announce(std::optional<Piece> own, const std::vector<int>& wards) {
-  const Piece mine = own.value_or(Piece{});
+std::vector<CheckpointPiece> Checkpoints::announce(std::optional<CheckpointPiece> own,
+                                                   const std::vector<int>& wards) {
+  const CheckpointPiece mine = own.value_or(CheckpointPiece{});
   const bool sends = own && keeper_ >= 0;
   Counts to(job_.size());
   Counts from(job_.size());
   if (sends) to[keeper_] = 1;
   for (const int ward : wards) from[ward] = 1;
-  std::vector<Piece> theirs(wards.size());
+  std::vector<CheckpointPiece> theirs(wards.size());
   job_.world().alltoallv(std::span(&mine, sends ? 1 : 0), {to}, theirs, {from});
   return theirs;
 }
 
 void Checkpoints::make_room(std::uint64_t step, std::uint64_t own_bytes,
-                            const std::vector<Piece>& theirs, bool fills_both_rooms) {
+                            const std::vector<CheckpointPiece>& theirs, bool fills_both_rooms) {
   std::uint64_t kept_bytes = 0;
-  for (const Piece& piece : theirs) kept_bytes += piece.bytes;
+  for (const CheckpointPiece& piece : theirs) kept_bytes += piece.bytes;
   attempt([&] {
     spare().kept.resize(kept_bytes);
     if (!fills_both_rooms) return;
@@ -101,18 +102,18 @@ void Checkpoints::make_room(std::uint64_t step, std::uint64_t own_bytes,
   agree(step);
 }
 
-std::vector<HeldPiece> Checkpoints::replicate(std::optional<Piece> own,
-                                              const std::vector<Piece>& theirs) {
+std::vector<HeldPiece> Checkpoints::replicate(std::optional<CheckpointPiece> own,
+                                              const std::vector<CheckpointPiece>& theirs) {
   const std::uint64_t sent = own && keeper_ >= 0 ? own->bytes : 0;
   Counts to(job_.size());
   Counts from(job_.size());
   if (sent != 0) to[keeper_] = sent;
-  for (const Piece& piece : theirs) from[piece.rank] = piece.bytes;
+  for (const CheckpointPiece& piece : theirs) from[piece.rank] = piece.bytes;
   job_.world().alltoallv(spare().own.bytes().first(sent), {to}, spare().kept.bytes(), {from});
 
   std::vector<HeldPiece> kept;
   std::uint64_t offset = 0;
-  for (const Piece& piece : theirs) {
+  for (const CheckpointPiece& piece : theirs) {
     kept.push_back(place(piece, spare().kept, offset));
     offset += piece.bytes;
   }
@@ -161,7 +162,7 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
     image = place(image.piece, spare().own);
   });
   const std::optional sent = sends ? std::optional(image.piece) : std::nullopt;
-  const std::vector<Piece> theirs = announce(sent, lacking);
+  const std::vector<CheckpointPiece> theirs = announce(sent, lacking);
   make_room(offer->step, sends ? image.piece.bytes : 0, theirs, false);
   std::ranges::move(replicate(sent, theirs), std::back_inserter(rebuilt.pieces));
   rebuilt.pieces.push_back(image);
@@ -216,7 +217,7 @@ void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
   const Team& world = job_.world();
   // Those that this rank can supply wait in the area that its wards' pieces may fill later.
   Area& staging = spare().kept;
-  std::vector<Piece> supplies(job_.size());
+  std::vector<CheckpointPiece> supplies(job_.size());
   std::vector<std::int32_t> supplier(job_.size(), -1);
   attempt([&] {
     std::vector<HeldPiece> wanted = offer.pieces;
@@ -227,7 +228,7 @@ void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
     for (const HeldPiece& held : wanted) total += held.piece.bytes;
     staging.resize(total);
     for (const HeldPiece& held : wanted) {
-      const Piece& piece = held.piece;
+      const CheckpointPiece& piece = held.piece;
       total -= piece.bytes;
       copy_piece(held, staging.bytes().subspan(total, piece.bytes));
       supplies[piece.rank] = {piece.rank, piece.bytes, piece.checksum, total};
@@ -255,7 +256,7 @@ void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
   }
   const int source = supplier[job_.rank()];
   if (source >= 0) from[source] = 1;
-  Piece mine;
+  CheckpointPiece mine;
   world.alltoallv(supplies, {to, offsets}, std::span(&mine, source < 0 ? 0 : 1), {from});
 
   if (source >= 0) from[source] = mine.bytes;

@@ -39,12 +39,14 @@ class Checkpoints {
   void fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
                      std::optional<HeldPiece>& own);
   /// Describes `own` to its keeper, and returns what `wards` describe.
-  std::vector<Piece> announce(std::optional<Piece> own, const std::vector<int>& wards);
+  std::vector<CheckpointPiece> announce(std::optional<CheckpointPiece> own,
+                                        const std::vector<int>& wards);
   /// For `theirs`. Ends with agree().
-  void make_room(std::uint64_t step, std::uint64_t own_bytes, const std::vector<Piece>& theirs,
-                 bool fills_both_rooms);
+  void make_room(std::uint64_t step, std::uint64_t own_bytes,
+                 const std::vector<CheckpointPiece>& theirs, bool fills_both_rooms);
   /// Sends `own`, which is in the spare room, to its keeper, and receives `theirs`.
-  std::vector<HeldPiece> replicate(std::optional<Piece> own, const std::vector<Piece>& theirs);
+  std::vector<HeldPiece> replicate(std::optional<CheckpointPiece> own,
+                                   const std::vector<CheckpointPiece>& theirs);
   void commit(Offer checkpoint);
   /// Fills the arrays from a checkpoint that is committed.
   void hand_out(const HeldPiece& image, Arrays arrays, std::uint64_t step);

@@ -54,7 +54,7 @@ bool Leader::run_entry_vote(Time now) {
   } else {
     neighbours_.own().agreed = entry_->sum().ballot.agreed();
     neighbours_.own().all_entered.store(id_.stamp());
-    neighbours_.wake_all();
+    if (!neighbours_.own().agreed || own_->ballot.needs_entry != 0) neighbours_.wake_all();
   }
   return true;
 }

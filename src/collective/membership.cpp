@@ -6,7 +6,8 @@
 namespace landfall {
 
 Membership::Membership(const JobMap& job, int rank, const std::vector<int>& members)
-    : ranks_(members.begin(), members.end()),
+    : job_(job),
+      ranks_(members.begin(), members.end()),
       member_(static_cast<int>(std::ranges::find(members, rank) - members.begin())),
       seats_(members.size()),
       by_node_(members.size()) {
@@ -17,6 +18,7 @@ Membership::Membership(const JobMap& job, int rank, const std::vector<int>& memb
     if (i == 0 || node_of(by_node_[i]) != node_of(by_node_[i - 1])) starts_.push_back(i);
     seats_[by_node_[i]] = {static_cast<std::uint16_t>(starts_.size() - 1),
                            static_cast<std::uint16_t>(i - starts_.back())};
+    most_on_a_node_ = std::max<std::size_t>(most_on_a_node_, i - starts_.back() + 1);
   }
   starts_.push_back(size());
   list_remote_members();

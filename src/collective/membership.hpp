@@ -17,6 +17,7 @@ class Membership {
   /// `members` are world ranks in team order.
   Membership(const JobMap& job, int rank, const std::vector<int>& members);
 
+  const JobMap& job() const { return job_; }
   int member() const { return member_; }
   int size() const { return static_cast<int>(ranks_.size()); }
   /// Their world ranks.
@@ -30,7 +31,9 @@ class Membership {
   /// Those on this rank's node, itself included. The first is their leader.
   Members neighbours() const { return members_at(position_of(member_)); }
   /// This rank among them.
-  int index() const { return seats_[member_].index; }
+  int index() const { return index_of(member_); }
+  int index_of(int member) const { return seats_[member].index; }
+  std::size_t most_on_a_node() const { return most_on_a_node_; }
   bool is_remote(int member) const { return position_of(member) != position_of(member_); }
 
   /// The members on other nodes, in an order in which no two ranks start with the same.
@@ -50,6 +53,7 @@ class Membership {
 
   void list_remote_members();
 
+  const JobMap& job_;
   std::vector<std::uint16_t> ranks_;
   int member_;
   std::vector<Seat> seats_;
@@ -58,6 +62,7 @@ class Membership {
   std::vector<std::uint16_t> remote_;
   std::vector<std::uint16_t> carried_;
   std::vector<Round> rounds_;
+  std::size_t most_on_a_node_ = 0;
 };
 
 /// From this size on, a block fills enough of a train by itself. See journal/who-sends.md.

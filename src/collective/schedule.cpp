@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "collective/driver.hpp"
+
 namespace landfall {
 namespace {
 
@@ -16,10 +18,11 @@ bool is_any(Pattern pattern, std::initializer_list<Pattern> patterns) {
 }  // namespace
 
 Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory& memory,
-                   std::uint64_t heap_bytes)
+                   std::uint64_t heap_bytes, bool is_plan)
     : team_(team),
       memory_(memory),
       shape_(shape_of(exchange, team.member(), team.size())),
+      driver_(choose_driver(team, shape_.arguments, is_plan)),
       source_(source_of(exchange).data()),
       destination_(exchange.receive.data()),
       is_shared_(
@@ -34,15 +37,21 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
   writes_ = {shape_.receive, destination_};
   if (!packs() && overwrites_own_blocks()) shape_.send.pack();
   packs_late_ = packs() && is_symmetric(shape_.send, send);
+  count_blocks(is_any(exchange.pattern, {Pattern::scatter, Pattern::scatterv, Pattern::broadcast}));
+  const bool lanes_write = driver_ == Driver::lanes && remote_bytes_ != 0;
+  if (lanes_write && !receive && shape_.receive.packing.empty()) shape_.receive.pack();
   packed_send_ = Lease(memory, shape_.send.packing.bytes());
   packed_receive_ = Lease(memory, shape_.receive.packing.bytes());
   if (packed_send_) send = packed_send_.offset();
   if (packed_receive_) receive = packed_receive_.offset();
-  count_blocks(is_any(exchange.pattern, {Pattern::scatter, Pattern::scatterv, Pattern::broadcast}));
 
-  if (team.neighbours().size() == 1) return;
-  if (reads_.hull().bytes != 0) send_ = show(send ? shape_.send : read_by_neighbours(), send);
-  if (is_shared_ && remote_bytes_ != 0) relay_ = show(shape_.receive, receive);
+  const bool has_neighbours = team.neighbours().size() > 1;
+  const bool relays = has_neighbours && is_shared_ && remote_bytes_ != 0;
+  if (reads_.hull().bytes != 0 && (has_neighbours || driver_ == Driver::lanes))
+    send_ = show(send ? shape_.send : read_by_neighbours(), send);
+  if (relays || lanes_write) receive_ = show(shape_.receive, receive);
+  if (relays) relay_ = receive_.blocks;
+  if (driver_ == Driver::lanes) list_blocks();
 }
 
 /// The offset of `buffer`, unless it is in ordinary memory or has no blocks.
@@ -69,7 +78,6 @@ bool Schedule::overwrites_own_blocks() const {
 }
 
 void Schedule::count_blocks(bool is_from_root) {
-  const int home = team_.position_of(team_.member());
   std::uint64_t sent_bytes = 0;
   std::uint64_t sent_blocks = 0;
   for (int member = 0; member < team_.size(); ++member) {
@@ -77,18 +85,45 @@ void Schedule::count_blocks(bool is_from_root) {
     receive_bytes_ += bytes;
     hears_from_all_ &= bytes != 0 || member == team_.member();
     if (!team_.is_remote(member)) continue;
-    if (!is_shared_ || team_.proxy(member, bytes, home) == team_.member()) remote_bytes_ += bytes;
+    if (!is_shared_ || proxy_of(member) == team_.member()) remote_bytes_ += bytes;
     sent_bytes += block_to(member).size();
     sent_blocks += block_to(member).empty() ? 0 : 1;
   }
   // A halo gains nothing from a carrier. A root does, since its neighbours would be idle.
   const bool is_sparse = 4 * sent_blocks < team_.remote().size();
-  sends_own_ = team_.neighbours().size() == 1 ||
-               (!is_from_root && (is_sparse || sent_bytes >= sent_blocks * kLargeBlockBytes));
+  const bool has_flows = sent_blocks * team_.neighbours().size() <= kMostRankFlows;
+  sends_own_ =
+      driver_ == Driver::lanes || team_.neighbours().size() == 1 ||
+      (!is_from_root && has_flows && (is_sparse || sent_bytes >= sent_blocks * kLargeBlockBytes));
+}
+
+int Schedule::proxy_of(int source) const {
+  return team_.proxy(source, block_from(source).size(), team_.position_of(team_.member()));
+}
+
+bool Schedule::crosses(int source, int target, std::uint64_t bytes) const {
+  return bytes != 0 &&
+         (!is_shared_ || team_.proxy(source, bytes, team_.position_of(target)) == target);
+}
+
+void Schedule::list_blocks() {
+  std::vector<std::pair<int, Extent>> blocks;
+  blocks.reserve(send_.side.blocks.count);
+  for (int position = 0; position < team_.nodes(); ++position) {
+    for (const int target : team_.members_at(position)) {
+      if (!team_.is_remote(target) || !send_.side.blocks.covers(target)) continue;
+      const Extent block = send_.side.of(target);
+      if (crosses(team_.member(), target, block.bytes))
+        blocks.push_back({target, {send_.buffer + block.offset, block.bytes}});
+    }
+  }
+  const Extent hull = receive_.side.hull();
+  block_list_.emplace(team_, memory_, blocks, receive_.blocks,
+                      Extent{receive_.buffer + hull.offset, hull.bytes}, remote_bytes_);
 }
 
 Side Schedule::read_by_neighbours() const {
-  if (!sends_own_ || is_shared_) return shape_.send;
+  if (!sends_own_ || is_shared_ || driver_ == Driver::lanes) return shape_.send;
   Side side{{0, static_cast<std::uint32_t>(team_.size()), {}, 0, 0},
             std::vector<Extent>(team_.size())};
   for (const int member : team_.neighbours()) {
@@ -105,6 +140,7 @@ Schedule::Shown Schedule::show(Side side, std::optional<std::uint64_t> buffer) c
     shown.copy = Lease(memory_, side.hull().bytes);
     buffer = shown.copy.offset();
   }
+  shown.buffer = *buffer;
   shown.blocks = side.blocks;
   shown.blocks.even.offset += *buffer;
   if (!side.uneven.empty()) {
@@ -166,7 +202,7 @@ std::span<std::byte> Schedule::block_from(std::uint32_t member) const {
 }
 
 std::byte* Schedule::relay_copy(std::uint32_t member) const {
-  return relay_.copy ? relay_.copy.data() + relay_.side.of(member).offset : nullptr;
+  return receive_.copy ? receive_.copy.data() + receive_.side.of(member).offset : nullptr;
 }
 
 }  // namespace landfall

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "collective/block_list.hpp"
 #include "collective/footprint.hpp"
-#include "collective/membership.hpp"
 
 namespace landfall {
 
@@ -10,14 +10,14 @@ inline constexpr std::size_t kCopyBytesPerPass = 256 << 10;
 
 /// One rank's part in an exchange, checked and tied to its memory. It serves any number of steps.
 ///
-/// A rank receives into any memory, and sends its own blocks from any. Only what its neighbours
-/// must read of ordinary memory goes through a copy, and a side whose blocks have gaps, and blocks
-/// that are sent from where others land.
+/// A rank that drives receives into any memory, and sends its own blocks from any. What lanes or
+/// neighbours must reach of ordinary memory goes through a copy. So does a side whose blocks have
+/// gaps, and blocks that are sent from where others land.
 class Schedule {
  public:
   /// Throws Error(Code::invalid_argument) that names the argument which does not fit.
   Schedule(const Membership& team, const Exchange& exchange, NodeMemory& memory,
-           std::uint64_t heap_bytes);
+           std::uint64_t heap_bytes, bool is_plan = false);
   Schedule(const Schedule&) = delete;
   Schedule& operator=(const Schedule&) = delete;
 
@@ -41,40 +41,54 @@ class Schedule {
   /// Where a proxy also keeps a block, if its neighbours cannot read the receive area.
   std::byte* relay_copy(std::uint32_t member) const;
 
+  Driver driver() const { return driver_; }
+  /// If lanes drive.
+  const BlockList& block_list() const { return *block_list_; }
+
   /// Whether all members get the same block from a source, which then crosses to each node once.
   bool is_shared() const { return is_shared_; }
+  /// The neighbour that takes such a block for the whole node.
+  int proxy_of(int source) const;
+  /// Whether a block of so many `bytes` for a `target` on another node crosses the network.
+  bool crosses(int source, int target, std::uint64_t bytes) const;
   /// One-sided calls can reach a buffer. A member that has yet to enter may still get or put there,
   /// and P5 puts that before every block.
   bool awaits_entry() const { return awaits_entry_; }
   /// Whether every other member sends this one a block, which shows that it has entered.
   bool hears_from_all() const { return hears_from_all_; }
+  /// Whether blocks within the node wait until all neighbours have entered. Ranks that share cores
+  /// are then woken once, and not by each of them.
+  bool copies_together() const { return driver_ == Driver::lanes && team_.job().crowding > 1; }
   bool sends_own() const { return sends_own_; }
   std::uint64_t receive_bytes() const { return receive_bytes_; }
-  /// Of those, the bytes that come to this rank's own socket.
+  /// Of those, the bytes that come to this rank from other nodes.
   std::uint64_t remote_bytes() const { return remote_bytes_; }
 
   // What the neighbours read.
   const Blocks& shown_send() const { return send_.blocks; }
-  const Blocks& shown_relay() const { return relay_.blocks; }
+  const Blocks& shown_relay() const { return relay_; }
 
  private:
-  /// One side, or part of it, in memory that the neighbours can read.
+  /// One side, or part of it, in memory that lanes and neighbours can reach.
   struct Shown {
     Side side;  ///< Within the copy, if there is one.
     Lease copy;
     Lease table;
     Blocks blocks;
+    std::uint64_t buffer = 0;  ///< The offset that those of `side` count from.
   };
 
   std::optional<std::uint64_t> locate(const Side& side, Bytes buffer, const char* argument) const;
   bool overwrites_own_blocks() const;
   void count_blocks(bool is_from_root);
   Side read_by_neighbours() const;
+  void list_blocks();
   Shown show(Side side, std::optional<std::uint64_t> buffer) const;
 
   const Membership& team_;
   NodeMemory& memory_;
   Shape shape_;
+  Driver driver_;
   const std::byte* source_;
   std::byte* destination_;
   Footprint reads_;
@@ -88,8 +102,10 @@ class Schedule {
   bool sends_own_ = false;
   std::uint64_t receive_bytes_ = 0;
   std::uint64_t remote_bytes_ = 0;
+  Blocks relay_;
   Shown send_;
-  Shown relay_;
+  Shown receive_;
+  std::optional<BlockList> block_list_;
 };
 
 }  // namespace landfall

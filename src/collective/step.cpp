@@ -17,7 +17,7 @@ Step::Step(const StepParts& parts, Neighbourhood& neighbours, const VoteHeader& 
       neighbours_(neighbours),
       vote_{vote, {}},
       schedule_(schedule),
-      window_(vote.id.window(vote.arguments)) {
+      region_(vote.id.region(vote.arguments)) {
   VoteHeader& header = vote_.ballot;
   header.voter = header.last_rank = parts.node.ranks[parts.local].rank;
   header.is_last = schedule == nullptr ? 1 : 0;
@@ -36,12 +36,13 @@ void Step::start(Bytes values, std::uint64_t mark, Time now) {
 }
 
 bool Step::advance(Time now) {
+  if (state_ == State::closing) return leave();
   const State before = state_;
   bool worked = state_ == State::started && parts_.is_flushed(mark_);
   if (worked && (schedule_ == nullptr || schedule_->stage(staged_))) enter(now);
   worked |= state_ >= State::entered && learn_entry();
-  if (!transfer_ && agreed_ && may_open())
-    transfer_.emplace(parts_, neighbours_, *schedule_, id(), window_);
+  if (!transfer_ && !has_stopped_ && may_open())
+    transfer_.emplace(parts_, neighbours_, *schedule_, id(), region_);
   if (state_ < State::entered) return worked;
 
   if (transfer_) worked |= transfer_->advance(all_entered_, now);
@@ -71,7 +72,7 @@ bool Step::pack() {
 
 void Step::enter(Time now) {
   Slot& slot = neighbours_.own();
-  slot.window = window_;
+  slot.region = region_;
   if (schedule_ != nullptr) {
     slot.send = schedule_->shown_send();
     slot.sends_own = schedule_->sends_own();
@@ -84,7 +85,9 @@ void Step::enter(Time now) {
   slot.entered.store(id().stamp());
   state_ = State::entered;
 
-  if (schedule_ != nullptr && !schedule_->awaits_entry()) {
+  if (schedule_ != nullptr &&
+      (schedule_->copies_together() ? neighbours_.all_reached(&Slot::entered, id())
+                                    : !schedule_->awaits_entry())) {
     neighbours_.wake_all();
   } else {
     neighbours_.wake_leader_if_all_reached(&Slot::entered, id());
@@ -96,13 +99,13 @@ bool Step::learn_entry() {
   if (leader == nullptr) return false;
   all_entered_ = true;
   agreed_ = leader->agreed;
-  if (!agreed_) transfer_.reset();
-  return true;
+  if (!agreed_) stop(Closing::cancel);
+  return !agreed_ || vote_.ballot.needs_entry != 0;
 }
 
 /// P5: a vote says that this rank's blocks are in place, and that it outlived the last entry.
 bool Step::may_vote() const {
-  if (!agreed_ || schedule_ == nullptr) return all_entered_;
+  if (!agreed_ || schedule_ == nullptr) return all_entered_ && has_given_back();
   return transfer_ && transfer_->is_complete() && (all_entered_ || schedule_->hears_from_all());
 }
 
@@ -126,15 +129,29 @@ bool Step::learn_decision() {
 /// A commit stands for every acknowledgment, so it cancels what the transport still holds.
 void Step::finish(VoteMessage decision, Time ready_at) {
   LANDFALL_ASSERT(state_ == State::voted || (state_ == State::entered && schedule_ == nullptr));
-  transfer_.reset();
+  stop(decision.ballot.agreed() ? Closing::commit : Closing::cancel);
   leader_.reset();
   decision_ = std::move(decision);
   ready_at_ = ready_at;
+  state_ = State::closing;
+  leave();
+}
+
+void Step::stop(Closing closing) {
+  has_stopped_ = true;
+  if (transfer_) transfer_->close(closing);
+}
+
+bool Step::leave() {
+  if (!has_given_back()) return false;
+  transfer_.reset();
   state_ = State::decided;
+  return true;
 }
 
 void Step::settle(Time now) {
-  if (state_ < State::entered || learn_decision()) return;
+  if (state_ == State::closing) leave();
+  if (state_ < State::entered || state_ >= State::closing || learn_decision()) return;
   if (std::optional<VoteMessage> commit = find_in_verdict(parts_.node.status, id()))
     finish(std::move(*commit), now);
 }

@@ -7,13 +7,13 @@ namespace landfall {
 
 /// One step on one rank: the state machine of every collective and plan.
 ///
-///   released -> started -> entered -> voted -> decided
+///   released -> started -> entered -> voted -> closing -> decided
 ///
 /// A step without blocks is committed by its entry vote, and goes from entered to decided. If the
 /// members disagree, each stops its transfer before it votes, so a mismatch too is safe to return.
 ///
 /// The rank's earlier one-sided operations may have their local ends in the step's buffers. So the
-/// step neither stages nor opens its window before they have landed.
+/// step neither stages nor opens its region before they have landed.
 class Step {
  public:
   enum class State {
@@ -21,6 +21,7 @@ class Step {
     started,   ///< It waits for the rank's one-sided operations, and then stages its blocks.
     entered,   ///< Blocks move.
     voted,
+    closing,  ///< It has its decision, but a lane may still reach its buffers.
     decided,
   };
 
@@ -33,7 +34,11 @@ class Step {
   // Each returns whether it did anything.
   bool advance(Time now);
   bool copy() { return transfer_ ? transfer_->copy() : pack(); }
-  /// In place of those two, once the node has halted.
+  /// For a step that was never started. It may be closed once has_given_back().
+  void withdraw() { stop(Closing::cancel); }
+  /// Whether a step that has stopped has left its buffers for good.
+  bool has_given_back() const { return !transfer_ || transfer_->is_closed(); }
+  /// In place of advance() and copy(), once the node has halted.
   void settle(Time now);
   /// Says once, after a minute, whom the step waits for.
   void complain_if_stuck(Time now);
@@ -44,7 +49,8 @@ class Step {
   /// Whether nobody waits for it, so that a look now and then will do.
   bool is_background() const;
   bool needs_socket() const {
-    return neighbours_.team().nodes() > 1 && (leader_ || schedule_ != nullptr);
+    return neighbours_.team().nodes() > 1 &&
+           (leader_ || (schedule_ != nullptr && schedule_->driver() == Driver::ranks));
   }
   bool is_staging() const { return state_ == State::started && staged_ != 0; }
   bool knows_all_entered() const { return all_entered_; }
@@ -69,12 +75,14 @@ class Step {
   void cast_vote(Time now);
   bool learn_decision();
   void finish(VoteMessage decision, Time ready_at);
+  void stop(Closing closing);
+  bool leave();
 
   const StepParts& parts_;
   Neighbourhood& neighbours_;
   VoteMessage vote_;
   const Schedule* schedule_;
-  WindowId window_;
+  RegionId region_;
 
   State state_ = State::released;
   std::uint64_t mark_ = UINT64_MAX;
@@ -82,6 +90,7 @@ class Step {
   std::uint64_t packed_ = 0;
   bool all_entered_ = false;
   bool agreed_ = true;
+  bool has_stopped_ = false;
   bool complained_ = false;
   std::optional<Transfer> transfer_;
   std::optional<Leader> leader_;

@@ -22,9 +22,9 @@ class Steps {
   Step& open(const VoteHeader& vote, const Schedule* schedule = nullptr);
   /// See Step::start.
   void start(Step& step, Bytes values, std::uint64_t mark, Time now);
-  /// Throws if the send area lies under an open window.
+  /// Throws if the send area lies under an open region.
   void check_send(const Schedule& schedule) const;
-  /// For a step that is decided or was never started, or once the node has halted.
+  /// For a step that is decided or withdrawn, or once the node has halted.
   void close(Step& step);
   /// The team or plan is gone. Its last step, if that is still open, closes itself.
   void forget(std::uint64_t context);
@@ -84,7 +84,7 @@ class Steps {
   Recent<std::uint64_t, 256> forgotten_;  ///< A needless entry vote may come after the commit.
   std::vector<Context*> active_;
   std::vector<Context*> background_;
-  // Once a released step has opened its window, it is in neither until it starts, so that a pass
+  // Once a released step has opened its region, it is in neither until it starts, so that a pass
   // costs the same however many plans are released.
   std::size_t parked_ = 0;
   std::size_t parked_on_socket_ = 0;

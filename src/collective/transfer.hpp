@@ -1,31 +1,38 @@
 #pragma once
 
 #include "base/queue.hpp"
+#include "collective/mover.hpp"
 #include "collective/parts.hpp"
 #include "collective/schedule.hpp"
 #include "collective/slots.hpp"
 
 namespace landfall {
 
-/// One rank's share in moving the blocks of one step. It writes only the rank's own memory: blocks
-/// from other nodes come through its window, and it copies those of its neighbours from theirs.
-class Transfer final : private Window {
+/// One rank's share in the blocks of one step. It copies those of its neighbours from their memory,
+/// and has a Mover for those that cross the network.
+class Transfer {
  public:
   Transfer(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
-           const StepId& id, WindowId window);
-  /// Nothing is read or written afterwards.
-  ~Transfer() override { parts_.transport.close(window_); }
+           const StepId& id, RegionId region);
+  Transfer(const Transfer&) = delete;
+  Transfer& operator=(const Transfer&) = delete;
+  ~Transfer() { close(Closing::cancel); }
 
-  /// For a rank that has entered. Sends and notes the blocks of neighbours that have become ready.
+  /// For a rank that has entered. Takes up the blocks of neighbours that have become ready.
   bool advance(bool all_entered, Time now);
   /// When advance() next has something to do unprompted.
-  Time deadline() const { return carry_at_; }
+  Time deadline() const { return is_open_ && mover_ ? mover_->deadline() : kNever; }
   /// Copies some of those. False if there was nothing to copy.
   bool copy();
-  /// All blocks for this rank are in place, and all that it carries is with the transport.
+  /// All blocks for this rank are in place, and all that it sends is on its way.
   bool is_complete() const {
     return has_all_blocks() && unpacked_ == schedule_.shape().receive.packing.bytes();
   }
+
+  /// Only the first call counts.
+  void close(Closing closing);
+  /// Whether the buffers are their owner's again.
+  bool is_closed() const { return !is_open_ && (!mover_ || mover_->is_closed()); }
 
  private:
   struct Copy {
@@ -33,38 +40,29 @@ class Transfer final : private Window {
     std::byte* to = nullptr;
   };
 
+  bool has_landed() const { return !mover_ || mover_->has_landed(); }
   bool has_all_blocks() const {
-    return unseen_.empty() && proxies_.empty() && copies_.empty() && !sizes_differ_ &&
-           landed_ == schedule_.remote_bytes();
+    return unseen_.empty() && proxies_.empty() && copies_.empty() && !sizes_differ_ && has_landed_;
   }
-  bool place(std::uint32_t source, std::uint64_t offset, Bytes bytes) override;
-  void write(std::byte* to, Bytes from) const;
+  const Slot* slot_of(int index, Stamp Slot::*stamp);
   bool take_neighbour(int index, bool all_entered);
-  Bytes block_of(int index, int target);
-  void carry(Time now);
   bool take_relay(int index);
-  void send(int index, bool sends_own);
   void note_copy(int source, Bytes from);
-  int proxy_of(int source) const;
 
   const StepParts& parts_;
   Neighbourhood& neighbours_;
   const Membership& team_;
   const Schedule& schedule_;
   StepId id_;
-  WindowId window_;
-  bool streams_;
+  RegionId region_;
+  std::unique_ptr<Mover> mover_;  ///< Null if the team has one node.
 
-  std::vector<int> unseen_;    ///< Neighbours whose blocks are not ready yet.
-  std::vector<int> proxies_;   ///< Those whose shared blocks from other nodes are not.
-  std::vector<int> gathered_;  ///< Those whose small blocks wait for the others', to fill trains.
-  Duration patience_;
-  Time carry_at_ = kNever;
+  std::vector<int> unseen_;   ///< Neighbours whose blocks are not ready yet.
+  std::vector<int> proxies_;  ///< Those whose shared blocks from other nodes are not.
   Queue<Copy> copies_;
-  std::uint64_t landed_ = 0;
   std::uint64_t unpacked_ = 0;
-  bool owes_relay_;
-  bool knows_all_entered_ = false;
+  bool is_open_ = true;
+  bool has_landed_ = false;
   bool sizes_differ_ = false;  ///< The entry vote will find that too.
 };
 

@@ -1,7 +1,6 @@
 #include "engine/engine.hpp"
 
 #include <fmt/format.h>
-#include <sys/eventfd.h>
 #include <sys/prctl.h>
 
 #include <thread>
@@ -9,7 +8,7 @@
 #include "base/engine_exit.hpp"
 #include "base/scope_exit.hpp"
 #include "engine/cores.hpp"
-#include "engine/driver.hpp"
+#include "engine/engine_loop.hpp"
 #include "engine/lane.hpp"
 #include "engine/local_ranks.hpp"
 #include "failure/control.hpp"
@@ -25,7 +24,10 @@ constexpr int kControlReads = 4096;
 
 class Engine {
  public:
-  Engine() : segment_(segment_file_), config_(segment_.config()), doorbells_(segment_.status()) {
+  Engine()
+      : segment_(segment_file_),
+        config_(segment_.config()),
+        doorbells_(segment_.status(), config_.name) {
     uplink_.profile = config_.network;
     uplink_.seed = config_.seed;
   }
@@ -49,7 +51,7 @@ class Engine {
       node.status.ended_local.store(local_ranks_.await_end(stop) + 1);
       doorbells_.wake_thread(kControl);
     });
-    local_ranks_.welcome(segment_file_, config_.job, doorbells_);
+    local_ranks_.welcome(segment_file_, config_.job);
     run_control(node);
     if (node.status.engine_must_die.load() != 0) _exit(kEngineSawFailure);
     return node.status.ending.load() == NodeStatus::Ending::left;
@@ -59,7 +61,8 @@ class Engine {
   void prepare() {
     local_ranks_.admit(Fd(kListenerFd), segment_);
     settle_on_cores();
-    prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.
+    prctl(PR_SET_TIMERSLACK,
+          knob("K_SLACK", 1) * 1000);  // The default 50 µs would stretch every short timer.
     for (int lane = 0; lane < config_.job.lanes; ++lane)
       add_thread(lane, kFirstLaneSocketFd + lane);
     add_thread(kControl, kControlSocketFd);
@@ -76,18 +79,19 @@ class Engine {
                            : in_numerical_order(config.cpus);
     const int cpus =
         std::min(config.cpu_quota, std::max(config.cpus.count(), config.cpu_order.count));
-    config.engine_spins = cpus > 2 && config.machine_nodes * config.job.lanes <= 2 * cpus;
+    config.engine_spins = cpus > 2 && config.machine_nodes * config.job.lanes <= cpus;
+    if (knob("K_SPIN", 2) != 2) config.engine_spins = knob("K_SPIN", 2);
     config.ranks_spin = config.engine_spins && config.machine_ranks <= cpus;
   }
 
   void add_thread(int thread, int socket) {
-    doorbells_.event(thread) = Fd(checked(eventfd(0, EFD_NONBLOCK), "create an eventfd"));
+    rings_[thread] = doorbells_.listen_as_thread(thread);
     sockets_[thread].emplace(Fd(socket), config_, thread, segment_.status().paths,
                              segment_.status().threads[thread].counts);
   }
 
-  Driver driver(int thread, int most_reads) {
-    return {*sockets_[thread], doorbells_.event(thread), segment_.status().threads[thread],
+  EngineLoop loop(int thread, int most_reads) {
+    return {*sockets_[thread], rings_[thread], segment_.status().threads[thread],
             config_.engine_spins, most_reads};
   }
 
@@ -99,13 +103,17 @@ class Engine {
 
   void run_lane(const Node& node, int index) {
     prctl(PR_SET_NAME, fmt::format("lane-{}", index).c_str());
-    Lane lane(node, index, uplink_, {.buffer_bytes = config_.job.socket_bytes});
-    driver(index, kLaneReads).run(lane, home_of(index));
+    Lane lane(node, index, uplink_);
+    if (knob("K_BATCH", 0)) {
+      const sched_param none{};
+      sched_setscheduler(0, SCHED_BATCH, &none);
+    }
+    loop(index, knob("K_READS", kLaneReads)).run(lane, home_of(index));
   }
 
   void run_control(const Node& node) {
     Control control(node, uplink_, clock_now());
-    driver(kControl, kControlReads).run(control, home_of(0));
+    loop(kControl, kControlReads).run(control, home_of(0));
   }
 
   Fd segment_file_{kSegmentFd};
@@ -115,6 +123,7 @@ class Engine {
   LocalRanks local_ranks_;
   Uplink uplink_;
   std::array<std::optional<UdpSocket>, kMaxLanes + 1> sockets_;
+  std::array<Fd, kMaxLanes + 1> rings_;
 };
 
 }  // namespace

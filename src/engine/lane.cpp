@@ -10,13 +10,14 @@ constexpr std::size_t kCopyBytesPerBusyPass = 8 << 10;
 
 }  // namespace
 
-Lane::Lane(const Node& node, int index, const Uplink& uplink, const LaneConfig& config)
+Lane::Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t first_number)
     : node_(node),
       status_(node.status.threads[index]),
       landing_(node),
       shm_(landing_),
-      udp_(node, index, landing_, uplink, config),
-      origin_(node, index, shm_, udp_) {}
+      udp_(node, status_.counts, uplink, {node.index, index, first_number, &landing_}),
+      origin_(node, index, shm_, udp_),
+      orders_(node, index, udp_) {}
 
 void Lane::begin(Time now) {
   if (!halted_ && node_.status.halt.load() != 0) {
@@ -25,24 +26,40 @@ void Lane::begin(Time now) {
     node_.waker.wake_thread(kControl);
   }
   if (halted_) return;
+  now_ = now;
   status_.ran_at.store(now, std::memory_order_relaxed);
+  if (std::exchange(resends_, false)) status_.resends.store(0);
   udp_.begin(now);
+  has_orders_ = orders_.carry_out_orders();
 }
 
-void Lane::receive(Bytes bytes) {
-  if (!halted_) udp_.receive(bytes);
+void Lane::receive(Bytes bytes, Duration waited) {
+  if (!halted_) udp_.receive(bytes, waited);
 }
 
 bool Lane::finish() {
   if (halted_) return false;
-  landing_.wake_watchers();
-  origin_.report_completions();
-  const bool has_new_work = origin_.post_requests();
-  const bool is_busy = udp_.send();
+  // A rank that has yet to see this has yet to post its commit. See OrderWriter::is_closed.
+  resends_ = udp_.may_resend();
+  if (resends_) status_.resends.store(1);
+  has_orders_ |= orders_.carry_out_orders();
+  report();
+  const bool has_requests = origin_.post_requests();
+  const bool is_busy = udp_.finish();
+  // A wait that has been shown is withdrawn as soon as it ends.
+  if (now_ >= next_showing_ || (!is_busy && status_.longest_wait.get().since != Time{})) {
+    next_showing_ = now_ + kBeatPeriod / 2;
+    status_.longest_wait.set(udp_.longest_wait());
+  }
   const bool has_copied = shm_.progress(is_busy ? kCopyBytesPerBusyPass : kCopyBytesPerPass);
+  report();
+  return has_orders_ || has_requests || is_busy || has_copied;
+}
+
+void Lane::report() {
+  orders_.report_landings();
   landing_.wake_watchers();
   origin_.report_completions();
-  return has_new_work || is_busy || has_copied;
 }
 
 }  // namespace landfall

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "rma/landing.hpp"
+#include "rma/order_reader.hpp"
 #include "rma/origin.hpp"
 #include "transport/shm/shm_transport.hpp"
-#include "transport/udp/lane_endpoint.hpp"
+#include "transport/udp/udp_endpoint.hpp"
 
 namespace landfall {
 
-/// One data thread of an engine: joins its ranks' one-sided calls to the transports.
+/// One data thread of an engine: joins its ranks' blocks and one-sided calls to the transports.
 /// It owns no socket, thread or clock.
 ///
 /// A driver repeats: begin(), receive() for each datagram that has come, finish(), and then it
@@ -15,25 +16,32 @@ namespace landfall {
 /// datagram, or a wake-up.
 class Lane {
  public:
-  Lane(const Node& node, int index, const Uplink& uplink, const LaneConfig& config);
+  Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t first_number = 0);
 
   void begin(Time now);
-  void receive(Bytes bytes);
+  void receive(Bytes bytes, Duration waited = {});
   /// True if the pass found work, so that another should follow at once.
   bool finish();
 
   Egress& egress() { return udp_.egress(); }
   Time deadline() const { return halted_ ? kNever : udp_.deadline(); }
-  /// Once true, the lane never touches a heap or sends again.
+  /// Once true, the lane never touches a rank's memory or sends again.
   bool halted() const { return halted_; }
 
  private:
+  void report();
+
   const Node& node_;
   ThreadStatus& status_;
   Landing landing_;
   ShmTransport shm_;
-  LaneEndpoint udp_;
+  UdpEndpoint udp_;
   Origin origin_;
+  OrderReader orders_;
+  Time now_;
+  Time next_showing_;
+  bool has_orders_ = false;
+  bool resends_ = false;
   bool halted_ = false;
 };
 

@@ -48,15 +48,13 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
                                          name_all("rank", missing), config.node));
 }
 
-void LocalRanks::welcome(const Fd& segment_file, const JobMap& job, Doorbells& doorbells) {
+void LocalRanks::welcome(const Fd& segment_file, const JobMap& job) {
   const Fd self = own_pidfd();
   checked(self.get(), "open a pidfd");
   const Time deadline = clock_now() + job.join_limit / 2;
-  for (int local = 0; local < std::ssize(processes_); ++local) {
-    const Fd connection = std::move(processes_[local].connection);
-    send_parcel(connection, "ok",
-                {segment_file.get(), self.get(), doorbells.event(kControl).get(),
-                 doorbells.event(job.lane_of_local(local)).get(), kill_switch_.trigger().get()},
+  for (Process& process : processes_) {
+    const Fd connection = std::move(process.connection);
+    send_parcel(connection, "ok", {segment_file.get(), self.get(), kill_switch_.trigger().get()},
                 deadline);
     std::vector<int> memories;
     for (const Process& neighbour : processes_) {

@@ -3,7 +3,6 @@
 #include <deque>
 #include <stop_token>
 
-#include "shm/doorbells.hpp"
 #include "shm/kill_switch.hpp"
 #include "shm/segment.hpp"
 
@@ -15,7 +14,7 @@ class LocalRanks {
   /// Waits for every local rank to connect. Throws, naming those that do not.
   void admit(const Fd& listener, const Segment& segment);
   /// Lets the ranks go on.
-  void welcome(const Fd& segment_file, const JobMap& job, Doorbells& doorbells);
+  void welcome(const Fd& segment_file, const JobMap& job);
   void turn_away(const std::string& reason);
 
   const std::vector<LocalRank>& ranks() const { return ranks_; }

@@ -33,9 +33,9 @@ Control::Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t
       limits_(node.job.silence),
       neighbours_(neighbours_of(node.index, node.job.nodes)),
       counts_(node.status.threads[kControl].counts),
-      egress_(node, kControl, uplink),
-      ingress_(node.job, node.index, kControl, counts_, egress_.probes()),
-      links_(egress_, counts_, first_number),
+      endpoint_(node, counts_, uplink,
+                {node.index, kControl, first_number, nullptr,
+                 [this](int peer, Bytes message) { return on_leaving(peer, message); }}),
       queue_meter_(node.status, counts_),
       ledger_(node),
       lease_(node, now),
@@ -47,7 +47,7 @@ Control::Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t
 
 void Control::begin(Time now) {
   last_pass_ = std::exchange(now_, now);
-  egress_.begin(now);
+  endpoint_.begin(now);
   lease_.look(now);
   if (!agreement_.raised() || agreement_.has_joined()) return;
   // After the halt: see vote_log.hpp. It is a pass later, so that simulated ranks run in between.
@@ -55,12 +55,12 @@ void Control::begin(Time now) {
   agreement_.join(ledger_.undecided());
 }
 
-void Control::receive(Bytes bytes) {
+void Control::receive(Bytes bytes, Duration waited) {
   if (halted()) return;
 
-  const std::optional<Datagram> datagram = ingress_.open(bytes);
+  const std::optional<Datagram> datagram = endpoint_.check(bytes);
   if (!datagram) return;
-  const int sender = datagram->header.node;
+  const int sender = datagram->header.sender;
   if (const Kind kind = datagram->header.kind; kind == Kind::heartbeat || kind == Kind::alarm) {
     Bytes payload = datagram->payload;
     const std::optional<Postmark> mark = take<Postmark>(payload);
@@ -73,7 +73,7 @@ void Control::receive(Bytes bytes) {
   }
   // An alarmed engine takes in no decision but through the verdict, which all survivors share.
   if (agreement_.raised()) return;
-  links_.receive(*datagram, now_, [&](Bytes message) { return on_leaving(sender, message); });
+  endpoint_.receive(*datagram, waited);
 }
 
 void Control::post(Kind kind, std::span<const int> nodes, Bytes payload) {
@@ -108,7 +108,7 @@ void Control::on_commit(const VoteMessage& decision) {
   since_leaving_.heard(now_);
   std::vector<std::byte> message;
   decision.write(message);
-  for (const int neighbour : neighbours_) links_.send(neighbour, message, now_);
+  for (const int neighbour : neighbours_) endpoint_.send(neighbour, message);
 }
 
 void Control::on_alarm(int sender, Bytes alarm) {
@@ -131,7 +131,7 @@ bool Control::finish() {
     settle();
     return !agreement_.has_joined();
   }
-  links_.poll(now_, leaving_.has_value());
+  endpoint_.finish(leaving_.has_value());
   if (leaving_) take_leave();
   return false;
 }
@@ -183,7 +183,7 @@ void Control::settle() {
 Duration Control::time_leaving() { return since_leaving_.look(now_) - lease_.queue(); }
 
 void Control::take_leave() {
-  const bool all_know = std::ranges::all_of(links_.awaited(), [&](int node) {
+  const bool all_know = std::ranges::all_of(endpoint_.awaited(), [&](int node) {
     return know_of_leaving_.contains(node) || lease_.age(node) >= limits_.hearsay;
   });
   if (all_know || lease_.oldest_age() >= limits_.verdict || time_leaving() >= node_.job.silence) {
@@ -205,7 +205,7 @@ Duration Control::nap() const { return agreement_.raised() || leaving_ ? Duratio
 Time Control::deadline() const {
   if (halted()) return kNever;
   const Time protocol =
-      agreement_.raised() ? agreement_.deadline() : std::min(links_.deadline(), leave_at_);
+      agreement_.raised() ? agreement_.deadline() : std::min(endpoint_.deadline(), leave_at_);
   return std::min({next_beat_, egress_.deadline(), protocol});
 }
 

@@ -4,9 +4,8 @@
 
 #include "failure/failure_agreement.hpp"
 #include "failure/node_lease.hpp"
-#include "transport/udp/ingress.hpp"
-#include "transport/udp/links.hpp"
 #include "transport/udp/queue_meter.hpp"
+#include "transport/udp/udp_endpoint.hpp"
 #include "vote/vote_log.hpp"
 
 namespace landfall {
@@ -18,7 +17,7 @@ class Control {
   Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t first_number = 0);
 
   void begin(Time now);
-  void receive(Bytes bytes);
+  void receive(Bytes bytes, Duration waited = {});
   bool finish();
 
   Egress& egress() { return egress_; }
@@ -49,9 +48,8 @@ class Control {
   Limits limits_;
   std::vector<int> neighbours_;
   Counts& counts_;
-  Egress egress_;
-  Ingress ingress_;
-  Links links_;
+  UdpEndpoint endpoint_;
+  Egress& egress_ = endpoint_.egress();
   QueueMeter queue_meter_;
   VoteLedger ledger_;
   NodeLease lease_;

@@ -34,6 +34,7 @@ void Watchdog::beat(Time now) {
 
 void Watchdog::on_engine_gone() {
   status_.halt.store(1);
+  for (ThreadStatus& thread : status_.threads) thread.halted.store(1);
   engine_is_gone_ = true;
 }
 

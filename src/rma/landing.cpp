@@ -21,39 +21,38 @@ std::uint64_t run_atomic(std::byte* address, const Operands& operands) {
 
 }  // namespace
 
-bool Landing::contains(int region, std::uint64_t offset, std::uint64_t bytes) const {
-  return region < std::ssize(node_.ranks) && fits(offset, bytes, node_.job.heap_bytes);
+bool Landing::contains(int target, std::uint64_t offset, std::uint64_t bytes) const {
+  return target < std::ssize(node_.ranks) && fits(offset, bytes, node_.job.heap_bytes);
 }
 
-void Landing::write(int region, std::uint64_t offset, Bytes bytes, bool is_bulk) {
-  std::byte* address = begin_write(region, offset);
+void Landing::write(int target, std::uint64_t offset, Bytes bytes, bool is_bulk) {
+  std::byte* address = begin_write(target, offset);
   // Keeps it behind what it was fenced from.
   std::atomic_thread_fence(std::memory_order_release);
   if (!is_bulk) return word_safe_copy(address, bytes);
-  stream_copy(address, bytes);
-  finish_streaming();
+  copy_bytes(address, bytes, true);
 }
 
-Bytes Landing::read(int region, std::uint64_t offset, std::uint64_t bytes) const {
-  return node_.ranks[region].memory.subspan(offset, bytes);
+Bytes Landing::read(int target, std::uint64_t offset, std::uint64_t bytes) const {
+  return node_.ranks[target].memory.subspan(offset, bytes);
 }
 
-std::uint64_t Landing::atomic(int region, std::uint64_t offset, const Operands& operands) {
-  std::byte* address = begin_write(region, offset);
+std::uint64_t Landing::atomic(int target, std::uint64_t offset, const Operands& operands) {
+  std::byte* address = begin_write(target, offset);
   return operands.bytes == 4 ? run_atomic<std::uint32_t>(address, operands)
                              : run_atomic<std::uint64_t>(address, operands);
 }
 
-std::byte* Landing::begin_write(int region, std::uint64_t offset) {
-  if (!is_written_[region]) written_.push_back(region);
-  is_written_[region] = true;
-  return &node_.ranks[region].memory[offset];
+std::byte* Landing::begin_write(int target, std::uint64_t offset) {
+  if (!is_written_[target]) written_.push_back(target);
+  is_written_[target] = true;
+  return &node_.ranks[target].memory[offset];
 }
 
 void Landing::wake_watchers() {
-  for (const int region : written_) {
-    is_written_[region] = false;
-    RankQueues& queues = *node_.ranks[region].queues;
+  for (const int target : written_) {
+    is_written_[target] = false;
+    RankQueues& queues = *node_.ranks[target].queues;
     // A read-modify-write, so that a thread that is just starting to watch sees the new bytes.
     if (queues.watchers.fetch_add(0) != 0) node_.waker.wake_rank(queues.caller_bell);
   }

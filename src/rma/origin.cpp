@@ -2,7 +2,7 @@
 
 namespace landfall {
 
-Origin::Origin(const Node& node, int lane, RmaTransport& within_node, RmaTransport& between_nodes)
+Origin::Origin(const Node& node, int lane, HeapTransport& within_node, HeapTransport& between_nodes)
     : node_(node), lane_(lane), within_node_(within_node), between_nodes_(between_nodes) {
   for (int local = lane; local < std::ssize(node.ranks); local += node.job.lanes) {
     has_news_.push_back(false);
@@ -30,7 +30,7 @@ void Origin::post(AccessId id) {
              .order = request.order,
              .is_bulk = request.is_bulk,
              .node = place.node,
-             .region = place.local,
+             .target = place.local,
              .offset = request.offset,
              .local = is_in_place ? rank.at({request.local, request.bytes})
                                   : rank.queues->data_of(request),
@@ -38,7 +38,7 @@ void Origin::post(AccessId id) {
 }
 
 void Origin::report_completions() {
-  for (RmaTransport* transport : {&within_node_, &between_nodes_}) {
+  for (HeapTransport* transport : {&within_node_, &between_nodes_}) {
     for (Queue<AccessId>& completions = transport->completions(); !completions.empty();) {
       const AccessId id = completions.pop();
       rank_of(id.sender).queues->completions.push(id.index);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "shm/node.hpp"
-#include "transport/rma_transport.hpp"
+#include "transport/transport.hpp"
 
 namespace landfall {
 
@@ -9,7 +9,7 @@ namespace landfall {
 /// rank when they have completed.
 class Origin {
  public:
-  Origin(const Node& node, int lane, RmaTransport& within_node, RmaTransport& between_nodes);
+  Origin(const Node& node, int lane, HeapTransport& within_node, HeapTransport& between_nodes);
 
   /// True if there were any.
   bool post_requests();
@@ -24,8 +24,8 @@ class Origin {
 
   const Node& node_;
   int lane_;
-  RmaTransport& within_node_;
-  RmaTransport& between_nodes_;
+  HeapTransport& within_node_;
+  HeapTransport& between_nodes_;
   std::vector<bool> has_news_;  ///< By sender.
 };
 

@@ -4,7 +4,6 @@
 #include <sodium.h>
 
 #include "base/clock.hpp"
-#include "base/hash.hpp"
 #include "runtime/engine_start.hpp"
 #include "shm/handover.hpp"
 
@@ -68,12 +67,9 @@ void connect(Attachment& attachment, std::uint64_t listener, Place place, Durati
   Parcel answer = receive();
   attachment.segment = std::make_unique<Segment>(answer.fds[0]);
   attachment.engine = std::move(answer.fds[1]);
-  attachment.doorbells = std::make_unique<Doorbells>(attachment.segment->status());
-  const int lane = attachment.segment->config().job.lane_of_local(place.local);
-  attachment.doorbells->event(kControl) = std::move(answer.fds[2]);
-  attachment.doorbells->event(lane) = std::move(answer.fds[3]);
-  attachment.kill_switch = std::move(answer.fds[4]);
-  attachment.doorbells->listen(hash_of(listener, place.local));
+  attachment.kill_switch = std::move(answer.fds[2]);
+  attachment.doorbells = std::make_unique<Doorbells>(attachment.segment->status(), listener);
+  attachment.doorbells->listen_as_rank(place.local);
   for (int mapped = 0; mapped < attachment.segment->config().local_ranks;) {
     for (const Fd& file : receive().fds) {
       attachment.memory->add_neighbour(file);

@@ -128,6 +128,7 @@ EngineStart::EngineStart(const Settings& settings, const Topology& topology)
   announcement_.mtu = settings.mtu != 0 ? settings.mtu : std::min(interface.mtu, best_mtu);
   announcement_.endpoint.address = interface.address;
   announcement_.radix = settings.radix;
+  announcement_.driver = settings.driver;
   announcement_.silence = settings.silence;
   randombytes_buf(&announcement_.key, sizeof announcement_.key);
   randombytes_buf(&announcement_.listener, sizeof announcement_.listener);
@@ -162,6 +163,7 @@ void EngineStart::configure(EngineConfig& config, int node,
   job.nodes = static_cast<int>(nodes.size());
   job.lanes = topology_.lanes;
   job.radix = nodes[0].radix;
+  job.driver = nodes[0].driver;
   job.mtu = std::ranges::min(nodes, {}, &Announcement::mtu).mtu;
   job.heap_bytes = topology_.heap_bytes;
   job.socket_bytes = std::ranges::min(nodes, {}, &Announcement::socket_bytes).socket_bytes;
@@ -177,6 +179,7 @@ void EngineStart::configure(EngineConfig& config, int node,
   }
 
   config.node = node;
+  config.name = announcement_.listener;
   config.local_ranks = topology_.local_ranks;
   config.network = settings_.network;
   config.seed = settings_.seed;

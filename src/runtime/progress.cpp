@@ -14,10 +14,11 @@ Progress::Progress(const Node& node, int local, NodeMemory& memory, Config confi
       queues_(*node.ranks[local].queues),
       config_(std::move(config)),
       one_sided_(node, local, memory, config_.staging_bytes),
-      endpoint_(
-          node, local, config_.uplink, [this](Bytes message) { return steps_.receive(message); },
-          config_.first_number),
-      steps_({node, local, memory, endpoint_, config_.streaming_bytes,
+      orders_(node, local),
+      endpoint_(node, queues_.counts, config_.uplink,
+                {node.ranks[local].rank, kRankSocket, config_.first_number, nullptr,
+                 [this](int /*peer*/, Bytes message) { return steps_.receive(message); }}),
+      steps_({node, local, memory, endpoint_, orders_, config_.streaming_bytes,
               [this](std::uint64_t mark) { return one_sided_.is_all_flushed(mark); },
               config_.log}) {}
 
@@ -38,13 +39,17 @@ bool Progress::begin(Time now) {
 bool Progress::advance() {
   if (now_ >= next_tending_) tend();
   const bool worked = steps_.advance(now_);
+  orders_.flush();
   return endpoint_.finish() || worked;
 }
 
 void Progress::tend() {
   next_tending_ = now_ + kTendingPeriod;
   steps_.tend(now_);
-  queues_.longest_silence.store(endpoint_.longest_silence());
+  PathSilence silence;
+  if (const Unanswered wait = endpoint_.longest_wait(); wait.since != Time{})
+    silence.keep_longer(now_ - wait.since, wait.node);
+  queues_.longest_silence.store(silence);
 }
 
 /// A neighbour whose call has failed may have reused its buffer before these were sealed.

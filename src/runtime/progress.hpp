@@ -2,7 +2,7 @@
 
 #include "collective/steps.hpp"
 #include "rma/one_sided.hpp"
-#include "transport/udp/rank_endpoint.hpp"
+#include "transport/udp/udp_endpoint.hpp"
 
 namespace landfall {
 
@@ -49,10 +49,12 @@ class Progress {
 
   bool is_active() const { return steps_.is_active() && !node_.has_halted(); }
   bool needs_socket() const { return steps_.needs_socket() && !node_.has_halted(); }
+  /// Whether the rank has lately had to resend, so that a lost vote is likely too.
+  bool is_lossy() const { return endpoint_.is_lossy(); }
   Time deadline() const;
   /// For a rank in no step: the same, but without acknowledging votes and asking after its own.
   Time urgent_deadline() {
-    return endpoint_.has_windows() ? deadline() : endpoint_.egress().deadline();
+    return endpoint_.has_regions() ? deadline() : endpoint_.egress().deadline();
   }
 
  private:
@@ -65,7 +67,8 @@ class Progress {
   RankQueues& queues_;
   Config config_;
   OneSided one_sided_;
-  RankEndpoint endpoint_;
+  OrderWriter orders_;
+  UdpEndpoint endpoint_;
   Steps steps_;
   Time now_;
   Time next_tending_;

@@ -15,8 +15,6 @@ constexpr Duration kHandOverDelay = std::chrono::microseconds(100);
 /// A timer beyond the kernel's next tick is set and cancelled without touching the hardware, which
 /// in a virtual machine saves 25 us a call. See journal/small-steps.md.
 constexpr Duration kSafetyNet = std::chrono::milliseconds(5);
-/// For so long after a resend, a lost vote is not left to the safety net.
-constexpr Duration kLossMemory = std::chrono::seconds(1);
 
 thread_local Spinner spinner;
 
@@ -38,7 +36,6 @@ RankDriver::RankDriver(Attachment& attachment, int rank)
       config_(attachment.segment->config()),
       node_(node_of(attachment)),
       bell_(node_.ranks[config_.job.places[rank].local].queues->caller_bell),
-      counts_(node_.ranks[config_.job.places[rank].local].queues->counts),
       socket_(std::move(attachment.socket), config_, kRankSocket, node_.status.paths,
               node_.ranks[config_.job.places[rank].local].queues->counts),
       timer_(
@@ -129,18 +126,12 @@ void RankDriver::hand_over(bool comes_back) {
     due = now + kSafetyNet;
   } else if (progress_.is_active()) {
     due = std::min(due, now + kHandOverDelay);
-  } else if (!is_lossy(now)) {
+  } else if (!progress_.is_lossy()) {
     due = std::min(std::max(due, now + kSafetyNet), progress_.urgent_deadline());
   }
   if (due >= timer_at_) return;
   set_timer(due);
   if (bell_.has_dozers()) node_.waker.wake_rank(bell_);  // The thread may still sleep on the bell.
-}
-
-bool RankDriver::is_lossy(Time now) {
-  const std::uint64_t resent = counts_.resent.get();
-  if (resent != std::exchange(resent_, resent)) lossy_until_ = now + kLossMemory;
-  return now < lossy_until_;
 }
 
 void RankDriver::set_timer(Time time) {
@@ -160,7 +151,7 @@ Time RankDriver::work(Time until) {
   Lock lock(mutex_, std::try_to_lock);
   if (waiters_.load() != 0) {
     // The waiter may be held up in the program's own code, and peers would take that for silence.
-    if (lock) poll(now, 0);
+    if (lock && !bell_.has_dozers()) poll(now, 0);
     return until;
   }
   if (!lock) return std::min(until, now + kHandOverDelay);

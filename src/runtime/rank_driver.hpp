@@ -61,14 +61,12 @@ class RankDriver {
   bool poll(Time now, int own_waiters);
   void sleep(Lock& lock, Poller who, std::uint32_t rings, Time until);
   Time work(Time until);
-  bool is_lossy(Time now);
   void set_timer(Time time);
 
   const Attachment& attachment_;
   const EngineConfig& config_;
   Node node_;
   Bell& bell_;
-  const Counts& counts_;
   UdpSocket socket_;
   Fd timer_;
 
@@ -77,8 +75,6 @@ class RankDriver {
   std::atomic<int> waiters_ = 0;
   std::atomic<Poller> poller_ = Poller::nobody;  ///< Who sleeps on the socket.
   Time timer_at_ = kNever;
-  std::uint64_t resent_ = 0;
-  Time lossy_until_;
 };
 
 }  // namespace landfall

@@ -87,6 +87,8 @@ class Session {
 
    private:
     static constexpr Duration kHookPeriod = std::chrono::milliseconds(4);
+    /// Short of kLongestGap. Where ranks share cores, each wake-up takes time from a lane.
+    static constexpr Duration kLongestSleep = 3 * kBeatPeriod;
     static constexpr Duration kLookPeriod = kBeatPeriod / 2;
 
     template <class Done, class Poller>

@@ -158,9 +158,10 @@ void check_heaps_fit(const MemoryPool& pool, const Topology& topology) {
 }
 
 /// Between machines the kernel needs cores for the network too, and each lane adds acknowledgments.
+/// Two have twice the socket buffer of one, and keep a crowded machine's cores more evenly busy.
 int lanes_for(const Machine& machine, bool spans_machines) {
-  const int cores = std::max(1, machine.cores() / static_cast<int>(machine.nodes.size()));
-  return spans_machines ? std::max(cores / 4, std::min(cores, 2)) : cores;
+  const int cores = machine.cores() / static_cast<int>(machine.nodes.size());
+  return std::max(spans_machines ? cores / 4 : cores, std::min(machine.cores(), 2));
 }
 
 /// Ranks that a launcher has bound to cores of their own leave the engine any core. Ranks that

@@ -35,6 +35,12 @@ Duration duration_from(Text text, Text least) {
               fmt::format("'{}' is not a time from {} to {}", text, least, kMost));
 }
 
+Driver parse_driver(Text text) {
+  if (text == "lanes") return Driver::lanes;
+  if (text == "ranks") return Driver::ranks;
+  throw Error(Code::invalid_argument, fmt::format("'{}' is neither lanes nor ranks", text));
+}
+
 constexpr auto kSpecs = std::to_array<SettingSpec>({
     {"LANDFALL_HEAP", "--heap", "SIZE", "",
      "Symmetric heap of each rank, such as 256MiB (default: 64MiB, or less if memory is short)",
@@ -75,6 +81,9 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
     {"LANDFALL_LANES", "--lanes", "N", "",
      "Threads and UDP sockets of each engine, 1 to 16 (default: by the number of cores)",
      [](Settings& s, Text text) { s.lanes = int_between(text, 1, 16); }},
+    {"LANDFALL_DRIVER", "--driver", "lanes|ranks", "",
+     "Who moves blocks between nodes, for tests and comparisons (default: chosen for each call)",
+     [](Settings& s, Text text) { s.driver = parse_driver(text); }},
     {"LANDFALL_RADIX", "--radix", "K", "8", "Most nodes that meet in one round of a vote, 2 to 64",
      [](Settings& s, Text text) { s.radix = int_between(text, 2, 64); }},
     {"LANDFALL_OFFLOAD", "--offload", "on|off", "on", "UDP segmentation and receive offload",

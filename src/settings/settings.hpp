@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/driver.hpp"
 #include "base/network_profile.hpp"
 #include "base/time.hpp"
 
@@ -26,6 +27,7 @@ struct Settings {
   Duration startup_timeout{};             ///< STARTUP_TIMEOUT
   std::vector<int> engine_cpus;           ///< ENGINE_CPUS
   int lanes = 0;                          ///< LANES
+  Driver driver{};                        ///< DRIVER
   int radix = 0;                          ///< RADIX
   bool offload = false;                   ///< OFFLOAD
   std::uint64_t socket_buffer_bytes = 0;  ///< SOCKET_BUFFER: what to ask for.

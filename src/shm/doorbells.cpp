@@ -1,17 +1,29 @@
 #include "shm/doorbells.hpp"
 
 #include <poll.h>
-#include <sys/eventfd.h>
 #include <sys/socket.h>
 
+#include "base/hash.hpp"
 #include "shm/handover.hpp"
 
 namespace landfall {
+namespace {
 
-Doorbells::Doorbells(NodeStatus& status)
-    : status_(status),
-      socket_(checked(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0),
-                      "create a local socket")) {
+Fd make_socket() {
+  return Fd(checked(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0),
+                    "create a local socket"));
+}
+
+void bind_to(const Fd& socket, std::uint64_t name) {
+  const sockaddr_un address = local_address(name);
+  checked(bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+          "bind a local socket");
+}
+
+}  // namespace
+
+Doorbells::Doorbells(NodeStatus& status, std::uint64_t node_name)
+    : status_(status), node_name_(node_name), socket_(make_socket()) {
   // A ring is charged to its sender until it is read, and all of a node's ranks may have one.
   const int bytes = kMaxRanksPerNode << 10;
   setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &bytes, sizeof bytes);
@@ -20,21 +32,33 @@ Doorbells::Doorbells(NodeStatus& status)
 void Doorbells::wake_thread(int thread) {
   status_.threads[thread].rung_at.store(clock_now(), std::memory_order_relaxed);
   // Always a read-modify-write, so that the news is visible to a thread that is dozing off.
-  if (status_.threads[thread].asleep.exchange(0) != 0) eventfd_write(events_[thread].get(), 1);
+  if (status_.threads[thread].asleep.exchange(0) != 0) ring(name_of_thread(thread));
 }
 
 void Doorbells::wake_rank(Bell& bell) {
-  const std::uint64_t name = bell.ring();
-  if (name == 0) return;
+  if (const std::uint64_t name = bell.ring(); name != 0) ring(name);
+}
+
+void Doorbells::ring(std::uint64_t name) const {
   const sockaddr_un address = local_address(name);
   sendto(socket_.get(), "", 0, 0, reinterpret_cast<const sockaddr*>(&address), sizeof address);
 }
 
-void Doorbells::listen(std::uint64_t name) {
-  name_ = name;
-  const sockaddr_un address = local_address(name);
-  checked(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-          "bind the rank's local socket");
+std::uint64_t Doorbells::name_of_thread(int thread) const {
+  return hash_of(node_name_, kMaxRanksPerNode + thread);
+}
+
+Fd Doorbells::listen_as_thread(int thread) const {
+  Fd socket = make_socket();
+  bind_to(socket, name_of_thread(thread));
+  return socket;
+}
+
+void Doorbells::answer(const Fd& socket) { recv(socket.get(), nullptr, 0, 0); }
+
+void Doorbells::listen_as_rank(int local) {
+  name_ = hash_of(node_name_, local);
+  bind_to(socket_, name_);
 }
 
 void Doorbells::poll(Bell& bell, std::uint32_t seen, int fd, Duration timeout) {
@@ -43,8 +67,7 @@ void Doorbells::poll(Bell& bell, std::uint32_t seen, int fd, Duration timeout) {
   bell.poll_on(name_);
   if (bell.rings() == seen) ppoll(sources.data(), sources.size(), &left, nullptr);
   bell.poll_on(0);
-  // Whoever sent it, nothing of it is read.
-  if (sources[0].revents != 0) recv(socket_.get(), nullptr, 0, 0);
+  if (sources[0].revents != 0) answer(socket_);
 }
 
 }  // namespace landfall

@@ -6,27 +6,32 @@
 
 namespace landfall {
 
-/// Wakes real threads. The engine's sleep in poll, so each has an eventfd. A rank's sleep on a
-/// futex, or in poll with a local socket, which any neighbour can reach without holding a
-/// descriptor for it.
+/// Wakes real threads. They sleep on a futex, or in poll with a local socket, which any process of
+/// the node can reach without holding a descriptor for it.
 class Doorbells final : public Waker {
  public:
-  explicit Doorbells(NodeStatus& status);
-
-  /// A rank holds only those of its lane and of the control thread.
-  Fd& event(int thread) { return events_[thread]; }
+  /// `node_name` is unique on the machine.
+  Doorbells(NodeStatus& status, std::uint64_t node_name);
 
   void wake_thread(int thread) override;
   void wake_rank(Bell& bell) override;
 
-  /// Makes poll() possible. `name` is unique on the machine.
-  void listen(std::uint64_t name);
+  /// The socket that wake_thread() makes readable.
+  Fd listen_as_thread(int thread) const;
+  /// Takes one ring from such a socket. Whoever sent it, nothing of it is read.
+  static void answer(const Fd& socket);
+
+  /// Makes poll() possible.
+  void listen_as_rank(int local);
   /// As Bell::wait, but also returns when `fd` is readable. One thread at a time may call.
   void poll(Bell& bell, std::uint32_t seen, int fd, Duration timeout);
 
  private:
+  std::uint64_t name_of_thread(int thread) const;
+  void ring(std::uint64_t name) const;
+
   NodeStatus& status_;
-  std::array<Fd, kMaxLanes + 1> events_;
+  std::uint64_t node_name_;
   Fd socket_;
   std::uint64_t name_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/driver.hpp"
 #include "base/time.hpp"
 
 namespace landfall {
@@ -33,6 +34,7 @@ struct JobMap {
   /// How many bytes of datagrams every socket can be relied on to hold.
   std::uint64_t socket_bytes;
   int crowding;         ///< Ranks to a core on the fullest machine, rounded up.
+  Driver driver;        ///< What LANDFALL_DRIVER says.
   Duration silence;     ///< The limit once the job runs.
   Duration join_limit;  ///< The limit until then.
   std::array<Place, kMaxRanks> places;
@@ -46,7 +48,7 @@ struct JobMap {
   /// A step of small blocks is mostly over by then.
   Duration small_step() const { return std::chrono::milliseconds(1) + 3 * sweep(nodes); }
 
-  /// A rank's one-sided calls all take this lane, so each pair keeps to one channel.
+  /// A rank's one-sided calls all take this lane, so each pair keeps to one connection.
   int lane_of_local(int local) const { return local % lanes; }
   int lane_of(int rank) const { return lane_of_local(places[rank].local); }
 };

@@ -27,24 +27,25 @@ class LazyMapping {
   std::span<std::byte> at(const Extent& extent) const {
     const Extent part{extent.offset - area_.offset, extent.bytes};
     if (part.bytes == 0 || !fits(part.offset, part.bytes, area_.bytes)) return {};
-    const Piece* piece = pieces_by_cell_[cell_of(part.offset)].load(std::memory_order_acquire);
-    if (piece == nullptr || part.offset + part.bytes > piece->end()) piece = &map(part);
-    return piece->mapping.bytes().subspan(part.offset - piece->offset, part.bytes);
+    const Run* run = runs_by_cell_[cell_of(part.offset)].load(std::memory_order_acquire);
+    if (run == nullptr || part.offset + part.bytes > run->end()) run = &map(part);
+    return run->mapping.bytes().subspan(part.offset - run->offset, part.bytes);
   }
 
   /// Empty unless the address lies in what at() has mapped.
   std::optional<std::uint64_t> offset_of(const void* address) const;
 
  private:
-  struct Piece {
+  struct Run {
     std::uint64_t offset;  ///< In the area.
     Mapping mapping;
 
     std::uint64_t end() const { return offset + mapping.bytes().size(); }
   };
 
-  // A piece is a run of cells. They grow with the offset, four to each doubling, so that there are
-  // few pieces however much is used, and they reach at most a quarter further than that.
+  // A run is mapped at once, and has whole cells. Those grow with the offset, four to each
+  // doubling, so that there are few runs however much is used, and they reach at most a quarter
+  // further than that.
   static constexpr int kSmallestCellBits = 20;
 
   static constexpr int cell_bits(std::uint64_t offset) {
@@ -55,16 +56,16 @@ class LazyMapping {
     return 4 * (bits - kSmallestCellBits) + (offset >> bits);
   }
 
-  const Piece& map(const Extent& extent) const;
+  const Run& map(const Extent& extent) const;
 
   const Fd* file_;
   Role role_;
   Extent area_;
   mutable std::mutex mutex_;
-  mutable Mapping page_before_;  ///< A neighbour grows all its pieces from this.
-  mutable std::forward_list<Piece> pieces_;
-  /// Of the pieces that hold a cell, the one that reaches furthest.
-  mutable std::vector<std::atomic<const Piece*>> pieces_by_cell_;
+  mutable Mapping page_before_;  ///< A neighbour grows all its runs from this.
+  mutable std::forward_list<Run> runs_;
+  /// Of the runs that hold a cell, the one that reaches furthest.
+  mutable std::vector<std::atomic<const Run*>> runs_by_cell_;
 };
 
 }  // namespace landfall

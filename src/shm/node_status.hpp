@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "landfall/error.hpp"
+#include "shm/inflow.hpp"
 #include "shm/path_limits.hpp"
 #include "shm/rank_queues.hpp"
 
@@ -93,6 +94,7 @@ struct ThreadStatus {
   alignas(kCacheLine)
       std::atomic<Time> ran_at;  ///< Its last pass, or the end of the sleep that it has begun.
   alignas(kCacheLine) std::atomic<std::uint32_t> halted;
+  std::atomic<std::uint32_t> resends;  ///< 1 while a lane may read a block for a second time.
   SharedUnanswered longest_wait;
   Counts counts;
 };
@@ -122,6 +124,7 @@ struct NodeStatus {
   /// A bit for each rank of the job that is known to be leaving.
   std::array<std::atomic<std::uint64_t>, kMaxRanks / 64> leaving;
   std::array<ThreadStatus, kMaxLanes + 1> threads;
+  Inflow inflow;
   PathLimits paths;
   std::array<LeastRoundTrip, kMaxNodes> round_trips;
   /// Until when the network profile's rate limit holds the node's link.

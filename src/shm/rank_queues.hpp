@@ -2,6 +2,7 @@
 
 #include "base/remote_access.hpp"
 #include "shm/bell.hpp"
+#include "shm/block_orders.hpp"
 #include "shm/completion_queue.hpp"
 #include "shm/counts.hpp"
 #include "shm/job_map.hpp"
@@ -67,6 +68,7 @@ struct RankQueues {
   /// The offset of the first Slot for each remainder of a context, or 0.
   std::array<std::atomic<std::uint64_t>, kSlotBuckets> slot_buckets;
 
+  BlockOrderRing block_orders;
   Ring<std::uint16_t, kWorkRequests> commands;
   CompletionQueue<kWorkRequests> completions;
   std::array<WorkRequest, kWorkRequests> requests;

@@ -21,6 +21,7 @@ struct EngineConfig {
   /// By node: the index of the card that must carry its datagrams, or 0 if the route decides.
   std::array<int, kMaxNodes> cards;
   int node;
+  std::uint64_t name;  ///< Of the engine's listener, and unique on the machine.
   int local_ranks;
   NetworkProfile network;
   std::uint64_t seed;

@@ -43,7 +43,7 @@ struct Slot {
 
   /// The rank has entered the step, and its earlier one-sided operations have landed.
   alignas(kCacheLine) Stamp entered;
-  std::uint64_t window;  ///< The same on members whose arguments agree.
+  std::uint64_t region;  ///< The same on members whose arguments agree.
   Blocks send;
   bool sends_own;     ///< It needs no neighbour to carry its blocks to other nodes.
   bool awaits_entry;  ///< Its blocks may be read only once all members have entered.

@@ -54,7 +54,7 @@ struct StepId {
   /// Stands for the step in a Slot. Never 0.
   std::uint64_t stamp() const { return (scramble(context) + step) << 1 | 1; }
   /// Names the step's receive areas, so that a block finds none on a member with other arguments.
-  std::uint64_t window(Arguments arguments) const {
+  std::uint64_t region(Arguments arguments) const {
     arguments.tag = {};  // The empty one matches any, and the commit vote compares the others.
     std::uint64_t name = scramble(stamp());
     for (Bytes rest = bytes_of(arguments); const auto word = take<std::uint32_t>(rest);)

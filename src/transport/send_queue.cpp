@@ -36,12 +36,12 @@ bool AccessTable::finish(OpenAccess& access, std::uint64_t bytes) {
 
 void SendQueue::push(const Access& access) {
   table_.add(access);
-  Stream& joined = grown_to(grown_to(streams_, access.id.sender), access.region);
+  Stream& joined = grown_to(grown_to(streams_, access.id.sender), access.target);
   (joined.size++ == 0 ? joined.first : table_[{access.id.sender, joined.last}].next) =
       access.id.index;
   joined.last = access.id.index;
   ++queued_;
-  wake({access.id.sender, access.region});
+  wake({access.id.sender, access.target});
 }
 
 void SendQueue::wake(StreamId id) {
@@ -90,7 +90,7 @@ void SendQueue::advance(std::uint64_t bytes) {
 }
 
 void SendQueue::on_read(const Access& access) {
-  const StreamId id{access.id.sender, access.region};
+  const StreamId id{access.id.sender, access.target};
   if (--stream(id).open_reads == 0) wake(id);
 }
 

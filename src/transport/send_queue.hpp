@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "transport/rma_transport.hpp"
+#include "transport/transport.hpp"
 
 namespace landfall {
 
@@ -51,7 +51,7 @@ class SendQueue {
  private:
   struct StreamId {
     std::uint16_t sender;
-    std::uint16_t region;
+    std::uint16_t target;
   };
 
   struct Stream {
@@ -62,7 +62,7 @@ class SendQueue {
     bool has_turn = false;  ///< It is in `fresh_` or `busy_`, or is `current_`.
   };
 
-  Stream& stream(StreamId id) { return streams_[id.sender][id.region]; }
+  Stream& stream(StreamId id) { return streams_[id.sender][id.target]; }
   OpenAccess* first_of(StreamId id);
   void wake(StreamId id);
 

@@ -1,53 +1,105 @@
 #pragma once
 
 #include "base/bytes.hpp"
+#include "base/queue.hpp"
+#include "base/remote_access.hpp"
 
 namespace landfall {
 
-/// Names one step's receive area alike on all members. Never 0.
-using WindowId = std::uint64_t;
+/// Names an access until it completes. Both numbers index tables, so they should be small.
+struct AccessId {
+  std::uint16_t sender = 0;
+  std::uint16_t index = 0;
+};
 
-/// A receive area that other ranks may write to.
-class Window {
+/// A write, a read or an atomic on the symmetric heap of some rank.
+struct Access {
+  AccessId id;
+  Opcode opcode = Opcode::write;
+  Order order = Order::any;
+  bool is_bulk = false;  ///< Part of more than the target's cache would keep.
+  std::uint16_t node = 0;
+  std::uint16_t target = 0;  ///< A local rank there.
+  std::uint64_t offset = 0;
+  /// What is written, where a read goes, or 8 bytes for an atomic's old value. It is not empty, and
+  /// belongs to the transport until the access completes.
+  std::span<std::byte> local;
+  Operands operands;
+};
+
+/// The symmetric heaps of this node's ranks, which are open for the whole job.
+/// A transport calls the rest only for what contains() accepts.
+class LocalHeaps {
  public:
-  Window() = default;
-  Window(const Window&) = delete;
-  Window& operator=(const Window&) = delete;
-  virtual ~Window() = default;
+  LocalHeaps() = default;
+  LocalHeaps(const LocalHeaps&) = delete;
+  LocalHeaps& operator=(const LocalHeaps&) = delete;
+  virtual ~LocalHeaps() = default;
+
+  /// The answer does not change with time.
+  virtual bool contains(int target, std::uint64_t offset, std::uint64_t bytes) const = 0;
+  virtual void write(int target, std::uint64_t offset, Bytes bytes, bool is_bulk) = 0;
+  virtual Bytes read(int target, std::uint64_t offset, std::uint64_t bytes) const = 0;
+  /// Returns the old value.
+  virtual std::uint64_t atomic(int target, std::uint64_t offset, const Operands& operands) = 0;
+};
+
+/// Carries accesses to heaps, each exactly once.
+///
+/// The accesses of one sender to one target are a stream. Order holds within a stream, and streams
+/// take turns, so that none waits for the end of another's large access.
+class HeapTransport {
+ public:
+  HeapTransport() = default;
+  HeapTransport(const HeapTransport&) = delete;
+  HeapTransport& operator=(const HeapTransport&) = delete;
+  virtual ~HeapTransport() = default;
+
+  virtual void post(const Access& access) = 0;
+  /// The accesses that have taken effect, with any result in `local`. The caller pops them.
+  virtual Queue<AccessId>& completions() = 0;
+};
+
+/// Names one step's receive areas alike on all members. Never 0, which stands for the heaps.
+using RegionId = std::uint64_t;
+
+/// One rank's receive area, while other ranks may write to it.
+class Region {
+ public:
+  Region() = default;
+  Region(const Region&) = delete;
+  Region& operator=(const Region&) = delete;
+  virtual ~Region() = default;
 
   /// Part of the block from `source`. No part comes twice. False if it does not fit.
-  virtual bool place(std::uint32_t source, std::uint64_t offset, Bytes bytes) = 0;
+  virtual bool write(std::uint32_t source, std::uint64_t offset, Bytes bytes) = 0;
 };
 
-/// One block for a rank of another node.
-struct Write {
-  int target = 0;            ///< A world rank.
-  std::uint32_t source = 0;  ///< What the target's Window knows the block by.
-  Bytes bytes;               ///< Read until the window is closed.
-  /// About how many ranks write to the target in this step. They share what it may get unasked.
-  std::uint32_t writers = 1;
+/// A put to a region.
+struct Block {
+  std::uint16_t peer = 0;
+  std::uint16_t target = 0;  ///< Among the ranks that the peer serves.
+  std::uint32_t source = 0;  ///< What the Region knows the block by.
+  Bytes bytes;               ///< Not empty. It is read until the step's first close().
 };
 
-/// How a rank reaches the ranks of other nodes. Nothing here waits, and nothing has an order.
-class Transport {
+/// How a step has ended. A commit shows that all its blocks have landed, everywhere.
+enum class Closing : std::uint8_t { commit, cancel };
+
+/// How a node or a rank reaches its **peers**, which are its like on other nodes. Nothing here
+/// waits, and only accesses have an order.
+class Transport : public HeapTransport {
  public:
-  Transport() = default;
-  Transport(const Transport&) = delete;
-  Transport& operator=(const Transport&) = delete;
-  virtual ~Transport() = default;
-
-  /// Writes of other ranks to `id` land from now on, those that came early included.
-  virtual void open(WindowId id, Window& window) = 0;
-  /// The block lands once its target has opened `id`, as this rank must have. Only the target
+  /// Blocks for `target` land from now on. `targets` ranks here will open `id` in all.
+  virtual void open(RegionId id, int target, int targets, Region& region) = 0;
+  /// The block lands once its target has opened `id`, as its source must have. Only the target
   /// learns when.
-  virtual void write(WindowId id, const Write& block) = 0;
-  /// Every target is known to have opened `id`, so one that does not answer is not merely late.
-  virtual void assume_open(WindowId id) = 0;
-  /// Nothing more lands, and this rank's own writes to `id` are cancelled.
-  virtual void close(WindowId id) = 0;
+  virtual void write(RegionId id, const Block& block) = 0;
+  /// Nothing more lands for `target`, and no block of `id` is read again.
+  virtual void close(RegionId id, int target, Closing closing) = 0;
 
   /// A small message, delivered exactly once.
-  virtual void send(int rank, Bytes message) = 0;
+  virtual void send(int peer, Bytes message) = 0;
 };
 
 }  // namespace landfall

@@ -28,11 +28,14 @@ inline Header draw_header(FuzzedDataProvider& input, Time now) {
           .flags = input.ConsumeIntegral<std::uint8_t>(),
           .number = draw<std::uint64_t>(input, 8),
           .stamp = stamp_of(now) - draw<std::uint32_t>(input, 255),
-          .target = draw<std::uint16_t>(input, 1),
-          .offset = draw<std::uint64_t>(input, 2 * FakeNode::kHeapBytes),
-          .window = draw<std::uint64_t>(input, 1 << 20),
-          .source = draw<std::uint32_t>(input, 8),
-          .demand = draw<std::uint32_t>(input, 1 << 20)};
+          .address = {0, draw<std::uint64_t>(input, 2 * FakeNode::kHeapBytes),
+                      draw<std::uint32_t>(input, 8), draw<std::uint32_t>(input, 1)},
+          .feedback = {.next = draw<std::uint64_t>(input, 8),
+                       .demand = draw<std::uint32_t>(input, 1 << 20),
+                       .granted = draw<std::uint32_t>(input, 1 << 20),
+                       .standing = draw<std::uint32_t>(input, 1 << 20),
+                       .echo = stamp_of(now) - draw<std::uint32_t>(input, 255),
+                       .flags = draw<std::uint16_t>(input, 7)}};
 }
 
 inline constexpr Arguments kSum{Operation::allreduce, 0, Scalar::i32, Reduction::sum, 0, 8};
@@ -65,7 +68,7 @@ void hand(FakeNode& fake, Logic& logic, int thread, FuzzedDataProvider& input, c
   fake.now += std::chrono::microseconds(1 << input.ConsumeIntegralInRange(0, 19));
   const Message datagram = is_raw ? payload : fake.sealed(from, thread, header, payload);
   for (const Sent& sent : fake.pass(logic, {datagram})) {
-    require(sent.node >= 0 && sent.node < fake.job.nodes && sent.node != fake.node.index);
+    require(sent.peer >= 0 && sent.peer < fake.job.nodes && sent.peer != fake.node.index);
     require(sent.payload.size() <= max_payload(fake.job.mtu));
   }
 }

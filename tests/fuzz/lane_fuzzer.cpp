@@ -34,14 +34,15 @@ Message guarded_bytes(const FakeNode& fake) {
 
 void fuzz(FuzzedDataProvider input) {
   FakeNode fake(0, 3);
-  Lane lane(fake.node, 0, fake.uplink, {.buffer_bytes = input.ConsumeBool() ? 4096U : 1U << 20});
+  fake.job.socket_bytes = input.ConsumeBool() ? 4096U : 1U << 20;
+  Lane lane(fake.node, 0, fake.uplink);
   Message fetched(7);
   give_work(fake, fetched);
   const Message before = guarded_bytes(fake);
   fake.pass(lane);
   while (input.remaining_bytes() != 0) {
     Header header = draw_header(input, fake.now);
-    if (input.ConsumeBool()) header.source <<= 16;  // The index of an AccessId.
+    if (input.ConsumeBool()) header.address.source <<= 16;  // The index of an AccessId.
     hand(fake, lane, 0, input, header, draw_payload(input));
     fake.ranks[0].one_sided.reap();
   }

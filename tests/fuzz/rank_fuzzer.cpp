@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::uint64_t kBlock = 100;
 
-/// All that no datagram may change: everything but the open window.
+/// All that no datagram may change: everything but the open region.
 Message guarded_bytes(const FakeNode& fake) {
   Message bytes = fake.ranks[0].snapshot();
   std::fill_n(&bytes[FakeNode::kReceiveAt], kBlock * fake.job.ranks, std::byte{});
@@ -26,18 +26,18 @@ void fuzz(FuzzedDataProvider input) {
     steps[1]->start({}, 0, fake.now);
     fake.pass_rank(local);
   }
-  const WindowId window = steps[1]->vote().id.window(steps[1]->vote().arguments);
+  const RegionId region = steps[1]->vote().id.region(steps[1]->vote().arguments);
   const Message before = guarded_bytes(fake);
   while (input.remaining_bytes() != 0) {
     Header header = draw_header(input, fake.now);
-    header.window = input.PickValueInArray<WindowId>({0, window, header.window});
-    if (input.ConsumeBool()) header.offset %= kBlock;
+    header.address.region = input.PickValueInArray<RegionId>({0, region, header.address.region});
+    if (input.ConsumeBool()) header.address.offset %= kBlock;
     Message payload = draw_bytes(input, 2 * kBlock);
     if (input.ConsumeBool()) append_vote(input, payload = {});
     fake.now += std::chrono::microseconds(1 << input.ConsumeIntegralInRange(0, 19));
     const int from = input.ConsumeIntegralInRange(0, fake.job.ranks);
     for (const Sent& sent : fake.pass_rank(0, {fake.sealed_for_rank(from, 0, header, payload)})) {
-      require(sent.node >= 0 && sent.node < fake.job.ranks && sent.node / 2 != fake.node.index);
+      require(sent.peer >= 0 && sent.peer < fake.job.ranks && sent.peer / 2 != fake.node.index);
       require(sent.payload.size() <= max_payload(fake.job.mtu));
     }
     fake.pass_rank(1);

@@ -18,7 +18,15 @@ std::string packed_status(int launcher) {
   status.caught_up = true;
   status.history = {1, 7, 0, launcher % 3, {{1, 1, 1}, 100}};
   status.holdings = {{{1, 1, 1}, launcher % 3, {launcher % 3, (launcher + 2) % 3}}};
-  if (launcher == 1) status.proposal = {5, 2, 9, 1, {{0, 1, 0}, {1, 0, 0}, {2, 0, 0}}, {}, "x"};
+  if (launcher == 1) {
+    landfall::AttemptPlan& plan = status.proposal.emplace();
+    plan.run = 5;
+    plan.ballot = 2;
+    plan.tag = 9;
+    plan.restarts = 1;
+    plan.members = {{0, 1, 0}, {1, 0, 0}, {2, 0, 0}};
+    plan.news = "x";
+  }
   return landfall::pack({landfall::encode(status)});
 }
 

@@ -32,13 +32,16 @@ plant(vote_before_the_last_block CAUGHT_AS "P[15]" SUITES weather EDITS
 plant(enters_before_its_flush CAUGHT_AS "P[135]" SUITES weather EDITS
       collective/step.cpp "started && parts_.is_flushed(mark_)" "started")
 
-plant(write_through_a_closed_window CAUGHT_AS "P[125]" SUITES weather EDITS
-      transport/udp/rank_endpoint.cpp "counts_.duplicates.add()"
-      "!windows_.empty() && windows_.begin()->second.window->place(header.source, header.offset, datagram.payload)")
+plant(write_to_another_steps_region CAUGHT_AS "P[125]" SUITES weather EDITS
+      transport/udp/udp_endpoint.cpp "from.receive(datagram, arrival)"
+      "if (header.kind == Kind::put && header.address.region != 0 && !steps_.empty() && !steps_.contains(header.address.region)) steps_.begin()->second.receive(from, datagram)@SEMICOLON@ from.receive(datagram, arrival)")
 
 plant(resend_after_commit CAUGHT_AS "P[1257]" SUITES weather EDITS
-      transport/udp/rank_endpoint.cpp "void RankEndpoint::close(WindowId id) {"
-      "void RankEndpoint::close(WindowId id) { if (planted::keeps_sending(windows_.at(id).window)) return@SEMICOLON@")
+      transport/udp/connection.cpp "if (closing == Closing::commit) return on_delivered(piece), true"
+      "if (closing == Closing::commit) return update(queue, [&] { queue.on_acknowledged(cost_of(piece))@SEMICOLON@ }), piece.queue = nullptr, false")
+
+plant(buffers_return_before_lanes_confirm CAUGHT_AS "P[12]" SUITES weather entangled EDITS
+      rma/order_writer.cpp "if (all_lanes_are_done()) return true" "return true")
 
 plant(no_question_about_the_verdict CAUGHT_AS P6 SUITES faults EDITS
       failure/control.cpp "join(ledger_.undecided())" "join({})")
@@ -54,13 +57,13 @@ plant(fence_does_nothing CAUGHT_AS P3 SUITES weather EDITS
       rma/one_sided.cpp "follows_fence = target.has_new_fence ||" "follows_fence = false &&")
 
 plant(duplicates_written_again CAUGHT_AS P3 SUITES weather EDITS
-      transport/udp/flow.cpp "channel_.receive(header,"
-      "header.kind == Kind::put && header.number < channel_.inbox.next() && (shared_.regions.write(header.target, header.offset, datagram.payload, false), true), channel_.receive(header,")
+      transport/udp/connection.cpp "socket_.counts.duplicates.add()"
+      "header.kind == Kind::put && header.address.region == 0 ? socket_.handler.serve(*this, piece) : void()")
 
 plant(resend_from_reused_source CAUGHT_AS P3 SUITES weather EDITS
       rma/one_sided.cpp "std::memcpy(queues_.data_of(*request)"
       "planted::stage_and_remember(queues_.data_of(*request)"
-      transport/udp/flow.cpp "shared_.counts.resent.add()"
+      transport/udp/connection_turn.cpp "socket_.counts.resent.add()"
       "piece.kind == Kind::put ? planted::reread_source(piece.data.data()) : void()")
 
 plant(success_after_timeout CAUGHT_AS "P[156]" SUITES faults EDITS
@@ -88,7 +91,7 @@ plant(load_passes_a_put CAUGHT_AS P3 SUITES weather EDITS
       rma/one_sided.cpp "|| targets_[target].open != 0" "")
 
 plant(small_piece_is_passed CAUGHT_AS P3 SUITES weather EDITS
-      transport/udp/flow.cpp "piece.region == earlier.region" "false")
+      transport/udp/connection_turn.cpp "piece.address.target == earlier.address.target" "false")
 
 plant(entry_wakes_nobody CAUGHT_AS P7 SUITES weather EDITS
       collective/slots.cpp "if (Bell* bell = bell_of(index)) node_.waker.wake_rank(*bell)" "bell_of(index)")

@@ -3,7 +3,6 @@
 #include <cstring>
 #include <map>
 
-#include "transport/transport.hpp"
 #include "vote/vote_message.hpp"
 
 /// What the planted bugs need beyond a change of one expression.
@@ -22,17 +21,6 @@ inline void reread_source(const std::byte* piece) {
   const auto found = sources.find(piece);
   if (found == sources.end()) return;
   std::memcpy(const_cast<std::byte*>(piece), found->second.data(), found->second.size());
-}
-
-/// Leaves a closed window's streams running, with nowhere for blocks to land.
-inline bool keeps_sending(Window*& window) {
-  static class : public Window {
-    bool place(std::uint32_t /*source*/, std::uint64_t /*offset*/, Bytes /*bytes*/) override {
-      return false;
-    }
-  } nowhere;
-  window = &nowhere;
-  return true;
 }
 
 /// Takes every step that this node has voted for as committed.

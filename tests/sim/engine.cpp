@@ -12,7 +12,7 @@ class EngineThread : public Actor {
   virtual void discard_logic() = 0;
 };
 
-/// Drives a Lane or the Control as the engine's Driver does, but never spins: a wake-up that the
+/// Drives a Lane or the Control as the EngineLoop does, but never spins: a wake-up that the
 /// protocol forgets is never made good. A pass can be paused or killed before it finishes, and
 /// between any two of its datagrams.
 template <class Logic>
@@ -86,7 +86,7 @@ class Driven final : public EngineThread {
       const std::optional<Packet> packet = socket_.read(stage_.now());
       if (!packet) break;
       busy_for_ += 300ns + Duration(packet->size() / 8);
-      logic_->receive(*packet);
+      logic_->receive(*packet, stage_.now() - socket_.arrived());
       if (kIsLane) engine_.on_landing();
     }
     return count != 0;
@@ -95,6 +95,7 @@ class Driven final : public EngineThread {
   void send() {
     for (const auto pending = logic_->egress().pending(); sent_ < pending.size();) {
       busy_for_ += 300ns + Duration(pending[sent_].size() / 8);
+      if (kIsLane) engine_.on_read(pending[sent_]);
       engine_.network_.send(engine_.node_.index, thread_, pending[sent_++]);
       if (!passes_moment()) return;
     }
@@ -145,10 +146,9 @@ Engine::Engine(Stage& stage, Network& network, const JobMap& job, int index,
   const Scenario& scenario = stage.scenario;
   uplink_.profile = scenario.profile;
   uplink_.seed = scenario.timing_seed;
-  const LaneConfig config{.buffer_bytes = scenario.credit_bytes,
-                          .first_number = scenario.first_number};
   for (int lane = 0; lane < job.lanes; ++lane) {
-    threads_[lane] = std::make_unique<Driven<Lane>>(*this, lane, node_, lane, uplink_, config);
+    threads_[lane] =
+        std::make_unique<Driven<Lane>>(*this, lane, node_, lane, uplink_, scenario.first_number);
   }
   threads_[kControl] = std::make_unique<Driven<Control>>(*this, kControl, node_, uplink_, clock(),
                                                          scenario.first_number);

@@ -33,6 +33,8 @@ class Engine final : public Waker {
   std::function<void(Bell&)> on_ring;
   /// Called whenever a lane may have written to a heap.
   std::function<void()> on_landing;
+  /// Called when the kernel would read the payload of a lane's datagram.
+  std::function<void(const Outgoing&)> on_read;
 
  private:
   template <class Logic>

@@ -52,13 +52,13 @@ Network::Network(Stage& stage)
 void Network::send(int from, int thread, const Outgoing& datagram) {
   const Header& header = datagram.header;
   stage_.record("node {} thread {} to {}: kind {} flags {} number {} offset {}, {} bytes, {:x}",
-                from, thread, datagram.node, static_cast<int>(header.kind), header.flags,
-                header.number, header.offset, datagram.size(), header.crc);
+                from, thread, datagram.peer, static_cast<int>(header.kind), header.flags,
+                header.number, header.address.offset, datagram.size(), header.crc);
   if (datagram.size() + kIpAndUdpHeaders > static_cast<std::size_t>(stage_.scenario.mtu)) {
     throw Violation("a datagram of {} bytes does not fit the MTU", datagram.size());
   }
   const bool is_rank = thread == kRankSocket;
-  const int to = is_rank ? stage_.scenario.node_of[datagram.node] : datagram.node;
+  const int to = is_rank ? stage_.scenario.node_of[datagram.peer] : datagram.peer;
   if (is_rank && header.kind == Kind::message) ++tree_messages_[to];
 
   const Weather& weather = stage_.scenario.weather;
@@ -80,7 +80,7 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   for (const Bytes part : {bytes_of(header), datagram.payload}) {
     packet.insert(packet.end(), part.begin(), part.end());
   }
-  Socket& socket = is_rank ? *rank_sockets_[datagram.node] : *sockets_[to][thread];
+  Socket& socket = is_rank ? *rank_sockets_[datagram.peer] : *sockets_[to][thread];
   Time arrival = *crossed + weather.delay;
   if (from == 0) arrival = pass_port(outward_, weather.slow_rate_out, arrival, datagram.size());
   if (to == 0) arrival = pass_port(inward_, weather.slow_rate_in, arrival, datagram.size());

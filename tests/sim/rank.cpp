@@ -138,8 +138,7 @@ bool Rank::attempt(const Instruction& instruction) {
       judges_.steps.on_read(call, team_of(call)->member());
       return true;
     case Type::withdraw:
-      withdraw(call);
-      return true;
+      return withdraw(call);
     case Type::bid_farewell:
       bid_farewell(call);
       return true;

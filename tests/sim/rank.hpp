@@ -34,6 +34,8 @@ class Rank {
   void abort();
   bool has_ended() const { return next_ == program_.size(); }
   std::string describe() const;
+  /// A lane is reading a block of the step that has this region.
+  void check_lane_may_read(RegionId region) const;
   /// Destroys the rank's protocol, to see how much that frees.
   void dismantle();
 
@@ -83,7 +85,7 @@ class Rank {
   void open(int call);
   void start(int call);
   bool conclude(int call);
-  void withdraw(int call);
+  bool withdraw(int call);
   void bid_farewell(int call);
 
   // In rank_touches.cpp.

@@ -90,6 +90,15 @@ void Rank::check_sources(std::span<const Outgoing> datagrams) const {
   }
 }
 
+void Rank::check_lane_may_read(RegionId region) const {
+  for (const auto& [call, request] : requests_) {
+    const VoteHeader& vote = request.step->vote();
+    if (vote.id.region(vote.arguments) == region && request.step->state() != Step::State::decided)
+      return;
+  }
+  throw Violation("P2: a lane reads the buffer of rank {} after the step", rank_);
+}
+
 void Rank::note_votes() {
   for (const auto& [call, request] : requests_) {
     if (request.step->state() >= Step::State::voted) judges_.steps.on_vote(call, request.member);

@@ -81,10 +81,15 @@ bool Rank::conclude(int call) {
   return true;
 }
 
-void Rank::withdraw(int call) {
+bool Rank::withdraw(int call) {
+  Step& step = *requests_.at(call).step;
+  step.withdraw();
+  if (attempt_.posted++ == 0) wake_worker();
+  if (!step.has_given_back()) return false;
   const Request request = std::move(requests_.extract(call).mapped());
   steps_.close(*request.step);
   judges_.steps.on_withdraw(call, request.member);
+  return true;
 }
 
 void Rank::bid_farewell(int call) {

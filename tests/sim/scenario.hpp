@@ -1,7 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
+#include "base/driver.hpp"
 #include "base/network_profile.hpp"
 #include "dice.hpp"
 #include "landfall/exchange.hpp"
@@ -114,6 +116,12 @@ struct Scenario {
   std::vector<Fault> faults;
   bool must_succeed = false;  ///< Even where P7 would let the faults go either way.
 
+  std::optional<Driver> forced_driver;
+
+  /// Unless one is forced, both have the same share of the schedules.
+  Driver driver() const {
+    return forced_driver.value_or(hash_of(script_seed) % 2 == 0 ? Driver::lanes : Driver::ranks);
+  }
   int ranks() const { return static_cast<int>(node_of.size()); }
 };
 

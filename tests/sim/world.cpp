@@ -27,6 +27,7 @@ JobMap map_of(const Scenario& scenario, const Script& script) {
   job.heap_bytes = script.heap_bytes;
   job.socket_bytes = scenario.credit_bytes;
   job.crowding = 1 << scenario.script_seed % 4;
+  job.driver = scenario.driver();
   job.silence = job.join_limit = kSilence;
   std::vector<std::uint16_t> locals(scenario.nodes);
   for (int rank = 0; rank < job.ranks; ++rank) {
@@ -94,7 +95,8 @@ class World {
  private:
   double seconds() const { return stage_.now().time_since_epoch() / 1.0s; }
   LocalRank local_rank(int rank) const {
-    return {rank, &queues_.as<RankQueues>()[rank], heaps_.whole(rank)};
+    // What the library leases lies anywhere.
+    return {rank, &queues_.as<RankQueues>()[rank], {heaps_.of(rank), SIZE_MAX - 1}};
   }
 
   void add_engine(int node) {
@@ -104,6 +106,12 @@ class World {
     }
     Engine& engine = engines_.emplace_back(stage_, network_, job_, node, std::move(locals));
     engine.on_landing = [this, node] { judges_.letters.on_landing(node); };
+    engine.on_read = [this](const Outgoing& datagram) {
+      const std::uint64_t offset =
+          extent_of(datagram.payload).offset - extent_of(memory_.bytes()).offset;
+      if (datagram.header.address.region == 0 || offset >= memory_.bytes().size()) return;
+      ranks_[offset / script_.memory_bytes()].check_lane_may_read(datagram.header.address.region);
+    };
     engine.on_ring = [this, node](Bell& bell) {
       judges_.failures.look_at(node, engines_[node].status());
       ranks_[(reinterpret_cast<std::byte*>(&bell) - queues_.bytes().data()) / sizeof(RankQueues)]

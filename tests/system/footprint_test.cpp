@@ -112,7 +112,7 @@ TEST(Footprint, IsBoundedAfterCollectivesAndPutsToEveryRank) {
 
     // Its memory, socket, doorbell and timer; its engine's pidfd and kill switch; and the doorbells
     // of the control thread and of its lane.
-    EXPECT_EQ(count_descriptors() - descriptors_before, 8);
+    EXPECT_EQ(count_descriptors() - descriptors_before, 6);
     const Bounds bounds = kBoundsByRanks.at(job.size());
     const double rank_size = static_cast<double>(bytes_beyond_heaps("/proc/self")) / kMebibyte;
     const double engine_size = static_cast<double>(bytes_beyond_heaps(own_engine())) / kMebibyte;

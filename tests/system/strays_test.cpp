@@ -36,20 +36,21 @@ std::vector<Message> make_strays(const JobMap& job, const JobKey& previous_key, 
   const Message valid = make_put(job.key, thread);
   Message damaged = valid;
   damaged.back() ^= std::byte{1};
-  return {{},
-          Message(1400, std::byte{0x5a}),
-          Message(valid.begin(), valid.begin() + 20),
-          Message(valid.begin(), valid.end() - 1),
-          damaged,
-          make_put(previous_key, thread),
-          make_put(job.key, thread + 1),
-          make_put(job.key, thread, {.kind = Kind::put, .offset = job.heap_bytes - 63}),
-          make_put(job.key, thread, {.kind = Kind::put, .offset = UINT64_MAX - 7}),
-          make_put(job.key, thread, {.kind = Kind::put, .target = 999}),
-          make_put(job.key, thread, {.kind = Kind::block, .window = 12345}),
-          make_put(job.key, thread, {.kind = Kind::reply}),
-          make_put(job.key, thread, {.kind = Kind::ack}),
-          make_put(job.key, thread, {.kind = Kind::alarm})};
+  return {
+      {},
+      Message(1400, std::byte{0x5a}),
+      Message(valid.begin(), valid.begin() + 20),
+      Message(valid.begin(), valid.end() - 1),
+      damaged,
+      make_put(previous_key, thread),
+      make_put(job.key, thread + 1),
+      make_put(job.key, thread, {.kind = Kind::put, .address = {.offset = job.heap_bytes - 63}}),
+      make_put(job.key, thread, {.kind = Kind::put, .address = {.offset = UINT64_MAX - 7}}),
+      make_put(job.key, thread, {.kind = Kind::put, .address = {.target = 499}}),
+      make_put(job.key, thread, {.kind = Kind::put, .address = {.region = 12345, .target = 999}}),
+      make_put(job.key, thread, {.kind = Kind::reply}),
+      make_put(job.key, thread, {.kind = Kind::ack, .feedback = {.next = 3000}}),
+      make_put(job.key, thread, {.kind = Kind::alarm})};
 }
 
 void send_to_own_engine(const Message& message, int thread) {

@@ -1,8 +1,8 @@
 find_package(rapidcheck REQUIRED)
 
-add_executable(unit_tests base_test.cpp channel_test.cpp congestion_test.cpp rounds_test.cpp
+add_executable(unit_tests base_test.cpp connection_test.cpp congestion_test.cpp rounds_test.cpp
                           lane_test.cpp send_queue_test.cpp spinner_test.cpp
-                          bottleneck_test.cpp path_test.cpp shape_test.cpp step_test.cpp wire_test.cpp
+                          path_test.cpp shape_test.cpp step_test.cpp wire_test.cpp
                           kill_switch_test.cpp lease_test.cpp)
 target_link_libraries(unit_tests PRIVATE landfall_lane landfall_progress GTest::gmock_main rapidcheck)
 gtest_discover_tests(unit_tests TEST_PREFIX unit. DISCOVERY_MODE PRE_TEST

@@ -10,17 +10,17 @@ namespace {
 using std::chrono::milliseconds;
 
 /// Fills the window, and has all of it acknowledged after `queueing`.
-void run_round(CongestionWindow& window, Duration queueing) {
-  const std::uint64_t size = window.size();
-  window.on_send(size);
+void run_round(CongestionWindow& window, Duration queueing, bool is_distance = false) {
+  const auto size = static_cast<std::int64_t>(window.size());
+  window.count(size);
   EXPECT_FALSE(window.admits(0));
-  window.on_queueing(queueing);
-  window.on_done(size);
+  window.on_queueing(queueing, is_distance);
+  window.count(-size);
+  window.on_delivery(size);
 }
 
 TEST(CongestionWindow, StartsSmallAndDoublesUntilAQueueStands) {
-  CongestionWindow window;
-  EXPECT_EQ(window.size(), 128 << 10);
+  CongestionWindow window(128 << 10, 4 << 20, milliseconds(10));
   run_round(window, milliseconds(1));
   run_round(window, milliseconds(1));
   EXPECT_EQ(window.size(), 512 << 10);
@@ -30,10 +30,20 @@ TEST(CongestionWindow, StartsSmallAndDoublesUntilAQueueStands) {
   EXPECT_EQ(window.size(), 432 << 10);
 }
 
-TEST(CongestionWindow, OneChannelGetsNoMoreThanStaysFree) {
-  CongestionWindow window;
-  window.on_send(window.size() / 2);
-  EXPECT_FALSE(window.admits(window.size() / 2));
+TEST(CongestionWindow, PassesItsAmpleSizeOnlyOnALongPath) {
+  CongestionWindow window(128 << 10, 1 << 20, milliseconds(10));
+  for (int round = 0; round < 20; ++round) run_round(window, {});
+  EXPECT_EQ(window.size(), 1 << 20);
+  for (int round = 0; round < 10; ++round) run_round(window, {}, true);
+  EXPECT_GT(window.size(), 3 << 20);
+  for (int round = 0; round < 20; ++round) run_round(window, {});
+  EXPECT_EQ(window.size(), 1 << 20);
+}
+
+TEST(CongestionWindow, OneConnectionGetsNoMoreThanStaysFree) {
+  CongestionWindow window(128 << 10, 4 << 20, milliseconds(10));
+  window.count(64 << 10);
+  EXPECT_FALSE(window.admits(64 << 10));
   EXPECT_TRUE(window.admits(0));
 }
 

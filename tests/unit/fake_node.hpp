@@ -13,7 +13,7 @@ using Message = std::vector<std::byte>;
 
 /// A datagram that a handler queued.
 struct Sent {
-  int node;
+  int peer;
   Header header;
   Message payload;
 };
@@ -110,7 +110,7 @@ class FakeNode final : private Waker {
     for (bool worked = true; worked && progress.begin(now);) {
       for (const Message& arrival : std::exchange(arrivals, {})) progress.receive(arrival, {});
       worked = progress.advance();
-      for (const Outgoing& each : progress.pending()) sent.push_back(copy_of(each));
+      for (const Outgoing& each : progress.pending()) sent.push_back(sent_of(each));
       worked |= progress.finish();
     }
     return sent;
@@ -127,7 +127,7 @@ class FakeNode final : private Waker {
 
   static std::vector<Sent> take_pending(Egress& egress) {
     std::vector<Sent> sent;
-    for (const Outgoing& each : egress.pending()) sent.push_back(copy_of(each));
+    for (const Outgoing& each : egress.pending()) sent.push_back(sent_of(each));
     egress.clear();
     return sent;
   }
@@ -143,8 +143,8 @@ class FakeNode final : private Waker {
   Time now = Time{} + std::chrono::hours(1);
 
  private:
-  static Sent copy_of(const Outgoing& datagram) {
-    return {datagram.node, datagram.header, {datagram.payload.begin(), datagram.payload.end()}};
+  static Sent sent_of(const Outgoing& datagram) {
+    return {datagram.peer, datagram.header, {datagram.payload.begin(), datagram.payload.end()}};
   }
 
   std::span<std::byte> map(std::size_t bytes) {
@@ -166,6 +166,7 @@ class FakeNode final : private Waker {
     map.heap_bytes = kHeapBytes;
     map.socket_bytes = 1 << 20;
     map.crowding = 1;
+    map.driver = Driver::ranks;
     map.silence = map.join_limit = std::chrono::seconds(3);
     for (int rank = 0; rank < map.ranks; ++rank) {
       map.places[rank] = {static_cast<std::uint16_t>(rank / 2),

@@ -21,8 +21,17 @@ class LaneHandler : public testing::Test {
   /// The first missing number, or -1 if nothing was acknowledged.
   static std::int64_t acknowledged(const std::vector<Sent>& sent) {
     const std::vector<Sent> acks = of_kind(Kind::ack, sent);
-    return acks.empty() ? -1 : static_cast<std::int64_t>(acks.back().header.number);
+    return acks.empty() ? -1 : static_cast<std::int64_t>(acks.back().header.feedback.next);
   }
+  /// From a peer that has seen all that was sent so far, and gives ample credit.
+  Header ack_of(std::uint64_t next) const {
+    return {.kind = Kind::ack,
+            .feedback = {.next = next,
+                         .standing = 1 << 19,
+                         .echo = stamp_of(fake_.now),
+                         .flags = Feedback::kHasEcho}};
+  }
+  void SetUp() override { hand(ack_of(0)); }
   std::uint64_t& word(std::uint64_t offset = 0) {
     return *reinterpret_cast<std::uint64_t*>(&rank_.memory[offset]);
   }
@@ -32,7 +41,7 @@ class LaneHandler : public testing::Test {
   FakeNode fake_{0, 2};
   FakeNode::Rank& rank_ = fake_.ranks[0];
   const Counts& counts_ = fake_.status.threads[0].counts;
-  Lane lane_{fake_.node, 0, fake_.uplink, {.buffer_bytes = 1 << 20}};
+  Lane lane_{fake_.node, 0, fake_.uplink};
 };
 
 TEST_F(LaneHandler, ADuplicateIsAcknowledgedButNeverWrittenAgain) {
@@ -45,7 +54,9 @@ TEST_F(LaneHandler, ADuplicateIsAcknowledgedButNeverWrittenAgain) {
 
 TEST_F(LaneHandler, OnlyAnOrderedPutWaitsForTheGapBelowIt) {
   hand({.kind = Kind::put, .flags = kOrdered, .number = 2}, bytes_of(nine_));
-  EXPECT_EQ(acknowledged(hand({.kind = Kind::put, .number = 1, .offset = 8}, bytes_of(nine_))), 0);
+  EXPECT_EQ(acknowledged(
+                hand({.kind = Kind::put, .number = 1, .address = {.offset = 8}}, bytes_of(nine_))),
+            0);
   EXPECT_EQ(word(0), 0);
   EXPECT_EQ(word(8), 9);
   EXPECT_EQ(acknowledged(hand({.kind = Kind::put, .number = 0}, bytes_of(seven_))), 3);
@@ -67,10 +78,11 @@ TEST_F(LaneHandler, ADuplicateAtomicIsRunAndAnsweredOnce) {
 TEST_F(LaneHandler, OneSidedCallsReachNothingBeyondTheHeap) {
   const Message before = rank_.snapshot();
   const Operands read{.bytes = 8};
-  hand({.kind = Kind::put, .offset = FakeNode::kHeapBytes - 7}, bytes_of(nine_));
+  hand({.kind = Kind::put, .address = {.offset = FakeNode::kHeapBytes - 7}}, bytes_of(nine_));
   hand({.kind = Kind::put, .number = kReach}, bytes_of(nine_));
-  hand({.kind = Kind::atomic, .offset = 4}, bytes_of(Operands{.operand = 1, .bytes = 8}));
-  const Header get{.kind = Kind::get, .offset = FakeNode::kHeapBytes};
+  hand({.kind = Kind::atomic, .address = {.offset = 4}},
+       bytes_of(Operands{.operand = 1, .bytes = 8}));
+  const Header get{.kind = Kind::get, .address = {.offset = FakeNode::kHeapBytes}};
   EXPECT_TRUE(of_kind(Kind::reply, hand(get, bytes_of(read))).empty());
   EXPECT_EQ(counts_.rejected.get(), 4);
   EXPECT_TRUE(rank_.snapshot() == before);
@@ -83,7 +95,7 @@ TEST_F(LaneHandler, ALostPutIsSentAgainFromStagingAndFlushedByItsAcknowledgment)
   EXPECT_EQ(of_kind(Kind::put, settle()).size(), 1);
   fake_.now += std::chrono::milliseconds(200);
 
-  const std::vector<Sent> again = of_kind(Kind::put, hand({.kind = Kind::ack, .number = 0}));
+  const std::vector<Sent> again = of_kind(Kind::put, hand(ack_of(0)));
   ASSERT_EQ(again.size(), 1);
   EXPECT_EQ(again[0].header.number, 0);
   EXPECT_TRUE(std::ranges::equal(again[0].payload, bytes_of(seven_)));
@@ -94,7 +106,7 @@ TEST_F(LaneHandler, ALostPutIsSentAgainFromStagingAndFlushedByItsAcknowledgment)
   const std::uint64_t mark = rank_.one_sided.mark();
   rank_.put(2, 64, bytes_of(nine_));
   EXPECT_FALSE(rank_.one_sided.is_flushed(2, mark));
-  hand({.kind = Kind::ack, .number = 1});
+  hand(ack_of(1));
   rank_.one_sided.reap();
   EXPECT_TRUE(rank_.one_sided.is_flushed(2, mark));
   EXPECT_FALSE(rank_.one_sided.is_all_flushed());
@@ -125,8 +137,7 @@ TEST_F(LaneHandler, ASmallPutPassesTheLargePutsOfAnotherRank) {
   }
   const std::vector<Sent> first = of_kind(Kind::put, fake_.pass(lane_));
   fake_.ranks[1].put(2, 0, bytes_of(seven_));
-  const std::vector<Sent> next =
-      of_kind(Kind::put, hand({.kind = Kind::ack, .number = first.size(), .window = 1 << 19}));
+  const std::vector<Sent> next = of_kind(Kind::put, hand(ack_of(first.size())));
   EXPECT_TRUE(std::ranges::any_of(next, [](const Sent& sent) { return sent.payload.size() == 8; }));
   EXPECT_LT(next.size(), 400);
 }
@@ -139,10 +150,10 @@ TEST_F(LaneHandler, AFencedPutWaitsForTheReplyToAGet) {
   const std::vector<Sent> asked = settle();
   ASSERT_EQ(of_kind(Kind::get, asked).size(), 1);
   EXPECT_TRUE(of_kind(Kind::put, asked).empty());
-  const Header ack{.kind = Kind::ack, .number = 1, .window = 1 << 19};
+  const Header ack = ack_of(1);
   EXPECT_TRUE(of_kind(Kind::put, hand(ack)).empty());
 
-  const Header reply{.kind = Kind::reply, .source = asked[0].header.source};
+  const Header reply{.kind = Kind::reply, .address = {.source = asked[0].header.address.source}};
   EXPECT_EQ(of_kind(Kind::put, hand(reply, bytes_of(seven_))).size(), 1);
   EXPECT_EQ(word(64), 7);
   rank_.one_sided.reap();
@@ -153,9 +164,9 @@ TEST_F(LaneHandler, AFlushIsWokenOnlyByItsLastCompletion) {
   for (int i = 0; i < 3; ++i) rank_.put(2, 0, bytes_of(seven_));
   settle();
   EXPECT_FALSE(rank_.one_sided.is_all_flushed());
-  hand({.kind = Kind::ack, .number = 2});
+  hand(ack_of(2));
   EXPECT_EQ(fake_.rank_wakeups, 0);
-  hand({.kind = Kind::ack, .number = 3});
+  hand(ack_of(3));
   EXPECT_EQ(fake_.rank_wakeups, 1);
 }
 

@@ -25,7 +25,7 @@ TEST(PathLimits, AGuessExpiresAndHoldsLongerWhenItRecurs) {
 
 TEST(Fragments, OfSeveralSendsAddUpToOneDatagram) {
   FakeNode fake(0, 2);
-  Egress egress(fake.node, 0, fake.uplink);
+  Egress egress(fake.node, 0, 0, fake.status.threads[0].counts, fake.uplink);
   Ingress ingress(fake.job, 1, 0, fake.status.threads[0].counts, egress.probes());
   fake.status.paths.learn(1, 600, fake.now);
   Message payload(1400);

@@ -9,9 +9,9 @@ class Streams : public testing::Test {
  protected:
   static constexpr std::size_t kPiece = 8192;
 
-  void push(AccessId id, std::uint16_t region, std::size_t bytes, Opcode opcode = Opcode::write,
+  void push(AccessId id, std::uint16_t target, std::size_t bytes, Opcode opcode = Opcode::write,
             Order order = Order::any) {
-    queue_.push({id, opcode, order, false, 0, region, 0, std::span(memory_).first(bytes), {}});
+    queue_.push({id, opcode, order, false, 0, target, 0, std::span(memory_).first(bytes), {}});
   }
   /// Starts one piece, and returns the index of its access, or -1.
   int start() {
@@ -38,7 +38,7 @@ TEST_F(Streams, ASmallAccessWaitsForOneTurnHoweverManyLargeOnesThereAre) {
   push({10, 1}, 0, 8);
   EXPECT_LE(pieces_before(1), 7) << "of another sender";
   push({0, 2}, 1, 8);
-  EXPECT_LE(pieces_before(2), 7) << "of the same sender, to another region";
+  EXPECT_LE(pieces_before(2), 7) << "of the same sender, to another target";
 }
 
 TEST_F(Streams, SmallAccessesDoNotStarveALargeOne) {

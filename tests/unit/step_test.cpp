@@ -152,13 +152,18 @@ TEST_F(StepHandler, OnceAlarmedItDecidesNothingAndFailsOnlyAfterItsLanesHalt) {
   EXPECT_EQ(fake_.status.cause.rank, 1);
 }
 
-TEST_F(StepHandler, ABlockLandsOnlyInItsOwnOpenWindowAndOnlyOnce) {
+TEST_F(StepHandler, ABlockLandsOnlyInItsOwnOpenRegionAndOnlyOnce) {
   FakeNode::Rank& rank = fake_.ranks[0];
+  std::uint64_t number = 0;
   const auto block = [&](std::uint64_t step, std::uint32_t source, std::uint64_t offset,
-                         std::uint64_t size = 16) {
-    const std::uint64_t window =
-        StepId{1, step}.window({.operation = operation_of(Pattern::alltoall), .bytes = size});
-    hand_rank(2, {.kind = Kind::block, .offset = offset, .window = window, .source = source},
+                         std::uint64_t size = 16, bool is_copy = false) {
+    const std::uint64_t region =
+        StepId{1, step}.region({.operation = operation_of(Pattern::alltoall), .bytes = size});
+    hand_rank(2,
+              {.kind = Kind::put,
+               .flags = kEager,
+               .number = is_copy ? number - 1 : number++,
+               .address = {region, offset, source}},
               bytes_of(step));
   };
   auto& word = reinterpret_cast<std::uint64_t&>(rank.memory[FakeNode::kReceiveAt + 2 * 16 + 8]);
@@ -181,13 +186,13 @@ TEST_F(StepHandler, ABlockLandsOnlyInItsOwnOpenWindowAndOnlyOnce) {
 
   block(5, 2, 8);
   EXPECT_EQ(std::exchange(word, 0), 5);
-  block(5, 2, 8);
+  block(5, 2, 8, 16, true);
   EXPECT_EQ(word, 0);
 
   rank.progress.steps().close(open);
   rank.open_alltoall({1, 6}, 16);
   fake_.pass_rank(0);
-  EXPECT_EQ(word, 6) << "the early block lands when its window opens";
+  EXPECT_EQ(word, 6) << "the early block lands when its region opens";
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ RC_GTEST_PROP(Seal, OpensOnlyWholeAndAtItsOwnAddress, (std::uint64_t number)) {
   const Message payload = noise(between(0, 2000), number);
   Message message = kNode.sealed(1, 2, {.kind = Kind::put, .number = number}, payload);
   const Datagram opened = unseal(message, kNode.job, 0, 2).value_or(Datagram{});
-  RC_ASSERT(opened.header.node == 1 && opened.header.number == number);
+  RC_ASSERT(opened.header.sender == 1 && opened.header.number == number);
   RC_ASSERT(std::ranges::equal(opened.payload, payload));
 
   RC_ASSERT(!unseal(message, kNode.job, 2, 2));
@@ -48,7 +48,7 @@ Arrivals send_through(const NetworkProfile& profile, std::uint64_t seed = 1) {
   FakeNode fake(0, 2);
   fake.uplink.profile = profile;
   fake.uplink.seed = seed;
-  Egress egress(fake.node, 0, fake.uplink);
+  Egress egress(fake.node, 0, 0, fake.status.threads[0].counts, fake.uplink);
   egress.begin(fake.now);
   const Message payload = noise(1000 - sizeof(Header));
   for (std::uint64_t i = 0; i < kDatagrams; ++i) {

@@ -18,11 +18,11 @@ namespace {
 constexpr std::size_t kFreeingThreads = 16;
 
 /// Frees all of a file but `pieces`.
-void trim(const Fd& file, std::vector<Piece> pieces) {
-  std::ranges::sort(pieces, {}, &Piece::offset);
+void trim(const Fd& file, std::vector<CheckpointPiece> pieces) {
+  std::ranges::sort(pieces, {}, &CheckpointPiece::offset);
   pieces.push_back({.offset = static_cast<std::uint64_t>(::lseek(file.get(), 0, SEEK_END))});
   std::uint64_t from = 0;
-  for (const Piece& piece : pieces) {
+  for (const CheckpointPiece& piece : pieces) {
     if (piece.offset > from) {
       ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(from),
                   static_cast<off_t>(piece.offset - from));
@@ -88,8 +88,8 @@ void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& lau
 void CheckpointService::end_attempt() {
   arriving_.clear();
   discard(ledger_.end_attempt());
-  using Kept = std::pair<std::shared_ptr<const Fd>, std::vector<Piece>>;
-  std::map<std::shared_ptr<const Fd>, std::vector<Piece>> kept;
+  using Kept = std::pair<std::shared_ptr<const Fd>, std::vector<CheckpointPiece>>;
+  std::map<std::shared_ptr<const Fd>, std::vector<CheckpointPiece>> kept;
   for (const Holding& holding : ledger_.holdings()) {
     for (const auto& [rank, deposit] : ledger_.deposits_of(holding.id)) {
       for (const auto& [piece, file] : deposit) kept[file].push_back(piece);

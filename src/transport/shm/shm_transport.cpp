@@ -27,11 +27,11 @@ bool ShmTransport::progress(std::uint64_t most) {
 void ShmTransport::carry_out(const OpenAccess& access, std::span<std::byte> part) {
   const std::uint64_t offset = access.offset + access.started;
   if (access.opcode == Opcode::write) {
-    regions_.write(access.region, offset, part, access.is_bulk);
+    heaps_.write(access.target, offset, part, access.is_bulk);
   } else if (access.opcode == Opcode::read) {
-    word_safe_copy(part.data(), regions_.read(access.region, offset, part.size()));
+    word_safe_copy(part.data(), heaps_.read(access.target, offset, part.size()));
   } else {
-    word_safe_copy(part.data(), bytes_of(regions_.atomic(access.region, offset, access.operands)));
+    word_safe_copy(part.data(), bytes_of(heaps_.atomic(access.target, offset, access.operands)));
   }
 }
 

@@ -4,10 +4,10 @@
 
 namespace landfall {
 
-/// Carries out accesses to the regions of this node, by copying.
-class ShmTransport final : public RmaTransport {
+/// Carries out accesses to the heaps of this node, by copying.
+class ShmTransport final : public HeapTransport {
  public:
-  explicit ShmTransport(Regions& regions) : regions_(regions) {}
+  explicit ShmTransport(LocalHeaps& heaps) : heaps_(heaps) {}
 
   void post(const Access& access) override { queue_.push(access); }
   Queue<AccessId>& completions() override { return table_.completions(); }
@@ -18,7 +18,7 @@ class ShmTransport final : public RmaTransport {
  private:
   void carry_out(const OpenAccess& access, std::span<std::byte> part);
 
-  Regions& regions_;
+  LocalHeaps& heaps_;
   AccessTable table_;
   SendQueue queue_{table_};
 };

@@ -1,79 +1,94 @@
 #include "transport/udp/credit.hpp"
 
 namespace landfall {
-namespace {
 
-/// Seven 8 KiB blocks, less a little: a sender may overdraw by part of a datagram.
-constexpr std::uint64_t kGrant = 7 * (8192 + kCostPerPut);
-
-std::uint64_t standing_share(std::uint64_t buffer_bytes, int nodes) {
-  const std::uint64_t share = buffer_bytes / 2 / std::max(nodes - 1, 1);
-  // Less than a train is only good for small puts, and the pool makes better use of it.
-  return share >= kGrant ? share : share / 4;
+void Credit::on_demand(Account& account, std::uint64_t total) {
+  if (total <= account.wanted) return;
+  if (!std::exchange(account.is_sender, true)) {
+    ++senders_;
+    standing_ += account.standing;
+  }
+  account.wanted = total;
+  queue_if_needy(account);
 }
 
-}  // namespace
-
-Credit::Credit(std::uint64_t buffer_bytes, int nodes)
-    : standing_(standing_share(buffer_bytes, nodes)),
-      pool_(std::max(buffer_bytes - standing_ * (nodes - 1), kGrant)),
-      accounts_(nodes) {}
-
-void Credit::on_demand(int node, std::uint64_t total) {
-  accounts_[node].wanted = std::max(accounts_[node].wanted, total);
-  queue_if_needy(node);
+void Credit::on_short_demand(Account& account, std::uint32_t total) {
+  const auto growth = static_cast<std::int32_t>(total - static_cast<std::uint32_t>(account.wanted));
+  if (growth > 0) on_demand(account, account.wanted + growth);
 }
 
-void Credit::on_short_demand(int node, std::uint32_t total) {
-  const std::uint64_t wanted = accounts_[node].wanted;
-  const auto growth = static_cast<std::int32_t>(total - static_cast<std::uint32_t>(wanted));
-  if (growth > 0) on_demand(node, wanted + growth);
-}
-
-void Credit::on_receive(int node, std::uint64_t cost) {
-  Account& account = accounts_[node];
-  lent_ -= lent_to(account);
+void Credit::on_receive(Account& account, std::uint64_t cost) {
+  lent_ -= account.lent();
   account.received += cost;
-  lent_ += lent_to(account);
-  queue_if_needy(node);
+  lent_ += account.lent();
+  queue_if_needy(account);
 }
 
-bool Credit::expect_reply(int node, std::uint64_t bytes) {
-  Account& account = accounts_[node];
-  if (account.replies != 0 && lent_ + account.replies + bytes > pool_ + in_transit_) return false;
+void Credit::review(Account& account) {
+  if (!account.is_sender) return;
+  static const std::uint64_t kEighths = knob("K_EIGHTHS", 4);
+  const std::uint64_t all = limit_ * kEighths / 8;
+  std::uint64_t share = std::min(all / senders_, kMostStanding);
+  // Less than a train is only good for small puts, and the pool makes better use of it.
+  if (share < kTrainCost) share /= 4;
+  if (share == account.standing) return;
+  const std::uint64_t was_lent = account.lent();
+  standing_ -= account.standing;
+  lent_ -= was_lent;
+  // A peer that has not yet heard of its smaller share still has the larger.
+  const std::uint64_t free = std::min(all - std::min(all, standing_),
+                                      limit_ - std::min(limit_, standing_ + lent_ + was_lent));
+  account.standing = std::min(share, std::max(account.standing, free));
+  standing_ += account.standing;
+  lent_ += account.lent();
+  queue_if_needy(account);
+}
+
+bool Credit::expect_reply(Account& account, std::uint64_t bytes) {
+  if (account.replies != 0 && lent_ + account.replies + bytes > pool()) return false;
   account.replies += bytes;
   lent_ += bytes;
   return true;
 }
 
-void Credit::on_reply(int node, std::uint64_t bytes) {
-  bytes = std::min(bytes, accounts_[node].replies);
-  accounts_[node].replies -= bytes;
+void Credit::on_reply(Account& account, std::uint64_t bytes) {
+  bytes = std::min(bytes, account.replies);
+  account.replies -= bytes;
   lent_ -= bytes;
 }
 
-void Credit::queue_if_needy(int node) {
-  Account& account = accounts_[node];
-  if (account.queued || account.wanted <= covered(account)) return;
-  account.queued = true;
-  needy_.push(node);
+void Credit::queue_if_needy(Account& account) {
+  if (account.wanted > account.covered() && !std::exchange(account.is_queued, true))
+    needy_.push(&account);
 }
 
-int Credit::grant() {
-  while (!needy_.empty() && lent_ + kGrant <= pool_ + in_transit_) {
-    const int node = needy_.pop();
-    Account& account = accounts_[node];
-    account.queued = false;
+void Credit::trade(Account& account, std::uint64_t cost) {
+  if (lent_ + cost <= pool() && account.lent() < kMostTraded) extend(account, cost);
+}
+
+Credit::Account* Credit::grant() {
+  if (needy_.empty()) return nullptr;
+  // The rest is left for trades, which cost no datagram of their own.
+  static const std::uint64_t kShare = knob("K_FIFO", 5);
+  const std::uint64_t most = std::max(pool() * kShare / 8, kTrainCost);
+  const std::uint64_t size =
+      kTrainCost * std::clamp<std::uint64_t>(most / 4 / kTrainCost, 1, kMostTrainsPerGrant);
+  while (!needy_.empty() && lent_ + size <= most) {
+    Account& account = *needy_.pop();
+    account.is_queued = false;
     // One sender gets no more than stays free. It queues again when its data arrives.
-    const bool has_enough = lent_ + lent_to(account) >= pool_ + in_transit_;
-    if (has_enough || account.wanted <= covered(account)) continue;
-    lent_ -= lent_to(account);
-    account.granted = std::min(account.wanted, covered(account) + kGrant);
-    lent_ += lent_to(account);
-    queue_if_needy(node);
-    return node;
+    if (lent_ + account.lent() >= pool() || account.wanted <= account.covered()) continue;
+    extend(account, size);
+    queue_if_needy(account);
+    return &account;
   }
-  return -1;
+  return nullptr;
+}
+
+void Credit::extend(Account& account, std::uint64_t cost) {
+  lent_ -= account.lent();
+  account.granted = std::min(account.wanted, account.covered() + cost);
+  lent_ += account.lent();
 }
 
 }  // namespace landfall

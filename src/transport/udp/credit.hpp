@@ -1,69 +1,67 @@
 #pragma once
 
-#include <vector>
-
 #include "base/queue.hpp"
-#include "transport/udp/wire.hpp"
+#include "transport/udp/tuning.hpp"
 
 namespace landfall {
 
-/// What a put costs beyond its bytes: a socket charges this much for even the smallest datagram.
-inline constexpr std::uint64_t kCostPerPut = 768;
-
-/// Replies are free, so that they never wait. The asking lane has made room for them.
-constexpr std::uint64_t cost_of(Kind kind, std::uint64_t bytes, bool ends_put) {
-  return kind == Kind::reply ? 0 : bytes + (ends_put ? kCostPerPut : 0);
-}
-
-/// Shares one socket's buffer among its senders. Each may always have standing() in flight, and the
-/// rest is granted in whole trains, in turn, to those that want more. All totals only grow.
+/// Shares among its senders what may be on its way to one socket. Each may have its standing credit
+/// in flight without asking, and the rest is granted in whole trains, in turn, to those that want
+/// more. All totals only grow, so credit outlives a step.
 class Credit {
  public:
-  Credit(std::uint64_t buffer_bytes, int nodes);
-
-  std::uint64_t standing() const { return standing_; }
-  std::uint64_t granted(int node) const { return accounts_[node].granted; }
-  std::uint64_t received(int node) const { return accounts_[node].received; }
-  /// Whether everything that the sender has announced is here.
-  bool has_all(int node) const { return accounts_[node].received >= accounts_[node].wanted; }
-
-  void on_demand(int node, std::uint64_t total);
-  /// For the low bits that a fresh datagram carries.
-  void on_short_demand(int node, std::uint32_t total);
-  void on_receive(int node, std::uint64_t cost);
-  /// Bytes that are on the wire, not in the buffer: what the socket drains in a round trip.
-  void set_in_transit(std::uint64_t bytes) { in_transit_ = bytes; }
-
-  /// Makes room for a reply before its request is sent. False if the request must wait.
-  bool expect_reply(int node, std::uint64_t bytes);
-  void on_reply(int node, std::uint64_t bytes);
-
-  /// Grants one train, and returns to whom, or -1 if there is no need or no room.
-  int grant();
-
- private:
   struct Account {
+    int peer = 0;
+    std::uint64_t standing = 0;  ///< As the peer was last told.
     std::uint64_t wanted = 0;
     std::uint64_t granted = 0;
     std::uint64_t received = 0;
     std::uint64_t replies = 0;
-    bool queued = false;
+    bool is_sender = false;
+    bool is_queued = false;
+
+    std::uint64_t covered() const { return std::max(granted, received + standing); }
+    std::uint64_t lent() const { return covered() - received - standing; }
+    /// Whether everything that the sender has announced is here.
+    bool has_all() const { return received >= wanted; }
   };
 
-  std::uint64_t covered(const Account& account) const {
-    return std::max(account.granted, account.received + standing_);
-  }
-  std::uint64_t lent_to(const Account& account) const {
-    return covered(account) - account.received - standing_;
-  }
-  void queue_if_needy(int node);
+  /// Both ends know `first_standing`, which every peer has until it is told more.
+  Credit(std::uint64_t limit, std::uint64_t first_standing)
+      : limit_(limit), first_standing_(first_standing) {}
 
-  std::uint64_t standing_;
-  std::uint64_t pool_;
-  std::uint64_t in_transit_ = 0;
+  Account account_for(int peer) const { return {peer, first_standing_}; }
+  void set_limit(std::uint64_t bytes) { limit_ = bytes; }
+  /// All that senders have been allowed, beyond their first standing credit.
+  std::uint64_t promised() const { return standing_ + lent_; }
+
+  void on_demand(Account& account, std::uint64_t total);
+  /// For the low bits that a fresh datagram carries.
+  void on_short_demand(Account& account, std::uint32_t total);
+  void on_receive(Account& account, std::uint64_t cost);
+  /// Brings the standing credit up to date, before the peer is told.
+  void review(Account& account);
+
+  /// Makes room for a reply before its request is sent. False if the request must wait.
+  bool expect_reply(Account& account, std::uint64_t bytes);
+  void on_reply(Account& account, std::uint64_t bytes);
+
+  /// Data for the peer brings it the credit for as large a reply, if it wants that.
+  void trade(Account& account, std::uint64_t cost);
+  /// Makes one grant. Null if there is no need or no room.
+  Account* grant();
+
+ private:
+  std::uint64_t pool() const { return std::max(limit_ - std::min(limit_, standing_), kTrainCost); }
+  void extend(Account& account, std::uint64_t cost);
+  void queue_if_needy(Account& account);
+
+  std::uint64_t limit_;
+  std::uint64_t first_standing_;
+  std::uint64_t standing_ = 0;  ///< Of all senders.
+  std::uint64_t senders_ = 0;
   std::uint64_t lent_ = 0;
-  std::vector<Account> accounts_;
-  Queue<int> needy_;
+  Queue<Account*> needy_;
 };
 
 }  // namespace landfall

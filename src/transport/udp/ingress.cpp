@@ -17,9 +17,7 @@ std::optional<Datagram> Ingress::open(Bytes bytes) {
     return datagram;
   }
   const Header& header = datagram->header;
-  if (header.kind == Kind::ack || header.kind == Kind::busy) {
-    probes_.on_answer(header.node, header.kind == Kind::busy || (header.flags & kFullProbe) != 0);
-  }
+  if (header.kind == Kind::ack) probes_.on_answer(header.sender, (header.flags & kFullProbe) != 0);
   if ((header.flags & kFragment) != 0) datagram = join(*datagram);
   return datagram;
 }
@@ -29,8 +27,8 @@ std::optional<Datagram> Ingress::join(const Datagram& fragment) {
   const std::optional<Fragment> place = take<Fragment>(part);
   const auto is_valid = [&] {
     const std::size_t end = place->offset + part.size();
-    return !part.empty() && place->offset % kCacheLine == 0 &&
-           (end == place->total || (end < place->total && end % kCacheLine == 0));
+    return !part.empty() && place->offset % kGrain == 0 &&
+           (end == place->total || (end < place->total && end % kGrain == 0));
   };
   if (!place || !is_valid()) {
     counts_.rejected.add();
@@ -40,8 +38,8 @@ std::optional<Datagram> Ingress::join(const Datagram& fragment) {
   Header header = fragment.header;
   auto partial = std::ranges::find_if(partials_, [&](const Partial& each) {
     return each.payload_crc == place->payload_crc && each.payload.size() == place->total &&
-           each.header.number == header.number && each.header.node == header.node &&
-           each.header.kind == header.kind && each.header.window == header.window;
+           each.header.number == header.number && each.header.sender == header.sender &&
+           each.header.kind == header.kind;
   });
   if (partial == partials_.end()) {
     if (partials_.size() == kMostPartials) partials_.pop_back();
@@ -49,10 +47,10 @@ std::optional<Datagram> Ingress::join(const Datagram& fragment) {
     partial = partials_.begin();
   }
   std::ranges::copy(part, partial->payload.begin() + place->offset);
-  for (std::size_t line = 0; line < divide_up(part.size(), kCacheLine); ++line) {
-    partial->lines.set(place->offset / kCacheLine + line);
+  for (std::size_t grain = 0; grain < divide_up(part.size(), kGrain); ++grain) {
+    partial->grains.set(place->offset / kGrain + grain);
   }
-  if (partial->lines.count() != divide_up(place->total, kCacheLine)) return std::nullopt;
+  if (partial->grains.count() != divide_up(place->total, kGrain)) return std::nullopt;
 
   joined_ = std::move(partial->payload);
   partials_.erase(partial);

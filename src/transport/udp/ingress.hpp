@@ -26,7 +26,7 @@ class Ingress {
     Header header;
     std::uint32_t payload_crc;
     std::vector<std::byte> payload;
-    std::bitset<65536 / kCacheLine> lines;
+    std::bitset<65536 / kGrain> grains;
   };
 
   std::optional<Datagram> join(const Datagram& fragment);

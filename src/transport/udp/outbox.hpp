@@ -6,16 +6,15 @@
 #include "transport/udp/inbox.hpp"
 #include "transport/udp/pacer.hpp"
 #include "transport/udp/path.hpp"
+#include "transport/udp/piece.hpp"
 
 namespace landfall {
 
-/// The sending half of a channel: remembers each Item until it has taken effect at the peer.
-template <class Item>
+/// The sending half of a connection: remembers each piece until it has taken effect at the peer.
 class Outbox {
  public:
-  /// With a `pacer`, resends wait for it.
-  Outbox(std::uint64_t first_number, Duration least_wait, Pacer* pacer = nullptr)
-      : first_(first_number), path_(least_wait), pacer_(pacer) {}
+  /// Resends wait for the `pacer`.
+  Outbox(std::uint64_t first_number, Pacer& pacer) : first_(first_number), pacer_(pacer) {}
 
   bool empty() const { return entries_.empty(); }
   std::size_t room() const { return kReach - entries_.size(); }
@@ -23,47 +22,60 @@ class Outbox {
   Path& path() { return path_; }
   const Path& path() const { return path_; }
 
-  /// Returns the item's number.
-  std::uint64_t add(Item item, bool ordered, Time now) {
-    entries_.push({std::move(item), now, ordered});
+  /// Calls send(number, piece).
+  template <class Send>
+  void add(Piece piece, Time now, Send send) {
+    entries_.push({std::move(piece), now});
     ++travelling_;
     path_.on_send(now);
     path_.set_held(false);
-    return first_ + entries_.size() - 1;
+    send(first_ + entries_.size() - 1, entries_.back().piece);
   }
 
-  /// Calls done(item) for each item that has now taken effect. False if the peer acknowledges
-  /// what was never sent.
+  /// Takes the feedback of any datagram, whose echo was sent at `echo`. Calls done(piece) for each
+  /// piece that has now taken effect. False if the peer acknowledges what was never sent.
   template <class Done>
-  bool acknowledge(const Datagram& ack, Time now, Done done) {
-    const std::uint64_t next = ack.header.number;
-    if (next > first_ + entries_.size() || ack.payload.size() % 8 != 0) return false;
-    const Time echo = path_.on_ack(ack.header, now);
+  bool acknowledge(const Datagram& datagram, Time echo, Time now, Done done) {
+    const Feedback& feedback = datagram.header.feedback;
+    const bool is_ack = datagram.header.kind == Kind::ack;
+    const Bytes bits = is_ack ? datagram.payload : Bytes();
+    if (feedback.next > first_ + entries_.size() || bits.size() % 8 != 0) return false;
     const std::size_t known_lost = lost_.size();
     arrivals_ = 0;
-    if (next > first_) {
+    if (feedback.next > first_) {
       path_.on_progress(now);
       path_.on_life(now);
     }
-    for (; first_ < next; ++first_) {
-      const Entry entry = entries_.pop();
-      if (!entry.arrived) on_arrival(entry);
-      if (!entry.arrived || entry.ordered) done(entry.item);
+    for (; first_ < feedback.next; ++first_) {
+      Entry entry = entries_.pop();
+      if (!entry.is_done()) done(entry.piece);
+      on_arrival(entry);
     }
-    read_bits(next / 64 * 64, ack.payload, now, done);
-    if (arrivals_ != 0) futile_ = {};
-    if (find_losses(echo) && pacer_ != nullptr) pacer_->on_lost_resend();
-    if (pacer_ != nullptr) pacer_->on_outcomes(arrivals_, lost_.size() - known_lost, now);
+    read_bits(feedback.next / 64 * 64, bits, now, done);
+    const bool is_whole = is_ack || (feedback.flags & Feedback::kHasGap) == 0;
+    if (is_whole && find_losses(echo)) pacer_.on_lost_resend();
+    pacer_.on_outcomes(arrivals_, lost_.size() - known_lost, now);
     path_.set_held(travelling_ == 0 && !lost_.empty());
     return true;
   }
 
-  /// Calls send(number, item) for each lost item. It keeps its number, so it lands only once.
+  /// Calls has_arrived(piece) for each unordered piece that is still out. It may change the piece,
+  /// or say that the peer is known to have it.
+  template <class HasArrived>
+  void revise(HasArrived has_arrived) {
+    for (std::size_t i = 0; i < entries_.size(); ++i) {
+      Entry& entry = entries_[i];
+      if (!entry.arrived && !entry.is_ordered() && has_arrived(entry.piece)) on_arrival(entry);
+    }
+    for (; !entries_.empty() && entries_.front().is_done(); ++first_) entries_.pop();
+  }
+
+  /// Calls send(number, piece) for each lost piece. It keeps its number, so it lands only once.
   template <class Send>
   void resend(Time now, Send send) {
     while (!lost_.empty()) {
       const bool is_missing = lost_.front() >= first_ && !entries_[lost_.front() - first_].arrived;
-      if (is_missing && pacer_ != nullptr && !pacer_->admits(now)) return;
+      if (is_missing && !pacer_.admits(now)) return;
       const std::uint64_t number = lost_.pop();
       path_.set_held(false);
       if (!is_missing) continue;
@@ -72,36 +84,41 @@ class Outbox {
       entry.sent = now;
       entry.resent = true;
       path_.on_send(now);
-      send(number, entry.item);
+      send(number, entry.piece);
     }
   }
 
-  /// Since anything arrived: how many rounds of resends, and how many items in all, have been lost.
+  /// Since anything arrived: how many rounds of resends, and how many pieces in all, were lost.
   struct Futility {
     int rounds = 0;
-    int items = 0;
+    int pieces = 0;
   };
 
   /// Once, if that is too much for chance, or the pacer leaves no time to find out.
   std::optional<Futility> take_futility() {
-    const bool is_paced = pacer_ != nullptr && pacer_->rate() != 0;
-    if (is_paced ? futile_.items == 0 : futile_.rounds < (futile_.items >= 8 ? 2 : 5))
+    if (pacer_.rate() != 0 ? futile_.pieces == 0 : futile_.rounds < (futile_.pieces >= 8 ? 2 : 5))
       return std::nullopt;
     return std::exchange(futile_, {});
   }
 
  private:
   struct Entry {
-    Item item;
+    Piece piece;
     Time sent;  ///< kNever while it waits in lost_.
-    bool ordered = false;
     bool arrived = false;
     bool resent = false;
+
+    bool is_ordered() const { return (piece.flags & kOrdered) != 0; }
+    /// The peer holds an ordered piece until the gap below it closes.
+    bool is_done() const { return arrived && !is_ordered(); }
   };
 
-  void on_arrival(const Entry& entry) {
+  void on_arrival(Entry& entry) {
+    if (std::exchange(entry.arrived, true)) return;
     ++arrivals_;
     if (entry.sent != kNever) --travelling_;
+    // Small pieces pass where large ones vanish.
+    if (entry.resent || entry.piece.payload().size() > kSmallPayload) futile_ = {};
   }
 
   template <class Done>
@@ -111,12 +128,10 @@ class Outbox {
         const std::uint64_t number = base + std::countr_zero(rest);
         if (number - first_ >= entries_.size() || entries_[number - first_].arrived) continue;
         Entry& entry = entries_[number - first_];
-        entry.arrived = true;
         on_arrival(entry);
         highest_arrived_ = std::max(highest_arrived_, number);
         path_.on_progress(now);
-        // The peer holds an ordered item until the gap below it closes.
-        if (!entry.ordered) done(entry.item);
+        if (entry.is_done()) done(entry.piece);
       }
     }
   }
@@ -132,7 +147,7 @@ class Outbox {
         entry.sent = kNever;
         lost_.push(first_ + i);
         --travelling_;
-        ++futile_.items;
+        ++futile_.pieces;
         is_again |= entry.resent;
       } else if (first_ + i < highest_arrived_ && !entry.resent) {
         suspect = std::min(suspect, entry.sent);
@@ -150,10 +165,10 @@ class Outbox {
   std::uint64_t highest_arrived_ = 0;
   Queue<std::uint64_t> lost_;
   std::size_t travelling_ = 0;  ///< Neither arrived nor known to be lost.
-  std::size_t arrivals_ = 0;    ///< That the current acknowledgment shows.
+  std::size_t arrivals_ = 0;    ///< That the current feedback shows.
   Futility futile_;
   Path path_;
-  Pacer* pacer_;
+  Pacer& pacer_;
 };
 
 }  // namespace landfall

@@ -10,7 +10,7 @@ constexpr Duration kFullProbePeriod = milliseconds(250);
 /// A cut of 2 s leaves one second to hear the peer again, and four probes may all be lost.
 constexpr Duration kHarmlessSilence = milliseconds(2000);
 constexpr Duration kUrgentProbePeriod = milliseconds(50);
-/// When its turn comes, a channel still has time for more than twenty probes.
+/// When its turn comes, a connection still has time for more than twenty probes.
 constexpr Duration kMostUnasked = milliseconds(1250);
 constexpr Duration kLeastAllowance = microseconds(300);
 constexpr Duration kMostAllowance = milliseconds(100);
@@ -25,28 +25,50 @@ void Path::begin_waiting(Time now) {
   on_life(now);
 }
 
-Time Path::on_ack(const Header& ack, Time now) {
-  const Time echo = now - microseconds(stamp_of(now) - ack.stamp);
-  if (echo > newest_echo_ + microseconds(1)) {
-    newest_echo_ = echo;
-    // A pause of either end is no reason to probe lazily afterwards.
-    const Duration sample = std::min(now - echo, kFullProbePeriod);
-    if (least_round_trip_ == Duration::max()) round_trip_ = sample;
-    least_round_trip_ = std::min(least_round_trip_, sample);
-    queueing_ = sample - least_round_trip_;
-    spread_ += (std::chrono::abs(sample - round_trip_) - spread_) / 4;
-    round_trip_ += (sample - round_trip_) / 8;
-  }
-  const Duration seen = std::max<Duration>(microseconds(ack.source) * 3 / 2,
-                                           reorder_allowance_ - reorder_allowance_ / 256);
-  reorder_allowance_ = std::clamp(seen, kLeastAllowance, kMostAllowance);
+Time Path::echo_in(const Header& header, Time now) {
+  if ((header.feedback.flags & Feedback::kHasEcho) == 0) return Time::min();
+  return now - microseconds(stamp_of(now) - header.feedback.echo);
+}
+
+bool Path::on_feedback(const Header& header, const Arrival& arrival) {
+  const Feedback& feedback = header.feedback;
+  const Time now = arrival.read;
+  const Time echo = echo_in(header, now);
+  reorder_allowance_ = std::max(reorder_allowance_, feedback.reordering.get() * 3 / 2);
+  reorder_allowance_ = std::min(reorder_allowance_, kMostAllowance);
   // A late copy of an answer says nothing about the path now.
-  if ((ack.flags & kFullProbe) != 0 && echo > newest_full_echo_ + microseconds(1)) {
+  if (header.kind == Kind::ack && (header.flags & kFullProbe) != 0 &&
+      echo > newest_full_echo_ + microseconds(1)) {
     newest_full_echo_ = echo;
     is_proven_ = true;
     on_life(now);
   }
-  return echo;
+  if (echo <= newest_echo_ + microseconds(1)) return false;
+  newest_echo_ = echo;
+  reorder_allowance_ = std::max(reorder_allowance_ - reorder_allowance_ / 256, kLeastAllowance);
+  // A pause of either end is no reason to probe lazily afterwards.
+  const Duration sample =
+      std::clamp<Duration>(now - echo - feedback.held.get(), {}, kFullProbePeriod);
+  if (least_round_trip_ == Duration::max()) round_trip_ = sample;
+  least_round_trip_ = std::min(least_round_trip_, sample);
+  spread_ += (std::chrono::abs(sample - round_trip_) - spread_) / 4;
+  round_trip_ += (sample - round_trip_) / 8;
+  const Duration at_peer = feedback.waited.get() + feedback.held.get();
+  if (feedback.waited.is_exact())
+    time_queue(header, std::max(arrival.queued - echo - at_peer, Duration{}));
+  return true;
+}
+
+void Path::time_queue(const Header& header, Duration in_network) {
+  const Feedback& feedback = header.feedback;
+  const auto at_peer = (feedback.waited.get() + feedback.held.get()) / microseconds(1);
+  const std::uint32_t way_out = header.stamp - static_cast<std::uint32_t>(at_peer) - feedback.echo;
+  least_in_network_ = std::min(least_in_network_, in_network);
+  // The clocks drift apart, but the way out cannot have grown by more than the round trip has.
+  queueing_ =
+      std::clamp<Duration>(microseconds(static_cast<std::int32_t>(way_out - least_way_out_)), {},
+                           in_network - least_in_network_);
+  least_way_out_ = way_out - static_cast<std::uint32_t>(queueing_ / microseconds(1));
 }
 
 void Path::on_progress(Time now) {
@@ -67,7 +89,7 @@ Time Path::small_probe_at() const {
     const Time proof = suspect_sent_ + reorder_allowance_ + microseconds(5);
     if (last_sent_ < proof) return proof;
   }
-  Duration wait = std::max(round_trip_ + 2 * spread_, least_wait_);
+  Duration wait = round_trip_ + 2 * spread_ + least_wait_;
   // At the end of a transfer the queues that stretched the round trip are draining.
   if (!backlogged_ && least_round_trip_ < wait)
     wait = std::min(wait, 2 * least_round_trip_ + least_wait_);

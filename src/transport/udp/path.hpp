@@ -1,11 +1,12 @@
 #pragma once
 
 #include "base/silence.hpp"
-#include "transport/udp/wire.hpp"
+#include "transport/udp/inbox.hpp"
 
 namespace landfall {
 
-/// The timing of one channel: its round trip, how far it reorders, when to probe, and its silence.
+/// The timing of one connection: its round trip, how far it reorders, when to probe, and its
+/// silence.
 ///
 /// No timer ever resends. A timer sends a probe, and a datagram counts as lost only when the peer
 /// has seen something sent clearly later. So a peer that is merely slow causes no resends.
@@ -13,10 +14,10 @@ class Path {
  public:
   enum class Probe { none, small, full };
 
-  /// `least_wait` is the longest that a healthy peer sits on an acknowledgment.
-  explicit Path(Duration least_wait) : least_wait_(least_wait) {}
+  /// The longest that a healthy peer sits on an acknowledgment of what is out now.
+  void set_ack_delay(Duration delay) { least_wait_ = delay + delay / 2; }
 
-  /// The channel has begun to wait for its peer: for an acknowledgment, or for credit.
+  /// The connection has begun to wait for its peer: for an acknowledgment, or for credit.
   void begin_waiting(Time now);
   void on_send(Time now) { last_sent_ = now; }
   /// Whether the sender has more to send, which will reveal a loss without any probe.
@@ -26,8 +27,10 @@ class Path {
     is_held_ = held;
     is_proven_ = is_proven_ && held;
   }
-  /// Returns when the newest datagram that the peer has seen was sent.
-  Time on_ack(const Header& ack, Time now);
+  /// When the newest datagram that the peer has seen was sent, or the beginning of time.
+  static Time echo_in(const Header& header, Time now);
+  /// True if that is news, and so has timed the path anew.
+  bool on_feedback(const Header& header, const Arrival& arrival);
   /// Something new was acknowledged or granted.
   void on_progress(Time now);
   /// The peer has shown that it hears what we need it to hear.
@@ -38,10 +41,13 @@ class Path {
   Duration reorder_allowance() const { return reorder_allowance_; }
   Duration round_trip() const { return round_trip_; }
   Duration least_round_trip() const { return least_round_trip_; }
-  /// How much longer than the best the latest round trip took.
+  /// How long the datagram that was last timed waited on its way to the peer's socket. A node's
+  /// incoming queue delays its acknowledgments too, and sending less would not shorten that.
   Duration queueing() const { return queueing_; }
+  /// Whether a round trip is mostly distance, and not waiting for links or cores.
+  bool is_distance() const { return round_trip_ / 2 < least_in_network_; }
 
-  // These count only while the channel waits.
+  // These count only while the connection waits.
   Time deadline() const { return std::min(small_probe_at(), full_probe_at_); }
   Probe take_probe(Time now);
   Time full_probe_at() const { return full_probe_at_; }
@@ -53,12 +59,15 @@ class Path {
   }
 
  private:
+  void time_queue(const Header& header, Duration in_network);
   Time small_probe_at() const;
 
-  Duration least_wait_;
+  Duration least_wait_{};
   Duration round_trip_{};
   Duration spread_ = std::chrono::microseconds(500);
   Duration least_round_trip_ = Duration::max();
+  Duration least_in_network_ = Duration::max();  ///< Without the waits in both sockets.
+  std::uint32_t least_way_out_ = 0;              ///< In microseconds, plus the clocks' offset.
   Duration queueing_{};
   Duration reorder_allowance_ = std::chrono::milliseconds(1);
   Time newest_echo_;

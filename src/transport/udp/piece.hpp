@@ -1,38 +1,57 @@
 #pragma once
 
-#include "transport/rma_transport.hpp"
-#include "transport/udp/wire.hpp"
+#include <vector>
+
+#include "transport/transport.hpp"
+#include "transport/udp/tuning.hpp"
 
 namespace landfall {
 
-/// What one datagram of a flow carries: part of a write, a request, or part of a reply.
+class BlockQueue;
+
+/// What one numbered datagram carries.
 struct Piece {
   Kind kind = Kind::put;
   std::uint8_t flags = kEndsPut;
-  std::uint16_t region = 0;
-  AccessId id = {};  ///< At the node that posted the access.
-  std::uint64_t offset = 0;
-  Bytes data = {};  ///< Empty if `operands` is the payload, or holds it.
-  /// A get asks for `bytes`, and `operand` is the offset that its reply starts at.
-  /// The reply to an atomic is `operand`.
-  Operands operands = {};
+  Address address = {};
+  Bytes data = {};                    ///< In the memory of a rank.
+  std::vector<std::byte> owned = {};  ///< The payload, if there is no `data`.
+  std::uint32_t reply_bytes = 0;      ///< What its sender must make room for.
+  BlockQueue* queue = nullptr;        ///< That a block came from.
 
-  Header header() const {
-    return {.kind = kind,
-            .flags = flags,
-            .target = region,
-            .offset = offset,
-            .source = std::bit_cast<std::uint32_t>(id)};
-  }
-  Bytes payload() const {
-    if (!data.empty()) return data;
-    return kind == Kind::reply ? bytes_of(operands.operand) : bytes_of(operands);
-  }
-  /// What its sender must make room for.
-  std::uint64_t reply_bytes() const {
-    if (kind == Kind::get) return operands.bytes;
-    return kind == Kind::atomic && operands.fetches != 0 ? sizeof(std::uint64_t) : 0;
-  }
+  Bytes payload() const { return data.empty() ? owned : data; }
+  AccessId access() const { return std::bit_cast<AccessId>(address.source); }
+};
+
+constexpr bool is_one_sided(Kind kind, const Address& address) {
+  return kind <= Kind::reply && address.region == 0;
+}
+
+/// In units of credit. Replies are free, so that they never wait: their asker has made room.
+constexpr std::uint64_t cost_of(Kind kind, std::uint8_t flags, const Address& address,
+                                std::uint64_t bytes) {
+  if (kind == Kind::cancel) return address.offset;
+  return kind >= Kind::reply ? 0 : bytes + ((flags & kEndsPut) != 0 ? kCostPerPut : 0);
+}
+inline std::uint64_t cost_of(const Piece& piece) {
+  return cost_of(piece.kind, piece.flags, piece.address, piece.payload().size());
+}
+inline std::uint64_t cost_of(const Datagram& datagram) {
+  const Header& header = datagram.header;
+  return cost_of(header.kind, header.flags, header.address, datagram.payload.size());
+}
+
+inline std::vector<std::byte> copy_of(Bytes bytes) { return {bytes.begin(), bytes.end()}; }
+
+/// A datagram that must outlast its socket's buffer.
+struct KeptDatagram {
+  explicit KeptDatagram(const Datagram& datagram)
+      : header(datagram.header), payload(copy_of(datagram.payload)) {}
+
+  Datagram view() const { return {header, payload}; }
+
+  Header header;
+  std::vector<std::byte> payload;
 };
 
 }  // namespace landfall

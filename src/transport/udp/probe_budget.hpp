@@ -7,8 +7,8 @@
 
 namespace landfall {
 
-/// Bounds the probes of one socket, however many of its channels wait. A thousand that all probed
-/// would make the very silence that they look for. See journal/shared-links.md.
+/// Bounds the probes of one socket, however many of its connections wait. A thousand that all
+/// probed would make the very silence that they look for. See journal/shared-links.md.
 class ProbeBudget {
  public:
   /// Each answer pays for another small probe.

@@ -34,7 +34,7 @@ std::size_t train_length(std::span<const Outgoing> datagrams) {
     segment = std::max(segment, next.size());
     useful += next.size();
     const std::size_t total = last * segment + next.size();
-    if (next.node != datagrams[0].node || total > kTrainBytes) break;
+    if (next.peer != datagrams[0].peer || total > kTrainBytes) break;
     if (total - useful <= useful / kUsefulPerPadding) length = last + 1;
   }
   return length;
@@ -99,7 +99,7 @@ UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread, PathLimi
   };
   set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO, "forbid IP fragments");
   set(SOL_UDP, UDP_GRO, config.offload ? 1 : 0, "set UDP_GRO");
-  if (thread == kRankSocket) set(SOL_SOCKET, SO_TIMESTAMPNS, 1, "set SO_TIMESTAMPNS");
+  if (thread != kControl) set(SOL_SOCKET, SO_TIMESTAMPNS, 1, "set SO_TIMESTAMPNS");
 }
 
 void UdpSocket::send(std::span<const Outgoing> datagrams) {
@@ -127,7 +127,7 @@ void UdpSocket::send(std::span<const Outgoing> datagrams) {
 void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
   const auto segment =
       static_cast<std::uint16_t>(std::ranges::max(datagrams, {}, &Outgoing::size).size());
-  const int peer = datagrams[0].node;
+  const int peer = datagrams[0].peer;
   const int node = thread_ == kRankSocket ? config_.job.places[peer].node : peer;
   const Endpoint& endpoint = config_.endpoints[node];
   const std::uint16_t port =
@@ -187,7 +187,7 @@ void UdpSocket::on_refusal(const Train& train) {
   }
 }
 
-std::span<const UdpSocket::Arrival> UdpSocket::receive() {
+std::span<const UdpSocket::Received> UdpSocket::receive() {
   for (std::size_t i = 0; i < kInlets; ++i) {
     Inlet& inlet = inlets_[i];
     inlet.part = {inlet.bytes.data(), inlet.bytes.size()};

@@ -15,9 +15,9 @@ namespace landfall {
 /// trains, and takes them so.
 class UdpSocket {
  public:
-  struct Arrival {
+  struct Received {
     Bytes bytes;
-    Duration waited;  ///< In the socket. Only a rank's socket measures it.
+    Duration waited;  ///< In the socket.
   };
 
   UdpSocket(Fd socket, const EngineConfig& config, int thread, PathLimits& paths, Counts& counts);
@@ -27,7 +27,7 @@ class UdpSocket {
   /// What the kernel refuses is lost, as on any network, and the protocol sends it again.
   void send(std::span<const Outgoing> datagrams);
   /// What has arrived, without waiting. Valid until the next call.
-  std::span<const Arrival> receive();
+  std::span<const Received> receive();
   /// Whether the last receive() may have left more in the socket.
   bool may_have_more() const { return may_have_more_; }
 
@@ -66,7 +66,7 @@ class UdpSocket {
 
   std::unique_ptr<Inlet[]> inlets_;
   std::vector<mmsghdr> arrivals_;
-  std::vector<Arrival> received_;
+  std::vector<Received> received_;
 };
 
 }  // namespace landfall

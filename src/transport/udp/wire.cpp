@@ -20,7 +20,7 @@ std::uint32_t crc_of(Bytes bytes) { return extend(~0U, bytes); }
 
 void seal(Header& header, Bytes payload, const JobKey& key, int from, int to, int thread) {
   header.key = key;
-  header.node = static_cast<std::uint16_t>(from);
+  header.sender = static_cast<std::uint16_t>(from);
   header.length = static_cast<std::uint16_t>(payload.size());
   const Bytes covered = bytes_of(header).subspan(sizeof header.crc);
   header.crc = extend(extend(seed_for(to, thread), covered), payload);
@@ -31,8 +31,9 @@ std::optional<Datagram> unseal(Bytes bytes, const JobMap& job, int node, int thr
   const std::optional<Header> header = take<Header>(rest);
   if (!header || ((header->key[0] ^ job.key[0]) | (header->key[1] ^ job.key[1])) != 0) return {};
   const bool is_rank = thread == kRankSocket;
-  if (header->length > rest.size() || header->node >= (is_rank ? job.ranks : job.nodes)) return {};
-  if (is_rank ? job.places[header->node].node == job.places[node].node : header->node == node)
+  if (header->length > rest.size() || header->sender >= (is_rank ? job.ranks : job.nodes))
+    return {};
+  if (is_rank ? job.places[header->sender].node == job.places[node].node : header->sender == node)
     return {};
   const Bytes covered = bytes.first(sizeof(Header) + header->length).subspan(sizeof header->crc);
   if (extend(seed_for(node, thread), covered) != header->crc) return {};

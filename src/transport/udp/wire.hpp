@@ -9,52 +9,95 @@ namespace landfall {
 
 enum class Kind : std::uint8_t {
   // Numbered, and resent until acknowledged.
-  block,    ///< Part of a collective's block, for an open window.
-  put,      ///< Part of a one-sided put.
+  put,      ///< Part of a block or of a one-sided put.
   get,      ///< Carries Operands: see Piece.
   atomic,   ///< Carries Operands.
   reply,    ///< To a get or a fetching atomic.
   message,  ///< A vote or a decision.
+  ask,      ///< Blocks wait until their targets have opened this region.
+  notice,   ///< Answers that, with a bit for each target that has.
+  cancel,   ///< No more comes for this region. Its `offset` is credit that will stay unused.
   // Not numbered.
-  ack,
-  probe,  ///< Asks for an acknowledgment.
-  busy,   ///< Answers a probe for a window that is not open.
+  ack,    ///< Has a bit for each number from the first missing one, rounded down to 64.
+  probe,  ///< Asks for an acknowledgment. Its `offset` is the whole demand.
   heartbeat,
   alarm,
 };
 
 enum Flag : std::uint8_t {
-  kOrdered = 1,      ///< Takes effect only after every lower number of its channel.
-  kEndsPut = 2,      ///< The last piece of its put.
-  kFullProbe = 4,    ///< A probe of full size, or the acknowledgment that answers one.
-  kWantsCredit = 8,  ///< `demand` is valid.
-  kAckNow = 16,      ///< Its sender is running out of window.
-  kBulk = 32,        ///< A put that the cache should not keep.
-  kFragment = 128,   ///< The payload is a Fragment, and then that part of the real one.
+  kOrdered = 1,     ///< Takes effect only after every lower number of its connection.
+  kEndsPut = 2,     ///< The last piece of its put.
+  kFullProbe = 4,   ///< A probe of full size, or the acknowledgment that answers one.
+  kEager = 8,       ///< Its region may not be open yet.
+  kAckNow = 16,     ///< Its sender needs the window that it takes.
+  kBulk = 32,       ///< A put that the cache should not keep.
+  kAllOpen = 64,    ///< All targets at its sender have opened the region.
+  kFragment = 128,  ///< The payload is a Fragment, and then that part of the real one.
 };
 
-/// The front of every datagram. An acknowledgment reads the fields as the comments' second halves
-/// say, and its payload has a bit for each number from the first missing one, rounded down to 64.
+/// Where a piece takes effect.
+struct Address {
+  std::uint64_t region = 0;  ///< A RegionId, or 0 for the heap.
+  std::uint64_t offset = 0;  ///< In the block, the heap or the reply.
+  std::uint32_t source = 0;  ///< A block's team rank, or an AccessId.
+  std::uint32_t target = 0;  ///< Among the ranks that the receiver serves.
+};
+
+/// A time of up to two seconds, in two bytes.
+class ShortTime {
+ public:
+  ShortTime() = default;
+  explicit ShortTime(Duration time)
+      : units_(static_cast<std::uint16_t>(std::clamp<std::int64_t>(time / kUnit, 0, UINT16_MAX))) {}
+
+  Duration get() const { return units_ * kUnit; }
+  bool is_exact() const { return units_ != UINT16_MAX; }
+
+ private:
+  static constexpr Duration kUnit = std::chrono::microseconds(32);
+
+  std::uint16_t units_ = 0;
+};
+
+/// The state of a connection at one end. Every datagram carries it, so data acknowledges data.
+struct Feedback {
+  enum Flag : std::uint16_t {
+    kHasEcho = 1,
+    kHasGap = 2,  ///< A number above `next` has come. Only an acknowledgment says which.
+    kQueued = 4,  ///< This end's datagrams wait too long on their way.
+  };
+
+  std::uint64_t next = 0;  ///< The first missing number.
+  // In units of credit. The first two are the low bits of totals.
+  std::uint32_t demand = 0;
+  std::uint32_t granted = 0;
+  std::uint32_t standing = 0;
+  std::uint32_t echo = 0;     ///< The newest stamp that has come.
+  ShortTime waited = {};      ///< How long that lay in the socket,
+  ShortTime held = {};        ///< and how long ago it was read.
+  ShortTime reordering = {};  ///< The most that a datagram has lately been overtaken by.
+  std::uint16_t flags = 0;
+};
+
+/// The front of every datagram.
 struct Header {
-  std::uint32_t crc = 0;  ///< CRC32C of the rest, seeded with the receiving node and thread.
+  std::uint32_t crc = 0;  ///< CRC32C of the rest, seeded with the receiver and its thread.
   Kind kind = Kind::probe;
   std::uint8_t flags = 0;
-  std::uint16_t node = 0;  ///< The sending node or, between ranks, the sending rank.
+  std::uint16_t sender = 0;  ///< A node or, between ranks, a rank.
   JobKey key = {};
-  std::uint64_t number = 0;  ///< In its channel | the first missing number
-  std::uint32_t stamp = 0;   ///< The sender's clock | the newest stamp received
-  std::uint16_t length = 0;  ///< Of the payload. Padding may follow it.
-  std::uint16_t target = 0;  ///< A local rank of the receiving node | how long it was held
-  std::uint64_t offset = 0;  ///< In the block, heap or reply; a probe's demand | credit granted
-  std::uint64_t window = 0;  ///< Of a stream | that, or a lane's standing credit
-  std::uint32_t source = 0;  ///< A block's team rank, or an AccessId | reordering seen, in µs
-  std::uint32_t demand = 0;  ///< The low bits of all the credit that the sender has wanted so far.
+  std::uint64_t number = 0;      ///< In its connection. Probes have a count of their own.
+  std::uint32_t stamp = 0;       ///< The sender's clock.
+  std::uint16_t wall_stamp = 0;  ///< The job's: see QueueMeter.
+  std::uint16_t length = 0;      ///< Of the payload. Padding may follow it.
+  Address address = {};
+  Feedback feedback = {};
 };
-static_assert(sizeof(Header) == 64 && std::has_unique_object_representations_v<Header>);
+static_assert(sizeof(Header) == 96 && std::has_unique_object_representations_v<Header>);
 
 struct Fragment {
   std::uint32_t payload_crc;
-  std::uint16_t offset;  ///< In whole cache lines.
+  std::uint16_t offset;  ///< In whole grains.
   std::uint16_t total;
 };
 
@@ -63,21 +106,33 @@ struct Datagram {
   Bytes payload;
 };
 
+struct Outgoing {
+  Header header;
+  Bytes payload;
+  int peer = 0;
+  bool may_join_train = true;
+
+  std::size_t size() const { return sizeof header + payload.size(); }
+};
+
 inline constexpr std::size_t kIpAndUdpHeaders = 28;
 /// The most that one send may hand the kernel to cut into datagrams.
 inline constexpr std::size_t kTrainBytes = 65535 - kIpAndUdpHeaders;
 inline constexpr std::size_t kTrainDatagrams = 64;
+/// Pieces are cut at multiples of this. With whole cache lines, 8 KiB would take seven datagrams of
+/// 1,500 bytes and not six.
+inline constexpr std::size_t kGrain = 32;
 
-/// Whole cache lines.
 constexpr std::size_t max_payload(int mtu) {
-  return (mtu - kIpAndUdpHeaders - sizeof(Header)) / kCacheLine * kCacheLine;
+  return (mtu - kIpAndUdpHeaders - sizeof(Header)) / kGrain * kGrain;
 }
 
-/// Pieces as equal as whole cache lines allow, since a train has one segment size.
-constexpr std::uint16_t piece_size(std::uint64_t bytes, std::size_t max_payload) {
-  const std::uint64_t pieces = divide_up(bytes, max_payload);
-  return static_cast<std::uint16_t>(pieces == 1 ? bytes
-                                                : round_up(divide_up(bytes, pieces), kCacheLine));
+/// Pieces as equal as can be, since a train has one segment size, and of whole cache lines if that
+/// takes no more of them.
+constexpr std::size_t piece_size(std::uint64_t bytes, std::size_t max_payload) {
+  if (bytes <= max_payload) return bytes;
+  const std::uint64_t even = divide_up(bytes, divide_up(bytes, max_payload));
+  return std::min<std::size_t>(round_up(even, kCacheLine), max_payload);
 }
 
 /// Microseconds, which wrap after 71 minutes: only differences mean anything.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <poll.h>
-#include <sys/eventfd.h>
 
 #include "base/clock.hpp"
 #include "base/home_core.hpp"
@@ -14,9 +13,10 @@
 namespace landfall {
 
 /// Gives a Lane or the Control a socket, a clock and this thread, until it halts.
-class Driver {
+class EngineLoop {
  public:
-  Driver(UdpSocket& socket, const Fd& doorbell, ThreadStatus& status, bool spins, int most_reads)
+  EngineLoop(UdpSocket& socket, const Fd& doorbell, ThreadStatus& status, bool spins,
+             int most_reads)
       : socket_(socket),
         doorbell_(doorbell),
         status_(status),
@@ -61,7 +61,7 @@ class Driver {
     logic.begin(now);
     int reads = 0;
     do {
-      for (const UdpSocket::Arrival& arrival : socket_.receive()) logic.receive(arrival.bytes);
+      for (const auto& [bytes, waited] : socket_.receive()) logic.receive(bytes, waited);
     } while (socket_.may_have_more() && ++reads < most_reads_);
     const bool worked = logic.finish();
     socket_.send(logic.egress().pending());
@@ -73,8 +73,7 @@ class Driver {
     std::array<pollfd, 2> sources{{{socket_.fd(), POLLIN, 0}, {doorbell_.get(), POLLIN, 0}}};
     const timespec left = to_timespec(deadline - clock_now());
     ppoll(sources.data(), sources.size(), &left, nullptr);
-    eventfd_t rings = 0;
-    if (sources[1].revents != 0) eventfd_read(doorbell_.get(), &rings);
+    if (sources[1].revents != 0) Doorbells::answer(doorbell_);
   }
 
   UdpSocket& socket_;

@@ -1,0 +1,62 @@
+#include "collective/rank_mover.hpp"
+
+#include "base/copy.hpp"
+
+namespace landfall {
+
+RankMover::RankMover(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
+                     const StepId& id, RegionId region)
+    : parts_(parts),
+      neighbours_(neighbours),
+      team_(neighbours.team()),
+      schedule_(schedule),
+      id_(id),
+      region_(region),
+      patience_(parts.node.job.sweep(team_.nodes() - 1)) {
+  parts.transport.open(region, 0, 1, *this);
+}
+
+bool RankMover::write(std::uint32_t source, std::uint64_t offset, Bytes bytes) {
+  const std::span block = schedule_.block_from(source);
+  if (!fits(offset, bytes.size(), block.size()) || !team_.is_remote(source)) return false;
+  if (schedule_.is_shared() && schedule_.proxy_of(source) != team_.member()) return false;
+  if (!fits(landed_, bytes.size(), schedule_.remote_bytes())) return false;
+  const bool is_bulk = parts_.is_bulk(schedule_.receive_bytes());
+  copy_bytes(block.data() + offset, bytes, is_bulk);
+  if (std::byte* kept = schedule_.relay_copy(source)) copy_bytes(kept + offset, bytes, is_bulk);
+  landed_ += bytes.size();
+  return true;
+}
+
+void RankMover::on_ready(int index) {
+  if (!neighbours_.reached(index, &Slot::entered, id_)->sends_own) {
+    gathered_.push_back(index);
+  } else if (index == team_.index()) {
+    send(index, team_.remote());
+  }
+}
+
+/// A short train costs as much as a full one, so stragglers get about the time that sending takes.
+void RankMover::advance(bool all_are_ready, Time now) {
+  if (gathered_.empty()) return;
+  if (carry_at_ == kNever) carry_at_ = now + patience_;
+  if (!all_are_ready && now < carry_at_) return;
+  for (const int index : gathered_) send(index, team_.carried());
+  gathered_.clear();
+  carry_at_ = kNever;
+  patience_ = std::min(2 * patience_, parts_.node.job.small_step());
+}
+
+void RankMover::send(int index, Membership::Members targets) {
+  const int source = team_.neighbours()[index];
+  for (const int target : targets) {
+    const Bytes block = index == team_.index()
+                            ? schedule_.block_to(target)
+                            : neighbours_.block_of(index, target, id_, parts_.memory);
+    if (!schedule_.crosses(source, target, block.size())) continue;
+    parts_.transport.write(region_,
+                           {team_.members()[target], 0, static_cast<std::uint32_t>(source), block});
+  }
+}
+
+}  // namespace landfall

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "collective/mover.hpp"
+#include "collective/parts.hpp"
+#include "collective/schedule.hpp"
+#include "collective/slots.hpp"
+
+namespace landfall {
+
+/// Moves blocks on the rank's own socket. It writes only the rank's own memory, of any kind. It
+/// sends either its own blocks, or as a carrier those of all its neighbours for some targets.
+class RankMover final : public Mover, private Region {
+ public:
+  RankMover(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
+            const StepId& id, RegionId region);
+
+  void on_ready(int index) override;
+  void advance(bool all_are_ready, Time now) override;
+  Time deadline() const override { return carry_at_; }
+  bool has_landed() const override { return landed_ == schedule_.remote_bytes(); }
+  void close(Closing closing) override { parts_.transport.close(region_, 0, closing); }
+
+ private:
+  bool write(std::uint32_t source, std::uint64_t offset, Bytes bytes) override;
+  void send(int index, Membership::Members targets);
+
+  const StepParts& parts_;
+  Neighbourhood& neighbours_;
+  const Membership& team_;
+  const Schedule& schedule_;
+  StepId id_;
+  RegionId region_;
+
+  std::vector<int> gathered_;  ///< Neighbours whose blocks wait for the others', to fill trains.
+  Duration patience_;
+  Time carry_at_ = kNever;
+  std::uint64_t landed_ = 0;
+};
+
+}  // namespace landfall

@@ -1,0 +1,94 @@
+#include "rma/order_reader.hpp"
+
+#include "base/copy.hpp"
+
+namespace landfall {
+
+OrderReader::ReceiveArea::ReceiveArea(OrderReader& reader, const LocalRank& rank,
+                                      const BlockOrder& order)
+    : reader_(reader), rank_(rank), order_(order) {
+  if (order.bytes == 0) return;
+  hull_ = rank.at(order.hull).data();
+  landed_ = reinterpret_cast<std::atomic<std::uint64_t>*>(
+      rank.at({order.landed, sizeof *landed_}).data());
+  if (order.blocks.table == 0) return;
+  uneven_ = reinterpret_cast<const Extent*>(
+      rank.at({order.blocks.table, order.blocks.count * sizeof(Extent)}).data());
+}
+
+bool OrderReader::ReceiveArea::write(std::uint32_t source, std::uint64_t offset, Bytes bytes) {
+  const Blocks& blocks = order_.blocks;
+  if (hull_ == nullptr || !blocks.covers(source)) return false;
+  const Extent block = uneven_ == nullptr ? blocks.evenly(source) : uneven_[source - blocks.first];
+  if (!fits(offset, bytes.size(), block.bytes)) return false;
+  std::byte* address = hull_ + (block.offset - order_.hull.offset) + offset;
+  if (order_.is_bulk) {
+    stream_copy(address, bytes);
+  } else {
+    std::memcpy(address, bytes.data(), bytes.size());
+  }
+  if (std::exchange(unreported_, unreported_ + bytes.size()) == 0) reader_.written_.push_back(this);
+  return true;
+}
+
+void OrderReader::ReceiveArea::report() {
+  const std::uint64_t bytes = std::exchange(unreported_, 0);
+  if (landed_->fetch_add(bytes) + bytes >= order_.bytes) reader_.wake(rank_);
+}
+
+void OrderReader::report_landings() {
+  if (written_.empty()) return;
+  finish_streaming();
+  for (ReceiveArea* area : written_) area->report();
+  written_.clear();
+}
+
+bool OrderReader::carry_out_orders() {
+  bool found = false;
+  for (int local = 0; local < std::ssize(node_.ranks); ++local) {
+    BlockOrderRing& ring = node_.ranks[local].queues->block_orders;
+    const std::uint64_t written = ring.written.load();
+    std::uint64_t read = ring.read[lane_].load(std::memory_order_relaxed);
+    if (read == written) continue;
+    for (; read != written; ++read) carry_out(local, ring.orders[read % ring.kCapacity]);
+    ring.read[lane_].store(read);
+    if (ring.is_awaited.load() != 0 && ring.is_awaited.exchange(0) != 0) wake(node_.ranks[local]);
+    found = true;
+  }
+  return found;
+}
+
+void OrderReader::carry_out(int local, const BlockOrder& order) {
+  using Kind = BlockOrder::Kind;
+  const LocalRank& rank = node_.ranks[local];
+  if (order.kind == Kind::open) {
+    ReceiveArea& area = areas_[local].try_emplace(order.region, *this, rank, order).first->second;
+    transport_.open(order.region, local, order.targets, area);
+  } else if (order.kind != Kind::write) {
+    report_landings();
+    transport_.close(order.region, local,
+                     order.kind == Kind::commit ? Closing::commit : Closing::cancel);
+    areas_[local].erase(order.region);
+  } else if ((order.lanes >> lane_ & 1) != 0) {
+    write_blocks(rank, order);
+  }
+}
+
+void OrderReader::write_blocks(const LocalRank& rank, const BlockOrder& order) {
+  const Bytes hull = rank.at(order.hull);
+  const std::span list(reinterpret_cast<const ListedBlock*>(rank.at(order.list).data()),
+                       order.list.bytes / sizeof(ListedBlock));
+  for (const ListedBlock& block : list) {
+    if (block.lane != lane_) continue;
+    transport_.write(order.region,
+                     {block.node, block.target, order.source,
+                      hull.subspan(block.extent.offset - order.hull.offset, block.extent.bytes)});
+  }
+}
+
+void OrderReader::wake(const LocalRank& rank) const {
+  Bell& bell = rank.queues->caller_bell;
+  if (bell.has_dozers()) node_.waker.wake_rank(bell);
+}
+
+}  // namespace landfall

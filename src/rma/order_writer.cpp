@@ -1,0 +1,65 @@
+#include "rma/order_writer.hpp"
+
+namespace landfall {
+
+OrderWriter::Serial OrderWriter::post(const BlockOrder& order) {
+  backlog_.push(order);
+  const Serial serial = written_ + backlog_.size();
+  write_backlog();
+  return serial;
+}
+
+bool OrderWriter::write_backlog() {
+  while (!backlog_.empty()) {
+    if (written_ - known_read_ == BlockOrderRing::kCapacity) known_read_ = least_read();
+    if (written_ - known_read_ == BlockOrderRing::kCapacity) return false;
+    // A lane reads a commit before it does anything else, and need not be woken for that.
+    owes_wake_up_ |= backlog_.front().kind != BlockOrder::Kind::commit;
+    ring_.orders[written_ % BlockOrderRing::kCapacity] = backlog_.pop();
+    ring_.written.store(++written_);
+  }
+  return true;
+}
+
+void OrderWriter::flush() {
+  if (!write_backlog()) {
+    await_lanes();
+    write_backlog();
+  }
+  if (std::exchange(owes_wake_up_, false)) wake_lanes();
+}
+
+/// After a commit all blocks have landed and have been read once. So a lane that has yet to see the
+/// order can only be resending, which it says before it looks at the ring.
+bool OrderWriter::is_closed(Serial order, BlockOrder::Kind kind) {
+  const auto all_lanes_are_done = [&] {
+    for (int lane = 0; lane < node_.job.lanes; ++lane) {
+      const ThreadStatus& status = node_.status.threads[lane];
+      const bool is_harmless =
+          kind == BlockOrder::Kind::commit && written_ >= order && status.resends.load() == 0;
+      if (!is_harmless && ring_.read[lane].load() < order && status.halted.load() == 0)
+        return false;
+    }
+    return true;
+  };
+  if (all_lanes_are_done()) return true;
+  await_lanes();
+  return all_lanes_are_done();
+}
+
+OrderWriter::Serial OrderWriter::least_read() const {
+  Serial least = written_;
+  for (int lane = 0; lane < node_.job.lanes; ++lane)
+    least = std::min(least, ring_.read[lane].load());
+  return least;
+}
+
+void OrderWriter::await_lanes() {
+  if (ring_.is_awaited.exchange(1) == 0) wake_lanes();
+}
+
+void OrderWriter::wake_lanes() const {
+  for (int lane = 0; lane < node_.job.lanes; ++lane) node_.waker.wake_thread(lane);
+}
+
+}  // namespace landfall

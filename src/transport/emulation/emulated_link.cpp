@@ -1,0 +1,82 @@
+#include "transport/emulation/emulated_link.hpp"
+
+namespace landfall {
+namespace {
+
+/// An emulated switch drops data that would wait longer.
+constexpr Duration kLongestWait = std::chrono::milliseconds(50);
+
+void flip_bit(Header& header, std::span<std::byte> payload, std::uint64_t draw) {
+  const std::size_t at = draw / 8 % (sizeof header + payload.size());
+  std::byte& byte =
+      at < sizeof header ? reinterpret_cast<std::byte*>(&header)[at] : payload[at - sizeof header];
+  byte ^= std::byte{1} << draw % 8;
+}
+
+}  // namespace
+
+void EmulatedLink::begin(Time now) {
+  now_ = now;
+  for (; deadline() <= now; delayed_.erase(delayed_.begin())) {
+    const Delayed& due = delayed_.begin()->second;
+    pending_.emplace_back(due.datagram).payload = keep(due.payload);
+  }
+}
+
+void EmulatedLink::send(const Outgoing& datagram) {
+  impair(datagram);
+  if (!random_.chance(profile_.duplicate)) return;
+  // The original may commit its step, and so give the block back, before this one leaves.
+  Outgoing copy = datagram;
+  copy.payload = keep(datagram.payload);
+  impair(copy);
+}
+
+void EmulatedLink::impair(const Outgoing& datagram) {
+  if (random_.chance(profile_.loss)) return;
+  const std::optional<Time> departure = pass_rate_limit(datagram);
+  if (!departure) return;
+
+  Time due = *departure + profile_.delay;
+  if (profile_.jitter > Duration::zero() && random_.chance(profile_.reorder)) {
+    due += std::chrono::duration_cast<Duration>(profile_.jitter * random_.fraction());
+  }
+  const bool corrupt = random_.chance(profile_.corrupt);
+  if (due == now_ && !corrupt) {
+    pending_.push_back(datagram);
+    return;
+  }
+  Delayed copy{datagram, {datagram.payload.begin(), datagram.payload.end()}};
+  if (corrupt) flip_bit(copy.datagram.header, copy.payload, random_.next());
+  delayed_.emplace(due, std::move(copy));
+}
+
+std::optional<Time> EmulatedLink::pass_rate_limit(const Outgoing& datagram) {
+  const Header& header = datagram.header;
+  // Signs of life go first, as on a link with priorities: a slow link is not a silent one.
+  const bool urgent = is_control_ || header.kind == Kind::ack || header.kind == Kind::message ||
+                      (header.flags & kFullProbe) != 0;
+  if (profile_.rate == 0 || urgent) return now_;
+
+  const Duration on_wire(datagram.size() * 8 * 1'000'000'000 / profile_.rate);
+  Time busy_until = busy_until_.load();
+  Time departure;
+  do {
+    if (busy_until > now_ + kLongestWait && header.kind != Kind::probe) return std::nullopt;
+    departure = std::max(busy_until, now_) + on_wire;
+  } while (!busy_until_.compare_exchange_weak(busy_until, departure));
+  return departure;
+}
+
+Bytes EmulatedLink::keep(Bytes bytes) {
+  if (bytes.empty()) return {};
+  void* copy = std::memcpy(kept_.allocate(bytes.size()), bytes.data(), bytes.size());
+  return {static_cast<const std::byte*>(copy), bytes.size()};
+}
+
+void EmulatedLink::clear() {
+  pending_.clear();
+  kept_.release();
+}
+
+}  // namespace landfall

@@ -1,0 +1,190 @@
+#pragma once
+
+#include <map>
+
+#include "transport/send_queue.hpp"
+#include "transport/udp/block_queue.hpp"
+#include "transport/udp/congestion.hpp"
+#include "transport/udp/credit.hpp"
+#include "transport/udp/egress.hpp"
+#include "transport/udp/outbox.hpp"
+
+namespace landfall {
+
+class Connection;
+
+/// What gives a connection's pieces their effect.
+class PieceHandler {
+ public:
+  PieceHandler() = default;
+  PieceHandler(const PieceHandler&) = delete;
+  PieceHandler& operator=(const PieceHandler&) = delete;
+  virtual ~PieceHandler() = default;
+
+  /// One that is not valid is neither served nor acknowledged.
+  virtual bool is_valid(Connection& from, const Datagram& piece) = 0;
+  virtual void serve(Connection& from, const Datagram& piece) = 0;
+};
+
+/// What all the connections of one socket share.
+struct SocketState {
+  Egress& egress;
+  Counts& counts;
+  PieceHandler& handler;
+  Credit credit;
+  CongestionWindow uplink;
+  CongestionWindow first_window;  ///< Of each connection.
+  std::uint64_t first_number;
+  Duration block_ack_delay;
+
+  Time now = {};
+  AccessTable accesses = {};
+  std::uint64_t block_backlog = 0;   ///< The cost of all blocks that have yet to leave.
+  Queue<Connection*> rotation = {};  ///< Those with something to send, in the order of their turns.
+  /// Of each connection, so that a look at all of them touches little memory.
+  std::vector<Time> deadlines = {};
+  Time next_poll = kNever;
+  std::uint64_t queues_stopped = 0;  ///< How often a BlockQueue has left room for another.
+  Time lossy_until = {};
+  bool has_losses = false;  ///< A connection may be about to resend.
+
+  // Of the connection whose turn it is.
+  std::vector<Piece> train = {};
+  std::vector<Piece> small_pieces = {};  ///< Paid for, and sent at the end of the turn.
+
+  bool is_lossy() const { return now < lossy_until; }
+};
+
+/// All the traffic between one socket and one peer: reliable, unordered and at most once. Blocks,
+/// one-sided calls and messages share its numbers, recovery, credit and congestion window.
+///
+/// connection.cpp has what arrives and the timers, and connection_turn.cpp what leaves.
+class Connection {
+ public:
+  Connection(int peer, SocketState& socket);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  int peer() const { return account_.peer; }
+  const Path& path() const { return outbox_.path(); }
+
+  void post(const Access& access);
+  /// Sends a piece that needs neither credit nor window.
+  void send_free(Piece piece);
+  /// Those wait only for the pacer.
+  void send_reply(Piece piece);
+  /// Takes blocks from `queue` until that has no work.
+  void serve(BlockQueue& queue);
+  /// A block of the same step has come from the peer.
+  void on_traded(BlockQueue& queue, std::uint64_t cost);
+  /// Nothing refers to `queue` or its blocks afterwards.
+  void close(BlockQueue& queue, Closing closing);
+
+  void receive(const Datagram& datagram, const Arrival& arrival);
+  /// Whether an access waits for `reply`, which may then be given to it.
+  bool awaits(const Datagram& reply);
+  void receive_reply(const Datagram& reply);
+  /// The socket's Credit has granted this peer more.
+  void on_grant();
+
+  /// Its turn in the rotation: sends resends, replies and a few trains. Returns how many bytes.
+  std::size_t take_turn();
+
+  /// Sends the acknowledgment and the probe that are due. In a `hurry`, all that it owes is.
+  void poll(bool hurry);
+  bool has_losses() const { return outbox_.has_losses(); }
+  bool has_unacknowledged() const { return !outbox_.empty(); }
+  Duration silence() const { return is_waiting_ ? path().silence(socket_.now) : Duration{}; }
+
+ private:
+  void receive_piece(const Datagram& piece, const Arrival& arrival);
+  void serve_piece(const Datagram& piece);
+  void schedule_ack(const Header& header);
+  bool peer_needs_credit() const;
+  void take_feedback(const Datagram& datagram, const Arrival& arrival);
+  void on_delivered(const Piece& piece);
+  void send_ack();
+  void send_probe(Path::Probe probe);
+  Path::Probe take_probe();
+  void attend();
+  void set_deadline();
+
+  bool has_unsent() const;
+  std::size_t send_unpaid();
+  std::size_t send_train();
+  std::size_t send_accesses();
+  std::size_t send_blocks();
+  std::size_t send_blocks(BlockQueue& queue);
+  void fill_train(BlockQueue& queue);
+  void ask(BlockQueue& queue);
+  bool may_reply() const;
+  bool windows_admit();
+  bool has_room() const;
+  bool has_credit_for_train(std::uint64_t queued);
+  bool pay_for(const Piece& piece);
+  void ask_for_credit(std::uint64_t cost);
+  void spend(std::uint64_t cost);
+  std::uint64_t queued(std::uint64_t most);
+  void announce();
+  void launch_all(std::vector<Piece>& pieces);
+  void launch(Piece piece);
+  void emit(std::uint64_t number, const Piece& piece, std::uint8_t more_flags = 0);
+  Feedback report();
+
+  void count_in_flight(std::int64_t bytes);
+  /// Every change to what a queue has out goes through here, since the windows depend on it.
+  template <class Change>
+  void update(BlockQueue& queue, Change change) {
+    const std::uint64_t before = queue.answered();
+    change();
+    count_in_flight(static_cast<std::int64_t>(before - queue.answered()));
+  }
+  std::array<CongestionWindow*, 2> windows() { return {&socket_.uplink, &window_}; }
+
+  SocketState& socket_;
+  std::size_t index_;  ///< In the socket's deadlines.
+  bool in_rotation_ = false;
+
+  // Receiving.
+  Inbox inbox_;
+  std::map<std::uint64_t, KeptDatagram> held_;  ///< Ordered pieces behind a gap.
+  Credit::Account account_;
+  std::uint64_t told_;            ///< The credit that the peer knows of, in total.
+  bool owes_ack_ = false;         ///< At its next turn, by itself or on data.
+  Time ack_due_ = kNever;         ///< Likewise, unless data leaves before.
+  Time block_ack_due_ = kNever;   ///< Likewise, unless a commit comes before.
+  Time gap_report_due_ = kNever;  ///< By itself.
+  Time answer_due_ = kNever;      ///< By itself.
+
+  // Sending.
+  Outbox outbox_;
+  /// The uplink's window follows its best path, so it cannot see a queue in front of this peer.
+  CongestionWindow window_;
+  SendQueue accesses_;
+  Queue<BlockQueue*> block_queues_;
+  std::vector<BlockQueue*> unanswered_;  ///< Those that have sent and may have heard nothing yet.
+  Queue<Piece> free_pieces_;
+  Queue<Piece> replies_;
+  bool blocks_go_first_ = false;
+  bool is_starved_ = false;      ///< It has asked for credit,
+  bool may_have_credit_ = true;  ///< and has had news or new work since.
+  bool is_waiting_ = false;
+  std::size_t prompt_pieces_ = 0;  ///< Those out whose acknowledgment the peer does not put off.
+  std::size_t largest_piece_ = 0;  ///< What a full-size probe must match.
+  std::uint64_t probes_ = 0;
+  std::uint64_t awaited_ = 0;  ///< Bytes of replies. They count in the asker's windows.
+  std::optional<std::uint32_t> feedback_stamp_;  ///< Of the newest feedback.
+  std::uint64_t feedback_next_ = 0;
+
+  // In units of credit.
+  std::uint64_t queued_accesses_ = 0;
+  std::uint64_t open_accesses_ = 0;  ///< Queued or in flight.
+  std::uint64_t spent_ = 0;
+  std::uint64_t in_flight_ = 0;
+  std::uint64_t unclocked_ = 0;  ///< Sent since an acknowledgment was last asked for.
+  std::uint64_t announced_ = 0;
+  std::uint64_t granted_ = 0;
+  std::uint64_t standing_;
+};
+
+}  // namespace landfall

@@ -1,0 +1,326 @@
+#include <functional>
+
+#include "transport/udp/connection.hpp"
+
+namespace landfall {
+namespace {
+
+std::uint64_t cost_of(const Access& access) {
+  if (access.opcode == Opcode::write) return access.local.size() + kCostPerPut;
+  return divide_up(access.local.size(), kMostPerGet) * (sizeof(Operands) + kCostPerPut);
+}
+
+/// The next piece of `access`, and how much of `local` that stands for. A get asks for `bytes`,
+/// and its `operand` is the offset that its reply starts at.
+std::pair<Piece, std::uint64_t> cut_piece(const OpenAccess& access, std::size_t max_payload) {
+  Piece piece{.address = {0, access.offset + access.started,
+                          std::bit_cast<std::uint32_t>(access.id), access.target}};
+  if (access.order != Order::any) piece.flags |= kOrdered;
+  std::uint64_t bytes = access.unstarted();
+  if (access.opcode == Opcode::write) {
+    bytes = std::min<std::uint64_t>(bytes, piece_size(access.local.size(), max_payload));
+    piece.data = access.local.subspan(access.started, bytes);
+    if (bytes != access.unstarted()) piece.flags &= ~kEndsPut;
+    if (access.is_bulk) piece.flags |= kBulk;
+  } else if (access.opcode == Opcode::read) {
+    bytes = std::min(bytes, kMostPerGet);
+    piece.kind = Kind::get;
+    piece.reply_bytes = static_cast<std::uint32_t>(bytes);
+    piece.owned =
+        copy_of(bytes_of(Operands{.operand = access.started, .bytes = piece.reply_bytes}));
+  } else {
+    piece.kind = Kind::atomic;
+    piece.reply_bytes = access.operands.fetches != 0 ? sizeof(std::uint64_t) : 0;
+    piece.owned = copy_of(bytes_of(access.operands));
+  }
+  return {std::move(piece), bytes};
+}
+
+bool must_follow(const Piece& piece, const Piece& earlier) {
+  return (piece.flags & kOrdered) != 0 && piece.address.target == earlier.address.target &&
+         piece.access().sender == earlier.access().sender;
+}
+
+std::size_t size_of(const Piece& piece) { return sizeof(Header) + piece.payload().size(); }
+
+}  // namespace
+
+void Connection::post(const Access& access) {
+  queued_accesses_ += cost_of(access);
+  open_accesses_ += cost_of(access);
+  accesses_.push(access);
+  attend();
+}
+
+void Connection::send_free(Piece piece) {
+  if (socket_.is_lossy()) piece.flags |= kAckNow;
+  if (piece.kind == Kind::message && free_pieces_.empty() && has_room()) {
+    launch(std::move(piece));
+  } else {
+    free_pieces_.push(std::move(piece));
+  }
+  attend();
+}
+
+void Connection::send_reply(Piece piece) { replies_.push(std::move(piece)); }
+
+void Connection::serve(BlockQueue& queue) {
+  if (std::exchange(queue.in_rotation, true)) return;
+  block_queues_.push(&queue);
+  may_have_credit_ = true;
+  attend();
+}
+
+bool Connection::has_unsent() const {
+  return owes_ack_ || (!block_queues_.empty() && may_have_credit_) || !accesses_.empty() ||
+         !replies_.empty() || !free_pieces_.empty() || outbox_.has_losses();
+}
+
+std::size_t Connection::take_turn() {
+  in_rotation_ = is_starved_ = false;
+  std::size_t sent = send_unpaid();
+  for (int train = 0; train < kTrainsPerTurn; ++train) {
+    const std::size_t bytes = send_train();
+    if (bytes == 0) break;
+    sent += bytes;
+  }
+  launch_all(socket_.small_pieces);
+  // As a train's short last segment, one of these costs no further send.
+  for (; !free_pieces_.empty() && has_room(); launch(free_pieces_.pop()))
+    sent += size_of(free_pieces_.front());
+  if (owes_ack_) send_ack();
+  may_have_credit_ = !is_starved_ || sent != 0;
+  attend();
+  return sent;
+}
+
+/// What has been paid for, or needs no credit.
+std::size_t Connection::send_unpaid() {
+  std::size_t sent = 0;
+  outbox_.resend(socket_.now, [&](std::uint64_t number, const Piece& piece) {
+    socket_.counts.resent.add();
+    socket_.lossy_until = socket_.now + kLossMemory;
+    for (CongestionWindow* window : windows()) window->on_loss(cost_of(piece));
+    emit(number, piece, kAckNow);
+    sent += size_of(piece);
+  });
+  for (; !replies_.empty() && outbox_.room() != 0 && sent < kTrainBytes &&
+         socket_.egress.pacer().admits(socket_.now);
+       launch(replies_.pop()))
+    sent += size_of(replies_.front());
+  return sent;
+}
+
+/// Blocks and one-sided calls take turns, so that neither waits for the end of the other.
+std::size_t Connection::send_train() {
+  for (const bool blocks : {blocks_go_first_, !blocks_go_first_}) {
+    const std::size_t sent = blocks ? send_blocks() : send_accesses();
+    if (sent == 0) continue;
+    blocks_go_first_ = !blocks;
+    return sent;
+  }
+  return 0;
+}
+
+/// Sets the small pieces aside, so that the large ones stay in one train and the small in another.
+std::size_t Connection::send_accesses() {
+  if (accesses_.empty()) return 0;
+  const bool is_trickle = open_accesses_ + awaited_ <= kTrickle;
+  if ((!is_trickle && !windows_admit()) || !has_credit_for_train(queued_accesses_)) return 0;
+  std::vector<Piece>& small = socket_.small_pieces;
+  std::size_t sent = 0;
+  std::size_t large_bytes = 0;
+  for (std::size_t count = 1; count < kTrainDatagrams; ++count) {
+    const OpenAccess* access = accesses_.front();
+    if (access == nullptr) break;
+    auto [piece, bytes] = cut_piece(*access, socket_.egress.max_payload(peer()));
+    const std::size_t size = size_of(piece);
+    // The pacer sees a piece only when it is launched.
+    const bool is_small =
+        piece.payload().size() <= kSmallPayload && socket_.egress.pacer().rate() == 0;
+    if (!is_small && large_bytes != 0 && large_bytes + size > kTrainBytes) break;
+    if (!pay_for(piece)) break;
+    queued_accesses_ -= cost_of(piece);
+    accesses_.advance(bytes);
+    announce();
+    sent += size;
+    if (is_small) {
+      small.push_back(std::move(piece));
+      continue;
+    }
+    if (std::ranges::any_of(small, std::bind_front(must_follow, std::cref(piece))))
+      launch_all(small);
+    launch(std::move(piece));
+    large_bytes += size;
+  }
+  return sent;
+}
+
+std::size_t Connection::send_blocks() {
+  for (std::size_t left = block_queues_.size(); left > 0; --left) {
+    if (const std::size_t sent = send_blocks(*block_queues_.front())) return sent;
+  }
+  return 0;
+}
+
+/// Moves `queue` from the front to the back.
+std::size_t Connection::send_blocks(BlockQueue& queue) {
+  const std::uint64_t spent_before = spent_;
+  if (((queue.owes_reply() && may_reply()) || windows_admit()) &&
+      (queue.ready_cost() == 0 || has_credit_for_train(queue.ready_cost())))
+    fill_train(queue);
+  announce();
+  if (block_queues_.pop()->has_work()) {
+    block_queues_.push(&queue);
+  } else {
+    queue.in_rotation = false;
+    ++socket_.queues_stopped;
+  }
+  std::vector<Piece>& train = socket_.train;
+  if (train.empty()) return 0;
+
+  socket_.credit.trade(account_, spent_ - spent_before);
+  unclocked_ += spent_ - spent_before;
+  const bool needs_window =
+      window_.in_flight() != 0 &&
+      (window_.is_short_for(queue.cost()) || socket_.uplink.is_short_for(socket_.block_backlog));
+  // The rest of a queue will ask again, and one acknowledgment can free half of what is out.
+  const bool is_due = !queue.has_work() || 2 * unclocked_ >= window_.in_flight();
+  if ((needs_window && is_due) || (socket_.is_lossy() && !queue.has_work())) {
+    train.back().flags |= kAckNow;
+    unclocked_ = 0;
+  }
+  const std::size_t sent = train.size() * size_of(train.front());
+  launch_all(train);
+  return sent;
+}
+
+void Connection::fill_train(BlockQueue& queue) {
+  std::vector<Piece>& train = socket_.train;
+  const std::size_t max_payload = socket_.egress.max_payload(peer());
+  // The pacer sees a piece only when it is launched.
+  const std::uint64_t most =
+      socket_.egress.pacer().rate() != 0
+          ? 0
+          : std::min<std::uint64_t>({kTrainBytes, window_.size(), socket_.uplink.size()});
+  if (!queue.has_sent && !queue.has_asked) unanswered_.push_back(&queue);
+  for (std::size_t bytes = 0; queue.has_work();) {
+    Piece piece = queue.front(max_payload);
+    const std::uint64_t cost = cost_of(piece);
+    const bool is_eager = (piece.flags & kEager) != 0;
+    if (is_eager && std::max(in_flight_, queue.eager_cost()) + cost > standing_) return ask(queue);
+    bytes += size_of(piece);
+    if (!train.empty() && (bytes > most || train.size() == kTrainDatagrams)) return;
+    if (!pay_for(piece)) return;
+    update(queue, [&] { queue.advance(piece); });
+    socket_.block_backlog -= cost;
+    piece.queue = &queue;
+    train.push_back(std::move(piece));
+  }
+}
+
+/// It leaves behind the last train, as whose short last segment it costs no further send.
+void Connection::ask(BlockQueue& queue) {
+  if (!has_room()) return;
+  queue.has_asked = true;
+  socket_.train.push_back({Kind::ask, 0, {queue.id()}});
+}
+
+/// The peer's data clocks the reply, unless the way there is overloaded.
+bool Connection::may_reply() const {
+  return path().queueing() <= kLongQueue && !window_.is_lossy() && !socket_.uplink.is_lossy();
+}
+
+bool Connection::windows_admit() {
+  return socket_.uplink.admits(window_.in_flight()) && window_.admits(0);
+}
+
+bool Connection::has_room() const {
+  return outbox_.room() > socket_.train.size() + socket_.small_pieces.size();
+}
+
+/// With data in flight more credit is on its way, and a short train costs as much as a long one.
+bool Connection::has_credit_for_train(std::uint64_t queued) {
+  const std::uint64_t cost = std::min(queued, kTrainCost * 3 / 4);
+  if (in_flight_ == 0 || spent_ + cost <= granted_ || in_flight_ + cost <= standing_) return true;
+  ask_for_credit(cost);
+  return false;
+}
+
+/// False if the piece must wait: for a number, the pacer, credit, or room for its reply.
+bool Connection::pay_for(const Piece& piece) {
+  const std::uint64_t cost = cost_of(piece);
+  if (!has_room() || !socket_.egress.pacer().admits(socket_.now)) return false;
+  // A grant may be overdrawn by part of a datagram. Standing credit may not, as all peers have it.
+  if (spent_ >= granted_ && in_flight_ + cost > standing_) {
+    if (socket_.train.empty()) ask_for_credit(cost);
+    return false;
+  }
+  if (const std::uint64_t reply = piece.reply_bytes; reply != 0) {
+    // One train of requests can ask for many of replies.
+    if (awaited_ >= kTrickle && !window_.admits(0)) return false;
+    if (!socket_.credit.expect_reply(account_, reply)) return false;
+    awaited_ += reply;
+    count_in_flight(static_cast<std::int64_t>(reply));
+  }
+  spend(cost);
+  return true;
+}
+
+void Connection::ask_for_credit(std::uint64_t cost) {
+  is_starved_ = true;
+  if (announced_ >= spent_ + cost) return;
+  outbox_.path().on_send(socket_.now);
+  send_probe(Path::Probe::small);
+}
+
+void Connection::spend(std::uint64_t cost) {
+  spent_ += cost;
+  in_flight_ += cost;
+  count_in_flight(static_cast<std::int64_t>(cost));
+}
+
+void Connection::count_in_flight(std::int64_t bytes) {
+  for (CongestionWindow* window : windows()) window->count(bytes);
+}
+
+/// The cost of all that could leave now, or `most` if that is less.
+std::uint64_t Connection::queued(std::uint64_t most) {
+  std::uint64_t cost = queued_accesses_;
+  for (std::size_t i = 0; i < block_queues_.size() && cost < most; ++i)
+    cost += block_queues_[i]->ready_cost();
+  return std::min(cost, most);
+}
+
+/// The peer sets aside what it grants, so this looks ahead only as far as keeps the grants coming.
+void Connection::announce() {
+  const bool needs_grants = in_flight_ + 2 * kTrainCost > standing_;
+  const std::uint64_t ahead = needs_grants ? in_flight_ + kAhead : kTrainBytes + kCostPerPut;
+  announced_ = std::max(announced_, spent_ + queued(ahead));
+}
+
+void Connection::launch_all(std::vector<Piece>& pieces) {
+  for (Piece& piece : pieces) launch(std::move(piece));
+  pieces.clear();
+}
+
+void Connection::launch(Piece piece) {
+  largest_piece_ = std::max(largest_piece_, piece.payload().size());
+  prompt_pieces_ += is_one_sided(piece.kind, piece.address) ? 1 : 0;
+  outbox_.add(std::move(piece), socket_.now,
+              [&](std::uint64_t number, const Piece& added) { emit(number, added); });
+}
+
+void Connection::emit(std::uint64_t number, const Piece& piece, std::uint8_t more_flags) {
+  // A get reads memory that others may be changing, and the checksum must match what is sent.
+  const Bytes payload = piece.kind == Kind::put ? piece.data : socket_.egress.keep(piece.payload());
+  socket_.egress.send(peer(),
+                      {.kind = piece.kind,
+                       .flags = static_cast<std::uint8_t>(piece.flags | more_flags),
+                       .number = number,
+                       .address = piece.address,
+                       .feedback = report()},
+                      payload);
+}
+
+}  // namespace landfall

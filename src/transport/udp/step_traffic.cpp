@@ -1,0 +1,143 @@
+#include "transport/udp/step_traffic.hpp"
+
+namespace landfall {
+
+void StepTraffic::open(int target, int targets, Region& region) {
+  if (std::ssize(regions_) <= target) regions_.resize(target + 1);
+  regions_[target] = &region;
+  open_.set(target);
+  targets_ = targets;
+  ++opened_;
+  ++open_now_;
+  std::erase_if(early_, [&](const KeptDatagram& each) { return land(each.view()); });
+  if (is_all_open()) {
+    for (auto& [round, pair] : pairs_) pair.queue.all_open_here = true;
+  }
+  // Ranks open one after another, and one notice can tell of many.
+  const Duration delay = is_all_open() ? Duration{} : socket_.block_ack_delay / 4;
+  if (!askers_.empty()) notice_due_ = std::min(notice_due_, socket_.now + delay);
+}
+
+BlockQueue& StepTraffic::queue_for(Connection& connection) {
+  if (last_pair_ != nullptr && &last_pair_->connection == &connection) return last_pair_->queue;
+  auto found = pairs_.find(round_of(connection));
+  if (found == pairs_.end()) {
+    found = pairs_.emplace(round_of(connection), Pair{connection, BlockQueue(id_)}).first;
+    found->second.queue.all_open_here = is_all_open();
+  }
+  last_pair_ = &found->second;
+  return last_pair_->queue;
+}
+
+void StepTraffic::write(Connection& to, const Block& block) {
+  socket_.block_backlog += queue_for(to).push(block);
+  has_news_ = true;
+}
+
+void StepTraffic::close(int target, Closing closing) {
+  for (auto& [round, pair] : pairs_) pair.connection.close(pair.queue, closing);
+  pairs_.clear();
+  last_pair_ = nullptr;
+  if (target < std::ssize(regions_) && std::exchange(regions_[target], nullptr) != nullptr)
+    --open_now_;
+}
+
+void StepTraffic::receive(Connection& from, const Datagram& piece) {
+  const Kind kind = piece.header.kind;
+  if (kind == Kind::put) return receive_block(from, piece);
+  if (kind == Kind::notice) return receive_notice(from, piece);
+  if (kind == Kind::cancel) return receive_cancel(from);
+  notify(from);
+  if (!is_all_open() && std::ranges::count(askers_, &from) == 0) askers_.push_back(&from);
+}
+
+void StepTraffic::receive_block(Connection& from, const Datagram& block) {
+  if (!land(block)) {
+    // Its sender knew that the region was open, so that has been closed since.
+    if ((block.header.flags & kEager) == 0) return;
+    early_.emplace_back(block);
+  }
+  BlockQueue& queue = queue_for(from);
+  from.on_traded(queue, cost_of(block));
+  if ((block.header.flags & kAllOpen) != 0) queue.on_all_open();
+  if (!queue.has_work() || queue.in_rotation) return;
+  queue.is_admitted |= queue.owes_reply();
+  if (queue.is_admitted) from.serve(queue);
+  has_news_ |= !queue.is_admitted;
+}
+
+/// False if its region is not open. One that does not fit is lost, and the vote finds out why.
+bool StepTraffic::land(const Datagram& block) {
+  const Address& address = block.header.address;
+  Region* region = address.target < regions_.size() ? regions_[address.target] : nullptr;
+  if (region != nullptr && !region->write(address.source, address.offset, block.payload))
+    socket_.counts.rejected.add();
+  return region != nullptr;
+}
+
+void StepTraffic::receive_notice(Connection& from, const Datagram& notice) {
+  const auto found = pairs_.find(round_of(from));
+  if (found == pairs_.end()) return;
+  BlockQueue& queue = found->second.queue;
+  Bytes payload = notice.payload;
+  if (const std::optional<Targets> open = take<Targets>(payload)) {
+    queue.on_open(*open);
+  } else {
+    queue.on_all_open();
+    queue.has_last_notice = true;
+  }
+  has_news_ = true;
+}
+
+void StepTraffic::receive_cancel(Connection& from) {
+  std::erase_if(early_,
+                [&](const KeptDatagram& each) { return each.header.sender == from.peer(); });
+  std::erase(askers_, &from);
+  if (is_open()) return;
+  // Without a region here there is no source either, so the queue has only counted arrivals.
+  pairs_.erase(round_of(from));
+  last_pair_ = nullptr;
+}
+
+/// An empty notice says that all are open, and is the last.
+void StepTraffic::notify(Connection& asker) {
+  asker.send_free({.kind = Kind::notice,
+                   .flags = 0,
+                   .address = {id_},
+                   .owned = copy_of(is_all_open() ? Bytes() : bytes_of(open_))});
+}
+
+void StepTraffic::advance() {
+  if (notice_due_ <= socket_.now) {
+    notice_due_ = kNever;
+    for (Connection* asker : askers_) notify(*asker);
+    if (is_all_open()) askers_.clear();
+  }
+  const bool has_room =
+      std::exchange(seen_stopped_, socket_.queues_stopped) != socket_.queues_stopped;
+  if (std::exchange(has_news_, false) || (is_crowded_ && has_room)) admit();
+}
+
+/// A few peers at a time get full trains, and their receivers' credit is not spread over all.
+void StepTraffic::admit() {
+  const std::uint64_t most = std::max(socket_.uplink.size(), kFewestPeersAtOnce * kPeerFlight);
+  std::uint64_t taken = 0;
+  for (auto& [round, pair] : pairs_) {
+    BlockQueue& queue = pair.queue;
+    queue.is_admitted &= queue.has_work() || queue.awaits_first_notice();
+    if (queue.is_admitted) taken += std::min(queue.cost(), kPeerFlight);
+  }
+  is_crowded_ = false;
+  for (auto& [round, pair] : pairs_) {
+    BlockQueue& queue = pair.queue;
+    if (!queue.has_work()) continue;
+    if (!queue.is_admitted && (taken < most || queue.owes_reply())) {
+      queue.is_admitted = true;
+      taken += std::min(queue.cost(), kPeerFlight);
+    }
+    if (queue.is_admitted) pair.connection.serve(queue);
+    is_crowded_ |= !queue.is_admitted;
+  }
+}
+
+}  // namespace landfall

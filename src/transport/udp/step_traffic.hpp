@@ -1,0 +1,70 @@
+#pragma once
+
+#include "transport/udp/connection.hpp"
+
+namespace landfall {
+
+/// One step's blocks at one socket: its regions, what has come early for them, and which peers it
+/// serves at once.
+class StepTraffic {
+ public:
+  /// Both ends of a pair come to each other in round (`self` + peer) mod `rounds`.
+  StepTraffic(RegionId id, SocketState& socket, int self, int rounds)
+      : id_(id), socket_(socket), self_(self), rounds_(rounds) {}
+
+  void open(int target, int targets, Region& region);
+  void write(Connection& to, const Block& block);
+  void close(int target, Closing closing);
+  /// A block, an ask, a notice or a cancel.
+  void receive(Connection& from, const Datagram& piece);
+
+  /// Hands the connections the queues that may send, and sends the notices that are due.
+  void advance();
+  /// Whether advance() may have something to do.
+  bool needs_attention() const { return has_news_ || is_crowded_ || notice_due_ != kNever; }
+  Time deadline() const { return notice_due_; }
+  bool is_open() const { return open_now_ != 0; }
+  /// Whether it holds nothing.
+  bool is_over() const { return !is_open() && early_.empty() && askers_.empty() && pairs_.empty(); }
+
+  bool is_attended = false;  ///< By its endpoint.
+
+ private:
+  struct Pair {
+    Connection& connection;
+    BlockQueue queue;
+  };
+
+  int round_of(const Connection& connection) const { return (self_ + connection.peer()) % rounds_; }
+  bool is_all_open() const { return opened_ != 0 && opened_ == targets_; }
+  BlockQueue& queue_for(Connection& connection);
+  void receive_block(Connection& from, const Datagram& block);
+  bool land(const Datagram& block);
+  void receive_notice(Connection& from, const Datagram& notice);
+  void receive_cancel(Connection& from);
+  void notify(Connection& asker);
+  void admit();
+
+  RegionId id_;
+  SocketState& socket_;
+  int self_;
+  int rounds_;
+
+  std::vector<Region*> regions_;  ///< By target. Null unless it is open.
+  Targets open_;
+  int targets_ = 0;
+  int opened_ = 0;
+  int open_now_ = 0;
+  /// It has been acknowledged, so it stays until its region opens or its sender cancels it.
+  std::vector<KeptDatagram> early_;
+  std::vector<Connection*> askers_;
+  Time notice_due_ = kNever;
+
+  std::map<int, Pair> pairs_;  ///< By round.
+  Pair* last_pair_ = nullptr;  ///< Blocks come in runs.
+  std::uint64_t seen_stopped_ = 0;
+  bool has_news_ = false;
+  bool is_crowded_ = false;  ///< Some queues wait to be admitted.
+};
+
+}  // namespace landfall

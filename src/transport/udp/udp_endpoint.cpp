@@ -1,0 +1,242 @@
+#include "transport/udp/udp_endpoint.hpp"
+
+#include "transport/udp/responder.hpp"
+
+namespace landfall {
+namespace {
+
+int peers_of(const JobMap& job, int thread) {
+  return thread == kRankSocket ? job.ranks : job.nodes;
+}
+
+/// As many as each node has of this kind, about.
+std::uint64_t sockets_of(const JobMap& job, int thread) {
+  return thread == kRankSocket ? divide_up(job.ranks, job.nodes) : job.lanes;
+}
+
+Credit credit_of(const JobMap& job, int thread) {
+  const std::uint64_t limit =
+      std::min(job.socket_bytes, Inflow::kFirstLimit / sockets_of(job, thread));
+  return {limit, limit / 4 / peers_of(job, thread)};
+}
+
+CongestionWindow window_of(std::uint64_t first, const JobMap& job, int thread, Duration queueing) {
+  return {first, kAmpleFlight / sockets_of(job, thread), queueing};
+}
+
+}  // namespace
+
+UdpEndpoint::UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink, Config config)
+    : node_(node),
+      config_(std::move(config)),
+      egress_(node, config_.self, config_.thread, counts, uplink),
+      ingress_(node.job, config_.self, config_.thread, counts, egress_.probes()),
+      queue_meter_(node.status, counts),
+      socket_{.egress = egress_,
+              .counts = counts,
+              .handler = *this,
+              .credit = credit_of(node.job, config_.thread),
+              .uplink = window_of(kFirstFlight / sockets_of(node.job, config_.thread), node.job,
+                                  config_.thread, kLongUplinkQueue),
+              .first_window = window_of(kPeerFlight, node.job, config_.thread, kLongQueue),
+              .first_number = config_.first_number,
+              .block_ack_delay = node.job.small_step()},
+      transit_(node.job.socket_bytes) {}
+
+Connection& UdpEndpoint::connection(int peer) {
+  if (std::ssize(by_peer_) <= peer) by_peer_.resize(peer + 1);
+  if (by_peer_[peer] == nullptr)
+    by_peer_[peer] = connections_.emplace_back(std::make_unique<Connection>(peer, socket_)).get();
+  return *by_peer_[peer];
+}
+
+StepTraffic& UdpEndpoint::step(RegionId id) {
+  return steps_.try_emplace(id, id, socket_, config_.self, peers_of(node_.job, config_.thread))
+      .first->second;
+}
+
+/// Call after any change to a step.
+void UdpEndpoint::attend(RegionId id, StepTraffic& step) {
+  if (step.is_over()) {
+    if (step.is_attended) std::erase(attended_, &step);
+    steps_.erase(id);
+  } else if (step.needs_attention() && !std::exchange(step.is_attended, true)) {
+    attended_.push_back(&step);
+  }
+}
+
+void UdpEndpoint::open(RegionId id, int target, int targets, Region& region) {
+  StepTraffic& opened = step(id);
+  opened.open(target, targets, region);
+  ++open_regions_;
+  attend(id, opened);
+}
+
+void UdpEndpoint::write(RegionId id, const Block& block) {
+  StepTraffic& written = steps_.at(id);
+  written.write(connection(block.peer), block);
+  attend(id, written);
+}
+
+void UdpEndpoint::close(RegionId id, int target, Closing closing) {
+  StepTraffic& closed = steps_.at(id);
+  closed.close(target, closing);
+  --open_regions_;
+  attend(id, closed);
+  socket_.next_poll = socket_.now;  // Most timers have gone with the step.
+}
+
+void UdpEndpoint::send(int peer, Bytes message) {
+  connection(peer).send_free({.kind = Kind::message, .flags = 0, .owned = copy_of(message)});
+}
+
+void UdpEndpoint::begin(Time now) {
+  socket_.now = now;
+  egress_.begin(now);
+}
+
+void UdpEndpoint::receive(Bytes bytes, Duration waited) {
+  if (const std::optional<Datagram> datagram = check(bytes)) receive(*datagram, waited);
+}
+
+void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
+  const Header& header = datagram.header;
+  if (header.kind > Kind::probe) return socket_.counts.rejected.add();
+  has_received_ = true;
+  has_worked_ |= header.kind < Kind::ack;
+  if (header.kind <= Kind::reply) {
+    transit_.on_receive(datagram.payload.size());
+    unreported_bytes_ += sizeof header + datagram.payload.size();
+    is_queued_ |= (header.feedback.flags & Feedback::kQueued) != 0;
+  }
+  const Arrival arrival{socket_.now - waited, socket_.now};
+  if (header.kind != Kind::ack) {
+    queue_meter_.on_arrival(header.sender, header.stamp, header.number, header.wall_stamp,
+                            arrival.queued);
+  }
+  Connection& from = connection(header.sender);
+  from.receive(datagram, arrival);
+  if (header.kind == Kind::ack && config_.heaps != nullptr)
+    node_.status.round_trips[header.sender].keep_least(from.path().least_round_trip());
+}
+
+bool UdpEndpoint::is_valid(Connection& from, const Datagram& piece) {
+  const Header& header = piece.header;
+  if (header.address.target >= kMaxRanksPerNode) return false;
+  if (header.address.region != 0) {
+    if (config_.thread == kControl) return false;
+    return header.kind == Kind::put ? !piece.payload.empty() : header.kind >= Kind::ask;
+  }
+  if (header.kind == Kind::message) return config_.on_message != nullptr;
+  if (config_.heaps == nullptr || header.kind > Kind::reply) return false;
+  return header.kind == Kind::reply ? from.awaits(piece) : is_valid_request(piece, *config_.heaps);
+}
+
+void UdpEndpoint::serve(Connection& from, const Datagram& piece) {
+  const Header& header = piece.header;
+  if (const RegionId id = header.address.region; id != 0) {
+    StepTraffic& addressed = step(id);
+    addressed.receive(from, piece);
+    attend(id, addressed);
+  } else if (header.kind == Kind::message) {
+    const bool is_whole = config_.on_message(from.peer(), piece.payload);
+    (is_whole ? socket_.counts.control_messages : socket_.counts.rejected).add();
+  } else if (header.kind == Kind::reply) {
+    from.receive_reply(piece);
+  } else {
+    serve_request(piece, *config_.heaps, from, egress_.max_payload(from.peer()));
+  }
+}
+
+bool UdpEndpoint::finish(bool hurry) {
+  review_inflow();
+  while (const Credit::Account* account = socket_.credit.grant())
+    connection(account->peer).on_grant();
+  poll(hurry);
+  std::erase_if(attended_, [](StepTraffic* step) {
+    step->advance();
+    step->is_attended = step->needs_attention();
+    return !step->is_attended;
+  });
+  const bool has_sent = take_turns();
+  has_received_ = false;
+  return std::exchange(has_worked_, false) || has_sent;
+}
+
+/// What may be on its way here must fit this socket, and drain from the node's link in time.
+void UdpEndpoint::review_inflow() {
+  Inflow& inflow = node_.status.inflow;
+  if (!has_received_) transit_.on_empty_socket();
+  if (unreported_bytes_ == 0) return;
+  if (!std::exchange(has_joined_inflow_, true)) inflow.join();
+  if (unreported_bytes_ >= inflow.least_report() || is_queued_)
+    inflow.add(std::exchange(unreported_bytes_, 0), std::exchange(is_queued_, false), socket_.now);
+  if (transit_.is_due(socket_.now)) {
+    Duration best = Duration::max();
+    Duration sum{};
+    int paths = 0;
+    for (const auto& each : connections_) {
+      if (each->path().least_round_trip() == Duration::max()) continue;
+      best = std::min(best, each->path().least_round_trip());
+      sum += each->path().round_trip();
+      ++paths;
+    }
+    in_transit_ = paths == 0 ? 0 : transit_.estimate(socket_.now, best, sum / paths);
+  }
+  socket_.credit.set_limit(std::min(node_.job.socket_bytes + in_transit_, inflow.share()));
+}
+
+void UdpEndpoint::poll(bool hurry) {
+  if (socket_.now < socket_.next_poll && !hurry) return;
+  socket_.next_poll = kNever;
+  for (std::size_t i = 0; i < connections_.size(); ++i) {
+    if (hurry || socket_.deadlines[i] <= socket_.now) connections_[i]->poll(hurry);
+    socket_.next_poll = std::min(socket_.next_poll, socket_.deadlines[i]);
+  }
+  socket_.next_poll = std::max(socket_.next_poll, socket_.now + kTimerGrain);
+}
+
+bool UdpEndpoint::take_turns() {
+  Queue<Connection*>& rotation = socket_.rotation;
+  std::size_t sent = 0;
+  socket_.has_losses = false;
+  for (std::size_t blocked = 0; blocked < rotation.size();) {
+    if (sent >= kSendBytesPerPass) {
+      for (std::size_t i = 0; i < rotation.size(); ++i)
+        socket_.has_losses |= rotation[i]->has_losses();
+      break;
+    }
+    const std::size_t others = rotation.size() - 1;
+    const std::size_t bytes = rotation.pop()->take_turn();
+    sent += bytes;
+    blocked = bytes != 0 ? 0 : blocked + (rotation.size() - others);
+  }
+  return sent != 0;
+}
+
+Time UdpEndpoint::deadline() const {
+  Time deadline = std::min(socket_.next_poll, egress_.deadline());
+  for (const StepTraffic* step : attended_) deadline = std::min(deadline, step->deadline());
+  return deadline;
+}
+
+Unanswered UdpEndpoint::longest_wait() const {
+  Unanswered longest;
+  for (std::size_t i = 0; i < connections_.size(); ++i) {
+    const Duration silence =
+        socket_.deadlines[i] == kNever ? Duration{} : connections_[i]->silence();
+    if (silence != Duration{})
+      longest.keep_longer({socket_.now - silence, connections_[i]->peer()});
+  }
+  return longest;
+}
+
+std::vector<int> UdpEndpoint::awaited() const {
+  std::vector<int> peers;
+  for (const auto& each : connections_) {
+    if (each->has_unacknowledged()) peers.push_back(each->peer());
+  }
+  return peers;
+}
+
+}  // namespace landfall

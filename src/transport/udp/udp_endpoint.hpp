@@ -1,0 +1,93 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <unordered_map>
+
+#include "transport/udp/ingress.hpp"
+#include "transport/udp/queue_meter.hpp"
+#include "transport/udp/step_traffic.hpp"
+#include "transport/udp/transit.hpp"
+
+namespace landfall {
+
+/// The protocol of one socket: a lane's, a rank's or the control thread's. It owns no socket,
+/// thread or clock.
+///
+/// A driver repeats: begin(), receive() for each datagram that has come, any calls of Transport,
+/// finish(), and then it sends and clears egress().
+class UdpEndpoint final : public Transport, private PieceHandler {
+ public:
+  struct Config {
+    int self = 0;                    ///< A node or, with kRankSocket, a rank. So are its peers.
+    int thread = 0;                  ///< A lane, kControl or kRankSocket.
+    std::uint64_t first_number = 0;  ///< The same throughout the job.
+    LocalHeaps* heaps = nullptr;     ///< Without them it serves no one-sided calls.
+    /// Takes a peer's message. False if it is malformed.
+    std::function<bool(int peer, Bytes message)> on_message = {};
+  };
+
+  UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink, Config config);
+
+  void post(const Access& access) override { connection(access.node).post(access); }
+  Queue<AccessId>& completions() override { return socket_.accesses.completions(); }
+  void open(RegionId id, int target, int targets, Region& region) override;
+  void write(RegionId id, const Block& block) override;
+  void close(RegionId id, int target, Closing closing) override;
+  void send(int peer, Bytes message) override;
+
+  void begin(Time now);
+  /// `waited` is how long the datagram lay in the socket.
+  void receive(Bytes bytes, Duration waited);
+  // The two halves of that, for an owner that takes heartbeats and alarms itself.
+  std::optional<Datagram> check(Bytes bytes) { return ingress_.open(bytes); }
+  void receive(const Datagram& datagram, Duration waited = {});
+  /// True if the pass found work, so that another should follow at once. In a `hurry`, no
+  /// acknowledgment waits.
+  bool finish(bool hurry = false);
+
+  Egress& egress() { return egress_; }
+  Time deadline() const;
+  /// Whether finish() may read a block for a second time.
+  bool may_resend() const { return socket_.has_losses; }
+  bool is_lossy() const { return socket_.is_lossy(); }
+  bool has_regions() const { return open_regions_ != 0; }
+  /// `node` is the peer here.
+  Unanswered longest_wait() const;
+  /// The peers that have yet to acknowledge something.
+  std::vector<int> awaited() const;
+
+ private:
+  bool is_valid(Connection& from, const Datagram& piece) override;
+  void serve(Connection& from, const Datagram& piece) override;
+
+  Connection& connection(int peer);
+  StepTraffic& step(RegionId id);
+  void attend(RegionId id, StepTraffic& step);
+  void review_inflow();
+  void poll(bool hurry);
+  bool take_turns();
+
+  const Node& node_;
+  Config config_;
+  Egress egress_;
+  Ingress ingress_;
+  QueueMeter queue_meter_;
+  SocketState socket_;
+
+  std::vector<std::unique_ptr<Connection>> connections_;  ///< In the order of the deadlines.
+  std::vector<Connection*> by_peer_;                      ///< Null until it is needed.
+  std::unordered_map<RegionId, StepTraffic> steps_;
+  std::vector<StepTraffic*> attended_;
+  std::size_t open_regions_ = 0;
+
+  Transit transit_;
+  std::uint64_t in_transit_ = 0;
+  std::uint64_t unreported_bytes_ = 0;  ///< To the node's Inflow.
+  bool has_joined_inflow_ = false;
+  bool is_queued_ = false;
+  bool has_received_ = false;
+  bool has_worked_ = false;
+};
+
+}  // namespace landfall
