@@ -13,7 +13,7 @@ CHECKS = {
     "reduction": ("P1", "allreduce gave a wrong value"),
     "thread": ("P1", "a second thread got wrong values"),
     "mismatch": ("P1", "a mismatch changed bytes outside its blocks"),
-    "freed": ("P2", "an array was touched after its step had succeeded"),
+    "freed": ("P2", "an array was touched after its step had given it back"),
     "spared": ("P4", "a failed step changed bytes outside its blocks"),
     "zeroed": ("P1", "new symmetric memory was not zero"),
     "held": ("P2", "an area changed while its owner held it"),

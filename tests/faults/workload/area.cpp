@@ -49,10 +49,12 @@ void Area::write(std::size_t offset, std::span<const std::byte> contents) {
 }
 
 void Area::expect(std::size_t offset, std::span<const std::byte> contents) {
+  reuse();
   std::ranges::copy(contents, &expected_[offset]);
 }
 
 void Area::expect(Range range, std::uint64_t tag) {
+  reuse();
   fill(std::span(expected_).subspan(range.offset, range.bytes), tag);
 }
 
@@ -75,16 +77,17 @@ void Area::verify(std::string_view check, Range range) {
 }
 
 void Area::give_back(const char* check) {
-  if (!pages_) return;
   reuse();
-  pages_->replace();
-  std::ranges::fill(expected_, std::byte{0});
+  if (pages_) pages_->replace();
+  freed_ = pages_ ? bytes_ : punch_pages(bytes_);
+  if (freed_.empty()) return;
+  std::fill_n(&expected_[freed_.data() - bytes_.data()], freed_.size(), std::byte{0});
   freed_check_ = check;
 }
 
 void Area::reuse() {
-  if (freed_check_ == nullptr || !pages_) return;
-  history_->compared(std::exchange(freed_check_, nullptr), bytes_.size(), pages_->touched_bytes());
+  if (freed_check_ == nullptr) return;
+  history_->compared(std::exchange(freed_check_, nullptr), freed_.size(), touched_bytes(freed_));
 }
 
 }  // namespace workload

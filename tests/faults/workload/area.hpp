@@ -52,7 +52,7 @@ class Area {
   void verify(std::string_view check, Range range);
   void verify(std::string_view check) { verify(check, all()); }
 
-  /// Frees ordinary memory, and takes the same addresses again. The next write or verify records
+  /// Frees the pages, and takes the same addresses again. The next write, expect or verify records
   /// under the name `check` whether anybody has read or written them meanwhile.
   void give_back(const char* check);
 
@@ -63,6 +63,7 @@ class Area {
   Memory memory_;
   landfall::Allocation allocation_;
   std::optional<Pages> pages_;
+  std::span<std::byte> freed_;
   const char* freed_check_ = nullptr;
   std::size_t lead_ = 0;
   std::span<std::byte> bytes_;

@@ -80,8 +80,6 @@ void Collectives::run(Group& group, const Shape& shape, Buffers::Pair pair) {
   Transfer transfer(*rank_, group, shape, pair);
   const Step step = group.steps.advance();
   transfer.prepare(step);
-  const bool frees =
-      pair.send.memory() == Memory::ordinary && !pair.in_place() && rank_->own().one_in(4);
   try {
     rank_->history().call_for_value(shape.name(), step, [&] {
       const std::optional tripwire = lay_tripwire(transfer, step);
@@ -92,7 +90,6 @@ void Collectives::run(Group& group, const Shape& shape, Buffers::Pair pair) {
     transfer.record_remains(step);
     throw;
   }
-  if (frees) pair.send.give_back("freed");
   transfer.consume();
 }
 
@@ -186,6 +183,7 @@ void Collectives::withdraw_plan(Draw& shared) {
     });
   }
   transfer.discard("mismatch");
+  transfer.give_back_send("mismatch");
   try {
     rank_->barrier(*group);
   } catch (const landfall::Error&) {
@@ -242,6 +240,7 @@ void Collectives::run_mismatch(Draw& shared) {
   transfer.prepare(step);
   expect_mismatch(step, [&] { run_either_way(group->team, transfer.exchange(), rank_->own()); });
   transfer.discard("mismatch");
+  transfer.give_back_send("mismatch");
 }
 
 void Collectives::allocate_and_free() {

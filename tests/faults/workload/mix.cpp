@@ -117,9 +117,12 @@ bool Mix::agree_to_finish() {
 }
 
 void Mix::examine_aftermath() {
+  const landfall::Job& job = rank_.job();
   plans_.collect_verdicts();
   for (Area& area : rank_.areas()) {
     area.write(area.all(), rank_.own().next());
+    // A paused rank of this node may go on with a copy from the heap when it wakes.
+    if (area.memory() != Memory::ordinary && job.size() != job.nodes()) continue;
     if (!rank_.own().one_in(4)) area.give_back("freed_after_error");
   }
   make_later_calls();

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <memory>
 #include <system_error>
 #include <vector>
 
@@ -26,10 +27,22 @@ Pages::~Pages() { munmap(bytes_.data(), bytes_.size()); }
 
 void Pages::replace() { map(bytes_.data(), bytes_.size(), MAP_FIXED); }
 
-std::size_t Pages::touched_bytes() const {
+std::span<std::byte> punch_pages(std::span<std::byte> shared) {
   const std::size_t page = getpagesize();
-  std::vector<unsigned char> resident((bytes_.size() + page - 1) / page);
-  if (mincore(bytes_.data(), bytes_.size(), resident.data()) != 0) {
+  void* first = shared.data();
+  std::size_t bytes = shared.size();
+  if (std::align(page, page, first, bytes) == nullptr) return {};
+  bytes -= bytes % page;
+  if (madvise(first, bytes, MADV_REMOVE) != 0) {
+    throw std::system_error(errno, std::generic_category(), "madvise");
+  }
+  return {static_cast<std::byte*>(first), bytes};
+}
+
+std::size_t touched_bytes(std::span<std::byte> pages) {
+  const std::size_t page = getpagesize();
+  std::vector<unsigned char> resident((pages.size() + page - 1) / page);
+  if (mincore(pages.data(), pages.size(), resident.data()) != 0) {
     throw std::system_error(errno, std::generic_category(), "mincore");
   }
   return page * std::ranges::count_if(resident, [](unsigned char flags) { return flags & 1; });

@@ -155,14 +155,19 @@ void Transfer::prepare(Step step) {
   for (const Block& block : received(step)) block.area->expect(block.range, block.tag);
 }
 
+void Transfer::give_back_send(std::string_view check) const {
+  from_->verify(check);
+  if (from_ != into_ && rank_->own().one_in(4)) from_->give_back("freed");
+}
+
 void Transfer::consume() {
+  give_back_send("guard");
   for (const Side::Piece& piece : receive_.pieces()) into_->verify("block", piece.range);
   into_->verify("guard");
   // Only on changed bytes does a late duplicate show.
   for (const Side::Piece& piece : receive_.pieces()) into_->write(piece.range, rank_->own().next());
   rank_->read_slowly();
   into_->verify("held");
-  from_->verify("guard");
 }
 
 bool Transfer::whole() const {

@@ -87,6 +87,8 @@ class Transfer {
   void record_remains(Step step) const;
   /// After a step that leaves its blocks undefined: overwrites them, and checks all other bytes.
   void discard(std::string_view check) const;
+  /// Compares the send area, and sometimes frees it so that a late read shows.
+  void give_back_send(std::string_view check) const;
 
  private:
   Side lay_out(Area& area, const std::vector<int>& peers, bool sending, Draw& draw) const;
