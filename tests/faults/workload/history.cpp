@@ -69,7 +69,7 @@ void History::call(std::string_view name, Step step, const std::function<void()>
 
 void History::call_for_value(std::string_view name, Step step,
                              const std::function<std::uint64_t()>& body) {
-  if (before_each_call_) before_each_call_();
+  if (before_each_call_) before_each_call_(name);
   Record record;
   record.serial = ++serial_;
   record.name = name_id(name);

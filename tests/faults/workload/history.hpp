@@ -49,8 +49,10 @@ class History {
   /// As call, and keeps the value that the checker compares between ranks.
   void call_for_value(std::string_view name, Step step, const std::function<std::uint64_t()>& body);
 
-  /// `hook` may make calls of its own.
-  void before_each_call(std::function<void()> hook) { before_each_call_ = std::move(hook); }
+  /// `hook` is given the call's name, and may make calls of its own.
+  void before_each_call(std::function<void(std::string_view)> hook) {
+    before_each_call_ = std::move(hook);
+  }
 
   /// Declares that this rank is one of `members` in a sequence.
   Sequence join(std::uint32_t id, int members);
@@ -74,7 +76,7 @@ class History {
   std::ofstream calls_;
   std::uint64_t capacity_;
   std::map<std::string, std::uint8_t, std::less<>> names_;
-  std::function<void()> before_each_call_;
+  std::function<void(std::string_view)> before_each_call_;
   std::uint32_t serial_ = 0;
   std::uint64_t steps_ = 0;
   std::uint64_t compared_bytes_ = 0;

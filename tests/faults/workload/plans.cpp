@@ -71,6 +71,7 @@ void Plans::start(Entry& entry) {
 }
 
 void Plans::finish(Entry& entry) {
+  rank_->leave_if_due();
   entry.started = false;
   await_step(*rank_, *entry.plan, entry.transfer, entry.steps.current());
   entry.transfer.consume();

@@ -47,10 +47,15 @@ void Rank::begin_work() {
   barrier(world());
   started_ = std::chrono::steady_clock::now();
   history_->event("running");
-  history_->before_each_call([this] {
-    if (!due("leave") || !own_.one_in(16) || !begin_act("leave")) return;
-    history_->call("leave_early", [&] { job_->leave(); });
+  history_->before_each_call([this](std::string_view name) {
+    // By then the workload counts the plan's step as collected. Plans::finish leaves before that.
+    if (name != "wait" && name != "test") leave_if_due();
   });
+}
+
+void Rank::leave_if_due() {
+  if (!due("leave") || !own_.one_in(16) || !begin_act("leave")) return;
+  history_->call("leave_early", [&] { job_->leave(); });
 }
 
 void Rank::split(int colour, int key) {

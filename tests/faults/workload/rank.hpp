@@ -60,6 +60,7 @@ class Rank {
   void read_slowly();
   /// Does what --act says, once its time has come.
   void act_if_due();
+  void leave_if_due();
   /// Whether this rank is to do `act`, and its time has come.
   bool due(std::string_view act) const;
   void mark_acted() { acted_ = true; }
