@@ -34,7 +34,7 @@ plant(enters_before_its_flush CAUGHT_AS "P[135]" SUITES weather EDITS
 
 plant(write_to_another_steps_region CAUGHT_AS "P[125]" SUITES weather EDITS
       transport/udp/udp_endpoint.cpp "from.receive(datagram, arrival)"
-      "if (header.kind == Kind::put && header.address.region != 0 && !steps_.empty() && !steps_.contains(header.address.region)) steps_.begin()->second.receive(from, datagram)@SEMICOLON@ from.receive(datagram, arrival)")
+      "header.kind == Kind::put && header.address.region != 0 && !steps_.empty() && !steps_.contains(header.address.region) ? steps_.begin()->second.receive(from, datagram) : void(), from.receive(datagram, arrival)")
 
 plant(resend_after_commit CAUGHT_AS "P[1257]" SUITES weather EDITS
       transport/udp/connection.cpp "if (closing == Closing::commit) return on_delivered(piece), true"
