@@ -114,7 +114,7 @@ void Control::on_commit(const VoteMessage& decision) {
 void Control::on_alarm(int sender, Bytes alarm) {
   if (!agreement_.raised()) {
     const std::optional<Cause> cause = agreement_.cause_in(alarm);
-    if (!cause) return;
+    if (!cause) return counts_.rejected.add();
     raise(*cause);
   }
   agreement_.receive(sender, alarm, now_);

@@ -25,7 +25,7 @@ std::string packed_status(int launcher) {
     plan.tag = 9;
     plan.restarts = 1;
     plan.members = {{0, 1, 0}, {1, 0, 0}, {2, 0, 0}};
-    plan.news = "x";
+    plan.news.push_back('x');
   }
   return landfall::pack({landfall::encode(status)});
 }
