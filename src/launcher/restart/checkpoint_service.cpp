@@ -66,9 +66,11 @@ std::optional<Fields> deny(const JobName& asker, bool was_refused, const Checkpo
     return refuse("a program with another command line made it");
   }
   if (asker.command != owner.command || !is_at_or_past_owner) return refuse("a later Job made it");
+  if (checkpoint.successor == Successor::same_command) {
+    return refuse("its Job has finished, and this may be the next one of the same command line");
+  }
   if (was_refused) return refuse("an earlier Job of the same command line may have made it");
-  if (checkpoint.successor != Successor::same_command) return std::nullopt;
-  return refuse("its Job has finished, and this may be the next one of the same command line");
+  return std::nullopt;
 }
 
 }  // namespace
