@@ -138,9 +138,7 @@ bool Control::finish() {
 
 void Control::beat() {
   for (const auto& part : lease_.beat(kLargestPayload)) post(Kind::heartbeat, neighbours_, part);
-  const bool is_leaving = leaving_ && !agreement_.raised();
-  // Nobody's silence matters once all are leaving, but the ranks must not wait for ever either.
-  const Duration age = is_leaving ? time_leaving() : lease_.oldest_age();
+  const Duration age = lease_.oldest_age();
   node_.status.beat.store({static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
                            static_cast<std::uint16_t>(lease_.stalest()),
                            static_cast<std::uint32_t>(std::clamp<std::int64_t>(
@@ -180,13 +178,12 @@ void Control::settle() {
   end(NodeStatus::Ending::failed);
 }
 
-Duration Control::time_leaving() { return since_leaving_.look(now_) - lease_.queue(); }
-
 void Control::take_leave() {
   const bool all_know = std::ranges::all_of(endpoint_.awaited(), [&](int node) {
     return know_of_leaving_.contains(node) || lease_.age(node) >= limits_.hearsay;
   });
-  if (all_know || lease_.oldest_age() >= limits_.verdict || time_leaving() >= node_.job.silence) {
+  if (all_know || lease_.oldest_age() >= limits_.verdict ||
+      since_leaving_.look(now_) >= node_.job.silence + lease_.queue()) {
     leave_at_ = std::min(leave_at_, now_ + (node_.job.nodes == 1 ? Duration{} : kLinger));
   }
   if (now_ < leave_at_) return;

@@ -40,7 +40,6 @@ class Control {
   void beat();
   void raise(const Cause& cause);
   void settle();
-  Duration time_leaving();
   void take_leave();
   void end(NodeStatus::Ending ending);
 

@@ -8,6 +8,8 @@ namespace {
 using Entry = Heartbeat::Entry;
 constexpr int kEntryBits = 16;
 constexpr int kEntriesPerWord = 64 / kEntryBits;
+/// A longer gap in the proofs of a node is an outage, and not a few heartbeats lost in a row.
+constexpr Duration kLongestLoss = 7 * kBeatPeriod;
 
 }  // namespace
 
@@ -18,7 +20,7 @@ NodeLease::NodeLease(const Node& node, Time now)
       overload_(node, clock_),
       allowance_(node.job.join_limit - node.job.silence),
       proofs_(node.job.nodes),
-      in_touch_(node.job.nodes, Uptime({})) {
+      in_touch_(node.job.nodes) {
   for (const int neighbour : neighbours_of(node.index, node.job.nodes)) neighbours_[neighbour] = {};
 }
 
@@ -64,9 +66,10 @@ void NodeLease::merge_table(const Heartbeat& heartbeat) {
 std::vector<std::vector<std::byte>> NodeLease::beat(std::size_t most_bytes) {
   if (overload_.look(vitals_)) vitals_.on_heard(clock_.local());
   for (int node = 0; node < node_.job.nodes; ++node) {
-    if (!overload_.is_overloaded())
-      in_touch_[node].advance(std::min(proofs_[node], proofs_[node_.index]), {});
-    in_touch_[node].forget_before(clock_.now() - 20 * node_.job.join_limit);
+    InTouch& touch = in_touch_[node];
+    const Time heard = std::min(proofs_[node], proofs_[node_.index]);
+    if (heard - std::exchange(touch.until, heard) > kLongestLoss) touch.since = heard;
+    if (overload_.is_overloaded()) touch.since = clock_.now();
   }
   outward_queue_ = std::max(
       queue(), std::min(outward_queue_, clock_.now() - proofs_[node_.index] - kLongestGap));
@@ -146,7 +149,8 @@ std::vector<int> NodeLease::in_touch_within(Duration time) const {
 }
 
 Duration NodeLease::unexplained(const Vitals::Wait& wait) const {
-  return in_touch_[wait.node].since(clock_.now() - wait.length) - 2 * queue();
+  const InTouch& touch = in_touch_[wait.node];
+  return touch.until - std::max(touch.since, clock_.now() - wait.length) - 2 * queue();
 }
 
 }  // namespace landfall

@@ -35,7 +35,7 @@ class NodeLease {
   Duration oldest_age() const;
   /// The heartbeat neighbours that have heard others, and been heard here, within `time`.
   std::vector<int> in_touch_within(Duration time) const;
-  /// How much of `wait` had both its ends heard and the job not overloaded, less queues.
+  /// For how long `wait` has gone on with nothing else wrong, less queues.
   Duration unexplained(const Vitals::Wait& wait) const;
 
   Duration allowance() const { return allowance_; }
@@ -45,6 +45,12 @@ class NodeLease {
   const Vitals& vitals() const { return vitals_; }
 
  private:
+  /// The last stretch in which this node and another were both heard, with the job not overloaded.
+  struct InTouch {
+    Time since;
+    Time until;
+  };
+
   Duration age_of(Time date) const { return clock_.now() - date - queue() - allowance_; }
   void merge_table(const Heartbeat& heartbeat);
   void append_leaving_ranks(std::vector<Heartbeat::Entry>& table) const;
@@ -64,8 +70,8 @@ class NodeLease {
   Time newest_;                     ///< When the newest heartbeat was sent.
   std::map<int, Time> neighbours_;  ///< When each last said that it hears others.
   std::vector<Time> proofs_;
-  Uptime echoed_{Time{}};         ///< The time for which this node was heard.
-  std::vector<Uptime> in_touch_;  ///< By node: the time for which it and this one were both heard.
+  Uptime echoed_{Time{}};          ///< The time for which this node was heard.
+  std::vector<InTouch> in_touch_;  ///< By node.
 };
 
 }  // namespace landfall
