@@ -71,8 +71,9 @@ std::vector<std::vector<std::byte>> NodeLease::beat(std::size_t most_bytes) {
     if (heard - std::exchange(touch.until, heard) > kLongestLoss) touch.since = heard;
     if (overload_.is_overloaded()) touch.since = clock_.now();
   }
-  outward_queue_ = std::max(
-      queue(), std::min(outward_queue_, clock_.now() - proofs_[node_.index] - kLongestGap));
+  const Duration echo_delay =
+      queue() == Duration{} ? Duration{} : clock_.now() - proofs_[node_.index] - kLongestGap;
+  outward_queue_ = std::max(queue(), std::min(outward_queue_, echo_delay));
   echoed_.forget_before(proofs_[stalest()]);
   if (!victim_heard_) sign_of_life_ = vitals_.sign_of_life(clock_);
   if (node_.job.nodes == 1) proofs_[0] = std::max(proofs_[0], sign_of_life_);

@@ -54,7 +54,7 @@ bool Overload::look(const Vitals& vitals) {
   if (has_slow_reader || (delay != Duration{} && queue() != Duration{}))
     news_.overloaded_until = clock_.now() + kOverloadLasts;
   node_.status.is_overloaded.store(is_overloaded(), std::memory_order_relaxed);
-  return longest != Duration{} && queue() != Duration{};
+  return longest != Duration{} && queue() > kLongestLull;
 }
 
 bool Overload::is_behind(Reader& reader, const Counts& counts, Time ran_at) const {

@@ -25,7 +25,7 @@ class Overload {
   Overload(const Node& node, const JobClock& clock);
 
   void merge(const News& other);
-  /// Call every beat. True if something has just come to this node through a queue.
+  /// Call every beat. True if something has just come to this node through a long queue.
   bool look(const Vitals& vitals);
 
   const News& news() const { return news_; }
