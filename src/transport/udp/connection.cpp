@@ -71,7 +71,8 @@ void Connection::schedule_ack(const Header& header) {
   }
   owes_ack_ |= (header.flags & kAckNow) != 0 || peer_needs_credit();
   // A gap may be only reordering, which is over by then.
-  gap_report_due_ = inbox_.has_gap() ? std::min(gap_report_due_, now + kAckDelay) : kNever;
+  by(gap_report_due_, std::max(kAckDelay, socket_.usual_round_trip / 4));
+  if (!inbox_.has_gap()) gap_report_due_ = kNever;
 }
 
 /// Whether news of its credit would let it send a train, and at least double what it has left.

@@ -36,8 +36,10 @@ struct SocketState {
   CongestionWindow first_window;  ///< Of each connection.
   std::uint64_t first_number;
   Duration block_ack_delay;
+  Duration notice_delay;
 
   Time now = {};
+  Duration usual_round_trip = {};
   AccessTable accesses = {};
   std::uint64_t block_backlog = 0;   ///< The cost of all blocks that have yet to leave.
   Queue<Connection*> rotation = {};  ///< Those with something to send, in the order of their turns.

@@ -14,7 +14,7 @@ void StepTraffic::open(int target, int targets, Region& region) {
     for (auto& [round, pair] : pairs_) pair.queue.all_open_here = true;
   }
   // Ranks open one after another, and one notice can tell of many.
-  const Duration delay = is_all_open() ? Duration{} : socket_.block_ack_delay / 4;
+  const Duration delay = is_all_open() ? Duration{} : socket_.notice_delay;
   if (!askers_.empty()) notice_due_ = std::min(notice_due_, socket_.now + delay);
 }
 

@@ -29,6 +29,9 @@ inline constexpr std::uint64_t kMostPerGet = 16 << 10;
 /// How long an acknowledgment waits for more to say, or for a train that goes its way. That of a
 /// block waits for JobMap::small_step(), by when a commit may have made it needless.
 inline constexpr Duration kAckDelay = std::chrono::microseconds(700);
+/// Or for so many usual round trips, if that is longer, but at most as long as the next.
+inline const int kRoundTripsPerAck = knob("K_RTTS", 8);
+inline constexpr Duration kLongestAckDelay = std::chrono::milliseconds(100);
 /// For so long after a resend, blocks too are acknowledged and probed for without that wait.
 inline constexpr Duration kLossMemory = std::chrono::seconds(1);
 /// Timers this close share one look at all connections.

@@ -40,7 +40,8 @@ UdpEndpoint::UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink,
                                   config_.thread, kLongUplinkQueue),
               .first_window = window_of(kPeerFlight, node.job, config_.thread, kLongQueue),
               .first_number = config_.first_number,
-              .block_ack_delay = node.job.small_step()},
+              .block_ack_delay = node.job.small_step(),
+              .notice_delay = node.job.small_step() / 4},
       transit_(node.job.socket_bytes) {}
 
 Connection& UdpEndpoint::connection(int peer) {
@@ -181,7 +182,11 @@ void UdpEndpoint::review_inflow() {
       sum += each->path().round_trip();
       ++paths;
     }
-    in_transit_ = paths == 0 ? 0 : transit_.estimate(socket_.now, best, sum / paths);
+    const Duration usual = sum / std::max(paths, 1);
+    in_transit_ = transit_.estimate(socket_.now, paths == 0 ? Duration{} : best, usual);
+    socket_.usual_round_trip = usual;
+    socket_.block_ack_delay =
+        std::max(node_.job.small_step(), std::min(kRoundTripsPerAck * usual, kLongestAckDelay));
   }
   socket_.credit.set_limit(std::min(node_.job.socket_bytes + in_transit_, inflow.share()));
 }
