@@ -125,6 +125,8 @@ struct NodeStatus {
   std::array<std::atomic<std::uint64_t>, kMaxRanks / 64> leaving;
   std::array<ThreadStatus, kMaxLanes + 1> threads;
   Inflow inflow;
+  /// Under load, as the socket that has last taken data sees it. Votes wait in the same queues.
+  alignas(kCacheLine) std::atomic<Duration> usual_round_trip;
   PathLimits paths;
   std::array<LeastRoundTrip, kMaxNodes> round_trips;
   /// Until when the network profile's rate limit holds the node's link.

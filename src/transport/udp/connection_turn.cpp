@@ -184,8 +184,11 @@ std::size_t Connection::send_blocks(BlockQueue& queue) {
   const bool needs_window =
       window_.in_flight() != 0 &&
       (window_.is_short_for(queue.cost()) || socket_.uplink.is_short_for(socket_.block_backlog));
-  // The rest of a queue will ask again, and one acknowledgment can free half of what is out.
-  const bool is_due = !queue.has_work() || 2 * unclocked_ >= window_.in_flight();
+  // What no acknowledgment has been asked for must stay well below both windows.
+  const std::uint64_t stride =
+      std::min({std::max(kClock, window_.in_flight() / 2), window_.size() / 4,
+                socket_.uplink.size() / 2 / (socket_.rotation.size() + 2)});
+  const bool is_due = !queue.has_work() || unclocked_ >= stride;
   if ((needs_window && is_due) || (socket_.is_lossy() && !queue.has_work())) {
     train.back().flags |= kAckNow;
     unclocked_ = 0;

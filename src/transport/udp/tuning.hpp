@@ -32,6 +32,9 @@ inline constexpr Duration kAckDelay = std::chrono::microseconds(700);
 /// Or for so many usual round trips, if that is longer, but at most as long as the next.
 inline const int kRoundTripsPerAck = knob("K_RTTS", 8);
 inline constexpr Duration kLongestAckDelay = std::chrono::milliseconds(100);
+/// One that its sender has asked for waits for this share of a round trip.
+inline const int kAckPatience = knob("K_PATIENCE", 4);
+inline const std::uint64_t kClock = knob("K_CLOCK", 128) << 10;
 /// For so long after a resend, blocks too are acknowledged and probed for without that wait.
 inline constexpr Duration kLossMemory = std::chrono::seconds(1);
 /// Timers this close share one look at all connections.

@@ -93,6 +93,10 @@ void UdpEndpoint::send(int peer, Bytes message) {
 
 void UdpEndpoint::begin(Time now) {
   socket_.now = now;
+  socket_.usual_round_trip = node_.status.usual_round_trip.load(std::memory_order_relaxed);
+  socket_.block_ack_delay =
+      std::max(node_.job.small_step(),
+               std::min(kRoundTripsPerAck * socket_.usual_round_trip, kLongestAckDelay));
   egress_.begin(now);
 }
 
@@ -184,9 +188,7 @@ void UdpEndpoint::review_inflow() {
     }
     const Duration usual = sum / std::max(paths, 1);
     in_transit_ = transit_.estimate(socket_.now, paths == 0 ? Duration{} : best, usual);
-    socket_.usual_round_trip = usual;
-    socket_.block_ack_delay =
-        std::max(node_.job.small_step(), std::min(kRoundTripsPerAck * usual, kLongestAckDelay));
+    node_.status.usual_round_trip.store(usual, std::memory_order_relaxed);
   }
   socket_.credit.set_limit(std::min(node_.job.socket_bytes + in_transit_, inflow.share()));
 }
