@@ -50,6 +50,7 @@ class BlockQueue {
   }
 
   bool has_asked = false;
+  bool has_notice = false;
   bool has_last_notice = false;  ///< The peer has forgotten the question.
   bool has_sent = false;
   bool all_open_here = false;

@@ -272,7 +272,10 @@ bool Connection::pay_for(const Piece& piece) {
 
 void Connection::ask_for_credit(std::uint64_t cost) {
   is_starved_ = true;
-  if (announced_ >= spent_ + cost) return;
+  // The answer to an ask acknowledges what was sent before it, and so frees the standing credit.
+  const bool awaits_notice = !block_queues_.empty() && block_queues_.front()->has_asked &&
+                             !block_queues_.front()->has_notice && cost <= standing_;
+  if (announced_ >= spent_ + cost || awaits_notice) return;
   outbox_.path().on_send(socket_.now);
   send_probe(Path::Probe::small);
 }

@@ -79,6 +79,7 @@ void StepTraffic::receive_notice(Connection& from, const Datagram& notice) {
   const auto found = pairs_.find(round_of(from));
   if (found == pairs_.end()) return;
   BlockQueue& queue = found->second.queue;
+  queue.has_notice = true;
   Bytes payload = notice.payload;
   if (const std::optional<Targets> open = take<Targets>(payload)) {
     queue.on_open(*open);
