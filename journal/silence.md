@@ -1,5 +1,7 @@
 # Silence, end to end
 
+[The lease](lease.md) has replaced this detector.
+
 ## The problem
 
 Each watcher had a clock of its own: an engine for its ranks and neighbours, a rank for its engine. A

@@ -143,9 +143,8 @@ void Control::beat() {
                            static_cast<std::uint16_t>(lease_.stalest()),
                            static_cast<std::uint32_t>(std::clamp<std::int64_t>(
                                age / std::chrono::milliseconds(1), 0, UINT32_MAX))});
-  const Duration period = age >= limits_.hurry && !agreement_.raised() ? kNap : kBeatPeriod;
   // Engines that beat in step would lose the same heartbeats in a shared queue each time.
-  next_beat_ = now_ + period * static_cast<int>(100 + jitter_.next() % 11) / 100;
+  next_beat_ = now_ + kBeatPeriod * static_cast<int>(100 + jitter_.next() % 11) / 100;
   if (agreement_.raised()) return;
   // A vote takes at most ten rounds, and each gives up after the silence limit.
   agreement_.forget_older_than(lease_.clock().now() - 12 * (node_.job.silence + lease_.queue()));

@@ -10,7 +10,6 @@ struct Limits {
   explicit Limits(Duration silence)
       : harmless(silence * 40 / 60),
         hearsay(silence * 66 / 60),
-        hurry(silence * 70 / 60),
         last_news(silence * 84 / 60),
         lease(silence * 88 / 60),
         verdict(silence * 92 / 60),
@@ -20,7 +19,6 @@ struct Limits {
   /// 3.3 s: any engine that is itself heard raises the alarm. The direct watcher knows the cause
   /// better, and goes first.
   Duration hearsay;
-  Duration hurry;        ///< 3.5 s: heartbeats come faster, to renew the lease in time.
   Duration last_news;    ///< 4.2 s: the verdict takes no news from a node that comes back later.
   Duration lease;        ///< 4.4 s, for two harmless faults in turn: any engine raises the alarm.
   Duration verdict;      ///< 4.6 s: the verdict waits for nobody any longer.

@@ -256,7 +256,7 @@ void run_slow_port_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play
   play(scenario);
 }
 
-/// Without that bound about one schedule in 500 breaks P4 or P6, so no campaign runs this by
+/// Without that bound about one schedule in 1,000 breaks P4 or P6, so no campaign runs this by
 /// default. See "Queues that nobody sees" in journal/lease.md.
 void run_unseen_queue(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(draw_slow_port_faults(dice));
