@@ -145,3 +145,14 @@ set_property(TEST planted.lands_on_blocks_yet_to_be_sent APPEND PROPERTY LABELS 
 plant(never_unpacks CAUGHT_AS "P[15]" SUITES entangled EDITS
       collective/transfer.cpp "schedule_.unpack(unpacked_)"
       "std::exchange(unpacked_, schedule_.shape().receive.packing.bytes()) != unpacked_")
+
+# Memory that returns to its owner, and steps that are cancelled.
+
+plant(resending_lane_is_not_awaited CAUGHT_AS "P2: a lane reads" SUITES stalled_lanes EDITS
+      engine/lane.cpp "if (resends_) status_.resends.store(1)" "")
+
+plant(lane_resends_on_an_old_look CAUGHT_AS "P2: a lane reads" SUITES stalled_lanes EDITS
+      engine/lane.cpp "has_orders_ |= orders_.carry_out_orders()" "")
+
+plant(cancel_returns_like_a_commit CAUGHT_AS "P[12]" SUITES stalled_lanes EDITS
+      rma/order_writer.cpp "kind == BlockOrder::Kind::commit && written_" "written_")

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 # The programs of tests/planted link the same objects.
-add_library(simulator OBJECT campaign.cpp engine.cpp failure_judge.cpp letter_judge.cpp main.cpp
+add_library(simulator OBJECT campaign.cpp data_path_suites.cpp engine.cpp failure_judge.cpp letter_judge.cpp main.cpp
                              network.cpp hearing.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp rank_touches.cpp
                              scenario.cpp script.cpp step_judge.cpp suites.cpp world.cpp)
 target_link_libraries(simulator PUBLIC landfall_lane landfall_progress PRIVATE CLI11::CLI11)
@@ -23,6 +23,10 @@ add_simulation(large 4 1)
 set_property(TEST sim.large.2 sim.large.4 APPEND PROPERTY LABELS no-sanitizer)
 add_simulation(memory 2 1)
 set_property(TEST sim.memory.1 sim.memory.2 APPEND PROPERTY LABELS no-sanitizer)
+add_simulation(overhead 1 2)
+set_property(TEST sim.overhead.1 APPEND PROPERTY LABELS no-sanitizer)
+add_simulation(short_queue 1 32)
+add_simulation(stalled_lanes 1 300)
 add_simulation(moments 6 13)
 add_simulation(tree 1 24)
 add_simulation(sizes 2 100)

@@ -113,7 +113,8 @@ class Runner {
     std::uint64_t salt = 0;
     for (const char letter : std::string_view(suite->name)) salt = hash_of(salt, letter);
     Dice dice(hash_of(salt, seed));
-    suite->run(seed, dice, [&](const Scenario& scenario) {
+    suite->run(seed, dice, [&](Scenario scenario) {
+      if (!scenario.forced_driver) scenario.forced_driver = campaign_.driver;
       if (campaign_.traced) fmt::print("schedule: {}\n", describe(scenario));
       Outcome outcome = simulate(scenario, campaign_.traced);
       report(trial).totals.add({1, outcome.steps, outcome.datagrams, outcome.resent,
@@ -125,8 +126,10 @@ class Runner {
   }
 
   void print_violation(std::size_t trial, std::string_view what) const {
-    fmt::print("VIOLATION {}\n  replay: simulate {} --seed {} --trace\n", what,
-               campaign_.trials[trial].suite->name, campaign_.trials[trial].seed);
+    const char* driver = campaign_.driver == Driver::lanes ? " --driver lanes" : " --driver ranks";
+    fmt::print("VIOLATION {}\n  replay: simulate {} --seed {}{} --trace\n", what,
+               campaign_.trials[trial].suite->name, campaign_.trials[trial].seed,
+               campaign_.driver ? driver : "");
     std::fflush(stdout);
   }
 

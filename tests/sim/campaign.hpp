@@ -14,6 +14,7 @@ struct Campaign {
   int jobs = 1;
   std::uint64_t most_violations = 10;  ///< It stops after this many.
   bool traced = false;
+  std::optional<Driver> driver;  ///< Of every schedule that does not force its own.
 };
 
 /// Prints each violation with the way to replay it, then a table. True if there was none.

@@ -38,7 +38,7 @@ class Driven final : public EngineThread {
   void discard_logic() override { logic_.reset(); }
 
  private:
-  enum class Part { asleep, receive, finish, send };
+  enum class Part { asleep, begin, receive, finish, send };
   static constexpr bool kIsLane = std::is_same_v<Logic, Lane>;
 
   std::uint64_t socket_bytes() const {
@@ -56,8 +56,13 @@ class Driven final : public EngineThread {
 
   void act() override {
     if (is_stuck(thread_)) return stage_.run_by(*this, engine_.first_lane.paused_until);
-    if (next_ <= Part::receive) {
+    if (next_ <= Part::begin) {
       if (logic_->halted()) return;
+      next_ = Part::receive;
+      begin();
+      if (stalls()) return;
+    }
+    if (next_ == Part::receive) {
       next_ = Part::finish;
       if (receive() && !passes_moment()) return;
     }
@@ -68,18 +73,28 @@ class Driven final : public EngineThread {
       if (kIsLane && worked_) engine_.on_landing();
       // The control thread has halted its node, and may lose its core before it reads the logs.
       if (!kIsLane && worked_) busy_for_ += stage_.dice.up_to(5ms);
-      if (worked_ && !passes_moment()) return;
+      if (worked_ && (!passes_moment() || stalls())) return;
     }
     send();
   }
 
-  bool receive() {
+  bool stalls() {
+    const double share = kIsLane ? stage_.scenario.weather.lane_stall : 0;
+    if (share == 0 || !stage_.dice.chance(share)) return false;
+    stage_.run_by(*this, stage_.now() + stage_.dice.up_to(20ms));
+    return true;
+  }
+
+  void begin() {
     woken_ = false;
     // Stands in for the passes of idle lanes, which would make up for a lost wake-up.
     for (int lane = 0; !kIsLane && lane < engine_.node_.job.lanes; ++lane)
       if (!is_stuck(lane))
         engine_.status().threads[lane].ran_at = engine_.clock() - kBeatPeriod / 2;
     logic_->begin(engine_.clock());
+  }
+
+  bool receive() {
     const std::uint64_t most = kIsLane ? stage_.dice.one_of({1, 8, 64, 64}) : UINT64_MAX;
     std::uint64_t count = 0;
     for (; count < most; ++count) {
@@ -103,7 +118,7 @@ class Driven final : public EngineThread {
     logic_->egress().clear();
     const Time done = stage_.now() + std::exchange(busy_for_, 1us);
     if (worked_ || woken_) {
-      next_ = Part::receive;
+      next_ = Part::begin;
       return stage_.run_by(*this, done);
     }
     next_ = Part::asleep;

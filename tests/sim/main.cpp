@@ -22,6 +22,13 @@ int main(int argc, char** argv) {
   app.add_option("-j,--jobs", campaign.jobs, "Worker processes")->check(CLI::Range(1, 4096));
   app.add_option("--stop-after", campaign.most_violations, "Violations after which to stop")
       ->check(CLI::PositiveNumber);
+  app.add_option_function<std::string>(
+         "--driver",
+         [&](const std::string& name) {
+           campaign.driver = name == "lanes" ? landfall::Driver::lanes : landfall::Driver::ranks;
+         },
+         "Who moves the blocks (default: each in half of the schedules)")
+      ->check(CLI::IsMember({"lanes", "ranks"}));
   app.add_flag("--trace", campaign.traced, "Print every datagram, instruction and fault");
   CLI11_PARSE(app, argc, argv);
 

@@ -81,6 +81,7 @@ class Rank {
 
   // In rank_steps.cpp.
   const std::shared_ptr<const Membership>& team_of(int call);
+  const Membership& team_with_other_driver(int call);
   std::unique_ptr<Schedule> schedule_step(int call, const Part& part);
   void open(int call);
   void start(int call);
@@ -116,6 +117,9 @@ class Rank {
   Steps& steps_;
   OneSided& one_sided_;
   std::map<int, std::shared_ptr<const Membership>> teams_;
+  /// As they would be if the other driver were chosen.
+  std::unique_ptr<JobMap> other_job_;
+  std::map<int, Membership> other_teams_;
   std::map<int, Request> requests_;  ///< By call.
 
   Thread library_{*this, &Rank::run_library};

@@ -9,10 +9,21 @@ const std::shared_ptr<const Membership>& Rank::team_of(int call) {
   return teams_[team];
 }
 
+const Membership& Rank::team_with_other_driver(int call) {
+  if (!other_job_) {
+    other_job_ = std::make_unique<JobMap>(job_);
+    other_job_->driver = job_.driver == Driver::lanes ? Driver::ranks : Driver::lanes;
+  }
+  const int team = script_.calls[call].team;
+  return other_teams_.try_emplace(team, *other_job_, rank_, script_.teams[team]).first->second;
+}
+
 std::unique_ptr<Schedule> Rank::schedule_step(int call, const Part& part) {
   if (part.arguments.operation >= Operation::barrier) return nullptr;
-  const Membership& team = *team_of(call);
   const Call& called = script_.calls[call];
+  // Other arguments may choose the other driver.
+  const bool drives_apart = called.dissenter == team_of(call)->member() && called.seed / 2 % 2 == 0;
+  const Membership& team = drives_apart ? team_with_other_driver(call) : *team_of(call);
   const auto span_of = [&](const Extent& extent) {
     return memory_.subspan(extent.offset, extent.bytes);
   };

@@ -136,7 +136,10 @@ std::string describe(const Scenario& scenario) {
       scenario.credit_bytes, weather.queue_bytes, scenario.call_bytes, weather.delay / 1us,
       weather.jitter / 1us, weather.reorder, weather.loss, weather.duplicate, weather.corrupt,
       weather.stall, scenario.profile.rate);
-  text += scenario.driver() == Driver::lanes ? "; lanes drive" : "; ranks drive";
+  if (scenario.driver() != Driver::automatic)
+    text += scenario.driver() == Driver::lanes ? "; lanes drive" : "; ranks drive";
+  if (scenario.forced_crowding)
+    text += fmt::format("; ranks to a core: {}", *scenario.forced_crowding);
   if (weather.path_mtu < scenario.mtu) text += fmt::format("; a path MTU of {}", weather.path_mtu);
   if (weather.uplink_rate != 0) {
     text += fmt::format("; an uplink of {} bit/s that queues {} ms", weather.uplink_rate,

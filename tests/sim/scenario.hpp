@@ -18,7 +18,10 @@ struct Weather {
   double loss = 0;
   double duplicate = 0;  ///< The copy comes up to seconds later.
   double corrupt = 0;
-  double stall = 0;               ///< The share of wake-ups that take milliseconds.
+  double stall = 0;  ///< The share of wake-ups that take milliseconds.
+  /// The share of a lane's passes that lose their core after a look at the ranks' orders: before
+  /// they copy what has come, or before the kernel reads what they send.
+  double lane_stall = 0;
   std::uint64_t queue_bytes = 0;  ///< What a socket holds. 0: as much as its credit counts on.
   /// Bits a second, each way, of one drop-tail link between the two halves of the nodes. 0: none.
   std::uint64_t uplink_rate = 0;
@@ -118,6 +121,7 @@ struct Scenario {
   bool must_succeed = false;
 
   std::optional<Driver> forced_driver;
+  std::optional<int> forced_crowding;
 
   /// Unless one is forced, both have the same share of the schedules.
   Driver driver() const {

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "data_path_suites.hpp"
 #include "stage.hpp"
 
 namespace landfall::sim {
@@ -461,6 +462,8 @@ std::span<const Suite> suites() {
   static constexpr auto kSuites = std::to_array<Suite>({
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},
+      {"overhead", 16, run_overhead},
+      {"short_queue", 400, run_short_queue},
       {"memory", 16, run_memory},
       {"moments", 8 * 3 * Fault::kTypes, run_moments},
       {"tree", 24, run_tree},
@@ -486,6 +489,7 @@ std::span<const Suite> suites() {
       {"unseen_queue", 0, run_unseen_queue},
       {"slow_verdict", 2000, run_slow_verdict},
       {"suspension", 2000, run_suspension},
+      {"stalled_lanes", 10'000, run_stalled_lanes},
       {"weather", 30'000, run_weather},
   });
   return kSuites;

@@ -26,7 +26,7 @@ JobMap map_of(const Scenario& scenario, const Script& script) {
   job.mtu = scenario.mtu;
   job.heap_bytes = script.heap_bytes;
   job.socket_bytes = scenario.credit_bytes;
-  job.crowding = 1 << scenario.script_seed % 4;
+  job.crowding = scenario.forced_crowding.value_or(1 << scenario.script_seed % 4);
   job.driver = scenario.driver();
   job.silence = job.join_limit = kSilence;
   std::vector<std::uint16_t> locals(scenario.nodes);
@@ -89,6 +89,7 @@ class World {
     outcome.failed = judges_.failures.has_errors();
     outcome.slowest_error = judges_.failures.slowest_error();
     outcome.length = ended_at_.time_since_epoch();
+    outcome.longest_queue = stage_.longest_queue;
     return outcome;
   }
 

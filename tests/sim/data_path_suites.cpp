@@ -1,0 +1,80 @@
+#include "data_path_suites.hpp"
+
+#include <array>
+
+#include "stage.hpp"
+#include "transport/udp/wire.hpp"
+
+namespace landfall::sim {
+namespace {
+
+/// Full-size steps in calm weather, on nodes of equal size.
+Scenario draw_bulk(Dice& dice, int nodes, int ranks_per_node, std::uint64_t block_bytes) {
+  const int ranks = nodes * ranks_per_node;
+  Scenario scenario = draw_job(dice, ranks, nodes);
+  for (int rank = 0; rank < ranks; ++rank) scenario.node_of[rank] = rank / ranks_per_node;
+  scenario.mtu = 9000;
+  scenario.beyond_4_gib = false;
+  scenario.credit_bytes = 4 << 20;
+  scenario.work = Scenario::Work::bulk;
+  scenario.rounds = 3;
+  scenario.call_bytes = (block_bytes - 8) * ranks * ranks;  // The script adds 8 to each block.
+  return scenario;
+}
+
+}  // namespace
+
+void run_overhead(std::uint64_t seed, Dice& dice, const Player& play) {
+  constexpr int kRanks = 256;
+  constexpr std::uint64_t kBlockBytes = 8 << 10;
+  const int nodes = seed % 2 == 0 ? 16 : 32;
+  Scenario scenario = draw_bulk(dice, nodes, kRanks / nodes, kBlockBytes);
+  scenario.forced_driver = Driver::automatic;
+  scenario.forced_crowding = seed / 2 % 2 == 0 ? 8 : 1;
+  scenario.lanes = dice.one_of({1, 2, 4});
+  scenario.radix = 4;
+  scenario.longest_think = 100us;
+  const Outcome outcome = play(scenario);
+  const std::uint64_t own = divide_up(kBlockBytes, max_payload(scenario.mtu)) * scenario.rounds *
+                            kRanks * (kRanks - kRanks / nodes);
+  const double excess = 100.0 * static_cast<double>(outcome.datagrams - own) / own;
+  fmt::print("overhead: {:.1f}% in {}\n", excess, describe(scenario));
+  if (excess >= 10) throw Violation("datagrams exceed the blocks' own by {:.1f}%", excess);
+}
+
+void run_short_queue(std::uint64_t seed, Dice& dice, const Player& play) {
+  const int nodes = dice.one_of({2, 4, 8, 16});
+  const int ranks_per_node = dice.one_of({1, 2, 4});
+  const bool gathers = seed % 2 == 0;
+  constexpr std::array kRates = {50'000'000, 20'000'000, 10'000'000};
+  const std::uint64_t rate = kRates[seed / 16 % kRates.size()];
+  // Each step keeps the port busy for several times the bound.
+  const std::uint64_t blocks = (nodes - 1) * ranks_per_node * (gathers ? 1 : ranks_per_node);
+  Scenario scenario = draw_bulk(dice, nodes, ranks_per_node,
+                                std::min<std::uint64_t>(rate / 8 * 3 / 4 / blocks, 4 << 20));
+  scenario.bulk_pattern = gathers ? Pattern::gather : Pattern::alltoall;
+  scenario.mtu = dice.one_of({1500, 9000});
+  scenario.weather.slow_rate_in = rate;
+  const Duration queue = play(scenario).longest_queue;
+  if (queue == Duration{} || queue > 250ms) {
+    throw Violation("the queue of {} took {} ms to drain: {}", gathers ? "a gather" : "an alltoall",
+                    queue / 1ms, describe(scenario));
+  }
+}
+
+void run_stalled_lanes(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(2, 4);
+  Scenario scenario = draw_job(dice, nodes * dice.between(1, 3), nodes);
+  scenario.forced_driver = Driver::lanes;
+  scenario.work = dice.one_of({Scenario::Work::mixed, Scenario::Work::entangled});
+  scenario.weather.lane_stall = dice.one_of({0.1, 0.5});
+  // A datagram that is far overtaken is resent, and its step may commit meanwhile.
+  scenario.weather.jitter = dice.one_of<Duration>({3ms, 30ms});
+  scenario.weather.reorder = 0.2;
+  scenario.weather.loss = dice.one_of({0.0, 0.05});
+  scenario.call_bytes = dice.one_of({4 << 10, 64 << 10});
+  scenario.rounds = 30;
+  play(scenario);
+}
+
+}  // namespace landfall::sim

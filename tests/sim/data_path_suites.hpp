@@ -1,0 +1,14 @@
+#pragma once
+
+#include "suites.hpp"
+
+namespace landfall::sim {
+
+/// In a healthy all-to-all of 256 ranks, all datagrams exceed the blocks' own by under 10%.
+void run_overhead(std::uint64_t seed, Dice& dice, const Player& play);
+/// What is on its way to a node behind a slow port of steady speed drains within 0.25 s.
+void run_short_queue(std::uint64_t seed, Dice& dice, const Player& play);
+/// Lanes lose their cores in the middle of passes, while steps commit, mismatch or are withdrawn.
+void run_stalled_lanes(std::uint64_t seed, Dice& dice, const Player& play);
+
+}  // namespace landfall::sim
