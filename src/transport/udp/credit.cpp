@@ -20,6 +20,8 @@ void Credit::on_short_demand(Account& account, std::uint32_t total) {
 void Credit::on_receive(Account& account, std::uint64_t cost) {
   lent_ -= account.lent();
   account.received += cost;
+  // A header has 32 bits of this, so it must not stand still while standing credit is used.
+  account.granted = std::max(account.granted, account.received);
   lent_ += account.lent();
   queue_if_needy(account);
 }
