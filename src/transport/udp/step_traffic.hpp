@@ -12,6 +12,8 @@ class StepTraffic {
   StepTraffic(RegionId id, SocketState& socket, int self, int rounds)
       : id_(id), socket_(socket), self_(self), rounds_(rounds) {}
 
+  RegionId id() const { return id_; }
+
   void open(int target, int targets, Region& region);
   void write(Connection& to, const Block& block);
   void close(int target, Closing closing);

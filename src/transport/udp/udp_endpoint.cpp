@@ -158,8 +158,10 @@ bool UdpEndpoint::finish(bool hurry) {
   while (const Credit::Account* account = socket_.credit.grant())
     connection(account->peer).on_grant();
   poll(hurry);
-  std::erase_if(attended_, [](StepTraffic* step) {
+  std::erase_if(attended_, [&](StepTraffic* step) {
     step->advance();
+    // Its last notice may have been all that was left of it.
+    if (step->is_over()) return steps_.erase(step->id()) != 0;
     step->is_attended = step->needs_attention();
     return !step->is_attended;
   });
