@@ -55,10 +55,12 @@ OrderWriter::Serial OrderWriter::least_read() const {
 }
 
 void OrderWriter::await_lanes() {
-  if (ring_.is_awaited.exchange(1) == 0) wake_lanes();
+  // The flag may be left from a wait that was over before any lane saw it.
+  if (ring_.is_awaited.exchange(1) == 0 || woken_for_ != written_) wake_lanes();
 }
 
-void OrderWriter::wake_lanes() const {
+void OrderWriter::wake_lanes() {
+  woken_for_ = written_;
   for (int lane = 0; lane < node_.job.lanes; ++lane) node_.waker.wake_thread(lane);
 }
 

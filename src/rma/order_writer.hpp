@@ -26,13 +26,14 @@ class OrderWriter {
   bool write_backlog();
   Serial least_read() const;
   void await_lanes();
-  void wake_lanes() const;
+  void wake_lanes();
 
   const Node& node_;
   BlockOrderRing& ring_;
   Queue<BlockOrder> backlog_;
   Serial written_ = 0;
   Serial known_read_ = 0;
+  Serial woken_for_ = 0;
   bool owes_wake_up_ = false;
 };
 

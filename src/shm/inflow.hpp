@@ -34,9 +34,10 @@ class alignas(kCacheLine) Inflow {
     bytes_.store(0);
     began_.store(now);
     const std::uint64_t drained = total * kDrainTime.count() / length.count();
+    const std::uint64_t old = limit();  // Once, or a race could cross the bounds.
     // Without a queue, a slow sample only shows that nobody had more to send.
-    const std::uint64_t least = is_queued ? std::max(limit() / 4, kLeastLimit) : limit();
-    limit_.store(std::clamp(drained, least, std::min(2 * limit(), kMostLimit)));
+    const std::uint64_t least = is_queued ? std::max(old / 4, kLeastLimit) : old;
+    limit_.store(std::clamp(drained, least, std::min(2 * old, kMostLimit)));
   }
 
  private:
