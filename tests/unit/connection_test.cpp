@@ -1,7 +1,6 @@
 #include <set>
 
 #include "property.hpp"
-#include "transport/udp/credit.hpp"
 #include "transport/udp/outbox.hpp"
 
 namespace landfall::test {
@@ -113,46 +112,6 @@ TEST(Outbox, RefusesAnAcknowledgmentOfWhatWasNeverSent) {
   pair.arrive(1);
   EXPECT_FALSE(pair.acknowledge());
   EXPECT_TRUE(pair.done.empty());
-}
-
-RC_GTEST_PROP(Credit, NeverPromisesMoreThanItsLimitAndServesEverybody, (std::uint64_t seed)) {
-  const int peers = between<int>(1, 63);
-  const std::uint64_t limit = between(200'000, 8'000'000);
-  Credit credit(limit, 0);
-  Random random(seed);
-  std::vector<Credit::Account> accounts(peers);
-  for (Credit::Account& account : accounts) credit.on_demand(account, random.next() % 1'000'000);
-  for (std::uint64_t promised = 1; promised != 0;) {
-    for (Credit::Account& account : accounts) {
-      credit.review(account);
-      if (random.chance(0.5)) credit.trade(account, kTrainCost);
-    }
-    while (credit.grant() != nullptr) continue;
-    promised = 0;
-    for (Credit::Account& account : accounts) {
-      const std::uint64_t in_flight =
-          std::min(account.covered(), account.wanted) - account.received;
-      promised += in_flight;
-      if (random.chance(0.5)) credit.on_receive(account, in_flight);
-    }
-    RC_ASSERT(promised <= limit);
-  }
-  for (const Credit::Account& account : accounts) RC_ASSERT(account.has_all());
-}
-
-TEST(Credit, FollowsADemandPastItsThirtyTwoBits) {
-  constexpr std::uint64_t kBefore = (std::uint64_t{1} << 32) - 10;
-  Credit credit(1 << 20, 0);
-  Credit::Account account;
-  credit.on_demand(account, kBefore);
-  credit.on_receive(account, kBefore);
-  credit.on_short_demand(account, static_cast<std::uint32_t>(kBefore - 500));
-  EXPECT_TRUE(account.has_all()) << "a stale demand asks for nothing";
-  credit.on_short_demand(account, 20);
-  credit.on_receive(account, 29);
-  EXPECT_FALSE(account.has_all());
-  credit.on_receive(account, 1);
-  EXPECT_TRUE(account.has_all());
 }
 
 }  // namespace

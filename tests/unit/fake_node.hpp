@@ -140,6 +140,7 @@ class FakeNode final : private Waker {
   std::array<Rank, 2> ranks{Rank(*this, 0), Rank(*this, 1)};
   Uplink uplink;
   int rank_wakeups = 0;
+  int thread_wakeups = 0;
   Time now = Time{} + std::chrono::hours(1);
 
  private:
@@ -181,7 +182,7 @@ class FakeNode final : private Waker {
     return all;
   }
 
-  void wake_thread(int /*thread*/) override {}
+  void wake_thread(int /*thread*/) override { ++thread_wakeups; }
   void wake_rank(Bell& /*bell*/) override { ++rank_wakeups; }
 };
 

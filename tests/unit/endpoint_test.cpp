@@ -1,0 +1,246 @@
+#include <malloc.h>
+
+#include "fake_node.hpp"
+#include "property.hpp"
+
+namespace landfall::test {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr RegionId kStep = 9;
+
+/// A receive area that only counts.
+struct Area final : Region {
+  bool write(std::uint32_t /*source*/, std::uint64_t /*offset*/, Bytes bytes) override {
+    landed += bytes.size();
+    return true;
+  }
+
+  std::uint64_t landed = 0;
+};
+
+/// One lane's endpoint on each of three nodes, on a network without delay.
+class Endpoints : public testing::Test {
+ protected:
+  struct End {
+    explicit End(int index) : fake(index, 3) {
+      fake.job.mtu = 9000;
+      udp.emplace(fake.node, fake.status.threads[0].counts, fake.uplink,
+                  UdpEndpoint::Config{index, 0, 0, &heaps});
+      udp->begin(fake.now);
+    }
+
+    FakeNode fake;
+    Landing heaps{fake.node};
+    std::optional<UdpEndpoint> udp;
+    std::vector<Message> socket;
+    std::array<Area, 2> areas;
+  };
+
+  UdpEndpoint& udp(int node) { return *ends_[node].udp; }
+  std::uint64_t landed(int node, int target = 0) const { return ends_[node].areas[target].landed; }
+  void open(int node, RegionId id = kStep, int target = 0, int targets = 1) {
+    udp(node).open(id, target, targets, ends_[node].areas[target]);
+  }
+  void write(int to, std::size_t bytes, RegionId id = kStep, std::uint16_t target = 0) {
+    udp(0).write(id, {static_cast<std::uint16_t>(to), target, 0, Bytes(data_).first(bytes)});
+  }
+  void close_both(RegionId id, Closing closing) {
+    for (const int node : {0, 1}) udp(node).close(id, 0, closing);
+  }
+
+  bool pass(int node) {
+    End& end = ends_[node];
+    end.udp->begin(now_ += std::chrono::microseconds(5));
+    for (const Message& datagram : std::exchange(end.socket, {})) end.udp->receive(datagram, {});
+    bool worked = end.udp->finish();
+    for (const Outgoing& datagram : end.udp->egress().pending()) {
+      worked = true;
+      if (datagram.header.kind == Kind::put) put_bytes_ += datagram.payload.size();
+      if (loses_ && loses_(datagram)) continue;
+      Message& message = ends_[datagram.peer].socket.emplace_back();
+      append(message, bytes_of(datagram.header));
+      append(message, datagram.payload);
+    }
+    end.udp->egress().clear();
+    return worked;
+  }
+  /// Until nobody has anything to do before a timer.
+  void run() {
+    while ((pass(0) ? 1 : 0) + (pass(1) ? 1 : 0) + (pass(2) ? 1 : 0) != 0) continue;
+  }
+  void run_for(Duration length) {
+    for (const Time end = now_ + length; now_ < end; now_ += milliseconds(1)) run();
+  }
+  /// Whether a put to `node` that follows all earlier ones completes.
+  bool completes_fenced_put(std::uint16_t node, Duration within) {
+    udp(0).post({.id = {},
+                 .order = Order::fence,
+                 .node = node,
+                 .local = std::span(data_).first(FakeNode::kHeapBytes),
+                 .operands = {}});
+    run_for(within);
+    if (udp(0).completions().empty()) return false;
+    udp(0).completions().pop();
+    return true;
+  }
+
+  std::array<End, 3> ends_{End(0), End(1), End(2)};
+  Time now_ = ends_[0].fake.now;
+  std::vector<std::byte> data_ = std::vector<std::byte>(8 << 20);
+  std::function<bool(const Outgoing&)> loses_;
+  std::uint64_t put_bytes_ = 0;
+};
+
+TEST_F(Endpoints, BlocksForAnUnopenedRegionWaitAtTheirSourceAndLetAFencedPutPass) {
+  open(0);
+  write(1, data_.size());
+  run_for(milliseconds(50));
+  EXPECT_LE(put_bytes_, Inflow::kFirstLimit);
+  EXPECT_TRUE(completes_fenced_put(1, milliseconds(5)));
+  EXPECT_EQ(landed(1), 0);
+  open(1);
+  run_for(milliseconds(50));
+  EXPECT_EQ(landed(1), data_.size());
+}
+
+TEST_F(Endpoints, ManyUnopenedRegionsLeaveRoomForAnOpenOne) {
+  for (RegionId id = 100; id < 300; ++id) {
+    open(0, id);
+    write(1, 1 << 20, id);
+  }
+  for (const int node : {0, 1}) open(node);
+  write(1, 1 << 20);
+  run_for(milliseconds(50));
+  EXPECT_EQ(landed(1), 1 << 20);
+}
+
+TEST_F(Endpoints, ALateRankHoldsUpOnlyItsOwnBlocks) {
+  open(0);
+  open(1, kStep, 1, 2);
+  open(2);
+  write(1, 1 << 20, kStep, 0);
+  write(1, 1 << 20, kStep, 1);
+  write(2, 1 << 20);
+  run_for(milliseconds(50));
+  EXPECT_EQ(landed(1, 1), 1 << 20);
+  EXPECT_EQ(landed(2), 1 << 20);
+  open(1, kStep, 0, 2);
+  run_for(milliseconds(50));
+  EXPECT_EQ(landed(1, 0), 1 << 20);
+}
+
+TEST_F(Endpoints, APutWaitsForNoOtherPeerThoughThatOneStopsAmidItsBlocks) {
+  for (const int node : {0, 1}) open(node);
+  write(1, data_.size());
+  loses_ = [&](const Outgoing& datagram) { return datagram.peer == 1 && landed(1) > 1 << 20; };
+  run_for(milliseconds(50));
+  EXPECT_LT(landed(1), data_.size());
+  EXPECT_TRUE(completes_fenced_put(2, milliseconds(5)));
+}
+
+TEST_F(Endpoints, ACancelLeavesNoGapForAFenceAndReadsNoBlockAgain) {
+  for (const int node : {0, 1}) open(node);
+  write(1, 1 << 20);
+  loses_ = [](const Outgoing& datagram) { return datagram.header.kind == Kind::put; };
+  run();
+  ASSERT_GT(std::exchange(put_bytes_, 0), 0);
+  udp(0).close(kStep, 0, Closing::cancel);
+  loses_ = nullptr;
+  EXPECT_TRUE(completes_fenced_put(1, milliseconds(50)));
+  EXPECT_EQ(put_bytes_, FakeNode::kHeapBytes);
+  EXPECT_EQ(landed(1), 0);
+}
+
+TEST_F(Endpoints, ACancelTakesBackWhatCameEarly) {
+  open(0);
+  write(1, 1000);
+  run();
+  ASSERT_EQ(put_bytes_, 1000);
+  udp(0).close(kStep, 0, Closing::cancel);
+  run();
+  open(1);
+  EXPECT_EQ(landed(1), 0);
+}
+
+TEST_F(Endpoints, CancelsGiveBackTheirCreditAndWindow) {
+  Random random(1);
+  loses_ = [&](const Outgoing& /*datagram*/) { return random.chance(0.02); };
+  for (RegionId id = 100; id < 400; ++id) {
+    for (const int node : {0, 1}) open(node, id);
+    write(1, data_.size(), id);
+    for (std::uint64_t turn = 0; turn < id % 8; ++turn) pass(static_cast<int>(turn % 2));
+    close_both(id, Closing::cancel);
+    run_for(milliseconds(10));
+  }
+  loses_ = nullptr;
+  run_for(milliseconds(300));
+  EXPECT_TRUE(udp(0).awaited().empty());
+  // Both need what the cancelled steps held: node 0 its window, and node 2 the credit of node 1.
+  for (const int node : {0, 1, 2}) open(node);
+  const std::uint64_t before = landed(1);
+  write(2, data_.size());
+  udp(2).write(kStep, {1, 0, 0, data_});
+  run_for(milliseconds(50));
+  EXPECT_EQ(landed(2), data_.size());
+  EXPECT_EQ(landed(1) - before, data_.size());
+}
+
+TEST_F(Endpoints, ACommitStandsForTheAcknowledgments) {
+  for (const int node : {0, 1}) open(node);
+  write(1, 1000);
+  loses_ = [](const Outgoing& datagram) { return datagram.peer == 0; };
+  run();
+  ASSERT_EQ(landed(1), 1000);
+  close_both(kStep, Closing::commit);
+  run_for(milliseconds(50));
+  EXPECT_TRUE(udp(0).awaited().empty());
+  EXPECT_EQ(udp(0).deadline(), kNever);
+  EXPECT_EQ(put_bytes_, 1000);
+}
+
+/// A lane that has no blocks for the last rank may read its open and its close in one go.
+TEST_F(Endpoints, AStepThatClosesBeforeItsLastNoticeLeavesIsForgotten) {
+  const auto allocated_after = [&](RegionId first, RegionId end) {
+    for (RegionId id = first; id < end; ++id) {
+      open(0, id);
+      open(1, id, 0, 2);
+      write(1, 2 << 20, id);
+      run_for(milliseconds(5));
+      open(1, id, 1, 2);
+      for (const int target : {0, 1}) udp(1).close(id, target, Closing::commit);
+      run();
+      udp(0).close(id, 0, Closing::commit);
+    }
+    return mallinfo2().uordblks;
+  };
+  const std::size_t before = allocated_after(1, 21);
+  EXPECT_LT(allocated_after(21, 121), before + 100 * sizeof(StepTraffic) / 2);
+  EXPECT_EQ(landed(1), 120 * (2 << 20));
+}
+
+/// Headers carry 32 bits of a grant, and standing credit can carry more than that between two.
+TEST_F(Endpoints, GrantsWorkAfterFourGibibytesThatNeededNone) {
+  constexpr std::uint64_t kBlock = 32 << 10;
+  for (const int node : {0, 1}) open(node);
+  // The first of these blocks find the peer's region open, and bring all its standing credit.
+  for (int i = 0; i < 4; ++i) write(1, data_.size());
+  run_for(milliseconds(50));
+  for (std::uint64_t sent = 0; sent < std::uint64_t{1} << 32; sent += kBlock) {
+    write(1, kBlock);
+    run();
+  }
+  run_for(milliseconds(50));
+  // So slow a link leaves less standing credit than one datagram takes.
+  Inflow& inflow = ends_[1].fake.status.inflow;
+  for (int i = 0; i < 100; ++i) inflow.add(1, true, now_ += Inflow::kDrainTime);
+  for (int i = 0; i < 16; ++i) inflow.join();
+  const std::uint64_t before = landed(1);
+  write(1, data_.size());
+  run_for(milliseconds(500));
+  EXPECT_EQ(landed(1) - before, data_.size());
+}
+
+}  // namespace
+}  // namespace landfall::test
