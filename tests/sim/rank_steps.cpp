@@ -21,8 +21,9 @@ const Membership& Rank::team_with_other_driver(int call) {
 std::unique_ptr<Schedule> Rank::schedule_step(int call, const Part& part) {
   if (part.arguments.operation >= Operation::barrier) return nullptr;
   const Call& called = script_.calls[call];
-  // Other arguments may choose the other driver.
-  const bool drives_apart = called.dissenter == team_of(call)->member() && called.seed / 2 % 2 == 0;
+  // Other arguments may choose the other driver. An alltoallv's differing counts cannot.
+  const bool drives_apart = called.dissenter == team_of(call)->member() &&
+                            called.pattern() != Pattern::alltoallv && called.seed / 2 % 2 == 0;
   const Membership& team = drives_apart ? team_with_other_driver(call) : *team_of(call);
   const auto span_of = [&](const Extent& extent) {
     return memory_.subspan(extent.offset, extent.bytes);
