@@ -4,7 +4,7 @@ add_executable(system_tests
   concurrency_test.cpp deadlock_test.cpp layouts_test.cpp mixing_test.cpp
   plans_test.cpp startup_test.cpp strays_test.cpp teams_test.cpp)
 target_sources(system_tests PRIVATE long_copies_test.cpp resize_test.cpp)
-target_sources(system_tests PRIVATE transfers_test.cpp)
+target_sources(system_tests PRIVATE data_path_test.cpp transfers_test.cpp)
 target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport
                                            GTest::gmock nlohmann_json::nlohmann_json)
 
@@ -22,15 +22,27 @@ endfunction()
 set(two_by_two "--nodes 2 --ranks-per-node 2")
 add_system_test(calls.alone Calls* "--nodes 1 --ranks-per-node 1")
 add_system_test(calls.one_node Calls* "--nodes 1 --ranks-per-node 5")
-add_system_test(calls.uneven_nodes Calls* "--nodes 3 --ranks-per-node 7,7,3")
+# Left to itself the choice of driver depends on the machine's cores, so most jobs name theirs.
+add_system_test(calls.uneven_nodes Calls* "--nodes 3 --ranks-per-node 7,7,3 --driver lanes")
 add_system_test(calls.deep_tree Calls* "--nodes 9 --ranks-per-node 1 --radix 2")
-add_system_test(calls.interleaved Calls* "--nodes 1 --ranks-per-node 8" ARGUMENTS interleaved)
-add_system_test(calls.mtu_1500 Calls* "--nodes 3 --ranks-per-node 2 --mtu 1500")
-add_system_test(calls.no_offload Calls* "${two_by_two} --offload off --socket-buffer 100KiB")
-add_system_test(calls.hostile Calls* "--nodes 3 --ranks-per-node 2 --network hostile")
-add_system_test(misuse Misuse.* "--nodes 3 --ranks-per-node 2")
-foreach(suite AlignedWords AnotherUser Concurrency Endings Insight Leaving LeavingAPlan Memory
-              Startup Strays Waiting)
+add_system_test(calls.interleaved Calls* "--nodes 1 --ranks-per-node 8 --driver ranks"
+                ARGUMENTS interleaved)
+add_system_test(calls.mtu_1500 Calls* "--nodes 3 --ranks-per-node 2 --mtu 1500 --driver lanes")
+add_system_test(calls.no_offload Calls*
+                "${two_by_two} --offload off --socket-buffer 100KiB --driver ranks")
+set(hostile "--nodes 3 --ranks-per-node 2 --network hostile")
+add_system_test(calls.hostile.lanes Calls* "${hostile} --driver lanes")
+add_system_test(calls.hostile.ranks Calls/*:Calls.APlan*:Calls.*InPlace:Calls.Boxes*
+                "${hostile} --driver ranks")
+foreach(driver lanes ranks)
+  set(three_by_two "--nodes 3 --ranks-per-node 2 --driver ${driver}")
+  add_system_test(misuse.${driver} Misuse.* "${three_by_two}")
+  add_system_test(DataPath.${driver} DataPath.* "${three_by_two}")
+  foreach(suite Concurrency Endings LeavingAPlan Memory)
+    add_system_test(${suite}.${driver} ${suite}.* "${two_by_two} --driver ${driver}")
+  endforeach()
+endforeach()
+foreach(suite AlignedWords AnotherUser Insight Leaving Startup Strays Waiting)
   add_system_test(${suite} ${suite}.* "${two_by_two}")
 endforeach()
 # These mostly sleep, so they run side by side.
