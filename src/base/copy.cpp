@@ -52,9 +52,7 @@ void copy_bytes(std::byte* destination, Bytes source, bool is_bulk) {
 
 namespace {
 
-// The loader picks one of each pair of functions for the processor.
-[[gnu::target("default")]] void stream_lines(std::byte* to, const std::byte* from,
-                                             std::size_t bytes) {
+void stream_quarter_lines(std::byte* to, const std::byte* from, std::size_t bytes) {
 #pragma GCC unroll 4
   for (std::size_t at = 0; at < bytes; at += sizeof(__m128i)) {
     _mm_stream_si128(reinterpret_cast<__m128i*>(to + at),
@@ -75,7 +73,9 @@ void stream_copy(std::byte* destination, Bytes source) {
   const std::size_t head = std::min(to_line, source.size());
   const std::size_t tail = head + (source.size() - head) / kCacheLine * kCacheLine;
   if (head != 0) std::memcpy(destination, source.data(), head);
-  stream_lines(destination + head, source.data() + head, tail - head);
+  // The loader's own choice among versions would run before ThreadSanitizer starts, and crash.
+  const auto stream = __builtin_cpu_supports("avx512f") ? stream_lines : stream_quarter_lines;
+  stream(destination + head, source.data() + head, tail - head);
   if (tail != source.size())
     std::memcpy(destination + tail, source.data() + tail, source.size() - tail);
 }
