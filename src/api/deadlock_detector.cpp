@@ -44,19 +44,19 @@ void DeadlockDetector::look(Session::Call& call) {
   if (std::exchange(pause_is_stale_, false)) pause_.heard(now);
   if (pause_.look(now) < session_->job().silence / 4) return;
 
-  Ballot ballot{};
-  const auto bytes = std::as_writable_bytes(std::span(&ballot, 1));
+  Standing standing{};
+  const auto bytes = std::as_writable_bytes(std::span(&standing, 1));
   if (round_) {
     if (!round_->is_decided()) return;
     round_->wait(call, bytes);
     round_.reset();
     // The waits are tried again before the next vote, now that all earlier writes have landed.
     pause_.heard(now);
-    return judge(call, ballot);
+    return judge(call, standing);
   }
   const bool is_leaving = std::ranges::count(waits_, Kind::leave, &Wait::kind_) != 0;
-  ballot = {static_cast<int>(own_state(call)) * kMaxRanks + session_->rank(),
-            is_leaving ? session_->rank() : -1};
+  standing = {static_cast<int>(own_state(call)) * kMaxRanks + session_->rank(),
+              is_leaving ? session_->rank() : -1};
   VoteHeader vote = vote_for({Operation::watch, 0, Scalar::i32, Reduction::max});
   vote.id = {kContext, ++rounds_};
   round_.emplace(*session_, call, *world_, vote).start(call, bytes);
@@ -76,7 +76,7 @@ DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call) {
   return may_time_out && !leaving_member(*session_, *world_) ? Kind::none : foremost_wait().kind_;
 }
 
-void DeadlockDetector::judge(Session::Call& call, Ballot highest) {
+void DeadlockDetector::judge(Session::Call& call, Standing highest) {
   const auto kind = static_cast<Kind>(highest.kind_and_rank / kMaxRanks);
   const int waiter = highest.kind_and_rank % kMaxRanks;
   still_rounds_ = kind == Kind::none ? 0 : still_rounds_ + 1;

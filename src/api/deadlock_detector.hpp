@@ -48,14 +48,14 @@ class DeadlockDetector {
 
  private:
   /// A round gives the highest of each.
-  struct Ballot {
+  struct Standing {
     std::int32_t kind_and_rank;
     std::int32_t leaver;  ///< Or -1.
   };
 
   void look(Session::Call& call);
   Kind own_state(Session::Call& call);
-  void judge(Session::Call& call, Ballot highest);
+  void judge(Session::Call& call, Standing highest);
   const Wait& foremost_wait() const;
 
   std::shared_ptr<Session> session_;

@@ -42,7 +42,7 @@ class FirstCause {
   Cause cause_;
 };
 
-/// A channel's wait for its peer. `since` is zero if there is none.
+/// A connection's wait for its peer. `since` is zero if there is none.
 struct Unanswered {
   Time since;
   int node = 0;

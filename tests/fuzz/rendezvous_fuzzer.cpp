@@ -6,7 +6,7 @@
 
 #include "landfall/error.hpp"
 #include "launcher/rendezvous/hub.hpp"
-#include "launcher/restart/membership.hpp"
+#include "launcher/restart/attempt_agreement.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -20,13 +20,13 @@ void require(bool condition) {
 void as_statuses(std::string_view input) try {
   using namespace std::chrono_literals;
   Time now;
-  Membership membership({3, 1, 2, 3s, 60s}, 0, 1, now);
+  AttemptAgreement agreement({3, 1, 2, 3s, 60s}, 0, 1, now);
   for (const std::string& field : unpack(input)) {
     if (auto status = decode_status(field, 3, 4)) {
       require(decode_status(encode(*status), 3, 4).has_value());
-      membership.receive(std::move(*status));
+      agreement.receive(std::move(*status));
     }
-    membership.advance(now += 400ms);
+    agreement.advance(now += 400ms);
   }
 } catch (const Error& error) {
   require(error.code() == Code::startup);

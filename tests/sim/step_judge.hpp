@@ -28,7 +28,7 @@ class StepJudge {
   /// The owner reads its receive area late, and then reuses both buffers.
   void on_read(int call, int member);
 
-  /// Nothing may have changed outside the rank's open windows.
+  /// Nothing may have changed outside the rank's open regions.
   void check_areas(int rank, const char* promise) const;
   /// Ranks of one circle must agree on which steps succeeded.
   void check_agreement(const std::vector<int>& circles) const;

@@ -373,7 +373,7 @@ void run_large(std::uint64_t seed, Dice& dice, const Player& play) {
   play(scenario);
 }
 
-/// More than 4 GiB through one channel, which is where the credit fields of a header wrap.
+/// More than 4 GiB through one connection, which is where the credit fields of a header wrap.
 void run_long_haul(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_job(dice, 2, 2);
   scenario.work = Scenario::Work::long_haul;

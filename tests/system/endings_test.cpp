@@ -93,7 +93,7 @@ TEST(Endings, AnErrorThatWasHandledIsNotBlamedForALaterException) {
   }
 }
 
-TEST(Endings, DestroyingABufferUnderAnOpenWindowAbortsTheJob) {
+TEST(Endings, DestroyingABufferUnderAnOpenRegionAbortsTheJob) {
   Job job(bootstrap());
   auto send = job.allocate<int>(job.size());
   auto receive = job.allocate<int>(job.size());

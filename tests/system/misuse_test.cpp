@@ -123,7 +123,7 @@ TEST_F(Misuse, OfAOneSidedCall) {
   EXPECT_REFUSED("`target`", job_.flush(size_));
 }
 
-TEST_F(Misuse, OfAPlanOrOfMemoryUnderItsWindow) {
+TEST_F(Misuse, OfAPlanOrOfMemoryInItsRegion) {
   Sizes ordinary(a_.size());
   Plan plan = world_.plan_alltoall(a_, b_);
   Plan twin = world_.plan_alltoall(a_, b_);
@@ -181,7 +181,7 @@ TEST_F(Misuse, ByDestroyingAPlanEarlyFailsItForGoodAndDelaysNobody) {
       EXPECT_MISMATCH("in step 2", plan->release());
       EXPECT_MISMATCH("in step 2", plan->start());
     }
-    // No stranded block holds up the channels.
+    // No stranded block holds up the connections.
     job_.put_signal(b_.data(), eights_, a_.data(), 1, job_.next(), Signal::add);
     job_.wait_until(a_.data(), Compare::at_least, releases ? 2 : 1);
     world_.barrier();

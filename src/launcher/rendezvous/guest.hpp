@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "launcher/rendezvous/connection.hpp"
 #include "launcher/rendezvous/endpoint.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
+#include "launcher/rendezvous/tls_connection.hpp"
 
 namespace landfall {
 
@@ -31,7 +31,7 @@ class Guest final : public Rendezvous {
   Meeting meeting_;
   EventLoop& loop_;
   Switchboard switchboard_;
-  std::optional<Connection> connection_;
+  std::optional<TlsConnection> connection_;
   Time join_deadline_;
   Time next_call_;
   Duration pause_ = std::chrono::milliseconds(10);

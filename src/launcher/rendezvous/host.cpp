@@ -16,7 +16,8 @@ Time Host::deadline() const { return own_messages_.empty() ? hub_.deadline() : T
 
 std::vector<Fields> Host::advance(Time now) {
   if (switchboard_) {
-    for (Connection& caller : switchboard_->take_callers()) callers_.push_back({std::move(caller)});
+    for (TlsConnection& caller : switchboard_->take_callers())
+      callers_.push_back({std::move(caller)});
   }
   callers_.remove_if([&](Caller& caller) { return !serve(caller, now); });
   hub_.check_deadline(now);

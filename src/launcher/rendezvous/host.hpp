@@ -3,9 +3,9 @@
 #include <list>
 #include <optional>
 
-#include "launcher/rendezvous/connection.hpp"
 #include "launcher/rendezvous/endpoint.hpp"
 #include "launcher/rendezvous/hub.hpp"
+#include "launcher/rendezvous/tls_connection.hpp"
 
 namespace landfall {
 
@@ -22,7 +22,7 @@ class Host final : public Rendezvous {
 
  private:
   struct Caller {
-    Connection connection;
+    TlsConnection connection;
     std::optional<int> node{};  ///< Once it has been admitted.
   };
 

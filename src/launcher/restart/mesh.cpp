@@ -67,12 +67,12 @@ Mesh::Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop)
 Mesh::News Mesh::advance(Time now) {
   News news;
   for (int launcher = 0; launcher < party_.nodes; ++launcher) {
-    std::optional<Connection>& incoming = peers_[launcher].incoming;
+    std::optional<TlsConnection>& incoming = peers_[launcher].incoming;
     if (!incoming) continue;
     read(launcher, incoming->take_messages(), now, news);
     if (!incoming->ending().empty()) incoming.reset();
   }
-  for (Connection& caller : switchboard_.take_callers())
+  for (TlsConnection& caller : switchboard_.take_callers())
     callers_.push_back({std::move(caller), now});
   callers_.remove_if([&](Caller& caller) { return admit(caller, now, news); });
   for (int launcher = 0; launcher < party_.nodes; ++launcher) keep_calling(launcher, now, news);
@@ -141,7 +141,7 @@ void Mesh::learn_addresses(const Fields& directory, std::uint32_t sender_address
 void Mesh::keep_calling(int launcher, Time now, News& news) {
   Peer& peer = peers_[launcher];
   if (peer.outgoing) {
-    Connection& connection = *peer.outgoing;
+    TlsConnection& connection = *peer.outgoing;
     for (const Fields& fields : connection.take_messages()) {
       if (is_message(fields, message::kFailed, 1)) news.refusal = fields[1];
     }
@@ -154,7 +154,7 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
     }
     if (connection.ending().empty() && (peer.is_reached || now < peer.next_call)) return;
 
-    if (connection.fault() == Connection::Fault::refused && !peer.incoming) {
+    if (connection.fault() == TlsConnection::Fault::refused && !peer.incoming) {
       news.gone.push_back(launcher);
     }
     if (launcher == 0 && !node_0_trouble_.empty() && !connection.ending().empty()) {
@@ -177,7 +177,7 @@ void Mesh::call(int launcher, Time now) {
   Peer& peer = peers_[launcher];
   // By name and by address in turn, since the name server may be what has failed.
   if (launcher == 0) called_node_0_by_name_ = !called_node_0_by_name_ || peer.address == 0;
-  Connection& connection = peer.outgoing.emplace(
+  TlsConnection& connection = peer.outgoing.emplace(
       launcher == 0 && called_node_0_by_name_
           ? switchboard_.call(meeting_.endpoint)
           : switchboard_.call(address_of(meeting_.endpoint, peer.address, launcher)));

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "launcher/rendezvous/connection.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
+#include "launcher/rendezvous/tls_connection.hpp"
 
 namespace landfall {
 
@@ -42,15 +42,15 @@ class Mesh {
  private:
   struct Peer {
     std::uint32_t address = 0;
-    std::optional<Connection> outgoing;
+    std::optional<TlsConnection> outgoing;
     bool is_reached = false;
     Time next_call;
     Duration pause{};
-    std::optional<Connection> incoming;
+    std::optional<TlsConnection> incoming;
     Time heard_at;
   };
   struct Caller {
-    Connection connection;
+    TlsConnection connection;
     Time since;
     std::vector<Fields> unread{};
   };

@@ -6,8 +6,8 @@
 
 #include "base/clock.hpp"
 #include "base/log.hpp"
+#include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/attempt_line.hpp"
-#include "launcher/restart/membership.hpp"
 #include "launcher/restart/standard_input.hpp"
 #include "launcher/supervisor.hpp"
 
@@ -28,7 +28,7 @@ std::uint64_t draw_incarnation() {
 }
 
 /// A launcher that runs all nodes is the only member, and needs no spare.
-MembershipRules rules_for(const Launch& launch, const Settings& settings) {
+AttemptRules rules_for(const Launch& launch, const Settings& settings) {
   return {.places = launch.seat ? launch.layout.nodes() : 1,
           .spares = launch.seat ? launch.restarts.spare_nodes : 0,
           .max_restarts = launch.restarts.max_restarts,
@@ -51,11 +51,11 @@ class Restarter {
         loop_(loop),
         signals_(signals),
         rules_(rules_for(launch, settings)),
-        membership_(rules_, launch.seat ? launch.seat->node : 0, draw_incarnation(), clock_now()),
+        agreement_(rules_, launch.seat ? launch.seat->node : 0, draw_incarnation(), clock_now()),
         checkpoints_(launch.layout, rules_.places) {
     if (!meeting) return;
     const Party party{
-        .node = membership_.status().launcher,
+        .node = agreement_.status().launcher,
         .nodes = launchers(),
         .layout = fmt::format("{} --max-restarts {} --spare-nodes {}", launch.layout.describe(),
                               rules_.max_restarts, rules_.spares),
@@ -83,11 +83,11 @@ class Restarter {
     Time cancels_at = kNever;  ///< A rank was interrupted, but not this launcher so far.
   };
 
-  Phase phase() const { return membership_.status().phase; }
+  LauncherPhase phase() const { return agreement_.status().phase; }
   int launchers() const { return rules_.places + rules_.spares; }
 
   void wait() {
-    Time deadline = std::min(membership_.deadline(), mesh_ ? mesh_->deadline() : kNever);
+    Time deadline = std::min(agreement_.deadline(), mesh_ ? mesh_->deadline() : kNever);
     if (!attempt_) return loop_.wait({signals_.fd()}, deadline);
     deadline = std::min(deadline, attempt_->is_reaped ? clock_now() + kFreeingPoll
                                                       : attempt_->supervisor.deadline());
@@ -98,16 +98,17 @@ class Restarter {
     while (const auto signal = signals_.next()) handle_signal(*signal, now);
     if (mesh_) handle(mesh_->advance(now), now);
     if (attempt_) supervise(now);
-    membership_.advance(now);
+    agreement_.advance(now);
     // Before the ranks start, which takes a while.
-    if (const Status* status = membership_.take_announcement(); status != nullptr && mesh_) {
+    if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_) {
       const Fields fields{kStatusMessage, encode(*status)};
       for (int launcher = 0; launcher < launchers(); ++launcher) mesh_->send(launcher, fields);
     }
-    if (!attempt_ && (phase() == Phase::running || phase() == Phase::ending)) begin_attempt(now);
-    if (attempt_ && phase() == Phase::ending) {
-      attempt_->supervisor.fail(membership_.status().cause);
-      if (membership_.may_restart()) attempt_->supervisor.expect_restart(now);
+    if (!attempt_ && (phase() == LauncherPhase::running || phase() == LauncherPhase::ending))
+      begin_attempt(now);
+    if (attempt_ && phase() == LauncherPhase::ending) {
+      attempt_->supervisor.fail(agreement_.status().cause);
+      if (agreement_.may_restart()) attempt_->supervisor.expect_restart(now);
     }
   }
 
@@ -116,38 +117,38 @@ class Restarter {
     if (signal.number == SIGCHLD || signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
     interrupt_ = signal.number;
     // Whoever cancels a job with SIGTERM sends it to every launcher.
-    if (signal.number != SIGINT && mesh_ && membership_.may_restart()) {
-      membership_.note_shutdown();
+    if (signal.number != SIGINT && mesh_ && agreement_.may_restart()) {
+      agreement_.note_shutdown();
     } else {
-      membership_.note_interrupt("interrupted by " + signal_name(signal.number));
+      agreement_.note_interrupt("interrupted by " + signal_name(signal.number));
     }
   }
 
   void handle(const Mesh::News& news, Time now) {
     // Once the job has run here, whoever refuses this launcher is the stranger.
-    if (!news.refusal.empty() && membership_.status().run == 0) {
+    if (!news.refusal.empty() && agreement_.status().run == 0) {
       throw Error(Code::startup, "job failed: " + news.refusal);
     }
-    for (const int launcher : news.gone) membership_.note_gone(launcher);
+    for (const int launcher : news.gone) agreement_.note_gone(launcher);
     for (const auto& [launcher, fields] : news.messages) {
       if (is_message(fields, kStatusMessage, 1)) {
         auto status = decode_status(fields[1], rules_.places, launchers());
-        if (status && status->launcher == launcher) membership_.receive(std::move(*status));
+        if (status && status->launcher == launcher) agreement_.receive(std::move(*status));
       } else if (fields.size() > 3 && fields.front() == AttemptLine::kEnvelope) {
         // Other members may have started a moment sooner.
         if (attempt_) attempt_->line.deliver(launcher, fields, now);
-        if (phase() == Phase::accepted) early_.emplace_back(launcher, fields);
+        if (phase() == LauncherPhase::accepted) early_.emplace_back(launcher, fields);
       }
     }
     for (const int launcher : news.reached) {
-      mesh_->send(launcher, {kStatusMessage, encode(membership_.status())});
+      mesh_->send(launcher, {kStatusMessage, encode(agreement_.status())});
       if (attempt_) attempt_->line.repeat_for(launcher);
     }
   }
 
   void begin_attempt(Time now) {
-    const AttemptPlan& plan = membership_.plan();
-    const int place = membership_.status().history.place;
+    const AttemptPlan& plan = agreement_.plan();
+    const int place = agreement_.status().history.place;
     if (plan.restarts > 0 && place == 0) {
       log_line("restart {} of {} from {}: {}", plan.restarts, rules_.max_restarts,
                plan.base.exists() ? fmt::format("step {}", plan.base.step) : "the beginning",
@@ -162,10 +163,10 @@ class Restarter {
   }
 
   void repeat_input() try {
-    attempt_->supervisor.set_input(input_.begin_attempt(membership_.status().input));
+    attempt_->supervisor.set_input(input_.begin_attempt(agreement_.status().input));
   } catch (const Error& error) {
     attempt_->supervisor.fail(error.what());
-    membership_.note_interrupt(error.what());
+    agreement_.note_interrupt(error.what());
   }
 
   void supervise(Time now) {
@@ -173,15 +174,15 @@ class Restarter {
     const Outcome& outcome = supervisor.outcome();
     if (!attempt_->is_reaped) supervisor.advance(now);
     const bool may_cancel =
-        outcome.a_rank_was_interrupted() && interrupt_ == 0 && !membership_.status().interrupted;
+        outcome.a_rank_was_interrupted() && interrupt_ == 0 && !agreement_.status().interrupted;
     if (may_cancel) {
       attempt_->cancels_at = std::min(attempt_->cancels_at, now + (mesh_ ? kShutdownSpread : 0s));
-      if (now >= attempt_->cancels_at) membership_.note_interrupt(outcome.cause());
+      if (now >= attempt_->cancels_at) agreement_.note_interrupt(outcome.cause());
     }
-    membership_.note_input(input_.digest());
-    if (outcome.failed()) membership_.note_failure(outcome.cause());
+    agreement_.note_input(input_.digest());
+    if (outcome.failed()) agreement_.note_failure(outcome.cause());
     const int ranks = attempt_->launch.end_rank() - attempt_->launch.first_rank();
-    membership_.note_engines_watching(outcome.all_ranks_are_in_a_job(ranks));
+    agreement_.note_engines_watching(outcome.all_ranks_are_in_a_job(ranks));
     if (!supervisor.is_over()) return;
 
     if (!std::exchange(attempt_->is_reaped, true)) checkpoints_.end_attempt();
@@ -189,18 +190,18 @@ class Restarter {
     input_.end_attempt();
     last_status_ = outcome.exit_status();
     const Ledger& ledger = checkpoints_.ledger();
-    membership_.note_reaped({.stored = ledger.stored(),
-                             .holdings = ledger.holdings(),
-                             .cause = outcome.cause(),
-                             .blamed_place = mesh_ ? outcome.blamed_node() : -1,
-                             .ranks_have_left = outcome.all_ranks_have_left(ranks),
-                             .has_bad_exit = outcome.has_bad_exit()});
+    agreement_.note_reaped({.stored = ledger.stored(),
+                            .holdings = ledger.holdings(),
+                            .cause = outcome.cause(),
+                            .blamed_place = mesh_ ? outcome.blamed_node() : -1,
+                            .ranks_have_left = outcome.all_ranks_have_left(ranks),
+                            .has_bad_exit = outcome.has_bad_exit()});
     attempt_.reset();
   }
 
   int conclude() const {
-    const Status& status = membership_.status();
-    if (status.phase == Phase::succeeded) return 0;
+    const Status& status = agreement_.status();
+    if (status.phase == LauncherPhase::succeeded) return 0;
     if (status.cause.empty()) {
       log_line("this launcher leaves after {}; the others go on if they can",
                signal_name(interrupt_));
@@ -218,8 +219,8 @@ class Restarter {
   const Spawner& spawner_;
   EventLoop& loop_;
   KeeperSignals& signals_;
-  MembershipRules rules_;
-  Membership membership_;
+  AttemptRules rules_;
+  AttemptAgreement agreement_;
   CheckpointService checkpoints_;
   StandardInput input_;
   std::optional<Mesh> mesh_;

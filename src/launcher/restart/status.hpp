@@ -94,7 +94,7 @@ struct History {
   int blamed_launcher = -1;
 };
 
-enum class Phase {
+enum class LauncherPhase {
   idle,      ///< No process runs here. A spare, or between attempts.
   accepted,  ///< Waits for the plan's other members to accept it.
   running,
@@ -106,14 +106,14 @@ enum class Phase {
   left,  ///< It gave up, or was told to leave. The job may go on without it.
 };
 
-inline bool is_final(Phase phase) { return phase >= Phase::succeeded; }
+inline bool is_final(LauncherPhase phase) { return phase >= LauncherPhase::succeeded; }
 
 /// A launcher's whole state, so that each one replaces the last and any may be lost.
 struct Status {
   int launcher = 0;
   std::uint64_t incarnation = 0;  ///< Drawn when the launcher starts.
   std::uint64_t run = 0;          ///< 0 until it has seen the job run.
-  Phase phase = Phase::idle;
+  LauncherPhase phase = LauncherPhase::idle;
   // Of the last plan that it accepted.
   std::uint32_t ballot = 0;
   std::uint64_t tag = 0;

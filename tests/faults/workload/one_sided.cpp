@@ -16,10 +16,10 @@ OneSided::OneSided(Rank& rank)
     : rank_(&rank),
       job_(&rank.job()),
       history_(&rank.history()),
-      window_(&rank.new_area(Memory::symmetric, kMostPuts * (rank.block() + kProbeBytes))),
-      fetched_(&rank.new_area(Memory::engine_private, window_->all().bytes)) {
+      target_area_(&rank.new_area(Memory::symmetric, kMostPuts * (rank.block() + kProbeBytes))),
+      fetched_(&rank.new_area(Memory::engine_private, target_area_->all().bytes)) {
   for (const Memory memory : {Memory::ordinary, Memory::engine_private, Memory::symmetric}) {
-    sources_.push_back(&rank.new_area(memory, window_->all().bytes));
+    sources_.push_back(&rank.new_area(memory, target_area_->all().bytes));
   }
   history_->call("allocate", rank.world().steps.advance(),
                  [&] { words_ = job_->allocate<Words>(1); });
@@ -34,7 +34,7 @@ int OneSided::ahead(int distance) const {
 std::vector<OneSided::Put> OneSided::draw_puts(int source, bool overlapping) const {
   Draw draw(tag_of(round_, source));
   std::vector<Put> puts(1 + draw.below(kMostPuts));
-  const std::size_t room = window_->all().bytes / puts.size();
+  const std::size_t room = target_area_->all().bytes / puts.size();
   for (std::size_t i = 0; i < puts.size(); ++i) {
     const std::size_t bytes = draw.size(room);
     const std::size_t offset = (overlapping ? 0 : i * room) + draw.size(room - bytes + 1) - 1;
@@ -45,7 +45,7 @@ std::vector<OneSided::Put> OneSided::draw_puts(int source, bool overlapping) con
 
 void OneSided::put(const Put& put, int target) {
   Area& source = any_source();
-  std::byte* place = window_->bytes(put.range).data();
+  std::byte* place = target_area_->bytes(put.range).data();
   source.write(put.range, put.tag);
   if (rank_->own().one_in(2)) {
     history_->call("put", [&] { job_->put(place, source.bytes(put.range), target); });
@@ -70,7 +70,7 @@ void OneSided::fence(int target) {
 
 void OneSided::read_back(const Put& put, int target) {
   Area& seen = any_source();
-  const std::byte* place = window_->bytes(put.range).data();
+  const std::byte* place = target_area_->bytes(put.range).data();
   seen.write(put.range, ~put.tag);
   seen.expect(put.range, put.tag);
   if (rank_->own().one_in(2)) {
@@ -88,7 +88,8 @@ void OneSided::read_between(const Put& put, const Put& next, int target) {
   landfall::TransferId get{};
   fetched_->expect(put.range, put.tag);
   history_->call("start_get", [&] {
-    get = job_->start_get(fetched_->bytes(put.range), window_->bytes(put.range).data(), target);
+    get =
+        job_->start_get(fetched_->bytes(put.range), target_area_->bytes(put.range).data(), target);
   });
   fence(target);
   this->put(next, target);
@@ -114,7 +115,7 @@ void OneSided::run_puts(Notice notice, Draw& shared) {
   const int detour = shared.member(job_->size());
   const bool overlapping = shared.one_in(2);
   const int target = ahead(distance);
-  window_->verify("put_again");
+  target_area_->verify("put_again");
   rank_->barrier(rank_->world());
 
   const std::vector<Put> puts = draw_puts(job_->rank(), overlapping);
@@ -130,10 +131,10 @@ void OneSided::run_puts(Notice notice, Draw& shared) {
     fence(target);
   }
   const std::vector<Put> arriving = draw_puts(ahead(-distance), overlapping);
-  for (const Put& each : arriving) window_->expect(each.range, each.tag);
+  for (const Put& each : arriving) target_area_->expect(each.range, each.tag);
   finish_with(notice, puts.back(), distance, detour);
-  window_->verify("put");
-  for (const Put& each : arriving) window_->write(each.range, rank_->own().next());
+  target_area_->verify("put");
+  for (const Put& each : arriving) target_area_->write(each.range, rank_->own().next());
 }
 
 void OneSided::finish_with(Notice notice, const Put& last, int distance, int detour) {
@@ -144,7 +145,7 @@ void OneSided::finish_with(Notice notice, const Put& last, int distance, int det
     std::uint64_t* word = adds ? &words.added : &words.set;
     const auto how = adds ? landfall::Signal::add : landfall::Signal::set;
     const std::uint64_t value = adds ? 1 : round_;
-    std::byte* place = window_->bytes(last.range).data();
+    std::byte* place = target_area_->bytes(last.range).data();
     Area& source = any_source();
     source.write(last.range, last.tag);
     history_->call("put_signal", [&] {
@@ -216,7 +217,7 @@ void OneSided::run_beside_far_target(bool bulk) {
   const auto source = sources_[0]->bytes({0, bulk ? rank_->block() : kProbeBytes});
   const auto fenced_puts = [&](int target, int count) {
     for (int i = 0; i < count; ++i) {
-      job_->put(window_->bytes({}).data(), source, target);
+      job_->put(target_area_->bytes({}).data(), source, target);
       job_->fence(target);
     }
   };

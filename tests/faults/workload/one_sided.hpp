@@ -51,7 +51,7 @@ class OneSided {
   Rank* rank_;
   landfall::Job* job_;
   History* history_;
-  Area* window_;
+  Area* target_area_;
   Area* fetched_;  ///< The destination of gets that stay open.
   landfall::Buffer<Words> words_;
   std::vector<Area*> sources_;  ///< One in each kind of memory.

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 add_library(restart_simulator OBJECT judge.cpp main.cpp program.cpp world.cpp)
-target_link_libraries(restart_simulator PUBLIC landfall_membership CLI11::CLI11)
+target_link_libraries(restart_simulator PUBLIC landfall_attempts CLI11::CLI11)
 
 add_executable(simulate-restarts)
 target_link_libraries(simulate-restarts PRIVATE restart_simulator)
@@ -31,20 +31,20 @@ plant_in_launcher(no_quorum_of_memory "P8: (began|restored)" planner.cpp
                   "&Status::caught_up) <= spares" "&Status::caught_up) < 0")
 plant_in_launcher(spares_may_begin "P8: began afresh" planner.cpp
                   "each->launcher >= places" "false")
-plant_in_launcher(a_met_job_is_forgotten "P8: began afresh" membership.cpp
+plant_in_launcher(a_met_job_is_forgotten "P8: began afresh" attempt_agreement.cpp
                   "self_.heard_of_run = status.run" "self_.heard_of_run = 0")
 plant_in_launcher(newest_counts_as_confirmed "P8: a job that could" planner.cpp
                   "history.stored.id < base.id" "history.stored.id > base.id")
 plant_in_launcher(lost_pieces_go_unnoticed "P8: .* not whole" planner.cpp
                   "if (!base.exists()) return {}" "if (true) return {}")
-plant_in_launcher(reboot_counts_as_caught_up "P8: (began|restored)" membership.cpp
+plant_in_launcher(reboot_counts_as_caught_up "P8: (began|restored)" attempt_agreement.cpp
                   "running < rules_.places" "false")
-plant_in_launcher(stale_plans_are_accepted P8 membership.cpp
+plant_in_launcher(stale_plans_are_accepted P8 attempt_agreement.cpp
                   "seen.incarnation != self_.incarnation || seen.ballot != self_.ballot"
                   "plan->tag == self_.tag")
 plant_in_launcher(stored_counts_as_confirmed "P8: a job that could" ledger.cpp
                   "stored_ = checkpoint" "confirm((stored_ = checkpoint).id)")
-plant_in_launcher(one_node_decides_success "outcome|progress" membership.cpp
+plant_in_launcher(one_node_decides_success "outcome|progress" attempt_agreement.cpp
                   "done == rules_.places" "done >= 0 && self_.history.restarts > 0")
-plant_in_launcher(one_restart_too_many limit membership.cpp
+plant_in_launcher(one_restart_too_many limit attempt_agreement.cpp
                   "restarts >= rules_.max_restarts" "restarts > rules_.max_restarts")

@@ -1,4 +1,4 @@
-// simulate-restarts: the launchers' membership logic and ledger under seeded faults.
+// simulate-restarts: the launchers' agreement and ledger under seeded faults.
 
 #include <fmt/format.h>
 

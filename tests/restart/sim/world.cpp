@@ -6,7 +6,7 @@
 #include <deque>
 #include <functional>
 
-#include "launcher/restart/membership.hpp"
+#include "launcher/restart/attempt_agreement.hpp"
 #include "program.hpp"
 
 namespace restart_sim {
@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using landfall::kNever;
-using landfall::Phase;
+using landfall::LauncherPhase;
 using landfall::Status;
 
 constexpr Duration kSilence = 3s;
@@ -31,7 +31,7 @@ struct Link {
 };
 
 struct Launcher {
-  landfall::Membership membership;
+  landfall::AttemptAgreement agreement;
   landfall::Ledger ledger;
   Program* program = nullptr;  ///< While its ranks run here.
   Time stuck_since = kNever;
@@ -131,53 +131,53 @@ class World {
     }
     if (!machine.launcher || now_ < machine.paused_until) return;
     Launcher& launcher = *machine.launcher;
-    landfall::Membership& membership = launcher.membership;
-    const Phase before = membership.status().phase;
+    landfall::AttemptAgreement& agreement = launcher.agreement;
+    const LauncherPhase before = agreement.status().phase;
     for (int from = 0; from < count_; ++from) {
       auto& queue = link(from, index).queue;
       for (; !queue.empty() && queue.front().due <= now_; queue.pop_front()) {
         const auto& status = queue.front().status;
-        status ? membership.receive(*status) : membership.note_gone(from);
+        status ? agreement.receive(*status) : agreement.note_gone(from);
         if (status && !is_final(status->phase) && veterans_.contains(status->incarnation)) {
-          informed_.insert(membership.status().incarnation);
+          informed_.insert(agreement.status().incarnation);
         }
-        if (status && status->phase == Phase::succeeded) {
-          informed_.erase(membership.status().incarnation);
+        if (status && status->phase == LauncherPhase::succeeded) {
+          informed_.erase(agreement.status().incarnation);
         }
         machine.has_input = true;
       }
     }
     if (launcher.program != nullptr) run_ranks(machine);
-    if (!std::exchange(machine.has_input, false) && now_ < membership.deadline()) return;
-    const std::uint64_t tag = membership.status().tag;
-    membership.advance(now_);
-    if (membership.status().tag != tag && informed_.contains(membership.status().incarnation)) {
-      accepted_informed_.insert(membership.status().incarnation);
+    if (!std::exchange(machine.has_input, false) && now_ < agreement.deadline()) return;
+    const std::uint64_t tag = agreement.status().tag;
+    agreement.advance(now_);
+    if (agreement.status().tag != tag && informed_.contains(agreement.status().incarnation)) {
+      accepted_informed_.insert(agreement.status().incarnation);
     }
-    if (const Status* news = membership.take_announcement()) {
+    if (const Status* news = agreement.take_announcement()) {
       send(index, std::make_shared<Status>(*news));
     }
     act_on_phase(index, before);
   }
 
-  void act_on_phase(int index, Phase before) {
+  void act_on_phase(int index, LauncherPhase before) {
     Launcher& launcher = *machines_[index].launcher;
-    const Status& status = launcher.membership.status();
+    const Status& status = launcher.agreement.status();
     if (status.phase != before) {
       trace("{} enters phase {} with ballot {}, stored step {}: {}", index,
             static_cast<int>(status.phase), status.ballot, status.history.stored.step,
             status.cause);
     }
     if (is_final(status.phase)) {
-      if (status.phase == Phase::succeeded) judge_.on_launcher_success();
-      result_.succeeded |= status.phase == Phase::succeeded;
+      if (status.phase == LauncherPhase::succeeded) judge_.on_launcher_success();
+      result_.succeeded |= status.phase == LauncherPhase::succeeded;
       return lose_memory(index, true);
     }
     if (launcher.program != nullptr ||
-        (status.phase != Phase::running && status.phase != Phase::ending)) {
+        (status.phase != LauncherPhase::running && status.phase != LauncherPhase::ending)) {
       return;
     }
-    const landfall::AttemptPlan& plan = launcher.membership.plan();
+    const landfall::AttemptPlan& plan = launcher.agreement.plan();
     // If all the job's own nodes are new and have met none that ran it, the user has begun a new
     // job.
     is_new_job_ = has_joined_once() && std::ranges::all_of(plan.members, [&](const auto& member) {
@@ -197,20 +197,20 @@ class World {
 
   void run_ranks(Machine& machine) {
     Launcher& launcher = *machine.launcher;
-    landfall::Membership& membership = launcher.membership;
+    landfall::AttemptAgreement& agreement = launcher.agreement;
     Program& program = *launcher.program;
-    const int place = membership.status().history.place;
+    const int place = agreement.status().history.place;
     if (launcher.reaped_at == kNever) {
-      if (program.has_joined()) veterans_.insert(membership.status().incarnation);
-      membership.note_engines_watching(program.has_joined());
+      if (program.has_joined()) veterans_.insert(agreement.status().incarnation);
+      agreement.note_engines_watching(program.has_joined());
       program.compute(place, dice_);
       const bool is_stuck = program.has_joined() && !can_communicate(program);
       launcher.stuck_since = is_stuck ? std::min(launcher.stuck_since, now_) : kNever;
       if (is_stuck && !program.has_finished() && now_ > launcher.stuck_since + kSilence) {
-        membership.note_failure("a node was silent");
+        agreement.note_failure("a node was silent");
         machine.has_input = true;
       }
-      const bool is_ending = membership.status().phase == Phase::ending;
+      const bool is_ending = agreement.status().phase == LauncherPhase::ending;
       if (!(is_ending || program.has_finished()) || dice_.chance(0.5)) return;
       program.kill(place);
       launcher.reaped_at = now_ + dice_.up_to(dice_.chance(0.05) ? 5s : 100ms);
@@ -218,7 +218,7 @@ class World {
     if (now_ < launcher.reaped_at) return;
     launcher.ledger.end_attempt();
     // Ranks may blame anybody.
-    membership.note_reaped(
+    agreement.note_reaped(
         {.stored = launcher.ledger.stored(),
          .holdings = launcher.ledger.holdings(),
          .blamed_place = dice_.below(rules_.places + 1) - 1,
@@ -231,7 +231,7 @@ class World {
   void lose_memory(int index, bool is_noticed) {
     Launcher& launcher = *machines_[index].launcher;
     if (launcher.program != nullptr)
-      launcher.program->kill(launcher.membership.status().history.place);
+      launcher.program->kill(launcher.agreement.status().history.place);
     machines_[index].launcher.reset();
     machines_[index].paused_until = {};
     for (int from = 0; from < count_; ++from) link(from, index).queue.clear();
@@ -267,7 +267,7 @@ class World {
     ++result_.faults;
     calm_from_ = std::max(calm_from_, until);
     if (kind == 0 && machine.launcher->program != nullptr) {
-      machine.launcher->membership.note_failure("a rank crashed");
+      machine.launcher->agreement.note_failure("a rank crashed");
       machine.launcher->has_crashed = true;
       machine.has_input = true;
     } else if (kind == 1) {
@@ -290,15 +290,15 @@ class World {
   /// The launcher gets SIGTERM, reaps its ranks at once, and has its last word.
   void announce_shutdown(int index) {
     Launcher& launcher = *machines_[index].launcher;
-    landfall::Membership& membership = launcher.membership;
-    membership.note_shutdown();
+    landfall::AttemptAgreement& agreement = launcher.agreement;
+    agreement.note_shutdown();
     if (launcher.program != nullptr) {
-      membership.note_failure("interrupted");
+      agreement.note_failure("interrupted");
       launcher.ledger.end_attempt();
-      membership.note_reaped({launcher.ledger.stored(), launcher.ledger.holdings()});
+      agreement.note_reaped({launcher.ledger.stored(), launcher.ledger.holdings()});
     }
-    membership.advance(now_);
-    send(index, std::make_shared<Status>(membership.status()));
+    agreement.advance(now_);
+    send(index, std::make_shared<Status>(agreement.status()));
   }
 
   void cut(Time until, const std::function<bool(int, int)>& is_hit) {
@@ -315,7 +315,7 @@ class World {
   bool traces_;
   bool must_succeed_;
   landfall::JobLayout layout_;
-  landfall::MembershipRules rules_;
+  landfall::AttemptRules rules_;
   int count_;
   std::vector<Machine> machines_;
   std::vector<Link> links_;

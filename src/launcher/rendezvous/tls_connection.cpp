@@ -1,4 +1,4 @@
-#include "launcher/rendezvous/connection.hpp"
+#include "launcher/rendezvous/tls_connection.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -37,10 +37,10 @@ void keep_from_ranks(auto& socket) { ::fcntl(socket.native_handle(), F_SETFD, FD
 
 }  // namespace
 
-/// Pending operations share it with its Connection.
-class Connection::Stream : public std::enable_shared_from_this<Stream> {
+/// Pending operations share it with its TlsConnection.
+class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
  public:
-  Stream(tcp::socket socket, TokenTls& tls)
+  Socket(tcp::socket socket, TokenTls& tls)
       : tls_(std::move(socket), tls.context()), resolver_(tls_.get_executor()) {}
 
   void call(const TcpEndpoint& target) {
@@ -56,27 +56,27 @@ class Connection::Stream : public std::enable_shared_from_this<Stream> {
 
   void call(const tcp::endpoint& target) {
     std::error_code error;
-    if (socket().open(tcp::v4(), error)) return end(error);
-    keep_from_ranks(socket());
+    if (plain().open(tcp::v4(), error)) return end(error);
+    keep_from_ranks(plain());
     // No authority is trusted, so a listener that shows a certificate in place of the key fails.
     tls_.set_verify_mode(asio::ssl::verify_peer);
     // A caller's port may be one that a listener is about to ask for.
-    socket().set_option(tcp::socket::reuse_address(true), error);
-    socket().async_connect(target, then([this, target] {
-                             // While nobody listens, the kernel may connect us to ourselves.
-                             std::error_code ignored;
-                             if (socket().local_endpoint(ignored) == target) {
-                               return end(asio::error::connection_refused);
-                             }
-                             shake_hands(asio::ssl::stream_base::client);
-                           }));
+    plain().set_option(tcp::socket::reuse_address(true), error);
+    plain().async_connect(target, then([this, target] {
+                            // While nobody listens, the kernel may connect us to ourselves.
+                            std::error_code ignored;
+                            if (plain().local_endpoint(ignored) == target) {
+                              return end(asio::error::connection_refused);
+                            }
+                            shake_hands(asio::ssl::stream_base::client);
+                          }));
   }
 
   void shake_hands(asio::ssl::stream_base::handshake_type role) {
     std::error_code ignored;
-    socket().set_option(tcp::no_delay(true), ignored);
-    own_end = socket().local_endpoint(ignored).address().to_v4();
-    other_end = socket().remote_endpoint(ignored).address().to_v4();
+    plain().set_option(tcp::no_delay(true), ignored);
+    own_end = plain().local_endpoint(ignored).address().to_v4();
+    other_end = plain().remote_endpoint(ignored).address().to_v4();
     tls_.async_handshake(role, then([this] {
                            authenticated = true;
                            read_message();
@@ -93,7 +93,7 @@ class Connection::Stream : public std::enable_shared_from_this<Stream> {
 
   bool is_drained() {
     int unacknowledged = 0;
-    ::ioctl(socket().native_handle(), SIOCOUTQ, &unacknowledged);
+    ::ioctl(plain().native_handle(), SIOCOUTQ, &unacknowledged);
     return !ending.empty() || (queued_.empty() && writing_.empty() && unacknowledged == 0);
   }
 
@@ -111,11 +111,11 @@ class Connection::Stream : public std::enable_shared_from_this<Stream> {
       fault = means_wrong_token(error) ? Fault::wrong_token : Fault::not_landfall;
     }
     std::error_code ignored;
-    socket().close(ignored);
+    plain().close(ignored);
     resolver_.cancel();
   }
 
-  tcp::socket& socket() { return tls_.next_layer(); }
+  tcp::socket& plain() { return tls_.next_layer(); }
 
   std::vector<Fields> messages;
   bool authenticated = false;
@@ -128,10 +128,10 @@ class Connection::Stream : public std::enable_shared_from_this<Stream> {
   /// A completion handler that goes on with `next`, or ends the connection.
   struct Continuation {
     void operator()(const std::error_code& error, std::size_t /*bytes*/ = 0) const {
-      if (error) stream->end(error);
-      if (stream->ending.empty()) next();
+      if (error) secured->end(error);
+      if (secured->ending.empty()) next();
     }
-    std::shared_ptr<Stream> stream;
+    std::shared_ptr<Socket> secured;
     std::function<void()> next;
   };
   Continuation then(std::function<void()> next) { return {shared_from_this(), std::move(next)}; }
@@ -174,49 +174,50 @@ class Connection::Stream : public std::enable_shared_from_this<Stream> {
   std::string queued_;
 };
 
-Connection::Connection(std::shared_ptr<Stream> stream) : stream_(std::move(stream)) {}
+TlsConnection::TlsConnection(std::shared_ptr<Socket> secured) : socket_(std::move(secured)) {}
 
-Connection& Connection::operator=(Connection other) noexcept {
-  stream_.swap(other.stream_);
+TlsConnection& TlsConnection::operator=(TlsConnection other) noexcept {
+  socket_.swap(other.socket_);
   return *this;
 }
 
-Connection::~Connection() {
-  if (stream_) stream_->end(asio::error::operation_aborted);
+TlsConnection::~TlsConnection() {
+  if (socket_) socket_->end(asio::error::operation_aborted);
 }
 
-void Connection::send(const Fields& fields) { stream_->send(pack(fields)); }
+void TlsConnection::send(const Fields& fields) { socket_->send(pack(fields)); }
 
-std::vector<Fields> Connection::take_messages() { return std::exchange(stream_->messages, {}); }
+std::vector<Fields> TlsConnection::take_messages() { return std::exchange(socket_->messages, {}); }
 
-void Connection::drain(EventLoop& loop, Time deadline) {
+void TlsConnection::drain(EventLoop& loop, Time deadline) {
   // Closing with input unread resets the connection, and drops what is still unacknowledged.
-  while (!stream_->is_drained() && clock_now() < deadline) {
+  while (!socket_->is_drained() && clock_now() < deadline) {
     loop.wait({}, clock_now() + std::chrono::milliseconds(2));
   }
 }
 
-void Connection::limit_silence(Duration limit) {
+void TlsConnection::limit_silence(Duration limit) {
   const auto milliseconds =
       static_cast<int>(std::min<std::int64_t>(limit / std::chrono::milliseconds(1), INT_MAX));
-  ::setsockopt(stream_->socket().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds,
+  ::setsockopt(socket_->plain().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds,
                sizeof milliseconds);
 }
 
-bool Connection::authenticated() const { return stream_->authenticated; }
-Connection::Fault Connection::fault() const { return stream_->fault; }
-const std::string& Connection::ending() const { return stream_->ending; }
-std::uint32_t Connection::peer_address() const { return htonl(stream_->other_end.to_uint()); }
+bool TlsConnection::authenticated() const { return socket_->authenticated; }
+TlsConnection::Fault TlsConnection::fault() const { return socket_->fault; }
+const std::string& TlsConnection::ending() const { return socket_->ending; }
+std::uint32_t TlsConnection::peer_address() const { return htonl(socket_->other_end.to_uint()); }
 
-std::string Connection::route() const {
-  return stream_->own_end.is_loopback() ? "" : stream_->own_end.to_string();
+std::string TlsConnection::route() const {
+  return socket_->own_end.is_loopback() ? "" : socket_->own_end.to_string();
 }
 
-std::optional<std::string> describe_stranger(Connection::Fault fault, const TcpEndpoint& node_0) {
-  if (fault == Connection::Fault::wrong_token) {
+std::optional<std::string> describe_stranger(TlsConnection::Fault fault,
+                                             const TcpEndpoint& node_0) {
+  if (fault == TlsConnection::Fault::wrong_token) {
     return fmt::format("node 0 at {} has a different LANDFALL_TOKEN", node_0.name);
   }
-  if (fault != Connection::Fault::not_landfall) return std::nullopt;
+  if (fault != TlsConnection::Fault::not_landfall) return std::nullopt;
   return fmt::format("what listens at {} is not a launcher of this version of Landfall",
                      node_0.name);
 }
@@ -235,29 +236,29 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
         });
   }
 
-  Connection call(const auto& target) {
-    const auto stream =
-        std::make_shared<Connection::Stream>(tcp::socket(acceptor.get_executor()), tls);
-    stream->call(target);
-    return Connection(stream);
+  TlsConnection call(const auto& target) {
+    const auto secured =
+        std::make_shared<TlsConnection::Socket>(tcp::socket(acceptor.get_executor()), tls);
+    secured->call(target);
+    return TlsConnection(secured);
   }
 
   TokenTls tls;
   tcp::acceptor acceptor;
   std::size_t most_strangers = 0;
-  std::deque<Connection> arrivals;
+  std::deque<TlsConnection> arrivals;
 
  private:
   void greet(tcp::socket socket) {
     keep_from_ranks(socket);
     drop_strangers(most_strangers);
-    const auto stream = std::make_shared<Connection::Stream>(std::move(socket), tls);
-    stream->shake_hands(asio::ssl::stream_base::server);
-    arrivals.emplace_back(stream);
+    const auto secured = std::make_shared<TlsConnection::Socket>(std::move(socket), tls);
+    secured->shake_hands(asio::ssl::stream_base::server);
+    arrivals.emplace_back(secured);
   }
 
   void drop_strangers(std::size_t keep) {
-    const auto oldest = std::ranges::find(arrivals, false, &Connection::authenticated);
+    const auto oldest = std::ranges::find(arrivals, false, &TlsConnection::authenticated);
     if (arrivals.size() > keep && oldest != arrivals.end()) arrivals.erase(oldest);
   }
 };
@@ -267,9 +268,11 @@ Switchboard::Switchboard(EventLoop& loop, std::string_view token)
 
 Switchboard::~Switchboard() { stop_listening(); }
 
-Connection Switchboard::call(const sockaddr_in& address) { return state_->call(to_asio(address)); }
+TlsConnection Switchboard::call(const sockaddr_in& address) {
+  return state_->call(to_asio(address));
+}
 
-Connection Switchboard::call(const TcpEndpoint& endpoint) { return state_->call(endpoint); }
+TlsConnection Switchboard::call(const TcpEndpoint& endpoint) { return state_->call(endpoint); }
 
 void Switchboard::listen(const TcpEndpoint& endpoint, int node, int expected_callers) {
   tcp::endpoint address = to_asio(endpoint.address);
@@ -295,9 +298,9 @@ void Switchboard::stop_listening() {
   state_->arrivals.clear();
 }
 
-std::vector<Connection> Switchboard::take_callers() {
-  std::vector<Connection> callers;
-  for (Connection& arrival : std::exchange(state_->arrivals, {})) {
+std::vector<TlsConnection> Switchboard::take_callers() {
+  std::vector<TlsConnection> callers;
+  for (TlsConnection& arrival : std::exchange(state_->arrivals, {})) {
     if (arrival.authenticated()) {
       callers.push_back(std::move(arrival));
     } else if (arrival.ending().empty()) {

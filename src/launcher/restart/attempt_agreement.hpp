@@ -9,7 +9,7 @@
 
 namespace landfall {
 
-struct MembershipRules {
+struct AttemptRules {
   int places = 1;
   int spares = 0;
   int max_restarts = 0;
@@ -35,9 +35,9 @@ struct Reaping {
 ///
 /// The owner passes on what has happened, calls advance(), acts on status().phase, and sends
 /// take_announcement() to every launcher that it can reach.
-class Membership {
+class AttemptAgreement {
  public:
-  Membership(const MembershipRules& rules, int launcher, std::uint64_t incarnation, Time now);
+  AttemptAgreement(const AttemptRules& rules, int launcher, std::uint64_t incarnation, Time now);
 
   /// Statuses of one sender come in order, and were made after this launcher started.
   void receive(Status status);
@@ -78,9 +78,9 @@ class Membership {
   bool is_present(int launcher) const;
   const Status& status_of(int launcher) const;
   void heed_ending(const Status& peer, bool knew_it);
-  void enter(Phase phase);
+  void enter(LauncherPhase phase);
   void forget_prospects();
-  void end(Phase phase, const std::string& cause);
+  void end(LauncherPhase phase, const std::string& cause);
 
   void step();
   void wait_as_idle();
@@ -99,7 +99,7 @@ class Membership {
   void list_the_unheard();
   Duration heartbeat_period() const;
 
-  MembershipRules rules_;
+  AttemptRules rules_;
   Status self_;
   AttemptPlan plan_;
   std::vector<AttemptPlan> abandoned_;  ///< Accepted since the last start, and given up.

@@ -1,4 +1,4 @@
-#include "launcher/rendezvous/connection.hpp"
+#include "launcher/rendezvous/tls_connection.hpp"
 
 #include <gmock/gmock.h>
 #include <sys/socket.h>
@@ -43,8 +43,8 @@ class ConnectionTest : public testing::Test {
       if (clock_now() > deadline) throw std::runtime_error("timed out");
       loop_.wait({}, clock_now() + 100us);
       relay();
-      for (Connection& caller : host_.take_callers()) callers_.push_back(std::move(caller));
-      for (Connection& caller : callers_) {
+      for (TlsConnection& caller : host_.take_callers()) callers_.push_back(std::move(caller));
+      for (TlsConnection& caller : callers_) {
         for (Fields& fields : caller.take_messages()) received_.push_back(std::move(fields));
       }
     }
@@ -90,12 +90,12 @@ class ConnectionTest : public testing::Test {
   Fd far_;
   std::function<void(std::string&)> tamper_ = [](std::string&) {};
   std::string recorded_;
-  std::vector<Connection> callers_;
+  std::vector<TlsConnection> callers_;
   std::vector<Fields> received_;
 };
 
 TEST_F(ConnectionTest, DeliversMessagesOfAnySizeInOrder) {
-  Connection connection = guest_.call(host_address_.address);
+  TlsConnection connection = guest_.call(host_address_.address);
   const std::vector<Fields> messages{{}, {""}, {"a", "b"}, {std::string(5 << 20, 'x')}, {"last"}};
   for (const Fields& fields : messages) connection.send(fields);
   run_until([&] { return received_.size() == messages.size(); });
@@ -103,7 +103,7 @@ TEST_F(ConnectionTest, DeliversMessagesOfAnySizeInOrder) {
 }
 
 TEST_F(ConnectionTest, ShowsNeitherTokenNorMessage) {
-  Connection connection = guest_.call(relay_address_.address);
+  TlsConnection connection = guest_.call(relay_address_.address);
   connection.send({"the job's key"});
   run_until([&] { return !received_.empty(); });
   EXPECT_THAT(recorded_, Not(HasSubstr("the token")));
@@ -112,16 +112,16 @@ TEST_F(ConnectionTest, ShowsNeitherTokenNorMessage) {
 
 TEST_F(ConnectionTest, TellsACallerOfAWrongTokenAndAdmitsNothing) {
   Switchboard stranger(loop_, "another token");
-  Connection connection = stranger.call(host_address_.address);
+  TlsConnection connection = stranger.call(host_address_.address);
   connection.send({"join"});
   run_until([&] { return !connection.ending().empty(); });
-  EXPECT_EQ(connection.fault(), Connection::Fault::wrong_token);
+  EXPECT_EQ(connection.fault(), TlsConnection::Fault::wrong_token);
   EXPECT_FALSE(connection.authenticated());
   EXPECT_THAT(callers_, IsEmpty());
 }
 
 TEST_F(ConnectionTest, EndsInsteadOfDeliveringAChangedMessage) {
-  Connection connection = guest_.call(relay_address_.address);
+  TlsConnection connection = guest_.call(relay_address_.address);
   run_until([&] { return !callers_.empty(); });
   tamper_ = [](std::string& bytes) { bytes[bytes.size() / 2] ^= 1; };
   connection.send({"join"});
@@ -130,7 +130,7 @@ TEST_F(ConnectionTest, EndsInsteadOfDeliveringAChangedMessage) {
 }
 
 TEST_F(ConnectionTest, RejectsAReplayedMessage) {
-  Connection connection = guest_.call(relay_address_.address);
+  TlsConnection connection = guest_.call(relay_address_.address);
   run_until([&] { return !callers_.empty(); });
   tamper_ = [](std::string& bytes) { bytes += bytes; };
   connection.send({"part"});
@@ -139,7 +139,7 @@ TEST_F(ConnectionTest, RejectsAReplayedMessage) {
 }
 
 TEST_F(ConnectionTest, RejectsAReplayedConnection) {
-  Connection connection = guest_.call(relay_address_.address);
+  TlsConnection connection = guest_.call(relay_address_.address);
   connection.send({"join"});
   run_until([&] { return !received_.empty(); });
   const Fd replay = connect_to_host();

@@ -15,15 +15,15 @@
 namespace landfall {
 
 /// Messages to and from another holder of the token, over TLS. No call but drain() waits.
-class Connection {
+class TlsConnection {
  public:
-  class Stream;
+  class Socket;
   enum class Fault { none, refused, not_landfall, wrong_token, other };
 
-  explicit Connection(std::shared_ptr<Stream> stream);
-  Connection(Connection&&) noexcept = default;
-  Connection& operator=(Connection other) noexcept;
-  ~Connection();
+  explicit TlsConnection(std::shared_ptr<Socket> secured);
+  TlsConnection(TlsConnection&&) noexcept = default;
+  TlsConnection& operator=(TlsConnection other) noexcept;
+  ~TlsConnection();
 
   /// What is sent during the handshake goes out after it.
   void send(const Fields& fields);
@@ -44,7 +44,7 @@ class Connection {
   std::string route() const;
 
  private:
-  std::shared_ptr<Stream> stream_;
+  std::shared_ptr<Socket> socket_;
 };
 
 /// Makes the connections of one launcher, and must outlive them.
@@ -55,15 +55,15 @@ class Switchboard {
   Switchboard& operator=(const Switchboard&) = delete;
   ~Switchboard();
 
-  Connection call(const sockaddr_in& address);
+  TlsConnection call(const sockaddr_in& address);
   /// Looks the host up afresh, without waiting.
-  Connection call(const TcpEndpoint& endpoint);
+  TlsConnection call(const TcpEndpoint& endpoint);
 
   /// `node` is for the error. Of those who have not shown the token, the oldest are dropped.
   void listen(const TcpEndpoint& endpoint, int node, int expected_callers);
   void stop_listening();
   /// The callers who have shown the token since the last time.
-  std::vector<Connection> take_callers();
+  std::vector<TlsConnection> take_callers();
 
  private:
   class State;
@@ -72,7 +72,7 @@ class Switchboard {
 };
 
 /// What to tell the user if a call to node 0 found something that will never answer it.
-std::optional<std::string> describe_stranger(Connection::Fault fault, const TcpEndpoint& node_0);
+std::optional<std::string> describe_stranger(TlsConnection::Fault fault, const TcpEndpoint& node_0);
 
 /// How long a launcher that exits waits for its last messages to go out.
 inline constexpr Duration kDrainTime = std::chrono::seconds(2);
