@@ -2,45 +2,68 @@
 
 namespace landfall {
 
-Slot& SlotTable::acquire(std::uint64_t context, Lease room) {
-  std::vector<Retired>& retired = retired_[context % kSlotBuckets];
-  const auto unused = std::ranges::find_if(retired, [](const Retired& each) {
-    return std::ranges::all_of(each.readers, [&](const Slot* reader) {
-      return reader == nullptr || reader->retired.load() != 0 ||
-             reader->context.load() != each.slot->context.load();
+std::atomic<std::uint64_t>& SlotTable::bucket_of(int local, std::uint64_t context) const {
+  return node_.ranks[local].queues->slot_buckets[context % kSlotBuckets];
+}
+
+Slot* SlotTable::take_unused() {
+  // Sweeps grow rarer with the slots that they must pass over, so that each call pays for few.
+  constexpr std::size_t kPassedForEach = 16;
+  if (++taken_since_sweep_ * kPassedForEach > left_by_sweep_ && unused_.empty()) {
+    std::erase_if(retired_, [&](const Retired& each) {
+      const bool is_unused = std::ranges::all_of(each.readers, [&](const Slot* reader) {
+        return reader == nullptr || reader->retired.load() != 0 ||
+               reader->context.load() != each.slot->context.load();
+      });
+      if (is_unused) unused_.push_back(each.slot);
+      return is_unused;
     });
-  });
-  if (unused != retired.end()) {
-    Slot& slot = *unused->slot;
-    retired.erase(unused);
-    slot.retired.store(0);
-    slot.context.store(context);
-    return slot;
+    taken_since_sweep_ = 0;
+    left_by_sweep_ = retired_.size();
   }
-  if (!room) room = Lease(memory_, sizeof(Slot));
-  std::atomic<std::uint64_t>& first =
-      node_.ranks[local_].queues->slot_buckets[context % kSlotBuckets];
-  Slot& slot = *new (room.data()) Slot{};
-  slot.context.store(context);
-  slot.next.store(first.load());
-  first.store(room.keep());
+  if (unused_.empty()) return nullptr;
+  Slot* slot = unused_.back();
+  unused_.pop_back();
+  std::atomic<std::uint64_t>* link = &bucket_of(local_, slot->context.load());
+  while (link->load() != slot->offset)
+    link = &reinterpret_cast<Slot*>(memory_.at({link->load(), sizeof(Slot)}))->next;
+  link->store(slot->next.load());
+  ++node_.ranks[local_].queues->slot_moves;
   return slot;
+}
+
+Slot& SlotTable::acquire(std::uint64_t context, Lease room) {
+  Slot* slot = take_unused();
+  if (slot == nullptr) {
+    if (!room) room = Lease(memory_, sizeof(Slot));
+    slot = new (room.data()) Slot{};
+    slot->offset = room.keep();
+  }
+  std::atomic<std::uint64_t>& first = bucket_of(local_, context);
+  slot->retired.store(0);
+  slot->context.store(context);
+  slot->next.store(first.load());
+  first.store(slot->offset);
+  return *slot;
 }
 
 void SlotTable::retire(Slot& slot, std::vector<const Slot*> readers) {
   slot.retired.store(1);
-  retired_[slot.context.load() % kSlotBuckets].push_back({&slot, std::move(readers)});
+  retired_.push_back({&slot, std::move(readers)});
 }
 
 const Slot* SlotTable::find(int local, std::uint64_t context) const {
-  std::uint64_t offset = node_.ranks[local].queues->slot_buckets[context % kSlotBuckets].load();
-  while (offset != 0) {
-    const auto* slot =
-        reinterpret_cast<const Slot*>(memory_.view(local, {offset, sizeof(Slot)}).data());
-    if (slot == nullptr || slot->context.load() == context) return slot;
-    offset = slot->next.load();
+  const std::atomic<std::uint64_t>& moves = node_.ranks[local].queues->slot_moves;
+  for (;;) {
+    const std::uint64_t moves_before = moves.load();
+    for (std::uint64_t offset = bucket_of(local, context).load(); offset != 0;) {
+      const auto* slot =
+          reinterpret_cast<const Slot*>(memory_.view(local, {offset, sizeof(Slot)}).data());
+      if (slot == nullptr || slot->context.load() == context) return slot;
+      offset = slot->next.load();
+    }
+    if (moves.load() == moves_before) return nullptr;
   }
-  return nullptr;
 }
 
 Neighbourhood::Neighbourhood(const Node& node, SlotTable& table, std::uint64_t context,

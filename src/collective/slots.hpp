@@ -10,7 +10,9 @@ namespace landfall {
 
 /// Gives each of a rank's teams and plans a Slot, and finds those of its neighbours.
 ///
-/// Slots are chained in buckets and never unchained, so a neighbour can search without a lock.
+/// Slots are chained in buckets and never freed, so a neighbour can search without a lock. A slot
+/// that is used again moves to another bucket, and takes along any search that stands on it. So the
+/// owner counts its moves, and a search that found nothing meanwhile begins again.
 class SlotTable {
  public:
   SlotTable(const Node& node, int local, NodeMemory& memory)
@@ -29,10 +31,17 @@ class SlotTable {
     std::vector<const Slot*> readers;
   };
 
+  /// Unchained, or null.
+  Slot* take_unused();
+  std::atomic<std::uint64_t>& bucket_of(int local, std::uint64_t context) const;
+
   const Node& node_;
   int local_;
   NodeMemory& memory_;
-  std::array<std::vector<Retired>, kSlotBuckets> retired_;
+  std::vector<Retired> retired_;
+  std::vector<Slot*> unused_;
+  std::size_t taken_since_sweep_ = 0;
+  std::size_t left_by_sweep_ = 0;
 };
 
 /// The slots of one team's or plan's members on this node, by their index among the neighbours.

@@ -10,8 +10,7 @@
 
 namespace landfall {
 
-/// Few, since a slot is reused only within its bucket, and each keeps the most that it ever needed.
-inline constexpr std::size_t kSlotBuckets = 16;
+inline constexpr std::size_t kSlotBuckets = 4096;
 inline constexpr std::size_t kWorkRequests = 1024;
 inline constexpr std::size_t kStagingBuffers = 384;
 inline constexpr std::size_t kStagingBytes = 8192;
@@ -54,8 +53,8 @@ struct alignas(8) PathSilence {
   Duration length() const { return std::chrono::milliseconds(milliseconds); }
 };
 
-/// All that one rank shares with its engine and its neighbours, apart from its memory. All zeroes
-/// is a fresh queues.
+/// All that one rank shares with its engine and its neighbours, apart from its memory. It starts as
+/// all zeroes.
 struct RankQueues {
   Bell caller_bell;  ///< Wakes the threads that wait or make progress.
   alignas(kCacheLine) std::atomic<std::uint32_t> watchers;  ///< Threads in wait_until.
@@ -65,6 +64,7 @@ struct RankQueues {
 
   std::atomic<PathSilence> longest_silence;
   Counts counts;
+  alignas(kCacheLine) std::atomic<std::uint64_t> slot_moves;  ///< See SlotTable.
   /// The offset of the first Slot for each remainder of a context, or 0.
   std::array<std::atomic<std::uint64_t>, kSlotBuckets> slot_buckets;
 

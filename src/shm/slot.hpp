@@ -40,6 +40,7 @@ struct Slot {
   alignas(kCacheLine) std::atomic<std::uint64_t> context;
   std::atomic<std::uint64_t> next;     ///< The offset of another slot in the same bucket, or 0.
   std::atomic<std::uint32_t> retired;  ///< 1 once the rank has done with the context.
+  std::uint64_t offset;                ///< Its own.
 
   /// The rank has entered the step, and its earlier one-sided operations have landed.
   alignas(kCacheLine) Stamp entered;
