@@ -18,7 +18,6 @@ class Queue {
   const T& front() const { return items_[first_]; }
 
   T& back() { return (*this)[size_ - 1]; }
-  void drop_back() { --size_; }
 
   void push(T item) {
     if (size_ == items_.size()) grow();

@@ -50,7 +50,6 @@ struct JobMap {
 
   /// A rank's one-sided calls all take this lane, so each pair keeps to one connection.
   int lane_of_local(int local) const { return local % lanes; }
-  int lane_of(int rank) const { return lane_of_local(places[rank].local); }
 };
 
 }  // namespace landfall
