@@ -13,4 +13,4 @@ target_link_libraries(live-objects PRIVATE landfall fmt::fmt)
 
 find_package(CLI11 REQUIRED)
 add_executable(restart-bench restart_bench.cpp)
-target_link_libraries(restart-bench PRIVATE landfall fmt::fmt CLI11::CLI11)
+target_link_libraries(restart-bench PRIVATE landfall landfall_settings CLI11::CLI11)

@@ -4,10 +4,12 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <climits>
 #include <cstdio>
 #include <functional>
 
 #include "landfall/landfall.hpp"
+#include "settings/checked_option.hpp"
 
 namespace {
 
@@ -112,12 +114,11 @@ int main(int argc, char** argv) try {
   std::size_t bytes = 8 << 20;
   int rounds = 11;
   int every = 0;
-  app.add_option("--state", bytes, "Each rank's state (default: 8MiB)")
-      ->transform(CLI::AsSizeValue(false));
-  app.add_option("--rounds", rounds, "Checkpoints to time")->check(CLI::PositiveNumber);
-  app.add_option("--for-ever", every,
-                 "Instead run until stopped, with this many steps a checkpoint")
-      ->check(CLI::PositiveNumber);
+  landfall::add_size(app, "--state", "Each rank's state", bytes);
+  landfall::add_count(app, "--rounds", "Checkpoints to time", rounds, 1, INT_MAX);
+  landfall::add_count(app, "--for-ever",
+                      "Instead run until stopped, with this many steps a checkpoint", every, 1,
+                      INT_MAX);
   CLI11_PARSE(app, argc, argv);
 
   landfall::Job job;

@@ -5,7 +5,7 @@
 
 #include "bench/traffic.hpp"
 #include "exchanges.hpp"
-#include "settings/units.hpp"
+#include "settings/checked_option.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -81,16 +81,16 @@ int main(int argc, char** argv) try {
   int rounds = 1;
   int batch = 1;
   landfall::BenchOptions options;
-  app.option_defaults()->always_capture_default();
   app.add_option("VARIANT", variants, "NAME or NAME/BATCH")
       ->type_name(CLI::IsMember(landfall::bench::variants_by_name()).get_description())
       ->required();
-  app.add_option("--rounds", rounds, "Turns of each variant")->check(CLI::Range(1, 1 << 20));
-  app.add_option("--block", options.block_bytes)->transform(CLI::AsSizeValue(false));
-  app.add_option("--batch", batch, "Blocks before each fence")->check(CLI::Range(1, 1 << 20));
+  using landfall::bench::kMost;
+  landfall::add_count(app, "--rounds", "Turns of each variant", rounds, 1, kMost);
+  landfall::add_size(app, "--block", "Bytes in a block", options.block_bytes);
+  landfall::add_count(app, "--batch", "Blocks before each fence", batch, 1, kMost);
   app.add_flag("--no-copy", options.no_copy, "Put the blocks with start_put");
-  app.add_option("--steps", options.steps)->check(CLI::Range(1, 1 << 20));
-  app.add_option("--warmup", options.warmup)->check(CLI::Range(0, 1 << 20));
+  landfall::add_count(app, "--steps", "Timed steps of a turn", options.steps, 1, kMost);
+  landfall::add_count(app, "--warmup", "Steps before the first turn", options.warmup, 0, kMost);
   CLI11_PARSE(app, argc, argv);
   std::vector<landfall::bench::Choice> choices;
   choices.reserve(variants.size());

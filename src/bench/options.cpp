@@ -62,22 +62,9 @@ void check(const BenchOptions& options) {
           "--plan", fmt::format("{} has no plan", to_string(operation)));
 }
 
-template <class Count>
-void add_count(CLI::App& app, const char* name, const char* help, Count& count, std::uint64_t least,
-               std::uint64_t most) {
-  add_checked(app, name, help,
-              [=, &count](const std::string& text) {
-                count = static_cast<Count>(parse_count(text, least, most));
-              })
-      ->type_name("N")
-      ->default_str(std::to_string(count));
-}
-
 void add_size_options(CLI::App& app, BenchOptions& options) {
-  add_checked(app, "--block", "Bytes in a block; the mean, where sizes are uneven",
-              [&](const std::string& text) { options.block_bytes = parse_size(text); })
-      ->type_name("SIZE")
-      ->default_str(format_size(options.block_bytes));
+  add_size(app, "--block", "Bytes in a block; the mean, where sizes are uneven",
+           options.block_bytes);
   add_checked(app, "--skew",
               "A few ranks have most of the bytes: a Zipf law, with exponent 1.2 unless given",
               [&](const std::string& text) {
