@@ -18,13 +18,15 @@ OPERATIONS = [
 ]
 OURS = "landfall"
 THEN_BARRIER = " + barrier"
+MPIRUN_NODES = pathlib.Path(__file__).resolve().with_name("mpirun-nodes")
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("csv", type=pathlib.Path, help="runs that it already holds are skipped")
     parser.add_argument("--peer", nargs=2, action="append", default=[], metavar=("NAME", "COMMAND"),
-                        help="how to start mpi-bench, with {nodes}, {ranks_per_node} and {ranks}")
+                        help="how to start mpi-bench, with {nodes}, {ranks_per_node} and {ranks}"
+                             " (default: Open MPI, on emulated nodes)")
     parser.add_argument("--layouts", nargs="+", type=campaign.layout, default=[(4, 8), (16, 16)],
                         metavar="NODESxRANKS", help="default: 4x8 16x16")
     parser.add_argument("--blocks", nargs="+", type=int, default=[8192, 65536], metavar="BYTES",
@@ -34,7 +36,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--sizes-seed", type=int, default=1,
                         help="draws the uneven sizes; each repeat adds one")
     campaign.add_arguments(parser)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    mpirun, bench = (shlex.quote(str(path)) for path in (MPIRUN_NODES, arguments.bin / "mpi-bench"))
+    if not arguments.peer:
+        arguments.peer = [("Open MPI", f"{mpirun} {{nodes}} {{ranks_per_node}} {bench}")]
+    return arguments
 
 
 def steps_for(operation: str, ranks: int, block: int) -> int:
@@ -63,7 +69,7 @@ def runs(arguments: argparse.Namespace) -> Iterator[Run]:
 
 
 def times(rows: list[Row], library: str) -> list[float]:
-    return [float(row["p50_ms"]) for row in rows
+    return [float(row.get("mean_ms") or row["p50_ms"]) for row in rows
             if row["library"] == library and row["status"] == "ok"]
 
 
@@ -85,7 +91,7 @@ def ratio(rows: list[Row], peers: list[str]) -> str:
 
 
 def print_table(rows: list[Row]) -> None:
-    """Each cell is the median and range of the runs' p50, in ms."""
+    """Each cell is the median and range of the runs' p50 in ms, or with --late of their mean."""
     libraries = list(dict.fromkeys(row["library"] for row in rows))
     guarded = [name for name in libraries if name.endswith(THEN_BARRIER)]
     bare = [name for name in libraries if name not in (OURS, *guarded)]
@@ -99,11 +105,12 @@ def print_table(rows: list[Row]) -> None:
 
 def main() -> int:
     arguments = parse_arguments()
-    figures = ["steps", "p50_ms", "p99_ms", "max_ms", "wrong_blocks"]
+    figures = ["steps", "p50_ms", "p99_ms", "max_ms", "mean_ms", "wrong_blocks"]
     if not campaign.complete(list(runs(arguments)), figures, arguments.csv, arguments):
         return campaign.UNFINISHED
-    print_table(campaign.read(arguments.csv))
-    return 0
+    rows = campaign.read(arguments.csv)
+    print_table(rows)
+    return 0 if any(times(rows, name) for name, _ in arguments.peer) else 1
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 import csv
 import json
 import pathlib
+import re
 import subprocess
 import sys
 import tempfile
@@ -83,12 +84,38 @@ class Programs(unittest.TestCase):
                          ["landfall", "mpi", "mpi + barrier"] * 17)
         self.assertEqual({(row["status"], row["wrong_blocks"]) for row in rows}, {("ok", "0")})
 
+    def test_mpi_on_emulated_nodes(self):
+        if subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode != 0:
+            self.skipTest("this user may make no namespaces")
+        block, steps = 1 << 20, 3
+        for nodes, per_node in (1, 4), (2, 2), (4, 1):
+            run = subprocess.run(
+                [SCRIPTS / "mpirun-nodes", str(nodes), str(per_node), BIN / "mpi-bench", "alltoall",
+                 f"--block={block}", f"--steps={steps}", "--warmup=0"],
+                stderr=subprocess.PIPE, text=True)
+            self.assertEqual(run.returncode, 0, run.stderr)
+            crossed = int(re.search(r"(\d+) bytes crossed sockets", run.stderr)[1])
+            self.assertEqual(round(crossed / steps / block), 4 * (4 - per_node))
+        rows = campaign("matrix.py", "--layouts", "2x1", "--blocks", "1000",
+                        "--operations", "alltoall --late 1ms")
+        self.assertEqual([(row["library"], row["status"]) for row in rows],
+                         [("landfall", "ok"), ("Open MPI", "ok"), ("Open MPI + barrier", "ok")])
+
     def test_one_sided_latency(self):
         output = output_of(BIN / "landfall", "run", "--nodes", "2", "--ranks-per-node", "2",
                            "--heap", "80MiB", "--", BIN / "one-sided-latency")
         result = json.loads(output.splitlines()[-1])
         self.assertEqual(len(result), 4)
         self.assertGreater(min(result.values()), 0)
+
+    def test_padded_numbers(self):
+        run = [BIN / "landfall", "run", "--nodes", "2", "--"]
+        output = output_of(*run, BIN / "failures-at-scale", "target-fence", "--block", "0100",
+                           "--steps", "010", "--rounds", "09")
+        results = [json.loads(line) for line in output.splitlines() if line.startswith("{")]
+        self.assertEqual([(each["block_bytes"], each["steps"]) for each in results],
+                         [(100, 10)] * 9)
+        output_of(*run, BIN / "restart-bench", "--state", "0800", "--rounds", "09")
 
     def test_fences(self):
         rows = campaign("failures_measure.py", "--rounds", "1",
