@@ -56,7 +56,7 @@ checkpoint and 27 inside a restore. 22 jobs lost too many nodes at once, and sai
 9d9750b mended `pauses_in_turn`. On it, 12 seeds each of that, `pauses_staggered`, `cut_2s` and
 `overlap_ahead_of_alarm` passed, with a slowest error of 4.69 s.
 
-## Release 0.1.0
+## Commit b249408
 
 Its judges restarted the 5 s at a second fault. `lent_*` is now `bulk_*`.
 

@@ -51,5 +51,7 @@ has no inquiry for that.
 | **`class(*)` of fixed rank, read by C in gfortran's own layout** | Chosen. The run-time type has a finalizer exactly if the type has allocatable components or a final procedure. |
 
 A generic name cannot have both a polymorphic procedure and one of assumed rank, so dummies of assumed
-rank are no longer taken. Broadcasts of arrays stay `type(*)`, and so refuse arrays of derived types.
+rank are no longer taken. Procedures of assumed rank for the number types alone are ambiguous too, beside
+a polymorphic scalar. The loss is a compile error with a remedy, where the old `lf_array` lost data in silence.
+Dummies of assumed size were always refused, though only at run time. Broadcasts of arrays stay `type(*)`, and so refuse arrays of derived types.
 Nothing shows a pointer component. We first guessed that passing a polymorphic argument on would keep it intact.

@@ -120,7 +120,7 @@ kernel's, with 9 context switches a rank and step against MPI's 6.
 `LANDFALL_MPI_LEAVE` and `LANDFALL_MPI_MIN_BLOCK` give such calls MPI's time back. They are off, since
 a call that MPI runs has no deadline for a silent rank.
 
-## First figures, at 0.1.0
+## First figures, before 0.1.0
 
 An all-to-all of 8 KiB a pair between two MPI barriers, every byte checked, the slowest rank's median of
 30 steps. 16 network namespaces of 16 pinned ranks on one 32-core machine, Open MPI 4.1.4 over TCP,

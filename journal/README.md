@@ -1,0 +1,84 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their figures, and the wrong guesses. It describes
+the code of its day, so [the manual](../docs) wins where they differ. *Replaced* marks what a later entry overturned.
+
+| Version | Commit |
+|---|---|
+| 0.1.0 | `cfb8317` |
+| None, but often a yardstick | `b249408` |
+| 0.2.0 | `6d22acf` |
+| 0.3.0 | `a94df96` |
+
+## The step
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [blocks-are-puts](blocks-are-puts.md) | A block is a put to a region, on one transport for lanes and ranks. | |
+| [who-drives](who-drives.md) | When lanes move a step's blocks, and when ranks do. | |
+| [step-protocol](step-protocol.md) | Blocks leave once their two ends are ready, and nodes vote by recursive k-ing. | Its part on sockets, by the two above |
+| [who-sends](who-sends.md) | Where ranks drive, one sends a target the small blocks of its whole node. | |
+| [timers](timers.md) | Timers grow with the job, so that none fires in a healthy small step. | |
+| [small-steps](small-steps.md) | What barriers, broadcasts and halos cost, and why. | |
+| [mid-size-allreduce](mid-size-allreduce.md) | A reduction of a few KiB takes one step. | |
+| [layouts](layouts.md) | Strides and boxes are part of a layout, and are packed. | |
+| [slots](slots.md) | A reused slot moves to another chain. | |
+| [engine-or-socket-per-rank](engine-or-socket-per-rank.md) | One engine for each node moves all blocks. | By step-protocol, and that by who-drives |
+| [tree](tree.md) | Votes go through a k-nomial tree with a root. | By step-protocol |
+| [shared-blocks](shared-blocks.md) | A block for every member crosses to each node once. | Its mechanism, by step-protocol |
+| [lending](lending.md) | Idle lanes carry blocks for busy ones. | By blocks-are-puts |
+
+## One-sided calls
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [fence](fence.md) | Where the puts behind a fence wait. | |
+| [started-transfers](started-transfers.md) | Puts and gets can run in place, without waiting. | |
+| [one-sided-order](one-sided-order.md) | A call touches its buffers only after the earlier one-sided calls. | |
+| [global-fence](global-fence.md) | `flush_all` stands for the naive global fence. | Its open question, by full-pipeline |
+| [full-pipeline](full-pipeline.md) | Flags keep out of trains, and staging stays in the cache. | |
+
+## The transport and the machine
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [loss-and-windows](loss-and-windows.md) | Timers only probe, and credit bounds what is on its way. | Its windows, by blocks-are-puts |
+| [slow-nodes](slow-nodes.md) | Each rank's windows, where some nodes are slow. | By blocks-are-puts |
+| [shared-links](shared-links.md) | Nodes follow each path's MTU, and do not drown their own heartbeats. | |
+| [data-path](data-path.md) | Plain system calls and one copy, against io_uring and zero-copy. | |
+| [streaming-stores](streaming-stores.md) | When copies write past the cache. | |
+| [waiting-and-cores](waiting-and-cores.md) | How threads wait, and where they run. | |
+| [memory-follows-use](memory-follows-use.md) | Private memory is mapped only as it is used. | |
+| [linux-assumptions](linux-assumptions.md) | What the core assumes about Linux. | |
+
+## Failures and restarts
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [lease](lease.md) | A lease holds the 5 s, and the verdict waits for slow nodes. | |
+| [silence](silence.md) | Silence counts from end to end, by a detector's rules. | By lease |
+| [deadlock](deadlock.md) | A job in which everybody waits is ended. | |
+| [restart](restart.md) | Launchers hold the checkpoints, and agree on each attempt. | |
+| [same-run](same-run.md) | A restarted run gets its own input, output and checkpoint. | |
+| [rendezvous](rendezvous.md) | How launchers meet, and leave nothing behind. | |
+
+## Interfaces and tools
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [mpi-preload](mpi-preload.md) | How the collectives of unmodified MPI programs are carried. | |
+| [fortran-module](fortran-module.md) | The shape of the module, and how it tells types. | |
+| [openshmem-statics](openshmem-statics.md) | Static variables move next to the heap. | |
+| [standards-assumptions](standards-assumptions.md) | What the bindings assume about MPI, OpenSHMEM and PMIx. | |
+| [slow-rank](slow-rank.md) | A slow rank is named by its CPU time too. | |
+| [simulator](simulator.md) | The product's protocol code runs in virtual time. | |
+| [history-checker](history-checker.md) | What real runs record, so that they can be judged. | |
+
+## Measurements
+
+| Entry | Holds |
+|---|---|
+| [scoreboard](scoreboard.md) | Every run beside MPI, against its aim. |
+| [campaigns](campaigns.md) | Which faults were run on which code. |
+| [real-links](real-links.md), [sixty-four-machines](sixty-four-machines.md) | Runs on separate machines, before 0.3.0. |
+| [baseline](baseline.md) | Why speed was compared with 0.2.0. |
