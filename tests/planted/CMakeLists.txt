@@ -156,3 +156,6 @@ plant(lane_resends_on_an_old_look CAUGHT_AS "P2: a lane reads" SUITES stalled_la
 
 plant(cancel_returns_like_a_commit CAUGHT_AS "P[12]" SUITES stalled_lanes EDITS
       rma/order_writer.cpp "kind == BlockOrder::Kind::commit && written_" "written_")
+
+plant(small_grant_is_not_told CAUGHT_AS "nothing moved" SUITES prompt EDITS
+      transport/udp/connection.cpp "std::max(gain, kTrainCost)" "gain")

@@ -62,6 +62,19 @@ void run_short_queue(std::uint64_t seed, Dice& dice, const Player& play) {
   }
 }
 
+void run_prompt(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(2, 8);
+  Scenario scenario = draw_job(dice, nodes * dice.between(1, 4), nodes);
+  scenario.forced_crowding = 1;
+  scenario.credit_bytes = std::max<std::uint64_t>(scenario.credit_bytes, 212'992 / 2);
+  scenario.call_bytes = dice.one_of({64 << 10, 400 << 10, 4 << 20});
+  scenario.longest_think = 100us;
+  scenario.weather = {.delay = 5us, .reorder = 0};
+  // The longest timer of a healthy step is under 3 ms here.
+  if (const Duration lull = play(scenario).longest_lull; lull > 6ms)
+    throw Violation("nothing moved for {} ms: {}", lull / 1ms, describe(scenario));
+}
+
 void run_stalled_lanes(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.between(2, 4);
   Scenario scenario = draw_job(dice, nodes * dice.between(1, 3), nodes);

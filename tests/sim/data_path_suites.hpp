@@ -8,6 +8,8 @@ namespace landfall::sim {
 void run_overhead(std::uint64_t seed, Dice& dice, const Player& play);
 /// What is on its way to a node behind a slow port of steady speed drains within 0.25 s.
 void run_short_queue(std::uint64_t seed, Dice& dice, const Player& play);
+/// On a perfect network, no step waits for a probe that has backed off.
+void run_prompt(std::uint64_t seed, Dice& dice, const Player& play);
 /// Lanes lose their cores in the middle of passes, while steps commit, mismatch or are withdrawn.
 void run_stalled_lanes(std::uint64_t seed, Dice& dice, const Player& play);
 

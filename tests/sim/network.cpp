@@ -60,6 +60,10 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   const bool is_rank = thread == kRankSocket;
   const int to = is_rank ? stage_.scenario.node_of[datagram.peer] : datagram.peer;
   if (is_rank && header.kind == Kind::message) ++tree_messages_[to];
+  if (thread != kControl && header.kind < Kind::ack) {
+    longest_lull_ =
+        std::max(longest_lull_, stage_.now() - std::exchange(last_piece_at_, stage_.now()));
+  }
 
   const Weather& weather = stage_.scenario.weather;
   Dice& dice = stage_.dice;

@@ -65,6 +65,9 @@ class Network {
   /// How many datagrams have found their socket full.
   std::uint64_t overflows() const;
 
+  /// The longest time in which no lane or rank sent anything but acknowledgments and probes.
+  Duration longest_lull() const { return longest_lull_; }
+
   /// The most votes that were sent to any one node, resends included.
   std::uint64_t most_tree_messages() const { return std::ranges::max(tree_messages_); }
 
@@ -90,6 +93,8 @@ class Network {
   std::vector<Socket*> rank_sockets_;
   std::vector<Cut> cuts_;
   int lost_acks_ = 0;
+  Time last_piece_at_;
+  Duration longest_lull_{};
   Port inward_;
   Port outward_;
   std::array<Time, 2> uplink_busy_until_;  ///< By the half that sends.

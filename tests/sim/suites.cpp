@@ -489,6 +489,7 @@ std::span<const Suite> suites() {
       {"unseen_queue", 0, run_unseen_queue},
       {"slow_verdict", 2000, run_slow_verdict},
       {"suspension", 2000, run_suspension},
+      {"prompt", 2000, run_prompt},
       {"stalled_lanes", 10'000, run_stalled_lanes},
       {"weather", 30'000, run_weather},
   });

@@ -90,6 +90,7 @@ class World {
     outcome.slowest_error = judges_.failures.slowest_error();
     outcome.length = ended_at_.time_since_epoch();
     outcome.longest_queue = stage_.longest_queue;
+    outcome.longest_lull = network_.longest_lull();
     return outcome;
   }
 

@@ -19,6 +19,7 @@ struct Outcome {
   bool failed = false;
   Duration slowest_error{};
   Duration length{};
+  Duration longest_lull{};   ///< See Network.
   Duration longest_queue{};  ///< At the slow port.
 };
 

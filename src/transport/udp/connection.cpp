@@ -79,13 +79,14 @@ void Connection::schedule_ack(const Header& header) {
   if (!inbox_.has_gap()) gap_report_due_ = kNever;
 }
 
-/// Whether news of its credit would let it send a train, and at least double what it has left.
+/// Whether news of its credit would let it send a train, and at least double what it has left. Less
+/// than a train may be of no use to it, and then no data comes to prompt that news later.
 bool Connection::peer_needs_credit() const {
   const std::uint64_t covered = account_.covered();
   if (account_.wanted <= told_ || covered <= told_) return false;
   const std::uint64_t gain = covered - told_;
   return (covered >= account_.wanted || gain >= kTrainCost * 3 / 4) &&
-         account_.received + gain >= told_;
+         account_.received + std::max(gain, kTrainCost) >= told_;
 }
 
 void Connection::on_grant() {
