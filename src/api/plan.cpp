@@ -24,7 +24,10 @@ class Plan::State {
     Arguments arguments = vote_.arguments;
     arguments.planning = 1;
     Lease room(session_.memory(), sizeof(Slot));
-    team_->vote(arguments, {}, vote_.balance);
+    VoteHeader planning = vote_for(arguments, vote_.balance);
+    planning.raised = schedule_.driver() == Driver::ranks ? 1 : 0;
+    if (team_->step(Team::State::Turn(*team_), planning, nullptr).raised != 0)
+      schedule_.leave_to_ranks();
     vote_.id.context = team_->child_context();
     Session::Call(session_, Session::Call::Finishing{})
         .steps()

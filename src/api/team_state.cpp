@@ -46,9 +46,8 @@ VoteHeader Team::State::step(const Turn& turn, const VoteHeader& vote, const Sch
   return request.wait(call, values, [&] { wait.look(); });
 }
 
-void Team::State::vote(const Arguments& arguments, std::span<std::byte> values,
-                       const SizeSignature& balance) {
-  step(Turn(*this), vote_for(arguments, balance), nullptr, values);
+void Team::State::vote(const Arguments& arguments, std::span<std::byte> values) {
+  step(Turn(*this), vote_for(arguments), nullptr, values);
 }
 
 void Team::State::exchange(const Exchange& exchange, std::optional<Arguments> arguments) {

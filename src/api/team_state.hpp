@@ -43,8 +43,7 @@ class Team::State {
   VoteHeader step(const Turn& turn, const VoteHeader& vote, const Schedule* schedule,
                   std::span<std::byte> values = {});
   /// A step that only votes. `values` are replaced by their reduction.
-  void vote(const Arguments& arguments, std::span<std::byte> values = {},
-            const SizeSignature& balance = {});
+  void vote(const Arguments& arguments, std::span<std::byte> values = {});
   /// `arguments` are what the ranks must agree on, if the exchange is part of another call.
   void exchange(const Exchange& exchange, std::optional<Arguments> arguments = std::nullopt);
 

@@ -11,7 +11,7 @@ const int kPeersPerLane = std::getenv("K_STRIPE") ? std::atoi(std::getenv("K_STR
 }  // namespace
 
 BlockList::BlockList(const Membership& team, NodeMemory& memory,
-                     std::span<const std::pair<int, Extent>> blocks, const Blocks& receive,
+                     std::span<const std::pair<int, Extent>> blocks, bool is_from_root, const Blocks& receive,
                      const Extent& receive_hull, std::uint64_t remote_bytes)
     : room_(memory, kCacheLine + blocks.size() * sizeof(ListedBlock)) {
   to_open_.hull = receive_hull;
@@ -33,13 +33,19 @@ BlockList::BlockList(const Membership& team, NodeMemory& memory,
   to_write_.source = team.member();
   to_write_.list = {room_.offset() + kCacheLine, blocks.size() * sizeof(ListedBlock)};
 
-  // Both ends choose alike, so a block and its reply take the same connection.
+  // Both ends choose alike, so that blocks and their replies meet on one connection. With few
+  // peers, a rank's own lane is best: it has the blocks in its core's cache, and fills its trains.
   const int lanes = team.job().lanes;
-  const bool stripes = peers < kPeersPerLane * lanes;
+  const bool has_few_peers = peers < kPeersPerLane * lanes;
+  const bool fills_all_lanes = !is_from_root && team.neighbours().size() % lanes == 0;
+  const auto lane_for = [&](int target) {
+    const int pair = team.position_of(team.member()) + team.position_of(target);
+    if (!has_few_peers) return pair % lanes;
+    return (fills_all_lanes ? team.index() : pair + team.index() + team.index_of(target)) % lanes;
+  };
   auto* listed = reinterpret_cast<ListedBlock*>(room_.data() + kCacheLine);
   for (const auto& [target, extent] : blocks) {
-    const int stripe = stripes ? team.index() + team.index_of(target) : 0;
-    const int lane = (team.position_of(team.member()) + team.position_of(target) + stripe) % lanes;
+    const int lane = lane_for(target);
     const Place place = team.job().places[team.members()[target]];
     *listed++ = {extent, place.node, place.local, static_cast<std::uint16_t>(lane)};
     to_write_.lanes |= 1 << lane;

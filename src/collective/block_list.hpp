@@ -10,7 +10,7 @@ class BlockList {
  public:
   /// `blocks` are those for other nodes, by their target, with those for one node together.
   BlockList(const Membership& team, NodeMemory& memory,
-            std::span<const std::pair<int, Extent>> blocks, const Blocks& receive,
+            std::span<const std::pair<int, Extent>> blocks, bool is_from_root, const Blocks& receive,
             const Extent& receive_hull, std::uint64_t remote_bytes);
 
   // They lack only their region.

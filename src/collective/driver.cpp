@@ -1,14 +1,20 @@
 #include "collective/driver.hpp"
 
 namespace landfall {
+namespace {
 
-/// See journal/who-drives.md.
-Driver choose_driver(const Membership& team, const Arguments& /*arguments*/, bool /*is_plan*/) {
+/// Beyond so many connections of a node's carriers, their own windows and acknowledgments cost more
+/// than the hand-over to a lane. See journal/who-drives.md.
+constexpr std::size_t kMostCarrierFlows = 64;
+
+}  // namespace
+
+Driver choose_driver(const Membership& team, bool may_overlap) {
   const JobMap& job = team.job();
   if (team.nodes() == 1) return Driver::ranks;
   if (job.driver != Driver::automatic) return job.driver;
-  const std::size_t flows = team.most_on_a_node() * (team.nodes() - 1);
-  return job.crowding == 1 && flows <= kMostRankFlows ? Driver::ranks : Driver::lanes;
+  const bool is_small = team.most_on_a_node() * (team.nodes() - 1) <= kMostCarrierFlows;
+  return is_small && job.crowding == 1 && !may_overlap ? Driver::ranks : Driver::lanes;
 }
 
 }  // namespace landfall

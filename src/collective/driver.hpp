@@ -1,14 +1,14 @@
 #pragma once
 
 #include "collective/membership.hpp"
-#include "shm/vote_header.hpp"
 
 namespace landfall {
 
-/// A node's ranks drive at most this many flows, so that a stateful firewall has room for them.
+/// A node's ranks have at most this many flows in a step, so that a stateful firewall has room.
 inline constexpr std::size_t kMostRankFlows = 256;
 
-/// Who moves a step's blocks between nodes. It depends only on what all members know alike.
-Driver choose_driver(const Membership& team, const Arguments& arguments, bool is_plan);
+/// Who moves a step's blocks between nodes. It depends only on what all members know alike, but for
+/// `may_overlap`, on which the members of a plan agree when they make it.
+Driver choose_driver(const Membership& team, bool may_overlap);
 
 }  // namespace landfall

@@ -22,11 +22,12 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
     : team_(team),
       memory_(memory),
       shape_(shape_of(exchange, team.member(), team.size())),
-      driver_(choose_driver(team, shape_.arguments, is_plan)),
       source_(source_of(exchange).data()),
       destination_(exchange.receive.data()),
       is_shared_(
-          is_any(exchange.pattern, {Pattern::allgather, Pattern::allgatherv, Pattern::broadcast})) {
+          is_any(exchange.pattern, {Pattern::allgather, Pattern::allgatherv, Pattern::broadcast})),
+      is_from_root_(
+          is_any(exchange.pattern, {Pattern::scatter, Pattern::scatterv, Pattern::broadcast})) {
   auto send = locate(shape_.send, source_of(exchange), "send");
   auto receive = locate(shape_.receive, exchange.receive, "receive");
   const auto is_symmetric = [&](const Side& side, std::optional<std::uint64_t> buffer) {
@@ -37,7 +38,9 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
   writes_ = {shape_.receive, destination_};
   if (!packs() && overwrites_own_blocks()) shape_.send.pack();
   packs_late_ = packs() && is_symmetric(shape_.send, send);
-  count_blocks(is_any(exchange.pattern, {Pattern::scatter, Pattern::scatterv, Pattern::broadcast}));
+  const bool is_ordinary = (!send && reads_.hull().bytes != 0) || (!receive && writes_.hull().bytes != 0);
+  driver_ = choose_driver(team, is_plan && !is_ordinary);
+  count_blocks();
   const bool lanes_write = driver_ == Driver::lanes && remote_bytes_ != 0;
   if (lanes_write && !receive && shape_.receive.packing.empty()) shape_.receive.pack();
   packed_send_ = Lease(memory, shape_.send.packing.bytes());
@@ -77,7 +80,7 @@ bool Schedule::overwrites_own_blocks() const {
   return reads_.overlaps(writes_, is_in_place ? extent_of(block_to(self)) : Extent{});
 }
 
-void Schedule::count_blocks(bool is_from_root) {
+void Schedule::count_blocks() {
   std::uint64_t sent_bytes = 0;
   std::uint64_t sent_blocks = 0;
   for (int member = 0; member < team_.size(); ++member) {
@@ -92,9 +95,9 @@ void Schedule::count_blocks(bool is_from_root) {
   // A halo gains nothing from a carrier. A root does, since its neighbours would be idle.
   const bool is_sparse = 4 * sent_blocks < team_.remote().size();
   const bool has_flows = sent_blocks * team_.neighbours().size() <= kMostRankFlows;
-  sends_own_ =
-      driver_ == Driver::lanes || team_.neighbours().size() == 1 ||
-      (!is_from_root && has_flows && (is_sparse || sent_bytes >= sent_blocks * kLargeBlockBytes));
+  needs_no_carrier_ =
+      team_.neighbours().size() == 1 ||
+      (!is_from_root_ && has_flows && (is_sparse || sent_bytes >= sent_blocks * kLargeBlockBytes));
 }
 
 int Schedule::proxy_of(int source) const {
@@ -118,12 +121,12 @@ void Schedule::list_blocks() {
     }
   }
   const Extent hull = receive_.side.hull();
-  block_list_.emplace(team_, memory_, blocks, receive_.blocks,
+  block_list_.emplace(team_, memory_, blocks, is_from_root_, receive_.blocks,
                       Extent{receive_.buffer + hull.offset, hull.bytes}, remote_bytes_);
 }
 
 Side Schedule::read_by_neighbours() const {
-  if (!sends_own_ || is_shared_ || driver_ == Driver::lanes) return shape_.send;
+  if (!needs_no_carrier_ || is_shared_ || driver_ == Driver::lanes) return shape_.send;
   Side side{{0, static_cast<std::uint32_t>(team_.size()), {}, 0, 0},
             std::vector<Extent>(team_.size())};
   for (const int member : team_.neighbours()) {

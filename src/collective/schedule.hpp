@@ -42,6 +42,8 @@ class Schedule {
   std::byte* relay_copy(std::uint32_t member) const;
 
   Driver driver() const { return driver_; }
+  /// For a plan, once another member has turned out to need that.
+  void leave_to_ranks() { driver_ = Driver::ranks; }
   /// If lanes drive.
   const BlockList& block_list() const { return *block_list_; }
 
@@ -59,7 +61,7 @@ class Schedule {
   /// Whether blocks within the node wait until all neighbours have entered. Ranks that share cores
   /// are then woken once, and not by each of them.
   bool copies_together() const { return driver_ == Driver::lanes && team_.job().crowding > 1; }
-  bool sends_own() const { return sends_own_; }
+  bool sends_own() const { return driver_ == Driver::lanes || needs_no_carrier_; }
   std::uint64_t receive_bytes() const { return receive_bytes_; }
   /// Of those, the bytes that come to this rank from other nodes.
   std::uint64_t remote_bytes() const { return remote_bytes_; }
@@ -80,7 +82,7 @@ class Schedule {
 
   std::optional<std::uint64_t> locate(const Side& side, Bytes buffer, const char* argument) const;
   bool overwrites_own_blocks() const;
-  void count_blocks(bool is_from_root);
+  void count_blocks();
   Side read_by_neighbours() const;
   void list_blocks();
   Shown show(Side side, std::optional<std::uint64_t> buffer) const;
@@ -88,7 +90,7 @@ class Schedule {
   const Membership& team_;
   NodeMemory& memory_;
   Shape shape_;
-  Driver driver_;
+  Driver driver_ = Driver::ranks;
   const std::byte* source_;
   std::byte* destination_;
   Footprint reads_;
@@ -97,9 +99,10 @@ class Schedule {
   Lease packed_receive_;
   bool packs_late_ = false;
   bool is_shared_;
+  bool is_from_root_;
   bool awaits_entry_ = false;
   bool hears_from_all_ = true;
-  bool sends_own_ = false;
+  bool needs_no_carrier_ = false;
   std::uint64_t receive_bytes_ = 0;
   std::uint64_t remote_bytes_ = 0;
   Blocks relay_;
