@@ -45,6 +45,7 @@ class Plan::State {
                                               : "release: the plan is already released");
     }
     open(call);
+    call.poll();
   }
 
   void start() try {
@@ -57,19 +58,17 @@ class Plan::State {
     ++steps_;
     request_->start(call);
     call.poll();
-    if (prompt_waits_ >= kPromptWaitsInARow) call.expect_wait();
-    started_at_ = clock_now();
   } catch (const Error& error) {
     if (!is_started() && session_.is_over()) failure_ = error;
     throw;
   }
 
   bool test() {
-    return finish(false, [&](Session::Call& call) { return request_->test(call); });
+    return finish([&](Session::Call& call) { return request_->test(call); });
   }
 
   void wait() {
-    finish(true, [&](Session::Call& call) {
+    finish([&](Session::Call& call) {
       const DeadlockDetector::Wait wait(*team_->detector(), call, DeadlockDetector::Kind::step,
                                         operation_);
       request_->wait(call, {}, [&] { wait.look(); });
@@ -99,10 +98,6 @@ class Plan::State {
   }
 
  private:
-  // A program that has waited this soon after each recent start overlaps nothing with the plan.
-  static constexpr Duration kPrompt = std::chrono::microseconds(50);
-  static constexpr std::uint64_t kPromptWaitsInARow = 4;
-
   bool is_started() const { return request_ && request_->is_started(); }
   std::uint64_t next_step() const { return is_started() ? steps_ : steps_ + 1; }
 
@@ -156,13 +151,11 @@ class Plan::State {
   }
 
   template <class Finish>
-  bool finish(bool blocks, Finish until_done) {
+  bool finish(Finish until_done) {
     Session::Call call(session_, operation_, steps_, Session::Call::Finishing{});
     // Asking again about a step that failed must not look like success.
     check_not_failed();
     if (!is_started()) return true;
-    if (const Time start = std::exchange(started_at_, kNever); start != kNever)
-      prompt_waits_ = blocks && clock_now() - start < kPrompt ? prompt_waits_ + 1 : 0;
     try {
       if (!until_done(call)) return false;
     } catch (const Error& error) {
@@ -187,8 +180,6 @@ class Plan::State {
   const char* operation_;
   Use use_;
   std::uint64_t steps_ = 0;
-  Time started_at_ = kNever;  ///< Until the first test or wait.
-  std::uint64_t prompt_waits_ = 0;
   std::optional<Request> request_;
   std::optional<Error>
       failure_;  ///< For good: the job is over, or a member has destroyed the plan.

@@ -48,9 +48,11 @@ class Step {
   const Schedule* schedule() const { return schedule_; }
   /// Whether nobody waits for it, so that a look now and then will do.
   bool is_background() const;
+  bool is_driven_by(Driver driver) const {
+    return schedule_ != nullptr && neighbours_.team().nodes() > 1 && schedule_->driver() == driver;
+  }
   bool needs_socket() const {
-    return neighbours_.team().nodes() > 1 &&
-           (leader_ || (schedule_ != nullptr && schedule_->driver() == Driver::ranks));
+    return (leader_ && neighbours_.team().nodes() > 1) || is_driven_by(Driver::ranks);
   }
   bool is_staging() const { return state_ == State::started && staged_ != 0; }
   bool knows_all_entered() const { return all_entered_; }

@@ -49,8 +49,7 @@ void Steps::start(Step& step, Bytes values, std::uint64_t mark, Time now) {
 
 void Steps::set_parked(Context& context, bool is_parked) {
   if (is_parked == std::exchange(context.is_parked, is_parked)) return;
-  parked_ += is_parked ? 1 : -1;
-  if (context.undecided.front().needs_socket()) parked_on_socket_ += is_parked ? 1 : -1;
+  if (context.undecided.front().is_driven_by(Driver::ranks)) parked_on_socket_ += is_parked ? 1 : -1;
 }
 
 void Steps::check_send(const Schedule& schedule) const {
@@ -147,6 +146,12 @@ bool Steps::needs_socket() const {
   return parked_on_socket_ != 0 || std::ranges::any_of(active_, [](const Context* context) {
            return context->undecided.front().needs_socket();
          });
+}
+
+bool Steps::has_lanes_at_work() const {
+  return std::ranges::any_of(active_, [](const Context* context) {
+    return context->undecided.front().is_driven_by(Driver::lanes);
+  });
 }
 
 Time Steps::deadline() const {

@@ -39,8 +39,9 @@ class Steps {
   void tend(Time now);
 
   /// Whether any step may have to move or take blocks or votes.
-  bool is_active() const { return !active_.empty() || parked_ != 0; }
+  bool is_active() const { return !active_.empty() || parked_on_socket_ != 0; }
   bool needs_socket() const;
+  bool has_lanes_at_work() const;
   Time deadline() const;
 
   /// Whether an open step reads or writes any of these addresses.
@@ -86,7 +87,6 @@ class Steps {
   std::vector<Context*> background_;
   // Once a released step has opened its region, it is in neither until it starts, so that a pass
   // costs the same however many plans are released.
-  std::size_t parked_ = 0;
   std::size_t parked_on_socket_ = 0;
   std::vector<WithBlocks> with_blocks_;
 };

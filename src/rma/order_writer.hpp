@@ -18,6 +18,7 @@ class OrderWriter {
   Serial post(const BlockOrder& order);
   /// Writes what the ring had no room for, and wakes the lanes for all that is new.
   void flush();
+  bool has_backlog() const { return !backlog_.empty(); }
 
   /// Whether no lane will touch the step's buffers again, after its `order` to commit or cancel.
   bool is_closed(Serial order, BlockOrder::Kind kind);

@@ -47,7 +47,8 @@ class Progress {
   /// Copies within the node, while what was just sent is on its way.
   bool finish();
 
-  bool is_active() const { return steps_.is_active() && !node_.has_halted(); }
+  bool is_active() const {
+ return (steps_.is_active() || orders_.has_backlog()) && !node_.has_halted(); }
   bool needs_socket() const { return steps_.needs_socket() && !node_.has_halted(); }
   /// Whether the rank has lately had to resend, so that a lost vote is likely too.
   bool is_lossy() const { return endpoint_.is_lossy(); }

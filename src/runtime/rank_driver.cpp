@@ -12,6 +12,10 @@ namespace {
 /// A caller that starts a plan often waits for it at once, and then needs no thread woken.
 constexpr Duration kHandOverDelay = std::chrono::microseconds(100);
 
+/// A program that keeps coming back this soon gains less from that thread than its timer costs.
+constexpr Duration kPromptReturn = std::chrono::microseconds(400);
+constexpr int kPromptReturnsInARow = 8;
+
 /// A timer beyond the kernel's next tick is set and cancelled without touching the hardware, which
 /// in a virtual machine saves 25 us a call. See journal/small-steps.md.
 constexpr Duration kSafetyNet = std::chrono::milliseconds(5);
@@ -56,6 +60,15 @@ bool RankDriver::poll(Time now, int own_waiters) {
   return worked;
 }
 
+void RankDriver::poll() {
+  const Time now = clock_now();
+  if (const Time left_at = std::exchange(left_at_, kNever); left_at != kNever) {
+    prompt_returns_ =
+        now - left_at < kPromptReturn ? std::min(prompt_returns_ + 1, kPromptReturnsInARow) : 0;
+  }
+  poll(now, 0);
+}
+
 void RankDriver::sleep(Lock& lock, Poller who, std::uint32_t rings, Time until) {
   const Duration timeout = std::min(until, progress_.deadline()) - clock_now();
   const bool polls = progress_.needs_socket() && poller_.load() == Poller::nobody;
@@ -80,7 +93,7 @@ RankDriver::Waiter::Waiter(RankDriver& driver, Lock& lock)
 
 RankDriver::Waiter::~Waiter() {
   // The end of a wait may be the only work that it finds, as in a flush.
-  if (driver_.config_.ranks_spin) spinner.on_work(clock_now());
+  if (driver_.config_.ranks_spin && !shares_core_) spinner.on_work(clock_now());
   set_dozing(false);
   // Another may have to take over the socket.
   if (--driver_.waiters_ != 0) driver_.node_.waker.wake_rank(driver_.bell_);
@@ -99,13 +112,18 @@ void RankDriver::Waiter::rest(Time now, Time until) {
   const Bell& bell = driver_.bell_;
   const bool spins = driver_.config_.ranks_spin;
   const std::uint32_t seen = std::exchange(rings_, bell.rings());
+  shares_core_ = driver_.progress_.steps().has_lanes_at_work();
   if (worked_ || rings_ != seen) {
-    if (spins) {
+    if (spins && shares_core_) {
+      spinner.expect_work(now);  // A long yield is then no sign of another program.
+    } else if (spins) {
       // Nobody rings a rank that spins, so work may have waited since the yield.
       spinner.on_work(now, worked_ ? yielded_at_ + Duration(1) : bell.rung_at());
-      set_dozing(false);
     }
+    if (spins) set_dozing(false);
     lock_.unlock();
+    // Or the lane would take this rank's copies for another program, and leave its core.
+    if (spins && shares_core_) sched_yield();
   } else if (dozing_) {
     driver_.sleep(lock_, Poller::caller, rings_, until);
   } else {
@@ -117,12 +135,13 @@ void RankDriver::Waiter::rest(Time now, Time until) {
   lock_.lock();
 }
 
-void RankDriver::hand_over(bool comes_back) {
+void RankDriver::hand_over() {
   if (waiters_.load() != 0) return;
   Time due = progress_.deadline();
   if (due == kNever && !progress_.is_active()) return;
   const Time now = clock_now();
-  if (comes_back) {
+  if (progress_.is_active()) left_at_ = now;
+  if (progress_.is_active() && prompt_returns_ == kPromptReturnsInARow) {
     due = now + kSafetyNet;
   } else if (progress_.is_active()) {
     due = std::min(due, now + kHandOverDelay);

@@ -35,6 +35,7 @@ class RankDriver {
     std::uint32_t rings_;
     bool worked_ = true;
     bool dozing_ = false;
+    bool shares_core_ = false;  ///< With a lane that moves its blocks.
     Time yielded_at_;
   };
 
@@ -45,10 +46,9 @@ class RankDriver {
   Bell& bell() const { return bell_; }
 
   /// One pass, by a caller that does not wait.
-  void poll() { poll(clock_now(), 0); }
+  void poll();
   /// Call at the end of each call. Has the progress thread woken for what is left to do.
-  /// If the caller `comes_back` to wait at once, that is only a safety net.
-  void hand_over(bool comes_back = false);
+  void hand_over();
 
   /// The progress thread's turn: it works, or sleeps until `until` at most.
   void attend(Time until);
@@ -75,6 +75,8 @@ class RankDriver {
   std::atomic<int> waiters_ = 0;
   std::atomic<Poller> poller_ = Poller::nobody;  ///< Who sleeps on the socket.
   Time timer_at_ = kNever;
+  Time left_at_ = kNever;  ///< When a caller last left a step unfinished.
+  int prompt_returns_ = 0;  ///< How often in a row one has soon come back to it.
 };
 
 }  // namespace landfall

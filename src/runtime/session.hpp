@@ -27,7 +27,7 @@ class Session {
     Call(Session& session, Finishing) : Call(session, nullptr, 0, Finishing{}) {}
     Call(const Call&) = delete;
     Call& operator=(const Call&) = delete;
-    ~Call() { session_.driver_.hand_over(comes_back_); }
+    ~Call() { session_.driver_.hand_over(); }
 
     OneSided& one_sided() const { return session_.driver_.progress().one_sided(); }
     Steps& steps() const { return session_.driver_.progress().steps(); }
@@ -78,8 +78,6 @@ class Session {
     /// Raises the alarm, and waits until the job is over.
     void abort(std::string_view reason);
     void await_end();
-    /// Says that the caller will probably wait right after this call.
-    void expect_wait() { comes_back_ = true; }
     /// Tells the launcher, once, why the job failed, if it has.
     void report() const;
     /// Throws the reason why the job is over.
@@ -106,7 +104,6 @@ class Session {
     const char* operation_;
     std::uint64_t step_;
     std::unique_lock<std::mutex> lock_;
-    bool comes_back_ = false;
     Time hook_due_ = kNever;
   };
 
