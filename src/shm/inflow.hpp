@@ -13,9 +13,9 @@ namespace landfall {
 class alignas(kCacheLine) Inflow {
  public:
   /// Before anything is known of the link. 10 Mbit/s drain it in time.
-  static constexpr std::uint64_t kFirstLimit = 256 << 10;
+  static constexpr std::uint64_t kFirstLimit = 128 << 10;
   /// With what senders may overdraw, a queue stays under a quarter of a second.
-  static constexpr Duration kDrainTime = std::chrono::milliseconds(200);
+  static constexpr Duration kDrainTime = std::chrono::milliseconds(150);
 
   /// A socket has begun to take data.
   void join() { sockets_.fetch_add(1, std::memory_order_relaxed); }
