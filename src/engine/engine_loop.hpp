@@ -31,7 +31,10 @@ class EngineLoop {
       if (pass(logic, now)) {
         if (spins_) spinner_.on_work(now, status_.rung_at.load(std::memory_order_relaxed));
         if (spins_ && !spinner_.is_resting(now)) home.go();
-        if (std::exchange(dozing, false)) status_.asleep.store(0);
+        // Without spinning, the next pass may as well be the last look before a sleep.
+        const bool may_sleep = !spins_ && !socket_.may_have_more();
+        if (may_sleep || dozing) status_.asleep.exchange(may_sleep ? 1 : 0);
+        dozing = may_sleep;
       } else if (!dozing && spinner_.spin(now)) {
         continue;
       } else if (!dozing) {

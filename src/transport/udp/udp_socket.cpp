@@ -6,12 +6,13 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "transport/udp/tuning.hpp"
 
 namespace landfall {
 namespace {
 
 /// Few enough that they stay in the core's own cache.
-constexpr std::size_t kInlets = 4;
+const std::size_t kInlets = knob("K_INLETS", 4);
 /// A full send buffer drains in far less, unless the link is down.
 constexpr int kSendWaitMs = 5;
 
@@ -195,7 +196,7 @@ std::span<const UdpSocket::Received> UdpSocket::receive() {
                             0};
   }
   const int count = recvmmsg(fd(), arrivals_.data(), kInlets, MSG_DONTWAIT, nullptr);
-  may_have_more_ = count == kInlets;
+  may_have_more_ = count == static_cast<int>(kInlets);
   counts_.reads.add();
   if (!may_have_more_) counts_.drains.add();
   received_.clear();
