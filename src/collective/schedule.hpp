@@ -58,9 +58,9 @@ class Schedule {
   bool awaits_entry() const { return awaits_entry_; }
   /// Whether every other member sends this one a block, which shows that it has entered.
   bool hears_from_all() const { return hears_from_all_; }
-  /// Whether blocks within the node wait until all neighbours have entered. Ranks that share cores
-  /// are then woken once, and not by each of them.
-  bool copies_together() const { return driver_ == Driver::lanes && team_.job().crowding > 1; }
+  /// Whether blocks within the node wait until the others have landed. Ranks that share cores are
+  /// then woken once, and not by each neighbour that enters.
+  bool copies_last() const { return driver_ == Driver::lanes && team_.job().crowding > 1; }
   bool sends_own() const { return driver_ == Driver::lanes || needs_no_carrier_; }
   std::uint64_t receive_bytes() const { return receive_bytes_; }
   /// Of those, the bytes that come to this rank from other nodes.

@@ -106,6 +106,13 @@ void Neighbourhood::wake_all() const {
   }
 }
 
+void Neighbourhood::wake_those_that_reached(Stamp Slot::*stamp, const StepId& id) {
+  for (int index = 0; index < size(); ++index) {
+    Bell* bell = reached(index, stamp, id) != nullptr ? bell_of(index) : nullptr;
+    if (bell != nullptr) node_.waker.wake_rank(*bell);
+  }
+}
+
 void Neighbourhood::wake_leader_if_all_reached(Stamp Slot::*stamp, const StepId& id) {
   Bell* bell = bell_of(0);
   if (bell != nullptr && all_reached(stamp, id)) node_.waker.wake_rank(*bell);

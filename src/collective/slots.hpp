@@ -70,6 +70,7 @@ class Neighbourhood {
 
   // Call these after storing a stamp.
   void wake_all() const;
+  void wake_those_that_reached(Stamp Slot::*stamp, const StepId& id);
   void wake_leader_if_all_reached(Stamp Slot::*stamp, const StepId& id);
 
  private:

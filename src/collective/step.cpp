@@ -85,12 +85,12 @@ void Step::enter(Time now) {
   slot.entered.store(id().stamp());
   state_ = State::entered;
 
-  if (schedule_ != nullptr &&
-      (schedule_->copies_together() ? neighbours_.all_reached(&Slot::entered, id())
-                                    : !schedule_->awaits_entry())) {
+  if (schedule_ != nullptr && !schedule_->awaits_entry() && !schedule_->copies_last()) {
     neighbours_.wake_all();
   } else {
     neighbours_.wake_leader_if_all_reached(&Slot::entered, id());
+    if (schedule_ != nullptr && schedule_->copies_last())
+      neighbours_.wake_those_that_reached(&Slot::landed, id());
   }
 }
 

@@ -39,23 +39,23 @@ void Transfer::close(Closing closing) {
 
 bool Transfer::advance(bool all_entered, Time now) {
   if (!is_open_) return false;
-  const bool takes_others =
-      !schedule_.copies_together() || std::ranges::all_of(unseen_, [&](int index) {
-        return slot_of(index, &Slot::entered) != nullptr;
-      });
+  const bool lands = !has_landed_ && (!mover_ || mover_->has_landed());
+  if (lands) show_landing();
+  const bool takes_others = has_landed_ || !schedule_.copies_last();
   std::size_t taken = std::erase_if(unseen_, [&](int index) {
     return (takes_others || index == team_.index()) && take_neighbour(index, all_entered);
   });
   if (mover_) mover_->advance(unseen_.empty(), now);
   taken += std::erase_if(proxies_, [&](int index) { return take_relay(index); });
-  if (has_landed_ || !has_landed()) return taken != 0;
+  return lands || taken != 0;
+}
+
+void Transfer::show_landing() {
   has_landed_ = true;
-  if (schedule_.shown_relay().count != 0) {
-    neighbours_.own().relay = schedule_.shown_relay();
-    neighbours_.own().relayed.store(id_.stamp());
-    neighbours_.wake_all();
-  }
-  return true;
+  if (schedule_.shown_relay().count == 0 && !schedule_.copies_last()) return;
+  neighbours_.own().relay = schedule_.shown_relay();
+  neighbours_.own().landed.store(id_.stamp());
+  if (schedule_.shown_relay().count != 0) neighbours_.wake_all();
 }
 
 /// Null until the neighbour has got so far, and if its arguments differ.
@@ -79,7 +79,7 @@ bool Transfer::take_neighbour(int index, bool all_entered) {
 }
 
 bool Transfer::take_relay(int index) {
-  const Slot* slot = slot_of(index, &Slot::relayed);
+  const Slot* slot = slot_of(index, &Slot::landed);
   if (slot == nullptr) return false;
   for (const int source : team_.remote()) {
     if (schedule_.proxy_of(source) != team_.neighbours()[index]) continue;

@@ -40,7 +40,7 @@ class Transfer {
     std::byte* to = nullptr;
   };
 
-  bool has_landed() const { return !mover_ || mover_->has_landed(); }
+  void show_landing();
   bool has_all_blocks() const {
     return unseen_.empty() && proxies_.empty() && copies_.empty() && !sizes_differ_ && has_landed_;
   }

@@ -52,8 +52,8 @@ struct Slot {
   VoteHeader vote;
   Time entered_at;
 
-  /// The blocks that it takes for the whole node have come.
-  alignas(kCacheLine) Stamp relayed;
+  /// Its blocks from other nodes have come. It takes those of `relay` for the whole node.
+  alignas(kCacheLine) Stamp landed;
   Blocks relay;
   Stamp packed;
 
