@@ -39,9 +39,9 @@ BlockList::BlockList(const Membership& team, NodeMemory& memory,
   const bool has_few_peers = peers < kPeersPerLane * lanes;
   const bool fills_all_lanes = !is_from_root && team.neighbours().size() % lanes == 0;
   const auto lane_for = [&](int target) {
-    const int pair = team.position_of(team.member()) + team.position_of(target);
-    if (!has_few_peers) return pair % lanes;
-    return (fills_all_lanes ? team.index() : pair + team.index() + team.index_of(target)) % lanes;
+    const int round = team.round_with(team.position_of(target));
+    if (!has_few_peers) return round % lanes;
+    return (fills_all_lanes ? team.index() : round + team.index() + team.index_of(target)) % lanes;
   };
   auto* listed = reinterpret_cast<ListedBlock*>(room_.data() + kCacheLine);
   for (const auto& [target, extent] : blocks) {

@@ -21,8 +21,19 @@ Membership::Membership(const JobMap& job, int rank, const std::vector<int>& memb
     most_on_a_node_ = std::max<std::size_t>(most_on_a_node_, i - starts_.back() + 1);
   }
   starts_.push_back(size());
+  for (int position = 0; position < nodes(); ++position) {
+    if (position != position_of(member_)) partners_.push_back(position);
+  }
+  std::ranges::sort(partners_, {}, [&](int position) { return round_with(position); });
   list_remote_members();
   rounds_ = rounds_of(position_of(member_), nodes(), job.radix);
+}
+
+/// In each round one node would meet itself. If their count is even, it meets the last instead.
+int Membership::round_with(int position) const {
+  const int rounds = nodes() - 1 + nodes() % 2;
+  const auto [low, high] = std::minmax({position, position_of(member_)});
+  return (high == rounds ? 2 * low : low + high) % rounds;
 }
 
 void Membership::list_remote_members() {

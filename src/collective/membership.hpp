@@ -36,6 +36,11 @@ class Membership {
   std::size_t most_on_a_node() const { return most_on_a_node_; }
   bool is_remote(int member) const { return position_of(member) != position_of(member_); }
 
+  /// The other nodes, in the order of a round-robin tournament: both ends of a pair come to each
+  /// other in the same round, so that their blocks cross, and no node has two partners at once.
+  Members partners() const { return partners_; }
+  int round_with(int position) const;
+
   /// The members on other nodes, in an order in which no two ranks start with the same.
   Members remote() const { return remote_; }
   /// Those of them to whom this rank carries all its node's small blocks, which so fill a train.
@@ -59,6 +64,7 @@ class Membership {
   std::vector<Seat> seats_;
   std::vector<std::uint16_t> by_node_;
   std::vector<std::uint16_t> starts_;  ///< In by_node_, for each position and for the end.
+  std::vector<std::uint16_t> partners_;
   std::vector<std::uint16_t> remote_;
   std::vector<std::uint16_t> carried_;
   std::vector<Round> rounds_;

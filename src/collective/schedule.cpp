@@ -112,9 +112,9 @@ bool Schedule::crosses(int source, int target, std::uint64_t bytes) const {
 void Schedule::list_blocks() {
   std::vector<std::pair<int, Extent>> blocks;
   blocks.reserve(send_.side.blocks.count);
-  for (int position = 0; position < team_.nodes(); ++position) {
+  for (const int position : team_.partners()) {
     for (const int target : team_.members_at(position)) {
-      if (!team_.is_remote(target) || !send_.side.blocks.covers(target)) continue;
+      if (!send_.side.blocks.covers(target)) continue;
       const Extent block = send_.side.of(target);
       if (crosses(team_.member(), target, block.bytes))
         blocks.push_back({target, {send_.buffer + block.offset, block.bytes}});

@@ -93,7 +93,7 @@ class Transport : public HeapTransport {
   /// Blocks for `target` land from now on. `targets` ranks here will open `id` in all.
   virtual void open(RegionId id, int target, int targets, Region& region) = 0;
   /// The block lands once its target has opened `id`, as its source must have. Only the target
-  /// learns when.
+  /// learns when. Peers are served about in the order of their first blocks.
   virtual void write(RegionId id, const Block& block) = 0;
   /// Nothing more lands for `target`, and no block of `id` is read again.
   virtual void close(RegionId id, int target, Closing closing) = 0;

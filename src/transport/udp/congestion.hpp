@@ -24,7 +24,11 @@ class CongestionWindow {
     return admitted;
   }
   /// Whether the sender will need acknowledgments to get `backlog` more bytes out.
-  bool is_short_for(std::uint64_t backlog) const { return 2 * in_flight_ + backlog > window_; }
+  bool is_short_for(std::uint64_t backlog) {
+    const bool is_short = 2 * in_flight_ + backlog > window_;
+    limited_ |= is_short;
+    return is_short;
+  }
 
   /// By how much what counts as in flight has changed.
   void count(std::int64_t bytes) { in_flight_ += bytes; }

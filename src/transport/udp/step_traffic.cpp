@@ -11,32 +11,35 @@ void StepTraffic::open(int target, int targets, Region& region) {
   ++open_now_;
   std::erase_if(early_, [&](const KeptDatagram& each) { return land(each.view()); });
   if (is_all_open()) {
-    for (auto& [round, pair] : pairs_) pair.queue.all_open_here = true;
+    for (auto& [peer, pair] : pairs_) pair.queue.all_open_here = true;
   }
   // Ranks open one after another, and one notice can tell of many.
   const Duration delay = is_all_open() ? Duration{} : socket_.notice_delay;
   if (!askers_.empty()) notice_due_ = std::min(notice_due_, socket_.now + delay);
 }
 
-BlockQueue& StepTraffic::queue_for(Connection& connection) {
-  if (last_pair_ != nullptr && &last_pair_->connection == &connection) return last_pair_->queue;
-  auto found = pairs_.find(round_of(connection));
+StepTraffic::Pair& StepTraffic::pair_for(Connection& connection) {
+  if (last_pair_ != nullptr && &last_pair_->connection == &connection) return *last_pair_;
+  auto found = pairs_.find(connection.peer());
   if (found == pairs_.end()) {
-    found = pairs_.emplace(round_of(connection), Pair{connection, BlockQueue(id_)}).first;
+    found = pairs_.emplace(connection.peer(), Pair{connection, BlockQueue(id_)}).first;
     found->second.queue.all_open_here = is_all_open();
   }
   last_pair_ = &found->second;
-  return last_pair_->queue;
+  return *last_pair_;
 }
 
 void StepTraffic::write(Connection& to, const Block& block) {
-  socket_.block_backlog += queue_for(to).push(block);
+  Pair& pair = pair_for(to);
+  if (!std::exchange(pair.is_written, true)) order_.push_back(&pair);
+  socket_.block_backlog += pair.queue.push(block);
   has_news_ = true;
 }
 
 void StepTraffic::close(int target, Closing closing) {
-  for (auto& [round, pair] : pairs_) pair.connection.close(pair.queue, closing);
+  for (auto& [peer, pair] : pairs_) pair.connection.close(pair.queue, closing);
   pairs_.clear();
+  order_.clear();
   last_pair_ = nullptr;
   if (target < std::ssize(regions_) && std::exchange(regions_[target], nullptr) != nullptr)
     --open_now_;
@@ -57,7 +60,7 @@ void StepTraffic::receive_block(Connection& from, const Datagram& block) {
     if ((block.header.flags & kEager) == 0) return;
     early_.emplace_back(block);
   }
-  BlockQueue& queue = queue_for(from);
+  BlockQueue& queue = pair_for(from).queue;
   from.on_traded(queue, cost_of(block));
   if ((block.header.flags & kAllOpen) != 0) queue.on_all_open();
   if (!queue.has_work() || queue.in_rotation) return;
@@ -76,7 +79,7 @@ bool StepTraffic::land(const Datagram& block) {
 }
 
 void StepTraffic::receive_notice(Connection& from, const Datagram& notice) {
-  const auto found = pairs_.find(round_of(from));
+  const auto found = pairs_.find(from.peer());
   if (found == pairs_.end()) return;
   BlockQueue& queue = found->second.queue;
   queue.has_notice = true;
@@ -96,7 +99,7 @@ void StepTraffic::receive_cancel(Connection& from) {
   std::erase(askers_, &from);
   if (is_open()) return;
   // Without a region here there is no source either, so the queue has only counted arrivals.
-  pairs_.erase(round_of(from));
+  pairs_.erase(from.peer());
   last_pair_ = nullptr;
 }
 
@@ -123,20 +126,20 @@ void StepTraffic::advance() {
 void StepTraffic::admit() {
   const std::uint64_t most = std::max(socket_.uplink.size(), kFewestPeersAtOnce * kPeerFlight);
   std::uint64_t taken = 0;
-  for (auto& [round, pair] : pairs_) {
-    BlockQueue& queue = pair.queue;
+  for (Pair* pair : order_) {
+    BlockQueue& queue = pair->queue;
     queue.is_admitted &= queue.has_work() || queue.awaits_first_notice();
     if (queue.is_admitted) taken += std::min(queue.cost(), kPeerFlight);
   }
   is_crowded_ = false;
-  for (auto& [round, pair] : pairs_) {
-    BlockQueue& queue = pair.queue;
+  for (Pair* pair : order_) {
+    BlockQueue& queue = pair->queue;
     if (!queue.has_work()) continue;
     if (!queue.is_admitted && (taken < most || queue.owes_reply())) {
       queue.is_admitted = true;
       taken += std::min(queue.cost(), kPeerFlight);
     }
-    if (queue.is_admitted) pair.connection.serve(queue);
+    if (queue.is_admitted) pair->connection.serve(queue);
     is_crowded_ |= !queue.is_admitted;
   }
 }

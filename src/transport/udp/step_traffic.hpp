@@ -8,12 +8,9 @@ namespace landfall {
 /// serves at once.
 class StepTraffic {
  public:
-  /// Both ends of a pair come to each other in round (`self` + peer) mod `rounds`.
-  StepTraffic(RegionId id, SocketState& socket, int self, int rounds)
-      : id_(id), socket_(socket), self_(self), rounds_(rounds) {}
+  StepTraffic(RegionId id, SocketState& socket) : id_(id), socket_(socket) {}
 
   RegionId id() const { return id_; }
-
   void open(int target, int targets, Region& region);
   void write(Connection& to, const Block& block);
   void close(int target, Closing closing);
@@ -35,11 +32,11 @@ class StepTraffic {
   struct Pair {
     Connection& connection;
     BlockQueue queue;
+    bool is_written = false;
   };
 
-  int round_of(const Connection& connection) const { return (self_ + connection.peer()) % rounds_; }
   bool is_all_open() const { return opened_ != 0 && opened_ == targets_; }
-  BlockQueue& queue_for(Connection& connection);
+  Pair& pair_for(Connection& connection);
   void receive_block(Connection& from, const Datagram& block);
   bool land(const Datagram& block);
   void receive_notice(Connection& from, const Datagram& notice);
@@ -49,8 +46,6 @@ class StepTraffic {
 
   RegionId id_;
   SocketState& socket_;
-  int self_;
-  int rounds_;
 
   std::vector<Region*> regions_;  ///< By target. Null unless it is open.
   Targets open_;
@@ -62,7 +57,8 @@ class StepTraffic {
   std::vector<Connection*> askers_;
   Time notice_due_ = kNever;
 
-  std::map<int, Pair> pairs_;  ///< By round.
+  std::map<int, Pair> pairs_;  ///< By peer.
+  std::vector<Pair*> order_;  ///< Those with blocks, as they were first written to.
   Pair* last_pair_ = nullptr;  ///< Blocks come in runs.
   std::uint64_t seen_stopped_ = 0;
   bool has_news_ = false;

@@ -52,8 +52,7 @@ Connection& UdpEndpoint::connection(int peer) {
 }
 
 StepTraffic& UdpEndpoint::step(RegionId id) {
-  return steps_.try_emplace(id, id, socket_, config_.self, peers_of(node_.job, config_.thread))
-      .first->second;
+  return steps_.try_emplace(id, id, socket_).first->second;
 }
 
 /// Call after any change to a step.
