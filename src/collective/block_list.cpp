@@ -11,8 +11,8 @@ const int kPeersPerLane = std::getenv("K_STRIPE") ? std::atoi(std::getenv("K_STR
 }  // namespace
 
 BlockList::BlockList(const Membership& team, NodeMemory& memory,
-                     std::span<const std::pair<int, Extent>> blocks, bool is_from_root, const Blocks& receive,
-                     const Extent& receive_hull, std::uint64_t remote_bytes)
+                     std::span<const std::pair<int, Extent>> blocks, bool is_from_root,
+                     const Blocks& receive, const Extent& receive_hull, std::uint64_t remote_bytes)
     : room_(memory, kCacheLine + blocks.size() * sizeof(ListedBlock)) {
   to_open_.hull = receive_hull;
   to_open_.blocks = receive;

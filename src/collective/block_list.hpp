@@ -10,8 +10,8 @@ class BlockList {
  public:
   /// `blocks` are those for other nodes, by their target, with those for one node together.
   BlockList(const Membership& team, NodeMemory& memory,
-            std::span<const std::pair<int, Extent>> blocks, bool is_from_root, const Blocks& receive,
-            const Extent& receive_hull, std::uint64_t remote_bytes);
+            std::span<const std::pair<int, Extent>> blocks, bool is_from_root,
+            const Blocks& receive, const Extent& receive_hull, std::uint64_t remote_bytes);
 
   // They lack only their region.
   const BlockOrder& to_open() const { return to_open_; }

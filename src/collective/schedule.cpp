@@ -38,7 +38,8 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
   writes_ = {shape_.receive, destination_};
   if (!packs() && overwrites_own_blocks()) shape_.send.pack();
   packs_late_ = packs() && is_symmetric(shape_.send, send);
-  const bool is_ordinary = (!send && reads_.hull().bytes != 0) || (!receive && writes_.hull().bytes != 0);
+  const bool is_ordinary =
+      (!send && reads_.hull().bytes != 0) || (!receive && writes_.hull().bytes != 0);
   driver_ = choose_driver(team, is_plan && !is_ordinary);
   count_blocks();
   const bool lanes_write = driver_ == Driver::lanes && remote_bytes_ != 0;

@@ -49,7 +49,8 @@ void Steps::start(Step& step, Bytes values, std::uint64_t mark, Time now) {
 
 void Steps::set_parked(Context& context, bool is_parked) {
   if (is_parked == std::exchange(context.is_parked, is_parked)) return;
-  if (context.undecided.front().is_driven_by(Driver::ranks)) parked_on_socket_ += is_parked ? 1 : -1;
+  if (context.undecided.front().is_driven_by(Driver::ranks))
+    parked_on_socket_ += is_parked ? 1 : -1;
 }
 
 void Steps::check_send(const Schedule& schedule) const {

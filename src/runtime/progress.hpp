@@ -48,7 +48,8 @@ class Progress {
   bool finish();
 
   bool is_active() const {
- return (steps_.is_active() || orders_.has_backlog()) && !node_.has_halted(); }
+    return (steps_.is_active() || orders_.has_backlog()) && !node_.has_halted();
+  }
   bool needs_socket() const { return steps_.needs_socket() && !node_.has_halted(); }
   /// Whether the rank has lately had to resend, so that a lost vote is likely too.
   bool is_lossy() const { return endpoint_.is_lossy(); }

@@ -75,7 +75,7 @@ class RankDriver {
   std::atomic<int> waiters_ = 0;
   std::atomic<Poller> poller_ = Poller::nobody;  ///< Who sleeps on the socket.
   Time timer_at_ = kNever;
-  Time left_at_ = kNever;  ///< When a caller last left a step unfinished.
+  Time left_at_ = kNever;   ///< When a caller last left a step unfinished.
   int prompt_returns_ = 0;  ///< How often in a row one has soon come back to it.
 };
 

@@ -58,7 +58,7 @@ class StepTraffic {
   Time notice_due_ = kNever;
 
   std::map<int, Pair> pairs_;  ///< By peer.
-  std::vector<Pair*> order_;  ///< Those with blocks, as they were first written to.
+  std::vector<Pair*> order_;   ///< Those with blocks, as they were first written to.
   Pair* last_pair_ = nullptr;  ///< Blocks come in runs.
   std::uint64_t seen_stopped_ = 0;
   bool has_news_ = false;
