@@ -30,7 +30,7 @@ bool Progress::begin(Time now) {
     return false;
   }
   const bool is_due = now >= std::min(next_tending_, endpoint_.deadline());
-  if (!is_due && !is_active()) return false;
+  if (!is_due && !steps_.is_active() && !orders_.has_backlog()) return false;
   reads_socket_ = is_due || steps_.needs_socket();
   endpoint_.begin(now);
   return true;

@@ -34,13 +34,15 @@ plant(enters_before_its_flush CAUGHT_AS "P[135]" SUITES weather EDITS
 
 plant(write_to_another_steps_region CAUGHT_AS "P[125]" SUITES weather EDITS
       transport/udp/udp_endpoint.cpp "from.receive(datagram, arrival)"
-      "header.kind == Kind::put && header.address.region != 0 && !steps_.empty() && !steps_.contains(header.address.region) ? steps_.begin()->second.receive(from, datagram) : void(), from.receive(datagram, arrival)")
+      "planted::write_to_stranger(steps_, from, datagram), from.receive(datagram, arrival)"
+      collective/rank_mover.cpp "landed_ += bytes.size()" "landed_ += planted::is_stray ? 0 : bytes.size()"
+      rma/order_reader.cpp "if (std::exchange(unreported_," "if (!planted::is_stray && std::exchange(unreported_,")
 
 plant(resend_after_commit CAUGHT_AS "P[1257]" SUITES weather EDITS
       transport/udp/connection.cpp "if (closing == Closing::commit) return on_delivered(piece), true"
       "if (closing == Closing::commit) return update(queue, [&] { queue.on_acknowledged(cost_of(piece))@SEMICOLON@ }), piece.queue = nullptr, false")
 
-plant(buffers_return_before_lanes_confirm CAUGHT_AS "P[12]" SUITES weather entangled EDITS
+plant(buffers_return_before_lanes_confirm CAUGHT_AS "P[12]" SUITES stalled_lanes EDITS
       rma/order_writer.cpp "if (all_lanes_are_done()) return true" "return true")
 
 plant(no_question_about_the_verdict CAUGHT_AS P6 SUITES faults EDITS

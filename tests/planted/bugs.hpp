@@ -23,6 +23,21 @@ inline void reread_source(const std::byte* piece) {
   std::memcpy(const_cast<std::byte*>(piece), found->second.data(), found->second.size());
 }
 
+inline bool is_stray = false;
+
+/// Writes a block of a step that is over, or has yet to begin, to another's region, uncounted.
+template <class Steps, class Connection, class Datagram>
+void write_to_stranger(Steps& steps, Connection& from, Datagram block) {
+  const std::uint64_t region = block.header.address.region;
+  if (block.header.kind != decltype(block.header.kind)::put || region == 0 || steps.empty() ||
+      steps.contains(region))
+    return;
+  block.header.flags = 0;
+  is_stray = true;
+  steps.begin()->second.receive(from, block);
+  is_stray = false;
+}
+
 /// Takes every step that this node has voted for as committed.
 inline std::vector<VoteMessage> presume_committed(const std::vector<StepId>& undecided) {
   std::vector<VoteMessage> decisions;

@@ -113,6 +113,7 @@ void Connection::take_feedback(const Datagram& datagram, const Arrival& arrival)
     for (CongestionWindow* window : windows())
       window->on_queueing(path.queueing(), path.is_distance());
   }
+  outbox_.set_max_payload(socket_.egress.max_payload(peer()));
   if (!outbox_.acknowledge(datagram, Path::echo_in(header, socket_.now), socket_.now,
                            [&](const Piece& piece) { on_delivered(piece); }))
     return socket_.counts.rejected.add();

@@ -94,6 +94,9 @@ class Connection {
 
   /// Sends the acknowledgment and the probe that are due. In a `hurry`, all that it owes is.
   void poll(bool hurry);
+  bool has_received(std::uint64_t number) const {
+    return inbox_.classify(number) == Inbox::Novelty::duplicate;
+  }
   bool has_losses() const { return outbox_.has_losses(); }
   bool has_unacknowledged() const { return !outbox_.empty(); }
   Duration silence() const { return is_waiting_ ? path().silence(socket_.now) : Duration{}; }

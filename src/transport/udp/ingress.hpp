@@ -17,6 +17,12 @@ class Ingress {
   Ingress(const JobMap& job, int self, int thread, Counts& counts, ProbeBudget& probes)
       : job_(job), self_(self), thread_(thread), counts_(counts), probes_(probes) {}
 
+  /// Forgets the fragments of the datagrams whose header `is_needless`.
+  template <class IsNeedless>
+  void forget(IsNeedless is_needless) {
+    std::erase_if(partials_, [&](const Partial& each) { return is_needless(each.header); });
+  }
+
   /// Empty if `bytes` is rejected, or completes no datagram. Valid until the next call.
   std::optional<Datagram> open(Bytes bytes);
 

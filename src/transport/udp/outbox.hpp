@@ -32,6 +32,9 @@ class Outbox {
     send(first_ + entries_.size() - 1, entries_.back().piece);
   }
 
+  /// A larger piece travels in fragments, and its loss says little: any one of them may be missing.
+  void set_max_payload(std::size_t bytes) { max_payload_ = bytes; }
+
   /// Takes the feedback of any datagram, whose echo was sent at `echo`. Calls done(piece) for each
   /// piece that has now taken effect. False if the peer acknowledges what was never sent.
   template <class Done>
@@ -40,8 +43,7 @@ class Outbox {
     const bool is_ack = datagram.header.kind == Kind::ack;
     const Bytes bits = is_ack ? datagram.payload : Bytes();
     if (feedback.next > first_ + entries_.size() || bits.size() % 8 != 0) return false;
-    const std::size_t known_lost = lost_.size();
-    arrivals_ = 0;
+    arrivals_ = losses_ = 0;
     if (feedback.next > first_) {
       path_.on_progress(now);
       path_.on_life(now);
@@ -54,7 +56,7 @@ class Outbox {
     read_bits(feedback.next / 64 * 64, bits, now, done);
     const bool is_whole = is_ack || (feedback.flags & Feedback::kHasGap) == 0;
     if (is_whole && find_losses(echo)) pacer_.on_lost_resend();
-    pacer_.on_outcomes(arrivals_, lost_.size() - known_lost, now);
+    pacer_.on_outcomes(arrivals_, losses_, now);
     path_.set_held(travelling_ == 0 && !lost_.empty());
     return true;
   }
@@ -148,6 +150,7 @@ class Outbox {
         lost_.push(first_ + i);
         --travelling_;
         ++futile_.pieces;
+        losses_ += entry.piece.payload().size() <= max_payload_ ? 1 : 0;
         is_again |= entry.resent;
       } else if (first_ + i < highest_arrived_ && !entry.resent) {
         suspect = std::min(suspect, entry.sent);
@@ -165,7 +168,9 @@ class Outbox {
   std::uint64_t highest_arrived_ = 0;
   Queue<std::uint64_t> lost_;
   std::size_t travelling_ = 0;  ///< Neither arrived nor known to be lost.
-  std::size_t arrivals_ = 0;    ///< That the current feedback shows.
+  std::size_t arrivals_ = 0;    ///< That the current feedback shows,
+  std::size_t losses_ = 0;  ///< and likewise.
+  std::size_t max_payload_ = SIZE_MAX;
   Futility futile_;
   Path path_;
   Pacer& pacer_;

@@ -196,6 +196,9 @@ void UdpEndpoint::review_inflow() {
 
 void UdpEndpoint::poll(bool hurry) {
   if (socket_.now < socket_.next_poll && !hurry) return;
+  ingress_.forget([&](const Header& fragment) {
+    return fragment.kind < Kind::ack && connection(fragment.sender).has_received(fragment.number);
+  });
   socket_.next_poll = kNever;
   for (std::size_t i = 0; i < connections_.size(); ++i) {
     if (hurry || socket_.deadlines[i] <= socket_.now) connections_[i]->poll(hurry);
