@@ -1,12 +1,10 @@
 #include "collective/block_list.hpp"
 
-#include <cstdlib>
-
 namespace landfall {
 namespace {
 
 /// With fewer peers than this for each lane, dividing the peers would leave some lanes idle.
-const int kPeersPerLane = std::getenv("K_STRIPE") ? std::atoi(std::getenv("K_STRIPE")) : 4;
+constexpr int kPeersPerLane = 4;
 
 }  // namespace
 

@@ -61,8 +61,7 @@ class Engine {
   void prepare() {
     local_ranks_.admit(Fd(kListenerFd), segment_);
     settle_on_cores();
-    prctl(PR_SET_TIMERSLACK,
-          knob("K_SLACK", 1) * 1000);  // The default 50 µs would stretch every short timer.
+    prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.
     for (int lane = 0; lane < config_.job.lanes; ++lane)
       add_thread(lane, kFirstLaneSocketFd + lane);
     add_thread(kControl, kControlSocketFd);
@@ -80,7 +79,6 @@ class Engine {
     const int cpus =
         std::min(config.cpu_quota, std::max(config.cpus.count(), config.cpu_order.count));
     config.engine_spins = cpus > 2 && config.machine_nodes * config.job.lanes <= cpus;
-    if (knob("K_SPIN", 2) != 2) config.engine_spins = knob("K_SPIN", 2);
     config.ranks_spin = config.engine_spins && config.machine_ranks <= cpus;
   }
 
@@ -104,11 +102,7 @@ class Engine {
   void run_lane(const Node& node, int index) {
     prctl(PR_SET_NAME, fmt::format("lane-{}", index).c_str());
     Lane lane(node, index, uplink_);
-    if (knob("K_BATCH", 0)) {
-      const sched_param none{};
-      sched_setscheduler(0, SCHED_BATCH, &none);
-    }
-    loop(index, knob("K_READS", kLaneReads)).run(lane, home_of(index));
+    loop(index, kLaneReads).run(lane, home_of(index));
   }
 
   void run_control(const Node& node) {

@@ -37,9 +37,7 @@ class BlockQueue {
   void advance(const Piece& front);
 
   void on_acknowledged(std::uint64_t cost) { unacknowledged_ -= cost; }
-  void on_received(std::uint64_t cost) {
-    balance_ += kTrades ? static_cast<std::int64_t>(cost) : 0;
-  }
+  void on_received(std::uint64_t cost) { balance_ += static_cast<std::int64_t>(cost); }
   /// A rank that is late does not read its socket, and must not hold up the blocks for others.
   void on_silence();
   /// Whether the peer has sent more than it has been sent. The reply needs no window.

@@ -70,12 +70,12 @@ void Connection::schedule_ack(const Header& header) {
     by(header.kind == Kind::put ? block_ack_due_ : ack_due_, socket_.block_ack_delay);
   }
   // On a long way, it is worth a short wait for more to say, or for data to ride on.
-  const Duration patience = socket_.usual_round_trip / kAckPatience;
+  const Duration patience = socket_.usual_round_trip / kWaitsPerRoundTrip;
   const bool is_asked = (header.flags & kAckNow) != 0;
   if (is_asked) by(ack_due_, patience);
   owes_ack_ |= (is_asked && patience < kTimerGrain) || peer_needs_credit();
   // A gap may be only reordering, which is over by then.
-  by(gap_report_due_, std::max(kAckDelay, socket_.usual_round_trip / 4));
+  by(gap_report_due_, std::max(kAckDelay, socket_.usual_round_trip / kWaitsPerRoundTrip));
   if (!inbox_.has_gap()) gap_report_due_ = kNever;
 }
 

@@ -186,7 +186,7 @@ std::size_t Connection::send_blocks(BlockQueue& queue) {
       (window_.is_short_for(queue.cost()) || socket_.uplink.is_short_for(socket_.block_backlog));
   // What no acknowledgment has been asked for must stay well below both windows.
   const std::uint64_t stride =
-      std::min({std::max(kClock, window_.in_flight() / 2), window_.size() / 4,
+      std::min({std::max(kAckStride, window_.in_flight() / 2), window_.size() / 4,
                 socket_.uplink.size() / 2 / (socket_.rotation.size() + 2)});
   const bool is_due = !queue.has_work() || unclocked_ >= stride;
   if ((needs_window && is_due) || (socket_.is_lossy() && !queue.has_work())) {
@@ -301,7 +301,7 @@ std::uint64_t Connection::queued(std::uint64_t most) {
 /// The peer sets aside what it grants, so this looks ahead only as far as keeps the grants coming.
 void Connection::announce() {
   const bool needs_grants = in_flight_ + 2 * kTrainCost > standing_;
-  const std::uint64_t ahead = needs_grants ? in_flight_ + kAhead : kTrainBytes + kCostPerPut;
+  const std::uint64_t ahead = needs_grants ? in_flight_ + kDemandAhead : kTrainBytes + kCostPerPut;
   announced_ = std::max(announced_, spent_ + queued(ahead));
 }
 

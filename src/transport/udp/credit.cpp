@@ -28,8 +28,7 @@ void Credit::on_receive(Account& account, std::uint64_t cost) {
 
 void Credit::review(Account& account) {
   if (!account.is_sender) return;
-  static const std::uint64_t kEighths = knob("K_EIGHTHS", 4);
-  const std::uint64_t all = limit_ * kEighths / 8;
+  const std::uint64_t all = limit_ / 2;
   std::uint64_t share = std::min(all / senders_, kMostStanding);
   // Less than a train is only good for small puts, and the pool makes better use of it.
   if (share < kTrainCost) share /= 4;
@@ -70,9 +69,7 @@ void Credit::trade(Account& account, std::uint64_t cost) {
 
 Credit::Account* Credit::grant() {
   if (needy_.empty()) return nullptr;
-  // The rest is left for trades, which cost no datagram of their own.
-  static const std::uint64_t kShare = knob("K_FIFO", 5);
-  const std::uint64_t most = std::max(pool() * kShare / 8, kTrainCost);
+  const std::uint64_t most = std::max(pool() * kGrantedEighths / 8, kTrainCost);
   const std::uint64_t size =
       kTrainCost * std::clamp<std::uint64_t>(most / 4 / kTrainCost, 1, kMostTrainsPerGrant);
   while (!needy_.empty() && lent_ + size <= most) {

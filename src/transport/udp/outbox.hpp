@@ -169,7 +169,7 @@ class Outbox {
   Queue<std::uint64_t> lost_;
   std::size_t travelling_ = 0;  ///< Neither arrived nor known to be lost.
   std::size_t arrivals_ = 0;    ///< That the current feedback shows,
-  std::size_t losses_ = 0;  ///< and likewise.
+  std::size_t losses_ = 0;      ///< and likewise.
   std::size_t max_payload_ = SIZE_MAX;
   Futility futile_;
   Path path_;

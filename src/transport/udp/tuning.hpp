@@ -1,23 +1,17 @@
 #pragma once
 
-#include <cstdlib>
-
 #include "transport/udp/wire.hpp"
 
-// What was measured to choose these is in journal/blocks-are-puts.md.
+// journal/blocks-are-puts.md has the runs behind these: 64x16 on one machine and on 64, and 32x8 on
+// shaped links.
 
 namespace landfall {
 
-inline std::uint64_t knob(const char* name, std::uint64_t fallback) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::strtoull(text, nullptr, 10) : fallback;
-}
-
 // Sending.
-/// What one pass sends before it looks at its socket again.
-inline const std::size_t kSendBytesPerPass = knob("K_PASS", 220) << 10;
+/// What one pass sends before it looks at its socket again. A quarter of it cost a tenth at 32x16.
+inline constexpr std::size_t kSendBytesPerPass = 220 << 10;
 /// What one connection sends before the next has its turn.
-inline const int kTrainsPerTurn = knob("K_TURN", 3);
+inline constexpr int kTrainsPerTurn = 4;
 /// Flags, signals and requests. A train has one segment size, so each of them would end it.
 inline constexpr std::size_t kSmallPayload = 256;
 /// One-sided calls of so few bytes need not wait for the congestion windows.
@@ -26,16 +20,18 @@ inline constexpr std::uint64_t kTrickle = 16 << 10;
 inline constexpr std::uint64_t kMostPerGet = 16 << 10;
 
 // Acknowledging.
-/// How long an acknowledgment waits for more to say, or for a train that goes its way. That of a
-/// block waits for JobMap::small_step(), by when a commit may have made it needless.
+/// How long that of a one-sided call waits for more to say, or for a train that goes its way.
 inline constexpr Duration kAckDelay = std::chrono::microseconds(700);
-/// Or for so many usual round trips, if that is longer, but at most as long as the next.
-inline const int kRoundTripsPerAck = knob("K_RTTS", 8);
+/// That of a block or a vote is needed only to find a lost tail. It waits for so many usual round
+/// trips, or for JobMap::small_step(), by when a commit or other data has mostly made it needless.
+inline constexpr int kRoundTripsPerAck = 8;
 inline constexpr Duration kLongestAckDelay = std::chrono::milliseconds(100);
-/// One that its sender has asked for waits for this share of a round trip.
-inline const int kAckPatience = knob("K_PATIENCE", 4);
-inline const std::uint64_t kClock = knob("K_CLOCK", 128) << 10;
-/// For so long after a resend, blocks too are acknowledged and probed for without that wait.
+/// One that is asked for, or reports a gap, waits for this part of a round trip. That halved the
+/// lone acknowledgments between 32 machines.
+inline constexpr int kWaitsPerRoundTrip = 4;
+/// A sender that needs its window asks for one after so many bytes.
+inline constexpr std::uint64_t kAckStride = 128 << 10;
+/// For so long after a resend, all is acknowledged and probed for as one-sided calls are.
 inline constexpr Duration kLossMemory = std::chrono::seconds(1);
 /// Timers this close share one look at all connections.
 inline constexpr Duration kTimerGrain = std::chrono::microseconds(100);
@@ -45,23 +41,28 @@ inline constexpr Duration kTimerGrain = std::chrono::microseconds(100);
 inline constexpr std::uint64_t kCostPerPut = 768;
 /// A train of seven 8 KiB blocks.
 inline constexpr std::uint64_t kTrainCost = 7 * (8192 + kCostPerPut);
-inline const std::uint64_t kMostTrainsPerGrant = knob("K_GRANT", 2);
-inline const std::uint64_t kMostStanding = knob("K_STANDING", 16) * kTrainCost;
-inline const std::uint64_t kMostTraded = knob("K_TRADED", 8) * kTrainCost;
-inline const std::uint64_t kAhead = knob("K_AHEAD", 4) * kTrainCost;
+/// Standing credit takes at most half of a socket's limit, and this much for one peer.
+inline constexpr std::uint64_t kMostStanding = 16 * kTrainCost;
+/// Each grant may cost a datagram.
+inline constexpr std::uint64_t kMostTrainsPerGrant = 4;
+/// Grants stop at this part of the pool, and leave the rest to trades, which cost none.
+inline constexpr std::uint64_t kGrantedEighths = 5;
+/// Trades add no more to what one peer holds.
+inline constexpr std::uint64_t kMostTraded = 8 * kTrainCost;
+/// How far a sender announces its demand beyond what it has in flight.
+inline constexpr std::uint64_t kDemandAhead = 6 * kTrainCost;
 
 // Congestion.
 /// A node has this much out at first, or a burst on a slow link would hold up its heartbeats,
-inline const std::uint64_t kFirstFlight = knob("K_FIRST", 256) << 10;
-/// and this much later, unless a long path needs more.
-inline const std::uint64_t kAmpleFlight = knob("K_FLIGHT", 4096) << 10;
-/// A step serves as many peers at once as can each have this much out.
-inline const std::uint64_t kPeerFlight = knob("K_PEER", 256) << 10;
-inline const int kFewestPeersAtOnce = knob("K_FEWEST", 4);
+inline constexpr std::uint64_t kFirstFlight = 256 << 10;
+/// and this much later, unless a long path needs more. 2 and 8 MiB were the same on 32 machines.
+inline constexpr std::uint64_t kAmpleFlight = 4 << 20;
+/// A step serves as many peers at once as can each have this much out, and at least so many.
+inline constexpr std::uint64_t kPeerFlight = 512 << 10;
+inline constexpr std::uint64_t kFewestPeersAtOnce = 4;
 /// A queue on every path from a socket is that of its own link, and holds up its acknowledgments.
-inline const Duration kLongUplinkQueue = std::chrono::milliseconds(knob("K_UPQ", 60));
+inline constexpr Duration kLongUplinkQueue = std::chrono::milliseconds(60);
 /// A longer queue on any path would delay the news of a failure.
 inline constexpr Duration kLongQueue = std::chrono::milliseconds(200);
-inline const bool kTrades = knob("K_TRADE", 1);
 
 }  // namespace landfall

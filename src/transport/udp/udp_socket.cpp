@@ -6,13 +6,12 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
-#include "transport/udp/tuning.hpp"
 
 namespace landfall {
 namespace {
 
 /// Few enough that they stay in the core's own cache.
-const std::size_t kInlets = knob("K_INLETS", 4);
+constexpr std::size_t kInlets = 4;
 /// A full send buffer drains in far less, unless the link is down.
 constexpr int kSendWaitMs = 5;
 
@@ -196,7 +195,7 @@ std::span<const UdpSocket::Received> UdpSocket::receive() {
                             0};
   }
   const int count = recvmmsg(fd(), arrivals_.data(), kInlets, MSG_DONTWAIT, nullptr);
-  may_have_more_ = count == static_cast<int>(kInlets);
+  may_have_more_ = count == kInlets;
   counts_.reads.add();
   if (!may_have_more_) counts_.drains.add();
   received_.clear();
