@@ -36,7 +36,7 @@ class Contributions {
   }
 
  private:
-  Lease lease_;
+  Workspace lease_;
   std::span<std::byte> blocks_;
   std::size_t block_bytes_;
 };

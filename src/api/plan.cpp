@@ -23,7 +23,7 @@ class Plan::State {
     }
     Arguments arguments = vote_.arguments;
     arguments.planning = 1;
-    Lease room(session_.memory(), sizeof(Slot));
+    Workspace room(session_.memory(), sizeof(Slot));
     VoteHeader planning = vote_for(arguments, vote_.balance);
     planning.raised = schedule_.driver() == Driver::ranks ? 1 : 0;
     if (team_->step(Team::State::Turn(*team_), planning, nullptr).raised != 0)

@@ -76,7 +76,7 @@ void Request::withdraw(Session::Call& call) {
 }
 
 VoteHeader Request::conclude(Session::Call& call, std::span<std::byte> values) {
-  const VoteHeader decision = step_.decision().ballot;
+  const VoteHeader decision = step_.decision().header;
   const Time now = clock_now();
   const Time started_at = step_.started_at();
   const StepReport report = step_.report(now);

@@ -26,7 +26,7 @@ std::optional<Team> Team::split(int colour, int key) const {
   std::vector<Wish> wishes(size());
   state_->session()->check_not_forked();
   // Now, since the others would have a team that lacks this rank.
-  Lease room(state_->session()->memory(), sizeof(Slot));
+  Workspace room(state_->session()->memory(), sizeof(Slot));
   state_->exchange(make_exchange(Pattern::allgather, mine, wishes),
                    Arguments{.operation = Operation::split});
   if (colour < 0) return std::nullopt;

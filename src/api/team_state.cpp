@@ -9,7 +9,7 @@ Team::State::Turn::Turn(State& team) : team_(team) {
 }
 
 Team::State::State(std::shared_ptr<Session> session, std::shared_ptr<DeadlockDetector> detector,
-                   std::uint64_t context, const std::vector<int>& members, Lease room)
+                   std::uint64_t context, const std::vector<int>& members, Workspace room)
     : session_(std::move(session)),
       detector_(std::move(detector)),
       membership_(std::make_shared<Membership>(session_->job(), session_->rank(), members)),

@@ -24,7 +24,7 @@ class Team::State {
 
   /// `members` are world ranks in team order. `room` is that of Steps::add.
   State(std::shared_ptr<Session> session, std::shared_ptr<DeadlockDetector> detector,
-        std::uint64_t context, const std::vector<int>& members, Lease room = {});
+        std::uint64_t context, const std::vector<int>& members, Workspace room = {});
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() { session_->forget(context_); }

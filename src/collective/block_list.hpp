@@ -22,7 +22,7 @@ class BlockList {
   }
 
  private:
-  Lease room_;  ///< The count in a cache line of its own, and then the list.
+  Workspace room_;  ///< The count in a cache line of its own, and then the list.
   BlockOrder to_open_;
   BlockOrder to_write_;
 };

@@ -31,10 +31,10 @@ void Leader::sum_neighbours(Time now) {
     if (slot.entered_at > last_entered_at_) last = index;
     last_entered_at_ = std::max(last_entered_at_, slot.entered_at);
   }
-  VoteHeader& header = own_->ballot;
+  VoteHeader& header = own_->header;
   header.last_rank = neighbours_.rank_of(last);
   // Where every member hears from all others, the entry vote only serves to find a mismatch or a
-  // lost first flight. A small step is over before it is worth its messages.
+  // loss of eager data. A small step is over before it is worth its messages.
   const bool is_urgent = header.needs_entry != 0 || header.dissenter >= 0;
   entry_due_ = is_urgent ? now : now + parts_.node.job.small_step();
 }
@@ -42,9 +42,9 @@ void Leader::sum_neighbours(Time now) {
 bool Leader::run_entry_vote(Time now) {
   if (has_shown_entry_) return false;
   if (!entry_) {
-    const auto is_entry = [](const VoteMessage& each) { return each.ballot.phase == Phase::entry; };
+    const auto is_entry = [](const VoteMessage& each) { return each.header.phase == Phase::entry; };
     if (now < entry_due_ && std::ranges::none_of(inbox_, is_entry)) return false;
-    if (own_->ballot.is_last != 0 && !may_cast_last_vote()) return false;
+    if (own_->header.is_last != 0 && !may_cast_last_vote()) return false;
     entry_.emplace(neighbours_.team().rounds(), *own_);
   }
   if (!count(*entry_)) return false;
@@ -52,9 +52,9 @@ bool Leader::run_entry_vote(Time now) {
   if (entry_->sum().commits()) {
     decide(entry_->sum(), now);
   } else {
-    neighbours_.own().agreed = entry_->sum().ballot.agreed();
+    neighbours_.own().agreed = entry_->sum().header.agreed();
     neighbours_.own().all_entered.store(id_.stamp());
-    if (!neighbours_.own().agreed || own_->ballot.needs_entry != 0) neighbours_.wake_all();
+    if (!neighbours_.own().agreed || own_->header.needs_entry != 0) neighbours_.wake_all();
   }
   return true;
 }
@@ -64,15 +64,15 @@ bool Leader::run_commit_vote(Time now) {
     if (!neighbours_.all_reached(&Slot::voted, id_) || !may_cast_last_vote()) return false;
     voted_at_ = now;
     VoteMessage vote = *own_;
-    vote.ballot.phase = Phase::commit;
-    vote.ballot.is_last = 1;
-    vote.ballot.last_waited_us = static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+    vote.header.phase = Phase::commit;
+    vote.header.is_last = 1;
+    vote.header.last_waited_us = static_cast<std::uint32_t>(std::clamp<std::int64_t>(
         (now - last_entered_at_) / std::chrono::microseconds(1), 0, UINT32_MAX));
     commit_.emplace(neighbours_.team().rounds(), std::move(vote));
   }
   if (!count(*commit_)) return false;
   const VoteMessage& decision = commit_->sum();
-  decide(decision, voted_at_ - std::chrono::microseconds(decision.ballot.last_waited_us));
+  decide(decision, voted_at_ - std::chrono::microseconds(decision.header.last_waited_us));
   return true;
 }
 
@@ -88,7 +88,7 @@ bool Leader::count(Tally& tally) {
 void Leader::decide(const VoteMessage& decision, Time ready_at) {
   if (!log_.note_decision(decision)) return;
   Slot& slot = neighbours_.own();
-  slot.decision = decision.ballot;
+  slot.decision = decision.header;
   slot.ready_at = ready_at;
   std::ranges::copy(decision.values, slot.result.begin());
   slot.decided.store(id_.stamp());
@@ -101,7 +101,7 @@ std::vector<int> Leader::awaited_nodes() const {
   for (const Round& round : team.rounds()) {
     for (int part = 0; part < round.parts; ++part) {
       const bool heard = std::ranges::any_of(inbox_, [&](const VoteMessage& each) {
-        return each.ballot.round == round.depth && each.ballot.part == part;
+        return each.header.round == round.depth && each.header.part == part;
       });
       if (heard || part == round.own_part) continue;
       const int rank = team.members()[team.members_at(round.hear_from[part]).front()];

@@ -44,8 +44,8 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
   count_blocks();
   const bool lanes_write = driver_ == Driver::lanes && remote_bytes_ != 0;
   if (lanes_write && !receive && shape_.receive.packing.empty()) shape_.receive.pack();
-  packed_send_ = Lease(memory, shape_.send.packing.bytes());
-  packed_receive_ = Lease(memory, shape_.receive.packing.bytes());
+  packed_send_ = Workspace(memory, shape_.send.packing.bytes());
+  packed_receive_ = Workspace(memory, shape_.receive.packing.bytes());
   if (packed_send_) send = packed_send_.offset();
   if (packed_receive_) receive = packed_receive_.offset();
 
@@ -141,14 +141,14 @@ Schedule::Shown Schedule::show(Side side, std::optional<std::uint64_t> buffer) c
   Shown shown;
   if (!buffer) {
     side = side.packed();
-    shown.copy = Lease(memory_, side.hull().bytes);
+    shown.copy = Workspace(memory_, side.hull().bytes);
     buffer = shown.copy.offset();
   }
   shown.buffer = *buffer;
   shown.blocks = side.blocks;
   shown.blocks.even.offset += *buffer;
   if (!side.uneven.empty()) {
-    shown.table = Lease(memory_, side.uneven.size() * sizeof(Extent));
+    shown.table = Workspace(memory_, side.uneven.size() * sizeof(Extent));
     shown.blocks.table = shown.table.offset();
     std::ranges::transform(side.uneven, reinterpret_cast<Extent*>(shown.table.data()),
                            [&](const Extent& block) {

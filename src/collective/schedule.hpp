@@ -74,8 +74,8 @@ class Schedule {
   /// One side, or part of it, in memory that lanes and neighbours can reach.
   struct Shown {
     Side side;  ///< Within the copy, if there is one.
-    Lease copy;
-    Lease table;
+    Workspace copy;
+    Workspace table;
     Blocks blocks;
     std::uint64_t buffer = 0;  ///< The offset that those of `side` count from.
   };
@@ -95,8 +95,8 @@ class Schedule {
   std::byte* destination_;
   Footprint reads_;
   Footprint writes_;
-  Lease packed_send_;
-  Lease packed_receive_;
+  Workspace packed_send_;
+  Workspace packed_receive_;
   bool packs_late_ = false;
   bool is_shared_;
   bool is_from_root_;

@@ -32,10 +32,10 @@ Slot* SlotTable::take_unused() {
   return slot;
 }
 
-Slot& SlotTable::acquire(std::uint64_t context, Lease room) {
+Slot& SlotTable::acquire(std::uint64_t context, Workspace room) {
   Slot* slot = take_unused();
   if (slot == nullptr) {
-    if (!room) room = Lease(memory_, sizeof(Slot));
+    if (!room) room = Workspace(memory_, sizeof(Slot));
     slot = new (room.data()) Slot{};
     slot->offset = room.keep();
   }
@@ -67,7 +67,7 @@ const Slot* SlotTable::find(int local, std::uint64_t context) const {
 }
 
 Neighbourhood::Neighbourhood(const Node& node, SlotTable& table, std::uint64_t context,
-                             std::shared_ptr<const Membership> team, Lease room)
+                             std::shared_ptr<const Membership> team, Workspace room)
     : node_(node),
       table_(table),
       team_(std::move(team)),

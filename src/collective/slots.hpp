@@ -19,7 +19,7 @@ class SlotTable {
       : node_(node), local_(local), memory_(memory) {}
 
   /// With `room` for a Slot it cannot run out of memory.
-  Slot& acquire(std::uint64_t context, Lease room);
+  Slot& acquire(std::uint64_t context, Workspace room);
   /// It is used again once none of `readers` can still need it.
   void retire(Slot& slot, std::vector<const Slot*> readers);
   /// Null until the local rank has begun a step of `context`.
@@ -48,7 +48,7 @@ class SlotTable {
 class Neighbourhood {
  public:
   Neighbourhood(const Node& node, SlotTable& table, std::uint64_t context,
-                std::shared_ptr<const Membership> team, Lease room);
+                std::shared_ptr<const Membership> team, Workspace room);
   Neighbourhood(const Neighbourhood&) = delete;
   Neighbourhood& operator=(const Neighbourhood&) = delete;
   ~Neighbourhood();

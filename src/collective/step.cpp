@@ -18,7 +18,7 @@ Step::Step(const StepParts& parts, Neighbourhood& neighbours, const VoteHeader& 
       vote_{vote, {}},
       schedule_(schedule),
       region_(vote.id.region(vote.arguments)) {
-  VoteHeader& header = vote_.ballot;
+  VoteHeader& header = vote_.header;
   header.voter = header.last_rank = parts.node.ranks[parts.local].rank;
   header.is_last = schedule == nullptr ? 1 : 0;
   header.needs_entry =
@@ -29,7 +29,7 @@ Step::Step(const StepParts& parts, Neighbourhood& neighbours, const VoteHeader& 
 void Step::start(Bytes values, std::uint64_t mark, Time now) {
   LANDFALL_ASSERT(state_ == State::released && values.size() <= kMaxVoteValues);
   vote_.values.assign(values.begin(), values.end());
-  vote_.ballot.value_bytes = static_cast<std::uint16_t>(values.size());
+  vote_.header.value_bytes = static_cast<std::uint16_t>(values.size());
   mark_ = mark;
   started_at_ = now;
   state_ = State::started;
@@ -79,7 +79,7 @@ void Step::enter(Time now) {
     slot.packs_late = schedule_->packs_late();
     slot.awaits_entry = schedule_->awaits_entry();
   }
-  slot.vote = vote_.ballot;
+  slot.vote = vote_.header;
   slot.entered_at = now;
   std::ranges::copy(vote_.values, slot.values.begin());
   slot.entered.store(id().stamp());
@@ -100,7 +100,7 @@ bool Step::learn_entry() {
   all_entered_ = true;
   agreed_ = leader->agreed;
   if (!agreed_) stop(Closing::cancel);
-  return !agreed_ || vote_.ballot.needs_entry != 0;
+  return !agreed_ || vote_.header.needs_entry != 0;
 }
 
 /// P5: a vote says that this rank's blocks are in place, and that it outlived the last entry.
@@ -129,7 +129,7 @@ bool Step::learn_decision() {
 /// A commit stands for every acknowledgment, so it cancels what the transport still holds.
 void Step::finish(VoteMessage decision, Time ready_at) {
   LANDFALL_ASSERT(state_ == State::voted || (state_ == State::entered && schedule_ == nullptr));
-  stop(decision.ballot.agreed() ? Closing::commit : Closing::cancel);
+  stop(decision.header.agreed() ? Closing::commit : Closing::cancel);
   leader_.reset();
   decision_ = std::move(decision);
   ready_at_ = ready_at;
@@ -157,7 +157,7 @@ void Step::settle(Time now) {
 }
 
 bool Step::is_background() const {
-  const Arguments& arguments = vote_.ballot.arguments;
+  const Arguments& arguments = vote_.header.arguments;
   return arguments.planning == kFarewell || arguments.operation == Operation::watch;
 }
 
@@ -165,7 +165,7 @@ StepReport Step::report(Time now) const {
   const Time ready_at = std::clamp(ready_at_, started_at_, now);
   const Time voted_at = std::clamp(voted_at_, ready_at, now);
   return {id().step, ready_at - started_at_, voted_at - ready_at, now - voted_at,
-          decision_.ballot.last_rank};
+          decision_.header.last_rank};
 }
 
 void Step::complain_if_stuck(Time now) {
@@ -185,7 +185,7 @@ void Step::complain_if_stuck(Time now) {
     missing.push_back(name_node(parts_.node.job, node) + " or a node that votes through it");
   if (missing.empty()) return;
   parts_.log(fmt::format("for a minute now, {} step {} waits for {}",
-                         to_string(vote_.ballot.arguments.operation), id().step,
+                         to_string(vote_.header.arguments.operation), id().step,
                          fmt::join(missing, ", and for ")));
 }
 

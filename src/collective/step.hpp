@@ -44,7 +44,7 @@ class Step {
   void complain_if_stuck(Time now);
 
   State state() const { return state_; }
-  const VoteHeader& vote() const { return vote_.ballot; }
+  const VoteHeader& vote() const { return vote_.header; }
   const Schedule* schedule() const { return schedule_; }
   /// Whether nobody waits for it, so that a look now and then will do.
   bool is_background() const;
@@ -67,7 +67,7 @@ class Step {
   StepReport report(Time now) const;
 
  private:
-  const StepId& id() const { return vote_.ballot.id; }
+  const StepId& id() const { return vote_.header.id; }
   bool is_packed() const;
   bool may_open() const;
   bool pack();

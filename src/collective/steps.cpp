@@ -19,7 +19,8 @@ bool any_touches(const auto& steps, const auto& addresses, const Extent hull) {
 Steps::Steps(StepParts parts)
     : parts_(std::move(parts)), slots_(parts_.node, parts_.local, parts_.memory) {}
 
-void Steps::add(std::uint64_t context, const std::shared_ptr<const Membership>& team, Lease room) {
+void Steps::add(std::uint64_t context, const std::shared_ptr<const Membership>& team,
+                Workspace room) {
   contexts_.try_emplace(context, *this, context, team, std::move(room));
 }
 
@@ -93,7 +94,7 @@ void Steps::erase(std::uint64_t context) {
 bool Steps::receive(Bytes message) {
   std::optional<VoteMessage> vote = VoteMessage::read(message);
   if (!vote) return false;
-  const StepId id = vote->ballot.id;
+  const StepId id = vote->header.id;
   const auto context = contexts_.find(id.context);
   const bool is_stale = context == contexts_.end() ? forgotten_.contains(id.context)
                                                    : id.step <= context->second.last_decided;

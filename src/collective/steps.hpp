@@ -16,7 +16,8 @@ class Steps {
 
   /// Makes a team or plan known. With `room` for a Slot, neither this nor its steps can be refused
   /// for lack of memory.
-  void add(std::uint64_t context, const std::shared_ptr<const Membership>& team, Lease room = {});
+  void add(std::uint64_t context, const std::shared_ptr<const Membership>& team,
+           Workspace room = {});
   /// Gives up the receive area, and throws if another step uses it. `vote` has the step's id and
   /// arguments. `schedule` is null for a step that only votes, and otherwise lasts until close().
   Step& open(const VoteHeader& vote, const Schedule* schedule = nullptr);
@@ -54,7 +55,7 @@ class Steps {
  private:
   struct Context {
     Context(Steps& steps, std::uint64_t id, const std::shared_ptr<const Membership>& team,
-            Lease room)
+            Workspace room)
         : neighbours(steps.parts_.node, steps.slots_, id, team, std::move(room)) {}
 
     Neighbourhood neighbours;

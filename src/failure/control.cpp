@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "failure/contacts.hpp"
 #include "failure/diagnosis.hpp"
-#include "failure/neighbours.hpp"
 
 namespace landfall {
 namespace {
@@ -31,7 +31,7 @@ constexpr std::size_t kLargestPayload = max_payload(kSmallestMtu) - sizeof(Postm
 Control::Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t first_number)
     : node_(node),
       limits_(node.job.silence),
-      neighbours_(neighbours_of(node.index, node.job.nodes)),
+      contacts_(contacts_of(node.index, node.job.nodes)),
       counts_(node.status.threads[kControl].counts),
       endpoint_(node, counts_, uplink,
                 {node.index, kControl, first_number, nullptr,
@@ -87,7 +87,7 @@ void Control::post(Kind kind, std::span<const int> nodes, Bytes payload) {
 
 bool Control::on_leaving(int node, Bytes message) {
   const std::optional<VoteMessage> decision = VoteMessage::read(message);
-  if (!decision || !decision->commits() || decision->ballot.arguments.operation != Operation::leave)
+  if (!decision || !decision->commits() || decision->header.arguments.operation != Operation::leave)
     return false;
   know_of_leaving_.insert(node);
   on_commit(*decision);
@@ -100,7 +100,7 @@ void Control::read_logs() {
 
 void Control::on_commit(const VoteMessage& decision) {
   agreement_.remember(decision, lease_.clock().now());
-  const Operation operation = decision.ballot.arguments.operation;
+  const Operation operation = decision.header.arguments.operation;
   if (operation == Operation::join) lease_.end_start_up();
   if (operation != Operation::leave || leaving_) return;
   // Nobody stays to be asked, so the last decision also takes the routes of an alarm.
@@ -108,7 +108,7 @@ void Control::on_commit(const VoteMessage& decision) {
   since_leaving_.heard(now_);
   std::vector<std::byte> message;
   decision.write(message);
-  for (const int neighbour : neighbours_) endpoint_.send(neighbour, message);
+  for (const int contact : contacts_) endpoint_.send(contact, message);
 }
 
 void Control::on_alarm(int sender, Bytes alarm) {
@@ -137,7 +137,7 @@ bool Control::finish() {
 }
 
 void Control::beat() {
-  for (const auto& part : lease_.beat(kLargestPayload)) post(Kind::heartbeat, neighbours_, part);
+  for (const auto& part : lease_.beat(kLargestPayload)) post(Kind::heartbeat, contacts_, part);
   const Duration age = lease_.oldest_age();
   node_.status.beat.store({static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
                            static_cast<std::uint16_t>(lease_.stalest()),

@@ -45,7 +45,7 @@ class Control {
 
   const Node& node_;
   Limits limits_;
-  std::vector<int> neighbours_;
+  std::vector<int> contacts_;
   Counts& counts_;
   UdpEndpoint endpoint_;
   Egress& egress_ = endpoint_.egress();

@@ -7,16 +7,16 @@
 
 #include "base/hash.hpp"
 #include "base/silence.hpp"
-#include "failure/neighbours.hpp"
+#include "failure/contacts.hpp"
 
 namespace landfall {
 namespace {
 
 constexpr Duration kFloodPeriod = std::chrono::milliseconds(30);
 constexpr Duration kShortestFloodGap = std::chrono::milliseconds(3);
-/// A neighbour that misses all floods of this time has the same verdict, but only at its deadline.
+/// A contact that misses all floods of this time has the same verdict, but only at its deadline.
 constexpr Duration kLinger = 10 * kFloodPeriod;
-/// A neighbour that is further behind gets one flood a beat.
+/// A contact that is further behind gets one flood a beat.
 constexpr std::uint32_t kMostUnanswered = 8;
 
 /// An alarm is a run of these, each followed by what it names.
@@ -26,19 +26,19 @@ enum class Item : std::uint8_t { cause, summary, question, commit };
 
 FailureAgreement::FailureAgreement(const JobMap& job, int self, std::size_t most_bytes)
     : nodes_(job.nodes), self_(self), most_bytes_(most_bytes) {
-  for (const int neighbour : neighbours_of(self, job.nodes)) neighbours_[neighbour] = {};
+  for (const int contact : contacts_of(self, job.nodes)) contacts_[contact] = {};
 }
 
 void FailureAgreement::remember(const VoteMessage& decision, Time now) {
   // Every member has finished the plan's steps, and nobody waits for a farewell.
-  if (decision.ballot.arguments.planning == kFarewell) {
-    last_commits_.erase(decision.ballot.id.context);
+  if (decision.header.arguments.planning == kFarewell) {
+    last_commits_.erase(decision.header.id.context);
     return;
   }
-  if (fates_.contains(decision.ballot.id)) learn(decision);
-  // A neighbour's word of the last step may come before the ranks' logs of earlier ones are read.
-  Memory& last = last_commits_[decision.ballot.id.context];
-  if (decision.ballot.id.step >= last.decision.ballot.id.step) last = {decision, now};
+  if (fates_.contains(decision.header.id)) learn(decision);
+  // A contact's word of the last step may come before the ranks' logs of earlier ones are read.
+  Memory& last = last_commits_[decision.header.id.context];
+  if (decision.header.id.step >= last.decision.header.id.step) last = {decision, now};
 }
 
 void FailureAgreement::forget_older_than(Time time) {
@@ -59,7 +59,7 @@ void FailureAgreement::raise(const Cause& cause, const std::vector<int>& in_touc
   next_flood_ = now;
   state_.members.set(self_);
   for (const int node : in_touch) state_.members.set(node);
-  for (auto& [node, neighbour] : neighbours_) neighbour.heard = now;
+  for (auto& [node, contact] : contacts_) contact.heard = now;
 }
 
 void FailureAgreement::join(const std::vector<StepId>& undecided) {
@@ -73,16 +73,16 @@ void FailureAgreement::ask(const StepId& id) {
   state_.digest += hash_of(id.context, id.step, 0);
   on_change();
   const auto known = last_commits_.find(id.context);
-  if (known != last_commits_.end() && known->second.decision.ballot.id == id)
+  if (known != last_commits_.end() && known->second.decision.header.id == id)
     learn(known->second.decision);
 }
 
 /// Call after ask().
 void FailureAgreement::learn(const VoteMessage& decision) {
-  Fate& fate = fates_.at(decision.ballot.id);
+  Fate& fate = fates_.at(decision.header.id);
   if (fate.commit) return;
   fate = {decision, version_ + 1};
-  state_.digest += hash_of(decision.ballot.id.context, decision.ballot.id.step, 1);
+  state_.digest += hash_of(decision.header.id.context, decision.header.id.step, 1);
   on_change();
 }
 
@@ -98,13 +98,13 @@ void FailureAgreement::flood_soon() {
 }
 
 bool FailureAgreement::listens_to(int node, Time now) const {
-  if (!neighbours_.contains(node) || !state_.members.test(node)) return false;
-  return !refuses_latecomers_ || now - neighbours_.at(node).heard <= kLongestGap;
+  if (!contacts_.contains(node) || !state_.members.test(node)) return false;
+  return !refuses_latecomers_ || now - contacts_.at(node).heard <= kLongestGap;
 }
 
 void FailureAgreement::receive(int sender, Bytes alarm, Time now) {
   if (!listens_to(sender, now)) return;
-  Neighbour& from = neighbours_.at(sender);
+  Contact& from = contacts_.at(sender);
   from.heard = now;
 
   while (const std::optional<Item> item = take<Item>(alarm)) {
@@ -122,7 +122,7 @@ void FailureAgreement::receive(int sender, Bytes alarm, Time now) {
     } else {
       const std::optional<VoteMessage> decision = VoteMessage::read(alarm);
       if (!decision || !decision->commits()) return;
-      ask(decision->ballot.id);
+      ask(decision->header.id);
       learn(*decision);
     }
   }
@@ -142,23 +142,23 @@ void FailureAgreement::on_state(const State& other) {
 
 bool FailureAgreement::poll(Time now, const Send& send) {
   if (now >= next_flood_) {
-    for (auto& [node, neighbour] : neighbours_) flood(node, neighbour, now, send);
+    for (auto& [node, contact] : contacts_) flood(node, contact, now, send);
     last_flood_ = now;
     next_flood_ = now + kFloodPeriod;
   }
   if (state_.holders != state_.members && !is_left_out_) return false;
   agreed_at_ = std::min(agreed_at_, now);
-  return neighbours_.empty() || now - agreed_at_ >= kLinger;
+  return contacts_.empty() || now - agreed_at_ >= kLinger;
 }
 
 /// Steps are sent once, and again only after a loss. Otherwise the floods would fill a slow link.
-void FailureAgreement::flood(int node, Neighbour& neighbour, Time now, const Send& send) {
-  const Summary& newest = neighbour.newest;
-  const bool is_current = neighbour.version_sent == version_;
-  const bool is_answering = neighbour.serial - newest.echo < kMostUnanswered;
-  if (!is_answering && now - neighbour.sent < kBeatPeriod) return;
-  neighbour.sent = now;
-  ++neighbour.serial;
+void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& send) {
+  const Summary& newest = contact.newest;
+  const bool is_current = contact.version_sent == version_;
+  const bool is_answering = contact.serial - newest.echo < kMostUnanswered;
+  if (!is_answering && now - contact.sent < kBeatPeriod) return;
+  contact.sent = now;
+  ++contact.serial;
 
   std::vector<std::byte> message;
   if (newest.serial == 0) {
@@ -167,15 +167,14 @@ void FailureAgreement::flood(int node, Neighbour& neighbour, Time now, const Sen
     send(node, std::exchange(message, {}));
   }
   const bool differs = newest.state.digest != state_.digest;
-  const bool has_lost_some = is_current && newest.echo >= neighbour.steps_sent_with;
+  const bool has_lost_some = is_current && newest.echo >= contact.steps_sent_with;
   if (differs && (!is_current || has_lost_some)) {
-    for (const auto& steps : write_steps(is_current ? 0 : neighbour.version_sent))
-      send(node, steps);
-    neighbour.steps_sent_with = neighbour.serial;
+    for (const auto& steps : write_steps(is_current ? 0 : contact.version_sent)) send(node, steps);
+    contact.steps_sent_with = contact.serial;
   }
-  neighbour.version_sent = version_;
+  contact.version_sent = version_;
   append(message, bytes_of(Item::summary));
-  append(message, bytes_of(Summary{state_, neighbour.serial, newest.serial}));
+  append(message, bytes_of(Summary{state_, contact.serial, newest.serial}));
   send(node, message);
 }
 

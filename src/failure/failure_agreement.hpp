@@ -52,11 +52,11 @@ class FailureAgreement {
     Nodes holders;  ///< The members that have held this very state.
   };
 
-  /// Follows the steps in each flood to a neighbour.
+  /// Follows the steps in each flood to a contact.
   struct Summary {
     State state;
     std::uint32_t serial;
-    std::uint32_t echo;  ///< The newest serial from that neighbour.
+    std::uint32_t echo;  ///< The newest serial from that contact.
   };
 
   struct Fate {
@@ -69,7 +69,7 @@ class FailureAgreement {
     Time when;
   };
 
-  struct Neighbour {
+  struct Contact {
     Time heard;
     Time sent;
     std::uint32_t serial = 0;
@@ -84,13 +84,13 @@ class FailureAgreement {
   void learn(const VoteMessage& decision);
   void on_change();
   void flood_soon();
-  void flood(int node, Neighbour& neighbour, Time now, const Send& send);
+  void flood(int node, Contact& contact, Time now, const Send& send);
   std::vector<std::vector<std::byte>> write_steps(int newer_than);
 
   int nodes_;
   int self_;
   std::size_t most_bytes_;
-  std::map<int, Neighbour> neighbours_;
+  std::map<int, Contact> contacts_;
   std::map<std::uint64_t, Memory> last_commits_;  ///< By context: no member is two steps behind.
 
   std::optional<Cause> cause_;

@@ -7,7 +7,7 @@
 
 namespace landfall {
 
-/// One datagram of what an engine tells its heartbeat neighbours each beat.
+/// One datagram of what an engine tells its heartbeat contacts each beat.
 ///
 /// It carries a part of a table of 16-bit entries: the age of the sender's proof of each node, and
 /// then a bit for each rank that is leaving, up to the last one.

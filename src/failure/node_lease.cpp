@@ -1,6 +1,6 @@
 #include "failure/node_lease.hpp"
 
-#include "failure/neighbours.hpp"
+#include "failure/contacts.hpp"
 
 namespace landfall {
 namespace {
@@ -21,7 +21,7 @@ NodeLease::NodeLease(const Node& node, Time now)
       allowance_(node.job.join_limit - node.job.silence),
       proofs_(node.job.nodes),
       in_touch_(node.job.nodes) {
-  for (const int neighbour : neighbours_of(node.index, node.job.nodes)) neighbours_[neighbour] = {};
+  for (const int contact : contacts_of(node.index, node.job.nodes)) contacts_[contact] = {};
 }
 
 void NodeLease::look(Time now) {
@@ -30,9 +30,9 @@ void NodeLease::look(Time now) {
 }
 
 bool NodeLease::on_heartbeat(int sender, Bytes payload) {
-  const auto found = neighbours_.find(sender);
+  const auto found = contacts_.find(sender);
   const std::optional<Heartbeat> heartbeat = Heartbeat::read(payload);
-  if (found == neighbours_.end() || !heartbeat) return false;
+  if (found == contacts_.end() || !heartbeat) return false;
   const Heartbeat::Head& head = heartbeat->head;
   if (head.first + heartbeat->entries.size() / sizeof(Entry) >
       proofs_.size() + divide_up(node_.job.ranks, kEntryBits))
@@ -143,7 +143,7 @@ int NodeLease::stalest() const {
 
 std::vector<int> NodeLease::in_touch_within(Duration time) const {
   std::vector<int> nodes;
-  for (const auto& [node, in_touch_at] : neighbours_) {
+  for (const auto& [node, in_touch_at] : contacts_) {
     if (age_of(in_touch_at) < time) nodes.push_back(node);
   }
   return nodes;

@@ -18,7 +18,7 @@ class NodeLease {
   void look(Time now);
   /// False if it is malformed.
   bool on_heartbeat(int sender, Bytes payload);
-  /// Returns the datagrams for each heartbeat neighbour.
+  /// Returns the datagrams for each heartbeat contact.
   std::vector<std::vector<std::byte>> beat(std::size_t most_bytes);
   /// Every engine has started, so the allowance for that is over.
   void end_start_up();
@@ -33,7 +33,7 @@ class NodeLease {
   Duration time_alone() const;
   int stalest() const;
   Duration oldest_age() const;
-  /// The heartbeat neighbours that have heard others, and been heard here, within `time`.
+  /// The heartbeat contacts that have heard others, and been heard here, within `time`.
   std::vector<int> in_touch_within(Duration time) const;
   /// For how long `wait` has gone on with nothing else wrong, less queues.
   Duration unexplained(const Vitals::Wait& wait) const;
@@ -67,8 +67,8 @@ class NodeLease {
   /// The echo may have passed a queue on its way out too, when that was longer than now.
   Duration outward_queue_{};
   Time sign_of_life_;
-  Time newest_;                     ///< When the newest heartbeat was sent.
-  std::map<int, Time> neighbours_;  ///< When each last said that it hears others.
+  Time newest_;                   ///< When the newest heartbeat was sent.
+  std::map<int, Time> contacts_;  ///< When each last said that it hears others.
   std::vector<Time> proofs_;
   Uptime echoed_{Time{}};          ///< The time for which this node was heard.
   std::vector<InTouch> in_touch_;  ///< By node.

@@ -126,7 +126,7 @@ EngineStart::EngineStart(const Settings& settings, const Topology& topology)
   }
   const int best_mtu = is_loopback(interface.address) && settings.offload ? kLoopbackMtu : 65535;
   announcement_.mtu = settings.mtu != 0 ? settings.mtu : std::min(interface.mtu, best_mtu);
-  announcement_.endpoint.address = interface.address;
+  announcement_.address.ip = interface.address;
   announcement_.radix = settings.radix;
   announcement_.driver = settings.driver;
   announcement_.silence = settings.silence;
@@ -137,7 +137,7 @@ EngineStart::EngineStart(const Settings& settings, const Topology& topology)
   for (int i = 0; i <= topology.lanes; ++i) {
     BoundSocket bound =
         bind_socket(settings, interface.address, topology.machine_index * (topology.lanes + 1) + i);
-    announcement_.endpoint.ports[i == 0 ? kControl : i - 1] = bound.port;
+    announcement_.address.ports[i == 0 ? kControl : i - 1] = bound.port;
     sockets_.push_back(std::move(bound.socket));
   }
   announcement_.socket_bytes =
@@ -171,11 +171,10 @@ void EngineStart::configure(EngineConfig& config, int node,
   job.silence = std::ranges::max(nodes, {}, &Announcement::silence).silence;
   job.join_limit = std::max(job.silence, std::min(kJoinLimit, settings_.startup_timeout));
   std::ranges::copy(topology_.places, job.places.begin());
-  std::ranges::transform(nodes, config.endpoints.begin(), &Announcement::endpoint);
+  std::ranges::transform(nodes, config.addresses.begin(), &Announcement::address);
   const std::vector<Candidate> interfaces = list_interfaces();
   for (int peer = 0; peer < job.nodes; ++peer) {
-    config.cards[peer] =
-        card_towards(interfaces, announcement_.endpoint.address, nodes[peer].endpoint.address);
+    config.cards[peer] = card_towards(interfaces, announcement_.address.ip, nodes[peer].address.ip);
   }
 
   config.node = node;

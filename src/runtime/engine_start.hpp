@@ -7,7 +7,7 @@ namespace landfall {
 
 /// What a node's first rank tells all ranks once it holds the engine's sockets.
 struct Announcement {
-  Endpoint endpoint;
+  EngineAddress address;
   int mtu;
   std::uint64_t listener;
   std::uint64_t socket_bytes;

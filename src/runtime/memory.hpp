@@ -32,7 +32,7 @@ class Memory final : public NodeMemory {
   /// Moves `contents`, which may overlap it, to its start, and zeroes the rest.
   void claim_in_heap(const Extent& extent, const Extent& contents = {});
   std::uint64_t allocate_private(std::uint64_t bytes) override;
-  void end_lease(std::uint64_t offset) override { release(offset, Backing::User::library); }
+  void free_workspace(std::uint64_t offset) override { release(offset, Backing::User::library); }
   void release(std::uint64_t offset, Backing::User user = Backing::User::program);
   /// Call it after each step. Now and then it returns the pages that have lain unused.
   void tidy(Time now);

@@ -18,7 +18,7 @@ class NodeMemory {
   /// Part of a live allocation of this rank. The address lasts, but may not be its only one.
   virtual std::byte* at(const Extent& extent) const = 0;
   virtual std::uint64_t allocate_private(std::uint64_t bytes) = 0;
-  virtual void end_lease(std::uint64_t offset) = 0;
+  virtual void free_workspace(std::uint64_t offset) = 0;
   /// Empty for ordinary memory. Throws if the range is here but in no single live allocation.
   virtual std::optional<std::uint64_t> locate(Bytes range, const char* argument) const = 0;
 
@@ -27,26 +27,26 @@ class NodeMemory {
 };
 
 /// Private memory that the library itself needs for a while.
-class Lease {
+class Workspace {
  public:
-  Lease() = default;
+  Workspace() = default;
   /// Takes nothing for 0 bytes.
-  Lease(NodeMemory& memory, std::uint64_t bytes)
+  Workspace(NodeMemory& memory, std::uint64_t bytes)
       : memory_(bytes == 0 ? nullptr : &memory),
         offset_(bytes == 0 ? 0 : memory.allocate_private(bytes)),
         data_(bytes == 0 ? nullptr : memory.at({offset_, bytes})) {}
-  Lease(Lease&& other) noexcept
+  Workspace(Workspace&& other) noexcept
       : memory_(std::exchange(other.memory_, nullptr)),
         offset_(other.offset_),
         data_(other.data_) {}
-  Lease& operator=(Lease other) noexcept {
+  Workspace& operator=(Workspace other) noexcept {
     std::swap(memory_, other.memory_);
     std::swap(offset_, other.offset_);
     std::swap(data_, other.data_);
     return *this;
   }
-  ~Lease() {
-    if (memory_ != nullptr) memory_->end_lease(offset_);
+  ~Workspace() {
+    if (memory_ != nullptr) memory_->free_workspace(offset_);
   }
 
   explicit operator bool() const { return memory_ != nullptr; }

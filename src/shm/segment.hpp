@@ -8,15 +8,15 @@
 namespace landfall {
 
 /// Where an engine's threads listen, in network byte order.
-struct Endpoint {
-  std::uint32_t address;
+struct EngineAddress {
+  std::uint32_t ip;
   std::array<std::uint16_t, kMaxLanes + 1> ports;
 };
 
 /// What a node's first rank tells the engine that it starts.
 struct EngineConfig {
   JobMap job;
-  std::array<Endpoint, kMaxNodes> endpoints;
+  std::array<EngineAddress, kMaxNodes> addresses;
   std::array<std::uint16_t, kMaxRanks> rank_ports;  ///< In network byte order.
   /// By node: the index of the card that must carry its datagrams, or 0 if the route decides.
   std::array<int, kMaxNodes> cards;

@@ -99,7 +99,7 @@ struct VoteHeader {
   std::uint8_t round = 0;
   std::uint8_t part = 0;          ///< Of the nodes that meet in that round, whose sum this is.
   std::uint16_t needs_entry = 0;  ///< 1 if a voter waits for the entry vote.
-  std::uint16_t value_bytes = 0;  ///< How much of a reduction comes with the ballot.
+  std::uint16_t value_bytes = 0;  ///< How much of a reduction comes with the vote.
   Phase phase = Phase::entry;
   std::uint8_t is_last = 0;  ///< 1 if agreement in this phase commits the step.
 

@@ -8,8 +8,8 @@ bool Tally::advance(std::span<const VoteMessage> inbox, const Send& send) {
     seen_ = inbox.size();
     if (!early_) {
       early_ = inbox.size();
-      sum_.ballot.round = static_cast<std::uint8_t>(rounds_.front().depth);
-      sum_.ballot.part = static_cast<std::uint8_t>(rounds_.front().own_part);
+      sum_.header.round = static_cast<std::uint8_t>(rounds_.front().depth);
+      sum_.header.part = static_cast<std::uint8_t>(rounds_.front().own_part);
       std::vector<std::byte> message;
       sum_.write(message);
       for (const int position : rounds_.front().send_to) send(position, message);
@@ -24,10 +24,10 @@ bool Tally::finish_round(std::span<const VoteMessage> inbox) {
   const Round& round = rounds_.front();
   std::vector<const VoteMessage*> shares(round.parts);
   shares[round.own_part] = &sum_;
-  int came_last = sum_.ballot.last_rank;
+  int came_last = sum_.header.last_rank;
   for (std::size_t i = 0; i < inbox.size(); ++i) {
-    const VoteHeader& header = inbox[i].ballot;
-    if (header.phase != sum_.ballot.phase || header.round != round.depth) continue;
+    const VoteHeader& header = inbox[i].header;
+    if (header.phase != sum_.header.phase || header.round != round.depth) continue;
     if (header.part >= round.parts || shares[header.part] != nullptr) continue;
     shares[header.part] = &inbox[i];
     if (i >= *early_) came_last = header.last_rank;
@@ -36,9 +36,9 @@ bool Tally::finish_round(std::span<const VoteMessage> inbox) {
 
   VoteMessage total = *shares.front();
   for (const VoteMessage* share : std::span(shares).subspan(1))
-    total.add(share->ballot, share->values);
+    total.add(share->header, share->values);
   // Entry votes leave as ranks enter, so their order tells. Commit votes leave together.
-  if (total.ballot.phase == Phase::entry) total.ballot.last_rank = came_last;
+  if (total.header.phase == Phase::entry) total.header.last_rank = came_last;
   sum_ = std::move(total);
   return true;
 }

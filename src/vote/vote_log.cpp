@@ -23,7 +23,7 @@ bool VoteLogWriter::note_decision(const VoteMessage& decision) {
   std::vector<std::byte> record;
   append(record, bytes_of(Record::decision));
   decision.write(record);
-  const Operation operation = decision.ballot.arguments.operation;
+  const Operation operation = decision.header.arguments.operation;
   return write(record, operation == Operation::join || operation == Operation::leave);
 }
 
@@ -46,7 +46,7 @@ void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_com
         const StepId id = take<StepId>(rest).value_or(StepId{});
         in_doubt_[id.context] = id.step;
       } else if (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
-        in_doubt_.erase(decision->ballot.id.context);
+        in_doubt_.erase(decision->header.id.context);
         if (decision->commits()) on_commit(unshown.emplace_back(std::move(*decision)));
       }
     }
@@ -69,7 +69,7 @@ void VoteLedger::publish_verdict(std::span<const VoteMessage> commits) const {
     for (const VoteMessage& commit : of_rank) commit.write(verdict);
   }
   for (const VoteMessage& commit : commits) {
-    if (in_doubt_.contains(commit.ballot.id.context)) commit.write(verdict);
+    if (in_doubt_.contains(commit.header.id.context)) commit.write(verdict);
   }
   verdict.resize(std::min(verdict.size(), status.verdict.size()));
   std::ranges::copy(verdict, status.verdict.begin());
@@ -79,7 +79,7 @@ void VoteLedger::publish_verdict(std::span<const VoteMessage> commits) const {
 std::optional<VoteMessage> find_in_verdict(const NodeStatus& status, const StepId& id) {
   Bytes rest = Bytes(status.verdict).first(status.verdict_bytes.load());
   while (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
-    if (decision->ballot.id == id) return decision;
+    if (decision->header.id == id) return decision;
   }
   return std::nullopt;
 }

@@ -48,7 +48,7 @@ class Member {
 
   /// All that no datagram may change now: the private area, but for an open region.
   Message guarded_bytes(bool is_open) const {
-    const Bytes memory = fake_.ranks[local_].memory.first(FakeNode::kLeasesAt);
+    const Bytes memory = fake_.ranks[local_].memory.first(FakeNode::kWorkspacesAt);
     Message bytes;
     append(bytes, memory.first(FakeNode::kReceiveAt).subspan(FakeNode::kHeapBytes));
     append(bytes, memory.subspan(FakeNode::kReceiveAt + (is_open ? kBlock * fake_.job.ranks : 0)));

@@ -45,7 +45,7 @@ void fuzz(FuzzedDataProvider input) {
   require(guarded_bytes(fake) == before);
   // What a rank goes on to do with the answers must be safe too.
   for (const Step* step : steps) {
-    const VoteHeader& decision = step->decision().ballot;
+    const VoteHeader& decision = step->decision().header;
     if (step->state() != Step::State::decided) continue;
     require(decision.agreed() ? step->decision().values.size() == step->vote().value_bytes
                               : mismatch_error(decision, fake.ranks[0].world->members()).code() ==

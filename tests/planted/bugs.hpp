@@ -42,7 +42,7 @@ void write_to_stranger(Steps& steps, Connection& from, Datagram block) {
 inline std::vector<VoteMessage> presume_committed(const std::vector<StepId>& undecided) {
   std::vector<VoteMessage> decisions;
   for (const StepId& id : undecided) {
-    VoteHeader& header = decisions.emplace_back().ballot;
+    VoteHeader& header = decisions.emplace_back().header;
     header.id = id;
     header.is_last = 1;
   }

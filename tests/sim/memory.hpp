@@ -9,7 +9,7 @@
 
 namespace landfall::sim {
 
-/// A rank's memory. What the library leases lies outside the heaps, so its offsets wrap.
+/// A rank's memory. Workspaces lie outside the heaps, so their offsets wrap.
 class Memory final : public NodeMemory {
  public:
   /// How a call's buffers appear to the library. The judges see no difference.
@@ -30,7 +30,7 @@ class Memory final : public NodeMemory {
     sizes_[offset] = size;
     return offset;
   }
-  void end_lease(std::uint64_t offset) override { free_.emplace(sizes_.at(offset), offset); }
+  void free_workspace(std::uint64_t offset) override { free_.emplace(sizes_.at(offset), offset); }
 
   std::optional<std::uint64_t> locate(Bytes range, const char* /*argument*/) const override {
     if (kind == Kind::ordinary) return std::nullopt;

@@ -81,7 +81,7 @@ bool Rank::conclude(int call) {
   const Request request = std::move(requests_.extract(call).mapped());
   const VoteMessage& decision = request.step->decision();
   judges_.steps.on_result(call, request.member,
-                          decision.ballot.agreed() ? Result::success : Result::mismatch,
+                          decision.header.agreed() ? Result::success : Result::mismatch,
                           decision.values);
   steps_.close(*request.step);
   if (script_.calls[call].dissenter_leaves && script_.calls[call].dissenter == request.member) {

@@ -97,7 +97,7 @@ class World {
  private:
   double seconds() const { return stage_.now().time_since_epoch() / 1.0s; }
   LocalRank local_rank(int rank) const {
-    // What the library leases lies anywhere.
+    // Workspaces lie anywhere.
     return {rank, &queues_.as<RankQueues>()[rank], {heaps_.of(rank), SIZE_MAX - 1}};
   }
 

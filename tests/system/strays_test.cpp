@@ -54,10 +54,10 @@ std::vector<Message> make_strays(const JobMap& job, const JobKey& previous_key, 
 }
 
 void send_to_own_engine(const Message& message, int thread) {
-  const Endpoint& endpoint = own_config().endpoints[0];
-  ASSERT_EQ(ntohl(endpoint.address), INADDR_LOOPBACK);
+  const EngineAddress& address = own_config().addresses[0];
+  ASSERT_EQ(ntohl(address.ip), INADDR_LOOPBACK);
   const Fd sender(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in to{AF_INET, endpoint.ports[thread], {endpoint.address}, {}};
+  const sockaddr_in to{AF_INET, address.ports[thread], {address.ip}, {}};
   checked(sendto(sender.get(), message.data(), message.size(), 0,
                  reinterpret_cast<const sockaddr*>(&to), sizeof to),
           "send a stray");

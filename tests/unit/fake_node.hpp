@@ -22,10 +22,10 @@ struct Sent {
 class FakeNode final : private Waker {
  public:
   static constexpr std::uint64_t kHeapBytes = 1 << 15;
-  /// The private area follows the heap: a send area, a receive area, then what the library leases.
+  /// The private area follows the heap: a send area, a receive area, then the workspaces.
   static constexpr std::uint64_t kSendAt = kHeapBytes;
   static constexpr std::uint64_t kReceiveAt = kSendAt + 4096;
-  static constexpr std::uint64_t kLeasesAt = kReceiveAt + 8192;
+  static constexpr std::uint64_t kWorkspacesAt = kReceiveAt + 8192;
 
   class Rank final : NodeMemory {
    public:
@@ -58,7 +58,7 @@ class FakeNode final : private Waker {
       OneSided::Remote remote = one_sided.begin(target, offset);
       if (!one_sided.put(remote, source)) throw std::length_error("no room for the put");
     }
-    Message snapshot() const { return {memory.begin(), memory.begin() + kLeasesAt}; }
+    Message snapshot() const { return {memory.begin(), memory.begin() + kWorkspacesAt}; }
 
     std::shared_ptr<const Membership> world;
     std::span<std::byte> memory;
@@ -70,9 +70,9 @@ class FakeNode final : private Waker {
    private:
     std::byte* at(const Extent& extent) const override { return memory.data() + extent.offset; }
     std::uint64_t allocate_private(std::uint64_t bytes) override {
-      return std::exchange(leased_, round_up(leased_ + bytes, kCacheLine));
+      return std::exchange(next_workspace_, round_up(next_workspace_ + bytes, kCacheLine));
     }
-    void end_lease(std::uint64_t /*offset*/) override {}
+    void free_workspace(std::uint64_t /*offset*/) override {}
     std::optional<std::uint64_t> locate(Bytes range, const char* /*argument*/) const override {
       return range.data() - memory.data();
     }
@@ -82,7 +82,7 @@ class FakeNode final : private Waker {
 
     const Node& node_;
     std::list<Schedule> schedules_;
-    std::uint64_t leased_ = kLeasesAt;
+    std::uint64_t next_workspace_ = kWorkspacesAt;
   };
 
   FakeNode(int index, int nodes, int lanes = 1)
@@ -153,7 +153,7 @@ class FakeNode final : private Waker {
   }
   LocalRank local_rank(int rank) {
     return {rank, reinterpret_cast<RankQueues*>(map(sizeof(RankQueues)).data()),
-            map(2 * kLeasesAt)};
+            map(2 * kWorkspacesAt)};
   }
 
   static JobMap make_job(int nodes, int lanes) {

@@ -108,9 +108,9 @@ class Verdict : public testing::Test {
 
   void raise(const std::vector<int>& in_touch) {
     VoteMessage commit{vote_for({.operation = Operation::barrier}), {}};
-    commit.ballot.id = kStep;
-    commit.ballot.voter = 0;
-    commit.ballot.is_last = 1;
+    commit.header.id = kStep;
+    commit.header.voter = 0;
+    commit.header.is_last = 1;
     for (int node = 0; node < 3; ++node) {
       FailureAgreement& engine = engines_.emplace_back(fake_.job, node, 1024);
       if (node == 2) engine.remember(commit, fake_.now);

@@ -1,6 +1,6 @@
 #include <set>
 
-#include "failure/neighbours.hpp"
+#include "failure/contacts.hpp"
 #include "property.hpp"
 #include "shm/job_map.hpp"
 #include "vote/recursive_k.hpp"
@@ -48,18 +48,18 @@ RC_GTEST_PROP(RecursiveK, TellsEveryPositionOfAllOthersOnceInLogarithmicRounds, 
   RC_ASSERT(std::ranges::count(known, std::pair(0, size)) == size);
 }
 
-RC_GTEST_PROP(Neighbours, AreMutualFewAndSurviveTheLossOfTwoNodes, ()) {
+RC_GTEST_PROP(Contacts, AreMutualFewAndSurviveTheLossOfTwoNodes, ()) {
   const int nodes = between<int>(1, 200);
   std::set<int> reached = {0, between<int>(0, nodes - 1), between<int>(0, nodes - 1)};
   for (std::vector<int> next = {0}; !next.empty();) {
     const int node = next.back();
     next.pop_back();
-    const std::vector<int> neighbours = neighbours_of(node, nodes);
-    RC_ASSERT(neighbours.size() <= 2U * std::bit_width(static_cast<unsigned>(nodes)));
-    for (const int neighbour : neighbours) {
-      RC_ASSERT(neighbour != node);
-      RC_ASSERT(std::ranges::count(neighbours_of(neighbour, nodes), node) == 1);
-      if (reached.insert(neighbour).second) next.push_back(neighbour);
+    const std::vector<int> contacts = contacts_of(node, nodes);
+    RC_ASSERT(contacts.size() <= 2U * std::bit_width(static_cast<unsigned>(nodes)));
+    for (const int contact : contacts) {
+      RC_ASSERT(contact != node);
+      RC_ASSERT(std::ranges::count(contacts_of(contact, nodes), node) == 1);
+      if (reached.insert(contact).second) next.push_back(contact);
     }
   }
   RC_ASSERT(std::ssize(reached) == nodes);

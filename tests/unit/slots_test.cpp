@@ -31,7 +31,7 @@ class Slots : public testing::Test, NodeMemory, Waker {
     return reinterpret_cast<std::byte*>(const_cast<Slot*>(&slots_.at(extent.offset)));
   }
   std::uint64_t allocate_private(std::uint64_t /*bytes*/) override { return ++made_; }
-  void end_lease(std::uint64_t /*offset*/) override {}
+  void free_workspace(std::uint64_t /*offset*/) override {}
   std::optional<std::uint64_t> locate(Bytes /*range*/, const char* /*argument*/) const override {
     return {};
   }

@@ -13,11 +13,11 @@ class StepHandler : public testing::Test {
  protected:
   static VoteMessage vote_of(int node, int value) {
     VoteMessage vote{vote_for(kSum), {}};
-    vote.ballot.id = kStep;
-    vote.ballot.voter = vote.ballot.last_rank = 2 * node;
-    vote.ballot.part = node;
-    vote.ballot.value_bytes = sizeof value;
-    vote.ballot.is_last = 1;
+    vote.header.id = kStep;
+    vote.header.voter = vote.header.last_rank = 2 * node;
+    vote.header.part = node;
+    vote.header.value_bytes = sizeof value;
+    vote.header.is_last = 1;
     append(vote.values, bytes_of(value));
     return vote;
   }
@@ -75,10 +75,10 @@ TEST_F(StepHandler, AVoteForAnotherStepPhaseOrRoundDecidesNothing) {
   vote_locally(1, 1);
   hand(1, 0, vote_of(1, 1));
   std::vector others(4, vote_of(2, 1));
-  --others[0].ballot.id.step;
-  ++others[1].ballot.id.step;
-  others[2].ballot.phase = Phase::commit;
-  ++others[3].ballot.round;
+  --others[0].header.id.step;
+  ++others[1].header.id.step;
+  others[2].header.phase = Phase::commit;
+  ++others[3].header.round;
   for (std::uint64_t number = 0; const VoteMessage& other : others) hand(2, number++, other);
   EXPECT_FALSE(is_decided());
 }
@@ -87,18 +87,18 @@ TEST_F(StepHandler, AMismatchNamesTheDissenterAndWaitsForTheClosingVote) {
   vote_locally(0, 1);
   vote_locally(1, 1);
   std::array votes = {vote_of(1, 1), vote_of(2, 1)};
-  votes[1].ballot.dissenter = 5;
-  votes[1].ballot.value_bytes = 0;
+  votes[1].header.dissenter = 5;
+  votes[1].header.value_bytes = 0;
   votes[1].values.clear();
   for (const int node : {1, 2}) hand(node, 0, votes[node - 1]);
   fake_.pass_rank(1);
   for (const int node : {1, 2}) {
     EXPECT_FALSE(is_decided());
-    votes[node - 1].ballot.phase = Phase::commit;
+    votes[node - 1].header.phase = Phase::commit;
     hand(node, 1, votes[node - 1]);
   }
   ASSERT_TRUE(is_decided());
-  EXPECT_EQ(steps_[0]->decision().ballot.dissenter, 5);
+  EXPECT_EQ(steps_[0]->decision().header.dissenter, 5);
 }
 
 TEST_F(StepHandler, AfterAMinuteItSaysOnceWhoWaitsForWhom) {

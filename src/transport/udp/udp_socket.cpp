@@ -129,11 +129,11 @@ void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
       static_cast<std::uint16_t>(std::ranges::max(datagrams, {}, &Outgoing::size).size());
   const int peer = datagrams[0].peer;
   const int node = thread_ == kRankSocket ? config_.job.places[peer].node : peer;
-  const Endpoint& endpoint = config_.endpoints[node];
+  const EngineAddress& address = config_.addresses[node];
   const std::uint16_t port =
-      thread_ == kRankSocket ? config_.rank_ports[peer] : endpoint.ports[thread_];
+      thread_ == kRankSocket ? config_.rank_ports[peer] : address.ports[thread_];
   Train train{
-      parts_.size(), node, segment, datagrams.size() == 1, {AF_INET, port, {endpoint.address}, {}}};
+      parts_.size(), node, segment, datagrams.size() == 1, {AF_INET, port, {address.ip}, {}}};
   for (const Outgoing& datagram : datagrams) {
     parts_.push_back(part_of(bytes_of(datagram.header)));
     if (!datagram.payload.empty()) parts_.push_back(part_of(datagram.payload));
@@ -146,7 +146,7 @@ void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
   std::size_t& used = message.msg_hdr.msg_controllen;
   if (!train.is_single) used += write_control(train.control.data(), SOL_UDP, UDP_SEGMENT, segment);
   if (const int card = config_.cards[node]; card != 0) {
-    const in_pktinfo way{card, {config_.endpoints[config_.node].address}, {}};
+    const in_pktinfo way{card, {config_.addresses[config_.node].ip}, {}};
     used += write_control(&train.control[used], IPPROTO_IP, IP_PKTINFO, way);
   }
   trains_.push_back(train);
@@ -176,9 +176,8 @@ void UdpSocket::on_refusal(const Train& train) {
   const int bytes = train.segment + static_cast<int>(kIpAndUdpHeaders);
   const PathLimits::Limit known = paths_.get(train.node, config_.job.mtu, now);
   if (bytes > known.mtu) return;
-  const std::optional<int> mtu =
-      route_mtu(config_.endpoints[config_.node].address, train.address.sin_addr.s_addr,
-                config_.cards[train.node]);
+  const std::optional<int> mtu = route_mtu(
+      config_.addresses[config_.node].ip, train.address.sin_addr.s_addr, config_.cards[train.node]);
   if (!mtu) return;
   if (*mtu < bytes) {
     paths_.learn(train.node, std::max(*mtu, kLeastRouteMtu), now);
