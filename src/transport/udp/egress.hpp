@@ -38,7 +38,9 @@ class Egress {
   Time deadline() const { return std::min(link_.deadline(), pacer_.deadline()); }
 
  private:
+  /// At a crawl, a guess about a path would expire before that peer's next turn.
   PathLimits::Limit limit(int peer) const {
+    if (pacer_.is_crawling()) return {kSmallestMtu, false};
     return node_.status.paths.get(node_of(peer), node_.job.mtu, now_);
   }
   void send_fragments(Outgoing whole, int mtu);

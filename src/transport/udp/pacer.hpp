@@ -32,8 +32,12 @@ class Pacer {
   void on_outcomes(std::uint64_t arrived, std::uint64_t lost, Time now);
   /// In bytes a second, or 0 if there is no limit.
   double rate() const { return rate_; }
+  /// Whether the largest datagram would take a second.
+  bool is_crawling() const { return rate_ != 0 && rate_ < kCrawl; }
 
  private:
+  static constexpr double kCrawl = 64 << 10;
+
   void charge(std::uint64_t bytes, Time now);
   void end_sample(Duration length);
 
