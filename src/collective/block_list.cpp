@@ -1,5 +1,7 @@
 #include "collective/block_list.hpp"
 
+#include "base/assert.hpp"
+
 namespace landfall {
 namespace {
 
@@ -41,6 +43,7 @@ BlockList::BlockList(const Membership& team, NodeMemory& memory,
     if (!has_few_peers) return round % lanes;
     return (fills_all_lanes ? team.index() : round + team.index() + team.index_of(target)) % lanes;
   };
+  LANDFALL_ASSERT(room_.data() != nullptr);
   auto* listed = reinterpret_cast<ListedBlock*>(room_.data() + kCacheLine);
   for (const auto& [target, extent] : blocks) {
     const int lane = lane_for(target);
