@@ -45,10 +45,22 @@ A queue shows only in late datagrams that somebody reads. With seconds of data o
 - After the halt only control sockets are read. If the queue then grows by over 4.6 s, the verdict splits. That
   is not forced: halted lanes and ranks could go on measuring. It is not built.
 
-`slow_port_faults` bounds the way out to 2 s a step, and about 1 in 3,000 of it still fails. In one, a rank's
-pause of 2.7 s and a queue added up, and the error named its node. In another, the slow node had been paused, so
-its clock was set by late heartbeats, and it counted the queue twice. Adding their delay to the clock would let
-two nodes with slightly different wall clocks drive each other forward.
+`slow_port_faults` bounds the way out to 2 s a step.
+
+## What 1.2 million schedules found
+
+Eleven seeds broke P4. `tests/sim/CMakeLists.txt` replays them.
+
+| Cause | What it showed | Now |
+|---|---|---|
+| A break of under 0.5 s is no outage, so a sign of life could be dated within one | Errors after 5.06 and 7.63 s, when a cut began during a short pause | Such a date goes back to the start of the break. A lower limit for outages would end jobs on crowded machines. |
+| The clock of a node that had been paused was behind, so a late heartbeat looked new | Errors after 5.13 and 6.19 s | A reading is moved on by the time counted since it was taken. |
+| Only its own engine knew which rank was paused | Six errors named the node, when a pause of 2.7 s and a queue added up, or the engine's alarm came late | Heartbeats spread the pause. |
+| An engine that woke from a pause blamed its oldest proof | One error named a node that had been paused for only 2 s | It blames itself. A draft did so whenever its echo was 3 s old, and was wrong in 2 of 28,000, where all the others had failed. |
+
+Two limits remain. A break of under 0.2 s looks like the gap between two beats, so a cut that lifts only within
+such a break renews the lease. And stragglers from several nodes, whose successors a cut has dropped, come late
+and in order, so they count as a queue. In the error after 5.13 s they added 0.9 s.
 
 ## Wrong guesses
 
@@ -57,6 +69,8 @@ two nodes with slightly different wall clocks drive each other forward.
 - That two pauses of 2 s could always be outlived. If the second begins just as the first ends, they are one
   gap of 4 s, a proof may be 0.3 s old before it, and renewing takes 0.2 s. The old detector forgave that, and was
   late elsewhere for it. `staggered` now demands success only of faults that overlap, and with two nodes by 0.3 s.
+- That adding a heartbeat's delay to the clock would let two nodes with different wall clocks drive each other
+  forward. No reading is moved on by more than the wall clock has run, so no loop gains time.
 - That a heartbeat's lateness is the network's. It may have waited in a paused engine's socket, and that made a
   queue of 1.5 s out of nothing.
 

@@ -17,19 +17,18 @@ class Diagnosis {
     for (int local = 0; local < std::ssize(node_.ranks); ++local) {
       const RankQueues& queues = *node_.ranks[local].queues;
       if (queues.state.load() != RankState::aborted) continue;
-      return blame_rank(Code::rank_aborted, local,
+      return blame_rank(Code::rank_aborted, node_.ranks[local].rank,
                         fmt::format("aborted: {}", queues.abort_reason.data()));
     }
     const int ended = static_cast<int>(node_.status.ended_local.load());
     if (ended == 0) return std::nullopt;
-    return blame_rank(Code::rank_died, ended - 1, "died, or exited without leaving");
+    return blame_rank(Code::rank_died, node_.ranks[ended - 1].rank,
+                      "died, or exited without leaving");
   }
 
   std::optional<Cause> find_local_silence() const {
-    if (const std::optional<int> local = lease_.vitals().paused_rank(lease_.clock(), limit_)) {
-      return blame_rank(Code::rank_silent, *local,
-                        fmt::format("has been paused for {}", format_duration(limit_)));
-    }
+    if (const std::optional<int> local = lease_.vitals().paused_rank(lease_.clock(), limit_))
+      return blame_pause(node_.ranks[*local].rank, limit_);
     const std::optional<int> lane = lease_.vitals().stuck_lane(limit_);
     if (!lane) return std::nullopt;
     return Cause{Code::node_silent, -1, node_.index,
@@ -46,9 +45,17 @@ class Diagnosis {
       return blame_node(self, "is cut off: it has heard neither node {} nor any other", next);
     }
     const int stalest = lease_.stalest();
-    if (lease_.age(stalest) < limits.lease && lease_.age_while_heard(stalest) < limits.hearsay)
-      return std::nullopt;
-    if (stalest != self) return blame_node(stalest, "has been silent to node {}", self);
+    const bool is_hearsay = lease_.age_while_heard(stalest) >= limits.hearsay;
+    if (lease_.age(stalest) < limits.lease && !is_hearsay) return std::nullopt;
+    if (const std::optional<Vitals::Pause> pause = lease_.pause_behind(stalest)) {
+      return blame_pause(
+          static_cast<int>(pause->rank),
+          std::chrono::floor<std::chrono::milliseconds>(pause->until - pause->since));
+    }
+    // A stall of this engine ages every proof, and says nothing against the oldest.
+    const Duration stall = std::min(lease_.vitals().last_stall(), lease_.age(self));
+    if (stalest != self && (is_hearsay || stall <= limits.harmless))
+      return blame_node(stalest, "has been silent to node {}", self);
     return blame_node(self, "has gone unheard, in whole or in part, by node {}", next);
   }
 
@@ -62,10 +69,14 @@ class Diagnosis {
   }
 
  private:
-  Cause blame_rank(Code code, int local, std::string_view deed) const {
-    const int rank = node_.ranks[local].rank;
-    return {code, rank, node_.index,
-            to_text(fmt::format("rank {} on node {} {}", rank, node_.index, deed))};
+  Cause blame_rank(Code code, int rank, std::string_view deed) const {
+    const int node = node_.job.places[rank].node;
+    return {code, rank, node, to_text(fmt::format("rank {} on node {} {}", rank, node, deed))};
+  }
+
+  Cause blame_pause(int rank, Duration length) const {
+    return blame_rank(Code::rank_silent, rank,
+                      fmt::format("has been paused for {}", format_duration(length)));
   }
 
   Cause blame_node(int node, fmt::format_string<int&> deed, int witness) const {

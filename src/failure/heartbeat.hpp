@@ -20,6 +20,7 @@ struct Heartbeat {
     Overload::News overload;
     std::uint32_t first = 0;       ///< Where in the table this part begins.
     std::uint32_t is_hearing = 0;  ///< 1 if the sender hears some other node.
+    Vitals::Pause pause{};         ///< The job's latest that was not harmless.
   };
   static_assert(std::has_unique_object_representations_v<Head>);
 
@@ -55,8 +56,10 @@ struct Heartbeat {
     const std::optional<Head> head = take<Head>(payload);
     if (!head || payload.size() % sizeof(Entry) != 0) return std::nullopt;
     const Overload::News& news = head->overload;
-    for (const Time time : {head->sent.job, head->sent.wall, head->sign_of_life, news.late_since,
-                            news.late_until, news.queued_until, news.overloaded_until}) {
+    for (const Time time :
+         {head->sent.job, head->sent.wall, head->sent.counting_since, head->sign_of_life,
+          head->pause.since, head->pause.until, news.late_since, news.late_until, news.queued_until,
+          news.overloaded_until}) {
       if (time < Time{} || time > Time(std::chrono::years(20))) return std::nullopt;
     }
     return Heartbeat{*head, payload};

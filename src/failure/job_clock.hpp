@@ -16,24 +16,35 @@ class JobClock {
   struct Reading {
     Time job;
     Time wall;
+    Time counting_since{};  ///< On the wall clock: some node has counted all the time since.
   };
 
-  JobClock(NodeStatus& status, Time local) : wall_offset_(status.wall_offset), local_(local) {
+  JobClock(NodeStatus& status, Time local)
+      : wall_offset_(status.wall_offset), local_(local), counting_since_(local) {
     wall_offset_.store(Time{} - local);
   }
 
   /// Of the time since the last call, `counted` goes on the clock.
   void advance(Time local, Duration counted) {
+    if (counted < local - local_) counting_since_ = local;
     local_ = local;
     now_ += counted;
   }
+  /// A late reading is moved on by the time counted since it was taken. Otherwise a clock that is
+  /// behind would date the evidence that comes with it as new.
   void merge(const Reading& other) {
-    now_ = std::max(now_, other.job);
     if (other.wall > reading().wall) wall_offset_.store(other.wall - local_);
+    const Reading own = reading();
+    now_ = std::max(now_, other.job + (own.wall - std::max(other.wall, own.counting_since)));
+    if (other.wall >= own.counting_since)
+      counting_since_ = std::min(counting_since_, other.counting_since - wall_offset_.load());
   }
 
   Time now() const { return now_; }
-  Reading reading() const { return {now_, local_ + wall_offset_.load()}; }
+  Reading reading() const {
+    const Duration offset = wall_offset_.load();
+    return {now_, local_ + offset, counting_since_ + offset};
+  }
   /// The node's own clock at the last advance().
   Time local() const { return local_; }
   /// Too early if the clock has stood still since, and never too late.
@@ -42,6 +53,7 @@ class JobClock {
  private:
   std::atomic<Duration>& wall_offset_;
   Time local_;
+  Time counting_since_;  ///< On the node's own clock.
   Time now_;
 };
 

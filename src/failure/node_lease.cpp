@@ -37,9 +37,11 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload) {
   if (head.first + heartbeat->entries.size() / sizeof(Entry) >
       proofs_.size() + divide_up(node_.job.ranks, kEntryBits))
     return false;
+  if (head.pause.rank < 0 || head.pause.rank >= node_.job.ranks) return false;
 
   clock_.merge(head.sent);
   overload_.merge(head.overload);
+  if (head.pause.until > pause_.until) pause_ = head.pause;
   merge_table(*heartbeat);
   proofs_[sender] = std::max(proofs_[sender], head.sign_of_life);
   echoed_.advance(proofs_[node_.index], {});
@@ -77,14 +79,17 @@ std::vector<std::vector<std::byte>> NodeLease::beat(std::size_t most_bytes) {
   echoed_.forget_before(proofs_[stalest()]);
   if (!victim_heard_) sign_of_life_ = vitals_.sign_of_life(clock_);
   if (node_.job.nodes == 1) proofs_[0] = std::max(proofs_[0], sign_of_life_);
+  const Vitals::Pause pause = vitals_.longest_pause(clock_);
+  if (allowance_ == Duration{} && pause.until - pause.since > Limits(node_.job.silence).harmless)
+    pause_ = pause;
 
   std::vector<Entry> table;
   table.reserve(proofs_.size());
   for (const Time proof : proofs_) table.push_back(Heartbeat::age_entry(clock_.now() - proof));
   append_leaving_ranks(table);
-  return Heartbeat::write(
-      {clock_.reading(), sign_of_life_, overload_.news(), 0, vitals_.is_hearing() ? 1U : 0U}, table,
-      most_bytes);
+  return Heartbeat::write({clock_.reading(), sign_of_life_, overload_.news(), 0,
+                           vitals_.is_hearing() ? 1U : 0U, pause_},
+                          table, most_bytes);
 }
 
 /// For ranks that would wait for them in another team.
@@ -147,6 +152,17 @@ std::vector<int> NodeLease::in_touch_within(Duration time) const {
     if (age_of(in_touch_at) < time) nodes.push_back(node);
   }
   return nodes;
+}
+
+std::optional<Vitals::Pause> NodeLease::pause_behind(int node) const {
+  const JobClock::Reading now = clock_.reading();
+  // What the job's clock did not count was a suspension.
+  const Time since = std::max(pause_.since, now.counting_since);
+  if (node_.job.places[pause_.rank].node != node ||
+      pause_.until - since <= Limits(node_.job.silence).harmless ||
+      now.job - proofs_[node] < now.wall - since - kLongestGap)
+    return std::nullopt;
+  return pause_;
 }
 
 Duration NodeLease::unexplained(const Vitals::Wait& wait) const {

@@ -35,6 +35,8 @@ class NodeLease {
   Duration oldest_age() const;
   /// The heartbeat contacts that have heard others, and been heard here, within `time`.
   std::vector<int> in_touch_within(Duration time) const;
+  /// The pause of one of its ranks with which the silence of `node` began, if that is known.
+  std::optional<Vitals::Pause> pause_behind(int node) const;
   /// For how long `wait` has gone on with nothing else wrong, less queues.
   Duration unexplained(const Vitals::Wait& wait) const;
 
@@ -60,6 +62,7 @@ class NodeLease {
   Vitals vitals_;
   Overload overload_;
   Duration allowance_;
+  Vitals::Pause pause_;  ///< See Heartbeat::Head.
 
   // Times are on the job's clock.
   std::optional<Time> victim_heard_;  ///< Set at the halt.

@@ -5,12 +5,22 @@ namespace {
 
 /// A thread may be kept off its core, and a few heartbeats in a row be lost, in any healthy job.
 constexpr Duration kShortestOutage = 5 * kBeatPeriod;
+/// Everything shows itself once a beat.
+constexpr Duration kShortestBreak = 2 * kBeatPeriod;
 
 }  // namespace
 
 void Vitals::Run::extend(Time time, Time back_by) {
   if (time - until > kShortestOutage) since = back_by;
+  if (time - until > kShortestBreak) {
+    break_began = until;
+    break_ended = time;
+  }
   until = std::max(until, time);
+}
+
+Time Vitals::Run::worked_by(Time time) const {
+  return break_began < time && time < break_ended ? break_began : time;
 }
 
 Vitals::Vitals(const Node& node, Time now)
@@ -48,6 +58,10 @@ Duration Vitals::look(const JobClock& clock, Time now, bool counts_alone) {
 
 bool Vitals::is_hearing() const { return engine_.until - hearing_.until <= kShortestOutage; }
 
+Duration Vitals::last_stall() const {
+  return is_fresh(engine_.break_ended) ? engine_.break_ended - engine_.break_began : Duration{};
+}
+
 Time Vitals::sign_of_life(const JobClock& clock) {
   Run rest = engine_;
   const auto intersect = [&](const Run& run) {
@@ -57,7 +71,13 @@ Time Vitals::sign_of_life(const JobClock& clock) {
   std::ranges::for_each(lanes_, intersect);
   for (Rank& rank : ranks_) {
     if (std::max(rest.since, rank.run.since) > rest.until || rest.since >= rank.run.until) continue;
-    rank.sign = std::max(rank.sign, clock.date_of(std::min(rest.until, rank.run.until)));
+    // A date within a break would be too new, if another fault began during that break.
+    const Time last = std::min(rest.until, rank.run.until);
+    Time sign =
+        std::min({rank.run.worked_by(last), engine_.worked_by(last), hearing_.worked_by(last)});
+    for (const Run& lane : lanes_) sign = std::min(sign, lane.worked_by(last));
+    if (sign < last && sign < std::max(rest.since, rank.run.since)) continue;
+    rank.sign = std::max(rank.sign, clock.date_of(sign));
   }
   return std::ranges::min(ranks_, {}, &Rank::sign).sign;
 }
@@ -72,6 +92,13 @@ std::optional<int> Vitals::paused_rank(const JobClock& clock, Duration limit) co
       return local;
   }
   return std::nullopt;
+}
+
+Vitals::Pause Vitals::longest_pause(const JobClock& clock) const {
+  const auto rank =
+      std::ranges::min_element(ranks_, {}, [](const Rank& each) { return each.run.until; });
+  const Time now = clock.reading().wall;
+  return {now - uptime_.since(rank->run.until), now, node_.ranks[rank - ranks_.begin()].rank};
 }
 
 std::optional<int> Vitals::stuck_lane(Duration limit) const {

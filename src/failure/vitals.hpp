@@ -16,6 +16,13 @@ class Vitals {
     Duration length;
   };
 
+  /// A rank did not run while its engine did. The times are on the job's wall clock.
+  struct Pause {
+    Time since;
+    Time until;
+    std::int64_t rank = 0;
+  };
+
   Vitals(const Node& node, Time now);
 
   /// Returns for how long the node has run since the last look. An engine whose ranks are all
@@ -24,6 +31,8 @@ class Vitals {
   Duration look(const JobClock& clock, Time now, bool counts_alone);
   void on_heard(Time time) { hearing_.extend(time, time); }
   bool is_hearing() const;
+  /// The length of the stall from which the engine has just woken, or zero.
+  Duration last_stall() const;
 
   /// The time, on the job's clock, as of which the node can vouch for all its ranks. Each counts
   /// only when it ran together with all of the engine, while the node heard another. So faults that
@@ -33,6 +42,8 @@ class Vitals {
   Time rank_ran_at(int local) const { return ranks_[local].run.until; }
   Time lane_ran_at(int lane) const { return lanes_[lane].until; }
   std::optional<int> paused_rank(const JobClock& clock, Duration limit) const;
+  /// The longest that is going on.
+  Pause longest_pause(const JobClock& clock) const;
   std::optional<int> stuck_lane(Duration limit) const;
   /// The longest wait of each rank and lane that runs, and so can read an answer.
   std::vector<Wait> waits() const;
@@ -42,9 +53,14 @@ class Vitals {
   struct Run {
     Time since;
     Time until;
+    // Its last break, even if that was too short for an outage.
+    Time break_began{};
+    Time break_ended{};
 
     /// It worked at `time`. If that ends an outage, it was back by `back_by`.
     void extend(Time time, Time back_by);
+    /// When it last worked, as of `time`.
+    Time worked_by(Time time) const;
   };
 
   struct Rank {
