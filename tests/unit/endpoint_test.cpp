@@ -105,6 +105,19 @@ TEST_F(Endpoints, BlocksForAnUnopenedRegionWaitAtTheirSourceAndLetAFencedPutPass
   EXPECT_EQ(landed(1), data_.size());
 }
 
+TEST_F(Endpoints, LargePiecesReachAReceiverThatIsShortOfRoomWithoutATimer) {
+  for (End& end : ends_) {
+    end.fake.job.mtu = 60'000;
+    end.fake.job.socket_bytes = 64 << 10;
+  }
+  for (const int node : {0, 1}) open(node);
+  write(1, 1 << 20);
+  run_for(milliseconds(5));
+  write(1, 1 << 20);
+  run();
+  EXPECT_EQ(landed(1), 2 << 20);
+}
+
 TEST_F(Endpoints, ManyUnopenedRegionsLeaveRoomForAnOpenOne) {
   for (RegionId id = 100; id < 300; ++id) {
     open(0, id);
