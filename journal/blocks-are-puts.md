@@ -70,6 +70,30 @@ These runs do not tell the two apart.
 
 At 16×16, where each lane has a core, spinning won: 24 to 30 against 29 to 34. So lanes spin only with a core each.
 
+### Large blocks between machines
+
+All of that was tuned at 8 KiB. Two faults showed only with large blocks on real machines.
+
+**A step of 512 KiB at 64×16 did not end in 300 s.** A trace of the last sender showed one datagram for each peer in 110 ms. Its
+own slow link had made its peers cut their accounts to one train. A piece of 58 KB leaves 4 KB of such a grant. The sender would
+not use so little while it had data out, the receiver would not grant more while that was lent, and only the delayed
+acknowledgment parted them. At that rate the account never grew again. A sender of large pieces now uses up its grant.
+
+**Four machines lose 2 to 3% of their datagrams**, where 0.3.0 lost 0.1%. Replies come on top of the window, and the
+tunnel's buffer is smaller than both. Resent datagrams at 4×8 and 256 KiB, on four sets of machines:
+
+| Option | Lanes | Ranks |
+|---|---|---|
+| **4 MiB from a node** | 333 to 807 | 2,009 to 2,664 |
+| 2 MiB | 0 to 95 | 743 to 1,366, and once 17,169 |
+| 1 MiB | 0 | 0 to 417, and once 4,729 |
+| Shrink at a queue of 10 ms, not 60 | 116 to 433 | 1,062 to 1,866 |
+| Shrink by a third for any loss behind a queue of 4 ms | 290 to 619 | 1,404 to 1,819 |
+
+None moved p50 beyond the noise, and smaller windows seemed to cost the step of 8 KiB on one machine, so nothing changed. It
+is not solved. Where ranks drive blocks of 64 KiB, p99 is about twice 0.3.0's. One run of 1 MiB resent a quarter of its datagrams and
+took twice as long, probably because a burst of losses was taken for a path with a small MTU. Lanes were better in nearly all these runs.
+
 ## Where the time still goes
 
 At 64×16 on one machine the sketch took 210 to 266 beside those runs. Milliseconds of each core for one step and its check:

@@ -17,8 +17,14 @@ members must choose alike, from what they all know.
 | The same, 1 MiB | 27.3 | 26.6 |
 | The same, 256 KiB from `malloc` | 10 to 14 | 24 |
 | Brinewave at 4×8, steps a second | about 500 | 643 to 661 |
+| 4 machines × 8, 8 KiB | 17 to 25 | 20 to 27 |
+| The same, 256 KiB | 389 to 463 | 307 to 408 |
+| 8 machines × 8, 8 KiB | 23 to 25 | 21 to 24 |
+| 16 machines × 8, 8 KiB | 47 to 58 | 51 to 55 |
 | 32 machines × 8, 8 KiB | 136 | 98 to 108 |
 | 32 machines × 16, 8 KiB | 495 | 325 to 410 |
+| 64 machines × 8, 8 KiB | 371 | 186 to 222 |
+| 64 machines × 16, 8 KiB | 1,703 | 640 to 833 |
 
 ## The rule
 
@@ -27,7 +33,10 @@ Ranks drive only where each has a core, a node's carriers have at most 64 connec
 - Ranks win clearly only with ordinary memory, which lanes must stage on both sides, and by a little with small blocks.
 - A plan is made to overlap with computing. A rank's progress thread then competes with the computation for its core, and its carrier
   waits for neighbours. Whether memory is the library's is local knowledge, so the members agree on it when they make the plan.
-- The bound of 64 lies between 4×8, which has 24 connections, and 32×8, which has 248. It was not swept.
+- Between machines the two are level from 4×8, with 24 connections, to 16×8, with 120. Lanes win from 32×8, with 248. The bound of 64
+  lies within that range.
+- With large blocks between few machines the rule picks the worse driver. On one machine with ordinary memory it picks the far
+  better one, and a call's members cannot know each other's memory.
 
 ## Making lanes as good for a small plan
 

@@ -110,8 +110,7 @@ TEST(Footprint, IsBoundedAfterCollectivesAndPutsToEveryRank) {
     }
     job.world().barrier();
 
-    // Its memory, socket, doorbell and timer; its engine's pidfd and kill switch; and the doorbells
-    // of the control thread and of its lane.
+    // However many lanes and neighbours it has to wake.
     EXPECT_EQ(count_descriptors() - descriptors_before, 6);
     const Bounds bounds = kBoundsByRanks.at(job.size());
     const double rank_size = static_cast<double>(bytes_beyond_heaps("/proc/self")) / kMebibyte;
