@@ -49,12 +49,12 @@ A queue shows only in late datagrams that somebody reads. With seconds of data o
 
 ## What 1.2 million schedules found
 
-Eleven seeds broke P4. `tests/sim/CMakeLists.txt` replays them.
+Twelve seeds broke P4, one of them in a later run. `tests/sim/CMakeLists.txt` replays them.
 
 | Cause | What it showed | Now |
 |---|---|---|
 | A break of under 0.5 s is no outage, so a sign of life could be dated within one | Errors after 5.06 and 7.63 s, when a cut began during a short pause | Such a date goes back to the start of the break. A lower limit for outages would end jobs on crowded machines. |
-| The clock of a node that had been paused was behind, so a late heartbeat looked new | Errors after 5.13 and 6.19 s | A reading is moved on by the time counted since it was taken. |
+| The clock of a node that had been paused was behind, so a late heartbeat looked new | Errors after 5.13, 5.16 and 6.19 s | A reading is moved on by the time that any node has counted since it was taken. |
 | Only its own engine knew which rank was paused | Six errors named the node, when a pause of 2.7 s and a queue added up, or the engine's alarm came late | Heartbeats spread the pause. |
 | An engine that woke from a pause blamed its oldest proof | One error named a node that had been paused for only 2 s | It blames itself. A draft did so whenever its echo was 3 s old, and was wrong in 2 of 28,000, where all the others had failed. |
 

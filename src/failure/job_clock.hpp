@@ -20,13 +20,19 @@ class JobClock {
   };
 
   JobClock(NodeStatus& status, Time local)
-      : wall_offset_(status.wall_offset), local_(local), counting_since_(local) {
+      : wall_offset_(status.wall_offset),
+        local_(local),
+        stopped_at_(local),
+        counting_since_(local) {
     wall_offset_.store(Time{} - local);
   }
 
   /// Of the time since the last call, `counted` goes on the clock.
   void advance(Time local, Duration counted) {
-    if (counted < local - local_) counting_since_ = local;
+    if (counted < local - local_) {
+      stopped_at_ = local_ + counted;
+      counting_since_ = local;
+    }
     local_ = local;
     now_ += counted;
   }
@@ -34,10 +40,17 @@ class JobClock {
   /// behind would date the evidence that comes with it as new.
   void merge(const Reading& other) {
     if (other.wall > reading().wall) wall_offset_.store(other.wall - local_);
-    const Reading own = reading();
-    now_ = std::max(now_, other.job + (own.wall - std::max(other.wall, own.counting_since)));
-    if (other.wall >= own.counting_since)
-      counting_since_ = std::min(counting_since_, other.counting_since - wall_offset_.load());
+    const Time taken = other.wall - wall_offset_.load();
+    const Time since = other.counting_since - wall_offset_.load();
+    if (taken >= counting_since_ && since < counting_since_) {
+      // The other node counted while this one did not.
+      now_ += std::max(counting_since_ - std::max(since, stopped_at_), Duration{});
+      counting_since_ = since;
+    }
+    const Time moved_on = other.job + (local_ - std::max(taken, counting_since_));
+    if (moved_on <= now_) return;
+    now_ = moved_on;
+    stopped_at_ = taken;
   }
 
   Time now() const { return now_; }
@@ -53,7 +66,9 @@ class JobClock {
  private:
   std::atomic<Duration>& wall_offset_;
   Time local_;
-  Time counting_since_;  ///< On the node's own clock.
+  // On the node's own clock. Any time from the first to the second is missing from `now_`.
+  Time stopped_at_;
+  Time counting_since_;
   Time now_;
 };
 
