@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cctype>
 #include <cmath>
-#include <regex>
 #include <vector>
 
 namespace brinewave {
@@ -36,8 +36,12 @@ void set_sides(Grid& grid, const std::vector<std::size_t>& sides) {
 }
 
 /// CLI11 would read a number with a leading zero as octal.
-std::string without_padding(const std::string& text) {
-  return std::regex_replace(text, std::regex(R"(^(\s*\+?)0+(?=\d))"), "$1");
+std::string without_padding(std::string text) {
+  const std::size_t first = text.find_first_not_of(" \t+");
+  while (first < text.size() && text[first] == '0' &&
+         std::isdigit(static_cast<unsigned char>(text[first + 1])) != 0)
+    text.erase(first, 1);
+  return text;
 }
 
 }  // namespace
