@@ -62,6 +62,10 @@ Two limits remain. A break of under 0.2 s looks like the gap between two beats, 
 such a break renews the lease. And stragglers from several nodes, whose successors a cut has dropped, come late
 and in order, so they count as a queue. In the error after 5.13 s they added 0.9 s.
 
+`simulate overlaps --seed 80028392` still fails, with an error after 5.71 s. A link dies one way, and 2.2 s later
+its far end sends one acknowledgment, apparently for a straggler from before the cut. The transport then starts
+its wait for an answer again. That is not forced: the wait could count from when the answered datagram left.
+
 ## Wrong guesses
 
 - That faster heartbeats near the limit would renew the lease in time. With and without, none of 10,000 schedules
