@@ -46,6 +46,12 @@ TEST(DataPath, ASignalPassesBlocksForARankThatAwaitsItBeforeItStarts) {
   }
 }
 
+/// Reads a block while it may be landing, which is a race on purpose.
+[[gnu::no_sanitize_thread]] void peek(const volatile std::uint64_t* block, std::uint64_t* copy,
+                                      std::size_t words) {
+  for (std::size_t i = 0; i < words; ++i) copy[i] = block[i];
+}
+
 TEST(DataPath, BlocksOfRanksThatAreOnTimeMoveWhileANeighbourIsLate) {
   TestJob job;
   auto signal = job.allocate<std::uint64_t>(1);
@@ -58,8 +64,11 @@ TEST(DataPath, BlocksOfRanksThatAreOnTimeMoveWhileANeighbourIsLate) {
     it.plan.start();
     for (int source = 0; job.rank() != late && source < late; ++source) {
       if (job.node_of(source) == job.node()) continue;
-      const Words block = it.receive.subspan(source * words, words);
-      EXPECT_TRUE(eventually([&] { return holds(block, {source, job.rank(), 0}); })) << source;
+      std::vector<std::uint64_t> block(words);
+      EXPECT_TRUE(eventually([&] {
+        peek(&it.receive[source * words], block.data(), words);
+        return holds(block, {source, job.rank(), 0});
+      })) << source;
     }
     if (job.rank() != late) job.atomic_add(signal.data(), 1, late);
     it.plan.wait();
