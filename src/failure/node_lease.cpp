@@ -80,7 +80,10 @@ std::vector<std::vector<std::byte>> NodeLease::beat(std::size_t most_bytes) {
   if (!victim_heard_) sign_of_life_ = vitals_.sign_of_life(clock_);
   if (node_.job.nodes == 1) proofs_[0] = std::max(proofs_[0], sign_of_life_);
   const Vitals::Pause pause = vitals_.longest_pause(clock_);
-  if (allowance_ == Duration{} && pause.until - pause.since > Limits(node_.job.silence).harmless)
+  // A rank that has died stands still too, and so seem all to an engine that has just woken.
+  if (allowance_ == Duration{} && node_.status.ended_local.load() == 0 &&
+      vitals_.last_stall() == Duration{} &&
+      pause.until - pause.since > Limits(node_.job.silence).harmless)
     pause_ = pause;
 
   std::vector<Entry> table;
