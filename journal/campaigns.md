@@ -2,6 +2,32 @@
 
 What was run on which code, and what came of it. The rules and scenarios are those of the time.
 
+## Before release 0.4.0
+
+On 64 machines of 8 cores, twice. Each schedule and seed was fresh, and the drivers had half each. No limit, judge or seed was changed.
+[An independent check](check-of-0.4.0.md) ran beside the first, also at 1,024 ranks.
+
+| Code | Simulated schedules | Violations | Real runs | With violations |
+|---|--:|--:|--:|--:|
+| Before the fixes in [lease](lease.md) | 1,203,993 | 10 | 448 | 0 |
+| After them | 1,203,909 | 13 | 448 | 3 |
+
+None was a wrong byte. The first ten are fixed. Nine of the thirteen blamed a rank for a pause when it had died or its engine had
+paused, and are fixed too. A further run found a hang, `slow_port_faults --seed 30000792`: urgent probes for a dead link filled a port of
+700 kbit/s, and the overload hid the link. That is fixed. The last two fixes had only a small campaign. These still fail, outside CI:
+
+| Replay | Violation | Reading |
+|---|---|---|
+| `simulate overlaps --seed 80028392` | P4: 5.71 s | An acknowledgment of a straggler restarts the wait on a dead link. It should count from when that datagram left. |
+| `simulate in_turn --seed 24700931` | P4: 5.04 s | Not looked into |
+| `simulate overlaps --seed 23801358` | P7 | A link that is cut for 3.3 s ends the job after about 2 s, right after two other faults. |
+| `simulate short_queue --seed 22100001`, 25400007 | A queue of 287 and 266 ms, where 250 are allowed | Not looked into |
+| `simulate overhead --seed 3` | 10.8% more datagrams than blocks, where 10% are allowed | A cold start at 32×8, with one lane and 2 ms of delay |
+| `faults.py run pauses_in_turn --driver ranks --seed 90203`, 90427 | P4: 5.01 to 5.08 s | Only the victim's own rank is late. Probably its node's clock stands still while that only rank is paused and the node is cut off. |
+| `faults.py run drop_large_link --driver lanes --seed 90242` | P4: 7.27 s | Probably no call needed large datagrams on that link at first. The checker counts from the fault. |
+
+Two more were in the first campaign of `unseen_queue`. Both soaks were repeated only at the length that CI gives them.
+
 ## Before release 0.3.0
 
 On bb41ba1, on one machine with 32 cores, at load averages of 89 to 537. The soaks and the simulator ran
