@@ -1,11 +1,72 @@
 # The all-to-all against its aims
 
+## Version 0.4.0
+
+Commit `0c63949`, as medians of three rounds, in ms. A ratio is the peer's time over ours, and *movers* is the sketch.
+[blocks-are-puts](blocks-are-puts.md#where-the-time-still-goes) has the profile of the misses at 64×16 and 16×16. That of 1 MiB at 4×8 was
+not profiled: 0.3.0 misses it alike, and lanes were no faster. A short build ran beside the first round of the first row.
+
+| Case | Landfall | Peer | Its time | Ratio | Aim |
+|---|--:|---|--:|---|---|
+| main-1024 | 310.889 | movers | 243.819 | 0.76 (0.75–0.78) | 0.85, missed |
+| main-256 | 22.991 | landfall@b249408 | 20.250 | 0.88 (0.81–1.08) | 0.95, missed |
+| main-256-64k | 148.174 | landfall@b249408 | 172.082 | 1.12 (0.95–1.17) | 0.95 |
+| main-32-1m | 38.439 | landfall@b249408 | 28.116 | 0.75 (0.73–0.75) | 0.95, missed |
+| main-links | 76.764 | movers | 76.943 | 1.00 (0.96–1.02) | 0.93 |
+| main-slow-node | 221.735 | movers | 219.208 | 0.99 (0.98–1.00) | 0.93 |
+| main-brinewave | 1.559 | brinewave@b249408 | 1.612 | 1.00 (0.98–1.08) | 0.95 |
+| scale-1024 | 339.080 | mpich-tcp-leaders | 1013.541 | 2.98 (2.85–3.37) | 3.0, missed |
+| scale-256 | 22.877 | openmpi-ucx | 81.666 | 3.15 (3.11–3.66) | 2.8 |
+| core-8k | 0.398 | openmpi-tcp | 0.553 | 1.39 (1.29–1.62) | 1.35 |
+| core-8k-clean | 0.307 | openmpi-tcp | 0.525 | 1.71 (1.40–1.87) | 1.8, missed |
+| core-8k-batched | 0.311 | mpich-ucx-leaders | 0.314 | 1.01 (0.82–1.08) | 1.0 |
+| core-8k-mtu1500 | 0.376 | openmpi-tcp | 0.621 | 1.70 (1.39–1.77) | 1.35 |
+| core-64k | 2.132 | mpich-ucx | 2.225 | 1.03 (1.02–1.04) | 1.2, missed |
+| core-1m | 30.370 | mpich-ucx-put | 33.379 | 1.10 (1.06–1.30) | 1.45, missed |
+| node-8k | 0.093 | openmpi-tcp | 0.156 | 1.62 (1.39–1.90) | 2.0, missed |
+| node-1m | 10.897 | openmpi-tcp | 19.055 | 1.81 (1.13–1.96) | 1.5, noisy |
+| late-8k | 0.858 | openmpi-tcp | 0.788 | 0.93 (0.86–0.93) | 1.0, missed |
+| malloc-8k | 0.384 | openmpi-ucx | 0.543 | 1.41 (1.10–1.50) | 1.1 |
+| malloc-256k | 10.052 | openmpi-ucx | 10.370 | 1.01 (0.99–1.07) | 1.0 |
+| preload-8k | 0.399 | openmpi-tcp | 0.534 | 1.30 (1.27–1.43) | 1.0 |
+| link-64k | 10.845 | mpich-ucx | 13.061 | 1.20 (1.18–1.22) | 1.05 |
+
+Against 0.3.0, where the aim is no loss. The three misses are small steps that ranks drive, and each range reaches 1.
+
+| Case | Landfall | Peer | Its time | Ratio | Aim |
+|---|--:|---|--:|---|---|
+| core-8k | 0.343 | landfall@a94df96 | 0.358 | 0.99 (0.94–1.14) | 0.92 |
+| core-8k-clean | 0.334 | landfall@a94df96 | 0.309 | 0.92 (0.86–1.11) | 0.92 |
+| core-8k-batched | 0.334 | landfall@a94df96 | 0.326 | 0.98 (0.89–1.01) | 0.92 |
+| core-8k-mtu1500 | 0.454 | landfall@a94df96 | 0.421 | 0.92 (0.84–1.01) | 0.92, missed |
+| core-16x2-clean | 0.548 | landfall@a94df96 | 0.488 | 0.96 (0.88–1.01) | 0.92 |
+| core-64k | 2.668 | landfall@a94df96 | 2.402 | 0.90 (0.78–1.07) | 0.92, missed |
+| core-1m | 27.442 | landfall@a94df96 | 30.216 | 1.00 (0.99–1.12) | 0.92 |
+| node-8k | 0.094 | landfall@a94df96 | 0.093 | 0.99 (0.89–1.12) | 0.92 |
+| node-1m | 13.434 | landfall@a94df96 | 13.586 | 1.01 (0.96–1.11) | 0.92 |
+| free-8k | 0.548 | landfall@a94df96 | 0.536 | 0.96 (0.88–1.15) | 0.92 |
+| late-8k | 0.855 | landfall@a94df96 | 0.844 | 0.98 (0.96–1.02) | 0.92 |
+| late-256k | 15.238 | landfall@a94df96 | 15.207 | 1.00 (0.98–1.11) | 0.92 |
+| late-16x16 | 36.804 | landfall@a94df96 | 52.864 | 1.43 (1.40–1.62) | 0.92 |
+| link-8k | 1.361 | landfall@a94df96 | 1.369 | 1.01 (0.98–1.04) | 0.92 |
+| link-64k | 10.737 | landfall@a94df96 | 10.516 | 0.98 (0.92–0.99) | 0.92 |
+| link-late-64k | 13.053 | landfall@a94df96 | 12.815 | 0.97 (0.96–0.99) | 0.92 |
+| link-shallow-64k | 11.375 | landfall@a94df96 | 10.508 | 0.93 (0.90–0.93) | 0.92 |
+| malloc-8k | 0.354 | landfall@a94df96 | 0.365 | 1.04 (1.02–1.14) | 0.92 |
+| malloc-256k | 10.098 | landfall@a94df96 | 9.952 | 0.99 (0.85–1.04) | 0.92 |
+| preload-8k | 0.431 | preload@a94df96 | 0.409 | 0.83 (0.82–1.05) | 0.92, missed |
+| preload-256k | 8.693 | preload@a94df96 | 8.359 | 0.96 (0.86–1.17) | 0.92 |
+| preload-node | 6.989 | preload@a94df96 | 7.590 | 1.02 (1.01–1.16) | 0.92 |
+
+Not run: 64×16 with offload off, preload-16x16, and beside MPI the cases that only the second table has.
+
+## Version 0.3.0
+
 **Problem.** The earlier figures, at the end of this page, came mostly from ranks that enter together and share
 cores. Models have a core for each rank, late ranks, slow links and ordinary memory. So 25 cases each got an
-aim: the best MPI's time over ours. **3 of the 25 meet their aim.** [Performance](../docs/performance.md) has the
-medians and the method.
+aim: the best MPI's time over ours. **3 of the 25 meet their aim.**
 
-## Every run
+### Every run
 
 Commit `a6c3619`, in three rounds, with `b249408` before each. A figure is p50/p99 in ms, or mean/p99 where
 ranks run free. A dash is a run that gave no figure. No run had a wrong block. An aim counts as met only if
