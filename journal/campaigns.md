@@ -14,7 +14,8 @@ On 64 machines of 8 cores, twice. Each schedule and seed was fresh, and the driv
 
 None was a wrong byte. The first ten are fixed. Nine of the thirteen blamed a rank for a pause when it had died or its engine had
 paused, and are fixed too. A further run found a hang, `slow_port_faults --seed 30000792`: urgent probes for a dead link filled a port of
-700 kbit/s, and the overload hid the link. That is fixed. The last two fixes had only a small campaign. These still fail, outside CI:
+700 kbit/s, and the overload hid the link. That is fixed. The last two fixes had only 27,000 schedules, CTest, and
+21 independent real runs, one of them at 1,024 ranks, all without a violation. These still fail, outside CI:
 
 | Replay | Violation | Reading |
 |---|---|---|
@@ -26,7 +27,7 @@ paused, and are fixed too. A further run found a hang, `slow_port_faults --seed 
 | `faults.py run pauses_in_turn --driver ranks --seed 90203`, 90427 | P4: 5.01 to 5.08 s | Only the victim's own rank is late. Probably its node's clock stands still while that only rank is paused and the node is cut off. |
 | `faults.py run drop_large_link --driver lanes --seed 90242` | P4: 7.27 s | Probably no call needed large datagrams on that link at first. The checker counts from the fault. |
 
-Two more were in the first campaign of `unseen_queue`. Both soaks were repeated only at the length that CI gives them.
+`unseen_queue` fails 2 of 2,000 schedules. Both soaks were repeated only at the length that CI gives them.
 
 ## Before release 0.3.0
 
