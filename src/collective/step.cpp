@@ -152,8 +152,8 @@ bool Step::leave() {
 void Step::settle(Time now) {
   if (state_ == State::closing) leave();
   if (state_ < State::entered || state_ >= State::closing || learn_decision()) return;
-  if (std::optional<VoteMessage> commit = find_in_verdict(parts_.node.status, id()))
-    finish(std::move(*commit), now);
+  if (std::optional<VoteMessage> decision = find_in_verdict(parts_.node.status, id()))
+    finish(std::move(*decision), now);
 }
 
 bool Step::is_background() const {

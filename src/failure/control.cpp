@@ -90,16 +90,17 @@ bool Control::on_leaving(int node, Bytes message) {
   if (!decision || !decision->commits() || decision->header.arguments.operation != Operation::leave)
     return false;
   know_of_leaving_.insert(node);
-  on_commit(*decision);
+  on_decision(*decision);
   return true;
 }
 
 void Control::read_logs() {
-  ledger_.read_logs([this](const VoteMessage& decision) { on_commit(decision); });
+  ledger_.read_logs([this](const VoteMessage& decision) { on_decision(decision); });
 }
 
-void Control::on_commit(const VoteMessage& decision) {
+void Control::on_decision(const VoteMessage& decision) {
   agreement_.remember(decision, lease_.clock().now());
+  if (!decision.commits()) return;
   const Operation operation = decision.header.arguments.operation;
   if (operation == Operation::join) lease_.end_start_up();
   if (operation != Operation::leave || leaving_) return;
@@ -166,7 +167,7 @@ void Control::settle() {
   if (settled_at_ == kNever) {
     if (!agreement_.has_joined() || (!is_agreed && age < limits_.verdict)) return;
     settled_at_ = now_;
-    ledger_.publish_verdict(agreement_.commits());
+    ledger_.publish_verdict(agreement_.decisions());
   }
   for (int lane = 0; lane < node_.job.lanes; ++lane) {
     if (node_.status.threads[lane].halted.load() != 0) continue;

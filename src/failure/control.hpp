@@ -35,7 +35,7 @@ class Control {
   void post(Kind kind, std::span<const int> nodes, Bytes payload);
   bool on_leaving(int node, Bytes message);
   void read_logs();
-  void on_commit(const VoteMessage& decision);
+  void on_decision(const VoteMessage& decision);
   void on_alarm(int sender, Bytes alarm);
   void beat();
   void raise(const Cause& cause);

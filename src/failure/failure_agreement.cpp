@@ -20,7 +20,7 @@ constexpr Duration kLinger = 10 * kFloodPeriod;
 constexpr std::uint32_t kMostUnanswered = 8;
 
 /// An alarm is a run of these, each followed by what it names.
-enum class Item : std::uint8_t { cause, summary, question, commit };
+enum class Item : std::uint8_t { cause, summary, question, decision };
 
 }  // namespace
 
@@ -31,18 +31,18 @@ FailureAgreement::FailureAgreement(const JobMap& job, int self, std::size_t most
 
 void FailureAgreement::remember(const VoteMessage& decision, Time now) {
   // Every member has finished the plan's steps, and nobody waits for a farewell.
-  if (decision.header.arguments.planning == kFarewell) {
-    last_commits_.erase(decision.header.id.context);
+  if (decision.commits() && decision.header.arguments.planning == kFarewell) {
+    last_decisions_.erase(decision.header.id.context);
     return;
   }
   if (fates_.contains(decision.header.id)) learn(decision);
   // A contact's word of the last step may come before the ranks' logs of earlier ones are read.
-  Memory& last = last_commits_[decision.header.id.context];
+  Memory& last = last_decisions_[decision.header.id.context];
   if (decision.header.id.step >= last.decision.header.id.step) last = {decision, now};
 }
 
 void FailureAgreement::forget_older_than(Time time) {
-  std::erase_if(last_commits_, [&](const auto& entry) { return entry.second.when < time; });
+  std::erase_if(last_decisions_, [&](const auto& entry) { return entry.second.when < time; });
 }
 
 std::optional<Cause> FailureAgreement::cause_in(Bytes alarm) const {
@@ -72,15 +72,15 @@ void FailureAgreement::ask(const StepId& id) {
   if (!fates_.try_emplace(id, Fate{{}, version_ + 1}).second) return;
   state_.digest += hash_of(id.context, id.step, 0);
   on_change();
-  const auto known = last_commits_.find(id.context);
-  if (known != last_commits_.end() && known->second.decision.header.id == id)
+  const auto known = last_decisions_.find(id.context);
+  if (known != last_decisions_.end() && known->second.decision.header.id == id)
     learn(known->second.decision);
 }
 
 /// Call after ask().
 void FailureAgreement::learn(const VoteMessage& decision) {
   Fate& fate = fates_.at(decision.header.id);
-  if (fate.commit) return;
+  if (fate.decision) return;
   fate = {decision, version_ + 1};
   state_.digest += hash_of(decision.header.id.context, decision.header.id.step, 1);
   on_change();
@@ -121,7 +121,7 @@ void FailureAgreement::receive(int sender, Bytes alarm, Time now) {
       ask(*id);
     } else {
       const std::optional<VoteMessage> decision = VoteMessage::read(alarm);
-      if (!decision || !decision->commits()) return;
+      if (!decision || decision->header.is_last == 0) return;
       ask(decision->header.id);
       learn(*decision);
     }
@@ -183,9 +183,9 @@ std::vector<std::vector<std::byte>> FailureAgreement::write_steps(int newer_than
   for (const auto& [id, fate] : fates_) {
     if (fate.version <= newer_than) continue;
     std::vector<std::byte> item;
-    append(item, bytes_of(fate.commit ? Item::commit : Item::question));
-    if (fate.commit) {
-      fate.commit->write(item);
+    append(item, bytes_of(fate.decision ? Item::decision : Item::question));
+    if (fate.decision) {
+      fate.decision->write(item);
     } else {
       append(item, bytes_of(id));
     }
@@ -201,10 +201,10 @@ std::vector<std::vector<std::byte>> FailureAgreement::write_steps(int newer_than
   return messages;
 }
 
-std::vector<VoteMessage> FailureAgreement::commits() const {
+std::vector<VoteMessage> FailureAgreement::decisions() const {
   std::vector<VoteMessage> decisions;
   for (const auto& [id, fate] : fates_) {
-    if (fate.commit) decisions.push_back(*fate.commit);
+    if (fate.decision) decisions.push_back(*fate.decision);
   }
   return decisions;
 }

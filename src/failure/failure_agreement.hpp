@@ -9,7 +9,7 @@
 
 namespace landfall {
 
-/// After an alarm, gives all survivors the same answer on which steps were committed.
+/// After an alarm, gives all survivors the same answer on which steps were decided, and how.
 ///
 /// Each engine floods a state that only grows: the members, which are the nodes that any member had
 /// in touch when it halted; the steps whose fate some member needs; and the decisions that any had
@@ -21,7 +21,7 @@ class FailureAgreement {
 
   FailureAgreement(const JobMap& job, int self, std::size_t most_bytes);
 
-  /// Keeps a commit for as long as another engine could still be waiting for it.
+  /// Keeps a decision for as long as another engine could still be waiting for it.
   void remember(const VoteMessage& decision, Time now);
   void forget_older_than(Time time);
 
@@ -29,7 +29,7 @@ class FailureAgreement {
   void raise(const Cause& cause, const std::vector<int>& in_touch, Time now);
 
   // Call these after raise().
-  /// Call once all of the node's commits are remembered.
+  /// Call once all of the node's decisions are remembered.
   void join(const std::vector<StepId>& undecided);
   void receive(int sender, Bytes alarm, Time now);
   /// The deadline is near. News from a member that comes back now could reach only some of us.
@@ -41,13 +41,13 @@ class FailureAgreement {
   bool raised() const { return cause_.has_value(); }
   bool has_joined() const { return has_joined_; }
   const Cause& cause() const { return *cause_; }
-  std::vector<VoteMessage> commits() const;
+  std::vector<VoteMessage> decisions() const;
 
  private:
   using Nodes = std::bitset<kMaxNodes>;
 
   struct State {
-    std::uint64_t digest = 0;  ///< Of the steps, and of which are known to be committed.
+    std::uint64_t digest = 0;  ///< Of the steps, and of which are known to be decided.
     Nodes members;
     Nodes holders;  ///< The members that have held this very state.
   };
@@ -60,7 +60,7 @@ class FailureAgreement {
   };
 
   struct Fate {
-    std::optional<VoteMessage> commit;
+    std::optional<VoteMessage> decision;
     int version = 0;  ///< That of the state which first had it so.
   };
 
@@ -91,7 +91,7 @@ class FailureAgreement {
   int self_;
   std::size_t most_bytes_;
   std::map<int, Contact> contacts_;
-  std::map<std::uint64_t, Memory> last_commits_;  ///< By context: no member is two steps behind.
+  std::map<std::uint64_t, Memory> last_decisions_;  ///< By context: nobody is two steps behind.
 
   std::optional<Cause> cause_;
   std::map<StepId, Fate> fates_;

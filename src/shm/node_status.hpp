@@ -132,7 +132,7 @@ struct NodeStatus {
   /// Until when the network profile's rate limit holds the node's link.
   alignas(kCacheLine) std::atomic<Time> uplink_busy_until;
 
-  /// Once settled: the decisions of committed steps that a rank may not know of.
+  /// Once settled: the decisions that a rank may not know of.
   alignas(kCacheLine) std::atomic<std::uint64_t> verdict_bytes;
   std::array<std::byte, 1 << 20> verdict;
 };

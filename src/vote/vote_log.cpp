@@ -36,7 +36,7 @@ bool VoteLogWriter::write(Bytes record, bool is_urgent) {
   return !node_.has_halted();
 }
 
-void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_commit) {
+void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_decision) {
   for (std::size_t local = 0; local < node_.ranks.size(); ++local) {
     std::vector<VoteMessage>& unshown = unshown_[local];
     records_.clear();
@@ -47,7 +47,7 @@ void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_com
         in_doubt_[id.context] = id.step;
       } else if (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
         in_doubt_.erase(decision->header.id.context);
-        if (decision->commits()) on_commit(unshown.emplace_back(std::move(*decision)));
+        on_decision(unshown.emplace_back(std::move(*decision)));
       }
     }
     if (unshown.size() > 1 && !node_.has_halted())
@@ -62,14 +62,14 @@ std::vector<StepId> VoteLedger::undecided() const {
   return steps;
 }
 
-void VoteLedger::publish_verdict(std::span<const VoteMessage> commits) const {
+void VoteLedger::publish_verdict(std::span<const VoteMessage> decisions) const {
   NodeStatus& status = node_.status;
   std::vector<std::byte> verdict;
   for (const std::vector<VoteMessage>& of_rank : unshown_) {
-    for (const VoteMessage& commit : of_rank) commit.write(verdict);
+    for (const VoteMessage& decision : of_rank) decision.write(verdict);
   }
-  for (const VoteMessage& commit : commits) {
-    if (in_doubt_.contains(commit.header.id.context)) commit.write(verdict);
+  for (const VoteMessage& decision : decisions) {
+    if (in_doubt_.contains(decision.header.id.context)) decision.write(verdict);
   }
   verdict.resize(std::min(verdict.size(), status.verdict.size()));
   std::ranges::copy(verdict, status.verdict.begin());

@@ -24,7 +24,7 @@ class VoteLogWriter {
 
   // Each returns false if the node has halted, and the leader must not go on.
 
-  /// The node's last vote is about to leave, so others may commit the step.
+  /// The node's last vote is about to leave, so others may decide the step.
   bool note_vote(const StepId& id);
   bool note_decision(const VoteMessage& decision);
 
@@ -40,16 +40,16 @@ class VoteLedger {
  public:
   explicit VoteLedger(const Node& node) : node_(node), unshown_(node.ranks.size()) {}
 
-  void read_logs(const std::function<void(const VoteMessage&)>& on_commit);
-  /// The steps that may have been committed without this node hearing of it.
+  void read_logs(const std::function<void(const VoteMessage&)>& on_decision);
+  /// The steps that may have been decided without this node hearing of it.
   std::vector<StepId> undecided() const;
-  /// Tells the ranks which of their open steps were committed, given those that others know of.
-  void publish_verdict(std::span<const VoteMessage> commits) const;
+  /// Tells the ranks how their open steps were decided, given the decisions that others know of.
+  void publish_verdict(std::span<const VoteMessage> decisions) const;
 
  private:
   const Node& node_;
   std::map<std::uint64_t, std::uint64_t> in_doubt_;  ///< Steps, by context.
-  /// By local rank: the commits that it may not have shown to the node's other ranks. That is its
+  /// By local rank: the decisions that it may not have shown to the node's other ranks. That is its
   /// last one, and from the halt on, when it shows none, the last of each team or plan.
   std::vector<std::vector<VoteMessage>> unshown_;
   std::vector<std::byte> records_;

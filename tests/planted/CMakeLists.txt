@@ -69,12 +69,12 @@ plant(resend_from_reused_source CAUGHT_AS P3 SUITES weather EDITS
       "piece.kind == Kind::put ? planted::reread_source(piece.data.data()) : void()")
 
 plant(success_after_timeout CAUGHT_AS "P[156]" SUITES faults EDITS
-      failure/control.cpp "agreement_.commits()" "planted::presume_committed(ledger_.undecided())")
+      failure/control.cpp "agreement_.decisions()" "planted::presume_committed(ledger_.undecided())")
 
 # More, for the promises and mechanisms that those leave alone.
 
 plant(no_verdict CAUGHT_AS P6 SUITES faults EDITS
-      failure/control.cpp "agreement_.commits()" "std::vector<VoteMessage>()")
+      failure/control.cpp "agreement_.decisions()" "std::vector<VoteMessage>()")
 
 plant(lanes_outlive_the_error CAUGHT_AS P4 SUITES faults EDITS
       engine/lane.cpp "halted_ = true" "halted_ = false")

@@ -101,19 +101,20 @@ TEST_F(LeaseOfNode, CountsOnlyDatagramsThatComeLateAndInOrder) {
   EXPECT_EQ(lane_.late_ms.get(), 3000);
 }
 
-/// Three engines after an alarm. Only the last knows that a step in doubt was committed.
+/// Three engines after an alarm. Only the last knows how a step in doubt was decided.
 class Verdict : public testing::Test {
  protected:
   static constexpr StepId kStep{1, 7};
 
-  void raise(const std::vector<int>& in_touch) {
-    VoteMessage commit{vote_for({.operation = Operation::barrier}), {}};
-    commit.header.id = kStep;
-    commit.header.voter = 0;
-    commit.header.is_last = 1;
+  void raise(const std::vector<int>& in_touch, const Arguments& arguments = {},
+             int dissenter = -1) {
+    VoteMessage decision{vote_for(arguments), {}};
+    decision.header.id = kStep;
+    decision.header.dissenter = dissenter;
+    decision.header.is_last = 1;
     for (int node = 0; node < 3; ++node) {
       FailureAgreement& engine = engines_.emplace_back(fake_.job, node, 1024);
-      if (node == 2) engine.remember(commit, fake_.now);
+      if (node == 2) engine.remember(decision, fake_.now);
       engine.raise({Code::rank_died, 0, 0, {}}, in_touch, fake_.now);
       engine.join(std::vector(node == 2 ? 0 : 1, kStep));
     }
@@ -139,7 +140,16 @@ TEST_F(Verdict, WaitsForAMemberHoweverLateItIs) {
   raise({0, 1, 2});
   EXPECT_FALSE(run(1min, 2));
   EXPECT_TRUE(run(1s, 3));
-  for (const FailureAgreement& engine : engines_) EXPECT_EQ(engine.commits().size(), 1);
+  for (const FailureAgreement& engine : engines_) EXPECT_EQ(engine.decisions().size(), 1);
+}
+
+TEST_F(Verdict, CarriesAMismatchEvenWithAFarewell) {
+  raise({0, 1, 2}, {.planning = kFarewell}, 3);
+  EXPECT_TRUE(run(1s, 3));
+  for (const FailureAgreement& engine : engines_) {
+    ASSERT_EQ(engine.decisions().size(), 1);
+    EXPECT_EQ(engine.decisions()[0].header.dissenter, 3);
+  }
 }
 
 TEST_F(Verdict, IsNotCutShortByAMemberThatSettlesAlone) {
@@ -154,7 +164,7 @@ TEST_F(Verdict, IsNotCutShortByAMemberThatSettlesAlone) {
 TEST_F(Verdict, TakesNoNewsFromANodeThatWasOutOfTouch) {
   raise({0, 1});
   EXPECT_TRUE(run(1s, 3));
-  EXPECT_TRUE(engines_[0].commits().empty() && engines_[1].commits().empty());
+  EXPECT_TRUE(engines_[0].decisions().empty() && engines_[1].decisions().empty());
 }
 
 TEST_F(Verdict, TakesNoNewsFromAMemberThatComesBackAtTheDeadline) {
@@ -162,7 +172,7 @@ TEST_F(Verdict, TakesNoNewsFromAMemberThatComesBackAtTheDeadline) {
   run(1s, 2);
   for (FailureAgreement& engine : engines_) engine.refuse_latecomers();
   run(1s, 3);
-  EXPECT_TRUE(engines_[0].commits().empty() && engines_[1].commits().empty());
+  EXPECT_TRUE(engines_[0].decisions().empty() && engines_[1].decisions().empty());
 }
 
 }  // namespace

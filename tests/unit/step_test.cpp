@@ -37,6 +37,19 @@ class StepHandler : public testing::Test {
     if (local != 0) fake_.pass_rank(local);
     return of_kind(Kind::message, fake_.pass_rank(0));
   }
+  /// Takes the step as far as this node's closing vote on a mismatch. Returns the others'.
+  std::array<VoteMessage, 2> disagree() {
+    vote_locally(0, 1);
+    vote_locally(1, 1);
+    std::array votes = {vote_of(1, 1), vote_of(2, 1)};
+    votes[1].header.dissenter = 5;
+    votes[1].header.value_bytes = 0;
+    votes[1].values.clear();
+    for (const int node : {1, 2}) hand(node, 0, votes[node - 1]);
+    fake_.pass_rank(1);
+    for (VoteMessage& vote : votes) vote.header.phase = Phase::commit;
+    return votes;
+  }
   /// The local ranks stay alive meanwhile.
   void wait(Duration duration) {
     for (const Time end = fake_.now + duration; fake_.now < end; fake_.now += kBeatPeriod) {
@@ -84,21 +97,35 @@ TEST_F(StepHandler, AVoteForAnotherStepPhaseOrRoundDecidesNothing) {
 }
 
 TEST_F(StepHandler, AMismatchNamesTheDissenterAndWaitsForTheClosingVote) {
-  vote_locally(0, 1);
-  vote_locally(1, 1);
-  std::array votes = {vote_of(1, 1), vote_of(2, 1)};
-  votes[1].header.dissenter = 5;
-  votes[1].header.value_bytes = 0;
-  votes[1].values.clear();
-  for (const int node : {1, 2}) hand(node, 0, votes[node - 1]);
-  fake_.pass_rank(1);
+  const std::array votes = disagree();
   for (const int node : {1, 2}) {
     EXPECT_FALSE(is_decided());
-    votes[node - 1].header.phase = Phase::commit;
     hand(node, 1, votes[node - 1]);
   }
   ASSERT_TRUE(is_decided());
   EXPECT_EQ(steps_[0]->decision().header.dissenter, 5);
+}
+
+TEST_F(StepHandler, AMismatchThatAnAlarmOvertakesComesWithTheVerdict) {
+  const std::array votes = disagree();
+  hand(1, 1, votes[0]);
+  // The node halts within the pass that decides, so the leader logs the decision and shows none.
+  Message payload;
+  votes[1].write(payload);
+  Progress& leader = fake_.ranks[0].progress;
+  ASSERT_TRUE(leader.begin(fake_.now));
+  leader.receive(fake_.sealed_for_rank(4, 0, {.kind = Kind::message, .number = 1}, payload), {});
+  fake_.status.ended_local = 2;
+  fake_.pass(control_);
+  leader.advance();
+  EXPECT_FALSE(is_decided());
+
+  fake_.status.threads[0].halted = 1;
+  wait(std::chrono::seconds(6));
+  for (const Step* step : steps_) {
+    ASSERT_EQ(step->state(), Step::State::decided);
+    EXPECT_EQ(step->decision().header.dissenter, 5);
+  }
 }
 
 TEST_F(StepHandler, AfterAMinuteItSaysOnceWhoWaitsForWhom) {
