@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <iostream>
 
 #include "harness.hpp"
@@ -13,13 +14,17 @@ namespace fs = std::filesystem;
 
 constexpr std::int64_t kMebibyte = 1 << 20;
 
-/// The number after `key`, or 0.
-std::int64_t read_figure(const fs::path& path, std::string_view key) {
+/// The rest of the line that starts with `key`, or "0".
+std::string read_line(const fs::path& path, std::string_view key) {
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
-    if (line.starts_with(key)) return std::stoll(line.substr(key.size()));
+    if (line.starts_with(key)) return line.substr(key.size());
   }
-  return 0;
+  return "0";
+}
+
+std::int64_t read_figure(const fs::path& path, std::string_view key) {
+  return std::stoll(read_line(path, key));
 }
 
 std::int64_t count_descriptors() {
@@ -49,49 +54,75 @@ std::int64_t bytes_beyond_heaps(const fs::path& process) {
   return kibibytes << 10;
 }
 
-std::int64_t nanoseconds_on_cpu(const fs::path& process) {
-  std::int64_t total = 0;
-  for (const fs::path& task : fs::directory_iterator(process / "task")) {
-    total += read_figure(task / "schedstat", "");
+/// What the threads of a process, other than the caller, have done so far.
+struct Activity {
+  explicit Activity(const fs::path& process) {
+    for (const fs::path& task : fs::directory_iterator(process / "task")) {
+      if (task.filename() == std::to_string(gettid())) continue;
+      sleeps += read_figure(task / "status", "voluntary_ctxt_switches:");
+      on_cpu += std::chrono::nanoseconds(read_figure(task / "schedstat", ""));
+      all_asleep &= read_line(task / "status", "State:\t").starts_with('S');
+    }
   }
-  return total;
+
+  std::chrono::steady_clock::time_point at = std::chrono::steady_clock::now();
+  std::int64_t sleeps = 0;
+  std::chrono::nanoseconds on_cpu{};
+  bool all_asleep = true;
+};
+
+struct Load {
+  double wakeups_a_second = 0;
+  double percent_of_a_core = 0;
+};
+
+Load measure_load(const fs::path& process) {
+  std::this_thread::sleep_for(milliseconds(500));  // The last step's timers run out.
+  const Activity before(process);
+  std::this_thread::sleep_for(milliseconds(2000));
+  const Activity after(process);
+  EXPECT_TRUE(eventually([&] { return Activity(process).all_asleep; })) << process << " spins";
+  const std::chrono::duration<double> time = std::chrono::steady_clock::now() - before.at;
+  return {static_cast<double>(after.sleeps - before.sleeps) / time.count(),
+          100 * (after.on_cpu - before.on_cpu) / time};
+}
+
+/// While all wait in a barrier for rank 0, which enters once all have measured.
+Load measure_idle_load(const Job& job, const fs::path& process) {
+  auto load = std::async(std::launch::async, [&] {
+    const Load measured = measure_load(process);
+    bootstrap()->allgather("");
+    return measured;
+  });
+  if (job.rank() == 0) load.wait();
+  job.world().barrier();
+  return load.get();
 }
 
 /// The table under "Limits" in docs/api.md.
 struct Bounds {
   double rank_mebibytes;
   double engine_mebibytes;
-  double percent_of_a_core = 1;
+  double rank_wakeups;
+  double engine_wakeups;
 };
-const std::map<int, Bounds> kBoundsByRanks = {{4, {3, 6}}, {64, {4, 48}}};
+const std::map<int, Bounds> kBoundsByRanks = {{4, {3, 6, 30, 60}}, {64, {4, 48, 60, 120}}};
 
-void expect_at_most(const Job& job, const char* what, double value, double bound) {
-  EXPECT_LE(value, bound) << what;
+void print_highest(const Job& job, const std::string& what, double value) {
   value = job.world().allreduce(value, Reduction::max);
   if (job.rank() == 0) std::cout << what << ": " << value << '\n';
 }
 
-/// Percent of a core for this rank and for its engine, while all wait in a barrier for rank 0.
-std::array<double, 2> measure_idle_load(const Job& job) {
-  constexpr milliseconds kSettling(500);
-  constexpr milliseconds kMeasured(2000);
-  const std::array<fs::path, 2> processes = {"/proc/self", own_engine()};
-  std::array<double, 2> load{};
-  std::jthread meter([&] {
-    std::this_thread::sleep_for(kSettling);
-    const auto start = std::chrono::steady_clock::now();
-    const std::array before = {nanoseconds_on_cpu(processes[0]), nanoseconds_on_cpu(processes[1])};
-    std::this_thread::sleep_for(kMeasured);
-    for (std::size_t i = 0; i < load.size(); ++i) {
-      const std::chrono::nanoseconds used(nanoseconds_on_cpu(processes[i]) - before[i]);
-      load[i] = 100.0 * used / (std::chrono::steady_clock::now() - start);
-    }
-  });
-  if (job.rank() == 0) std::this_thread::sleep_for(kMeasured + 2 * kSettling);
-  job.world().barrier();
-  meter.join();
-  job.world().barrier();
-  return load;
+void expect_at_most(const Job& job, const std::string& what, double value, double bound) {
+  EXPECT_LE(value, bound) << what;
+  print_highest(job, what, value);
+}
+
+/// The time that a wake-up takes is the machine's, so only their number has a bound.
+void expect_idle(const Job& job, const std::string& who, const fs::path& process, double wakeups) {
+  const Load load = measure_idle_load(job, process);
+  expect_at_most(job, "wake-ups a second, " + who, load.wakeups_a_second, wakeups);
+  print_highest(job, "% of a core, " + who, load.percent_of_a_core);
 }
 
 TEST(Footprint, IsBoundedAfterCollectivesAndPutsToEveryRank) {
@@ -117,9 +148,8 @@ TEST(Footprint, IsBoundedAfterCollectivesAndPutsToEveryRank) {
     const double engine_size = static_cast<double>(bytes_beyond_heaps(own_engine())) / kMebibyte;
     expect_at_most(job, "MiB of a rank", rank_size, bounds.rank_mebibytes);
     expect_at_most(job, "MiB of an engine", engine_size, bounds.engine_mebibytes);
-    const auto [rank_load, engine_load] = measure_idle_load(job);
-    expect_at_most(job, "% of a core, waiting rank", rank_load, bounds.percent_of_a_core);
-    expect_at_most(job, "% of a core, idle engine", engine_load, bounds.percent_of_a_core);
+    expect_idle(job, "waiting rank", "/proc/self", bounds.rank_wakeups);
+    expect_idle(job, "idle engine", own_engine(), bounds.engine_wakeups);
   }
   EXPECT_EQ(count_descriptors(), descriptors_before);
 }
