@@ -24,7 +24,7 @@ const EngineConfig& own_config() {
 /// A put from node 1 to the first rank of node 0, with a number that has not been used.
 Message make_put(const JobKey& key, int thread, Header header = {.kind = Kind::put}) {
   const Message payload(64, std::byte{0xee});
-  header.number = 3000;
+  header.number += 3000;
   seal(header, payload, key, 1, 0, thread);
   Message message;
   append(message, bytes_of(header));
@@ -87,8 +87,16 @@ TEST(Strays, ChangeNothingAndAreCounted) {
 
   // The strays above differ from one that lands in nothing but their flaw.
   if (job.rank() == 0) {
-    send_to_own_engine(make_put(own_config().job.key, 0), 0);
+    const JobKey& key = own_config().job.key;
+    // A block for a region that is not open may only be early. It is not counted, and never lands.
+    Header block{.kind = Kind::put, .number = 1, .address = {.region = 12345, .offset = 64}};
+    send_to_own_engine(make_put(key, 0, block), 0);
+    block.number = 2;
+    block.flags = kEager;
+    send_to_own_engine(make_put(key, 0, block), 0);
+    send_to_own_engine(make_put(key, 0), 0);
     EXPECT_EQ(job.wait_until(&heap[63], Compare::not_equal, 0), 0xee);
+    EXPECT_EQ(std::ranges::count(heap.subspan(64, heap.size() - 64), 0), std::ssize(heap) - 64);
   }
 }
 

@@ -12,11 +12,15 @@ add_binding_test(fortran.stops_without_stat fortran_api_test no_stat)
 set_tests_properties(fortran.stops_without_stat PROPERTIES
   PASS_REGULAR_EXPRESSION "landfall: lf_broadcast: [^\n]*root" FAIL_REGULAR_EXPRESSION "went on")
 
-add_test(NAME fortran.mixed_types_do_not_compile
-         COMMAND ${CMAKE_Fortran_COMPILER} -fsyntax-only ${CMAKE_CURRENT_SOURCE_DIR}/mixed_types.f90
-                 -I$<TARGET_PROPERTY:landfall_fortran,Fortran_MODULE_DIRECTORY>)
-set_tests_properties(fortran.mixed_types_do_not_compile PROPERTIES
-  PASS_REGULAR_EXPRESSION "no specific subroutine for the generic .*lf_alltoall" TIMEOUT 60)
+function(add_refusal_test name source call)
+  add_test(NAME fortran.${name}
+           COMMAND ${CMAKE_Fortran_COMPILER} -fsyntax-only ${CMAKE_CURRENT_SOURCE_DIR}/${source}
+                   -I$<TARGET_PROPERTY:landfall_fortran,Fortran_MODULE_DIRECTORY>)
+  set_tests_properties(fortran.${name} PROPERTIES ENVIRONMENT LC_ALL=C TIMEOUT 60
+    PASS_REGULAR_EXPRESSION "no specific subroutine for the generic .${call}")
+endfunction()
+add_refusal_test(mixed_types_do_not_compile mixed_types.f90 lf_alltoall)
+add_refusal_test(assumed_size_does_not_compile assumed_size.f90 lf_broadcast)
 
 add_binding_program(fortran_alltoall landfall_fortran ${examples}/fortran/alltoall.f90)
 add_binding_program(fortran_step_loop landfall_fortran ${examples}/fortran/step_loop.f90)
