@@ -1,8 +1,6 @@
-#include <time.h>
-
 #include "cases.h"
 
-static void count_call(void* calls) { ++*(int*)calls; }
+static void count_call(void* calls) { ++*(uint64_t*)calls; }
 
 static void start_transfers(lf_job* job, int left, int right) {
   enum { kCount = 5000 };
@@ -35,9 +33,11 @@ void test_put_and_get(lf_job* job) {
   const int overwritten = -1;
   const int second = rank + 10;
 
-  int calls = 0;
-  OK(lf_while_waiting(job, count_call, &calls));
-  if (rank == 0) nanosleep(&(struct timespec){.tv_nsec = 500000000}, NULL);
+  /* Rank 1 waits for rank 0's signal, and rank 0 for rank 1's hook. */
+  uint64_t* calls = lf_allocate(job, 1, sizeof *calls);
+  OK(lf_while_waiting(job, count_call, calls));
+  for (uint64_t theirs = 0; rank == 0 && theirs == 0;)
+    OK(lf_get(job, &theirs, calls, sizeof theirs, 1));
 
   OK(lf_put(job, &cells[0], &overwritten, sizeof rank, right));
   OK(lf_fence(job, right));
@@ -48,7 +48,7 @@ void test_put_and_get(lf_job* job) {
   uint64_t seen = 0;
   OK(lf_wait_until(job, signal, LF_GREATER, 5, &seen));
   CHECK(seen == 7 && cells[0] == left && cells[1] == left + 10);
-  CHECK(rank != 1 || calls > 0);
+  CHECK(rank != 1 || *calls > 0);
   OK(lf_while_waiting(job, NULL, NULL));
 
   int fetched[2];

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "harness.hpp"
@@ -44,9 +45,14 @@ TEST(Insight, TheLastStepNamesTheRankThatCameLast) {
   TestJob job;
   EXPECT_EQ(job.last_step().step, 0);
   for (int step = 1; const int late : {job.size() - 1, 0, 1}) {
-    if (job.rank() == late) std::this_thread::sleep_for(milliseconds(600));
+    // The others answer from their hooks, so they have entered when the late one starts to sleep.
+    std::once_flag once;
+    const auto meet = [&] { std::call_once(once, [] { bootstrap()->allgather(""); }); };
+    job.while_waiting(meet);
+    if (job.rank() == late) meet(), std::this_thread::sleep_for(milliseconds(600));
     const auto before = std::chrono::steady_clock::now();
     expect_working(job.world());
+    job.while_waiting({});
     const StepReport report = job.last_step();
     EXPECT_EQ(report.step, step++);
     EXPECT_EQ(report.last_rank, late);
