@@ -1,5 +1,6 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
+set(in_own_tmpdir ${CMAKE_CURRENT_SOURCE_DIR}/mpi/in-own-tmpdir)
 
 add_subdirectory(unit)
 add_subdirectory(sim)

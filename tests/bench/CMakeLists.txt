@@ -8,7 +8,7 @@ gtest_discover_tests(bench-workload-test TEST_PREFIX bench. DISCOVERY_MODE PRE_T
 foreach(case operations memory late counters overlap matrix fences tree_messages leaving_early
              one_sided_latency padded_numbers mpi_on_emulated_nodes)
   add_test(NAME bench.${case}
-           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/programs_test.py
+           COMMAND ${in_own_tmpdir} ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/programs_test.py
                    ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${MPIEXEC_EXECUTABLE} Programs.test_${case})
   set_tests_properties(bench.${case} PROPERTIES TIMEOUT 180 PROCESSORS 2)
 endforeach()

@@ -16,8 +16,9 @@ function(add_binding_test name program)
 endfunction()
 
 function(add_mpirun_test name program)
-  add_test(NAME ${name} COMMAND ${MPIEXEC_EXECUTABLE} --allow-run-as-root --oversubscribe
-                                --mca btl self,vader -np 4 $<TARGET_FILE:${program}>)
+  add_test(NAME ${name}
+           COMMAND ${in_own_tmpdir} ${MPIEXEC_EXECUTABLE} --allow-run-as-root --oversubscribe
+                   --mca btl self,vader -np 4 $<TARGET_FILE:${program}>)
   set_tests_properties(${name} PROPERTIES TIMEOUT 120 PROCESSORS 2 LABELS no-sanitizer)
 endfunction()
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import os
 import random
 import signal
@@ -20,6 +21,7 @@ GATHER = str(BIN / "gather_rank")
 STEPPER = str(BIN / "stepping_rank")
 PATIENCE = 60  # Seconds. Only a hang takes this long.
 SKIPPED = 77
+PORTS_OF_A_TEST = 32
 
 
 def wait_for(condition, what):
@@ -30,16 +32,23 @@ def wait_for(condition, what):
         time.sleep(0.02)
 
 
-def free_port():
-    """A port below the ephemeral range, where no outgoing connection can take it meanwhile."""
+def reserve_ports():
+    """The first of a run of ports below the ephemeral range, and a socket that keeps other tests
+    from them while it is open. Launchers that restart, and engines, take several in a row."""
     while True:
-        port = random.SystemRandom().randrange(10000, 32000)
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", port))
-                return port
-            except OSError:
-                continue
+        first = random.SystemRandom().randrange(10000, 32000, PORTS_OF_A_TEST)
+        claim = socket.socket(socket.AF_UNIX)
+        try:
+            claim.bind(f"\0landfall-test-ports-{first}")
+            for port in range(first, first + PORTS_OF_A_TEST):
+                for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+                    with socket.socket(type=kind) as probe:
+                        probe.bind(("", port))
+            return first, claim
+        except OSError as error:
+            claim.close()
+            if error.errno != errno.EADDRINUSE:
+                raise
 
 
 def environment_of(pid):
@@ -87,7 +96,8 @@ class LaunchTest(unittest.TestCase):
         self.folder = Path(folder.name)
         self.mark = uuid.uuid4().hex
         self.started = []
-        self.port = free_port()
+        self.port, claim = reserve_ports()
+        self.addCleanup(claim.close)
 
     def tearDown(self):
         left = {pid: status_of(pid, "Name") for pid in self.processes()}

@@ -83,7 +83,7 @@ shmem_test(example_without_launcher 0 "32 x 32, 0 wrong" $<TARGET_FILE:shmem_tra
 add_executable(shmem_after_mpi after_mpi.c)
 target_link_libraries(shmem_after_mpi PRIVATE landfall_shmem MPI::MPI_C)
 set_target_properties(shmem_after_mpi PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-set(mpirun env OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
+set(mpirun ${in_own_tmpdir} env OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
   OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader OMPI_MCA_oob_tcp_if_include=lo
   OMPI_MCA_rmaps_base_oversubscribe=1 ${MPIEXEC_EXECUTABLE} -n 3)
 shmem_test(after_mpi_init 0 "^" ${mpirun} $<TARGET_FILE:shmem_after_mpi>)
