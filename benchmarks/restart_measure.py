@@ -62,7 +62,7 @@ class Job:
         options = self.options
         line = (f"ip netns exec m{machine} {options.bin}/landfall run --nodes {options.nodes} "
                 f"--ranks-per-node {options.ranks_per_node} --spare-nodes 1 --max-restarts 1000 "
-                f"--heap {options.heap} --node-rank {machine} --rendezvous 10.20.0.1:7400 -- "
+                f"{options.launcher} --node-rank {machine} --rendezvous 10.20.0.1:7400 -- "
                 f"{options.bin}/restart-bench --state {options.state} --for-ever 20")
         with self.log.open("a") as output:
             subprocess.Popen(line.split(), stdout=output, stderr=output,
@@ -107,7 +107,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--ranks-per-node", type=int, default=16)
     parser.add_argument("--state", default="8MiB")
-    parser.add_argument("--heap", default="1MiB", help="the model puts nothing there")
+    parser.add_argument("--launcher", default="", help="further options for `landfall run`")
     options = parser.parse_args()
     if not set(options.faults) <= set(FAULTS):
         parser.error(f"a fault is one of {', '.join(FAULTS)}")

@@ -66,6 +66,22 @@ Extent agree_on_place(CompoundCall& call, const Session& session, const Need& ne
                           format_size(round_up(offset + need.bytes, 1 << 20))));
 }
 
+/// Gives `place` its pages on every rank, or on none.
+void reserve(CompoundCall& call, Session& session, const Extent& place) {
+  session.memory().reserve_heap(place.offset + place.bytes, [&](bool has_room) {
+    const std::uint64_t not_first =
+        largest(call, {has_room ? 0 : ~static_cast<std::uint64_t>(session.rank())})[0];
+    if (not_first == 0) return;
+    const auto rank = static_cast<int>(~not_first);
+    const int node = session.job().places[rank].node;
+    throw Error(Code::out_of_memory,
+                fmt::format("allocate: rank {} on node {} has too little free memory for {} more "
+                            "bytes of heap; --heap (LANDFALL_HEAP) reserves it at start-up",
+                            rank, node, place.bytes),
+                0, rank, node);
+  });
+}
+
 /// What is reserved for an allocation that is about to be freed or moved.
 Extent unused_extent(Session& session, Bytes bytes, const char* action) {
   const Memory& memory = session.memory();
@@ -87,6 +103,7 @@ Allocation Job::allocate_bytes(std::size_t count, std::size_t element_bytes,
   const std::uint64_t mine = bytes_for(count, element_bytes);
   const Extent place = agree_on_place(call, *session_, agree_on_need(call, mine, alignment));
   Memory& memory = session_->memory();
+  reserve(call, *session_, place);
   memory.claim_in_heap(place);
   Allocation allocation(session_, {memory.at(place), mine});
   call.vote();  // Nobody may put to it before everybody has zeroed it.
@@ -115,6 +132,7 @@ void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t ele
         !fits(old.offset, need.bytes, session_->job().heap_bytes)) {
       place = agree_on_place(call, *session_, need);
     }
+    reserve(call, *session_, place);
   } catch (...) {
     memory.claim_in_heap(old, old);
     throw;

@@ -100,7 +100,7 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequ
   Attachment attachment;
   const std::vector<std::string> bound = on_all_ranks(bootstrap, topology, [&] {
     attachment.memory = std::make_unique<Memory>(topology.heap_bytes, place.local);
-    attachment.memory->reserve_heap(topology.sparse_bytes);
+    attachment.memory->start_heap(topology.sparse_bytes, topology.reserved_bytes);
     BoundSocket mine = bind_rank_socket(settings, topology, nodes[place.node].address.ip);
     attachment.socket = std::move(mine.socket);
     return std::string(reinterpret_cast<const char*>(&mine.port), sizeof mine.port);

@@ -33,12 +33,12 @@ std::uint64_t look_at_memory(const Extent& extent, std::uint64_t left, Code code
       left, std::clamp(std::bit_floor(spare / kMostRivals), kLeastBetweenLooks, kMostBetweenLooks));
 }
 
+}  // namespace
+
 void drop_pages(const Fd& file, const Extent& extent) {
   fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
             static_cast<off_t>(extent.offset), static_cast<off_t>(extent.bytes));
 }
-
-}  // namespace
 
 void reserve_pages(const Fd& file, const Extent& extent, Code code) {
   std::uint64_t done = 0;

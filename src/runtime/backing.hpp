@@ -9,6 +9,7 @@ namespace landfall {
 
 /// Gives a part of a memory file its pages now, so that a shortage is an error and not a kill.
 void reserve_pages(const Fd& file, const Extent& extent, Code code);
+void drop_pages(const Fd& file, const Extent& extent);
 
 /// Decides which parts of a private area have pages: all that are in use, and of the rest those
 /// that are likely to be used again soon. Offsets count from the area's start.

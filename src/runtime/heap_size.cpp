@@ -36,8 +36,8 @@ void check_heaps_fit(const MemoryPool& pool, std::uint64_t heap_bytes,
 
 }  // namespace
 
-std::uint64_t choose_heap_bytes(const Census& census, std::span<const Place> places,
-                                std::span<const int> node_sizes) {
+HeapSize choose_heap_size(const Census& census, std::span<const Place> places,
+                          std::span<const int> node_sizes) {
   std::uint64_t asked = 0;
   std::uint64_t suits = kDefaultHeapBytes;
   for (std::size_t rank = 0; rank < places.size(); ++rank) {
@@ -48,11 +48,12 @@ std::uint64_t choose_heap_bytes(const Census& census, std::span<const Place> pla
   for (const auto& [name, machine] : census.machines) {
     for (const auto& [group, pool] : machine.pools) suits = std::min(suits, default_heap_in(pool));
   }
-  const std::uint64_t bytes = asked != 0 ? asked : std::max<std::uint64_t>(suits >> 20, 1) << 20;
+  const std::uint64_t bytes =
+      asked != 0 ? asked : std::max<std::uint64_t>(suits / kHeapStep, 1) * kHeapStep;
   for (const auto& [name, machine] : census.machines) {
     for (const auto& [group, pool] : machine.pools) check_heaps_fit(pool, bytes, places);
   }
-  return bytes;
+  return {bytes, asked != 0 ? asked : kHeapStep};
 }
 
 }  // namespace landfall

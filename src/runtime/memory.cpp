@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.hpp"
+#include "runtime/heap_size.hpp"
 #include "settings/memory.hpp"
 
 namespace landfall {
@@ -37,9 +39,27 @@ Memory::Memory(std::uint64_t heap_bytes, int local)
       private_(private_area_.offset),
       backing_(file_, in_file(private_area_).offset) {}
 
-void Memory::reserve_heap(std::uint64_t from) {
-  sparse_bytes_ = from;
-  reserve_pages(file_, in_file({from, heap_bytes_ - from}), Code::startup);
+void Memory::start_heap(std::uint64_t sparse_bytes, std::uint64_t reserved_bytes) {
+  sparse_bytes_ = sparse_bytes;
+  reserve_pages(file_, in_file({sparse_bytes, reserved_bytes}), Code::startup);
+  reserved_end_ = sparse_bytes + reserved_bytes;
+}
+
+void Memory::reserve_heap(std::uint64_t end, const std::function<void(bool has_room)>& agree) {
+  if (end <= reserved_end_) return;
+  end = std::min(round_up(end, kHeapStep), heap_bytes_);
+  const Extent more = in_file({reserved_end_, end - reserved_end_});
+  const ScopeExit undoes([&] {
+    if (reserved_end_ != end) drop_pages(file_, more);
+  });
+  bool has_room = true;
+  try {
+    reserve_pages(file_, more, Code::out_of_memory);
+  } catch (const Error&) {
+    has_room = false;
+  }
+  agree(has_room);
+  reserved_end_ = end;
 }
 
 Memory::Neighbour::Neighbour(const Fd& file, std::uint64_t heap_bytes)

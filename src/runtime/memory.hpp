@@ -12,14 +12,18 @@
 
 namespace landfall {
 
-/// The memory that a rank shares with its node: the symmetric heap, reserved at once, and above
+/// The memory that a rank shares with its node: the symmetric heap, mapped at once, and above
 /// it the private area, reserved and mapped as it is used. Any thread may call.
 class Memory final : public NodeMemory {
  public:
   /// `local` is this rank's place on its node.
   Memory(std::uint64_t heap_bytes, int local);
-  /// Takes the heap's pages from this offset on, so that no store to them can fail.
-  void reserve_heap(std::uint64_t from);
+  /// Takes the pages of the `reserved_bytes` after the sparse ones, so that no store there can
+  /// fail.
+  void start_heap(std::uint64_t sparse_bytes, std::uint64_t reserved_bytes);
+  /// Takes the heap's pages up to `end`, if it lacks any. `agree` then gets whether that worked,
+  /// and throws unless it did on all ranks. So all have reserved alike, whatever the outcome.
+  void reserve_heap(std::uint64_t end, const std::function<void(bool has_room)>& agree);
 
   /// in_file() says where an extent lies in it.
   const Fd& file() const { return file_; }
@@ -69,6 +73,7 @@ class Memory final : public NodeMemory {
 
   std::uint64_t heap_bytes_;
   std::uint64_t sparse_bytes_ = 0;
+  std::uint64_t reserved_end_ = 0;  ///< Only collectives of the world change it.
   int local_;
   Fd file_;
   Extent private_area_;

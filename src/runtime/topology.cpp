@@ -68,8 +68,9 @@ Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
     topology.lanes = std::max(topology.lanes, static_cast<int>(identity.lanes));
   }
   if (topology.lanes == 0) topology.lanes = lanes;
-  topology.heap_bytes =
-      choose_heap_bytes(census, topology.places, node_sizes) + topology.sparse_bytes;
+  const HeapSize size = choose_heap_size(census, topology.places, node_sizes);
+  topology.heap_bytes = topology.sparse_bytes + size.bytes;
+  topology.reserved_bytes = size.reserved_at_start;
 
   const int node = topology.places[bootstrap.rank()].node;
   const Machine& machine = machines[identities[bootstrap.rank()].machine];

@@ -16,8 +16,9 @@ struct Topology {
   int lanes = 0;
   int crowding = 1;  ///< See JobMap.
   std::uint64_t heap_bytes = 0;
-  std::uint64_t sparse_bytes = 0;  ///< The first of the heap's, which are not reserved.
-  bool spans_hosts = false;        ///< Whether some nodes cannot reach each other by loopback.
+  std::uint64_t sparse_bytes = 0;    ///< The first of the heap's, which are not reserved.
+  std::uint64_t reserved_bytes = 0;  ///< The next ones, which are reserved at start-up.
+  bool spans_hosts = false;          ///< Whether some nodes cannot reach each other by loopback.
 
   // About this rank's own node and machine.
   int local_ranks = 0;

@@ -2,10 +2,12 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
+#include <functional>
 #include <landfall/landfall.hpp>
 #include <map>
 #include <vector>
@@ -60,6 +62,32 @@ void pause_until_told(Job& job) {
   if (job.rank() != 0) return;
   fmt::print(stderr, "paused\n");
   while (unlink("go") != 0) usleep(10'000);
+}
+
+/// Prints how much of the heap has pages: at first, and after two calls that come after a pause.
+void allocate_late(Job& job) {
+  landfall::Allocation block = job.allocate_bytes(1);
+  block.bytes()[0] = std::byte{7};
+  const auto report = [&](const std::string& event) {
+    struct stat file {};
+    fstat(block.file().descriptor, &file);
+    fmt::print("{}: {} MiB\n", event, file.st_blocks * 512 >> 20);
+  };
+  const auto attempt = [&](const char* call, const std::function<void()>& work) {
+    try {
+      work();
+      report(call);
+    } catch (const landfall::Error& error) {
+      if (error.ends_job()) throw;
+      report(fmt::format("{} gave {} of rank {}", call, to_string(error.code()), error.rank()));
+    }
+  };
+  report("at first");
+  pause_until_told(job);
+  attempt("allocate", [&] { job.allocate_bytes((20 << 20) - 64); });
+  attempt("reallocate", [&] { job.reallocate_bytes(block, 30 << 20); });
+  if (block.bytes()[0] != std::byte{7}) throw std::runtime_error("the block has changed");
+  use_all_kinds(job);
 }
 
 void lock_everything(Job& job) {
@@ -136,6 +164,7 @@ void crash(Job& job) {
 int main(int argc, char** argv) try {
   const std::map<std::string_view, void (*)(Job&)> ways = {{"heap", measure_heap},
                                                            {"pause", pause_until_told},
+                                                           {"late", allocate_late},
                                                            {"lock", lock_everything},
                                                            {"exit", exit_without_leaving},
                                                            {"exhaust", run_out_of_addresses},

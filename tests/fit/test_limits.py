@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+from collections import Counter
 from pathlib import Path
 
 from harness import BIN, LANDFALL, LaunchTest, main, wait_for
@@ -54,6 +55,29 @@ class ControlGroups(LaunchTest):
         self.assertIn("holds 30 MiB", self.succeeds(self.run_in(own, layout + " --heap 30MiB")))
         self.fails(self.run_in(own, layout + " --heap 50MiB"),
                    "rank 2", "control group's 40 MiB", "lower --heap")
+
+    def allocate_late(self, options, used):
+        """Once the job has started, `used` MiB of rank 2's group are taken."""
+        for rank in range(4):
+            self.make_group(f"rank{rank}", 1024 * MIB)
+        job = self.run_in("rank$LANDFALL_RANK", f"--nodes 2 --ranks-per-node 2 {options}", "late")
+        job.await_text("paused")
+        self.make_group("rank2", 1024 * MIB, used * MIB)
+        (self.folder / "go").touch()
+        return Counter(re.findall(".*: .* MiB", self.succeeds(job)))
+
+    def test_the_default_heap_gets_its_pages_as_it_is_allocated(self):
+        self.assertEqual(self.allocate_late("", 0),
+                         {"at first: 1 MiB": 4, "allocate: 20 MiB": 4, "reallocate: 30 MiB": 4})
+
+    def test_pages_that_one_rank_lacks_are_an_error_for_all_and_kept_by_none(self):
+        self.assertEqual(self.allocate_late("", 1010),
+                         {"at first: 1 MiB": 4, "allocate gave out_of_memory of rank 2: 1 MiB": 4,
+                          "reallocate gave out_of_memory of rank 2: 1 MiB": 4})
+
+    def test_a_heap_that_was_asked_for_has_its_pages_from_the_start(self):
+        self.assertEqual(self.allocate_late("--heap 40MiB", 1010),
+                         {"at first: 40 MiB": 4, "allocate: 40 MiB": 4, "reallocate: 40 MiB": 4})
 
     def test_a_checkpoint_leaves_some_of_the_group_free(self):
         self.make_group("all", 1024 * MIB, used=1008 * MIB)
