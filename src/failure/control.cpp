@@ -73,6 +73,10 @@ void Control::receive(Bytes bytes, Duration waited) {
   }
   // An alarmed engine takes in no decision but through the verdict, which all survivors share.
   if (agreement_.raised()) return;
+  if (datagram->header.kind == Kind::obituary) {
+    if (!leaving_) raise(blame_dead_engine(node_.job, sender));
+    return;
+  }
   endpoint_.receive(*datagram, waited);
 }
 
@@ -154,7 +158,10 @@ void Control::beat() {
 void Control::raise(const Cause& cause) {
   node_.status.first_cause.offer(cause);
   node_.halt_lanes();
-  agreement_.raise(cause, lease_.in_touch_within(limits_.harmless), now_);
+  std::vector<int> in_touch = lease_.in_touch_within(limits_.harmless);
+  // The verdict would wait for a dead engine until its deadline.
+  if (cause.code == Code::engine_lost) std::erase(in_touch, cause.node);
+  agreement_.raise(cause, in_touch, now_);
   lease_.halt(cause);
 }
 

@@ -95,6 +95,11 @@ class Diagnosis {
 
 }  // namespace
 
+Cause blame_dead_engine(const JobMap& job, int node) {
+  return {Code::engine_lost, -1, node,
+          to_text(fmt::format("the engine of {} died", name_node(job, node)))};
+}
+
 std::optional<Cause> diagnose(const Node& node, const NodeLease& lease) {
   const Diagnosis diagnosis(node, lease);
   for (const auto find : {&Diagnosis::find_ended_rank, &Diagnosis::find_local_silence,

@@ -10,4 +10,6 @@ namespace landfall {
 /// better.
 std::optional<Cause> diagnose(const Node& node, const NodeLease& lease);
 
+Cause blame_dead_engine(const JobMap& job, int node);
+
 }  // namespace landfall

@@ -32,6 +32,11 @@ void Watchdog::beat(Time now) {
   status_.engine_must_die.store(1);
 }
 
+bool Watchdog::owes_obituary() const {
+  return !is_over() && status_.engine_must_die.load() == 0 &&
+         queues_.state.load() != RankState::leaving;
+}
+
 void Watchdog::on_engine_gone() {
   status_.halt.store(1);
   for (ThreadStatus& thread : status_.threads) thread.halted.store(1);
@@ -39,6 +44,14 @@ void Watchdog::on_engine_gone() {
 }
 
 std::optional<Cause> Watchdog::failure() const {
+  std::optional<Cause> cause = find_cause();
+  // For a program, `engine_lost` means the engine of its own node.
+  if (cause && cause->code == Code::engine_lost && cause->node != node_)
+    cause->code = Code::node_silent;
+  return cause;
+}
+
+std::optional<Cause> Watchdog::find_cause() const {
   const bool engine_is_gone = engine_is_gone_.load();
   const NodeStatus::Ending ending = status_.ending.load();
   if (ending == NodeStatus::Ending::failed) return status_.cause;

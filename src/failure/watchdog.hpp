@@ -15,6 +15,9 @@ class Watchdog {
 
   /// Call every kBeatPeriod.
   void beat(Time now);
+  /// For a rank that finds its engine gone: whether that was a crash, which other nodes must be
+  /// told of. They know of a node that has ended or given up.
+  bool owes_obituary() const;
 
   // For any thread.
   /// The node has given up: kill the engine, which could otherwise wake and finish a copy, and then
@@ -30,6 +33,7 @@ class Watchdog {
   std::optional<Cause> failure() const;
 
  private:
+  std::optional<Cause> find_cause() const;
   Cause engine_lost(std::string_view fate) const;
   Cause unheard(int node) const;
 

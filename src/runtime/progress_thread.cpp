@@ -54,7 +54,10 @@ void ProgressThread::run() {
     if (now >= next_beat) {
       next_beat = now + kBeatPeriod;
       watchdog_.beat(now);
-      if (wait_readable(attachment_.engine, now)) on_engine_gone();
+      if (wait_readable(attachment_.engine, now)) {
+        if (watchdog_.owes_obituary()) driver_.send_obituary();
+        on_engine_gone();
+      }
     }
     if (!is_over()) driver_.attend(next_beat);
   }

@@ -1,10 +1,12 @@
 #include "runtime/rank_driver.hpp"
 
+#include <fcntl.h>
 #include <sys/timerfd.h>
 
 #include "base/log.hpp"
 #include "base/scope_exit.hpp"
 #include "base/waiting.hpp"
+#include "failure/obituary.hpp"
 
 namespace landfall {
 namespace {
@@ -182,6 +184,14 @@ Time RankDriver::work(Time until) {
   set_timer(kNever);
   sleep(lock, Poller::progress_thread, rings, until);
   return now;
+}
+
+void RankDriver::send_obituary() const {
+  Fd copy(fcntl(socket_.fd(), F_DUPFD_CLOEXEC, 0));
+  if (!copy) return;
+  Counts counts{};
+  UdpSocket(std::move(copy), config_, kControl, node_.status.paths, counts)
+      .send(Obituary(node_, clock_now()).datagrams());
 }
 
 void RankDriver::interrupt() {

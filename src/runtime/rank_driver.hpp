@@ -54,6 +54,8 @@ class RankDriver {
   void attend(Time until);
   /// Ends that sleep. Any thread may call.
   void interrupt();
+  /// Tells the other nodes that this one's engine has died. Any thread may call.
+  void send_obituary() const;
 
  private:
   enum class Poller { nobody, caller, progress_thread };

@@ -42,6 +42,16 @@ class StuckLane(SilenceTest):
         self.fails(job, "lane 0", "node 1", "stuck")
 
 
+class DeadEngine(SilenceTest):
+    def test_nobody_waits_out_the_silence_limit(self):
+        job = self.launch("--nodes 5 --ranks-per-node 2 --silence 600s", STEPPER)
+        job.await_text("stepping", 10)
+        [engine] = self.processes("landfall-engine", rank=6)
+        os.kill(engine, signal.SIGKILL)
+        self.expect_errors(job, 10)
+        self.fails(job, "engine of node 3")
+
+
 class Containers(SilenceTest):
     def test_a_rank_ends_a_paused_engine_in_another_pid_namespace(self):
         sandbox = ["unshare", "--map-root-user"]

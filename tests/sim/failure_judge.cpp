@@ -132,6 +132,8 @@ void FailureJudge::check_blame(const Hearing& slow, const Failure& failure) cons
     if (time > failure.time) continue;
     if (faults() == 1 || cause.code != Code::node_silent) {
       is_true |= names_victim(fault, failure);
+    } else if (std::string_view(cause.message.data()).ends_with(" died")) {
+      is_true |= fault.type == Type::crash_engine && node_of(fault.rank) == cause.node;
     } else {
       is_true |= touches(fault, cause.node) && is_dead_link(slow, fault, failure.time);
     }

@@ -68,8 +68,7 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   const Weather& weather = stage_.scenario.weather;
   Dice& dice = stage_.dice;
   const Fault* cut = find_cut(from, to, datagram.size());
-  if (cut != nullptr && cut->is_partial() && header.kind != Kind::heartbeat &&
-      header.kind != Kind::alarm) {
+  if (cut != nullptr && cut->is_partial() && header.kind < Kind::heartbeat) {
     // Nobody may be waiting for one acknowledgment. Whoever is asks again within milliseconds.
     if (header.kind != Kind::ack || ++lost_acks_ > 1)
       stage_.link_needed_at.try_emplace(cut->rank, stage_.now());

@@ -1,5 +1,7 @@
 #include "rank.hpp"
 
+#include "failure/obituary.hpp"
+
 namespace landfall::sim {
 
 using Type = Instruction::Type;
@@ -65,6 +67,11 @@ void Rank::run_library() {
   if (stage_.now() >= next_beat_) {
     next_beat_ = stage_.now() + kBeatPeriod;
     watchdog_.beat(engine_.clock());
+    if (engine_.process.dead && watchdog_.owes_obituary()) {
+      const Obituary obituary(engine_.node(), engine_.clock());
+      for (const Outgoing& each : obituary.datagrams())
+        network_.send(engine_.node().index, kControl, each);
+    }
     if (engine_.process.dead || watchdog_.must_kill_engine()) end_engine();
   }
   stage_.run_by(library_, next_beat_);

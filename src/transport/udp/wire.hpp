@@ -22,6 +22,7 @@ enum class Kind : std::uint8_t {
   probe,  ///< Asks for an acknowledgment. Its `offset` is the whole demand.
   heartbeat,
   alarm,
+  obituary,  ///< From a rank: the engine of the sending node has died.
 };
 
 enum Flag : std::uint8_t {
