@@ -67,6 +67,32 @@ struct Pair {
   std::vector<std::uint64_t> done;
 };
 
+TEST(Outbox, CountsSilenceFromWhenAStragglerLeft) {
+  Pair pair(0);
+  Path& path = pair.outbox.path();
+  path.begin_waiting(pair.now);
+  pair.add(0);
+  pair.add(1);
+  for (int beat = 0; beat < 20; ++beat) path.take_probe(pair.now += milliseconds(100));
+  pair.arrive(0);
+  pair.acknowledge();
+  EXPECT_EQ(pair.done.size(), 1);
+  EXPECT_GE(path.silence(pair.now), milliseconds(1900));
+}
+
+TEST(Path, CountsNoSilenceForTheTimeInWhichItWasNotAllowedToAsk) {
+  constexpr milliseconds kPeriod(250);
+  Time now = Time{} + std::chrono::hours(1);
+  Path path;
+  path.begin_waiting(now);
+  for (int turn = 0; turn < 8; ++turn) {
+    ASSERT_EQ(path.take_probe(now += kPeriod), Path::Probe::full);
+    path.on_refused(now);
+  }
+  ASSERT_EQ(path.take_probe(now += kPeriod), Path::Probe::full);
+  EXPECT_EQ(path.silence(now), kPeriod);
+}
+
 RC_GTEST_PROP(Outbox, ResendsOnlyWhatIsLostAndFinishesEachItemOnce, (std::uint64_t seed)) {
   const std::uint64_t first = any_first_number();
   const std::uint64_t end = first + between(1, 300);

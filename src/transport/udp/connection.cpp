@@ -256,13 +256,9 @@ Path::Probe Connection::take_probe() {
   if (probe == Path::Probe::none) return probe;
   ProbeBudget& budget = socket_.egress.probes();
   if (probe == Path::Probe::full) {
-    if (socket_.egress.is_overloaded()) {
-      // Silence counts anew afterwards. Urgent probes would only bring the overload back.
-      path.on_life(now);
-    } else if (budget.take_full(peer(), socket_.egress.node_of(peer()), now,
-                                path.full_probe_at())) {
+    if (!socket_.egress.is_overloaded() &&
+        budget.take_full(peer(), socket_.egress.node_of(peer()), now, path.full_probe_at()))
       return probe;
-    }
     path.on_refused(now);
   }
   return budget.take_small(now) ? Path::Probe::small : Path::Probe::none;

@@ -44,15 +44,16 @@ class Outbox {
     const Bytes bits = is_ack ? datagram.payload : Bytes();
     if (feedback.next > first_ + entries_.size() || bits.size() % 8 != 0) return false;
     arrivals_ = losses_ = 0;
-    if (feedback.next > first_) {
-      path_.on_progress(now);
-      path_.on_life(now);
-    }
+    if (feedback.next > first_) path_.on_progress(now);
+    Time answered = kNever;
     for (; first_ < feedback.next; ++first_) {
       Entry entry = entries_.pop();
+      // Of a piece that was resent, any copy may have come.
+      if (!entry.resent && entry.sent != kNever) answered = entry.sent;
       if (!entry.is_done()) done(entry.piece);
       on_arrival(entry);
     }
+    if (answered != kNever) path_.on_life(answered, now);
     read_bits(feedback.next / 64 * 64, bits, now, done);
     const bool is_whole = is_ack || (feedback.flags & Feedback::kHasGap) == 0;
     if (is_whole && find_losses(echo)) pacer_.on_lost_resend();

@@ -10,8 +10,6 @@ constexpr Duration kFullProbePeriod = milliseconds(250);
 /// A cut of 2 s leaves one second to hear the peer again, and four probes may all be lost.
 constexpr Duration kHarmlessSilence = milliseconds(2000);
 constexpr Duration kUrgentProbePeriod = milliseconds(50);
-/// When its turn comes, a connection still has time for more than twenty probes.
-constexpr Duration kMostUnasked = milliseconds(1250);
 constexpr Duration kLeastAllowance = microseconds(300);
 constexpr Duration kMostAllowance = milliseconds(100);
 constexpr int kMostDoublings = 10;
@@ -22,7 +20,7 @@ void Path::begin_waiting(Time now) {
   set_held(false);
   on_send(now);
   on_progress(now);
-  on_life(now);
+  on_life(now, now);
 }
 
 Time Path::echo_in(const Header& header, Time now) {
@@ -41,7 +39,7 @@ bool Path::on_feedback(const Header& header, const Arrival& arrival) {
       echo > newest_full_echo_ + microseconds(1)) {
     newest_full_echo_ = echo;
     is_proven_ = true;
-    on_life(now);
+    on_life(echo, now);
   }
   if (echo <= newest_echo_ + microseconds(1)) return false;
   newest_echo_ = echo;
@@ -76,8 +74,9 @@ void Path::on_progress(Time now) {
   unanswered_ = 0;
 }
 
-void Path::on_life(Time now) {
-  silence_.heard(now);
+void Path::on_life(Time sent, Time now) {
+  silence_.look(now);
+  silence_.shorten_to(now - sent);
   is_refused_ = false;
   full_probe_at_ = now + kFullProbePeriod;
 }
@@ -98,14 +97,14 @@ Time Path::small_probe_at() const {
 
 void Path::on_refused(Time now) {
   is_refused_ = true;
-  silence_.shorten_to(kMostUnasked);
+  silence_.shorten_to({});
   full_probe_at_ = now + kFullProbePeriod;
 }
 
 Path::Probe Path::take_probe(Time now) {
   if (now < deadline()) return Probe::none;
   if (is_held_ && is_proven_) {
-    on_life(now);
+    on_life(now, now);
     return Probe::none;
   }
   last_sent_ = now;

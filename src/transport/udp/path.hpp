@@ -33,8 +33,9 @@ class Path {
   bool on_feedback(const Header& header, const Arrival& arrival);
   /// Something new was acknowledged or granted.
   void on_progress(Time now);
-  /// The peer has shown that it hears what we need it to hear.
-  void on_life(Time now);
+  /// The peer has heard what we need it to hear, in a datagram that left at `sent`. Its silence
+  /// counts from then, since a straggler says nothing about the path now.
+  void on_life(Time sent, Time now);
   /// The oldest datagram that a later one has passed was sent at `sent`, or kNever.
   void suspect(Time sent) { suspect_sent_ = sent; }
 
