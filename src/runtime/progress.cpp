@@ -29,7 +29,7 @@ bool Progress::begin(Time now) {
     steps_.settle(now);
     return false;
   }
-  const bool is_due = now >= std::min(next_tending_, endpoint_.deadline());
+  const bool is_due = has_unread_ || now >= std::min(next_tending_, endpoint_.deadline());
   if (!is_due && !steps_.is_active() && !orders_.has_backlog()) return false;
   reads_socket_ = is_due || steps_.needs_socket();
   endpoint_.begin(now);

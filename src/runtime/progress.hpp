@@ -30,11 +30,12 @@ class Progress {
     if (!begin(now)) return false;
     for (int reads = 0; reads_socket() && reads < kMostReads; ++reads) {
       for (const auto& [bytes, waited] : socket.receive()) receive(bytes, waited);
-      if (!socket.may_have_more()) break;
+      has_unread_ = socket.may_have_more();
+      if (!has_unread_) break;
     }
     const bool worked = advance();
     socket.send(pending());
-    return finish() || worked;
+    return finish() || worked || has_unread_;
   }
 
   // The parts of a pass, in order.
@@ -75,6 +76,7 @@ class Progress {
   Time now_;
   Time next_tending_;
   bool reads_socket_ = false;
+  bool has_unread_ = false;  ///< A rank that slept on them would seem overloaded.
 };
 
 }  // namespace landfall
