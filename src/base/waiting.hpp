@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <initializer_list>
+#include <span>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -11,14 +12,25 @@
 
 namespace landfall {
 
+/// Polls once. After SIGCONT, ppoll() sleeps for all that was left at the SIGSTOP, so long waits
+/// use poll(), which keeps its deadline but counts only milliseconds.
+inline int poll_for(std::span<pollfd> sources, Duration timeout) {
+  using std::chrono::milliseconds;
+  if (timeout > milliseconds(20) && timeout < std::chrono::minutes(1)) {
+    const auto whole = std::chrono::ceil<milliseconds>(timeout);
+    return poll(sources.data(), sources.size(), static_cast<int>(whole.count()));
+  }
+  const timespec left = to_timespec(timeout);
+  return ppoll(sources.data(), sources.size(), &left, nullptr);
+}
+
 /// False if the deadline came first.
 inline bool wait_any_readable(std::initializer_list<int> fds, Time deadline) {
   std::vector<pollfd> polled;
   for (const int fd : fds) polled.push_back({fd, POLLIN, 0});
   int ready = 0;
   do {
-    const timespec left = to_timespec(deadline - clock_now());
-    ready = ppoll(polled.data(), polled.size(), &left, nullptr);
+    ready = poll_for(polled, deadline - clock_now());
   } while (ready < 0 && errno == EINTR);
   return ready > 0;
 }

@@ -74,8 +74,7 @@ class EngineLoop {
 
   void sleep_until(Time deadline) {
     std::array<pollfd, 2> sources{{{socket_.fd(), POLLIN, 0}, {doorbell_.get(), POLLIN, 0}}};
-    const timespec left = to_timespec(deadline - clock_now());
-    ppoll(sources.data(), sources.size(), &left, nullptr);
+    poll_for(sources, deadline - clock_now());
     if (sources[1].revents != 0) Doorbells::answer(doorbell_);
   }
 

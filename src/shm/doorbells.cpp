@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "base/hash.hpp"
+#include "base/waiting.hpp"
 #include "shm/handover.hpp"
 
 namespace landfall {
@@ -63,9 +64,8 @@ void Doorbells::listen_as_rank(int local) {
 
 void Doorbells::poll(Bell& bell, std::uint32_t seen, int fd, Duration timeout) {
   std::array<pollfd, 2> sources{{{socket_.get(), POLLIN, 0}, {fd, POLLIN, 0}}};
-  const timespec left = to_timespec(timeout);
   bell.poll_on(name_);
-  if (bell.rings() == seen) ppoll(sources.data(), sources.size(), &left, nullptr);
+  if (bell.rings() == seen) poll_for(sources, timeout);
   bell.poll_on(0);
   if (sources[0].revents != 0) answer(socket_);
 }
