@@ -10,6 +10,8 @@ namespace landfall {
 
 /// How often every rank and engine shows that it is alive, and looks at those that it watches.
 inline constexpr Duration kBeatPeriod = std::chrono::milliseconds(100);
+/// The same on a node that has gone unheard, so that it uses even a short time between two faults.
+inline constexpr Duration kUrgentBeatPeriod = std::chrono::milliseconds(10);
 /// An observer looks at least four times a second, so a longer gap is its own stall.
 inline constexpr Duration kLongestGap = std::chrono::milliseconds(350);
 
@@ -67,14 +69,15 @@ class Uptime {
   std::vector<Stall> stalls_;
 };
 
-/// When a process that counts its beats was last certain to be alive. It needs no common clock.
+/// When a process was last certain to be alive. It needs no common clock: with each beat it counts
+/// the period before that, in units of kUrgentBeatPeriod.
 class Pulse {
  public:
   explicit Pulse(Time now) : looked_(now), heard_(now) {}
 
   /// Returns for how long the process has run since the last look.
   Duration look(std::uint16_t count, Time now) {
-    const Duration ran = static_cast<std::uint16_t>(count - count_) * kBeatPeriod;
+    const Duration ran = static_cast<std::uint16_t>(count - count_) * kUrgentBeatPeriod;
     if (count != count_) heard_ = std::clamp(heard_ + ran, looked_, now);
     count_ = count;
     looked_ = now;

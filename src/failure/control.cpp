@@ -14,17 +14,9 @@ constexpr Duration kLinger = std::chrono::milliseconds(10);
 /// It delays an alarm by this much on each hop.
 constexpr Duration kNap = std::chrono::milliseconds(25);
 
-/// Leads each heartbeat and alarm, for the QueueMeter. After a halt no other socket measures
-/// queues.
-struct Postmark {
-  std::uint32_t stamp;
-  std::uint16_t number;
-  QueueMeter::WallStamp wall;
-};
-
 /// Heartbeats and alarms must pass a path that drops large datagrams.
 /// Only the commit of the very largest reductions is larger, and may travel in fragments.
-constexpr std::size_t kLargestPayload = max_payload(kSmallestMtu) - sizeof(Postmark);
+constexpr std::size_t kLargestPayload = max_payload(kSmallestMtu);
 
 }  // namespace
 
@@ -60,14 +52,12 @@ void Control::receive(Bytes bytes, Duration waited) {
 
   const std::optional<Datagram> datagram = endpoint_.check(bytes);
   if (!datagram) return;
-  const int sender = datagram->header.sender;
-  if (const Kind kind = datagram->header.kind; kind == Kind::heartbeat || kind == Kind::alarm) {
-    Bytes payload = datagram->payload;
-    const std::optional<Postmark> mark = take<Postmark>(payload);
-    if (!mark) return counts_.rejected.add();
+  const auto& [header, payload] = *datagram;
+  const int sender = header.sender;
+  if (header.kind == Kind::heartbeat || header.kind == Kind::alarm) {
     // It may have waited in the socket since the last pass.
-    queue_meter_.on_arrival(sender, mark->stamp, mark->number, mark->wall, last_pass_);
-    if (kind == Kind::alarm) return on_alarm(sender, payload);
+    queue_meter_.on_arrival(sender, header.stamp, header.number, header.wall_stamp, last_pass_);
+    if (header.kind == Kind::alarm) return on_alarm(sender, payload);
     if (!lease_.on_heartbeat(sender, payload)) counts_.rejected.add();
     return;
   }
@@ -81,12 +71,9 @@ void Control::receive(Bytes bytes, Duration waited) {
 }
 
 void Control::post(Kind kind, std::span<const int> nodes, Bytes payload) {
-  std::vector<std::byte> marked;
-  append(marked,
-         bytes_of(Postmark{stamp_of(now_), ++posted_, QueueMeter::wall_stamp(node_.status, now_)}));
-  append(marked, payload);
-  const Bytes kept = egress_.keep(marked);
-  for (const int node : nodes) egress_.send(node, {.kind = kind}, kept);
+  const Bytes kept = egress_.keep(payload);
+  ++posted_;
+  for (const int node : nodes) egress_.send(node, {.kind = kind, .number = posted_}, kept);
 }
 
 bool Control::on_leaving(int node, Bytes message) {
@@ -128,7 +115,14 @@ void Control::on_alarm(int sender, Bytes alarm) {
 bool Control::finish() {
   if (halted()) return false;
   if (!agreement_.raised()) read_logs();
-  if (now_ >= next_beat_) beat();
+  if (now_ >= next_beat_) {
+    beat();
+  } else if (now_ >= next_urgent_beat_ && lease_.is_unheard()) {
+    beat_urgently();
+  } else if (node_.status.is_unheard.load() && !lease_.is_unheard()) {
+    show_age();  // Ranks would count on from the old age, if the engine were paused now.
+  }
+  send_heartbeat(lease_.take_askers());
   if (!agreement_.raised() && !leaving_) {
     if (const std::optional<Cause> cause = diagnose(node_, lease_)) raise(*cause);
   }
@@ -142,17 +136,40 @@ bool Control::finish() {
 }
 
 void Control::beat() {
-  for (const auto& part : lease_.beat(kLargestPayload)) post(Kind::heartbeat, contacts_, part);
-  const Duration age = lease_.oldest_age();
-  node_.status.beat.store({static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
-                           static_cast<std::uint16_t>(lease_.stalest()),
-                           static_cast<std::uint32_t>(std::clamp<std::int64_t>(
-                               age / std::chrono::milliseconds(1), 0, UINT32_MAX))});
+  lease_.beat();
+  lease_.renew_sign_of_life();
+  send_heartbeat(contacts_);
+  show_age();
   // Engines that beat in step would lose the same heartbeats in a shared queue each time.
   next_beat_ = now_ + kBeatPeriod * static_cast<int>(100 + jitter_.next() % 11) / 100;
   if (agreement_.raised()) return;
   // A vote takes at most ten rounds, and each gives up after the silence limit.
   agreement_.forget_older_than(lease_.clock().now() - 12 * (node_.job.silence + lease_.queue()));
+}
+
+/// Asks one contact after another, which at most doubles the heartbeats of a large job.
+void Control::beat_urgently() {
+  next_urgent_beat_ = now_ + kUrgentBeatPeriod;
+  if (lease_.renew_sign_of_life() || contacts_.empty()) {
+    send_heartbeat(contacts_);
+  } else {
+    send_heartbeat({&contacts_[urgent_beats_++ % contacts_.size()], 1});
+  }
+  show_age();
+}
+
+void Control::send_heartbeat(std::span<const int> nodes) {
+  if (nodes.empty()) return;
+  for (const auto& part : lease_.heartbeat(kLargestPayload)) post(Kind::heartbeat, nodes, part);
+}
+
+void Control::show_age() {
+  const Duration age = lease_.oldest_age();
+  node_.status.beat.store({static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
+                           static_cast<std::uint16_t>(lease_.stalest()),
+                           static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+                               age / std::chrono::milliseconds(1), 0, UINT32_MAX))});
+  node_.status.is_unheard.store(lease_.is_unheard());
 }
 
 void Control::raise(const Cause& cause) {
@@ -204,13 +221,17 @@ void Control::end(NodeStatus::Ending ending) {
   for (const LocalRank& rank : node_.ranks) node_.waker.wake_rank(rank.queues->caller_bell);
 }
 
-Duration Control::nap() const { return agreement_.raised() || leaving_ ? Duration{} : kNap; }
+Duration Control::nap() const {
+  const bool is_calm = !lease_.is_unheard() && !lease_.misses_a_contact();
+  return is_calm && !agreement_.raised() && !leaving_ ? kNap : Duration{};
+}
 
 Time Control::deadline() const {
   if (halted()) return kNever;
   const Time protocol =
       agreement_.raised() ? agreement_.deadline() : std::min(endpoint_.deadline(), leave_at_);
-  return std::min({next_beat_, egress_.deadline(), protocol});
+  const Time urgent = lease_.is_unheard() ? next_urgent_beat_ : kNever;
+  return std::min({next_beat_, urgent, egress_.deadline(), protocol});
 }
 
 }  // namespace landfall

@@ -38,6 +38,9 @@ class Control {
   void on_decision(const VoteMessage& decision);
   void on_alarm(int sender, Bytes alarm);
   void beat();
+  void beat_urgently();
+  void send_heartbeat(std::span<const int> nodes);
+  void show_age();
   void raise(const Cause& cause);
   void settle();
   void take_leave();
@@ -54,10 +57,12 @@ class Control {
   NodeLease lease_;
   FailureAgreement agreement_;
   Random jitter_;
-  std::uint16_t posted_ = 0;
+  std::uint64_t posted_ = 0;  ///< Numbers heartbeats and alarms, for the QueueMeter.
   Time now_;
   Time last_pass_;
   Time next_beat_;
+  Time next_urgent_beat_;
+  std::size_t urgent_beats_ = 0;
   Time settled_at_ = kNever;
 
   std::optional<VoteMessage> leaving_;  ///< The decision to leave.

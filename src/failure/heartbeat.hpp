@@ -19,7 +19,8 @@ struct Heartbeat {
     Time sign_of_life;  ///< See Vitals.
     Overload::News overload;
     std::uint32_t first = 0;       ///< Where in the table this part begins.
-    std::uint32_t is_hearing = 0;  ///< 1 if the sender hears some other node.
+    std::uint16_t is_hearing = 0;  ///< 1 if the sender hears some other node.
+    std::uint16_t is_unheard = 0;  ///< 1 if it lacks its echo, and so needs an answer at once.
     Vitals::Pause pause{};         ///< The job's latest that was not harmless.
   };
   static_assert(std::has_unique_object_representations_v<Head>);

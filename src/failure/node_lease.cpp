@@ -10,6 +10,8 @@ constexpr int kEntryBits = 16;
 constexpr int kEntriesPerWord = 64 / kEntryBits;
 /// A longer gap in the proofs of a node is an outage, and not a few heartbeats lost in a row.
 constexpr Duration kLongestLoss = 7 * kBeatPeriod;
+/// A contact's proof is at most about this old.
+constexpr Duration kUsualAge = 5 * kBeatPeriod;
 
 }  // namespace
 
@@ -47,6 +49,7 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload) {
   echoed_.advance(proofs_[node_.index], {});
   newest_ = std::max(newest_, head.sent.job);
   if (head.is_hearing != 0) found->second = std::max(found->second, head.sent.job);
+  if (head.is_unheard != 0 && std::ranges::count(askers_, sender) == 0) askers_.push_back(sender);
   // It counts as of when it was sent, so a late copy shows nothing about the link now.
   vitals_.on_heard(clock_.local() - (clock_.reading().wall - head.sent.wall));
   return true;
@@ -65,7 +68,8 @@ void NodeLease::merge_table(const Heartbeat& heartbeat) {
   }
 }
 
-std::vector<std::vector<std::byte>> NodeLease::beat(std::size_t most_bytes) {
+void NodeLease::beat() {
+  is_suspended_ = std::exchange(last_beat_, clock_.now()) == clock_.now();
   if (overload_.look(vitals_)) vitals_.on_heard(clock_.local());
   for (int node = 0; node < node_.job.nodes; ++node) {
     InTouch& touch = in_touch_[node];
@@ -77,31 +81,42 @@ std::vector<std::vector<std::byte>> NodeLease::beat(std::size_t most_bytes) {
       queue() == Duration{} ? Duration{} : clock_.now() - proofs_[node_.index] - kLongestGap;
   outward_queue_ = std::max(queue(), std::min(outward_queue_, echo_delay));
   echoed_.forget_before(proofs_[stalest()]);
-  if (!victim_heard_) sign_of_life_ = vitals_.sign_of_life(clock_);
-  if (node_.job.nodes == 1) proofs_[0] = std::max(proofs_[0], sign_of_life_);
   const Vitals::Pause pause = vitals_.longest_pause(clock_);
   // A rank that has died stands still too, and so seem all to an engine that has just woken.
   if (allowance_ == Duration{} && node_.status.ended_local.load() == 0 &&
       vitals_.last_stall() == Duration{} &&
       pause.until - pause.since > Limits(node_.job.silence).harmless)
     pause_ = pause;
+  note_leaving_ranks();
+}
 
+bool NodeLease::renew_sign_of_life() {
+  if (victim_heard_) return false;
+  const Time before = std::exchange(sign_of_life_, vitals_.sign_of_life(clock_));
+  if (node_.job.nodes == 1) proofs_[0] = std::max(proofs_[0], sign_of_life_);
+  return sign_of_life_ - before > kUsualAge;
+}
+
+std::vector<std::vector<std::byte>> NodeLease::heartbeat(std::size_t most_bytes) const {
   std::vector<Entry> table;
   table.reserve(proofs_.size());
   for (const Time proof : proofs_) table.push_back(Heartbeat::age_entry(clock_.now() - proof));
   append_leaving_ranks(table);
   return Heartbeat::write({clock_.reading(), sign_of_life_, overload_.news(), 0,
-                           vitals_.is_hearing() ? 1U : 0U, pause_},
+                           vitals_.is_hearing(), is_unheard(), pause_},
                           table, most_bytes);
 }
 
 /// For ranks that would wait for them in another team.
-void NodeLease::append_leaving_ranks(std::vector<Entry>& table) const {
-  auto& leaving = node_.status.leaving;
+void NodeLease::note_leaving_ranks() {
   for (const LocalRank& local : node_.ranks) {
     if (local.queues->state.load() != RankState::leaving) continue;
-    leaving[local.rank / 64] |= std::uint64_t{1} << local.rank % 64;
+    node_.status.leaving[local.rank / 64] |= std::uint64_t{1} << local.rank % 64;
   }
+}
+
+void NodeLease::append_leaving_ranks(std::vector<Entry>& table) const {
+  const auto& leaving = node_.status.leaving;
   const std::size_t ages = table.size();
   for (std::size_t entry = 0; entry < divide_up(node_.job.ranks, kEntryBits); ++entry) {
     table.push_back(static_cast<Entry>(leaving[entry / kEntriesPerWord].load() >>
@@ -123,11 +138,28 @@ void NodeLease::halt(const Cause& cause) {
 }
 
 Duration NodeLease::oldest_age() const {
-  return std::max(age(stalest()), age_of(victim_heard_.value_or(clock_.now())));
+  return std::max(age(stalest()), age_of(victim_heard_.value_or(clock_.now())) + doubt());
 }
 
 Duration NodeLease::age(int node) const {
-  return age_of(proofs_[node]) - (node == node_.index ? outward_queue_ : Duration{});
+  return age_of(proofs_[node]) - (node == node_.index ? outward_queue_ : Duration{}) + doubt();
+}
+
+/// Counting more could end a job that was suspended, and cut off for a harmless time afterwards.
+Duration NodeLease::doubt() const {
+  return std::min(vitals_.doubt(), Limits(node_.job.silence).harmless);
+}
+
+bool NodeLease::is_unheard() const {
+  if (victim_heard_ || allowance_ != Duration{} || queue() != Duration{}) return false;
+  if (node_.job.nodes != 1 && !vitals_.is_hearing()) return vitals_.doubt() == doubt();
+  return !is_suspended_ && age(node_.index) > kLongestLoss;
+}
+
+bool NodeLease::misses_a_contact() const {
+  return !is_suspended_ && std::ranges::any_of(contacts_, [&](const auto& contact) {
+    return age(contact.first) > kUsualAge;
+  });
 }
 
 Duration NodeLease::age_while_heard(int node) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "failure/heartbeat.hpp"
 #include "failure/limits.hpp"
@@ -18,8 +19,14 @@ class NodeLease {
   void look(Time now);
   /// False if it is malformed.
   bool on_heartbeat(int sender, Bytes payload);
-  /// Returns the datagrams for each heartbeat contact.
-  std::vector<std::vector<std::byte>> beat(std::size_t most_bytes);
+  /// Call every kBeatPeriod.
+  void beat();
+  /// Call with each beat, and more often while is_unheard(). True if that ends a long gap.
+  bool renew_sign_of_life();
+  /// The datagrams of one heartbeat.
+  std::vector<std::vector<std::byte>> heartbeat(std::size_t most_bytes) const;
+  /// The contacts that have asked for one since the last call.
+  std::vector<int> take_askers() { return std::exchange(askers_, {}); }
   /// Every engine has started, so the allowance for that is over.
   void end_start_up();
   /// From now on the node gives no sign of life, and no news of the victim puts off its verdict.
@@ -29,6 +36,10 @@ class NodeLease {
   Duration age(int node) const;
   /// The part of that in which this node was heard, so that no outage of its own adds to it.
   Duration age_while_heard(int node) const;
+  /// Whether this node has lost its echo in a running job, and no queue explains that.
+  bool is_unheard() const;
+  /// Whether some contact may soon find the same of itself.
+  bool misses_a_contact() const;
   /// The age of the newest heartbeat from anybody.
   Duration time_alone() const;
   int stalest() const;
@@ -54,7 +65,9 @@ class NodeLease {
   };
 
   Duration age_of(Time date) const { return clock_.now() - date - queue() - allowance_; }
+  Duration doubt() const;
   void merge_table(const Heartbeat& heartbeat);
+  void note_leaving_ranks();
   void append_leaving_ranks(std::vector<Heartbeat::Entry>& table) const;
 
   const Node& node_;
@@ -63,12 +76,15 @@ class NodeLease {
   Overload overload_;
   Duration allowance_;
   Vitals::Pause pause_;  ///< See Heartbeat::Head.
+  std::vector<int> askers_;
+  bool is_suspended_ = false;
 
   // Times are on the job's clock.
   std::optional<Time> victim_heard_;  ///< Set at the halt.
   Duration queue_since_halt_{};
   /// The echo may have passed a queue on its way out too, when that was longer than now.
   Duration outward_queue_{};
+  Time last_beat_;
   Time sign_of_life_;
   Time newest_;                   ///< When the newest heartbeat was sent.
   std::map<int, Time> contacts_;  ///< When each last said that it hears others.

@@ -53,7 +53,14 @@ Duration Vitals::look(const JobClock& clock, Time now, bool counts_alone) {
   }
   uptime_.advance(now, vouched);
   uptime_.forget_before(oldest - node_.job.join_limit);  // Lanes date their waits before that.
-  return counts ? uptime_.since(looked_at) : Duration{};
+  if (counts) return uptime_.since(looked_at);
+  if (node_.job.nodes != 1) doubt_ += uptime_.since(looked_at);
+  return {};
+}
+
+void Vitals::on_heard(Time time) {
+  hearing_.extend(time, time);
+  doubt_ = std::min(doubt_, std::max(engine_.until - time, Duration{}));
 }
 
 bool Vitals::is_hearing() const { return engine_.until - hearing_.until <= kShortestOutage; }

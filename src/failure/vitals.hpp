@@ -29,8 +29,11 @@ class Vitals {
   /// stopped does not count that time, unless `counts_alone`: a scheduler that suspends a job may
   /// not know of its engines.
   Duration look(const JobClock& clock, Time now, bool counts_alone);
-  void on_heard(Time time) { hearing_.extend(time, time); }
+  void on_heard(Time time);
   bool is_hearing() const;
+  /// The time that look() has not counted since the node last heard another. The rest of the job
+  /// may have run in it, or been suspended too.
+  Duration doubt() const { return doubt_; }
   /// The length of the stall from which the engine has just woken, or zero.
   Duration last_stall() const;
 
@@ -77,6 +80,7 @@ class Vitals {
   Uptime uptime_;
   Run engine_;
   Run hearing_;
+  Duration doubt_{};
   std::vector<Rank> ranks_;
   std::vector<Run> lanes_;
 };

@@ -11,19 +11,25 @@ namespace landfall {
 Watchdog::Watchdog(const JobMap& job, int node, NodeStatus& status, RankQueues& queues, Time now)
     : job_(job), node_(node), status_(status), queues_(queues), engine_(now) {}
 
-void Watchdog::beat(Time now) {
-  ++queues_.beat;
+Time Watchdog::beat(Time now) {
+  queues_.beat += period_ / kUrgentBeatPeriod;
   const EngineBeat beat = status_.beat.load();
   // An engine that wakes may first show what it had worked out before its pause.
-  const int least_beats = engine_.look(now) > kLongestGap ? 2 : 1;
+  const bool had_gap = engine_.look(now) > kLongestGap;
+  const int least_beats = had_gap ? 2 : 1;
   if (static_cast<std::uint16_t>(beat.count - shown_.count) >= least_beats) {
     shown_ = beat;
-    engine_.heard(now - kBeatPeriod);  // It may have come right after the last look.
+    engine_.heard(now - period_);  // It may have come right after the last look.
   }
   const Duration engine_silence = engine_.look(now);
   const Duration age = std::chrono::milliseconds(shown_.age_ms) + engine_silence;
-  if (age < Limits(job_.silence).last_resort && engine_silence < job_.silence) return;
+  if (age >= Limits(job_.silence).last_resort || engine_silence >= job_.silence)
+    give_up(engine_silence);
+  period_ = had_gap || status_.is_unheard.load() ? kUrgentBeatPeriod : kBeatPeriod;
+  return now + period_;
+}
 
+void Watchdog::give_up(Duration engine_silence) {
   // A pause of the engine that would have been harmless by itself is not the cause.
   status_.first_cause.offer(engine_silence > job_.silence * 3 / 4
                                 ? engine_lost("was paused beyond the silence limit")

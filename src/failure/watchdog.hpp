@@ -13,8 +13,8 @@ class Watchdog {
  public:
   Watchdog(const JobMap& job, int node, NodeStatus& status, RankQueues& queues, Time now);
 
-  /// Call every kBeatPeriod.
-  void beat(Time now);
+  /// Returns when to call again.
+  Time beat(Time now);
   /// For a rank that finds its engine gone: whether that was a crash, which other nodes must be
   /// told of. They know of a node that has ended or given up.
   bool owes_obituary() const;
@@ -34,6 +34,7 @@ class Watchdog {
 
  private:
   std::optional<Cause> find_cause() const;
+  void give_up(Duration engine_silence);
   Cause engine_lost(std::string_view fate) const;
   Cause unheard(int node) const;
 
@@ -41,6 +42,7 @@ class Watchdog {
   int node_;
   NodeStatus& status_;
   RankQueues& queues_;
+  Duration period_ = kBeatPeriod;
   Silence engine_;
   EngineBeat shown_{};
   std::atomic<bool> engine_is_gone_ = false;

@@ -52,8 +52,7 @@ void ProgressThread::run() {
   for (Time next_beat; !is_over() && !stopping_;) {
     const Time now = clock_now();
     if (now >= next_beat) {
-      next_beat = now + kBeatPeriod;
-      watchdog_.beat(now);
+      next_beat = watchdog_.beat(now);
       if (wait_readable(attachment_.engine, now)) {
         if (watchdog_.owes_obituary()) driver_.send_obituary();
         on_engine_gone();

@@ -117,6 +117,7 @@ struct NodeStatus {
   /// A lane has not halted, or a rank has given up, so the engine must die before ranks report.
   std::atomic<std::uint32_t> engine_must_die;
   alignas(kCacheLine) std::atomic<EngineBeat> beat;
+  std::atomic<bool> is_unheard;  ///< Ranks then beat every kUrgentBeatPeriod.
   /// What to add to the node's clock to get the job's wall clock, which QueueMeter stamps with.
   alignas(kCacheLine) std::atomic<Duration> wall_offset;
   /// Somebody is far behind, so no link is taken for dead, and full probes would only add to that.

@@ -466,8 +466,8 @@ class Silences(Case):
 
     def test_two_short_pauses_may_end_the_job_only_back_to_back_on_one_rank(self):
         for second, broken in (
-            (Fault("stop_engine", 5.6, 7, nodes=[2]), []),
-            (Fault("stop_engine", 6, 7, nodes=[2]), ["P7"]),
+            (Fault("stop_engine", 5.59, 7, nodes=[2]), []),
+            (Fault("stop_engine", 5.61, 7, nodes=[2]), ["P7"]),
             (Fault("stop_engine", 5.4, 7, nodes=[1]), ["P7"]),
         ):
             story = cut_off(until=FAULT_AT + 2)

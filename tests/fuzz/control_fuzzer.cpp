@@ -8,7 +8,7 @@ namespace {
 /// Any run of raw bytes, votes, heartbeats and the items of an alarm.
 Message draw_payload(FuzzedDataProvider& input) {
   Message payload = draw_bytes(input, 8);
-  if (input.ConsumeBool()) payload.resize(8);  // A postmark.
+  if (input.ConsumeBool()) payload.clear();
   for (int parts = input.ConsumeIntegralInRange(0, 4); parts > 0; --parts) {
     const int what = input.ConsumeIntegralInRange(0, 4);
     if (what == 0) {
@@ -19,11 +19,13 @@ Message draw_payload(FuzzedDataProvider& input) {
       const auto date = [&] {
         return Time(std::chrono::milliseconds(draw<std::uint32_t>(input, 9000)));
       };
-      const Heartbeat::Head head{{date(), date()},
+      const Heartbeat::Head head{{date(), date(), date()},
                                  date(),
                                  {date(), date(), date(), date()},
                                  draw<std::uint32_t>(input, 4),
-                                 draw<std::uint32_t>(input, 1)};
+                                 draw<std::uint16_t>(input, 1),
+                                 draw<std::uint16_t>(input, 1),
+                                 {date(), date(), draw<std::int64_t>(input, 7)}};
       append(payload, bytes_of(head));
     } else if (what == 3) {
       Message summary = draw_bytes(input, 9);
@@ -57,7 +59,7 @@ void fuzz(FuzzedDataProvider input) {
     fake.pass_rank(local);
   }
   while (input.remaining_bytes() != 0) {
-    for (FakeNode::Rank& rank : fake.ranks) ++rank.queues->beat;
+    if (input.ConsumeBool()) fake.beat();
     const Header header = draw_header(input, fake.now);
     hand(fake, control, kControl, input, header, draw_payload(input));
   }

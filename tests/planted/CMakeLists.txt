@@ -119,6 +119,9 @@ plant(late_copy_renews_the_lease CAUGHT_AS P4 SUITES echoes EDITS
 plant(own_cut_ages_the_others CAUGHT_AS P7 SUITES staggered EDITS
       failure/node_lease.cpp "echoed_.since(proofs_[node])" "clock_.now() - proofs_[node]")
 
+plant(respite_goes_unused CAUGHT_AS P7 SUITES short_respites EDITS
+      failure/node_lease.cpp "if (victim_heard_ || allowance_ != Duration{} ||" "if (true ||")
+
 plant(queue_is_silence CAUGHT_AS P7 SUITES slow_port EDITS
       failure/overload.cpp "if (longest != Duration{}) on_late(longest)" "")
 

@@ -89,8 +89,7 @@ class Driven final : public EngineThread {
     woken_ = false;
     // Stands in for the passes of idle lanes, which would make up for a lost wake-up.
     for (int lane = 0; !kIsLane && lane < engine_.node_.job.lanes; ++lane)
-      if (!is_stuck(lane))
-        engine_.status().threads[lane].ran_at = engine_.clock() - kBeatPeriod / 2;
+      if (!is_stuck(lane)) engine_.status().threads[lane].ran_at = engine_.clock();
     logic_->begin(engine_.clock());
   }
 

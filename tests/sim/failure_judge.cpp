@@ -12,8 +12,8 @@ constexpr Duration kFatalFault = 4s;
 constexpr Duration kHarmless = 2s;
 constexpr Duration kBeforeTheHalt = 1s;
 
-/// Hearing takes time, so P7 counts two faults as one if less than this lies between them.
-constexpr Duration kToBeHeard = 500ms;
+/// A connection that waits asks its peer this often, so it may miss a shorter life of its link.
+constexpr Duration kProbePeriod = 250ms;
 constexpr Duration kSettling = 700ms;
 constexpr Duration kAtOnce = 100ms;
 /// Longer than any schedule's slowest step.
@@ -24,11 +24,6 @@ double seconds(Duration time) { return std::chrono::duration<double>(time).count
 bool names_node(const Cause& cause, int node) {
   return std::string_view(cause.message.data()).find(fmt::format("node {} ", node)) !=
          std::string_view::npos;
-}
-
-/// Whether a gap of `slow` hearing had lasted for longer than P7 allows by `time`.
-bool is_long(const Hearing::Gap& gap, Time time) {
-  return std::min(gap.to - kToBeHeard, time) - gap.from > kHarmless;
 }
 
 }  // namespace
@@ -87,7 +82,7 @@ void FailureJudge::on_end() {
   if (strikes_.empty()) return;
   check_deadlines();
   if (errors_.empty()) return;
-  const Hearing slow(stage_.scenario, strikes_, fates_, kToBeHeard);
+  const Hearing slow(stage_.scenario, strikes_, fates_, stage_.scenario.time_to_be_heard());
   check_patience(slow);
   for (const Failure& failure : errors_) check_blame(slow, failure);
 }
@@ -111,7 +106,7 @@ void FailureJudge::check_patience(const Hearing& slow) const {
   const Time alarm = first_alarm();
   const auto is_cause = [&](const Strike& strike) {
     return strike.time <= alarm &&
-           (strike.fault.type < Type::pause_rank || is_dead_link(slow, strike.fault, alarm));
+           (strike.fault.type < Type::pause_rank || is_dead_link(strike.fault, alarm));
   };
   if (std::ranges::any_of(strikes_, is_cause) ||
       std::ranges::any_of(slow.gaps(), [&](const auto& gap) { return is_long(gap, alarm); }))
@@ -119,9 +114,17 @@ void FailureJudge::check_patience(const Hearing& slow) const {
   throw Violation("P7: rank {} failed: {}", errors_[0].rank, errors_[0].cause.message.data());
 }
 
-bool FailureJudge::is_dead_link(const Hearing& slow, const Fault& fault, Time time) const {
-  return fault.is_partial() && slow.longest_cut(node_of(fault.rank), fault.other,
-                                                time + kToBeHeard) > kHarmless + kToBeHeard;
+/// Whether a gap of `slow` hearing had lasted for longer than P7 allows by `time`.
+bool FailureJudge::is_long(const Hearing::Gap& gap, Time time) const {
+  return std::min(gap.to - stage_.scenario.time_to_be_heard(), time) - gap.from > kHarmless;
+}
+
+bool FailureJudge::is_dead_link(const Fault& fault, Time time) const {
+  if (!fault.is_partial()) return false;
+  const Duration to_be_probed = kProbePeriod + stage_.scenario.time_to_be_heard();
+  const Hearing probing(stage_.scenario, strikes_, fates_, to_be_probed);
+  return probing.longest_cut(node_of(fault.rank), fault.other, time + to_be_probed) >
+         kHarmless + to_be_probed;
 }
 
 /// P4: the error says who was missed. After a single fault it names the victim.
@@ -135,7 +138,7 @@ void FailureJudge::check_blame(const Hearing& slow, const Failure& failure) cons
     } else if (std::string_view(cause.message.data()).ends_with(" died")) {
       is_true |= fault.type == Type::crash_engine && node_of(fault.rank) == cause.node;
     } else {
-      is_true |= touches(fault, cause.node) && is_dead_link(slow, fault, failure.time);
+      is_true |= touches(fault, cause.node) && is_dead_link(fault, failure.time);
     }
   }
   if (faults() > 1 && cause.code == Code::node_silent) {

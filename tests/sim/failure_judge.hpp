@@ -57,7 +57,8 @@ class FailureJudge {
   Time first_alarm() const;
 
   void check_patience(const Hearing& slow) const;
-  bool is_dead_link(const Hearing& slow, const Fault& fault, Time time) const;
+  bool is_long(const Hearing::Gap& gap, Time time) const;
+  bool is_dead_link(const Fault& fault, Time time) const;
   void check_blame(const Hearing& slow, const Failure& failure) const;
   bool names_victim(const Fault& fault, const Failure& failure) const;
   void check_deadlines();

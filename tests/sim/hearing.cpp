@@ -24,7 +24,7 @@ Hearing::Hearing(const Scenario& scenario, const std::vector<Strike>& strikes,
   for (const Strike& strike : strikes) times.insert({strike.time, strike.end() + longer});
   for (const Fate& fate : fates) times.insert({fate.halted, fate.ended});
   for (auto time = times.begin(); *time != kNever; ++time) {
-    Phase& phase = phases_.emplace_back(Phase{*time, *std::next(time), {}, {}});
+    Phase& phase = phases_.emplace_back(Phase{*time, *std::next(time), {}, {}, {}});
     for (const Strike& strike : strikes) {
       if (strike.time <= *time && *time < strike.end() + longer)
         phase.faults.push_back(strike.fault);
@@ -70,6 +70,8 @@ void Hearing::play(Phase& phase, const std::vector<Fate>& fates) {
   for (int rank = 0; rank < scenario_.ranks(); ++rank) {
     const int node = node_of[rank];
     const bool has_word = (Nodes(upstream[node]).set(node) & with_running_rank).any();
+    phase.lone_engines[node] =
+        scenario_.nodes != 1 && engines[node] && Nodes(upstream[node]).reset(node).none();
     phase.is_watching.push_back(runs[rank] || (engines[node] && has_word));
   }
 }
@@ -124,11 +126,17 @@ void Hearing::look_for_gaps(Time now, bool ends_gaps) {
 
 Duration Hearing::running_time(int rank, Time from, Time to) const {
   Duration ran{};
+  Duration in_doubt{};
   for (const Phase& phase : phases_) {
-    if (phase.is_watching[rank])
-      ran += std::max(std::min(to, phase.end) - std::max(from, phase.begin), Duration{});
+    const Duration part =
+        std::max(std::min(to, phase.end) - std::max(from, phase.begin), Duration{});
+    if (phase.is_watching[rank]) {
+      ran += part;
+    } else if (phase.lone_engines[scenario_.node_of[rank]]) {
+      in_doubt += part;
+    }
   }
-  return ran;
+  return ran + std::min<Duration>(in_doubt, 2s);
 }
 
 Duration Hearing::longest_cut(int one, int other, Time until) const {

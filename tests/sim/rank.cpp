@@ -65,8 +65,7 @@ void Rank::run_library() {
   if (is_over()) return;
   run_worker_after(stage_.now());
   if (stage_.now() >= next_beat_) {
-    next_beat_ = stage_.now() + kBeatPeriod;
-    watchdog_.beat(engine_.clock());
+    next_beat_ = stage_.now() + (watchdog_.beat(engine_.clock()) - engine_.clock());
     if (engine_.process.dead && watchdog_.owes_obituary()) {
       const Obituary obituary(engine_.node(), engine_.clock());
       for (const Outgoing& each : obituary.datagrams())

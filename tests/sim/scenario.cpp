@@ -55,6 +55,11 @@ bool Fault::drops(int from, int to, bool is_large, const std::vector<int>& node_
   }
 }
 
+Duration Scenario::time_to_be_heard() const {
+  const bool loses = weather.loss != 0 || weather.corrupt != 0 || profile.corrupt != 0;
+  return (loses ? 150ms : 50ms) + 4 * (weather.delay + weather.jitter);
+}
+
 Scenario draw_job(Dice& dice, int ranks, int nodes) {
   Scenario scenario;
   scenario.script_seed = dice.next();

@@ -64,6 +64,7 @@ struct Fault {
   std::uint64_t moment = 0;
   /// If not zero, it strikes this long after the fault before it instead.
   Duration after{};
+  bool is_punctual = false;    ///< It does not wait for a moment after that.
   bool with_the_last = false;  ///< It strikes together with the fault before it instead.
   bool only_lane = false;  ///< Of pause_engine: the first lane is stuck, and the other threads run.
 
@@ -127,6 +128,8 @@ struct Scenario {
   Driver driver() const {
     return forced_driver.value_or(hash_of(script_seed) % 2 == 0 ? Driver::lanes : Driver::ranks);
   }
+  /// A node must hear another, be seen to run, and be heard, and its echo must come back.
+  Duration time_to_be_heard() const;
   int ranks() const { return static_cast<int>(node_of.size()); }
 };
 

@@ -202,6 +202,30 @@ void run_in_turn(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+/// Up to four harmless pauses or cuts strike one node, with only just time to be heard between
+/// them.
+void run_short_respites(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_small_job(dice);
+  if (dice.chance(0.5)) draw_weather(dice, scenario);
+  Fault fault = draw_fault(dice, scenario, Type::pause_rank);
+  fault.armed_by = 1;
+  fault.is_punctual = true;
+  // Or the job would end in the first respite.
+  scenario.rounds = 10;
+  scenario.longest_think = 3s;
+  scenario.call_bytes = std::min<std::uint64_t>(scenario.call_bytes, 64 << 10);
+  for (int left = dice.between(2, 4); left > 0; --left) {
+    fault.type = static_cast<Type>(
+        dice.between(static_cast<int>(Type::pause_rank), static_cast<int>(Type::cut_inbound)));
+    fault.only_lane = fault.type == Type::pause_engine && dice.chance(0.5);
+    if (!scenario.faults.empty())
+      fault.after = fault.length + scenario.time_to_be_heard() + 1us + dice.up_to(20ms);
+    fault.length = dice.chance(0.6) ? 2s : dice.up_to(2s);
+    scenario.faults.push_back(fault);
+  }
+  play(scenario);
+}
+
 /// The job's own traffic floods one slow link, which its heartbeats must cross too.
 void run_uplink(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.chance(0.1) ? dice.between(25, 64) : dice.between(2, 24);
@@ -478,6 +502,7 @@ std::span<const Suite> suites() {
       {"faults", 40'000, run_faults},
       {"overlaps", 40'000, run_overlaps},
       {"in_turn", 20'000, run_in_turn},
+      {"short_respites", 20'000, run_short_respites},
       {"crowded_alarm", 2000, run_crowded_alarm},
       {"late_decisions", 2000, run_late_decisions},
       {"entangled", 20'000, run_entangled},

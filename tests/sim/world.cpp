@@ -10,6 +10,7 @@ namespace landfall::sim {
 namespace {
 
 constexpr Duration kSilence = 3s;
+constexpr Process kUnharmed;
 
 std::uint64_t allocated_bytes() {
   const struct mallinfo2 info = mallinfo2();
@@ -38,10 +39,11 @@ JobMap map_of(const Scenario& scenario, const Script& script) {
 }
 
 /// A whole job: its engines, ranks and network, and the faults that wait for their moment.
-class World {
+class World final : Actor {
  public:
   World(const Scenario& scenario, bool traced)
-      : stage_(scenario, traced),
+      : Actor(kUnharmed),
+        stage_(scenario, traced),
         script_(write_script(scenario)),
         job_(map_of(scenario, script_)),
         queues_(job_.ranks * sizeof(RankQueues)),
@@ -173,7 +175,11 @@ class World {
       pending_.erase(pending_.begin());
     } while (!pending_.empty() && pending_.front().with_the_last);
     moments_ = 0;
+    if (!pending_.empty() && pending_.front().is_punctual)
+      stage_.run_by(*this, struck_at_ + pending_.front().after);
   }
+
+  void act() override { on_moment(0); }
 
   void strike(const Fault& fault) {
     using enum Fault::Type;

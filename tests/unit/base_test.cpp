@@ -1,7 +1,10 @@
 #include <fcntl.h>
+#include <sys/wait.h>
 
 #include <cmath>
+#include <csignal>
 #include <deque>
+#include <thread>
 
 #include "base/copy.hpp"
 #include "base/fd.hpp"
@@ -9,6 +12,7 @@
 #include "base/queue.hpp"
 #include "base/reduce.hpp"
 #include "base/silence.hpp"
+#include "base/waiting.hpp"
 #include "property.hpp"
 
 namespace landfall::test {
@@ -104,8 +108,27 @@ TEST(Uptime, LeavesOutAStallUnlessAnotherProcessRanMeanwhile) {
 TEST(Pulse, DatesBeatsThatItSeesLateByTheirNumber) {
   const Time start;
   Pulse pulse(start);
-  EXPECT_EQ(pulse.look(3, start + std::chrono::seconds(2)), 3 * kBeatPeriod);
+  EXPECT_EQ(pulse.look(30, start + std::chrono::seconds(2)), 3 * kBeatPeriod);
   EXPECT_EQ(pulse.heard(), start + 3 * kBeatPeriod);
+}
+
+TEST(Waiting, EndsOnWakingIfItsDeadlinePassedDuringAStop) {
+  constexpr Duration kWait = std::chrono::seconds(2);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const Fd out(ends[0]);
+  const Fd in(ends[1]);
+  const pid_t child = fork();
+  if (child == 0) _exit(wait_readable(out, clock_now() + kWait) ? 1 : 0);
+  std::this_thread::sleep_for(milliseconds(100));
+  kill(child, SIGSTOP);
+  std::this_thread::sleep_for(kWait + milliseconds(500));
+  kill(child, SIGCONT);
+  std::this_thread::sleep_for(kWait - milliseconds(300));
+  ASSERT_EQ(write(in.get(), "", 1), 1);
+  int status = 0;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
 }
 
 TEST(Log, AFullPipeDelaysTheLineButNotItsSender) {

@@ -103,6 +103,11 @@ class FakeNode final : private Waker {
     return sealed(from, kRankSocket, header, payload, node.ranks[local].rank);
   }
 
+  /// The ranks show that they have run for another kBeatPeriod.
+  void beat() {
+    for (Rank& rank : ranks) rank.queues->beat += kBeatPeriod / kUrgentBeatPeriod;
+  }
+
   /// Runs the passes of a rank until it rests, and returns what it queued.
   std::vector<Sent> pass_rank(int local, std::vector<Message> arrivals = {}) {
     Progress& progress = ranks[local].progress;

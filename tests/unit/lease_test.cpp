@@ -17,14 +17,14 @@ class LeaseOfNode : public testing::Test {
     const Time now{fake_.now - started_};
     return Heartbeat::write({{now, now}, now, {}, 0, 1}, std::vector<Heartbeat::Entry>(3), 1024)[0];
   }
-  void run(Duration time, const std::function<void()>& each_beat) {
+  void run(Duration time, const std::function<void()>& each_beat, bool ranks_run = true) {
     for (const Time end = fake_.now + time; fake_.now < end;) {
       fake_.now += kBeatPeriod;
-      for (FakeNode::Rank& rank : fake_.ranks) ++rank.queues->beat;
+      if (ranks_run) fake_.beat();
       fake_.status.threads[0].ran_at = fake_.now;
       lease_.look(fake_.now);
       each_beat();
-      lease_.beat(1024);
+      lease_.beat();
     }
   }
   void count_late(Duration delay) {
@@ -47,6 +47,19 @@ TEST_F(LeaseOfNode, IsRenewedByNewHeartbeatsAndNotByCopies) {
   EXPECT_EQ(lease_.oldest_age(), 3s);
   EXPECT_FALSE(lease_.vitals().is_hearing());
   EXPECT_TRUE(is_alarmed());
+}
+
+TEST_F(LeaseOfNode, CountsTwoSecondsInWhichItsRanksWerePausedAndItHeardNobody) {
+  run(10s, [&] { lease_.on_heartbeat(1, heartbeat()); });
+  run(
+      2s, [] {}, false);
+  EXPECT_EQ(lease_.oldest_age(), 2s);
+  EXPECT_TRUE(lease_.is_unheard());
+  run(
+      1min, [] {}, false);
+  EXPECT_LE(lease_.oldest_age(), 2s + kLongestGap) << "the whole job may be suspended";
+  EXPECT_FALSE(is_alarmed());
+  EXPECT_FALSE(lease_.is_unheard());
 }
 
 TEST_F(LeaseOfNode, RefusesAMalformedHeartbeat) {

@@ -54,8 +54,37 @@ class StepHandler : public testing::Test {
   void wait(Duration duration) {
     for (const Time end = fake_.now + duration; fake_.now < end; fake_.now += kBeatPeriod) {
       for (const int local : {0, 1}) fake_.pass_rank(local);
-      for (FakeNode::Rank& rank : fake_.ranks) ++rank.queues->beat;
+      fake_.beat();
       fake_.pass(control_);
+    }
+  }
+  /// The other nodes send a heartbeat, so that a verdict waits for them.
+  void hear_peers() {
+    const Time now{fake_.now - started_};
+    const Message heartbeat =
+        Heartbeat::write({{now, now}, now, {}, 0, 1}, std::vector<Heartbeat::Entry>(3), 1024)[0];
+    const Header header{.kind = Kind::heartbeat};
+    fake_.pass(control_, {fake_.sealed(1, kControl, header, heartbeat),
+                          fake_.sealed(2, kControl, header, heartbeat)});
+  }
+  /// As wait(), while the other nodes take part in the verdict.
+  void agree_with_peers(Duration duration) {
+    std::map<int, FailureAgreement> peers;
+    for (const int node : {1, 2}) {
+      FailureAgreement& peer = peers.try_emplace(node, fake_.job, node, 1024).first->second;
+      peer.raise(*fake_.status.first_cause.get(), {0, 1, 2}, fake_.now);
+      peer.join({});
+    }
+    for (const Time end = fake_.now + duration; fake_.now < end; fake_.now += kBeatPeriod / 10) {
+      std::vector<Message> arrivals;
+      for (auto& [node, peer] : peers) {
+        peer.poll(fake_.now, [&, from = node](int to, Bytes alarm) {
+          if (to != 0) return peers.at(to).receive(from, alarm, fake_.now);
+          arrivals.push_back(fake_.sealed(from, kControl, {.kind = Kind::alarm}, alarm));
+        });
+      }
+      for (const Sent& sent : of_kind(Kind::alarm, fake_.pass(control_, arrivals)))
+        peers.at(sent.peer).receive(0, sent.payload, fake_.now);
     }
   }
   bool is_decided() const { return steps_[0]->state() == Step::State::decided; }
@@ -65,6 +94,7 @@ class StepHandler : public testing::Test {
   }
 
   FakeNode fake_{0, 3};
+  Time started_ = fake_.now;
   std::array<Step*, 2> steps_ = {};
   Control control_{fake_.node, fake_.uplink, fake_.now};
 };
@@ -177,6 +207,58 @@ TEST_F(StepHandler, OnceAlarmedItDecidesNothingAndFailsOnlyAfterItsLanesHalt) {
   EXPECT_FALSE(is_decided());
   EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
   EXPECT_EQ(fake_.status.cause.rank, 1);
+}
+
+TEST_F(StepHandler, WithPeersInTouchALaneThatNeverHaltsStillMakesItDie) {
+  hear_peers();
+  fake_.status.ended_local = 2;
+  fake_.pass(control_);
+  agree_with_peers(std::chrono::seconds(1));
+  EXPECT_EQ(fake_.status.ending, NodeStatus::Ending::none);
+  EXPECT_EQ(fake_.status.engine_must_die, 1);
+  EXPECT_TRUE(control_.halted());
+}
+
+TEST_F(StepHandler, WithPeersInTouchItDecidesNothingAndFailsOnlyAfterThemAndItsLanes) {
+  hear_peers();
+  vote_locally(0, 1);
+  vote_locally(1, 1);
+  hand(1, 0, vote_of(1, 1));
+  fake_.status.ended_local = 2;
+  fake_.pass(control_);
+  hand(2, 0, vote_of(2, 1));
+  wait(std::chrono::milliseconds(900));
+  EXPECT_FALSE(control_.halted()) << "the peers have not answered";
+  agree_with_peers(std::chrono::milliseconds(550));
+  EXPECT_FALSE(control_.halted()) << "the lane has not halted";
+
+  fake_.status.threads[0].halted = 1;
+  wait(2 * kBeatPeriod);
+  EXPECT_TRUE(control_.halted());
+  EXPECT_FALSE(is_decided());
+  EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
+  EXPECT_EQ(fake_.status.cause.rank, 1);
+}
+
+/// A socket that gives one datagram at a time.
+struct Backlog {
+  std::vector<std::pair<Message, Duration>> receive() {
+    if (unread.empty()) return {};
+    return {{unread.pop(), {}}};
+  }
+  bool may_have_more() const { return !unread.empty(); }
+  void send(std::span<const Outgoing> /*datagrams*/) {}
+
+  Queue<Message> unread;
+};
+
+TEST_F(StepHandler, ARankInNoStepDoesNotSleepOnUnreadProbes) {
+  Backlog socket;
+  for (std::uint64_t number = 1; number < 20; ++number)
+    socket.unread.push(fake_.sealed_for_rank(2, 0, {.kind = Kind::probe, .number = number}));
+  while (fake_.ranks[0].progress.poll(fake_.now, socket)) {
+  }
+  EXPECT_FALSE(socket.may_have_more());
 }
 
 TEST_F(StepHandler, ABlockLandsOnlyInItsOwnOpenRegionAndOnlyOnce) {

@@ -87,7 +87,7 @@ struct Header {
   std::uint8_t flags = 0;
   std::uint16_t sender = 0;  ///< A node or, between ranks, a rank.
   JobKey key = {};
-  std::uint64_t number = 0;      ///< In its connection. Probes have a count of their own.
+  std::uint64_t number = 0;      ///< In its connection. Kinds after `ack` count apart.
   std::uint32_t stamp = 0;       ///< The sender's clock.
   std::uint16_t wall_stamp = 0;  ///< The job's: see QueueMeter.
   std::uint16_t length = 0;      ///< Of the payload. Padding may follow it.

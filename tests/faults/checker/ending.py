@@ -21,7 +21,9 @@ ERROR_SECONDS = 5.0
 HARMLESS_SECONDS = 2.25
 
 # What a history does not show. A sign of life takes time to be sent and to arrive.
-TO_BE_HEARD_SECONDS = 0.3
+TO_BE_HEARD_SECONDS = 0.1
+# A connection that waits asks four times a second, so it may miss a shorter life of its link.
+TO_BE_PROBED_SECONDS = 0.3
 # Processes run and packets pass shortly before `until` is noted.
 UNDOING_SECONDS = 0.05
 # A node halts, and its ranks get their error once the verdict has settled.
@@ -88,7 +90,7 @@ class Ending:
                 continue
             for link in product(fault.nodes, fault.far_end(self.nodes)):
                 outages, begin, end = links[frozenset(link)], fault.at, fault.end
-                if outages and begin <= outages[-1][1] + TO_BE_HEARD_SECONDS:
+                if outages and begin <= outages[-1][1] + TO_BE_PROBED_SECONDS:
                     begin, before = outages.pop()
                     end = max(end, before)
                 outages.append((begin, end))

@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from checker.ending import TO_BE_HEARD_SECONDS
 from checker.faults import Fault
 from driver.fatal import PROCESS_FAULTS
 from driver.trial import Trial
@@ -104,6 +105,16 @@ def staggered(trial: Trial) -> None:
     outlive(table)
 
 
+def short_respites(trial: Trial) -> None:
+    """Four pauses or cuts of one node, with only just time for it to be heard between them."""
+    trial.use_namespaces()
+    trial.start()
+    for _ in range(4):
+        trial.undo(trial.strike(trial.random.choice(PAUSES), trial.node), 1.95)
+        time.sleep(TO_BE_HEARD_SECONDS)
+    trial.finish_in_order()
+
+
 def mute_then_cut(mix: str, trial: Trial) -> None:
     """Nobody hears one node for 2 s. Just before that ends, another node is cut off for 1.9 s."""
     trial.use_namespaces()
@@ -121,6 +132,8 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "pauses_in_turn": in_turn,
     "pauses_staggered": staggered,
 }
+# A node that has to wait for a core needs longer to be heard.
+ON_IDLE_CORES: dict[str, Callable[[Trial], None]] = {"short_respites": short_respites}
 MUTE_THEN_CUT: dict[str, Callable[[Trial], None]] = {
     f"mute_then_cut_{mix}": partial(mute_then_cut, mix) for mix in ("alltoall", "gather")
 }
