@@ -61,13 +61,18 @@ void measure_costs(Model& model, int rounds) {
   from[(job.rank() + job.size() - stride) % job.size()] = in.size();
 
   const auto step = [&] { return milliseconds_of(world, [&] { model.step(); }); };
-  std::vector<double> before(4 * rounds);
-  std::ranges::generate(before, step);
+  const auto send = [&] { world.alltoallv(out, {to}, in, {from}); };
+  // Steps follow a large transfer both times, so that only the checkpoints differ.
+  std::vector<double> before;
+  for (int round = 0; round < rounds; ++round) {
+    milliseconds_of(world, send);
+    std::generate_n(std::back_inserter(before), 4, step);
+  }
   std::vector<double> sends;
   std::vector<double> checkpoints;
   std::vector<double> between;
   for (int round = 0; round < rounds; ++round) {
-    sends.push_back(milliseconds_of(world, [&] { world.alltoallv(out, {to}, in, {from}); }));
+    sends.push_back(milliseconds_of(world, send));
     checkpoints.push_back(milliseconds_of(world, [&] { job.checkpoint(round, model.state); }));
     std::generate_n(std::back_inserter(between), 4, step);
   }

@@ -58,14 +58,21 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
         Code::mismatch,
         fmt::format("checkpoint: this job has {} of the launcher's {} ranks", job_.size(), ranks));
   }
-  CheckpointPiece own{.rank = job_.rank(), .bytes = image_size(arrays)};
-  attempt([&] { spare().own.resize(own.bytes); });
-  // Too little memory for the second checkpoint should show now, not hours later.
-  make_room(step, own.bytes, announce(own, wards_), !confirmed_);
+  const CheckpointPiece own{.rank = job_.rank(), .bytes = sealed_size(arrays)};
+  Room& room = spare();
+  if (agree(step, !room.is_laid_out || room.own.bytes().size() != own.bytes)) {
+    room.is_laid_out = false;
+    attempt([&] { room.own.resize(own.bytes); });
+    room.theirs = announce(own, wards_);
+    // Too little memory for the second checkpoint should show now, not hours later.
+    make_room(step, own.bytes, room.theirs, !confirmed_);
+    room.is_laid_out = true;
+  }
   // Only now have the earlier puts and gets of all ranks landed in the arrays.
-  own.checksum = write_image(arrays, spare().own.bytes());
-  std::vector<HeldPiece> pieces = replicate(own, announce(own, wards_));
-  pieces.push_back(place(own, spare().own));
+  write_sealed_image(arrays, room.own.bytes());
+  std::vector<HeldPiece> pieces = replicate(own, room.theirs);
+  pieces.push_back(place(own, room.own));
+  std::ranges::for_each(pieces, take_off_seal);
   commit({step, std::move(pieces)});
 }
 
@@ -195,6 +202,7 @@ std::vector<std::size_t> Checkpoints::saved_sizes() {
 }
 
 std::optional<Offer> Checkpoints::agree_on_offer() {
+  spare().is_laid_out = false;  // Missing pieces pass through it.
   std::optional<Offer> offer;
   attempt([&] { offer = find_offer(); });
   agree(offer ? std::optional(offer->step) : std::nullopt);
@@ -280,15 +288,19 @@ void Checkpoints::attempt(const std::function<void()>& work) {
   }
 }
 
-void Checkpoints::agree(std::optional<std::uint64_t> step) {
+bool Checkpoints::agree(std::optional<std::uint64_t> step, bool raise) {
   const std::optional<Error> mine = std::exchange(error_, std::nullopt);
   const std::uint64_t ranks = job_.size();
   // The largest of a value and of its complement give its range.
-  std::array<std::uint64_t, 5> all = {mine ? ranks - job_.rank() : 0, step.value_or(0),
-                                      ~step.value_or(0), step ? 1U : 0U, step ? 0U : 1U};
+  std::array<std::uint64_t, 6> all = {mine ? ranks - job_.rank() : 0,
+                                      step.value_or(0),
+                                      ~step.value_or(0),
+                                      step ? 1U : 0U,
+                                      step ? 0U : 1U,
+                                      raise ? 1U : 0U};
   job_.world().allreduce(all, Reduction::max);
-  const auto [failing, highest, not_lowest, some_have_it, some_lack_it] = all;
-  if (failing == 0 && highest == ~not_lowest && some_have_it != some_lack_it) return;
+  const auto [failing, highest, not_lowest, some_have_it, some_lack_it, raised] = all;
+  if (failing == 0 && highest == ~not_lowest && some_have_it != some_lack_it) return raised != 0;
 
   for (Room& room : rooms_) {
     if (confirmed_ && &room != &spare()) continue;

@@ -29,6 +29,9 @@ class Checkpoints {
 
     Area own;
     Area kept;
+    std::vector<CheckpointPiece> theirs;  ///< What `kept` has room for, while `is_laid_out`.
+    /// While this holds on all ranks, and none changes its size, nobody needs to announce a piece.
+    bool is_laid_out = false;
   };
 
   Room& spare() { return rooms_[spare_]; }
@@ -53,8 +56,9 @@ class Checkpoints {
 
   /// Keeps what `work` throws for agree(). Does nothing if there is such an error already.
   void attempt(const std::function<void()>& work);
-  /// Throws on all ranks if one has an error, or if their values of `step` differ.
-  void agree(std::optional<std::uint64_t> step);
+  /// Throws on all ranks if one has an error, or if their values of `step` differ. Returns whether
+  /// any gave `raise`.
+  bool agree(std::optional<std::uint64_t> step, bool raise = false);
 
   Job& job_;
   Holder holder_;

@@ -33,8 +33,8 @@ void read(const HeldPiece& image, std::uint64_t at, std::span<std::byte> into) {
 
 }  // namespace
 
-std::uint64_t image_size(ConstArrays arrays) {
-  std::uint64_t size = header_size(arrays.size());
+std::uint64_t sealed_size(ConstArrays arrays) {
+  std::uint64_t size = header_size(arrays.size()) + sizeof(CheckpointPiece::checksum);
   for (const Bytes array : arrays) size += array.size();
   return size;
 }
@@ -44,7 +44,7 @@ std::uint64_t checksum_of(Bytes image, std::uint64_t so_far) {
                          image.size());
 }
 
-std::uint64_t write_image(ConstArrays arrays, std::span<std::byte> image) {
+void write_sealed_image(ConstArrays arrays, std::span<std::byte> image) {
   std::uint64_t checksum = 0;
   const auto write = [&](Bytes source) {
     for (std::size_t done = 0; done < source.size(); done += kSlice) {
@@ -57,8 +57,14 @@ std::uint64_t write_image(ConstArrays arrays, std::span<std::byte> image) {
   write(bytes_of(std::uint64_t{arrays.size()}));
   for (const Bytes array : arrays) write(bytes_of(std::uint64_t{array.size()}));
   for (const Bytes array : arrays) write(array);
+  std::ranges::copy(bytes_of(checksum), image.begin());
   finish_streaming();
-  return checksum;
+}
+
+void take_off_seal(HeldPiece& sealed) {
+  CheckpointPiece& piece = sealed.piece;
+  piece.bytes -= sizeof piece.checksum;
+  read(sealed, piece.bytes, std::as_writable_bytes(std::span(&piece.checksum, 1)));
 }
 
 bool is_intact(const HeldPiece& image) {

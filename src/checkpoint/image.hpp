@@ -7,15 +7,17 @@
 #include "bootstrap/launcher_checkpoints.hpp"
 
 // A rank's arrays as one run of bytes: their number, their sizes, and then each in turn.
+// A sealed image ends with its checksum, which so needs no collective of its own.
 
 namespace landfall {
 
 using ConstArrays = std::span<const Bytes>;
 using Arrays = std::span<const std::span<std::byte>>;
 
-std::uint64_t image_size(ConstArrays arrays);
-/// Returns the image's checksum.
-std::uint64_t write_image(ConstArrays arrays, std::span<std::byte> image);
+std::uint64_t sealed_size(ConstArrays arrays);
+void write_sealed_image(ConstArrays arrays, std::span<std::byte> image);
+/// Makes a piece that is a sealed image describe the image and its checksum.
+void take_off_seal(HeldPiece& sealed);
 std::uint64_t checksum_of(Bytes image, std::uint64_t so_far = 0);
 
 /// Whether the piece can be read, and is as it was written.

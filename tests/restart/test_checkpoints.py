@@ -53,6 +53,20 @@ class Calls(LaunchTest):
         self.assertEqual([text.count(what) for what in ("0 sizes", "3 sizes", "restored 5 whole")],
                          [3, 6, 6], text)
 
+    def test_one_rank_may_change_its_size_after_any_number_of_checkpoints(self):
+        # The damaged piece comes from the rank that was told of the size.
+        for steady in ("save=2", "save=2 save=3 save=4", "save=2 save=3 restore save=4"):
+            with self.subTest(steady):
+                text = self.run_saver("--nodes 3", f"save=1 {steady} resize=50000@1 save=5 save=6 "
+                                      "save=7 damage=7,1@1 barrier restore")
+                self.assertEqual(text.count("restored 7 whole"), 3, text)
+
+    def test_a_room_that_a_restore_has_used_is_laid_out_anew(self):
+        # One word less, with its checksum, is as large as the piece that the restore left there.
+        text = self.run_saver("--nodes 3", "resize=1000 save=1 save=2 save=3 restore resize=999 "
+                              "save=4 save=5 restore")
+        self.assertEqual(text.count("restored 5 whole"), 3, text)
+
     def test_impossible_sizes_are_refused(self):
         for size in (-8, -800, -2**63, 2**48 - 1):
             text = self.run_saver("--nodes 2", f"save=5 save_bytes={size} restore")
