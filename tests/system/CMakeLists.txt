@@ -15,7 +15,8 @@ function(add_system_test name filter options)
   add_test(NAME system.${name}
            COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --heap 8MiB ${options} --
                    $<TARGET_FILE:system_tests> --gtest_filter=${filter} ${ARG_ARGUMENTS})
-  set_tests_properties(system.${name} PROPERTIES
+  # CTest starts the costliest first. Otherwise narrow tests take each free core, and these wait.
+  set_tests_properties(system.${name} PROPERTIES COST 100
     LABELS "system;${ARG_LABELS}" PROCESSORS 4 SKIP_REGULAR_EXPRESSION "SKIPPED" TIMEOUT 400)
 endfunction()
 
@@ -32,6 +33,7 @@ add_system_test(calls.no_offload Calls*
                 "${two_by_two} --offload off --socket-buffer 100KiB --driver ranks")
 set(hostile "--nodes 3 --ranks-per-node 2 --network hostile")
 add_system_test(calls.hostile.lanes Calls* "${hostile} --driver lanes")
+set_tests_properties(system.calls.hostile.lanes PROPERTIES COST 300)
 add_system_test(calls.hostile.ranks Calls/*:Calls.APlan*:Calls.*InPlace:Calls.Boxes*
                 "${hostile} --driver ranks")
 foreach(driver lanes ranks)
