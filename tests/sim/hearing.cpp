@@ -24,7 +24,7 @@ Hearing::Hearing(const Scenario& scenario, const std::vector<Strike>& strikes,
   for (const Strike& strike : strikes) times.insert({strike.time, strike.end() + longer});
   for (const Fate& fate : fates) times.insert({fate.halted, fate.ended});
   for (auto time = times.begin(); *time != kNever; ++time) {
-    Phase& phase = phases_.emplace_back(Phase{*time, *std::next(time), {}, {}, {}});
+    Phase& phase = phases_.emplace_back(Phase{*time, *std::next(time), {}, {}, {}, {}});
     for (const Strike& strike : strikes) {
       if (strike.time <= *time && *time < strike.end() + longer)
         phase.faults.push_back(strike.fault);
@@ -37,7 +37,7 @@ Hearing::Hearing(const Scenario& scenario, const std::vector<Strike>& strikes,
 
 void Hearing::play(Phase& phase, const std::vector<Fate>& fates) {
   const std::vector<int>& node_of = scenario_.node_of;
-  Nodes engines;
+  Nodes& engines = phase.engines;
   Nodes whole_engines;
   for (int node = 0; node < scenario_.nodes; ++node) {
     engines[node] = phase.begin < fates[node].ended;
@@ -57,12 +57,15 @@ void Hearing::play(Phase& phase, const std::vector<Fate>& fates) {
   }
 
   const std::vector<Nodes> upstream = find_upstream(phase, engines);
+  for (int node = 0; node < scenario_.nodes; ++node) {
+    phase.hearers[node] =
+        engines[node] && (scenario_.nodes == 1 || Nodes(upstream[node]).reset(node).any());
+  }
   for (const Time now : {phase.begin, phase.end}) {
     for (int node = 0; node < scenario_.nodes; ++node) known_[node][node] = kNever;
     for (int rank = 0; rank < scenario_.ranks(); ++rank) {
       const int node = node_of[rank];
-      const bool hears = scenario_.nodes == 1 || Nodes(upstream[node]).reset(node).any();
-      if (runs[rank] && whole_engines[node] && hears) signs_[rank] = now;
+      if (runs[rank] && whole_engines[node] && phase.hearers[node]) signs_[rank] = now;
       known_[node][node] = std::min(known_[node][node], signs_[rank]);
     }
     spread(upstream, now, now == phase.begin);
@@ -70,8 +73,6 @@ void Hearing::play(Phase& phase, const std::vector<Fate>& fates) {
   for (int rank = 0; rank < scenario_.ranks(); ++rank) {
     const int node = node_of[rank];
     const bool has_word = (Nodes(upstream[node]).set(node) & with_running_rank).any();
-    phase.lone_engines[node] =
-        scenario_.nodes != 1 && engines[node] && Nodes(upstream[node]).reset(node).none();
     phase.is_watching.push_back(runs[rank] || (engines[node] && has_word));
   }
 }
@@ -130,11 +131,13 @@ Duration Hearing::running_time(int rank, Time from, Time to) const {
   for (const Phase& phase : phases_) {
     const Duration part =
         std::max(std::min(to, phase.end) - std::max(from, phase.begin), Duration{});
+    const int node = scenario_.node_of[rank];
     if (phase.is_watching[rank]) {
       ran += part;
-    } else if (phase.lone_engines[scenario_.node_of[rank]]) {
+    } else if (phase.engines[node]) {
       in_doubt += part;
     }
+    if (part != Duration{} && phase.hearers[node]) in_doubt = {};
   }
   return ran + std::min<Duration>(in_doubt, 2s);
 }

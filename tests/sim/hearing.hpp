@@ -42,8 +42,8 @@ class Hearing {
           const std::vector<Fate>& fates, Duration longer = {});
 
   const std::vector<Gap>& gaps() const { return gaps_; }
-  /// The time for which `rank` ran, or its engine ran and had word of some rank that did. An engine
-  /// that hears nobody cannot tell whether the job is suspended, and 2 s of that count too.
+  /// The time for which `rank` ran, or its engine ran and had word of some rank that did. Until an
+  /// engine hears another it cannot tell whether the job was suspended, and 2 s of that count too.
   Duration running_time(int rank, Time from, Time to) const;
   /// The longest stretch before `until` in which full-size datagrams could not pass both ways.
   Duration longest_cut(int one, int other, Time until) const;
@@ -58,7 +58,8 @@ class Hearing {
     Time end;
     std::vector<Fault> faults;
     std::vector<bool> is_watching;  ///< By rank: whether this counts as its running time.
-    Nodes lone_engines;             ///< Those that run, and hear no other.
+    Nodes engines;                  ///< Those that run.
+    Nodes hearers;                  ///< Those of them that hear another, or have none.
   };
 
   void play(Phase& phase, const std::vector<Fate>& fates);
