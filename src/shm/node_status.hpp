@@ -78,7 +78,8 @@ class LeastRoundTrip {
  public:
   /// Two lanes may race, and the loser then wins with its next sample.
   void keep_least(Duration sample) {
-    if (sample == Duration::max() || (get() != Duration{} && get() <= sample)) return;
+    if (sample == Duration{} || sample == Duration::max()) return;
+    if (get() != Duration{} && get() <= sample) return;
     least_.store(sample, std::memory_order_relaxed);
   }
   Duration get() const { return least_.load(std::memory_order_relaxed); }

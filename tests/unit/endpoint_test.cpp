@@ -9,6 +9,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr RegionId kStep = 9;
+constexpr std::uint16_t kBulkPuts = 256;
 
 /// A receive area that only counts.
 struct Area final : Region {
@@ -20,7 +21,7 @@ struct Area final : Region {
   std::uint64_t landed = 0;
 };
 
-/// One lane's endpoint on each of three nodes, on a network without delay.
+/// One lane's endpoint on each of three nodes, on a network without delay unless a test adds it.
 class Endpoints : public testing::Test {
  protected:
   struct End {
@@ -34,7 +35,8 @@ class Endpoints : public testing::Test {
     FakeNode fake;
     Landing heaps{fake.node};
     std::optional<UdpEndpoint> udp;
-    std::vector<Message> socket;
+    Duration delay{};  ///< Of what it sends.
+    std::multimap<Time, Message> socket;
     std::array<Area, 2> areas;
   };
 
@@ -53,13 +55,15 @@ class Endpoints : public testing::Test {
   bool pass(int node) {
     End& end = ends_[node];
     end.udp->begin(now_ += std::chrono::microseconds(5));
-    for (const Message& datagram : std::exchange(end.socket, {})) end.udp->receive(datagram, {});
+    for (; !end.socket.empty() && end.socket.begin()->first <= now_;
+         end.socket.erase(end.socket.begin()))
+      end.udp->receive(end.socket.begin()->second, {});
     bool worked = end.udp->finish();
     for (const Outgoing& datagram : end.udp->egress().pending()) {
       worked = true;
       if (datagram.header.kind == Kind::put) put_bytes_ += datagram.payload.size();
       if (loses_ && loses_(datagram)) continue;
-      Message& message = ends_[datagram.peer].socket.emplace_back();
+      Message& message = ends_[datagram.peer].socket.emplace(now_ + end.delay, Message())->second;
       append(message, bytes_of(datagram.header));
       append(message, datagram.payload);
     }
@@ -73,13 +77,19 @@ class Endpoints : public testing::Test {
   void run_for(Duration length) {
     for (const Time end = now_ + length; now_ < end; now_ += milliseconds(1)) run();
   }
-  /// Whether a put to `node` that follows all earlier ones completes.
-  bool completes_fenced_put(std::uint16_t node, Duration within) {
-    udp(0).post({.id = {},
+  void post_fenced_put(std::uint16_t node, std::uint16_t index) {
+    udp(0).post({.id = {0, index},
                  .order = Order::fence,
                  .node = node,
                  .local = std::span(data_).first(FakeNode::kHeapBytes),
                  .operands = {}});
+  }
+  void post_bulk_puts(std::uint16_t node) {
+    for (std::uint16_t index = 1; index <= kBulkPuts; ++index) post_fenced_put(node, index);
+  }
+  /// Whether a put to `node` that follows all earlier ones completes.
+  bool completes_fenced_put(std::uint16_t node, Duration within) {
+    post_fenced_put(node, 0);
     run_for(within);
     if (udp(0).completions().empty()) return false;
     udp(0).completions().pop();
@@ -151,6 +161,40 @@ TEST_F(Endpoints, APutWaitsForNoOtherPeerThoughThatOneStopsAmidItsBlocks) {
   run_for(milliseconds(50));
   EXPECT_LT(landed(1), data_.size());
   EXPECT_TRUE(completes_fenced_put(2, milliseconds(5)));
+}
+
+TEST_F(Endpoints, APutWaitsForNoBulkPutsToAFarPeer) {
+  ends_[1].delay = milliseconds(40);
+  post_bulk_puts(1);
+  // At every stage of the far connection's start, and with its window full.
+  std::size_t far_puts = 0;
+  while (far_puts < kBulkPuts) {
+    post_fenced_put(2, 0);
+    run_for(milliseconds(5));
+    std::size_t near_puts = 0;
+    while (!udp(0).completions().empty())
+      ++(udp(0).completions().pop().index == 0 ? near_puts : far_puts);
+    ASSERT_EQ(near_puts, 1) << "after " << far_puts << " far puts";
+  }
+}
+
+TEST_F(Endpoints, OneOfManySocketsFillsALongPath) {
+  constexpr Duration kRoundTrip = milliseconds(40);
+  ends_[1].delay = kRoundTrip;
+  for (int other = 0; other < 8; ++other) ends_[1].fake.status.inflow.join();
+  for (const int node : {0, 1}) open(node);
+  write(1, data_.size());
+  run_for(30 * kRoundTrip);  // A train in each would move a fifth.
+  EXPECT_EQ(landed(1), data_.size());
+}
+
+TEST_F(Endpoints, ASocketThatOnlyReceivesFillsALongPath) {
+  constexpr Duration kRoundTrip = milliseconds(200);
+  ends_[1].delay = kRoundTrip;
+  ends_[1].fake.status.round_trips[0].keep_least(kRoundTrip);
+  post_bulk_puts(1);
+  run_for(20 * kRoundTrip);
+  EXPECT_EQ(udp(0).completions().size(), kBulkPuts);
 }
 
 TEST_F(Endpoints, ACancelLeavesNoGapForAFenceAndReadsNoBlockAgain) {

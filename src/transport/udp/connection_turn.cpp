@@ -245,8 +245,8 @@ bool Connection::has_room() const {
 /// With data in flight more credit is on its way, and a short train costs as much as a long one.
 bool Connection::has_credit_for_train(std::uint64_t queued) {
   const std::uint64_t cost = std::min(queued, kTrainCost * 3 / 4);
-  // Large pieces leave a rest of each grant, whose use a receiver with little room waits for.
-  if (spent_ < granted_ && largest_piece_ > kTrainCost / 7) return true;
+  // A receiver with little room waits until the rest of its grant is used.
+  if (spent_ < granted_ && in_flight_ < 2 * kTrainCost) return true;
   if (in_flight_ == 0 || spent_ + cost <= granted_ || in_flight_ + cost <= standing_) return true;
   ask_for_credit(cost);
   return false;

@@ -51,6 +51,9 @@ inline constexpr std::uint64_t kGrantedEighths = 5;
 inline constexpr std::uint64_t kMostTraded = 8 * kTrainCost;
 /// How far a sender announces its demand beyond what it has in flight.
 inline constexpr std::uint64_t kDemandAhead = 6 * kTrainCost;
+/// A socket's limit grows by so many times what is on the wire. Only part of a limit is granted, in
+/// whole trains, and with half this a path of 40 ms stayed at one train.
+inline constexpr std::uint64_t kLongPathGain = 3;
 
 // Congestion.
 /// A node has this much out at first, or a burst on a slow link would hold up its heartbeats,

@@ -51,6 +51,10 @@ Connection& UdpEndpoint::connection(int peer) {
   return *by_peer_[peer];
 }
 
+LeastRoundTrip& UdpEndpoint::least_round_trip(const Connection& to) const {
+  return node_.status.round_trips[egress_.node_of(to.peer())];
+}
+
 StepTraffic& UdpEndpoint::step(RegionId id) {
   return steps_.try_emplace(id, id, socket_).first->second;
 }
@@ -120,8 +124,8 @@ void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
   }
   Connection& from = connection(header.sender);
   from.receive(datagram, arrival);
-  if (header.kind == Kind::ack && config_.heaps != nullptr)
-    node_.status.round_trips[header.sender].keep_least(from.path().least_round_trip());
+  if (header.kind >= Kind::message)
+    least_round_trip(from).keep_least(from.path().least_round_trip());
 }
 
 bool UdpEndpoint::is_valid(Connection& from, const Datagram& piece) {
@@ -178,20 +182,23 @@ void UdpEndpoint::review_inflow() {
   if (unreported_bytes_ >= inflow.least_report() || is_queued_)
     inflow.add(std::exchange(unreported_bytes_, 0), std::exchange(is_queued_, false), socket_.now);
   if (transit_.is_due(socket_.now)) {
-    Duration best = Duration::max();
+    LeastRoundTrip best;
     Duration sum{};
     int paths = 0;
     for (const auto& each : connections_) {
+      // A socket that only receives cannot time its paths, but the node's votes have.
+      best.keep_least(least_round_trip(*each).get());
       if (each->path().least_round_trip() == Duration::max()) continue;
-      best = std::min(best, each->path().least_round_trip());
+      best.keep_least(each->path().least_round_trip());
       sum += each->path().round_trip();
       ++paths;
     }
     const Duration usual = sum / std::max(paths, 1);
-    in_transit_ = transit_.estimate(socket_.now, paths == 0 ? Duration{} : best, usual);
+    in_transit_ = transit_.estimate(socket_.now, best.get(), usual);
     node_.status.usual_round_trip.store(usual, std::memory_order_relaxed);
   }
-  socket_.credit.set_limit(std::min(node_.job.socket_bytes + in_transit_, inflow.share()));
+  const std::uint64_t share = inflow.share() + kLongPathGain * transit_.on_wire();
+  socket_.credit.set_limit(std::min(node_.job.socket_bytes + in_transit_, share));
 }
 
 void UdpEndpoint::poll(bool hurry) {

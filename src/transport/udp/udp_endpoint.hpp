@@ -62,6 +62,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   void serve(Connection& from, const Datagram& piece) override;
 
   Connection& connection(int peer);
+  LeastRoundTrip& least_round_trip(const Connection& to) const;
   StepTraffic& step(RegionId id);
   void attend(RegionId id, StepTraffic& step);
   void review_inflow();
