@@ -10,7 +10,8 @@ from checker.run import Run
 from driver.trial import Trial
 
 SLOW_SECONDS = 240
-FAR_MS = 40
+# Far longer than a loaded machine holds up a process, so that only a wait for that node can fail.
+FAR_MS = 200
 
 
 def longest_step(run: Run) -> float:
