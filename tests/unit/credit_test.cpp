@@ -36,6 +36,15 @@ RC_GTEST_PROP(Credit, NeverPromisesMoreThanItsLimitAndServesEverybody, (std::uin
   for (const Credit::Account& account : accounts) RC_ASSERT(account.has_all());
 }
 
+TEST(Credit, ASocketWithASmallShareGrantsLessThanATrain) {
+  constexpr std::uint64_t kShare = kTrainCost / 4;
+  Credit credit(kShare, 0, kShare);
+  Credit::Account account;
+  credit.on_demand(account, kPlenty);
+  while (credit.grant() != nullptr) continue;
+  EXPECT_EQ(account.covered(), kShare);
+}
+
 TEST(Credit, FollowsADemandPastItsThirtyTwoBits) {
   constexpr std::uint64_t kBefore = (std::uint64_t{1} << 32) - 10;
   Credit credit(1 << 20, 0);

@@ -85,7 +85,7 @@ bool Connection::peer_needs_credit() const {
   const std::uint64_t covered = account_.covered();
   if (account_.wanted <= told_ || covered <= told_) return false;
   const std::uint64_t gain = covered - told_;
-  return (covered >= account_.wanted || gain >= kTrainCost * 3 / 4) &&
+  return (covered >= account_.wanted || gain >= socket_.credit.least_grant() * 3 / 4) &&
          account_.received + std::max(gain, kTrainCost) >= told_;
 }
 

@@ -69,9 +69,9 @@ void Credit::trade(Account& account, std::uint64_t cost) {
 
 Credit::Account* Credit::grant() {
   if (needy_.empty()) return nullptr;
-  const std::uint64_t most = std::max(pool() * kGrantedEighths / 8, kTrainCost);
+  const std::uint64_t most = std::max(pool() * kGrantedEighths / 8, least_grant());
   const std::uint64_t size =
-      kTrainCost * std::clamp<std::uint64_t>(most / 4 / kTrainCost, 1, kMostTrainsPerGrant);
+      least_grant() * std::clamp<std::uint64_t>(most / 4 / kTrainCost, 1, kMostTrainsPerGrant);
   while (!needy_.empty() && lent_ + size <= most) {
     Account& account = *needy_.pop();
     account.is_queued = false;

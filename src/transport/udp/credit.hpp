@@ -27,13 +27,17 @@ class Credit {
   };
 
   /// Both ends know `first_standing`, which every peer has until it is told more.
-  Credit(std::uint64_t limit, std::uint64_t first_standing)
-      : limit_(limit), first_standing_(first_standing) {}
+  /// However small the limit, it lends `least_pool`.
+  Credit(std::uint64_t limit, std::uint64_t first_standing, std::uint64_t least_pool = kTrainCost)
+      : limit_(limit), first_standing_(first_standing), least_pool_(least_pool) {}
 
   Account account_for(int peer) const { return {peer, first_standing_}; }
   void set_limit(std::uint64_t bytes) { limit_ = bytes; }
   /// All that senders have been allowed, beyond their first standing credit.
   std::uint64_t promised() const { return standing_ + lent_; }
+
+  /// A train, unless the pool is smaller.
+  std::uint64_t least_grant() const { return std::min(pool(), kTrainCost); }
 
   void on_demand(Account& account, std::uint64_t total);
   /// For the low bits that a fresh datagram carries.
@@ -52,12 +56,13 @@ class Credit {
   Account* grant();
 
  private:
-  std::uint64_t pool() const { return std::max(limit_ - std::min(limit_, standing_), kTrainCost); }
+  std::uint64_t pool() const { return std::max(limit_ - std::min(limit_, standing_), least_pool_); }
   void extend(Account& account, std::uint64_t cost);
   void queue_if_needy(Account& account);
 
   std::uint64_t limit_;
   std::uint64_t first_standing_;
+  std::uint64_t least_pool_;
   std::uint64_t standing_ = 0;  ///< Of all senders.
   std::uint64_t senders_ = 0;
   std::uint64_t lent_ = 0;

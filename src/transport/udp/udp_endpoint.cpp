@@ -15,9 +15,9 @@ std::uint64_t sockets_of(const JobMap& job, int thread) {
 }
 
 Credit credit_of(const JobMap& job, int thread) {
-  const std::uint64_t limit =
-      std::min(job.socket_bytes, Inflow::kFirstLimit / sockets_of(job, thread));
-  return {limit, limit / 4 / peers_of(job, thread)};
+  const std::uint64_t share = Inflow::kFirstLimit / sockets_of(job, thread);
+  const std::uint64_t limit = std::min(job.socket_bytes, share);
+  return {limit, limit / 4 / peers_of(job, thread), std::min(share, kTrainCost)};
 }
 
 CongestionWindow window_of(std::uint64_t first, const JobMap& job, int thread, Duration queueing) {
