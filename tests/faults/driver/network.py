@@ -56,7 +56,6 @@ def build(nodes: int, mtu: int, split_trains: bool) -> None:
             f"link set dev {INTERFACE} up {segments}",
         ]
         tool("ip", "-netns", f"n{node}", "-batch", "-", script="\n".join(lines))
-    tool("nft", "add table bridge faults")
 
 
 def throttle(nodes: int, rate: str) -> None:
@@ -97,7 +96,7 @@ def drop(name: str, paths: list[tuple[list[int], list[int]]], only_large: bool) 
         for sources, targets in paths
     ]
     chain = f"add chain bridge faults {name} {{ type filter hook forward priority 0; }}\n"
-    tool("nft", "-f", "-", script="".join([chain, *rules]))
+    tool("nft", "-f", "-", script="".join(["add table bridge faults\n", chain, *rules]))
 
 
 def heal(name: str) -> None:
