@@ -27,9 +27,47 @@ machine hands out only a few GiB a second, whatever the number of cores.
 | Intact copies stay where they lie, 2 runs | 2.9 to 3.4 s | 0.6 to 0.7 s | 3.6 to 4.0 s |
 | And `--heap 1MiB`, 5 runs | 0.6 to 0.9 s | 0.6 to 0.7 s | 1.3 to 1.6 s |
 
-So with the default heap the aim is missed on one machine, which then reserves for sixteen.
 The restore still reads 6 GiB, since it checks both copies and then fills the arrays. It could check its
 own copy while filling them, but a damaged piece would then have changed the arrays.
+
+## The default heap
+
+With the default heap a crash cost 3.6 and 3.7 s. A profile had a third of all samples in `fallocate`, mostly
+waiting for the locks of the kernel's page lists: freeing four million pages cost nearly as much as taking them.
+
+| Option | Figures | Verdict |
+|---|---|---|
+| Huge pages, through `MADV_COLLAPSE` | 2 GiB on 8 cores: 0.07 s to take and free, against 0.25 s. But 0.5 to 1.1 s if the memory had been free for 3 s, probably since the host had taken it back. | It would slow most starts. |
+| A rank takes over its predecessor's heap | Not built. | A process that SIGKILL does not end could write into the new attempt. |
+| The launcher keeps old heaps as a pledge, which ranks trade for pages | Not built. | A second account of memory, for each rank and across attempts. |
+| Reserve in the background | Not built. | The next crash still pays for the freeing. |
+| Reserve the default heap as it is allocated | 1.3 to 1.6 s | Chosen. |
+
+Start-up still checks that the heaps fit, and `allocate` votes on its pages, so no store can fail. One thing is
+lost: memory that something else takes after the start now makes `allocate` fail. A `--heap` says that the program
+needs so much, and is reserved at once as before. It therefore still costs the 2.2 s.
+
+## A dead engine
+
+A killed engine cost 6.9 s, against 3.7 s for a rank. Its ranks knew at once, but only engines raised alarms.
+An earlier alarm alone would have been slower still, since the verdict waits up to 4.6 s for any node that was heard lately.
+
+| Option | Verdict |
+|---|---|
+| Launchers tell their ranks to give up | Survivors would have no common verdict, which breaks P6. |
+| Launchers tell their engines | It would cover a node whose processes are all killed, but only under `landfall run`, and no machine that is really gone. Not built. |
+| The engine's ranks send an obituary, and the verdict leaves their node out | Chosen: 1.4 to 1.5 s, as for a rank. P6 does not bind that node, and it is left out just as a silent one is. |
+
+Where another alarm comes first, the dead node is a member, and the verdict takes until its deadline as before.
+
+## The collectives of a checkpoint
+
+A checkpoint had come to cost 1.49, 1.52 and 1.59 times a send. It took five collectives, and a small one costs
+about 7 ms at this size. Two only told the keeper a size that seldom changes, and the checksum. Without them it is 1.20 to
+1.46 in five runs, whose sends took 62 to 83 ms. The two changes were not timed apart. The rest is the one copy.
+
+Steps between checkpoints seemed 3 to 4% slower in three runs. They followed a large transfer, and those that they were
+compared with did not. With a transfer before both, they differ by 4% at most, and were the faster in four runs of five.
 
 ## Who decides
 
