@@ -13,11 +13,15 @@ namespace landfall {
 namespace {
 
 constexpr Duration kFloodPeriod = std::chrono::milliseconds(30);
+/// An alarm that the lease raises has only 0.2 s left, in which to outlast any loss.
+constexpr Duration kLastFloodPeriod = std::chrono::milliseconds(10);
 constexpr Duration kShortestFloodGap = std::chrono::milliseconds(3);
 /// A contact that misses all floods of this time has the same verdict, but only at its deadline.
 constexpr Duration kLinger = 10 * kFloodPeriod;
 /// A contact that is further behind gets one flood a beat.
 constexpr std::uint32_t kMostUnanswered = 8;
+/// So few go with every flood, and need no round trip to show that they were lost.
+constexpr std::size_t kFewSteps = 4;
 
 /// An alarm is a run of these, each followed by what it names.
 enum class Item : std::uint8_t { cause, summary, question, decision };
@@ -144,14 +148,14 @@ bool FailureAgreement::poll(Time now, const Send& send) {
   if (now >= next_flood_) {
     for (auto& [node, contact] : contacts_) flood(node, contact, now, send);
     last_flood_ = now;
-    next_flood_ = now + kFloodPeriod;
+    next_flood_ = now + (refuses_latecomers_ ? kLastFloodPeriod : kFloodPeriod);
   }
   if (state_.holders != state_.members && !is_left_out_) return false;
   agreed_at_ = std::min(agreed_at_, now);
   return contacts_.empty() || now - agreed_at_ >= kLinger;
 }
 
-/// Steps are sent once, and again only after a loss. Otherwise the floods would fill a slow link.
+/// Many steps are sent once, and again only after a loss. Otherwise the floods would fill a slow link.
 void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& send) {
   const Summary& newest = contact.newest;
   const bool is_current = contact.version_sent == version_;
@@ -168,8 +172,9 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
   }
   const bool differs = newest.state.digest != state_.digest;
   const bool has_lost_some = is_current && newest.echo >= contact.steps_sent_with;
-  if (differs && (!is_current || has_lost_some)) {
-    for (const auto& steps : write_steps(is_current ? 0 : contact.version_sent)) send(node, steps);
+  const bool sends_all = has_lost_some || fates_.size() <= kFewSteps;
+  if (differs && (sends_all || !is_current)) {
+    for (const auto& steps : write_steps(sends_all ? 0 : contact.version_sent)) send(node, steps);
     contact.steps_sent_with = contact.serial;
   }
   contact.version_sent = version_;
