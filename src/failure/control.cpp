@@ -204,7 +204,7 @@ void Control::settle() {
 
 void Control::take_leave() {
   const bool all_know = std::ranges::all_of(endpoint_.awaited(), [&](int node) {
-    return know_of_leaving_.contains(node) || lease_.age(node) >= limits_.hearsay;
+    return know_of_leaving_.contains(node) || lease_.age_while_heard(node) >= limits_.hearsay;
   });
   if (all_know || lease_.oldest_age() >= limits_.verdict ||
       since_leaving_.look(now_) >= node_.job.silence + lease_.queue()) {

@@ -40,10 +40,7 @@ class Diagnosis {
     const Limits limits(node_.job.silence);
     const int self = node_.index;
     const int next = (self + 1) % node_.job.nodes;
-    if (lease_.time_alone() >= node_.job.silence) {
-      if (node_.job.nodes == 2) return blame_node(next, "has been silent to node {}", self);
-      return blame_node(self, "is cut off: it has heard neither node {} nor any other", next);
-    }
+    if (lease_.time_alone() >= node_.job.silence) return blame_solitude(next);
     const int stalest = lease_.stalest();
     const bool is_hearsay = lease_.age_while_heard(stalest) >= limits.hearsay;
     if (lease_.age(stalest) < limits.lease && !is_hearsay) return std::nullopt;
@@ -52,6 +49,9 @@ class Diagnosis {
           static_cast<int>(pause->rank),
           std::chrono::floor<std::chrono::milliseconds>(pause->until - pause->since));
     }
+    // A proof that came through a queue runs out first, but says nothing against its node.
+    if (lease_.time_alone() + lease_.queue() > limits.harmless && !lease_.vitals().is_hearing())
+      return blame_solitude(next);
     // A stall of this engine ages every proof, and says nothing against the oldest.
     const Duration stall = std::min(lease_.vitals().last_stall(), lease_.age(self));
     if (stalest != self && (is_hearsay || stall <= limits.harmless))
@@ -72,6 +72,11 @@ class Diagnosis {
   Cause blame_rank(Code code, int rank, std::string_view deed) const {
     const int node = node_.job.places[rank].node;
     return {code, rank, node, to_text(fmt::format("rank {} on node {} {}", rank, node, deed))};
+  }
+
+  Cause blame_solitude(int next) const {
+    if (node_.job.nodes == 2) return blame_node(next, "has been silent to node {}", node_.index);
+    return blame_node(node_.index, "is cut off: it has heard neither node {} nor any other", next);
   }
 
   Cause blame_pause(int rank, Duration length) const {

@@ -51,7 +51,7 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload) {
   if (head.is_hearing != 0) found->second = std::max(found->second, head.sent.job);
   if (head.is_unheard != 0 && std::ranges::count(askers_, sender) == 0) askers_.push_back(sender);
   // It counts as of when it was sent, so a late copy shows nothing about the link now.
-  vitals_.on_heard(clock_.local() - (clock_.reading().wall - head.sent.wall));
+  vitals_.on_heartbeat(clock_.local() - (clock_.reading().wall - head.sent.wall));
   return true;
 }
 
@@ -166,8 +166,10 @@ Duration NodeLease::age_while_heard(int node) const {
   return echoed_.since(proofs_[node]) - queue() - allowance_;
 }
 
+/// The socket of an engine that was paused may have dropped the newest heartbeats.
 Duration NodeLease::time_alone() const {
-  return node_.job.nodes == 1 ? Duration{} : age_of(newest_);
+  if (node_.job.nodes == 1) return {};
+  return std::min(age_of(newest_), vitals_.since_own_outage() - queue());
 }
 
 int NodeLease::stalest() const {

@@ -58,9 +58,9 @@ Duration Vitals::look(const JobClock& clock, Time now, bool counts_alone) {
   return {};
 }
 
-void Vitals::on_heard(Time time) {
-  hearing_.extend(time, time);
-  doubt_ = std::min(doubt_, std::max(engine_.until - time, Duration{}));
+void Vitals::on_heartbeat(Time sent) {
+  on_heard(sent);
+  doubt_ = std::min(doubt_, std::max(engine_.until - sent, Duration{}));
 }
 
 bool Vitals::is_hearing() const { return engine_.until - hearing_.until <= kShortestOutage; }

@@ -29,13 +29,16 @@ class Vitals {
   /// stopped does not count that time, unless `counts_alone`: a scheduler that suspends a job may
   /// not know of its engines.
   Duration look(const JobClock& clock, Time now, bool counts_alone);
-  void on_heard(Time time);
+  void on_heard(Time time) { hearing_.extend(time, time); }
+  /// As on_heard(), but it has also brought the job's clock.
+  void on_heartbeat(Time sent);
   bool is_hearing() const;
-  /// The time that look() has not counted since the node last heard another. The rest of the job
+  /// The time that look() has not counted since the last heartbeat. The rest of the job
   /// may have run in it, or been suspended too.
   Duration doubt() const { return doubt_; }
   /// The length of the stall from which the engine has just woken, or zero.
   Duration last_stall() const;
+  Duration since_own_outage() const { return engine_.until - engine_.since; }
 
   /// The time, on the job's clock, as of which the node can vouch for all its ranks. Each counts
   /// only when it ran together with all of the engine, while the node heard another. So faults that

@@ -56,8 +56,7 @@ void FailureJudge::on_return(int rank, Instruction::Type type, Time began, bool 
 
 void FailureJudge::on_error(int rank, const Cause& cause) {
   stage_.trace(fmt::format("rank {} fails: {}", rank, cause.message.data()));
-  if (strikes_.empty() ||
-      (stage_.scenario.must_succeed && strikes_.back().time <= strikes_.front().end()))
+  if (strikes_.empty() || stage_.scenario.must_succeed)
     throw Violation("P7: rank {} failed: {}", rank, cause.message.data());
   if (frozen_.contains(rank)) return;
   frozen_[rank] = hash_heap(rank);

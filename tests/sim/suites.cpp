@@ -74,8 +74,7 @@ void run_staggered(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
       std::ranges::find(scenario.node_of, scenario.faults[0].other) - scenario.node_of.begin();
   second.armed_by = 0;
   if (dice.chance(0.5)) second.after = 1us + dice.up_to(2s);
-  // With no third node, pauses that just follow each other are one gap, which outlasts the lease.
-  scenario.must_succeed = nodes > 2 || (second.after != Duration{} && second.after < 1700ms);
+  scenario.must_succeed = true;
   play(scenario);
   if (nodes == 2) return;
   scenario.faults[0].type = dice.one_of({Type::cut_outbound, Type::cut_inbound});

@@ -112,6 +112,10 @@ TEST_F(LeaseOfNode, CountsOnlyDatagramsThatComeLateAndInOrder) {
   EXPECT_EQ(arrive(5, 0, 2s), 2) << "the stamp has wrapped";
   EXPECT_EQ(arrive(UINT32_MAX, 9, 2s), 2) << "it was overtaken";
   EXPECT_EQ(lane_.late_ms.get(), 3000);
+  EXPECT_EQ(arrive(2'000'000, 10, 2s), 3);
+  EXPECT_EQ(arrive(1'000'000, 8, 3s), 3) << "a stray";
+  EXPECT_EQ(arrive(2'100'000, 11, 2s), 3) << "this may be one too";
+  EXPECT_EQ(arrive(2'200'000, 12, 2s), 4);
 }
 
 /// Three engines after an alarm. Only the last knows how a step in doubt was decided.
@@ -163,6 +167,16 @@ TEST_F(Verdict, CarriesAMismatchEvenWithAFarewell) {
     ASSERT_EQ(engine.decisions().size(), 1);
     EXPECT_EQ(engine.decisions()[0].header.dissenter, 3);
   }
+}
+
+TEST_F(Verdict, NearItsDeadlineOutlastsLossesWithoutWaitingForARoundTrip) {
+  raise({0, 1, 2});
+  engines_[0].refuse_latecomers();
+  for (int lost = 0; lost < 5; ++lost, fake_.now += 10ms)
+    engines_[0].poll(fake_.now, [](int /*to*/, Bytes /*alarm*/) {});
+  engines_[0].poll(fake_.now,
+                   [&](int to, Bytes alarm) { engines_[to].receive(0, alarm, fake_.now); });
+  EXPECT_EQ(engines_[2].decisions().size(), 1);
 }
 
 TEST_F(Verdict, IsNotCutShortByAMemberThatSettlesAlone) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "shm/node_status.hpp"
@@ -30,10 +31,14 @@ class QueueMeter {
     const auto count = static_cast<std::uint16_t>(number);
     const bool is_old = stamp == newest.stamp ? static_cast<std::int16_t>(count - newest.count) <= 0
                                               : newest.stamp - stamp < kOldestCopy;
-    if (newest.is_known && is_old) return;
+    if (newest.is_known && is_old) {
+      if (newest.stamp - stamp > kMostReordering) strays_ = std::min(strays_ + 1, kMostStrays);
+      return;
+    }
     newest = {stamp, count, true};
     const auto delay = static_cast<std::int16_t>(wall_stamp(status_, arrived) - sent) * kUnit;
-    if (delay < Counts::kLate) return;
+    // Where a cut or a full socket has dropped their successors, some strays seem to be in order.
+    if (std::exchange(strays_, std::max(strays_ - 1, 0)) != 0 || delay < Counts::kLate) return;
     counts_.late_ms.add(delay.count());
     counts_.late.add();
   }
@@ -42,6 +47,10 @@ class QueueMeter {
   static constexpr std::chrono::milliseconds kUnit{10};
   /// In microseconds. A stamp that seems older has wrapped since its sender's last datagram.
   static constexpr std::uint32_t kOldestCopy = 30'000'000;
+
+  /// In microseconds. No queue lets a datagram fall further behind.
+  static constexpr std::uint32_t kMostReordering = 100'000;
+  static constexpr int kMostStrays = 4;
 
   struct Newest {
     std::uint32_t stamp = 0;
@@ -52,6 +61,7 @@ class QueueMeter {
   const NodeStatus& status_;
   Counts& counts_;
   std::vector<Newest> newest_;  ///< By sender.
+  int strays_ = 0;              ///< Each discredits the next datagram that comes in order.
 };
 
 }  // namespace landfall
