@@ -44,7 +44,8 @@ Time Socket::readable_at() const {
 }
 
 Network::Network(Stage& stage)
-    : stage_(stage),
+    : Actor(kUnharmed),
+      stage_(stage),
       sockets_(stage.scenario.nodes),
       rank_sockets_(stage.scenario.ranks()),
       tree_messages_(stage.scenario.nodes) {}
@@ -67,7 +68,7 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
 
   const Weather& weather = stage_.scenario.weather;
   Dice& dice = stage_.dice;
-  const Fault* cut = find_cut(from, to, datagram.size());
+  const Fault* cut = find_cut(from, to, datagram.size(), false);
   if (cut != nullptr && cut->is_partial() && header.kind < Kind::heartbeat) {
     // Nobody may be waiting for one acknowledgment. Whoever is asks again within milliseconds.
     if (header.kind != Kind::ack || ++lost_acks_ > 1)
@@ -87,6 +88,23 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   Time arrival = *crossed + weather.delay;
   if (from == 0) arrival = pass_port(outward_, weather.slow_rate_out, arrival, datagram.size());
   if (to == 0) arrival = pass_port(inward_, weather.slow_rate_in, arrival, datagram.size());
+  if (from != 0 || weather.slow_rate_out == 0) return deliver(socket, arrival, std::move(packet));
+  outward_queue_.push({arrival, to, &socket, std::move(packet)});
+  stage_.run_by(*this, arrival);
+}
+
+void Network::act() {
+  while (!outward_queue_.empty() && outward_queue_.front().leaves <= stage_.now()) {
+    Queued next = outward_queue_.pop();
+    if (find_cut(0, next.to, next.packet.size(), true) == nullptr)
+      deliver(*next.socket, stage_.now(), std::move(next.packet));
+  }
+  if (!outward_queue_.empty()) stage_.run_by(*this, outward_queue_.front().leaves);
+}
+
+void Network::deliver(Socket& socket, Time arrival, Packet packet) {
+  const Weather& weather = stage_.scenario.weather;
+  Dice& dice = stage_.dice;
   if (dice.chance(weather.reorder)) arrival += dice.up_to(weather.jitter);
   if (dice.chance(weather.duplicate)) socket.post(arrival + dice.scale(500'000) * 10us, packet);
   if (dice.chance(weather.corrupt)) damage(packet);
@@ -134,10 +152,14 @@ std::uint64_t Network::overflows() const {
 
 void Network::cut(const Fault& fault) { cuts_.push_back({fault, stage_.now() + fault.length}); }
 
-const Fault* Network::find_cut(int from, int to, std::size_t bytes) const {
+/// Another node's cut lies behind node 0's slow port, so it also drops what was queued before it.
+const Fault* Network::find_cut(int from, int to, std::size_t bytes, bool behind_port) const {
+  const Scenario& scenario = stage_.scenario;
   const auto found = std::ranges::find_if(cuts_, [&](const Cut& cut) {
-    return stage_.now() < cut.until &&
-           cut.fault.drops(from, to, bytes > kSmallDatagram, stage_.scenario.node_of);
+    const bool lies_behind = from == 0 && scenario.weather.slow_rate_out != 0 &&
+                             !cut.fault.is_partial() && scenario.node_of[cut.fault.rank] != 0;
+    return lies_behind == behind_port && stage_.now() < cut.until &&
+           cut.fault.drops(from, to, bytes > kSmallDatagram, scenario.node_of);
   });
   return found == cuts_.end() ? nullptr : &found->fault;
 }

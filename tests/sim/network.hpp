@@ -52,7 +52,7 @@ inline std::uint64_t socket_bytes(const Scenario& scenario) {
 }
 
 /// Carries datagrams through the scenario's weather and cuts.
-class Network {
+class Network final : Actor {
  public:
   explicit Network(Stage& stage);
 
@@ -83,7 +83,17 @@ class Network {
     Time busy_until;
   };
 
-  const Fault* find_cut(int from, int to, std::size_t bytes) const;
+  /// A datagram in the queue of node 0's way out.
+  struct Queued {
+    Time leaves;
+    int to;
+    Socket* socket;
+    Packet packet;
+  };
+
+  void act() override;
+  const Fault* find_cut(int from, int to, std::size_t bytes, bool behind_port) const;
+  void deliver(Socket& socket, Time arrival, Packet packet);
   std::optional<Time> cross_uplink(int from, int to, std::size_t bytes);
   Time pass_port(Port& port, std::uint64_t rate, Time arrival, std::size_t bytes);
   void damage(Packet& packet);
@@ -97,6 +107,7 @@ class Network {
   Duration longest_lull_{};
   Port inward_;
   Port outward_;
+  Queue<Queued> outward_queue_;
   std::array<Time, 2> uplink_busy_until_;  ///< By the half that sends.
   std::vector<std::uint64_t> tree_messages_;
 };

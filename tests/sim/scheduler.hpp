@@ -18,6 +18,8 @@ struct Process {
   bool is_gone() const { return dead || paused_until == kNever; }
 };
 
+inline constexpr Process kUnharmed;
+
 /// A simulated thread. It runs only when somebody has asked the scheduler for it.
 class Actor {
  public:

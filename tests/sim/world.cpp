@@ -10,7 +10,6 @@ namespace landfall::sim {
 namespace {
 
 constexpr Duration kSilence = 3s;
-constexpr Process kUnharmed;
 
 std::uint64_t allocated_bytes() {
   const struct mallinfo2 info = mallinfo2();
