@@ -68,6 +68,7 @@ void StepJudge::on_start(int call, int member) {
   const int rank = rank_of(call, member);
   Attendance& mine = attendance(call, member);
   mine.earlier_puts = letters_.puts_of(rank);
+  ++records_[call].starters;
   Extent fed;
   for (const Touch& touch : script_.calls[call].touches) {
     if (touch.target == rank && touch.kind == Touch::Kind::feed) fed = touch.place;
@@ -107,6 +108,12 @@ void StepJudge::on_result(int call, int member, Result result, Bytes values) {
   if (!called.moves_blocks()) return;
   areas_[rank][called.receive_area].open = false;
   check_areas(rank, "P1");
+}
+
+void StepJudge::on_vote(int call, int member) {
+  attendance(call, member).voted = true;
+  Record& record = records_[call];
+  record.had_early_vote |= record.starters < record.members.size();
 }
 
 void StepJudge::on_withdraw(int call, int member) {
@@ -234,6 +241,8 @@ void StepJudge::check_blocks(int call, int member, const char* promise) {
 /// The first success anywhere vouches for every member, alive or not.
 void StepJudge::check_committed(int call) {
   ++successes_;
+  if (script_.calls[call].moves_blocks() && records_[call].had_early_vote)
+    throw Violation("P5: {} succeeded on a vote from before the last entry", name(call));
   for (int member = 0; member < std::ssize(records_[call].members); ++member) {
     const Attendance& theirs = attendance(call, member);
     const int rank = rank_of(call, member);

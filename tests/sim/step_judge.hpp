@@ -17,7 +17,7 @@ class StepJudge {
   const Part& on_open(int call, int member);
   /// Fills the member's send area.
   void on_start(int call, int member);
-  void on_vote(int call, int member) { attendance(call, member).voted = true; }
+  void on_vote(int call, int member);
   void on_result(int call, int member, Result result, Bytes values = {});
   /// After an error the owner may overwrite what it was sending.
   void reuse_send_area(int call, int member);
@@ -46,6 +46,8 @@ class StepJudge {
 
   struct Record {
     std::vector<Attendance> members;
+    std::size_t starters = 0;
+    bool had_early_vote = false;  ///< Before the last member had started.
     bool succeeded = false;
     std::vector<std::byte> values;
   };
