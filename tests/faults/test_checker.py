@@ -179,6 +179,7 @@ class Errors(Case):
             ([Fault("stop_engine", 1, 1.5, nodes=[0])], 2, ["P4"]),
             ([Fault("stop_engine", 7.5, nodes=[0])], 2, ["P4"]),
             ([Fault("stop_engine", 6, nodes=[0])], 2, []),
+            ([Fault("stop_engine", 6, nodes=[1])], 2, ["P4"]),
             ([Fault("stop_engine", 6, nodes=[0])], 1, ["P4"]),
         ):
             story = killed()
@@ -498,8 +499,9 @@ class Agreement(Case):
         for rank in range(5):
             story.succeed_instead(rank)
         self.expect(story)  # In a step without bytes the victim could vote on entry.
-        story.doctor(0, 3, value=1)
-        self.expect(story, "P5")
+        for name in ("alltoall", "gatherv", "scatter", "broadcast"):
+            story.doctor(0, 3, name=name, value=1)
+            self.expect(story, "P5")
 
     def test_survivors_disagree(self):
         story = killed(in_step=True)

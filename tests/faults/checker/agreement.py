@@ -7,8 +7,9 @@ from checker.faults import CUTS
 from checker.history import Rank
 from checker.run import Run, Step, Violation
 
-# Their value is not 0 if every member gets bytes from every member.
-DENSE_CALLS = {"alltoall", "allgather", "wait", "test"}
+# Their value is not 0 if the caller sends or gets any bytes.
+BLOCK_CALLS = {"broadcast", "wait", "test"}
+BLOCK_CALLS |= {p + v for p in ("alltoall", "allgather", "scatter", "gather") for v in ("", "v")}
 CALLS_OF_MANY_STEPS = {"allreduce", "allocate"}
 # P6 binds the nodes that no fault touched from this long before the first halt.
 CALM_SECONDS = 1.0
@@ -35,7 +36,7 @@ def forgot(rank: Rank, sequence: int, number: int) -> bool:
 
 
 def all_alive(run: Run) -> Iterator[Violation]:
-    """A rank cannot vote until its blocks have come, so not before the last member entered."""
+    """In a step that moves blocks, no rank votes before the last member has entered."""
     for fault in run.faults:
         victims = {rank.rank for rank in run.ranks if fault.halts(rank)}
         if fault.done is None or not victims:
@@ -48,7 +49,7 @@ def all_alive(run: Run) -> Iterator[Violation]:
             # Waking many processes takes a while, and `until` is the end of that.
             asleep_until = fault.end - run.skew - 0.25
             for rank, call in step.successes().items():
-                if call.name in DENSE_CALLS and call.value and call.end < asleep_until:
+                if call.name in BLOCK_CALLS and call.value and call.end < asleep_until:
                     yield Violation(
                         "P5", f"{call} succeeded on rank {rank} without the vote of {victims}"
                     )

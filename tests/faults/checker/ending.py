@@ -125,12 +125,12 @@ class Ending:
         halts = {node: time - SETTLING_SECONDS for node, time in self.errors.items()}
         return list(Hearing(self.nodes, self.ranks, self.longest_spans, halts).gaps())
 
-    def missed(self, observers: set[int], node: int, by: float) -> bool:
-        """Whether one of them can have missed a rank of the node for over 2 s."""
+    def missed(self, observers: set[int], node: int, by: float, or_a_rank: bool) -> bool:
+        """Whether one of them can have missed the node, or a rank of it, for over 2 s."""
         return any(
             gap.observer in observers and min(gap.end, by) - gap.begin > PATIENCE_SECONDS
             for gap in self.possible_gaps
-            if gap.subject.node == node
+            if gap.subject.node == node and (or_a_rank or gap.subject.rank is None)
         )
 
     @cached_property

@@ -121,7 +121,12 @@ def is_true(run: Run, observer: Rank, blame: Blame, at: float) -> bool:
     if len(faults) < 2 or blame.code != "node_silent":
         return False
     witnesses = blame.nodes_in_message - {blame.node} or {observer.node}
-    return run.ending.missed(witnesses, blame.node, at)
+    # A rank's engine names it, unless a fault hides that word or another strikes a rank there.
+    route = witnesses | {observer.node, blame.node}
+    ranks_there = {rank.rank for rank in run.ranks if rank.node == blame.node}
+    hidden = any(fault.touches(node) for fault in faults for node in route)
+    hidden |= sum(fault.rank in ranks_there for fault in faults) > 1
+    return run.ending.missed(witnesses, blame.node, at, or_a_rank=hidden)
 
 
 def error_names_cause(run: Run) -> Iterator[Violation]:

@@ -84,7 +84,7 @@ void Collectives::run(Group& group, const Shape& shape, Buffers::Pair pair) {
     rank_->history().call_for_value(shape.name(), step, [&] {
       const std::optional tripwire = lay_tripwire(transfer, step);
       run_either_way(group.team, transfer.exchange(), rank_->own());
-      return transfer.dense();
+      return transfer.moves_blocks();
     });
   } catch (const landfall::Error&) {
     transfer.record_remains(step);

@@ -17,7 +17,7 @@ void await_step(Rank& rank, landfall::Plan& plan, const Transfer& transfer, Step
     rank.history().call_for_value(polls ? "test" : "wait", step, [&] {
       if (!polls) plan.wait();
       while (polls && !plan.test()) std::this_thread::sleep_for(std::chrono::microseconds(300));
-      return transfer.dense();
+      return transfer.moves_blocks();
     });
   } catch (const landfall::Error&) {
     transfer.record_remains(step);

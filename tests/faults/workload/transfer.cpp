@@ -117,8 +117,12 @@ landfall::Exchange Transfer::exchange() const {
           send_.layout(),   receive_.layout(), shape_.element_bytes()};
 }
 
-bool Transfer::dense() const {
-  return shape_.name().starts_with("all") && !shape_.uneven() && shape_.elements(me_, me_) > 0;
+bool Transfer::moves_blocks() const {
+  const auto has_bytes = [](const Side& side) {
+    return std::ranges::any_of(side.pieces(),
+                               [](const Side::Piece& piece) { return piece.range.bytes != 0; });
+  };
+  return has_bytes(send_) || has_bytes(receive_);
 }
 
 std::uint64_t Transfer::contents(Step step, int source, int target,

@@ -72,8 +72,8 @@ class Transfer {
   std::vector<Block> received(Step step) const;
 
   landfall::Exchange exchange() const;
-  /// Whether every member gets bytes from every member.
-  bool dense() const;
+  /// Whether this member sends or gets any bytes.
+  bool moves_blocks() const;
 
   /// Whether all blocks have landed here.
   bool whole() const;
