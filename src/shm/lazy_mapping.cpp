@@ -17,6 +17,9 @@ const LazyMapping::Run& LazyMapping::map(const Extent& extent) const {
       std::min(area_.bytes, ((last >> cell_bits(last)) + 1) << cell_bits(last));
 
   const std::scoped_lock lock(mutex_);
+  // Another thread may have mapped it while this one waited.
+  if (const Run* run = runs_by_cell_[cell_of(start)].load(); run != nullptr && run->end() >= end)
+    return *run;
   const Run& run = runs_.emplace_front(Run{
       start, file_ != nullptr
                  ? Mapping(*file_, in_file({area_.offset + start, end - start}))

@@ -1,6 +1,8 @@
 #include "shm/lazy_mapping.hpp"
 
+#include <barrier>
 #include <fstream>
+#include <thread>
 
 #include "../unit/property.hpp"
 
@@ -27,6 +29,20 @@ Usage usage_of(std::string_view label) {
     ++usage.mappings;
   }
   return usage;
+}
+
+TEST(LazyMapping, MapsAPartOnceHoweverManyThreadsAsk) {
+  constexpr int kThreads = 8;
+  const Fd file = make_memory_file("contested", in_file({0, 0}).offset + kMebibyte);
+  for (int round = 0; round < 200; ++round) {
+    const LazyMapping area(file, {0, kMebibyte}, Role::engine);
+    std::barrier start(kThreads);
+    std::vector<std::jthread> threads(kThreads);
+    for (std::jthread& thread : threads)
+      thread = std::jthread([&] { start.arrive_and_wait(), area.at({0, 1}); });
+    threads.clear();
+    ASSERT_EQ(usage_of("contested").bytes, kMebibyte);
+  }
 }
 
 RC_GTEST_PROP(LazyMapping, ShowsANeighbourWhatTheOwnerWroteThroughEveryAddress, ()) {
