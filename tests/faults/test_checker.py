@@ -11,7 +11,7 @@ from checker.faults import Fault, read_faults
 from checker.hearing import Hearing, Span, Subject
 from checker.history import MISMATCH, OK, RECORD, UNFINISHED, WORLD, Call, Rank, read_ranks
 from checker.run import Run
-from driver.soak import growth
+from driver.soak import address_space, growth
 
 CODES = {"rank_died": 5, "rank_silent": 6, "rank_aborted": 7, "engine_lost": 8, "node_silent": 9}
 FAULT_AT = 3.5
@@ -797,6 +797,19 @@ class Soak(unittest.TestCase):
     def test_a_leak_is_growth_and_a_warm_up_is_not(self):
         self.assertEqual(growth([{"x": n} for n in range(40)], "x"), 20)
         self.assertEqual(growth([{"x": min(n, 9)} for n in range(40)], "x"), 0)
+
+    def test_a_part_of_a_ranks_memory_counts_when_it_repeats_or_reaches_further(self):
+        def space(*parts):
+            lines = [f"{n + 1}00000-{n + 2}00000 {access} {mebibyte}00000 00:01 {file}  "
+                     "/memfd:landfall-heap (deleted)\n"
+                     for n, (access, mebibyte, file) in enumerate(parts)]
+            sample = address_space("".join(["1000-3000 rw-p 0 00:00 0\n", *lines]), True)
+            return sample["VmSize"], sample["private area"]
+
+        own, neighbours = ("rw-s", 2, 7), ("r--s", 5, 8)
+        self.assertEqual(space(own, neighbours), (8, 3072))
+        self.assertEqual(space(own, neighbours, neighbours), (8 + 1024, 3072))
+        self.assertEqual(space(own, ("rw-s", 3, 7)), (8, 4096))
 
 
 if __name__ == "__main__":

@@ -9,18 +9,34 @@ from driver import processes
 from driver.trial import Trial
 
 # What an allocator may still take after the warm-up, in KiB. Descriptors get no allowance.
-ALLOWANCE = {"RssAnon": 2048, "VmSize": 2048, "descriptors": 0}
+ALLOWANCE = {"RssAnon": 2048, "VmSize": 2048, "private area": 1024, "descriptors": 0}
+HEAP_MAPPING = re.compile(r"^(\w+)-(\w+) (\S+) (\w+) \S+ (\d+) +/memfd:landfall-heap", re.M)
 
 Sample = dict[str, int]
 
 
-def measure(pid: int) -> Sample | None:
+def address_space(maps: str, is_rank: bool) -> Sample:
+    """A process maps each part of a rank's memory when it first needs it, which may be late. So a
+    part counts only if it is mapped again, and its owner answers for how far the parts reach."""
+    ranges = re.findall(r"^(\w+)-(\w+)", maps, re.M)
+    total = sum(int(end, 16) - int(start, 16) for start, end in ranges)
+    parts, reach = set(), 0
+    for start, end, access, offset, file in HEAP_MAPPING.findall(maps):
+        size = int(end, 16) - int(start, 16)
+        parts.add((file, offset, size))
+        if is_rank and "w" in access:
+            reach = max(reach, int(offset, 16) + size)
+    return {"VmSize": (total - sum(size for *_, size in parts)) >> 10, "private area": reach >> 10}
+
+
+def measure(pid: int, is_rank: bool) -> Sample | None:
     try:
         sample = {"descriptors": len(os.listdir(f"/proc/{pid}/fd"))}
     except OSError:
         return None
-    for name, size in re.findall(r"(\w+):\s+(\d+) kB", processes.read(pid, "status")):
-        sample[name] = int(size)
+    sample |= address_space(processes.read(pid, "maps"), is_rank)
+    for size in re.findall(r"RssAnon:\s+(\d+) kB", processes.read(pid, "status")):
+        sample["RssAnon"] = int(size)
     return sample if ALLOWANCE.keys() <= sample.keys() else None
 
 
@@ -40,7 +56,7 @@ def soak(trial: Trial) -> None:
     give_up = time.monotonic() + float(str(trial.setup.workload["seconds"])) + 60
     while not job.ended() and time.monotonic() < give_up:
         for who, pid in pids.items():
-            if sample := measure(pid):
+            if sample := measure(pid, who.startswith("rank")):
                 samples[who].append(sample)
         time.sleep(0.5)
     run = trial.finish()
