@@ -83,8 +83,7 @@ class Plan::State {
     };
     try {
       // The other ranks may never start this step.
-      if (is_started() && std::uncaught_exceptions() > exceptions_at_start_)
-        abort(describe_unwinding("a started plan"));
+      if (is_started() && is_unwound()) abort(describe_unwinding("a started plan"));
       if (is_started()) wait();
       Session::Call call(session_, operation_, steps_, Session::Call::Finishing{});
       if (request_) request_->withdraw(call);
@@ -99,6 +98,7 @@ class Plan::State {
 
  private:
   bool is_started() const { return request_ && request_->is_started(); }
+  bool is_unwound() const { return std::uncaught_exceptions() > exceptions_at_start_; }
   std::uint64_t next_step() const { return is_started() ? steps_ : steps_ + 1; }
 
   using Serials = std::array<std::uint64_t, 2>;
@@ -147,7 +147,10 @@ class Plan::State {
     VoteHeader farewell = vote_for(vote_.arguments);
     farewell.id = {vote_.id.context, steps_ + 1};
     farewell.arguments.planning = kFarewell;
-    Request(session_, call, *team_->membership(), farewell).start(call);
+    Request request(session_, call, *team_->membership(), farewell);
+    // The exception may go on to abort the job, and the members should then hear of that.
+    if (is_unwound()) request.postpone_to(clock_now() + session_.job().silence / 3);
+    request.start(call);
   }
 
   template <class Finish>

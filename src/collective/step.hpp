@@ -31,6 +31,8 @@ class Step {
 
   /// It enters once all one-sided operations up to `mark` have landed.
   void start(Bytes values, std::uint64_t mark, Time now);
+  /// For a step in the background, which then does not enter before `time`.
+  void postpone_to(Time time) { postponed_to_ = time; }
   // Each returns whether it did anything.
   bool advance(Time now);
   bool copy() { return transfer_ ? transfer_->copy() : pack(); }
@@ -98,6 +100,7 @@ class Step {
   std::optional<Leader> leader_;
 
   VoteMessage decision_;
+  Time postponed_to_;
   Time started_at_;
   Time ready_at_;
   Time voted_at_;

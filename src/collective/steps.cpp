@@ -144,6 +144,10 @@ void Steps::tend(Time now) {
   for (Context* context : active_) context->undecided.front().complain_if_stuck(now);
 }
 
+void Steps::hasten() {
+  for (Context* context : background_) context->undecided.front().postpone_to({});
+}
+
 bool Steps::needs_socket() const {
   return parked_on_socket_ != 0 || std::ranges::any_of(active_, [](const Context* context) {
            return context->undecided.front().needs_socket();

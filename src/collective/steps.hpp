@@ -38,6 +38,8 @@ class Steps {
   void settle(Time now);
   /// Advances the steps that nobody waits for. Call several times a second.
   void tend(Time now);
+  /// Takes back every Step::postpone_to().
+  void hasten();
 
   /// Whether any step may have to move or take blocks or votes.
   bool is_active() const { return !active_.empty() || parked_on_socket_ != 0; }

@@ -1,3 +1,4 @@
+#include "base/scope_exit.hpp"
 #include "harness.hpp"
 
 namespace landfall::test {
@@ -58,6 +59,37 @@ TEST(Endings, AnExceptionThatUnwindsAStartedPlanAbortsTheJob) {
     EXPECT_EQ(job.rank(), 1);
   }
   expect_abort(job, "an exception unwound a started plan");
+}
+
+/// Rank 1 throws past a plan that the others start, and they must get `code`.
+void unwind_past_a_plan(Job& job, Code code, std::string_view words) {
+  Plan plan = job.world().plan({});
+  if (job.rank() == 1) throw std::logic_error("unforeseen");
+  EXPECT_TRUE(fails(code, words, [&] { plan.start(), plan.wait(); }));
+}
+
+TEST(Endings, AnExceptionThatUnwindsAPlanAndThenTheJobIsNoMismatch) {
+  const Setting silence("LANDFALL_SILENCE", "1min");
+  try {
+    Job job(bootstrap());
+    const ScopeExit dawdles([] { std::this_thread::sleep_for(milliseconds(500)); });
+    unwind_past_a_plan(job, Code::rank_aborted, "an exception unwound its Job");
+  } catch (const std::logic_error&) {
+    EXPECT_EQ(bootstrap()->rank(), 1);
+  }
+}
+
+TEST(Endings, AnExceptionThatUnwindsOnlyAPlanIsAMismatch) {
+  for (const bool leaves_at_once : {false, true}) {
+    const Setting silence("LANDFALL_SILENCE", leaves_at_once ? "1min" : "3s");
+    TestJob job;
+    try {
+      unwind_past_a_plan(job, Code::mismatch, "destroying the plan");
+    } catch (const std::logic_error&) {
+      EXPECT_EQ(job.rank(), 1);
+    }
+    if (!leaves_at_once) bootstrap()->allgather("");
+  }
 }
 
 TEST(Endings, AHookThatThrowsAbortsTheJob) {
