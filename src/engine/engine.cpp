@@ -21,6 +21,8 @@ namespace {
 /// decides anything.
 constexpr int kLaneReads = 2;
 constexpr int kControlReads = 4096;
+/// It delays the engine's exit after a failure by this much.
+constexpr Duration kHaltedLaneSleep = std::chrono::milliseconds(10);
 
 class Engine {
  public:
@@ -45,7 +47,8 @@ class Engine {
     const ScopeExit halts_lanes([&] { node.halt_lanes(); });
     threads.reserve(config_.job.lanes + 1);
     for (int lane = 0; lane < config_.job.lanes; ++lane) {
-      threads.emplace_back([this, &node, lane] { run_lane(node, lane); });
+      threads.emplace_back(
+          [this, &node, lane](const std::stop_token& stop) { run_lane(node, lane, stop); });
     }
     threads.emplace_back([&](const std::stop_token& stop) {
       node.status.ended_local.store(local_ranks_.await_end(stop) + 1);
@@ -99,10 +102,16 @@ class Engine {
     return {config_.cpu_order, config_.machine_index * lanes + lane, config_.machine_nodes * lanes};
   }
 
-  void run_lane(const Node& node, int index) {
+  void run_lane(const Node& node, int index, const std::stop_token& stop) {
     prctl(PR_SET_NAME, fmt::format("lane-{}", index).c_str());
     Lane lane(node, index, uplink_);
     loop(index, kLaneReads).run(lane, home_of(index));
+    UdpSocket& socket = *sockets_[index];
+    while (node.status.ending.load() == NodeStatus::Ending::none && !stop.stop_requested()) {
+      if (!wait_any_readable({socket.fd()}, clock_now() + kHaltedLaneSleep)) continue;
+      lane.begin(clock_now());
+      for (const auto& [bytes, waited] : socket.receive()) lane.receive(bytes, waited);
+    }
   }
 
   void run_control(const Node& node) {

@@ -25,8 +25,8 @@ void Lane::begin(Time now) {
     status_.halted.store(1);
     node_.waker.wake_thread(kControl);
   }
-  if (halted_) return;
   now_ = now;
+  if (halted_) return;
   status_.ran_at.store(now, std::memory_order_relaxed);
   if (std::exchange(resends_, false)) status_.resends.store(0);
   udp_.begin(now);
@@ -34,7 +34,8 @@ void Lane::begin(Time now) {
 }
 
 void Lane::receive(Bytes bytes, Duration waited) {
-  if (!halted_) udp_.receive(bytes, waited);
+  if (halted_) return udp_.measure(bytes, now_ - waited);
+  udp_.receive(bytes, waited);
 }
 
 bool Lane::finish() {

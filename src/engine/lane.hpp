@@ -25,7 +25,8 @@ class Lane {
 
   Egress& egress() { return udp_.egress(); }
   Time deadline() const { return halted_ ? kNever : udp_.deadline(); }
-  /// Once true, the lane never touches a rank's memory or sends again.
+  /// Once true, the lane never touches a rank's memory or sends again. It should still be given
+  /// its datagrams until the verdict stands.
   bool halted() const { return halted_; }
 
  private:

@@ -52,7 +52,7 @@ class NodeLease {
   Duration unexplained(const Vitals::Wait& wait) const;
 
   Duration allowance() const { return allowance_; }
-  /// After the halt it is the longest since, because halted sockets report no queue.
+  /// After the halt it is the longest since, because the verdict must pass it more than once.
   Duration queue() const { return std::max(overload_.queue(), queue_since_halt_); }
   const JobClock& clock() const { return clock_; }
   const Vitals& vitals() const { return vitals_; }

@@ -25,8 +25,10 @@ Progress::Progress(const Node& node, int local, NodeMemory& memory, Config confi
 bool Progress::begin(Time now) {
   now_ = now;
   one_sided_.reap();
+  reads_socket_ = false;
   if (node_.has_halted()) {
     steps_.settle(now);
+    has_halted_ = reads_socket_ = true;
     return false;
   }
   const bool is_due = has_unread_ || now >= std::min(next_tending_, endpoint_.deadline());
@@ -34,6 +36,11 @@ bool Progress::begin(Time now) {
   reads_socket_ = is_due || steps_.needs_socket();
   endpoint_.begin(now);
   return true;
+}
+
+void Progress::receive(Bytes bytes, Duration waited) {
+  if (has_halted_) return endpoint_.measure(bytes, now_ - waited);
+  endpoint_.receive(bytes, waited);
 }
 
 bool Progress::advance() {

@@ -27,22 +27,23 @@ class Progress {
   /// sleep until deadline(), its bell or, if needs_socket(), a datagram.
   template <class Socket>
   bool poll(Time now, Socket& socket) {
-    if (!begin(now)) return false;
+    const bool goes_on = begin(now);
     for (int reads = 0; reads_socket() && reads < kMostReads; ++reads) {
       for (const auto& [bytes, waited] : socket.receive()) receive(bytes, waited);
       has_unread_ = socket.may_have_more();
       if (!has_unread_) break;
     }
+    if (!goes_on) return has_unread_;
     const bool worked = advance();
     socket.send(pending());
     return finish() || worked || has_unread_;
   }
 
   // The parts of a pass, in order.
-  /// False if there is no need for the rest.
+  /// False if there is no need for the parts after receive().
   bool begin(Time now);
   bool reads_socket() const { return reads_socket_; }
-  void receive(Bytes bytes, Duration waited) { endpoint_.receive(bytes, waited); }
+  void receive(Bytes bytes, Duration waited);
   bool advance();
   std::span<const Outgoing> pending();
   /// Copies within the node, while what was just sent is on its way.
@@ -75,6 +76,7 @@ class Progress {
   Steps steps_;
   Time now_;
   Time next_tending_;
+  bool has_halted_ = false;
   bool reads_socket_ = false;
   bool has_unread_ = false;  ///< A rank that slept on them would seem overloaded.
 };

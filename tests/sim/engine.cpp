@@ -57,7 +57,7 @@ class Driven final : public EngineThread {
   void act() override {
     if (is_stuck(thread_)) return stage_.run_by(*this, engine_.first_lane.paused_until);
     if (next_ <= Part::begin) {
-      if (logic_->halted()) return;
+      if (!kIsLane && logic_->halted()) return;
       next_ = Part::receive;
       begin();
       if (stalls()) return;

@@ -44,7 +44,7 @@ bool Rank::receive() {
                  progress_->deadline() <= engine_.clock();
   worked_ = false;
   part_ = progress_->begin(engine_.clock()) ? Pass::advance : Pass::rest;
-  if (part_ == Pass::rest || !progress_->reads_socket()) return true;
+  if (!progress_->reads_socket()) return true;
   const std::uint64_t most = stage_.dice.one_of({1, 8, 64, 64});
   std::uint64_t count = 0;
   for (; count < most; ++count) {

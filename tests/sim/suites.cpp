@@ -280,10 +280,26 @@ void run_slow_port_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play
   play(scenario);
 }
 
-/// Without that bound about one schedule in 1,000 breaks P4 or P6, so no campaign runs this by
+/// Without that bound about one error in 4,000 blames the wrong node, so no campaign runs this by
 /// default. See "Queues that nobody sees" in journal/lease.md.
 void run_unseen_queue(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(draw_slow_port_faults(dice));
+}
+
+/// A rank dies while a vote waits behind seconds of data on the way out of its node, which may have
+/// decided that step. Only that data shows the others, who have halted, how long to wait.
+void run_queued_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_job(dice, dice.one_of({3, 6, 12}), 3);
+  scenario.work = Scenario::Work::entangled;
+  scenario.rounds = 8;
+  scenario.mtu = 1500;
+  scenario.credit_bytes = 4 << 20;
+  scenario.call_bytes = 512 << 10;
+  scenario.weather.fast_bytes = dice.below(512 << 10);
+  scenario.weather.slow_rate_out = std::uint64_t{1000} * dice.between(150, 220);
+  scenario.faults = {draw_fault(dice, scenario, Type::crash_rank)};
+  scenario.faults[0].armed_by *= 2;
+  play(scenario);
 }
 
 /// A rank dies while one node lags behind a queue, so that it decides steps, or learns of the
@@ -512,6 +528,7 @@ std::span<const Suite> suites() {
       {"slow_port_faults", 2000, run_slow_port_faults},
       {"unseen_queue", 0, run_unseen_queue},
       {"slow_verdict", 2000, run_slow_verdict},
+      {"queued_vote", 10'000, run_queued_vote},
       {"suspension", 2000, run_suspension},
       {"prompt", 2000, run_prompt},
       {"stalled_lanes", 10'000, run_stalled_lanes},

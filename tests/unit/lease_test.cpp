@@ -118,6 +118,21 @@ TEST_F(LeaseOfNode, CountsOnlyDatagramsThatComeLateAndInOrder) {
   EXPECT_EQ(arrive(2'200'000, 12, 2s), 4);
 }
 
+TEST_F(LeaseOfNode, LanesAndRanksGoOnMeasuringQueuesAfterTheHalt) {
+  Lane lane(fake_.node, 0, fake_.uplink);
+  const Header put{.kind = Kind::put,
+                   .wall_stamp = QueueMeter::wall_stamp(fake_.status, fake_.now - 1s)};
+  fake_.status.halt = 1;
+  EXPECT_TRUE(fake_.pass(lane, {fake_.sealed(1, 0, put)}).empty());
+  EXPECT_EQ(lane_.late.get(), 1);
+
+  Progress& rank = fake_.ranks[0].progress;
+  EXPECT_FALSE(rank.begin(fake_.now));
+  ASSERT_TRUE(rank.reads_socket());
+  rank.receive(fake_.sealed_for_rank(2, 0, put), {});
+  EXPECT_EQ(fake_.ranks[0].queues->counts.late.get(), 1);
+}
+
 /// Three engines after an alarm. Only the last knows how a step in doubt was decided.
 class Verdict : public testing::Test {
  protected:

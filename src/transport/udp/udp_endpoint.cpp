@@ -118,14 +118,20 @@ void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
     is_queued_ |= (header.feedback.flags & Feedback::kQueued) != 0;
   }
   const Arrival arrival{socket_.now - waited, socket_.now};
-  if (header.kind != Kind::ack) {
-    queue_meter_.on_arrival(header.sender, header.stamp, header.number, header.wall_stamp,
-                            arrival.queued);
-  }
+  measure(header, arrival.queued);
   Connection& from = connection(header.sender);
   from.receive(datagram, arrival);
   if (header.kind >= Kind::message)
     least_round_trip(from).keep_least(from.path().least_round_trip());
+}
+
+void UdpEndpoint::measure(Bytes bytes, Time arrived) {
+  if (const std::optional<Datagram> datagram = check(bytes)) measure(datagram->header, arrived);
+}
+
+void UdpEndpoint::measure(const Header& header, Time arrived) {
+  if (header.kind == Kind::ack) return;
+  queue_meter_.on_arrival(header.sender, header.stamp, header.number, header.wall_stamp, arrived);
 }
 
 bool UdpEndpoint::is_valid(Connection& from, const Datagram& piece) {

@@ -42,6 +42,9 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   // The two halves of that, for an owner that takes heartbeats and alarms itself.
   std::optional<Datagram> check(Bytes bytes) { return ingress_.open(bytes); }
   void receive(const Datagram& datagram, Duration waited = {});
+  /// In place of all these, once the node has halted. The verdict waits for what is in a queue, and
+  /// only the datagrams ahead of that show the queue.
+  void measure(Bytes bytes, Time arrived);
   /// True if the pass found work, so that another should follow at once. In a `hurry`, no
   /// acknowledgment waits.
   bool finish(bool hurry = false);
@@ -58,6 +61,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   std::vector<int> awaited() const;
 
  private:
+  void measure(const Header& header, Time arrived);
   bool is_valid(Connection& from, const Datagram& piece) override;
   void serve(Connection& from, const Datagram& piece) override;
 
