@@ -15,9 +15,9 @@ On 64 machines of 8 cores, twice. Each schedule and seed was fresh, and the driv
 None was a wrong byte. The first ten are fixed. Nine of the thirteen blamed a rank for a pause when it had died or its engine had
 paused, and are fixed too. A further run found a hang, `slow_port_faults --seed 30000792`: urgent probes for a dead link filled a port of
 700 kbit/s, and the overload hid the link. That is fixed. The last two fixes had only 27,000 schedules, CTest, and
-21 independent real runs, one of them at 1,024 ranks, all without a violation. These still fail, outside CI:
+21 independent real runs, one of them at 1,024 ranks, all without a violation. These were left:
 
-| Replay | Violation | Reading |
+| Replay | Violation | Reading at the time |
 |---|---|---|
 | `simulate overlaps --seed 80028392` | P4: 5.71 s | An acknowledgment of a straggler restarts the wait on a dead link. It should count from when that datagram left. |
 | `simulate in_turn --seed 24700931` | P4: 5.04 s | Not looked into |
@@ -27,7 +27,8 @@ paused, and are fixed too. A further run found a hang, `slow_port_faults --seed 
 | `faults.py run pauses_in_turn --driver ranks --seed 90203`, 90427 | P4: 5.01 to 5.08 s | Only the victim's own rank is late. Probably its node's clock stands still while that only rank is paused and the node is cut off. |
 | `faults.py run drop_large_link --driver lanes --seed 90242` | P4: 7.27 s | Probably no call needed large datagrams on that link at first. The checker counts from the fault. |
 
-`unseen_queue` fails 2 of 2,000 schedules. Both soaks were repeated only at the length that CI gives them.
+Those of P4 and P7 have since been [explained and fixed](lease.md#what-the-next-12-million-and-an-independent-check-found).
+The last reading was wrong: the link was needed from 0.19 s. `unseen_queue` failed 2 of 2,000 schedules. Both soaks were repeated only at the length that CI gives them.
 
 ## Before release 0.3.0
 

@@ -37,15 +37,17 @@ proof is frozen now.
 
 ## Queues that nobody sees
 
-A queue shows only in late datagrams that somebody reads. With seconds of data on the way out of one node,
-2 of 2,000 schedules of `unseen_queue` break a promise.
+A queue shows only in late datagrams that somebody reads. `unseen_queue` lets a port slow down a hundredfold
+with seconds of data on the way out of one node. `slow_port_faults` bounds that to 2 s a step.
 
-- If that data is for a node that has just died, nothing arrives anywhere, and the sender's heartbeats wait
-  behind it. The others cannot tell that from a cut, and may blame the wrong node. That is forced.
-- After the halt only control sockets are read. If the queue then grows by over 4.6 s, the verdict splits. That
-  is not forced: halted lanes and ranks could go on measuring. It is not built.
+| Case | Found | Now |
+|---|---|---|
+| After the halt only control sockets were read, so a vote behind over 4.6 s of data split the verdict | 7 of 16,000 schedules of `queued_vote`, each with one crash | Halted lanes and ranks go on measuring: 0 of 16,000 |
+| A node that was cut off blamed the slow node, whose proof ran out first | 5 of 6,000 | One that has heard nobody for 2 s says so |
+| The data is for a node that is cut off, dead or without its engine | About 1 error in 4,000 names the slow node, or one that hears only it | Forced: see below |
 
-`slow_port_faults` bounds the way out to 2 s a step.
+The simulator had applied each cut before the slow port. A node that was cut off went on hearing what had been queued,
+while the judge took it for deaf. Cuts of other nodes now lie behind the port.
 
 ## What 1.2 million schedules found
 
@@ -58,24 +60,50 @@ Twelve seeds broke P4, one of them in a later run. `tests/sim/CMakeLists.txt` re
 | Only its own engine knew which rank was paused | Six errors named the node, when a pause of 2.7 s and a queue added up, or the engine's alarm came late | Heartbeats spread the pause. |
 | An engine that woke from a pause blamed its oldest proof | One error named a node that had been paused for only 2 s | It blames itself. A draft did so whenever its echo was 3 s old, and was wrong in 2 of 28,000, where all the others had failed. |
 
-Two limits remain. A break of under 0.2 s looks like the gap between two beats, so a cut that lifts only within
-such a break renews the lease. And stragglers from several nodes, whose successors a cut has dropped, come late
-and in order, so they count as a queue. In the error after 5.13 s they added 0.9 s.
+## What the next 1.2 million, and an independent check, found
 
-`simulate overlaps --seed 80028392` still fails, with an error after 5.71 s. A link dies one way, and 2.2 s later
-its far end sends one acknowledgment, apparently for a straggler from before the cut. The transport then starts
-its wait for an answer again. That is not forced: the wait could count from when the answered datagram left.
+Each has a directed test. The effect is that of the change alone.
+
+| Cause | What it showed | Now |
+|---|---|---|
+| An acknowledgment of a straggler restarted the wait on a dead link | An error after 5.71 s | Silence counts from when the answered datagram left. A resent piece does not count, since any copy may have come. |
+| Up to 1.25 s in which the probe budget refused a connection counted as silence | A link that was dead for 1.9 s ended the job | Only time in which it asked counts |
+| A rank in no step read eight probes and slept, fell behind, and so made the job overloaded | Real errors after 7.1 to 7.3 s, in 3 of 4 runs of one seed. The checker had been suspected, and was right. | It reads to the end: 3.7 to 3.8 s |
+| The clock stood still while a node's only rank was paused and the node was cut off | Errors after 5.02 to 5.08 s | Up to 2 s of that count against the lease until a heartbeat brings the clock: 4.6 s |
+| A sign of life needed a heartbeat in, a rank's beat and a heartbeat out, each 0.1 s apart | 8 of 22 real jobs ended by harmless faults up to 0.24 s apart | An unheard node beats every 10 ms and is answered at once: 0 of 12 real jobs with 0.1 s, and 0 of 20,000 schedules with 50 ms and two round trips |
+| After SIGCONT, `ppoll` sleeps for all that was left at the SIGSTOP | Ranks showed themselves up to 0.1 s after waking, and lanes 0.3 s | Sleeps of over 20 ms use `poll` |
+| An alarm at 4.4 s left three tries for a step in doubt | One split verdict in 45,000 of `in_turn`, at 10% loss | Up to four steps go with every flood, and the last floods are 10 ms apart |
+| Strays whose successors were dropped came in order, and passed for a queue | An error after 5.05 s | Each stray that shows as one discredits the next datagram |
+| A node that woke counted its own pause as time alone, and as its peer's silence when leaving | 8 of 14,500 schedules of `staggered`, with its old demand | Neither counts: 0 of 36,000 |
+
+Urgent heartbeats go to one contact at a time, and stop in a suspension or a queue. Sending them to all would multiply the
+heartbeats of an overloaded job by ten. Ranks beat faster only on the unheard node, for the same reason.
+
+## Limits that the design does not list
+
+| Limit | Why it is forced |
+|---|---|
+| Being heard takes time | The definition lets an instant count. A node must learn that it hears another, see its ranks run, and tell somebody, and P4 forbids assuming any of them. No datagram crosses a window that is shorter than its trip, and under loss no window is certain. Only the size is a choice: 10 ms a beat, where the judges allow 50 ms and two round trips, or 100 ms in real runs. |
+| A single link needs 250 ms | Only a full-size probe shows that it lives. Twenty a second from every waiting socket have filled slow links before, and P7 holds however slow they are. So they begin after 2 s. |
+| A break of under 0.2 s is not seen | A thread that waits for a core looks the same. So a cut that lifts only within such a break can renew the lease. No schedule has shown it. |
+| An overload puts off the error for a dead link | A full socket or queue drops probes just as a dead link does, and no node knows which queues a path shares. So it is something else that is wrong. The dead link stalls the steps that need it, which ends their share of the load. |
+| Data for a node that has just failed fills a slow way out | Nothing arrives anywhere that can tell, and the sender's heartbeats wait behind it. Each other node sees exactly what it would see if the sender were cut off. |
+| An observer whose rank was paused for over 2 s while its node was cut off gets its error later | It looks like a suspension and then a harmless cut. The design does not count that time, and the history checker would. |
+
+One more is forced only by the cost. A node that loses all its contacts at once is cut off, though others live.
+Control traffic must stay logarithmic, and any graph of that degree is split by as many faults: five at 8 nodes, eleven at 64.
+A node could greet strangers once its contacts are silent. That would not help where the alarm comes with the losses,
+since the verdict takes no new members, and it is not built.
 
 ## Wrong guesses
 
-- That faster heartbeats near the limit would renew the lease in time. With and without, none of 10,000 schedules
-  of `staggered` failed, so they are gone.
-- That two pauses of 2 s could always be outlived. If the second begins just as the first ends, they are one
-  gap of 4 s, a proof may be 0.3 s old before it, and renewing takes 0.2 s. The old detector forgave that, and was
-  late elsewhere for it. `staggered` now demands success only of faults that overlap, and with two nodes by 0.3 s.
+- That faster heartbeats were of no use, since `staggered` passed without them. No suite had faults in quick
+  succession then.
+- That two pauses of 2 s in turn cannot always be outlived, since renewing took 0.2 s. It now takes a few round trips.
+- That a judge could count all the time in which an engine hears nobody. It may learn afterwards that no rank ran.
 - That adding a heartbeat's delay to the clock would let two nodes with different wall clocks drive each other
   forward. No reading is moved on by more than the wall clock has run, so no loop gains time.
 - That a heartbeat's lateness is the network's. It may have waited in a paused engine's socket, and that made a
   queue of 1.5 s out of nothing.
 
-An idle engine uses 0.6% of a core and an idle rank 0.1%, on 8 nodes and on 64.
+An idle engine uses 0.5 to 0.7% of a core and an idle rank 0.1%, on 8 nodes and on 64.
