@@ -131,6 +131,7 @@ TEST(Endings, DestroyingABufferUnderAnOpenRegionAbortsTheJob) {
   auto receive = job.allocate<int>(job.size());
   Plan plan = job.world().plan_alltoall(send, receive);
   plan.release();
+  bootstrap()->allgather("");  // Or the abort could fail another rank's release.
   if (job.rank() == 1) receive = {};
   expect_abort(job, "a buffer was freed");
 }
