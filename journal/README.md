@@ -73,6 +73,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [slow-rank](slow-rank.md) | A slow rank is named by its CPU time too. | |
 | [simulator](simulator.md) | The product's protocol code runs in virtual time. | |
 | [history-checker](history-checker.md) | What real runs record, so that they can be judged. | |
+| [flaky-tests](flaky-tests.md) | What made tests fail now and then, and whether the product or the test was wrong. | |
 
 ## Measurements
 

@@ -1,0 +1,19 @@
+# Tests that failed now and then
+
+CI failed on a loaded machine. The tests were then read for dependence on time and on shared names, and
+repeated on 2 to 4 cores, several at once, also under ThreadSanitizer. The whole suite ran once on 2 cores without root.
+
+| Test | Seen | Cause | Decision |
+|---|---|---|---|
+| `system.Endings`, a mismatch | About 1 in 80 on 2 cores | The verdict carried only commits, so an abort could overtake a mismatch. | The verdict carries every decision. |
+| `faults.py run throw` | 1 in 104 | An exception destroyed a plan before its `Job`, and the farewell reached the members first. | Such a farewell waits 1 s, or until the rank leaves. Waiting for the rank's next call would hang a program that catches the exception and then waits outside the library. |
+| `system.footprint.large` | 1.36% of a core, against 1% | A wake-up costs more under load. | It bounds wake-ups: an idle engine has 40 to 80 a second, and one that spins 3 ms after each has 545. |
+| `faults.soak` | 4,096 KiB in 10 s on 2 cores, and both of two runs of 20 s | Private areas reach 1 MiB further at about step 1,100, and each process maps them in runs of 1 or 2 MiB when it first needs them. Two runs of 50 s grew no further. | It counts repeated mappings and each area's reach. A longer warm-up would only move the race. |
+| `system.Endings`, a freed buffer | 2 in about 12 under ThreadSanitizer | The abort came before another rank's `release`, which rightly failed. | The ranks meet first. |
+
+The soak's cause may also be that of the 16×16 soak in [campaigns](campaigns.md), which was not repeated.
+
+Yields first counted as sleeps of 1 µs, and a planted spin passed: so short a sleep never leaves the core.
+
+Found by reading, and never seen to fail: tests that let go of a probed port, launchers of Open MPI that shared a
+session folder, and two sleeps in place of conditions.
