@@ -58,8 +58,11 @@ inline constexpr std::uint64_t kLongPathGain = 3;
 // Congestion.
 /// A node has this much out at first, or a burst on a slow link would hold up its heartbeats,
 inline constexpr std::uint64_t kFirstFlight = 256 << 10;
-/// and this much later, unless a long path needs more. 2 and 8 MiB were the same on 32 machines.
-inline constexpr std::uint64_t kAmpleFlight = 4 << 20;
+/// and this much later, unless a long path needs more. Replies come on top, and with twice as much
+/// four machines overflowed their links.
+inline constexpr std::uint64_t kAmpleFlight = 2 << 20;
+/// Ranks have many more connections, whose replies add up.
+inline constexpr std::uint64_t kAmpleFlightOfRanks = 1 << 20;
 /// A step serves as many peers at once as can each have this much out, and at least so many.
 inline constexpr std::uint64_t kPeerFlight = 512 << 10;
 inline constexpr std::uint64_t kFewestPeersAtOnce = 4;

@@ -21,7 +21,8 @@ Credit credit_of(const JobMap& job, int thread) {
 }
 
 CongestionWindow window_of(std::uint64_t first, const JobMap& job, int thread, Duration queueing) {
-  return {first, kAmpleFlight / sockets_of(job, thread), queueing};
+  const std::uint64_t ample = thread == kRankSocket ? kAmpleFlightOfRanks : kAmpleFlight;
+  return {first, ample / sockets_of(job, thread), queueing};
 }
 
 }  // namespace
