@@ -81,7 +81,8 @@ class Engine {
                            : in_numerical_order(config.cpus);
     const int cpus =
         std::min(config.cpu_quota, std::max(config.cpus.count(), config.cpu_order.count));
-    config.engine_spins = cpus > 2 && config.machine_nodes * config.job.lanes <= cpus;
+    lanes_share_cores_ = cpus > 2 && config.machine_nodes * config.job.lanes > cpus;
+    config.engine_spins = cpus > 2 && !lanes_share_cores_;
     config.ranks_spin = config.engine_spins && config.machine_ranks <= cpus;
   }
 
@@ -104,6 +105,9 @@ class Engine {
 
   void run_lane(const Node& node, int index, const std::stop_token& stop) {
     prctl(PR_SET_NAME, fmt::format("lane-{}", index).c_str());
+    // Each train would otherwise have its receiver preempt its sender. See
+    // journal/who-gets-the-core.md.
+    if (const sched_param none{}; lanes_share_cores_) sched_setscheduler(0, SCHED_BATCH, &none);
     Lane lane(node, index, uplink_);
     loop(index, kLaneReads).run(lane, home_of(index));
     UdpSocket& socket = *sockets_[index];
@@ -125,6 +129,7 @@ class Engine {
   Doorbells doorbells_;
   LocalRanks local_ranks_;
   Uplink uplink_;
+  bool lanes_share_cores_ = false;
   std::array<std::optional<UdpSocket>, kMaxLanes + 1> sockets_;
   std::array<Fd, kMaxLanes + 1> rings_;
 };
