@@ -7,6 +7,8 @@ namespace {
 constexpr std::size_t kCopyBytesPerPass = 64 << 10;
 /// Copies fill the gaps that the network leaves, since only the network has a latency to hide.
 constexpr std::size_t kCopyBytesPerBusyPass = 8 << 10;
+/// No longer, since a lane that yields to a computing rank loses a whole time slice.
+constexpr Duration kEntryTime = std::chrono::microseconds(1500);
 
 }  // namespace
 
@@ -44,6 +46,7 @@ bool Lane::finish() {
   resends_ = udp_.may_resend();
   if (resends_) status_.resends.store(1);
   has_orders_ |= orders_.carry_out_orders();
+  if (has_orders_ && node_.job.crowding > 1) entering_until_ = now_ + kEntryTime;
   report();
   const bool has_requests = origin_.post_requests();
   const bool is_busy = udp_.finish();

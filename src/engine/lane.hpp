@@ -23,6 +23,9 @@ class Lane {
   /// True if the pass found work, so that another should follow at once.
   bool finish();
 
+  /// Whether ranks that share cores have just begun a step. The rest may be waiting for this core.
+  bool ranks_are_entering() const { return now_ < entering_until_; }
+
   Egress& egress() { return udp_.egress(); }
   Time deadline() const { return halted_ ? kNever : udp_.deadline(); }
   /// Once true, the lane never touches a rank's memory or sends again. It should still be given
@@ -41,6 +44,7 @@ class Lane {
   OrderReader orders_;
   Time now_;
   Time next_showing_;
+  Time entering_until_;
   bool has_orders_ = false;
   bool resends_ = false;
   bool halted_ = false;
