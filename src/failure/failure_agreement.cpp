@@ -155,7 +155,8 @@ bool FailureAgreement::poll(Time now, const Send& send) {
   return contacts_.empty() || now - agreed_at_ >= kLinger;
 }
 
-/// Many steps are sent once, and again only after a loss. Otherwise the floods would fill a slow link.
+/// Many steps are sent once, and again only after a loss. Otherwise the floods would fill a slow
+/// link.
 void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& send) {
   const Summary& newest = contact.newest;
   const bool is_current = contact.version_sent == version_;

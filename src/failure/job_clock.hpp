@@ -30,7 +30,7 @@ class JobClock {
   /// Of the time since the last call, `counted` goes on the clock.
   void advance(Time local, Duration counted) {
     if (counted < local - local_) {
-      stopped_at_ = local_ + counted;
+      if (counted != Duration{} || counting_since_ != local_) stopped_at_ = local_ + counted;
       counting_since_ = local;
     }
     local_ = local;
@@ -42,10 +42,13 @@ class JobClock {
     if (other.wall > reading().wall) wall_offset_.store(other.wall - local_);
     const Time taken = other.wall - wall_offset_.load();
     const Time since = other.counting_since - wall_offset_.load();
-    if (taken >= counting_since_ && since < counting_since_) {
-      // The other node counted while this one did not.
-      now_ += std::max(counting_since_ - std::max(since, stopped_at_), Duration{});
-      counting_since_ = since;
+    // The other node counted this while this one did not, even if its clock is still behind.
+    const Duration missed = std::min(taken, counting_since_) - std::max(since, stopped_at_);
+    now_ += std::max(missed, Duration{});
+    if (taken >= counting_since_) {
+      counting_since_ = std::min(counting_since_, since);
+    } else if (missed > Duration{}) {
+      stopped_at_ = taken;
     }
     const Time moved_on = other.job + (local_ - std::max(taken, counting_since_));
     if (moved_on <= now_) return;

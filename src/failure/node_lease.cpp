@@ -28,7 +28,7 @@ NodeLease::NodeLease(const Node& node, Time now)
 
 void NodeLease::look(Time now) {
   clock_.advance(now, vitals_.look(clock_, now, victim_heard_.has_value()));
-  if (victim_heard_) queue_since_halt_ = queue();
+  if (victim_heard_) queue_since_halt_ = std::max(queue_since_halt_, overload_.long_queue());
 }
 
 bool NodeLease::on_heartbeat(int sender, Bytes payload) {
@@ -48,6 +48,7 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload) {
   proofs_[sender] = std::max(proofs_[sender], head.sign_of_life);
   echoed_.advance(proofs_[node_.index], {});
   newest_ = std::max(newest_, head.sent.job);
+  time_way_in();
   if (head.is_hearing != 0) found->second = std::max(found->second, head.sent.job);
   if (head.is_unheard != 0 && std::ranges::count(askers_, sender) == 0) askers_.push_back(sender);
   // It counts as of when it was sent, so a late copy shows nothing about the link now.
@@ -70,7 +71,9 @@ void NodeLease::merge_table(const Heartbeat& heartbeat) {
 
 void NodeLease::beat() {
   is_suspended_ = std::exchange(last_beat_, clock_.now()) == clock_.now();
-  if (overload_.look(vitals_)) vitals_.on_heard(clock_.local());
+  const bool has_late_arrivals = overload_.look(vitals_);
+  if (has_late_arrivals) vitals_.on_heard(clock_.local());
+  if (has_late_arrivals || !victim_heard_) time_way_in();
   for (int node = 0; node < node_.job.nodes; ++node) {
     InTouch& touch = in_touch_[node];
     const Time heard = std::min(proofs_[node], proofs_[node_.index]);
@@ -142,7 +145,18 @@ Duration NodeLease::oldest_age() const {
 }
 
 Duration NodeLease::age(int node) const {
-  return age_of(proofs_[node]) - (node == node_.index ? outward_queue_ : Duration{}) + doubt();
+  return age_of(proofs_[node]) - (node == node_.index ? second_queue() : Duration{}) + doubt();
+}
+
+/// What the echo may have waited beyond queue().
+Duration NodeLease::second_queue() const {
+  return std::max(outward_queue_ - queue(), Duration{}) + inward_queue_;
+}
+
+/// After the halt only an arrival counts, since the others fall silent when they have their
+/// verdict.
+void NodeLease::time_way_in() {
+  inward_queue_ = std::clamp(clock_.now() - newest_, Duration{}, queue());
 }
 
 /// Counting more could end a job that was suspended, and cut off for a harmless time afterwards.
@@ -163,7 +177,7 @@ bool NodeLease::misses_a_contact() const {
 }
 
 Duration NodeLease::age_while_heard(int node) const {
-  return echoed_.since(proofs_[node]) - queue() - allowance_;
+  return echoed_.since(proofs_[node]) - queue() - overload_.unproven_queue() - allowance_;
 }
 
 /// The socket of an engine that was paused may have dropped the newest heartbeats.
@@ -174,7 +188,7 @@ Duration NodeLease::time_alone() const {
 
 int NodeLease::stalest() const {
   int stalest = node_.index;
-  Time oldest = proofs_[stalest] + outward_queue_;
+  Time oldest = proofs_[stalest] + second_queue();
   for (int node = 0; node < node_.job.nodes; ++node) {
     if (node == node_.index || proofs_[node] > oldest) continue;
     stalest = node;

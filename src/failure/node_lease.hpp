@@ -65,6 +65,8 @@ class NodeLease {
   };
 
   Duration age_of(Time date) const { return clock_.now() - date - queue() - allowance_; }
+  Duration second_queue() const;
+  void time_way_in();
   Duration doubt() const;
   void merge_table(const Heartbeat& heartbeat);
   void note_leaving_ranks();
@@ -84,6 +86,7 @@ class NodeLease {
   Duration queue_since_halt_{};
   /// The echo may have passed a queue on its way out too, when that was longer than now.
   Duration outward_queue_{};
+  Duration inward_queue_{};  ///< On its way back it is as late as the newest heartbeat.
   Time last_beat_;
   Time sign_of_life_;
   Time newest_;                   ///< When the newest heartbeat was sent.

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "failure/limits.hpp"
+
 namespace landfall {
 namespace {
 
@@ -34,6 +36,22 @@ void Overload::merge(const News& other) {
   news_.overloaded_until = std::max(news_.overloaded_until, other.overloaded_until);
 }
 
+/// A harmless fault may hide a queue that still stands, so a long one counts in full for that time.
+Duration Overload::queue() const {
+  const Duration last_seen = news_.queued_until - news_.late_until;
+  const Time hidden_until = news_.late_until + Limits(node_.job.silence).harmless + kLongestLull;
+  if (last_seen > kLongestLull && clock_.now() < hidden_until) return last_seen;
+  return std::max(news_.queued_until - clock_.now(), Duration{});
+}
+
+Duration Overload::long_queue() const { return queue() > kLongestLull ? queue() : Duration{}; }
+
+Duration Overload::unproven_queue() const {
+  const bool is_late_now =
+      news_.late_until != Time{} && clock_.now() - news_.late_until <= kLongestLull;
+  return is_late_now ? kLongestBurst : Duration{};
+}
+
 bool Overload::look(const Vitals& vitals) {
   bool has_slow_reader = false;
   Duration delay{};
@@ -54,7 +72,7 @@ bool Overload::look(const Vitals& vitals) {
   if (has_slow_reader || (delay != Duration{} && queue() != Duration{}))
     news_.overloaded_until = clock_.now() + kOverloadLasts;
   node_.status.is_overloaded.store(is_overloaded(), std::memory_order_relaxed);
-  return longest != Duration{} && queue() > kLongestLull;
+  return longest != Duration{} && long_queue() != Duration{};
 }
 
 bool Overload::is_behind(Reader& reader, const Counts& counts, Time ran_at) const {
@@ -81,10 +99,11 @@ Duration Overload::take_delay(Reader& reader, const Counts& counts) {
 /// The delay of a real queue, as its receivers see it, grows no faster than time passes.
 void Overload::on_late(Duration delay) {
   const Time now = clock_.now();
+  const Duration before = long_queue();
   merge({now, now, {}, {}});
   // A long queue stays credible through a lull.
   const Duration credible = std::max(now - news_.late_since - kLongestBurst,
-                                     queue() > kLongestLull ? queue() + kLongestLull : Duration{});
+                                     before != Duration{} ? before + kLongestLull : Duration{});
   news_.queued_until = std::max(news_.queued_until, now + std::min(delay, credible));
 }
 

@@ -30,7 +30,11 @@ class Overload {
 
   const News& news() const { return news_; }
   /// The delay of the job's longest queue.
-  Duration queue() const { return std::max(news_.queued_until - clock_.now(), Duration{}); }
+  Duration queue() const;
+  /// The same, or zero if it is so short that a few strays may have made it up.
+  Duration long_queue() const;
+  /// How much longer the queue may be than it has yet had time to show.
+  Duration unproven_queue() const;
   bool is_overloaded() const { return clock_.now() < news_.overloaded_until; }
 
  private:

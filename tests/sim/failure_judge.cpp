@@ -14,6 +14,8 @@ constexpr Duration kBeforeTheHalt = 1s;
 
 /// A connection that waits asks its peer this often, so it may miss a shorter life of its link.
 constexpr Duration kProbePeriod = 250ms;
+/// Faults that are further apart are left to P7.
+constexpr Duration kInTurn = 500ms;
 constexpr Duration kSettling = 700ms;
 constexpr Duration kAtOnce = 100ms;
 /// Longer than any schedule's slowest step.
@@ -56,7 +58,8 @@ void FailureJudge::on_return(int rank, Instruction::Type type, Time began, bool 
 
 void FailureJudge::on_error(int rank, const Cause& cause) {
   stage_.trace(fmt::format("rank {} fails: {}", rank, cause.message.data()));
-  if (strikes_.empty() || stage_.scenario.must_succeed)
+  if (strikes_.empty() ||
+      (stage_.scenario.must_succeed && strikes_.back().time <= strikes_.front().end() + kInTurn))
     throw Violation("P7: rank {} failed: {}", rank, cause.message.data());
   if (frozen_.contains(rank)) return;
   frozen_[rank] = hash_heap(rank);

@@ -118,7 +118,7 @@ struct Scenario {
   Weather weather;
   NetworkProfile profile;  ///< The transport's own impairments, on top of the weather.
   std::vector<Fault> faults;
-  /// Even where P7 would let the faults go either way.
+  /// If the faults overlap or come in turn, even where P7 would let them go either way.
   bool must_succeed = false;
 
   std::optional<Driver> forced_driver;

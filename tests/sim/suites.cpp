@@ -262,6 +262,15 @@ void run_slow_port(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(draw_slow_port(dice, dice.one_of({2, 4, 8, 16}), 2 << 20));
 }
 
+/// A harmless fault keeps the late datagrams from whoever could tell that they are in a queue. That
+/// ends about one job in 2,500, so no campaign runs this by default.
+void run_slow_port_pause(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_slow_port(dice, dice.between(2, 6), 1 << 20);
+  scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice, Type::pause_rank))};
+  scenario.faults[0].length = 2s;
+  play(scenario);
+}
+
 /// Up to three faults strike a job whose port is slow.
 Scenario draw_slow_port_faults(Dice& dice) {
   Scenario scenario = draw_slow_port(dice, dice.between(2, 6), 1 << 20);
@@ -526,6 +535,7 @@ std::span<const Suite> suites() {
       {"uplink", 1000, run_uplink},
       {"slow_port", 500, run_slow_port},
       {"slow_port_faults", 2000, run_slow_port_faults},
+      {"slow_port_pause", 0, run_slow_port_pause},
       {"unseen_queue", 0, run_unseen_queue},
       {"slow_verdict", 2000, run_slow_verdict},
       {"queued_vote", 10'000, run_queued_vote},

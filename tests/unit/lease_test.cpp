@@ -62,6 +62,33 @@ TEST_F(LeaseOfNode, CountsTwoSecondsInWhichItsRanksWerePausedAndItHeardNobody) {
   EXPECT_FALSE(lease_.is_unheard());
 }
 
+TEST_F(LeaseOfNode, CountsWhatANodeWithAnOlderClockCountsWhileItsOwnRanksArePaused) {
+  run(10s, [&] { lease_.on_heartbeat(1, heartbeat()); });
+  const auto hear_clock_that_is_behind = [&] {
+    const Time wall{fake_.now - started_};
+    const Heartbeat::Head head{{wall - 5s, wall, Time(10s)}, {}, {}};
+    lease_.on_heartbeat(1, Heartbeat::write(head, std::vector(3, Heartbeat::kUnknownAge), 1024)[0]);
+  };
+  run(2s, hear_clock_that_is_behind, false);
+  EXPECT_EQ(lease_.clock().now(), Time(12s));
+}
+
+TEST_F(LeaseOfNode, OutlastsAQueueThatAHarmlessCutHides) {
+  run(3s, [&] { count_late(fake_.now - started_); });
+  run(2s, [] {});
+  EXPECT_FALSE(is_alarmed());
+}
+
+TEST_F(LeaseOfNode, AllowsItsEchoOnlyOneQueueWhileHeartbeatsComeInTime) {
+  run(6s, [&] {
+    count_late(2s);
+    const Time now{fake_.now - started_};
+    const std::vector<Heartbeat::Entry> ages = {Heartbeat::kUnknownAge, 0, 0};
+    lease_.on_heartbeat(1, Heartbeat::write({{now, now}, now, {}, 0, 1}, ages, 1024)[0]);
+  });
+  EXPECT_EQ(lease_.age(0), 4s);
+}
+
 TEST_F(LeaseOfNode, RefusesAMalformedHeartbeat) {
   Message cut_short = heartbeat();
   cut_short.pop_back();
