@@ -44,6 +44,9 @@ with seconds of data on the way out of one node. `slow_port_faults` bounds that 
 |---|---|---|
 | After the halt only control sockets were read, so a vote behind over 4.6 s of data split the verdict | 7 of 16,000 schedules of `queued_vote`, each with one crash | Halted lanes and ranks go on measuring: 0 of 16,000 |
 | A node that was cut off blamed the slow node, whose proof ran out first | 5 of 6,000 | One that has heard nobody for 2 s says so |
+| A queue's delay ran down as soon as a fault hid it, so ages grew twice as fast as time | 4 of 1,500 jobs of `slow_port_pause` ended, with one fault of 2 s | A long queue counts in full for 2.5 s: 2 of 1,500. Holding it until the proof moves would put off every error behind a passing queue. |
+| A queue that begins during a fault needs 0.8 s to be believed | 8 of 5,000 of those | The early alarm waits 0.4 s more while datagrams come late: 2 of 5,000. In one of these two nothing arrives. In the other the slow node hears only late datagrams, and its word of that is slow too. |
+| Every node's echo was allowed two queues | A muted node's own error came a queue too late, in 3 of some 50,000 | The second counts only as far as its heartbeats come late |
 | The data is for a node that is cut off, dead or without its engine | About 1 error in 4,000 names the slow node, or one that hears only it | Forced: see below |
 
 The simulator had applied each cut before the slow port. A node that was cut off went on hearing what had been queued,
@@ -73,7 +76,8 @@ Each has a directed test. The effect is that of the change alone.
 | A sign of life needed a heartbeat in, a rank's beat and a heartbeat out, each 0.1 s apart | 8 of 22 real jobs ended by harmless faults up to 0.24 s apart | An unheard node beats every 10 ms and is answered at once: 0 of 12 real jobs with 0.1 s, and 0 of 20,000 schedules with 50 ms and two round trips |
 | After SIGCONT, `ppoll` sleeps for all that was left at the SIGSTOP | Ranks showed themselves up to 0.1 s after waking, and lanes 0.3 s | Sleeps of over 20 ms use `poll` |
 | An alarm at 4.4 s left three tries for a step in doubt | One split verdict in 45,000 of `in_turn`, at 10% loss | Up to four steps go with every flood, and the last floods are 10 ms apart |
-| Strays whose successors were dropped came in order, and passed for a queue | An error after 5.05 s | Each stray that shows as one discredits the next datagram |
+| Strays whose successors were dropped came in order, and passed for a queue | An error after 5.05 s | Each stray that shows as one discredits the next datagram, and a queue of under 0.5 s does not outlast its evidence |
+| An engine without a running rank ignored the time that a node with an older clock counted | An error after 5.74 s | It adds that time |
 | A node that woke counted its own pause as time alone, and as its peer's silence when leaving | 8 of 14,500 schedules of `staggered`, with its old demand | Neither counts: 0 of 36,000 |
 
 Urgent heartbeats go to one contact at a time, and stop in a suspension or a queue. Sending them to all would multiply the
