@@ -87,6 +87,14 @@ class StepHandler : public testing::Test {
         peers.at(sent.peer).receive(0, sent.payload, fake_.now);
     }
   }
+  void expect_failure_once_the_lane_halts() {
+    fake_.status.threads[0].halted = 1;
+    wait(2 * kBeatPeriod);
+    EXPECT_TRUE(control_.halted());
+    EXPECT_FALSE(is_decided());
+    EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
+    EXPECT_EQ(fake_.status.cause.rank, 1);
+  }
   bool is_decided() const { return steps_[0]->state() == Step::State::decided; }
   int result(int local) const {
     Bytes values = steps_[local]->decision().values;
@@ -200,13 +208,7 @@ TEST_F(StepHandler, OnceAlarmedItDecidesNothingAndFailsOnlyAfterItsLanesHalt) {
   hand(2, 0, vote_of(2, 1));
   wait(std::chrono::milliseconds(600));
   EXPECT_FALSE(control_.halted());
-
-  fake_.status.threads[0].halted = 1;
-  wait(2 * kBeatPeriod);
-  EXPECT_TRUE(control_.halted());
-  EXPECT_FALSE(is_decided());
-  EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
-  EXPECT_EQ(fake_.status.cause.rank, 1);
+  expect_failure_once_the_lane_halts();
 }
 
 TEST_F(StepHandler, WithPeersInTouchALaneThatNeverHaltsStillMakesItDie) {
@@ -231,13 +233,7 @@ TEST_F(StepHandler, WithPeersInTouchItDecidesNothingAndFailsOnlyAfterThemAndItsL
   EXPECT_FALSE(control_.halted()) << "the peers have not answered";
   agree_with_peers(std::chrono::milliseconds(550));
   EXPECT_FALSE(control_.halted()) << "the lane has not halted";
-
-  fake_.status.threads[0].halted = 1;
-  wait(2 * kBeatPeriod);
-  EXPECT_TRUE(control_.halted());
-  EXPECT_FALSE(is_decided());
-  EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
-  EXPECT_EQ(fake_.status.cause.rank, 1);
+  expect_failure_once_the_lane_halts();
 }
 
 /// A socket that gives one datagram at a time.
