@@ -30,6 +30,17 @@ paused, and are fixed too. A further run found a hang, `slow_port_faults --seed 
 Those of P4 and P7 have since been [explained and fixed](lease.md#what-the-next-12-million-and-an-independent-check-found).
 The last reading was wrong: the link was needed from 0.19 s. `unseen_queue` failed 2 of 2,000 schedules. Both soaks were repeated only at the length that CI gives them.
 
+### After those fixes
+
+| Code | Simulated schedules | Violations |
+|---|--:|---|
+| 8bbaac9, on separate machines | 823,326 | 13: eight in `unseen_queue`, two in `slow_port_faults`, and one each in `overlaps`, `staggered` and `prompt` |
+| 22ad6b0, on one machine, without `unseen_queue` | 80,398 | None |
+
+Those of `slow_port_faults` and `overlaps` are [fixed](lease.md#queues-that-nobody-sees), and six of `unseen_queue` no longer fail.
+The other two blame the wrong node behind a queue that nobody sees. In `staggered` the second fault came a second after the
+first had ended, when its victim had left the job. The suite now demands success only within 0.5 s, and P7 judges the rest.
+
 ## Before release 0.3.0
 
 On bb41ba1, on one machine with 32 cores, at load averages of 89 to 537. The soaks and the simulator ran
