@@ -13,8 +13,6 @@
 
 namespace landfall {
 
-inline constexpr std::uint64_t kHugePage = 2 << 20;
-
 std::uint64_t soft_limit(int resource);
 
 /// What to add to a message about a lack of memory or threads, if `ulimit -v` may be the reason.

@@ -1,7 +1,6 @@
 #include "collective/block_list.hpp"
 
 #include "base/assert.hpp"
-#include "base/dbg.hpp"
 
 namespace landfall {
 namespace {
@@ -41,8 +40,7 @@ BlockList::BlockList(const Membership& team, NodeMemory& memory,
   const bool fills_all_lanes = !is_from_root && team.neighbours().size() % lanes == 0;
   const auto lane_for = [&](int target) {
     const int round = team.round_with(team.position_of(target));
-    const int rounds = team.nodes() - 1 + team.nodes() % 2;
-    if (!has_few_peers && (!KNOB(STRIPE, 0) || round < rounds - rounds % lanes)) return round % lanes;
+    if (!has_few_peers) return round % lanes;
     return (fills_all_lanes ? team.index() : round + team.index() + team.index_of(target)) % lanes;
   };
   LANDFALL_ASSERT(room_.data() != nullptr);

@@ -105,12 +105,11 @@ class Engine {
 
   void run_lane(const Node& node, int index, const std::stop_token& stop) {
     prctl(PR_SET_NAME, fmt::format("lane-{}", index).c_str());
-    if (KNOB(SLICE, 0) || KNOB(POL, 0)) {
-      struct { std::uint32_t size, policy; std::uint64_t flags; std::int32_t nice; std::uint32_t prio; std::uint64_t runtime, deadline, period; } a{48, (std::uint32_t)KNOB(POL, 0), 0, (int)KNOB(NICE, 0), 0, (std::uint64_t)KNOB(SLICE, 0) * 1000, 0, 0};
-      if (syscall(314, 0, &a, 0) != 0) perror("setattr");
-    }
+    // Each train would otherwise have its receiver preempt its sender. See
+    // journal/who-gets-the-core.md.
+    if (const sched_param none{}; lanes_share_cores_) sched_setscheduler(0, SCHED_BATCH, &none);
     Lane lane(node, index, uplink_);
-    loop(index, KNOB(READS, kLaneReads)).run(lane, home_of(index));
+    loop(index, kLaneReads).run(lane, home_of(index));
     UdpSocket& socket = *sockets_[index];
     while (node.status.ending.load() == NodeStatus::Ending::none && !stop.stop_requested()) {
       if (!wait_any_readable({socket.fd()}, clock_now() + kHaltedLaneSleep)) continue;

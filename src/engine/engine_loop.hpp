@@ -3,7 +3,6 @@
 #include <poll.h>
 
 #include "base/clock.hpp"
-#include "base/dbg.hpp"
 #include "base/home_core.hpp"
 #include "base/silence.hpp"
 #include "base/spinner.hpp"
@@ -32,7 +31,9 @@ class EngineLoop {
       if (pass(logic, now)) {
         if (spins_) spinner_.on_work(now, status_.rung_at.load(std::memory_order_relaxed));
         if (spins_ && !spinner_.is_resting(now)) home.go();
-        if (KNOB(YIELD, 0)) sched_yield();
+        if constexpr (requires { logic.ranks_are_entering(); }) {
+          if (spins_ && logic.ranks_are_entering()) sched_yield();
+        }
         // Without spinning, the next pass may as well be the last look before a sleep.
         const bool may_sleep = !spins_ && !socket_.may_have_more();
         if (may_sleep || dozing) status_.asleep.exchange(may_sleep ? 1 : 0);

@@ -112,7 +112,7 @@ std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
   const std::uint64_t claimed = std::max<std::uint64_t>(bytes, 1);
   // No type is aligned to more than its size.
   const std::uint64_t alignment =
-      bytes >= kHugePage ? kHugePage : std::clamp<std::uint64_t>(std::bit_floor(bytes), kCacheLine, kPage);
+      std::clamp<std::uint64_t>(std::bit_floor(bytes), kCacheLine, kPage);
   const Extent extent{private_.find(claimed, alignment), claimed};
   const Extent part{extent.offset - private_area_.offset, claimed};
   try {
@@ -124,8 +124,7 @@ std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
     }
     backing_.use(part);
     try {
-      auto m = private_mapping_.at(extent);
-      if (bytes >= kHugePage && getenv("HUGE") && madvise(m.data(), bytes / kHugePage * kHugePage, 25) != 0) perror("collapse");
+      private_mapping_.at(extent);
     } catch (const Error&) {
       backing_.release(part, Backing::User::program);
       throw;

@@ -22,7 +22,7 @@ const LazyMapping::Run& LazyMapping::map(const Extent& extent) const {
     return *run;
   const Run& run = runs_.emplace_front(Run{
       start, file_ != nullptr
-                 ? Mapping(*file_, in_file({area_.offset + start, end - start}), Mapping::kWritable, kHugePage)
+                 ? Mapping(*file_, in_file({area_.offset + start, end - start}))
                  : page_before_.map_further({page_before_.bytes().size() + start, end - start})});
   if (role_ == Role::owner) run.mapping.show_to_debuggers({0, end - start});
   if (role_ == Role::engine) run.mapping.allow_races();

@@ -46,7 +46,7 @@ class LazyMapping {
   // A run is mapped at once, and has whole cells. Those grow with the offset, four to each
   // doubling, so that there are few runs however much is used, and they reach at most a quarter
   // further than that.
-  static constexpr int kSmallestCellBits = 21;
+  static constexpr int kSmallestCellBits = 20;
 
   static constexpr int cell_bits(std::uint64_t offset) {
     return std::max(kSmallestCellBits, static_cast<int>(std::bit_width(offset)) - 3);

@@ -79,7 +79,7 @@ bool Connection::has_unsent() const {
 std::size_t Connection::take_turn() {
   in_rotation_ = is_starved_ = false;
   std::size_t sent = send_unpaid();
-  for (int train = 0; train < KNOB(TURN, kTrainsPerTurn); ++train) {
+  for (int train = 0; train < kTrainsPerTurn; ++train) {
     const std::size_t bytes = send_train();
     if (bytes == 0) break;
     sent += bytes;
@@ -231,8 +231,7 @@ void Connection::ask(BlockQueue& queue) {
 
 /// The peer's data clocks the reply, unless the way there is overloaded.
 bool Connection::may_reply() const {
-  if (KNOB(NOREPLY, 0) && socket_.now + kLossMemory - std::chrono::milliseconds(KNOB(NOREPLY, 0)) < socket_.lossy_until) return false;
-  return path().queueing() <= std::chrono::milliseconds(KNOB(RQ, 200)) && !window_.is_lossy() && !socket_.uplink.is_lossy();
+  return path().queueing() <= kLongQueue && !window_.is_lossy() && !socket_.uplink.is_lossy();
 }
 
 bool Connection::windows_admit() {

@@ -72,7 +72,6 @@ void Egress::on_black_hole(int peer, std::size_t payload_bytes, bool were_many,
   } else {
     return;
   }
-  fprintf(stderr, "BLACKHOLE\n");
   node_.status.paths.guess(
       node_of(peer), path, now_,
       round_trip > kQuickRoundTrip || path.mtu < node_.job.mtu || pacer_.rate() != 0);

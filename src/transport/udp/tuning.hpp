@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/dbg.hpp"
 #include "transport/udp/wire.hpp"
 
 // journal/blocks-are-puts.md has the runs behind these: 64x16 on one machine and on 64, and 32x8 on

@@ -21,7 +21,8 @@ Credit credit_of(const JobMap& job, int thread) {
 }
 
 CongestionWindow window_of(std::uint64_t first, const JobMap& job, int thread, Duration queueing) {
-  return {first, (KNOB(FLIGHT, 4096) << 10) / sockets_of(job, thread), queueing};
+  const std::uint64_t ample = thread == kRankSocket ? kAmpleFlightOfRanks : kAmpleFlight;
+  return {first, ample / sockets_of(job, thread), queueing};
 }
 
 }  // namespace
@@ -225,7 +226,7 @@ bool UdpEndpoint::take_turns() {
   std::size_t sent = 0;
   socket_.has_losses = false;
   for (std::size_t blocked = 0; blocked < rotation.size();) {
-    if (sent >= (std::size_t)KNOB(PASS, 220) << 10) {
+    if (sent >= kSendBytesPerPass) {
       for (std::size_t i = 0; i < rotation.size(); ++i)
         socket_.has_losses |= rotation[i]->has_losses();
       break;

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
-#include "base/dbg.hpp"
 
 namespace landfall {
 namespace {
@@ -194,8 +193,8 @@ std::span<const UdpSocket::Received> UdpSocket::receive() {
     arrivals_[i].msg_hdr = {nullptr, 0, &inlet.part, 1, inlet.control.data(), inlet.control.size(),
                             0};
   }
-  const int count = recvmmsg(fd(), arrivals_.data(), KNOB(INLETS, 4), MSG_DONTWAIT, nullptr);
-  may_have_more_ = count == KNOB(INLETS, 4);
+  const int count = recvmmsg(fd(), arrivals_.data(), kInlets, MSG_DONTWAIT, nullptr);
+  may_have_more_ = count == kInlets;
   counts_.reads.add();
   if (!may_have_more_) counts_.drains.add();
   received_.clear();
