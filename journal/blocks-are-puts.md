@@ -90,9 +90,36 @@ tunnel's buffer is smaller than both. Resent datagrams at 4×8 and 256 KiB, on f
 | Shrink at a queue of 10 ms, not 60 | 116 to 433 | 1,062 to 1,866 |
 | Shrink by a third for any loss behind a queue of 4 ms | 290 to 619 | 1,404 to 1,819 |
 
-None moved p50 beyond the noise, and smaller windows seemed to cost the step of 8 KiB on one machine, so nothing changed. It
-is not solved. Where ranks drive blocks of 64 KiB, p99 is about twice 0.3.0's. One run of 1 MiB resent a quarter of its datagrams and
-took twice as long, probably because a burst of losses was taken for a path with a small MTU. Lanes were better in nearly all these runs.
+None moved p50 beyond the noise in those runs. Eight sets of four machines then ran each option side by side. These are their medians:
+
+| 4×8 | 64 KiB: p50, p99, resent | 256 KiB: p50, p99, resent | 8 KiB: p50 |
+|---|---|---|--:|
+| Ranks, 4 MiB | 139, 371, 970 | 362, 545, 3,156 | 15.8 |
+| Ranks, 2 MiB | 92, 327, 208 | 344, 530, 1,402 | 14.9 |
+| **Ranks, 1 MiB** | 91, 413, 12 | 324, 543, 430 | 15.4 |
+| Ranks, 4 MiB, no free replies for 0.2 s after a loss | 92, 363, 1,134 | 359, 576, 3,246 | 14.7 |
+| Lanes, 4 MiB | 85, 234, 213 | 318, 447, 828 | 16.3 |
+| **Lanes, 2 MiB** | 89, 208, 2 | 317, 457, 12 | 16.2 |
+| 0.3.0 | 98, 211, 66 | 402, 642, 124 | 14.6 |
+| MPICH | 140, 205 | | 13.8 |
+
+With 4 MiB, a burst of losses was taken for a path with a small MTU in several runs, and with less in none. At 32×16, 2 MiB took
+355, 309 and 293 against 388, 371 and 346, and at 32×8 it took 97, 98 and 110 against 98, 91 and 90. Our belief that smaller windows cost the
+step of 8 KiB on one machine was noise: five more rounds gave 0.340 against 0.354. Where ranks drive 64 KiB, the slowest of 25 steps still
+takes twice 0.3.0's.
+
+### Long paths and slow ports
+
+| Fault | Cause | Fix |
+|---|---|---|
+| 2 MiB of puts took 4 s with 40 ms of delay | The node's account is what it drains in 150 ms, divided among all its sockets. One busy socket stayed at a train for each round trip, and so did the account. | A socket adds three times what is on the wire. With 1.5 times it stayed at one train, since grants are whole trains. |
+| That did nothing for a node that only receives | Acknowledgments are not echoed, so it had no round trip. | It uses the one that the node's votes have measured. 2 MiB now take three round trips of 200 ms. |
+| Every other train waited for a timer | The sender would not use the rest of a grant, and the receiver waited for that. | A sender with under two trains out uses it. |
+| A queue of 287 ms at 10 Mbit/s | Each of four sockets lent a train, whatever its share. | A share under a train is lent as it is. |
+
+At 32×8 from a cold start, three simulated steps send 9 to 12% more datagrams than blocks, and the third alone about 6%. Of the rest, asks
+and notices are two fifths, and most ride at the end of a train. Holding back the first notice for 0.7 ms saved 0.4 points, and for half a round
+trip nothing. Letting the grant answer a probe for credit saved about as little. None was kept, and `simulate overhead --seed 27` still fails.
 
 ## Where the time still goes
 
@@ -109,15 +136,14 @@ There are 40,000 context switches a step, against the sketch's 21,000. The kerne
 it too. What we add is the protocol's state for 63 peers in each of 64 engines, which share 32 cores' caches, and 1,024
 ranks that must each wake to vote (P5).
 
-At 16×16 the tail of a step is the slowest lane and the ranks' wake-ups. b249408 lent blocks to idle lanes, and is still
-faster there. Lending was not rebuilt, since a lent block needs a second connection to the same peer. It is the next thing to try.
+[Who gets the core](who-gets-the-core.md) has a later profile, also of 16×16 and of 1 MiB, and what came of it.
 
 ## What gained nothing
 
 | Tried | Result |
 |---|---|
 | A header of 128 bytes, to align the payload | None |
-| Link-time optimisation; huge pages for `malloc`; `SCHED_BATCH` | None |
+| Link-time optimisation; huge pages for `malloc` | None |
 | 1 to 8 receive buffers for each call | None |
 | Three or four lanes a node | None |
 | Passes of a quarter the size | 97 against 87 at 32×16 |

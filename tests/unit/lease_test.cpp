@@ -65,12 +65,12 @@ TEST_F(LeaseOfNode, CountsTwoSecondsInWhichItsRanksWerePausedAndItHeardNobody) {
 TEST_F(LeaseOfNode, CountsWhatANodeWithAnOlderClockCountsWhileItsOwnRanksArePaused) {
   run(10s, [&] { lease_.on_heartbeat(1, heartbeat()); });
   const auto hear_clock_that_is_behind = [&] {
-    const Time wall{fake_.now - started_ - 1ms};
+    const Time wall{fake_.now - started_};
     const Heartbeat::Head head{{wall - 5s, wall, Time(10s)}, {}, {}};
     lease_.on_heartbeat(1, Heartbeat::write(head, std::vector(3, Heartbeat::kUnknownAge), 1024)[0]);
   };
   run(2s, hear_clock_that_is_behind, false);
-  EXPECT_EQ(lease_.clock().now(), Time(12s - 1ms));
+  EXPECT_EQ(lease_.clock().now(), Time(12s));
 }
 
 TEST_F(LeaseOfNode, OutlastsAQueueThatAHarmlessCutHides) {

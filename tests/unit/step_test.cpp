@@ -87,14 +87,6 @@ class StepHandler : public testing::Test {
         peers.at(sent.peer).receive(0, sent.payload, fake_.now);
     }
   }
-  void expect_failure_once_the_lane_halts() {
-    fake_.status.threads[0].halted = 1;
-    wait(2 * kBeatPeriod);
-    EXPECT_TRUE(control_.halted());
-    EXPECT_FALSE(is_decided());
-    EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
-    EXPECT_EQ(fake_.status.cause.rank, 1);
-  }
   bool is_decided() const { return steps_[0]->state() == Step::State::decided; }
   int result(int local) const {
     Bytes values = steps_[local]->decision().values;
@@ -208,7 +200,13 @@ TEST_F(StepHandler, OnceAlarmedItDecidesNothingAndFailsOnlyAfterItsLanesHalt) {
   hand(2, 0, vote_of(2, 1));
   wait(std::chrono::milliseconds(600));
   EXPECT_FALSE(control_.halted());
-  expect_failure_once_the_lane_halts();
+
+  fake_.status.threads[0].halted = 1;
+  wait(2 * kBeatPeriod);
+  EXPECT_TRUE(control_.halted());
+  EXPECT_FALSE(is_decided());
+  EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
+  EXPECT_EQ(fake_.status.cause.rank, 1);
 }
 
 TEST_F(StepHandler, WithPeersInTouchALaneThatNeverHaltsStillMakesItDie) {
@@ -233,7 +231,13 @@ TEST_F(StepHandler, WithPeersInTouchItDecidesNothingAndFailsOnlyAfterThemAndItsL
   EXPECT_FALSE(control_.halted()) << "the peers have not answered";
   agree_with_peers(std::chrono::milliseconds(550));
   EXPECT_FALSE(control_.halted()) << "the lane has not halted";
-  expect_failure_once_the_lane_halts();
+
+  fake_.status.threads[0].halted = 1;
+  wait(2 * kBeatPeriod);
+  EXPECT_TRUE(control_.halted());
+  EXPECT_FALSE(is_decided());
+  EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
+  EXPECT_EQ(fake_.status.cause.rank, 1);
 }
 
 /// A socket that gives one datagram at a time.
