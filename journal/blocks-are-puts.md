@@ -105,7 +105,8 @@ None moved p50 beyond the noise in those runs. Eight sets of four machines then 
 
 With 4 MiB, a burst of losses was taken for a path with a small MTU in several runs, and with less in none. At 32×16, 2 MiB took
 355, 309 and 293 against 388, 371 and 346, and at 32×8 it took 97, 98 and 110 against 98, 91 and 90. Our belief that smaller windows cost the
-step of 8 KiB on one machine was noise: five more rounds gave 0.340 against 0.354. Where ranks drive 64 KiB, the slowest of 25 steps still
+step of 8 KiB on one machine was noise: five more rounds gave 0.340 against 0.354. At MTU 1,500 it was true, 0.443 against 0.426, so a rank's last
+blocks may take twice the window. That gave 0.429, as 0.3.0 did. Where ranks drive 64 KiB, the slowest of 25 steps still
 takes twice 0.3.0's.
 
 ### Long paths and slow ports

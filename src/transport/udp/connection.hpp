@@ -37,6 +37,7 @@ struct SocketState {
   std::uint64_t first_number;
   Duration block_ack_delay;
   Duration notice_delay;
+  bool is_of_rank = false;
 
   Time now = {};
   Duration usual_round_trip = {};
@@ -55,6 +56,11 @@ struct SocketState {
   std::vector<Piece> small_pieces = {};  ///< Paid for, and sent at the end of the turn.
 
   bool is_lossy() const { return now < lossy_until; }
+  /// Whether all blocks that are left may leave beyond the window, which saves a small step a round
+  /// trip. A lane's may not, since its puts would then wait for them.
+  bool is_last_flight() const {
+    return is_of_rank && block_backlog + uplink.in_flight() <= 2 * uplink.size();
+  }
 };
 
 /// All the traffic between one socket and one peer: reliable, unordered and at most once. Blocks,

@@ -166,7 +166,8 @@ std::size_t Connection::send_blocks() {
 /// Moves `queue` from the front to the back.
 std::size_t Connection::send_blocks(BlockQueue& queue) {
   const std::uint64_t spent_before = spent_;
-  if (((queue.owes_reply() && may_reply()) || windows_admit()) &&
+  const bool is_last_flight = socket_.is_last_flight() && may_reply();
+  if ((is_last_flight || (queue.owes_reply() && may_reply()) || windows_admit()) &&
       (queue.ready_cost() == 0 || has_credit_for_train(queue.ready_cost())))
     fill_train(queue);
   announce();
@@ -182,7 +183,7 @@ std::size_t Connection::send_blocks(BlockQueue& queue) {
   socket_.credit.trade(account_, spent_ - spent_before);
   unclocked_ += spent_ - spent_before;
   const bool needs_window =
-      window_.in_flight() != 0 &&
+      !is_last_flight && window_.in_flight() != 0 &&
       (window_.is_short_for(queue.cost()) || socket_.uplink.is_short_for(socket_.block_backlog));
   // What no acknowledgment has been asked for must stay well below both windows.
   const std::uint64_t stride =

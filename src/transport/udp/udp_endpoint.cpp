@@ -42,7 +42,8 @@ UdpEndpoint::UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink,
               .first_window = window_of(kFirstFlight, node.job, config_.thread, kLongQueue),
               .first_number = config_.first_number,
               .block_ack_delay = node.job.small_step(),
-              .notice_delay = node.job.small_step() / 4},
+              .notice_delay = node.job.small_step() / 4,
+              .is_of_rank = config_.thread == kRankSocket},
       transit_(node.job.socket_bytes) {}
 
 Connection& UdpEndpoint::connection(int peer) {
