@@ -123,7 +123,8 @@ bool FailureJudge::is_long(const Hearing::Gap& gap, Time time) const {
 
 bool FailureJudge::is_dead_link(const Fault& fault, Time time) const {
   if (!fault.is_partial()) return false;
-  const Duration to_be_probed = kProbePeriod + stage_.scenario.time_to_be_heard();
+  const Duration to_be_probed =
+      std::min<Duration>(500ms, kProbePeriod + stage_.scenario.time_to_be_heard());
   const Hearing probing(stage_.scenario, strikes_, fates_, to_be_probed);
   return probing.longest_cut(node_of(fault.rank), fault.other, time + to_be_probed) >
          kHarmless + to_be_probed;
@@ -148,6 +149,10 @@ void FailureJudge::check_blame(const Hearing& slow, const Failure& failure) cons
       return gap.subject == cause.node && is_long(gap, failure.time);
     });
   }
+  if (cause.code == Code::node_silent && std::string_view(cause.message.data()).ends_with(" died"))
+    is_true = std::ranges::any_of(strikes_, [&](const Strike& s) {
+      return s.fault.type == Type::crash_engine && node_of(s.fault.rank) == cause.node;
+    });
   if (is_true && names_node(cause, cause.node)) return;
   throw Violation("P4: rank {} was given the wrong cause: {}", failure.rank, cause.message.data());
 }
