@@ -108,21 +108,17 @@ struct Bounds {
 };
 const std::map<int, Bounds> kBoundsByRanks = {{4, {3, 6, 30, 60}}, {64, {4, 48, 60, 120}}};
 
-void print_highest(const Job& job, const std::string& what, double value) {
+void expect_at_most(const Job& job, const std::string& what, double value, double bound) {
+  EXPECT_LE(value, bound) << what;
   value = job.world().allreduce(value, Reduction::max);
   if (job.rank() == 0) std::cout << what << ": " << value << '\n';
 }
 
-void expect_at_most(const Job& job, const std::string& what, double value, double bound) {
-  EXPECT_LE(value, bound) << what;
-  print_highest(job, what, value);
-}
-
-/// The time that a wake-up takes is the machine's, so only their number has a bound.
+/// The time that a wake-up takes is the machine's, so its bound only rules out real work.
 void expect_idle(const Job& job, const std::string& who, const fs::path& process, double wakeups) {
   const Load load = measure_idle_load(job, process);
   expect_at_most(job, "wake-ups a second, " + who, load.wakeups_a_second, wakeups);
-  print_highest(job, "% of a core, " + who, load.percent_of_a_core);
+  expect_at_most(job, "% of a core, " + who, load.percent_of_a_core, 10);
 }
 
 TEST(Footprint, IsBoundedAfterCollectivesAndPutsToEveryRank) {

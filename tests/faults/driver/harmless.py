@@ -132,13 +132,16 @@ def far_target(trial: Trial) -> None:
     trial.start()
     calls = [call for rank in trial.finish(SLOW_SECONDS).ranks for call in rank.calls]
     for size, suffix in (("1 KiB", ""), ("32 KiB", "_bulk")):
-        near, far = (
-            1000 * median(call.end - call.begin for call in calls if call.name == name + suffix)
+        nears, fars = (
+            [1000 * (call.end - call.begin) for call in calls if call.name == name + suffix]
             for name in ("flush_near", "flush_far")
         )
+        near, far = median(nears), median(fars)
         trial.notes.append(f"puts of {size}: median {near:.2f} ms near, then {far:.0f} ms far")
         trial.demand(near + far >= FAR_MS / 2, "test", "nothing was pending to the far node")
         trial.demand(near < FAR_MS / 2, "P3", f"puts of {size} to a near target were held up")
+        # Load delays some flushes, but a stall in the library delays them all.
+        trial.demand(min(nears) < 20, "P3", f"every put of {size} to a near target stalled")
 
 
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
