@@ -166,8 +166,7 @@ void UdpEndpoint::serve(Connection& from, const Datagram& piece) {
 
 bool UdpEndpoint::finish(bool hurry) {
   review_inflow();
-  while (const Credit::Account* account = socket_.credit.grant())
-    connection(account->peer).on_grant();
+  grant();
   poll(hurry);
   std::erase_if(attended_, [&](StepTraffic* step) {
     step->advance();
@@ -178,7 +177,16 @@ bool UdpEndpoint::finish(bool hurry) {
   });
   const bool has_sent = take_turns();
   has_received_ = false;
-  return std::exchange(has_worked_, false) || has_sent;
+  // A peer that has just been told of a smaller standing credit may need a grant in its place.
+  const bool has_granted = grant();
+  return std::exchange(has_worked_, false) || has_sent || has_granted;
+}
+
+bool UdpEndpoint::grant() {
+  bool has_granted = false;
+  for (; const Credit::Account* account = socket_.credit.grant(); has_granted = true)
+    connection(account->peer).on_grant();
+  return has_granted;
 }
 
 /// What may be on its way here must fit this socket, and drain from the node's link in time.

@@ -70,6 +70,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   StepTraffic& step(RegionId id);
   void attend(RegionId id, StepTraffic& step);
   void review_inflow();
+  bool grant();
   void poll(bool hurry);
   bool take_turns();
 
