@@ -138,8 +138,6 @@ void FailureJudge::check_blame(const Hearing& slow, const Failure& failure) cons
     if (time > failure.time) continue;
     if (faults() == 1 || cause.code != Code::node_silent) {
       is_true |= names_victim(fault, failure);
-    } else if (std::string_view(cause.message.data()).ends_with(" died")) {
-      is_true |= fault.type == Type::crash_engine && node_of(fault.rank) == cause.node;
     } else {
       is_true |= touches(fault, cause.node) && is_dead_link(fault, failure.time);
     }
@@ -151,7 +149,8 @@ void FailureJudge::check_blame(const Hearing& slow, const Failure& failure) cons
   }
   if (cause.code == Code::node_silent && std::string_view(cause.message.data()).ends_with(" died"))
     is_true = std::ranges::any_of(strikes_, [&](const Strike& s) {
-      return s.fault.type == Type::crash_engine && node_of(s.fault.rank) == cause.node;
+      return s.time <= failure.time && s.fault.type == Type::crash_engine &&
+             node_of(s.fault.rank) == cause.node;
     });
   if (is_true && names_node(cause, cause.node)) return;
   throw Violation("P4: rank {} was given the wrong cause: {}", failure.rank, cause.message.data());
