@@ -624,6 +624,18 @@ class Agreement(Case):
         del story.ranks[1].calls[0]
         self.expect(story)
 
+    def test_a_history_that_begins_with_a_wait_has_lost_the_steps_behind_its_start(self):
+        story = Story()
+        for rank in story.ranks:
+            story.call(rank, "start", 4, 4.01, step=4)
+            story.call(rank, "barrier", 4.02, 4.1, step=5)
+            story.call(rank, "wait", 4.2, 4.3, step=4)
+            story.call(rank, "barrier", 4.4, 4.5, step=6)
+        del story.leave().ranks[1].calls[:5]
+        self.expect(story)
+        story.doctor(1, 1, begin=4.6, end=4.7)
+        self.expect(story, "P5")
+
 
 class NoFalseAlarm(Case):
     def test_error_without_a_fault(self):

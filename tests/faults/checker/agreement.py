@@ -30,8 +30,9 @@ def all_entered(run: Run) -> Iterator[Violation]:
 
 
 def forgot(rank: Rank, sequence: int, number: int) -> bool:
-    """Whether the step is older than all that is left of its sequence in the rank's history."""
-    oldest = next((call for call in rank.calls if call.sequence == sequence), None)
+    """Whether the step is older than all entries that are left of its sequence in the history."""
+    entries = (call for call in rank.calls if call.name not in ("wait", "test"))
+    oldest = next((call for call in entries if call.sequence == sequence), None)
     return oldest is None or number <= oldest.step
 
 

@@ -43,6 +43,9 @@ def measure(pid: int, is_rank: bool) -> Sample | None:
 def growth(samples: list[Sample], name: str) -> int:
     """From the second quarter's highest value to the last quarter's. The first is warm-up."""
     quarter = len(samples) // 4
+    if name == "descriptors":  # A file may be open for a moment, but one that has leaked stays.
+        counts = [sample[name] for sample in samples]
+        return min(counts[-3:]) - min(counts[quarter:2 * quarter])
     early = max(sample[name] for sample in samples[quarter:2 * quarter])
     return max(sample[name] for sample in samples[-quarter:]) - early
 
