@@ -1,66 +1,103 @@
 # An independent check of 0.4.0
 
-A model that wrote none of the code held `e2be4af` and `bdf30a4` to the promises, and read the tests
-that changed since 0.3.0. It changed no code and no judge. **It found no wrong byte and no late error.
-P7 holds less than its first sentence says.**
+A model that wrote none of the library held it to the promises, and reviewed the tests that changed. It did so
+twice: up to `d766539`, and then up to `3fc5949`, which this page describes. It proposed four changes to judges, marked †,
+so those have no independent review.
+
+**It found no wrong byte, no late error and no split verdict among untouched nodes. P7 holds less than it says.**
 
 ## The promises
 
-88 real runs on one machine, with fresh seeds and both drivers, were judged by the history checker. A
-separate reader went through the raw records of the 81 without restarts. 19 runs had 1,024 ranks (64×16)
-on 12 cores of a shared machine, so they were overloaded throughout. Beyond the usual scenarios they had
-2% loss in the kernel at MTU 1,500, or blocks of 2 KiB. Ten runs of 8×4 had 5% loss and blocks of 32 KiB.
+Every run had a fresh seed, and was judged by the history checker and by a separate reader of the raw records.
+
+| Where | Code | Runs |
+|---|---|---|
+| One machine, 1,024 ranks (64×16) on 24 cores | 25 on `43344dd`, 10 on `3fc5949` | Both drivers. Some had 2% loss in the kernel at MTU 1,500, blocks of 2 KiB, small sockets or the default heap. |
+| One machine, up to 28 ranks, several jobs on 8 cores | 346 and 259 | The same with 5% loss, blocks of 64 KiB and four lanes. 114 killed an engine, mostly beside a second fault. |
+| 8 machines with 8 ranks each, at MTU 1,500 | 5 on `ff81032` | 1% loss, 1% duplicates and 2% reordering. Pauses, partitions, a killed engine, a destroyed machine, and a restart on a ninth. |
+
+The library differs between these commits only in `a34276c`, which sends a grant sooner.
 
 | Promise | How checked | Result |
 |---|---|---|
-| P1, P2, P3 | 771 GiB compared, 2,897 reductions, 6,121 tickets. A separate program compared blocks, held areas and fenced puts until a rank died: 4×4 on `hostile`, and 64×16 with 8 KiB on lanes and 1 KiB on ranks. | No difference |
-| P4 | 15 runs of 1,024 ranks ended by kills, pauses and cuts. Five pauses or cuts of 4.01 s in small jobs. | All in time. The slowest errors took 4.80 s (`kill_node --seed 770101 --size 64x16 --driver lanes`, median rank 3.79 s) and 4.74 s (three faults). No later call succeeded, and nothing landed. |
-| P5 | 38,285 steps. In 14 more jobs a rank entered a gather, broadcast or alltoall, and stopped before the last one entered. | No success before the last entry. All 14 failed everywhere. |
-| P6 | Every step's results, by node | Four steps split, each only on the node that was cut off |
-| P7 | Seven single pauses or cuts of 2 s, three of them at 1,024 ranks | No error |
-| P7 | Three pauses or cuts of at most 2 s each on one node, with a short time between | **8 of 22 jobs ended** with 0.02 to 0.24 s between, and 0 of 4 with 0.35 s or more. Pauses of a rank alone: 0 of 5. |
-| P8 | Seven runs with two losses each, one at 1,024 ranks | All restored and finished |
+| P1, P2, P3 | Over 2,300 GiB compared. A separate program grew and filled the default heap in 20 jobs, and lost a rank in half of them. | No difference |
+| P4, one machine | 467 jobs that faults ended, 24 of them at 1,024 ranks | All in time. The slowest error took 4.79 s (three faults, 1,024 ranks). A killed engine alone took under 1 s. |
+| P4, 8 machines | A pause, a partition of 3 from 5, a destroyed machine, a killed engine | 3.67, 3.70, 3.71 and 0.41 s |
+| P5 | Over 96,000 steps | No success before the last entry |
+| P6 | Every step's results, by node | 42 runs had a split step, each only on nodes that a fault had touched |
+| P7 | 90 pauses, cuts and suspensions that must be harmless: 8 at 1,024 ranks, and 2 on separate machines | No error. **One run failed its time limit**, as below. |
+| P7 | Three pauses or cuts of 1.95 s on one node | 0 of 35 jobs ended with 0.05 to 0.24 s between, and 1 of 8 with 0.02 s. On `d766539` it was 8 of 22. |
+| P8 | 33 runs with losses on one machine, 3 of them at 1,024 ranks, and one destroyed machine | All restored the last confirmed checkpoint or a later one. On separate machines that took 4.0 s. |
 
-In those eight jobs every node had heard every rank within 2 s, by the definition. One node was stopped for
-1.95 s, ran for 0.23 s and was stopped again, and the error came 4.43 s after the first stop. Four jobs of at most
-seven ranks shared 12 cores then. The likely cause: a sign of life needs a heartbeat to come in and a later one to go out,
-and they are 0.1 s apart. The manual allows this ("may count as one"), and both judges excuse it.
+`cut_2s --seed 960010 --size 64x16 --driver ranks` with 2% loss had not finished after the scenario's 25 s. It was
+still making steps, some of 5 s. That driver is not the default at this size. The same seed passed on `3fc5949` with 80 s.
 
-## Where the manual promises less than the design, or more than the code
+### The soaks
+
+Each ran for 480 s on a machine of its own, on `ff81032`.
+
+| Soak | Result |
+|---|---|
+| 2×2 | Passed: 76,822 steps, and 48 KiB of growth |
+| 16×16, `congested` | **Failed in 3 of 4 runs**, each with one report of P5. The first also had one more descriptor in one rank. |
+
+The report was the checker's fault. A rank logs `start` of step 317, all of step 318, and then `wait` of 317. If its ring of
+records is cut just before that `wait`, the checker missed that 318 had been overwritten. A replay of the seed has exactly these
+calls at the reported place, and cutting a good history there gives the same report. The descriptor was probably a file of
+`/proc` that was open during a sample. That is not proved, and it did not recur. Both measures are changed†, and **this soak
+has not been run with them**.
+
+## Where the code holds less than the design or the README
 
 | Place | Difference |
 |---|---|
-| Silence | Two pauses under 0.5 s apart may count as one. The design has no such limit. |
-| Silence | A node whose heartbeats wait in an unseen queue counts as cut off. The design has no such limit, and [lease](lease.md) says that half of it is not forced. |
+| P7, behind a slow port | One pause of 2 s can end the job: `simulate slow_port_pause --seed 9330966`, 1 of 1,200 on `22ad6b0`. CTest leaves that suite out. "Silence" says so, but the design, P7's limits and the README do not. |
+| P7, while leaving | Harmless cuts in quick succession can fail `leave` on one node: `simulate short_respites --seed 9702900`, 1 of 4,000. The decision is resent only after a probe, and missed a gap of 0.16 s. The judge excuses it, since a node that has left is unheard. |
+| Silence | Being heard takes two round trips and 50 ms, and a link 250 ms more. It was 0.5 s. The design has no such limit. |
+| Silence | A node whose heartbeats wait in an unseen queue counts as cut off, and an error may name the wrong node. |
 | Silence | An overloaded job may put off the error for a dead link. The design allows only a queue's delay. |
-| P4 | It says that a single pause names its victim, but `slow_port_faults --seed 8001000` names only the node. |
-| P5 | A rank that gets no bytes may vote early. The design allows that only if the step moves no blocks, and the code held the design in the 14 jobs. The checker holds it only for calls in which all get bytes. |
+| P4 | An exception that needs over 1 s from a plan to the `Job` may show as a `mismatch` first. |
 | P6 | A node that loses all its neighbours at ±1, ±2, ±4, … is exempt, though no fault touched it. |
-| README | "One beyond 3 s ends the job": 3 of 4 jobs outlived a node's pause of 3.05 s. The promise is 4 s. |
-| README | "After crashes and pauses all survivors fail the same step": a paused node may differ. |
+| README | It says that a crash, pause or cut gives an error within 5 s, without the queue's delay that "Silence" adds. |
+| `api.md` | It says that an idle process takes under 1% of a core. That was measured (0.5%), but the test allows 10%. |
+
+Fixed since the first check: P5 has the design's words and both judges hold it, a single pause behind a slow port names its
+victim, and the README's figures for pauses and for P6 are the promises'.
 
 ## The changed tests
 
 | Test | As strict as before? |
 |---|---|
-| The simulator's judge, single faults | By reading, yes, with one exception. It no longer demands that an engine ends whose ranks are all stopped for good. With that demand restored, 3,000 schedules of `faults` pass. A queue extends the deadline only behind a slow port, which is new. |
-| `staggered` | **No.** Two pauses in turn on two nodes had to succeed. With the old demand, 5 of 9,000 schedules fail, all with two nodes (seeds 2257, 3326, 4611, 5437, 6766). The definition of hearing allows that. One-way cuts are new. |
-| P7's merging within 0.5 s | The figure is the old one. But it now also joins pauses of different nodes, so **no** for several faults. |
-| `sim.regression.*` | Yes in effect: a planted bug must be caught, where a saved seed only had to pass. The seeds themselves no longer run. |
-| `late_probe` | Yes. `echoes` still runs, and catches `late_copy_renews_the_lease`. |
-| The rotation of fragments | Still held, though by no planted bug: without it `crowded_alarm` breaks P6 in 11 of 32 schedules, and with it in 0 of 100. |
-| The history checker, single faults | Yes. Of 90,699 doctored histories, none fails the old checker and passes the new, and 442 do the reverse. Its 0.3 s is the old figure. |
-| Its three self-tests | The leaver's and `pauses_in_turn` are stricter. **The third is weaker:** after any second fault, an error may name the node in place of the rank. P4 allows that. |
-| `*_in_decision` | Yes. Only the wait between attempts grew, so that an earlier cut excuses nothing. |
-| Fortran `with_assumed_size` | Yes for alltoall and allreduce. The broadcast's case is gone with a change in the changelog, and nothing tests its refusal. |
-| `LeftToMpi.ByTheSettings` | Yes. It has another exact count, and `ByAllMembersOrNone` beside it. |
-| `Irregular.WhenARankThatMustResend…` | Stricter: the old case, and 25 persistent starts. |
-| `test_an_interrupt_causes_no_restart` | Yes for three cases. SIGTERM now goes to all launchers, as the changelog says. |
-| `Calls`, the refusal's text | Yes. The counts are the same. |
-| Two `StepHandler` tests | The same assertions, with 4 alarms for 2 and 0.6 s for 0.9 s. **Narrower:** the peers are now silent first, so neither covers peers that are in touch. |
-| `strays_test` | **One case is weaker.** The block for an unknown region also has an impossible target, so it shows nothing of regions. `ABlockLandsOnlyInItsOwnOpenRegionAndOnlyOnce` holds that. |
-| The footprint's descriptors | Stricter: exactly 6. Its comment still lists 8. |
-| `write_to_another_steps_region`, `buffers_return_before_lanes_confirm` | Yes. The first violation must now be of the right kind, and the first 12 of each are. |
-| `resend_after_commit` | Caught, but as a lane that reads a returned buffer, and not as the block in another step that `testing.md` describes. |
+| The footprint | **No.** Counting only wake-ups, it passed an idle engine that a preload made use 50% of a core. It now fails that, with a bound of 10% where it had 1%. |
+| `far_target` | For a wait on the far node, yes. A fixed stall of 20 to 100 ms passed at a delay of 200 ms, and the new unit test covers only the endpoint. The fastest flush must now be under 20 ms, where the median had to be. The code also passes the old test (3 of 3). |
+| The soak's address space | **No.** First mappings of ranks' memory no longer count. By the old measure 16×16 grew by 6,640 KiB, and by the new one by 508. No private area reached further, which fits late mappings. |
+| The soak's descriptors† | For a leak, yes, unless it comes in the last second. |
+| The checker's overwritten records† | It excuses only entries that were overwritten, and has a test. |
+| "The engine died" in the simulator's judge† | It had taken that cause after any pause or cut, and caught a planted false one in 35 of 1,200 schedules. Now it catches 472. The old judge objects to nothing but this cause in 7,500 schedules of the new code. |
+| Short gaps, in both judges | Stricter: 50 to 350 ms in place of 500, and 100 in place of 300. |
+| Dead links in the simulator's judge† | Yes, now that the allowance is capped at the old 500 ms. It had reached 600. |
+| An engine's doubt, as running time | Stricter: it only adds to the time that an error took. |
+| `staggered` | Stricter for two nodes, which mends a finding of the first check. **Weaker** where the second fault comes over 0.5 s after the first has ended. Without that bound, 7,204 schedules pass. |
+| Simulated cuts drop what was queued | Another network, and the same judge. Saved seeds with a slow way out may now replay other schedules. |
+| Simulated idle lanes show the current time | **A kinder model**, by 50 ms. Real jobs cover it: 16 of 16 passed `short_respites`. |
+| `restart-bench` | Both phases now follow a large transfer, so it compares like with like. It no longer shows what that transfer costs the next step. |
+| P5 in both judges, and naming a rank in the checker | Stricter. The second mends a finding of the first check. |
+| `strays_test`, the assumed-size broadcast, `resend_after_commit`, `StepHandler` with peers in touch | Stricter. Each mends a finding of the first check. |
+| `Endings.DestroyingABuffer…`, `Insight.TheLastStep…`, `c.put_and_get` | Yes. They wait for a condition in place of a time, and assert the same. |
+| Ports, Open MPI's folder, nftables and the order of CI | No demand has changed. |
 
-The rows from `*_in_decision` to the footprint were judged by reading alone. Separate machines and soaks were not part of this check.
+Rows without a figure were judged by reading. Two findings of the first check still stand: the seeds of `sim.regression.*` gave
+way to planted bugs, and no planted bug holds the rotation of fragments, which `crowded_alarm` does.
+
+## Released programs
+
+All 14 examples of `a94df96` in C, C++ and Fortran, and its README's program, build unchanged and run. So do their binaries as
+linked then, and that release's Brinewave, with the new libraries. No exported symbol is gone. The docs' other listings are
+fragments, and were not compiled.
+
+Of the 40 reproductions of the faults that this release set out to fix, 38 pass on `43344dd`. The other two need a change:
+
+| Script | Why it fails |
+|---|---|
+| `restore-grown-state` | It must call `saved_sizes` at its marked line, and then passes. |
+| `brinewave-reads-octal` | It needs a restart after a clean end, which is now refused. Killed instead, a run with `--checkpoint-every 01000` restarts from step 18,000, which 512 does not divide. |
