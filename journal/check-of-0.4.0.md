@@ -13,7 +13,7 @@ Every run had a fresh seed, and was judged by the history checker and by a separ
 | Where | Code | Runs |
 |---|---|---|
 | One machine, 1,024 ranks (64×16) on 24 cores | 25 on `43344dd`, 10 on `3fc5949` | Both drivers. Some had 2% loss in the kernel at MTU 1,500, blocks of 2 KiB, small sockets or the default heap. |
-| One machine, up to 28 ranks, several jobs on 8 cores | 346 and 259 | The same with 5% loss, blocks of 64 KiB and four lanes. 114 killed an engine, mostly beside a second fault. |
+| One machine, up to 28 ranks, several jobs on 8 cores | 346 and 259 | The same with 5% loss, blocks of 64 KiB and four lanes. 120 killed an engine, mostly beside a second fault. |
 | 8 machines with 8 ranks each, at MTU 1,500 | 5 on `ff81032` | 1% loss, 1% duplicates and 2% reordering. Pauses, partitions, a killed engine, a destroyed machine, and a restart on a ninth. |
 
 The library differs between these commits only in `a34276c`, which sends a grant sooner.
@@ -26,7 +26,7 @@ The library differs between these commits only in `a34276c`, which sends a grant
 | P5 | Over 96,000 steps | No success before the last entry |
 | P6 | Every step's results, by node | 42 runs had a split step, each only on nodes that a fault had touched |
 | P7 | 90 pauses, cuts and suspensions that must be harmless: 8 at 1,024 ranks, and 2 on separate machines | No error. **One run failed its time limit**, as below. |
-| P7 | Three pauses or cuts of 1.95 s on one node | 0 of 35 jobs ended with 0.05 to 0.24 s between, and 1 of 8 with 0.02 s. On `d766539` it was 8 of 22. |
+| P7 | Three pauses or cuts of 1.95 s on one node | 0 of 35 jobs ended with 0.05 to 0.24 s between, and 1 of 8 with 0.02 s. In the first check it was 8 of 22. |
 | P8 | 33 runs with losses on one machine, 3 of them at 1,024 ranks, and one destroyed machine | All restored the last confirmed checkpoint or a later one. On separate machines that took 4.0 s. |
 
 `cut_2s --seed 960010 --size 64x16 --driver ranks` with 2% loss had not finished after the scenario's 25 s. It was
