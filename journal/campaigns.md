@@ -41,6 +41,41 @@ Those of `slow_port_faults` and `overlaps` are [fixed](lease.md#queues-that-nobo
 The other two blame the wrong node behind a queue that nobody sees. In `staggered` the second fault came a second after the
 first had ended, when its victim had left the job. The suite now demands success only within 0.5 s, and P7 judges the rest.
 
+### On the final code
+
+On 66 machines of 8 cores, at `ff81032`, with fresh seeds and the drivers in equal shares. No run had a wrong byte or a lost write.
+
+| Runs | Count | With violations |
+|---|--:|--:|
+| Simulated schedules | 1,461,174 | 20 |
+| Real runs for P1 to P7 | 462 | 1 |
+| Real runs for P8 | 216 | 0 |
+
+These still fail, outside CI. Thirteen of the twenty have a slow port.
+
+| Replay | Violation | Reading |
+|---|---|---|
+| `simulate slow_port_faults --seed 200500383`, 202500493 | **P6** | Behind a port of about 1 Mbit/s and a queue of seconds. In the first, one engine is paused, and the slow node commits a step and settles before the others learn of that. |
+| The same, 202200012, 203200305, 204200737 | P4: 7.6 to 9.0 s | Such a port, and a pause or three cuts. Not looked into. |
+| The same, 205000411 | P4: no error in 40 s | Two dead links beside a port of 0.8 Mbit/s. Probably the overload keeps their probes back. |
+| `slow_port_pause`, 201400193, 201600107, 202500136, 204300166 | P7 | The [queue that nobody sees](lease.md#queues-that-nobody-sees) |
+| `unseen_queue`, 204900083, 206200158 | P4: the wrong node | The same |
+| `slow_port`, 205000000 | P7: no call ends for 40 s | Blocks keep landing. The slow node has over 10 s of its own blocks queued, and each of its grants waits behind them. |
+| `overlaps`, 200103191; `short_respites`, 205801297 | P7 | Two faults of one node, 94 and 64 ms apart, count as one. |
+| `overlaps`, 204205989 | P4: the wrong node | Three faults on three nodes, under loss |
+| `overlaps`, 205106706 | P4: 5.07 s | The paused node's own rank, after it wakes |
+| `prompt`, 200600034, 204400169 | Nothing moves for 6 to 9 ms | At a cold start a sender waits for a timer to ask for credit. A third such seed is fixed. |
+| `faults.py run drop_large_link --driver ranks --seed 305112` | P4: 5.03 s | Under `hostile`, with four jobs on 8 cores |
+
+The soak of 2×2 passed its 480 s. **That of 16×16 failed three times in four, by a fault of the checker.** It reported a success before a rank's entry. That
+rank's history had been overwritten up to a plan's `wait`, and the checker took the step behind the plan's `start` for one that it should
+still hold. The same call failed in two runs of equal length, and cutting a clean history there gave the same report. One run also counted a
+descriptor, which was probably a file that was open for a moment. With the checker mended, two more runs passed. Their address space grew by 5 to 8 MiB
+of first mappings, which the soak [no longer counts](flaky-tests.md).
+
+One change to grants followed. It had 265,689 schedules, of which four failed: one each of `short_respites` (300200279), `unseen_queue` and
+`slow_port_pause`, and `queued_vote` 300300723, where puts crawl for over 40 s on a link of 153 kbit/s.
+
 ## Before release 0.3.0
 
 On bb41ba1, on one machine with 32 cores, at load averages of 89 to 537. The soaks and the simulator ran

@@ -2,6 +2,100 @@
 
 ## Version 0.4.0
 
+Commit `3fc5949`, as medians of three rounds, in ms. A ratio is the peer's time over ours, and *movers* is the sketch.
+[Who gets the core](who-gets-the-core.md) has the profiles of the three misses among the `main` cases, and the designs tried. The
+other misses were not profiled.
+
+| Case | Landfall | Peer | Its time | Ratio | Aim |
+|---|--:|---|--:|---|---|
+| main-1024 | 313.097 | movers | 235.382 | 0.74 (0.72–0.84) | 0.85, missed |
+| main-256 | 23.781 | landfall@b249408 | 20.387 | 0.93 (0.80–0.94) | 0.95, missed |
+| main-256-64k | 163.179 | landfall@b249408 | 180.828 | 1.14 (0.92–1.28) | 0.95 |
+| main-32-1m | 32.217 | landfall@b249408 | 23.894 | 0.84 (0.68–0.84) | 0.95, missed |
+| main-links | 75.577 | movers | 74.801 | 0.99 (0.94–1.01) | 0.93 |
+| main-slow-node | 220.734 | movers | 219.483 | 0.99 (0.99–1.00) | 0.93 |
+| main-brinewave | 1.512 | brinewave@b249408 | 1.647 | 1.07 (0.99–1.12) | 0.95 |
+| core-8k | 0.339 | openmpi-tcp | 0.561 | 1.65 (0.92–1.76) | 1.35, noisy |
+| core-8k-clean | 0.306 | openmpi-tcp | 0.437 | 1.51 (1.43–1.59) | 1.8, missed |
+| core-8k-batched | 0.273 | mpich-ucx-leaders | 0.315 | 1.15 (0.97–1.19) | 1.0 |
+| core-8k-mtu1500 | 0.356 | openmpi-tcp | 0.631 | 1.61 (1.54–1.87) | 1.35 |
+| core-16x2-clean | 0.484 | openmpi-ucx | 0.605 | 1.20 (1.02–1.40) | 1.2, missed |
+| core-64k | 2.062 | mpich-ucx | 2.045 | 1.02 (0.96–1.10) | 1.2, missed |
+| core-1m | 26.162 | mpich-ucx | 30.638 | 1.17 (1.10–1.33) | 1.45, missed |
+| node-8k | 0.086 | openmpi-tcp | 0.157 | 1.78 (1.73–1.83) | 2.0, missed |
+| node-1m | 16.237 | openmpi-tcp | 23.529 | 1.43 (1.30–1.52) | 1.5, missed |
+| free-8k | 0.521 | openmpi-ucx | 0.544 | 1.04 (0.93–1.15) | 1.35, missed |
+| late-8k | 0.846 | openmpi-tcp | 0.739 | 0.88 (0.87–0.89) | 1.0, missed |
+| late-256k | 14.874 | openmpi-ucx | 13.669 | 0.92 (0.77–1.01) | 1.05, missed |
+| late-16x16 | 36.501 | openmpi-ucx | 77.775 | 2.13 (1.83–2.45) | 2.0 |
+| link-8k | 1.365 | openmpi-tcp | 3.240 | 2.37 (2.33–2.38) | 1.0 |
+| link-64k | 10.552 | mpich-ucx | 12.529 | 1.18 (1.18–1.19) | 1.05 |
+| link-late-64k | 12.364 | openmpi-ucx | 12.251 | 0.99 (0.97–0.99) | 0.95 |
+| link-shallow-64k | 10.491 | openmpi-tcp | 14.680 | 1.40 (1.34–1.56) | 1.2 |
+| scale-256 | 28.385 | openmpi-ucx | 79.153 | 2.84 (2.48–2.97) | 2.8 |
+| scale-1024 | 318.785 | mpich-tcp-leaders | 971.224 | 3.26 (2.85–3.39) | 3.0 |
+| malloc-8k | 0.384 | openmpi-tcp | 0.435 | 1.12 (1.10–1.27) | 1.1 |
+| malloc-256k | 10.139 | mpich-ucx | 10.988 | 1.04 (0.97–1.14) | 1.0 |
+| preload-8k | 0.397 | openmpi-ucx | 0.466 | 1.17 (1.15–1.18) | 1.0 |
+| preload-256k | 10.707 | openmpi-ucx | 9.981 | 0.93 (0.78–1.04) | 1.0, missed |
+| preload-node | 8.118 | openmpi-tcp | 5.855 | 0.68 (0.64–0.74) | 1.0, missed |
+| preload-16x16 | 45.382 | openmpi-ucx | 65.842 | 1.45 (1.44–1.51) | 2.3, missed |
+
+An earlier pass, on code that differed by a few small fixes, was worse: 0.72 for main-1024, 0.80 for main-256, 0.93 for main-256-64k and
+0.68 for main-32-1m. It had 3.09 for scale-1024 and 3.03 for scale-256.
+
+Against 0.3.0, where the aim is no loss. For the one miss, seven earlier rounds gave 0.429 against 0.430.
+
+| Case | Landfall | Peer | Its time | Ratio | Aim |
+|---|--:|---|--:|---|---|
+| core-8k | 0.317 | landfall@a94df96 | 0.374 | 1.13 (1.07–1.29) | 0.92 |
+| core-8k-clean | 0.319 | landfall@a94df96 | 0.305 | 1.01 (0.95–1.03) | 0.92 |
+| core-8k-batched | 0.278 | landfall@a94df96 | 0.304 | 1.03 (1.03–1.20) | 0.92 |
+| core-8k-mtu1500 | 0.460 | landfall@a94df96 | 0.414 | 0.90 (0.84–1.03) | 0.92, missed |
+| core-16x2-clean | 0.476 | landfall@a94df96 | 0.474 | 1.00 (0.95–1.36) | 0.92 |
+| core-64k | 2.802 | landfall@a94df96 | 2.734 | 0.94 (0.82–1.06) | 0.92 |
+| core-1m | 30.897 | landfall@a94df96 | 33.546 | 1.05 (0.92–1.09) | 0.92 |
+| node-8k | 0.086 | landfall@a94df96 | 0.094 | 1.09 (1.02–1.12) | 0.92 |
+| node-1m | 15.612 | landfall@a94df96 | 15.776 | 1.00 (0.85–1.02) | 0.92 |
+| free-8k | 0.566 | landfall@a94df96 | 0.597 | 1.05 (0.90–1.17) | 0.92 |
+| late-8k | 0.899 | landfall@a94df96 | 0.889 | 0.99 (0.93–1.10) | 0.92 |
+| late-256k | 16.496 | landfall@a94df96 | 16.269 | 0.95 (0.92–1.02) | 0.92 |
+| late-16x16 | 38.803 | landfall@a94df96 | 50.562 | 1.29 (1.27–1.34) | 0.92 |
+| link-8k | 1.443 | landfall@a94df96 | 1.410 | 0.97 (0.94–1.04) | 0.92 |
+| link-64k | 10.760 | landfall@a94df96 | 10.541 | 0.98 (0.97–0.99) | 0.92 |
+| link-late-64k | 12.917 | landfall@a94df96 | 13.181 | 1.02 (0.96–1.05) | 0.92 |
+| link-shallow-64k | 10.550 | landfall@a94df96 | 10.522 | 0.99 (0.99–1.05) | 0.92 |
+| malloc-8k | 0.457 | landfall@a94df96 | 0.470 | 1.06 (1.00–1.07) | 0.92 |
+| malloc-256k | 9.499 | landfall@a94df96 | 9.465 | 1.00 (0.97–1.00) | 0.92 |
+| preload-8k | 0.386 | preload@a94df96 | 0.385 | 0.98 (0.82–1.12) | 0.92 |
+| preload-256k | 10.277 | preload@a94df96 | 10.681 | 1.07 (0.96–1.18) | 0.92 |
+| preload-node | 6.799 | preload@a94df96 | 7.946 | 1.13 (1.00–1.47) | 0.92 |
+| preload-16x16 | 47.448 | preload@a94df96 | 47.321 | 1.05 (0.88–1.28) | 0.92 |
+
+On a steady machine, the p50 of three runs in turn:
+
+| Case | 0.4.0 | 0.3.0 |
+|---|---|---|
+| 64×16, 8 KiB | 514, 522, 478 | 721, 749, 741 |
+| The same, with offload off | 651, 671, 666 | 931, 934, 876 |
+| 16×16, 8 KiB | 36.5, 36.3, 35.5 | 43.9, 44.0, 43.5 |
+| 16×16, 64 KiB | 239, 241, 255 | 389, 384, 377 |
+| 4×8, 8 KiB | 0.491, 0.501, 0.458 | 0.540, 0.544, 0.569 |
+| 13×11, 5,000 bytes | 10.6, 10.7, 10.4, but p99 17 to 21 | 11.8, 11.8, 12.0, with p99 13 to 14 |
+| 23×7, 20,001 bytes, MTU 1,500 | 38.6, 40.5, 38.9 | 43.5, 44.1, 44.4 |
+| 37×13, 3,333 bytes, MTU 4,000 | 55.3, 60.0, 59.0 | 77.3, 76.5, 79.7 |
+
+On 64 machines, in turn, at `ff81032`. The aim is within 10% of the sketch, by the median of the pairs.
+
+| Ranks | 0.4.0 | The sketch | Pairs | MPICH | 0.1.0, a few minutes later |
+|---|---|---|---|---|---|
+| 16 | 710, 689, 774, 670, 608 | 675, 587, 655, 600, 577 | 12% slower, missed | 1,480, 1,830, 1,540 | 1,074, 1,119, 1,156 |
+| 8 | 183, 185, 172, 188, 187 | 168, 169, 165, 173, 183 | 9% slower | 374, 367, 395 | 467, 467, 507 |
+
+## Before version 0.4.0
+
+On other machines, 64×16 took 709 against the sketch's 651 and 0.3.0's 1,009, and 64×8 took 195 against 192 and 296.
+
 Commit `0c63949`, as medians of three rounds, in ms. A ratio is the peer's time over ours, and *movers* is the sketch.
 [blocks-are-puts](blocks-are-puts.md#where-the-time-still-goes) has the profile of the misses at 64×16 and 16×16. That of 1 MiB at 4×8 was
 not profiled: 0.3.0 misses it alike, and lanes were no faster. A short build ran beside the first round of the first row.
