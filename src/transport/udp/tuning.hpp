@@ -58,11 +58,9 @@ inline constexpr std::uint64_t kLongPathGain = 3;
 // Congestion.
 /// A node has this much out at first, or a burst on a slow link would hold up its heartbeats,
 inline constexpr std::uint64_t kFirstFlight = 256 << 10;
-/// and this much later, unless a long path needs more. Replies come on top, and with twice as much
-/// four machines overflowed their links.
-inline constexpr std::uint64_t kAmpleFlight = 2 << 20;
-/// Ranks have many more connections, whose replies add up.
-inline constexpr std::uint64_t kAmpleFlightOfRanks = 1 << 20;
+/// and each lane this much later, unless a long path needs more. With twice as much, four machines
+/// of two lanes overflowed their links. With half, eight lanes took a third longer for puts.
+inline constexpr std::uint64_t kAmpleFlight = 1 << 20;
 /// A step serves as many peers at once as can each have this much out, and at least so many.
 inline constexpr std::uint64_t kPeerFlight = 512 << 10;
 inline constexpr std::uint64_t kFewestPeersAtOnce = 4;

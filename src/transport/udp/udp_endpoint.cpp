@@ -21,8 +21,8 @@ Credit credit_of(const JobMap& job, int thread) {
 }
 
 CongestionWindow window_of(std::uint64_t first, const JobMap& job, int thread, Duration queueing) {
-  const std::uint64_t ample = thread == kRankSocket ? kAmpleFlightOfRanks : kAmpleFlight;
-  return {first, ample / sockets_of(job, thread), queueing};
+  // Ranks share one lane's, since they have many more connections, whose replies add up.
+  return {first, kAmpleFlight / (thread == kRankSocket ? sockets_of(job, thread) : 1), queueing};
 }
 
 }  // namespace
