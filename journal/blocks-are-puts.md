@@ -109,6 +109,11 @@ step of 8 KiB on one machine was noise: five more rounds gave 0.340 against 0.35
 blocks may take twice the window. That gave 0.429, as 0.3.0 did. Where ranks drive 64 KiB, the slowest of 25 steps still
 takes twice 0.3.0's.
 
+Dividing those 2 MiB among the lanes was a mistake, which only the figures of one-sided calls showed, since no reply clocks a put. At 4×8, with eight
+lanes, staged puts of 1 MiB took 92 and 101, with 4 MiB 63 and 66, and with **1 MiB for each lane** 53 and 60. 0.3.0 took 45 to 56 beside them. Two lanes,
+as on the machines above, have what they had. On 32 machines × 16, eight lanes then took 296, 302, 273 and two 299, 305, 290, beside the sketch's
+261, 271, 253. The scoreboard was not run again after that change, which of its cases touches only Brinewave: 629 and 732 steps a second, against 602 and 644.
+
 ### Long paths and slow ports
 
 | Fault | Cause | Fix |

@@ -41,7 +41,7 @@ Those of `slow_port_faults` and `overlaps` are [fixed](lease.md#queues-that-nobo
 The other two blame the wrong node behind a queue that nobody sees. In `staggered` the second fault came a second after the
 first had ended, when its victim had left the job. The suite now demands success only within 0.5 s, and P7 judges the rest.
 
-### On the final code
+### On nearly the final code
 
 On 66 machines of 8 cores, at `ff81032`, with fresh seeds and the drivers in equal shares. No run had a wrong byte or a lost write.
 
@@ -75,6 +75,13 @@ of first mappings, which the soak [no longer counts](flaky-tests.md).
 
 One change to grants followed. It had 265,689 schedules, of which four failed: one each of `short_respites` (300200279), `unseen_queue` and
 `slow_port_pause`, and `queued_vote` 300300723, where puts crawl for over 40 s on a link of 153 kbit/s.
+
+The lanes' windows changed last. `33a36fa` had 354,201 schedules and 128 real runs. Five schedules failed in the kinds above, and there were two new ones:
+
+| Replay | Violation | Reading |
+|---|---|---|
+| `faults.py run overlap_two --driver lanes --seed 426106` | P4: a launcher stays | A node's only rank is stopped for good, and then the node is cut off for good. The others fail in time. It fails each time. Probably that node takes this for a suspension. |
+| `simulate staggered --seed 401000176` | A rank finds work for which nothing woke it | Not traced. It may be the second grant of a pass. |
 
 ## Before release 0.3.0
 
