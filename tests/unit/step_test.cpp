@@ -87,6 +87,16 @@ class StepHandler : public testing::Test {
         peers.at(sent.peer).receive(0, sent.payload, fake_.now);
     }
   }
+
+  /// The step must then fail, with the death of rank 1 as its cause.
+  void halt_lane_and_expect_failure() {
+    fake_.status.threads[0].halted = 1;
+    wait(2 * kBeatPeriod);
+    EXPECT_TRUE(control_.halted());
+    EXPECT_FALSE(is_decided());
+    EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
+    EXPECT_EQ(fake_.status.cause.rank, 1);
+  }
   bool is_decided() const { return steps_[0]->state() == Step::State::decided; }
   int result(int local) const {
     Bytes values = steps_[local]->decision().values;
@@ -201,12 +211,7 @@ TEST_F(StepHandler, OnceAlarmedItDecidesNothingAndFailsOnlyAfterItsLanesHalt) {
   wait(std::chrono::milliseconds(600));
   EXPECT_FALSE(control_.halted());
 
-  fake_.status.threads[0].halted = 1;
-  wait(2 * kBeatPeriod);
-  EXPECT_TRUE(control_.halted());
-  EXPECT_FALSE(is_decided());
-  EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
-  EXPECT_EQ(fake_.status.cause.rank, 1);
+  halt_lane_and_expect_failure();
 }
 
 TEST_F(StepHandler, WithPeersInTouchALaneThatNeverHaltsStillMakesItDie) {
@@ -232,12 +237,7 @@ TEST_F(StepHandler, WithPeersInTouchItDecidesNothingAndFailsOnlyAfterThemAndItsL
   agree_with_peers(std::chrono::milliseconds(550));
   EXPECT_FALSE(control_.halted()) << "the lane has not halted";
 
-  fake_.status.threads[0].halted = 1;
-  wait(2 * kBeatPeriod);
-  EXPECT_TRUE(control_.halted());
-  EXPECT_FALSE(is_decided());
-  EXPECT_EQ(fake_.status.cause.code, Code::rank_died);
-  EXPECT_EQ(fake_.status.cause.rank, 1);
+  halt_lane_and_expect_failure();
 }
 
 /// A socket that gives one datagram at a time.
