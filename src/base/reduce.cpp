@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
+
+#include "base/float_mode.hpp"
 
 namespace landfall {
 namespace {
@@ -67,6 +70,8 @@ std::size_t size_of(Scalar type) {
 }
 
 void reduce_into(std::byte* total, Bytes next, Scalar type, Reduction reduction) {
+  std::optional<DefaultFloatMode> mode;
+  if (type == Scalar::f32 || type == Scalar::f64) mode.emplace();
   with_type(type, [&](auto value) {
     using T = decltype(value);
     if (reduction == Reduction::sum) combine_all<Reduction::sum, T>(total, next);

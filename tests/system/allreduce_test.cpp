@@ -1,4 +1,5 @@
 #include <bit>
+#include <cfenv>
 #include <cmath>
 #include <limits>
 
@@ -125,6 +126,37 @@ std::uint64_t digest_of_sums(int late_rank) {
 TEST(Calls, AllreduceGivesTheSameBitsOnEveryRankAndInEveryRun) {
   EXPECT_EQ(digest_of_sums(0), digest_of_sums(8));
 }
+
+TEST(Calls, AllreduceIgnoresTheFloatingPointModeAndLeavesItAlone) {
+  TestJob job;
+  for (const std::size_t count : {100, 500, 40'000}) {
+    std::vector<double> wanted(count);
+    for (std::size_t i = 0; i < count; ++i) wanted[i] = wild_value(job.rank(), i);
+    std::vector<double> values = wanted;
+    job.world().allreduce(wanted, Reduction::sum);
+    const int mode = job.node() % 2 == 0 ? FE_UPWARD : FE_TOWARDZERO;
+    std::fesetround(mode);
+    job.world().allreduce(values, Reduction::sum);
+    EXPECT_EQ(std::fegetround(), mode);
+    std::fesetround(FE_TONEAREST);
+    EXPECT_TRUE(values == wanted) << count << " values";
+  }
+}
+
+#ifdef __SSE__
+TEST(Calls, AllreduceKeepsSubnormalsWhereTheProgramFlushesThem) {
+  constexpr unsigned kFlushAndTakeAsZero = 0x8040;
+  TestJob job;
+  const unsigned before = __builtin_ia32_stmxcsr();
+  __builtin_ia32_ldmxcsr(before | kFlushAndTakeAsZero);
+  const auto mine = std::bit_cast<float>(job.rank() + 1);
+  const float sum = job.world().allreduce(mine, Reduction::sum);
+  const float most = job.world().allreduce(mine, Reduction::max);
+  __builtin_ia32_ldmxcsr(before);
+  EXPECT_EQ(std::bit_cast<int>(sum), job.size() * (job.size() + 1) / 2);
+  EXPECT_EQ(std::bit_cast<int>(most), job.size());
+}
+#endif
 
 }  // namespace
 }  // namespace landfall::test
