@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -124,6 +125,11 @@ class LANDFALL_API Team {
 
   /// A tag that is unique needs no count of its uses, which would stay as long as this team.
   Team subset(std::span<const int> members, std::uint64_t tag, bool is_unique) const;
+  /// How many of the team's own steps this rank has begun.
+  std::uint64_t steps_begun() const;
+  /// Calls `done` until it holds, which only the end of a step that it tests may bring about. The
+  /// thread counts as waiting in `name` when the job looks for a deadlock.
+  void poll_until(const char* name, const std::function<bool()>& done) const;
 
   std::shared_ptr<State> state_;
 };

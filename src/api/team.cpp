@@ -17,6 +17,20 @@ void Team::barrier() const { state_->vote({.operation = Operation::barrier}); }
 
 void Team::run(const Exchange& exchange) const { state_->exchange(exchange); }
 
+std::uint64_t Team::steps_begun() const { return state_->next_step() - 1; }
+
+void Team::poll_until(const char* name, const std::function<bool()>& done) const {
+  Session::Call call(*state_->session(), Session::Call::Finishing{});
+  const DeadlockDetector::Wait wait(*state_->detector(), call, DeadlockDetector::Kind::step, name);
+  for (bool ended = false;;) {
+    call.await_unlocked([&, look_due = clock_now() + kBeatPeriod / 2] {
+      while (!ended && clock_now() < look_due) ended = done();
+    });
+    if (ended) return;
+    if (!state_->session()->is_over()) wait.look();
+  }
+}
+
 std::optional<Team> Team::split(int colour, int key) const {
   struct Wish {
     int colour;
