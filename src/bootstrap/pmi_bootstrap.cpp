@@ -10,7 +10,9 @@
 
 #include <array>
 #include <atomic>
+#include <cstdio>
 #include <cstdlib>
+#include <thread>
 
 #include "base/waiting.hpp"
 #include "settings/settings.hpp"
@@ -25,6 +27,8 @@ constexpr int kBase64 = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 /// The first character of a value.
 constexpr char kMorePieces = '+';
 constexpr char kLastPiece = '.';
+/// For the other ranks to get the same error, and say so, before the launcher kills them.
+constexpr std::chrono::seconds kTimeToReact(2);
 
 int number_from(const char* variable) {
   const auto text = environment_value(variable);
@@ -43,6 +47,9 @@ const ino_t kSocketIdentity = socket_identity(kSocket);
 
 /// The process that has joined a job, which a forked child has not.
 std::atomic<pid_t> member = 0;
+/// Joined, and not left in good order.
+std::atomic<int> open_jobs = 0;
+std::atomic<bool> has_failed = false;
 
 /// Sends a command, and returns the line that answers it.
 std::string ask(const std::string& command, Duration timeout) {
@@ -78,10 +85,17 @@ std::string field(std::string_view answer, const std::string& name) {
   return "";
 }
 
-/// The launcher kills all ranks when one ends without this. It closes the socket in return, so it
-/// comes after the exit handlers, which may yet call MPI_Finalize.
+/// The launcher kills all ranks when one ends without this, and only then: after a failure nothing
+/// else would end a rank that is stuck. It closes the socket in return, so this comes after the
+/// exit handlers, which may yet call MPI_Finalize.
 [[gnu::destructor]] void finalize() try {
-  if (member.exchange(0) == ::getpid()) ask("finalize", std::chrono::seconds(5));
+  if (member.exchange(0) != ::getpid()) return;
+  if (open_jobs <= 0) {
+    ask("finalize", std::chrono::seconds(5));
+  } else if (has_failed) {
+    std::fflush(stdout);  // Another rank's exit may end this one.
+    std::this_thread::sleep_for(kTimeToReact);
+  }
 } catch (const Error&) {
   // MPI_Finalize has said it, or the launcher is gone.
 }
@@ -128,7 +142,10 @@ class PmiBootstrap final : public Bootstrap {
 
   void joined() noexcept override {
     if (member.exchange(::getpid()) == 0) std::at_quick_exit(finalize);
+    ++open_jobs;
   }
+  void left() noexcept override { --open_jobs; }
+  void report(const Error& /*error*/) noexcept override { has_failed = true; }
 
  private:
   std::string demand(const std::string& command) const {

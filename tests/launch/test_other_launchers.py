@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from harness import BIN, GATHER, STEPPER, LaunchTest, main
+from harness import BIN, GATHER, STEPPER, LaunchTest, main, wait_for
 
 HERE = Path(__file__).resolve().parent
 EXAMPLES = HERE.parents[1] / "examples" / "slurm"
@@ -66,7 +66,7 @@ class Mpich(LaunchTest):
         self.assertEqual(self.succeeds(self.mpiexec(STEPPER, 3)).count("of 3 on 1 nodes"), 3)
 
     def test_gathers_every_length_and_byte(self):
-        self.succeeds(self.mpiexec(GATHER, "gather=20", "joined"))
+        self.succeeds(self.mpiexec(GATHER, "gather=20", "joined", "left"))
 
     def test_mpi_may_start_before_or_after(self):
         program = self.folder / "mpi_and_job"
@@ -83,6 +83,20 @@ class Mpich(LaunchTest):
         self.assertNotEqual(job.finish(), 0)
         self.assertIn("join before MPI_Finalize", job.text)
 
+    def test_a_failure_ends_the_ranks_that_are_stuck(self):
+        for steps in ("raise=19@1 blame=1 exit=4", "exit=7@0 sleep=1h"):
+            with self.subTest(steps):
+                job = self.mpiexec(GATHER, "gather=1", "joined", *steps.split())
+                self.assertNotEqual(job.finish(), 0, job.text)
+                wait_for(lambda: not self.processes(), "the end of all processes")
+
+    def test_ranks_on_hosts_of_their_own_never_run_alone(self):
+        job = self.mpiexec("-pmi-port", "-iface", "lo", "-hosts", "127.0.0.2,127.0.0.3,127.0.0.4",
+                           GATHER, "say=running")
+        self.assertNotEqual(job.finish(), 0, job.text)
+        self.assertIn("cannot find the other ranks", job.text)
+        self.assertNotIn("of 1", job.text)
+
     def test_the_deadline_holds(self):
         job = self.mpiexec(GATHER, "sleep=1h@1", "gather=1", LANDFALL_STARTUP_TIMEOUT="1s")
         self.assertNotEqual(job.finish(), 0)
@@ -95,6 +109,23 @@ class Strangers(LaunchTest):
                                           "MPI_LOCALNRANKS": "2"})
         self.assertNotEqual(job.finish(), 0)
         self.assertIn("without its socket", job.text)
+
+    def start_with(self, variables):
+        return self.start(GATHER, "say=running",
+                          env=dict(each.split("=") for each in variables.split()))
+
+    def test_a_rank_that_is_alone_on_its_host_is_refused(self):
+        for variables in ("PMI_PORT=host:1 PMI_ID=0 MPI_LOCALNRANKS=1",
+                          "LOCAL_WORLD_SIZE=1 WORLD_SIZE=2 RANK=0", "WORLD_SIZE=2 RANK=0",
+                          "PALS_LOCAL_SIZE=1 PALS_RANKID=0", "ALPS_APP_PE=0"):
+            with self.subTest(variables):
+                self.fails(self.start_with(variables), "cannot find the other ranks")
+
+    def test_the_only_rank_of_any_launcher_runs(self):
+        for variables in ("LOCAL_WORLD_SIZE=1 WORLD_SIZE=1 RANK=0", "WORLD_SIZE=2",
+                          "PALS_LOCAL_SIZE=1 PALS_RANKID=0 PMI_SIZE=1"):
+            with self.subTest(variables):
+                self.assertIn("rank 0 of 1", self.succeeds(self.start_with(variables)))
 
     def test_a_pmix_launcher_that_is_gone_is_refused(self):
         job = self.start(STEPPER, 1, env={"PMIX_NAMESPACE": "gone", "PMIX_RANK": "0"})
