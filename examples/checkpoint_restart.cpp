@@ -1,7 +1,10 @@
-// A model that outlives the loss of a rank. It saves its state every few steps, exits when a call
-// fails, and continues from the last whole checkpoint when it is started again.
+// A model that outlives the loss of a rank or a machine. It saves its state every few steps, exits
+// when a call fails, and continues from the last whole checkpoint when it is started again.
 //   landfall run --nodes 2 --ranks-per-node 2 -- example-checkpoint-restart FOLDER [CRASH_STEP]
 // At CRASH_STEP the last rank is killed. On several machines, FOLDER must be shared.
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <cinttypes>
 #include <csignal>
 #include <cstdio>
@@ -11,6 +14,7 @@
 #include <numeric>
 #include <stdexcept>
 #include <string>
+#include <string_view>
 
 namespace {
 
@@ -20,11 +24,25 @@ using State = landfall::Buffer<std::uint64_t>;
 constexpr int kSteps = 50;
 constexpr int kStepsPerCheckpoint = 10;
 
-template <class Stream>
-Stream open(const fs::path& path) {
-  Stream stream(path, std::ios::binary);
-  stream.exceptions(std::ios::failbit | std::ios::badbit);
-  return stream;
+void require(bool done, const char* action, const fs::path& path) {
+  if (!done) throw std::runtime_error(std::string("cannot ") + action + " " + path.string());
+}
+
+/// Until a file is on the disk, a power cut may empty it. For a folder, that goes for its names.
+void force_to_disk(const fs::path& path) {
+  const int file = open(path.c_str(), O_RDONLY);
+  const bool done = file >= 0 && fsync(file) == 0;
+  if (file >= 0) close(file);
+  require(done, "write", path);
+}
+
+void write_file(const fs::path& path, std::string_view bytes) {
+  std::ofstream stream(path, std::ios::binary);
+  stream << bytes;
+  stream.close();
+  require(stream.good(), "write", path);
+  force_to_disk(path);
+  force_to_disk(path.parent_path());
 }
 
 fs::path state_file(const fs::path& folder, int step, int rank) {
@@ -33,13 +51,13 @@ fs::path state_file(const fs::path& folder, int step, int rank) {
 
 /// A checkpoint counts once the file "latest" names it, and the rename makes that all or nothing.
 void save(const landfall::Job& job, const fs::path& folder, int step, const State& state) {
-  open<std::ofstream>(state_file(folder, step, job.rank()))
-      .write(reinterpret_cast<const char*>(state.data()), state.size() * sizeof state[0])
-      .flush();
+  write_file(state_file(folder, step, job.rank()),
+             {reinterpret_cast<const char*>(state.data()), state.size() * sizeof state[0]});
   job.world().barrier();  // Succeeds only if every rank came this far.
   if (job.rank() != 0) return;
-  open<std::ofstream>(folder / "next") << step << ' ' << job.size() << std::endl;
+  write_file(folder / "next", std::to_string(step) + ' ' + std::to_string(job.size()) + '\n');
   fs::rename(folder / "next", folder / "latest");
+  force_to_disk(folder);
 }
 
 /// Returns the number of steps that the state has behind it.
@@ -50,18 +68,21 @@ int restore(const landfall::Job& job, const fs::path& folder, State& state) {
   }
   int step = 0;
   int ranks = 0;
-  open<std::ifstream>(folder / "latest") >> step >> ranks;
+  require(!(std::ifstream(folder / "latest") >> step >> ranks).fail(), "read", folder / "latest");
   if (ranks != job.size()) {
     throw std::runtime_error("they were written by " + std::to_string(ranks) +
                              " ranks, but this job has " + std::to_string(job.size()));
   }
-  open<std::ifstream>(state_file(folder, step, job.rank()))
-      .read(reinterpret_cast<char*>(state.data()), state.size() * sizeof state[0]);
+  const fs::path path = state_file(folder, step, job.rank());
+  std::ifstream stream(path, std::ios::binary);
+  stream.read(reinterpret_cast<char*>(state.data()), state.size() * sizeof state[0]);
+  require(stream.good(), "read", path);
   return step;
 }
 
 void run(const fs::path& folder, int crash_step) {
   fs::create_directories(folder);
+  force_to_disk(folder / "..");
   landfall::Job job;
   State state = job.allocate<std::uint64_t>(256 * job.size());
   State arrivals = job.allocate<std::uint64_t>(state.size());

@@ -28,3 +28,7 @@ for ranks in 2 6; do
 done
 
 [[ $(model "$work/broken") == "starting after step 20"$'\n'"$expected" ]]
+
+: >"$work/broken/step-50.rank-2"
+errors=$(model "$work/broken" 2>&1) && exit 1
+[[ $errors == *"cannot read $work/broken/step-50.rank-2"* ]]

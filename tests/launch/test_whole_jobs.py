@@ -9,7 +9,7 @@ import socket
 import subprocess
 from pathlib import Path
 
-from harness import LANDFALL, STEPPER, LaunchTest, main, wait_for
+from harness import BIN, LANDFALL, STEPPER, LaunchTest, main, wait_for
 
 
 class Starts(LaunchTest):
@@ -65,6 +65,19 @@ class Wrappers(LaunchTest):
 
     def test_valgrind(self):
         self.run_under("valgrind", "--quiet", "--error-exitcode=9")
+
+
+class Example(LaunchTest):
+    def test_a_checkpoint_is_on_the_disk_before_it_counts(self):
+        watcher = BIN.parent / "lib" / "libwatched_disk.so"
+        self.succeeds(self.launch("--nodes 2", "env", f"LD_PRELOAD={watcher}", "DISK_LOG=calls",
+                                  BIN / "example-checkpoint-restart", "saved"))
+        *before, last = (self.folder / "calls").read_text().split("rename\n")
+        self.assertEqual(len(before), 5)
+        for step, calls in zip(range(10, 60, 10), before):
+            for name in (f"step-{step}.rank-0", f"step-{step}.rank-1", "next"):
+                self.assertRegex(calls, f"(?s)fsync {name}\n.*fsync saved\n")
+        self.assertEqual(last, "fsync saved\n")
 
 
 class Refusals(LaunchTest):
