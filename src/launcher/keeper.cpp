@@ -6,6 +6,7 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <cstdio>
 #include <cstring>
 #include <thread>
@@ -35,19 +36,44 @@ sigset_t watched_signals() {
 
 void adopt_orphans() { checked(::prctl(PR_SET_CHILD_SUBREAPER, 1), "become a subreaper"); }
 
+std::atomic<pid_t> launcher = 0;
+
+/// Once the launcher is gone, cuts short every wait of the keeper, such as for a reader of its
+/// output. Any watched signal would do to wake it; KeeperSignals then sees the new parent.
+void hurry_orphaned_keeper(int /*signal*/) {
+  if (::getppid() == launcher) return;
+  ::kill(::getpid(), SIGCHLD);
+  ::alarm(1);
+}
+
+void watch_launcher(pid_t parent) {
+  launcher = parent;
+  struct sigaction action {};
+  action.sa_handler = hurry_orphaned_keeper;
+  ::sigaction(SIGALRM, &action, nullptr);
+  sigset_t alarm;
+  ::sigemptyset(&alarm);
+  ::sigaddset(&alarm, SIGALRM);
+  ::sigprocmask(SIG_UNBLOCK, &alarm, nullptr);
+  ::prctl(PR_SET_PDEATHSIG, SIGALRM);
+  ::raise(SIGALRM);
+}
+
 int keep(const std::function<int(KeeperSignals&)>& work, const sigset_t& signals, pid_t parent) {
   int status = 1;
+  std::string complaint;
   try {
     ::prctl(PR_SET_NAME, "landfall-keeper");
     adopt_orphans();
     KeeperSignals source(signals, parent);
     status = work(source);
   } catch (const std::system_error& error) {
-    log_line("{}{}", error.what(), limit_hint(error.code().value()));
+    complaint = error.what() + limit_hint(error.code().value());
   } catch (const std::exception& error) {
-    log_line("{}", error.what());
+    complaint = error.what();
   }
   end_descendants();
+  if (!complaint.empty()) log_line("{}", complaint);
   return status;
 }
 
@@ -81,9 +107,7 @@ int pass_signals_to(pid_t keeper, const sigset_t& signals, bool had_terminal) {
 KeeperSignals::KeeperSignals(const sigset_t& signals, pid_t parent)
     : fd_(checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watch signals")),
       parent_(parent) {
-  // Any watched signal would do to wake the keeper; next() then sees that the parent has changed.
-  ::prctl(PR_SET_PDEATHSIG, SIGCHLD);
-  ::raise(SIGCHLD);
+  watch_launcher(parent);
 }
 
 std::optional<ReceivedSignal> KeeperSignals::next() {

@@ -14,7 +14,7 @@ namespace landfall {
 
 struct ReceivedSignal {
   int number = 0;
-  bool ranks_have_it = false;  ///< A terminal sends Ctrl-C to the whole process group.
+  bool group_has_it = false;  ///< A terminal sends Ctrl-C to the whole process group.
 };
 
 /// The keeper's signals, as a descriptor to poll.

@@ -78,12 +78,13 @@ void check_descriptors(const Launch& launch) {
 }
 
 std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
-                                            const std::optional<Meeting>& meeting, Duration timeout,
-                                            EventLoop& loop) {
+                                            const std::optional<Meeting>& meeting,
+                                            const Settings& settings, EventLoop& loop) {
   const Party party{.node = meeting ? launch.seat->node : 0,
                     .nodes = meeting ? launch.layout.nodes() : 1,
                     .layout = launch.layout.describe(),
-                    .timeout = timeout};
+                    .timeout = settings.startup_timeout,
+                    .silence = settings.silence};
   if (party.node == 0) return std::make_unique<Host>(party, meeting, loop);
   return std::make_unique<Guest>(party, *meeting, loop);
 }
@@ -105,7 +106,7 @@ int run_job(const Launch& launch) {
     if (launch.restarts.max_restarts > 0) {
       return run_with_restarts(launch, settings, spawner, meeting, loop, signals);
     }
-    const auto rendezvous = open_rendezvous(launch, meeting, settings.startup_timeout, loop);
+    const auto rendezvous = open_rendezvous(launch, meeting, settings, loop);
     return Supervisor(launch, settings, spawner, *rendezvous).run(loop, signals);
   });
 }

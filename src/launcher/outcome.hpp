@@ -23,6 +23,8 @@ class Outcome {
   void note_error(const std::string& message);
   /// An error from `reporter`. The rank and the node at fault are -1 if it names none.
   void note_report(int reporter, const std::string& message, int rank, int node);
+  /// The failure is that the program cannot be run, which is bad input.
+  void note_bad_program() { exit_status_ = 2; }
   /// The first node to be blamed stays so.
   void blame(int node);
   /// SIGINT or the like. It is a failure only if a rank then fails.

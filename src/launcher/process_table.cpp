@@ -57,6 +57,10 @@ std::vector<Process> ProcessTable::family(pid_t root) const {
   return found;
 }
 
+bool ProcessTable::is_in_family(pid_t root, pid_t pid) const {
+  return std::ranges::count(family(root), pid, &Process::pid) > 0;
+}
+
 void abandon(pid_t pid) {
   abandoned.insert(pid);
   log_line(
@@ -66,9 +70,13 @@ void abandon(pid_t pid) {
 }
 
 std::optional<ChildExit> reap_child() {
-  ChildExit child;
-  child.pid = ::waitpid(-1, &child.status, WNOHANG);
-  if (child.pid <= 0) return std::nullopt;
+  siginfo_t ended{};
+  if (::waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT) < 0 || ended.si_pid == 0) {
+    return std::nullopt;
+  }
+  ChildExit child{.pid = ended.si_pid};
+  std::getline(std::ifstream(fmt::format("/proc/{}/comm", child.pid)), child.name);
+  ::waitpid(child.pid, &child.status, 0);
   abandoned.erase(child.pid);
   return child;
 }

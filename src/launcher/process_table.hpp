@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/time.hpp"
@@ -26,6 +27,7 @@ class ProcessTable {
   std::vector<Process> children(pid_t parent) const;
   /// `root` first, then all its descendants.
   std::vector<Process> family(pid_t root) const;
+  bool is_in_family(pid_t root, pid_t pid) const;
 
  private:
   std::map<pid_t, Process> by_pid_;
@@ -38,6 +40,7 @@ void abandon(pid_t pid);
 struct ChildExit {
   pid_t pid = 0;
   int status = 0;  ///< As waitpid gives it.
+  std::string name{};
 };
 
 /// Never blocks.

@@ -81,8 +81,9 @@ std::vector<pid_t> Spawner::start_ranks(const Launch& launch,
   }
   failures_in = Fd();
   if (int reason = 0; ::read(failures.get(), &reason, sizeof reason) > 0) {
-    throw Error(Code::startup, fmt::format("cannot run '{}': {}", launch.command.front(),
-                                           std::generic_category().message(reason)));
+    throw Error(reason == ENOENT ? Code::invalid_argument : Code::startup,
+                fmt::format("cannot run '{}': {}", launch.command.front(),
+                            std::generic_category().message(reason)));
   }
   return pids;
 }

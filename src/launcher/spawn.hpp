@@ -27,8 +27,11 @@ class Spawner {
   /// Throws Error(Code::invalid_argument) if the program cannot be run.
   Spawner(const Launch& launch, const Settings& settings);
 
-  /// Returns the ranks' process ids, once each is running the program.
+  /// Returns the ranks' process ids, once each is running the program. Throws
+  /// Error(Code::invalid_argument) if it turns out that the program cannot be run.
   std::vector<pid_t> start_ranks(const Launch& launch, const Inheritance& inheritance) const;
+  /// The process group in which ranks start.
+  pid_t group() const { return launcher_group_; }
 
  private:
   /// Runs in the child, and returns only on failure.

@@ -28,6 +28,7 @@ constexpr Duration kSameInterrupt = 1s;
 constexpr Duration kGraceBeforeRestart = 100ms;
 /// A process may fork while its family is being killed.
 constexpr Duration kKillInterval = 100ms;
+constexpr std::string_view kEngineName = "landfall-engine";
 
 bool any_stopped(const std::vector<Process>& processes) {
   return std::ranges::any_of(processes, &Process::stopped);
@@ -56,32 +57,42 @@ int Supervisor::run(EventLoop& loop, KeeperSignals& signals) {
   return outcome_.exit_status();
 }
 
-bool Supervisor::is_over() const {
-  return ranks_are_gone() && (can_end_no_more_ || !has_children());
-}
+bool Supervisor::is_over() const { return hung_up_ && (can_end_no_more_ || !has_children()); }
 
 Time Supervisor::deadline() const {
   const Time own = std::min(next_sweep_, next_kill_);
-  return hung_up_ ? own : std::min({own, gather_.deadline(), rendezvous_.deadline()});
+  if (hung_up_) return own;
+  return std::min(
+      {own, gather_.deadline(), rendezvous_.deadline(), ranks_are_gone() ? end_of_grace_ : kNever});
 }
 
 void Supervisor::advance(Time now) {
   reap(now);
   gather_.advance(now);
   if (now >= next_kill_) kill_everything(now);
-  if (hung_up_) return end_leftovers(now);
+  if (!hung_up_) talk(now);
+  if (!ranks_are_gone()) return;
+  if (!std::exchange(has_only_leftovers_, true)) {
+    next_sweep_ = now;
+    next_kill_ = now + kLeftoverGrace;
+  }
+  end_leftovers(now);
+}
+
+void Supervisor::talk(Time now) {
   for (const Fields& message : rendezvous_.advance(now)) handle(message);
+  if (has_only_leftovers_ && now >= end_of_grace_) {
+    outcome_.note_error("the ranks on other machines have not finished");
+  }
+  if (now >= next_sweep_ && !ranks_are_gone()) end_stragglers(now);
   if (outcome_.failed() && started_ && !std::exchange(failure_announced_, true)) {
     rendezvous_.send({message::kFailed, outcome_.cause()});
     // Survivors may learn of the fault only after the silence limit.
     begin_ending(now, settings_.silence + settings_.grace);
   }
-  if (now >= next_sweep_) end_stragglers(now);
-  if (!ranks_are_gone()) return;
+  if (!ranks_are_gone() || (!outcome_.failed() && !rendezvous_.agree_on_success(now))) return;
   hung_up_ = true;
   rendezvous_.finish();
-  next_sweep_ = now;
-  next_kill_ = std::min(next_kill_, now + kLeftoverGrace);
 }
 
 void Supervisor::fail(const std::string& cause) {
@@ -118,6 +129,7 @@ void Supervisor::start_ranks(const std::string& route) {
     end_descendants();
     const std::string place = launch_.seat ? " on " + name_all("node", {launch_.seat->node}) : "";
     outcome_.blame(launch_.layout.node_of(launch_.first_rank()));
+    if (error.code() == Code::invalid_argument) outcome_.note_bad_program();
     fail(error.what() + place);
   }
   // Ranks stay in the launcher's process group, where they can use the terminal. The keeper leaves
@@ -127,7 +139,7 @@ void Supervisor::start_ranks(const std::string& route) {
 
 void Supervisor::handle_signal(const ReceivedSignal& signal, Time now) {
   if (signal.number == SIGCHLD) return;
-  if (!signal.ranks_have_it) pass_on(signal.number);
+  pass_on(signal);
   if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
 
   outcome_.note_interrupt(signal.number);
@@ -140,22 +152,24 @@ void Supervisor::handle_signal(const ReceivedSignal& signal, Time now) {
   }
 }
 
-void Supervisor::pass_on(int signal) const {
+void Supervisor::pass_on(const ReceivedSignal& signal) const {
   const ProcessTable table;
   for (const auto& [pid, rank] : running_) {
     // A shell around the program would die of the signal, and not pass it on.
     const pid_t joined = gather_.joined_process(rank.number);
-    const bool wrapped = std::ranges::count(table.family(pid), joined, &Process::pid) > 0;
-    ::kill(wrapped ? joined : pid, signal);
+    const pid_t target = table.is_in_family(pid, joined) ? joined : pid;
+    // A wrapper such as `timeout` or `setsid` takes the program out of the group.
+    if (signal.group_has_it && ::getpgid(target) == spawner_.group()) continue;
+    ::kill(target, signal.number);
   }
 }
 
 void Supervisor::reap(Time now) {
   while (const auto child = reap_child()) {
-    const auto [pid, status] = *child;
+    const auto& [pid, status, name] = *child;
     const auto ended = running_.extract(pid);
     if (ended.empty()) {
-      if (WIFEXITED(status) && WEXITSTATUS(status) == kEngineSawFailure) {
+      if (name == kEngineName && WIFEXITED(status) && WEXITSTATUS(status) == kEngineSawFailure) {
         begin_ending(now, settings_.silence + settings_.grace);
       }
       continue;
@@ -165,6 +179,16 @@ void Supervisor::reap(Time now) {
     const Rank& rank = ended.mapped();
     if (!rank.told_to_end) outcome_.note_exit(rank.number, status);
     gather_.close(outcome_.describe_exit(rank.number, status));
+    if (outcome_.failed() || interrupted_at_ != kNever) follow_orphan(rank);
+  }
+}
+
+void Supervisor::follow_orphan(const Rank& rank) {
+  const pid_t joined = gather_.joined_process(rank.number);
+  if (joined == 0 || ::kill(joined, 0) < 0) return;
+  const ProcessTable table;
+  for (const Process& child : table.children(::getpid())) {
+    if (table.is_in_family(child.pid, joined)) running_.emplace(child.pid, rank);
   }
 }
 
@@ -197,7 +221,8 @@ void Supervisor::end_stragglers(Time now) {
 }
 
 void Supervisor::end_leftovers(Time now) {
-  if (now < next_sweep_ || !has_children()) return;
+  if (!has_children()) next_sweep_ = kNever;
+  if (now < next_sweep_) return;
   for (const Process& child : ProcessTable().children(::getpid())) {
     if (child.stopped) ::kill(child.pid, SIGKILL);
   }
@@ -213,7 +238,7 @@ void Supervisor::kill_everything(Time now) {
     if (now >= give_up_at_) abandon(process.pid);
     can_end_no_more_ = false;
   }
-  next_kill_ = now + kKillInterval;
+  next_kill_ = can_end_no_more_ ? kNever : now + kKillInterval;
 }
 
 }  // namespace landfall

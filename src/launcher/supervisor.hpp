@@ -46,10 +46,13 @@ class Supervisor {
   };
 
   bool ranks_are_gone() const { return started_ ? running_.empty() : outcome_.failed(); }
+  void talk(Time now);
   void handle(const Fields& message);
   void start_ranks(const std::string& route);
-  void pass_on(int signal) const;
+  void pass_on(const ReceivedSignal& signal) const;
   void reap(Time now);
+  /// A program that has outlived its wrapper is still the rank, and keeps its grace.
+  void follow_orphan(const Rank& rank);
   void begin_ending(Time now, Duration allowance);
   void end_stragglers(Time now);
   void end_leftovers(Time now);
@@ -67,6 +70,7 @@ class Supervisor {
   bool started_ = false;
   bool can_end_no_more_ = false;
   bool failure_announced_ = false;
+  bool has_only_leftovers_ = false;
   bool hung_up_ = false;
   Time interrupted_at_ = kNever;
   Time next_sweep_ = kNever;    ///< For ranks that cannot handle an error anyway.

@@ -35,6 +35,8 @@ target_link_libraries(pmix_stranger PRIVATE landfall_bootstrap)
 add_executable(stepping_rank stepping_rank.cpp)
 target_link_libraries(stepping_rank PRIVATE landfall fmt::fmt)
 
+add_library(watched_disk MODULE watched_disk.cpp)
+
 # Each class of a Python file is one test, so that they run side by side.
 function(add_launch_tests file)
   cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "CLASSES;LABELS")
@@ -48,11 +50,14 @@ function(add_launch_tests file)
 endfunction()
 
 add_launch_tests(one_machine CLASSES BadInput Commands Ranks Failures Signals Cleanup)
-add_launch_tests(rendezvous CLASSES Meeting Outsiders Losses)
+add_launch_tests(rendezvous CLASSES Meeting Outsiders Losses Endings)
 add_launch_tests(whole_jobs CLASSES Starts Refusals Faults)
 add_launch_tests(silence CLASSES Suspension DeadEngine)
 add_launch_tests(silence CLASSES StuckLane Containers Startup LABELS no-sanitizer)
 add_launch_tests(whole_jobs CLASSES Wrappers Limits LABELS no-sanitizer)
+if(TARGET example-checkpoint-restart)
+  add_launch_tests(whole_jobs CLASSES Example LABELS no-sanitizer)
+endif()
 add_launch_tests(other_launchers CLASSES Mpich Strangers Slurm LABELS no-sanitizer)
 
 find_package(MPI COMPONENTS C)

@@ -1,5 +1,6 @@
 """`landfall run` on one machine, with ranks that use the bootstrap alone."""
 
+import contextlib
 import ctypes
 import errno
 import os
@@ -72,7 +73,7 @@ class BadInput(LaunchTest):
         script = self.folder / "script"
         script.write_text("#!/no/such/shell\n")
         script.chmod(0o755)
-        self.fails(self.launch("--nodes 4", script), "cannot run", "No such file")
+        self.fails(self.launch("--nodes 4", script), "cannot run", "No such file", status=2)
 
 
 class Commands(LaunchTest):
@@ -180,6 +181,12 @@ class Failures(LaunchTest):
         self.fails(job, "rank 1 was silent", "had to end rank 1")
         self.assertEqual(job.text.count("saved"), 2)
 
+    def test_a_helper_is_not_taken_for_an_engine(self):
+        # The rank waits until the launcher has reaped the helper, and then outlasts any grace.
+        rank = ("(sh -c 'sleep 0.2; exit 113' & echo $! > pid); "
+                "while [ -e /proc/$(cat pid) ]; do sleep 0.05; done; sleep 4")
+        self.succeeds(self.launch("--grace 0", "sh", "-c", rank))
+
     def test_a_survivor_that_never_exits_is_ended(self):
         job = self.launch("--nodes 2 --grace 0", GATHER, "block", "gather=1", "exit=3@0",
                           "sleep=1h")
@@ -207,6 +214,17 @@ class Signals(LaunchTest):
             job.await_text(f"signal {number:d}", before + 2)
         self.succeeds(job)
 
+    def test_for_the_group_leave_a_program_its_grace_though_its_wrapper_dies(self):
+        program = f"{GATHER} block gather=1 say=ready await_signal sleep=4s say=saved"
+        jobs = [self.launch("--grace 1h", "sh", "-c", f"{wrapped}; exit")
+                for wrapped in (program, f"sh -c 'trap : TERM; {program}; exit'")]
+        for job in jobs:
+            job.await_text("ready")
+            os.killpg(job.process.pid, signal.SIGTERM)
+        for job in jobs:
+            self.fails(job, "SIGTERM", status=143)
+            self.assertIn("saved", job.text)
+
     def test_an_interrupt_is_named(self):
         job = self.launch("--nodes 2", GATHER, "say=ready", "sleep=1h")
         job.await_text("ready", 2)
@@ -231,6 +249,17 @@ class Signals(LaunchTest):
         job.await_text("signal 2", 2)
         job.process.send_signal(signal.SIGUSR1)
         self.assertEqual(self.succeeds(job).count("signal 10"), 2)
+        os.close(keyboard)
+        os.close(terminal)
+
+    def test_control_c_reaches_a_group_of_a_wrapper(self):
+        keyboard, terminal = pty.openpty()
+        name = os.ttyname(terminal)
+        job = self.launch("--nodes 2", "timeout", "1h", GATHER, "block", "gather=1", "say=ready",
+                          "await_signal", preexec_fn=lambda: os.close(os.open(name, os.O_RDWR)))
+        job.await_text("ready", 2)
+        os.write(keyboard, b"\x03")
+        self.assertEqual(self.succeeds(job).count("signal 2"), 2)
         os.close(keyboard)
         os.close(terminal)
 
@@ -277,6 +306,23 @@ class Cleanup(LaunchTest):
     def test_after_the_launcher_is_killed(self):
         self.start_with_daemons().process.kill()
         wait_for(lambda: not self.processes(), "the end of all processes")
+
+    def test_after_the_launcher_is_killed_while_nobody_reads_its_output(self):
+        os.mkfifo(self.folder / "pipe")
+        pipe = os.open(self.folder / "pipe", os.O_RDWR | os.O_NONBLOCK)
+        self.addCleanup(os.close, pipe)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                os.write(pipe, b"x")
+        # After the second ending the keeper is about to print its summary.
+        for ending in ("sleep 3600", "exit 3"):
+            with self.subTest(ending):
+                line = f"exec {LANDFALL} run sh -c 'echo ready; {ending}' 2>pipe"
+                job = self.start("sh", "-c", line)
+                job.await_text("ready")
+                time.sleep(0.3)
+                job.process.kill()
+                wait_for(lambda: not self.processes(), "the end of all processes")
 
     def test_after_its_process_group_is_killed(self):
         job = self.start_with_daemons()

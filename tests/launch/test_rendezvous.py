@@ -1,11 +1,52 @@
 """Several launchers that meet over loopback, with ranks that use the bootstrap alone."""
 
+import contextlib
 import random
 import signal
 import socket
 import subprocess
+import threading
+import time
 
 from harness import GATHER, LANDFALL, LaunchTest, main, wait_for
+
+
+class Relay:
+    """Passes on the connections to one loopback port to another."""
+
+    def __init__(self, port, target):
+        self.server = socket.create_server(("127.0.0.1", port))
+        self.ends = []
+        threading.Thread(target=self.accept, args=[target], daemon=True).start()
+
+    def accept(self, target):
+        while self.server.fileno() >= 0:
+            with contextlib.suppress(OSError):
+                caller = self.server.accept()[0]
+                try:
+                    callee = socket.create_connection(("127.0.0.1", target))
+                except OSError:
+                    caller.close()
+                    raise
+                self.ends += [caller, callee]
+                for ends in [(caller, callee), (callee, caller)]:
+                    threading.Thread(target=self.copy, args=ends, daemon=True).start()
+
+    @staticmethod
+    def copy(source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
+
+    def break_connections(self):
+        for end in list(self.ends):
+            with contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+
+    def close(self):
+        for end in [self.server, *self.ends]:
+            end.close()
 
 
 class RendezvousTest(LaunchTest):
@@ -28,11 +69,11 @@ class Meeting(RendezvousTest):
             self.succeeds(job)
 
     def test_of_the_next_job_while_node_0_finishes_the_last(self):
-        first = [self.launch_node(node, "--nodes 2", GATHER, "gather=1", "await_file=go@0")
-                 for node in (0, 1)]
+        # Node 0 stays, after the job has ended, for a daemon of its rank.
+        rank = f"{GATHER} gather=1; [ $LANDFALL_RANK = 1 ] || (sleep 3600 &)"
+        first = [self.launch_node(node, "--nodes 2", "sh", "-c", rank) for node in (0, 1)]
         self.succeeds(first[1])
         early = self.launch_node(1, "--nodes 2", GATHER, "gather=1")
-        (self.folder / "go").touch()
         self.succeeds(first[0])
         self.succeeds(self.launch_node(0, "--nodes 2", GATHER, "gather=1"))
         self.succeeds(early)
@@ -135,13 +176,61 @@ class Losses(RendezvousTest):
                                     options="--startup-timeout 4s --grace 0"):
             self.fails(job, "node 2 did not join within 4s")
 
-    def test_of_the_rendezvous_after_start_up_is_harmless(self):
-        host, *guests = self.start_three("await_file=go")
+    def test_of_the_rendezvous_after_start_up_ends_no_rank(self):
+        host, *guests = self.start_three("await_file=go", "say=finished")
         host.process.kill()
         wait_for(lambda: not self.processes(rank=0), "the end of node 0")
         (self.folder / "go").touch()
         for guest in guests:
-            self.succeeds(guest)
+            self.fails(guest, "cannot tell whether all ranks succeeded", "lost node 0", status=1)
+            self.assertIn("finished", guest.text)
+
+
+class Endings(RendezvousTest):
+    """The rank of one node is still at work when all others have succeeded."""
+
+    def start_with_a_late_node(self, late, *steps, ports=(0, 0, 0)):
+        jobs = [self.start(LANDFALL, "run", "--nodes", 3, "--node-rank", node, "--rendezvous",
+                           f"127.0.0.1:{self.port + ports[node]}", GATHER, "gather=1", "say=ready",
+                           f"await_file=go{late}@{late}", *steps, env={"LANDFALL_TOKEN": "t"})
+                for node in range(3)]
+        for job in jobs:
+            job.await_text("ready")
+        wait_for(lambda: len(self.processes("gather_rank")) == 1, "the end of the early ranks")
+        return jobs
+
+    def test_its_failure_fails_every_launcher(self):
+        for late in (0, 1):
+            jobs = self.start_with_a_late_node(late, f"exit=7@{late}")
+            (self.folder / f"go{late}").touch()
+            for node, job in enumerate(jobs):
+                self.fails(job, f"rank {late} (node {late}) exited with status 7",
+                           status=7 if node == late else 1)
+
+    def test_the_loss_of_its_launcher_is_no_success(self):
+        jobs = self.start_with_a_late_node(2)
+        jobs.pop().process.kill()
+        for job in jobs:
+            self.fails(job, "cannot tell whether all ranks succeeded", "lost node 2", status=1)
+
+    def test_an_interrupt_ends_the_wait(self):
+        jobs = self.start_with_a_late_node(2)
+        while jobs[1].process.poll() is None:
+            jobs[1].process.send_signal(signal.SIGTERM)
+            time.sleep(0.5)
+        self.fails(jobs[1], "interrupted by SIGTERM", "have not finished", status=143)
+        (self.folder / "go2").touch()
+        for job in jobs:
+            self.assertNotEqual(job.finish(), 0)
+
+    def test_a_broken_connection_is_harmless(self):
+        relay = Relay(self.port + 1, self.port)
+        self.addCleanup(relay.close)
+        jobs = self.start_with_a_late_node(2, ports=(0, 1, 1))
+        relay.break_connections()
+        (self.folder / "go2").touch()
+        for job in jobs:
+            self.succeeds(job)
 
 
 if __name__ == "__main__":

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <random>
+#include <utility>
+
 #include "base/clock.hpp"
 #include "settings/units.hpp"
 
@@ -14,6 +17,11 @@ constexpr Duration kLongestPause = 250ms;
 /// The kernel's own retries back off for minutes, so an unanswered call is made afresh.
 constexpr Duration kLongestCall = 5s;
 
+std::string draw_ticket() {
+  std::random_device source;
+  return std::to_string(std::uniform_int_distribution<std::uint64_t>()(source));
+}
+
 }  // namespace
 
 Guest::Guest(Party party, Meeting meeting, EventLoop& loop)
@@ -21,14 +29,15 @@ Guest::Guest(Party party, Meeting meeting, EventLoop& loop)
       meeting_(std::move(meeting)),
       loop_(loop),
       switchboard_(loop, meeting_.token),
-      join_deadline_(clock_now() + party_.timeout) {}
+      join_deadline_(clock_now() + party_.timeout),
+      ticket_(draw_ticket()) {}
 
 Time Guest::give_up_time() const {
   return reached_host() ? join_deadline_ + kHostAllowance : join_deadline_;
 }
 
 Time Guest::deadline() const {
-  if (started_) return kNever;
+  if (started_) return std::min(doubt_at_, reached_host() ? kNever : next_call_);
   return reached_host() ? give_up_time() : std::min(next_call_, give_up_time());
 }
 
@@ -36,7 +45,14 @@ std::vector<Fields> Guest::advance(Time now) {
   std::vector<Fields> messages;
   if (connection_) messages = connection_->take_messages();
   for (Fields& fields : messages) {
-    if (!is_message(fields, message::kStart, 1)) continue;
+    has_succeeded_ |= is_message(fields, message::kSucceeded, 0);
+    const bool starts = is_message(fields, message::kStart, 1);
+    if (starts || is_message(fields, message::kReturn, 1)) {
+      connection_->watch_while_idle(party_.longest_silence());
+      is_lost_ = false;
+      doubt_at_ = kNever;
+    }
+    if (!starts) continue;
     started_ = true;
     // Without a route of its own this launcher is on node 0's machine, and shares its route.
     if (std::string route = connection_->route(); !route.empty()) fields[1] = route;
@@ -44,17 +60,24 @@ std::vector<Fields> Guest::advance(Time now) {
   if (const auto reason = obstacle(now)) messages.push_back({message::kFailed, *reason});
   if (connection_ && !connection_->ending().empty()) {
     if (started_) messages.push_back({message::kClosed, "lost node 0: " + connection_->ending()});
+    is_lost_ = started_;
     hang_up(connection_->ending(), now);
   }
-  if (!started_ && !reached_host() && now >= next_call_) call(now);
+  if (!reached_host() && now >= next_call_) call(now);
   return messages;
 }
 
 void Guest::call(Time now) {
   connection_ = switchboard_.call(meeting_.endpoint);
+  next_call_ = now + kLongestCall;
+  if (started_) {
+    connection_->send({message::kReturn, ticket_});
+    for (const Fields& fields : last_words_) connection_->send(fields);
+    return;
+  }
   connection_->send({message::kJoin, std::to_string(party_.node), party_.layout,
                      format_duration(std::max<Duration>(join_deadline_ - now, 0s))});
-  next_call_ = now + kLongestCall;
+  connection_->send({message::kTicket, ticket_});
 }
 
 void Guest::hang_up(const std::string& reason, Time now) {
@@ -65,6 +88,7 @@ void Guest::hang_up(const std::string& reason, Time now) {
 }
 
 std::optional<std::string> Guest::obstacle(Time now) const {
+  if (now >= doubt_at_) return describe_doubt("lost node 0: " + last_ending_);
   if (started_) return std::nullopt;
   const std::string& place = meeting_.endpoint.name;
   if (connection_) {
@@ -77,11 +101,18 @@ std::optional<std::string> Guest::obstacle(Time now) const {
 }
 
 void Guest::send(const Fields& fields) {
+  if (fields.front() != message::kPart) last_words_.push_back(fields);
   if (connection_) connection_->send(fields);
 }
 
+bool Guest::agree_on_success(Time now) {
+  if (!std::exchange(has_said_bye_, true)) send({message::kBye});
+  if (is_lost_) doubt_at_ = std::min(doubt_at_, now + party_.longest_absence());
+  return has_succeeded_;
+}
+
 void Guest::finish() {
-  if (started_ && connection_) {
+  if (started_ && connection_ && !has_succeeded_) {
     connection_->send({message::kBye});
     connection_->drain(loop_, clock_now() + kDrainTime);
   }

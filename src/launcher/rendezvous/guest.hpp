@@ -9,7 +9,8 @@
 namespace landfall {
 
 /// The rendezvous of every node but 0. Until the job starts it keeps calling, so the order in which
-/// launchers start does not matter.
+/// launchers start does not matter. Later it calls again if it loses the connection, to learn how
+/// the job ends.
 class Guest final : public Rendezvous {
  public:
   Guest(Party party, Meeting meeting, EventLoop& loop);
@@ -17,6 +18,7 @@ class Guest final : public Rendezvous {
   Time deadline() const override;
   std::vector<Fields> advance(Time now) override;
   void send(const Fields& fields) override;
+  bool agree_on_success(Time now) override;
   void finish() override;
 
  private:
@@ -37,6 +39,12 @@ class Guest final : public Rendezvous {
   Duration pause_ = std::chrono::milliseconds(10);
   std::string last_ending_ = "no answer";
   bool started_ = false;
+  std::string ticket_;
+  std::vector<Fields> last_words_;  ///< Each new connection repeats them.
+  bool is_lost_ = false;            ///< Since the start, and node 0 has not taken it back.
+  bool has_said_bye_ = false;
+  bool has_succeeded_ = false;
+  Time doubt_at_ = kNever;
 };
 
 }  // namespace landfall

@@ -1,5 +1,7 @@
 #include "launcher/rendezvous/host.hpp"
 
+#include <fmt/format.h>
+
 #include <utility>
 
 #include "base/clock.hpp"
@@ -7,12 +9,14 @@
 namespace landfall {
 
 Host::Host(const Party& party, const std::optional<Meeting>& meeting, EventLoop& loop)
-    : hub_(party, clock_now()), loop_(loop) {
+    : party_(party), hub_(party, clock_now()), loop_(loop) {
   // It listens on while the job runs, to tell a restarted node why it cannot join.
   if (meeting) switchboard_.emplace(loop, meeting->token).listen(meeting->endpoint, 0, party.nodes);
 }
 
-Time Host::deadline() const { return own_messages_.empty() ? hub_.deadline() : Time(); }
+Time Host::deadline() const {
+  return own_messages_.empty() ? std::min(hub_.deadline(), give_up_at_) : Time();
+}
 
 std::vector<Fields> Host::advance(Time now) {
   if (switchboard_) {
@@ -27,23 +31,58 @@ std::vector<Fields> Host::advance(Time now) {
 
 bool Host::serve(Caller& caller, Time now) {
   for (const Fields& fields : caller.connection.take_messages()) {
-    if (caller.node) {
+    if (caller.node && is_message(fields, message::kTicket, 1)) {
+      tickets_[fields[1]] = *caller.node;
+    } else if (caller.node) {
       hub_.receive(*caller.node, fields, now);
+    } else if (is_message(fields, message::kReturn, 1)) {
+      if (!take_back(caller, fields[1])) return false;
     } else if (!admit(caller, fields, now)) {
       return false;
     }
   }
   const std::string& ending = caller.connection.ending();
-  if (!ending.empty() && caller.node) hub_.lose(*caller.node, ending);
-  return ending.empty();
+  if (ending.empty()) return true;
+  if (caller.node) hub_.lose(*caller.node, losses_[*caller.node] = ending);
+  return false;
 }
 
 bool Host::admit(Caller& caller, const Fields& join, Time now) {
   const Hub::Admission admission = hub_.admit(join, now);
   caller.node = admission.node;
   if (caller.node && route_.empty()) route_ = caller.connection.route();
+  if (caller.node) caller.connection.watch_while_idle(party_.longest_silence());
   if (!admission.refusal.empty()) caller.connection.send({message::kFailed, admission.refusal});
   return caller.node.has_value();
+}
+
+bool Host::take_back(Caller& caller, const std::string& ticket) {
+  if (!tickets_.contains(ticket)) return false;  // It belongs to an earlier job at this address.
+  caller.node = tickets_.at(ticket);
+  caller.connection.watch_while_idle(party_.longest_silence());
+  caller.connection.send({message::kReturn, ticket});
+  if (failure_) caller.connection.send(*failure_);
+  return true;
+}
+
+bool Host::agree_on_success(Time now) {
+  send({message::kBye});
+  await_lost_guests(now);
+  return hub_.has_succeeded();
+}
+
+void Host::await_lost_guests(Time now) {
+  const Time patient_until =
+      std::min(std::exchange(give_up_at_, kNever), now + party_.longest_absence());
+  for (const Caller& caller : callers_) {
+    if (caller.node && !hub_.has_finished(*caller.node)) return;
+  }
+  for (const auto& [node, reason] : losses_) {
+    if (hub_.has_finished(node)) continue;
+    give_up_at_ = patient_until;
+    if (now < give_up_at_) return;
+    return send({message::kFailed, describe_doubt(fmt::format("lost node {}: {}", node, reason))});
+  }
 }
 
 void Host::send(const Fields& fields) {
@@ -54,6 +93,7 @@ void Host::send(const Fields& fields) {
 void Host::broadcast() {
   for (Fields& fields : hub_.take_broadcasts()) {
     if (is_message(fields, message::kStart, 1)) fields[1] = route_;
+    if (is_message(fields, message::kFailed, 1)) failure_ = fields;
     for (Caller& caller : callers_) {
       if (caller.node) caller.connection.send(fields);
     }

@@ -18,6 +18,7 @@ class Host final : public Rendezvous {
   Time deadline() const override;
   std::vector<Fields> advance(Time now) override;
   void send(const Fields& fields) override;
+  bool agree_on_success(Time now) override;
   void finish() override;
 
  private:
@@ -29,14 +30,22 @@ class Host final : public Rendezvous {
   /// Returns whether to keep the connection.
   bool serve(Caller& caller, Time now);
   bool admit(Caller& caller, const Fields& join, Time now);
+  bool take_back(Caller& caller, const std::string& ticket);
+  /// Gives up on the guests that are lost, once nobody else is still at work.
+  void await_lost_guests(Time now);
   void broadcast();
 
+  Party party_;
   Hub hub_;
   EventLoop& loop_;
   std::optional<Switchboard> switchboard_;
   std::list<Caller> callers_;
   std::string route_;
   std::vector<Fields> own_messages_;
+  std::map<std::string, int> tickets_;
+  std::map<int, std::string> losses_;  ///< How each node's last connection ended.
+  std::optional<Fields> failure_;      ///< For guests that return.
+  Time give_up_at_ = kNever;
 };
 
 }  // namespace landfall

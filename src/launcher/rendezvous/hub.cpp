@@ -32,6 +32,10 @@ std::string describe_lateness(std::string_view what, Duration timeout) {
   return fmt::format("{} within {} (--startup-timeout)", what, format_duration(timeout));
 }
 
+std::string describe_doubt(std::string_view loss) {
+  return fmt::format("cannot tell whether all ranks succeeded: {}", loss);
+}
+
 Hub::Hub(Party party, Time now) : party_(std::move(party)), members_{{0, now + party_.timeout}} {
   start_if_complete();
 }
@@ -76,7 +80,8 @@ void Hub::receive(int node, const Fields& fields, Time now) {
   } else if (is_message(fields, message::kFailed, 1)) {
     fail(fields[1]);
   } else if (is_message(fields, message::kBye, 0)) {
-    finished_.insert(node);
+    if (finished_.insert(node).second && has_succeeded())
+      broadcasts_.push_back({message::kSucceeded});
   }
 }
 

@@ -28,6 +28,8 @@ class Hub {
   void lose(int node, const std::string& reason);
   void check_deadline(Time now);
 
+  bool has_finished(int node) const { return finished_.contains(node); }
+  bool has_succeeded() const { return !failed_ && std::ssize(finished_) == party_.nodes; }
   Time deadline() const;
   /// Messages for every member, node 0 included.
   std::vector<Fields> take_broadcasts();

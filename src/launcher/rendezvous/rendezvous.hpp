@@ -14,10 +14,14 @@ namespace message {
 // To node 0.
 inline constexpr const char* kJoin = "join";  ///< Node, layout, time left to the sender's deadline.
 inline constexpr const char* kPart = "part";  ///< The packed bytes of the node's ranks.
-inline constexpr const char* kBye = "bye";
+inline constexpr const char* kBye = "bye";    ///< The node's ranks are gone. Follows any `failed`.
+inline constexpr const char* kTicket = "ticket";  ///< A random word, by which to return.
 // From node 0.
 inline constexpr const char* kStart = "start";    ///< The address that reached the rendezvous.
 inline constexpr const char* kAnswer = "answer";  ///< All parts, by node.
+inline constexpr const char* kSucceeded = "succeeded";  ///< On every node.
+/// The ticket. A guest that lost its connection begins the next with this, and node 0 echoes it.
+inline constexpr const char* kReturn = "return";
 // Both ways. Node 0 passes the first of each on to all.
 inline constexpr const char* kClosed = "closed";  ///< Why no gather can succeed any more.
 inline constexpr const char* kFailed = "failed";  ///< Why the job failed, or was not joined.
@@ -40,10 +44,19 @@ struct Party {
   int nodes = 1;
   std::string layout;
   Duration timeout{};
+  Duration silence{};
+
+  /// How long another launcher's machine may answer nothing before the connection counts as lost.
+  Duration longest_silence() const { return silence + timeout; }
+  /// How long a launcher that has nothing else to wait for waits for a lost connection's successor.
+  Duration longest_absence() const { return silence + kHostAllowance; }
 };
 
-/// A launcher's line to all the launchers of its job, itself included. Losing it only stops later
-/// gathers: a running job does not depend on it.
+/// Why a launcher cannot exit with 0 although its own ranks did. `loss` is "lost node 3: ...".
+std::string describe_doubt(std::string_view loss);
+
+/// A launcher's line to all the launchers of its job, itself included. Losing it stops later
+/// gathers, and hides how the job ended elsewhere: a running job does not depend on it.
 class Rendezvous {
  public:
   Rendezvous() = default;
@@ -56,6 +69,10 @@ class Rendezvous {
   /// Never blocks. Returns the messages for this launcher.
   virtual std::vector<Fields> advance(Time now) = 0;
   virtual void send(const Fields& fields) = 0;
+  /// This launcher's ranks have succeeded. Returns whether all have, and is asked again after each
+  /// advance() until then. If that cannot be learnt, advance() gives a failure. Launchers that may
+  /// restart agree on this by other means.
+  virtual bool agree_on_success(Time /*now*/) { return true; }
   /// Gives what is still unsent a moment to go out, and hangs up.
   virtual void finish() = 0;
 };

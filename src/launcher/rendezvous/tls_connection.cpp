@@ -203,6 +203,17 @@ void TlsConnection::limit_silence(Duration limit) {
                sizeof milliseconds);
 }
 
+void TlsConnection::watch_while_idle(Duration limit) {
+  constexpr int kSecondsBetweenProbes = 2;
+  std::error_code ignored;
+  socket_->plain().set_option(tcp::socket::keep_alive(true), ignored);
+  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
+    ::setsockopt(socket_->plain().native_handle(), IPPROTO_TCP, option, &kSecondsBetweenProbes,
+                 sizeof kSecondsBetweenProbes);
+  }
+  limit_silence(limit);
+}
+
 bool TlsConnection::authenticated() const { return socket_->authenticated; }
 TlsConnection::Fault TlsConnection::fault() const { return socket_->fault; }
 const std::string& TlsConnection::ending() const { return socket_->ending; }

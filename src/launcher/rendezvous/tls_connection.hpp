@@ -32,6 +32,8 @@ class TlsConnection {
   void drain(EventLoop& loop, Time deadline);
   /// Ends the connection once the other machine has acknowledged nothing for this long.
   void limit_silence(Duration limit);
+  /// The same for a connection that may have nothing to send. Keeps firewalls from forgetting it.
+  void watch_while_idle(Duration limit);
 
   /// Whether the other side has shown that it knows the token.
   bool authenticated() const;
