@@ -87,11 +87,7 @@ bool Leader::count(Tally& tally) {
 
 void Leader::decide(const VoteMessage& decision, Time ready_at) {
   if (!log_.note_decision(decision)) return;
-  Slot& slot = neighbours_.own();
-  slot.decision = decision.header;
-  slot.ready_at = ready_at;
-  std::ranges::copy(decision.values, slot.result.begin());
-  slot.decided.store(id_.stamp());
+  show_decision(neighbours_.own(), decision, ready_at);
   neighbours_.wake_all();
 }
 

@@ -17,7 +17,7 @@ class Leader {
         neighbours_(neighbours),
         id_(id),
         inbox_(inbox),
-        log_(parts.node, parts.local) {}
+        log_(parts.node, parts.local, neighbours.own()) {}
 
   /// True if it has shown a result.
   bool advance(Time now);

@@ -149,11 +149,9 @@ bool Step::leave() {
   return true;
 }
 
-void Step::settle(Time now) {
+void Step::settle() {
   if (state_ == State::closing) leave();
-  if (state_ < State::entered || state_ >= State::closing || learn_decision()) return;
-  if (std::optional<VoteMessage> decision = find_in_verdict(parts_.node.status, id()))
-    finish(std::move(*decision), now);
+  if (state_ >= State::entered && state_ < State::closing) learn_decision();
 }
 
 bool Step::is_background() const {

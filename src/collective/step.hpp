@@ -41,7 +41,7 @@ class Step {
   /// Whether a step that has stopped has left its buffers for good.
   bool has_given_back() const { return !transfer_ || transfer_->is_closed(); }
   /// In place of advance() and copy(), once the node has halted.
-  void settle(Time now);
+  void settle();
   /// Says once, after a minute, whom the step waits for.
   void complain_if_stuck(Time now);
 

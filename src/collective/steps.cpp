@@ -134,8 +134,8 @@ bool Steps::copy() {
   return advance(active_, [](Step& step) { return step.copy(); });
 }
 
-void Steps::settle(Time now) {
-  advance(active_, [&](Step& step) { return step.settle(now), false; });
+void Steps::settle() {
+  advance(active_, [](Step& step) { return step.settle(), false; });
 }
 
 void Steps::tend(Time now) {

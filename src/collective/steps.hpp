@@ -35,7 +35,7 @@ class Steps {
   // Each returns whether it did anything. See Step.
   bool advance(Time now);
   bool copy();
-  void settle(Time now);
+  void settle();
   /// Advances the steps that nobody waits for. Call several times a second.
   void tend(Time now);
   /// Takes back every Step::postpone_to().

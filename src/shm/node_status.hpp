@@ -133,10 +133,6 @@ struct NodeStatus {
   std::array<LeastRoundTrip, kMaxNodes> round_trips;
   /// Until when the network profile's rate limit holds the node's link.
   alignas(kCacheLine) std::atomic<Time> uplink_busy_until;
-
-  /// Once settled: the decisions that a rank may not know of.
-  alignas(kCacheLine) std::atomic<std::uint64_t> verdict_bytes;
-  std::array<std::byte, 1 << 20> verdict;
 };
 
 }  // namespace landfall

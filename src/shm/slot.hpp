@@ -35,7 +35,8 @@ struct Blocks {
 using Stamp = std::atomic<std::uint64_t>;
 
 /// What one rank shows its neighbours of one team or plan. It lies in the rank's private memory,
-/// and only that rank writes it. Each group of fields is valid once the stamp before it is set.
+/// and only that rank writes it, but for the engine's verdict. Each group of fields is valid once
+/// the stamp before it is set.
 struct Slot {
   alignas(kCacheLine) std::atomic<std::uint64_t> context;
   std::atomic<std::uint64_t> next;     ///< The offset of another slot in the same bucket, or 0.

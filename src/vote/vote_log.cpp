@@ -3,18 +3,27 @@
 namespace landfall {
 namespace {
 
-/// Each is followed by a StepId or a VoteMessage.
+/// Each is followed by the offset of the leader's slot, and a StepId or a VoteMessage.
 enum class Record : std::uint8_t { vote, decision };
 
 }  // namespace
 
+void show_decision(Slot& slot, const VoteMessage& decision, Time ready_at) {
+  slot.decision = decision.header;
+  slot.ready_at = ready_at;
+  std::ranges::copy(decision.values, slot.result.begin());
+  slot.decided.store(decision.header.id.stamp());
+}
+
 bool VoteLogWriter::has_room() const {
-  return log_.room() >= 2 * sizeof(Record) + sizeof(StepId) + sizeof(VoteHeader) + kMaxVoteValues;
+  return log_.room() >=
+         2 * (sizeof(Record) + sizeof slot_) + sizeof(StepId) + sizeof(VoteHeader) + kMaxVoteValues;
 }
 
 bool VoteLogWriter::note_vote(const StepId& id) {
   std::vector<std::byte> record;
   append(record, bytes_of(Record::vote));
+  append(record, bytes_of(slot_));
   append(record, bytes_of(id));
   return write(record, false);
 }
@@ -22,6 +31,7 @@ bool VoteLogWriter::note_vote(const StepId& id) {
 bool VoteLogWriter::note_decision(const VoteMessage& decision) {
   std::vector<std::byte> record;
   append(record, bytes_of(Record::decision));
+  append(record, bytes_of(slot_));
   decision.write(record);
   const Operation operation = decision.header.arguments.operation;
   return write(record, operation == Operation::join || operation == Operation::leave);
@@ -38,16 +48,18 @@ bool VoteLogWriter::write(Bytes record, bool is_urgent) {
 
 void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_decision) {
   for (std::size_t local = 0; local < node_.ranks.size(); ++local) {
-    std::vector<VoteMessage>& unshown = unshown_[local];
+    std::vector<Unshown>& unshown = unshown_[local];
     records_.clear();
     node_.ranks[local].queues->vote_log.drain([&](std::byte byte) { records_.push_back(byte); });
     for (Bytes rest = records_; const std::optional<Record> kind = take<Record>(rest);) {
+      const SlotPlace slot{local, take<std::uint64_t>(rest).value_or(0)};
       if (kind == Record::vote) {
         const StepId id = take<StepId>(rest).value_or(StepId{});
-        in_doubt_[id.context] = id.step;
+        in_doubt_[id.context] = {id.step, slot};
       } else if (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
         in_doubt_.erase(decision->header.id.context);
-        on_decision(unshown.emplace_back(std::move(*decision)));
+        unshown.push_back({std::move(*decision), slot});
+        on_decision(unshown.back().decision);
       }
     }
     if (unshown.size() > 1 && !node_.has_halted())
@@ -58,30 +70,27 @@ void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_dec
 std::vector<StepId> VoteLedger::undecided() const {
   std::vector<StepId> steps;
   steps.reserve(in_doubt_.size());
-  for (const auto& [context, step] : in_doubt_) steps.push_back({context, step});
+  for (const auto& [context, doubt] : in_doubt_) steps.push_back({context, doubt.step});
   return steps;
 }
 
 void VoteLedger::publish_verdict(std::span<const VoteMessage> decisions) const {
-  NodeStatus& status = node_.status;
-  std::vector<std::byte> verdict;
-  for (const std::vector<VoteMessage>& of_rank : unshown_) {
-    for (const VoteMessage& decision : of_rank) decision.write(verdict);
+  for (const std::vector<Unshown>& of_rank : unshown_) {
+    for (const auto& [decision, slot] : of_rank) show(slot, decision);
   }
   for (const VoteMessage& decision : decisions) {
-    if (in_doubt_.contains(decision.header.id.context)) decision.write(verdict);
+    const auto doubt = in_doubt_.find(decision.header.id.context);
+    if (doubt != in_doubt_.end()) show(doubt->second.slot, decision);
   }
-  verdict.resize(std::min(verdict.size(), status.verdict.size()));
-  std::ranges::copy(verdict, status.verdict.begin());
-  status.verdict_bytes.store(verdict.size());
 }
 
-std::optional<VoteMessage> find_in_verdict(const NodeStatus& status, const StepId& id) {
-  Bytes rest = Bytes(status.verdict).first(status.verdict_bytes.load());
-  while (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
-    if (decision->header.id == id) return decision;
-  }
-  return std::nullopt;
+/// A leader that was paused after its log may wake and write too, but it writes the same decision.
+void VoteLedger::show(const SlotPlace& place, const VoteMessage& decision) const {
+  Slot& slot =
+      *reinterpret_cast<Slot*>(node_.ranks[place.local].at({place.offset, sizeof(Slot)}).data());
+  const std::uint64_t stamp = decision.header.id.stamp();
+  if (slot.entered.load() == stamp && slot.decided.load() != stamp)
+    show_decision(slot, decision, kNever);
 }
 
 }  // namespace landfall

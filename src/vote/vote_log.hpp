@@ -4,6 +4,7 @@
 #include <map>
 
 #include "shm/node.hpp"
+#include "shm/slot.hpp"
 #include "vote/vote_message.hpp"
 
 // Ranks decide their steps, but engines settle them after a failure. So a leader first writes to
@@ -13,11 +14,14 @@
 
 namespace landfall {
 
-/// A leader's end of its log.
+/// Lets the node's members of a step see its decision, in their leader's slot.
+void show_decision(Slot& slot, const VoteMessage& decision, Time ready_at);
+
+/// A leader's end of its log, for the team or plan of one slot.
 class VoteLogWriter {
  public:
-  VoteLogWriter(const Node& node, int local)
-      : node_(node), log_(node.ranks[local].queues->vote_log) {}
+  VoteLogWriter(const Node& node, int local, const Slot& slot)
+      : node_(node), log_(node.ranks[local].queues->vote_log), slot_(slot.offset) {}
 
   /// For one record of each kind. False only while the engine is paused.
   bool has_room() const;
@@ -33,6 +37,7 @@ class VoteLogWriter {
 
   const Node& node_;
   VoteLog& log_;
+  std::uint64_t slot_;
 };
 
 /// What an engine knows of its ranks' steps, from their logs.
@@ -44,18 +49,31 @@ class VoteLedger {
   /// The steps that may have been decided without this node hearing of it.
   std::vector<StepId> undecided() const;
   /// Tells the ranks how their open steps were decided, given the decisions that others know of.
+  /// It writes them where the leaders would have, so that there is room for any number.
   void publish_verdict(std::span<const VoteMessage> decisions) const;
 
  private:
+  struct SlotPlace {
+    std::size_t local;
+    std::uint64_t offset;
+  };
+  struct Doubt {
+    std::uint64_t step;
+    SlotPlace slot;
+  };
+  struct Unshown {
+    VoteMessage decision;
+    SlotPlace slot;
+  };
+
+  void show(const SlotPlace& place, const VoteMessage& decision) const;
+
   const Node& node_;
-  std::map<std::uint64_t, std::uint64_t> in_doubt_;  ///< Steps, by context.
+  std::map<std::uint64_t, Doubt> in_doubt_;  ///< By context.
   /// By local rank: the decisions that it may not have shown to the node's other ranks. That is its
   /// last one, and from the halt on, when it shows none, the last of each team or plan.
-  std::vector<std::vector<VoteMessage>> unshown_;
+  std::vector<std::vector<Unshown>> unshown_;
   std::vector<std::byte> records_;
 };
-
-/// The decision for `id`, if the engine's verdict has it.
-std::optional<VoteMessage> find_in_verdict(const NodeStatus& status, const StepId& id);
 
 }  // namespace landfall

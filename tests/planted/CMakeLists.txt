@@ -56,7 +56,7 @@ plant(only_the_last_commit_is_kept CAUGHT_AS P6 SUITES late_decisions EDITS
 
 plant(vote_after_the_halt CAUGHT_AS "P[1456]" SUITES faults EDITS
       vote/vote_log.cpp "return !node_.has_halted()" "return true"
-      runtime/progress.cpp "  if (node_.has_halted()) {" "  if (node_.has_halted() && (steps_.settle(now), false)) {")
+      runtime/progress.cpp "  if (node_.has_halted()) {" "  if (node_.has_halted() && (steps_.settle(), false)) {")
 
 plant(fence_does_nothing CAUGHT_AS P3 SUITES weather EDITS
       rma/one_sided.cpp "follows_fence = target.has_new_fence ||" "follows_fence = false &&")

@@ -96,7 +96,7 @@ void Rank::run_caller() {
   const bool over = is_over();
   one_sided_.reap();
   if (!over) collect_transfers();
-  if (over) steps_.settle(engine_.clock());
+  if (over) steps_.settle();
 
   const bool finishes = instruction.type == Type::wait || instruction.type == Type::poll;
   const bool outlasts_job = finishes || instruction.type == Type::await_end ||

@@ -85,9 +85,14 @@ class FakeNode final : private Waker {
     std::uint64_t next_workspace_ = kWorkspacesAt;
   };
 
-  FakeNode(int index, int nodes, int lanes = 1)
+  FakeNode(int index, int nodes, int lanes = 1, std::uint64_t workspace_bytes = kWorkspacesAt)
       : job(make_job(nodes, lanes)),
-        node{job, index, status, *this, {local_rank(2 * index), local_rank(2 * index + 1)}} {}
+        node{job,
+             index,
+             status,
+             *this,
+             {local_rank(2 * index, workspace_bytes), local_rank(2 * index + 1, workspace_bytes)}} {
+  }
 
   Message sealed(int from, int thread, Header header, Bytes payload = {}, int to = -1) const {
     if (header.stamp == 0) header.stamp = stamp_of(now);
@@ -156,9 +161,9 @@ class FakeNode final : private Waker {
   std::span<std::byte> map(std::size_t bytes) {
     return mappings.emplace_back(make_memory_file("fake", bytes)).bytes();
   }
-  LocalRank local_rank(int rank) {
+  LocalRank local_rank(int rank, std::uint64_t workspace_bytes) {
     return {rank, reinterpret_cast<RankQueues*>(map(sizeof(RankQueues)).data()),
-            map(2 * kWorkspacesAt)};
+            map(kWorkspacesAt + workspace_bytes)};
   }
 
   static JobMap make_job(int nodes, int lanes) {
