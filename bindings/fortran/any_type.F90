@@ -9,11 +9,13 @@ module landfall_any_type
   use landfall_exchange
   implicit none
   private
-  public :: lf_array, lf_broadcast, c_array, places_of, array_status
+  public :: lf_array, lf_broadcast, c_array, places_of, array_status, contents_status
 
   enum, bind(c)
-    enumerator :: PLAIN, SCATTERED, OWNS_MEMORY
+    enumerator :: PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT
   end enum
+
+  integer, parameter :: wide = selected_char_kind("ISO_10646")
 
   type, bind(c) :: c_array
     type(c_ptr) :: data
@@ -35,6 +37,13 @@ module landfall_any_type
 #else
     module procedure opaque_array
 #endif
+  end interface
+
+  interface
+    logical(c_bool) function points_outside(array) bind(c, name="lf_fortran_points_outside")
+      import
+      type(lf_array), intent(in) :: array
+    end function
   end interface
 
   interface lf_broadcast
@@ -63,6 +72,20 @@ contains
     end if
   end function
 
+  ! As array_status, for variables whose values are about to leave the process.
+  integer(c_int) function contents_status(arrays) result(status)
+    type(lf_array), intent(in) :: arrays(:)
+    integer :: i
+
+    status = array_status(arrays)
+    do i = 1, size(arrays)
+      if (points_outside(arrays(i))) then
+        status = rejected("a derived type has a pointer component or a type parameter, or a " // &
+          "component that was never set looks like one; pass its components one by one")
+      end if
+    end do
+  end function
+
   ! Takes no derived type, since it cannot look at the components.
   type(lf_array) function opaque_array(variable) result(array)
     type(*), target :: variable(..)
@@ -86,6 +109,8 @@ contains
 
     select type (variable)
       type is (character(*))
+        array = opaque_array(variable)
+      type is (character(*, kind=wide))
         array = opaque_array(variable)
       class default
         array = lf_fortran_scalar(variable)
@@ -128,6 +153,14 @@ contains
         bytes%tag = c_null_ptr
     end select
     status = array_status([array])
+    if (status == LF_OK .and. lf_rank(team) == root) then
+      if (points_outside(array)) then
+        ! Only the root can tell. With no bytes from it, the others fail too, and do not wait.
+        bytes%place%bytes = 0
+        status = exchange(team, BROADCAST, bytes, bytes, root)
+        if (status == LF_OK .or. status == LF_MISMATCH) status = contents_status([array])
+      end if
+    end if
     if (status == LF_OK) status = exchange(team, BROADCAST, bytes, bytes, root)
     call conclude("lf_broadcast", status, stat)
   end subroutine
@@ -138,7 +171,8 @@ contains
     integer, intent(in) :: root
 
     if (data%is_derived) then
-      status = rejected("data is an array of a derived type; pass each element, or each component")
+      status = rejected("data is an array of a derived type; pass each element or component, " // &
+        "and a pointer to a component as p(:)")
     else
       status = exchange(team, BROADCAST, data, data, root)
     end if

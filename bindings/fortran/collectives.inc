@@ -1,10 +1,11 @@
 ! The collectives for arrays of one ELEMENT type. The library packs a section with strides
 ! itself, since the compiler would copy it too early and too late for other ranks' puts and gets.
-! `send` has no intent, so that it may be the same array as `receive`.
+! Where gfortran copies `send` all the same, its intent keeps the copy from coming back over
+! `receive`.
 
 subroutine run_alltoall(team, send, receive, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, target :: send(..)
+  ELEMENT, intent(in), target :: send(..)
   ELEMENT, intent(inout), target :: receive(..)
   integer, intent(out), optional :: stat
 
@@ -14,7 +15,7 @@ end subroutine
 
 subroutine run_alltoallv(team, send, from, receive, into, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, target :: send(..)
+  ELEMENT, intent(in), target :: send(..)
   ELEMENT, intent(inout), target :: receive(..)
   type(lf_layout), intent(in) :: from, into
   integer, intent(out), optional :: stat
@@ -25,7 +26,7 @@ end subroutine
 
 subroutine run_allgather(team, send, receive, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, target :: send(..)
+  ELEMENT, intent(in), target :: send(..)
   ELEMENT, intent(inout), target :: receive(..)
   integer, intent(out), optional :: stat
 
@@ -35,7 +36,7 @@ end subroutine
 
 subroutine run_allgatherv(team, send, receive, into, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, target :: send(..)
+  ELEMENT, intent(in), target :: send(..)
   ELEMENT, intent(inout), target :: receive(..)
   type(lf_layout), intent(in) :: into
   integer, intent(out), optional :: stat
@@ -46,7 +47,7 @@ end subroutine
 
 subroutine run_scatter(team, send, receive, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, target :: send(..)
+  ELEMENT, intent(in), target :: send(..)
   ELEMENT, intent(inout), target :: receive(..)
   integer, intent(in) :: root
   integer, intent(out), optional :: stat
@@ -57,7 +58,7 @@ end subroutine
 
 subroutine run_scatterv(team, send, from, receive, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, target :: send(..)
+  ELEMENT, intent(in), target :: send(..)
   ELEMENT, intent(inout), target :: receive(..)
   type(lf_layout), intent(in) :: from
   integer, intent(in) :: root
@@ -69,7 +70,7 @@ end subroutine
 
 subroutine run_gather(team, send, receive, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, target :: send(..)
+  ELEMENT, intent(in), target :: send(..)
   ELEMENT, intent(inout), target :: receive(..)
   integer, intent(in) :: root
   integer, intent(out), optional :: stat
@@ -80,7 +81,7 @@ end subroutine
 
 subroutine run_gatherv(team, send, receive, into, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, target :: send(..)
+  ELEMENT, intent(in), target :: send(..)
   ELEMENT, intent(inout), target :: receive(..)
   type(lf_layout), intent(in) :: into
   integer, intent(in) :: root
@@ -99,41 +100,45 @@ subroutine run_allreduce(team, values, reduction, stat)
   call conclude("lf_allreduce", allreduce(team, view(values), PARTS, SCALAR, reduction), stat)
 end subroutine
 
-! A plan keeps its arrays' addresses. Without bind(c), gfortran would pass a temporary copy of a
-! section such as cells%depth. With it, an lf_layout can only be passed as type(*). The intent of
-! `send` keeps expressions out.
+! A plan keeps its arrays' addresses, so they are pointers: any other dummy may get a temporary
+! copy. BIND(C) would avoid that too, but for cells%salt gfortran 12 then moves the caller's `cells`.
+! ASYNCHRONOUS keeps vector subscripts out.
 
-subroutine plan_alltoall(team, send, receive, plan, stat) bind(c, name="")
+subroutine plan_alltoall(team, send, receive, plan, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(inout), target :: send(..)
-  ELEMENT, intent(inout), target :: receive(..)
+  ELEMENT, intent(in), pointer, asynchronous :: send(..), receive(..)
   type(lf_plan), intent(out) :: plan
-  integer(c_int), intent(out), optional :: stat
+  integer, intent(out), optional :: stat
 
   call conclude("lf_plan_alltoall", &
-    exchange(team, ALLTOALL, view(send), view(receive), plan=plan), stat)
+    exchange(team, ALLTOALL, kept(send), kept(receive), plan=plan), stat)
 end subroutine
 
-subroutine plan_alltoallv(team, send, from, receive, into, plan, stat) bind(c, name="")
+subroutine plan_alltoallv(team, send, from, receive, into, plan, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(inout), target :: send(..)
-  ELEMENT, intent(inout), target :: receive(..)
-  type(*), intent(in), target :: from, into
+  ELEMENT, intent(in), pointer, asynchronous :: send(..), receive(..)
+  type(lf_layout), intent(in) :: from, into
   type(lf_plan), intent(out) :: plan
-  integer(c_int), intent(out), optional :: stat
+  integer, intent(out), optional :: stat
 
   call conclude("lf_plan_alltoallv", &
-    exchange(team, ALLTOALLV, view(send), view(receive), from=layout_at(from), &
-      into=layout_at(into), plan=plan), stat)
+    exchange(team, ALLTOALLV, kept(send), kept(receive), from=from, into=into, plan=plan), stat)
 end subroutine
 
-subroutine plan_allgather(team, send, receive, plan, stat) bind(c, name="")
+subroutine plan_allgather(team, send, receive, plan, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(inout), target :: send(..)
-  ELEMENT, intent(inout), target :: receive(..)
+  ELEMENT, intent(in), pointer, asynchronous :: send(..), receive(..)
   type(lf_plan), intent(out) :: plan
-  integer(c_int), intent(out), optional :: stat
+  integer, intent(out), optional :: stat
 
   call conclude("lf_plan_allgather", &
-    exchange(team, ALLGATHER, view(send), view(receive), plan=plan), stat)
+    exchange(team, ALLGATHER, kept(send), kept(receive), plan=plan), stat)
 end subroutine
+
+! For cells%salt or z%im, gfortran describes all of `cells` or `z`, and does not say which part.
+type(memory) function kept(array)
+  ELEMENT, intent(in), pointer :: array(..)
+
+  kept = view(array)
+  kept%is_derived = kept%is_derived .or. kept%element_bytes /= storage_size(array) / 8
+end function

@@ -5,7 +5,7 @@ module landfall_exchange
   use landfall_job
   implicit none
   private
-  public :: lf_layout, layout_at, memory, view
+  public :: lf_layout, memory, view, lf_fortran_is_copy
   public :: exchange, allreduce, reserve, copy_status, size_status, packed, unpack_into
 
   ! Where each member's block lies, in elements. Offsets count from 0, as in MPI.
@@ -43,6 +43,10 @@ module landfall_exchange
       type(*), target :: array(..)
       type(geometry), intent(out) :: found
     end subroutine
+
+    logical function lf_fortran_is_copy(array)
+      type(*), target :: array(..)
+    end function
 
     subroutine copy_elements(array, first, element_bytes, packed, bytes, unpack) &
       bind(c, name="lf_fortran_copy")
@@ -98,15 +102,6 @@ contains
     layout = boxes_64(int(counts, c_int64_t), int(offsets, c_int64_t))
   end function
 
-  function layout_at(untyped) result(layout)
-    type(*), intent(in), target :: untyped
-    type(lf_layout), pointer :: layout
-    type(c_ptr) :: address
-
-    address = c_loc(untyped)
-    call c_f_pointer(address, layout)
-  end function
-
   type(c_shape) function array_of(place)
     type(geometry), intent(in), target :: place
 
@@ -116,13 +111,17 @@ contains
   type(memory) function view(array)
     type(*), intent(in), target :: array(..)
     type(element) :: each
+    type(geometry) :: place
     integer(c_size_t) :: count
 
     each = element_of(array)
-    count = size(array, kind=c_size_t)
-    view = memory(c_loc(array), max(count, 0_c_size_t) * each%bytes, each%bytes, each%tag, &
-      each%is_derived, contiguous=count <= 1 .or. is_contiguous(array), unsized=count < 0)
-    call find_geometry(array, view%place)
+    call find_geometry(array, place)
+    ! gfortran 12 gives no SIZE of an array whose last bound is -1, and its IS_CONTIGUOUS is true of
+    ! a pointer to a component.
+    count = product(place%extents(:place%dimensions))
+    view = memory(c_loc(array), count * each%bytes, each%bytes, each%tag, each%is_derived, &
+      contiguous=.true., unsized=count == 0 .and. size(array, kind=c_size_t) < 0, place=place)
+    view%contiguous = .not. has_strides(view)
   end function
 
   ! Runs a collective, or plans it if `plan` is present.
@@ -140,18 +139,18 @@ contains
     description = c_exchange(pattern, 0, send%place%lowest, send%place%bytes, &
       receive%place%lowest, receive%place%bytes, c_layout(), c_layout(), send%element_bytes, &
       send%tag, c_shape(), c_shape())
-    if (has_strides(send)) then
-      description%send_array = array_of(send%place)
-    end if
-    if (has_strides(receive)) then
-      description%receive_array = array_of(receive%place)
-    end if
+    if (.not. send%contiguous) description%send_array = array_of(send%place)
+    if (.not. receive%contiguous) description%receive_array = array_of(receive%place)
     if (present(root)) description%root = root
     uses_layouts = c_associated(team%handle)
     if (present(root)) uses_layouts = uses_layouts .and. root == lf_rank(team)
 
     status = size_status(send%unsized .and. receive%unsized &
       .and. .not. (present(from) .or. present(into)))
+    if (present(plan) .and. (send%is_derived .or. receive%is_derived)) then
+      status = rejected("gfortran does not tell a plan where a component such as cells%salt " // &
+        "lies: after salt => cells%salt, pass salt(:), with the colon")
+    end if
     if (uses_layouts .and. present(from)) then
       call describe(from, "from", send%place, description%send_layout, description%send_array)
     end if
@@ -217,7 +216,7 @@ contains
     if (array%bytes == 0) return
     dense = array%element_bytes
     do i = array%place%dimensions, 1, -1
-      has_strides = has_strides .or. array%place%byte_strides(i) /= dense
+      if (array%place%extents(i) > 1 .and. array%place%byte_strides(i) /= dense) has_strides = .true.
       dense = dense * array%place%extents(i)
     end do
   end function

@@ -12,6 +12,7 @@ module landfall_join_mpi
   external :: pmpi_initialized, pmpi_finalized, pmpi_comm_test_inter, pmpi_comm_rank
   external :: pmpi_comm_size, pmpi_type_create_f90_integer, pmpi_allgatherv, pmpi_comm_split
   external :: pmpi_comm_free, pmpi_query_thread, pmpi_is_thread_main, pmpi_iprobe
+  external :: pmpi_comm_get_parent
 
   integer, parameter :: thread_funneled = 1, thread_multiple = 3
   ! A communicator of this process alone, on which no message waits. All jobs share it.
@@ -33,7 +34,7 @@ contains
     integer, intent(in), target :: communicator
     type(lf_job), intent(out) :: job
     logical :: started, finished, inter
-    integer :: rank, ranks, alone, error
+    integer :: rank, ranks, alone, parent, error
 
     call pmpi_initialized(started, error)
     call pmpi_finalized(finished, error)
@@ -41,10 +42,12 @@ contains
       status = rejected("call it between MPI_Init and MPI_Finalize")
       return
     end if
-    inter = .false.
-    call pmpi_comm_test_inter(communicator, inter, error)
+    ! MPI_COMM_NULL is fatal to any call. It is the parent of a process that was not spawned.
+    call pmpi_comm_get_parent(parent, error)
+    inter = communicator == parent
+    if (.not. inter) call pmpi_comm_test_inter(communicator, inter, error)
     if (error /= 0 .or. inter) then
-      status = rejected("communicator is no intra-communicator")
+      status = rejected("communicator is MPI_COMM_NULL, or no intra-communicator")
       return
     end if
     call pmpi_comm_rank(communicator, rank, error)

@@ -102,14 +102,14 @@ subroutine get(job, destination, source, target, stat)
 end subroutine
 
 ! No array below is declared contiguous: the compiler's packed copy would end with the call.
-! BIND(C) keeps gfortran from making one of a section such as points%x.
-subroutine start_put(job, destination, source, target, transfer, stat) bind(c, name="")
+! Of a section such as points%x, gfortran makes one regardless. A put has staged it on return.
+subroutine start_put(job, destination, source, target, transfer, stat)
   type(lf_job), intent(in) :: job
   ELEMENT, intent(inout), target, asynchronous :: destination(..)
   ELEMENT, intent(in), target, asynchronous :: source(..)
-  integer(c_int), intent(in) :: target
+  integer, intent(in) :: target
   type(lf_transfer), intent(out), optional :: transfer
-  integer(c_int), intent(out), optional :: stat
+  integer, intent(out), optional :: stat
   type(memory) :: from
   integer(c_int) :: status
 
@@ -121,16 +121,15 @@ subroutine start_put(job, destination, source, target, transfer, stat) bind(c, n
   call conclude("lf_start_put", status, stat)
 end subroutine
 
-subroutine start_put_signal(job, destination, source, signal, value, how, target, transfer, stat) &
-  bind(c, name="")
+subroutine start_put_signal(job, destination, source, signal, value, how, target, transfer, stat)
   type(lf_job), intent(in) :: job
   ELEMENT, intent(inout), target, asynchronous :: destination(..)
   ELEMENT, intent(in), target, asynchronous :: source(..)
   integer(c_int64_t), intent(inout), target :: signal
   integer(c_int64_t), intent(in) :: value
-  integer(c_int), intent(in) :: how, target
+  integer, intent(in) :: how, target
   type(lf_transfer), intent(out), optional :: transfer
-  integer(c_int), intent(out), optional :: stat
+  integer, intent(out), optional :: stat
   type(memory) :: from
   integer(c_int) :: status
 
@@ -143,20 +142,28 @@ subroutine start_put_signal(job, destination, source, signal, value, how, target
   call conclude("lf_start_put_signal", status, stat)
 end subroutine
 
-subroutine start_get(job, destination, source, target, transfer, stat) bind(c, name="")
+subroutine start_get(job, destination, source, target, transfer, stat)
   type(lf_job), intent(in) :: job
   ELEMENT, intent(inout), target, asynchronous :: destination(..)
   ELEMENT, intent(in), target, asynchronous :: source(..)
-  integer(c_int), intent(in) :: target
+  integer, intent(in) :: target
   type(lf_transfer), intent(out), optional :: transfer
-  integer(c_int), intent(out), optional :: stat
+  integer, intent(out), optional :: stat
   type(memory) :: from
+  type(lf_transfer) :: started
   integer(c_int) :: status
 
   from = view(source)
   status = copy_status(view(destination), from)
   if (status == LF_OK) then
-    status = c_start_get(job%handle, c_loc(destination), from%address, from%bytes, target, transfer)
+    status = c_start_get(job%handle, c_loc(destination), from%address, from%bytes, target, started)
   end if
+#ifdef __GFORTRAN__
+  ! A copy has to be filled before it goes back.
+  if (status == LF_OK) then
+    if (lf_fortran_is_copy(destination)) status = c_transfer_wait(job%handle, started%handle)
+  end if
+#endif
+  if (present(transfer)) transfer = started
   call conclude("lf_start_get", status, stat)
 end subroutine

@@ -1,12 +1,14 @@
-/* Fortran cannot ask whether a type has allocatable components, and gfortran 12 garbles a
-   polymorphic argument that is passed on. So this reads gfortran's own, whose
-   layout is part of its ABI. The functions have the names of external procedures. */
+/* Fortran cannot ask what a type's components are, or whether an argument is a copy, and gfortran
+   12 garbles a polymorphic argument that is passed on. So this reads gfortran's own descriptors,
+   whose layout is part of its ABI. The functions have the names of external procedures. */
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
 
+#include "mapped.h"
+
 /* As in any_type.F90. */
-enum { PLAIN, SCATTERED, OWNS_MEMORY };
+enum { PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT };
 
 struct variable {
   void* data;
@@ -41,26 +43,66 @@ struct array {
   } dimensions[];
 };
 
-enum { CHARACTER = 6 };
+enum { INTEGER = 1, CHARACTER = 6, LAST_CATEGORY = 12, MAX_RANK = 15 };
+
+static size_t descriptor_bytes(int rank) {
+  return sizeof(struct array) + rank * sizeof(((struct array*)NULL)->dimensions[0]);
+}
 
 static int form_of(const struct run_time_type* type) {
-  return type->finalize != NULL ? OWNS_MEMORY : PLAIN;
+  if (type->finalize != NULL) return OWNS_MEMORY;
+  return type->bytes >= descriptor_bytes(1) ? MAY_POINT : PLAIN;
+}
+
+/* An address alone would prove nothing: a real beside an integer can look like one. */
+static bool is_descriptor(const struct array* array, size_t room) {
+  if (array->version != 0 || array->rank < 1 || array->rank > MAX_RANK ||
+      array->category < INTEGER || array->category > LAST_CATEGORY ||
+      descriptor_bytes(array->rank) > room || array->dimensions[0].stride == 0) {
+    return false;
+  }
+  size_t first = array->offset;
+  for (int i = 0; i < array->rank; ++i) {
+    first += (size_t)array->dimensions[i].lower * array->dimensions[i].stride;
+  }
+  return first == 0 && is_mapped((uintptr_t)array->data);
 }
 
 static struct variable of_array(const struct array* array) {
   const struct run_time_type* type = array->dimensions[array->rank].type;
-  /* A section such as points%x comes with the descriptor of `points`. */
-  bool dense = array->category == CHARACTER || array->element_bytes == type->bytes;
-  size_t bytes = array->element_bytes;
+  /* A section such as points%x comes with the descriptor of `points`, and a polymorphic array with
+     the size of its declared type. */
+  size_t bytes = array->category == CHARACTER ? array->element_bytes : type->bytes;
+  /* gfortran 12 does not always set the span. */
+  const ptrdiff_t span = array->span > 0 ? array->span : (ptrdiff_t)array->element_bytes;
+  bool dense = array->category == CHARACTER || span == (ptrdiff_t)bytes;
   for (int i = 0; i < array->rank; ++i) {
     const ptrdiff_t extent = array->dimensions[i].upper - array->dimensions[i].lower + 1;
-    dense = dense && (extent == 1 || array->dimensions[i].stride * array->span == (ptrdiff_t)bytes);
+    dense = dense && (extent == 1 || array->dimensions[i].stride * span == (ptrdiff_t)bytes);
     bytes *= extent > 0 ? extent : 0;
   }
   return (struct variable){array->data, bytes, dense || bytes == 0 ? form_of(type) : SCATTERED};
 }
 
+/* Whether a component is the descriptor of an array that lies elsewhere. The type does not say so
+   of a pointer, or of any component of a parameterized type. */
+bool lf_fortran_points_outside(const struct variable* variable) {
+  if (variable->form != MAY_POINT) return false;
+  const size_t word = _Alignof(struct array);
+  const char* bytes = variable->data;
+  for (size_t at = -(uintptr_t)bytes % word; at + descriptor_bytes(1) <= variable->bytes;
+       at += word) {
+    if (is_descriptor((const struct array*)(bytes + at), variable->bytes - at)) return true;
+  }
+  return false;
+}
+
 /* NOLINTBEGIN(readability-identifier-naming) */
+
+/* For an argument of assumed rank. The compiler's temporary copies count from 0, and no others. */
+int lf_fortran_is_copy_(const struct array* array) {
+  return array->rank > 0 && array->dimensions[0].lower == 0;
+}
 
 struct variable lf_fortran_scalar_(const struct scalar* scalar) {
   return (struct variable){scalar->data, scalar->type->bytes, form_of(scalar->type)};

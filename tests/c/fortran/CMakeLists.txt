@@ -1,12 +1,17 @@
 add_binding_program(fortran_api_test landfall_fortran check.f90 collectives.f90 memory.f90
                     any_type.f90 main.f90)
 foreach(case allocation even_collectives uneven_collectives sections allreduce plans teams one_sided
-             boxes any_type misuse scalar_plan)
+             boxes any_type strings pointing_types extended_types misuse)
   add_binding_test(fortran.${case} fortran_api_test ${case})
 endforeach()
-# On entry to a BIND(C) procedure, gfortran 12 reads the first stride of an assumed-rank argument,
-# even of a scalar, whose descriptor has none. The value goes unused, but AddressSanitizer objects.
-set_property(TEST fortran.scalar_plan APPEND PROPERTY LABELS no-sanitizer)
+
+# The code that gfortran makes for a call depends on how far it optimizes.
+foreach(level O0 O2)
+  add_binding_program(fortran_forms_${level} landfall_fortran check.f90 forms.F90)
+  target_compile_options(fortran_forms_${level} PRIVATE -${level} -ffree-line-length-none)
+  set_target_properties(fortran_forms_${level} PROPERTIES Fortran_MODULE_DIRECTORY forms_${level})
+  add_binding_test(fortran.forms_${level} fortran_forms_${level})
+endforeach()
 
 add_binding_test(fortran.stops_without_stat fortran_api_test no_stat)
 set_tests_properties(fortran.stops_without_stat PROPERTIES
@@ -21,6 +26,8 @@ function(add_refusal_test name source call)
 endfunction()
 add_refusal_test(mixed_types_do_not_compile mixed_types.f90 lf_alltoall)
 add_refusal_test(assumed_size_does_not_compile assumed_size.f90 lf_broadcast)
+add_refusal_test(vector_subscripts_do_not_compile vector_subscripts.f90
+                 "lf_plan_alltoall.*lf_array.*Error")
 
 add_binding_program(fortran_alltoall landfall_fortran ${examples}/fortran/alltoall.f90)
 add_binding_program(fortran_step_loop landfall_fortran ${examples}/fortran/step_loop.f90)
@@ -29,3 +36,6 @@ add_binding_program(fortran_with_mpi "landfall_fortran;MPI::MPI_Fortran"
 add_binding_test(fortran.example.alltoall fortran_alltoall)
 add_binding_test(fortran.example.step_loop fortran_step_loop 8192 20)
 add_mpirun_test(fortran.example.with_mpi fortran_with_mpi)
+
+add_binding_program(fortran_left_out "landfall_fortran;MPI::MPI_Fortran" left_out.f90)
+add_mpirun_test(fortran.null_communicator fortran_left_out)

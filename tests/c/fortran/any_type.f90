@@ -3,7 +3,7 @@ module test_any_type
   use test_support
   implicit none
   private
-  public :: plain_types, owning_types
+  public :: plain_types, owning_types, strings, pointing_types, extended_types
 
   type :: settings
     character(5) :: name = ""
@@ -28,6 +28,26 @@ module test_any_type
     character(:), allocatable :: name
   end type
 
+  type :: pointing
+    integer :: n = 0
+    real(real64), pointer :: u(:, :) => null()
+    class(settings), pointer :: list(:) => null()
+  end type
+
+  type :: column(n)
+    integer, len :: n
+    real :: values(n)
+  end type
+
+  type :: field(k)
+    integer, kind :: k
+    real(k), allocatable :: values(:)
+  end type
+
+  type, extends(settings) :: more_settings
+    integer(int64) :: seeds(20) = 0
+  end type
+
 contains
 
   subroutine plain_types()
@@ -39,6 +59,7 @@ contains
     class(settings), allocatable, target :: dynamic, dynamics(:)
     type(pair), target :: pairs(2)
     type(settings), pointer :: seconds(:)
+    complex :: waves(3)
     integer(int64) :: bytes(4)
     integer :: saved, step, stat
 
@@ -103,6 +124,15 @@ contains
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
     call lf_checkpoint(job, 2, [lf_array(pairs%second)], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
+    call lf_checkpoint(job, 2, [lf_array(pairs(1:1)%second)], stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
+    pairs(2)%second%name = "lake"
+    call lf_checkpoint(job, 2, [lf_array(pairs(2:2)%second%name)])
+    call lf_restore(job, step, [lf_array(one%name)])
+    call check(one%name == "lake", "a string in a section of one element")
+    waves = cmplx(me, me)
+    call lf_broadcast(world, waves%im, root)
+    call check(all(nint(waves%re) == me .and. nint(waves%im) == root), "imaginary parts")
     call lf_checkpoint(job, 2, [lf_array(many%name)], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
     call lf_checkpoint(job, 2, [lf_array(grid(4:1:-1, 1))], stat)
@@ -128,5 +158,97 @@ contains
     call lf_broadcast(world, many, root, stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "array of a derived type")
     call lf_checkpoint(job, 1, [lf_array(one%u), lf_array(deep%n)])
+  end subroutine
+
+  subroutine strings()
+    integer, parameter :: wide = selected_char_kind("ISO_10646")
+    character(9, wide), parameter :: right = wide_"North Sea"
+    character(9, wide), target :: title, titles(3)
+    character(:, wide), allocatable, target :: deferred
+    character(4), target :: words(3)
+    integer :: step, stat
+
+    title = merge(right, repeat(wide_"-", 9), me == root)
+    titles = title
+    deferred = title
+    words = merge("abcd", "----", me == root)
+    call lf_broadcast(world, title, root)
+    call lf_broadcast(world, titles(::2), root)
+    call lf_broadcast(world, deferred, root)
+    call lf_broadcast(world, words(:)(2:3), root)
+    call check(title == right .and. deferred == right, "wide strings")
+    call check(all(titles(::2) == right) .and. (titles(2) == right .eqv. me == root), "a section")
+    call check(all(words == merge("abcd", "-bc-", me == root)), "substrings")
+    titles = right
+    call lf_checkpoint(job, 1, [lf_array(title), lf_array(titles), lf_array(deferred)])
+    title = wide_""
+    titles = wide_""
+    deferred(:) = wide_""
+    call lf_restore(job, step, [lf_array(title), lf_array(titles), lf_array(deferred)])
+    call check(title == right .and. all(titles == right) .and. deferred == right, "restored ones")
+    call lf_checkpoint(job, 2, [lf_array(words(:)(2:3))], stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
+  end subroutine
+
+  subroutine pointing_types()
+    type(pointing), target :: one, many(3)
+    type(column(5)), target :: water
+    type(field(real32)), target, save :: air
+    real(real64), target :: grid(4, 4)
+    type(settings), target :: list(2)
+    integer :: stat
+
+    one%n = me
+    call lf_checkpoint(job, 1, [lf_array(one), lf_array(many)])
+    call lf_broadcast(world, one, root)
+    call check(one%n == root, "null pointers are values")
+
+    allocate (one%u(-1:1, 2))
+    call refused(one)
+    deallocate (one%u)
+    call lf_allocate(job, one%u, [2, 2])
+    call refused(one)
+    one%u => grid(4:1:-2, :)
+    call refused(one)
+    one%u => null()
+    one%list => list
+    call refused(one)
+    many(3)%u => grid
+    call lf_checkpoint(job, 1, [lf_array(many)], stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "pointer component")
+    water%values = 1
+    call refused(water)
+    allocate (air%values(3))
+    call refused(air)
+    deallocate (air%values)
+
+  contains
+
+    subroutine refused(variable)
+      class(*), target :: variable
+
+      call lf_checkpoint(job, 1, [lf_array(variable)], stat)
+      call check_error(stat, LF_INVALID_ARGUMENT, "pointer component")
+      one%n = me
+      call lf_broadcast(world, variable, root, stat)
+      if (me == root) call check_error(stat, LF_INVALID_ARGUMENT, "pointer component")
+      if (me /= root) call check_error(stat, LF_MISMATCH, "")
+      call check(one%n == me, "nothing has arrived")
+    end subroutine
+  end subroutine
+
+  subroutine extended_types()
+    class(settings), allocatable, target :: dynamics(:)
+    type(more_settings), target :: copies(3)
+    integer :: step, stat
+
+    copies(3)%seeds = 7
+    allocate (dynamics, source=copies)
+    copies(3)%seeds = 0
+    call lf_checkpoint(job, 1, [lf_array(dynamics)])
+    call lf_restore(job, step, [lf_array(copies)])
+    call check(all(copies(3)%seeds == 7), "an array of an extended type")
+    call lf_checkpoint(job, 2, [lf_array(dynamics(::2))], stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
   end subroutine
 end module

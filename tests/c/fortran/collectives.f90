@@ -90,9 +90,10 @@ contains
     end type
     type(cell), target :: cells(ranks)
     complex(real64), pointer :: waves(:)
+    real(real64), pointer :: depths(:)
     integer, target :: grid(3, ranks)
     type(lf_plan) :: plan
-    integer :: step
+    integer :: step, stat
 
     grid = -1
     associate (first => grid(1, :), last => grid(3, ranks:1:-1))
@@ -115,7 +116,13 @@ contains
     call lf_allreduce(world, waves, LF_SUM)
     call lf_allreduce(world, cells%wave, LF_SUM)
     call check(all(abs(cells%wave - ranks**2 * (1, 2)) < 1e-9), "a component of structures")
-    call lf_plan_alltoall(world, cells%depth, cells%depth, plan)
+    cells%depth = from_to(me, peers)
+    call lf_scatter(world, cells%depth, cells(me + 1)%depth, root)
+    call check(nint(cells(me + 1)%depth) == from_to(root, me), "a scatter in place on a component")
+    call lf_plan_alltoall(world, cells%depth, cells%depth, plan, stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "pass salt(:)")
+    depths => cells%depth
+    call lf_plan_alltoall(world, depths(:), depths(:), plan)
     cells%depth = from_to(me, peers)
     call lf_plan_start(plan)
     call lf_plan_wait(plan)
@@ -198,8 +205,7 @@ contains
     call check_error(stat, LF_INVALID_ARGUMENT, "complex")
   end subroutine
 
-  subroutine plans(with_scalar)
-    logical, intent(in) :: with_scalar
+  subroutine plans()
     integer, pointer, contiguous :: send(:), receive(:, :)
     type(lf_plan) :: plan(3)
     type(lf_layout) :: ones
@@ -211,11 +217,7 @@ contains
     ones = lf_layout(spread(1, 1, ranks))
     call lf_plan_alltoall(world, send, receive(:, 1), plan(1))
     call lf_plan_alltoallv(world, send, ones, receive(:, 2), ones, plan(2))
-    if (with_scalar) then
-      call lf_plan_allgather(world, send(1), receive(:, 3), plan(3))
-    else
-      call lf_plan_allgather(world, send(1:1), receive(:, 3), plan(3))
-    end if
+    call lf_plan_allgather(world, send(1), receive(:, 3), plan(3))
     do step = 1, 20
       send = from_to(me, peers) + step
       call lf_plan_release(plan(1))

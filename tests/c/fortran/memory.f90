@@ -129,7 +129,9 @@ contains
     type(lf_plan) :: plan
 
     local = 0
+    reals = 0
     call lf_allocate(job, heap, [ranks, ranks])
+    call lf_put(job, heap(:4, 2:2), local(:4), me)
     call lf_plan_alltoall(world, heap(:, 1), heap(2, 2:), plan, stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "`receive` has")
     call lf_put(job, heap(1, :), local, 0, stat)
@@ -147,9 +149,9 @@ contains
     call lf_checkpoint(job, 1, [lf_array(points), lf_array(points(2)), lf_array(heap(:, 2))], stat)
     call check(stat == LF_OK, "whole variables of any type can be saved")
     call lf_allocate(job, line, 4)
-    call lf_start_get(job, points%x, line, 0, stat=stat)
+    call lf_start_get(job, reals(::2), line(:3), 0, stat=stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "destination is not contiguous")
-    call lf_start_put(job, line, points%x, 0, stat=stat)
+    call lf_start_put(job, line(:3), reals(::2), 0, stat=stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "source is not contiguous")
     points%y = [1, 2, 3, 4]
     component => points%y

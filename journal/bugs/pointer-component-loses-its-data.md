@@ -1,0 +1,25 @@
+# A pointer component was saved and broadcast as its address
+
+**Open.** Pointers to arrays are refused now, but pointers to scalars still travel as addresses. No exact test
+can exist for those: the bytes and the run-time type are the same as for an `integer(int64)` with that value.
+Refusing every derived type would break the programs that broadcast their settings.
+
+**Found by** an independent tester (a model), part: leads.
+
+**How it showed** A restore left the later values in place, and a broadcast gave the others the root's
+address, both with status 0.
+
+**Cause** gfortran's run-time type says nothing about pointer components.
+
+**Fix** A checkpoint, and the root of a broadcast, look through a derived type for an array descriptor: a rank
+and type in range, an offset that fits the bounds and strides, and a mapped address. That is refused. The root
+then sends no bytes, so that the others get a mismatch and do not wait.
+
+**Tried and failed** Taking any mapped address for a pointer, in thought only. A type of `real :: time` and
+`integer :: step` holds one on some rank of a large job whenever the step passes 32,600, which would end
+healthy jobs at random.
+
+**Cost** One pass over the bytes of derived types of 64 bytes or more. A component that was never set and
+holds a stale descriptor is refused too.
+
+**Test** `fortran.pointing_types`.

@@ -1,0 +1,220 @@
+! Every form of array in every call. A call must do to it what it does to a plain array, and touch
+! no neighbour. Where a form may be refused, the refusal must change nothing.
+module test_forms
+  use test_support
+  implicit none
+  private
+  public :: all_forms, column, n
+
+  integer, parameter :: n = 2 * ranks, calls = 35
+  real(real64), parameter :: unset = -1
+
+  ! Its size is no multiple of a complex number's.
+  type :: cell
+    real(real64) :: depth = unset, salt = unset
+    complex(real64) :: wave = unset
+    real(real64) :: layers(3) = unset
+  end type
+
+  type :: ocean
+    type(cell), allocatable :: cells(:)
+  end type
+
+  type :: column(length)
+    integer, len :: length
+    real(real64) :: values(length)
+  end type
+
+  ! The arrays that the forms select from.
+  real(real64), target :: plain(n), shifted(-n:-1), table(3, n)
+  real(real64), allocatable, target :: from_zero(:), assigned(:, :)
+  type(cell), target :: fixed(n), sheet(3, ranks)
+  type(cell), allocatable, target :: cells(:)
+  type(cell), pointer :: pointed(:)
+  class(cell), allocatable, target :: dynamic(:)
+  type(ocean), target :: sea
+  complex(real64), target :: waves(n)
+  real(real64), pointer :: salt(:)
+  complex(real64), pointer :: wave(:, :)
+
+  ! The other side of each call.
+  real(real64), pointer, contiguous :: reals(:)
+  complex(real64), pointer, contiguous :: complexes(:)
+  integer(int64), pointer, contiguous :: signal(:)
+
+  complex(real64) :: right(n + ranks * n, calls, 2)
+  logical :: known(calls, 2) = .false.
+  integer :: form = 0
+
+contains
+
+  subroutine all_forms(water)
+    type(column(n)), target :: water
+
+    allocate (from_zero(0:n - 1), source=unset)
+    allocate (cells(n), pointed(n), dynamic(n), sea%cells(n))
+    plain = unset
+    shifted = unset
+    table = unset
+    assigned = reshape(plain, [2, ranks])
+    waves = unset
+    salt => cells%salt
+    wave => sheet(1:3:2, :)%wave
+    call lf_allocate(job, reals, ranks * n)
+    call lf_allocate(job, complexes, ranks * n)
+    call lf_allocate(job, signal, 1)
+    call real_forms(cells, table(2, :), salt, water)
+    call complex_forms()
+    deallocate (from_zero, assigned, cells, pointed, dynamic, sea%cells)
+  end subroutine
+
+  ! MAY_REFUSE names the calls that need not take a form.
+  subroutine real_forms(dummy_cells, dummy_row, dummy_pointer, water)
+    type(column(n)), target :: water
+    type(cell), target :: dummy_cells(:)
+    real(real64), target :: dummy_row(:)
+    real(real64), pointer :: dummy_pointer(:)
+    real(real64), pointer :: near(:)
+
+    near => pointed%salt
+#define OTHER reals
+#define VALUES(x) real(x)
+#define ARRAY plain
+#define MAY_REFUSE ""
+#include "form.inc"
+#define ARRAY shifted
+#define MAY_REFUSE ""
+#include "form.inc"
+#define ARRAY from_zero
+#define MAY_REFUSE ""
+#include "form.inc"
+#define ARRAY plain(n:1:-1)
+#define MAY_REFUSE "start save"
+#include "form.inc"
+#define ARRAY table(2:2, :)
+#define MAY_REFUSE "start save"
+#include "form.inc"
+#define ARRAY dummy_row
+#define MAY_REFUSE "start save"
+#include "form.inc"
+#define ARRAY fixed%salt
+#define MAY_REFUSE "plan start save"
+#include "form.inc"
+#define ARRAY cells%salt
+#define MAY_REFUSE "plan start save"
+#include "form.inc"
+#define ARRAY cells(1:n)%layers(2)
+#define MAY_REFUSE "plan start save"
+#include "form.inc"
+#define ARRAY pointed%salt
+#define MAY_REFUSE "plan start save"
+#include "form.inc"
+#define ARRAY sea%cells%salt
+#define MAY_REFUSE "plan start save"
+#include "form.inc"
+#define ARRAY dynamic%salt
+#define MAY_REFUSE "plan start save"
+#include "form.inc"
+#define ARRAY dummy_cells%salt
+#define MAY_REFUSE "plan start save"
+#include "form.inc"
+#define ARRAY dummy_pointer
+#define MAY_REFUSE "broadcast plan start save"
+#include "form.inc"
+#define ARRAY dummy_pointer(:)
+#define MAY_REFUSE "start save"
+#include "form.inc"
+#define ARRAY near
+#define MAY_REFUSE "plan start save"
+#include "form.inc"
+#define ARRAY near(:)
+#define MAY_REFUSE "start save"
+#include "form.inc"
+#define ARRAY water%values
+#define MAY_REFUSE ""
+#include "form.inc"
+#define ARRAY assigned
+#define MAY_REFUSE ""
+#include "form.inc"
+    associate (named => sea%cells%salt)
+#define ARRAY named
+#define MAY_REFUSE "plan start save"
+#include "form.inc"
+    end associate
+#undef OTHER
+#undef VALUES
+  end subroutine
+
+  subroutine complex_forms()
+#define OTHER complexes
+#define VALUES(x) x
+#define ARRAY waves
+#define MAY_REFUSE ""
+#include "form.inc"
+#define ARRAY cells%wave
+#define MAY_REFUSE "plan start save"
+#include "form.inc"
+#define ARRAY sheet(1:3:2, :)%wave
+#define MAY_REFUSE "plan start save"
+#include "form.inc"
+#define ARRAY wave
+#define MAY_REFUSE "broadcast plan start save"
+#include "form.inc"
+#define ARRAY wave(:, :)
+#define MAY_REFUSE "start save"
+#include "form.inc"
+  end subroutine
+
+  function numbered(first, count)
+    integer, intent(in) :: first, count
+    complex(real64) :: numbered(count)
+    integer :: i
+
+    numbered = [(cmplx(1000 * me + first + i, i, real64), i = 1, count)]
+  end function
+
+  ! The first form of each type is the plain one, whose outcome counts as right.
+  subroutine judge(number, stat, may_refuse, before, after)
+    integer, intent(in) :: number, stat
+    logical, intent(in) :: may_refuse
+    complex(real64), intent(in) :: before(:), after(:)
+    character(80) :: what
+    type(lf_error) :: error
+    integer :: type
+
+    write (what, "(3(a, i0))") "form ", form, " in call ", number, ", with stat ", stat
+    type = merge(2, 1, nint(aimag(before(1))) /= 0)
+    if (.not. known(number, type)) right(:, number, type) = after
+    known(number, type) = .true.
+    if (stat == LF_OK) then
+      call check(all(abs(after - right(:, number, type)) < 0.5), "right values: " // what)
+    else
+      error = lf_last_error()
+      call check(may_refuse .and. stat == LF_INVALID_ARGUMENT, trim(what) // ": " // error%message)
+      call check(all(abs(after - before) < 0.5), "unchanged values: " // what)
+    end if
+    call check(all(abs([plain, shifted, table, from_zero] - unset) < 0.5) &
+      .and. all(abs(waves - unset) < 0.5) .and. all(is_unset(sheet)) .and. all(is_unset(dynamic)) &
+      .and. all(is_unset([fixed, cells, pointed, sea%cells])), "untouched neighbours: " // what)
+  end subroutine
+
+  elemental logical function is_unset(one)
+    type(cell), intent(in) :: one
+
+    is_unset = all(abs([one%depth, one%salt, one%layers] - unset) < 0.5) &
+      .and. abs(one%wave - unset) < 0.5
+  end function
+end module
+
+program fortran_forms
+  use test_support
+  use test_forms
+  implicit none
+  type(column(n)), target :: water
+
+  call lf_join(job)
+  world = lf_world(job)
+  me = lf_rank(job)
+  call all_forms(water)
+  call lf_leave(job)
+end program
