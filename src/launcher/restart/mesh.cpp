@@ -18,6 +18,10 @@ using namespace std::chrono_literals;
 
 /// Fields: the address of each launcher, or nothing.
 constexpr const char* kDirectory = "directory";
+/// Before an address at which the sender now reaches that launcher.
+constexpr char kLiveMark = '+';
+/// At start-up the directory changes with every call.
+constexpr Duration kSpreadingPeriod = 500ms;
 
 constexpr Duration kShortestPause = 5ms;
 constexpr Duration kLongestPause = 250ms;
@@ -76,6 +80,7 @@ Mesh::News Mesh::advance(Time now) {
     callers_.push_back({std::move(caller), now});
   callers_.remove_if([&](Caller& caller) { return admit(caller, now, news); });
   for (int launcher = 0; launcher < party_.nodes; ++launcher) keep_calling(launcher, now, news);
+  spread_addresses(now);
   return news;
 }
 
@@ -128,13 +133,37 @@ void Mesh::read(int launcher, std::vector<Fields> messages, Time now, News& news
 
 void Mesh::learn_addresses(const Fields& directory, std::uint32_t sender_address) {
   for (int launcher = 0; launcher < party_.nodes; ++launcher) {
+    Peer& peer = peers_[launcher];
+    const std::string& entry = directory[launcher + 1];
+    const bool is_live = entry.starts_with(kLiveMark);
     in_addr address{};
-    if (launcher == party_.node || peers_[launcher].address != 0 ||
-        ::inet_aton(directory[launcher + 1].c_str(), &address) == 0) {
+    // A launcher that cannot be reached may have moved to where the sender reaches it.
+    if (launcher == party_.node || peer.is_reached || (peer.address != 0 && !is_live) ||
+        ::inet_aton(entry.c_str() + (is_live ? 1 : 0), &address) == 0) {
       continue;
     }
     // The sender's loopback is the sender's machine.
-    peers_[launcher].address = is_loopback(address.s_addr) ? sender_address : address.s_addr;
+    peer.address = is_loopback(address.s_addr) ? sender_address : address.s_addr;
+  }
+}
+
+Fields Mesh::directory() const {
+  Fields directory{kDirectory};
+  for (const Peer& each : peers_) {
+    directory.push_back(each.address == 0 ? "" : format_address(each.address));
+    if (each.is_reached) directory.back().insert(0, 1, kLiveMark);
+  }
+  return directory;
+}
+
+void Mesh::spread_addresses(Time now) {
+  if (now < next_spreading_) return;
+  next_spreading_ = now + kSpreadingPeriod;
+  Fields current = directory();
+  if (current == spread_directory_) return;
+  spread_directory_ = std::move(current);
+  for (Peer& peer : peers_) {
+    if (peer.outgoing) peer.outgoing->send(spread_directory_);
   }
 }
 
@@ -184,11 +213,7 @@ void Mesh::call(int launcher, Time now) {
   peer.next_call = now + kLongestCall + party_.nodes * kHandshakeShare;
   connection.send({message::kJoin, std::to_string(party_.node), party_.layout,
                    format_duration(party_.timeout)});
-  Fields directory{kDirectory};
-  for (const Peer& each : peers_) {
-    directory.push_back(each.address == 0 ? "" : format_address(each.address));
-  }
-  connection.send(directory);
+  connection.send(directory());
 }
 
 Time Mesh::deadline() const {

@@ -12,7 +12,7 @@ namespace landfall {
 /// Connects every launcher of a job with every other, so that no host is needed after start-up.
 ///
 /// Launcher I listens on the rendezvous port plus I. It sends on connections that it made, and
-/// reads those that others made. Each begins with the addresses that the caller knows. Lost ones
+/// reads those that others made. Each carries the addresses that the caller knows. Lost ones
 /// are made again, for as long as the launcher runs. Launcher 0 is also called by name, since it
 /// knows nobody if it returns at a new address.
 class Mesh {
@@ -59,6 +59,8 @@ class Mesh {
   bool admit(Caller& caller, Time now, News& news);
   void read(int launcher, std::vector<Fields> messages, Time now, News& news);
   void learn_addresses(const Fields& directory, std::uint32_t sender_address);
+  Fields directory() const;
+  void spread_addresses(Time now);
   void keep_calling(int launcher, Time now, News& news);
   bool can_call(int launcher) const;
   void call(int launcher, Time now);
@@ -70,6 +72,8 @@ class Mesh {
   Switchboard switchboard_;
   std::vector<Peer> peers_;
   std::list<Caller> callers_;
+  Fields spread_directory_;
+  Time next_spreading_;
   bool called_node_0_by_name_ = false;
   std::string node_0_trouble_ = "no answer";
 };
