@@ -14,4 +14,4 @@ add_library(landfall_launcher STATIC
   restart/attempt_line.cpp restart/checkpoint_service.cpp restart/mesh.cpp restart/restarter.cpp
   restart/standard_input.cpp)
 target_include_directories(landfall_launcher SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})
-target_link_libraries(landfall_launcher PUBLIC landfall_attempts PRIVATE OpenSSL::SSL)
+target_link_libraries(landfall_launcher PUBLIC landfall_attempts PRIVATE OpenSSL::SSL PkgConfig::ISAL)

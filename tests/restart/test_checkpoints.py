@@ -384,10 +384,12 @@ class Meeting(LaunchTest):
         job = self.launch_node(1, f"{self.OPTIONS} --startup-timeout 1s", "true")
         self.fails(job, f"cannot reach node 0 at 127.0.0.1:{self.port}", "refused")
 
-    def test_turns_strangers_away_and_takes_a_late_spare(self):
+    def test_turns_strangers_away_and_takes_a_spare_that_returns(self):
         steps = (SAVER, "save=1#0", "await_file=go", "barrier", "restore")
-        jobs = [self.launch_node(node, self.OPTIONS, *steps) for node in (0, 1)]
+        jobs = [self.launch_node(node, self.OPTIONS, *steps) for node in range(3)]
         jobs[0].await_text("saved")
+        jobs[2].process.terminate()
+        jobs.pop().finish()
         self.fails(self.launch_node(2, self.OPTIONS, "true", token="a guess"), "LANDFALL_TOKEN")
         self.fails(self.launch_node(2, "--nodes 3", "true"), "disagree", "--max-restarts 1")
         self.fails(self.launch_node(1, self.OPTIONS, "true"), "already in use")

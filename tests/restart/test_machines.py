@@ -187,5 +187,54 @@ class Names(MachinesTest):
             self.assertIn("restored 1 whole", self.succeeds(launcher))
 
 
+class Cuts(MachinesTest):
+    NODES, SPARES = 2, 0
+
+    def outlast_a_cut(self, script, seconds):
+        wait = "echo waiting; until [ -e go ]; do sleep 0.05; done"
+        for machine in (0, 1):
+            self.boot(machine, "--max-restarts 1", "sh", "-c", script.format(wait=wait))
+        self.await_text("waiting", 2)
+        self.cut(1)
+        time.sleep(seconds)
+        (self.folder / "go").touch()
+        self.heal(1)
+        for launcher in self.launchers.values():
+            self.assertNotIn("restart", self.succeeds(launcher))
+
+    def test_while_ranks_write_their_results_repeat_nothing(self):
+        self.outlast_a_cut(f"{BIN / 'saving_rank'} save=1; {{wait}}", 3.5)
+
+    def test_shorter_than_the_silence_cost_no_restart_before_ranks_join(self):
+        self.outlast_a_cut(f"{{wait}}; {BIN / 'saving_rank'}", 2.2)
+
+
+class Moves(MachinesTest):
+    NODES, SPARES = 4, 0
+
+    def test_of_two_launchers_at_once_lead_both_to_the_survivors(self):
+        def boot(machine):
+            self.boot(machine, "--max-restarts 1 --startup-timeout 30s", BIN / "saving_rank",
+                      "restore", "save=1#0", "await_error#0")
+        for machine in range(4):
+            boot(machine)
+        self.await_text("saved", 4)
+        # The survivors learn of the move only after the two have met.
+        self.point_name_at(8)
+        for machine in (1, 3):
+            self.signal_all(machine, signal.SIGSTOP)
+        for machine in (0, 2):
+            self.kill(machine)
+            ip(f"-n {self.name(machine)} address flush dev wire")
+            ip(f"-n {self.name(machine)} address add 10.20.30.{machine + 9}/24 dev wire")
+        for machine in (0, 2):
+            boot(machine)
+        time.sleep(1)
+        for machine in (1, 3):
+            self.signal_all(machine, signal.SIGCONT)
+        for launcher in self.launchers.values():
+            self.assertIn("restored 1 whole", self.succeeds(launcher))
+
+
 if __name__ == "__main__":
     main_in_a_sandbox()

@@ -21,6 +21,8 @@ constexpr Duration kIdleTick = 20ms;
 constexpr Duration kTurn = 300ms;
 /// Time for a launcher that is alive to be heard as it now is.
 constexpr Duration kSettling = 3s;
+/// TCP's back-off can make a shorter cut last until the silence limit. A new call then follows.
+constexpr Duration kCallingAgain = 2s;
 
 std::string describe_wait(const std::string& what, Duration wait) {
   return fmt::format("{} within {} (--startup-timeout)", what, format_duration(wait));
@@ -34,10 +36,11 @@ int place_in(const AttemptPlan& plan, int launcher) {
 }  // namespace
 
 AttemptAgreement::AttemptAgreement(const AttemptRules& rules, int launcher,
-                                   std::uint64_t incarnation, Time now)
+                                   std::uint64_t incarnation, std::uint64_t command, Time now)
     : rules_(rules), peers_(rules.places + rules.spares), last_advance_(now) {
   self_.launcher = launcher;
   self_.incarnation = incarnation;
+  self_.command = command;
 }
 
 bool AttemptAgreement::is_present(int launcher) const {
@@ -58,72 +61,146 @@ bool AttemptAgreement::may_restart() const {
   return self_.history.restarts < rules_.max_restarts && !self_.interrupted && !job_has_failed_;
 }
 
+bool AttemptAgreement::is_gone(const Member& member) const {
+  const Status& status = status_of(member.launcher);
+  return peers_[member.launcher].is_gone || is_final(status.phase) ||
+         status.incarnation != member.incarnation;
+}
+
+bool AttemptAgreement::is_over() const {
+  if (self_.phase != LauncherPhase::succeeded) return is_final(self_.phase);
+  return self_.is_leaving || self_.history.ballot < newest_ballot_ ||
+         awake_ - phase_since_ >= rules_.patience ||
+         std::ranges::all_of(last_members_, [&](const Member& each) { return is_gone(each); });
+}
+
 void AttemptAgreement::receive(Status status) {
-  if (status.launcher == self_.launcher || is_final(self_.phase)) return;
-  if (status.run != 0 && self_.run != 0 && status.run != self_.run) return;
+  if (status.launcher == self_.launcher || turn_away(status)) return;
   Peer& peer = peers_[status.launcher];
   const bool knew_it = peer.status && peer.status->incarnation == status.incarnation &&
                        !is_final(peer.status->phase);
-  if (self_.run == 0 && status.phase == LauncherPhase::running) self_.run = status.run;
-  if (status.caught_up && !is_final(status.phase) && self_.heard_of_run == 0) {
-    self_.heard_of_run = status.run;
-    has_news_ = true;
+  // It has run its first attempt since the two met, so it is not left over from an earlier run.
+  if (self_.run == 0 && knew_it && peer.status->run == 0 && status.history.ballot != 0) {
+    join_run(status.run, status.commands);
   }
-  if (status.run == self_.run) note_input(status.input);
-  peer.is_done |= status.phase == LauncherPhase::done && status.history.tag == plan_.tag;
   peer.heard_at = awake_;
   peer.is_gone = false;
-  heed_ending(peer.status.emplace(std::move(status)), knew_it);
+  const Status& news = peer.status.emplace(std::move(status));
+  if (is_final(self_.phase)) return;
+  remember_run(news);
+  note_fate(news);
+  if (news.run == self_.run) {
+    self_.input = std::max(self_.input, news.input);
+    newest_ballot_ = std::max(newest_ballot_, news.history.ballot);
+  }
+  heed_ending(news, knew_it);
+}
+
+/// Returns whether the sender belongs to another run.
+bool AttemptAgreement::turn_away(const Status& status) {
+  Peer& peer = peers_[status.launcher];
+  const bool has_run = status.run != 0;
+  peer.has_other_command = self_.run != 0 ? !has_run && !self_.commands.contains(status.command)
+                                          : has_run && !status.commands.contains(self_.command);
+  const bool has_other_run =
+      has_run && (self_.run != 0 ? status.run != self_.run : status.run == ended_run_);
+  if (!peer.has_other_command && !has_other_run) return false;
+  peer.is_gone = true;
+  if (self_.run != 0) return true;
+  peer.status.reset();
+  // Its machine will be free for this run once it has ended.
+  if (status.phase != LauncherPhase::running) waiting_since_ = awake_;
+  return true;
+}
+
+void AttemptAgreement::join_run(std::uint64_t run, const Commands& commands) {
+  has_news_ |= std::exchange(self_.run, run) != run;
+  self_.commands = commands;
+}
+
+void AttemptAgreement::remember_run(const Status& peer) {
+  if (peer.phase == LauncherPhase::succeeded || peer.phase == LauncherPhase::failed) {
+    if (peer.run == self_.heard_of_run) self_.heard_of_run = 0;
+    if (self_.run == 0 && peer.run != 0) ended_run_ = peer.run;
+    return;
+  }
+  // These keep no job going, and this launcher may be early for the next one.
+  if (peer.phase == LauncherPhase::left || peer.phase == LauncherPhase::done || peer.is_leaving)
+    return;
+  if (peer.caught_up && self_.heard_of_run == 0) {
+    self_.heard_of_run = peer.run;
+    has_news_ = true;
+  }
+}
+
+void AttemptAgreement::note_fate(const Status& status) {
+  const int place = place_in(plan_, status.launcher);
+  if (place < 0 || status.incarnation != plan_.members[place].incarnation ||
+      status.ballot <= plan_.members[place].ballot) {
+    return;
+  }
+  Fate& fate = peers_[status.launcher].fate;
+  const bool is_in = status.tag == plan_.tag && status.phase != LauncherPhase::idle;
+  const bool has_ended = status.phase == LauncherPhase::done || is_final(status.phase);
+  if (is_in && (!has_ended || fate != Fate::unknown)) return;
+  if (!is_in || status.history.tag != plan_.tag) {
+    fate = Fate::broken;
+  } else if (status.history.has_succeeded) {
+    fate = Fate::succeeded;
+  } else {
+    fate = status.history.ranks_have_left ? Fate::failed_after_leaving : Fate::broken;
+  }
 }
 
 void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
   // A launcher that has not seen the job run may belong to the next one.
-  const bool is_ours = self_.run != 0 && peer.run == self_.run;
-  if (is_ours && peer.interrupted && !self_.interrupted) {
+  const bool is_our_run = peer.run == self_.run ? self_.run != 0 || knew_it
+                                                : peer.tag != 0 && peer.tag == self_.history.tag;
+  if (!is_our_run) return;
+  if (peer.phase == LauncherPhase::left && knew_it && self_.phase == LauncherPhase::idle &&
+      !peer.cause.empty()) {
+    quitter_ = peer.launcher;
+  }
+  // One that has been replaced speaks only of an attempt that is past.
+  if (peer.ballot < newest_ballot_) return;
+  if (self_.run != 0 && peer.interrupted && !self_.interrupted) {
     self_.interrupted = has_news_ = true;
     if (self_.phase == LauncherPhase::idle) self_.cause = peer.cause;
   }
-  const bool job_is_over =
-      peer.phase == LauncherPhase::succeeded || peer.phase == LauncherPhase::failed;
-  if (job_is_over && peer.run == self_.heard_of_run) self_.heard_of_run = 0;
-  const bool has_ranks =
-      self_.phase == LauncherPhase::running || self_.phase == LauncherPhase::ending;
-  if (peer.phase == LauncherPhase::succeeded && is_ours) {
-    end(LauncherPhase::succeeded, "");
-  } else if (peer.phase == LauncherPhase::failed && (is_ours || knew_it)) {
-    job_has_failed_ = true;
-    has_ranks ? note_failure(peer.cause) : end(LauncherPhase::failed, peer.cause);
-  } else if (peer.phase == LauncherPhase::left && knew_it && self_.phase == LauncherPhase::idle) {
-    others_obstacle_ = peer.cause;
+  if (peer.phase != LauncherPhase::succeeded && peer.phase != LauncherPhase::failed) return;
+  job_has_failed_ = peer.phase == LauncherPhase::failed;
+  if (job_has_failed_ &&
+      (self_.phase == LauncherPhase::running || self_.phase == LauncherPhase::ending)) {
+    return note_failure(peer.cause);
   }
+  self_.ballot = std::max(self_.ballot, peer.ballot);
+  end(peer.phase, peer.cause);
 }
 
 void AttemptAgreement::note_gone(int launcher) { peers_[launcher].is_gone = true; }
 
 void AttemptAgreement::note_interrupt(const std::string& cause) {
-  if (is_final(self_.phase)) return;
-  const bool is_spare =
-      self_.phase == LauncherPhase::idle && std::ranges::any_of(peers_, [&](const Peer& peer) {
-        return peer.status && is_present(peer.status->launcher) &&
-               peer.status->phase == LauncherPhase::running &&
-               peer.status->history.tag != self_.history.tag;
-      });
-  if (is_spare) return end(LauncherPhase::left, "");
+  if (is_final(self_.phase)) return note_shutdown();
+  const bool has_ranks =
+      self_.phase == LauncherPhase::running || self_.phase == LauncherPhase::ending;
+  const bool has_returned = self_.heard_of_run != 0 && self_.phase == LauncherPhase::idle;
+  const bool is_spare = self_.history.ballot != 0 ? self_.history.ballot < newest_ballot_
+                                                  : self_.launcher >= rules_.places || has_returned;
+  if (is_spare && !has_ranks) return end(LauncherPhase::left, "");
   self_.interrupted = has_news_ = true;
-  if (self_.phase != LauncherPhase::running && self_.phase != LauncherPhase::ending)
-    end(LauncherPhase::failed, cause);
+  if (!has_ranks) end(LauncherPhase::failed, cause);
 }
 
 void AttemptAgreement::note_shutdown() {
-  is_shutting_down_ = true;
+  self_.is_leaving = has_news_ = true;
   if (self_.phase == LauncherPhase::accepted) end(LauncherPhase::left, "");
 }
 
 void AttemptAgreement::note_input(const InputDigest& input) {
-  if (input.bytes <= self_.input.bytes) return;
-  // The first bytes must be known at once. Later ones can wait for a heartbeat.
-  has_news_ |= self_.input.bytes == 0;
+  if (input <= self_.input) return;
+  // The next checkpoint may depend on these bytes, so they cannot wait for a heartbeat.
   self_.input = input;
+  has_news_ = true;
 }
 
 void AttemptAgreement::note_failure(const std::string& cause) {
@@ -138,22 +215,24 @@ void AttemptAgreement::note_reaped(Reaping reaping) {
   History& history = self_.history;
   if (reaping.stored.exists()) history.stored = reaping.stored;
   history.ranks_have_left = reaping.ranks_have_left;
-  history.has_bad_exit = reaping.has_bad_exit;
+  history.has_succeeded = self_.phase == LauncherPhase::running;
   if (reaping.blamed_place >= 0) {
     history.blamed_launcher = plan_.members.at(reaping.blamed_place).launcher;
   }
   self_.holdings = std::move(reaping.holdings);
-  enter(self_.phase == LauncherPhase::running ? LauncherPhase::done : LauncherPhase::idle);
+  enter(history.has_succeeded || history.ranks_have_left ? LauncherPhase::done
+                                                         : LauncherPhase::idle);
+  note_fate(self_);
 }
 
 void AttemptAgreement::enter(LauncherPhase phase) {
-  if (self_.phase != LauncherPhase::accepted && phase == LauncherPhase::idle)
+  if (self_.phase != LauncherPhase::accepted && phase != LauncherPhase::accepted)
     waiting_since_ = awake_;
   self_.phase = phase;
   self_.proposal.reset();
   phase_since_ = awake_;
   forget_prospects();
-  engines_watch_ = false;
+  progress_ = RankProgress::forming;
   has_news_ = true;
 }
 
@@ -175,7 +254,7 @@ void AttemptAgreement::advance(Time now) {
     before = self_.phase;
     step();
   } while (self_.phase != before && self_.phase != LauncherPhase::idle);
-  others_obstacle_.clear();
+  quitter_.reset();
 }
 
 void AttemptAgreement::step() {
@@ -183,8 +262,10 @@ void AttemptAgreement::step() {
     wait_as_idle();
   } else if (self_.phase == LauncherPhase::accepted) {
     await_members();
-  } else if (self_.phase == LauncherPhase::running || self_.phase == LauncherPhase::done) {
+  } else if (self_.phase == LauncherPhase::running) {
     watch_attempt();
+  } else if (self_.phase == LauncherPhase::done) {
+    await_outcome();
   }
 }
 
@@ -196,10 +277,8 @@ void AttemptAgreement::list_the_unheard() {
 }
 
 void AttemptAgreement::wait_as_idle() {
-  if (is_shutting_down_) return end(LauncherPhase::left, "");
+  if (self_.is_leaving) return end(LauncherPhase::left, "");
   catch_up();
-  // The job is finished, and a restart would repeat its end.
-  if (failed_only_after_leaving()) return end(LauncherPhase::failed, self_.cause);
   if (self_.history.ballot != 0 && self_.history.restarts >= rules_.max_restarts) {
     return end(LauncherPhase::failed, fmt::format("{}; no restart is left (--max-restarts {})",
                                                   self_.cause, rules_.max_restarts));
@@ -213,7 +292,7 @@ void AttemptAgreement::wait_as_idle() {
     const Status& status = status_of(launcher);
     if (status.phase == LauncherPhase::idle) idle.push_back(&status);
     others_are_busy |= status.phase != LauncherPhase::idle;
-    job_runs |= status.phase == LauncherPhase::running;
+    job_runs |= status.phase == LauncherPhase::running || status.phase == LauncherPhase::done;
     others_are_ending |= status.phase == LauncherPhase::ending;
   }
   if (job_runs || others_are_ending) waiting_since_ = awake_;
@@ -230,29 +309,23 @@ void AttemptAgreement::wait_as_idle() {
 
 void AttemptAgreement::catch_up() {
   int running = 0;
-  std::uint64_t tag = 0;
+  const Status* member = nullptr;
   for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
     const Status& peer = status_of(launcher);
     // This launcher gave up on a plan, but another heard all its members accept it.
     const auto started = std::ranges::find(abandoned_, peer.history.tag, &AttemptPlan::tag);
     if (started != abandoned_.end()) record_start(*started);
-    if (peer.phase != LauncherPhase::running || !is_present(launcher)) continue;
-    running = std::exchange(tag, peer.tag) == peer.tag ? running + 1 : 1;
+    const bool is_well = peer.phase == LauncherPhase::running ||
+                         (peer.phase == LauncherPhase::done && peer.history.has_succeeded);
+    if (!is_well || !is_present(launcher)) continue;
+    running = member != nullptr && member->tag == peer.tag ? running + 1 : 1;
+    member = &peer;
   }
   // All ran it after this launcher started, so a former self was in no later attempt.
   if (running < rules_.places) return;
+  if (member != nullptr) join_run(member->run, member->commands);
   self_.cause.clear();
   has_news_ |= !std::exchange(self_.caught_up, true);
-}
-
-bool AttemptAgreement::failed_only_after_leaving() const {
-  bool has_bad_exit = false;
-  for (const Member& member : last_members_) {
-    const History& history = status_of(member.launcher).history;
-    if (history.tag != self_.history.tag || !history.ranks_have_left) return false;
-    has_bad_exit |= history.has_bad_exit;
-  }
-  return has_bad_exit;
 }
 
 bool AttemptAgreement::accept_a_proposal() {
@@ -263,6 +336,7 @@ bool AttemptAgreement::accept_a_proposal() {
     const Member& seen = plan->members[place];
     if (seen.incarnation != self_.incarnation || seen.ballot != self_.ballot) continue;
     if (plan->restarts == 0 && self_.heard_of_run != 0) continue;
+    if (plan->run == ended_run_ || (self_.run != 0 && plan->run != self_.run)) continue;
     accept(*plan);
     return true;
   }
@@ -273,12 +347,16 @@ void AttemptAgreement::accept(const AttemptPlan& plan) {
   plan_ = plan;
   self_.ballot = plan.ballot;
   self_.tag = plan.tag;
-  for (Peer& peer : peers_) peer.is_done = false;
+  for (Peer& peer : peers_) peer.fate = Fate::unknown;
   enter(LauncherPhase::accepted);
 }
 
 void AttemptAgreement::try_to_plan(const std::vector<const Status*>& idle, bool others_are_busy) {
   Prospect prospect = plan_attempt(idle, rules_.places, rules_.spares, last_members_);
+  const bool is_first = prospect.plan && prospect.plan->restarts == 0;
+  if (is_first && !unmet_spares().empty()) {
+    prospect = {std::nullopt, name_all("spare launcher", unmet_spares()) + " did not join"};
+  }
   if (!prospect.is_loss || others_are_busy) {
     lost_since_.reset();
   } else if (!lost_since_) {
@@ -291,9 +369,12 @@ void AttemptAgreement::try_to_plan(const std::vector<const Status*>& idle, bool 
 
   AttemptPlan& plan = *prospect.plan;
   if (!plannable_since_) plannable_since_ = awake_;
-  // Those about to be idle are better members than spares. And a spare that has not called before
-  // the rendezvous host is lost would never be found.
-  const bool waits = others_are_busy || (plan.restarts == 0 && !self_.unheard.empty());
+  // Those about to be idle are better members than spares. And a spare should have met the others
+  // before they begin, to know that the run is its own.
+  const bool waits =
+      others_are_busy || (is_first && std::ranges::any_of(idle, [](const Status* each) {
+                            return !each->unheard.empty();
+                          }));
   // Members of the last attempt go first, since they know whom the plan replaces.
   const auto seniority = [&](int launcher) {
     return std::pair(status_of(launcher).history.ballot, -launcher);
@@ -307,14 +388,26 @@ void AttemptAgreement::try_to_plan(const std::vector<const Status*>& idle, bool 
   }
 }
 
+/// Any of them may be all that is left of a job under way, which must not begin again.
+std::vector<int> AttemptAgreement::unmet_spares() const {
+  std::vector<int> unmet;
+  for (int launcher = rules_.places; launcher < std::ssize(peers_); ++launcher) {
+    const Status& status = status_of(launcher);
+    if (status.incarnation == 0 || status.run != 0) unmet.push_back(launcher);
+  }
+  return unmet;
+}
+
 void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are_busy) {
   plannable_since_.reset();
   // Its own reason would now name the launcher that has just left, too.
-  if (!others_are_busy && !others_obstacle_.empty())
-    return end(LauncherPhase::left, others_obstacle_);
+  if (!others_are_busy && quitter_) {
+    self_.is_in_doubt = status_of(*quitter_).is_in_doubt;
+    return end(LauncherPhase::left, status_of(*quitter_).cause);
+  }
   if (awake_ - waiting_since_ >= rules_.patience) {
-    return give_up(prospect.is_loss ? prospect.obstacle
-                                    : describe_wait(prospect.obstacle, rules_.patience));
+    return prospect.is_loss ? give_up_after_loss(prospect.obstacle)
+                            : give_up(describe_wait(prospect.obstacle, rules_.patience));
   }
   if (!lost_since_) return;
   // A loss is certain once every launcher is gone, or has been heard well after it first showed.
@@ -323,13 +416,24 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
     if (launcher == self_.launcher || peer.is_gone) continue;
     if (!is_present(launcher) || peer.heard_at < *lost_since_ + kSettling) return;
   }
-  give_up(prospect.obstacle);
+  give_up_after_loss(prospect.obstacle);
+}
+
+Commands AttemptAgreement::first_commands() const {
+  Commands commands;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    // If all nodes have one command, a spare with another was meant for another run.
+    if (launcher >= rules_.places && commands.size() == 1) break;
+    commands.insert(status_of(launcher).command);
+  }
+  return commands;
 }
 
 void AttemptAgreement::propose(AttemptPlan plan, const std::vector<const Status*>& idle) {
   plan.tag = hash_of(self_.incarnation, plan.ballot);
-  plan.run = std::ranges::max(idle, {}, &Status::run)->run;
-  if (plan.run == 0) plan.run = plan.tag;
+  const Status* veteran = std::ranges::max(idle, {}, &Status::run);
+  plan.run = veteran->run != 0 ? veteran->run : plan.tag;
+  plan.commands = veteran->run != 0 ? veteran->commands : first_commands();
   const Status* witness = std::ranges::max(idle, {}, [&](const Status* each) {
     return std::tuple(!each->cause.empty(), each->history.ballot, each == &self_);
   });
@@ -338,7 +442,24 @@ void AttemptAgreement::propose(AttemptPlan plan, const std::vector<const Status*
   self_.proposal = std::move(plan);
 }
 
-void AttemptAgreement::give_up(const std::string& obstacle) {
+void AttemptAgreement::give_up_after_loss(const std::string& loss) {
+  std::vector<int> vanished = self_.unheard;
+  std::erase_if(vanished,
+                [&](int launcher) { return status_of(launcher).phase == LauncherPhase::left; });
+  if (std::ssize(vanished) < rules_.places) return give_up(loss);
+  self_.is_in_doubt = true;
+  give_up(name_all("launcher", vanished) +
+          " are gone with the checkpoint, and may have finished the job without this one");
+}
+
+void AttemptAgreement::give_up(std::string obstacle) {
+  const auto stranger = std::ranges::find_if(peers_, &Peer::has_other_command);
+  if (stranger != peers_.end()) {
+    obstacle += fmt::format(
+        "; launcher {} has another command line or working folder, and so "
+        "belongs to another run",
+        stranger - peers_.begin());
+  }
   end(LauncherPhase::left, self_.cause.empty()
                                ? obstacle
                                : fmt::format("{}; cannot restart: {}", self_.cause, obstacle));
@@ -371,7 +492,8 @@ void AttemptAgreement::record_start(AttemptPlan plan) {
   std::erase_if(abandoned_, [&](const AttemptPlan& each) { return each.ballot <= plan.ballot; });
   self_.history = {plan.ballot, plan.tag,   plan.restarts, place_in(plan, self_.launcher),
                    plan.base,   plan.faults};
-  self_.run = plan.run;
+  join_run(plan.run, plan.commands);
+  newest_ballot_ = std::max(newest_ballot_, plan.ballot);
   note_input(plan.input);
   self_.caught_up = has_news_ = true;
   if (self_.cause.empty()) self_.cause = "the attempt could not be started on every node";
@@ -379,21 +501,64 @@ void AttemptAgreement::record_start(AttemptPlan plan) {
 }
 
 void AttemptAgreement::watch_attempt() {
-  peers_[self_.launcher].is_done = self_.phase == LauncherPhase::done;
-  int done = 0;
   for (int place = 0; place < rules_.places; ++place) {
-    if (peers_[plan_.members[place].launcher].is_done) {
-      ++done;
-    } else if (const auto trouble = trouble_with(place)) {
-      self_.cause = *trouble;
-      return enter(self_.phase == LauncherPhase::done ? LauncherPhase::idle
-                                                      : LauncherPhase::ending);
+    const Member& member = plan_.members[place];
+    const Fate fate = peers_[member.launcher].fate;
+    if (fate == Fate::succeeded) continue;
+    const bool is_silent =
+        member.launcher != self_.launcher &&
+        awake_ - peers_[member.launcher].heard_at >= rules_.silence + kCallingAgain;
+    // To end ranks that have left would only spoil the results that they are writing.
+    const bool is_missed = is_gone(member) ? progress_ != RankProgress::left
+                                           : progress_ == RankProgress::forming && is_silent;
+    if (fate != Fate::unknown || is_missed ||
+        status_of(member.launcher).phase == LauncherPhase::ending) {
+      return note_failure(trouble_with(place));
     }
   }
-  if (done == rules_.places) end(LauncherPhase::succeeded, "");
+  if (newest_ballot_ > plan_.ballot) note_failure("the job has gone on without this node");
 }
 
-std::optional<std::string> AttemptAgreement::trouble_with(int place) const {
+void AttemptAgreement::await_outcome() {
+  std::map<Fate, int> first_places;
+  bool may_hear = false;
+  for (int place = 0; place < rules_.places; ++place) {
+    const Member& member = plan_.members[place];
+    const Fate fate = peers_[member.launcher].fate;
+    first_places.emplace(fate, place);
+    if (fate != Fate::unknown || is_gone(member)) continue;
+    const bool is_heard = is_present(member.launcher);
+    if (is_heard) waiting_since_ = awake_;
+    may_hear |= is_heard || (!self_.is_leaving && awake_ - waiting_since_ < rules_.patience);
+  }
+  const auto cause = [&](Fate fate) {
+    return self_.history.has_succeeded ? trouble_with(first_places.at(fate)) : self_.cause;
+  };
+  if (first_places.contains(Fate::broken)) {
+    end(LauncherPhase::idle, cause(Fate::broken));
+  } else if (newest_ballot_ > plan_.ballot) {
+    enter(LauncherPhase::idle);
+  } else if (!self_.history.has_succeeded && !may_restart()) {
+    enter(LauncherPhase::failed);
+  } else if (!self_.history.has_succeeded && self_.is_leaving) {
+    end(LauncherPhase::left, "");
+  } else if (may_hear) {
+    return;
+  } else if (!first_places.contains(Fate::unknown)) {
+    first_places.contains(Fate::failed_after_leaving)
+        ? end(LauncherPhase::failed, cause(Fate::failed_after_leaving))
+        : end(LauncherPhase::succeeded, "");
+  } else if (first_places.contains(Fate::failed_after_leaving)) {
+    // Not `failed`, which would end a restart that the missing may have had reason to begin.
+    end(LauncherPhase::left, cause(Fate::failed_after_leaving));
+  } else {
+    self_.is_in_doubt = true;
+    end(LauncherPhase::left,
+        cause(Fate::unknown) + "; the ranks here have finished, so the job is not run again");
+  }
+}
+
+std::string AttemptAgreement::trouble_with(int place) const {
   const Member& member = plan_.members[place];
   const Status& status = status_of(member.launcher);
   const bool is_in = status.tag == plan_.tag && (status.phase == LauncherPhase::accepted ||
@@ -403,7 +568,6 @@ std::optional<std::string> AttemptAgreement::trouble_with(int place) const {
     return fmt::format("the launcher of node {} is gone", place);
   }
   if (!is_in) return fmt::format("node {} has dropped out of the attempt", place);
-  if (is_present(member.launcher) || engines_watch_) return std::nullopt;
   return fmt::format("the launcher of node {} was silent for {}", place,
                      format_duration(rules_.silence));
 }

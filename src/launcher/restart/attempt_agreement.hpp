@@ -24,7 +24,13 @@ struct Reaping {
   std::string cause{};  ///< What has become known about a failure by now.
   int blamed_place = -1;
   bool ranks_have_left = false;  ///< All of them left the job in good order.
-  bool has_bad_exit = false;     ///< One of them ended by itself, and not with status 0.
+};
+
+/// How far the ranks on this machine are.
+enum class RankProgress {
+  forming,  ///< Some have yet to join a Job.
+  joined,   ///< Each is in a Job or has left it. Engines judge silence, and allow for congestion.
+  left,     ///< All have left, and need no other node unless they form another Job.
 };
 
 /// One launcher's part in deciding who runs each attempt, and from which checkpoint. It owns no
@@ -33,11 +39,15 @@ struct Reaping {
 /// Every launcher tells all others its Status. Any idle one may propose a plan. A member accepts it
 /// only if it is still as the plan's author saw it, and starts its ranks once all members have.
 ///
+/// An attempt has succeeded if all its members have. Another may follow only once a member is known
+/// to have failed before its ranks left, so no launcher restarts what another takes for finished.
+///
 /// The owner passes on what has happened, calls advance(), acts on status().phase, and sends
 /// take_announcement() to every launcher that it can reach.
 class AttemptAgreement {
  public:
-  AttemptAgreement(const AttemptRules& rules, int launcher, std::uint64_t incarnation, Time now);
+  AttemptAgreement(const AttemptRules& rules, int launcher, std::uint64_t incarnation,
+                   std::uint64_t command, Time now);
 
   /// Statuses of one sender come in order, and were made after this launcher started.
   void receive(Status status);
@@ -49,8 +59,7 @@ class AttemptAgreement {
   void note_shutdown();
 
   // About the attempt here, while the phase is `running` or `ending`.
-  /// While all ranks here are in a Job, the engines judge silence, and allow for congestion.
-  void note_engines_watching(bool watching) { engines_watch_ = watching; }
+  void note_progress(RankProgress progress) { progress_ = progress; }
   void note_input(const InputDigest& input);
   void note_failure(const std::string& cause);
   /// Its processes are all gone.
@@ -66,17 +75,28 @@ class AttemptAgreement {
   const AttemptPlan& plan() const { return plan_; }
   /// Whether a failure of the current attempt can lead to another.
   bool may_restart() const;
+  /// Whether the launcher may exit. After a success it stays until the other members know of it.
+  bool is_over() const;
 
  private:
+  /// What has become of a member's ranks in the current attempt.
+  enum class Fate { unknown, succeeded, failed_after_leaving, broken };
+
   struct Peer {
     std::optional<Status> status;
     Duration heard_at{};
     bool is_gone = false;
-    bool is_done = false;  ///< In the current attempt.
+    bool has_other_command = false;
+    Fate fate = Fate::unknown;
   };
 
   bool is_present(int launcher) const;
   const Status& status_of(int launcher) const;
+  bool is_gone(const Member& member) const;
+  bool turn_away(const Status& status);
+  void join_run(std::uint64_t run, const Commands& commands);
+  void remember_run(const Status& peer);
+  void note_fate(const Status& status);
   void heed_ending(const Status& peer, bool knew_it);
   void enter(LauncherPhase phase);
   void forget_prospects();
@@ -84,18 +104,21 @@ class AttemptAgreement {
 
   void step();
   void wait_as_idle();
-  bool failed_only_after_leaving() const;
   bool accept_a_proposal();
   void accept(const AttemptPlan& plan);
   void catch_up();
   void try_to_plan(const std::vector<const Status*>& idle, bool others_are_busy);
+  std::vector<int> unmet_spares() const;
   void wait_or_give_up(const Prospect& prospect, bool others_are_busy);
+  Commands first_commands() const;
   void propose(AttemptPlan plan, const std::vector<const Status*>& idle);
-  void give_up(const std::string& obstacle);
+  void give_up(std::string obstacle);
+  void give_up_after_loss(const std::string& loss);
   void await_members();
   void record_start(AttemptPlan plan);
   void watch_attempt();
-  std::optional<std::string> trouble_with(int place) const;
+  void await_outcome();
+  std::string trouble_with(int place) const;
   void list_the_unheard();
   Duration heartbeat_period() const;
 
@@ -105,17 +128,18 @@ class AttemptAgreement {
   std::vector<AttemptPlan> abandoned_;  ///< Accepted since the last start, and given up.
   std::vector<Member> last_members_;    ///< Of the last attempt that started here.
   std::vector<Peer> peers_;             ///< By launcher.
-  bool engines_watch_ = false;
+  std::uint32_t newest_ballot_ = 0;     ///< Of the attempts known to have started in this run.
+  std::uint64_t ended_run_ = 0;         ///< An earlier run, whose end this launcher has overheard.
+  RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
-  bool is_shutting_down_ = false;
-  std::string others_obstacle_;  ///< Why another launcher has just given up.
+  std::optional<int> quitter_;  ///< Another launcher, which has just given up.
 
   // Times count only while this launcher runs, so that its own pause makes nobody absent.
   Time last_advance_;
   Duration awake_{};
   Duration phase_since_{};
-  Duration waiting_since_{};  ///< For an attempt to start, here or elsewhere.
+  Duration waiting_since_{};  ///< For an attempt to start, or for news of its end.
   std::optional<Duration> plannable_since_;
   std::optional<Duration> lost_since_;
   Duration announced_at_{};

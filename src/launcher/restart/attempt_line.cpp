@@ -8,8 +8,8 @@
 namespace landfall {
 namespace {
 
-/// A gather needs everybody to have had the last one, so only one part or answer can be missing,
-/// with a `closed` and a `failed` after it.
+/// A gather needs everybody to have had the last one, so only the start, or one part or answer, can
+/// be missing, with a `closed` and a `failed` after it.
 constexpr std::size_t kMostMissing = 3;
 
 }  // namespace
@@ -18,10 +18,26 @@ AttemptLine::AttemptLine(AttemptPlan plan, int place, Duration timeout, Mesh* me
     : plan_(std::move(plan)),
       place_(place),
       mesh_(mesh),
-      own_messages_{{message::kStart, mesh != nullptr ? mesh->route() : ""}},
+      has_sent_part_(plan_.members.size()),
       received_(plan_.members.size()) {
   const auto places = static_cast<int>(plan_.members.size());
   if (place == 0) hub_.emplace(Party{.nodes = places, .layout = "", .timeout = timeout});
+}
+
+void AttemptLine::start() {
+  transmit({message::kStart, ""});
+  take({message::kStart, ""});
+}
+
+void AttemptLine::tell_hub(int place, const Fields& fields, Time now) {
+  hub_->receive(place, fields, now);
+  if (is_message(fields, message::kPart, 1)) has_sent_part_[place] = true;
+  if (std::ranges::count(has_sent_part_, false) == 0) has_sent_part_.flip();
+}
+
+void AttemptLine::take(Fields fields) {
+  if (is_message(fields, message::kStart, 1) && mesh_ != nullptr) fields[1] = mesh_->route();
+  own_messages_.push_back(std::move(fields));
 }
 
 void AttemptLine::deliver(int launcher, const Fields& envelope, Time now) {
@@ -32,9 +48,9 @@ void AttemptLine::deliver(int launcher, const Fields& envelope, Time now) {
   ++received_[place];
   Fields fields(envelope.begin() + 3, envelope.end());
   if (hub_) {
-    hub_->receive(place, fields, now);
+    tell_hub(place, fields, now);
   } else {
-    own_messages_.push_back(std::move(fields));
+    take(std::move(fields));
   }
 }
 
@@ -51,14 +67,18 @@ Time AttemptLine::deadline() const {
 }
 
 std::vector<Fields> AttemptLine::advance(Time now) {
-  if (hub_) hub_->check_deadline(now);
+  if (hub_ && now >= hub_->deadline()) {
+    late_place_ =
+        static_cast<int>(std::ranges::find(has_sent_part_, false) - has_sent_part_.begin());
+    hub_->check_deadline(now);
+  }
   broadcast();
   return std::exchange(own_messages_, {});
 }
 
 void AttemptLine::send(const Fields& fields) {
   if (!hub_) return transmit(fields);
-  hub_->receive(0, fields, clock_now());
+  tell_hub(0, fields, clock_now());
   broadcast();
 }
 

@@ -18,10 +18,15 @@ class AttemptLine final : public Rendezvous {
   /// `mesh` is null if this is the job's only launcher.
   AttemptLine(AttemptPlan plan, int place, Duration timeout, Mesh* mesh);
 
+  /// Node 0 lets all nodes start their ranks.
+  void start();
   /// Ignores what belongs to another attempt.
   void deliver(int launcher, const Fields& envelope, Time now);
   /// A new connection must carry what the old one may have lost.
   void repeat_for(int launcher);
+
+  /// The first node whose ranks did not join in time, or -1. Only node 0 knows.
+  int late_place() const { return late_place_; }
 
   Time deadline() const override;
   std::vector<Fields> advance(Time now) override;
@@ -30,6 +35,8 @@ class AttemptLine final : public Rendezvous {
 
  private:
   bool talks_to(int place) const { return (place == 0) != (place_ == 0); }
+  void tell_hub(int place, const Fields& fields, Time now);
+  void take(Fields fields);
   void transmit(const Fields& fields);
   void broadcast();
 
@@ -37,6 +44,8 @@ class AttemptLine final : public Rendezvous {
   int place_;
   Mesh* mesh_;
   std::optional<Hub> hub_;
+  std::vector<bool> has_sent_part_;  ///< By place, in the current gather.
+  int late_place_ = -1;
   std::vector<Fields> own_messages_;
   std::uint64_t sent_ = 0;
   std::deque<Fields> recent_;

@@ -189,8 +189,7 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   plan.restarts = latest.ballot == 0 ? 0 : latest.restarts + 1;
   plan.base = base;
   plan.faults = faults;
-  plan.input =
-      std::ranges::max(idle, {}, [](const Status* each) { return each->input.bytes; })->input;
+  plan.input = std::ranges::max(idle, {}, &Status::input)->input;
   for (const Status* each : assign_places(chosen, base)) {
     plan.members.push_back({each->launcher, each->incarnation, each->ballot});
   }

@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <filesystem>
+#include <future>
 #include <random>
+#include <thread>
 
 #include "base/clock.hpp"
+#include "base/hash.hpp"
 #include "base/log.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/attempt_line.hpp"
@@ -18,13 +22,39 @@ using namespace std::chrono_literals;
 
 /// Fields: an encoded Status.
 constexpr const char* kStatusMessage = "status";
-constexpr Duration kFreeingPoll = 2ms;
+/// While other threads free memory, check the input or print.
+constexpr Duration kWorkPoll = 2ms;
 /// A machine that shuts down signals all its processes within this time, in any order.
 constexpr Duration kShutdownSpread = 1s;
 
 std::uint64_t draw_incarnation() {
   std::random_device source;
   return std::uniform_int_distribution<std::uint64_t>(1)(source);
+}
+
+std::uint64_t hash_command(const Launch& launch) {
+  std::error_code ignored;  // A folder that has been removed has no name.
+  return hash_text(pack(launch.command),
+                   hash_text(std::filesystem::current_path(ignored).native()));
+}
+
+/// A reader that is behind must not stop the heartbeats, nor keep the launcher from exiting.
+std::future<void> log_in_background(std::string line) {
+  std::packaged_task<void()> task([line = std::move(line)] { log_line("{}", line); });
+  std::future<void> is_written = task.get_future();
+  std::thread(std::move(task)).detach();
+  return is_written;
+}
+
+RankProgress progress_of(const Launch& launch, const Outcome& outcome) {
+  int in_a_job = 0;
+  for (int rank = launch.first_rank(); rank < launch.end_rank(); ++rank) {
+    in_a_job += outcome.is_in_a_job(rank) ? 1 : 0;
+  }
+  const int ranks = launch.end_rank() - launch.first_rank();
+  if (in_a_job < ranks && !outcome.all_ranks_have_left(ranks - in_a_job))
+    return RankProgress::forming;
+  return in_a_job > 0 ? RankProgress::joined : RankProgress::left;
 }
 
 /// A launcher that runs all nodes is the only member, and needs no spare.
@@ -51,8 +81,10 @@ class Restarter {
         loop_(loop),
         signals_(signals),
         rules_(rules_for(launch, settings)),
-        agreement_(rules_, launch.seat ? launch.seat->node : 0, draw_incarnation(), clock_now()),
-        checkpoints_(launch.layout, rules_.places) {
+        agreement_(rules_, launch.seat ? launch.seat->node : 0, draw_incarnation(),
+                   hash_command(launch), clock_now()),
+        checkpoints_(launch.layout, rules_.places),
+        input_(settings.startup_timeout) {
     if (!meeting) return;
     const Party party{
         .node = agreement_.status().launcher,
@@ -64,7 +96,7 @@ class Restarter {
   }
 
   int run() {
-    for (advance(clock_now()); !is_final(phase()); advance(clock_now())) wait();
+    for (advance(clock_now()); !agreement_.is_over(); advance(clock_now())) wait();
     if (mesh_) mesh_->finish();
     return conclude();
   }
@@ -79,6 +111,8 @@ class Restarter {
     Launch launch;
     AttemptLine line;
     Supervisor supervisor;
+    bool holds_start = false;  ///< For the input's check and the line about the restart.
+    std::future<void> line_is_written;
     bool is_reaped = false;
     Time cancels_at = kNever;  ///< A rank was interrupted, but not this launcher so far.
   };
@@ -89,8 +123,9 @@ class Restarter {
   void wait() {
     Time deadline = std::min(agreement_.deadline(), mesh_ ? mesh_->deadline() : kNever);
     if (!attempt_) return loop_.wait({signals_.fd()}, deadline);
-    deadline = std::min(deadline, attempt_->is_reaped ? clock_now() + kFreeingPoll
-                                                      : attempt_->supervisor.deadline());
+    if (attempt_->is_reaped || attempt_->holds_start)
+      deadline = std::min(deadline, clock_now() + kWorkPoll);
+    if (!attempt_->is_reaped) deadline = std::min(deadline, attempt_->supervisor.deadline());
     loop_.wait({signals_.fd(), attempt_->supervisor.fd()}, deadline);
   }
 
@@ -149,40 +184,51 @@ class Restarter {
   void begin_attempt(Time now) {
     const AttemptPlan& plan = agreement_.plan();
     const int place = agreement_.status().history.place;
-    if (plan.restarts > 0 && place == 0) {
-      log_line("restart {} of {} from {}: {}", plan.restarts, rules_.max_restarts,
-               plan.base.exists() ? fmt::format("step {}", plan.base.step) : "the beginning",
-               plan.news);
-    }
     attempt_.emplace(*this, plan, place);
+    if (plan.restarts > 0 && place == 0) {
+      attempt_->line_is_written = log_in_background(
+          fmt::format("restart {} of {} from {}: {}", plan.restarts, rules_.max_restarts,
+                      plan.base.exists() ? fmt::format("step {}", plan.base.step) : "the beginning",
+                      plan.news));
+    }
     checkpoints_.begin_attempt(plan, attempt_->launch);
-    if (place == 0) repeat_input();
+    if (place == 0) {
+      attempt_->supervisor.set_input(input_.begin_attempt(agreement_.status().input));
+      attempt_->holds_start = true;
+    }
     for (const auto& [launcher, fields] : std::exchange(early_, {})) {
       attempt_->line.deliver(launcher, fields, now);
     }
   }
 
-  void repeat_input() try {
-    attempt_->supervisor.set_input(input_.begin_attempt(agreement_.status().input));
-  } catch (const Error& error) {
-    attempt_->supervisor.fail(error.what());
-    agreement_.note_interrupt(error.what());
+  void serve_node_0() {
+    const std::future<void>& line = attempt_->line_is_written;
+    if (line.valid() && line.wait_for(0s) != std::future_status::ready) return;
+    const StandardInput::State input = input_.state();
+    if (!input.trouble.empty()) {
+      attempt_->supervisor.fail(input.trouble);
+      if (!agreement_.status().interrupted) agreement_.note_interrupt(input.trouble);
+    } else if (input.is_checked) {
+      agreement_.note_input(input.digest);
+      if (std::exchange(attempt_->holds_start, false)) attempt_->line.start();
+    }
   }
 
   void supervise(Time now) {
     Supervisor& supervisor = attempt_->supervisor;
     const Outcome& outcome = supervisor.outcome();
     if (!attempt_->is_reaped) supervisor.advance(now);
+    if (agreement_.status().history.place == 0) serve_node_0();
     const bool may_cancel =
         outcome.a_rank_was_interrupted() && interrupt_ == 0 && !agreement_.status().interrupted;
     if (may_cancel) {
       attempt_->cancels_at = std::min(attempt_->cancels_at, now + (mesh_ ? kShutdownSpread : 0s));
       if (now >= attempt_->cancels_at) agreement_.note_interrupt(outcome.cause());
     }
-    agreement_.note_input(input_.digest());
+    if (const int late = attempt_->line.late_place(); late >= 0) supervisor.outcome().blame(late);
     if (outcome.failed()) agreement_.note_failure(outcome.cause());
     const int ranks = attempt_->launch.end_rank() - attempt_->launch.first_rank();
-    agreement_.note_engines_watching(outcome.all_ranks_are_in_a_job(ranks));
+    agreement_.note_progress(progress_of(attempt_->launch, outcome));
     if (!supervisor.is_over()) return;
 
     if (!std::exchange(attempt_->is_reaped, true)) checkpoints_.end_attempt();
@@ -194,8 +240,7 @@ class Restarter {
                             .holdings = ledger.holdings(),
                             .cause = outcome.cause(),
                             .blamed_place = mesh_ ? outcome.blamed_node() : -1,
-                            .ranks_have_left = outcome.all_ranks_have_left(ranks),
-                            .has_bad_exit = outcome.has_bad_exit()});
+                            .ranks_have_left = outcome.all_ranks_have_left(ranks)});
     attempt_.reset();
   }
 
@@ -205,6 +250,8 @@ class Restarter {
     if (status.cause.empty()) {
       log_line("this launcher leaves after {}; the others go on if they can",
                signal_name(interrupt_));
+    } else if (status.is_in_doubt) {
+      log_line("the job's outcome is unknown here: {}", status.cause);
     } else if (const auto trouble = mesh_ ? mesh_->trouble_reaching_node_0() : "";
                !trouble.empty() && status.run == 0 && interrupt_ == 0) {
       log_line("job failed: {}; {}", status.cause, trouble);

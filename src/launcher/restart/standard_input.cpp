@@ -2,26 +2,33 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <isa-l/crc64.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <array>
 #include <climits>
 
 #include "base/clock.hpp"
-#include "base/hash.hpp"
+#include "base/format.hpp"
 #include "base/waiting.hpp"
 
 namespace landfall {
 namespace {
 
-constexpr std::size_t kDigestedBytes = std::size_t{1} << 20;
 constexpr std::size_t kRecordedMebibytes = 256;
+constexpr std::size_t kRecordedBytes = kRecordedMebibytes << 20;
 constexpr std::size_t kChunkBytes = PIPE_BUF;
-/// A launcher's input has been waiting since it started. A longer wait would count as silence.
-constexpr Duration kLongestWait = std::chrono::seconds(1);
+constexpr std::size_t kFileChunkBytes = std::size_t{1} << 18;
+
+void extend(InputDigest& digest, std::string_view bytes) {
+  digest.bytes += bytes.size();
+  digest.hash = crc64_ecma_refl(digest.hash, reinterpret_cast<const unsigned char*>(bytes.data()),
+                                bytes.size());
+}
 
 std::array<Fd, 2> open_pipe() {
   std::array<int, 2> ends{};
@@ -37,98 +44,125 @@ ssize_t peek_pipe(int pipe, const std::array<Fd, 2>& scratch, std::string& into)
 
 }  // namespace
 
-StandardInput::StandardInput() {
+StandardInput::StandardInput(Duration patience) : patience_(patience) {
   struct stat status {};
   checked(::fstat(STDIN_FILENO, &status), "examine the standard input");
   if (S_ISFIFO(status.st_mode)) kind_ = Kind::pipe;
   if (kind_ == Kind::pipe) scratch_ = open_pipe();
   if (S_ISSOCK(status.st_mode)) kind_ = Kind::socket;
-  if (!S_ISREG(status.st_mode)) return;
+  const bool is_dev_null = S_ISCHR(status.st_mode) && status.st_rdev == makedev(1, 3);
+  if (!S_ISREG(status.st_mode) && !is_dev_null) return;
   kind_ = Kind::file;
   start_ = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
 }
 
 int StandardInput::begin_attempt(const InputDigest& earlier) {
-  const std::string first = beginning(earlier.bytes);
-  if (has_overflowed_) {
-    throw Error(Code::startup, fmt::format("cannot repeat the standard input, a stream of more "
-                                           "than {} MiB; redirect it from a file",
-                                           kRecordedMebibytes));
-  }
-  if (first.size() != earlier.bytes || hash_text(first) != earlier.hash) {
-    throw Error(Code::startup,
-                "the standard input of the launcher that now runs node 0 is not the one that rank "
-                "0 had before; give every launcher the same");
-  }
-  if (kind_ == Kind::file) {
-    if (digest().bytes == 0) add_to_digest(beginning(kDigestedBytes));
+  Fd feeders_end;
+  if (kind_ == Kind::file && start_ >= 0) {
     checked(::lseek(STDIN_FILENO, start_, SEEK_SET), "rewind the standard input");
+  } else if (kind_ == Kind::pipe || kind_ == Kind::socket) {
+    auto [out, in] = open_pipe();
+    // A pipe of one page is writable only when it is empty, which shows that rank 0 has read it.
+    checked(::fcntl(in.get(), F_SETPIPE_SZ, kChunkBytes), "size a pipe");
+    ranks_end_ = std::move(out);
+    feeders_end = std::move(in);
   }
-  if (kind_ == Kind::file || kind_ == Kind::device) return STDIN_FILENO;
-
-  auto [out, in] = open_pipe();
-  // A pipe of one page is writable only when it is empty, which shows that rank 0 has read it.
-  checked(::fcntl(in.get(), F_SETPIPE_SZ, kChunkBytes), "size a pipe");
-  ranks_end_ = std::move(out);
+  publish({});
   stop_ = Fd(checked(::eventfd(0, EFD_CLOEXEC), "open an eventfd"));
-  feeder_ = std::thread(&StandardInput::feed, this, std::move(in));
-  return ranks_end_.get();
+  server_ = std::thread(&StandardInput::serve, this, earlier, std::move(feeders_end));
+  return ranks_end_.get() >= 0 ? ranks_end_.get() : STDIN_FILENO;
 }
 
 void StandardInput::end_attempt() {
-  if (!feeder_.joinable()) return;
+  if (!server_.joinable()) return;
   ::eventfd_write(stop_.get(), 1);
-  feeder_.join();
+  server_.join();
   stop_ = Fd();
   ranks_end_ = Fd();
 }
 
-InputDigest StandardInput::digest() const {
-  const std::scoped_lock lock(digest_mutex_);
-  return digest_;
+StandardInput::State StandardInput::state() const {
+  const std::scoped_lock lock(state_mutex_);
+  return state_;
 }
 
-void StandardInput::add_to_digest(std::string_view bytes) {
-  const std::scoped_lock lock(digest_mutex_);
-  bytes = bytes.substr(0, kDigestedBytes - digest_.bytes);
-  digest_ = {digest_.bytes + bytes.size(), hash_text(bytes, digest_.hash)};
+void StandardInput::publish(State state) {
+  const std::scoped_lock lock(state_mutex_);
+  state_ = std::move(state);
 }
 
-std::string StandardInput::beginning(std::size_t bytes) {
-  if (kind_ == Kind::device) return "";
-  if (kind_ == Kind::file) {
-    std::string text(std::min(bytes, kDigestedBytes), '\0');
-    text.resize(std::max<ssize_t>(::pread(STDIN_FILENO, text.data(), text.size(), start_), 0));
-    return text;
+bool StandardInput::is_stopped() const { return wait_readable(stop_, clock_now()); }
+
+void StandardInput::serve(const InputDigest& earlier, Fd pipe) {
+  const bool is_stream = pipe.get() >= 0;
+  if (is_stream && std::max(earlier.bytes, seen_.bytes) > kRecordedBytes) {
+    return publish({.trouble = fmt::format("cannot repeat the standard input, a stream of more "
+                                           "than {} MiB; redirect it from a file",
+                                           kRecordedMebibytes)});
   }
-  const Time deadline = clock_now() + kLongestWait;
-  while (!has_overflowed_ && record_.size() < bytes && !record_more(deadline).empty()) continue;
-  return record_.substr(0, bytes);
+  if (is_stream ? check_stream(earlier)
+                : (kind_ == Kind::file ? check_file(earlier) : earlier.bytes == 0)) {
+    publish({true, seen_});
+    if (!is_stream || feed(earlier, pipe)) return;
+  }
+  const bool has_stalled = is_stream && !seen_.has_ended && seen_.bytes < earlier.bytes;
+  publish({.trouble = fmt::format(
+               "the standard input of the launcher that now runs node 0 is not the one that rank "
+               "0 had before{}; give every launcher the same",
+               has_stalled ? fmt::format(": after {} of its {} bytes, no more came within {} "
+                                         "(--startup-timeout)",
+                                         seen_.bytes, earlier.bytes, format_duration(patience_))
+                           : "")});
+  // Rank 0 must not take this for the end of its input.
+  wait_readable(stop_, kNever);
+}
+
+bool StandardInput::check_file(const InputDigest& earlier) {
+  std::string chunk(kFileChunkBytes, '\0');
+  for (seen_ = {}; !seen_.has_ended;) {
+    if (is_stopped() || (seen_.bytes == earlier.bytes && seen_.hash != earlier.hash)) return false;
+    const std::size_t most = seen_.bytes < earlier.bytes ? earlier.bytes - seen_.bytes : SIZE_MAX;
+    const ssize_t count = ::pread(STDIN_FILENO, chunk.data(), std::min(most, chunk.size()),
+                                  start_ + static_cast<off_t>(seen_.bytes));
+    seen_.has_ended = count <= 0;
+    if (count > 0) extend(seen_, std::string_view(chunk).substr(0, count));
+  }
+  return earlier.has_ended ? seen_ == earlier : seen_.bytes >= earlier.bytes;
+}
+
+bool StandardInput::check_stream(const InputDigest& earlier) {
+  while (seen_.bytes < earlier.bytes) {
+    if (record_more(clock_now() + patience_).empty()) return false;
+  }
+  InputDigest beginning;
+  extend(beginning, std::string_view(record_).substr(0, earlier.bytes));
+  return beginning.hash == earlier.hash && (!earlier.has_ended || seen_.bytes == earlier.bytes);
 }
 
 std::string StandardInput::record_more(Time deadline) {
   std::string chunk(kChunkBytes, '\0');
   if (peeked_ > 0 && ::read(STDIN_FILENO, chunk.data(), std::exchange(peeked_, 0)) < 0) return "";
-  if (!wait_any_readable({STDIN_FILENO, stop_.get()}, deadline) ||
-      !wait_any_readable({STDIN_FILENO}, clock_now())) {
+  if (seen_.has_ended || !wait_any_readable({STDIN_FILENO, stop_.get()}, deadline) || is_stopped())
     return "";
-  }
   const ssize_t count = kind_ == Kind::pipe
                             ? peek_pipe(STDIN_FILENO, scratch_, chunk)
                             : ::recv(STDIN_FILENO, chunk.data(), chunk.size(), MSG_PEEK);
   peeked_ = std::max<ssize_t>(count, 0);
   chunk.resize(peeked_);
-  add_to_digest(chunk);
-  has_overflowed_ |= record_.size() + chunk.size() > kRecordedMebibytes << 20;
+  seen_.has_ended = chunk.empty();
+  extend(seen_, chunk);
   record_ += chunk;
-  if (has_overflowed_) std::string().swap(record_);
+  if (seen_.bytes > kRecordedBytes) std::string().swap(record_);
   return chunk;
 }
 
-void StandardInput::feed(Fd pipe) {
-  if (!deliver(record_, pipe)) return;
-  for (std::string chunk = record_more(kNever); !chunk.empty() && deliver(chunk, pipe);) {
-    chunk = record_more(kNever);
+bool StandardInput::feed(const InputDigest& earlier, const Fd& pipe) {
+  if (!deliver(record_, pipe)) return true;
+  for (;;) {
+    const std::string chunk = record_more(kNever);
+    if (earlier.has_ended && !chunk.empty()) return false;
+    publish({true, seen_});
+    if (chunk.empty() || !deliver(chunk, pipe)) return true;
   }
 }
 

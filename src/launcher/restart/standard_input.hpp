@@ -17,44 +17,55 @@ namespace landfall {
 /// is recorded. A device, such as a terminal, is passed on as it is.
 class StandardInput {
  public:
-  StandardInput();
+  struct State {
+    bool is_checked = false;  ///< It is what rank 0 had before, as far as that is known.
+    InputDigest digest{};     ///< Of what rank 0 may have read so far, once it is checked.
+    std::string trouble{};    ///< Why the job cannot go on with this input.
+  };
+
+  /// `patience` is for a stream that stalls before it has given what rank 0 had before.
+  explicit StandardInput(Duration patience);
   StandardInput(const StandardInput&) = delete;
   StandardInput& operator=(const StandardInput&) = delete;
   ~StandardInput() { end_attempt(); }
 
-  /// Returns the descriptor for rank 0. Throws Error(Code::startup) unless its bytes begin as
-  /// `earlier` says, which another launcher may have measured.
+  /// Returns the descriptor for rank 0. A thread checks the input against `earlier`, which another
+  /// launcher may have measured, and then feeds a stream to rank 0.
   int begin_attempt(const InputDigest& earlier);
   void end_attempt();
-  /// Of what rank 0 may have read so far.
-  InputDigest digest() const;
+  State state() const;
 
  private:
   enum class Kind { device, file, pipe, socket };
 
-  /// The first `bytes` of the input, or fewer if there are no more.
-  std::string beginning(std::size_t bytes);
-  void add_to_digest(std::string_view bytes);
+  void serve(const InputDigest& earlier, Fd pipe);
+  /// These return whether the input is the same, unless the attempt ends first.
+  bool check_file(const InputDigest& earlier);
+  bool check_stream(const InputDigest& earlier);
   /// Records the stream's next bytes and returns them, or nothing at its end or the deadline. They
   /// leave the stream only at the next call, so input that no rank reads stays for other programs.
   std::string record_more(Time deadline);
-  void feed(Fd pipe);
+  /// Returns false if the stream goes on where it had ended before.
+  bool feed(const InputDigest& earlier, const Fd& pipe);
   /// Returns whether rank 0 has read them all.
   bool deliver(std::string_view bytes, const Fd& pipe) const;
+  bool is_stopped() const;
+  void publish(State state);
 
+  Duration patience_;
   Kind kind_ = Kind::device;
   off_t start_ = 0;            ///< In a file.
   std::array<Fd, 2> scratch_;  ///< A pipe, through which to peek at one.
   Fd ranks_end_;
   Fd stop_;
-  std::thread feeder_;
-  // The feeder's, while it runs.
-  std::string record_;
+  std::thread server_;
+  // The server's, while it runs.
+  InputDigest seen_;
+  std::string record_;  ///< Empty once the stream has outgrown it.
   std::size_t peeked_ = 0;
-  bool has_overflowed_ = false;
 
-  mutable std::mutex digest_mutex_;
-  InputDigest digest_;
+  mutable std::mutex state_mutex_;
+  State state_;
 };
 
 }  // namespace landfall

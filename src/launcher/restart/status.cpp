@@ -9,15 +9,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointId, ballot, job, sequence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobName, command, counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, successor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, id, own_place, places)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, has_ended, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, restarts, members, base, input,
-                                   faults, news)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, commands, ballot, tag, restarts, members, base,
+                                   input, faults, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored, faults,
-                                   ranks_have_left, has_bad_exit, blamed_launcher)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, ballot, tag,
-                                   caught_up, heard_of_run, interrupted, history, input, holdings,
-                                   unheard, cause)
+                                   has_succeeded, ranks_have_left, blamed_launcher)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, command, commands, phase,
+                                   ballot, tag, caught_up, heard_of_run, interrupted, is_leaving,
+                                   is_in_doubt, history, input, holdings, unheard, cause)
 
 namespace {
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -49,10 +50,14 @@ struct Holding {
   std::vector<int> places;  ///< Those whose pieces are all here.
 };
 
-/// How the standard input that rank 0 was given begins.
+/// What rank 0 may have read of its standard input. The greater tells more.
 struct InputDigest {
   std::uint64_t bytes = 0;
+  bool has_ended = false;
   std::uint64_t hash = 0;
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
+  auto operator<=>(const InputDigest&) const = default;
 };
 
 /// A launcher as a plan's author saw it. If it has changed since, it refuses the plan.
@@ -65,9 +70,14 @@ struct Member {
 /// By launcher, how many attempts failed on its machine.
 using Faults = std::map<int, int>;
 
+/// Hashes of a launcher's command line and working folder. A launcher that returns has one of those
+/// that the run began with, and any other belongs to another run.
+using Commands = std::set<std::uint64_t>;
+
 /// A proposed attempt.
 struct AttemptPlan {
   std::uint64_t run = 0;  ///< Tells this job from the next one at the same address.
+  Commands commands;
   std::uint32_t ballot = 0;
   std::uint64_t tag = 0;  ///< Rival plans may share a ballot, but not this.
   int restarts = 0;
@@ -87,10 +97,9 @@ struct History {
   /// The newest checkpoint that the attempt's ranks here stored in full, or else its base. No newer
   /// one can have been confirmed in it. Meaningful once the launcher is idle.
   Checkpoint stored;
-  Faults faults{};  ///< Of the attempts before it.
-  // As in Reaping.
-  bool ranks_have_left = false;
-  bool has_bad_exit = false;
+  Faults faults{};               ///< Of the attempts before it.
+  bool has_succeeded = false;    ///< The ranks here exited with 0, before any failure.
+  bool ranks_have_left = false;  ///< As in Reaping.
   int blamed_launcher = -1;
 };
 
@@ -99,7 +108,7 @@ enum class LauncherPhase {
   accepted,  ///< Waits for the plan's other members to accept it.
   running,
   ending,  ///< The attempt has failed, and its processes are being ended.
-  done,    ///< The ranks here have succeeded, but others may still fail.
+  done,    ///< The ranks here have succeeded, or failed after leaving. The others decide the rest.
   // The launcher exits.
   succeeded,
   failed,
@@ -113,8 +122,10 @@ struct Status {
   int launcher = 0;
   std::uint64_t incarnation = 0;  ///< Drawn when the launcher starts.
   std::uint64_t run = 0;          ///< 0 until it has seen the job run.
+  std::uint64_t command = 0;
+  Commands commands;  ///< Of its run.
   LauncherPhase phase = LauncherPhase::idle;
-  // Of the last plan that it accepted.
+  // Of the last plan that it accepted. The ballot also says which attempt its ending is about.
   std::uint32_t ballot = 0;
   std::uint64_t tag = 0;
   /// It has forgotten no attempt that matters: it was in one, or has watched one run.
@@ -123,6 +134,8 @@ struct Status {
   /// remember it are gone.
   std::uint64_t heard_of_run = 0;
   bool interrupted = false;  ///< A signal has ruled out further attempts.
+  bool is_leaving = false;   ///< Its machine is going away.
+  bool is_in_doubt = false;  ///< It has left a job that may have succeeded.
   History history;
   InputDigest input;  ///< The longest that it has heard of.
   std::vector<Holding> holdings;

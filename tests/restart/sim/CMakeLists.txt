@@ -32,7 +32,7 @@ plant_in_launcher(no_quorum_of_memory "P8: (began|restored)" planner.cpp
 plant_in_launcher(spares_may_begin "P8: began afresh" planner.cpp
                   "each->launcher >= places" "false")
 plant_in_launcher(a_met_job_is_forgotten "P8: began afresh" attempt_agreement.cpp
-                  "self_.heard_of_run = status.run" "self_.heard_of_run = 0")
+                  "self_.heard_of_run = peer.run" "self_.heard_of_run = 0")
 plant_in_launcher(newest_counts_as_confirmed "P8: a job that could" planner.cpp
                   "history.stored.id < base.id" "history.stored.id > base.id")
 plant_in_launcher(lost_pieces_go_unnoticed "P8: .* not whole" planner.cpp
@@ -44,7 +44,12 @@ plant_in_launcher(stale_plans_are_accepted P8 attempt_agreement.cpp
                   "plan->tag == self_.tag")
 plant_in_launcher(stored_counts_as_confirmed "P8: a job that could" ledger.cpp
                   "stored_ = checkpoint" "confirm((stored_ = checkpoint).id)")
-plant_in_launcher(one_node_decides_success "outcome|progress" attempt_agreement.cpp
-                  "done == rules_.places" "done >= 0 && self_.history.restarts > 0")
+plant_in_launcher(one_node_decides_success outcome attempt_agreement.cpp
+                  "fate = Fate::succeeded" "for (Peer& each : peers_) each.fate = Fate::succeeded")
+plant_in_launcher(silence_restarts_a_finished_job "finished|runs" attempt_agreement.cpp
+                  "emplace(fate, place)"
+                  "emplace(is_present(member.launcher) || fate != Fate::unknown ? fate : Fate::broken, place)")
+plant_in_launcher(any_failure_is_obeyed runs attempt_agreement.cpp
+                  "if (!is_our_run)" "if (!is_our_run && !(knew_it && peer.phase == LauncherPhase::failed))")
 plant_in_launcher(one_restart_too_many limit attempt_agreement.cpp
                   "restarts >= rules_.max_restarts" "restarts > rules_.max_restarts")

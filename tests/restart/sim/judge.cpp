@@ -7,6 +7,7 @@ namespace restart_sim {
 
 int Judge::on_join() {
   if (--attempts_left_ < 0) throw Violation("limit: more attempts ran than were allowed");
+  if (have_left_) throw Violation("finished: a job that all ranks had left ran again");
   return ++newest_attempt_;
 }
 
@@ -36,8 +37,13 @@ void Judge::on_read(const std::vector<State>& by_rank) const {
   throw Violation("P8: restored state " + std::to_string(state) + " after state " + confirmed);
 }
 
+void Judge::on_node_succeeded(int attempt) {
+  require_newest(attempt);
+  --nodes_at_work_;
+}
+
 void Judge::on_launcher_success() const {
-  if (!has_finished_) throw Violation("outcome: a launcher succeeded before the ranks had");
+  if (nodes_at_work_ > 0) throw Violation("outcome: a launcher succeeded before the ranks had");
 }
 
 }  // namespace restart_sim

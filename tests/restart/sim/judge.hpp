@@ -21,7 +21,7 @@ inline constexpr State kGarbage = UINT64_MAX;
 
 class Judge {
  public:
-  explicit Judge(int max_restarts) : attempts_left_(max_restarts + 1) {}
+  Judge(int nodes, int max_restarts) : nodes_at_work_(nodes), attempts_left_(max_restarts + 1) {}
 
   /// All ranks of an attempt have met. Returns its number.
   int on_join();
@@ -30,18 +30,23 @@ class Judge {
   void on_confirmed(int attempt, State state);
   /// What each rank has read, before the restore commits.
   void on_read(const std::vector<State>& by_rank) const;
-  void on_ranks_finished() { has_finished_ = true; }
+  /// All ranks have left the job. They may still have work to do.
+  void on_ranks_left() { have_left_ = true; }
+  /// The ranks of one node have done that work, and exited with 0.
+  void on_node_succeeded(int attempt);
   void on_launcher_success() const;
+  bool have_ranks_left() const { return have_left_; }
 
  private:
   void require_newest(int attempt) const;
 
+  int nodes_at_work_;
   int attempts_left_;
   int newest_attempt_ = 0;
   State last_state_ = kBeginning;
   /// The last confirmed state, and those of later calls that have not been abandoned.
   std::set<State> allowed_{kBeginning};
-  bool has_finished_ = false;
+  bool have_left_ = false;
 };
 
 }  // namespace restart_sim

@@ -66,6 +66,7 @@ void Program::communicate(std::uint64_t last_step) {
   const auto all_have = [&](std::uint64_t Rank::*count) {
     return std::ranges::count(ranks_, sequence_, count) == std::ssize(ranks_);
   };
+  if (has_finished_) return;
   if (!has_joined()) {
     attempt_ = judge_.on_join();
     const State base = read_base();
@@ -79,11 +80,12 @@ void Program::communicate(std::uint64_t last_step) {
     begin_checkpoint(judge_.on_checkpoint_call(attempt_));
   } else if (all_have(&Rank::confirmed)) {
     has_finished_ = true;
-    judge_.on_ranks_finished();
+    judge_.on_ranks_left();
   }
 }
 
 void Program::compute(int place, Dice& dice) {
+  if (nodes_[place].ledger == nullptr) return;
   landfall::Ledger& ledger = *nodes_[place].ledger;
   const landfall::CheckpointId id{plan_.ballot, 1, sequence_};
   for (int rank = layout_.first_rank(place); rank < layout_.first_rank(place + 1); ++rank) {

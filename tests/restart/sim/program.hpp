@@ -22,6 +22,7 @@ class Program {
 
   void start(int place, int machine, landfall::Ledger& ledger);
   void kill(int place) { nodes_[place].ledger = nullptr; }
+  void exit_well() { judge_.on_node_succeeded(attempt_); }
 
   /// The machines by place, or nothing unless every node's ranks are alive.
   std::vector<int> machines() const;

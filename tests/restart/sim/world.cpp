@@ -36,7 +36,7 @@ struct Launcher {
   Program* program = nullptr;  ///< While its ranks run here.
   Time stuck_since = kNever;
   Time reaped_at = kNever;
-  bool has_crashed = false;  ///< A rank here did. If the job must succeed, it had not left yet.
+  Time works_until = kNever;  ///< After the ranks have left.
 };
 
 struct Machine {
@@ -44,6 +44,7 @@ struct Machine {
   Time paused_until;
   Time boots_at = kNever;
   bool has_input = false;
+  int run = 0;  ///< Which of the runs in turn its launcher belongs to.
 };
 
 std::string draw_layout(Dice& dice) {
@@ -65,10 +66,11 @@ class World {
         count_(rules_.places + rules_.spares),
         machines_(count_),
         links_(count_ * count_),
-        judge_(rules_.max_restarts),
+        judges_(dice_.chance(0.3) ? 2 : 1, Judge(rules_.places, rules_.max_restarts)),
         faults_left_(1 + dice_.below(10)),
         mean_gap_(dice_.chance(0.5) ? 600ms : 4s),
-        slow_share_(dice_.chance(0.5) ? 0 : 0.2 * dice_.fraction()) {
+        slow_share_(dice_.chance(0.5) ? 0 : 0.2 * dice_.fraction()),
+        work_(dice_.chance(0.5) ? 0s : 8s) {
     for (Machine& machine : machines_) machine.boots_at = now_ + dice_.up_to(500ms);
     next_fault_ = now_ + 500ms + dice_.up_to(3s);
   }
@@ -84,9 +86,10 @@ class World {
       for (auto& [tag, program] : programs_) {
         if (can_communicate(program)) program.communicate(last_step());
       }
-      for (int index = 0; index < count_; ++index) run_machine(index);
+      for (int index = 0; index < count_ && !is_new_job_; ++index) run_machine(index);
     }
-    if (must_succeed_ && !result_.succeeded) throw Violation("P8: a job that could go on did not");
+    if (must_succeed_ && !result_.succeeded && !has_lost_results_)
+      throw Violation("P8: a job that could go on did not");
     result_.attempts = static_cast<int>(programs_.size());
     return result_;
   }
@@ -126,8 +129,12 @@ class World {
     if (now_ >= machine.boots_at) {
       trace("{} boots", index);
       machine.boots_at = kNever;
+      // Only its command tells the next run from a launcher that returns to an unfinished job.
+      const std::uint64_t command = must_succeed_ ? 0 : machine.run;
+      const std::uint64_t incarnation = dice_.next();
+      runs_[incarnation] = machine.run;
       machine.launcher = std::make_unique<Launcher>(
-          Launcher{{rules_, index, dice_.next(), now_}, {layout_, rules_.places}});
+          Launcher{{rules_, index, incarnation, command, now_}, {layout_, rules_.places}});
     }
     if (!machine.launcher || now_ < machine.paused_until) return;
     Launcher& launcher = *machine.launcher;
@@ -138,10 +145,12 @@ class World {
       for (; !queue.empty() && queue.front().due <= now_; queue.pop_front()) {
         const auto& status = queue.front().status;
         status ? agreement.receive(*status) : agreement.note_gone(from);
-        if (status && !is_final(status->phase) && veterans_.contains(status->incarnation)) {
+        if (status && !is_final(status->phase) && status->phase != LauncherPhase::done &&
+            veterans_.contains(status->incarnation) && runs_[status->incarnation] == machine.run) {
           informed_.insert(agreement.status().incarnation);
         }
-        if (status && status->phase == LauncherPhase::succeeded) {
+        if (status &&
+            (status->phase == LauncherPhase::succeeded || status->phase == LauncherPhase::failed)) {
           informed_.erase(agreement.status().incarnation);
         }
         machine.has_input = true;
@@ -161,39 +170,77 @@ class World {
   }
 
   void act_on_phase(int index, LauncherPhase before) {
-    Launcher& launcher = *machines_[index].launcher;
+    Machine& machine = machines_[index];
+    Launcher& launcher = *machine.launcher;
+    Judge& judge = judges_[machine.run];
     const Status& status = launcher.agreement.status();
+    if (status.run != 0) {
+      const bool is_mixed =
+          std::ranges::any_of(status.commands, [&](auto each) { return each != status.command; });
+      // A launcher that never saw its run begin cannot be told from one of the next.
+      const int named = run_names_.try_emplace(status.run, newest_run_in(launcher)).first->second;
+      if (named < machine.run && !is_mixed)
+        throw Violation("runs: a launcher took an earlier run for its own");
+      is_new_job_ |= named != machine.run;
+      if (is_new_job_) return;
+    }
     if (status.phase != before) {
       trace("{} enters phase {} with ballot {}, stored step {}: {}", index,
             static_cast<int>(status.phase), status.ballot, status.history.stored.step,
             status.cause);
     }
-    if (is_final(status.phase)) {
-      if (status.phase == LauncherPhase::succeeded) judge_.on_launcher_success();
-      result_.succeeded |= status.phase == LauncherPhase::succeeded;
-      return lose_memory(index, true);
+    if (status.phase == LauncherPhase::succeeded) {
+      judge.on_launcher_success();
+      result_.succeeded |= machine.run == 0;
+    }
+    // No signal is sent that would end the job, so only its own ranks can make it fail.
+    if (status.phase == LauncherPhase::failed && !started_runs_.contains(machine.run)) {
+      throw Violation("runs: a launcher took another run's failure for its own");
+    }
+    if (launcher.agreement.is_over()) {
+      lose_memory(index, true);
+      if (machine.run + 1 < std::ssize(judges_)) {
+        ++machine.run;
+        machine.boots_at = now_ + dice_.up_to(100ms);
+      }
+      return;
     }
     if (launcher.program != nullptr ||
         (status.phase != LauncherPhase::running && status.phase != LauncherPhase::ending)) {
       return;
     }
     const landfall::AttemptPlan& plan = launcher.agreement.plan();
-    // If all the job's own nodes are new and have met none that ran it, the user has begun a new
-    // job.
-    is_new_job_ = has_joined_once() && std::ranges::all_of(plan.members, [&](const auto& member) {
-                    return member.launcher < rules_.places &&
-                           !veterans_.contains(member.incarnation) &&
-                           !accepted_informed_.contains(member.incarnation);
+    // If all launchers are new and have met none that ran the job, the user has begun a new one.
+    const auto is_veteran = [&](std::uint64_t incarnation) {
+      return veterans_.contains(incarnation) && runs_[incarnation] == machine.run;
+    };
+    is_new_job_ = std::ranges::any_of(veterans_, is_veteran) &&
+                  std::ranges::all_of(plan.members,
+                                      [&](const auto& member) {
+                                        return member.launcher < rules_.places &&
+                                               !is_veteran(member.incarnation) &&
+                                               !accepted_informed_.contains(member.incarnation);
+                                      }) &&
+                  std::ranges::none_of(machines_, [&](const Machine& each) {
+                    return each.launcher &&
+                           is_veteran(each.launcher->agreement.status().incarnation) &&
+                           !is_final(each.launcher->agreement.status().phase);
                   });
+    started_runs_.insert(machine.run);
     launcher.program =
-        &programs_.try_emplace(plan.tag, layout_, plan, judge_, contents_).first->second;
+        &programs_.try_emplace(plan.tag, layout_, plan, judge, contents_).first->second;
     launcher.ledger.begin_attempt(status.history.place);
     launcher.program->start(status.history.place, index, launcher.ledger);
-    launcher.stuck_since = launcher.reaped_at = kNever;
-    launcher.has_crashed = false;
+    launcher.stuck_since = launcher.reaped_at = launcher.works_until = kNever;
   }
 
-  bool has_joined_once() const { return !veterans_.empty(); }
+  int newest_run_in(const Launcher& launcher) {
+    int run = 0;
+    for (const auto& member : launcher.agreement.plan().members) {
+      run = std::max(run, runs_[member.incarnation]);
+    }
+    return run;
+  }
 
   void run_ranks(Machine& machine) {
     Launcher& launcher = *machine.launcher;
@@ -202,29 +249,40 @@ class World {
     const int place = agreement.status().history.place;
     if (launcher.reaped_at == kNever) {
       if (program.has_joined()) veterans_.insert(agreement.status().incarnation);
-      agreement.note_engines_watching(program.has_joined());
+      using enum landfall::RankProgress;
+      agreement.note_progress(program.has_finished() ? left
+                              : program.has_joined() ? joined
+                                                     : forming);
       program.compute(place, dice_);
       const bool is_stuck = program.has_joined() && !can_communicate(program);
       launcher.stuck_since = is_stuck ? std::min(launcher.stuck_since, now_) : kNever;
       if (is_stuck && !program.has_finished() && now_ > launcher.stuck_since + kSilence) {
-        agreement.note_failure("a node was silent");
-        machine.has_input = true;
+        fail_ranks(machine, "a node was silent");
+      }
+      if (program.has_finished() && launcher.works_until == kNever) {
+        launcher.works_until = now_ + dice_.up_to(work_);
       }
       const bool is_ending = agreement.status().phase == LauncherPhase::ending;
-      if (!(is_ending || program.has_finished()) || dice_.chance(0.5)) return;
+      if (!(is_ending || now_ >= launcher.works_until) || dice_.chance(0.5)) return;
+      if (!is_ending) program.exit_well();
       program.kill(place);
       launcher.reaped_at = now_ + dice_.up_to(dice_.chance(0.05) ? 5s : 100ms);
     }
     if (now_ < launcher.reaped_at) return;
     launcher.ledger.end_attempt();
     // Ranks may blame anybody.
-    agreement.note_reaped(
-        {.stored = launcher.ledger.stored(),
-         .holdings = launcher.ledger.holdings(),
-         .blamed_place = dice_.below(rules_.places + 1) - 1,
-         .ranks_have_left = program.has_finished() && !(must_succeed_ && launcher.has_crashed),
-         .has_bad_exit = launcher.has_crashed});
+    agreement.note_reaped({.stored = launcher.ledger.stored(),
+                           .holdings = launcher.ledger.holdings(),
+                           .blamed_place = dice_.below(rules_.places + 1) - 1,
+                           .ranks_have_left = program.has_finished()});
     launcher.program = nullptr;
+    machine.has_input = true;
+  }
+
+  static void fail_ranks(Machine& machine, const std::string& cause) {
+    Launcher& launcher = *machine.launcher;
+    launcher.agreement.note_failure(cause);
+    launcher.program->kill(launcher.agreement.status().history.place);
     machine.has_input = true;
   }
 
@@ -267,9 +325,9 @@ class World {
     ++result_.faults;
     calm_from_ = std::max(calm_from_, until);
     if (kind == 0 && machine.launcher->program != nullptr) {
-      machine.launcher->agreement.note_failure("a rank crashed");
-      machine.launcher->has_crashed = true;
-      machine.has_input = true;
+      if (!must_succeed_ || !machine.launcher->program->has_finished()) {
+        fail_ranks(machine, "a rank crashed");
+      }
     } else if (kind == 1) {
       machine.paused_until = until;
     } else if (kind == 2) {
@@ -278,6 +336,9 @@ class World {
     } else if (kind == 3) {
       cut(until, [&](int, int) { return dice_.chance(0.2); });
     } else if (kind >= 4) {
+      const Status& status = machine.launcher->agreement.status();
+      has_lost_results_ |= judges_[0].have_ranks_left() && programs_.contains(status.history.tag) &&
+                           programs_.at(status.history.tag).has_finished();
       if (kind == 4 && dice_.chance(0.5)) announce_shutdown(victim);
       lose_memory(victim, kind == 4);
       whole_since_ = kNever;
@@ -295,7 +356,9 @@ class World {
     if (launcher.program != nullptr) {
       agreement.note_failure("interrupted");
       launcher.ledger.end_attempt();
-      agreement.note_reaped({launcher.ledger.stored(), launcher.ledger.holdings()});
+      agreement.note_reaped({.stored = launcher.ledger.stored(),
+                             .holdings = launcher.ledger.holdings(),
+                             .ranks_have_left = launcher.program->has_finished()});
     }
     agreement.advance(now_);
     send(index, std::make_shared<Status>(agreement.status()));
@@ -319,20 +382,25 @@ class World {
   int count_;
   std::vector<Machine> machines_;
   std::vector<Link> links_;
-  Judge judge_;
+  std::vector<Judge> judges_;               ///< By run.
+  std::map<std::uint64_t, int> runs_;       ///< By incarnation.
+  std::map<std::uint64_t, int> run_names_;  ///< By what the launchers call them.
+  std::set<int> started_runs_;
   Contents contents_;
   std::map<std::uint64_t, Program> programs_;  ///< By their plan's tag.
   std::set<std::uint64_t> veterans_;           ///< The incarnations whose ranks have joined a job.
-  std::set<std::uint64_t> informed_;  ///< Those that have heard a veteran, and of no success.
+  std::set<std::uint64_t> informed_;  ///< Those that have heard a veteran, and of no ending.
   std::set<std::uint64_t> accepted_informed_;  ///< And have accepted a plan since.
   int faults_left_;
   Duration mean_gap_;
   double slow_share_;
+  Duration work_;  ///< The most that ranks take after leaving.
   Time now_;
   Time next_fault_;
   Time calm_from_;
   Time whole_since_ = kNever;
   bool is_new_job_ = false;
+  bool has_lost_results_ = false;  ///< A member lost its memory after the ranks had left.
   Result result_;
 };
 

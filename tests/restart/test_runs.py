@@ -1,0 +1,258 @@
+"""How the launchers of one run begin and end it, and keep it apart from the next."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import subprocess
+import time
+
+from harness import BIN, LANDFALL, LaunchTest, main, wait_for
+
+SAVER = str(BIN / "saving_rank")
+# Longer than the silence limit, and than a first attempt waits for launchers to meet.
+PAUSE = 4
+
+
+def await_file(name):
+    return f"until [ -e {name} ]; do sleep 0.05; done"
+
+
+class RunTest(LaunchTest):
+    PAIR = "--nodes 2 --max-restarts 2"
+    TRIO = PAIR + " --spare-nodes 1"
+
+    def node(self, node, options, script, **keywords):
+        meeting = f"--node-rank {node} --rendezvous 127.0.0.1:{self.port}"
+        return self.launch(f"{options} {meeting}", "sh", "-c", script, **keywords,
+                           env={"LANDFALL_TOKEN": "open sesame", "LANDFALL_MACHINE": str(node)})
+
+    def signal_machine(self, node, number):
+        for pid in self.processes(machine=node):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def lose(self, node, job):
+        job.process.kill()
+        wait_for(lambda: not self.processes(machine=node), "the machine's end")
+
+    def touch(self, name):
+        (self.folder / name).touch()
+
+
+class Endings(RunTest):
+    WRITES = (f"{SAVER} restore save=1 || exit; [ $LANDFALL_RANK = 1 ] && exit; echo writing; "
+              + await_file("go"))
+
+    def start_writing(self, options, count):
+        jobs = [self.node(node, options, self.WRITES) for node in range(count)]
+        jobs[0].await_text("writing")
+        wait_for(lambda: len(self.processes(machine=1)) == 2, "the end of node 1's processes")
+        return jobs
+
+    def test_a_node_that_pauses_after_leaving_is_awaited(self):
+        jobs = self.start_writing(self.TRIO, 3)
+        self.signal_machine(0, signal.SIGSTOP)
+        time.sleep(PAUSE)
+        self.touch("go")
+        self.signal_machine(0, signal.SIGCONT)
+        for job in jobs:
+            self.assertNotIn("restart", self.succeeds(job))
+
+    def test_a_job_that_may_have_finished_keeps_its_checkpoint_from_the_next_run(self):
+        first, second = self.start_writing(self.PAIR, 2)
+        self.lose(0, first)
+        self.touch("go")
+        early = self.node(0, self.PAIR, self.WRITES)
+        self.assertEqual(second.finish(), 1, second.text)
+        self.assertIn("outcome is unknown", second.text)
+        for job in (early, self.node(1, self.PAIR, self.WRITES)):
+            self.assertIn("restored nothing", self.succeeds(job))
+
+    def test_a_launcher_that_missed_the_end_does_not_call_it_a_failure(self):
+        script = f"{SAVER} save=1 await_error"
+        jobs = [self.node(node, "--nodes 3 --spare-nodes 1 --max-restarts 1", script)
+                for node in range(4)]
+        jobs[2].await_text("saved")
+        # To launcher 2 this is as if the others had finished while it was cut off.
+        for node in (0, 1, 3):
+            self.signal_machine(node, signal.SIGSTOP)
+        for node in (0, 1, 3):
+            self.signal_machine(node, signal.SIGKILL)
+        self.assertEqual(jobs[2].finish(), 1)
+        self.assertRegex(jobs[2].text, "outcome is unknown.*may have finished the job")
+
+
+class Successors(RunTest):
+    def test_take_no_failure_from_the_run_before(self):
+        # One command for both runs, so that only their order tells them apart.
+        script = (f"[ -e again$LANDFALL_RANK ] && exec {SAVER} say=second; "
+                  f"{SAVER} barrier raise=9@1 await_file=go#1 barrier")
+        options = "--nodes 2 --max-restarts 1 --grace 1m"
+        old = [self.node(node, options, script) for node in (0, 1)]
+        self.fails(old[1], "no restart is left")
+        self.touch("again1")
+        early = self.node(1, options, script)
+        time.sleep(1)
+        self.touch("go")
+        self.fails(old[0], "no restart is left")
+        self.touch("again0")
+        for job in (self.node(0, options, script), early):
+            self.assertIn("second", self.succeeds(job))
+
+    def test_start_after_sigterm_for_the_run_before(self):
+        script = (f"[ -e again ] && exec {SAVER}; {SAVER} save=1 await_error; "
+                  f"[ $LANDFALL_RANK = 1 ] && {await_file('go')}; exit 1")
+        options = self.PAIR + " --grace 1m --startup-timeout 20s"
+        old = [self.node(node, options, script) for node in (0, 1)]
+        for job in old:
+            job.await_text("saved")
+        for job in reversed(old):
+            job.process.terminate()
+        old[0].finish()
+        self.touch("again")
+        early = self.node(0, options, script)
+        time.sleep(1)
+        self.touch("go")
+        old[1].finish()
+        for job in (self.node(1, options, script), early):
+            self.succeeds(job)
+
+    def member(self, node, options, number):
+        return self.node(node, options + " --startup-timeout 5s",
+                         f"{SAVER} say=member{number} await_error#0")
+
+    def test_with_another_command_replace_no_lost_launcher(self):
+        first, second = (self.member(node, self.PAIR, 1) for node in (0, 1))
+        second.await_text("member1")
+        self.lose(1, second)
+        stranger = self.member(1, self.PAIR, 2)
+        self.fails(first, "launcher 1 has another command line")
+        self.assertNotIn("member", stranger.text)
+        stranger.process.terminate()
+        stranger.finish()
+
+    def test_take_no_spare_that_is_left_from_the_run_before(self):
+        first, second, stranger = (self.member(node, self.TRIO, number)
+                                   for node, number in enumerate((2, 2, 1)))
+        second.await_text("member2")
+        self.lose(1, second)
+        self.fails(first, "no spare is left")
+        stranger.process.terminate()
+        stranger.finish()
+        self.assertNotIn("member", stranger.text)
+
+
+class Beginnings(RunTest):
+    def test_wait_for_a_paused_spare_which_may_hold_the_job(self):
+        def start(node):
+            return self.node(node, self.TRIO, f"{SAVER} restore save=1 await_error")
+        first, second, spare = map(start, range(3))
+        first.await_text("saved")
+        self.lose(0, first)
+        spare.await_text("saved")
+        self.lose(1, second)
+        self.signal_machine(2, signal.SIGSTOP)
+        returned = [start(node) for node in (0, 1)]
+        time.sleep(PAUSE)
+        texts = [job.text for job in returned]
+        for node in range(3):
+            self.signal_machine(node, signal.SIGKILL)
+        wait_for(lambda: not self.processes(), "the end")
+        self.assertEqual(texts, ["", ""])
+
+    def test_name_a_spare_that_never_joins(self):
+        for job in [self.node(node, self.TRIO + " --startup-timeout 4s", "true")
+                    for node in (0, 1)]:
+            self.fails(job, "spare launcher 2 did not join within 4s")
+
+
+class Inputs(RunTest):
+    TEXT = "1\n" * 600_000
+
+    def source(self, kind, text):
+        path = self.folder / f"input{len(self.started)}"
+        path.write_text(text)
+        if kind == "file":
+            return self.enterContext(path.open())
+        script = f"head -c 70000; {await_file('lost')}; sleep 1.5; cat" if kind == "slow" else "cat"
+        writer = subprocess.Popen(["sh", "-c", script], stdin=self.enterContext(path.open()),
+                                  stdout=subprocess.PIPE, cwd=self.folder)
+        self.addCleanup(writer.wait)
+        return self.enterContext(writer.stdout)
+
+    def move_node_0(self, first, spares):
+        script = f"cat > got$LANDFALL_RANK && {SAVER} save=1#0 await_error#0 say=finished"
+        jobs = [self.node(node, self.TRIO, script, stdin=self.source(*each))
+                for node, each in enumerate((first, ("file", ""), spares))]
+        jobs[0].await_text("saved")
+        time.sleep(0.5)
+        self.lose(0, jobs[0])
+        self.touch("lost")
+        return jobs[1:]
+
+    def is_refused(self, first, spares):
+        for kind in ("file", "pipe"):
+            with self.subTest(kind):
+                jobs = self.move_node_0((kind, first), (kind, spares))
+                for job in jobs:
+                    job.finish()
+                for job in jobs:
+                    self.fails(job, "standard input", "give every launcher the same")
+                    self.assertNotIn("finished", job.text)
+
+    def test_that_goes_on_is_refused(self):
+        self.is_refused("one\n", "one\ntwo\n")
+
+    def test_that_differs_at_its_end_is_refused(self):
+        self.is_refused(self.TEXT + "1", self.TEXT + "2")
+
+    def test_that_comes_slowly_is_awaited(self):
+        for job in self.move_node_0(("pipe", self.TEXT), ("slow", self.TEXT)):
+            self.succeeds(job)
+        self.assertTrue((self.folder / "got0").read_text() == self.TEXT)
+
+
+class Troubles(RunTest):
+    def test_a_machine_whose_ranks_hang_before_they_join_is_replaced(self):
+        script = (f"[ $LANDFALL_MACHINE$LANDFALL_RESTARTS = 11 ] && exec sleep 600; "
+                  f"{SAVER} restore save=1 raise=9@1#0 barrier")
+        jobs = [self.node(node, self.TRIO + " --startup-timeout 5s", script) for node in range(3)]
+        for job in jobs:
+            self.succeeds(job)
+        self.assertRegex(jobs[0].text, "restart 2 .* launcher 2 replaces launcher 1")
+
+    def test_a_spare_that_is_interrupted_between_attempts_leaves_alone(self):
+        script = (f"{SAVER} save=1 raise=9@1#0 barrier && exit; echo failed; "
+                  f"[ $LANDFALL_RANK = 0 ] && {await_file('go')}; exit 1")
+        *members, spare = (self.node(node, self.TRIO + " --grace 1m", script) for node in range(3))
+        members[0].await_text("failed")
+        time.sleep(0.5)
+        spare.process.send_signal(signal.SIGINT)
+        self.assertEqual(spare.finish(), 130)
+        self.touch("go")
+        for job in members:
+            self.succeeds(job)
+
+    def test_output_that_nobody_reads_only_delays_the_restart(self):
+        script = f"{SAVER} save=1 await_file=go raise=9@1#0 barrier > log$LANDFALL_MACHINE.out"
+        reader, writer = os.pipe()
+        output = self.enterContext(open(reader, "rb"))
+        with open(writer, "wb", buffering=0) as sink:
+            first = subprocess.Popen(
+                [LANDFALL, "run", *self.PAIR.split(), "--max-restarts", "1", "--node-rank", "0",
+                 "--rendezvous", f"127.0.0.1:{self.port}", "--", "sh", "-c", script + " 2>&1"],
+                stdin=subprocess.DEVNULL, stderr=sink, cwd=self.folder,
+                env={"LANDFALL_TOKEN": "open sesame", "PATH": os.environ["PATH"]})
+            self.addCleanup(first.wait)
+            self.addCleanup(first.kill)
+            sink.write(bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+        second = self.node(1, self.PAIR + " --max-restarts 1", script)
+        self.touch("go")
+        time.sleep(PAUSE + 3)
+        self.assertIn(b"restart 1 of 1", output.read())
+        self.succeeds(second)
+
+
+if __name__ == "__main__":
+    main()
