@@ -74,12 +74,7 @@ Team Team::subset(std::span<const int> members, std::uint64_t tag, bool is_uniqu
     name = hash_of(name, member);
   }
   if (!listed[rank()]) throw Error(Code::invalid_argument, "`members` does not list the caller");
-  std::uint64_t context = 0;
-  {
-    const Session::Call call(*state_->session());
-    context = state_->named_context(name, is_unique);
-  }
-  return Team(std::make_shared<State>(state_->session(), state_->detector(), context, ranks));
+  return Team(state_->make_named(name, is_unique, ranks));
 }
 
 }  // namespace landfall

@@ -19,6 +19,19 @@ Team::State::State(std::shared_ptr<Session> session, std::shared_ptr<DeadlockDet
       .add(context, membership_, std::move(room));
 }
 
+std::shared_ptr<Team::State> Team::State::make_named(std::uint64_t name, bool is_unique,
+                                                     const std::vector<int>& members) {
+  { const Session::Call checks_the_job(*session_); }
+  Workspace room(session_->memory(), sizeof(Slot));
+  const std::scoped_lock lock(naming_);
+  std::uint64_t only_use = 0;
+  std::uint64_t& uses = is_unique ? only_use : uses_of_name_[name];
+  auto team = std::make_shared<State>(session_, detector_, hash_of(context_, 0, name, uses),
+                                      members, std::move(room));
+  ++uses;
+  return team;
+}
+
 Schedule Team::State::schedule(const Exchange& exchange, bool is_plan) const {
   session_->check_not_forked();
   return {*membership_, exchange, session_->memory(), session_->job().heap_bytes, is_plan};

@@ -52,10 +52,10 @@ class Team::State {
   std::uint64_t child_context(std::uint64_t colour = 0) const {
     return hash_of(context_, steps_.load(), colour);
   }
-  /// A context for a team that is made without a step. Each call gives a new one.
-  std::uint64_t named_context(std::uint64_t name, bool is_unique) {
-    return hash_of(context_, 0, name, is_unique ? 0 : uses_of_name_[name]++);
-  }
+  /// A team that is made without a step. Its members tell it from others of that `name` by
+  /// counting, unless it `is_unique`. A call that throws does not count.
+  std::shared_ptr<State> make_named(std::uint64_t name, bool is_unique,
+                                    const std::vector<int>& members);
 
  private:
   std::shared_ptr<Session> session_;
@@ -64,6 +64,7 @@ class Team::State {
   std::uint64_t context_;
   std::atomic<std::uint64_t> steps_ = 0;
   std::atomic<bool> in_call_ = false;
+  std::mutex naming_;
   std::map<std::uint64_t, std::uint64_t> uses_of_name_;
 };
 

@@ -3,7 +3,7 @@ add_executable(system_tests
   insight_test.cpp memory_test.cpp misuse_test.cpp one_sided_test.cpp other_user_test.cpp
   concurrency_test.cpp deadlock_test.cpp layouts_test.cpp mixing_test.cpp
   plans_test.cpp startup_test.cpp strays_test.cpp teams_test.cpp)
-target_sources(system_tests PRIVATE long_copies_test.cpp resize_test.cpp)
+target_sources(system_tests PRIVATE long_copies_test.cpp resize_test.cpp scarcity_test.cpp)
 target_sources(system_tests PRIVATE data_path_test.cpp transfers_test.cpp)
 target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport
                                            GTest::gmock nlohmann_json::nlohmann_json)
@@ -57,6 +57,7 @@ foreach(case NoSilence NoDeadlock)
   add_system_test(LongCopies.${case} LongCopies.*${case} "${two_by_two}" LABELS no-sanitizer)
   set_tests_properties(system.LongCopies.${case} PROPERTIES PROCESSORS 1)
 endforeach()
+add_system_test(Scarcity Scarcity.* "${two_by_two} --driver lanes")
 add_system_test(Limits Limits.* "${two_by_two}" LABELS no-sanitizer)
 add_system_test(Huge Huge.* "--nodes 2 --ranks-per-node 1" LABELS no-sanitizer)
 add_system_test(ManyRanks ManyRanks.* "--nodes 4 --ranks-per-node 16" LABELS no-sanitizer)
