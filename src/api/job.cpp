@@ -57,6 +57,10 @@ Job::~Job() {
     leave();
   } catch (const Error& error) {
     if (!knew) log_line("rank {}: {}", rank(), error.what());
+  } catch (...) {
+    // The hook has thrown, and so aborted the job.
+    Session::Call(*session_, Session::Call::Finishing{}).report();
+    log_line("rank {}: the hook of while_waiting threw while it was leaving", rank());
   }
 }
 

@@ -93,6 +93,8 @@ class Plan::State {
     } catch (const std::exception& error) {
       // A destructor cannot report it, and the program would go on with the last step's blocks.
       abort(std::string("the last step of a destroyed plan failed: ") + error.what());
+    } catch (...) {
+      abort("the last step of a destroyed plan failed");
     }
   }
 
@@ -216,7 +218,13 @@ Plan& Plan::operator=(Plan&& other) noexcept {
 }
 
 Plan::~Plan() {
-  if (state_ && !state_->is_forked()) state_->retire();
+  if (!state_) return;
+  if (!state_->is_forked()) {
+    state_->retire();
+  } else {
+    // Its copies are the parent's, behind a lock that the child may have copied while it was held.
+    std::ignore = state_.release();
+  }
 }
 
 void Plan::release() { live(state_).release(); }

@@ -101,6 +101,19 @@ TEST(Endings, AHookThatThrowsAbortsTheJob) {
   expect_abort(job, "the hook of while_waiting threw");
 }
 
+TEST(Endings, AHookThatThrowsInADestructorAbortsTheJob) {
+  for (const bool in_a_plan : {false, true}) {
+    Job job(bootstrap());
+    Plan plan = job.world().plan({});
+    if (job.rank() == 1) {
+      job.while_waiting([] { throw "no std::exception"; });
+      if (in_a_plan) plan.start();
+    } else {
+      expect_abort(job, "the hook of while_waiting threw");
+    }
+  }
+}
+
 TEST(Endings, TheLibrarysOwnErrorIsNamedWhenItUnwindsTheJob) {
   try {
     Job job(bootstrap());

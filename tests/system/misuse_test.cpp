@@ -223,6 +223,25 @@ TEST_F(Misuse, InAForkedChild) {
   EXPECT_EQ(status, 0);
 }
 
+TEST_F(Misuse, AForkedChildFreesNoCopyOfItsParentsPlan) {
+  Sizes data(size_ * 1000);
+  Plan plan = world_.plan_alltoall(data, data);
+  const std::jthread takes_the_lock([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) job_.is_symmetric(a_.data(), 1);
+  });
+  for (int turn = 0; turn < 20; ++turn) {
+    const pid_t child = fork();
+    if (child == 0) {
+      alarm(20);
+      { const Plan dropped = std::move(plan); }
+      _exit(0);
+    }
+    int status = -1;
+    EXPECT_EQ(waitpid(child, &status, 0), child);
+    ASSERT_EQ(status, 0);
+  }
+}
+
 TEST_F(Misuse, ByDisagreeingFailsOnAllAndNamesTheArgument) {
   const std::size_t count = is_odd_one_ ? size_ : 2 * size_;
   Sizes large(is_odd_one_ ? 1 : 5000);
