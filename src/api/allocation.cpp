@@ -87,8 +87,9 @@ Extent unused_extent(Session& session, Bytes bytes, const char* action) {
   const Memory& memory = session.memory();
   const Extent reserved = memory.allocation_around({*memory.offset_of(bytes.data()), 0})->extent;
   Session::Call call(session, Session::Call::Finishing{});
-  // The program need not wait for a started put or get, so this does.
-  call.await([&] { return session.is_over() || call.one_sided().is_done_with(reserved); });
+  // The program need not wait for a started transfer, so this does.
+  call.await(
+      [&] { return session.is_over() || call.one_sided().is_done_with(reserved, bytes.data()); });
   const bool in_use = call.steps().uses(extent_of({bytes.data(), reserved.bytes}));
   if (!in_use || session.is_over()) return reserved;
   throw Error(Code::invalid_argument,
@@ -124,6 +125,7 @@ void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t ele
     throw Error(Code::mismatch, "reallocate: the ranks name different blocks");
   }
 
+  const Claim claim = memory.allocation_around(old).value();
   memory.release(old.offset);
   Extent place{old.offset, need.bytes};
   try {
@@ -134,7 +136,7 @@ void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t ele
     }
     reserve(call, *session_, place);
   } catch (...) {
-    memory.claim_in_heap(old, old);
+    memory.restore_in_heap(claim);
     throw;
   }
   memory.claim_in_heap(place, {old.offset, std::min(block.bytes_.size(), mine)});
@@ -171,6 +173,8 @@ Allocation::~Allocation() {
     reset();
   } catch (const Error& error) {
     Session::Call(*session_, Session::Call::Finishing{}).abort(error.what());
+  } catch (...) {
+    Session::Call(*session_, Session::Call::Finishing{}).abort("a buffer could not be freed");
   }
 }
 

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "api/team_state.hpp"
+#include "base/copy.hpp"
 #include "base/scope_exit.hpp"
 #include "landfall/job.hpp"
 #include "runtime/session.hpp"
@@ -39,6 +40,19 @@ std::optional<Extent> locate_local(const Session& session, const void* local, st
   const std::optional<std::uint64_t> offset =
       session.memory().locate({static_cast<const std::byte*>(local), bytes}, argument);
   return offset ? std::optional(Extent{*offset, bytes}) : std::nullopt;
+}
+
+/// Copies at once if the two ends are the same rank's and overlap. In pieces, or through a second
+/// mapping, such a copy would read bytes that it has written.
+bool move_if_overlapping(Session& session, Session::Call& call, int target, void* destination,
+                         const void* source, std::size_t bytes) {
+  auto* const to = static_cast<std::byte*>(destination);
+  const Bytes from(static_cast<const std::byte*>(source), bytes);
+  if (target != session.rank() || !overlap(extent_of({to, bytes}), extent_of(from))) return false;
+  call.flush(target);  // What a fence has put before it.
+  call.await_unlocked([&] { word_safe_copy(to, from); });
+  call.one_sided().wake_watchers();
+  return true;
 }
 
 void stage(Session::Call& call, int target, std::uint64_t offset, const void* source,
@@ -107,7 +121,8 @@ void Job::put_bytes(void* destination, const void* source, std::size_t bytes, in
   const std::uint64_t offset =
       locate(*session_, destination, "destination", source, "source", bytes);
   Session::Call call(*session_);
-  stage(call, target, offset, source, bytes);
+  if (!move_if_overlapping(*session_, call, target, destination, source, bytes))
+    stage(call, target, offset, source, bytes);
 }
 
 void Job::put_signal_bytes(void* destination, const void* source, std::size_t bytes,
@@ -117,7 +132,8 @@ void Job::put_signal_bytes(void* destination, const void* source, std::size_t by
       locate(*session_, destination, "destination", source, "source", bytes);
   const std::uint64_t word = locate_word(*session_, signal, sizeof *signal, "signal");
   Session::Call call(*session_);
-  stage(call, target, offset, source, bytes);
+  if (!move_if_overlapping(*session_, call, target, destination, source, bytes))
+    stage(call, target, offset, source, bytes);
   post_atomic(call, target, word,
               {value, 0, sizeof *signal, how == Signal::add ? Atomic::add : Atomic::swap}, true);
 }
@@ -129,6 +145,7 @@ TransferId Job::start_put_bytes(void* destination, const void* source, std::size
       locate(*session_, destination, "destination", source, "source", bytes);
   const std::optional<Extent> local = locate_local(*session_, source, bytes, "source");
   Session::Call call(*session_);
+  if (move_if_overlapping(*session_, call, target, destination, source, bytes)) return {};
   if (local && bytes > WorkRequest::kInlineBytes) {
     return TransferId{post_in_place(call, Opcode::write, target, offset, *local)};
   }
@@ -153,6 +170,7 @@ TransferId Job::start_get_bytes(void* destination, const void* source, std::size
       locate(*session_, source, "source", destination, "destination", bytes);
   const std::optional<Extent> local = locate_local(*session_, destination, bytes, "destination");
   Session::Call call(*session_);
+  if (move_if_overlapping(*session_, call, target, destination, source, bytes)) return {};
   std::span rest(static_cast<std::byte*>(destination), bytes);
   if (bytes == 0 || load(call, target, offset, rest)) return {};
   if (local) return TransferId{post_in_place(call, Opcode::read, target, offset, *local)};
@@ -202,9 +220,7 @@ void Job::fence_all() { Session::Call(*session_).one_sided().fence_all(); }
 
 void Job::flush(int target) {
   check_target(*session_, target);
-  Session::Call call(*session_);
-  const std::uint64_t mark = call.one_sided().mark();
-  call.await([&] { return call.one_sided().is_flushed(target, mark); });
+  Session::Call(*session_).flush(target);
 }
 
 void Job::flush_all() { Session::Call(*session_).flush_all(); }

@@ -189,30 +189,33 @@ template <class Selects>
 bool OneSided::none_open(Selects selects) const {
   std::size_t count = 0;
   for (std::size_t i = 0; open_ != 0 && i < opens_.size(); ++i) {
-    if (opens_[i].serial != 0 && selects(queues_.requests[i], opens_[i].serial)) ++count;
+    if (opens_[i].serial != 0 && selects(queues_.requests[i], opens_[i])) ++count;
   }
   return needs_no_completions(count);
 }
 
 bool OneSided::is_flushed(int target, Serial mark) const {
   if (mark >= begun_) return needs_no_completions(targets_[target].open);
-  return none_open([&](const WorkRequest& request, Serial serial) {
-    return serial <= mark && request.target == target;
+  return none_open([&](const WorkRequest& request, const Open& open) {
+    return open.serial <= mark && request.target == target;
   });
 }
 
 bool OneSided::is_all_flushed(Serial mark) const {
   if (mark >= begun_) return needs_no_completions(open_);
-  return none_open([&](const WorkRequest& /*request*/, Serial serial) { return serial <= mark; });
+  return none_open(
+      [&](const WorkRequest& /*request*/, const Open& open) { return open.serial <= mark; });
 }
 
 bool OneSided::is_done(Serial operation) const {
   return none_open(
-      [&](const WorkRequest& /*request*/, Serial serial) { return serial == operation; });
+      [&](const WorkRequest& /*request*/, const Open& open) { return open.serial == operation; });
 }
 
-bool OneSided::is_done_with(const Extent& extent) const {
-  return none_open([&](const WorkRequest& request, Serial /*serial*/) {
+bool OneSided::is_done_with(const Extent& extent, const std::byte* address) const {
+  const Extent addresses = extent_of({address, extent.bytes});
+  return none_open([&](const WorkRequest& request, const Open& open) {
+    if (open.destination != nullptr) return overlap(extent_of({open.destination, 1}), addresses);
     return request.storage == Storage::in_place && request.local - extent.offset < extent.bytes;
   });
 }

@@ -40,6 +40,9 @@ class OneSided {
   /// writes the word to `old`.
   bool atomic(const Remote& remote, const Operands& operands, bool is_signal, void* old = nullptr);
 
+  /// For a write that the rank has made to its own heap, in place of its lane.
+  void wake_watchers() const { node_.waker.wake_rank(queues_.caller_bell); }
+
   void fence(int target) { targets_[target].has_new_fence = true; }
   void fence_all() { ++fence_all_count_; }
 
@@ -49,8 +52,8 @@ class OneSided {
   bool is_all_flushed(Serial mark = UINT64_MAX) const;
   /// Whether all that an operation has posted is complete.
   bool is_done(Serial operation) const;
-  /// Whether the lane is done with all that it uses in place within `extent`.
-  bool is_done_with(const Extent& extent) const;
+  /// Whether neither the lane nor reap() will touch `extent`, which the program has at `address`.
+  bool is_done_with(const Extent& extent, const std::byte* address) const;
 
   /// Takes note of what has completed, and delivers what was fetched. Does nothing once the job has
   /// halted, since a program frees its buffers after an error.
@@ -95,7 +98,7 @@ class OneSided {
   WorkRequest* prepare_piece(Opcode opcode, Remote& remote, std::uint64_t left);
   void post(WorkRequest& request, const Open& open, bool is_signal = false);
   Order order_next(Target& target, bool is_signal) const;
-  /// Whether no open request is among those that `selects(request, serial)`.
+  /// Whether no open request is among those that `selects(request, open)`.
   template <class Selects>
   bool none_open(Selects selects) const;
   bool needs_no_completions(std::size_t count) const;

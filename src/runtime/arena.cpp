@@ -65,7 +65,8 @@ std::uint64_t Arena::find(std::uint64_t bytes, std::uint64_t alignment, std::uin
   return gaps_->find(gaps_->starts.node_begin(), bytes, alignment, from).value();
 }
 
-void Arena::claim(const Extent& extent) {
+void Arena::restore(const Claim& claim) {
+  const Extent& extent = claim.extent;
   Gaps::Tree& gaps = gaps_->starts;
   const auto gap = gaps.upper_bound(extent.offset);
   const auto [end, start] = *gap;
@@ -73,7 +74,7 @@ void Arena::claim(const Extent& extent) {
   gaps.erase(gap);
   if (start < extent.offset) gaps.insert({extent.offset, start});
   if (rest < end) gaps.insert({end, rest});
-  taken_[extent.offset] = {extent, ++claims_};
+  taken_[extent.offset] = claim;
 }
 
 Extent Arena::release(std::uint64_t offset) {

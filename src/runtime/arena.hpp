@@ -27,7 +27,9 @@ class Arena {
   /// The lowest free, aligned offset from `from` on. `alignment` is a cache line or more.
   std::uint64_t find(std::uint64_t bytes, std::uint64_t alignment, std::uint64_t from = 0) const;
   /// `extent` is free, and starts on a cache line.
-  void claim(const Extent& extent);
+  void claim(const Extent& extent) { restore({extent, ++claims_}); }
+  /// Undoes a release.
+  void restore(const Claim& claim);
   /// Returns what was claimed there.
   Extent release(std::uint64_t offset);
 

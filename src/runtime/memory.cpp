@@ -104,12 +104,22 @@ void Memory::claim_in_heap(const Extent& extent, const Extent& contents) {
     std::memmove(heap_start() + extent.offset, heap_start() + contents.offset, contents.bytes);
   }
   const std::uint64_t fresh = extent.offset + contents.bytes;
-  if (used_end > fresh) std::memset(heap_start() + fresh, 0, used_end - fresh);
+  if (used_end <= fresh) return;
+  // A hole reads as zeroes too, and leaves the sparse bytes without pages.
+  const std::uint64_t sparse_end = std::clamp(sparse_bytes_, fresh, used_end);
+  if (sparse_end > fresh) drop_pages(file_, in_file({fresh, sparse_end - fresh}));
+  std::memset(heap_start() + sparse_end, 0, used_end - sparse_end);
+}
+
+void Memory::restore_in_heap(const Claim& claim) {
+  const std::scoped_lock lock(mutex_);
+  heap_.restore(claim);
 }
 
 std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
   const std::scoped_lock lock(mutex_);
-  const std::uint64_t claimed = std::max<std::uint64_t>(bytes, 1);
+  // More than the area fits nowhere, and the arena cannot search for every size.
+  const std::uint64_t claimed = std::clamp<std::uint64_t>(bytes, 1, private_area_.bytes + 1);
   // No type is aligned to more than its size.
   const std::uint64_t alignment =
       std::clamp<std::uint64_t>(std::bit_floor(bytes), kCacheLine, kPage);

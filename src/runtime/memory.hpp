@@ -35,6 +35,8 @@ class Memory final : public NodeMemory {
                              std::uint64_t from) const;
   /// Moves `contents`, which may overlap it, to its start, and zeroes the rest.
   void claim_in_heap(const Extent& extent, const Extent& contents = {});
+  /// Undoes a release.
+  void restore_in_heap(const Claim& claim);
   std::uint64_t allocate_private(std::uint64_t bytes) override;
   void free_workspace(std::uint64_t offset) override { release(offset, Backing::User::library); }
   void release(std::uint64_t offset, Backing::User user = Backing::User::program);

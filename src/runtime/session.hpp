@@ -71,6 +71,9 @@ class Session {
       wait();
     }
 
+    void flush(int target) {
+      await([&, mark = one_sided().mark()] { return one_sided().is_flushed(target, mark); });
+    }
     void flush_all() {
       if (one_sided().is_all_flushed()) return;
       await([&, mark = one_sided().mark()] { return one_sided().is_all_flushed(mark); });

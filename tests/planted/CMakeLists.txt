@@ -89,8 +89,8 @@ plant(fence_passes_a_get CAUGHT_AS P3 SUITES weather EDITS
       transport/send_queue.cpp "from.open_reads != 0" "false")
 
 plant(source_is_given_back_early CAUGHT_AS P3 SUITES weather EDITS
-      rma/one_sided.cpp "/*request*/, Serial serial) { return serial == operation"
-      "request, Serial serial) { return request.opcode != Opcode::write && serial == operation")
+      rma/one_sided.cpp "/*request*/, const Open& open) { return open.serial == operation"
+      "request, const Open& open) { return request.opcode != Opcode::write && open.serial == operation")
 
 plant(load_passes_a_put CAUGHT_AS P3 SUITES weather EDITS
       rma/one_sided.cpp "|| targets_[target].open != 0" "")

@@ -1,5 +1,7 @@
 #include "settings/memory.hpp"
 
+#include <sys/stat.h>
+
 #include "harness.hpp"
 
 namespace landfall::test {
@@ -37,6 +39,34 @@ TEST(Memory, FreedMemoryComesBackZeroed) {
     EXPECT_EQ(std::ranges::count(all, 0), 1 << 20);
     std::ranges::fill(all, 'x');
   }
+}
+
+TEST(Memory, SparseBytesComeBackZeroedAndWithoutPages) {
+  constexpr std::size_t kSparse = 64 << 20;
+  Job job(bootstrap(), {.sparse_bytes = kSparse});
+  const auto odd = job.allocate<char>(100);
+  odd[99] = 'o';
+  const std::array<std::size_t, 3> touched = {0, kSparse / 2, kSparse + 999};
+  for (int turn = 0; turn < 2; ++turn) {
+    const Allocation all = job.allocate_bytes(kSparse + 1000);
+    for (const std::size_t at : touched)
+      EXPECT_EQ(std::exchange(all.bytes()[at], std::byte{1}), std::byte{});
+    struct stat file {};
+    fstat(all.file().descriptor, &file);
+    EXPECT_LT(file.st_blocks * 512, kSparse / 2);
+  }
+  EXPECT_EQ(odd[99], 'o');
+}
+
+TEST(Memory, ACopyOfAnImpossibleBlockIsOutOfMemory) {
+  TestJob job;
+  std::byte first{};
+  for (const int bits : {60, 61, 62}) {
+    const std::size_t bytes = std::size_t{1} << bits;
+    const Exchange in_place{Pattern::alltoall, {&first, bytes}, {&first, bytes}};
+    EXPECT_TRUE(fails(Code::out_of_memory, "private", [&] { job.world().run(in_place); }));
+  }
+  expect_working(job.world());
 }
 
 TEST(Memory, AllocationsAreAligned) {

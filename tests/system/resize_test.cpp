@@ -52,6 +52,19 @@ TEST(Memory, ABlockMovesOverItselfIfOneRankHasNoRoomBehindIt) {
   expect_symmetric(job, block);
 }
 
+TEST(Memory, APlanOutlastsAFailedResizeOfItsBlock) {
+  TestJob job;
+  auto send = job.allocate<std::uint64_t>(job.size());
+  Allocation block = job.allocate_bytes(send.size(), sizeof send[0]);
+  const Words receive(reinterpret_cast<std::uint64_t*>(block.bytes().data()), send.size());
+  Plan plan = job.world().plan_alltoall(send, receive);
+  EXPECT_TRUE(fails(Code::out_of_memory, "--heap", [&] { job.reallocate_bytes(block, 1 << 30); }));
+  fill_alltoall(job.world(), send, 1);
+  plan.start();
+  plan.wait();
+  EXPECT_TRUE(holds_alltoall(job.world(), receive, 1));
+}
+
 TEST(Memory, ResizingRefusesWhatIsNotOneFreeSymmetricBlock) {
   TestJob job;
   std::array blocks = {job.allocate_bytes(64 * job.size()), job.allocate_bytes(64 * job.size())};

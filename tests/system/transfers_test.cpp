@@ -158,5 +158,51 @@ TEST(Endings, AGetDoesNotWriteItsDestinationAfterTheError) {
   munmap(page, kBytes);
 }
 
+TEST(Calls, FreeingWaitsForAStartedAtomic) {
+  TestJob job;
+  auto word = job.allocate<std::uint64_t>(1);
+  for (int turn = 0; turn < 20; ++turn) {
+    auto old = job.allocate_private<std::uint64_t>(1);
+    job.start_atomic(Atomic::add, word.data(), sizeof word[0], 1, 0, job.next(), old.data());
+    old.reset();
+    auto next = job.allocate_private<std::uint64_t>(1);
+    next[0] = 1000;
+    job.flush_all();
+    EXPECT_EQ(next[0], 1000);
+  }
+  job.world().barrier();
+}
+
+TEST(Calls, ATransferWithinARankMayOverlapItself) {
+  TestJob job;
+  const int self = job.rank();
+  auto heap = job.allocate<std::uint8_t>(400'008);
+  auto signal = job.allocate<std::uint64_t>(1);
+  const std::array<std::function<void(Octets, Octets)>, 6> transfers = {
+      [&](Octets to, Octets from) { job.put(to.data(), from, self); },
+      [&](Octets to, Octets from) { job.get(to, from.data(), self); },
+      [&](Octets to, Octets from) { job.start_put(to.data(), from, self); },
+      [&](Octets to, Octets from) { job.start_get(to, from.data(), self); },
+      [&](Octets to, Octets from) { job.put_signal(to.data(), from, signal.data(), 1, self); },
+      [&](Octets to, Octets from) {
+        std::vector<std::uint8_t> later(from.begin(), from.end());
+        std::ranges::fill(from, 0);
+        job.put(from.data(), later, self);
+        job.fence(self);
+        job.get(to, from.data(), self);
+      },
+  };
+  for (int step = 0; const auto& transfer : transfers) {
+    for (const std::size_t size : {9000, 400'000}) {
+      for (const std::size_t from : {0, 8}) {
+        fill(heap.subspan(from, size), {self, self, ++step});
+        transfer(heap.subspan(8 - from, size), heap.subspan(from, size));
+        job.flush(self);
+        EXPECT_TRUE(holds(heap.subspan(8 - from, size), {self, self, step}));
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace landfall::test
