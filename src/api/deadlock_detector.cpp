@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "runtime/program_threads.hpp"
+
 namespace landfall {
 namespace {
 
@@ -31,10 +33,9 @@ DeadlockDetector::Wait::~Wait() {
 }
 
 DeadlockDetector::DeadlockDetector(std::shared_ptr<Session> session,
-                                   const std::vector<int>& everybody, ProgramThreads threads)
+                                   const std::vector<int>& everybody)
     : session_(std::move(session)),
-      world_(std::make_shared<Membership>(session_->job(), session_->rank(), everybody)),
-      threads_(std::move(threads)) {
+      world_(std::make_shared<Membership>(session_->job(), session_->rank(), everybody)) {
   Session::Call(*session_, Session::Call::Finishing{}).steps().add(kContext, world_);
 }
 
@@ -64,8 +65,11 @@ void DeadlockDetector::look(Session::Call& call) {
 
 DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call) {
   std::set<pid_t> waiting;
-  for (const Wait* wait : waits_) waiting.insert(wait->thread_);
-  const std::optional<std::string> parked_before = std::exchange(parked_, threads_.parked(waiting));
+  for (const Wait* wait : waits_) {
+    // One that has stopped looking runs a hook, a handler or a condition, like any other thread.
+    if (clock_now() - wait->looked_at_ < 2 * kLongestGap) waiting.insert(wait->thread_);
+  }
+  const std::optional<std::string> parked_before = std::exchange(parked_, parked_threads(waiting));
   const std::uint64_t posted_before = std::exchange(posted_, call.one_sided().mark());
   const bool is_still =
       !waits_changed_ && parked_ && parked_ == parked_before && posted_ == posted_before;

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "api/program_threads.hpp"
+#include <sys/types.h>
+
 #include "api/request.hpp"
 
 namespace landfall {
@@ -31,7 +32,10 @@ class DeadlockDetector {
     ~Wait();
 
     /// Call before each sleep.
-    void look() const { detector_.look(call_); }
+    void look() const {
+      looked_at_ = clock_now();
+      detector_.look(call_);
+    }
 
    private:
     friend class DeadlockDetector;
@@ -41,10 +45,10 @@ class DeadlockDetector {
     Kind kind_;
     const char* name_;
     pid_t thread_;
+    mutable Time looked_at_;
   };
 
-  DeadlockDetector(std::shared_ptr<Session> session, const std::vector<int>& everybody,
-                   ProgramThreads threads);
+  DeadlockDetector(std::shared_ptr<Session> session, const std::vector<int>& everybody);
 
  private:
   /// A round gives the highest of each.
@@ -60,7 +64,6 @@ class DeadlockDetector {
 
   std::shared_ptr<Session> session_;
   std::shared_ptr<const Membership> world_;
-  ProgramThreads threads_;
   std::vector<const Wait*> waits_;
   Silence pause_;
 

@@ -13,14 +13,12 @@ namespace landfall {
 namespace {
 
 Team join(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap) {
-  const ProgramThreads threads;
   auto* const hook = dynamic_cast<WaitingHook*>(bootstrap.get());  // The session keeps it.
   const std::shared_ptr<Session> session = Session::start(std::move(bootstrap), heap);
-  threads.exclude_library_threads();
   if (hook != nullptr) session->set_waiting_hook([hook] { hook->while_waiting(); });
   std::vector<int> everybody(session->job().ranks);
   std::iota(everybody.begin(), everybody.end(), 0);
-  const auto detector = std::make_shared<DeadlockDetector>(session, everybody, threads);
+  const auto detector = std::make_shared<DeadlockDetector>(session, everybody);
   // Joining has a context of its own, so that the program's first step is step 1.
   Team::State(session, detector, hash_of(kWorldContext), everybody)
       .vote({.operation = Operation::join});

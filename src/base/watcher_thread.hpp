@@ -2,8 +2,8 @@
 
 namespace landfall {
 
-/// The name of a binding's thread that only helps calls along which have begun. Since it begins
-/// none, it does not keep a job from being found in deadlock.
+/// The name of each thread of the library or a binding that only helps calls along which have
+/// begun. Since it begins none, it hides no deadlock, and does not keep the process alive.
 inline constexpr const char* kWatcherThreadName = "landfall-watch";
 
 }  // namespace landfall

@@ -8,7 +8,8 @@ namespace landfall {
 namespace {
 
 constexpr Duration kFarBehind = 5 * kBeatPeriod;
-/// A reader that does not read at all is not slow, and its peers still have time to report it.
+/// A lane that does not read at all is not slow, and its peers still have time to report it. A rank
+/// that beats may not read for any time: a signal handler or a page fault can hold its lock.
 constexpr Duration kStuck = 15 * kBeatPeriod;
 /// Enough for the news to reach all of 1,024 nodes.
 constexpr Duration kOverloadLasts = 6 * kBeatPeriod;
@@ -56,14 +57,14 @@ bool Overload::look(const Vitals& vitals) {
   bool has_slow_reader = false;
   Duration delay{};
   auto reader = readers_.begin();
-  const auto look_at = [&](const Counts& counts, Time ran_at) {
-    has_slow_reader |= is_behind(*reader, counts, ran_at);
+  const auto look_at = [&](const Counts& counts, Time ran_at, Duration stuck) {
+    has_slow_reader |= is_behind(*reader, counts, ran_at, stuck);
     delay = std::max(delay, take_delay(*reader++, counts));
   };
   for (int local = 0; local < std::ssize(node_.ranks); ++local)
-    look_at(node_.ranks[local].queues->counts, vitals.rank_ran_at(local));
+    look_at(node_.ranks[local].queues->counts, vitals.rank_ran_at(local), Duration::max());
   for (int lane = 0; lane < node_.job.lanes; ++lane)
-    look_at(node_.status.threads[lane].counts, vitals.lane_ran_at(lane));
+    look_at(node_.status.threads[lane].counts, vitals.lane_ran_at(lane), kStuck);
 
   const Duration longest =
       std::max(delay, take_delay(control_, node_.status.threads[kControl].counts));
@@ -75,14 +76,14 @@ bool Overload::look(const Vitals& vitals) {
   return longest != Duration{} && long_queue() != Duration{};
 }
 
-bool Overload::is_behind(Reader& reader, const Counts& counts, Time ran_at) const {
+bool Overload::is_behind(Reader& reader, const Counts& counts, Time ran_at, Duration stuck) const {
   const Time now = clock_.local();
   const std::uint64_t reads = counts.reads.get();
   const std::uint64_t drains = counts.drains.get();
   if (std::exchange(reader.reads, reads) != reads) reader.read_at = now;
   if (std::exchange(reader.drains, drains) != drains) reader.drained_at = now;
   const bool is_behind_now =
-      reads != 0 && ran_at - reader.drained_at > kFarBehind && now - reader.read_at < kStuck;
+      reads != 0 && ran_at - reader.drained_at > kFarBehind && now - reader.read_at < stuck;
   // One that wakes from a pause is behind for a moment only.
   return std::exchange(reader.was_behind, is_behind_now) && is_behind_now;
 }

@@ -49,7 +49,7 @@ class Overload {
     bool was_behind = false;
   };
 
-  bool is_behind(Reader& reader, const Counts& counts, Time ran_at) const;
+  bool is_behind(Reader& reader, const Counts& counts, Time ran_at, Duration stuck) const;
   static Duration take_delay(Reader& reader, const Counts& counts);
   void on_late(Duration delay);
 

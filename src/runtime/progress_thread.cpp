@@ -8,6 +8,8 @@
 #include "base/clock.hpp"
 #include "base/scope_exit.hpp"
 #include "base/waiting.hpp"
+#include "base/watcher_thread.hpp"
+#include "runtime/program_threads.hpp"
 #include "shm/kill_switch.hpp"
 
 namespace landfall {
@@ -15,6 +17,20 @@ namespace {
 
 /// A thread that outlasts SIGKILL by this long is held in the kernel, and never returns from there.
 constexpr Duration kDying = std::chrono::milliseconds(50);
+
+/// A process exits when its last thread ends, which the library's must not prevent. That takes a
+/// new thread, since an exit handler may leave the job, and the rank must go on beating.
+void exit_if_the_program_has_ended() {
+  static std::atomic_flag exits;
+  if (!all_program_threads_have_ended() || exits.test_and_set()) return;
+  std::thread([] {
+    prctl(PR_SET_NAME, program_invocation_short_name);
+    sigset_t none{};
+    sigemptyset(&none);
+    pthread_sigmask(SIG_SETMASK, &none, nullptr);
+    std::exit(0);
+  }).detach();
+}
 
 }  // namespace
 
@@ -48,11 +64,13 @@ void ProgressThread::stop() {
 }
 
 void ProgressThread::run() {
+  prctl(PR_SET_NAME, kWatcherThreadName);
   prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.
   for (Time next_beat; !is_over() && !stopping_;) {
     const Time now = clock_now();
     if (now >= next_beat) {
       next_beat = watchdog_.beat(now);
+      exit_if_the_program_has_ended();
       if (wait_readable(attachment_.engine, now)) {
         if (watchdog_.owes_obituary()) driver_.send_obituary();
         on_engine_gone();

@@ -5,6 +5,7 @@
 
 #include "base/log.hpp"
 #include "base/scope_exit.hpp"
+#include "base/silence.hpp"
 #include "base/waiting.hpp"
 #include "failure/obituary.hpp"
 
@@ -101,6 +102,12 @@ RankDriver::Waiter::~Waiter() {
   if (--driver_.waiters_ != 0) driver_.node_.waker.wake_rank(driver_.bell_);
 }
 
+void RankDriver::Waiter::poll() {
+  const Time now = clock_now();
+  driver_.waiter_polled_at_.store(now, std::memory_order_relaxed);
+  worked_ = driver_.poll(now, 1);
+}
+
 void RankDriver::Waiter::set_dozing(bool dozing) {
   if (dozing == std::exchange(dozing_, dozing)) return;
   if (dozing) {
@@ -170,8 +177,9 @@ void RankDriver::attend(Time until) {
 Time RankDriver::work(Time until) {
   const Time now = clock_now();
   Lock lock(mutex_, std::try_to_lock);
-  if (waiters_.load() != 0) {
-    // The waiter may be held up in the program's own code, and peers would take that for silence.
+  // A waiter may be held up in the program's own code, and peers would take that for a dead link.
+  // One that dozes may be in a hook or a signal handler, which only its absence shows.
+  if (waiters_.load() != 0 && now - waiter_polled_at_.load() < kLongestGap) {
     if (lock && !bell_.has_dozers()) poll(now, 0);
     return until;
   }

@@ -23,7 +23,7 @@ class RankDriver {
     Waiter& operator=(const Waiter&) = delete;
     ~Waiter();
 
-    void poll() { worked_ = driver_.poll(clock_now(), 1); }
+    void poll();
     /// Returns at once, after a yield, or after a sleep until `until` at most.
     void rest(Time now, Time until);
 
@@ -75,6 +75,7 @@ class RankDriver {
   std::mutex mutex_;
   Progress progress_;
   std::atomic<int> waiters_ = 0;
+  std::atomic<Time> waiter_polled_at_{};
   std::atomic<Poller> poller_ = Poller::nobody;  ///< Who sleeps on the socket.
   Time timer_at_ = kNever;
   Time left_at_ = kNever;   ///< When a caller last left a step unfinished.

@@ -4,7 +4,7 @@ add_executable(system_tests
   concurrency_test.cpp deadlock_test.cpp layouts_test.cpp mixing_test.cpp
   plans_test.cpp startup_test.cpp strays_test.cpp teams_test.cpp)
 target_sources(system_tests PRIVATE long_copies_test.cpp resize_test.cpp scarcity_test.cpp)
-target_sources(system_tests PRIVATE data_path_test.cpp transfers_test.cpp)
+target_sources(system_tests PRIVATE data_path_test.cpp held_up_test.cpp transfers_test.cpp)
 target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport
                                            GTest::gmock nlohmann_json::nlohmann_json)
 
@@ -49,13 +49,18 @@ foreach(suite AlignedWords AnotherUser Insight Leaving Startup Strays Waiting)
 endforeach()
 # These mostly sleep, so they run side by side.
 foreach(case ALeaverEnds ALeaverStrands RanksThatAll TeamsAndPlans NotWhileOne NotWhileAnother
-             NotWhileAThread NotWhileConditions)
+             NotWhileAThread NotWhileConditions NotBesideAThread NotBesideAWaitFor
+             NotBesideAWaiter)
   add_system_test(Deadlock.${case} Deadlock.${case}* "${two_by_two}")
   set_tests_properties(system.Deadlock.${case} PROPERTIES PROCESSORS 1)
 endforeach()
 foreach(case NoSilence NoDeadlock)
   add_system_test(LongCopies.${case} LongCopies.*${case} "${two_by_two}" LABELS no-sanitizer)
   set_tests_properties(system.LongCopies.${case} PROPERTIES PROCESSORS 1)
+endforeach()
+foreach(case InAHook InASignalHandler ByAPageFault)
+  add_system_test(HeldUp.${case} HeldUp.${case}* "--nodes 2 --driver ranks" LABELS no-sanitizer)
+  set_tests_properties(system.HeldUp.${case} PROPERTIES PROCESSORS 1)
 endforeach()
 add_system_test(Scarcity Scarcity.* "${two_by_two} --driver lanes")
 add_system_test(Limits Limits.* "${two_by_two}" LABELS no-sanitizer)
@@ -71,3 +76,15 @@ add_library(fickle_kernel MODULE fickle_kernel.cpp)
 add_system_test(calls.fickle_kernel Calls* "${two_by_two}" LABELS no-sanitizer)
 set_tests_properties(system.calls.fickle_kernel PROPERTIES
                      ENVIRONMENT LD_PRELOAD=$<TARGET_FILE:fickle_kernel>)
+
+add_executable(last_thread_rank last_thread_rank.cpp)
+target_link_libraries(last_thread_rank PRIVATE landfall)
+function(add_last_thread_test name outcome)
+  add_test(NAME system.LastThread.${name} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run
+           --nodes 2 -- $<TARGET_FILE:last_thread_rank> ${ARGN})
+  # A sanitizer's own thread would keep the process alive.
+  set_tests_properties(system.LastThread.${name} PROPERTIES
+    PASS_REGULAR_EXPRESSION ${outcome} LABELS "system;no-sanitizer" TIMEOUT 60)
+endfunction()
+add_last_thread_test(FailsAJobThatIsNotLeft "rank_died of rank 1")
+add_last_thread_test(RunsTheExitHandlers "all have left" static)

@@ -1,6 +1,9 @@
 // Ranks that wait for one that will never answer, and ranks that only seem to.
 
 #include <poll.h>
+#include <semaphore.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
 
 #include <future>
 
@@ -13,7 +16,7 @@ using std::chrono::seconds;
 
 /// A job with a word that nobody has set yet.
 struct Stuck : Job {
-  Stuck() : Job(bootstrap()) {}
+  explicit Stuck(std::unique_ptr<Bootstrap> through = bootstrap()) : Job(std::move(through)) {}
 
   void await_flag() { wait_until(flag.data(), Compare::equal, 1); }
   void set_flags() {
@@ -93,6 +96,65 @@ TEST(Deadlock, NotWhileAThreadFromBeforeTheJobAwaitsInput) {
   joined.set_value(&job);
   job.await_flag();
   reader.join();
+  job.leave();
+}
+
+TEST(Deadlock, NotBesideAThreadThatBeganWhileJoining) {
+  struct Spawning : Bootstrap {
+    int rank() const override { return launcher->rank(); }
+    int size() const override { return launcher->size(); }
+    std::vector<std::string> allgather(std::string_view mine) override {
+      if (first) std::exchange(first, {})();
+      return launcher->allgather(mine);
+    }
+
+    std::unique_ptr<Bootstrap> launcher = bootstrap();
+    std::function<void()> first;
+  };
+  std::promise<Stuck*> joined;
+  std::jthread worker;
+  auto spawning = std::make_unique<Spawning>();
+  spawning->first = [&] {
+    worker = std::jthread([future = joined.get_future()]() mutable {
+      Stuck& job = *future.get();
+      if (job.rank() == 1) std::this_thread::sleep_for(seconds(6)), job.set_flags();
+    });
+  };
+  Stuck job(std::move(spawning));
+  joined.set_value(&job);
+  job.await_flag();
+  worker.join();
+  job.leave();
+}
+
+TEST(Deadlock, NotBesideAWaitForAnotherProcess) {
+  auto* done = static_cast<sem_t*>(
+      mmap(nullptr, sizeof(sem_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  sem_init(done, 1, 0);
+  Stuck job;
+  std::jthread listener([&] { EXPECT_NO_THROW(job.await_flag()); });
+  if (job.rank() == 1) {
+    const pid_t helper = fork();
+    if (helper == 0) sleep(6), _exit(sem_post(done));
+    sem_wait(done);
+    waitpid(helper, nullptr, 0);
+    job.set_flags();
+  }
+  listener.join();
+  job.leave();
+}
+
+TEST(Deadlock, NotBesideAWaiterThatIsInItsHook) {
+  Stuck job;
+  std::jthread listener([&] { EXPECT_NO_THROW(job.await_flag()); });
+  std::atomic<bool> has_slept = false;
+  job.while_waiting([&, main = std::this_thread::get_id()] {
+    if (job.rank() != 1 || std::this_thread::get_id() != main || has_slept.exchange(true)) return;
+    std::this_thread::sleep_for(seconds(6));
+    job.set_flags();
+  });
+  job.await_flag();
+  listener.join();
   job.leave();
 }
 

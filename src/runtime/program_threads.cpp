@@ -1,0 +1,164 @@
+#include "runtime/program_threads.hpp"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <ctime>
+#include <filesystem>
+#include <fstream>
+#include <string_view>
+
+#include "base/watcher_thread.hpp"
+
+namespace landfall {
+namespace {
+
+/// Linux lists a main thread that has ended, but no longer shows its executable.
+bool main_thread_has_ended() {
+  char first = 0;
+  return readlink("/proc/self/exe", &first, 1) < 0 && errno == ENOENT;
+}
+
+/// Empty without /proc.
+std::set<pid_t> all_threads() {
+  std::set<pid_t> threads;
+  std::error_code no_proc;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/task", no_proc))
+    threads.insert(std::stoi(entry.path().filename()));
+  if (main_thread_has_ended()) threads.erase(getpid());
+  return threads;
+}
+
+std::ifstream open_about(pid_t thread, const char* topic) {
+  std::ifstream file(fmt::format("/proc/self/task/{}/{}", thread, topic));
+  file.imbue(std::locale::classic());
+  return file;
+}
+
+bool is_in_private_memory(std::uint64_t address) {
+  std::ifstream maps = open_about(gettid(), "maps");
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+  char dash = 0;
+  std::string access;
+  for (std::string rest; std::getline(maps >> std::hex >> start >> dash >> end >> access, rest);) {
+    if (start <= address && address < end) return access.ends_with('p');
+  }
+  return false;
+}
+
+struct SystemCall {
+  long number = -1;
+  std::array<std::uint64_t, 4> arguments = {};
+
+  explicit SystemCall(pid_t thread) {
+    std::ifstream file = open_about(thread, "syscall");
+    file >> number >> std::hex;
+    for (std::uint64_t& argument : arguments) file >> argument;
+    if (!file) number = -1;
+  }
+
+  /// As in a join, on a condition variable, or in an idle pool of OpenMP. In shared memory another
+  /// process may end the wait.
+  bool waits_for_another_thread() const {
+    return number == SYS_futex && arguments[3] == 0 &&
+           ((arguments[1] & FUTEX_PRIVATE_FLAG) != 0 || is_in_private_memory(arguments[0]));
+  }
+
+  bool waits_for_events() const {
+#ifdef SYS_poll
+    if (number == SYS_poll || number == SYS_epoll_wait) return true;
+    // A poll that a signal has interrupted. A sleep would name a clock, and a futex its timeout.
+    if (number == SYS_restart_syscall) return arguments[0] > CLOCK_TAI && arguments[3] == 0;
+#endif
+    return number == SYS_ppoll || number == SYS_epoll_pwait;
+  }
+};
+
+/// The name of the file that holds the code at `address`.
+std::string library_of(void* address) {
+  Dl_info owner{};
+  return dladdr(address, &owner) == 0 ? "" : std::filesystem::path(owner.dli_fname).filename();
+}
+
+/// Neither a thread's age nor its system call tells a library's loop from the program's. Its start
+/// routine does. glibc keeps that and its argument in the thread's descriptor, among these words.
+std::array<void*, 128> descriptor_of(pid_t thread) {
+  std::array<void*, 128> words{};
+  std::streamoff list = 0;
+  std::size_t list_bytes = 0;
+  if (syscall(SYS_get_robust_list, thread, &list, &list_bytes) != 0) return words;
+  std::ifstream memory;  // Not by a pointer, since the thread may end meanwhile.
+  memory.rdbuf()->pubsetbuf(nullptr, 0);
+  memory.open("/proc/thread-self/mem");
+  memory.seekg(list).read(reinterpret_cast<char*>(words.data()), sizeof words);
+  return words;
+}
+
+bool was_started_by_mpi(pid_t thread) {
+  static constexpr auto kPrefixes = std::to_array<std::string_view>(
+      {"libmpi", "libopen-", "mca_", "libpmi", "libucs", "libfabric", "libpsm"});
+  return std::ranges::any_of(descriptor_of(thread), [](void* word) {
+    const std::string file = library_of(word);
+    return std::ranges::any_of(kPrefixes, [&](auto prefix) { return file.starts_with(prefix); });
+  });
+}
+
+/// ThreadSanitizer starts the program's threads too, but passes each an argument.
+bool is_of_thread_sanitizer(pid_t thread) {
+  const std::array words = descriptor_of(thread);
+  return std::ranges::adjacent_find(words, [](void* routine, void* argument) {
+           return argument == nullptr && library_of(routine).starts_with("libtsan");
+         }) != words.end();
+}
+
+bool is_watcher(pid_t thread) {
+  std::string name;
+  open_about(thread, "comm") >> name;
+  return name == kWatcherThreadName;
+}
+
+std::string context_switches(pid_t thread) {
+  std::ifstream file = open_about(thread, "status");
+  std::string counts;
+  for (std::string line; std::getline(file, line);) {
+    if (line.find("ctxt_switches") != std::string::npos) counts += line;
+  }
+  return counts;
+}
+
+/// Whether it only serves the program's own threads.
+bool is_of_a_library(pid_t thread) {
+  if (thread == getpid()) return false;
+  if (is_watcher(thread) || is_of_thread_sanitizer(thread)) return true;
+  return SystemCall(thread).waits_for_events() && was_started_by_mpi(thread);
+}
+
+}  // namespace
+
+std::optional<std::string> parked_threads(const std::set<pid_t>& waiting) {
+  const std::set<pid_t> threads = all_threads();
+  if (threads.empty()) return std::nullopt;
+  std::string state;
+  for (const pid_t thread : threads) {
+    if (waiting.contains(thread) || is_of_a_library(thread)) continue;
+    if (!SystemCall(thread).waits_for_another_thread()) return std::nullopt;
+    state += context_switches(thread);
+  }
+  return state;
+}
+
+bool all_program_threads_have_ended() {
+  if (!main_thread_has_ended()) return false;
+  const std::set<pid_t> threads = all_threads();
+  // A thread that ends during the first look may have started one that only the second shows.
+  return !threads.empty() && std::ranges::all_of(threads, is_of_a_library) &&
+         threads == all_threads();
+}
+
+}  // namespace landfall

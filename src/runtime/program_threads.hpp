@@ -1,0 +1,21 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <set>
+#include <string>
+
+// Whether the program's threads can still do anything, from what Linux shows in /proc. A thread
+// that is in doubt can.
+
+namespace landfall {
+
+/// Empty if a thread outside `waiting` runs, or may wake without another. Otherwise a text that
+/// stays the same for as long as none of them runs.
+std::optional<std::string> parked_threads(const std::set<pid_t>& waiting);
+
+/// Whether only the threads of libraries keep the process from exiting.
+bool all_program_threads_have_ended();
+
+}  // namespace landfall
