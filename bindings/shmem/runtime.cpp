@@ -33,7 +33,7 @@ class Launcher final : public Bootstrap {
  public:
   int rank() const override { return actual_->rank(); }
   int size() const override { return actual_->size(); }
-  std::vector<std::string> allgather(std::string_view mine) override {
+  PlainVector<std::string> allgather(std::string_view mine) override {
     return actual_->allgather(mine);
   }
   void joined() noexcept override { actual_->joined(); }

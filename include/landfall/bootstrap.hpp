@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "landfall/error.hpp"
+#include "landfall/plain_vector.hpp"
 
 namespace landfall {
 
@@ -33,7 +34,7 @@ class LANDFALL_API Bootstrap {
 
   /// Returns every rank's bytes, by rank. Lengths may differ and may be 0. Called a few times, and
   /// only from Job's constructor. Throws Error(Code::startup) when a rank will never answer.
-  virtual std::vector<std::string> allgather(std::string_view mine) = 0;
+  virtual PlainVector<std::string> allgather(std::string_view mine) = 0;
 
   /// Follows the last allgather. Job's constructor returns on no rank before all have called this.
   virtual void joined() noexcept {}
@@ -48,7 +49,7 @@ class LANDFALL_API Bootstrap {
 /// A Bootstrap for anything that has a call like MPI_Allgatherv.
 class LANDFALL_API AllgathervBootstrap : public Bootstrap {
  public:
-  std::vector<std::string> allgather(std::string_view mine) final;
+  PlainVector<std::string> allgather(std::string_view mine) final;
 
  private:
   /// Delivers `bytes[r]` bytes of each rank r at `all + offsets[r]`. `mine` is never null.

@@ -212,7 +212,7 @@ class LANDFALL_API Job {
   std::optional<std::uint64_t> restore_bytes(std::span<const std::span<std::byte>> arrays);
   /// Collective over the world. The bytes of each array that this rank saved in the checkpoint that
   /// restore() would take. Empty if there has been none.
-  std::vector<std::size_t> saved_sizes();
+  PlainVector<std::size_t> saved_sizes();
 
   /// Throws the error that ended the job, if one has. For loops that poll without other calls.
   void check() const;

@@ -35,7 +35,7 @@ void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const s
   prepare(*this, *session_, "checkpoint", arrays).save(step, arrays);
 }
 
-std::vector<std::size_t> Job::saved_sizes() {
+PlainVector<std::size_t> Job::saved_sizes() {
   return prepare(*this, *session_, "saved_sizes", Arrays()).saved_sizes();
 }
 

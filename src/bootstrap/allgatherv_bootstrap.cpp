@@ -34,7 +34,7 @@ void refuse_lone_rank_of_many() {
 
 }  // namespace
 
-std::vector<std::string> AllgathervBootstrap::allgather(std::string_view mine) {
+PlainVector<std::string> AllgathervBootstrap::allgather(std::string_view mine) {
   if (size() == 1) refuse_lone_rank_of_many();
   const int length = static_cast<int>(mine.size());
   const std::vector<int> even(size(), sizeof length);

@@ -15,7 +15,7 @@ class SingleRank final : public Bootstrap {
  public:
   int rank() const override { return 0; }
   int size() const override { return 1; }
-  std::vector<std::string> allgather(std::string_view mine) override { return {std::string(mine)}; }
+  PlainVector<std::string> allgather(std::string_view mine) override { return {std::string(mine)}; }
 };
 
 /// How a launcher shows in the environment of the processes that it starts.

@@ -44,7 +44,7 @@ class LauncherBootstrap final : public Bootstrap {
   int rank() const override { return rank_; }
   int size() const override { return size_; }
 
-  std::vector<std::string> allgather(std::string_view mine) override {
+  PlainVector<std::string> allgather(std::string_view mine) override {
     const std::string request =
         pack({kGatherRequest, std::to_string(rank_), pack({own_command_, std::string(mine)})});
     if (request.size() > kLargestRequest) {

@@ -129,7 +129,7 @@ class PmiBootstrap final : public Bootstrap {
   int rank() const override { return rank_; }
   int size() const override { return size_; }
 
-  std::vector<std::string> allgather(std::string_view mine) override {
+  PlainVector<std::string> allgather(std::string_view mine) override {
     // A key is written once, so each gather in the life of the process has its own.
     static std::atomic<int> gathers = 0;
     const int gather = gathers++;

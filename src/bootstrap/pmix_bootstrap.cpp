@@ -62,7 +62,7 @@ class PmixBootstrap final : public Bootstrap {
   int rank() const override { return rank_; }
   int size() const override { return size_; }
 
-  std::vector<std::string> allgather(std::string_view mine) override {
+  PlainVector<std::string> allgather(std::string_view mine) override {
     // PMIx caches all of a rank's keys at once, those of an earlier program in this task too. So
     // only the first key is fixed, and in each gather rank 0 draws the next.
     static std::string next_key = "landfall";

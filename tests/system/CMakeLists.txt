@@ -88,3 +88,10 @@ function(add_last_thread_test name outcome)
 endfunction()
 add_last_thread_test(FailsAJobThatIsNotLeft "rank_died of rank 1")
 add_last_thread_test(RunsTheExitHandlers "all have left" static)
+
+add_executable(debug_containers_rank debug_containers_rank.cpp)
+target_compile_definitions(debug_containers_rank PRIVATE _GLIBCXX_DEBUG)
+target_link_libraries(debug_containers_rank PRIVATE landfall)
+add_test(NAME system.debug_containers COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run
+         --nodes 2 -- $<TARGET_FILE:debug_containers_rank>)
+set_tests_properties(system.debug_containers PROPERTIES LABELS system TIMEOUT 60)
