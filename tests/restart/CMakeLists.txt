@@ -33,6 +33,6 @@ function(add_restart_tests file)
 endfunction()
 
 add_restart_tests(checkpoints Calls Ensembles Input Output Limits Spares Meeting ${languages})
-add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts Moves)
+add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Moves)
 add_restart_tests(runs Endings Successors Beginnings Inputs Troubles)
 add_subdirectory(sim)

@@ -209,6 +209,25 @@ class Cuts(MachinesTest):
         self.outlast_a_cut(f"{{wait}}; {BIN / 'saving_rank'}", 2.2)
 
 
+class CutSpares(MachinesTest):
+    NODES, SPARES = 2, 1
+
+    def test_learn_of_the_end_that_they_missed(self):
+        for machine in range(3):
+            self.boot(machine, "--max-restarts 1 --silence 10s", BIN / "saving_rank", "save=1",
+                      "await_file=go")
+        self.await_text("saved", 2)
+        time.sleep(0.5)
+        self.cut(2)
+        (self.folder / "go").touch()
+        wait_for(lambda: not self.processes("saving_rank"), "the ranks' end")
+        time.sleep(3)
+        self.assertIsNone(self.launchers[0].process.poll())
+        self.heal(2)
+        for launcher in self.launchers.values():
+            self.succeeds(launcher)
+
+
 class Moves(MachinesTest):
     NODES, SPARES = 4, 0
 

@@ -67,11 +67,23 @@ bool AttemptAgreement::is_gone(const Member& member) const {
          status.incarnation != member.incarnation;
 }
 
+bool AttemptAgreement::is_silent(const Peer& peer) const {
+  return peer.status && awake_ - peer.heard_at >= rules_.silence + kCallingAgain;
+}
+
 bool AttemptAgreement::is_over() const {
   if (self_.phase != LauncherPhase::succeeded) return is_final(self_.phase);
-  return self_.is_leaving || self_.history.ballot < newest_ballot_ ||
-         awake_ - phase_since_ >= rules_.patience ||
-         std::ranges::all_of(last_members_, [&](const Member& each) { return is_gone(each); });
+  if (self_.is_leaving || self_.history.ballot < newest_ballot_ ||
+      awake_ - phase_since_ >= rules_.patience) {
+    return true;
+  }
+  // A spare that misses the end would hold up the next run. One that is long silent may be dead.
+  const auto may_be_told = [&](const Peer& peer) {
+    return peer.status && peer.status->run == self_.run && !is_final(peer.status->phase) &&
+           !peer.is_gone && !is_silent(peer);
+  };
+  return std::ranges::all_of(last_members_, [&](const Member& each) { return is_gone(each); }) &&
+         std::ranges::none_of(peers_, may_be_told);
 }
 
 void AttemptAgreement::receive(Status status) {
@@ -505,12 +517,9 @@ void AttemptAgreement::watch_attempt() {
     const Member& member = plan_.members[place];
     const Fate fate = peers_[member.launcher].fate;
     if (fate == Fate::succeeded) continue;
-    const bool is_silent =
-        member.launcher != self_.launcher &&
-        awake_ - peers_[member.launcher].heard_at >= rules_.silence + kCallingAgain;
     // To end ranks that have left would only spoil the results that they are writing.
     const bool is_missed = is_gone(member) ? progress_ != RankProgress::left
-                                           : progress_ == RankProgress::forming && is_silent;
+                                           : progress_ == RankProgress::forming && is_silent(peers_[member.launcher]);
     if (fate != Fate::unknown || is_missed ||
         status_of(member.launcher).phase == LauncherPhase::ending) {
       return note_failure(trouble_with(place));

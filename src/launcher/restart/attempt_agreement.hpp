@@ -75,7 +75,7 @@ class AttemptAgreement {
   const AttemptPlan& plan() const { return plan_; }
   /// Whether a failure of the current attempt can lead to another.
   bool may_restart() const;
-  /// Whether the launcher may exit. After a success it stays until the other members know of it.
+  /// Whether the launcher may exit. After a success it stays until the others know of it.
   bool is_over() const;
 
  private:
@@ -93,6 +93,7 @@ class AttemptAgreement {
   bool is_present(int launcher) const;
   const Status& status_of(int launcher) const;
   bool is_gone(const Member& member) const;
+  bool is_silent(const Peer& peer) const;
   bool turn_away(const Status& status);
   void join_run(std::uint64_t run, const Commands& commands);
   void remember_run(const Status& peer);
