@@ -12,6 +12,9 @@ launcher with any other as one of another run. If all nodes agree, a spare must 
 still differ from each other, as they may without restarts. Runs that differ in neither need a token or port
 each.
 
+**Tried and failed.** At first such a launcher gave up after `--startup-timeout`. By reading, its machine's loop
+then runs ahead, and meets the others' at a later member. It now waits for as long as it hears the other run.
+
 **Cost.** A lost launcher must be started again with the same command line, in the same folder.
 
 **Test.** `restart.runs.Successors`, `test_with_another_command_replace_no_lost_launcher` and

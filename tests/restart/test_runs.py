@@ -132,6 +132,20 @@ class Successors(RunTest):
         stranger.process.terminate()
         stranger.finish()
 
+    def test_wait_for_the_run_before_however_long_it_lasts(self):
+        old = [self.node(node, self.TRIO, f"{SAVER} save=1 await_file=go") for node in range(3)]
+        old[0].await_text("saved")
+        old[2].process.terminate()
+        old.pop().finish()
+        early = self.node(2, self.TRIO + " --startup-timeout 5s", "true")
+        early.await_text("waiting for that to end")
+        time.sleep(5.5)
+        self.touch("go")
+        for job in old:
+            self.succeeds(job)
+        for job in (*(self.node(node, self.TRIO, "true") for node in (0, 1)), early):
+            self.succeeds(job)
+
     def test_take_no_spare_that_is_left_from_the_run_before(self):
         first, second, stranger = (self.member(node, self.TRIO, number)
                                    for node, number in enumerate((2, 2, 1)))

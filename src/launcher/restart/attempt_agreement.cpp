@@ -120,8 +120,8 @@ bool AttemptAgreement::turn_away(const Status& status) {
   peer.is_gone = true;
   if (self_.run != 0) return true;
   peer.status.reset();
-  // Its machine will be free for this run once it has ended.
-  if (status.phase != LauncherPhase::running) waiting_since_ = awake_;
+  // To give up would put a loop of runs on this machine ahead of those on the others.
+  waiting_since_ = awake_;
   return true;
 }
 
@@ -464,14 +464,17 @@ void AttemptAgreement::give_up_after_loss(const std::string& loss) {
           " are gone with the checkpoint, and may have finished the job without this one");
 }
 
-void AttemptAgreement::give_up(std::string obstacle) {
+std::string AttemptAgreement::describe_stranger() const {
   const auto stranger = std::ranges::find_if(peers_, &Peer::has_other_command);
-  if (stranger != peers_.end()) {
-    obstacle += fmt::format(
-        "; launcher {} has another command line or working folder, and so "
-        "belongs to another run",
-        stranger - peers_.begin());
-  }
+  if (stranger == peers_.end()) return "";
+  return fmt::format(
+      "launcher {} has another command line or working folder, and so belongs to another run",
+      stranger - peers_.begin());
+}
+
+void AttemptAgreement::give_up(std::string obstacle) {
+  if (const std::string stranger = describe_stranger(); !stranger.empty())
+    obstacle += "; " + stranger;
   end(LauncherPhase::left, self_.cause.empty()
                                ? obstacle
                                : fmt::format("{}; cannot restart: {}", self_.cause, obstacle));
@@ -518,8 +521,9 @@ void AttemptAgreement::watch_attempt() {
     const Fate fate = peers_[member.launcher].fate;
     if (fate == Fate::succeeded) continue;
     // To end ranks that have left would only spoil the results that they are writing.
-    const bool is_missed = is_gone(member) ? progress_ != RankProgress::left
-                                           : progress_ == RankProgress::forming && is_silent(peers_[member.launcher]);
+    const bool is_missed =
+        is_gone(member) ? progress_ != RankProgress::left
+                        : progress_ == RankProgress::forming && is_silent(peers_[member.launcher]);
     if (fate != Fate::unknown || is_missed ||
         status_of(member.launcher).phase == LauncherPhase::ending) {
       return note_failure(trouble_with(place));

@@ -77,6 +77,8 @@ class AttemptAgreement {
   bool may_restart() const;
   /// Whether the launcher may exit. After a success it stays until the others know of it.
   bool is_over() const;
+  /// Names a launcher that is turned away for its command, or is empty.
+  std::string describe_stranger() const;
 
  private:
   /// What has become of a member's ranks in the current attempt.

@@ -175,6 +175,11 @@ class Restarter {
         if (phase() == LauncherPhase::accepted) early_.emplace_back(launcher, fields);
       }
     }
+    if (agreement_.status().run == 0 && !has_named_stranger_) {
+      const std::string stranger = agreement_.describe_stranger();
+      has_named_stranger_ = !stranger.empty();
+      if (has_named_stranger_) log_in_background(stranger + "; waiting for that to end");
+    }
     for (const int launcher : news.reached) {
       mesh_->send(launcher, {kStatusMessage, encode(agreement_.status())});
       if (attempt_) attempt_->line.repeat_for(launcher);
@@ -273,6 +278,7 @@ class Restarter {
   std::optional<Mesh> mesh_;
   std::optional<Attempt> attempt_;
   std::vector<std::pair<int, Fields>> early_;
+  bool has_named_stranger_ = false;
   int interrupt_ = 0;
   int last_status_ = 0;
 };
