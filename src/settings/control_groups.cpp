@@ -13,6 +13,16 @@ namespace landfall {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+/// Streams take the program's locale, in which a space may belong to a number.
+bool read_plainly(std::istream& stream, auto& number) {
+  stream.imbue(std::locale::classic());
+  return !(stream >> number).fail();
+}
+
+}  // namespace
+
 std::vector<ControlGroup> control_groups(std::string_view controller, const fs::path& root) {
   std::vector<ControlGroup> groups;
   const auto add = [&](const fs::path& folder) {
@@ -38,7 +48,8 @@ CpuQuota cpu_quota(const fs::path& root) {
   const auto consider = [&](const ControlGroup& group, std::istream& times, std::istream& periods) {
     double time = 0;
     double period = 0;
-    if (!(times >> time) || !(periods >> period) || time <= 0 || period <= 0) return;
+    if (!read_plainly(times, time) || !read_plainly(periods, period) || time <= 0 || period <= 0)
+      return;
     if (tightest.group == 0 || time / period < tightest.cpus) tightest = {group.id, time / period};
   };
   for (const ControlGroup& group : control_groups("", root)) {
@@ -56,9 +67,9 @@ CpuQuota cpu_quota(const fs::path& root) {
 std::optional<std::uint64_t> read_number(const fs::path& file, std::string_view key) {
   std::ifstream stream(file);
   for (std::string line; std::getline(stream, line);) {
-    std::uint64_t number = 0;
-    if (line.starts_with(key) && std::istringstream(line.substr(key.size())) >> number)
-      return number;
+    if (!line.starts_with(key)) continue;
+    std::istringstream rest(line.substr(key.size()));
+    if (std::uint64_t number = 0; read_plainly(rest, number)) return number;
   }
   return std::nullopt;
 }

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 #include <array>
-#include <cctype>
+#include <locale>
 
 #include "landfall/error.hpp"
 #include "settings/settings.hpp"
@@ -36,7 +36,9 @@ constexpr auto kNoSettings = std::to_array<Text>({
 
 /// Whether at most `slips` letters are added, dropped, changed or swapped, whatever their case.
 bool is_near(Text typed, Text name, int slips) {
-  const auto same = [](unsigned char left, char right) { return std::toupper(left) == right; };
+  const auto same = [](char left, char right) {
+    return std::toupper(left, std::locale::classic()) == right;
+  };
   while (!typed.empty() && !name.empty() && same(typed[0], name[0])) {
     typed.remove_prefix(1);
     name.remove_prefix(1);
