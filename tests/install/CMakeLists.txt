@@ -1,5 +1,5 @@
 # Builds and runs programs outside the checkout, in each way that users get the library.
-foreach(case exports package moved_prefix git_url)
+foreach(case exports package moved_prefix without_cxx git_url)
   add_test(NAME install.${case} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/install_test.sh ${case}
                                         ${PROJECT_BINARY_DIR} ${PROJECT_VERSION})
   set_tests_properties(install.${case} PROPERTIES TIMEOUT 300 LABELS no-sanitizer)

@@ -131,6 +131,14 @@ test_moved_prefix() {
   [[ $output == *second*landfall-engine* ]] || fail "the error does not name the engine: $output"
 }
 
+test_without_cxx() {
+  local language
+  for language in C Fortran; do
+    cmake -S consumer -B $language -G Ninja --log-level=WARNING -DLANGUAGES=$language \
+      -DGIT_URL=unused -DFETCHCONTENT_SOURCE_DIR_LANDFALL="$checkout"
+  done
+}
+
 test_git_url() {
   # A repository of the files as they are now, committed or not.
   git init -q -b main origin
