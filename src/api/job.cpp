@@ -82,9 +82,11 @@ void Job::leave() {
   }
   session_->report_leaving();
   Session::Call call(*session_, Session::Call::Finishing{});
-  call.timeline().flush();
   call.await_end();
-  call.await_unlocked([&] { session_->await_engine_exit(); });
+  call.await_unlocked([&] {
+    session_->await_engine_exit();
+    call.timeline().finish();
+  });
 }
 
 void Job::abort(std::string_view reason) noexcept {

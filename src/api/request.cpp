@@ -18,6 +18,11 @@ bool closing_on_error(Steps& steps, Step& step, Body body) {
   }
 }
 
+bool has_leaver(const VoteHeader& decision) {
+  return decision.arguments.operation == Operation::leave ||
+         (decision.dissenter >= 0 && decision.dissent.operation == Operation::leave);
+}
+
 }  // namespace
 
 std::optional<int> leaving_member(const Session& session, const Membership& team) {
@@ -78,11 +83,19 @@ void Request::withdraw(Session::Call& call) {
 VoteHeader Request::conclude(Session::Call& call, std::span<std::byte> values) {
   const VoteHeader decision = step_.decision().header;
   const Time now = clock_now();
+  const bool is_leaving = step_.vote().arguments.operation == Operation::leave;
   const Time started_at = step_.started_at();
   const StepReport report = step_.report(now);
   if (decision.agreed()) std::ranges::copy(step_.decision().values, values.begin());
   call.steps().close(step_);
-  if (!decision.agreed()) throw mismatch_error(decision, team_.members());
+  if (!decision.agreed()) {
+    // A rank whose leaving fails aborts the job. No reaction to this error may overtake that.
+    if (!is_leaving && has_leaver(decision)) {
+      call.await_end();
+      call.report();
+    }
+    throw mismatch_error(decision, team_.members());
+  }
   if (decision.arguments.operation == Operation::watch) return decision;
   if (decision.arguments.operation != Operation::join) call.last_step() = report;
   call.timeline().record(session_.node(), decision.id.context, decision.arguments.operation,
@@ -104,8 +117,8 @@ void Request::check_nobody_left(Session::Call& call) {
   const Duration silence = session_.job().silence;
   if (!since_leaving_) since_leaving_.emplace(clock_now());
   if (since_leaving_->look(clock_now()) < (may_be_committed ? 4 * silence : silence / 4)) return;
-  call.abort(fmt::format("its {} waits for rank {}, which is leaving the job",
-                         to_string(vote.arguments.operation), *rank));
+  call.abort(
+      fmt::format("its {} waits for {}", to_string(vote.arguments.operation), name_leaver(*rank)));
 }
 
 }  // namespace landfall

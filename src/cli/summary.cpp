@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <set>
 #include <span>
 
 #include "cli/trace.hpp"
 #include "landfall/error.hpp"
+#include "settings/units.hpp"
 
 namespace landfall {
 namespace {
@@ -18,6 +20,8 @@ constexpr std::size_t kRows = 5;
 constexpr std::size_t kFewestSteps = 10;
 /// A smaller share of the run is not worth a user's attention.
 constexpr double kNotableDelay = 0.02;
+/// Of the steps, beyond those in which chance makes a rank last. Networks are not quite fair.
+constexpr double kNotableShare = 1.0 / 6;
 /// Equal work on the cores of one machine differs by a few percent.
 constexpr double kNotableWork = 1.1;
 
@@ -65,6 +69,14 @@ double time_in_steps(const Trace& trace) {
   return total / static_cast<double>(intervals.size());
 }
 
+void print_missing(const Trace& trace) {
+  std::vector<int> missing;
+  for (int rank = 0; rank < trace.ranks; ++rank) {
+    if (!trace.nodes.contains(rank)) missing.push_back(rank);
+  }
+  if (!missing.empty()) fmt::print("These files hold no steps of {}.\n", name_all("rank", missing));
+}
+
 void print_time(const Trace& trace, double span) {
   struct Totals {
     std::size_t steps = 0;
@@ -105,7 +117,15 @@ struct Lateness {
   std::vector<double> delays;  ///< Behind the last of the others.
   std::vector<double> waits;   ///< The part of each delay for which all others were blocked.
 
-  bool is_habit() const { return steps >= kFewestSteps && 2 * delays.size() > steps; }
+  double by_chance = 0;  ///< In how many steps it would come last among equals.
+  double variance = 0;   ///< Of that number.
+
+  /// One of two equals comes last in half of the steps, so most steps are not always enough.
+  bool is_habit() const {
+    const double excess = static_cast<double>(delays.size()) - by_chance;
+    return steps >= kFewestSteps && 2 * delays.size() > steps &&
+           excess >= std::max(3 * std::sqrt(variance), kNotableShare * static_cast<double>(steps));
+  }
 };
 
 /// Those that cost the most time come first. `group` gives the rank or node of a part.
@@ -119,8 +139,13 @@ std::vector<Lateness> find_lateness(const Trace& trace, Group group) {
       entry = std::max(entry, part.start);
     }
     if (entries.size() < 2) continue;
-    for (const auto& [who, entry] : entries)
-      ++all.try_emplace(who, Lateness{who, 0, {}, {}}).first->second.steps;
+    const double chance = 1 / static_cast<double>(entries.size());
+    for (const auto& [who, entry] : entries) {
+      Lateness& lateness = all.try_emplace(who, Lateness{who, 0, {}, {}}).first->second;
+      ++lateness.steps;
+      lateness.by_chance += chance;
+      lateness.variance += chance * (1 - chance);
+    }
     const auto latest = [&] {
       return std::ranges::max_element(entries, {}, &std::pair<const int, double>::second);
     };
@@ -211,6 +236,7 @@ int run_summary(const std::vector<std::string>& timelines) {
   fmt::print("{} on {}, {} in {}\n", count_of(trace.nodes.size(), "rank"),
              count_of(nodes.size(), "node"), count_of(trace.steps.size(), "step"),
              format_time(span));
+  print_missing(trace);
   print_time(trace, span);
 
   const auto name_rank = [&](int rank) {

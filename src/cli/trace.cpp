@@ -7,8 +7,10 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <utility>
 
 #include "landfall/error.hpp"
+#include "launcher/layout.hpp"
 
 namespace landfall {
 namespace {
@@ -65,6 +67,8 @@ class Reader {
       throw std::runtime_error(name + " is in an earlier file too; give one from each machine");
     }
     trace_.nodes[rank] = event.at("pid").get<int>() - 1;
+    trace_.ranks = std::max({trace_.ranks, rank + 1, event.at("args").value("ranks", 0)});
+    if (trace_.ranks > kMaxRanks) throw std::runtime_error("it has more ranks than any job");
     tracks_[event.at("tid")].rank = rank;
   }
 
@@ -100,18 +104,36 @@ class Reader {
 /// The clocks of machines differ by more than a step takes. But a step ends everywhere at about the
 /// same time, so the first rank to finish it on each machine shows by how much.
 void align_clocks(Trace& trace, std::size_t files) {
-  std::vector<std::vector<double>> leads(files);
+  std::vector<std::map<int, double>> first_ends;  // By step, then by file.
+  std::vector<std::vector<std::size_t>> steps_of(files);
   for (const Trace::Step& step : trace.steps) {
-    std::map<int, double> first_ends;
+    std::map<int, double>& ends = first_ends.emplace_back();
     for (const Trace::Part& part : step.parts) {
-      double& end = first_ends.try_emplace(part.file, part.end()).first->second;
-      end = std::min(end, part.end());
+      // A rank that worked while the step ran saw its end only when it came to look.
+      if (2 * part.wait < part.end() - part.start) continue;
+      const auto [end, is_new] = ends.try_emplace(part.file, part.end());
+      end->second = std::min(end->second, part.end());
+      if (is_new) steps_of[part.file].push_back(first_ends.size() - 1);
     }
-    if (!first_ends.contains(0)) continue;
-    for (const auto& [file, end] : first_ends) leads[file].push_back(end - first_ends[0]);
   }
+  // A file may end early, or share few steps with another. So the next to be aligned is always the
+  // one that shares the most with all that are.
+  std::map<int, std::vector<double>> leads;
+  for (int file = 0; std::cmp_less(file, files); ++file) leads[file];
   std::vector<double> offsets(files);
-  std::ranges::transform(leads, offsets.begin(), median);
+  while (!leads.empty()) {
+    const auto next = leads.extract(std::ranges::max_element(leads, {}, [&](const auto& each) {
+      return std::pair(each.second.size(), steps_of[each.first].size());
+    }));
+    const int file = next.key();
+    offsets[file] = median(next.mapped());
+    for (const std::size_t step : steps_of[file]) {
+      std::map<int, double> ends = std::exchange(first_ends[step], {});
+      for (const auto& [other, end] : ends) {
+        if (other != file) leads.at(other).push_back(end - (ends.at(file) - offsets[file]));
+      }
+    }
+  }
   for (Trace::Step& step : trace.steps) {
     for (Trace::Part& part : step.parts) part.start -= offsets[part.file];
   }

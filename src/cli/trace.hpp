@@ -27,6 +27,7 @@ struct Trace {
     std::vector<Part> parts;
   };
 
+  int ranks = 0;             ///< Of the job, as far as the files tell.
   std::map<int, int> nodes;  ///< By rank.
   std::vector<Step> steps;
 };

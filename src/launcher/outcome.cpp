@@ -44,9 +44,10 @@ void Outcome::note_report(int reporter, const std::string& message, int rank, in
   have_left_.erase(reporter);
   if (rank >= 0 && rank < layout_.ranks()) blame(layout_.node_of(rank));
   if (node >= 0 && node < layout_.nodes()) blame(node);
+  // Also if another launcher's word of the failure came first.
+  if (!has_bad_exit_ && at_fault_ < 0) at_fault_ = rank;
   if (failed()) return;
   blame(layout_.node_of(reporter));
-  at_fault_ = rank;
   note_error(message);
 }
 

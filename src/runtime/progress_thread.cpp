@@ -1,15 +1,14 @@
 #include "runtime/progress_thread.hpp"
 
-#include <fmt/format.h>
 #include <sys/prctl.h>
 
 #include <csignal>
 
 #include "base/clock.hpp"
-#include "base/scope_exit.hpp"
 #include "base/waiting.hpp"
 #include "base/watcher_thread.hpp"
 #include "runtime/program_threads.hpp"
+#include "runtime/quiet_thread.hpp"
 #include "shm/kill_switch.hpp"
 
 namespace landfall {
@@ -39,19 +38,7 @@ ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues,
       driver_(driver),
       watchdog_(attachment.segment->config().job, attachment.segment->config().node,
                 attachment.segment->status(), queues, clock_now()) {
-  // The program's signals are for the program's threads.
-  sigset_t all{};
-  sigset_t before{};
-  sigfillset(&all);
-  sigdelset(&all, SIGSEGV);  // Blocked, it would kill without running any handler.
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  const ScopeExit unblocks([&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
-  try {
-    thread_ = std::thread([this] { run(); });
-  } catch (const std::system_error& error) {
-    throw Error(Code::startup, fmt::format("cannot start a thread: {}{}{}", error.what(),
-                                           limit_hint(error.code().value()), address_limit_hint()));
-  }
+  thread_ = start_quiet_thread([this] { run(); });
 }
 
 ProgressThread::~ProgressThread() { stop(); }

@@ -20,6 +20,8 @@ unsigned count_forks() {
 
 }  // namespace
 
+std::string name_leaver(int rank) { return fmt::format("rank {}, which is leaving the job", rank); }
+
 std::shared_ptr<Session> Session::start(std::unique_ptr<Bootstrap> bootstrap,
                                         const HeapRequest& heap) {
   try {
@@ -50,7 +52,7 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
                  const HeapRequest& heap)
     : rank_(bootstrap->rank()),
       fork_count_(count_forks()),
-      timeline_(settings.timeline, settings.restarts, rank_),
+      timeline_(settings.timeline, settings.restarts, rank_, bootstrap->size()),
       attachment_(attach(*bootstrap, settings, heap)),
       bootstrap_(std::move(bootstrap)),
       queues_(attachment_.segment->queues(job().places[rank_].local)),
@@ -139,9 +141,16 @@ void Session::Call::await_end() {
 void Session::Call::report() const {
   const std::optional<Cause> cause = session_.progress_thread_.failure();
   if (!cause || session_.reported_.exchange(true)) return;
-  session_.timeline_.flush();
-  session_.bootstrap_->report(
-      Error(cause->code, cause->message.data(), step_, cause->rank, cause->node));
+  // A rank that left too soon is at fault, whoever noticed, and its exit status is the job's.
+  const std::string_view message = cause->message.data();
+  int rank = cause->rank;
+  int node = cause->node;
+  for (int leaver = 0; leaver < session_.job().ranks; ++leaver) {
+    if (!message.ends_with(name_leaver(leaver))) continue;
+    rank = leaver;
+    node = session_.job().places[leaver].node;
+  }
+  session_.bootstrap_->report(Error(cause->code, cause->message.data(), step_, rank, node));
 }
 
 void Session::Call::fail() const {

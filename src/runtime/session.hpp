@@ -11,6 +11,9 @@ namespace landfall {
 
 class Checkpoints;
 
+/// Ends the reason of a rank that aborts because it waits for `rank` in vain.
+std::string name_leaver(int rank);
+
 /// A rank's running part of a job: adds calls and failure to its RankDriver.
 /// The public handles share it, so it outlives them all.
 class Session {
@@ -27,7 +30,12 @@ class Session {
     Call(Session& session, Finishing) : Call(session, nullptr, 0, Finishing{}) {}
     Call(const Call&) = delete;
     Call& operator=(const Call&) = delete;
-    ~Call() { session_.driver_.hand_over(); }
+    ~Call() {
+      session_.driver_.hand_over();
+      if (!timeline().is_on()) return;
+      lock_.unlock();
+      timeline().settle();
+    }
 
     OneSided& one_sided() const { return session_.driver_.progress().one_sided(); }
     Steps& steps() const { return session_.driver_.progress().steps(); }
@@ -46,6 +54,7 @@ class Session {
     template <class Done, class Meanwhile>
     void await(Done done, Meanwhile meanwhile) {
       if (test(std::ref(done))) return;
+      const Timeline::Waiting waiting(timeline());
       RankDriver::Waiter waiter(session_.driver_, lock_);
       Time now = clock_now();
       hook_due_ = now + kHookPeriod;

@@ -1,21 +1,16 @@
 #include "runtime/timeline.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
-#include <filesystem>
+#include <algorithm>
+#include <utility>
 
 #include "base/clock.hpp"
-#include "base/log.hpp"
 
 namespace landfall {
 namespace {
 
 constexpr int kMostTracks = 64;
-
-/// It has one event, so that every later one can start with its comma.
-constexpr std::string_view kOpening =
-    R"([{"ph":"M","name":"process_name","pid":1,"args":{"name":"node 0"}})";
 
 Duration thread_cpu_time() {
   timespec used{};
@@ -27,31 +22,34 @@ Duration thread_cpu_time() {
 thread_local std::optional<Duration> step_ended;
 thread_local std::optional<Duration> wait_began;
 
+thread_local Duration other_waits{};
 thread_local Time blocked_since = kNever;
+thread_local bool has_recorded = false;
 
-/// What this thread has used since its last step, without the wait that has just ended.
+/// What this thread has used since its last step, without its waits.
 Duration take_work() {
   const Duration now = thread_cpu_time();
   const Duration until = std::exchange(wait_began, {}).value_or(now);
-  return until - std::exchange(step_ended, now).value_or(until);
+  const Duration used = until - std::exchange(step_ended, now).value_or(until);
+  return std::max(used - std::exchange(other_waits, {}), Duration::zero());
 }
 
 }  // namespace
 
-Timeline::Timeline(const std::string& path, int restarts, int rank)
+Timeline::Waiting::Waiting(const Timeline& timeline) {
+  if (timeline.is_on() && !wait_began) began_ = thread_cpu_time();
+}
+
+Timeline::Waiting::~Waiting() {
+  if (began_) other_waits += thread_cpu_time() - *began_;
+}
+
+Timeline::Timeline(const std::string& path, int restarts, int rank, int ranks)
     : rank_(rank),
+      ranks_(ranks),
       to_wall_clock_(std::chrono::system_clock::now().time_since_epoch() -
                      clock_now().time_since_epoch()) {
-  if (path.empty()) return;
-  std::filesystem::path own = path;
-  if (restarts != 0)
-    own.replace_extension(fmt::format(".restart{}{}", restarts, own.extension().c_str()));
-  const std::string action = "write the timeline " + own.string();
-  // All ranks write the same opening at the same place, whether or not they share the file.
-  file_ = Fd(checked(open(own.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666), action));
-  checked(write(file_.get(), kOpening.data(), kOpening.size()), action);
-  checked(ftruncate(file_.get(), kOpening.size()), action);
-  checked(fcntl(file_.get(), F_SETFL, O_APPEND), action);
+  if (!path.empty()) file_.emplace(path, restarts, rank);
 }
 
 void Timeline::begin_wait() const {
@@ -63,19 +61,20 @@ void Timeline::begin_wait() const {
 void Timeline::record(int node, std::uint64_t context, Operation operation, Time start,
                       const StepReport& report) {
   if (!file_) return;
-  const auto out = std::back_inserter(unwritten_);
+  std::string events;
+  const auto out = std::back_inserter(events);
   const auto thread_of = [&](int number) { return 1 + rank_ * kMostTracks + number; };
   const auto unused = std::ranges::find_if(track_ends_, [&](Time end) { return end <= start; });
   const int track = std::min<int>(unused - track_ends_.begin(), kMostTracks - 1);
   if (track == std::ssize(track_ends_)) {
     track_ends_.emplace_back();
-    fmt::format_to(
-        out,
-        ",\n"
-        R"({{"ph":"M","name":"process_name","pid":{0},"args":{{"name":"node {1}"}}}})"
-        ",\n"
-        R"({{"ph":"M","name":"thread_name","pid":{0},"tid":{2},"args":{{"name":"rank {3}"}}}})",
-        node + 1, node, thread_of(track), rank_);
+    fmt::format_to(out,
+                   ",\n"
+                   R"({{"ph":"M","name":"process_name","pid":{0},"args":{{"name":"node {1}"}}}})"
+                   ",\n"
+                   R"({{"ph":"M","name":"thread_name","pid":{0},"tid":{2},)"
+                   R"("args":{{"name":"rank {3}","ranks":{4},{5}}}}})",
+                   node + 1, node, thread_of(track), rank_, ranks_, TimelineFile::mark());
   }
   track_ends_[track] = start + report.ready + report.transfer + report.commit;
   const Duration work = take_work();
@@ -96,16 +95,16 @@ void Timeline::record(int node, std::uint64_t context, Operation operation, Time
                    work.count() / 1000, blocked.count() / 1000);
     at += length;
   }
-  if (unwritten_.size() > 64 << 10) flush();
+  file_->append(events);
+  has_recorded = true;
 }
 
-void Timeline::flush() {
-  if (unwritten_.empty()) return;
-  if (write(file_.get(), unwritten_.data(), unwritten_.size()) != std::ssize(unwritten_)) {
-    log_line("rank {} cannot write its timeline, and gives it up", rank_);
-    file_ = {};
-  }
-  unwritten_.clear();
+void Timeline::settle() const {
+  if (file_ && std::exchange(has_recorded, false)) file_->settle();
+}
+
+void Timeline::finish() {
+  if (file_) file_->finish();
 }
 
 }  // namespace landfall

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "base/fd.hpp"
 #include "base/time.hpp"
+#include "runtime/timeline_file.hpp"
 #include "shm/vote_header.hpp"
 
 namespace landfall {
@@ -13,24 +14,37 @@ namespace landfall {
 /// lets the closing bracket be missing, so the file of a failed job opens too.
 class Timeline {
  public:
-  /// Does nothing if `path` is empty. Every rank makes its own before any records a step.
-  /// After a restart it writes beside the file, since the attempt that failed is the one to study.
-  Timeline(const std::string& path, int restarts, int rank);
-  Timeline(const Timeline&) = delete;
-  Timeline& operator=(const Timeline&) = delete;
-  ~Timeline() { flush(); }
+  /// While it lives, the calling thread waits, and the CPU time that it uses is not its own work.
+  class Waiting {
+   public:
+    explicit Waiting(const Timeline& timeline);
+    Waiting(const Waiting&) = delete;
+    Waiting& operator=(const Waiting&) = delete;
+    ~Waiting();
 
-  /// The calling thread is about to wait. Its CPU time from here to record() is not its own work.
+   private:
+    std::optional<Duration> began_;
+  };
+
+  /// Does nothing if `path` is empty. Every rank makes its own before any records a step.
+  Timeline(const std::string& path, int restarts, int rank, int ranks);
+
+  /// The calling thread is about to wait for a step, until record().
   void begin_wait() const;
   void record(int node, std::uint64_t context, Operation operation, Time start,
               const StepReport& report);
-  void flush();
+
+  bool is_on() const { return file_.has_value(); }
+  // These two may wait for the disk, so they are called without the rank's lock.
+  /// Lets a step that this thread has just recorded reach the file.
+  void settle() const;
+  void finish();
 
  private:
-  Fd file_;
+  std::optional<TimelineFile> file_;
   int rank_;
+  int ranks_;
   Duration to_wall_clock_;
-  std::string unwritten_;
   std::vector<Time> track_ends_;  ///< Steps that overlap in time go on different tracks.
 };
 

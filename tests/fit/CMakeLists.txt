@@ -12,6 +12,10 @@ gtest_discover_tests(fit_unit_tests TEST_PREFIX fit. DISCOVERY_MODE PRE_TEST
 add_executable(fit_rank fit_rank.cpp)
 target_link_libraries(fit_rank PRIVATE landfall fmt::fmt)
 
+add_executable(recorded_rank recorded_rank.cpp)
+target_link_libraries(recorded_rank PRIVATE landfall fmt::fmt)
+add_library(stalled_disk MODULE stalled_disk.cpp)
+
 add_library(slow_rank MODULE slow_rank.cpp)
 target_include_directories(slow_rank PRIVATE ${PROJECT_SOURCE_DIR}/include)
 
@@ -33,6 +37,8 @@ add_fit_tests(limits CLASSES AddressSpace ControlGroups RealControlGroup LABELS 
 add_fit_tests(tools CLASSES Debuggers Sanitizers LABELS no-sanitizer)
 add_fit_tests(slow_rank CLASSES Summary)
 add_fit_tests(slow_rank CLASSES Brinewave LABELS no-sanitizer)
+add_fit_tests(timeline CLASSES Records)
+add_fit_tests(timeline CLASSES StalledDisk LABELS no-sanitizer)
 add_fit_tests(failure_lines CLASSES OwnLauncher)
 if(MPIEXEC_EXECUTABLE)
   add_fit_tests(failure_lines CLASSES OpenMpi LABELS no-sanitizer)

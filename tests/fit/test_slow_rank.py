@@ -8,11 +8,11 @@ from harness import BIN, LANDFALL, LaunchTest, main
 PERIOD = 10_000  # Microseconds, like all times in a timeline.
 
 
-def write_timeline(path, ranks, entry, clock=0, cpu=lambda rank: 5000, **arguments):
-    """Twenty steps of ranks that sit two to a node. `entry` says how late a rank is in a step."""
+def write_timeline(path, ranks, entry, clock=0, cpu=lambda rank: 5000, steps=20, **arguments):
+    """Steps of ranks that sit two to a node. `entry` says how late a rank is in a step."""
     events = [{"ph": "M", "name": "thread_name", "pid": 1 + rank // 2, "tid": rank,
                "args": {"name": f"rank {rank}"}} for rank in ranks]
-    for step in range(1, 21):
+    for step in range(1, steps + 1):
         for rank in ranks:
             start = clock + step * PERIOD + entry(rank, step)
             ready = clock + step * PERIOD + 4000 - start
@@ -64,6 +64,40 @@ class Summary(LaunchTest):
         for entry in (lambda rank, step: 3000 * (step % 4 == rank), lambda rank, step: rank):
             text = self.summarize(write_timeline(self.folder / "a", range(4), entry))
             self.assertIn("No rank or node stands out", text)
+
+    def test_neither_of_two_equals_is_blamed_for_a_small_majority(self):
+        for steps, late in [(20, 13), (1000, 560)]:
+            file = write_timeline(self.folder / "a", [0, 1],
+                                  lambda rank, step: 3000 * (rank == (step <= late)), steps=steps)
+            self.assertEqual(findings(self.summarize(file)), [])
+
+    def test_clocks_are_aligned_though_the_first_file_is_empty(self):
+        def entry(rank, step):
+            return 3000 * (rank == 2)
+
+        text = self.summarize(write_timeline(self.folder / "a", [], entry),
+                              write_timeline(self.folder / "b", [2], entry),
+                              write_timeline(self.folder / "c", [4], entry, clock=50_000))
+        self.assertEqual([line.split(" came")[0] for line in findings(text)],
+                         ["Slow: rank 2 (node 1)"])
+        self.assertIn("no steps of ranks 0-1,3", text)
+
+    def test_work_between_start_and_wait_is_no_difference_of_clocks(self):
+        def write(rank):
+            """Rank 1 enters 3 ms late, and looks at each result only 4 ms after it is there."""
+            where = {"pid": 1 + rank, "tid": rank}
+            events = [{"ph": "M", "name": "thread_name", **where, "args": {"name": f"rank {rank}"}},
+                      {"ph": "X", "name": "join commit", **where, "ts": 0, "dur": 100,
+                       "args": {"step": 1, "wait_us": 100}}]
+            events += [{"ph": "X", "name": "alltoall commit", **where,
+                        "ts": step * PERIOD + 3000 * rank, "dur": 4000 + 1000 * rank,
+                        "args": {"step": step, "wait_us": 1 if rank else 3000}}
+                       for step in range(1, 21)]
+            path = self.folder / str(rank)
+            path.write_text(json.dumps(events))
+            return path
+
+        self.assertRegex(self.summarize(write(0), write(1)), "Slow: rank 1 .* came last in 20 of")
 
     def test_a_late_rank_costs_only_the_time_for_which_the_others_were_blocked(self):
         def blame(wait_us):
