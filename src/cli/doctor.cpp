@@ -17,6 +17,7 @@
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 #include "shm/handover.hpp"
+#include "shm/job_map.hpp"
 
 namespace landfall {
 namespace {
@@ -35,7 +36,11 @@ Fd udp_socket() { return Fd(checked(::socket(AF_INET, SOCK_DGRAM, 0), "open a UD
 
 Finding check_mtu(const Interface& interface, const Settings& settings) {
   Finding finding{"MTU", fmt::format("{} on {}", interface.mtu, interface.name)};
-  if (settings.mtu > interface.mtu) {
+  finding.fatal = interface.mtu < std::max(settings.mtu, kSmallestMtu);
+  if (interface.mtu < kSmallestMtu) {
+    finding.fix = fmt::format("ip link set {} mtu {}, or name another interface with --interface",
+                              interface.name, kSmallestMtu);
+  } else if (settings.mtu > interface.mtu) {
     finding.fix = fmt::format("lower LANDFALL_MTU from {} to {}", settings.mtu, interface.mtu);
   } else if (interface.mtu < kJumboMtu) {
     finding.fix =
@@ -108,8 +113,9 @@ Finding check_memory(const Settings& settings) {
   return finding;
 }
 
-/// Adds the interface's finding, and returns it. A machine without a network is left with loopback.
-Interface check_interface(const Settings& settings, std::vector<Finding>& findings) {
+/// Adds the interface's finding, and returns it. A machine without a network is left with loopback,
+/// if that is up.
+std::optional<Interface> check_interface(const Settings& settings, std::vector<Finding>& findings) {
   try {
     Interface interface = choose_interface(settings.interface, true);
     findings.push_back({"interface", fmt::format("{} ({}) between machines", interface.name,
@@ -118,7 +124,13 @@ Interface check_interface(const Settings& settings, std::vector<Finding>& findin
   } catch (const Error& error) {
     findings.push_back({"interface", error.what(),
                         "to span machines, bring up an interface, or name one with --interface"});
+  }
+  try {
     return choose_interface(settings.interface, false);
+  } catch (const Error& error) {
+    findings.back() = {"interface", error.what(),
+                       "ip link set lo up, or name an interface that is up with --interface", true};
+    return std::nullopt;
   }
 }
 
@@ -127,12 +139,13 @@ Interface check_interface(const Settings& settings, std::vector<Finding>& findin
 int run_doctor() {
   const Settings settings = settings_from_environment();
   std::vector<Finding> findings;
-  const Interface interface = check_interface(settings, findings);
-  findings.insert(
-      findings.end(),
-      {check_mtu(interface, settings), check_socket_buffer("receive buffers", "rmem_max", settings),
-       check_socket_buffer("send buffers", "wmem_max", settings), check_kernel_offload(settings),
-       check_device_offload(interface), check_pidfds(), check_memory(settings)});
+  const std::optional<Interface> interface = check_interface(settings, findings);
+  if (interface) findings.push_back(check_mtu(*interface, settings));
+  findings.insert(findings.end(), {check_socket_buffer("receive buffers", "rmem_max", settings),
+                                   check_socket_buffer("send buffers", "wmem_max", settings),
+                                   check_kernel_offload(settings)});
+  if (interface) findings.push_back(check_device_offload(*interface));
+  findings.insert(findings.end(), {check_pidfds(), check_memory(settings)});
   for (const Finding& finding : findings) {
     const char* verdict = finding.fatal ? "FAIL" : finding.fix.empty() ? "ok" : "warn";
     fmt::print("{:<5} {:<16} {}\n", verdict, finding.topic, finding.state);

@@ -7,13 +7,14 @@ namespace landfall {
 /// How the 5 s of P4 are spent, counted from when the victim was last heard. The figures are for
 /// the default silence limit of 3 s, at which whoever watches the victim directly raises the alarm.
 struct Limits {
+  /// Divides first, or the longest silence would overflow.
   explicit Limits(Duration silence)
-      : harmless(silence * 40 / 60),
-        hearsay(silence * 66 / 60),
-        last_news(silence * 84 / 60),
-        lease(silence * 88 / 60),
-        verdict(silence * 92 / 60),
-        last_resort(silence * 95 / 60) {}
+      : harmless(silence / 60 * 40),
+        hearsay(silence / 60 * 66),
+        last_news(silence / 60 * 84),
+        lease(silence / 60 * 88),
+        verdict(silence / 60 * 92),
+        last_resort(silence / 60 * 95) {}
 
   Duration harmless;  ///< 2 s: the verdict waits for a node that was heard this recently.
   /// 3.3 s: any engine that is itself heard raises the alarm. The direct watcher knows the cause

@@ -30,6 +30,11 @@ constexpr Duration kGraceBeforeRestart = 100ms;
 constexpr Duration kKillInterval = 100ms;
 constexpr std::string_view kEngineName = "landfall-engine";
 
+/// Their grace begins when the last of them may learn of the fault.
+Duration time_for_survivors(const Settings& settings) {
+  return settings.silence / 3 * 5 + settings.grace;
+}
+
 bool any_stopped(const std::vector<Process>& processes) {
   return std::ranges::any_of(processes, &Process::stopped);
 }
@@ -87,8 +92,7 @@ void Supervisor::talk(Time now) {
   if (now >= next_sweep_ && !ranks_are_gone()) end_stragglers(now);
   if (outcome_.failed() && started_ && !std::exchange(failure_announced_, true)) {
     rendezvous_.send({message::kFailed, outcome_.cause()});
-    // Survivors may learn of the fault only after the silence limit.
-    begin_ending(now, settings_.silence + settings_.grace);
+    begin_ending(now, time_for_survivors(settings_));
   }
   if (!ranks_are_gone() || (!outcome_.failed() && !rendezvous_.agree_on_success(now))) return;
   hung_up_ = true;
@@ -170,7 +174,7 @@ void Supervisor::reap(Time now) {
     const auto ended = running_.extract(pid);
     if (ended.empty()) {
       if (name == kEngineName && WIFEXITED(status) && WEXITSTATUS(status) == kEngineSawFailure) {
-        begin_ending(now, settings_.silence + settings_.grace);
+        begin_ending(now, time_for_survivors(settings_));
       }
       continue;
     }

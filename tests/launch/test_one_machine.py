@@ -7,6 +7,7 @@ import os
 import pty
 import signal
 import struct
+import subprocess
 import time
 
 from harness import GATHER, LANDFALL, LaunchTest, main, status_of, wait_for
@@ -96,6 +97,15 @@ class Commands(LaunchTest):
         self.assertEqual(doctor.finish(), 1)
         self.assertRegex(doctor.text, r"FAIL +memory.*\n +fix: lower --heap")
 
+    def test_doctor_fails_on_a_network_that_carries_no_job(self):
+        sandbox = ["unshare", "--map-root-user", "--net"]
+        if subprocess.run([*sandbox, "true"], check=False).returncode != 0:
+            self.cannot_run("this user may not make network namespaces")
+        for setup, topic in [("true", "interface"), ("ip link set lo up mtu 1200", "MTU")]:
+            doctor = self.start(*sandbox, "sh", "-c", f"{setup} && exec {LANDFALL} doctor")
+            self.assertEqual(doctor.finish(), 1, doctor.text)
+            self.assertRegex(doctor.text, rf"(?s)FAIL +{topic}.*fix: .*memory")
+
     def test_doctor_fails_without_pidfds(self):
         doctor = self.start(LANDFALL, "doctor", preexec_fn=forbid_pidfds)
         self.assertEqual(doctor.finish(), 1)
@@ -184,8 +194,15 @@ class Failures(LaunchTest):
     def test_a_helper_is_not_taken_for_an_engine(self):
         # The rank waits until the launcher has reaped the helper, and then outlasts any grace.
         rank = ("(sh -c 'sleep 0.2; exit 113' & echo $! > pid); "
-                "while [ -e /proc/$(cat pid) ]; do sleep 0.05; done; sleep 4")
+                "while [ -e /proc/$(cat pid) ]; do sleep 0.05; done; sleep 6")
         self.succeeds(self.launch("--grace 0", "sh", "-c", rank))
+
+    def test_survivors_outlast_the_slowest_verdict(self):
+        # That takes 4.75 s at the default silence limit.
+        job = self.launch("--nodes 2 --grace 1.5s", GATHER, "gather=1", "exit=3@0",
+                          "sleep=4.75s", "say=saved")
+        self.fails(job, "rank 0 (node 0) exited with status 3", status=3)
+        self.assertIn("saved", job.text)
 
     def test_a_survivor_that_never_exits_is_ended(self):
         job = self.launch("--nodes 2 --grace 0", GATHER, "block", "gather=1", "exit=3@0",

@@ -21,6 +21,10 @@ class Starts(LaunchTest):
         self.assertEqual(text.count("of 6 on 3 nodes"), 6)
         self.assertEqual(text.count("congested"), 1)
 
+    def test_with_the_longest_silence(self):
+        for silence in ("30000h", "50000h", "100000h"):
+            self.succeeds(self.launch(f"--nodes 2 --heap 1MiB --silence {silence}", STEPPER, 3))
+
     def test_one_job_after_another(self):
         self.succeeds(self.launch("--nodes 2 --ranks-per-node 2 --heap 1MiB", STEPPER, 30))
 
@@ -120,6 +124,22 @@ class Limits(LaunchTest):
         job = self.run_after(f"ip link set lo up && {ports}", "--ranks-per-node 8",
                              "unshare", "--map-root-user", "--net")
         self.fails(job, "ip_local_port_range", "--port")
+
+
+class EarlyReturn(LaunchTest):
+    CAUSE = "rank 5 (node 1) exited with status 5"
+
+    def test_gives_its_status_whoever_notices(self):
+        for where in ["world"] * 12 + ["team"]:
+            self.fails(self.launch("--nodes 2 --ranks-per-node 3 --heap 1MiB", STEPPER, where),
+                       self.CAUSE, status=5)
+
+    def test_gives_its_status_to_the_launcher_of_its_machine(self):
+        for where in ("world", "world", "world", "team"):
+            jobs = [self.launch_node(node, "--ranks-per-node 5,1 --heap 1MiB", STEPPER, where)
+                    for node in (0, 1)]
+            self.fails(jobs[0], "rank 5", status=1)
+            self.fails(jobs[1], self.CAUSE, status=5)
 
 
 class Faults(LaunchTest):

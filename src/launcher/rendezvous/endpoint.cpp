@@ -18,15 +18,24 @@ namespace {
 
 constexpr Duration kLookUpPeriod = std::chrono::milliseconds(250);
 
-/// Returns why it failed, or nothing.
-std::string look_up(const std::string& host, in_addr& address) {
+/// Gives `endpoint` its first address. Returns why that failed, or nothing.
+std::string look_up(const std::string& host, TcpEndpoint& endpoint) {
   addrinfo hints{};
   hints.ai_family = AF_INET;
   addrinfo* found = nullptr;
   if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
     return fmt::format("cannot find an IPv4 address for '{}': {}", host, ::gai_strerror(error));
   }
-  address = reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr;
+  const auto address_of = [](const addrinfo* entry) {
+    return reinterpret_cast<const sockaddr_in*>(entry->ai_addr)->sin_addr.s_addr;
+  };
+  const in_addr_t first = address_of(found);
+  bool has_more = false;
+  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next)
+    has_more |= address_of(entry) != first;
+  const bool means_loopback = host.starts_with("127.") || host.starts_with("localhost");
+  endpoint.address.sin_addr.s_addr = first;
+  endpoint.listen_everywhere = (is_loopback(first) || has_more) && !means_loopback;
   ::freeaddrinfo(found);
   return "";
 }
@@ -42,7 +51,7 @@ TcpEndpoint resolve_endpoint(const std::string& name, std::optional<Duration> pa
   const auto port = static_cast<std::uint16_t>(parse_count(parts.back(), 1, UINT16_MAX));
   const std::string host(parts.front());
   TcpEndpoint endpoint{name, {AF_INET, htons(port), {}, {}}};
-  std::string trouble = look_up(host, endpoint.address.sin_addr);
+  std::string trouble = look_up(host, endpoint);
   // A mistyped name should not show only at the deadline.
   if (!trouble.empty()) log_line("--rendezvous: {}; waiting for it", trouble);
   for (const Time since = clock_now(); patience && !trouble.empty();) {
@@ -51,10 +60,8 @@ TcpEndpoint resolve_endpoint(const std::string& name, std::optional<Duration> pa
                   describe_lateness(trouble + "; it did not appear", *patience));
     }
     std::this_thread::sleep_for(kLookUpPeriod);
-    trouble = look_up(host, endpoint.address.sin_addr);
+    trouble = look_up(host, endpoint);
   }
-  const bool means_loopback = host.starts_with("127.") || host.starts_with("localhost");
-  endpoint.listen_everywhere = is_loopback(endpoint.address.sin_addr.s_addr) && !means_loopback;
   return endpoint;
 } catch (const Error& error) {
   throw Error(error.code(), fmt::format("--rendezvous: {}", error.what()));

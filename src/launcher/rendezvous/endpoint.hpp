@@ -13,6 +13,7 @@ struct TcpEndpoint {
   std::string name;       ///< "host:port", as typed.
   sockaddr_in address{};  ///< Has only the port until the host has been found.
   /// Many machines resolve their own name to loopback, while others reach them by it from outside.
+  /// And others may reach only one of a name's several addresses.
   bool listen_everywhere = false;
 
   std::string host() const { return name.substr(0, name.find(':')); }

@@ -9,6 +9,7 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/read.hpp>
 #include <asio/ssl/stream.hpp>
+#include <asio/steady_timer.hpp>
 #include <asio/write.hpp>
 #include <climits>
 #include <deque>
@@ -27,6 +28,8 @@ using asio::ip::tcp;
 constexpr std::size_t kLargestMessage = std::size_t{1} << 30;
 /// Callers who have not shown the token, beyond one for each that is expected.
 constexpr std::size_t kSpareStrangers = 256;
+/// How long a call may go unanswered if the name has a further address: for two tries of TCP.
+constexpr std::chrono::milliseconds kTurnOfAnAddress(1200);
 
 tcp::endpoint to_asio(const sockaddr_in& address) {
   return {asio::ip::address_v4(ntohl(address.sin_addr.s_addr)), ntohs(address.sin_port)};
@@ -41,7 +44,9 @@ void keep_from_ranks(auto& socket) { ::fcntl(socket.native_handle(), F_SETFD, FD
 class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
  public:
   Socket(tcp::socket socket, TokenTls& tls)
-      : tls_(std::move(socket), tls.context()), resolver_(tls_.get_executor()) {}
+      : tls_(std::move(socket), tls.context()),
+        resolver_(tls_.get_executor()),
+        turn_(tls_.get_executor()) {}
 
   void call(const TcpEndpoint& target) {
     resolver_.async_resolve(tcp::v4(), target.host(),
@@ -50,26 +55,15 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
                             [self = shared_from_this()](const std::error_code& error,
                                                         const tcp::resolver::results_type& found) {
                               if (error) self->end(error);
-                              if (self->ending.empty()) self->call(found.begin()->endpoint());
+                              if (!self->ending.empty()) return;
+                              self->targets_.assign(found.begin(), found.end());
+                              self->dial(0);
                             });
   }
 
   void call(const tcp::endpoint& target) {
-    std::error_code error;
-    if (plain().open(tcp::v4(), error)) return end(error);
-    keep_from_ranks(plain());
-    // No authority is trusted, so a listener that shows a certificate in place of the key fails.
-    tls_.set_verify_mode(asio::ssl::verify_peer);
-    // A caller's port may be one that a listener is about to ask for.
-    plain().set_option(tcp::socket::reuse_address(true), error);
-    plain().async_connect(target, then([this, target] {
-                            // While nobody listens, the kernel may connect us to ourselves.
-                            std::error_code ignored;
-                            if (plain().local_endpoint(ignored) == target) {
-                              return end(asio::error::connection_refused);
-                            }
-                            shake_hands(asio::ssl::stream_base::client);
-                          }));
+    targets_ = {target};
+    dial(0);
   }
 
   void shake_hands(asio::ssl::stream_base::handshake_type role) {
@@ -113,6 +107,7 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
     std::error_code ignored;
     plain().close(ignored);
     resolver_.cancel();
+    turn_.cancel();
   }
 
   tcp::socket& plain() { return tls_.next_layer(); }
@@ -135,6 +130,43 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
     std::function<void()> next;
   };
   Continuation then(std::function<void()> next) { return {shared_from_this(), std::move(next)}; }
+
+  /// Tries the targets in turn. The first that answers decides which network the job uses.
+  void dial(std::size_t index) {
+    std::error_code error;
+    plain().close(error);
+    if (plain().open(tcp::v4(), error)) return end(error);
+    keep_from_ranks(plain());
+    // No authority is trusted, so a listener that shows a certificate in place of the key fails.
+    tls_.set_verify_mode(asio::ssl::verify_peer);
+    // A caller's port may be one that a listener is about to ask for.
+    plain().set_option(tcp::socket::reuse_address(true), error);
+    const int call = ++calls_;
+    plain().async_connect(targets_[index],
+                          [self = shared_from_this(), index, call](const std::error_code& result) {
+                            if (self->is_current(call)) self->on_dialed(index, result);
+                          });
+    if (index + 1 == targets_.size()) return;
+    turn_.expires_after(kTurnOfAnAddress);
+    turn_.async_wait([self = shared_from_this(), index, call](const std::error_code&) {
+      if (self->is_current(call)) self->dial(index + 1);
+    });
+  }
+
+  bool is_current(int call) const { return ending.empty() && call == calls_; }
+
+  void on_dialed(std::size_t index, std::error_code error) {
+    ++calls_;
+    // While nobody listens, the kernel may connect us to ourselves.
+    std::error_code ignored;
+    if (!error && plain().local_endpoint(ignored) == targets_[index])
+      error = asio::error::connection_refused;
+    was_refused_ |= error == asio::error::connection_refused;
+    if (error) return index + 1 < targets_.size() ? dial(index + 1) : end(error);
+    // The listener may have come just after it refused a better address.
+    if (was_refused_ && !std::exchange(has_gone_back_, true)) return dial(0);
+    shake_hands(asio::ssl::stream_base::client);
+  }
 
   void read(std::size_t bytes, std::function<void()> next) {
     if (bytes > kLargestMessage) return end(asio::error::message_size);
@@ -169,6 +201,11 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
 
   asio::ssl::stream<tcp::socket> tls_;
   tcp::resolver resolver_;
+  asio::steady_timer turn_;
+  std::vector<tcp::endpoint> targets_;
+  int calls_ = 0;
+  bool was_refused_ = false;
+  bool has_gone_back_ = false;
   std::string reading_;
   std::string writing_;
   std::string queued_;
