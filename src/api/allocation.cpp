@@ -141,7 +141,11 @@ void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t ele
   }
   memory.claim_in_heap(place, {old.offset, std::min(block.bytes_.size(), mine)});
   block.bytes_ = {memory.at(place), mine};
-  call.vote();  // Nobody may put to it before everybody has moved it.
+  try {
+    call.vote();  // Nobody may put to it before everybody has moved it.
+  } catch (const Error&) {
+    // The job is over, so nobody will. The block has changed, and the next call reports the error.
+  }
 }
 
 Allocation Job::allocate_private_bytes(std::size_t count, std::size_t element_bytes) {

@@ -1,4 +1,7 @@
+#include <sys/mman.h>
 #include <sys/resource.h>
+
+#include <csignal>
 
 #include "harness.hpp"
 
@@ -79,6 +82,38 @@ TEST(Memory, ResizingRefusesWhatIsNotOneFreeSymmetricBlock) {
   plan.start();
   EXPECT_TRUE(fails(Code::invalid_argument, "plan", [&] { job.reallocate_bytes(blocks[1], 1); }));
   plan.wait();
+}
+
+/// Rank 1 is stopped by a page fault as it begins to move its block, and then aborts the job.
+TEST(Limits, AResizeThatTheJobsEndOvertakesIsDoneOrChangesNothing) {
+  static std::atomic<bool> is_moving;
+  Job job(bootstrap());
+  Allocation before = job.allocate_bytes(4 * kKibibyte);
+  Allocation block = job.allocate_bytes(7000 * kKibibyte);
+  const Allocation behind = job.allocate_bytes(64);
+  fill(block.bytes(), {job.rank()});
+  const std::span old = block.bytes();
+  const std::span gap = before.bytes();
+  before.reset();
+  std::jthread aborter;
+  if (job.rank() == 1) {
+    mprotect(gap.data(), gap.size(), PROT_NONE);
+    std::signal(SIGSEGV, [](int) { is_moving = true; });  // The store is tried again and again.
+    aborter = std::jthread([&] {
+      EXPECT_TRUE(eventually([] { return is_moving.load(); }));
+      std::this_thread::sleep_for(milliseconds(200));
+      job.abort("enough");
+      mprotect(gap.data(), gap.size(), PROT_READ | PROT_WRITE);
+    });
+  }
+  try {
+    job.reallocate_bytes(block, old.size() + kKibibyte);
+    EXPECT_TRUE(holds(block.bytes().first(old.size()), {job.rank()}));
+  } catch (const Error&) {
+    EXPECT_TRUE(holds(old, {job.rank()}));
+  }
+  std::signal(SIGSEGV, SIG_DFL);
+  EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { job.world().barrier(); }));
 }
 
 std::int64_t page_faults() {
