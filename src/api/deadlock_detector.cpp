@@ -70,9 +70,10 @@ DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call) {
     if (clock_now() - wait->looked_at_ < 2 * kLongestGap) waiting.insert(wait->thread_);
   }
   const std::optional<std::string> parked_before = std::exchange(parked_, parked_threads(waiting));
-  const std::uint64_t posted_before = std::exchange(posted_, call.one_sided().mark());
+  const std::uint64_t deeds_before =
+      std::exchange(deeds_, call.one_sided().mark() + call.steps().decided());
   const bool is_still =
-      !waits_changed_ && parked_ && parked_ == parked_before && posted_ == posted_before;
+      !waits_changed_ && parked_ && parked_ == parked_before && deeds_ == deeds_before;
   const bool is_busy = !call.one_sided().is_all_flushed() || call.steps().moves_blocks();
   waits_changed_ = is_busy;
   if (!is_still || is_busy) return Kind::none;

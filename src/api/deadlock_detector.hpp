@@ -75,7 +75,7 @@ class DeadlockDetector {
   // As of this rank's last vote.
   bool waits_changed_ = true;
   bool pause_is_stale_ = true;
-  std::uint64_t posted_ = 0;
+  std::uint64_t deeds_ = 0;  ///< One-sided operations begun, and steps decided.
   std::optional<std::string> parked_;
 };
 

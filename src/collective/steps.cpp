@@ -111,6 +111,7 @@ bool Steps::advance(std::vector<Context*>& contexts, const std::function<bool(St
     if (step.state() != Step::State::decided) return false;
     const StepId id = step.vote().id;
     context->last_decided = id.step;
+    if (!step.is_background()) ++decided_;
     context->decided.splice(context->decided.end(), context->undecided, context->undecided.begin());
     inboxes_.erase(id);
     if (!context->undecided.empty()) return false;

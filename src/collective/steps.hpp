@@ -53,6 +53,8 @@ class Steps {
   bool has_started_step() const;
   /// Whether this rank stages a step, or all members have entered one that is not yet decided.
   bool moves_blocks() const;
+  /// How many have been decided so far, but for those in the background.
+  std::uint64_t decided() const { return decided_; }
 
  private:
   struct Context {
@@ -92,6 +94,7 @@ class Steps {
   // costs the same however many plans are released.
   std::size_t parked_on_socket_ = 0;
   std::vector<WithBlocks> with_blocks_;
+  std::uint64_t decided_ = 0;
 };
 
 }  // namespace landfall

@@ -158,6 +158,22 @@ TEST(Deadlock, NotBesideAWaiterThatIsInItsHook) {
   job.leave();
 }
 
+TEST(Deadlock, NotBehindAQueueOfStartedSteps) {
+  // Each step ends before its entry vote is due.
+  const Setting network("LANDFALL_NETWORK", "delay=600us");
+  const Setting driver("LANDFALL_DRIVER", "ranks");
+  TestJob job;
+  constexpr int kSteps = 12'000;
+  const std::array mine = {job.rank()};
+  std::vector<std::vector<int>> all(kSteps, std::vector<int>(job.size()));
+  std::vector<Plan> steps;
+  steps.reserve(kSteps);
+  for (std::vector<int>& each : all)
+    steps.push_back(job.world().start(make_exchange(Pattern::allgather, mine, each)));
+  steps.back().wait();
+  EXPECT_EQ(all.back().back(), job.size() - 1);
+}
+
 TEST(Deadlock, NotWhileConditionsMayTimeOut) {
   Stuck job;
   const auto end = std::chrono::steady_clock::now() + seconds(6);
