@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <functional>
 
 #include "settings/checked_option.hpp"
@@ -167,9 +168,12 @@ std::uint64_t heap_needed(const BenchOptions& options, int ranks) {
   constexpr std::uint64_t kSlack = 1 << 20;  // Alignment, and the words that ranks signal with.
   if (options.operation != put && options.memory != BenchMemory::symmetric) return kSlack;
   if (!is_uneven(options.operation)) return buffers_needed(options, ranks) + kSlack;
-  // A block is up to 1.5 times the mean, and a hot rank may have nearly all of them.
-  const bool is_hot = options.operation == alltoallv && options.skew != 0;
-  return 3 * options.block_bytes * ranks * (is_hot ? ranks : 1) + kSlack;
+  // A block is up to 1.5 times the mean, and the hottest rank gets the first share of Zipf's law.
+  double shares = 0;
+  for (int place = 1; place <= ranks; ++place) shares += std::pow(place, -options.skew);
+  const auto weight =
+      static_cast<std::uint64_t>(options.operation == alltoallv ? std::ceil(ranks / shares) : 1);
+  return 3 * options.block_bytes * ranks * weight + kSlack;
 }
 
 }  // namespace landfall

@@ -34,6 +34,15 @@ class Starts(LaunchTest):
         result = json.loads(text.splitlines()[-1])
         self.assertEqual((result["ranks"], result["wrong_blocks"]), (4, 0))
 
+    def test_bench_sizes_its_heap_by_the_skew(self):
+        line = "bench alltoallv --memory symmetric --ranks-per-node 6 --block 256KiB --steps 1"
+        for skew in ("0.1", "8"):
+            self.succeeds(self.start(LANDFALL, *line.split(), "--skew", skew))
+        # 512 ranks with so mild a skew need 3 TiB each, and not 768.
+        job = self.start(LANDFALL, "bench", "alltoallv", "--memory", "symmetric", "--skew", "0.1",
+                         "--ranks-per-node", 512, "--block", "1GiB")
+        self.fails(job, "would need a heap of 31457", status=2)
+
     def test_bench_fails_if_its_result_is_lost(self):
         (self.folder / "read-only").touch()
         job = self.start("sh", "-c", f"exec {LANDFALL} bench barrier --steps 1 1<read-only")
