@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <limits>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <utility>
@@ -17,6 +18,28 @@ namespace {
 
 using Json = nlohmann::json;
 
+/// Each event begins a line. A rank that was killed as it wrote may have left half of one.
+std::optional<Json> next_event(std::istream& stream) {
+  while (stream >> std::ws && !stream.eof() && stream.peek() != ']') {
+    if (stream.peek() == ',') {
+      stream.get();
+      continue;
+    }
+    const bool is_event = stream.peek() == '{';
+    const std::streampos start = stream.tellg();
+    try {
+      Json event;
+      stream >> event;
+      return event;
+    } catch (const Json::parse_error&) {
+      if (stream.eof()) break;
+      if (!is_event || !stream.seekg(start)) throw;
+      stream.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+    }
+  }
+  return std::nullopt;
+}
+
 class Reader {
  public:
   void read(const std::string& path, int file) {
@@ -27,17 +50,10 @@ class Reader {
     std::ifstream stream(path);
     if (!stream) reject(std::generic_category().message(errno));
     if (std::filesystem::is_directory(path)) reject("it is a folder");
-    if (stream.peek() != '[') reject("it was not written by --timeline");
+    if (stream.get() != '[') reject("it was not written by --timeline");
     try {
       // Event by event, since all of them would take ten times the file's size.
-      [[maybe_unused]] const Json rest =
-          Json::parse(stream, [&](int depth, Json::parse_event_t what, const Json& event) {
-            if (depth != 1 || what != Json::parse_event_t::object_end) return true;
-            add(event, file);
-            return false;
-          });
-    } catch (const Json::parse_error& error) {
-      if (!stream.eof()) reject(error.what());
+      while (const std::optional<Json> event = next_event(stream)) add(*event, file);
     } catch (const std::exception& error) {
       reject(error.what());
     }

@@ -120,6 +120,14 @@ class Summary(LaunchTest):
             file.write_text(text)
             self.assertIn("2 ranks on 1 node, 20 steps", self.summarize(file))
 
+    def test_half_an_event_spoils_no_other(self):
+        file = write_timeline(self.folder / "a", [0, 1], lambda rank, step: 0)
+        events = file.read_text().split(",\n")
+        whole = self.summarize(file)
+        for length in range(1, len(events[5]), 5):
+            file.write_text(",\n".join([*events[:5], events[5][:length], *events[5:]]))
+            self.assertEqual(self.summarize(file), whole)
+
     def test_bad_files_are_named(self):
         good = write_timeline(self.folder / "good", [0, 1], lambda rank, step: 0)
         bad = self.folder / "bad"
