@@ -180,6 +180,11 @@ class Beginnings(RunTest):
                     for node in (0, 1)]:
             self.fails(job, "spare launcher 2 did not join within 4s")
 
+    def test_show_both_layouts_on_the_launcher_that_was_called_too(self):
+        for job in [self.node(node, f"{self.PAIR} --ranks-per-node {node + 1} --startup-timeout 4s",
+                              "true") for node in (0, 1)]:
+            self.fails(job, "--ranks-per-node 1", "--ranks-per-node 2")
+
 
 class Inputs(RunTest):
     TEXT = "1\n" * 600_000

@@ -93,9 +93,10 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
   if (caller.unread.empty()) return !caller.connection.ending().empty();
   const Fields& join = caller.unread.front();
   if (is_message(join, message::kJoin, 3) && join[2] != party_.layout) {
-    return refuse(
+    disagreement_ =
         fmt::format("the launchers disagree on the layout: node {} has {}, but node {} has {}",
-                    join[1], join[2], party_.node, party_.layout));
+                    join[1], join[2], party_.node, party_.layout);
+    return refuse(disagreement_);
   }
   const int launcher = launcher_in(join, party_.nodes);
   if (launcher < 0)
@@ -247,7 +248,8 @@ std::string Mesh::route() const {
   return "";
 }
 
-std::string Mesh::trouble_reaching_node_0() const {
+std::string Mesh::trouble_meeting() const {
+  if (!disagreement_.empty()) return disagreement_;
   if (party_.node == 0 || node_0_trouble_.empty()) return "";
   return fmt::format("cannot reach node 0 at {}: {}", meeting_.endpoint.name, node_0_trouble_);
 }

@@ -36,8 +36,8 @@ class Mesh {
 
   /// The address by which this machine reaches the others, or nothing if it is loopback.
   std::string route() const;
-  /// Why node 0 has never been reached, or nothing.
-  std::string trouble_reaching_node_0() const;
+  /// Why a caller was refused or node 0 has never been reached, or nothing.
+  std::string trouble_meeting() const;
 
  private:
   struct Peer {
@@ -75,6 +75,7 @@ class Mesh {
   Fields spread_directory_;
   Time next_spreading_;
   bool called_node_0_by_name_ = false;
+  std::string disagreement_;
   std::string node_0_trouble_ = "no answer";
 };
 

@@ -257,7 +257,7 @@ class Restarter {
                signal_name(interrupt_));
     } else if (status.is_in_doubt) {
       log_line("the job's outcome is unknown here: {}", status.cause);
-    } else if (const auto trouble = mesh_ ? mesh_->trouble_reaching_node_0() : "";
+    } else if (const auto trouble = mesh_ ? mesh_->trouble_meeting() : "";
                !trouble.empty() && status.run == 0 && interrupt_ == 0) {
       log_line("job failed: {}; {}", status.cause, trouble);
     } else {
