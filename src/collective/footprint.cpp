@@ -16,6 +16,13 @@ const std::vector<Extent>& Footprint::pieces() const {
   return pieces_;
 }
 
+std::optional<Comb> Footprint::comb() const {
+  if (side_->packing.empty()) return std::nullopt;
+  Comb comb = side_->packing.comb();
+  comb.offset += buffer_;
+  return comb;
+}
+
 bool Footprint::overlaps(const Extent& addresses) const {
   return overlap(hull_, addresses) && std::ranges::any_of(pieces(), [&](const Extent& piece) {
            return overlap(piece, addresses);
@@ -24,6 +31,8 @@ bool Footprint::overlaps(const Extent& addresses) const {
 
 bool Footprint::overlaps(const Footprint& other, const Extent& except) const {
   if (!overlap(hull_, other.hull_)) return false;
+  // Listing the elements of a large field takes seconds, under the rank's lock.
+  if (const auto one = comb(), two = other.comb(); one && two && one->passes(*two)) return false;
   const auto is_excepted = [&](const Extent& piece) {
     return piece.offset == except.offset && piece.bytes == except.bytes;
   };

@@ -19,6 +19,7 @@ class Footprint {
 
  private:
   const std::vector<Extent>& pieces() const;
+  std::optional<Comb> comb() const;
 
   const Side* side_ = nullptr;
   std::uint64_t buffer_ = 0;

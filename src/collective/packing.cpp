@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 
 namespace landfall {
 namespace {
@@ -57,6 +58,13 @@ void copy_row(std::byte* to, std::int64_t to_stride, const std::byte* from,
 
 }  // namespace
 
+bool Comb::passes(const Comb& other) const {
+  const std::uint64_t common = std::gcd(period, other.period);
+  if (common == 0) return false;
+  const std::uint64_t ahead = (other.offset % common + common - offset % common) % common;
+  return ahead >= bytes && common - ahead >= other.bytes;
+}
+
 std::optional<Extent> Packing::add(Section section) {
   if (section.count == 0) return Extent{};
   ends_.push_back((empty() ? 0 : ends_.back()) + section.count);
@@ -84,6 +92,22 @@ Extent Packing::hull() const {
     end = std::max(end, highest + unit_);
   }
   return empty() ? Extent{} : Extent{start, end - start};
+}
+
+Comb Packing::comb() const {
+  Comb comb{parts_.front().origin, unit_};
+  std::int64_t period = 0;
+  for (const Section& part : parts_) {
+    period = std::gcd(period, static_cast<std::int64_t>(part.origin - comb.offset));
+    std::span<const Dimension> apart = part.dimensions;
+    if (apart.back().stride == static_cast<std::int64_t>(unit_)) {
+      comb.bytes = std::max(comb.bytes, apart.back().extent * unit_);
+      apart = apart.first(apart.size() - 1);
+    }
+    for (const Dimension& each : apart) period = std::gcd(period, each.stride);
+  }
+  comb.period = period;
+  return comb;
 }
 
 template <class Visit>

@@ -23,6 +23,16 @@ struct Section {
   std::uint64_t count = 0;
 };
 
+/// The stretches of so many `bytes` at `offset` and at every multiple of `period` from there.
+struct Comb {
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t period = 0;
+
+  /// Whether each one's teeth fit between the other's, as two fields of an array of structs do.
+  bool passes(const Comb& other) const;
+};
+
 /// The order in which scattered elements of a buffer follow each other in a packed copy.
 class Packing {
  public:
@@ -37,6 +47,8 @@ class Packing {
   std::uint64_t bytes() const { return empty() ? 0 : ends_.back() * unit_; }
   /// A stretch of the buffer that holds every element.
   Extent hull() const;
+  /// One that holds every element. It must not be empty().
+  Comb comb() const;
   /// Every stretch without gaps, in the order of the copy.
   std::vector<Extent> pieces() const;
 
