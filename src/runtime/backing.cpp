@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "base/format.hpp"
+#include "base/scope_exit.hpp"
 #include "settings/memory.hpp"
 
 namespace landfall {
@@ -87,25 +88,41 @@ std::span<Backing::Slice> Backing::slices_of(const Extent& extent) {
   return std::span(slices_).first(end).subspan(extent.offset / kSlice);
 }
 
-void Backing::use(const Extent& extent) {
-  const std::span<Slice> slices = slices_of(extent);
+template <class Reserve>
+void Backing::fill(const Extent& extent, Reserve reserve) {
+  std::vector<Extent> places;  // The slices may move while `reserve` runs.
   for_runs(
-      slices, [](const Slice& slice) { return !slice.has_pages; },
-      [&](std::span<Slice> run, const Extent& place) {
-        reserve_pages(file_, place, Code::out_of_memory);
-        for (Slice& slice : run) slice.has_pages = true;
-      });
-  for (Slice& slice : slices) {
+      slices_of(extent), [](const Slice& slice) { return !slice.has_pages; },
+      [&](std::span<Slice> /*run*/, const Extent& place) { places.push_back(place); });
+  for (const Extent& place : places) {
+    reserve(place);
+    for (Slice& slice : slices_of({place.offset - start_, place.bytes})) slice.has_pages = true;
+  }
+}
+
+void Backing::use(const Extent& extent, std::unique_lock<std::mutex>& lock) {
+  for (Slice& slice : slices_of(extent)) {
     stop_keeping(slice);
     ++slice.users;
   }
+  const auto reserve = [&](const Extent& place) {
+    reserve_pages(file_, place, Code::out_of_memory);
+  };
+  const std::uint64_t first = round_up(extent.offset, kSlice);
+  const std::uint64_t end = std::max(first, (extent.offset + extent.bytes) / kSlice * kSlice);
+  fill({first, end - first}, [&](const Extent& place) {
+    lock.unlock();
+    const ScopeExit relocks([&] { lock.lock(); });
+    reserve(place);
+  });
+  fill(extent, reserve);
 }
 
 void Backing::release(const Extent& extent, User user) {
   const std::span<Slice> slices = slices_of(extent);
   for (Slice& slice : slices) {
     slice.is_recent = true;
-    slice.is_kept = --slice.users == 0 && user == User::program;
+    slice.is_kept = --slice.users == 0 && user == User::program && slice.has_pages;
     kept_ += slice.is_kept ? kSlice : 0;
   }
   if (kept_ > kMostKept) give_back(slices, [](const Slice&) { return true; });

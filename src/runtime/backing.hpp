@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <vector>
 
 #include "base/fd.hpp"
@@ -24,8 +25,9 @@ class Backing {
   /// `start`, a multiple of kSlice, is where the area lies in the file.
   Backing(const Fd& file, std::uint64_t start) : file_(file), start_(start) {}
 
-  /// Makes no system call if the pages were kept.
-  void use(const Extent& extent);
+  /// Makes no system call if the pages were kept. Gibibytes take seconds, so it gives up the
+  /// caller's `lock` for the slices that nobody else can use. Call release() even if it throws.
+  void use(const Extent& extent, std::unique_lock<std::mutex>& lock);
   /// The library's scratch space keeps its pages, since the next step needs as much.
   void release(const Extent& extent, User user);
   /// Gives back what has not been used since the last sweep.
@@ -43,6 +45,8 @@ class Backing {
   /// Calls `act` with each run of slices for which `picks` holds, and its place in the file.
   template <class Picks, class Act>
   void for_runs(std::span<Slice> slices, Picks picks, Act act);
+  template <class Reserve>
+  void fill(const Extent& extent, Reserve reserve);
   template <class Picks>
   void give_back(std::span<Slice> slices, Picks picks);
   void stop_keeping(Slice& slice) { kept_ -= std::exchange(slice.is_kept, false) ? kSlice : 0; }

@@ -117,7 +117,7 @@ void Memory::restore_in_heap(const Claim& claim) {
 }
 
 std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   // More than the area fits nowhere, and the arena cannot search for every size.
   const std::uint64_t claimed = std::clamp<std::uint64_t>(bytes, 1, private_area_.bytes + 1);
   // No type is aligned to more than its size.
@@ -132,18 +132,19 @@ std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
                   fmt::format("a rank may have {} MiB here{}", private_area_.bytes >> 20,
                               is_file_limit ? "; raise ulimit -f" : ""));
     }
-    backing_.use(part);
+    private_.claim(extent);
     try {
+      backing_.use(part, lock);
       private_mapping_.at(extent);
     } catch (const Error&) {
       backing_.release(part, Backing::User::program);
+      private_.release(extent.offset);
       throw;
     }
   } catch (const Error& error) {
     throw Error(Code::out_of_memory,
                 fmt::format("cannot allocate {} bytes of private memory: {}", bytes, error.what()));
   }
-  private_.claim(extent);
   return extent.offset;
 }
 

@@ -21,11 +21,13 @@ class Pages : public testing::Test {
 
   Fd file_ = make_memory_file("pages", 1 << 30);
   Backing backing_{file_, 2 * kMebibyte};
+  std::mutex mutex_;
+  std::unique_lock<std::mutex> lock_{mutex_};
 };
 
 TEST_F(Pages, OfALargeBlockGoBackAtOnceExceptThoseThatANeighbourUses) {
-  backing_.use({0, 64});
-  backing_.use({64, 2 * kLarge.bytes});
+  backing_.use({0, 64}, lock_);
+  backing_.use({64, 2 * kLarge.bytes}, lock_);
   EXPECT_GT(held(), 2 * kLarge.bytes);
   ASSERT_EQ(pwrite(file_.get(), "x", 1, 2 * kMebibyte), 1);
   backing_.release({64, 2 * kLarge.bytes}, Backing::User::program);
@@ -38,7 +40,7 @@ TEST_F(Pages, OfALargeBlockGoBackAtOnceExceptThoseThatANeighbourUses) {
 TEST_F(Pages, OfManySmallBlocksGoBackBeyondALimit) {
   constexpr std::uint64_t kBlock = 1000;
   constexpr std::uint64_t kAll = 2 * Backing::kMostKept;
-  for (std::uint64_t at = 0; at < kAll; at += kBlock) backing_.use({at, kBlock});
+  for (std::uint64_t at = 0; at < kAll; at += kBlock) backing_.use({at, kBlock}, lock_);
   for (std::uint64_t at = 0; at < kAll; at += kBlock) {
     backing_.release({at, kBlock}, Backing::User::program);
   }
@@ -47,14 +49,14 @@ TEST_F(Pages, OfManySmallBlocksGoBackBeyondALimit) {
 
 TEST_F(Pages, OfScratchSpaceStayUntilTheyLieUnusedFromOneSweepToTheNext) {
   for (int step = 0; step < 3; ++step) {
-    backing_.use(kLarge);
+    backing_.use(kLarge, lock_);
     backing_.release(kLarge, Backing::User::library);
-    backing_.use({0, 64});
+    backing_.use({0, 64}, lock_);
     backing_.release({0, 64}, Backing::User::program);
     backing_.sweep();
     EXPECT_EQ(held(), kLarge.bytes);
   }
-  backing_.use({0, 64});
+  backing_.use({0, 64}, lock_);
   backing_.sweep();
   EXPECT_EQ(held(), Backing::kSlice);
 }

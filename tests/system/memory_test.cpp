@@ -144,5 +144,28 @@ TEST(Huge, OffsetsBeyondFourGibibytes) {
   EXPECT_EQ(std::ranges::count(heap.subspan(0, 1 << 20), 0), 1 << 20) << "an offset wrapped";
 }
 
+TEST(Limits, ALargePrivateAllocationHoldsUpNoOtherThread) {
+  constexpr std::int64_t kLarge = 512 << 20;
+  TestJob job;
+  const Allocation small = job.allocate_bytes(1);
+  if (job.rank() != 0) return;
+  const auto taken = [&] {
+    struct stat file {};
+    fstat(small.file().descriptor, &file);
+    return file.st_blocks * 512;
+  };
+  // Allocation::file() needs the memory's lock, as the end of a step does.
+  std::atomic<bool> has_seen_a_part = false;
+  const std::jthread watcher([&](const std::stop_token& stop) {
+    for (std::int64_t before = 0; !stop.stop_requested();) {
+      const std::int64_t now = taken();
+      if (before > kLarge / 8 && before < now && now < kLarge * 7 / 8) has_seen_a_part = true;
+      before = now;
+    }
+  });
+  for (int turn = 0; turn < 10 && !has_seen_a_part; ++turn) job.allocate_private_bytes(kLarge);
+  EXPECT_TRUE(has_seen_a_part);
+}
+
 }  // namespace
 }  // namespace landfall::test
