@@ -10,7 +10,8 @@ function(export_only target map)
 endfunction()
 
 # The library that programs load. It depends on no MPI, and loads the backend for the program's.
-add_library(landfall_mpi SHARED loader/exports.cpp loader/libraries.cpp)
+add_library(landfall_mpi SHARED
+  loader/elf_object.cpp loader/exports.cpp loader/libraries.cpp loader/missing_calls.cpp)
 add_library(Landfall::mpi ALIAS landfall_mpi)
 target_include_directories(landfall_mpi PRIVATE ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(landfall_mpi PRIVATE fmt::fmt ${CMAKE_DL_LIBS})

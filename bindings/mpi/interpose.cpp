@@ -5,6 +5,8 @@
 #include <atomic>
 #include <string>
 
+#include "failure.hpp"
+
 namespace landfall::mpi {
 namespace {
 
@@ -14,6 +16,12 @@ std::atomic<void*> mpi_library;
 
 void* mpi_definition(const char* name) {
   return dlsym(mpi_library, (std::string("P") + name).c_str());
+}
+
+int refuse_missing(const char* name) {
+  return status_of(name, MPI_COMM_WORLD, [] {
+    throw Failure(MPI_ERR_UNSUPPORTED_OPERATION, "the program's MPI lacks this call");
+  });
 }
 
 }  // namespace landfall::mpi

@@ -39,11 +39,14 @@ constexpr std::size_t index_of(std::string_view name) {
 /// The definition of `name` in the program's MPI, or null if that has none.
 void* mpi_definition(const char* name);
 
+/// Gives the error of a call that MPI lacks to the world's handler, and returns its code.
+int refuse_missing(const char* name);
+
 /// Calls MPI's own function. The arguments must have exactly the types of its parameters.
 template <Name name, class... Arguments>
 int call_mpi(Arguments... arguments) {
   static const auto kOwn = reinterpret_cast<int (*)(Arguments...)>(mpi_definition(name.text));
-  return kOwn != nullptr ? kOwn(arguments...) : MPI_ERR_UNSUPPORTED_OPERATION;
+  return kOwn != nullptr ? kOwn(arguments...) : refuse_missing(name.text);
 }
 
 /// MPI's own function `name`, for one that its header declares.

@@ -68,6 +68,16 @@ function(add_c_tests library)
   add_executable(${mpi}_linked_c ${PROJECT_SOURCE_DIR}/examples/mpi/transpose.c)
   target_link_libraries(${mpi}_linked_c PRIVATE Landfall::mpi ${library})
   add_mpi_test(linked.c succeeds "carried 1 of 1" $<TARGET_FILE:${mpi}_linked_c> NO_PRELOAD)
+
+  add_executable(${mpi}_found_calls found_calls.c)
+  add_library(${mpi}_found_calls_plugin MODULE found_calls.c)
+  foreach(target ${mpi}_found_calls ${mpi}_found_calls_plugin)
+    set_target_properties(${target} PROPERTIES POSITION_INDEPENDENT_CODE ON C_VISIBILITY_PRESET default)
+    target_link_libraries(${target} PRIVATE ${library} ${CMAKE_DL_LIBS})
+  endforeach()
+  add_mpi_test(found_calls.program succeeds "^0 wrong" $<TARGET_FILE:${mpi}_found_calls>)
+  add_mpi_test(found_calls.plugin succeeds "^0 wrong" $<TARGET_FILE:mpi_plugin_host>
+               $<TARGET_FILE:${mpi}_found_calls_plugin>)
 endfunction()
 
 add_executable(mpi_plugin_host plugin_host.cpp)

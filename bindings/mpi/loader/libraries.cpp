@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "calls.hpp"
+#include "missing_calls.hpp"
 
 namespace landfall::mpi {
 namespace {
@@ -51,6 +52,7 @@ std::string interface_of(const std::string& mpi) {
 
 struct Libraries {
   Libraries() {
+    withdraw_calls_that_mpi_lacks();  // A program that is built for gprof has taken the hook.
     const std::string path = library_of(hidden_definition("PMPI_Comm_rank"));
     // The backend links no MPI and takes its symbols from this one, so no second MPI is loaded.
     mpi = dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD | RTLD_GLOBAL);
