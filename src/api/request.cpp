@@ -7,13 +7,23 @@
 namespace landfall {
 namespace {
 
+/// Runs `body`, which opens or moves a step. No such work can be undone halfway, and other members
+/// may wait for it, so a full heap ends the job.
+template <class Body>
+decltype(auto) aborting_without_heap(Session::Call& call, Body body) try {
+  return body();
+} catch (const std::bad_alloc&) {
+  call.abort("it ran out of memory within a step");
+  call.fail();
+}
+
 /// Runs `body`, and closes the step if that throws, which it does only once the job is over.
 template <class Body>
-bool closing_on_error(Steps& steps, Step& step, Body body) {
+bool closing_on_error(Session::Call& call, Step& step, Body body) {
   try {
-    return body();
+    return aborting_without_heap(call, body);
   } catch (...) {
-    steps.close(step);
+    call.steps().close(step);
     throw;
   }
 }
@@ -39,15 +49,18 @@ std::optional<int> leaving_member(const Session& session, const Membership& team
 
 Request::Request(Session& session, Session::Call& call, const Membership& team,
                  const VoteHeader& vote, const Schedule* schedule)
-    : session_(session), team_(team), step_(call.steps().open(vote, schedule)) {}
+    : session_(session), team_(team), step_(aborting_without_heap(call, [&]() -> Step& {
+        return call.steps().open(vote, schedule);
+      })) {}
 
 void Request::start(Session::Call& call, Bytes values) {
   is_started_ = true;
-  call.steps().start(step_, values, call.one_sided().mark(), clock_now());
+  aborting_without_heap(
+      call, [&] { call.steps().start(step_, values, call.one_sided().mark(), clock_now()); });
 }
 
 bool Request::test(Session::Call& call) {
-  const bool decided = closing_on_error(call.steps(), step_, [&] {
+  const bool decided = closing_on_error(call, step_, [&] {
     if (call.test([&] { return is_decided(); })) return true;
     check_nobody_left(call);
     return false;
@@ -59,7 +72,7 @@ bool Request::test(Session::Call& call) {
 VoteHeader Request::wait(Session::Call& call, std::span<std::byte> values,
                          const std::function<void()>& meanwhile) {
   call.timeline().begin_wait();
-  closing_on_error(call.steps(), step_, [&] {
+  closing_on_error(call, step_, [&] {
     call.await([&] { return is_decided(); },
                [&] {
                  check_nobody_left(call);
@@ -73,7 +86,7 @@ VoteHeader Request::wait(Session::Call& call, std::span<std::byte> values,
 
 void Request::withdraw(Session::Call& call) {
   step_.withdraw();
-  closing_on_error(call.steps(), step_, [&] {
+  closing_on_error(call, step_, [&] {
     call.await([&] { return step_.has_given_back() || session_.is_over(); });
     return true;
   });

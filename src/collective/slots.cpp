@@ -10,6 +10,7 @@ Slot* SlotTable::take_unused() {
   // Sweeps grow rarer with the slots that they must pass over, so that each call pays for few.
   constexpr std::size_t kPassedForEach = 16;
   if (++taken_since_sweep_ * kPassedForEach > left_by_sweep_ && unused_.empty()) {
+    unused_.reserve(retired_.size());  // The sweep must not fail halfway.
     std::erase_if(retired_, [&](const Retired& each) {
       const bool is_unused = std::ranges::all_of(each.readers, [&](const Slot* reader) {
         return reader == nullptr || reader->retired.load() != 0 ||
@@ -71,8 +72,8 @@ Neighbourhood::Neighbourhood(const Node& node, SlotTable& table, std::uint64_t c
     : node_(node),
       table_(table),
       team_(std::move(team)),
-      own_(table.acquire(context, std::move(room))),
-      slots_(team_->neighbours().size()) {
+      slots_(team_->neighbours().size()),
+      own_(table.acquire(context, std::move(room))) {
   slots_[team_->index()] = &own_;
 }
 

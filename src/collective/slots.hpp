@@ -80,8 +80,8 @@ class Neighbourhood {
   const Node& node_;
   SlotTable& table_;
   std::shared_ptr<const Membership> team_;
-  Slot& own_;
   std::vector<const Slot*> slots_;  ///< Null where not yet found.
+  Slot& own_;  ///< Taken last: neighbours that have found it never look for another.
 };
 
 }  // namespace landfall

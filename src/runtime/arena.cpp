@@ -52,6 +52,18 @@ struct Arena::Gaps {
     return here >= bytes ? end - here : find(node.get_r_child(), bytes, alignment, from);
   }
 
+  /// Changes the gap that ends at `end`. Unlike an insertion, this takes no memory.
+  // NOLINTNEXTLINE(misc-no-recursion)
+  void move_start(Tree::node_iterator node, std::uint64_t end, std::uint64_t start) {
+    auto& gap = **node;
+    if (gap.first == end) {
+      gap.second = start;
+    } else {
+      move_start(end < gap.first ? node.get_l_child() : node.get_r_child(), end, start);
+    }
+    Tree::node_update()(node, starts.node_end());
+  }
+
   Tree starts;  ///< By end.
 };
 
@@ -71,26 +83,32 @@ void Arena::restore(const Claim& claim) {
   const auto gap = gaps.upper_bound(extent.offset);
   const auto [end, start] = *gap;
   const std::uint64_t rest = extent.offset + round_up(extent.bytes, kCacheLine);
-  gaps.erase(gap);
-  if (start < extent.offset) gaps.insert({extent.offset, start});
-  if (rest < end) gaps.insert({end, rest});
-  taken_[extent.offset] = claim;
+  // A full heap must leave the gap as it was.
+  const auto taken = taken_.insert_or_assign(extent.offset, claim).first;
+  try {
+    if (start < extent.offset) gaps.insert({extent.offset, start});
+  } catch (...) {
+    taken_.erase(taken);
+    throw;
+  }
+  if (rest < end) return gaps_->move_start(gaps.node_begin(), end, rest);
+  gaps.erase(end);
 }
 
 Extent Arena::release(std::uint64_t offset) {
   const Extent extent = taken_.extract(offset).mapped().extent;
   Gaps::Tree& gaps = gaps_->starts;
   std::uint64_t start = offset;
-  std::uint64_t end = offset + round_up(extent.bytes, kCacheLine);
+  const std::uint64_t end = offset + round_up(extent.bytes, kCacheLine);
   if (const auto before = gaps.find(start); before != gaps.end()) {
     start = before->second;
     gaps.erase(before);
   }
   if (const auto after = gaps.upper_bound(end); after->second == end) {
-    end = after->first;
-    gaps.erase(after);
+    gaps_->move_start(gaps.node_begin(), after->first, start);
+  } else {
+    gaps.insert({end, start});
   }
-  gaps.insert({end, start});
   return extent;
 }
 
