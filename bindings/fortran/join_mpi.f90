@@ -10,13 +10,11 @@ module landfall_join_mpi
 
   ! The PMPI_ names, which liblandfall_mpi and profilers do not see.
   external :: pmpi_initialized, pmpi_finalized, pmpi_comm_test_inter, pmpi_comm_rank
-  external :: pmpi_comm_size, pmpi_type_create_f90_integer, pmpi_allgatherv, pmpi_comm_split
-  external :: pmpi_comm_free, pmpi_query_thread, pmpi_is_thread_main, pmpi_iprobe
-  external :: pmpi_comm_get_parent
+  external :: pmpi_comm_size, pmpi_type_create_f90_integer, pmpi_allgatherv
+  external :: pmpi_comm_get_parent, pmpi_query_thread, pmpi_is_thread_main, pmpi_test
+  external :: pmpi_grequest_start, pmpi_grequest_complete, pmpi_request_free
 
   integer, parameter :: thread_funneled = 1, thread_multiple = 3
-  ! A communicator of this process alone, on which no message waits. All jobs share it.
-  integer, allocatable, target, save :: idle
 
 contains
 
@@ -34,7 +32,7 @@ contains
     integer, intent(in), target :: communicator
     type(lf_job), intent(out) :: job
     logical :: started, finished, inter
-    integer :: rank, ranks, alone, parent, error
+    integer :: rank, ranks, parent, error
 
     call pmpi_initialized(started, error)
     call pmpi_finalized(finished, error)
@@ -52,34 +50,41 @@ contains
     end if
     call pmpi_comm_rank(communicator, rank, error)
     call pmpi_comm_size(communicator, ranks, error)
-    call pmpi_comm_split(communicator, rank, 0, alone, error)
-    if (error /= 0) then
-      status = c_fail(LF_STARTUP, "MPI_Comm_split returned an error" // c_null_char)
-      return
-    end if
-    if (allocated(idle)) then
-      call pmpi_comm_free(alone, error)
-    else
-      idle = alone
-    end if
     status = c_join_with(c_bootstrap(rank, ranks, c_funloc(gather_bytes), c_loc(communicator)), &
       job%handle)
-    if (status == LF_OK) status = c_while_waiting(job%handle, c_funloc(progress), c_loc(idle))
+    if (status == LF_OK) status = c_while_waiting(job%handle, c_funloc(progress), c_null_ptr)
   end function
 
   ! As lf_mpi_progress in landfall/mpi_progress.h, which needs the header of the program's MPI.
-  subroutine progress(communicator) bind(c, name="lf_fortran_mpi_progress")
-    integer(c_int), intent(in) :: communicator
-    logical :: finished, is_main, found
-    integer :: level, status(32), error
+  subroutine progress(context) bind(c, name="lf_fortran_mpi_progress")
+    type(c_ptr), value :: context
+    logical :: finished, is_main, done
+    integer :: level, unfinished, status(32), error
 
     call pmpi_finalized(finished, error)
     if (finished) return
     call pmpi_query_thread(level, error)
     call pmpi_is_thread_main(is_main, error)
     if (level == thread_multiple .or. (level <= thread_funneled .and. is_main)) then
-      call pmpi_iprobe(0, 0, communicator, found, status, error)
+      call pmpi_grequest_start(never_called, free_nothing, never_called, &
+        transfer(context, 0_c_intptr_t), unfinished, error)
+      if (error /= 0) return
+      call pmpi_test(unfinished, done, status, error)
+      call pmpi_grequest_complete(unfinished, error)
+      call pmpi_request_free(unfinished, error)
     end if
+  end subroutine
+
+  subroutine free_nothing(state, error)
+    integer(c_intptr_t), intent(in) :: state
+    integer, intent(out) :: error
+
+    error = int(state)  ! Which is 0, as MPI_SUCCESS is.
+  end subroutine
+
+  ! Nobody asks for the status of that request, or cancels it.
+  subroutine never_called()
+    error stop "landfall: MPI has queried or cancelled a request of lf_join_mpi"
   end subroutine
 
   integer(c_int) function gather_bytes(communicator, mine, all, bytes, offsets) &

@@ -4,23 +4,45 @@
 
 #include <mpi.h>
 
+static inline int lf_mpi_query_nothing(void* state, MPI_Status* status) {
+  (void)state;
+  (void)status;
+  return MPI_SUCCESS;
+}
+
+static inline int lf_mpi_free_nothing(void* state) {
+  (void)state;
+  return MPI_SUCCESS;
+}
+
+static inline int lf_mpi_cancel_nothing(void* state, int is_complete) {
+  (void)state;
+  (void)is_complete;
+  return MPI_SUCCESS;
+}
+
 /** Runs MPI's progress engine once, if this thread may call MPI. Without that, a rank that waits in
  * Landfall would hold up its pending sends, and the ranks that wait for them. */
 static inline void lf_mpi_progress(void* context) {
-  /* A probe that finds a message makes no progress, so this one names an unlikely tag. */
-  const int unlikely_tag = 32749;
+  MPI_Request unfinished = MPI_REQUEST_NULL;
   int finished = 0;
   int level = 0;
   int is_main = 0;
-  int found = 0;
-  (void)context;
+  int done = 0;
   PMPI_Finalized(&finished);
   if (finished) return;
   PMPI_Query_thread(&level);
   PMPI_Is_thread_main(&is_main);
   /* Under MPI_THREAD_SERIALIZED, any other thread may be in MPI just now. */
   if (level == MPI_THREAD_MULTIPLE || (level < MPI_THREAD_SERIALIZED && is_main)) {
-    PMPI_Iprobe(0, unlikely_tag, MPI_COMM_SELF, &found, MPI_STATUS_IGNORE);
+    /* Not a probe: MPICH makes no progress for one on a communicator of one process. */
+    if (PMPI_Grequest_start(lf_mpi_query_nothing, lf_mpi_free_nothing, lf_mpi_cancel_nothing,
+                            context, &unfinished) != MPI_SUCCESS) {
+      return;
+    }
+    PMPI_Test(&unfinished, &done, MPI_STATUS_IGNORE);
+    PMPI_Grequest_complete(unfinished);
+    PMPI_Request_free(&unfinished);
   }
 }
 
