@@ -50,6 +50,11 @@ void Blocks::keep_types() {
   for (Datatype& type : types_) kept_.push_back(keep(type));
 }
 
+void Blocks::check_types(Packer& packer) const {
+  if (plain_) return;
+  for (const Datatype& type : types_) packer.check_usable(type);
+}
+
 std::uint64_t Blocks::total_size() const { return std::reduce(sizes_.begin(), sizes_.end()); }
 
 bool Blocks::is_plain(std::size_t block) const {

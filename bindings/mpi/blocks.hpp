@@ -58,6 +58,9 @@ class Blocks {
   /// Lets the blocks outlive the program's handles of their types.
   void keep_types();
 
+  /// Throws now what packing or unpacking would throw later.
+  void check_types(Packer& packer) const;
+
   /// The bytes of data in each block.
   const std::vector<std::uint64_t>& sizes() const { return sizes_; }
   std::uint64_t total_size() const;

@@ -26,6 +26,12 @@ std::vector<std::uint64_t> Call::bytes_to_each(int members) const {
   return bytes;
 }
 
+std::vector<std::uint64_t> Call::room_for_each(int members) const {
+  std::vector<std::uint64_t> bytes(members);
+  for (int member = 0; member < members; ++member) bytes[member] = room_for(member);
+  return bytes;
+}
+
 bool Member::is_root(int root) const {
   if (root >= 0 && root < size) return root == rank;
   throw Failure(MPI_ERR_ROOT, fmt::format("the root is {}, of {} ranks", root, size));

@@ -14,6 +14,7 @@ struct Call {
   std::uint64_t bytes_to(int member) const;
   std::uint64_t room_for(int member) const;
   std::vector<std::uint64_t> bytes_to_each(int members) const;
+  std::vector<std::uint64_t> room_for_each(int members) const;
 
   Operation operation;
   Blocks send;

@@ -9,32 +9,36 @@
 namespace landfall::mpi {
 namespace {
 
-/// Runs a call whose last parameter receives a communicator. `parent` is the one whose members all
-/// make the call, if there is one.
+/// Runs a call whose last parameter receives a communicator.
 template <Name name, class... Arguments>
-int make(MPI_Comm parent, Arguments... arguments) {
+int make(MPI_Comm parent, Teams::Callers callers, Arguments... arguments) {
   const int status = call_mpi<name>(arguments...);
   Runtime* runtime = Runtime::current();
   if (status != MPI_SUCCESS || runtime == nullptr) return status;
   MPI_Comm made = *std::get<sizeof...(Arguments) - 1>(std::tuple(arguments...));
   return status_of(name.text, made != MPI_COMM_NULL ? made : MPI_COMM_WORLD,
-                   [&] { runtime->teams.name(made, parent); });
+                   [&] { runtime->teams.name(made, parent, callers); });
 }
 
 template <Name name, class... Arguments>
 int make_from_parent(MPI_Comm parent, Arguments... arguments) {
-  return make<name>(parent, parent, arguments...);
+  return make<name>(parent, Teams::Callers::all_of_parent, parent, arguments...);
 }
 
 template <Name name, class... Arguments>
-int make_among_members(Arguments... arguments) {
-  return make<name>(MPI_COMM_NULL, arguments...);
+int make_among_members(MPI_Comm parent, Arguments... arguments) {
+  return make<name>(parent, Teams::Callers::its_members, parent, arguments...);
 }
 
-int make_in_session(MPI_Group group, const char* tag, MPI_Info info, MPI_Errhandler handler,
+int make_from_group(MPI_Group group, const char* tag, MPI_Info info, MPI_Errhandler handler,
                     MPI_Comm* made) {
-  if (Runtime* runtime = Runtime::current()) runtime->teams.note_session();
-  return make_among_members<"MPI_Comm_create_from_group">(group, tag, info, handler, made);
+  return make<"MPI_Comm_create_from_group">(MPI_COMM_NULL, Teams::Callers::its_members, group, tag,
+                                            info, handler, made);
+}
+
+int open_session(MPI_Info info, MPI_Errhandler handler, void* session) {
+  Teams::note_session();
+  return call_mpi<"MPI_Session_init">(info, handler, session);
 }
 
 template <Name name, class... Arguments>
@@ -69,7 +73,8 @@ std::vector<Replacement> communicator_calls() {
           LANDFALL_REPLACE(MPI_Dist_graph_create_adjacent, make_from_parent),
           LANDFALL_REPLACE(MPI_Comm_create_group, make_among_members),
           LANDFALL_REPLACE(MPI_Intercomm_merge, make_among_members),
-          replace<"MPI_Comm_create_from_group">(make_in_session),
+          replace<"MPI_Comm_create_from_group">(make_from_group),
+          replace<"MPI_Session_init">(open_session),
           LANDFALL_REPLACE(MPI_Comm_dup, duplicate),
           LANDFALL_REPLACE(MPI_Comm_dup_with_info, duplicate),
           LANDFALL_REPLACE(MPI_Comm_idup, start_duplicate),

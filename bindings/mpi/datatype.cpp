@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/scope_exit.hpp"
 #include "failure.hpp"
 
 namespace landfall::mpi {
@@ -143,9 +144,15 @@ std::optional<Grid> grid_of(const Datatype& type, std::int64_t count) {
 
 std::shared_ptr<void> keep(Datatype& type) {
   if (is_predefined(envelope_of(type.handle).combiner)) return nullptr;
-  // MPI_Type_dup would run the callbacks of the program's attributes.
-  check(PMPI_Type_contiguous(1, type.handle, &type.handle));
-  check(PMPI_Type_commit(&type.handle));
+  // A type gives out a reference to its part. A new type would have to be committed, for which
+  // MPICH 4.0 leaks, and MPI_Type_dup would run the callbacks of the program's attributes.
+  MPI_Datatype holder = MPI_DATATYPE_NULL;
+  check(PMPI_Type_contiguous(1, type.handle, &holder));
+  const ScopeExit frees([&] { PMPI_Type_free(&holder); });
+  int count = 0;
+  MPI_Aint no_address = 0;
+  check(PMPI_Type_get_contents(holder, 1, 0, 1, &count, &no_address, &type.handle));
+  check(PMPI_Type_commit(&type.handle));  // It may be a copy.
   return {nullptr, [copy = type.handle](void* /*nothing*/) { release(copy); }};
 }
 

@@ -12,14 +12,14 @@ std::uint64_t bytes_sent(const Call& call, int members) {
 }
 
 /// Leaves the outcome in `sample`. Every member comes to the same one, without a message.
-void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, MPI_Request* handle,
-                  const std::function<Call(Member)>& read, Sample& sample) {
-  const std::shared_ptr<Communicator> shared = runtime.teams.of(communicator);
-  if (!shared) {
+void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, bool is_inter,
+                  MPI_Request* handle, const std::function<Call(Member)>& read, Sample& sample) {
+  const std::shared_ptr<Communicator> shared = is_inter ? nullptr : runtime.teams.of(communicator);
+  if (!shared || (shared->is_of_session && function.form != Form::blocking)) {
     int rank = 0;
     check(PMPI_Comm_rank(communicator, &rank));
     sample.counts = rank == 0;
-    sample.outcome = Outcome::without_team;
+    sample.outcome = is_inter ? Outcome::inter : Outcome::without_team;
     return;
   }
   const Member member{shared->series.team.rank(), shared->series.team.size()};
@@ -32,16 +32,13 @@ void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, MP
   } else if (runtime.options.finds_too_small(call)) {
     sample.outcome = Outcome::too_small;
   } else if (function.form == Form::blocking) {
-    Transfer(runtime.scratch, runtime.packer, std::move(call))
+    Transfer(runtime.job, runtime.scratch, runtime.packer, std::move(call))
         .run(shared->series, runtime.progress);
     runtime.record(sample);
   } else {
     if (handle == nullptr) throw Failure(MPI_ERR_ARG, "the request is a null pointer");
-    auto request = std::make_unique<Request>(runtime, shared, std::move(call), sample,
-                                             function.form == Form::persistent);
-    if (function.form == Form::non_blocking) request->start();
-    *handle = runtime.requests.add(std::move(request));
-    if (function.form == Form::non_blocking) runtime.requests.note_started();
+    *handle = runtime.requests.add(std::make_unique<Request>(
+        runtime, shared, std::move(call), sample, function.form == Form::persistent));
   }
 }
 
@@ -57,11 +54,10 @@ int dispatch(Function function, MPI_Comm communicator, MPI_Request* request,
 
   Sample sample{function.index};
   int status = status_of(kCalls.at(function.index).name.data(), communicator, [&] {
-    try_to_carry(*runtime, function, communicator, request, read, sample);
+    try_to_carry(*runtime, function, communicator, inter != 0, request, read, sample);
   });
   if (status != MPI_SUCCESS || sample.outcome == Outcome::carried) return status;
 
-  if (inter != 0) sample.outcome = Outcome::inter;
   status = leave_to_mpi();
   if (function.form == Form::non_blocking) runtime->progress.note_begun();
   runtime->record(sample);

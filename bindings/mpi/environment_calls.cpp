@@ -33,6 +33,7 @@ int init(Arguments... arguments) {
 }
 
 int finalize() {
+  note_finalizing();
   const int status = call_mpi<"MPI_Finalize">();
   return stop_status != MPI_SUCCESS ? stop_status : status;
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <array>
 #include <atomic>
 #include <cstdio>
 #include <map>
@@ -11,6 +12,8 @@
 
 namespace landfall::mpi {
 namespace {
+
+std::atomic<bool> is_finalizing = false;
 
 std::string text_of(int code) {
   std::string text(MPI_MAX_ERROR_STRING, '\0');
@@ -23,8 +26,10 @@ std::string text_of(int code) {
 /// MPI has few codes to give, so each class has one, which holds the latest message. Returns the
 /// bare class where MPI answers such a code with some other text, as MPICH 4.0 does.
 int code_with_message(int error_class, const std::string& message) {
+  // MPICH 5 frees its added codes before MPI_Finalize runs any callback.
+  if (is_finalizing) return error_class;
   static std::mutex mutex;
-  static std::map<int, int> codes;
+  static auto& codes = *new std::map<int, int>;  // The destructors of globals may call MPI.
   const std::scoped_lock lock(mutex);
   const auto [entry, is_new] = codes.try_emplace(error_class, error_class);
   if (is_new) PMPI_Add_error_code(error_class, &entry->second);
@@ -45,6 +50,7 @@ bool errors_are_fatal(MPI_Comm communicator) {
 }
 
 int class_of(const std::exception& error) {
+  if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr) return MPI_ERR_NO_MEM;
   if (const auto* failure = dynamic_cast<const Failure*>(&error)) return failure->error_class();
   const auto* own = dynamic_cast<const Error*>(&error);
   return own != nullptr && own->code() == Code::out_of_memory ? MPI_ERR_NO_MEM : MPI_ERR_OTHER;
@@ -73,6 +79,20 @@ int code_for(const char* call, MPI_Comm communicator, const std::exception& erro
   }
   return code;
 }
+
+void fail_on_all(Job& job, const std::exception& error) {
+  const auto* own = dynamic_cast<const Error*>(&error);
+  if (own != nullptr && own->ends_job()) throw;
+  if (dynamic_cast<const Disagreement*>(&error) != nullptr) throw;
+  std::array<char, MPI_MAX_ERROR_STRING> reason{};  // The heap may be what has failed.
+  fmt::format_to_n(reason.data(), reason.size() - 1, "an MPI call that has begun cannot go on: {}",
+                   error.what());
+  job.abort(reason.data());
+  job.check();
+  throw;
+}
+
+void note_finalizing() { is_finalizing = true; }
 
 bool job_failure_raised() { return raised; }
 

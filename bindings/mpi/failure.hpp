@@ -5,6 +5,8 @@
 #include <stdexcept>
 #include <string>
 
+#include "landfall/job.hpp"
+
 namespace landfall::mpi {
 
 /// A failure that has a standard MPI error class, such as MPI_ERR_COUNT.
@@ -17,6 +19,12 @@ class Failure : public std::runtime_error {
 
  private:
   int error_class_;
+};
+
+/// A failure that every member of a call comes to.
+class Disagreement : public Failure {
+ public:
+  using Failure::Failure;
 };
 
 /// Throws a Failure unless an MPI call succeeded.
@@ -39,6 +47,13 @@ int status_of(const char* call, MPI_Comm communicator, Body body) {
   PMPI_Comm_call_errhandler(communicator, code);
   return code;
 }
+
+/// Call while handling `error`, in a call that other members go on with. Rethrows an error that
+/// they get too. Any other ends the job, since they would wait for this rank.
+[[noreturn]] void fail_on_all(Job& job, const std::exception& error);
+
+/// MPI_Finalize begins. From now on a code is its bare class, and its message is printed.
+void note_finalizing();
 
 /// Whether the program has been given the error that ended the job.
 bool job_failure_raised();

@@ -3,7 +3,6 @@
 #include <dlfcn.h>
 
 #include <atomic>
-#include <string>
 
 #include "failure.hpp"
 
@@ -15,7 +14,9 @@ std::atomic<void*> mpi_library;
 }  // namespace
 
 void* mpi_definition(const char* name) {
-  return dlsym(mpi_library, (std::string("P") + name).c_str());
+  std::array<char, 64> profiling_name{'P'};
+  std::string_view(name).copy(&profiling_name[1], profiling_name.size() - 2);
+  return dlsym(mpi_library, profiling_name.data());
 }
 
 int refuse_missing(const char* name) {
@@ -29,9 +30,11 @@ int refuse_missing(const char* name) {
 void* landfall_mpi_replacement(const char* name, void* mpi) {
   using namespace landfall::mpi;  // NOLINT(google-build-using-namespace)
   mpi_library = mpi;
-  for (const auto list :
-       {environment_calls, communicator_calls, collective_calls, request_calls, observed_calls}) {
-    for (const auto& [call, function] : list()) {
+  // Made once and for good, since a function's first call may come when the heap is full.
+  static const auto& lists = *new std::array{environment_calls(), communicator_calls(),
+                                             collective_calls(), request_calls(), observed_calls()};
+  for (const auto& list : lists) {
+    for (const auto& [call, function] : list) {
       if (call == name) return function;
     }
   }

@@ -3,64 +3,58 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
 
 namespace landfall::mpi {
-namespace {
 
-/// One rank's view of the call.
-struct Statement {
-  Operation operation = Operation::alltoall;
-  int root = 0;
-  int oversized_source = -1;  ///< A member that sends this rank more than it has room for.
-  std::uint64_t sent = 0;
-  std::uint64_t room = 0;
-  RoundsVote rounds = {};
-};
+Negotiation::Negotiation(const Call& call, int members, RoundsVote vote)
+    : call_(call),
+      vote_(vote),
+      outgoing_(call.bytes_to_each(members)),
+      incoming_(members),
+      all_(members) {}
 
-Statement own_statement(const Call& call, const std::vector<std::uint64_t>& incoming) {
-  for (int source = 0; source < std::ssize(incoming); ++source) {
-    if (incoming[source] > call.room_for(source)) {
-      return {call.operation, call.root, source, incoming[source], call.room_for(source)};
-    }
+Negotiation::Statement Negotiation::own_statement() const {
+  for (int source = 0; source < std::ssize(incoming_); ++source) {
+    if (incoming_[source] > call_.room_for(source))
+      return {call_.operation, call_.root, source, incoming_[source], call_.room_for(source)};
   }
-  return {call.operation, call.root};
+  return {.operation = call_.operation, .root = call_.root, .rounds = vote_};
 }
 
-}  // namespace
+std::optional<Exchange> Negotiation::next_step() {
+  if (++steps_ == 1) return make_exchange(Pattern::alltoall, outgoing_, incoming_);
+  if (steps_ > 2) return std::nullopt;
+  own_ = {own_statement()};
+  return make_exchange(Pattern::allgather, own_, all_);
+}
 
-Agreement agree(const Team& team, const Call& call, RoundsVote vote) {
-  std::vector<std::uint64_t> incoming(team.size());
-  team.alltoall(call.bytes_to_each(team.size()), incoming);
-  std::vector<Statement> all(team.size());
-  Statement own = own_statement(call, incoming);
-  own.rounds = vote;
-  team.allgather(std::array{own}, all);
-
-  const Statement& first = all.front();
-  for (int rank = 1; rank < team.size(); ++rank) {
-    if (all[rank].operation != first.operation) {
-      throw Failure(MPI_ERR_OTHER, fmt::format("rank 0 calls {}, but rank {} calls {}",
-                                               traits_of(first.operation).name, rank,
-                                               traits_of(all[rank].operation).name));
+Agreement Negotiation::result() const {
+  const int members = static_cast<int>(all_.size());
+  const Statement& first = all_.front();
+  for (int rank = 1; rank < members; ++rank) {
+    if (all_[rank].operation != first.operation) {
+      throw Disagreement(MPI_ERR_OTHER, fmt::format("rank 0 calls {}, but rank {} calls {}",
+                                                    traits_of(first.operation).name, rank,
+                                                    traits_of(all_[rank].operation).name));
     }
-    if (all[rank].root != first.root) {
-      throw Failure(MPI_ERR_ROOT, fmt::format("rank 0 names root {}, but rank {} names root {}",
-                                              first.root, rank, all[rank].root));
+    if (all_[rank].root != first.root) {
+      throw Disagreement(MPI_ERR_ROOT,
+                         fmt::format("rank 0 names root {}, but rank {} names root {}", first.root,
+                                     rank, all_[rank].root));
     }
   }
-  const auto full = std::ranges::find_if(all, [](auto& s) { return s.oversized_source >= 0; });
-  if (full != all.end()) {
-    throw Failure(MPI_ERR_TRUNCATE,
-                  fmt::format("rank {} sends {} bytes to rank {}, which has room for {}",
-                              full->oversized_source, full->sent, full - all.begin(), full->room));
+  const auto full = std::ranges::find_if(all_, [](auto& s) { return s.oversized_source >= 0; });
+  if (full != all_.end()) {
+    throw Disagreement(
+        MPI_ERR_TRUNCATE,
+        fmt::format("rank {} sends {} bytes to rank {}, which has room for {}",
+                    full->oversized_source, full->sent, full - all_.begin(), full->room));
   }
   const auto votes = [&](bool RoundsVote::*yes) {
-    return std::ranges::count_if(all, [&](const Statement& each) { return each.rounds.*yes; });
+    return std::ranges::count_if(all_, [&](const Statement& each) { return each.rounds.*yes; });
   };
-  return {std::move(incoming),
-          votes(&RoundsVote::is_able) == team.size() && votes(&RoundsVote::wants) > 0,
-          votes(&RoundsVote::can_split) == team.size()};
+  return {incoming_, votes(&RoundsVote::is_able) == members && votes(&RoundsVote::wants) > 0,
+          votes(&RoundsVote::can_split) == members};
 }
 
 }  // namespace landfall::mpi

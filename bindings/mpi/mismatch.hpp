@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "call.hpp"
-#include "landfall/team.hpp"
+#include "landfall/exchange.hpp"
 
 namespace landfall::mpi {
 
@@ -21,9 +23,38 @@ struct Agreement {
   bool splits;
 };
 
-/// Collective, after a step on whose arguments the members disagreed. Receivers may have room to
-/// spare, since MPIs allow that and programs rely on it. Throws the same Failure on every member if
-/// they are in different calls, name different roots, or send more than a receiver has room for.
-Agreement agree(const Team& team, const Call& call, RoundsVote vote);
+/// The steps that follow one on whose arguments the members disagreed. Receivers may have room to
+/// spare, since MPIs allow that and programs rely on it.
+class Negotiation {
+ public:
+  Negotiation(const Call& call, int members, RoundsVote vote);
+
+  /// What all members run next, once the last step has ended. Null if result() is known.
+  std::optional<Exchange> next_step();
+  /// Throws the same Disagreement on every member if they are in different calls, name different
+  /// roots, or send more than a receiver has room for.
+  Agreement result() const;
+
+ private:
+  /// One rank's view of the call.
+  struct Statement {
+    Operation operation = Operation::alltoall;
+    int root = 0;
+    int oversized_source = -1;  ///< A member that sends this rank more than it has room for.
+    std::uint64_t sent = 0;
+    std::uint64_t room = 0;
+    RoundsVote rounds = {};
+  };
+
+  Statement own_statement() const;
+
+  const Call& call_;
+  RoundsVote vote_;
+  int steps_ = 0;
+  std::vector<std::uint64_t> outgoing_;
+  std::vector<std::uint64_t> incoming_;
+  std::array<Statement, 1> own_;
+  std::vector<Statement> all_;
+};
 
 }  // namespace landfall::mpi

@@ -40,6 +40,7 @@ MPI_Request OwnSelf::make_handle(bool for_persistent_call) {
     spare_collectives_.pop_back();
     return handle;
   }
+  spare_collectives_.reserve(++collectives_);  // So that free_handle cannot fail.
   // A collective that moves nothing would lack those fields too.
   static constexpr char kFrom = 0;
   static char into = 0;

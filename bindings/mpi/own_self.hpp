@@ -25,6 +25,7 @@ class OwnSelf {
   MPI_Comm communicator_ = MPI_COMM_NULL;
   std::mutex mutex_;                            ///< Also for collective calls on the communicator.
   std::vector<MPI_Request> spare_collectives_;  ///< Open MPI 5.0 leaks for each that is freed.
+  std::size_t collectives_ = 0;
 };
 
 }  // namespace landfall::mpi

@@ -57,6 +57,12 @@ void for_each_piece(std::uintptr_t address, const Datatype& type, std::int64_t b
 
 }  // namespace
 
+void Packer::check_usable(const Datatype& type) {
+  char nothing = 0;
+  int position = 0;
+  check(PMPI_Pack(&nothing, 0, type.handle, &nothing, 1, &position, communicator_));
+}
+
 void Packer::pack(std::uintptr_t address, const Datatype& type, std::span<std::byte> packed) {
   for_each_piece(address, type, std::ssize(packed), [&](const Piece& piece) {
     std::byte* into = packed.data() + piece.offset;

@@ -18,6 +18,8 @@ class Packer {
   /// `communicator` is the library's own, and returns its errors.
   explicit Packer(MPI_Comm communicator) : communicator_(communicator) {}
 
+  /// Throws a Failure if MPI would refuse to convert `type`, as one that is not committed.
+  void check_usable(const Datatype& type);
   void pack(std::uintptr_t address, const Datatype& type, std::span<std::byte> packed);
   /// The last element may be incomplete.
   void unpack(std::span<const std::byte> packed, std::uintptr_t address, const Datatype& type);

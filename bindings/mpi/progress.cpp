@@ -38,7 +38,7 @@ void Progress::tick() {
 void Progress::run(const Team& team, const Exchange& exchange) {
   if (mpi_is_busy()) {
     Plan step = team.start(exchange);
-    poll_until([&] { return step.test(); });
+    await_carried("collective", [&] { return step.test(); });
   } else {
     team.run(exchange);
     tick();

@@ -7,7 +7,7 @@
 #include <future>
 #include <thread>
 
-#include "landfall/team.hpp"
+#include "teams.hpp"
 
 namespace landfall::mpi {
 
@@ -15,7 +15,7 @@ namespace landfall::mpi {
 class Progress {
  public:
   /// `idle` is a communicator on which no message waits.
-  explicit Progress(MPI_Comm idle) : idle_(idle) {}
+  Progress(MPI_Comm idle, Team world) : idle_(idle), world_(std::move(world)) {}
 
   /// Counts the program's requests and windows that MPI serves. A wrong count only costs time.
   void note_begun(int count = 1) { pending_.fetch_add(count, std::memory_order_relaxed); }
@@ -28,12 +28,22 @@ class Progress {
   /// For each short call: MPI may have work that was not counted, such as a buffered send.
   void tick();
 
+  /// Between two looks at something that is awaited.
+  void pause() {
+    probe();
+    std::this_thread::yield();
+  }
+
+  /// Polls until `done`. The rank counts as waiting in the call `name` when the job looks for a
+  /// deadlock, so the call must be one that no message of MPI's can end.
   template <class Done>
-  void poll_until(Done done) {
-    while (!done()) {
-      probe();
-      std::this_thread::yield();
-    }
+  void await_carried(const char* name, Done done) {
+    if (done()) return;
+    const auto pause_and_look = [&] {
+      pause();
+      return done();
+    };
+    world_.poll_until(name, std::cref(pause_and_look));
   }
 
   /// Team::run, but it polls if MPI is busy.
@@ -44,6 +54,7 @@ class Progress {
 
  private:
   MPI_Comm idle_;
+  Series world_;
   std::atomic<int> pending_ = 0;
   std::atomic<unsigned> ticks_ = 0;
 };

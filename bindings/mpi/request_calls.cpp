@@ -2,6 +2,7 @@
 // takes the handles of carried requests for inactive ones.
 
 #include <algorithm>
+#include <numeric>
 #include <optional>
 #include <span>
 
@@ -43,8 +44,22 @@ class Batch {
   bool all_have_ended() const {
     return std::ranges::all_of(active_, &Request::test, &Carried::request);
   }
+  bool any_has_failed() const {
+    return std::ranges::any_of(active_, &Request::has_failed, &Carried::request);
+  }
+  bool peeks() const { return peek_; }
   bool is_mixed() const { return foreign_ > 0 && !active_.empty(); }
   Progress& progress() const { return runtime_->progress; }
+
+  /// MPI has no active request here, so only a carried one can end.
+  void note_mpi_is_idle() { mpi_is_idle_ = true; }
+  /// Between two looks of a call that returns once any request has ended.
+  void pause() const {
+    if (!mpi_is_idle_) return progress().pause();
+    progress().await_carried(active_.front().request->name(), [&] {
+      return std::ranges::any_of(active_, &Request::test, &Carried::request);
+    });
+  }
 
   /// MPI has completed that many of its own requests, or all of them.
   void note_completed(int count) const {
@@ -78,10 +93,11 @@ class Batch {
   int result(int status) const { return result() != MPI_SUCCESS ? MPI_ERR_IN_STATUS : status; }
 
  private:
-  Runtime* runtime_ = Runtime::current();
+  Runtime* runtime_ = Runtime::latest();
   MPI_Request* handles_;
   bool peek_;
   int foreign_ = 0;
+  bool mpi_is_idle_ = false;
   std::vector<Carried> active_;
   std::optional<Carried> ended_;
   struct {
@@ -120,6 +136,81 @@ int complete_all(Batch& batch, int result, MPI_Status* statuses, int count) {
                           [](const auto& carried) { return carried.index; });
 }
 
+void set_error(MPI_Status* statuses, int index, int code) {
+  if (statuses != MPI_STATUSES_IGNORE) statuses[index].MPI_ERROR = code;
+}
+
+/// Completes all of an array that has requests of both libraries, unless one fails. The call then
+/// returns at once, since the others may never end.
+class MixedArray {
+ public:
+  MixedArray(Batch& batch, int count, MPI_Request* handles, MPI_Status* statuses)
+      : batch_(batch), count_(count), handles_(handles), statuses_(statuses), pending_(count) {
+    std::iota(pending_.begin(), pending_.end(), 0);
+    for (const auto& carried : batch.active()) pending_[carried.index] = -1;
+    std::erase(pending_, -1);
+  }
+
+  /// True once MPI's requests have ended, or one has failed. Each is tested alone: MPI moves a
+  /// file's only in a call that is given it, and MPICH's MPI_Testall fails for some kinds.
+  bool test_mpis() {
+    std::erase_if(pending_, [&](int index) { return !failure_ && test(index); });
+    return pending_.empty() || failure_;
+  }
+
+  void wait() {
+    for (const auto& [index, carried] : batch_.active()) {
+      batch_.progress().await_carried(
+          carried->name(), [&, request = carried] { return request->test() || test_mpis(); });
+      if (failure_) return;
+      carried->wait();
+      if (carried->has_failed()) break;
+    }
+    while (!test_mpis() && !batch_.any_has_failed()) batch_.progress().pause();
+  }
+
+  /// What the call returns. Sets `done` if no request is left pending.
+  int conclude(int& done) {
+    std::vector<Batch::Carried> ended;
+    for (const auto& carried : batch_.active())
+      carried.request->test() ? ended.push_back(carried) : pending_.push_back(carried.index);
+    done = pending_.empty() ? 1 : 0;
+    const bool failed = failure_ || batch_.any_has_failed();
+    if (failed) {
+      for (int index = 0; index < count_; ++index) set_error(statuses_, index, MPI_SUCCESS);
+      for (const int index : pending_) set_error(statuses_, index, MPI_ERR_PENDING);
+      if (failure_) set_error(statuses_, failure_->index, failure_->code);
+    }
+    return complete_several(batch_, ended, failed ? MPI_ERR_IN_STATUS : MPI_SUCCESS, statuses_,
+                            count_, [](const auto& carried) { return carried.index; });
+  }
+
+ private:
+  struct Failed {
+    int index;
+    int code;
+  };
+
+  bool test(int index) {
+    MPI_Request& handle = handles_[index];
+    const bool is_null = handle == MPI_REQUEST_NULL;
+    MPI_Status* status = nth(statuses_, index);
+    int done = 0;
+    const int code = batch_.peeks() ? LANDFALL_OWN(MPI_Request_get_status)(handle, &done, status)
+                                    : LANDFALL_OWN(MPI_Test)(&handle, &done, status);
+    if (code != MPI_SUCCESS) failure_ = {index, code};
+    if (done != 0 && !is_null) batch_.note_completed(1);
+    return done != 0 || failure_;
+  }
+
+  Batch& batch_;
+  int count_;
+  MPI_Request* handles_;
+  MPI_Status* statuses_;
+  std::vector<int> pending_;
+  std::optional<Failed> failure_;
+};
+
 /// Runs `call` with a request of MPI's own, which is in progress, in the place of `handle`.
 template <class Call>
 int with_unfinished(MPI_Request& handle, Call call) {
@@ -127,7 +218,8 @@ int with_unfinished(MPI_Request& handle, Call call) {
   const auto free = [](void* /*state*/) { return MPI_SUCCESS; };
   const auto cancel = [](void* /*state*/, int /*complete*/) { return MPI_SUCCESS; };
   MPI_Request unfinished = MPI_REQUEST_NULL;
-  if (const int status = PMPI_Grequest_start(query, free, cancel, nullptr, &unfinished))
+  if (const int status =
+          LANDFALL_OWN(MPI_Grequest_start)(query, free, cancel, nullptr, &unfinished))
     return status;
   const ScopeExit restores([&, own = std::exchange(handle, unfinished)] {
     handle = own;
@@ -143,17 +235,30 @@ constexpr bool kPeeks = std::string_view(name.text).starts_with("MPI_Request_get
 template <Name name>
 int test_all(int count, MPI_Request* handles, int* done, MPI_Status* statuses) {
   Batch batch(count, handles, kPeeks<name>);
-  if (!batch.all_have_ended()) {
+  const bool carried_have_ended = batch.all_have_ended();
+  if (batch.is_mixed() && batch.any_has_failed()) {
+    MixedArray array(batch, count, handles, statuses);
+    array.test_mpis();
+    return array.conclude(*done);
+  }
+  if (!carried_have_ended) {
     *done = 0;
     batch.progress().tick();
     if (!batch.is_mixed()) return MPI_SUCCESS;
-    // MPI moves some requests, such as a file's, only in a call that is given them. It must
-    // complete none of them yet.
-    return with_unfinished(handles[batch.active().front().index],
-                           [&] { return call_mpi<name>(count, handles, done, statuses); });
   }
-  const int status = call_mpi<name>(count, handles, done, statuses);
-  return done != nullptr && *done != 0 ? complete_all(batch, status, statuses, count) : status;
+  // MPI moves some requests, such as a file's, only in a call that is given them. It must complete
+  // none of them before the carried ones.
+  const auto test_mpis = [&] { return call_mpi<name>(count, handles, done, statuses); };
+  const int status = carried_have_ended
+                         ? test_mpis()
+                         : with_unfinished(handles[batch.active().front().index], test_mpis);
+  if (carried_have_ended && done != nullptr && *done != 0)
+    return complete_all(batch, status, statuses, count);
+  // MPI has taken the carried requests for inactive ones, and so for successful.
+  if (status != MPI_SUCCESS) {
+    for (const auto& carried : batch.active()) set_error(statuses, carried.index, MPI_ERR_PENDING);
+  }
+  return status;
 }
 
 template <Name name>
@@ -170,6 +275,7 @@ int test_any_of(Batch& batch, int count, MPI_Request* handles, int* index, int* 
   if (*index != MPI_UNDEFINED) {
     batch.note_completed(1);
   } else if (!batch.active().empty()) {
+    if (*done != 0) batch.note_mpi_is_idle();
     *done = 0;
     batch.progress().tick();
   }
@@ -183,13 +289,16 @@ int test_any(int count, MPI_Request* handles, int* index, int* done, MPI_Status*
 }
 
 template <Name name>
-int test_some(int count, MPI_Request* handles, int* done, int* indices, MPI_Status* statuses) {
-  Batch batch(count, handles, kPeeks<name>);
+int test_some_of(Batch& batch, int count, MPI_Request* handles, int* done, int* indices,
+                 MPI_Status* statuses) {
   const int status = call_mpi<name>(count, handles, done, indices, statuses);
   if (status != MPI_SUCCESS) return status;
   if (*done != MPI_UNDEFINED) batch.note_completed(*done);
   if (batch.active().empty()) return status;
-  if (*done == MPI_UNDEFINED) *done = 0;
+  if (*done == MPI_UNDEFINED) {
+    batch.note_mpi_is_idle();
+    *done = 0;
+  }
   std::vector<Batch::Carried> ended;
   for (const auto& carried : batch.active()) {
     if (carried.request->test()) ended.push_back(carried);
@@ -199,6 +308,12 @@ int test_some(int count, MPI_Request* handles, int* done, int* indices, MPI_Stat
     indices[*done] = carried.index;
     return (*done)++;
   });
+}
+
+template <Name name>
+int test_some(int count, MPI_Request* handles, int* done, int* indices, MPI_Status* statuses) {
+  Batch batch(count, handles, kPeeks<name>);
+  return test_some_of<name>(batch, count, handles, done, indices, statuses);
 }
 
 /// `own` is MPI's call, for a request that is not both carried and active.
@@ -242,23 +357,19 @@ int wait(MPI_Request* handle, MPI_Status* status) {
 template <Name name>
 int wait_all(int count, MPI_Request* handles, MPI_Status* statuses) {
   Batch batch(count, handles);
-  int result = MPI_SUCCESS;
-  int done = 0;
-  // MPI moves some requests, such as a file's, only in a call that is given them.
   if (batch.is_mixed()) {
-    batch.progress().poll_until([&] {
-      result = LANDFALL_OWN(MPI_Testall)(count, handles, &done, statuses);
-      return result != MPI_SUCCESS || done != 0 || batch.all_have_ended();
-    });
+    MixedArray array(batch, count, handles, statuses);
+    array.wait();
+    int done = 0;
+    return array.conclude(done);
   }
   for (const auto& carried : batch.active()) carried.request->wait();
-  if (result == MPI_SUCCESS && done == 0) result = call_mpi<name>(count, handles, statuses);
-  return complete_all(batch, result, statuses, count);
+  return complete_all(batch, call_mpi<name>(count, handles, statuses), statuses, count);
 }
 
 template <Name name>
 int wait_any(int count, MPI_Request* handles, int* index, MPI_Status* status) {
-  for (;; std::this_thread::yield()) {
+  for (;;) {
     Batch batch(count, handles, false, Batch::Until::first_ended);
     if (batch.active().empty()) {
       const int result = call_mpi<name>(count, handles, index, status);
@@ -268,28 +379,27 @@ int wait_any(int count, MPI_Request* handles, int* index, MPI_Status* status) {
     int done = 0;
     const int result = test_any_of<"MPI_Testany">(batch, count, handles, index, &done, status);
     if (result != MPI_SUCCESS || done != 0) return result;
-    batch.progress().probe();
+    batch.pause();
   }
 }
 
 template <Name name>
 int wait_some(int count, MPI_Request* handles, int* done, int* indices, MPI_Status* statuses) {
-  const Batch batch(count, handles);
+  Batch batch(count, handles);
   int result = MPI_SUCCESS;
   if (batch.active().empty()) {
     result = call_mpi<name>(count, handles, done, indices, statuses);
     if (result == MPI_SUCCESS && *done != MPI_UNDEFINED) batch.note_completed(*done);
     return result;
   }
-  batch.progress().poll_until([&] {
-    result = test_some<"MPI_Testsome">(count, handles, done, indices, statuses);
-    return result != MPI_SUCCESS || *done != 0;
-  });
-  return result;
+  for (;; batch.pause()) {
+    result = test_some_of<"MPI_Testsome">(batch, count, handles, done, indices, statuses);
+    if (result != MPI_SUCCESS || *done != 0) return result;
+  }
 }
 
 Request* carried_by(const MPI_Request* handle) {
-  Runtime* runtime = Runtime::current();
+  Runtime* runtime = Runtime::latest();
   return runtime != nullptr && handle != nullptr ? runtime->requests.find(*handle) : nullptr;
 }
 
@@ -298,14 +408,24 @@ int refuse(const char* call, const Request& request, const char* why) {
                    [&] { throw Failure(MPI_ERR_REQUEST, why); });
 }
 
+/// A `call` that `has_begun` other requests cannot be repeated, so it cannot fail on one rank
+/// alone.
+int start_carried(const char* call, Request& request, bool has_begun) {
+  Runtime& runtime = *Runtime::latest();
+  return status_of(call, request.communicator()->handle(), [&] {
+    try {
+      request.start();
+    } catch (const std::exception& error) {
+      if (has_begun) fail_on_all(runtime.job, error);
+      throw;
+    }
+    runtime.requests.note_started();
+  });
+}
+
 template <Name name>
 int start(MPI_Request* handle) {
-  if (Request* request = carried_by(handle)) {
-    return status_of(name.text, request->communicator()->handle(), [&] {
-      request->start();
-      Runtime::current()->requests.note_started();
-    });
-  }
+  if (Request* request = carried_by(handle)) return start_carried(name.text, *request, false);
   if (Runtime* runtime = Runtime::current()) runtime->progress.note_begun();
   return call_mpi<name>(handle);
 }
@@ -313,7 +433,24 @@ int start(MPI_Request* handle) {
 template <Name name>
 int start_all(int count, MPI_Request* handles) {
   if (count <= 0 || handles == nullptr) return call_mpi<name>(count, handles);
-  for (MPI_Request& handle : std::span(handles, count)) {
+  const std::span all(handles, count);
+  for (const MPI_Request& handle : all) {
+    const Request* request = carried_by(&handle);
+    if (request == nullptr) continue;
+    const auto check = [&] { request->check_startable(); };
+    if (const int status = status_of(name.text, request->communicator()->handle(), check))
+      return status;
+  }
+  // The carried ones go first: if the first of them fails, nothing has begun.
+  bool has_begun = false;
+  for (const MPI_Request& handle : all) {
+    Request* request = carried_by(&handle);
+    if (request == nullptr) continue;
+    if (const int status = start_carried(name.text, *request, std::exchange(has_begun, true)))
+      return status;
+  }
+  for (MPI_Request& handle : all) {
+    if (carried_by(&handle) != nullptr) continue;
     if (const int status = start<"MPI_Start">(&handle)) return status;
   }
   return MPI_SUCCESS;
@@ -330,7 +467,7 @@ int free(MPI_Request* handle) {
   if (request->is_active() && !request->test()) {
     return refuse(name.text, *request, "a collective that is in progress cannot be freed");
   }
-  Runtime::current()->requests.remove(*handle);
+  Runtime::latest()->requests.remove(*handle);
   return MPI_SUCCESS;
 }
 
@@ -341,23 +478,39 @@ int cancel(MPI_Request* handle) {
                             : call_mpi<name>(handle);
 }
 
+/// A call that completes requests needs memory only beside carried ones, which have begun.
+template <Name name, auto complete, class... Arguments>
+int guarded(Arguments... arguments) try {
+  return complete(arguments...);
+} catch (const std::bad_alloc& error) {
+  return status_of(name.text, MPI_COMM_WORLD, [&] { fail_on_all(Runtime::latest()->job, error); });
+}
+
+template <Name name, auto complete, class... Arguments>
+Replacement replace_guarded(int (* /*complete*/)(Arguments...)) {
+  return replace<name>(guarded<name, complete, Arguments...>);
+}
+
 }  // namespace
+
+// NOLINTNEXTLINE(bugprone-macro-parentheses)
+#define LANDFALL_COMPLETE(name, function) replace_guarded<#name, function<#name>>(function<#name>)
 
 std::vector<Replacement> request_calls() {
   return {LANDFALL_REPLACE(MPI_Start, start),
           LANDFALL_REPLACE(MPI_Startall, start_all),
-          LANDFALL_REPLACE(MPI_Wait, wait),
-          LANDFALL_REPLACE(MPI_Waitall, wait_all),
-          LANDFALL_REPLACE(MPI_Waitany, wait_any),
-          LANDFALL_REPLACE(MPI_Waitsome, wait_some),
-          LANDFALL_REPLACE(MPI_Test, test),
-          LANDFALL_REPLACE(MPI_Testall, test_all),
-          LANDFALL_REPLACE(MPI_Testany, test_any),
-          LANDFALL_REPLACE(MPI_Testsome, test_some),
-          LANDFALL_REPLACE(MPI_Request_get_status, get_status),
-          replace<"MPI_Request_get_status_all">(test_all<"MPI_Request_get_status_all">),
-          replace<"MPI_Request_get_status_any">(test_any<"MPI_Request_get_status_any">),
-          replace<"MPI_Request_get_status_some">(test_some<"MPI_Request_get_status_some">),
+          LANDFALL_COMPLETE(MPI_Wait, wait),
+          LANDFALL_COMPLETE(MPI_Waitall, wait_all),
+          LANDFALL_COMPLETE(MPI_Waitany, wait_any),
+          LANDFALL_COMPLETE(MPI_Waitsome, wait_some),
+          LANDFALL_COMPLETE(MPI_Test, test),
+          LANDFALL_COMPLETE(MPI_Testall, test_all),
+          LANDFALL_COMPLETE(MPI_Testany, test_any),
+          LANDFALL_COMPLETE(MPI_Testsome, test_some),
+          LANDFALL_COMPLETE(MPI_Request_get_status, get_status),
+          LANDFALL_COMPLETE(MPI_Request_get_status_all, test_all),
+          LANDFALL_COMPLETE(MPI_Request_get_status_any, test_any),
+          LANDFALL_COMPLETE(MPI_Request_get_status_some, test_some),
           LANDFALL_REPLACE(MPI_Request_free, free),
           LANDFALL_REPLACE(MPI_Cancel, cancel)};
 }

@@ -10,6 +10,7 @@ namespace landfall::mpi {
 namespace {
 
 constexpr auto kWatchPeriod = std::chrono::milliseconds(25);
+constexpr auto kResendingPeriod = std::chrono::milliseconds(1);
 /// With very many requests, the watcher rests this many times as long as it has worked.
 constexpr int kRestPerWork = 20;
 
@@ -25,14 +26,21 @@ Request::Request(Runtime& runtime, std::shared_ptr<Communicator> communicator, C
                  const Sample& sample, bool persistent)
     : runtime_(runtime),
       communicator_(std::move(communicator)),
-      transfer_(runtime.scratch, runtime.packer, with_own_types(std::move(call))),
-      sample_(sample) {
-  Series& series = communicator_->series;
-  if (persistent) own_series_.emplace(series.team_for(series.calls++));
+      transfer_(runtime.job, runtime.scratch, runtime.packer, with_own_types(std::move(call))),
+      sample_(sample),
+      is_persistent_(persistent) {}
+
+void Request::open() {
+  if (!is_persistent_) return start();
+  own_series_ = communicator_->series.make_persistent();
+}
+
+void Request::check_startable() const {
+  if (active_) throw Failure(MPI_ERR_REQUEST, "the request is active already");
 }
 
 void Request::start() {
-  if (active_) throw Failure(MPI_ERR_REQUEST, "the request is active already");
+  check_startable();
   if (is_persistent()) sample_.began = Sample::Clock::now();
   transfer_.start(is_persistent() ? *own_series_ : communicator_->series);
   active_ = true;
@@ -48,14 +56,14 @@ bool Request::test() {
     transfer_.finish();
     runtime_.record(sample_);
   } catch (const std::exception& error) {
-    code_ = code_for(kCalls.at(sample_.function).name.data(), communicator_->handle(), error);
+    code_ = code_for(name(), communicator_->handle(), error);
   }
   return true;
 }
 
 void Request::wait() {
   if (!runtime_.progress.mpi_is_busy()) transfer_.wait();
-  runtime_.progress.poll_until([&] { return test(); });
+  runtime_.progress.await_carried(name(), [&] { return test(); });
 }
 
 Requests::Requests(OwnSelf& own_self)
@@ -63,10 +71,21 @@ Requests::Requests(OwnSelf& own_self)
       watcher_(Progress::in_background(kWatcherThreadName, [this] { watch(); })) {}
 
 MPI_Request Requests::add(std::unique_ptr<Request> request) {
-  MPI_Request handle = own_self_.make_handle(request->is_persistent());
-  const std::scoped_lock lock(mutex_);
-  live_.emplace(handle, std::move(request));
-  ++count_;
+  Request& added = *request;
+  const bool is_persistent = added.is_persistent();
+  MPI_Request handle = own_self_.make_handle(is_persistent);
+  try {
+    {
+      const std::scoped_lock lock(mutex_);
+      live_.emplace(handle, std::move(request));
+      count_ = live_.size();
+    }
+    added.open();
+  } catch (...) {
+    drop(handle, is_persistent);
+    throw;
+  }
+  if (!is_persistent) note_started();
   return handle;
 }
 
@@ -77,12 +96,14 @@ Request* Requests::find(MPI_Request handle) {
   return found != live_.end() ? found->second.get() : nullptr;
 }
 
-void Requests::remove(MPI_Request& handle) {
+void Requests::remove(MPI_Request& handle) { drop(handle, find(handle)->is_persistent()); }
+
+void Requests::drop(MPI_Request& handle, bool is_persistent) {
   std::unique_lock lock(mutex_);
   const auto request = live_.extract(handle);
-  --count_;
+  count_ = live_.size();
   lock.unlock();
-  own_self_.free_handle(handle, request.mapped()->is_persistent());
+  own_self_.free_handle(handle, is_persistent);
 }
 
 /// A step ends by itself. But if the members disagreed on it, all must resend, also one that is
@@ -90,16 +111,17 @@ void Requests::remove(MPI_Request& handle) {
 void Requests::watch() {
   using Clock = std::chrono::steady_clock;
   std::unique_lock lock(mutex_);
+  Transfer::Need need = Transfer::Need::nothing;
   for (Clock::duration work{};;) {
     watcher_changed_.wait(lock, [&] { return watcher_state_ != Watcher::idle; });
     // The caller is likely to attend to a request that it has just started.
     const auto is_stopped = [&] { return watcher_state_ == Watcher::stopped; };
-    if (watcher_changed_.wait_for(lock, kWatchPeriod + kRestPerWork * work, is_stopped)) return;
+    const auto period = need == Transfer::Need::haste ? kResendingPeriod : kWatchPeriod;
+    if (watcher_changed_.wait_for(lock, period + kRestPerWork * work, is_stopped)) return;
     const Clock::time_point began = Clock::now();
-    watcher_state_ = Watcher::idle;
-    for (const auto& [handle, request] : live_) {
-      if (!request->nudge()) watcher_state_ = Watcher::busy;
-    }
+    need = Transfer::Need::nothing;
+    for (const auto& [handle, request] : live_) need = std::max(need, request->nudge());
+    watcher_state_ = need == Transfer::Need::nothing ? Watcher::idle : Watcher::busy;
     work = std::min<Clock::duration>(Clock::now() - began, kWatchPeriod);
   }
 }

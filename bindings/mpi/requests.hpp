@@ -21,24 +21,30 @@ class Runtime;
 /// A non-blocking or persistent call that the library carries.
 class Request {
  public:
-  /// The request is inactive until start().
+  /// The request is of no use until open().
   Request(Runtime& runtime, std::shared_ptr<Communicator> communicator, Call call,
           const Sample& sample, bool persistent);
 
-  bool is_persistent() const { return own_series_.has_value(); }
+  bool is_persistent() const { return is_persistent_; }
   bool is_active() const { return active_; }
   const std::shared_ptr<Communicator>& communicator() const { return communicator_; }
 
+  /// Starts a non-blocking call, or takes a persistent one's place in the members' order.
+  void open();
+  /// Throws a Failure if start() would be misuse.
+  void check_startable() const;
   void start();
   /// True once the call has ended, and the program's buffer holds its result.
   bool test();
   void wait();
   /// MPI_SUCCESS, or the code of the failure with which the call has ended.
   int code() const { return code_; }
+  bool has_failed() const { return ended_ && code_ != MPI_SUCCESS; }
+  const char* name() const { return kCalls.at(sample_.function).name.data(); }
   void deactivate() { active_ = false; }
 
-  /// For a thread that must not call MPI. True if the request needs no more of that.
-  bool nudge() { return transfer_.nudge(); }
+  /// For a thread that must not call MPI.
+  Transfer::Need nudge() { return transfer_.nudge(); }
 
  private:
   Runtime& runtime_;
@@ -46,6 +52,7 @@ class Request {
   std::optional<Series> own_series_;  ///< Members may start persistent calls in any order.
   Transfer transfer_;
   Sample sample_;
+  bool is_persistent_;
   bool active_ = false;
   bool ended_ = false;
   int code_ = MPI_SUCCESS;
@@ -57,6 +64,7 @@ class Requests {
   explicit Requests(OwnSelf& own_self);
   ~Requests() { stop_watching(); }
 
+  /// Opens the request, last of all, so that a failure leaves no trace.
   MPI_Request add(std::unique_ptr<Request> request);
   /// Null for a request of MPI's own.
   Request* find(MPI_Request handle);
@@ -64,11 +72,12 @@ class Requests {
   /// Sets the handle to MPI_REQUEST_NULL.
   void remove(MPI_Request& handle);
 
-  /// Follows each start of a request that has been added.
+  /// Follows each start of a persistent request.
   void note_started();
   void stop_watching();
 
  private:
+  void drop(MPI_Request& handle, bool is_persistent);
   void watch();
 
   OwnSelf& own_self_;

@@ -63,22 +63,30 @@ bool Rounds::can_split(const Call& call) {
   return call.send.can_split(2 * kLeastPieceBytes) && call.receive.can_split(2 * kLeastPieceBytes);
 }
 
-void Rounds::run(Scratch& scratch, Packer& packer, Progress& progress) const {
+void Rounds::reserve(Scratch& scratch, Buffers& buffers) const {
+  const auto fit = [&](Scratch::Buffer& buffer, std::span<const std::uint64_t> blocks) {
+    std::uint64_t most = 0;
+    for (int round = 0; round < kRounds; ++round)
+      most = std::max(most, pieces_of(blocks, team.rank(), round, splits).total());
+    if (most <= buffer.bytes().size()) return;
+    buffer = {};
+    buffer = scratch.take(most);
+  };
+  fit(buffers.from, call.bytes_to_each(team.size()));
+  fit(buffers.into, incoming);
+}
+
+void Rounds::run(const Buffers& buffers, Packer& packer, Progress& progress) const {
   const std::vector<std::uint64_t> outgoing = call.bytes_to_each(team.size());
-  std::vector<Pieces> sent;
-  std::vector<Pieces> received;
-  for (int round = 0; round < kRounds; ++round) {
-    sent.push_back(pieces_of(outgoing, team.rank(), round, splits));
-    received.push_back(pieces_of(incoming, team.rank(), round, splits));
-  }
-  const Scratch::Buffer from = scratch.take(std::ranges::max(sent, {}, &Pieces::total).total());
-  const Scratch::Buffer into = scratch.take(std::ranges::max(received, {}, &Pieces::total).total());
+  const auto& [from, into] = buffers;
   std::vector<std::uint64_t> packed_starts(call.send.sizes().size());
   std::exclusive_scan(call.send.sizes().begin(), call.send.sizes().end(), packed_starts.begin(),
                       std::uint64_t{0});
 
   for (int round = 0; round < kRounds; ++round) {
-    for_each(sent[round], from.bytes(), [&](int member, std::uint64_t start, auto piece) {
+    const Pieces sent = pieces_of(outgoing, team.rank(), round, splits);
+    const Pieces received = pieces_of(incoming, team.rank(), round, splits);
+    for_each(sent, from.bytes(), [&](int member, std::uint64_t start, auto piece) {
       const std::size_t block = call.send.block_for(member);
       if (packed_send.empty()) return call.send.pack(packer, block, start, piece);
       std::ranges::copy(packed_send.subspan(packed_starts[block] + start, piece.size()),
@@ -87,10 +95,10 @@ void Rounds::run(Scratch& scratch, Packer& packer, Progress& progress) const {
     progress.run(team, {.pattern = Pattern::alltoallv,
                         .send = from.bytes(),
                         .receive = into.bytes(),
-                        .send_layout = {sent[round].sizes},
-                        .receive_layout = {received[round].sizes}});
+                        .send_layout = {sent.sizes},
+                        .receive_layout = {received.sizes}});
     if (call.keeps_own_block) continue;
-    for_each(received[round], into.bytes(), [&](int member, std::uint64_t start, auto piece) {
+    for_each(received, into.bytes(), [&](int member, std::uint64_t start, auto piece) {
       call.receive.unpack(packer, piece, call.receive.block_for(member), start);
     });
   }

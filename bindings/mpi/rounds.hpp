@@ -17,8 +17,16 @@ struct Rounds {
   /// Whether this rank can pack and unpack pieces of its large blocks.
   static bool can_split(const Call& call);
 
+  /// The packed pieces of one round.
+  struct Buffers {
+    Scratch::Buffer from;
+    Scratch::Buffer into;
+  };
+
+  /// Takes what run() needs, unless `buffers` has it.
+  void reserve(Scratch& scratch, Buffers& buffers) const;
   /// Collective.
-  void run(Scratch& scratch, Packer& packer, Progress& progress) const;
+  void run(const Buffers& buffers, Packer& packer, Progress& progress) const;
 
   const Team& team;
   const Call& call;

@@ -17,7 +17,7 @@ namespace {
 constexpr std::size_t kUnusedHeapBytes = 4096;
 
 // Never deleted: exit() without MPI_Finalize does not wait for other ranks.
-Runtime* instance = nullptr;
+std::atomic<Runtime*> instance = nullptr;
 std::atomic<bool> running = false;
 
 /// A copy of MPI_COMM_WORLD. A rank without this library never asks for one, hence the deadline.
@@ -45,7 +45,7 @@ Runtime::Runtime(MPI_Comm own_world)
       own_self(own_world),
       job(join(own_world), kUnusedHeapBytes),
       packer(own_world),
-      progress(own_world),
+      progress(own_world, job.world()),
       own_world_(own_world) {
   check(PMPI_Comm_set_errhandler(own_world, MPI_ERRORS_RETURN));
   job.while_waiting([this] { progress.probe(); });
@@ -58,17 +58,19 @@ void Runtime::start() {
 
 void Runtime::stop() {
   if (!running.exchange(false)) return;
-  instance->requests.stop_watching();
+  Runtime& runtime = *instance;
+  runtime.requests.stop_watching();
   if (job_failure_raised()) return;
   // Leaving comes first, since it fails the calls of ranks that still expect this one.
-  instance->job.leave();
-  if (instance->options.report) {
-    const std::string text = instance->report_.text(instance->own_world_);
-    if (instance->job.rank() == 0) std::fputs(text.c_str(), stderr);
+  runtime.job.leave();
+  if (runtime.options.report) {
+    const std::string text = runtime.report_.text(runtime.own_world_);
+    if (runtime.job.rank() == 0) std::fputs(text.c_str(), stderr);
   }
-  check(PMPI_Comm_free(&instance->own_world_));
 }
 
-Runtime* Runtime::current() { return running ? instance : nullptr; }
+Runtime* Runtime::current() { return running ? instance.load() : nullptr; }
+
+Runtime* Runtime::latest() { return instance; }
 
 }  // namespace landfall::mpi

@@ -22,6 +22,8 @@ class Runtime {
   static void stop();
   /// Null before start() and after stop(), when every call is MPI's.
   static Runtime* current();
+  /// Also after stop(): MPI would take the handle of a carried request for one that has no work.
+  static Runtime* latest();
 
   void record(const Sample& sample) {
     if (options.report) report_.add(sample);

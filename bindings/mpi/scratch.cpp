@@ -24,7 +24,11 @@ Scratch::Buffer::~Buffer() {
   const std::scoped_lock lock(owner_->mutex_);
   std::vector<Spare>& spares = owner_->spares_;
   const auto place = std::ranges::lower_bound(spares, allocation_.bytes().size(), {}, kSizeOf);
-  spares.insert(place, {std::move(allocation_), Clock::now()});
+  try {
+    spares.insert(place, {std::move(allocation_), Clock::now()});
+  } catch (const std::bad_alloc&) {
+    // It goes back to the job instead.
+  }
 }
 
 Scratch::Buffer Scratch::take(std::size_t size) {

@@ -15,14 +15,21 @@ namespace landfall::mpi {
 
 class Teams::Entry {
  public:
-  explicit Entry(std::uint64_t own_name) : name(own_name) {}
+  /// Ordered by how much is left to MPI.
+  enum class Kind : std::uint8_t { of_world, of_session, without_team };
+
+  explicit Entry(std::uint64_t own_name, Kind own_kind = Kind::of_world)
+      : name(own_name), kind(own_kind) {}
 
   /// Members make communicators from a parent in the same order, so they need no message to agree.
   std::shared_ptr<Entry> make_child() {
-    return std::make_shared<Entry>(hash_of(name, ++children_));
+    // Team::subset adds each member to a name by hash_of(name, member), so this must differ.
+    constexpr std::uint64_t kChild = ~std::uint64_t{0};
+    return std::make_shared<Entry>(hash_of(name, kChild, ++children_), kind);
   }
 
   const std::uint64_t name;
+  const Kind kind;
   std::shared_ptr<Communicator> shared;  ///< From the first carried call on.
 
  private:
@@ -32,21 +39,20 @@ class Teams::Entry {
 namespace {
 
 using Attribute = std::shared_ptr<Teams::Entry>;
+using Kind = Teams::Entry::Kind;
 
+std::atomic<bool> has_session = false;
 thread_local MPI_Comm duplicating = MPI_COMM_NULL;
 
 /// Open MPI also runs this in MPI_Comm_create_group, which only some of the parent's members call.
 int copy_attribute(MPI_Comm parent, int /*key*/, void* /*state*/, void* attribute, void* copy,
-                   int* copied) {
+                   int* copied) try {
   *copied = parent == duplicating ? 1 : 0;
   if (*copied == 0) return MPI_SUCCESS;
   *static_cast<void**>(copy) = new Attribute((*static_cast<Attribute*>(attribute))->make_child());
   return MPI_SUCCESS;
-}
-
-int delete_attribute(MPI_Comm /*communicator*/, int /*key*/, void* attribute, void* /*state*/) {
-  delete static_cast<Attribute*>(attribute);
-  return MPI_SUCCESS;
+} catch (const std::bad_alloc&) {
+  return MPI_ERR_NO_MEM;
 }
 
 /// A communicator that this thread is freeing. Callbacks may free others, hence the chain.
@@ -76,14 +82,16 @@ std::vector<int> world_ranks_of(MPI_Comm communicator) {
 
 }  // namespace
 
-Team Series::named(const Team& parent, std::span<const int> members, std::uint64_t name) {
-  return parent.subset(members, name, true);
-}
-
-Team Series::team_for(std::uint64_t call) const {
+Series Series::copy(std::uint64_t number) const {
   std::vector<int> members(team.size());
   std::iota(members.begin(), members.end(), 0);
-  return named(team, members, ~call);
+  return {team, members, ~number};
+}
+
+Series Series::make_persistent() {
+  Series made = copy(2 * persistent_calls_ + 1);
+  ++persistent_calls_;
+  return made;
 }
 
 Communicator::~Communicator() {
@@ -103,49 +111,66 @@ Teams::Teams(Job& job, OwnSelf& own_self)
       own_self_(own_self),
       world_(std::make_shared<Entry>(0)),
       self_(std::make_shared<Entry>(1)) {
-  check(PMPI_Comm_create_keyval(copy_attribute, delete_attribute, &key_, nullptr));
+  check(PMPI_Comm_create_keyval(copy_attribute, delete_attribute, &key_, this));
   attach(MPI_COMM_WORLD, world_);
   attach(MPI_COMM_SELF, self_);
-  world_->shared = std::make_shared<Communicator>(MPI_COMM_WORLD, job.world());
+  world_->shared = std::make_shared<Communicator>(MPI_COMM_WORLD, false, job.world());
+}
+
+int Teams::delete_attribute(MPI_Comm communicator, int /*key*/, void* attribute, void* teams) {
+  Teams& self = *static_cast<Teams*>(teams);
+  {
+    const std::scoped_lock lock(self.dying_mutex_);
+    self.dying_.erase(communicator);
+  }
+  delete static_cast<Attribute*>(attribute);
+  return MPI_SUCCESS;
 }
 
 std::shared_ptr<Communicator> Teams::of(MPI_Comm communicator) {
   const Attribute* found = find(communicator);
-  if (found == nullptr) return nullptr;
+  if (found == nullptr || (*found)->kind == Kind::without_team) return nullptr;
   Entry& entry = **found;
   if (!entry.shared) {
-    entry.shared = std::make_shared<Communicator>(
-        communicator, Series::named(job_.world(), world_ranks_of(communicator), entry.name));
+    entry.shared =
+        std::make_shared<Communicator>(communicator, entry.kind == Kind::of_session, job_.world(),
+                                       world_ranks_of(communicator), entry.name);
   }
   return entry.shared;
 }
 
-void Teams::name(MPI_Comm made, MPI_Comm parent) {
-  if (const Attribute* entry = parent != MPI_COMM_NULL ? find(parent) : nullptr) {
+void Teams::name(MPI_Comm made, MPI_Comm parent, Callers callers) try {
+  const Attribute* entry = parent != MPI_COMM_NULL ? find(parent) : nullptr;
+  const Kind kind = entry != nullptr ? (*entry)->kind : Kind::without_team;
+  if (kind != Kind::without_team && callers == Callers::all_of_parent) {
     const Attribute child = (*entry)->make_child();
     if (made != MPI_COMM_NULL) attach(made, child);
   } else if (made != MPI_COMM_NULL) {
-    agree_on_name(made);
+    agree_on_name(made, kind != Kind::of_world && has_session);
   }
+} catch (const std::exception& error) {
+  fail_on_all(job_, error);  // This rank alone would leave the communicator's calls to MPI.
 }
 
-void Teams::agree_on_name(MPI_Comm made) {
+void Teams::agree_on_name(MPI_Comm made, bool may_be_of_session) {
   int inter = 0;
   check(PMPI_Comm_test_inter(made, &inter));
-  if (inter != 0 || std::ranges::count(world_ranks_of(made), MPI_UNDEFINED) > 0) return;
+  if (inter != 0) return;
+  if (std::ranges::count(world_ranks_of(made), MPI_UNDEFINED) > 0)
+    return attach(made, std::make_shared<Entry>(0, Kind::without_team));
+  // A carried call probes a copy of MPI_COMM_WORLD, which a session's threads must not do at once.
+  int level = MPI_THREAD_SINGLE;
+  check(PMPI_Query_thread(&level));
+  const Kind in_session = level == MPI_THREAD_MULTIPLE ? Kind::of_session : Kind::without_team;
   // No two proposals in a job are equal, so neither are the largest of two communicators.
-  std::array<std::uint64_t, 2> proposal = {++agreed_ * job_.size() + job_.rank() + 1,
-                                           threads_may_race_};
+  std::array<std::uint64_t, 2> proposal = {
+      ++agreed_ * job_.size() + job_.rank() + 1,
+      static_cast<std::uint64_t>(may_be_of_session ? in_session : Kind::of_world)};
   check(LANDFALL_OWN(MPI_Allreduce)(MPI_IN_PLACE, proposal.data(), 2, MPI_UINT64_T, MPI_MAX, made));
-  if (proposal[1] == 0) attach(made, std::make_shared<Entry>(proposal[0]));
+  attach(made, std::make_shared<Entry>(proposal[0], static_cast<Kind>(proposal[1])));
 }
 
-// A carried call probes a copy of MPI_COMM_WORLD, which a session's threads must not do at once.
-void Teams::note_session() {
-  int level = MPI_THREAD_SINGLE;
-  PMPI_Query_thread(&level);
-  threads_may_race_ = level != MPI_THREAD_MULTIPLE;
-}
+void Teams::note_session() { has_session = true; }
 
 int Teams::while_duplicating(MPI_Comm parent, const std::function<int()>& duplicate) {
   const ScopeExit ends([outer = std::exchange(duplicating, parent)] { duplicating = outer; });
@@ -170,6 +195,11 @@ int Teams::while_freeing(MPI_Comm communicator, const std::function<int()>& free
     });
   };
   if (const int status = keep_handler_for_requests(communicator)) return status;
+  const auto note_dying = [&] {
+    const std::scoped_lock lock(dying_mutex_);
+    dying_.emplace(communicator, entry);
+  };
+  if (const int status = status_of("MPI_Comm_free", communicator, note_dying)) return status;
   if (const int status = free()) return status;
   return keep_handler_for_requests(MPI_COMM_WORLD);  // A callback may have made the first.
 }
@@ -179,6 +209,10 @@ const Attribute* Teams::find(MPI_Comm communicator) const {
   if (communicator == MPI_COMM_SELF) return &self_;
   for (const Freeing* freeing = innermost; freeing != nullptr; freeing = freeing->outer) {
     if (freeing->communicator == communicator) return &freeing->entry;
+  }
+  {
+    const std::scoped_lock lock(dying_mutex_);
+    if (const auto found = dying_.find(communicator); found != dying_.end()) return found->second;
   }
   Attribute* known = nullptr;
   int found = 0;

@@ -6,29 +6,49 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <unordered_map>
 
 #include "landfall/job.hpp"
 #include "own_self.hpp"
 
 namespace landfall::mpi {
 
-/// A team, and the count of the calls that were carried on it.
+/// The team on which calls are carried, one after the other.
 struct Series {
   explicit Series(Team members) : team(std::move(members)) {}
-
   /// As Team::subset. No two teams of the same members may have the same `name`.
-  static Team named(const Team& parent, std::span<const int> members, std::uint64_t name);
+  Series(const Team& parent, std::span<const int> members, std::uint64_t name)
+      : team(parent.subset(members, name, true)) {}
+
+  /// Each call begins with one step, so members count alike even if one was refused before that.
+  std::uint64_t calls() const { return team.steps_begun(); }
   /// A team of the same members for call number `call` alone. It waits for nobody.
-  Team team_for(std::uint64_t call) const;
+  Team team_for(std::uint64_t call) const { return copy(2 * call).team; }
+  /// The same for the next persistent request. Nothing may fail once it is made: the name of a team
+  /// that has been dropped cannot be used again.
+  Series make_persistent();
+
+  /// As Team::poll_until.
+  void poll_until(const char* name, const std::function<bool()>& done) const {
+    team.poll_until(name, done);
+  }
 
   Team team;
-  std::uint64_t calls = 0;
+
+ private:
+  Series copy(std::uint64_t number) const;
+
+  std::uint64_t persistent_calls_ = 0;
 };
 
 /// What a communicator shares with its requests, which may outlive it.
 class Communicator {
  public:
-  Communicator(MPI_Comm handle, Team team) : series(std::move(team)), handle_(handle) {}
+  /// The arguments from `team` on are those of a Series.
+  template <class... Arguments>
+  Communicator(MPI_Comm handle, bool of_session, const Arguments&... team)
+      : series(team...), is_of_session(of_session), handle_(handle) {}
   Communicator(const Communicator&) = delete;
   Communicator& operator=(const Communicator&) = delete;
   ~Communicator();
@@ -39,6 +59,7 @@ class Communicator {
   void stand_in(OwnSelf& self, MPI_Errhandler handler);
 
   Series series;
+  const bool is_of_session;  ///< Its requests may outlive MPI_Finalize, and so the job.
 
  private:
   std::atomic<MPI_Comm> handle_;
@@ -53,16 +74,19 @@ class Teams {
 
   Teams(Job& job, OwnSelf& own_self);
 
-  /// Waits for nobody. Null, on all its ranks, for an inter-communicator, one that reaches beyond
-  /// MPI_COMM_WORLD, and one of a session that may use threads where the world may not.
+  /// For an intra-communicator. Waits for nobody. Null, on all its ranks, for one that reaches
+  /// beyond MPI_COMM_WORLD, and one of a session that may use threads where the world may not.
   std::shared_ptr<Communicator> of(MPI_Comm communicator);
 
-  /// Follows a blocking call that made a communicator, or gave this rank MPI_COMM_NULL. All members
-  /// of `parent` have made that call. Without a parent, this is collective over `made`.
-  void name(MPI_Comm made, MPI_Comm parent);
+  /// Who makes a call that makes a communicator.
+  enum class Callers : std::uint8_t { all_of_parent, its_members };
 
-  /// The program uses a session, whose thread level may be higher than that of MPI_COMM_WORLD.
-  void note_session();
+  /// Follows a blocking call that made a communicator, or gave this rank MPI_COMM_NULL. `parent`
+  /// may be MPI_COMM_NULL too. This may be collective over `made`.
+  void name(MPI_Comm made, MPI_Comm parent, Callers callers);
+
+  /// The program opens a session, perhaps before MPI_Init.
+  static void note_session();
 
   /// Runs MPI's `duplicate`, which names the copy even if it does not block.
   static int while_duplicating(MPI_Comm parent, const std::function<int()>& duplicate);
@@ -73,7 +97,8 @@ class Teams {
  private:
   const std::shared_ptr<Entry>* find(MPI_Comm communicator) const;
   void attach(MPI_Comm communicator, const std::shared_ptr<Entry>& entry) const;
-  void agree_on_name(MPI_Comm made);
+  void agree_on_name(MPI_Comm made, bool may_be_of_session);
+  static int delete_attribute(MPI_Comm communicator, int key, void* attribute, void* teams);
 
   Job& job_;
   OwnSelf& own_self_;
@@ -81,7 +106,11 @@ class Teams {
   std::shared_ptr<Entry> self_;
   int key_ = MPI_KEYVAL_INVALID;
   std::atomic<std::uint64_t> agreed_ = 0;
-  std::atomic<bool> threads_may_race_ = false;
+
+  /// From MPI_Comm_free until the attribute is deleted. MPICH puts that off while a request is
+  /// pending, and its list of attributes is unsound while it deletes them. Ours goes last.
+  std::unordered_map<MPI_Comm, const std::shared_ptr<Entry>*> dying_;
+  mutable std::mutex dying_mutex_;
 };
 
 }  // namespace landfall::mpi

@@ -3,9 +3,6 @@
 #include <functional>
 #include <numeric>
 
-#include "mismatch.hpp"
-#include "rounds.hpp"
-
 namespace landfall::mpi {
 namespace {
 
@@ -29,10 +26,12 @@ Area Transfer::packed_send() {
 }
 
 template <class Launch>
-void Transfer::begin(Series& series, bool vetoes, Launch launch) {
+void Transfer::begin(const Series& series, bool vetoes, Launch launch) {
+  number_ = series.calls();
+  vetoed_ = vetoes;
+  call_.receive.check_types(packer_);
   if (vetoes) {
-    number_ = series.calls++;
-    vetoed_ = true;
+    call_.send.check_types(packer_);
     return launch(kVeto);
   }
   packed_send_ = {};
@@ -47,7 +46,6 @@ void Transfer::begin(Series& series, bool vetoes, Launch launch) {
   Area send = call_.send.plain() ? call_.send.area() : Area{};
   if (!call_.send.plain() || overlap(send.bytes, receive.bytes)) send = packed_send();
 
-  number_ = series.calls++;
   const int rank = series.team.rank();
   vetoed_ = call_.bytes_to(rank) != call_.room_for(rank);
   try {
@@ -66,74 +64,117 @@ void Transfer::begin(Series& series, bool vetoes, Launch launch) {
   launch(kVeto);
 }
 
-/// Collective, after a veto or a mismatch: sends the blocks again, at the sizes that their senders
-/// gave. `team` is for this call alone, since later calls may have begun. After start() it makes no
-/// MPI call, since a send side that is still to be packed is plain.
-void Transfer::resend(const Team& team, const std::vector<std::uint64_t>& incoming) {
-  const std::vector<std::uint64_t> outgoing = call_.bytes_to_each(team.size());
-  Area send = packed_send();
-  if (call_.send.sizes().size() == 1) send.offsets.resize(team.size());
-  packed_receive_ = scratch_.take(std::reduce(incoming.begin(), incoming.end()));
-  team.run({.pattern = Pattern::alltoallv,
-            .send = send.bytes,
-            .receive = packed_receive_.bytes(),
-            .send_layout = {outgoing, send.offsets},
-            .receive_layout = {incoming}});
-  received_sizes_ = is_scatter(call_.operation) ? std::vector{incoming[call_.root]} : incoming;
+Transfer::Retry Transfer::make_retry(const Series& series, RoundsVote vote) const {
+  return {series.team_for(number_), Negotiation(call_, series.team.size(), vote)};
 }
 
-void Transfer::run_again(const Series& series, Progress& progress, bool wants_rounds) {
-  const Team team = series.team_for(number_);
-  const auto [incoming, in_rounds, splits] = agree(
-      team, call_, {.is_able = true, .wants = wants_rounds, .can_split = Rounds::can_split(call_)});
-  if (!in_rounds) return resend(team, incoming);
+/// Launches a step that sends the blocks again, at the sizes that their senders gave. After start()
+/// it makes no MPI call, since a send side that is still to be packed is plain.
+template <class Launch>
+void Transfer::resend(int members, const std::vector<std::uint64_t>& incoming, Launch launch) {
+  const std::vector<std::uint64_t> outgoing = call_.bytes_to_each(members);
+  Area send = packed_send();
+  if (call_.send.sizes().size() == 1) send.offsets.resize(members);
+  packed_receive_ = {};
+  packed_receive_ = scratch_.take(std::reduce(incoming.begin(), incoming.end()));
+  received_sizes_ = is_scatter(call_.operation) ? std::vector{incoming[call_.root]} : incoming;
+  launch({.pattern = Pattern::alltoallv,
+          .send = send.bytes,
+          .receive = packed_receive_.bytes(),
+          .send_layout = {outgoing, send.offsets},
+          .receive_layout = {incoming}});
+}
+
+void Transfer::run_again(const Series& series, Progress& progress, bool wants_rounds,
+                         Rounds::Buffers& buffers) {
+  Retry retry = make_retry(
+      series, {.is_able = true, .wants = wants_rounds, .can_split = Rounds::can_split(call_)});
+  const auto run = [&](const Exchange& exchange) { progress.run(retry.team, exchange); };
+  while (const auto step = retry.negotiation.next_step()) run(*step);
+  const auto [incoming, in_rounds, splits] = retry.negotiation.result();
+  if (!in_rounds) {
+    buffers = {};
+    return resend(retry.team.size(), incoming, run);
+  }
   packed_receive_ = {};
   received_sizes_.clear();
   // Pieces of other sizes could land on what is yet to be sent.
   if (call_.swaps_in_place && incoming != call_.send.sizes()) packed_send();
-  Rounds{team, call_, incoming, splits, packed_send_.bytes()}.run(scratch_, packer_, progress);
+  const Rounds rounds{retry.team, call_, incoming, splits, packed_send_.bytes()};
+  rounds.reserve(scratch_, buffers);
+  rounds.run(buffers, packer_, progress);
 }
 
-void Transfer::run(Series& series, Progress& progress) {
+void Transfer::run(const Series& series, Progress& progress) {
   const bool wants_rounds = Rounds::would_help(call_);
-  bool agreed = true;
-  try {
-    begin(series, wants_rounds,
-          [&](const Exchange& exchange) { progress.run(series.team, exchange); });
-  } catch (const Error& error) {
-    if (error.code() != Code::mismatch) throw;
-    agreed = false;
+  Rounds::Buffers buffers;
+  if (wants_rounds) {
+    // Now, while this rank can still fail alone. The members usually agree on just these sizes.
+    const std::vector<std::uint64_t> room = call_.room_for_each(series.team.size());
+    Rounds{series.team, call_, room, Rounds::can_split(call_), {}}.reserve(scratch_, buffers);
   }
-  if (!agreed || vetoed_) run_again(series, progress, wants_rounds);
+  try {
+    try {
+      begin(series, wants_rounds,
+            [&](const Exchange& exchange) { progress.run(series.team, exchange); });
+    } catch (const Error& error) {
+      if (error.code() != Code::mismatch) throw;
+      vetoed_ = true;
+    }
+    if (vetoed_) run_again(series, progress, wants_rounds, buffers);
+  } catch (const std::exception& error) {
+    if (series.calls() == number_) throw;
+    fail_on_all(job_, error);
+  }
   finish();
 }
 
-void Transfer::start(Series& series) {
+void Transfer::start(const Series& series) {
   const std::scoped_lock lock(mutex_);
-  begin(series, false, [&](const Exchange& exchange) { step_ = series.team.start(exchange); });
+  try {
+    begin(series, false, [&](const Exchange& exchange) { step_ = series.team.start(exchange); });
+  } catch (const std::exception& error) {
+    if (series.calls() == number_) throw;
+    fail_on_all(job_, error);
+  }
   series_ = series;
+}
+
+/// Each step that has ended starts the next, so a resend needs no thread of its own.
+template <class Await>
+bool Transfer::run_steps(Await is_done) try {
+  while (step_) {
+    try {
+      if (!is_done(*step_)) return false;
+    } catch (const Error& error) {
+      if (retry_ || error.code() != Code::mismatch) throw;
+      vetoed_ = true;
+    }
+    step_.reset();
+    if (!vetoed_) break;
+    if (!retry_) retry_.emplace(make_retry(*series_, {}));
+    const auto start = [&](const Exchange& exchange) { step_ = retry_->team.start(exchange); };
+    if (const auto next = retry_->negotiation.next_step()) {
+      start(*next);
+    } else if (!std::exchange(retry_->has_resent, true)) {
+      resend(retry_->team.size(), retry_->negotiation.result().incoming, start);
+    }
+  }
+  return true;
+} catch (const std::exception& error) {
+  fail_on_all(job_, error);
 }
 
 template <class Await>
 bool Transfer::advance(Await is_done) {
-  if (step_) {
-    bool agreed = !vetoed_;
-    try {
-      if (!is_done(*step_)) return false;
-    } catch (const Error& error) {
-      agreed = error.code() != Code::mismatch;
-      if (agreed) failure_ = std::current_exception();
-    }
-    step_.reset();
-    if (!agreed) {
-      resending_ = Progress::in_background("landfall-resend", [this] {
-        const Team team = series_->team_for(number_);
-        resend(team, agree(team, call_, {}).incoming);
-      });
-    }
+  try {
+    if (!run_steps(is_done)) return false;
+  } catch (...) {
+    failure_ = std::current_exception();
   }
-  return !resending_.valid() ||
-         resending_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  step_.reset();
+  retry_.reset();
+  return true;
 }
 
 bool Transfer::test() {
@@ -141,9 +182,11 @@ bool Transfer::test() {
   return advance(std::mem_fn(&Plan::test));
 }
 
-bool Transfer::nudge() {
+Transfer::Need Transfer::nudge() {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  return lock && advance(std::mem_fn(&Plan::test));
+  if (!lock) return Need::a_look;
+  if (advance(std::mem_fn(&Plan::test))) return Need::nothing;
+  return retry_ ? Need::haste : Need::a_look;
 }
 
 void Transfer::wait() {
@@ -157,11 +200,14 @@ void Transfer::wait() {
 void Transfer::finish() {
   {
     const std::scoped_lock lock(mutex_);
-    if (resending_.valid()) resending_.get();
     if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
   }
   const std::vector<std::uint64_t> sizes = std::exchange(received_sizes_, {});
-  if (!call_.keeps_own_block) call_.receive.unpack(packer_, packed_receive_.bytes(), sizes);
+  try {
+    if (!call_.keeps_own_block) call_.receive.unpack(packer_, packed_receive_.bytes(), sizes);
+  } catch (const std::exception& error) {
+    fail_on_all(job_, error);  // If this rank repeated the call, it would meet the others' next.
+  }
   packed_send_ = {};
   packed_receive_ = {};
 }

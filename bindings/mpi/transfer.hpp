@@ -1,13 +1,14 @@
 #pragma once
 
 #include <exception>
-#include <future>
 #include <memory>
 #include <mutex>
 #include <optional>
 
 #include "call.hpp"
+#include "mismatch.hpp"
 #include "progress.hpp"
+#include "rounds.hpp"
 #include "scratch.hpp"
 #include "teams.hpp"
 
@@ -18,35 +19,53 @@ namespace landfall::mpi {
 /// Rounds.
 ///
 /// Either run() it, or start() it, test() or wait() until it is done, and finish() it. It can then
-/// be started again.
+/// be started again. An error before its first step leaves no trace, and any later one that the
+/// other members would not get ends the job.
 class Transfer {
  public:
-  Transfer(Scratch& scratch, Packer& packer, Call call)
-      : scratch_(scratch), packer_(packer), call_(std::move(call)) {}
+  /// How soon nudge() should follow.
+  enum class Need : std::uint8_t { nothing, a_look, haste };
+
+  Transfer(Job& job, Scratch& scratch, Packer& packer, Call call)
+      : job_(job), scratch_(scratch), packer_(packer), call_(std::move(call)) {}
 
   const Call& call() const { return call_; }
 
-  void run(Series& series, Progress& progress);
+  void run(const Series& series, Progress& progress);
 
-  void start(Series& series);
+  void start(const Series& series);
   /// Any thread may ask, since this makes no MPI call. Keeps a failure for finish().
   bool test();
-  /// As test(), but false if another thread is at it.
-  bool nudge();
-  /// Sleeps until the step has ended. Where members disagreed on it, test() may still be false.
+  /// As test(), unless another thread is at it.
+  Need nudge();
+  /// Sleeps until test() is true.
   void wait();
   /// Unpacks what was received, or throws why the call failed.
   void finish();
 
  private:
+  /// What follows a veto or a mismatch. Its team is for this call alone, since later calls may have
+  /// begun.
+  struct Retry {
+    Team team;
+    Negotiation negotiation;
+    bool has_resent = false;
+  };
+
   template <class Launch>
-  void begin(Series& series, bool vetoes, Launch launch);
+  void begin(const Series& series, bool vetoes, Launch launch);
   template <class Await>
   bool advance(Await is_done);
+  template <class Await>
+  bool run_steps(Await is_done);
   Area packed_send();
-  void resend(const Team& team, const std::vector<std::uint64_t>& incoming);
-  void run_again(const Series& series, Progress& progress, bool wants_rounds);
+  Retry make_retry(const Series& series, RoundsVote vote) const;
+  template <class Launch>
+  void resend(int members, const std::vector<std::uint64_t>& incoming, Launch launch);
+  void run_again(const Series& series, Progress& progress, bool wants_rounds,
+                 Rounds::Buffers& buffers);
 
+  Job& job_;
   Scratch& scratch_;
   Packer& packer_;
   Call call_;
@@ -58,8 +77,8 @@ class Transfer {
 
   std::mutex mutex_;  ///< For what follows, which only a started call has.
   std::optional<Series> series_;
+  std::optional<Retry> retry_;
   std::optional<Plan> step_;
-  std::future<void> resending_;
   std::exception_ptr failure_;
 };
 

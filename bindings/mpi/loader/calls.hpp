@@ -26,7 +26,8 @@ extern "C" LANDFALL_API void* landfall_mpi_replacement(const char* name, void* m
   X(MPI_Waitall, 3) X(MPI_Waitany, 4) X(MPI_Waitsome, 5) X(MPI_Test, 3) X(MPI_Testall, 4)          \
   X(MPI_Testany, 5) X(MPI_Testsome, 5) X(MPI_Request_get_status, 3)                                \
   X(MPI_Request_get_status_all, 4) X(MPI_Request_get_status_any, 5)                                \
-  X(MPI_Request_get_status_some, 5) X(MPI_Request_free, 1) X(MPI_Cancel, 1) X(MPI_Win_free, 1)
+  X(MPI_Request_get_status_some, 5) X(MPI_Request_free, 1) X(MPI_Cancel, 1) X(MPI_Win_free, 1) \
+  X(MPI_Session_init, 3)
 
 /// Blocking, non-blocking and persistent, for both kinds of count. Open MPI 4 has MPIX_ names.
 #define LANDFALL_MPI_FORMS(X, Name, name, words, words_1, words_2)                                 \
@@ -69,7 +70,8 @@ extern "C" LANDFALL_API void* landfall_mpi_replacement(const char* name, void* m
 /// The other calls after which MPI has work, until a request completes or a window is freed.
 #define LANDFALL_MPI_OTHER_STARTS(X)                                                               \
   X(MPI_Irecv, 7) X(MPI_Irecv_c, 7) X(MPI_Imrecv, 5) X(MPI_Rput, 9) X(MPI_Rget, 9)                 \
-  X(MPI_Raccumulate, 10) X(MPI_Win_create, 6) X(MPI_Win_allocate, 6) X(MPI_Win_create_dynamic, 3)
+  X(MPI_Raccumulate, 10) X(MPI_Win_create, 6) X(MPI_Win_allocate, 6) X(MPI_Win_create_dynamic, 3) \
+  X(MPI_Grequest_start, 5)
 
 #define LANDFALL_MPI_OBSERVED_CALLS(X)                                                             \
   LANDFALL_MPI_OTHER_COLLECTIVES(X) LANDFALL_MPI_OTHER_STARTED_COLLECTIVES(X)                      \

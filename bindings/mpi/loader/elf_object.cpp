@@ -73,8 +73,9 @@ void ElfObject::overwrite(const std::uintptr_t& word, std::uintptr_t value) cons
       (flags & PF_W) != 0 &&
       (sealed == nullptr || page == page_of(base_ + sealed->p_vaddr + sealed->p_memsz));
   const auto protect = [&](int writing) {
-    return is_writable || mprotect(reinterpret_cast<void*>(page), 1,
-                                   PROT_READ | writing | ((flags & PF_X) != 0 ? PROT_EXEC : 0)) == 0;
+    return is_writable ||
+           mprotect(reinterpret_cast<void*>(page), 1,
+                    PROT_READ | writing | ((flags & PF_X) != 0 ? PROT_EXEC : 0)) == 0;
   };
   if (!protect(PROT_WRITE)) return;
   const_cast<std::uintptr_t&>(word) = value;
