@@ -28,11 +28,14 @@ function(add_mpi_test name outcome pattern)
                        ENVIRONMENT "${environment};${arg_ENVIRONMENT}")
 endfunction()
 
+# Over TCP, a large send moves only while its sender is in MPI.
+set(over_tcp NO_PRELOAD ENVIRONMENT OMPI_MCA_btl=self,tcp OMPI_MCA_btl_tcp_if_include=lo)
+
 # The tests of C programs that link to `library`, under names that begin with `mpi`.
 function(add_c_tests library)
   add_executable(${mpi}_tests main.cpp compare.cpp buffers_test.cpp callbacks_test.cpp
-    communicators_test.cpp errors_test.cpp irregular_test.cpp memory_test.cpp pace_test.cpp
-    requests_test.cpp)
+    communicators_test.cpp errors_test.cpp irregular_test.cpp memory_test.cpp no_memory_test.cpp
+    pace_test.cpp requests_test.cpp)
   target_compile_definitions(${mpi}_tests PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(${mpi}_tests PRIVATE GTest::gtest ${library} ${CMAKE_DL_LIBS})
   add_dependencies(${mpi}_tests landfall_mpi)
@@ -42,6 +45,8 @@ function(add_c_tests library)
                 Progress Requests Rounds Threads)
     add_mpi_test(${suite} succeeds ${all_carried} FILTER ${suite}.*)
   endforeach()
+  # Otherwise any thread's first allocation may take the address space that a test has left.
+  add_mpi_test(NoMemory succeeds ${all_carried} FILTER NoMemory.* ENVIRONMENT MALLOC_ARENA_MAX=1)
   add_mpi_test(Buffers.hostile_network succeeds ${all_carried} FILTER Buffers.Every*
                ENVIRONMENT LANDFALL_NETWORK=hostile)
   add_mpi_test(Finalize succeeds "MPI_Alltoall 7 of 7" FILTER Finalize.*)
@@ -59,7 +64,10 @@ function(add_c_tests library)
   foreach(test Unmatched.OnTheWorld Unmatched.OnACommunicatorsFirstCall
                Unmatched.WhenEveryRankWaitsForAnother Paused.OnACommunicatorInUse
                Paused.OnACommunicatorsFirstCall Paused.WhileARequestIsAwaited
-               Paused.LeavesNothingPendingOnTheStack)
+               Paused.LeavesNothingPendingOnTheStack Paused.WhileRequestsOfBothLibrariesAreAwaited
+               Unmatched.BesidePendingReceivesAndInEveryWaitCall Unmatched.AfterAnEarlierFailure
+               EachAllocation.OfABlockingCall EachAllocation.OfANonBlockingCall
+               EachAllocation.OfAPersistentCall)
     add_mpi_test(${test} succeeds "PASSED.* 1 test" FILTER ${test})
   endforeach()
   add_mpi_test(Paused.WithTheDefaultHandler fails "^landfall: MPI_Alltoall: .*rank 4"
@@ -68,6 +76,20 @@ function(add_c_tests library)
   add_executable(${mpi}_linked_c ${PROJECT_SOURCE_DIR}/examples/mpi/transpose.c)
   target_link_libraries(${mpi}_linked_c PRIVATE Landfall::mpi ${library})
   add_mpi_test(linked.c succeeds "carried 1 of 1" $<TARGET_FILE:${mpi}_linked_c> NO_PRELOAD)
+
+  add_executable(${mpi}_pending_send pending_send.cpp)
+  target_compile_definitions(${mpi}_pending_send PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+  target_link_libraries(${mpi}_pending_send PRIVATE landfall ${library})
+  foreach(interface c cpp)
+    add_mpi_test(pending_send.${interface} succeeds "^0 wrong" $<TARGET_FILE:${mpi}_pending_send>
+                 ${interface} ${over_tcp})
+  endforeach()
+
+  add_executable(${mpi}_global_destructor global_destructor.cpp)
+  target_compile_definitions(${mpi}_global_destructor PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+  target_link_libraries(${mpi}_global_destructor PRIVATE ${library})
+  add_mpi_test(global_destructor succeeds "carried 2 of 2" $<TARGET_FILE:${mpi}_global_destructor>
+               ENVIRONMENT MALLOC_PERTURB_=165 GLIBC_TUNABLES=glibc.malloc.tcache_count=0)
 
   add_executable(${mpi}_found_calls found_calls.c)
   add_library(${mpi}_found_calls_plugin MODULE found_calls.c)
@@ -138,18 +160,11 @@ add_mpi_test(example.transpose succeeds "carried 1 of 1" ${transpose})
 add_mpi_test(example.join succeeds "^0 wrong" $<TARGET_FILE:example_mpi_join> NO_PRELOAD)
 add_mpi_test(example.join_beside_preload succeeds "^0 wrong" $<TARGET_FILE:example_mpi_join>)
 
-# Over TCP, a large send moves only while its sender is in MPI.
-set(over_tcp NO_PRELOAD ENVIRONMENT OMPI_MCA_btl=self,tcp OMPI_MCA_btl_tcp_if_include=lo)
-add_executable(mpi_pending_send pending_send.cpp)
-target_compile_definitions(mpi_pending_send PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
-target_link_libraries(mpi_pending_send PRIVATE landfall MPI::MPI_C)
-foreach(interface c cpp)
-  add_mpi_test(pending_send.${interface} succeeds "^0 wrong" $<TARGET_FILE:mpi_pending_send>
-               ${interface} ${over_tcp})
-endforeach()
 if(LANDFALL_FORTRAN AND MPI_Fortran_HAVE_F90_MODULE)
   add_executable(mpi_fortran_pending_send pending_send.f90)
   target_link_libraries(mpi_fortran_pending_send PRIVATE landfall_fortran MPI::MPI_Fortran)
+  # Apart from the module of the same name that MPICH's build of it makes.
+  set_target_properties(mpi_fortran_pending_send PROPERTIES Fortran_MODULE_DIRECTORY default-mpi)
   set(program $<TARGET_FILE:mpi_fortran_pending_send>)
   add_mpi_test(pending_send.fortran succeeds "^0 wrong" ${program} ${over_tcp})
   add_mpi_test(pending_send.fortran_hook succeeds "^0 wrong" ${program} hook ${over_tcp})
@@ -178,6 +193,16 @@ if(MPICH_LAUNCHER AND MPICH_FORTRAN AND NOT MPI_C_LIBRARIES MATCHES "libmpich")
   add_fortran_tests(mpif_h mpi mpi_f08)
   add_fortran_program(persistent persistent.f90)
   add_mpi_test(fortran.persistent succeeds "carried 10 of 10" ${program})
+  if(LANDFALL_FORTRAN AND NOT LANDFALL_SANITIZE)
+    add_fortran_program(fortran_pending_send pending_send.f90
+      -I$<TARGET_PROPERTY:landfall_fortran,Fortran_MODULE_DIRECTORY>
+      $<TARGET_FILE:landfall_fortran> $<TARGET_FILE:landfall>
+      -Wl,-rpath,$<TARGET_FILE_DIR:landfall>)
+    add_mpi_test(pending_send.fortran succeeds "^0 wrong" ${program} ${over_tcp})
+  endif()
+  add_executable(mpich_session session.c)
+  target_link_libraries(mpich_session PRIVATE PkgConfig::MPICH)
+  add_mpi_test(session succeeds "MPI_Alltoall_init 0 of 1" $<TARGET_FILE:mpich_session>)
 endif()
 
 # Debian has no Open MPI 5. OPENMPI_PREFIX may name one with UCX, whose requests are the smallest.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <cstdlib>
+#include <vector>
 
 #include "compare.hpp"
 
@@ -30,6 +31,35 @@ TEST(Callbacks, MayUseTheCommunicatorThatIsBeingFreed) {
     if ((round + rank) % 2 != 0) on_free(part, use);
     round < 6 ? MPI_Comm_free(&part) : MPI_Comm_disconnect(&part);
   }
+}
+
+int do_nothing(MPI_Comm /*communicator*/, int /*key*/, void* /*attribute*/, void* /*state*/) {
+  return MPI_SUCCESS;
+}
+
+int use_beside_a_new_one(MPI_Comm dying, int /*key*/, void* /*attribute*/, void* /*state*/) {
+  const int rank = rank_in(dying);
+  std::vector<int> ranks(size_of(dying), -1);
+  MPI_Comm own = MPI_COMM_NULL;
+  MPI_Comm_dup(MPI_COMM_SELF, &own);
+  MPI_Allgather(&rank, 1, MPI_INT, ranks.data(), 1, MPI_INT, own);
+  MPI_Allgather(&rank, 1, MPI_INT, ranks.data(), 1, MPI_INT, dying);
+  for (int i = 0; i < std::ssize(ranks); ++i) EXPECT_EQ(ranks[i], i);
+  return MPI_Comm_free(&own);
+}
+
+// MPICH runs them only when the request is completed.
+TEST(Callbacks, MayMakeCommunicatorsWhenAPendingRequestHasPutThemOff) {
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  int message = 0;
+  const int rank = rank_in(MPI_COMM_WORLD);
+  MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+  on_free(copy, use_beside_a_new_one);
+  on_free(copy, do_nothing);
+  MPI_Recv_init(&message, 1, MPI_INT, rank, 0, copy, &request);
+  MPI_Comm_free(&copy);
+  MPI_Request_free(&request);
 }
 
 int clean_up(MPI_Comm /*self*/, int /*key*/, void* /*attribute*/, void* /*state*/) {

@@ -109,6 +109,19 @@ TEST(Communicators, AHandleThatIsUsedAgainGetsANewTeam) {
   }
 }
 
+// The members of the outer one are the number of the inner one, followed by its members.
+TEST(Communicators, EachWithoutTheFirstMemberOfItsParent) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  MPI_Comm outer = MPI_COMM_NULL;
+  MPI_Comm inner = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank > 0 ? 0 : MPI_UNDEFINED, 0, &outer);
+  if (rank == 0) return;
+  MPI_Comm_split(outer, rank > 1 ? 0 : MPI_UNDEFINED, 0, &inner);
+  expect_same_as_mpi({.communicator = outer});
+  if (rank > 1) use_and_free(inner);
+  use_and_free(outer);
+}
+
 #ifdef MPI_SESSION_NULL
 TEST(Communicators, OfASessionBesideTheWorld) {
   MPI_Session session = MPI_SESSION_NULL;

@@ -26,6 +26,44 @@ std::vector<int> handled_codes;
 // NOLINTNEXTLINE(readability-non-const-parameter): MPI prescribes the signature.
 void record(MPI_Comm* /*communicator*/, int* code, ...) { handled_codes.push_back(*code); }
 
+using Two = std::array<MPI_Request, 2>;
+/// Returns once it has completed a request or failed.
+using Way = std::function<int(Two&, MPI_Status*)>;
+
+int some(decltype(&MPI_Testsome) complete, Two& requests, MPI_Status* statuses) {
+  std::array<int, 2> indices{};
+  int code = MPI_SUCCESS;
+  for (int done = 0; done == 0 && code == MPI_SUCCESS;)
+    code = complete(2, requests.data(), &done, indices.data(), statuses);
+  return code;
+}
+
+const std::array<Way, 6> kWaysToCompleteTwo = {
+    [](Two& requests, MPI_Status* statuses) {
+      const int code = MPI_Waitall(2, requests.data(), statuses);
+      EXPECT_EQ(statuses[0].MPI_ERROR, MPI_ERR_PENDING);
+      return code;
+    },
+    [](Two& requests, MPI_Status* statuses) {
+      int code = MPI_SUCCESS;
+      for (int done = 0; done == 0 && code == MPI_SUCCESS;)
+        code = MPI_Testall(2, requests.data(), &done, statuses);
+      EXPECT_EQ(statuses[0].MPI_ERROR, MPI_ERR_PENDING);
+      return code;
+    },
+    [](Two& requests, MPI_Status* statuses) {
+      int index = 0;
+      return MPI_Waitany(2, requests.data(), &index, statuses);
+    },
+    [](Two& requests, MPI_Status* statuses) {
+      int code = MPI_SUCCESS;
+      for (int index = 0, done = 0; done == 0;)
+        code = MPI_Testany(2, requests.data(), &index, &done, statuses);
+      return code;
+    },
+    std::bind_front(some, MPI_Waitsome),
+    std::bind_front(some, MPI_Testsome)};
+
 /// A communicator with a handler of its own. The world's stays fatal.
 class Errors : public testing::Test {
  protected:
@@ -71,12 +109,27 @@ class Errors : public testing::Test {
                   &request);
     return request;
   }
+  /// For a message that nobody sends.
+  MPI_Request start_receive() {
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Irecv(&message_, 1, MPI_INT, MPI_ANY_SOURCE, 1, communicator_, &request);
+    return request;
+  }
+  static void expect_only_the_second_to_end(const Way& complete, Two& requests) {
+    std::array<MPI_Status, 2> statuses{};
+    EXPECT_NE(complete(requests, statuses.data()), MPI_SUCCESS);
+    EXPECT_EQ(std::exchange(handled_codes, {}).size(), 1);
+    EXPECT_EQ(requests[1], MPI_REQUEST_NULL);
+    MPI_Cancel(requests.data());
+    MPI_Wait(requests.data(), MPI_STATUS_IGNORE);
+  }
   int scatter(int root) {
     return MPI_Scatter(send_.data(), 1, MPI_INT, receive_.data(), 1, MPI_INT, root, communicator_);
   }
 
   MPI_Comm communicator_ = MPI_COMM_NULL;
   int rank_ = rank_in(MPI_COMM_WORLD);
+  int message_ = 0;
   std::vector<int> send_ = std::vector<int>(100);
   std::vector<int> receive_ = std::vector<int>(100);
 };
@@ -117,6 +170,55 @@ TEST_F(Errors, AStatusSaysWhichOfSeveralRequestsFailed) {
   EXPECT_EQ(MPI_Waitall(2, requests.data(), statuses.data()), MPI_ERR_IN_STATUS);
   EXPECT_EQ(statuses[0].MPI_ERROR, MPI_SUCCESS);
   EXPECT_EQ(std::exchange(handled_codes, {}), std::vector{statuses[1].MPI_ERROR});
+}
+
+TEST_F(Errors, AFailedRequestIsReportedBesideAMessageThatNeverComes) {
+  for (const auto& complete : kWaysToCompleteTwo) {
+    std::array requests = {start_receive(), start_alltoall(rank_ == 4 ? 2 : 1)};
+    expect_only_the_second_to_end(complete, requests);
+  }
+}
+
+TEST_F(Errors, AFailureOfMpisIsReportedBesideACallThatOthersHaveYetToMake) {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);  // MPICH raises it there.
+  if (rank_ == 1) MPI_Send(send_.data(), 2, MPI_INT, 0, 0, communicator_);
+  if (rank_ != 0) MPI_Barrier(MPI_COMM_WORLD);
+  std::array<MPI_Request, 2> requests = {start_alltoall(1), MPI_REQUEST_NULL};
+  if (rank_ == 0) {
+    std::array<MPI_Status, 2> statuses{};
+    MPI_Irecv(&message_, 1, MPI_INT, 1, 0, communicator_, &requests[1]);
+    EXPECT_EQ(MPI_Waitall(2, requests.data(), statuses.data()), MPI_ERR_IN_STATUS);
+    EXPECT_EQ(statuses[0].MPI_ERROR, MPI_ERR_PENDING);
+    EXPECT_NE(statuses[1].MPI_ERROR, MPI_SUCCESS);
+    handled_codes.clear();
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  EXPECT_EQ(MPI_Wait(requests.data(), MPI_STATUS_IGNORE), MPI_SUCCESS);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_ARE_FATAL);
+}
+
+TEST_F(Errors, AnArrayWithAnActiveRequestIsNotStartedAtAll) {
+  std::array<MPI_Request, 2> requests{};
+  for (MPI_Request& request : requests) {
+    PERSISTENT(Alltoall)
+    (nullptr, 0, MPI_INT, nullptr, 0, MPI_INT, communicator_, MPI_INFO_NULL, &request);
+  }
+  MPI_Start(&requests[1]);
+  expect_handled([&] { return MPI_Startall(2, requests.data()); }, MPI_ERR_REQUEST, "active");
+  EXPECT_EQ(MPI_Start(requests.data()), MPI_SUCCESS);
+  MPI_Waitall(2, requests.data(), MPI_STATUSES_IGNORE);
+  for (MPI_Request& request : requests) MPI_Request_free(&request);
+}
+
+TEST_F(Errors, ATypeThatCannotBeUnpackedIsRefusedWithoutTheOtherRanks) {
+  MPI_Datatype uncommitted = MPI_DATATYPE_NULL;
+  MPI_Type_vector(2, 1, 2, MPI_INT, &uncommitted);
+  const auto receive = [&] {
+    return MPI_Alltoall(send_.data(), 2, MPI_INT, receive_.data(), 1, uncommitted, communicator_);
+  };
+  if (rank_ == 1) expect_handled(receive, MPI_ERR_TYPE, "MPI_Alltoall");
+  MPI_Type_free(&uncommitted);
+  expect_same_as_mpi({.communicator = communicator_});
 }
 
 TEST_F(Errors, ARequestKeepsTheHandlerOfItsFreedCommunicator) {
@@ -217,6 +319,43 @@ TEST(Unmatched, WhenEveryRankWaitsForAnother) {
             MPI_SUCCESS);
 }
 
+// The job ends only if each of these ways counts as waiting.
+TEST(Unmatched, BesidePendingReceivesAndInEveryWaitCall) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  std::array<MPI_Comm, 2> copies{};
+  for (MPI_Comm& copy : copies) {
+    MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+    MPI_Comm_set_errhandler(copy, MPI_ERRORS_RETURN);
+  }
+  MPI_Comm own = copies.at(rank % 2);
+  Two requests = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+  MPI_Irecv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, 0, own, &requests[1]);
+  if (rank > 0) MPI_Ialltoall(nullptr, 0, MPI_INT, nullptr, 0, MPI_INT, own, requests.data());
+  int index = 0;
+  int done = 0;
+  const std::array<std::function<int()>, 5> ways = {
+      [&] { return MPI_Alltoall(nullptr, 0, MPI_INT, nullptr, 0, MPI_INT, own); },
+      [&] { return MPI_Wait(requests.data(), MPI_STATUS_IGNORE); },
+      [&] { return MPI_Waitall(2, requests.data(), MPI_STATUSES_IGNORE); },
+      [&] { return MPI_Waitany(1, requests.data(), &index, MPI_STATUS_IGNORE); },
+      [&] { return MPI_Waitsome(1, requests.data(), &done, &index, MPI_STATUSES_IGNORE); }};
+  EXPECT_NE(ways.at(std::min(rank, 4))(), MPI_SUCCESS);
+  MPI_Cancel(&requests[1]);
+  MPI_Wait(&requests[1], MPI_STATUS_IGNORE);
+}
+
+// MPICH 5 frees the code of the first failure before MPI_Finalize sees the second.
+TEST(Unmatched, AfterAnEarlierFailure) {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  const auto call = rank_in(MPI_COMM_WORLD) == 0 ? MPI_Allgather : MPI_Alltoall;
+  EXPECT_NE(call(nullptr, 0, MPI_INT, nullptr, 0, MPI_INT, MPI_COMM_WORLD), MPI_SUCCESS);
+  if (rank_in(MPI_COMM_WORLD) == 1) {
+    EXPECT_NE(call(nullptr, 0, MPI_INT, nullptr, 0, MPI_INT, MPI_COMM_WORLD), MPI_SUCCESS);
+  } else {
+    EXPECT_EQ(MPI_Finalize(), MPI_ERR_OTHER) << "an added code has no meaning any more";
+  }
+}
+
 /// Each of these ends the Landfall job, so each needs a launch of its own.
 class Paused : public Errors {
  protected:
@@ -247,6 +386,16 @@ TEST_F(Paused, OnACommunicatorInUse) {
 TEST_F(Paused, OnACommunicatorsFirstCall) { pause_victim_during_alltoall(); }
 
 TEST_F(Paused, WhileARequestIsAwaited) { pause_victim_during_alltoall(Form::non_blocking); }
+
+TEST_F(Paused, WhileRequestsOfBothLibrariesAreAwaited) {
+  const int victim = pause_victim();
+  if (rank_ == kVictim) return expect_handled([&] { return scatter(0); }, MPI_ERR_OTHER, "rank 4");
+  std::array<Two, kWaysToCompleteTwo.size()> pairs{};
+  for (Two& pair : pairs) pair = {start_receive(), start_alltoall(0)};
+  for (std::size_t i = 0; i < pairs.size(); ++i)
+    expect_only_the_second_to_end(kWaysToCompleteTwo.at(i), pairs.at(i));
+  if (rank_ == 0) kill(victim, SIGCONT);
+}
 
 /// Lets MPI finish what is pending, beneath a frame that covers those of the calls before.
 [[gnu::noinline]] bool stack_survives_progress() {

@@ -1,14 +1,16 @@
-/* Checks that a program finds just the calls that its MPI has, by weak symbol and by dlsym. Each MPI
- * lacks some of these. It is built as a program, and as a plugin that brings MPI with it. */
+/* Checks that a program finds just the calls that its MPI has, by weak symbol and by dlsym. Each
+ * MPI lacks some of these. It is built as a program, and as a plugin that brings MPI with it. */
 
 #define _GNU_SOURCE /* NOLINT(bugprone-reserved-identifier) */
 #include <dlfcn.h>
 #include <stdio.h>
 #include <stdlib.h>
 
-#define PROBED(X)                                                                            \
-  X(MPI_Isend_c) X(PMPI_Irecv_c) X(MPI_Isendrecv) X(MPI_Alltoall_c) X(MPI_Gather_init)       \
-  X(MPIX_Gather_init) X(MPI_Request_get_status_all) X(MPI_Comm_create_from_group) X(MPI_Wait)
+#define PROBED(X)                                                           \
+  X(MPI_Isend_c)                                                            \
+  X(PMPI_Irecv_c)                                                           \
+  X(MPI_Isendrecv) X(MPI_Alltoall_c) X(MPI_Gather_init) X(MPIX_Gather_init) \
+      X(MPI_Request_get_status_all) X(MPI_Comm_create_from_group) X(MPI_Wait)
 
 #define DECLARE(name) int name(void) __attribute__((weak));
 PROBED(DECLARE)

@@ -4,12 +4,22 @@
 #include <malloc.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <array>
 #include <functional>
 #include <numeric>
 #include <vector>
 
 #include "compare.hpp"
+
+#ifdef MPICH
+thread_local std::vector<MPI_Datatype> committed;
+
+extern "C" [[gnu::visibility("default")]] int PMPI_Type_commit(MPI_Datatype* type) {
+  committed.push_back(*type);
+  return reinterpret_cast<decltype(&PMPI_Type_commit)>(mpis_own("PMPI_Type_commit"))(type);
+}
+#endif
 
 namespace {
 
@@ -40,6 +50,22 @@ TEST(Memory, IsNotKeptForCallsThatAreOver) {
   EXPECT_LT(bytes_kept_by_each([&] { alltoall(Form::persistent, 1, MPI_COMM_SELF); }), 16);
   EXPECT_LT(bytes_kept_by_each(on_a_copy), 16);
 }
+
+#ifdef MPICH
+// It leaks for each type that is committed, though only in some launches.
+TEST(Memory, NoTypeIsCommittedForAStartedCall) {
+  MPI_Datatype gaps = MPI_DATATYPE_NULL;
+  MPI_Type_vector(2, 1, 2, MPI_INT, &gaps);
+  MPI_Type_commit(&gaps);
+  std::array<int, 3> send{};
+  std::array<int, 3> receive{};
+  committed.clear();
+  COLLECTIVE(Alltoall, alltoall)
+  (Form::non_blocking, send.data(), 1, gaps, receive.data(), 1, gaps, MPI_COMM_SELF);
+  EXPECT_EQ(std::ranges::count(committed, gaps), std::ssize(committed));
+  MPI_Type_free(&gaps);
+}
+#endif
 
 constexpr int kSide = 1024;
 

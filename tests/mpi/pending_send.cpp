@@ -27,6 +27,12 @@ void send_across(Barrier barrier) {
   }
   barrier();
   MPI_Wait(&request, MPI_STATUS_IGNORE);
+
+  // On one machine MPICH's receiver fetches a message itself, but a reduction needs every rank.
+  MPI_Iallreduce(MPI_IN_PLACE, halo.data(), 1 << 12, MPI_INT, MPI_MAX, MPI_COMM_WORLD, &request);
+  if (rank != 0) MPI_Wait(&request, MPI_STATUS_IGNORE);
+  barrier();
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
 }  // namespace

@@ -35,6 +35,12 @@ program pending_send
   end if
   call lf_barrier(lf_world(job))
   call MPI_Wait(request, MPI_STATUS_IGNORE, error)
+  if (.not. takes_turns) then
+    call MPI_Ibarrier(MPI_COMM_WORLD, request, error)
+    if (lf_rank(job) /= 0) call MPI_Wait(request, MPI_STATUS_IGNORE, error)
+    call lf_barrier(lf_world(job))
+    call MPI_Wait(request, MPI_STATUS_IGNORE, error)
+  end if
   call lf_leave(job)
   call MPI_Finalize(error)
 end program

@@ -192,6 +192,26 @@ TEST_F(Requests, PersistentOnesStartInAnyOrder) {
   never_started_.check();
 }
 
+// MPICH's MPI_Testall fails on such a request.
+TEST_F(Requests, AreAwaitedBesideAPersistentCollectiveOfMpis) {
+  int sum = 0;
+  std::array<MPI_Request, 2> both = {handles_[4], MPI_REQUEST_NULL};
+  PERSISTENT(Allreduce)
+  (&round_, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD, MPI_INFO_NULL, &both[1]);
+  for (round_ = 1; round_ <= 30; ++round_) {
+    calls_[2].fill(round_);
+    MPI_Startall(2, both.data());
+    std::array<int, 2> indices{};
+    if (round_ % 3 == 0) MPI_Waitany(2, both.data(), indices.data(), statuses_.data());
+    if (int done = 0; round_ % 3 == 1)
+      MPI_Waitsome(2, both.data(), &done, indices.data(), statuses_.data());
+    MPI_Waitall(2, both.data(), round_ % 2 == 0 ? statuses_.data() : MPI_STATUSES_IGNORE);
+    calls_[2].check();
+    EXPECT_EQ(sum, round_ * size_);
+  }
+  MPI_Request_free(&both[1]);
+}
+
 TEST_F(Requests, OutliveTheirTypeAndCommunicator) {
   MPI_Comm copy = MPI_COMM_NULL;
   MPI_Comm_dup(MPI_COMM_WORLD, &copy);
