@@ -24,7 +24,8 @@ Checkpoints& prepare(Job& job, Session& session, const char* call, const auto& a
     room -= bytes;
   }
   if (!session.checkpoints) {
-    session.checkpoints = std::make_shared<Checkpoints>(job, session.memory());
+    session.checkpoints =
+        std::make_shared<Checkpoints>(job, session.memory(), *session.registration);
   }
   return *session.checkpoints;
 }

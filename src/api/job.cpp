@@ -8,20 +8,29 @@
 #include "api/team_state.hpp"
 #include "api/unwinding.hpp"
 #include "base/log.hpp"
+#include "checkpoint/registration.hpp"
 
 namespace landfall {
 namespace {
 
 Team join(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap) {
   auto* const hook = dynamic_cast<WaitingHook*>(bootstrap.get());  // The session keeps it.
+  const auto registration = std::make_shared<Registration>(*bootstrap);
   const std::shared_ptr<Session> session = Session::start(std::move(bootstrap), heap);
+  session->registration = registration;
   if (hook != nullptr) session->set_waiting_hook([hook] { hook->while_waiting(); });
   std::vector<int> everybody(session->job().ranks);
   std::iota(everybody.begin(), everybody.end(), 0);
   const auto detector = std::make_shared<DeadlockDetector>(session, everybody);
+  Registration::Shares shares = registration->shares();
   // Joining has a context of its own, so that the program's first step is step 1.
   Team::State(session, detector, hash_of(kWorldContext), everybody)
-      .vote({.operation = Operation::join});
+      .vote({.operation = Operation::join,
+             .scalar = Scalar::u64,
+             .reduction = Reduction::sum,
+             .bytes = sizeof shares},
+            std::as_writable_bytes(std::span(shares)));
+  registration->joined(shares);
   return Team(std::make_shared<Team::State>(session, detector, kWorldContext, everybody));
 }
 
@@ -80,6 +89,7 @@ void Job::leave() {
     abort(error.what());  // There is no way back for a rank that others know to be leaving.
     throw;
   }
+  session_->registration->left();
   session_->report_leaving();
   Session::Call call(*session_, Session::Call::Finishing{});
   call.await_end();

@@ -22,7 +22,9 @@ constexpr std::uint32_t kFailed = 1U << 31;
 struct AnswerBoard::Header {
   std::atomic<std::uint32_t> state;  ///< The number of answers, and kFailed.
   std::uint32_t answer_bytes;
-  std::array<char, 2048> failure;
+  std::array<char, 2016> failure;
+  /// The launcher's. It and `failure` keep their places in every version, so that all can refuse.
+  std::array<char, 32> version;
 };
 
 AnswerBoard::AnswerBoard(int fd) : fd_(fd) {
@@ -33,6 +35,12 @@ AnswerBoard::AnswerBoard(int fd) : fd_(fd) {
 }
 
 AnswerBoard::~AnswerBoard() { ::munmap(header_, sizeof(Header)); }
+
+void AnswerBoard::set_version(std::string_view version) {
+  version.copy(header_->version.data(), header_->version.size() - 1);
+}
+
+std::string AnswerBoard::version() const { return header_->version.data(); }
 
 void AnswerBoard::post(std::string_view answer) {
   if ((header_->state & kFailed) != 0) return;

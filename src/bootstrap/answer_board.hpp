@@ -18,6 +18,9 @@ class AnswerBoard {
   AnswerBoard& operator=(const AnswerBoard&) = delete;
   ~AnswerBoard();
 
+  void set_version(std::string_view version);
+  std::string version() const;
+
   void post(std::string_view answer);
   void fail(std::string_view reason);
 

@@ -5,10 +5,9 @@
 #include <sys/stat.h>
 
 #include <climits>
-#include <fstream>
 
 #include "base/fd.hpp"
-#include "base/hash.hpp"
+#include "base/version.hpp"
 #include "bootstrap/answer_board.hpp"
 #include "bootstrap/failure_line.hpp"
 #include "bootstrap/fields.hpp"
@@ -31,11 +30,6 @@ int number_from(const char* variable) {
   return number_in(environment_value(variable).value_or(""), variable);
 }
 
-std::uint64_t hash_own_command() {
-  std::ifstream file("/proc/self/cmdline");
-  return hash_text(std::string(std::istreambuf_iterator<char>(file), {}));
-}
-
 class LauncherBootstrap final : public Bootstrap {
  public:
   // The descriptors are never closed: a later Job in this process needs them too.
@@ -45,26 +39,17 @@ class LauncherBootstrap final : public Bootstrap {
   int size() const override { return size_; }
 
   PlainVector<std::string> allgather(std::string_view mine) override {
-    const std::string request =
-        pack({kGatherRequest, std::to_string(rank_), pack({own_command_, std::string(mine)})});
+    const std::string request = pack(
+        {kGatherRequest, std::to_string(rank_), std::string(mine), std::string(own_version())});
     if (request.size() > kLargestRequest) {
       throw Error(Code::startup, fmt::format("{} bytes are too many for start-up", mine.size()));
     }
     const std::uint32_t answers = board_.answers();
     checked(tell(request), "reach the launcher");
-    std::vector<std::string> all = unpack(board_.await(answers));
-    all_commands_ = 0;
-    for (std::string& each : all) {
-      Fields fields = unpack(each);
-      all_commands_ = hash_of(all_commands_, hash_text(fields.at(0)));
-      each = std::move(fields.at(1));
-    }
-    return all;
+    return unpack(board_.await(answers));
   }
 
-  void joined() noexcept override {
-    tell(pack({kJoinedRequest, std::to_string(rank_), std::to_string(all_commands_)}));
-  }
+  void joined() noexcept override { tell(pack({kJoinedRequest, std::to_string(rank_)})); }
   void left() noexcept override { tell(pack({kLeftRequest, std::to_string(rank_)})); }
 
   void report(const Error& error) noexcept override {
@@ -93,8 +78,6 @@ class LauncherBootstrap final : public Bootstrap {
 
   int rank_ = number_from(kRankVariable);
   int size_ = number_from(kSizeVariable);
-  std::string own_command_ = std::to_string(hash_own_command());
-  std::uint64_t all_commands_ = 0;
   int socket_;
   AnswerBoard board_;
 };
@@ -118,6 +101,10 @@ LauncherLink open_link(const std::string& link) {
                             "to this process. A wrapper must leave them open, and a rank's child "
                             "cannot join",
                             socket, board));
+  }
+  if (const std::string version = AnswerBoard(board).version(); version != own_version()) {
+    throw Error(Code::startup,
+                describe_other_version("`landfall run`", version, "this program's library"));
   }
   // Programs that this rank starts, such as the engine, are not ranks.
   ::fcntl(socket, F_SETFD, FD_CLOEXEC);

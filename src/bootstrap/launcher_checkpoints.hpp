@@ -29,16 +29,32 @@ struct HeldPiece {
   std::shared_ptr<const Fd> file;
 };
 
+// Whatever its Bootstrap, each Job of all the launcher's ranks says when it comes and goes. `job`
+// is a number that its ranks have drawn.
+
+/// Fields: kind, rank, a hash of the rank's command line.
+inline constexpr const char* kJobFormsRequest = "job forms";
+/// Fields: kind, rank, job, a hash of all ranks' command lines.
+inline constexpr const char* kJobJoinedRequest = "job joined";
+/// Fields: kind, rank, job.
+inline constexpr const char* kJobLeftRequest = "job left";
+
+/// Fields: kind, rank. A socket is attached, for the highest sequence that has been stored.
+inline constexpr const char* kNewestRequest = "newest";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";
-/// Fields: kind, rank, sequence, step. The pieces since the last one are all that the rank holds.
+/// Fields: kind, rank, job, sequence, step, the rank's surroundings. The pieces since the
+/// last one are all that the rank holds. A socket is attached, for kHeldAnswer.
 inline constexpr const char* kStoredRequest = "stored";
-/// Fields: kind, rank, sequence. Every rank has stored it, so earlier checkpoints may be
+/// Fields: kind, rank, job, sequence. Every rank has stored it, so earlier checkpoints may be
 /// overwritten.
 inline constexpr const char* kConfirmedRequest = "confirmed";
-/// Fields: kind, rank. A socket is attached, on which the launcher answers with one of the below.
+/// Fields: kind, rank, job or nothing, the rank's surroundings. A socket is attached, on
+/// which the launcher answers with one of the last three below.
 inline constexpr const char* kFetchRequest = "fetch";
 
+/// Fields: kind.
+inline constexpr const char* kHeldAnswer = "held";
 /// Fields: kind.
 inline constexpr const char* kNothingAnswer = "nothing";
 /// Fields: kind, reason.

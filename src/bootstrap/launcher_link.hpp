@@ -19,9 +19,9 @@ inline constexpr const char* kRestartsVariable = "LANDFALL_RESTARTS";
 /// The two descriptors and their inodes, which show whether a wrapper has reused the numbers.
 inline constexpr const char* kLinkVariable = "LANDFALL_LAUNCHER";
 
-/// Fields: kind, rank, bytes.
+/// Fields: kind, rank, bytes, the library's version.
 inline constexpr const char* kGatherRequest = "gather";
-/// Fields: kind, rank, a hash of all ranks' command lines.
+/// Fields: kind, rank.
 inline constexpr const char* kJoinedRequest = "joined";
 /// Fields: kind, rank.
 inline constexpr const char* kLeftRequest = "left";
@@ -36,7 +36,8 @@ struct LauncherLink {
   int board = -1;
 };
 
-// `link` is the value of kLinkVariable. These throw if it was not inherited whole.
+// `link` is the value of kLinkVariable. These throw if it was not inherited whole, or if the
+// launcher is of another version.
 LauncherLink open_link(const std::string& link);
 std::unique_ptr<Bootstrap> make_launcher_bootstrap(const std::string& link);
 

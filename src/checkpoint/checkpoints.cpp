@@ -42,8 +42,8 @@ std::optional<HeldPiece> find_intact(const Offer& offer, int rank) {
 
 }  // namespace
 
-Checkpoints::Checkpoints(Job& job, Memory& memory)
-    : job_(job), holder_(job), rooms_{Room(memory), Room(memory)} {
+Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registration)
+    : job_(job), holder_(job, registration), rooms_{Room(memory), Room(memory)} {
   const std::vector<int> keepers = find_keepers(job);
   keeper_ = keepers[job.rank()];
   for (int rank = 0; rank < job.size(); ++rank) {
@@ -60,6 +60,7 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   }
   const CheckpointPiece own{.rank = job_.rank(), .bytes = sealed_size(arrays)};
   Room& room = spare();
+  sequence_ = std::max(sequence_, holder_.newest());
   if (agree(step, !room.is_laid_out || room.own.bytes().size() != own.bytes)) {
     room.is_laid_out = false;
     attempt([&] { room.own.resize(own.bytes); });
@@ -204,6 +205,7 @@ std::vector<std::size_t> Checkpoints::saved_sizes() {
 std::optional<Offer> Checkpoints::agree_on_offer() {
   spare().is_laid_out = false;  // Missing pieces pass through it.
   std::optional<Offer> offer;
+  sequence_ = std::max(sequence_, holder_.newest());
   attempt([&] { offer = find_offer(); });
   agree(offer ? std::optional(offer->step) : std::nullopt);
   return offer;
@@ -211,12 +213,7 @@ std::optional<Offer> Checkpoints::agree_on_offer() {
 
 std::optional<Offer> Checkpoints::find_offer() {
   if (confirmed_) return confirmed_;
-  std::optional<Offer> offer = holder_.fetch();
-  if (const int ranks = holder_.ranks().value_or(0); offer && ranks != job_.size()) {
-    throw Error(Code::mismatch, fmt::format("is in a job of {} ranks, but the checkpoint has {}",
-                                            job_.size(), ranks));
-  }
-  return offer;
+  return holder_.fetch();
 }
 
 void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
@@ -292,14 +289,16 @@ bool Checkpoints::agree(std::optional<std::uint64_t> step, bool raise) {
   const std::optional<Error> mine = std::exchange(error_, std::nullopt);
   const std::uint64_t ranks = job_.size();
   // The largest of a value and of its complement give its range.
-  std::array<std::uint64_t, 6> all = {mine ? ranks - job_.rank() : 0,
+  std::array<std::uint64_t, 7> all = {mine ? ranks - job_.rank() : 0,
                                       step.value_or(0),
                                       ~step.value_or(0),
                                       step ? 1U : 0U,
                                       step ? 0U : 1U,
-                                      raise ? 1U : 0U};
+                                      raise ? 1U : 0U,
+                                      sequence_};
   job_.world().allreduce(all, Reduction::max);
-  const auto [failing, highest, not_lowest, some_have_it, some_lack_it, raised] = all;
+  const auto [failing, highest, not_lowest, some_have_it, some_lack_it, raised, sequence] = all;
+  sequence_ = sequence;
   if (failing == 0 && highest == ~not_lowest && some_have_it != some_lack_it) return raised != 0;
 
   for (Room& room : rooms_) {

@@ -16,7 +16,7 @@ namespace landfall {
 /// All calls are collective, and fail on all ranks or on none.
 class Checkpoints {
  public:
-  Checkpoints(Job& job, Memory& memory);
+  Checkpoints(Job& job, Memory& memory, const Registration& registration);
 
   void save(std::uint64_t step, ConstArrays arrays);
   std::optional<std::uint64_t> restore(Arrays arrays);
@@ -57,7 +57,7 @@ class Checkpoints {
   /// Keeps what `work` throws for agree(). Does nothing if there is such an error already.
   void attempt(const std::function<void()>& work);
   /// Throws on all ranks if one has an error, or if their values of `step` differ. Returns whether
-  /// any gave `raise`.
+  /// any gave `raise`. Leaves all with the highest `sequence_`.
   bool agree(std::optional<std::uint64_t> step, bool raise = false);
 
   Job& job_;
@@ -67,7 +67,7 @@ class Checkpoints {
   std::array<Room, 2> rooms_;
   int spare_ = 0;
   std::optional<Offer> confirmed_;
-  std::uint64_t sequence_ = 0;  ///< Of the last commit.
+  std::uint64_t sequence_ = 0;  ///< Of the last commit, or of a later one by another Job.
   const char* call_ = "";
   std::optional<Error> error_;
 };

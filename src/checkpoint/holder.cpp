@@ -7,9 +7,8 @@
 #include <climits>
 #include <thread>
 
+#include "base/limit_hint.hpp"
 #include "base/waiting.hpp"
-#include "bootstrap/launcher_link.hpp"
-#include "bootstrap/packet.hpp"
 #include "checkpoint/flush_output.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
@@ -18,14 +17,21 @@ namespace landfall {
 
 using namespace std::chrono_literals;
 
-Holder::Holder(Job& job) : job_(job), silence_(settings_from_environment().silence) {
-  const auto link = environment_value(kLinkVariable);
-  if (link && environment_value(kRestartsVariable)) socket_ = open_link(*link).socket;
-}
+Holder::Holder(Job& job, const Registration& registration)
+    : job_(job),
+      registration_(registration),
+      silence_(settings_from_environment().silence),
+      socket_(registration.socket()) {}
 
 std::optional<int> Holder::ranks() const {
   if (socket_ < 0) return std::nullopt;
-  return parse_count(environment_value(kSizeVariable).value_or(""), 1, INT_MAX);
+  return registration_.ranks();
+}
+
+void Holder::give_up(const std::string& reason) const {
+  job_.abort(reason);
+  job_.check();
+  throw Error(Code::startup, reason);
 }
 
 void Holder::keep_trying(Duration each_try, const std::function<bool()>& succeeds) const {
@@ -33,7 +39,7 @@ void Holder::keep_trying(Duration each_try, const std::function<bool()>& succeed
   // Counting tries leaves out this rank's own pauses.
   for (Duration waited{}; !succeeds(); waited += each_try) {
     if (waited >= silence_) {
-      job_.abort(fmt::format("its launcher did not answer for {}", format_duration(waited)));
+      give_up(fmt::format("its launcher did not answer for {}", format_duration(waited)));
     }
     job_.check();
   }
@@ -41,48 +47,63 @@ void Holder::keep_trying(Duration each_try, const std::function<bool()>& succeed
 
 void Holder::tell(const char* kind, Fields arguments, int attached) const {
   if (socket_ < 0) return;
-  arguments.insert(arguments.begin(), {kind, environment_value(kRankVariable).value_or("")});
-  const std::string request = pack(arguments);
+  const std::string request = Registration::pack_request(kind, std::move(arguments));
   keep_trying(2ms, [&] {
     if (send_packet(socket_, request, attached) == 0) return true;
     // The second is a limit on the descriptors that all of a user's processes have in flight.
-    if (errno != EAGAIN && errno != ETOOMANYREFS) checked(-1, "reach the launcher");
+    if (errno != EAGAIN && errno != ETOOMANYREFS) {
+      give_up("it cannot reach its launcher: " + std::generic_category().message(errno));
+    }
     std::this_thread::sleep_for(2ms);
     return false;
   });
 }
 
+Fd Holder::ask(const char* kind, Fields arguments) const {
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) < 0) {
+    give_up("it cannot open a socket to its launcher" + limit_hint(errno));
+  }
+  Fd answers(ends[0]);
+  tell(kind, std::move(arguments), Fd(ends[1]).get());
+  return answers;
+}
+
+Packet Holder::receive(const Fd& answers) const {
+  keep_trying(100ms, [&] { return wait_readable(answers, clock_now() + 100ms); });
+  std::optional<Packet> packet = receive_packet(answers.get());
+  if (!packet) give_up("its launcher cannot hold or hand over the checkpoint");
+  return std::move(*packet);
+}
+
+std::uint64_t Holder::newest() const {
+  if (socket_ < 0) return 0;
+  return parse_count(unpack(receive(ask(kNewestRequest, {})).bytes).at(0), 0, UINT64_MAX);
+}
+
 void Holder::store(std::uint64_t sequence, std::uint64_t step,
                    const std::vector<HeldPiece>& pieces) const {
-  if (socket_ >= 0) flush_output();
+  if (socket_ < 0) return;
+  flush_output();
   pack_by_file(pieces,
                [&](const std::string& packed, int file) { tell(kPiecesRequest, {packed}, file); });
-  tell(kStoredRequest, {std::to_string(sequence), std::to_string(step)});
+  receive(ask(kStoredRequest, {registration_.job(), std::to_string(sequence), std::to_string(step),
+                               registration_.surroundings()}));
 }
 
 void Holder::confirm(std::uint64_t sequence) const {
-  tell(kConfirmedRequest, {std::to_string(sequence)});
+  tell(kConfirmedRequest, {registration_.job(), std::to_string(sequence)});
 }
 
 std::optional<Offer> Holder::fetch() const {
   if (socket_ < 0) return std::nullopt;
-  std::array<int, 2> ends{};
-  checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket");
-  const Fd answers(ends[0]);
-  tell(kFetchRequest, {}, Fd(ends[1]).get());
-  const auto receive = [&] {
-    keep_trying(100ms, [&] { return wait_readable(answers, clock_now() + 100ms); });
-    std::optional<Packet> packet = receive_packet(answers.get());
-    if (!packet) throw Error(Code::startup, "the launcher did not hand over the checkpoint");
-    return std::move(*packet);
-  };
-
-  const Fields answer = unpack(receive().bytes);
+  const Fd answers = ask(kFetchRequest, {registration_.job(), registration_.surroundings()});
+  const Fields answer = unpack(receive(answers).bytes);
   if (answer.at(0) == kNothingAnswer) return std::nullopt;
   if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));
   Offer offer{parse_count(answer.at(1), 0, UINT64_MAX), {}};
   while (offer.pieces.size() < parse_count(answer.at(2), 0, INT_MAX)) {
-    Packet packet = receive();
+    Packet packet = receive(answers);
     unpack_pieces(packet.bytes, std::make_shared<const Fd>(std::move(packet.attached)),
                   offer.pieces);
   }

@@ -6,6 +6,8 @@
 #include "base/time.hpp"
 #include "bootstrap/fields.hpp"
 #include "bootstrap/launcher_checkpoints.hpp"
+#include "bootstrap/packet.hpp"
+#include "checkpoint/registration.hpp"
 #include "landfall/job.hpp"
 
 namespace landfall {
@@ -20,11 +22,14 @@ struct Offer {
 /// none, and the calls do nothing.
 class Holder {
  public:
-  explicit Holder(Job& job);
+  Holder(Job& job, const Registration& registration);
 
   /// How many ranks the launcher's checkpoints have, if there is a launcher.
   std::optional<int> ranks() const;
 
+  /// The highest sequence that the launcher has been given in this attempt, by any Job.
+  std::uint64_t newest() const;
+  /// Returns once the launcher holds the pieces.
   void store(std::uint64_t sequence, std::uint64_t step,
              const std::vector<HeldPiece>& pieces) const;
   void confirm(std::uint64_t sequence) const;
@@ -33,12 +38,18 @@ class Holder {
 
  private:
   void tell(const char* kind, Fields arguments, int attached = -1) const;
+  /// Gives the socket on which the launcher answers.
+  Fd ask(const char* kind, Fields arguments) const;
+  Packet receive(const Fd& answers) const;
+  /// Ends the job, since the other ranks cannot know that this one has no launcher.
+  [[noreturn]] void give_up(const std::string& reason) const;
   /// Tries until `succeeds`, which takes about `each_try`. Throws once the job has ended.
   void keep_trying(Duration each_try, const std::function<bool()>& succeeds) const;
 
   Job& job_;
+  const Registration& registration_;
   Duration silence_;
-  int socket_ = -1;
+  int socket_;
 };
 
 }  // namespace landfall

@@ -10,6 +10,7 @@
 #include "base/fd.hpp"
 #include "base/log.hpp"
 #include "base/mapping.hpp"
+#include "base/version.hpp"
 #include "engine/engine.hpp"
 
 namespace {
@@ -38,11 +39,11 @@ void ignore_signals_meant_for_ranks() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc != 2 || std::string_view(argv[1]) != LANDFALL_VERSION) {
+  if (argc != 2 || std::string_view(argv[1]) != landfall::own_version()) {
     fmt::print(stderr,
                "landfall-engine {} is started by the library of the same version, not by hand\n",
-               LANDFALL_VERSION);
-    return 2;
+               landfall::own_version());
+    return landfall::kEngineOfOtherVersion;
   }
   ignore_signals_meant_for_ranks();
   std::set_terminate(die);

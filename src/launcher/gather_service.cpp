@@ -7,6 +7,7 @@
 #include <array>
 #include <set>
 
+#include "base/version.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "bootstrap/packet.hpp"
 #include "settings/units.hpp"
@@ -22,6 +23,7 @@ GatherService::GatherService(const Launch& launch, Duration timeout, Rendezvous&
       checkpoints_(checkpoints),
       board_fd_(checked(::memfd_create("landfall-board", MFD_CLOEXEC), "create shared memory")),
       board_(board_fd_.get()) {
+  board_.set_version(own_version());
   std::array<int, 2> ends{};
   checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket");
   socket_ = Fd(ends[0]);
@@ -34,9 +36,11 @@ void GatherService::advance(Time now) {
   while (auto packet = receive_packet(socket_.get())) {
     try {
       handle(unpack(packet->bytes), packet->sender, std::move(packet->attached), now);
+    } catch (const CheckpointService::CannotHold& error) {
+      refuse(error.what());
     } catch (const Error& error) {
-      close(fmt::format("process {} sent the launcher a bad request: {}", packet->sender,
-                        error.what()));
+      refuse(fmt::format("process {} sent the launcher a bad request: {}", packet->sender,
+                         error.what()));
     }
   }
   if (now >= deadline_) expire();
@@ -46,15 +50,16 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
   if (request.size() < 2) throw Error(Code::startup, "it names no rank");
   const auto rank =
       static_cast<int>(parse_count(request[1], launch_.first_rank(), launch_.end_rank() - 1));
-  if (is_message(request, kGatherRequest, 2)) {
+  if (request.front() == kGatherRequest) {
+    if (const std::string version = request.size() > 3 ? request[3] : "";
+        version != own_version()) {
+      return refuse(describe_other_version("the library of " + launch_.layout.name_rank(rank),
+                                           version, "its launcher"));
+    }
     joined_[rank] = sender;
     outcome_.note_gather(rank);
     contribute(rank, request[2], now);
-  } else if (is_message(request, kJoinedRequest, 2)) {
-    if (checkpoints_ != nullptr) {
-      checkpoints_->note_join(rank, parse_count(request[2], 0, UINT64_MAX),
-                              outcome_.is_in_a_job(rank));
-    }
+  } else if (is_message(request, kJoinedRequest, 1)) {
     outcome_.note_join(rank);
   } else if (is_message(request, kLeftRequest, 1)) {
     outcome_.note_leave(rank);
@@ -64,8 +69,16 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
     };
     outcome_.note_report(rank, request[4], number(request[2]), number(request[3]));
   } else if (checkpoints_ == nullptr || !checkpoints_->serve(rank, request, std::move(attached))) {
-    throw Error(Code::startup, "it is of no known kind");
+    throw Error(Code::startup,
+                fmt::format("it is unknown to version {} of Landfall", own_version()));
   }
+}
+
+void GatherService::refuse(const std::string& reason) {
+  if (!outcome_.failed()) outcome_.blame(launch_.layout.node_of(launch_.first_rank()));
+  outcome_.note_error(reason);
+  board_.fail(reason);
+  close(reason);
 }
 
 void GatherService::contribute(int rank, const std::string& bytes, Time now) {
@@ -99,6 +112,7 @@ void GatherService::expire() {
   if (ranks.empty()) {
     close(describe_lateness("node 0 did not answer", timeout_));
   } else {
+    outcome_.blame(*nodes.begin());
     close(describe_lateness(fmt::format("{} ({}) did not join", name_all("rank", ranks),
                                         name_all("node", {nodes.begin(), nodes.end()})),
                             timeout_));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/version.hpp"
 #include "landfall/error.hpp"
 #include "settings/units.hpp"
 
@@ -52,7 +53,8 @@ std::string JobLayout::describe() const {
   std::vector<int> counts(nodes());
   for (int node = 0; node < nodes(); ++node) counts[node] = first_rank(node + 1) - first_rank(node);
   if (std::ranges::count(counts, counts.front()) == nodes()) counts.resize(1);
-  return fmt::format("--nodes {} --ranks-per-node {}", nodes(), fmt::join(counts, ","));
+  return fmt::format("version {} with --nodes {} --ranks-per-node {}", own_version(), nodes(),
+                     fmt::join(counts, ","));
 }
 
 std::string JobLayout::name_rank(int rank) const {

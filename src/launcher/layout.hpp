@@ -21,7 +21,7 @@ class JobLayout {
   int first_rank(int node) const { return first_ranks_.at(node); }
   int node_of(int rank) const;
 
-  /// As options, in the same words for equal layouts.
+  /// What launchers compare: their version, and the options in the same words for equal layouts.
   std::string describe() const;
   /// "rank 9 (node 1)"
   std::string name_rank(int rank) const;

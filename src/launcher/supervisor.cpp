@@ -182,6 +182,7 @@ void Supervisor::reap(Time now) {
     gather_.advance(now);
     const Rank& rank = ended.mapped();
     if (!rank.told_to_end) outcome_.note_exit(rank.number, status);
+    if (!rank.told_to_end && status == 0 && checkpoints_ != nullptr) checkpoints_->note_end();
     gather_.close(outcome_.describe_exit(rank.number, status));
     if (outcome_.failed() || interrupted_at_ != kNever) follow_orphan(rank);
   }

@@ -7,4 +7,3 @@ add_library(landfall_runtime STATIC attachment.cpp topology.cpp progress_thread.
 target_sources(landfall_runtime PRIVATE arena.cpp backing.cpp census.cpp heap_size.cpp program_threads.cpp)
 target_link_libraries(landfall_runtime PUBLIC landfall_progress landfall_settings
                                        PRIVATE PkgConfig::SODIUM ${CMAKE_DL_LIBS})
-target_compile_definitions(landfall_runtime PRIVATE LANDFALL_VERSION="${PROJECT_VERSION}")

@@ -10,9 +10,31 @@
 #include "base/fd.hpp"
 #include "base/hash.hpp"
 #include "base/mapping.hpp"
+#include "base/version.hpp"
 
 namespace landfall {
 namespace {
+
+/// Begins each rank's answer, in every version.
+struct VersionMark {
+  static constexpr std::uint64_t kMark = ~std::uint64_t{0};
+
+  std::array<char, 24> version{};
+  /// Versions up to 0.4.0 read a count here, and refuse one this large as another version's.
+  std::uint64_t mark = kMark;
+};
+
+/// Takes the mark off `bytes`.
+void check_version(Bytes& bytes, int rank, int own_rank) {
+  std::optional<VersionMark> found = take<VersionMark>(bytes);
+  if (!found || found->mark != VersionMark::kMark) found.emplace();
+  found->version.back() = '\0';
+  if (found->version.data() == own_version()) return;
+  throw Error(Code::startup,
+              describe_other_version(fmt::format("rank {}", rank), found->version.data(),
+                                     fmt::format("rank {}", own_rank)),
+              0, rank);
+}
 
 std::uint64_t fingerprint(const std::string& text) {
   std::array<std::uint64_t, 2> hash{};
@@ -50,19 +72,21 @@ std::string introduce(const Settings& settings, const HeapRequest& heap) {
   const CpuSet cpus = usable_cpus(settings);
   std::string bytes(reinterpret_cast<const char*>(&cpus), sizeof cpus);
   bytes.erase(bytes.find_last_not_of('\0') + 1);
-  return std::string(reinterpret_cast<const char*>(&identity), sizeof identity) +
+  VersionMark mark;
+  own_version().copy(mark.version.data(), mark.version.size() - 1);
+  return std::string(reinterpret_cast<const char*>(&mark), sizeof mark) +
+         std::string(reinterpret_cast<const char*>(&identity), sizeof identity) +
          std::string(reinterpret_cast<const char*>(limits.data()), std::span(limits).size_bytes()) +
          bytes;
 }
 
-Identity read_identity(const std::string& answer, int rank,
-                       std::map<std::uint64_t, Machine>& machines) {
-  Bytes bytes = std::as_bytes(std::span(answer));
+Identity read_identity(Bytes bytes, int rank, std::map<std::uint64_t, Machine>& machines) {
   const std::optional<Identity> identity = take<Identity>(bytes);
   CpuSet cpus;
   if (!identity || identity->limits > bytes.size() / sizeof(MemoryLimit) ||
       bytes.size() - identity->limits * sizeof(MemoryLimit) > sizeof cpus) {
-    throw Error(Code::startup, "the ranks run different versions of Landfall");
+    throw Error(Code::startup,
+                fmt::format("the bootstrap's allgather garbled the bytes of rank {}", rank));
   }
   Machine& machine = machines[identity->machine];
   for (std::uint64_t i = 0; i < identity->limits; ++i) {
@@ -89,8 +113,11 @@ Census take_census(Bootstrap& bootstrap, const Settings& settings, const HeapReq
                                            answers.size(), bootstrap.size()));
   }
   Census census;
-  for (int rank = 0; rank < bootstrap.size(); ++rank)
-    census.identities.push_back(read_identity(answers[rank], rank, census.machines));
+  for (int rank = 0; rank < bootstrap.size(); ++rank) {
+    Bytes bytes = std::as_bytes(std::span(answers[rank]));
+    check_version(bytes, rank, bootstrap.rank());
+    census.identities.push_back(read_identity(bytes, rank, census.machines));
+  }
   return census;
 }
 

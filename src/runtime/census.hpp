@@ -12,8 +12,8 @@
 
 namespace landfall {
 
-/// What each rank tells all others. Its memory limits follow, then its usable cores, without
-/// trailing zeroes.
+/// What each rank tells all others, after its version. Its memory limits follow, then its usable
+/// cores, without trailing zeroes.
 struct Identity {
   std::uint64_t machine;
   std::uint64_t host;  ///< The machine and its network namespace.

@@ -11,6 +11,8 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/engine_exit.hpp"
+#include "base/version.hpp"
 #include "settings/interface.hpp"
 #include "shm/handover.hpp"
 
@@ -50,14 +52,20 @@ void start_process(const std::vector<int>& fds) {
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
 
   std::string path = kEnginePath;
-  std::string version = LANDFALL_VERSION;
+  std::string version = std::string(own_version());
   const std::array<char*, 3> arguments = {path.data(), version.data(), nullptr};
   pid_t child = 0;
   const int error = posix_spawn(&child, path.c_str(), &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
   errno = error;
   checked(-error, "start " + path);
-  TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));  // It forks, and the parent exits at once.
+  int status = 0;
+  TEMP_FAILURE_RETRY(waitpid(child, &status, 0));  // It forks, and the parent exits at once.
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kEngineOfOtherVersion) {
+    throw Error(
+        Code::startup,
+        fmt::format("{} is of another version than this library, which has {}", path, version));
+  }
 }
 
 /// Binds the job's port number `index` of this machine, or any free one.

@@ -10,6 +10,7 @@
 namespace landfall {
 
 class Checkpoints;
+class Registration;
 
 /// Ends the reason of a rank that aborts because it waits for `rank` in vain.
 std::string name_leaver(int rank);
@@ -144,6 +145,7 @@ class Session {
   /// Returns when the engine, which has ended the job, is gone.
   void await_engine_exit();
 
+  std::shared_ptr<Registration> registration;
   std::shared_ptr<Checkpoints> checkpoints;  ///< Made by the first call that needs it.
 
  private:

@@ -32,7 +32,9 @@ function(add_restart_tests file)
   endforeach()
 endfunction()
 
-add_restart_tests(checkpoints Calls Ensembles Input Output Limits Spares Meeting ${languages})
+add_restart_tests(checkpoints Calls Ensembles Owners Input Output Limits Spares Meeting
+                  ${languages})
+add_restart_tests(versions Versions)
 add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Moves)
 add_restart_tests(runs Endings Successors Beginnings Inputs Troubles)
 add_subdirectory(sim)

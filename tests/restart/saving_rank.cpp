@@ -3,6 +3,7 @@
 //   saving_rank STEP...
 //
 // Each step is ACTION[=VALUE][@RANK][#RESTARTS]: only that rank, or only that attempt, takes it.
+// With OWN_BOOTSTRAP in the environment, it joins through a Bootstrap of its own.
 
 #include <fmt/format.h>
 #include <sys/mman.h>
@@ -13,10 +14,38 @@
 #include <filesystem>
 #include <iostream>
 #include <thread>
+#include <utility>
 
 #include "landfall/landfall.hpp"
 
 namespace {
+
+/// Tells the launcher nothing of its own accord.
+class OwnBootstrap final : public landfall::Bootstrap {
+ public:
+  int rank() const override { return actual_->rank(); }
+  int size() const override { return actual_->size(); }
+  std::vector<std::string> allgather(std::string_view mine) override {
+    return actual_->allgather(mine);
+  }
+
+ private:
+  std::unique_ptr<Bootstrap> actual_ = landfall::detect_bootstrap();
+};
+
+/// Rank 1 answers as version 0.4.0 did: with eleven numbers, of which the fourth is a small count.
+class OldPeer final : public landfall::Bootstrap {
+ public:
+  int rank() const override { return 0; }
+  int size() const override { return 2; }
+  std::vector<std::string> allgather(std::string_view mine) override {
+    if (std::exchange(has_answered_, true)) throw std::runtime_error("the old rank was accepted");
+    return {std::string(mine), std::string(88, '\0')};
+  }
+
+ private:
+  bool has_answered_ = false;
+};
 
 /// Three arrays whose sizes differ by rank, and are 0 on some.
 class State {
@@ -131,6 +160,13 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     job.checkpoint_bytes(99, std::vector(2, std::span(&one, std::stoll(value))));
   } else if (action == "damage") {
     state.damage(std::stoi(value), std::stoi(value.substr(value.find(',') + 1)));
+  } else if (action == "helper") {
+    landfall::Job helper;
+    if (!value.empty()) State(helper).save(std::stoi(value));
+  } else if (action == "meet_old_rank") {
+    const landfall::Job mixed(std::make_unique<OldPeer>());
+  } else if (action == "leave") {
+    job.leave();
   } else if (action == "barrier") {
     job.world().barrier();
   } else if (action == "raise") {
@@ -157,7 +193,8 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
 }  // namespace
 
 int main(int argc, char** argv) try {
-  landfall::Job job;
+  landfall::Job job(std::getenv("OWN_BOOTSTRAP") != nullptr ? std::make_unique<OwnBootstrap>()
+                                                            : landfall::detect_bootstrap());
   State state(job);
   const char* restarts = std::getenv("LANDFALL_RESTARTS");
   for (int index = 1; index < argc; ++index) {

@@ -1,7 +1,9 @@
 """The checkpoint calls and the launcher's options, step by step, over loopback."""
 
+import contextlib
 import os
 import re
+import resource
 import signal
 import socket
 import subprocess
@@ -144,6 +146,89 @@ class Ensembles(LaunchTest):
         script = f"{SAVER} restore save=1$LANDFALL_RESTARTS#0 barrier raise=9@1#0"
         text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
         self.assertEqual(text.count("step 10: a program with another command line"), 2, text)
+
+    def run_models_and_plots(self, skip, plot):
+        """The members differ only in what their files hold."""
+        script = (f'once() {{ d=$1.$LANDFALL_RANK; shift; {skip} "$@" && touch $d; }}; '
+                  f"for m in 1 2; do once model$m {SAVER} restore save=1#0 && "
+                  f"once plot$m {plot} || exit; done")
+        return self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
+
+    def test_the_member_after_an_interrupted_plot_does_not_get_the_last_ones_checkpoint(self):
+        text = self.run_models_and_plots("[ -e $d ] && return;",
+                                         f"{SAVER} barrier raise=9@1#0 barrier")
+        self.assertEqual(text.count("step 1: its Job has finished"), 2, text)
+        self.assertNotIn("whole", text)
+
+    def test_a_model_that_is_run_again_before_its_interrupted_plot_gets_its_checkpoint(self):
+        text = self.run_models_and_plots("", f"{SAVER} barrier raise=9@1#0 barrier")
+        self.assertEqual(text.count("restored 1 whole"), 2, text)
+        self.assertNotIn("mismatch", text)
+
+    def test_a_fault_between_two_members_leaves_the_second_without_the_firsts_checkpoint(self):
+        for second, answer in (("", "step 1: its Job has finished"), ("say", "restored nothing")):
+            with self.subTest(answer):
+                script = (f"set -- {SAVER} restore save=1#0; "
+                          '[ $LANDFALL_RESTARTS = 0 ] && "$@" > /dev/null && '
+                          f'[ $LANDFALL_RANK = 1 ] && exit 1; "$@" {second}')
+                text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
+                self.assertEqual(text.count(answer), 2, text)
+
+    def test_the_member_after_a_skipped_one_is_known_by_its_folder_or_input(self):
+        for change in ("mkdir -p $m; cd $m", "touch input$m; exec < input$m"):
+            with self.subTest(change):
+                script = (f"m=$LANDFALL_RESTARTS; {change}; "
+                          f"{SAVER} restore save=1#0 barrier raise=9@1#0 barrier")
+                text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
+                self.assertEqual(text.count("step 1: a Job in another folder"), 2, text)
+
+
+class Owners(LaunchTest):
+    def run_script(self, script, **keywords):
+        job = self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script, **keywords)
+        return re.findall(r"restored \w+ \w+|mismatch", self.succeeds(job))
+
+    def test_a_job_with_its_own_bootstrap_gets_its_own_checkpoint(self):
+        script = (f"[ $LANDFALL_RESTARTS = 0 ] && {SAVER} save=1 save=2 save=3; "
+                  f"{SAVER} restore#1 save=7#0 barrier raise=9@1#0 barrier")
+        self.assertEqual(self.run_script(script, env={"OWN_BOOTSTRAP": "1"}),
+                         ["restored 7 whole"] * 2)
+
+    def test_a_job_keeps_its_checkpoint_after_a_helper_job(self):
+        for helper in ("helper", "helper=3"):
+            with self.subTest(helper):
+                script = f"{SAVER} restore#1 {helper}#0 save=7#0 barrier raise=9@1#0 barrier"
+                self.assertEqual(self.run_script(script), ["restored 7 whole"] * 2)
+
+    def test_a_job_does_not_get_its_helpers_checkpoint(self):
+        script = f"{SAVER} restore#1 helper=3#0 barrier raise=9@1#0 barrier"
+        self.assertEqual(self.run_script(script), ["mismatch"] * 2)
+
+    def test_a_job_that_loses_a_machine_after_leaving_gets_its_checkpoint(self):
+        steps = "restore#1 save=7#0 leave say=left sleep=60@1#0"
+        jobs = [self.launch_node(node, "--nodes 2 --spare-nodes 1 --max-restarts 1", SAVER,
+                                 *steps.split()) for node in range(3)]
+        jobs[1].await_text("left")
+        jobs[1].process.kill()
+        self.assertIn("restored 7 whole", self.succeeds(jobs[0]))
+        self.succeeds(jobs[2])
+
+    def test_a_checkpoint_that_the_launcher_cannot_hold_is_not_confirmed(self):
+        job = self.launch("--ranks-per-node 4 --max-restarts 1", SAVER, "say=joined",
+                          "await_file=go", "save=1#0")
+        job.await_text("joined", 4)
+        keeper, = self.processes("landfall-keeper")
+        limits = resource.prlimit(keeper, resource.RLIMIT_NOFILE)
+        used = {int(name) for name in os.listdir(f"/proc/{keeper}/fd")}
+        free = sorted(set(range(len(used) + 4)) - used)
+        resource.prlimit(keeper, resource.RLIMIT_NOFILE, (free[3], limits[1]))
+        (self.folder / "go").touch()
+        wait_for(lambda: re.search("saved|aborted", job.text), "the checkpoint's end")
+        with contextlib.suppress(ProcessLookupError):
+            resource.prlimit(keeper, resource.RLIMIT_NOFILE, limits)
+        job.finish()
+        self.assertNotIn("saved", job.text)
+        self.assertRegex(job.text, "cannot hold the checkpoint of rank .* ulimit -n")
 
 
 class Input(LaunchTest):
@@ -296,10 +381,11 @@ class Limits(LaunchTest):
                    if status_of(pid, "PPid") == str(jobs[1].process.pid)]
         os.kill(keeper, signal.SIGSTOP)
         (self.folder / "go").touch()
-        jobs[2].await_text("restored 2 whole")
+        jobs[2].await_text("restored 1 whole")
         os.kill(keeper, signal.SIGCONT)
         for job in jobs:
             self.succeeds(job)
+        self.assertNotIn("saved 2", jobs[0].text)
         self.assertIn("its launcher did not answer for 3s; launcher 2 replaces", jobs[0].text)
 
     def test_a_rank_that_outlasts_sigkill_does_not_hold_up_the_restart(self):

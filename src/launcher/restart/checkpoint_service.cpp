@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/limit_hint.hpp"
 #include "bootstrap/packet.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
 #include "settings/units.hpp"
@@ -45,32 +46,13 @@ void spread(std::vector<Item> items, std::list<std::future<void>>& futures, Work
   }
 }
 
-std::uint32_t count_of(const JobName& job, std::uint64_t command) {
-  return job.counts.contains(command) ? job.counts.at(command) : 0;
-}
+std::uint64_t number_in(const std::string& field) { return parse_count(field, 0, UINT64_MAX); }
 
-/// The answer to `asker`, unless it is to get `checkpoint`. Only a Job that is sure to come after
-/// the checkpoint's own may start from the beginning. `was_refused` if an earlier Job of the
-/// asker's command was, which may have been the owner under a lower count.
-std::optional<Fields> deny(const JobName& asker, bool was_refused, const Checkpoint& checkpoint) {
-  if (!checkpoint.exists()) return Fields{kNothingAnswer};
-  const auto refuse = [&](const char* reason) {
-    return Fields{kRefusalAnswer, fmt::format("cannot have the checkpoint of step {}: {}",
-                                              checkpoint.step, reason)};
-  };
-  const JobName& owner = checkpoint.owner;
-  const bool is_at_or_past_owner = count_of(asker, owner.command) >= count_of(owner, owner.command);
-  if (count_of(asker, asker.command) > count_of(owner, asker.command)) {
-    if (is_at_or_past_owner || checkpoint.successor != Successor::none)
-      return Fields{kNothingAnswer};
-    return refuse("a program with another command line made it");
-  }
-  if (asker.command != owner.command || !is_at_or_past_owner) return refuse("a later Job made it");
-  if (checkpoint.successor == Successor::same_command) {
-    return refuse("its Job has finished, and this may be the next one of the same command line");
-  }
-  if (was_refused) return refuse("an earlier Job of the same command line may have made it");
-  return std::nullopt;
+/// An empty field tells nothing.
+bool surroundings_differ(const std::string& then, const std::string& now) {
+  return !std::ranges::equal(unpack(then), unpack(now), [](const auto& one, const auto& other) {
+    return one == other || one.empty() || other.empty();
+  });
 }
 
 }  // namespace
@@ -80,11 +62,9 @@ void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& lau
   ballot_ = plan.ballot;
   restarts_ = plan.restarts;
   base_ = plan.base;
-  jobs_joined_.clear();
-  jobs_ = 0;
-  job_ = {};
-  refused_.clear();
-  ledger_.begin_attempt(launch.seat ? launch.seat->node : 0);
+  jobs_ = JobRegister(plan.base);
+  newest_ = 0;
+  ledger_.begin_attempt(launch.seat ? launch.seat->node : 0, plan.base);
 }
 
 void CheckpointService::end_attempt() {
@@ -110,6 +90,7 @@ void CheckpointService::discard(std::vector<Deposit> deposits) {
       if (file.use_count() == 1) last.push_back(std::move(file));
     }
   }
+  is_freeing();  // Joins the threads that are done, whose stacks would pile up.
   spread(std::move(last), freeing_, [](const std::shared_ptr<const Fd>&) {});
 }
 
@@ -120,39 +101,61 @@ bool CheckpointService::is_freeing() {
   return !freeing_.empty();
 }
 
-void CheckpointService::note_join(int rank, std::uint64_t command, bool is_nested) {
-  if (++jobs_joined_[rank] <= jobs_) return;
-  ++jobs_;
-  job_.command = command;
-  ++job_.counts[command];
-  if (!is_nested) ledger_.note_successor(command);
+void CheckpointService::note_end() {
+  if (ledger_.stored().id != base_.id) ledger_.sequel().has_ended = true;
 }
 
 bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
-  if (is_message(request, kPiecesRequest, 2)) {
+  const CheckpointId last = ledger_.stored().id;
+  // The kernel drops a descriptor that the receiver has no room for.
+  const auto require_attached = [&] {
+    if (attached) return;
+    throw CannotHold(fmt::format("the launcher cannot hold the checkpoint of {}{}",
+                                 launch_->layout.name_rank(rank), limit_hint(EMFILE)));
+  };
+  if (is_message(request, kJobFormsRequest, 2)) {
+    jobs_.note_forming(rank, number_in(request[2]), last, ledger_.sequel());
+  } else if (is_message(request, kJobJoinedRequest, 3)) {
+    jobs_.note_join(number_in(request[2]), number_in(request[3]), last, ledger_.sequel());
+  } else if (is_message(request, kJobLeftRequest, 2)) {
+    jobs_.note_leave(number_in(request[2]), last, ledger_.sequel());
+  } else if (is_message(request, kNewestRequest, 1)) {
+    require_attached();
+    send_packet(attached.get(), pack({std::to_string(newest_)}));
+  } else if (is_message(request, kPiecesRequest, 2)) {
     unpack_pieces(request[2], share(std::move(attached)), arriving_[rank]);
-  } else if (is_message(request, kStoredRequest, 3)) {
-    const Checkpoint checkpoint{name(rank, request[2]), parse_count(request[3], 0, UINT64_MAX),
-                                job_};
-    Deposit deposit = std::exchange(arriving_[rank], {});
-    // It counts as stored even if a file could not be taken, since the ranks go on to confirm it.
-    const auto unusable = std::erase_if(deposit, [&](const HeldPiece& held) {
-      return !held.file || held.piece.rank < 0 || held.piece.rank >= launch_->layout.ranks();
-    });
-    ledger_.store(rank, checkpoint, std::move(deposit));
-    if (unusable > 0) throw Error(Code::startup, "its checkpoint cannot be held (see ulimit -n)");
-  } else if (is_message(request, kConfirmedRequest, 2)) {
-    discard(ledger_.confirm(name(rank, request[2])));
-  } else if (is_message(request, kFetchRequest, 1)) {
-    answer_fetch(rank, attached);
+  } else if (is_message(request, kStoredRequest, 5)) {
+    if (!std::ranges::all_of(arriving_[rank],
+                             [](const HeldPiece& held) { return held.file != nullptr; })) {
+      attached = Fd();
+    }
+    require_attached();
+    store(rank, request);
+    send_packet(attached.get(), pack({kHeldAnswer}));
+  } else if (is_message(request, kConfirmedRequest, 3)) {
+    const CheckpointId id{ballot_, number_in(request[3]), number_in(request[2])};
+    surroundings_.erase(surroundings_.begin(), surroundings_.lower_bound(id));
+    discard(ledger_.confirm(id));
+  } else if (is_message(request, kFetchRequest, 3)) {
+    require_attached();
+    answer_fetch(rank, request, attached);
   } else {
     return false;
   }
   return true;
 }
 
-CheckpointId CheckpointService::name(int rank, const std::string& sequence) {
-  return {ballot_, jobs_joined_[rank], parse_count(sequence, 1, UINT64_MAX)};
+void CheckpointService::store(int rank, const Fields& request) {
+  const CheckpointId id{ballot_, number_in(request[3]), number_in(request[2])};
+  Deposit deposit = std::exchange(arriving_[rank], {});
+  for (const auto& [piece, file] : deposit) {
+    if (piece.rank < 0 || piece.rank >= launch_->layout.ranks()) {
+      throw Error(Code::startup, "its checkpoint names no rank of the job");
+    }
+  }
+  ledger_.store(rank, {id, number_in(request[4]), jobs_.name_of(id.job)}, std::move(deposit));
+  surroundings_[id][rank] = request[5];
+  newest_ = std::max(newest_, id.sequence);
 }
 
 std::shared_ptr<const Fd> CheckpointService::share(Fd file) {
@@ -165,10 +168,24 @@ std::shared_ptr<const Fd> CheckpointService::share(Fd file) {
   return shared;
 }
 
-void CheckpointService::answer_fetch(int rank, const Fd& socket) {
-  if (const auto denial = deny(job_, refused_.contains(job_.command), base_)) {
-    if (denial->front() == kRefusalAnswer) refused_.insert(job_.command);
-    send_packet(socket.get(), pack(*denial));
+void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& socket) {
+  using Claim = JobRegister::Claim;
+  JobRegister::Verdict verdict;
+  if (!request[2].empty()) {
+    verdict = jobs_.judge(number_in(request[2]));
+  } else if (base_.exists()) {
+    verdict = {Claim::refused, "it is in a job of other ranks than the checkpoint has"};
+  }
+  // Only a rank that has stayed on its machine can tell, since paths may differ between machines.
+  if (verdict.claim == Claim::granted && surroundings_[base_.id].contains(rank) &&
+      surroundings_differ(surroundings_[base_.id][rank], request[3])) {
+    verdict = {Claim::refused, "a Job in another folder, or with another input file, made it"};
+  }
+  if (verdict.claim != Claim::granted) {
+    const std::string refusal =
+        fmt::format("cannot have the checkpoint of step {}: {}", base_.step, verdict.reason);
+    send_packet(socket.get(), verdict.claim == Claim::none ? pack({kNothingAnswer})
+                                                           : pack({kRefusalAnswer, refusal}));
     return;
   }
   // On a node that has kept its place, each rank gets what it stored itself.

@@ -5,10 +5,11 @@
 #include <future>
 #include <list>
 #include <map>
-#include <set>
+#include <stdexcept>
 
 #include "bootstrap/fields.hpp"
 #include "launcher/launch.hpp"
+#include "launcher/restart/job_register.hpp"
 #include "launcher/restart/ledger.hpp"
 
 namespace landfall {
@@ -16,6 +17,11 @@ namespace landfall {
 /// Holds the memory files in which this machine's ranks keep their checkpoints, across attempts.
 class CheckpointService {
  public:
+  /// The launcher has no descriptor left for a checkpoint.
+  struct CannotHold : std::runtime_error {
+    using std::runtime_error::runtime_error;
+  };
+
   CheckpointService(const JobLayout& layout, int places) : ledger_(layout, places) {}
 
   /// `launch` has this launcher's place in the plan, and lasts as long as the attempt.
@@ -25,8 +31,8 @@ class CheckpointService {
   /// Memory is freed on other threads, since it can take longer than a launcher may be silent.
   bool is_freeing();
 
-  /// `is_nested` if the rank has yet to leave an earlier Job.
-  void note_join(int rank, std::uint64_t command, bool is_nested);
+  /// A rank's command has exited with status 0.
+  void note_end();
   /// False if the request is not about checkpoints.
   bool serve(int rank, const Fields& request, Fd attached);
 
@@ -34,9 +40,9 @@ class CheckpointService {
   const Ledger& ledger() const { return ledger_; }
 
  private:
-  CheckpointId name(int rank, const std::string& sequence);
+  void store(int rank, const Fields& request);
   std::shared_ptr<const Fd> share(Fd file);
-  void answer_fetch(int rank, const Fd& socket);
+  void answer_fetch(int rank, const Fields& request, const Fd& socket);
   void discard(std::vector<Deposit> deposits);
 
   Ledger ledger_;
@@ -44,11 +50,11 @@ class CheckpointService {
   std::uint32_t ballot_ = 0;
   int restarts_ = 0;
   Checkpoint base_;
-  std::map<int, std::uint32_t> jobs_joined_;  ///< By rank, in this attempt.
-  std::uint32_t jobs_ = 0;                    ///< The most of those.
-  JobName job_;                               ///< The last to join.
-  std::set<std::uint64_t> refused_;           ///< The commands that were denied the base.
-  std::map<int, Deposit> arriving_;           ///< By rank.
+  JobRegister jobs_;
+  std::uint64_t newest_ = 0;  ///< The highest sequence that a rank has stored in this attempt.
+  /// Of the ranks that stored each checkpoint here, by rank.
+  std::map<CheckpointId, std::map<int, std::string>> surroundings_;
+  std::map<int, Deposit> arriving_;  ///< By rank.
   std::map<ino_t, std::weak_ptr<const Fd>> files_;
   std::list<std::future<void>> freeing_;
 };

@@ -23,9 +23,9 @@ std::vector<Deposit> Ledger::remove_if(const auto& is_unwanted) {
   return removed;
 }
 
-void Ledger::begin_attempt(int place) {
+void Ledger::begin_attempt(int place, const Checkpoint& base) {
   place_ = place;
-  stored_ = {};
+  stored_ = base;
 }
 
 void Ledger::store(int rank, const Checkpoint& checkpoint, Deposit deposit) {
@@ -37,12 +37,6 @@ void Ledger::store(int rank, const Checkpoint& checkpoint, Deposit deposit) {
 
 std::vector<Deposit> Ledger::confirm(const CheckpointId& id) {
   return remove_if([&](const CheckpointId& other, const Entry&) { return other < id; });
-}
-
-void Ledger::note_successor(std::uint64_t command) {
-  const bool is_same = command == stored_.owner.command;
-  stored_.successor =
-      std::max(stored_.successor, is_same ? Successor::same_command : Successor::other_command);
 }
 
 std::vector<Deposit> Ledger::end_attempt() {

@@ -18,17 +18,17 @@ class Ledger {
   /// `places` is the layout's nodes, or 1 if one launcher runs them all.
   Ledger(const JobLayout& layout, int places) : layout_(layout), places_(places) {}
 
-  void begin_attempt(int place);
+  void begin_attempt(int place, const Checkpoint& base = {});
   void store(int rank, const Checkpoint& checkpoint, Deposit deposit);
   /// Gives up all earlier checkpoints, and returns what they held.
   std::vector<Deposit> confirm(const CheckpointId& id);
-  /// A Job of `command` has joined, after every earlier one had left.
-  void note_successor(std::uint64_t command);
   /// Gives up what only some of the ranks stored, and returns it.
   std::vector<Deposit> end_attempt();
 
-  /// The newest checkpoint that all of the current attempt's ranks stored, if any.
+  /// The newest checkpoint that all of the current attempt's ranks stored, or else its base.
   const Checkpoint& stored() const { return stored_; }
+  /// Of that checkpoint.
+  Sequel& sequel() { return stored_.sequel; }
   std::vector<Holding> holdings() const;
   /// By the rank that made them.
   std::map<int, Deposit> deposits_of(const CheckpointId& id) const;

@@ -33,8 +33,12 @@ Checkpoint choose_base(const Launchers& idle) {
       const History& history = each->history;
       if (history.ballot == ballot && history.stored.id < base.id) base = history.stored;
     }
-    if (base.id.ballot >= ballot || !base.exists()) return base;
+    if (base.id.ballot >= ballot || !base.exists()) break;
   }
+  for (const Status* each : idle) {
+    if (each->history.stored.id == base.id) base.sequel.merge(each->history.stored.sequel);
+  }
+  return base;
 }
 
 const Holding* holding_of(const Status& status, const Checkpoint& base) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <map>
@@ -16,8 +17,8 @@ namespace landfall {
 /// Names checkpoints and orders them. The default is before all.
 struct CheckpointId {
   std::uint32_t ballot = 0;    ///< Of the attempt that made it.
-  std::uint32_t job = 0;       ///< A program may form several Jobs, one after the other.
-  std::uint64_t sequence = 0;  ///< Within that Job.
+  std::uint64_t sequence = 0;  ///< Within that attempt, over all its Jobs.
+  std::uint64_t job = 0;       ///< Keeps apart those that two Jobs make at once.
 
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
   auto operator<=>(const CheckpointId&) const = default;
@@ -31,14 +32,25 @@ struct JobName {
   std::map<std::uint64_t, std::uint32_t> counts;
 };
 
-/// What has joined since a Job left.
-enum class Successor { none, other_command, same_command };
+/// What a launcher has seen since a checkpoint was made. Each member only grows.
+struct Sequel {
+  /// 0 until the checkpoint's Job has left. Then odd between Jobs, and even during a later one.
+  std::uint32_t turns = 0;
+  bool has_ended = false;     ///< A rank's command has succeeded, so no Job was still to come.
+  bool is_ambiguous = false;  ///< A later Job could pass for the checkpoint's own.
+
+  void merge(const Sequel& other) {
+    turns = std::max(turns, other.turns);
+    has_ended |= other.has_ended;
+    is_ambiguous |= other.is_ambiguous;
+  }
+};
 
 struct Checkpoint {
   CheckpointId id;
   std::uint64_t step = 0;
   JobName owner{};
-  Successor successor = Successor::none;
+  Sequel sequel{};
 
   bool exists() const { return id.ballot != 0; }
 };

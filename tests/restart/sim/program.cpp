@@ -87,7 +87,7 @@ void Program::communicate(std::uint64_t last_step) {
 void Program::compute(int place, Dice& dice) {
   if (nodes_[place].ledger == nullptr) return;
   landfall::Ledger& ledger = *nodes_[place].ledger;
-  const landfall::CheckpointId id{plan_.ballot, 1, sequence_};
+  const landfall::CheckpointId id{plan_.ballot, sequence_};
   for (int rank = layout_.first_rank(place); rank < layout_.first_rank(place + 1); ++rank) {
     Rank& mine = ranks_[rank];
     if (dice.chance(0.5)) continue;

@@ -1,0 +1,81 @@
+#include "checkpoint/registration.hpp"
+
+#include <sodium.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <climits>
+#include <filesystem>
+#include <fstream>
+
+#include "base/hash.hpp"
+#include "bootstrap/launcher_checkpoints.hpp"
+#include "bootstrap/launcher_link.hpp"
+#include "settings/settings.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+std::uint64_t hash_own_command() {
+  std::ifstream file("/proc/self/cmdline");
+  return hash_text(std::string(std::istreambuf_iterator<char>(file), {}));
+}
+
+std::string describe_surroundings() {
+  namespace fs = std::filesystem;
+  std::error_code ignored;
+  // A pipe has a new name in each attempt, and so has the nameless file of a here-document.
+  const fs::path input = fs::read_symlink("/proc/self/fd/0", ignored);
+  return pack({fs::current_path(ignored), fs::is_regular_file(input, ignored) ? input : ""});
+}
+
+}  // namespace
+
+Registration::Registration(const Bootstrap& bootstrap) {
+  const auto link = environment_value(kLinkVariable);
+  if (!link || !environment_value(kRestartsVariable)) return;
+  try {
+    ranks_ =
+        static_cast<int>(parse_count(environment_value(kSizeVariable).value_or(""), 1, INT_MAX));
+    socket_ = open_link(*link).socket;
+  } catch (const Error& error) {
+    trouble_ = error;  // It matters only to a Job that uses checkpoints.
+    return;
+  }
+  has_all_ranks_ = bootstrap.size() == ranks_;
+  command_ = hash_of(bootstrap.rank(), hash_own_command());
+  surroundings_ = describe_surroundings();
+  tell(kJobFormsRequest, {std::to_string(command_)});
+}
+
+Registration::Shares Registration::shares() const {
+  Shares shares{command_, 0};
+  randombytes_buf(&shares[1], sizeof shares[1]);
+  return shares;
+}
+
+void Registration::joined(const Shares& sums) {
+  if (has_all_ranks_) job_ = std::to_string(sums[1]);
+  tell(kJobJoinedRequest, {job_, std::to_string(sums[0])});
+}
+
+void Registration::left() const { tell(kJobLeftRequest, {job_}); }
+
+int Registration::socket() const {
+  if (trouble_) throw Error(*trouble_);
+  return socket_;
+}
+
+std::string Registration::pack_request(const char* kind, Fields arguments) {
+  arguments.insert(arguments.begin(), {kind, environment_value(kRankVariable).value_or("")});
+  return pack(arguments);
+}
+
+void Registration::tell(const char* kind, Fields arguments) const {
+  if (!has_all_ranks_) return;
+  const std::string request = pack_request(kind, std::move(arguments));
+  TEMP_FAILURE_RETRY(::send(socket_, request.data(), request.size(), MSG_NOSIGNAL));
+}
+
+}  // namespace landfall

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "bootstrap/fields.hpp"
+#include "landfall/bootstrap.hpp"
+
+namespace landfall {
+
+/// Makes a Job known to a launcher that may restart it, so that the launcher can tell whose
+/// checkpoint it holds. That is apart from the Bootstrap, which may be the program's own.
+class Registration {
+ public:
+  /// Summed over the ranks: a name for their command lines, and a number for this Job alone.
+  using Shares = std::array<std::uint64_t, 2>;
+
+  /// Before the Job forms.
+  explicit Registration(const Bootstrap& bootstrap);
+
+  Shares shares() const;
+  void joined(const Shares& sums);
+  void left() const;
+
+  /// -1 if the job cannot restart. Throws if it can, but the launcher is out of reach.
+  int socket() const;
+  /// How many ranks the launcher has, if there is a socket.
+  int ranks() const { return ranks_; }
+  /// Empty if the Job has other ranks than the launcher.
+  const std::string& job() const { return job_; }
+  /// What members of an ensemble often differ in, packed: the folder, and any input file.
+  const std::string& surroundings() const { return surroundings_; }
+
+  static std::string pack_request(const char* kind, Fields arguments);
+
+ private:
+  void tell(const char* kind, Fields arguments) const;
+
+  int socket_ = -1;
+  std::optional<Error> trouble_;
+  int ranks_ = 0;
+  bool has_all_ranks_ = false;
+  std::uint64_t command_ = 0;
+  std::string job_;
+  std::string surroundings_;
+};
+
+}  // namespace landfall

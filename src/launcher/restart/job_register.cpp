@@ -1,0 +1,85 @@
+#include "launcher/restart/job_register.hpp"
+
+#include "landfall/error.hpp"
+
+namespace landfall {
+namespace {
+
+std::uint32_t count_of(const JobName& job, std::uint64_t command) {
+  return job.counts.contains(command) ? job.counts.at(command) : 0;
+}
+
+bool is_between_jobs(const Sequel& sequel) { return sequel.turns % 2 == 1; }
+
+}  // namespace
+
+void JobRegister::note_forming(int rank, std::uint64_t command, const CheckpointId& last,
+                               Sequel& sequel) {
+  const std::uint32_t first = first_formed_.try_emplace({rank, command}, joined_).first->second;
+  if (!is_of_this_attempt(last) || sequel.turns == 0) return;
+  if (is_between_jobs(sequel)) ++sequel.turns;
+  // A script that skips what has finished will begin with this Job, just as it once led up to the
+  // checkpoint's.
+  if (first < joined_at_owners_end_) sequel.is_ambiguous = true;
+}
+
+void JobRegister::note_join(std::uint64_t job, std::uint64_t command, const CheckpointId& last,
+                            Sequel& sequel) {
+  if (open_.contains(job)) return;
+  ++joined_;
+  ++counts_[command];
+  open_[job] = {command, counts_};
+  // The script is past the base's finished Job, so it skips that one.
+  if (!is_of_this_attempt(last) && sequel.turns != 0 &&
+      counts_[command] > count_of(base_.owner, command)) {
+    base_.sequel.is_ambiguous = sequel.is_ambiguous = true;
+  }
+}
+
+void JobRegister::note_leave(std::uint64_t job, const CheckpointId& last, Sequel& sequel) {
+  // One rank's word is enough: none has left before all have called for it.
+  const auto left = open_.extract(job);
+  if (left.empty() || !is_of_this_attempt(last)) return;
+  if (job == last.job) joined_at_owners_end_ = joined_;
+  if (sequel.turns == 0 ? job == last.job : !is_between_jobs(sequel)) ++sequel.turns;
+}
+
+const JobName& JobRegister::name_of(std::uint64_t job) const {
+  const auto found = open_.find(job);
+  if (found == open_.end()) throw Error(Code::startup, "its Job has not joined");
+  return found->second;
+}
+
+JobRegister::Verdict JobRegister::judge(std::uint64_t job) {
+  const JobName& asker = name_of(job);
+  const Verdict verdict = judge(asker);
+  if (verdict.claim == Claim::refused) refused_.insert(asker.command);
+  return verdict;
+}
+
+/// Only a Job that is sure to be the checkpoint's own gets it, and only one that is sure to be
+/// another, which comes after it, may start from the beginning.
+JobRegister::Verdict JobRegister::judge(const JobName& asker) const {
+  if (!base_.exists()) return {Claim::none};
+  const auto refuse = [](const char* reason) { return Verdict{Claim::refused, reason}; };
+  const JobName& owner = base_.owner;
+  const Sequel& sequel = base_.sequel;
+  const bool is_finished = sequel.turns != 0;
+  const bool is_at_or_past_owner = count_of(asker, owner.command) >= count_of(owner, owner.command);
+  if (count_of(asker, asker.command) > count_of(owner, asker.command)) {
+    if (is_at_or_past_owner || is_finished) return {Claim::none};
+    return refuse("a program with another command line made it");
+  }
+  if (asker.command != owner.command || !is_at_or_past_owner) return refuse("a later Job made it");
+  // If another Job was cut short, a script that skips finished ones would have begun with that.
+  if (sequel.is_ambiguous || (is_between_jobs(sequel) && !sequel.has_ended)) {
+    return refuse("its Job has finished, and this may be the next one of the same command line");
+  }
+  // The one that was refused may have been the owner, under a lower count.
+  if (refused_.contains(asker.command)) {
+    return refuse("an earlier Job of the same command line may have made it");
+  }
+  return {Claim::granted};
+}
+
+}  // namespace landfall
