@@ -6,7 +6,7 @@ endif()
 # that C programs pay nothing for finding it in `pkg-config --libs landfall`.
 add_library(landfall_fortran STATIC c_types.f90 c_api.f90 status.f90 job.f90 exchange.f90
                                     geometry.c join_mpi.f90 typed.F90 checkpoint.f90
-                                    flush_units.f90 open_files.c any_type.F90 polymorphic.c
+                                    flush_units.f90 any_type.F90 polymorphic.c
                                     landfall.f90)
 add_library(Landfall::fortran ALIAS landfall_fortran)
 set_target_properties(landfall_fortran PROPERTIES

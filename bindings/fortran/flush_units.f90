@@ -1,31 +1,18 @@
-! Flushes the units of NEWUNIT before a checkpoint, which gfortran's flush of all units leaves out.
-! They are found by their files: trying negative numbers crashes on those of past internal writes.
+! The library flushes all units at a checkpoint, through libgfortran's INQUIRE and FLUSH. Using both
+! here brings them into a program that links libgfortran statically.
 module landfall_flush_units
-  use, intrinsic :: iso_c_binding
+  use, intrinsic :: iso_fortran_env, only: error_unit
   implicit none
   private
   public :: flush_units
 
-  interface
-    subroutine visit_output_files(visit) bind(c, name="lf_fortran_visit_output_files")
-      import
-      type(c_funptr), value :: visit
-    end subroutine
-  end interface
-
 contains
 
   subroutine flush_units()
-    call visit_output_files(c_funloc(flush_file))
-  end subroutine
+    logical :: is_open
+    integer :: error
 
-  subroutine flush_file(letters, length) bind(c, name="lf_fortran_flush_file")
-    integer(c_size_t), value :: length
-    character(kind=c_char), intent(in) :: letters(length)
-    character(length) :: path
-    integer :: unit, error
-
-    inquire (file=transfer(letters, path), number=unit, iostat=error)
-    if (error == 0 .and. unit /= -1) flush (unit, iostat=error)
+    inquire (error_unit, opened=is_open, iostat=error)
+    if (error == 0 .and. is_open) flush (error_unit, iostat=error)
   end subroutine
 end module

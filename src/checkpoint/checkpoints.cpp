@@ -3,28 +3,49 @@
 #include <fmt/format.h>
 
 #include <climits>
+#include <fstream>
 
 #include "base/format.hpp"
+#include "base/hash.hpp"
 #include "checkpoint/keepers.hpp"
+#include "shm/vote_header.hpp"
 
 namespace landfall {
 namespace {
 
 using Counts = std::vector<std::uint64_t>;
 
-std::uint64_t machine_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  ::gethostname(name.data(), name.size() - 1);
-  return checksum_of(bytes_of(name));
+/// Small enough for votes to carry, since a larger allreduce takes memory that one rank may lack.
+template <class Values>
+void take_maxima(const Job& job, Values& values) {
+  constexpr std::size_t kAtOnce = kMaxVoteValues / sizeof values[0];
+  for (std::size_t at = 0; at < values.size(); at += kAtOnce) {
+    job.world().allreduce(std::span(values).subspan(at, std::min(kAtOnce, values.size() - at)),
+                          Reduction::max);
+  }
+}
+
+/// By node. Machines may share a name, and containers on one may not, so kernels come first. But
+/// clones of a running virtual machine share their boot id.
+std::vector<std::uint64_t> find_machines(const Job& job) {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  ::gethostname(host.data(), host.size() - 1);
+  std::vector<std::uint64_t> machine_of;
+  for (const std::string& name : {boot, std::string(host.data())}) {
+    machine_of.assign(job.nodes(), 0);
+    machine_of[job.node()] = hash_text(name);
+    take_maxima(job, machine_of);
+    if (std::ranges::count(machine_of, machine_of[0]) < job.nodes()) break;
+  }
+  return machine_of;
 }
 
 std::vector<int> find_keepers(const Job& job) {
-  std::vector<std::uint64_t> machine_of(job.nodes());
-  machine_of[job.node()] = machine_name();
-  job.world().allreduce(machine_of, Reduction::max);
   std::vector<int> node_of(job.size());
   for (int rank = 0; rank < job.size(); ++rank) node_of[rank] = job.node_of(rank);
-  return choose_keepers(node_of, machine_of);
+  return choose_keepers(node_of, find_machines(job));
 }
 
 /// The rank's own memory file lasts as long as its checkpoints do, so this does not own it.
@@ -60,6 +81,8 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   }
   const CheckpointPiece own{.rank = job_.rank(), .bytes = sealed_size(arrays)};
   Room& room = spare();
+  // First, since a restart may use a piece as soon as its keeper has it.
+  holder_.flush();
   sequence_ = std::max(sequence_, holder_.newest());
   if (agree(step, !room.is_laid_out || room.own.bytes().size() != own.bytes)) {
     room.is_laid_out = false;
@@ -86,7 +109,7 @@ std::vector<CheckpointPiece> Checkpoints::announce(std::optional<CheckpointPiece
   if (sends) to[keeper_] = 1;
   for (const int ward : wards) from[ward] = 1;
   std::vector<CheckpointPiece> theirs(wards.size());
-  job_.world().alltoallv(std::span(&mine, sends ? 1 : 0), {to}, theirs, {from});
+  exchange([&] { job_.world().alltoallv(std::span(&mine, sends ? 1 : 0), {to}, theirs, {from}); });
   return theirs;
 }
 
@@ -103,7 +126,7 @@ void Checkpoints::make_room(std::uint64_t step, std::uint64_t own_bytes,
   if (error_ && error_->code() == Code::out_of_memory) {
     error_ = Error(Code::out_of_memory,
                    fmt::format("needs {} MiB, for two checkpoints of its own {} bytes and of {} "
-                               "that it keeps for another node: {}",
+                               "that it keeps for other nodes: {}",
                                divide_up(2 * (own_bytes + kept_bytes), 1 << 20), own_bytes,
                                kept_bytes, error_->what()));
   }
@@ -117,7 +140,9 @@ std::vector<HeldPiece> Checkpoints::replicate(std::optional<CheckpointPiece> own
   Counts from(job_.size());
   if (sent != 0) to[keeper_] = sent;
   for (const CheckpointPiece& piece : theirs) from[piece.rank] = piece.bytes;
-  job_.world().alltoallv(spare().own.bytes().first(sent), {to}, spare().kept.bytes(), {from});
+  exchange([&] {
+    job_.world().alltoallv(spare().own.bytes().first(sent), {to}, spare().kept.bytes(), {from});
+  });
 
   std::vector<HeldPiece> kept;
   std::uint64_t offset = 0;
@@ -156,7 +181,7 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
     kept ? rebuilt.pieces.push_back(*kept) : lacking.push_back(ward);
     is_missing[ranks + ward] = kept ? 0 : 1;
   }
-  job_.world().allreduce(is_missing, Reduction::max);
+  take_maxima(job_, is_missing);
   fetch_missing(*offer, std::span(is_missing).first(ranks), own);
 
   HeldPiece image = own.value_or(HeldPiece{});
@@ -197,7 +222,7 @@ std::vector<std::size_t> Checkpoints::saved_sizes() {
   std::optional<HeldPiece> own = find_intact(*offer, job_.rank());
   std::vector<std::int32_t> is_missing(job_.size());
   is_missing[job_.rank()] = own ? 0 : 1;
-  job_.world().allreduce(is_missing, Reduction::max);
+  take_maxima(job_, is_missing);
   fetch_missing(*offer, is_missing, own);
   return read_sizes(own.value_or(HeldPiece{}));
 }
@@ -241,7 +266,7 @@ void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
     }
   });
   agree(offer.step);
-  world.allreduce(supplier, Reduction::max);
+  take_maxima(job_, supplier);
 
   std::vector<int> lost;
   Counts to(job_.size());
@@ -262,7 +287,9 @@ void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
   const int source = supplier[job_.rank()];
   if (source >= 0) from[source] = 1;
   CheckpointPiece mine;
-  world.alltoallv(supplies, {to, offsets}, std::span(&mine, source < 0 ? 0 : 1), {from});
+  exchange([&] {
+    world.alltoallv(supplies, {to, offsets}, std::span(&mine, source < 0 ? 0 : 1), {from});
+  });
 
   if (source >= 0) from[source] = mine.bytes;
   for (int rank = 0; rank < job_.size(); ++rank) {
@@ -271,8 +298,24 @@ void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
   }
   attempt([&] { spare().own.resize(mine.bytes); });
   agree(offer.step);
-  world.alltoallv(staging.bytes(), {to, offsets}, spare().own.bytes(), {from});
+  exchange([&] { world.alltoallv(staging.bytes(), {to, offsets}, spare().own.bytes(), {from}); });
   if (source >= 0) own = place(mine, spare().own);
+}
+
+void Checkpoints::exchange(const std::function<void()>& collective) {
+  try {
+    return collective();
+  } catch (const Error& error) {
+    if (error.ends_job()) throw;
+    if (error.code() != Code::mismatch) {
+      // The others are in the step that this rank could not start. Any other call fails it for all.
+      const Error first = std::exchange(error_, std::nullopt).value_or(error);
+      attempt([&] { job_.world().barrier(); });
+      error_ = first;
+    }
+    agree(0);
+    throw;
+  }
 }
 
 void Checkpoints::attempt(const std::function<void()>& work) {
@@ -305,23 +348,22 @@ bool Checkpoints::agree(std::optional<std::uint64_t> step, bool raise) {
     if (confirmed_ && &room != &spare()) continue;
     room.own.free();
     room.kept.free();
+    room.is_laid_out = false;
   }
   if (failing == 0) {
     throw Error(Code::mismatch, fmt::format("{}: the ranks disagree on the step, from {} to {}",
                                             call_, ~not_lowest, highest));
   }
   const auto rank = static_cast<int>(ranks - failing);
-  struct {
-    Code code = Code::mismatch;
-    std::array<char, 400> text{};
-  } first;
-  if (mine) {
-    first.code = mine->code();
-    std::string_view(mine->what()).copy(first.text.data(), first.text.size() - 1);
+  std::array<std::uint8_t, 401> first{};  // The code, and then the message.
+  char* const text = reinterpret_cast<char*>(&first[1]);
+  if (mine && rank == job_.rank()) {
+    first[0] = static_cast<std::uint8_t>(mine->code());
+    std::string_view(mine->what()).copy(text, first.size() - 2);
   }
-  job_.world().broadcast(std::span(&first, 1), rank);
-  throw Error(first.code, fmt::format("{}: rank {} {}", call_, rank, first.text.data()), 0, rank,
-              job_.node_of(rank));
+  take_maxima(job_, first);
+  throw Error(static_cast<Code>(first[0]), fmt::format("{}: rank {} {}", call_, rank, text), 0,
+              rank, job_.node_of(rank));
 }
 
 }  // namespace landfall

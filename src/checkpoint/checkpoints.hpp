@@ -54,6 +54,8 @@ class Checkpoints {
   /// Fills the arrays from a checkpoint that is committed.
   void hand_out(const HeldPiece& image, Arrays arrays, std::uint64_t step);
 
+  /// Runs a collective that takes memory. If one rank has none, it throws on all.
+  void exchange(const std::function<void()>& collective);
   /// Keeps what `work` throws for agree(). Does nothing if there is such an error already.
   void attempt(const std::function<void()>& work);
   /// Throws on all ranks if one has an error, or if their values of `step` differ. Returns whether

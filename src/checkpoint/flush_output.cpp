@@ -1,34 +1,118 @@
 #include "checkpoint/flush_output.hpp"
 
+#include <fmt/format.h>
 #include <stdio_ext.h>
+#include <sys/stat.h>
 
+#include <csignal>
 #include <cstdio>
+#include <filesystem>
 #include <iostream>
 
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): other libraries' names.
+#include "base/scope_exit.hpp"
+#include "checkpoint/fortran_units.hpp"
+
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): glibc's names.
 extern "C" {
 // glibc exports its list of streams, but declares it in no header.
 void _IO_list_lock();
 void _IO_list_unlock();
 FILE* _IO_iter_begin();
 FILE* _IO_iter_next(FILE*);
-// Null unless the program uses gfortran's run-time library.
-[[gnu::weak]] void _gfortran_flush_i4(int* unit);
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 namespace landfall {
+namespace {
 
-void flush_output() {
-  std::cout.flush();
-  std::clog.flush();
-  if (_gfortran_flush_i4 != nullptr) _gfortran_flush_i4(nullptr);
+namespace fs = std::filesystem;
+
+/// Keeps the first flush that failed.
+class Losses {
+ public:
+  /// `error` is an errno, or 0.
+  void note(int error, std::string_view target) {
+    // A program that was started with its output closed has nowhere to lose it.
+    if (error == 0 || error == EBADF || first_) return;
+    first_ = fmt::format("cannot flush {}: {}", target, std::generic_category().message(error));
+  }
+  void note_file(int error, const fs::path& link) {
+    std::error_code unnamed;
+    const fs::path name = error == 0 ? fs::path() : fs::read_symlink(link, unnamed);
+    note(error, unnamed ? "a stream" : name.native());
+  }
+  const std::optional<std::string>& first() const { return first_; }
+
+ private:
+  std::optional<std::string> first_;
+};
+
+/// Those whose handlers would cut a write short. The C library then drops its buffer.
+sigset_t interrupting_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (int number = 1; number <= SIGRTMAX; ++number) {
+    struct sigaction action {};
+    if (::sigaction(number, nullptr, &action) == 0 && action.sa_handler != SIG_DFL &&
+        action.sa_handler != SIG_IGN && (action.sa_flags & SA_RESTART) == 0) {
+      ::sigaddset(&signals, number);
+    }
+  }
+  return signals;
+}
+
+/// Leaves the stream's state alone, whose change may throw.
+template <class Stream>
+void flush_stream(Stream& stream, const char* name, Losses& losses) {
+  errno = 0;
+  if (stream.good() && stream.rdbuf()->pubsync() < 0) losses.note(errno != 0 ? errno : EIO, name);
+}
+
+void flush_fortran(Losses& losses) {
+  const FortranUnits units;
+  if (!units.exist()) return;
+  std::error_code error;
+  for (fs::directory_iterator each("/proc/self/fd", error);
+       !error && each != fs::directory_iterator(); each.increment(error)) {
+    const fs::path& link = each->path();
+    struct stat mode {};
+    struct stat file {};
+    if (::lstat(link.c_str(), &mode) == 0 && (mode.st_mode & S_IWUSR) != 0 &&
+        ::stat(link.c_str(), &file) == 0 && S_ISREG(file.st_mode)) {
+      losses.note_file(units.flush_file(link), link);
+    }
+  }
+  losses.note(error.value(), "the Fortran units");
+  losses.note(units.flush_numbered(), "a Fortran unit");
+}
+
+void flush_c_streams(Losses& losses) {
   // fflush(nullptr) locks input streams too, and so waits for a thread that is blocked in fgets.
   _IO_list_lock();
+  const ScopeExit unlocks(_IO_list_unlock);
   for (FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) {
-    if (::__fpending(stream) > 0) std::fflush(stream);
+    errno = 0;
+    if (::__fpending(stream) == 0 || std::fflush(stream) == 0) continue;
+    const int error = errno != 0 ? errno : EIO;
+    losses.note_file(error, fmt::format("/proc/self/fd/{}", ::fileno(stream)));
   }
-  _IO_list_unlock();
+}
+
+}  // namespace
+
+std::optional<std::string> flush_output() {
+  const sigset_t interrupting = interrupting_signals();
+  sigset_t before;
+  ::pthread_sigmask(SIG_BLOCK, &interrupting, &before);
+  const ScopeExit unblocks([&] { ::pthread_sigmask(SIG_SETMASK, &before, nullptr); });
+  Losses losses;
+  flush_stream(std::cout, "standard output", losses);
+  flush_stream(std::wcout, "standard output", losses);
+  flush_stream(std::clog, "standard error", losses);
+  flush_stream(std::wclog, "standard error", losses);
+  flush_fortran(losses);
+  flush_c_streams(losses);
+  return losses.first();
 }
 
 }  // namespace landfall

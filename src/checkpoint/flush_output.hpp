@@ -1,9 +1,12 @@
 #pragma once
 
+#include <optional>
+#include <string>
+
 namespace landfall {
 
-/// Hands the kernel what the program has buffered in C streams, numbered Fortran units, std::cout
-/// and std::clog. A restart does not repeat the steps that wrote it.
-void flush_output();
+/// Hands the kernel what the program has buffered in C streams, Fortran units and C++'s standard
+/// streams. A restart does not repeat the steps that wrote it. Says what failed, if output is lost.
+std::optional<std::string> flush_output();
 
 }  // namespace landfall

@@ -76,6 +76,12 @@ Packet Holder::receive(const Fd& answers) const {
   return std::move(*packet);
 }
 
+void Holder::flush() const {
+  if (socket_ < 0) return;
+  // The buffer is gone, so no later checkpoint could be whole. A restart writes it again.
+  if (const auto loss = flush_output()) give_up("its checkpoint " + *loss);
+}
+
 std::uint64_t Holder::newest() const {
   if (socket_ < 0) return 0;
   return parse_count(unpack(receive(ask(kNewestRequest, {})).bytes).at(0), 0, UINT64_MAX);
@@ -84,7 +90,6 @@ std::uint64_t Holder::newest() const {
 void Holder::store(std::uint64_t sequence, std::uint64_t step,
                    const std::vector<HeldPiece>& pieces) const {
   if (socket_ < 0) return;
-  flush_output();
   pack_by_file(pieces,
                [&](const std::string& packed, int file) { tell(kPiecesRequest, {packed}, file); });
   receive(ask(kStoredRequest, {registration_.job(), std::to_string(sequence), std::to_string(step),

@@ -27,6 +27,8 @@ class Holder {
   /// How many ranks the launcher's checkpoints have, if there is a launcher.
   std::optional<int> ranks() const;
 
+  /// Flushes the program's output, and ends the job if any is lost.
+  void flush() const;
   /// The highest sequence that the launcher has been given in this attempt, by any Job.
   std::uint64_t newest() const;
   /// Returns once the launcher holds the pieces.

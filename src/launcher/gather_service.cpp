@@ -44,6 +44,11 @@ void GatherService::advance(Time now) {
     }
   }
   if (now >= deadline_) expire();
+  if (checkpoints_ != nullptr) checkpoints_->advance(now);
+}
+
+Time GatherService::deadline() const {
+  return std::min(deadline_, checkpoints_ != nullptr ? checkpoints_->deadline() : kNever);
 }
 
 void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Time now) {

@@ -31,7 +31,7 @@ class GatherService {
 
   /// Takes in the ranks' requests, and checks the deadline.
   void advance(Time now);
-  Time deadline() const { return deadline_; }
+  Time deadline() const;
 
   void answer(std::string_view bytes);
   /// No gather can succeed any more. That is a failure only if one is under way, or begins later.

@@ -18,6 +18,9 @@ if(LANDFALL_FORTRAN)
     target_link_libraries(${program} PRIVATE landfall_fortran)
     target_compile_options(${program} PRIVATE ${LANDFALL_STRICT_FORTRAN})
   endforeach()
+  add_library(buffering_model MODULE buffering_model.f90)
+  set_target_properties(buffering_model PROPERTIES
+    LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
   list(APPEND languages Fortran)
 endif()
 
@@ -34,6 +37,8 @@ endfunction()
 
 add_restart_tests(checkpoints Calls Ensembles Owners Input Output Limits Spares Meeting
                   ${languages})
+add_restart_tests(checkpoints Memory)
+set_tests_properties(restart.checkpoints.Memory PROPERTIES LABELS no-sanitizer)
 add_restart_tests(versions Versions)
 add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Moves)
 add_restart_tests(runs Endings Successors Beginnings Inputs Troubles)

@@ -10,7 +10,7 @@
 namespace landfall {
 namespace {
 
-RC_GTEST_PROP(Keepers, AreOnOneOtherNodeAndOnAnotherMachineWherePossible, ()) {
+RC_GTEST_PROP(Keepers, AreOnOneOtherNodeAndOnAnotherMachineIfThereIsOne, ()) {
   const int nodes = *rc::gen::inRange(2, 12);
   const auto machine_of = *rc::gen::container<std::vector<std::uint64_t>>(
       nodes, rc::gen::resize(100, rc::gen::inRange<std::uint64_t>(0, 4)));
@@ -28,11 +28,14 @@ RC_GTEST_PROP(Keepers, AreOnOneOtherNodeAndOnAnotherMachineWherePossible, ()) {
     const int own = node_of[rank];
     const int other = node_of.at(keepers[rank]);
     RC_ASSERT(other != own);
-    RC_ASSERT(2 * most_on_a_machine > nodes || machine_of[other] != machine_of[own]);
+    RC_ASSERT(most_on_a_machine == nodes || machine_of[other] != machine_of[own]);
     kept_on[other].insert(own);
   }
-  RC_ASSERT(std::ssize(kept_on) == nodes);
-  for (const auto& [node, wards] : kept_on) RC_ASSERT(wards.size() == 1U);
+  const long others = nodes - most_on_a_machine;
+  const bool is_lopsided = others != 0 && most_on_a_machine > others;
+  RC_ASSERT(std::ssize(kept_on) == (is_lopsided ? 2 * others : nodes));
+  const long share = is_lopsided ? (most_on_a_machine + others - 1) / others : 1;
+  for (const auto& [node, wards] : kept_on) RC_ASSERT(std::ssize(wards) <= share);
 }
 
 TEST(Keepers, AreNoneInAJobOfOneNode) {

@@ -5,13 +5,17 @@
 // Each step is ACTION[=VALUE][@RANK][#RESTARTS]: only that rank, or only that attempt, takes it.
 // With OWN_BOOTSTRAP in the environment, it joins through a Bootstrap of its own.
 
+#include <dlfcn.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <cstdio>
 #include <filesystem>
+#include <fstream>
 #include <iostream>
 #include <thread>
 #include <utility>
@@ -25,7 +29,7 @@ class OwnBootstrap final : public landfall::Bootstrap {
  public:
   int rank() const override { return actual_->rank(); }
   int size() const override { return actual_->size(); }
-  std::vector<std::string> allgather(std::string_view mine) override {
+  landfall::PlainVector<std::string> allgather(std::string_view mine) override {
     return actual_->allgather(mine);
   }
 
@@ -38,7 +42,7 @@ class OldPeer final : public landfall::Bootstrap {
  public:
   int rank() const override { return 0; }
   int size() const override { return 2; }
-  std::vector<std::string> allgather(std::string_view mine) override {
+  landfall::PlainVector<std::string> allgather(std::string_view mine) override {
     if (std::exchange(has_answered_, true)) throw std::runtime_error("the old rank was accepted");
     return {std::string(mine), std::string(88, '\0')};
   }
@@ -93,6 +97,19 @@ class State {
     }
   }
 
+  /// Leaves `spare_bytes`.
+  void fill_private_memory(std::size_t spare_bytes) {
+    const auto spare = job_.allocate_private<char>(spare_bytes);
+    for (std::size_t bytes = 1 << 20; bytes > 0;) {
+      try {
+        filling_.push_back(job_.allocate_private<char>(bytes));
+      } catch (const landfall::Error&) {
+        bytes /= 2;
+      }
+    }
+  }
+  void empty_private_memory() { filling_.clear(); }
+
   void say(const std::string& text) const {
     std::fputs(fmt::format("rank {}: {}\n", job_.rank(), text).c_str(), stdout);
     std::fflush(stdout);
@@ -111,6 +128,7 @@ class State {
   landfall::Buffer<int> shared_;
   landfall::Buffer<std::uint64_t> start_of_private_ = job_.allocate_private<std::uint64_t>(1);
   double scalar_ = 0;
+  std::vector<landfall::Buffer<char>> filling_;
 };
 
 void save_a_terabyte(landfall::Job& job) {
@@ -130,6 +148,53 @@ void buffer_output(const std::string& path) {
   std::ios::sync_with_stdio(false);
   std::cout << "buffered\n";
   std::fputs("buffered\n", std::fopen(path.c_str(), "w"));
+}
+
+/// Leaves a line in the buffer of a stream that `write` empties.
+void buffer_for(cookie_write_function_t* write) {
+  std::fputs("buffered\n", ::fopencookie(nullptr, "w", {nullptr, write, nullptr, nullptr}));
+}
+
+void buffer_beyond_a_full_disk() {
+  buffer_for([](void*, const char*, std::size_t) -> ssize_t {
+    errno = ENOSPC;
+    return 0;
+  });
+}
+
+/// The whole node goes, so that it cannot tell the others how far it had come.
+void buffer_for_a_fatal_flush() {
+  buffer_for([](void*, const char*, std::size_t) -> ssize_t {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    ::kill(::getppid(), SIGKILL);
+    return std::raise(SIGKILL);
+  });
+}
+
+/// Leaves a line in the buffer of a full pipe. Its reader first signals this thread for a while.
+void buffer_for_a_slow_reader() {
+  std::array<int, 2> ends{};
+  if (::pipe(ends.data()) != 0) throw std::runtime_error("no pipe");
+  std::string filling(::fcntl(ends[1], F_GETPIPE_SZ), ' ');
+  if (::write(ends[1], filling.data(), filling.size()) < 0) throw std::runtime_error("no room");
+  std::fputs("buffered\n", ::fdopen(ends[1], "w"));
+  struct sigaction action {};
+  action.sa_handler = [](int) {};
+  ::sigaction(SIGUSR1, &action, nullptr);
+  std::thread([ends, writer = ::pthread_self(), copy = std::ofstream("piped")]() mutable {
+    for (int signals = 0; signals < 50; ++signals, ::usleep(10'000))
+      ::pthread_kill(writer, SIGUSR1);
+    for (char letter = 0; ::read(ends[0], &letter, 1) == 1;) {
+      if (letter != ' ') copy.put(letter).flush();
+    }
+  }).detach();
+}
+
+/// Through a plug-in, so that libgfortran comes after the library.
+void write_in_fortran(const std::string& plug_in) {
+  void* const library = ::dlopen(plug_in.c_str(), RTLD_NOW);
+  if (library == nullptr) throw std::runtime_error("cannot load " + plug_in);
+  reinterpret_cast<void (*)()>(::dlsym(library, "write_history"))();
 }
 
 /// Removes `mark` and what follows it, and returns the latter.
@@ -160,6 +225,21 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     job.checkpoint_bytes(99, std::vector(2, std::span(&one, std::stoll(value))));
   } else if (action == "damage") {
     state.damage(std::stoi(value), std::stoi(value.substr(value.find(',') + 1)));
+  } else if (action == "die_in_flush") {
+    buffer_for_a_fatal_flush();
+  } else if (action == "overfill") {
+    buffer_beyond_a_full_disk();
+  } else if (action == "clog_pipe") {
+    buffer_for_a_slow_reader();
+  } else if (action == "fortran") {
+    write_in_fortran(value);
+  } else if (action == "limit_files") {
+    const rlimit limit{std::stoul(value), std::stoul(value)};
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+  } else if (action == "fill") {
+    state.fill_private_memory(std::stoi(value));
+  } else if (action == "empty") {
+    state.empty_private_memory();
   } else if (action == "helper") {
     landfall::Job helper;
     if (!value.empty()) State(helper).save(std::stoi(value));

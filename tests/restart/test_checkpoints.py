@@ -7,6 +7,8 @@ import resource
 import signal
 import socket
 import subprocess
+import time
+from pathlib import Path
 
 from harness import BIN, LANDFALL, LaunchTest, main, status_of, wait_for
 
@@ -204,14 +206,11 @@ class Owners(LaunchTest):
         script = f"{SAVER} restore#1 helper=3#0 barrier raise=9@1#0 barrier"
         self.assertEqual(self.run_script(script), ["mismatch"] * 2)
 
-    def test_a_job_that_loses_a_machine_after_leaving_gets_its_checkpoint(self):
-        steps = "restore#1 save=7#0 leave say=left sleep=60@1#0"
-        jobs = [self.launch_node(node, "--nodes 2 --spare-nodes 1 --max-restarts 1", SAVER,
-                                 *steps.split()) for node in range(3)]
-        jobs[1].await_text("left")
-        jobs[1].process.kill()
-        self.assertIn("restored 7 whole", self.succeeds(jobs[0]))
-        self.succeeds(jobs[2])
+    def test_the_last_job_gets_its_checkpoint_if_it_is_restarted_after_leaving(self):
+        # With this Bootstrap, the launcher does not take leaving for the end.
+        script = f"{SAVER} restore#1 save=7#0 leave raise=9@1#0"
+        self.assertEqual(self.run_script(script, env={"OWN_BOOTSTRAP": "1"}),
+                         ["restored 7 whole"] * 2)
 
     def test_a_checkpoint_that_the_launcher_cannot_hold_is_not_confirmed(self):
         job = self.launch("--ranks-per-node 4 --max-restarts 1", SAVER, "say=joined",
@@ -229,6 +228,60 @@ class Owners(LaunchTest):
         job.finish()
         self.assertNotIn("saved", job.text)
         self.assertRegex(job.text, "cannot hold the checkpoint of rank .* ulimit -n")
+
+
+class Memory(LaunchTest):
+    def test_a_call_fails_on_all_ranks_wherever_one_runs_out_and_can_be_repeated(self):
+        # Each amount lets the rank get a little further.
+        amounts = range(1, 1000, 32)
+        for driver in ("lanes", "ranks"):
+            with self.subTest(driver):
+                steps = [f"resize={at % 3} fill={spare}@1 save=1 empty save=2 fill={spare}@1 "
+                         "restore empty restore" for at, spare in enumerate(amounts)]
+                job = self.start("prlimit", "--fsize=33554432", LANDFALL, "run", "--nodes", "2",
+                                 "--heap", "1MiB", "--driver", driver, "--", SAVER,
+                                 *" ".join(steps).split())
+                text = self.succeeds(job)
+                first, second = (re.findall(rf"(?m)^rank {rank}: (.*)", text) for rank in (0, 1))
+                self.assertEqual(first, second)
+                self.assertIn("out_of_memory: checkpoint: rank 1", first[0])
+                self.assertEqual(first[1::4], ["saved 2"] * len(amounts))
+                self.assertEqual(first[3::4], ["restored 2 whole"] * len(amounts))
+
+    def test_of_a_finished_program_is_freed_but_for_its_checkpoint(self):
+        script = (f"{SAVER} restore save=1#0 leave say=left await_file=go && "
+                  f"{SAVER} await_file=end raise=9@1#0 barrier")
+        job = self.launch("--nodes 2 --max-restarts 1 --heap 16MiB", "sh", "-c", script)
+        job.await_text("left", 2)
+        keeper, = self.processes("landfall-keeper")
+
+        def held():
+            return sum(path.stat().st_blocks * 512 for path in Path(f"/proc/{keeper}/fd").iterdir()
+                       if re.search("memfd:(?!.*board)", os.path.realpath(path)))
+        time.sleep(0.6)
+        self.assertGreater(held(), 32 << 20, "the program still has its memory")
+        (self.folder / "go").touch()
+        wait_for(lambda: held() < 1 << 20, "the release of the heaps")
+        (self.folder / "end").touch()
+        self.assertEqual(self.succeeds(job).count("restored 1 whole"), 2, job.text)
+
+    def test_the_launcher_does_not_grow_with_the_number_of_jobs(self):
+        members = ["helper=1"] * 6
+        job = self.launch("--ranks-per-node 4 --heap 1MiB --lanes 1 --max-restarts 1", SAVER,
+                          *members, "say=early", "await_file=go", *members, *members, "say=late",
+                          "await_file=end")
+
+        def count_stacks(text):
+            job.await_text(text, 4)
+            keeper, = self.processes("landfall-keeper")
+            spans = re.findall(r"(\w+)-(\w+) rw-p", Path(f"/proc/{keeper}/maps").read_text())
+            return sum(int(end, 16) - int(start, 16) >= 1 << 20 for start, end in spans)
+        early = count_stacks("early")
+        (self.folder / "go").touch()
+        late = count_stacks("late")
+        (self.folder / "end").touch()
+        self.succeeds(job)
+        self.assertLess(late - early, 24)
 
 
 class Input(LaunchTest):
@@ -288,6 +341,28 @@ class Output(LaunchTest):
         job = self.launch("--max-restarts 1", SAVER, "buffer=history#0", "save=1#0", "raise=9#0")
         self.assertEqual(self.succeeds(job).count("buffered"), 1)
         self.assertEqual((self.folder / "history").read_text(), "buffered\n")
+
+    def test_that_cannot_be_flushed_ends_the_attempt_without_a_checkpoint(self):
+        job = self.launch("--nodes 2 --max-restarts 1", SAVER, "save=1#0", "overfill@1#0",
+                          "save=2#0", "restore")
+        self.assertRegex(self.succeeds(job), "from step 1: .*rank 1.*cannot flush.*No space left")
+        self.assertNotIn("saved 2", job.text)
+
+    def test_is_flushed_whole_while_signals_come(self):
+        job = self.launch("--max-restarts 1", SAVER, "clog_pipe", "save=1", "await_file=go")
+        job.await_text("saved 1")
+        piped = self.folder / "piped"
+        wait_for(lambda: piped.exists() and piped.read_text() == "buffered\n", "the line")
+        (self.folder / "go").touch()
+        self.assertNotIn("restart", self.succeeds(job))
+
+    def test_of_a_node_that_is_lost_in_its_flush_is_written_again(self):
+        steps = "save=1#0 die_in_flush@1#0 save=2#0 restore"
+        first, second, spare = [self.launch_node(node, "--nodes 2 --spare-nodes 1 --max-restarts 1",
+                                                 SAVER, *steps.split()) for node in range(3)]
+        self.assertIn("restored 1 whole", self.succeeds(first))
+        self.succeeds(spare)
+        second.finish()
 
     def test_of_a_busy_survivor_and_of_the_rank_at_fault_comes_before_the_restart(self):
         # The spare could take the place of a slow node, and the launchers' patience could run out.
@@ -524,11 +599,22 @@ class C(LaunchTest):
 
 class Fortran(C):
     PROGRAM = "fortran_restart"
+    MODEL = BIN / "libbuffering_model.so"
 
     def test_units_are_flushed_at_a_checkpoint(self):
         job = self.launch("--max-restarts 1", BIN / "buffering_rank")
         self.assertEqual(self.succeeds(job).count("buffered"), 1)
         self.assertEqual((self.folder / "history").read_text(), "buffered\n")
+
+    def test_units_are_flushed_under_a_driver_in_another_language(self):
+        self.succeeds(self.launch("--max-restarts 1", SAVER, f"fortran={self.MODEL}#0", "save=1#0",
+                                  "raise=9#0"))
+        self.assertEqual((self.folder / "history").read_text(), "buffered\n")
+
+    def test_a_unit_that_cannot_be_flushed_ends_the_attempt(self):
+        job = self.launch("--max-restarts 1", "sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", SAVER,
+                          f"fortran={self.MODEL}#0", "limit_files=4#0", "save=1#0", "restore")
+        self.assertRegex(self.succeeds(job), "the beginning: .*cannot flush .*history: File too")
 
 
 if __name__ == "__main__":

@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <thread>
 
+#include "base/clock.hpp"
 #include "base/limit_hint.hpp"
 #include "bootstrap/packet.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
@@ -17,6 +19,7 @@ namespace {
 
 /// One thread frees a few GiB a second.
 constexpr std::size_t kFreeingThreads = 16;
+constexpr Duration kLookPeriod = std::chrono::milliseconds(250);
 
 /// Frees all of a file but `pieces`.
 void trim(const Fd& file, std::vector<CheckpointPiece> pieces) {
@@ -31,6 +34,17 @@ void trim(const Fd& file, std::vector<CheckpointPiece> pieces) {
     from = std::max(from, piece.offset + piece.bytes);
   }
 }
+
+/// Leaves a lock on the open file that `file` shares with the ranks, and makes it an open file of
+/// its own. The lock lasts as long as any process has that file open or mapped, be it a rank's
+/// child.
+bool part_from_users(const Fd& file) {
+  const Fd own(::open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDWR | O_CLOEXEC));
+  return own && ::flock(file.get(), LOCK_SH | LOCK_NB) == 0 &&
+         ::dup3(own.get(), file.get(), O_CLOEXEC) >= 0;
+}
+
+bool has_no_users(const Fd& file) { return ::flock(file.get(), LOCK_EX | LOCK_NB) == 0; }
 
 /// Starts `work` on each item, and destroys the item, on a few threads.
 template <class Item, class Work>
@@ -70,15 +84,40 @@ void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& lau
 void CheckpointService::end_attempt() {
   arriving_.clear();
   discard(ledger_.end_attempt());
-  using Kept = std::pair<std::shared_ptr<const Fd>, std::vector<CheckpointPiece>>;
-  std::map<std::shared_ptr<const Fd>, std::vector<CheckpointPiece>> kept;
+  in_use_.clear();
+  next_look_ = kNever;
+  trim_if([](const File&) { return true; });
+}
+
+void CheckpointService::trim_if(const std::function<bool(const File&)>& is_unused) {
+  std::map<File, std::vector<CheckpointPiece>> kept;
   for (const Holding& holding : ledger_.holdings()) {
     for (const auto& [rank, deposit] : ledger_.deposits_of(holding.id)) {
       for (const auto& [piece, file] : deposit) kept[file].push_back(piece);
     }
   }
+  std::erase_if(kept, [&](const auto& each) { return !is_unused(each.first); });
+  using Kept = std::pair<File, std::vector<CheckpointPiece>>;
   spread(std::vector<Kept>(kept.begin(), kept.end()), freeing_,
          [](const Kept& each) { trim(*each.first, each.second); });
+}
+
+void CheckpointService::watch_files(const CheckpointId& id) {
+  for (const auto& [rank, deposit] : ledger_.deposits_of(id)) {
+    for (const auto& [piece, file] : deposit) {
+      if (!in_use_.contains(file) && part_from_users(*file)) in_use_.insert(file);
+    }
+  }
+  next_look_ = clock_now() + kLookPeriod;
+}
+
+void CheckpointService::advance(Time now) {
+  if (now < next_look_) return;
+  trim_if([&](const File& file) {
+    return in_use_.contains(file) && has_no_users(*file) && in_use_.erase(file) != 0;
+  });
+  std::erase_if(in_use_, [](const std::weak_ptr<const Fd>& file) { return file.expired(); });
+  next_look_ = in_use_.empty() ? kNever : now + kLookPeriod;
 }
 
 void CheckpointService::discard(std::vector<Deposit> deposits) {
@@ -118,7 +157,9 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
   } else if (is_message(request, kJobJoinedRequest, 3)) {
     jobs_.note_join(number_in(request[2]), number_in(request[3]), last, ledger_.sequel());
   } else if (is_message(request, kJobLeftRequest, 2)) {
+    const bool was_running = ledger_.sequel().turns == 0;
     jobs_.note_leave(number_in(request[2]), last, ledger_.sequel());
+    if (was_running && ledger_.sequel().turns != 0) watch_files(last);
   } else if (is_message(request, kNewestRequest, 1)) {
     require_attached();
     send_packet(attached.get(), pack({std::to_string(newest_)}));

@@ -5,8 +5,10 @@
 #include <future>
 #include <list>
 #include <map>
+#include <set>
 #include <stdexcept>
 
+#include "base/time.hpp"
 #include "bootstrap/fields.hpp"
 #include "launcher/launch.hpp"
 #include "launcher/restart/job_register.hpp"
@@ -31,6 +33,10 @@ class CheckpointService {
   /// Memory is freed on other threads, since it can take longer than a launcher may be silent.
   bool is_freeing();
 
+  /// Frees the memory of a finished Job but its checkpoint, once no other process uses it.
+  void advance(Time now);
+  Time deadline() const { return next_look_; }
+
   /// A rank's command has exited with status 0.
   void note_end();
   /// False if the request is not about checkpoints.
@@ -40,6 +46,10 @@ class CheckpointService {
   const Ledger& ledger() const { return ledger_; }
 
  private:
+  using File = std::shared_ptr<const Fd>;
+
+  void trim_if(const std::function<bool(const File&)>& is_unused);
+  void watch_files(const CheckpointId& id);
   void store(int rank, const Fields& request);
   std::shared_ptr<const Fd> share(Fd file);
   void answer_fetch(int rank, const Fields& request, const Fd& socket);
@@ -56,6 +66,8 @@ class CheckpointService {
   std::map<CheckpointId, std::map<int, std::string>> surroundings_;
   std::map<int, Deposit> arriving_;  ///< By rank.
   std::map<ino_t, std::weak_ptr<const Fd>> files_;
+  std::set<std::weak_ptr<const Fd>, std::owner_less<>> in_use_;  ///< Of a finished Job.
+  Time next_look_ = kNever;
   std::list<std::future<void>> freeing_;
 };
 
