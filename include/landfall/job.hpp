@@ -11,10 +11,34 @@
 
 namespace landfall {
 
-/// What a checkpoint takes: contiguous elements, or one value such as a number or a plain struct.
+namespace detail {
+
 template <class T>
-concept Saveable = Elements<T> ||
-    (std::is_trivially_copyable_v<T> && !std::is_pointer_v<T> && !std::ranges::range<T>);
+constexpr bool is_address() {
+  using Value = std::remove_cv_t<T>;
+  if constexpr (std::is_pointer_v<Value> || std::ranges::enable_borrowed_range<Value>) {
+    return true;
+  } else if constexpr (std::ranges::range<Value>) {
+    using Element = std::remove_cv_t<std::ranges::range_value_t<Value>>;
+    if constexpr (!std::same_as<Element, Value>) return is_address<Element>();
+  }
+  return false;
+}
+
+}  // namespace detail
+
+/// What a checkpoint takes: contiguous elements, or one value such as a number or a plain struct.
+/// Neither may be a pointer or a span, since only its address would be saved.
+template <class T>
+concept Saveable = (Elements<T> && !detail::is_address<std::ranges::range_value_t<T>>()) ||
+                   (std::is_trivially_copyable_v<T> && !std::is_pointer_v<T> &&
+                    !std::ranges::range<T>);
+
+/// What a restore fills. A temporary must be a view of elements that outlive it.
+template <class T>
+concept Restorable = Saveable<std::remove_cvref_t<T>> &&
+    (std::is_lvalue_reference_v<T> || std::ranges::borrowed_range<T> ||
+     std::ranges::view<std::remove_cv_t<T>>);
 
 namespace detail {
 
@@ -203,9 +227,8 @@ class LANDFALL_API Job {
 
   /// Collective over the world. Fills the arrays from the last checkpoint, and returns its step.
   /// If there has been none, or on an error, the arrays stay as they are.
-  template <class... A>
-  requires(Saveable<std::remove_cvref_t<A>>&&...) std::optional<std::uint64_t> restore(
-      A&&... arrays) {
+  template <Restorable... A>
+  std::optional<std::uint64_t> restore(A&&... arrays) {
     return restore_bytes(std::array<std::span<std::byte>, sizeof...(A)>{
         std::as_writable_bytes(detail::span_of(arrays))...});
   }

@@ -1,7 +1,8 @@
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 find_package(rapidcheck REQUIRED)
 
-add_executable(restart_unit_tests keepers_test.cpp ${PROJECT_SOURCE_DIR}/src/checkpoint/keepers.cpp)
+add_executable(restart_unit_tests keepers_test.cpp saveable_test.cpp
+                                  ${PROJECT_SOURCE_DIR}/src/checkpoint/keepers.cpp)
 target_link_libraries(restart_unit_tests PRIVATE landfall_base GTest::gmock_main rapidcheck)
 gtest_discover_tests(restart_unit_tests TEST_PREFIX restart. DISCOVERY_MODE PRE_TEST
                      PROPERTIES TIMEOUT 60)

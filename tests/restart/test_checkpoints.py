@@ -188,7 +188,7 @@ class Ensembles(LaunchTest):
 class Owners(LaunchTest):
     def run_script(self, script, **keywords):
         job = self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script, **keywords)
-        return re.findall(r"restored \w+ \w+|mismatch", self.succeeds(job))
+        return re.findall(r"restored [\w ]+|mismatch", self.succeeds(job))
 
     def test_a_job_with_its_own_bootstrap_gets_its_own_checkpoint(self):
         script = (f"[ $LANDFALL_RESTARTS = 0 ] && {SAVER} save=1 save=2 save=3; "
@@ -201,6 +201,13 @@ class Owners(LaunchTest):
             with self.subTest(helper):
                 script = f"{SAVER} restore#1 {helper}#0 save=7#0 barrier raise=9@1#0 barrier"
                 self.assertEqual(self.run_script(script), ["restored 7 whole"] * 2)
+
+    def test_a_job_after_the_restored_one_gets_none_though_its_like_came_before(self):
+        tidy = f"{SAVER} restore#1"
+        script = (f"[ $LANDFALL_RESTARTS = 0 ] && {tidy}; "
+                  f"{SAVER} restore#1 save=7#0 barrier raise=9@1#0 barrier && {tidy}")
+        self.assertEqual(self.run_script(script),
+                         ["restored 7 whole"] * 2 + ["restored nothing"] * 2)
 
     def test_a_job_does_not_get_its_helpers_checkpoint(self):
         script = f"{SAVER} restore#1 helper=3#0 barrier raise=9@1#0 barrier"

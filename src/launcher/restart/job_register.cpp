@@ -66,11 +66,12 @@ JobRegister::Verdict JobRegister::judge(const JobName& asker) const {
   const Sequel& sequel = base_.sequel;
   const bool is_finished = sequel.turns != 0;
   const bool is_at_or_past_owner = count_of(asker, owner.command) >= count_of(owner, owner.command);
+  if (asker.command != owner.command && is_at_or_past_owner) return {Claim::none};
   if (count_of(asker, asker.command) > count_of(owner, asker.command)) {
     if (is_at_or_past_owner || is_finished) return {Claim::none};
     return refuse("a program with another command line made it");
   }
-  if (asker.command != owner.command || !is_at_or_past_owner) return refuse("a later Job made it");
+  if (!is_at_or_past_owner) return refuse("a later Job made it");
   // If another Job was cut short, a script that skips finished ones would have begun with that.
   if (sequel.is_ambiguous || (is_between_jobs(sequel) && !sequel.has_ended)) {
     return refuse("its Job has finished, and this may be the next one of the same command line");
