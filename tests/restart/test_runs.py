@@ -253,6 +253,22 @@ class Troubles(RunTest):
         for job in members:
             self.succeeds(job)
 
+    def test_the_checkpoint_of_a_job_that_is_skipped_may_be_lost(self):
+        script = (f"[ $LANDFALL_RESTARTS = 0 ] && {SAVER} save=7; "
+                  f"{SAVER} restore say=model await_error#0 await_error#1")
+
+        def start(node):
+            return self.node(node, self.TRIO, script)
+        first, second, spare = map(start, range(3))
+        second.await_text("model")
+        self.lose(1, second)
+        spare.await_text("model")
+        returned = start(1)
+        time.sleep(1)  # It must see the job run.
+        self.lose(0, first)
+        for job in (spare, returned):
+            self.assertIn("restored nothing", self.succeeds(job))
+
     def test_output_that_nobody_reads_only_delays_the_restart(self):
         script = f"{SAVER} save=1 await_file=go raise=9@1#0 barrier > log$LANDFALL_MACHINE.out"
         reader, writer = os.pipe()
