@@ -15,6 +15,8 @@ machine.
 
 **Tried and failed**. Letting only node 0 wait was considered, and dropped: the other launchers would still
 have answered wrongly.
+In the first version node 0 left as soon as it had sent `succeeded`, and a guest that was just calling again got
+status 1, which the test showed under ASan. Guests now echo that message, and node 0 stays for the echoes.
 
 **Cost**. Launchers stay until the last rank of the job has ended. A rendezvous that is lost for good gives
 status 1. The launchers' protocol has three more messages.

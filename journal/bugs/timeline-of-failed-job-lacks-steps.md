@@ -15,5 +15,6 @@ the rank's heartbeat.
 
 **Cost**. With `--timeline`, a thread, and a write and two wake-ups for each step. On a slow disk a crash
 still loses the steps that had not reached it.
+On a busy machine the median barrier of two nodes went from 17 µs to between 33 and 240 µs with `--timeline`.
 
 **Test**. `fit.timeline.Records` (`test_the_steps_of_ranks_that_never_leave_or_get_an_error`).

@@ -17,12 +17,15 @@ class Relay:
     def __init__(self, port, target):
         self.server = socket.create_server(("127.0.0.1", port))
         self.ends = []
+        self.is_open = threading.Event()
+        self.is_open.set()
         threading.Thread(target=self.accept, args=[target], daemon=True).start()
 
     def accept(self, target):
         while self.server.fileno() >= 0:
             with contextlib.suppress(OSError):
                 caller = self.server.accept()[0]
+                self.is_open.wait()
                 try:
                     callee = socket.create_connection(("127.0.0.1", target))
                 except OSError:
@@ -251,6 +254,19 @@ class Endings(RendezvousTest):
         jobs = self.start_with_a_late_node(2, ports=(0, 1, 1))
         relay.break_connections()
         (self.folder / "go2").touch()
+        for job in jobs:
+            self.succeeds(job)
+
+    def test_a_launcher_that_is_away_as_the_job_ends_learns_of_the_success(self):
+        relay = Relay(self.port + 1, self.port)
+        self.addCleanup(relay.close)
+        jobs = self.start_with_a_late_node(2, ports=(0, 1, 0))
+        time.sleep(0.3)  # For node 1 to say that it has finished.
+        relay.is_open.clear()
+        relay.break_connections()
+        (self.folder / "go2").touch()
+        self.succeeds(jobs[2])
+        relay.is_open.set()
         for job in jobs:
             self.succeeds(job)
 

@@ -112,8 +112,8 @@ bool Guest::agree_on_success(Time now) {
 }
 
 void Guest::finish() {
-  if (started_ && connection_ && !has_succeeded_) {
-    connection_->send({message::kBye});
+  if (started_ && connection_) {
+    connection_->send({has_succeeded_ ? message::kSucceeded : message::kBye});
     connection_->drain(loop_, clock_now() + kDrainTime);
   }
   connection_.reset();

@@ -33,6 +33,8 @@ bool Host::serve(Caller& caller, Time now) {
   for (const Fields& fields : caller.connection.take_messages()) {
     if (caller.node && is_message(fields, message::kTicket, 1)) {
       tickets_[fields[1]] = *caller.node;
+    } else if (caller.node && is_message(fields, message::kSucceeded, 0)) {
+      informed_.insert(*caller.node);
     } else if (caller.node) {
       hub_.receive(*caller.node, fields, now);
     } else if (is_message(fields, message::kReturn, 1)) {
@@ -61,14 +63,20 @@ bool Host::take_back(Caller& caller, const std::string& ticket) {
   caller.node = tickets_.at(ticket);
   caller.connection.watch_while_idle(party_.longest_silence());
   caller.connection.send({message::kReturn, ticket});
-  if (failure_) caller.connection.send(*failure_);
+  if (verdict_) caller.connection.send(*verdict_);
   return true;
 }
 
 bool Host::agree_on_success(Time now) {
   send({message::kBye});
-  await_lost_guests(now);
-  return hub_.has_succeeded();
+  if (!hub_.has_succeeded()) {
+    await_lost_guests(now);
+    return false;
+  }
+  // A guest whose connection has just broken must still find somebody to ask.
+  leave_at_ = std::min(leave_at_, now + party_.longest_absence());
+  give_up_at_ = leave_at_;
+  return std::ssize(informed_) == party_.nodes - 1 || now >= leave_at_;
 }
 
 void Host::await_lost_guests(Time now) {
@@ -93,7 +101,7 @@ void Host::send(const Fields& fields) {
 void Host::broadcast() {
   for (Fields& fields : hub_.take_broadcasts()) {
     if (is_message(fields, message::kStart, 1)) fields[1] = route_;
-    if (is_message(fields, message::kFailed, 1)) failure_ = fields;
+    if (fields.front() == message::kFailed || fields.front() == message::kSucceeded) verdict_ = fields;
     for (Caller& caller : callers_) {
       if (caller.node) caller.connection.send(fields);
     }

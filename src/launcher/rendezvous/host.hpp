@@ -44,8 +44,10 @@ class Host final : public Rendezvous {
   std::vector<Fields> own_messages_;
   std::map<std::string, int> tickets_;
   std::map<int, std::string> losses_;  ///< How each node's last connection ended.
-  std::optional<Fields> failure_;      ///< For guests that return.
+  std::optional<Fields> verdict_;      ///< For guests that return.
+  std::set<int> informed_;  ///< Of the success.
   Time give_up_at_ = kNever;
+  Time leave_at_ = kNever;
 };
 
 }  // namespace landfall

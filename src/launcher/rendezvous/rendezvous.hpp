@@ -19,7 +19,7 @@ inline constexpr const char* kTicket = "ticket";  ///< A random word, by which t
 // From node 0.
 inline constexpr const char* kStart = "start";    ///< The address that reached the rendezvous.
 inline constexpr const char* kAnswer = "answer";  ///< All parts, by node.
-inline constexpr const char* kSucceeded = "succeeded";  ///< On every node.
+inline constexpr const char* kSucceeded = "succeeded";  ///< On every node. Guests echo it.
 /// The ticket. A guest that lost its connection begins the next with this, and node 0 echoes it.
 inline constexpr const char* kReturn = "return";
 // Both ways. Node 0 passes the first of each on to all.
