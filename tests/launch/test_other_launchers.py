@@ -156,9 +156,10 @@ class Slurm(LaunchTest):
     def test_the_example_with_a_spare_outlives_a_launcher(self):
         # The first rank kills its launcher's keeper, and with it the node that the others called.
         rank = "[ $LANDFALL_RANK$LANDFALL_RESTARTS = 00 ] && K=$PPID"
+        steps = "save=3#0 barrier#0 raise=9@0#0 barrier#0 restore#1"
         text = self.in_slurm(
             f"sbatch --wait --output=out -N3 --ntasks-per-node=2 {EXAMPLES}/with_spare.sbatch "
-            f"sh -c '{rank}; saving_rank save=3#0 restore#1 && ${{K:+kill -9 $K}}'; "
+            f"sh -c '{rank}; saving_rank {steps} || kill -9 $K'; "
             "status=$?; cat out; exit $status")
         self.assertIn("launcher 2 replaces launcher 0 as node 0", text)
         self.assertEqual(text.count("restored 3 whole"), 4, text)

@@ -101,7 +101,8 @@ void Host::send(const Fields& fields) {
 void Host::broadcast() {
   for (Fields& fields : hub_.take_broadcasts()) {
     if (is_message(fields, message::kStart, 1)) fields[1] = route_;
-    if (fields.front() == message::kFailed || fields.front() == message::kSucceeded) verdict_ = fields;
+    if (fields.front() == message::kFailed || fields.front() == message::kSucceeded)
+      verdict_ = fields;
     for (Caller& caller : callers_) {
       if (caller.node) caller.connection.send(fields);
     }

@@ -45,7 +45,7 @@ class Host final : public Rendezvous {
   std::map<std::string, int> tickets_;
   std::map<int, std::string> losses_;  ///< How each node's last connection ended.
   std::optional<Fields> verdict_;      ///< For guests that return.
-  std::set<int> informed_;  ///< Of the success.
+  std::set<int> informed_;             ///< Of the success.
   Time give_up_at_ = kNever;
   Time leave_at_ = kNever;
 };
