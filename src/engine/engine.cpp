@@ -29,7 +29,7 @@ class Engine {
   Engine()
       : segment_(segment_file_),
         config_(segment_.config()),
-        doorbells_(segment_.status(), config_.name) {
+        doorbells_(segment_.status(), config_.name, config_.job.key) {
     uplink_.profile = config_.network;
     uplink_.seed = config_.seed;
   }

@@ -68,7 +68,8 @@ void connect(Attachment& attachment, std::uint64_t listener, Place place, Durati
   attachment.segment = std::make_unique<Segment>(answer.fds[0]);
   attachment.engine = std::move(answer.fds[1]);
   attachment.kill_switch = std::move(answer.fds[2]);
-  attachment.doorbells = std::make_unique<Doorbells>(attachment.segment->status(), listener);
+  attachment.doorbells = std::make_unique<Doorbells>(attachment.segment->status(), listener,
+                                                     attachment.segment->config().job.key);
   attachment.doorbells->listen_as_rank(place.local);
   for (int mapped = 0; mapped < attachment.segment->config().local_ranks;) {
     for (const Fd& file : receive().fds) {

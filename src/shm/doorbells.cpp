@@ -1,9 +1,9 @@
 #include "shm/doorbells.hpp"
 
 #include <poll.h>
+#include <sodium.h>
 #include <sys/socket.h>
 
-#include "base/hash.hpp"
 #include "base/waiting.hpp"
 #include "shm/handover.hpp"
 
@@ -23,8 +23,8 @@ void bind_to(const Fd& socket, std::uint64_t name) {
 
 }  // namespace
 
-Doorbells::Doorbells(NodeStatus& status, std::uint64_t node_name)
-    : status_(status), node_name_(node_name), socket_(make_socket()) {
+Doorbells::Doorbells(NodeStatus& status, std::uint64_t node_name, const JobKey& key)
+    : status_(status), node_name_(node_name), key_(key), socket_(make_socket()) {
   // A ring is charged to its sender until it is read, and all of a node's ranks may have one.
   const int bytes = kMaxRanksPerNode << 10;
   setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &bytes, sizeof bytes);
@@ -45,8 +45,18 @@ void Doorbells::ring(std::uint64_t name) const {
   sendto(socket_.get(), "", 0, 0, reinterpret_cast<const sockaddr*>(&address), sizeof address);
 }
 
+std::uint64_t Doorbells::name_of(int index) const {
+  static_assert(sizeof key_ == crypto_shorthash_KEYBYTES);
+  const std::array<std::uint64_t, 2> place = {node_name_, static_cast<std::uint64_t>(index)};
+  std::uint64_t name = 0;
+  crypto_shorthash(reinterpret_cast<unsigned char*>(&name),
+                   reinterpret_cast<const unsigned char*>(place.data()), sizeof place,
+                   reinterpret_cast<const unsigned char*>(&key_));
+  return name;
+}
+
 std::uint64_t Doorbells::name_of_thread(int thread) const {
-  return hash_of(node_name_, kMaxRanksPerNode + thread);
+  return name_of(kMaxRanksPerNode + thread);
 }
 
 Fd Doorbells::listen_as_thread(int thread) const {
@@ -58,7 +68,7 @@ Fd Doorbells::listen_as_thread(int thread) const {
 void Doorbells::answer(const Fd& socket) { recv(socket.get(), nullptr, 0, 0); }
 
 void Doorbells::listen_as_rank(int local) {
-  name_ = hash_of(node_name_, local);
+  name_ = name_of(local);
   bind_to(socket_, name_);
 }
 

@@ -10,8 +10,9 @@ namespace landfall {
 /// the node can reach without holding a descriptor for it.
 class Doorbells final : public Waker {
  public:
-  /// `node_name` is unique on the machine.
-  Doorbells(NodeStatus& status, std::uint64_t node_name);
+  /// `node_name` is unique on the machine. Every user can see it, so the `key` goes into the
+  /// sockets' names too, or another could take them first.
+  Doorbells(NodeStatus& status, std::uint64_t node_name, const JobKey& key);
 
   void wake_thread(int thread) override;
   void wake_rank(Bell& bell) override;
@@ -27,11 +28,13 @@ class Doorbells final : public Waker {
   void poll(Bell& bell, std::uint32_t seen, int fd, Duration timeout);
 
  private:
+  std::uint64_t name_of(int index) const;
   std::uint64_t name_of_thread(int thread) const;
   void ring(std::uint64_t name) const;
 
   NodeStatus& status_;
   std::uint64_t node_name_;
+  JobKey key_;
   Fd socket_;
   std::uint64_t name_ = 0;
 };
