@@ -72,7 +72,7 @@ void flush_fortran(Losses& losses) {
   const FortranUnits units;
   if (!units.exist()) return;
   std::error_code error;
-  for (fs::directory_iterator each("/proc/self/fd", error);
+  for (fs::directory_iterator each("/proc/thread-self/fd", error);
        !error && each != fs::directory_iterator(); each.increment(error)) {
     const fs::path& link = each->path();
     struct stat mode {};
@@ -94,7 +94,7 @@ void flush_c_streams(Losses& losses) {
     errno = 0;
     if (::__fpending(stream) == 0 || std::fflush(stream) == 0) continue;
     const int error = errno != 0 ? errno : EIO;
-    losses.note_file(error, fmt::format("/proc/self/fd/{}", ::fileno(stream)));
+    losses.note_file(error, fmt::format("/proc/thread-self/fd/{}", ::fileno(stream)));
   }
 }
 

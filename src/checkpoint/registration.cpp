@@ -18,7 +18,7 @@ namespace landfall {
 namespace {
 
 std::uint64_t hash_own_command() {
-  std::ifstream file("/proc/self/cmdline");
+  std::ifstream file("/proc/thread-self/cmdline");
   return hash_text(std::string(std::istreambuf_iterator<char>(file), {}));
 }
 
@@ -26,7 +26,7 @@ std::string describe_surroundings() {
   namespace fs = std::filesystem;
   std::error_code ignored;
   // A pipe has a new name in each attempt, and so has the nameless file of a here-document.
-  const fs::path input = fs::read_symlink("/proc/self/fd/0", ignored);
+  const fs::path input = fs::read_symlink("/proc/thread-self/fd/0", ignored);
   return pack({fs::current_path(ignored), fs::is_regular_file(input, ignored) ? input : ""});
 }
 

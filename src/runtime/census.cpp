@@ -54,7 +54,7 @@ std::string introduce(const Settings& settings, const HeapRequest& heap) {
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   gethostname(name.data(), name.size() - 1);
   struct stat network {};
-  checked(stat("/proc/self/ns/net", &network), "identify the network namespace");
+  checked(stat("/proc/thread-self/ns/net", &network), "identify the network namespace");
 
   const std::uint64_t machine = fingerprint(boot + name.data());
   const std::uint64_t host = hash_of(machine, network.st_ino);

@@ -1,4 +1,5 @@
-// Rank 1's threads all end by pthread_exit. Its job is left by an exit handler, or never.
+// The main thread ends before another joins, and rank 1's last thread ends without `exit`.
+// Its job is left by an exit handler, or never.
 
 #include <pthread.h>
 
@@ -8,11 +9,13 @@
 #include <thread>
 
 int main(int argc, char** /*argv*/) {
-  static std::optional<landfall::Job> left_at_exit;
-  landfall::Job& job = argc > 1 ? left_at_exit.emplace() : *new landfall::Job;
-  std::thread([&job] {
+  std::thread([argc, main = pthread_self()] {
+    pthread_join(main, nullptr);
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    static std::optional<landfall::Job> left_at_exit;
+    landfall::Job& job = argc > 1 ? left_at_exit.emplace() : *new landfall::Job;
     std::this_thread::sleep_for(std::chrono::milliseconds(500));
-    job.world().barrier();
+    job.checkpoint(1, argc);
     if (job.rank() == 1) return;
     try {
       job.leave();
