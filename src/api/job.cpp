@@ -55,6 +55,8 @@ Job::Job(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap)
 
 Job::~Job() {
   if (session_->is_forked()) return;
+  const ScopeExit frees(
+      [&] { Session::Call(*session_, Session::Call::Finishing{}).release_port(); });
   if (std::uncaught_exceptions() > exceptions_at_start_) {
     abort(describe_unwinding("its Job"));
     return;
@@ -97,6 +99,7 @@ void Job::leave() {
     session_->await_engine_exit();
     call.timeline().finish();
   });
+  call.release_port();
 }
 
 void Job::abort(std::string_view reason) noexcept {

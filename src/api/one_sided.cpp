@@ -246,6 +246,7 @@ void Job::watch(const std::function<bool()>& condition, bool is_one_word) {
     call.await_unlocked([&] { result = condition(); });  // It may be slow, and peers need answers.
     return result;
   };
+  call.sleep_lightly();  // Another thread's store rings no bell.
   call.await(holds, [&] { wait.look(); });
 }
 

@@ -162,6 +162,12 @@ void RankDriver::hand_over() {
   if (bell_.has_dozers()) node_.waker.wake_rank(bell_);  // The thread may still sleep on the bell.
 }
 
+void RankDriver::release_port() {
+  // Another thread may still poll the descriptor, so its number must not come free.
+  const Fd unbound(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  dup3(unbound.get(), socket_.fd(), O_CLOEXEC);
+}
+
 void RankDriver::set_timer(Time time) {
   if (time != std::exchange(timer_at_, time)) arm(timer_, time);
 }

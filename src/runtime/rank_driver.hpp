@@ -50,6 +50,9 @@ class RankDriver {
   /// Call at the end of each call. Has the progress thread woken for what is left to do.
   void hand_over();
 
+  /// Once the job is over, for the next one: a buffer may keep this object for longer.
+  void release_port();
+
   /// The progress thread's turn: it works, or sleeps until `until` at most.
   void attend(Time until);
   /// Ends that sleep. Any thread may call.

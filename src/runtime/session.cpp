@@ -101,7 +101,7 @@ Session::Call::Call(Session& session, const char* operation, std::uint64_t step,
 }
 
 void Session::Call::rest(RankDriver::Waiter& waiter, Time now) {
-  if (!session_.waiting_hook_) return waiter.rest(now, now + kLongestSleep);
+  if (!session_.waiting_hook_) return waiter.rest(now, now + longest_sleep_);
   if (now < hook_due_) return waiter.rest(now, hook_due_);
   const std::function<void()> hook = session_.waiting_hook_;
   lock_.unlock();

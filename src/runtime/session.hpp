@@ -43,6 +43,8 @@ class Session {
     Timeline& timeline() const { return session_.timeline_; }
     StepReport& last_step() const { return session_.last_step_; }
 
+    /// For a wait that may end without a bell.
+    void sleep_lightly() { longest_sleep_ = kLookPeriod; }
     void poll() const { session_.driver_.poll(); }
 
     /// Makes progress, and tells whether `done` holds. Throws if it does not and the job is over.
@@ -91,6 +93,7 @@ class Session {
     /// Raises the alarm, and waits until the job is over.
     void abort(std::string_view reason);
     void await_end();
+    void release_port() const { session_.driver_.release_port(); }
     /// Tells the launcher, once, why the job failed, if it has.
     void report() const;
     /// Throws the reason why the job is over.
@@ -118,6 +121,7 @@ class Session {
     std::uint64_t step_;
     std::unique_lock<std::mutex> lock_;
     Time hook_due_ = kNever;
+    Duration longest_sleep_ = kLongestSleep;
   };
 
   /// Collective. The engines run when it returns, but have not yet heard from each other.

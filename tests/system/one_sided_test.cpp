@@ -196,6 +196,20 @@ TEST(Waiting, AFlushDoesNotWaitForTheLaterPutsOfAnotherThread) {
   job.world().barrier();
 }
 
+TEST(Waiting, AConditionIsTriedTenTimesASecondThoughNothingLands) {
+  using Clock = std::chrono::steady_clock;
+  TestJob job;
+  std::vector<Clock::duration> sleeps;
+  Clock::time_point tried = Clock::now();
+  job.wait_until([&] {
+    const Clock::time_point before = std::exchange(tried, Clock::now());
+    if (tried - before > milliseconds(20)) sleeps.push_back(tried - before);
+    return sleeps.size() == 9;
+  });
+  std::ranges::sort(sleeps);
+  EXPECT_LT(sleeps[4], milliseconds(100)) << "the median";
+}
+
 TEST(Waiting, AWaitingCallRunsTheHook) {
   TestJob job;
   auto word = job.allocate<std::uint64_t>(1);

@@ -24,6 +24,31 @@ auto lower_limit(int resource, rlim_t most) {
   return ScopeExit([=] { setrlimit(resource, &before); });
 }
 
+int bound_ports() {
+  int count = 0;
+  for (int descriptor = 0; descriptor < 200; ++descriptor) {
+    sockaddr_in address{};
+    socklen_t size = sizeof address;
+    getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size);
+    if (address.sin_family == AF_INET && address.sin_port != 0) ++count;
+  }
+  return count;
+}
+
+TEST(Startup, AnEndedJobHoldsNoPortThroughItsBuffers) {
+  const int before = bound_ports();
+  std::vector<Allocation> kept;
+  for (const bool fails : {false, true}) {
+    {
+      Job job(bootstrap());
+      kept.push_back(job.allocate_private_bytes(1));
+      EXPECT_EQ(bound_ports(), before + 1);
+      fails ? job.abort("enough") : job.leave();
+    }
+    EXPECT_EQ(bound_ports(), before);
+  }
+}
+
 TEST(Startup, APortInUseIsNamedOnEveryRank) {
   const Fd holder(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
