@@ -14,6 +14,6 @@ request that the launcher cannot serve fails the job, and a lack of descriptors 
 **Cost** Two round trips to the launcher in each checkpoint. A launcher that is paused beyond `--silence` ends
 the attempt at the next checkpoint, where it used to take a full socket.
 
-**Test** `restart.checkpoints.Owners`: `test_a_checkpoint_that_the_launcher_cannot_hold_is_not_confirmed`.
+**Test** `restart.checkpoints.Memory`: `test_a_checkpoint_that_the_launcher_cannot_hold_is_not_confirmed`.
 `test_a_launcher_that_is_paused_alone_is_replaced` expected a checkpoint made during the pause to be restored.
 It now demands that none is confirmed then, and that the one before is restored.

@@ -18,6 +18,10 @@ file as the one that saved, which catches a script that skips the interrupted me
 paths, and members that share a folder would still mix. Nor the environment, which scripts change between
 attempts for harmless reasons.
 
+The first fix followed a Job's end only in the attempt that made its checkpoint. A member that finished in a
+later attempt, without a restore or a checkpoint, still passed it on.
+`test_a_job_that_finishes_without_restoring_does_not_pass_its_checkpoint_on` showed that.
+
 **What is left** A script that skips the very Job that was interrupted, and then runs one with the same
 command lines, folder and input file, shows the launcher just what a script shows that runs the interrupted
 Job again. That one must get the checkpoint.

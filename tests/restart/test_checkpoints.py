@@ -209,6 +209,12 @@ class Owners(LaunchTest):
         self.assertEqual(self.run_script(script),
                          ["restored 7 whole"] * 2 + ["restored nothing"] * 2)
 
+    def test_a_job_that_finishes_without_restoring_does_not_pass_its_checkpoint_on(self):
+        script = (f"set -- {SAVER} restore#2 save=1#0 barrier raise=9@1#0 raise_if_file=first@1#1 "
+                  'barrier; [ -e first ] || { "$@" && touch first || exit; }; "$@"')
+        job = self.launch("--nodes 2 --max-restarts 2", "sh", "-c", script)
+        self.assertEqual(self.succeeds(job).count("step 1: its Job has finished"), 2, job.text)
+
     def test_a_job_does_not_get_its_helpers_checkpoint(self):
         script = f"{SAVER} restore#1 helper=3#0 barrier raise=9@1#0 barrier"
         self.assertEqual(self.run_script(script), ["mismatch"] * 2)
@@ -218,6 +224,10 @@ class Owners(LaunchTest):
         script = f"{SAVER} restore#1 save=7#0 leave raise=9@1#0"
         self.assertEqual(self.run_script(script, env={"OWN_BOOTSTRAP": "1"}),
                          ["restored 7 whole"] * 2)
+
+
+class Memory(LaunchTest):
+    """Limits and amounts, which a sanitizer's own needs would falsify."""
 
     def test_a_checkpoint_that_the_launcher_cannot_hold_is_not_confirmed(self):
         job = self.launch("--ranks-per-node 4 --max-restarts 1", SAVER, "say=joined",
@@ -236,8 +246,6 @@ class Owners(LaunchTest):
         self.assertNotIn("saved", job.text)
         self.assertRegex(job.text, "cannot hold the checkpoint of rank .* ulimit -n")
 
-
-class Memory(LaunchTest):
     def test_a_call_fails_on_all_ranks_wherever_one_runs_out_and_can_be_repeated(self):
         # Each amount lets the rank get a little further.
         amounts = range(1, 1000, 32)

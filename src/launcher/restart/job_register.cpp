@@ -39,7 +39,16 @@ void JobRegister::note_join(std::uint64_t job, std::uint64_t command, const Chec
 void JobRegister::note_leave(std::uint64_t job, const CheckpointId& last, Sequel& sequel) {
   // One rank's word is enough: none has left before all have called for it.
   const auto left = open_.extract(job);
-  if (left.empty() || !is_of_this_attempt(last)) return;
+  if (left.empty()) return;
+  if (!is_of_this_attempt(last)) {
+    // The base's own Job may have run to its end without a restore or a checkpoint.
+    const JobName& name = left.mapped();
+    if (name.command == base_.owner.command &&
+        count_of(name, name.command) == count_of(base_.owner, name.command)) {
+      sequel.merge({.turns = 1, .is_ambiguous = true});
+    }
+    return;
+  }
   if (job == last.job) joined_at_owners_end_ = joined_;
   if (sequel.turns == 0 ? job == last.job : !is_between_jobs(sequel)) ++sequel.turns;
 }
