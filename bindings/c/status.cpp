@@ -1,5 +1,7 @@
 #include "status.hpp"
 
+#include <array>
+#include <cstring>
 #include <new>
 
 namespace {
@@ -9,17 +11,16 @@ using landfall::Code;
 static_assert(static_cast<int>(Code::invalid_argument) == LF_INVALID_ARGUMENT);
 static_assert(static_cast<int>(Code::node_silent) == LF_NODE_SILENT);
 
-thread_local std::string last_message;
+// Not a string, which exit() would destroy before it runs the program's handlers.
+thread_local std::array<char, 4096> last_message;
 thread_local lf_error last_error = {LF_OK, -1, -1, 0, ""};
 
 lf_status record(const lf_error& error) noexcept {
+  const std::size_t length = strnlen(error.message, last_message.size() - 1);
+  std::memmove(last_message.data(), error.message, length);  // It may be the last one.
+  last_message[length] = 0;
   last_error = error;
-  try {
-    last_message = error.message;
-    last_error.message = last_message.c_str();
-  } catch (const std::bad_alloc&) {
-    last_error.message = lf_status_name(error.status);
-  }
+  last_error.message = last_message.data();
   return error.status;
 }
 

@@ -48,7 +48,8 @@ typedef struct lf_error {
 LANDFALL_API const lf_error* lf_last_error(void);
 /** Such as "rank_died". */
 LANDFALL_API const char* lf_status_name(lf_status status);
-/** Records a failure for lf_last_error and returns `status`. For callbacks and bindings. */
+/** Records a failure for lf_last_error and returns `status`. For callbacks and bindings. Keeps up
+ * to 4,095 bytes of `message`. */
 LANDFALL_API lf_status lf_fail(lf_status status, const char* message);
 
 /* ---- The job ---- */

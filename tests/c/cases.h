@@ -27,5 +27,6 @@ void test_misuse(lf_job* job);
 void test_mismatch(lf_job* job);
 void test_abort(lf_job* job);
 void test_bad_bootstrap(lf_job* job);
+void test_error_at_exit(lf_job* job);
 
 #endif

@@ -1,3 +1,4 @@
+#include <stdlib.h>
 #include <string.h>
 
 #include "cases.h"
@@ -78,4 +79,18 @@ void test_bad_bootstrap(lf_job* job) {
   REJECTED(lf_join_with(&(lf_bootstrap){2, 2, refuse, NULL}, &second), "rank");
   FAILS(lf_join_with(&(lf_bootstrap){0, 2, refuse, "no line"}, &second), LF_STARTUP, "no line");
   CHECK(second == NULL);
+}
+
+static const char kLastWords[] = "a message that is too long to be kept inside a string object";
+
+static void read_error_and_fail_again(void) {
+  CHECK(strcmp(lf_last_error()->message, kLastWords) == 0);
+  lf_fail(LF_MISMATCH, lf_last_error()->message + 2);
+  CHECK(strcmp(lf_last_error()->message, kLastWords + 2) == 0);
+}
+
+void test_error_at_exit(lf_job* job) {
+  (void)job;
+  CHECK(atexit(read_error_and_fail_again) == 0);
+  lf_fail(LF_INVALID_ARGUMENT, kLastWords);
 }

@@ -23,6 +23,7 @@ static const struct {
     {"misuse", test_misuse, LF_OK},
     {"mismatch", test_mismatch, LF_OK},
     {"abort", test_abort, LF_RANK_ABORTED},
+    {"error_at_exit", test_error_at_exit, LF_OK},
     {"bad_bootstrap", test_bad_bootstrap, LF_OK},
 };
 
