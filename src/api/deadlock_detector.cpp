@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "runtime/program_threads.hpp"
+#include "base/program_threads.hpp"
 
 namespace landfall {
 namespace {

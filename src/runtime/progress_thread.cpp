@@ -5,9 +5,9 @@
 #include <csignal>
 
 #include "base/clock.hpp"
+#include "base/program_threads.hpp"
 #include "base/waiting.hpp"
 #include "base/watcher_thread.hpp"
-#include "runtime/program_threads.hpp"
 #include "runtime/quiet_thread.hpp"
 #include "shm/kill_switch.hpp"
 

@@ -1,4 +1,4 @@
-#include "runtime/program_threads.hpp"
+#include "base/program_threads.hpp"
 
 #include <dlfcn.h>
 #include <fmt/format.h>
