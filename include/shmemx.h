@@ -9,8 +9,8 @@
 extern "C" {
 #endif
 
-/* shmem_fence for the listed PEs only, with the arguments of shmem_pe_quiet. It does not wait, and
- * it slows no traffic to other PEs. */
+/* shmem_fence for the listed PEs only, with the arguments of shmem_pe_quiet. It waits for no other
+ * PE, and it slows no traffic to other PEs. */
 LANDFALL_API void shmemx_pe_fence(const int* target_pes, size_t npes);
 LANDFALL_API void shmemx_ctx_pe_fence(shmem_ctx_t ctx, const int* target_pes, size_t npes);
 

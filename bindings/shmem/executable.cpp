@@ -7,6 +7,7 @@
 #include <array>
 #include <span>
 #include <string>
+#include <string_view>
 
 namespace landfall::shmem {
 namespace {
@@ -32,6 +33,20 @@ std::vector<Segment> writable_segments(const dl_phdr_info& program) {
   return segments;
 }
 
+bool has_build_id(const Segment& notes, std::size_t alignment) {
+  const auto aligned = [&](std::size_t at) { return (at + alignment - 1) / alignment * alignment; };
+  for (std::size_t at = 0; at + sizeof(ElfW(Nhdr)) <= notes.bytes;) {
+    const auto* note = reinterpret_cast<const ElfW(Nhdr)*>(notes.start + at);
+    if (note->n_type == NT_GNU_BUILD_ID && note->n_namesz == sizeof ELF_NOTE_GNU) return true;
+    at = aligned(aligned(at + sizeof *note + note->n_namesz) + note->n_descsz);
+  }
+  return false;
+}
+
+std::string_view text_of(const Segment& segment) {
+  return {reinterpret_cast<const char*>(segment.start), segment.bytes};
+}
+
 struct Executable {
   Executable() {
     dl_iterate_phdr(
@@ -45,21 +60,27 @@ struct Executable {
   void read(const dl_phdr_info& program) {
     variables = writable_segments(program);
     std::string traits;
+    bool is_named = false;
     for (const auto& header : std::span(program.dlpi_phdr, program.dlpi_phnum)) {
       const Segment segment{reinterpret_cast<std::byte*>(program.dlpi_addr + header.p_vaddr),
                             header.p_memsz};
       if (header.p_type == PT_LOAD && (header.p_flags & PF_W) == 0) constants.push_back(segment);
       if (header.p_type == PT_LOAD) traits += std::to_string(header.p_vaddr + header.p_memsz);
       if (header.p_type == PT_NOTE) {
-        traits.append(reinterpret_cast<const char*>(segment.start), segment.bytes);
+        traits += text_of(segment);
+        is_named = is_named || has_build_id(segment, std::max<std::size_t>(header.p_align, 4));
       }
+    }
+    // Not always, since that reads all the code, in which a debugger may have set breakpoints.
+    for (const Segment& segment : is_named ? std::vector<Segment>() : constants) {
+      traits += std::to_string(std::hash<std::string_view>()(text_of(segment)));
     }
     identity = std::hash<std::string>()(traits);
   }
 
   std::vector<Segment> variables;
   std::vector<Segment> constants;
-  std::uint64_t identity = 0;  ///< From the segments' ends, and the notes, which hold the build id.
+  std::uint64_t identity = 0;  ///< From its build id, or else from its code and constants.
   std::vector<std::uint64_t> identity_by_pe;
 };
 

@@ -10,6 +10,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/float_mode.hpp"
 #include "base/sliced_reduction.hpp"
 #include "statics.hpp"
 #include "teams.hpp"
@@ -117,8 +118,11 @@ void combine_in_slices(const Team& team, const Arrays& arrays, std::size_t eleme
     return std::span(table).subspan(first * row_bytes, count * row_bytes);
   };
   team.run(sliced.collect(source, rows(1, members), tag));
-  for (std::size_t i = 1; i < members; ++i) {
-    combine(rows(i, 1).data(), rows(i + 1, 1).data(), row_bytes / element_bytes);
+  {
+    const DefaultFloatMode mode;
+    for (std::size_t i = 1; i < members; ++i) {
+      combine(rows(i, 1).data(), rows(i + 1, 1).data(), row_bytes / element_bytes);
+    }
   }
   if (outcome == Outcome::total) return team.run(sliced.share(rows(members, 1), dest));
   const std::size_t first = outcome == Outcome::inclusive_prefix ? 1 : 0;

@@ -1,5 +1,6 @@
 #include "runtime.hpp"
 
+#include <pthread.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -14,6 +15,10 @@
 #include <string_view>
 #include <thread>
 #include <utility>
+
+#include "base/watcher_thread.hpp"
+#include "streams.hpp"
+#include "threads.hpp"
 
 namespace landfall::shmem {
 namespace {
@@ -63,14 +68,19 @@ struct Runtime {
 Runtime* runtime = nullptr;
 std::atomic<bool> initialized = false;
 std::atomic<bool> ending = false;
+std::atomic<bool> announced = false;
 int exit_status = 0;
 
 /// Tells the user and the other PEs, unless the PE at fault has. Returns the status to exit with.
 int announce(const char* call, const std::exception& cause) {
   const auto* error = dynamic_cast<const Error*>(&cause);
   if (error != nullptr && error->code() == Code::rank_aborted) {
-    return global_exit_status(*error).value_or(EXIT_FAILURE);
+    if (const auto status = global_exit_status(*error)) return *status;
+    // The library aborts for a PE that causes a deadlock.
+    if (runtime == nullptr || error->rank() != runtime->job.rank() || announced)
+      return EXIT_FAILURE;
   }
+  announced = true;
   const std::string message = fmt::format("{}: {}", call, cause.what());
   const std::string who = runtime != nullptr ? fmt::format("PE {}: ", runtime->job.rank()) : "";
   std::fputs(fmt::format("landfall: {}{}\n", who, message).c_str(), stderr);
@@ -80,17 +90,29 @@ int announce(const char* call, const std::exception& cause) {
 
 /// For when exit handlers are running already, or would pull memory from under the program.
 [[noreturn]] void exit_without_handlers(int status) {
-  fcloseall();  // Unlike fflush, it does not wait for a thread that is reading stdin.
+  flush_and_keep_streams();
   std::quick_exit(status);
 }
 
+/// For the first thread that ends this PE.
+[[noreturn]] void exit_with_handlers_if_safe(int status) {
+  // A pool's threads spin for a while before they sleep.
+  for (int looks = 0; looks < 10; ++looks) {
+    if (other_threads_are_idle()) std::exit(status);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  exit_without_handlers(status);
+}
+
 /// mpirun kills all PEs once one has failed, so shmem_global_exit gives their watchers time.
-void await_flushes(int status) {
+void flush_and_await_others(int status) {
+  flush_streams();
   if (status != 0) std::this_thread::sleep_for(3 * kWatchPeriod);
 }
 
 /// Ends a PE that computes, or polls memory, while the job fails.
 void watch() {
+  pthread_setname_np(pthread_self(), kWatcherThreadName);
   const auto nap = [] {
     std::unique_lock lock(runtime->mutex);
     return !runtime->wakes.wait_for(lock, kWatchPeriod, [] { return !runtime->watching; });
@@ -138,8 +160,8 @@ void exit_everywhere(int status) {
   const bool member = is_member();
   if (ending.exchange(true)) exit_without_handlers(status);
   if (member) runtime->job.abort(fmt::format("{}{}", kGlobalExit, status));
-  if (member) await_flushes(status);
-  std::exit(status);
+  flush_and_await_others(member ? status : 0);
+  exit_with_handlers_if_safe(status);
 }
 
 bool is_initialized() noexcept { return initialized; }
@@ -156,10 +178,9 @@ Job& job() {
 void stop(const char* call, const std::exception& cause) noexcept {
   const bool first = !ending.exchange(true);
   const int status = announce(call, cause);
-  if (const auto* error = dynamic_cast<const Error*>(&cause)) {
-    await_flushes(global_exit_status(*error).value_or(0));
-  }
-  if (first) std::exit(status);
+  const auto* error = dynamic_cast<const Error*>(&cause);
+  flush_and_await_others(error != nullptr ? global_exit_status(*error).value_or(0) : 0);
+  if (first) exit_with_handlers_if_safe(status);
   exit_without_handlers(status);
 }
 

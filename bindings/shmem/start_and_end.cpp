@@ -1,9 +1,7 @@
 // The calls that start and end OpenSHMEM. They bring all other parts up, and nothing calls them.
-#include <pthread.h>
-
 #include <atomic>
-#include <csignal>
 
+#include "blocked_signals.hpp"
 #include "environment.hpp"
 #include "executable.hpp"
 #include "heap.hpp"
@@ -17,29 +15,13 @@ namespace {
 
 std::atomic<int> nested_inits = 0;
 
-/// Keeps the program's signal handlers off the watcher, and away from statics that are moving.
-class BlockedSignals {
- public:
-  BlockedSignals() {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before_);
-  }
-  BlockedSignals(const BlockedSignals&) = delete;
-  BlockedSignals& operator=(const BlockedSignals&) = delete;
-  ~BlockedSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_{};
-};
-
 void start() {
   // Not in shmem_finalize, since programs read their blocks after it.
   forget_teams();
   forget_blocks();
   unshare_statics();
 
-  const OtherThreads threads;  // Not the job's own, which leave the variables alone.
+  OtherThreads threads;
   join({.default_bytes = wanted_heap_bytes(), .sparse_bytes = static_bytes()});
   if (job().rank() == 0) print_requested_information();
   compare_executables(job().world());

@@ -1,7 +1,6 @@
 #include "statics.hpp"
 
 #include <fcntl.h>
-#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -11,16 +10,16 @@
 #include <cstdint>
 #include <cstring>
 #include <system_error>
-#include <vector>
 
 #include "executable.hpp"
+#include "fork.hpp"
 #include "runtime.hpp"
 
 namespace landfall::shmem {
 namespace {
 
-/// Moves as one. Other threads' stores to it wait for that long.
-constexpr std::size_t kPieceBytes = 2 << 20;
+/// Moves as one. Other threads wait for that long.
+constexpr std::size_t kPieceBytes = 16 << 20;
 
 struct Statics {
   Allocation in_heap;  ///< The pages of variable_pages(), one after the other.
@@ -61,62 +60,6 @@ void forget_file() {
   statics().file = {};
 }
 
-/// `from` begins `position` bytes into the variables. Skips their file's holes, which reading
-/// fills.
-void copy_variables(std::byte* to, const Segment& from, std::size_t position) {
-  if (!has_file()) return copy_onto_zeros(to, from);
-  const int file = statics().file.descriptor;
-  const auto first = static_cast<off_t>(statics().file.offset + position);
-  const off_t end = first + static_cast<off_t>(from.bytes);
-  for (off_t data = lseek(file, first, SEEK_DATA); data >= 0 && data < end;) {
-    const off_t hole = std::min(end, lseek(file, data, SEEK_HOLE));
-    copy_onto_zeros(to + (data - first),
-                    {from.start + (data - first), static_cast<std::size_t>(hole - data)});
-    data = lseek(file, hole, SEEK_DATA);
-  }
-}
-
-// A forked child must not share variables with its parent, so it gets a snapshot.
-thread_local std::vector<void*>* snapshots = nullptr;
-
-void take_snapshots() {
-  if (statics().file.descriptor < 0) return;
-  snapshots = new std::vector<void*>;
-  std::size_t position = 0;
-  for (const Segment& segment : variable_pages()) {
-    void* pages =
-        mmap(nullptr, segment.bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (pages != MAP_FAILED) copy_variables(static_cast<std::byte*>(pages), segment, position);
-    snapshots->push_back(pages);
-    position += segment.bytes;
-  }
-}
-
-template <bool InChild>
-void use_snapshots() {
-  if (snapshots == nullptr) return;
-  for (std::size_t i = 0; i < snapshots->size(); ++i) {
-    const Segment& segment = variable_pages()[i];
-    if (!InChild) {
-      munmap((*snapshots)[i], segment.bytes);
-    } else if (mremap((*snapshots)[i], segment.bytes, segment.bytes, MREMAP_MAYMOVE | MREMAP_FIXED,
-                      segment.start) == MAP_FAILED) {
-      std::perror("landfall: no memory for a forked child's static variables");
-      _exit(EXIT_FAILURE);
-    }
-  }
-  if (InChild) {
-    statics().symmetric = false;
-    forget_file();
-  }
-  delete std::exchange(snapshots, nullptr);
-}
-
-/// Registered before the program's handlers, so that the child has its own variables first.
-[[gnu::constructor]] void prepare_for_fork() {
-  pthread_atfork(take_snapshots, use_snapshots<false>, use_snapshots<true>);
-}
-
 /// Not through libc, where ThreadSanitizer would take it for a store to every variable.
 bool map_over(const Segment& pages, const Allocation::File& file, std::size_t position) {
   return syscall(SYS_mmap, pages.start, pages.bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
@@ -128,12 +71,14 @@ bool map_over(const Segment& pages, const Allocation::File& file, std::size_t po
 void move_into_heap(Statics& all, const OtherThreads& threads) {
   all.in_heap = job().allocate_bytes(static_bytes(), 1, page_bytes());
   const Allocation::File file = all.in_heap.file();
+  const std::scoped_lock no_fork(fork_mutex());
   std::size_t position = 0;
   for (const Segment& segment : variable_pages()) {
     for (std::size_t done = 0; done < segment.bytes; done += kPieceBytes) {
       const Segment piece{segment.start + done, std::min(kPieceBytes, segment.bytes - done)};
+      std::byte* const copy = &all.in_heap.bytes()[position];
       const bool moved = threads.hold(piece, [&] {
-        copy_variables(&all.in_heap.bytes()[position], piece, position);
+        copy_variables(copy, piece, position);
         return map_over(piece, file, position);
       });
       if (!moved)
@@ -156,7 +101,27 @@ std::size_t static_bytes() {
   return bytes;
 }
 
-void share_statics(const OtherThreads& threads) {
+bool variables_are_shared() { return statics().file.descriptor >= 0; }
+
+void forget_shared_variables() {
+  statics().symmetric = false;
+  forget_file();
+}
+
+void copy_variables(std::byte* to, const Segment& from, std::size_t position) {
+  if (!has_file()) return copy_onto_zeros(to, from);
+  const int file = statics().file.descriptor;
+  const auto first = static_cast<off_t>(statics().file.offset + position);
+  const off_t end = first + static_cast<off_t>(from.bytes);
+  for (off_t data = lseek(file, first, SEEK_DATA); data >= 0 && data < end;) {
+    const off_t hole = std::min(end, lseek(file, data, SEEK_HOLE));
+    copy_onto_zeros(to + (data - first),
+                    {from.start + (data - first), static_cast<std::size_t>(hole - data)});
+    data = lseek(file, hole, SEEK_DATA);
+  }
+}
+
+void share_statics(OtherThreads& threads) {
   if (job().world().allreduce(threads.can_be_held() ? 1 : 0, Reduction::min) == 0) return;
   move_into_heap(statics(), threads);
   statics().symmetric = true;

@@ -14,9 +14,17 @@ namespace landfall::shmem {
 std::size_t static_bytes();
 
 /// Collective. The variables stay private if some PE's threads cannot be held during the move.
-void share_statics(const OtherThreads& threads);
+void share_statics(OtherThreads& threads);
 /// Lets go of a job that is over. The variables keep their values.
 void unshare_statics();
+
+/// Whether they are mapped from the heap of this job or an earlier one.
+bool variables_are_shared();
+/// For a forked child, once it has its own.
+void forget_shared_variables();
+/// Onto zeros. `from` begins `position` bytes into the variables. Skips their file's holes, which
+/// reading fills.
+void copy_variables(std::byte* to, const Segment& from, std::size_t position);
 
 /// The heap's address for symmetric bytes, or null if they are not symmetric.
 void* find_symmetric(const volatile void* address, std::size_t bytes);

@@ -138,6 +138,11 @@ void forget_teams() {
   registry().shared.reset();
 }
 
+void check_context(const char* call, shmem_ctx_t context) {
+  if (context == SHMEM_CTX_INVALID || context == SHMEM_CTX_DEFAULT) return;
+  guarded(call, [&] { team_of(team_behind(context)); });
+}
+
 Team Members::team() const {
   return std::visit([](const auto& which) { return team_of(which); }, group);
 }
@@ -260,6 +265,9 @@ int shmem_ctx_get_team(shmem_ctx_t ctx, shmem_team_t* team) {
 }
 
 // Sessions are hints to batch, and Landfall never makes one put wait for another.
-void shmem_ctx_session_start(shmem_ctx_t /*ctx*/, long /*options*/,
-                             const shmem_ctx_session_config_t* /*config*/, long /*config_mask*/) {}
-void shmem_ctx_session_stop(shmem_ctx_t /*ctx*/) {}
+void shmem_ctx_session_start(shmem_ctx_t ctx, long /*options*/,
+                             const shmem_ctx_session_config_t* /*config*/, long /*config_mask*/) {
+  check_context(__func__, ctx);
+}
+
+void shmem_ctx_session_stop(shmem_ctx_t ctx) { check_context(__func__, ctx); }

@@ -39,6 +39,9 @@ struct Target {
   int world_rank() const;
 };
 
+/// Stops the program if the context or its team was destroyed.
+void check_context(const char* call, shmem_ctx_t context);
+
 /// Drops the teams and contexts of a job that is over. Their handles stay invalid.
 void forget_teams();
 

@@ -1,16 +1,22 @@
 #include "threads.hpp"
 
 #include <dlfcn.h>
+#include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
+#include <climits>
 #include <csignal>
 #include <fstream>
 #include <string>
 #include <thread>
 #include <utility>
+
+#include "base/program_threads.hpp"
+#include "stopped_threads.hpp"
 
 namespace landfall::shmem {
 namespace {
@@ -44,20 +50,61 @@ void catch_faults() {
 
 bool blocks_faults(const std::filesystem::path& task) {
   std::ifstream status(task / "status");
+  status.imbue(std::locale::classic());
   std::uint64_t blocked = 0;
   for (std::string word; status >> word && word != "SigBlk:";) continue;
   status >> std::hex >> blocked;
   return (blocked >> (SIGSEGV - 1) & 1) != 0;
 }
 
-}  // namespace
-
-OtherThreads::OtherThreads() : tasks_(std::filesystem::directory_iterator("/proc/self/task"), {}) {
-  const auto self = std::filesystem::read_symlink("/proc/thread-self").filename();
-  std::erase_if(tasks_, [&](const auto& task) { return task.filename() == self; });
+std::vector<std::filesystem::path> other_tasks() {
+  std::error_code no_proc;
+  std::vector<std::filesystem::path> tasks(
+      std::filesystem::directory_iterator("/proc/self/task", no_proc), {});
+  const auto self = std::filesystem::read_symlink("/proc/thread-self", no_proc).filename();
+  std::erase_if(tasks, [&](const auto& task) { return task.filename() == self; });
+  return tasks;
 }
 
-bool OtherThreads::can_be_held() const {
+/// The futexes in `pages` on which other threads sleep.
+std::vector<std::uint32_t*> awaited_words(const Segment& pages) {
+  std::vector<std::uint32_t*> words;
+  for (const auto& task : other_tasks()) {
+    std::ifstream call(task / "syscall");
+    call.imbue(std::locale::classic());
+    long number = -1;
+    void* word = nullptr;
+    call >> number >> word;
+    if ((number == SYS_futex || number == SYS_restart_syscall) && pages.holds(word, 1)) {
+      words.push_back(static_cast<std::uint32_t*>(word));
+    }
+  }
+  return words;
+}
+
+bool hold_by_faults(const Segment& pages, const std::function<bool()>& replace) {
+  // The kernel knows a shared futex by its mapping. So its sleepers move aside and are woken later.
+  std::uint32_t aside = 0;
+  for (std::uint32_t* word : awaited_words(pages)) {
+    syscall(SYS_futex, word, FUTEX_REQUEUE, 0, INT_MAX, &aside, 0);
+  }
+  catch_faults();
+  ++phase;
+  mprotect(pages.start, pages.bytes, PROT_READ);
+  const bool replaced = replace();
+  if (!replaced) mprotect(pages.start, pages.bytes, PROT_READ | PROT_WRITE);
+  ++phase;
+  syscall(SYS_futex, &aside, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
+  return replaced;
+}
+
+}  // namespace
+
+OtherThreads::OtherThreads() : tasks_(other_tasks()) {}
+
+bool OtherThreads::can_be_held() {
+  can_be_stopped_ = can_stop_threads();
+  if (can_be_stopped_) return true;
   // ThreadSanitizer has one that blocks every signal, and that leaves the variables alone.
   const int harmless = dlsym(RTLD_DEFAULT, "__tsan_init") != nullptr ? 1 : 0;
   // A thread blocks all signals until it has first run, which on a busy machine takes a while.
@@ -69,14 +116,17 @@ bool OtherThreads::can_be_held() const {
 }
 
 bool OtherThreads::hold(const Segment& pages, const std::function<bool()>& replace) const {
-  if (tasks_.empty()) return replace();
-  catch_faults();
-  ++phase;
-  mprotect(pages.start, pages.bytes, PROT_READ);
-  const bool replaced = replace();
-  if (!replaced) mprotect(pages.start, pages.bytes, PROT_READ | PROT_WRITE);
-  ++phase;
+  if (!can_be_stopped_) return hold_by_faults(pages, replace);
+  bool replaced = false;
+  with_threads_stopped([&] { replaced = replace(); });
   return replaced;
+}
+
+bool other_threads_are_idle() {
+  // The destructor of a condition variable would wait for a thread that sleeps on it.
+  return parked_threads({gettid()}) && std::ranges::all_of(variable_pages(), [](const auto& pages) {
+           return awaited_words(pages).empty();
+         });
 }
 
 }  // namespace landfall::shmem

@@ -9,20 +9,26 @@
 
 namespace landfall::shmem {
 
+/// They are stopped where the process may be traced. Elsewhere, as under a debugger, their stores
+/// wait in a handler of SIGSEGV.
 class OtherThreads {
  public:
-  /// Those that run now.
+  /// Call before joining. The job's own threads need no look.
   OtherThreads();
 
-  /// False if one blocks SIGSEGV, since a store would then end the process.
-  bool can_be_held() const;
+  /// False if they cannot be stopped and one blocks SIGSEGV, since a store would end the process.
+  bool can_be_held();
 
-  /// Runs `replace`, which maps writable pages over `pages`, and returns whether it could. Stores
-  /// to them wait meanwhile.
+  /// Runs `replace`, which maps writable pages over `pages`, and returns whether it could. It must
+  /// take no lock and allocate nothing. Call it after can_be_held().
   bool hold(const Segment& pages, const std::function<bool()>& replace) const;
 
  private:
   std::vector<std::filesystem::path> tasks_;
+  bool can_be_stopped_ = false;
 };
+
+/// Whether exit handlers and destructors would pull nothing from under another thread.
+bool other_threads_are_idle();
 
 }  // namespace landfall::shmem

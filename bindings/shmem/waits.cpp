@@ -7,6 +7,17 @@
 #include "shmem.h"
 #include "statics.hpp"
 
+namespace landfall::detail {
+
+/// The condition reads only words of the heap, so a deadlock in it can be found.
+struct WordWait {
+  static void until(Job& job, const std::function<bool()>& condition) {
+    job.watch(condition, true);
+  }
+};
+
+}  // namespace landfall::detail
+
 namespace landfall::shmem {
 namespace {
 
@@ -27,7 +38,7 @@ template <class Condition>
 bool meet(Mode mode, const Condition& condition) {
   if (condition()) return true;
   if (mode == Mode::wait) {
-    job().wait_until(condition);
+    detail::WordWait::until(job(), condition);
     return true;
   }
   // Programs test in a loop. It must end with the job, and leave the engine a core.

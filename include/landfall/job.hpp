@@ -42,6 +42,8 @@ concept Restorable = Saveable<std::remove_cvref_t<T>> &&
 
 namespace detail {
 
+struct WordWait;
+
 template <class T>
 auto span_of(T& saveable) {
   if constexpr (Elements<T>) {
@@ -247,6 +249,8 @@ class LANDFALL_API Job {
   StepReport last_step() const;
 
  private:
+  friend struct detail::WordWait;
+
   void check_word(const void* word, std::size_t bytes) const;
   void watch(const std::function<bool()>& condition, bool is_one_word);
 

@@ -1,11 +1,12 @@
 find_package(MPI REQUIRED COMPONENTS C)
 
 add_executable(shmem_cases collectives.c endings.c landing.c main.c memory.c one_sided.c
-                           waiting.c)
+                           threads.c waiting.c)
 add_executable(shmem_other_cases main.c memory.c)
 add_executable(shmem_transpose ${PROJECT_SOURCE_DIR}/examples/shmem/transpose.c)
 target_link_libraries(shmem_cases PRIVATE landfall_shmem Threads::Threads m)
-target_compile_definitions(shmem_cases PRIVATE OTHER_EXECUTABLE="$<TARGET_FILE:shmem_other_cases>")
+target_compile_definitions(shmem_cases PRIVATE _GNU_SOURCE
+                           OTHER_EXECUTABLE="$<TARGET_FILE:shmem_other_cases>")
 add_dependencies(shmem_cases shmem_other_cases)
 target_link_libraries(shmem_other_cases PRIVATE landfall_shmem Threads::Threads)
 target_link_libraries(shmem_transpose PRIVATE landfall_shmem)
@@ -35,7 +36,12 @@ foreach(name
     waits_of_every_type empty_and_fair_wait_sets collectives_of_every_type reductions_of_every_type
     empty_collectives every_active_set nested_init no_finalize calls_from_earlier_exit_handlers
     statics_move_under_a_thread_that_stores statics_cost_only_what_is_touched
-    landing_in_statics landing_in_place_in_statics landing_in_blocks in_place_on_one_pe)
+    landing_in_statics landing_in_place_in_statics landing_in_blocks in_place_on_one_pe
+    a_sleeper_on_a_static_wakes untraced_a_sleeper_on_a_static_wakes
+    untraced_statics_move_under_a_thread_that_stores
+    statics_move_under_system_calls_and_blocked_signals a_child_stores_only_to_its_own_statics
+    an_ended_writer_repeats_nothing a_fence_orders_own_puts_before_stores
+    reductions_ignore_the_rounding_mode)
   shmem_case(${name} 0 "^")
 endforeach()
 
@@ -46,6 +52,11 @@ foreach(name
   shmem_case(${name} 0 "^" --network hostile)
 endforeach()
 
+# LeakSanitizer needs ptrace.
+set_tests_properties(shmem.untraced_a_sleeper_on_a_static_wakes
+                     shmem.untraced_statics_move_under_a_thread_that_stores
+                     PROPERTIES LABELS no-sanitizer)
+
 shmem_case(too_large_an_alignment_gives_null 0 "shmem_align gives NULL: .*2 MiB")
 shmem_test(predefined_teams_at_once 0 "^" $<TARGET_FILE:shmem_cases> predefined_teams_at_once)
 
@@ -53,9 +64,17 @@ shmem_case(global_exit_with_success 0 "output of a polling PE")
 shmem_case(global_exit_with_status 7 "output of a polling PE")
 shmem_case(exit_with_status 3 "output of a polling PE")
 shmem_case(killed failure "PE 1: between calls: .*rank 0")
+shmem_case(no_exit_handler_runs_under_a_thread 0 "output of a waiting PE")
+shmem_case(exit_handlers_run_beside_an_idle_pool 0 "an exit handler ran")
+shmem_case(finalize_strands_a_waiter 1 "PE .: shmem_finalize: .*rank 1 waits in wait_until")
+shmem_case(all_wait_for_each_other 1 "PE .: shmem_long_wait_until.*can never end")
 
 shmem_case(statics_beside_a_thread_that_blocks_faults 1 "shmem_long_p: dest is a static .*SIGSEGV")
 shmem_case(a_fault_reaches_the_programs_handler 9 "^")
+shmem_case(untraced_a_fault_reaches_the_programs_handler 9 "^")
+foreach(call quiet pe_quiet fence session_start session_stop)
+  shmem_case(destroyed_context_${call} 1 "shmem_ctx_${call}: the context is invalid or was destroyed")
+endforeach()
 foreach(call put get atomic signal lock)
   shmem_case(foreign_static_${call} 1 "is a static variable, but PE . runs another executable")
 endforeach()
@@ -79,6 +98,30 @@ shmem_case(clear_a_free_lock 1 "shmem_clear_lock: this PE does not hold the lock
 
 shmem_test(example 0 "192 x 192, 0 wrong" ${run} -- $<TARGET_FILE:shmem_transpose>)
 shmem_test(example_without_launcher 0 "32 x 32, 0 wrong" $<TARGET_FILE:shmem_transpose>)
+
+add_executable(shmem_own_malloc own_malloc.c)
+add_executable(shmem_swapped_0 swapped.c)
+add_executable(shmem_swapped_1 swapped.c)
+target_compile_definitions(shmem_swapped_1 PRIVATE SWAPPED)
+foreach(program shmem_own_malloc shmem_swapped_0 shmem_swapped_1)
+  target_link_libraries(${program} PRIVATE landfall_shmem -Wl,--build-id=none)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endforeach()
+shmem_test(own_malloc 0 "^" ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --nodes 4 --
+           $<TARGET_FILE:shmem_own_malloc>)
+set_tests_properties(shmem.own_malloc PROPERTIES LABELS no-sanitizer)
+set(two_nodes ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --nodes 2)
+shmem_test(one_executable_without_build_id 0 "^" ${two_nodes} -- ./shmem_swapped_0)
+shmem_test(two_executables_without_build_id 1 "PE 1 runs another executable"
+           ${two_nodes} -- sh -c "exec ./shmem_swapped_$LANDFALL_RANK")
+
+# The wrapper runs the launcher that lies beside it.
+configure_file(${PROJECT_SOURCE_DIR}/bindings/shmem/tools/oshrun a=b/oshrun COPYONLY)
+file(CREATE_LINK ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall ${CMAKE_CURRENT_BINARY_DIR}/a=b/landfall
+     SYMBOLIC)
+shmem_test(oshrun_passes_any_variable 0 "^2 of 3 rows fast /none 9$"
+           env per_node=9 bash a=b/oshrun -np 2 -x pes=3 -x layout=rows -x options=fast -x PATH=/none
+           /bin/sh -c "echo $LANDFALL_SIZE of $pes $layout $options $PATH $per_node")
 
 add_executable(shmem_after_mpi after_mpi.c)
 target_link_libraries(shmem_after_mpi PRIVATE landfall_shmem MPI::MPI_C)

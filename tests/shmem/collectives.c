@@ -1,5 +1,6 @@
 /* Teams, active sets and collectives, for up to kMaxPes PEs. */
 #include <complex.h>
+#include <fenv.h>
 #include <math.h>
 #include <pthread.h>
 
@@ -200,4 +201,18 @@ CASE(predefined_teams_at_once) {
   EXPECT(pthread_create(&thread, NULL, sync_the_shared_team, NULL) == 0);
   for (int i = 0; i < 2000; i++) shmem_sync(SHMEM_TEAM_WORLD);
   EXPECT(pthread_join(thread, NULL) == 0);
+}
+
+CASE(reductions_ignore_the_rounding_mode) {
+  static double tenth, results[2][3];
+  tenth = 0.1 + me / 7.0;
+  for (int round = 0; round < 2; round++) {
+    const int mode = round == 0 ? FE_TONEAREST : me % 2 == 0 ? FE_UPWARD : FE_DOWNWARD;
+    EXPECT(fesetround(mode) == 0);
+    shmem_sum_reduce(SHMEM_TEAM_WORLD, &results[round][0], &tenth, 1);
+    shmem_prod_reduce(SHMEM_TEAM_WORLD, &results[round][1], &tenth, 1);
+    shmem_sum_inscan(SHMEM_TEAM_WORLD, &results[round][2], &tenth, 1);
+    EXPECT(fegetround() == mode);
+  }
+  for (int i = 0; i < 3; i++) EXPECT(results[0][i] == results[1][i]);
 }

@@ -187,3 +187,27 @@ DISAGREEMENT(broadcast_types, shmem_broadcast(WORLD, to.i, from.i, 1, 0),
 DISAGREEMENT(sum_and_barrier, shmem_sum_reduce(WORLD, to.i, from.i, 1), shmem_barrier_all())
 
 CASE(clear_a_free_lock) { shmem_clear_lock(&word); }
+
+CASE(finalize_strands_a_waiter) {
+  if (me == 1) shmem_wait_until(&word, SHMEM_CMP_NE, 0);
+}
+
+CASE(all_wait_for_each_other) {
+  static long words[2];
+  if (me % 2 == 0) shmem_wait_until(&word, SHMEM_CMP_NE, 0);
+  shmem_wait_until_any(words, 2, NULL, SHMEM_CMP_NE, 0);
+}
+
+#define DESTROYED_CONTEXT_CASE(name, call)   \
+  CASE(destroyed_context_##name) {           \
+    shmem_ctx_t context = SHMEM_CTX_INVALID; \
+    shmem_ctx_create(0, &context);           \
+    shmem_ctx_destroy(context);              \
+    (call);                                  \
+  }
+
+DESTROYED_CONTEXT_CASE(quiet, shmem_ctx_quiet(context))
+DESTROYED_CONTEXT_CASE(pe_quiet, shmem_ctx_pe_quiet(context, NULL, 0))
+DESTROYED_CONTEXT_CASE(fence, shmem_ctx_fence(context))
+DESTROYED_CONTEXT_CASE(session_start, shmem_ctx_session_start(context, 0, NULL, 0))
+DESTROYED_CONTEXT_CASE(session_stop, shmem_ctx_session_stop(context))

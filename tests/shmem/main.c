@@ -6,7 +6,7 @@
 
 int me, pes, left, right;
 
-enum { kMaxCases = 100 };
+enum { kMaxCases = 200 };
 static struct {
   const char* name;
   void (*body)(void);

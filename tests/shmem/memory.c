@@ -1,6 +1,4 @@
 /* The heap, and static variables as symmetric objects. */
-#include <pthread.h>
-#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -150,60 +148,6 @@ CASE(a_forked_child_has_its_own_statics) {
   EXPECT(waitpid(child, &status, 0) == child && status == 0 && big_static[0] == 0);
   shmem_barrier_all();
   EXPECT(shmem_g(&initialized, right) == right);
-}
-
-static void* sleep_for_ever(void* unused) {
-  pause();
-  return unused;
-}
-
-/* Reductions still take statics. A put stops the program. */
-RAW_CASE(statics_beside_a_thread_that_blocks_faults) {
-  sigset_t all;
-  sigfillset(&all);
-  pthread_t thread;
-  EXPECT(pthread_sigmask(SIG_BLOCK, &all, NULL) == 0);
-  EXPECT(pthread_create(&thread, NULL, sleep_for_ever, NULL) == 0);
-  start();
-  shmem_sum_reduce(SHMEM_TEAM_WORLD, &initialized, &initialized, 1);
-  EXPECT(initialized == 42L * pes && !shmem_addr_accessible(&initialized, right));
-  EXPECT(shmem_malloc(kMiB) != NULL);
-  shmem_p(&initialized, 1, right);
-  shmem_finalize();
-}
-
-static int stop_counting;
-static volatile long counted;
-
-static void* count_in_a_static(void* unused) {
-  for (long count = 1; !__atomic_load_n(&stop_counting, __ATOMIC_RELAXED); count++) {
-    EXPECT(++counted == count);
-  }
-  return unused;
-}
-
-RAW_CASE(statics_move_under_a_thread_that_stores) {
-  pthread_t thread;
-  EXPECT(pthread_create(&thread, NULL, count_in_a_static, NULL) == 0);
-  for (long round = 0; round < 3; round++) {
-    start();
-    shmem_p(&initialized, round, right);
-    shmem_finalize();
-    EXPECT(initialized == round);
-  }
-  __atomic_store_n(&stop_counting, 1, __ATOMIC_RELAXED);
-  EXPECT(pthread_join(thread, NULL) == 0);
-}
-
-static void on_fault(int signal) { _exit(signal == SIGSEGV ? 9 : 1); }
-
-RAW_CASE(a_fault_reaches_the_programs_handler) {
-  pthread_t thread;
-  EXPECT(signal(SIGSEGV, on_fault) != SIG_ERR);
-  EXPECT(pthread_create(&thread, NULL, sleep_for_ever, NULL) == 0);
-  start();
-  if (me == 0) *(volatile char*)mmap(NULL, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) = 1;
-  shmem_finalize();
 }
 
 static size_t resident_bytes(char* start, size_t bytes) {

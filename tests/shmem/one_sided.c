@@ -220,3 +220,15 @@ CASE(threads_call_at_once) {
   shmem_barrier_all();
   if (me == 0) EXPECT(tickets == 60L * pes && ticket_sum == tickets * (tickets - 1) / 2);
 }
+
+CASE(a_fence_orders_own_puts_before_stores) {
+  static long own;
+  for (long step = 1; step <= 100; step++) {
+    shmem_p(&own, -step, me);
+    if (step % 2 == 0) shmem_fence();
+    if (step % 2 == 1) shmemx_pe_fence(&me, 1);
+    own = step;
+    shmem_quiet();
+    EXPECT(own == step);
+  }
+}

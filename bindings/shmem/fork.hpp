@@ -1,0 +1,11 @@
+// A forked child must not share the static variables with its parent, so it gets a snapshot.
+#pragma once
+
+#include <mutex>
+
+namespace landfall::shmem {
+
+/// No thread forks while another holds it.
+std::mutex& fork_mutex();
+
+}  // namespace landfall::shmem

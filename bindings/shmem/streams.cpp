@@ -1,0 +1,56 @@
+#include "streams.hpp"
+
+#include <stdio_ext.h>
+
+#include <chrono>
+#include <cstdio>
+#include <thread>
+
+#include "blocked_signals.hpp"
+
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): glibc's names.
+extern "C" {
+// glibc exports its list of streams, but declares it in no header.
+void _IO_list_lock();
+void _IO_list_unlock();
+FILE* _IO_iter_begin();
+FILE* _IO_iter_next(FILE*);
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
+namespace landfall::shmem {
+namespace {
+
+/// For a thread that keeps a stream's lock, or whose reader is behind.
+constexpr auto kPatience = std::chrono::seconds(5);
+
+/// A thread in fgets may keep its lock for ever, and has nothing to flush.
+bool flush_all_that_are_free(bool keep) {
+  bool all = true;
+  for (FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) {
+    if (ftrylockfile(stream) != 0) {
+      all = all && __fwriting(stream) == 0;
+      continue;
+    }
+    if (__fpending(stream) > 0) std::fflush(stream);
+    if (!keep) funlockfile(stream);
+  }
+  return all;
+}
+
+void flush_all(bool keep) {
+  const BlockedSignals blocked;  // A flush that is interrupted drops its buffer.
+  _IO_list_lock();
+  const auto deadline = std::chrono::steady_clock::now() + kPatience;
+  while (!flush_all_that_are_free(keep) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::microseconds(20));
+  }
+  if (!keep) _IO_list_unlock();
+}
+
+}  // namespace
+
+void flush_streams() { flush_all(false); }
+void flush_and_keep_streams() { flush_all(true); }
+
+}  // namespace landfall::shmem

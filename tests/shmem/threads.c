@@ -1,0 +1,214 @@
+/* The program's other threads and its children, while OpenSHMEM starts and while a PE ends. */
+#include <errno.h>
+#include <linux/filter.h>
+#include <linux/futex.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stddef.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "cases.h"
+
+static long word;
+static int done;
+
+static pthread_t start_thread(void* (*body)(void*)) {
+  pthread_t thread;
+  EXPECT(pthread_create(&thread, NULL, body, NULL) == 0);
+  return thread;
+}
+
+static int is_done(void) { return __atomic_load_n(&done, __ATOMIC_RELAXED); }
+
+static void finish(pthread_t thread) {
+  __atomic_store_n(&done, 1, __ATOMIC_RELAXED);
+  syscall(SYS_futex, &done, FUTEX_WAKE, 1, NULL, NULL, 0);
+  EXPECT(pthread_join(thread, NULL) == 0);
+}
+
+static void start_and_put(int rounds) {
+  for (long round = 1; round <= rounds; round++) {
+    start();
+    shmem_p(&word, round, right);
+    shmem_finalize();
+    EXPECT(word == round);
+  }
+}
+
+/* As under a debugger, or in a strict container. */
+static void deny_tracing(void) {
+  struct sock_filter steps[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ptrace, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const struct sock_fprog filter = {sizeof steps / sizeof *steps, steps};
+  EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  EXPECT(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
+}
+
+static void block_all_signals(void) {
+  sigset_t all;
+  sigfillset(&all);
+  EXPECT(pthread_sigmask(SIG_BLOCK, &all, NULL) == 0);
+}
+
+#define ALSO_UNTRACED(name)   \
+  RAW_CASE(untraced_##name) { \
+    deny_tracing();           \
+    name();                   \
+  }
+
+/* With the shared kind of futex, as std::latch does. */
+static void* sleep_on_a_static(void* unused) {
+  while (!is_done()) syscall(SYS_futex, &done, FUTEX_WAIT, 0, NULL, NULL, 0);
+  return unused;
+}
+
+RAW_CASE(a_sleeper_on_a_static_wakes) {
+  const pthread_t thread = start_thread(sleep_on_a_static);
+  usleep(100000);
+  start_and_put(2);
+  alarm(20);
+  finish(thread);
+}
+ALSO_UNTRACED(a_sleeper_on_a_static_wakes)
+
+static volatile long counted;
+
+static void* count_in_a_static(void* unused) {
+  for (long count = 1; !is_done(); count++) EXPECT(++counted == count);
+  return unused;
+}
+
+RAW_CASE(statics_move_under_a_thread_that_stores) {
+  const pthread_t thread = start_thread(count_in_a_static);
+  start_and_put(3);
+  finish(thread);
+}
+ALSO_UNTRACED(statics_move_under_a_thread_that_stores)
+
+static void* read_into_a_static(void* unused) {
+  block_all_signals();
+  for (long count = 1; !is_done(); count++) {
+    static struct timespec now;
+    EXPECT(syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &now) == 0 && ++counted == count);
+  }
+  return unused;
+}
+
+static void* sleep_for_ever(void* unused) {
+  pause();
+  EXPECT(!"an interrupted sleep");
+  return unused;
+}
+
+RAW_CASE(statics_move_under_system_calls_and_blocked_signals) {
+  const pthread_t thread = start_thread(read_into_a_static);
+  start_thread(sleep_for_ever);
+  start_and_put(3);
+  finish(thread);
+}
+
+/* Reductions still take statics. A put stops the program. */
+RAW_CASE(statics_beside_a_thread_that_blocks_faults) {
+  deny_tracing();
+  block_all_signals();
+  start_thread(sleep_for_ever);
+  word = 42;
+  start();
+  shmem_sum_reduce(SHMEM_TEAM_WORLD, &word, &word, 1);
+  EXPECT(word == 42L * pes && !shmem_addr_accessible(&word, right));
+  EXPECT(shmem_malloc(1 << 20) != NULL);
+  shmem_p(&word, 1, right);
+  shmem_finalize();
+}
+
+static void on_fault(int signal) { _exit(signal == SIGSEGV ? 9 : 1); }
+
+RAW_CASE(a_fault_reaches_the_programs_handler) {
+  EXPECT(signal(SIGSEGV, on_fault) != SIG_ERR);
+  start_thread(sleep_for_ever);
+  start();
+  if (fork() == 0) _exit(0);
+  if (me == 0) *(volatile char*)mmap(NULL, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) = 1;
+  shmem_finalize();
+}
+ALSO_UNTRACED(a_fault_reaches_the_programs_handler)
+
+static volatile sig_atomic_t wants_handler, by_handler, by_signal;
+
+static void in_child(void) {
+  if (wants_handler) by_handler = 1;
+}
+
+static void on_signal(int signal) { by_signal = signal; }
+
+/* Before any library's constructor, as if the library were loaded late. */
+static void register_early(void) { pthread_atfork(NULL, NULL, in_child); }
+__attribute__((section(".preinit_array"), used)) static void (*const kEarly)(void) = register_early;
+
+CASE(a_child_stores_only_to_its_own_statics) {
+  wants_handler = 1;
+  EXPECT(signal(SIGUSR1, on_signal) != SIG_ERR);
+  for (int round = 0; round < 5; round++) {
+    const pid_t child = fork();
+    if (child == 0) {
+      usleep(5000);
+      _exit(by_handler ? 0 : 1);
+    }
+    int status = -1;
+    EXPECT(kill(child, SIGUSR1) == 0 && waitpid(child, &status, 0) == child && status == 0);
+    EXPECT(!by_handler && !by_signal);
+  }
+}
+
+/* A slow file that takes the bytes 0, 1, ... 250, 0, 1, ... and one writer at a time. */
+static ssize_t check_order(void* cookie, const char* bytes, size_t count) {
+  static unsigned next;
+  (void)cookie;
+  for (size_t i = 0; i < count; i++) {
+    EXPECT((unsigned char)bytes[i] == __atomic_fetch_add(&next, 1, __ATOMIC_RELAXED) % 251);
+  }
+  usleep(200);
+  return (ssize_t)count;
+}
+
+CASE(an_ended_writer_repeats_nothing) {
+  FILE* file = fopencookie(NULL, "w", (cookie_io_functions_t){.write = check_order});
+  shmem_barrier_all();
+  if (me == 0) shmem_global_exit(0);
+  for (unsigned next = 0;; next++) fputc((int)(next % 251), file);
+}
+
+static void say_so(void) { puts("an exit handler ran"); }
+
+static void* compute(void* unused) {
+  for (;;) usleep(100);
+  return unused;
+}
+
+static void end_while_waiting(void* (*body)(void*), void (*handler)(void)) {
+  start_thread(body);
+  if (me == 1) printf("output of a waiting PE\n");
+  EXPECT(atexit(handler) == 0);
+  shmem_barrier_all();
+  if (me == 0) shmem_global_exit(0);
+  shmem_wait_until(&word, SHMEM_CMP_NE, 0);
+}
+
+CASE(no_exit_handler_runs_under_a_thread) { end_while_waiting(compute, abort); }
+
+static void* sleep_on_the_stack(void* unused) {
+  for (int zero = 0;;) syscall(SYS_futex, &zero, FUTEX_WAIT_PRIVATE, 0, NULL, NULL, 0);
+  return unused;
+}
+
+CASE(exit_handlers_run_beside_an_idle_pool) { end_while_waiting(sleep_on_the_stack, say_so); }
