@@ -14,7 +14,13 @@ module landfall_join_mpi
   external :: pmpi_comm_get_parent, pmpi_query_thread, pmpi_is_thread_main, pmpi_test
   external :: pmpi_grequest_start, pmpi_grequest_complete, pmpi_request_free
 
-  integer, parameter :: thread_funneled = 1, thread_multiple = 3
+  integer, parameter :: thread_serialized = 2, thread_multiple = 3
+
+  interface
+    integer(c_int) function others_are_parked() bind(c, name="lf_other_threads_are_parked")
+      import :: c_int
+    end function
+  end interface
 
 contains
 
@@ -58,14 +64,15 @@ contains
   ! As lf_mpi_progress in landfall/mpi_progress.h, which needs the header of the program's MPI.
   subroutine progress(context) bind(c, name="lf_fortran_mpi_progress")
     type(c_ptr), value :: context
-    logical :: finished, is_main, done
+    logical :: finished, may_call, done
     integer :: level, unfinished, status(32), error
 
     call pmpi_finalized(finished, error)
     if (finished) return
     call pmpi_query_thread(level, error)
-    call pmpi_is_thread_main(is_main, error)
-    if (level == thread_multiple .or. (level <= thread_funneled .and. is_main)) then
+    call pmpi_is_thread_main(may_call, error)
+    if (level == thread_serialized) may_call = others_are_parked() /= 0
+    if (level == thread_multiple .or. may_call) then
       call pmpi_grequest_start(never_called, free_nothing, never_called, &
         transfer(context, 0_c_intptr_t), unfinished, error)
       if (error /= 0) return

@@ -4,6 +4,18 @@
 
 #include <mpi.h>
 
+#include "landfall/export.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+/** Whether the program's other threads have all slept since this thread last asked, in waits that
+ * only another of its threads can end. */
+LANDFALL_API int lf_other_threads_are_parked(void);
+#ifdef __cplusplus
+}
+#endif
+
 static inline int lf_mpi_query_nothing(void* state, MPI_Status* status) {
   (void)state;
   (void)status;
@@ -33,8 +45,9 @@ static inline void lf_mpi_progress(void* context) {
   if (finished) return;
   PMPI_Query_thread(&level);
   PMPI_Is_thread_main(&is_main);
-  /* Under MPI_THREAD_SERIALIZED, any other thread may be in MPI just now. */
-  if (level == MPI_THREAD_MULTIPLE || (level < MPI_THREAD_SERIALIZED && is_main)) {
+  /* Under MPI_THREAD_SERIALIZED, any other thread that runs may be in MPI just now. */
+  if (level == MPI_THREAD_MULTIPLE ||
+      (level == MPI_THREAD_SERIALIZED ? lf_other_threads_are_parked() : is_main)) {
     /* Not a probe: MPICH makes no progress for one on a communicator of one process. */
     if (PMPI_Grequest_start(lf_mpi_query_nothing, lf_mpi_free_nothing, lf_mpi_cancel_nothing,
                             context, &unfinished) != MPI_SUCCESS) {

@@ -84,6 +84,8 @@ function(add_c_tests library)
     add_mpi_test(pending_send.${interface} succeeds "^0 wrong" $<TARGET_FILE:${mpi}_pending_send>
                  ${interface} ${over_tcp})
   endforeach()
+  add_mpi_test(pending_send.serialized succeeds "^0 wrong" $<TARGET_FILE:${mpi}_pending_send>
+               c serialized ${over_tcp})
 
   add_executable(${mpi}_global_destructor global_destructor.cpp)
   target_compile_definitions(${mpi}_global_destructor PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
@@ -168,6 +170,7 @@ if(LANDFALL_FORTRAN AND MPI_Fortran_HAVE_F90_MODULE)
   set(program $<TARGET_FILE:mpi_fortran_pending_send>)
   add_mpi_test(pending_send.fortran succeeds "^0 wrong" ${program} ${over_tcp})
   add_mpi_test(pending_send.fortran_hook succeeds "^0 wrong" ${program} hook ${over_tcp})
+  add_mpi_test(pending_send.fortran_serialized succeeds "^0 wrong" ${program} no hook ${over_tcp})
 endif()
 
 add_mpi_test(bad_setting fails "MPI_Init: .*LANDFALL_NETWORK" ${transpose}

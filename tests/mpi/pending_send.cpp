@@ -1,9 +1,11 @@
 // Rank 0 waits in Landfall for rank 1, which waits for a send that only rank 0's MPI can move.
-// The argument is the interface through which the ranks join: c or cpp.
+// The argument is the interface through which the ranks join: c or cpp. With a second one, MPI has
+// MPI_THREAD_SERIALIZED, and the main thread sleeps while another does the work.
 
 #include <landfall/mpi.h>
 
 #include <algorithm>
+#include <future>
 #include <iostream>
 #include <landfall/mpi.hpp>
 #include <string_view>
@@ -35,11 +37,8 @@ void send_across(Barrier barrier) {
   MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
-}  // namespace
-
-int main(int argc, char** argv) {
-  MPI_Init(&argc, &argv);
-  if (std::string_view(argv[1]) == "c") {
+int join_and_send(std::string_view interface) {
+  if (interface == "c") {
     lf_job* job = nullptr;
     if (lf_join_mpi(MPI_COMM_WORLD, &job) != LF_OK) return 1;
     send_across([&] { lf_barrier(lf_world(job)); });
@@ -48,5 +47,16 @@ int main(int argc, char** argv) {
     landfall::Job job(landfall::join(MPI_COMM_WORLD));
     send_across([&] { job.world().barrier(); });
   }
+  return 0;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const bool takes_turns = argc > 2;
+  int level = 0;
+  MPI_Init_thread(&argc, &argv, takes_turns ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE, &level);
+  const auto thread = takes_turns ? std::launch::async : std::launch::deferred;
+  if (std::async(thread, join_and_send, argv[1]).get() != 0) return 1;
   return MPI_Finalize();
 }

@@ -1,4 +1,4 @@
-! As pending_send.cpp. With an argument, threads take turns in MPI, so the program gives the hook.
+! As pending_send.cpp. With arguments, threads take turns in MPI. With one, the program gives a hook.
 module sending
   use mpi
   implicit none
@@ -25,7 +25,7 @@ program pending_send
   call MPI_Comm_dup(MPI_COMM_WORLD, comm, error)
   call lf_join_mpi(comm, job)
   call MPI_Comm_free(comm, error)
-  if (takes_turns) call lf_while_waiting(job, test_request)
+  if (command_argument_count() == 1) call lf_while_waiting(job, test_request)
   halo = lf_rank(job)
   if (lf_rank(job) == 0) then
     call MPI_Isend(halo, size(halo), MPI_INTEGER, 1, 0, MPI_COMM_WORLD, request, error)
