@@ -24,14 +24,16 @@ void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, bo
   }
   const Member member{shared->series.team.rank(), shared->series.team.size()};
   Call call = read(member);
+  call.small_calls_before = shared->small_calls;
   sample.counts = member.rank == 0;
   if (runtime.options.report) sample.sent_bytes = bytes_sent(call, member.size);
 
   if (runtime.options.leaves(call.operation)) {
     sample.outcome = Outcome::chosen;
-  } else if (runtime.options.finds_too_small(call)) {
+  } else if (runtime.size_rule.leaves(call, *shared)) {
     sample.outcome = Outcome::too_small;
   } else if (function.form == Form::blocking) {
+    const std::shared_ptr<void> watched = runtime.size_rule.watch(call, *shared);
     Transfer(runtime.job, runtime.scratch, runtime.packer, std::move(call))
         .run(shared->series, runtime.progress);
     runtime.record(sample);

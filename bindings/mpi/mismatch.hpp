@@ -10,6 +10,9 @@
 
 namespace landfall::mpi {
 
+inline constexpr const char* kPartedWays =
+    "LANDFALL_MPI_MIN_BLOCK lies between the members' receive sizes, so only some left a call to MPI";
+
 /// A rank's position on moving the blocks in Rounds.
 struct RoundsVote {
   bool is_able = false;  ///< Its thread may call MPI.
@@ -32,7 +35,8 @@ class Negotiation {
   /// What all members run next, once the last step has ended. Null if result() is known.
   std::optional<Exchange> next_step();
   /// Throws the same Disagreement on every member if they are in different calls, name different
-  /// roots, or send more than a receiver has room for.
+  /// roots, or send more than a receiver has room for. Throws another Failure if these are
+  /// different calls because some left one to MPI, from which the job cannot recover.
   Agreement result() const;
 
  private:
@@ -44,6 +48,7 @@ class Negotiation {
     std::uint64_t sent = 0;
     std::uint64_t room = 0;
     RoundsVote rounds = {};
+    std::uint64_t small_calls_before = 0;
   };
 
   Statement own_statement() const;

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <string>
 
+#include "failure.hpp"
 #include "interpose.hpp"
 #include "landfall/error.hpp"
 #include "settings/units.hpp"
@@ -50,14 +51,6 @@ Options Options::from_environment(MPI_Comm world) {
   });
   check(LANDFALL_OWN(MPI_Bcast)(&options, sizeof options, MPI_BYTE, 0, world));
   return options;
-}
-
-// Members must choose alike without a message, and a sender may leave room unused. So the room
-// decides, and only in calls where every member has room for every block.
-bool Options::finds_too_small(const Call& call) const {
-  if (least_block_bytes == 0) return false;
-  if (call.operation != Operation::alltoall && call.operation != Operation::allgather) return false;
-  return call.room_for(0) < least_block_bytes;
 }
 
 }  // namespace landfall::mpi

@@ -5,7 +5,7 @@
 #include <array>
 #include <cstdint>
 
-#include "call.hpp"
+#include "operation.hpp"
 
 namespace landfall::mpi {
 
@@ -15,7 +15,6 @@ struct Options {
   static Options from_environment(MPI_Comm world);
 
   bool leaves(Operation operation) const { return left.at(static_cast<std::size_t>(operation)); }
-  bool finds_too_small(const Call& call) const;
 
   bool report = false;
   // Both are off by default, since a call that MPI runs has no deadline for a silent rank. Turn

@@ -26,6 +26,7 @@ Request::Request(Runtime& runtime, std::shared_ptr<Communicator> communicator, C
                  const Sample& sample, bool persistent)
     : runtime_(runtime),
       communicator_(std::move(communicator)),
+      watched_(runtime.size_rule.watch(call, *communicator_)),
       transfer_(runtime.job, runtime.scratch, runtime.packer, with_own_types(std::move(call))),
       sample_(sample),
       is_persistent_(persistent) {}
@@ -51,6 +52,7 @@ bool Request::test() {
   if (ended_) return true;
   if (!transfer_.test()) return false;
   ended_ = true;
+  watched_.reset();
   code_ = MPI_SUCCESS;
   try {
     transfer_.finish();

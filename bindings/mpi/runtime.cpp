@@ -13,8 +13,8 @@
 namespace landfall::mpi {
 namespace {
 
-/// Collectives use private memory only, but a job must have some symmetric heap.
-constexpr std::size_t kUnusedHeapBytes = 4096;
+/// Collectives use private memory only. This is enough for the SizeRule.
+constexpr std::size_t kHeapBytes = 4096;
 
 // Never deleted: exit() without MPI_Finalize does not wait for other ranks.
 std::atomic<Runtime*> instance = nullptr;
@@ -43,7 +43,7 @@ MPI_Comm duplicate_world() {
 Runtime::Runtime(MPI_Comm own_world)
     : options(Options::from_environment(own_world)),
       own_self(own_world),
-      job(join(own_world), kUnusedHeapBytes),
+      job(join(own_world), kHeapBytes),
       packer(own_world),
       progress(own_world, job.world()),
       own_world_(own_world) {
@@ -60,6 +60,7 @@ void Runtime::stop() {
   if (!running.exchange(false)) return;
   Runtime& runtime = *instance;
   runtime.requests.stop_watching();
+  runtime.size_rule.stop_watching();
   if (job_failure_raised()) return;
   // Leaving comes first, since it fails the calls of ranks that still expect this one.
   runtime.job.leave();

@@ -9,6 +9,7 @@
 #include "report.hpp"
 #include "requests.hpp"
 #include "scratch.hpp"
+#include "size_rule.hpp"
 #include "teams.hpp"
 
 namespace landfall::mpi {
@@ -34,6 +35,7 @@ class Runtime {
   Job job;
   Teams teams{job, own_self};
   Scratch scratch{job};
+  SizeRule size_rule{job, options.least_block_bytes};
   Packer packer;
   Progress progress;
   Requests requests{own_self};

@@ -99,6 +99,10 @@ Communicator::~Communicator() {
   if (has_stand_in_) LANDFALL_OWN(MPI_Comm_free)(&handle);
 }
 
+std::uint64_t Communicator::name_of_next_call() const {
+  return hash_of(name_, series.calls(), series.persistent_calls(), small_calls);
+}
+
 void Communicator::stand_in(OwnSelf& self, MPI_Errhandler handler) {
   if (has_stand_in_) return;
   handle_ = self.make_with(handler);
@@ -114,7 +118,7 @@ Teams::Teams(Job& job, OwnSelf& own_self)
   check(PMPI_Comm_create_keyval(copy_attribute, delete_attribute, &key_, this));
   attach(MPI_COMM_WORLD, world_);
   attach(MPI_COMM_SELF, self_);
-  world_->shared = std::make_shared<Communicator>(MPI_COMM_WORLD, false, job.world());
+  world_->shared = std::make_shared<Communicator>(MPI_COMM_WORLD, world_->name, false, job.world());
 }
 
 int Teams::delete_attribute(MPI_Comm communicator, int /*key*/, void* attribute, void* teams) {
@@ -133,7 +137,7 @@ std::shared_ptr<Communicator> Teams::of(MPI_Comm communicator) {
   Entry& entry = **found;
   if (!entry.shared) {
     entry.shared =
-        std::make_shared<Communicator>(communicator, entry.kind == Kind::of_session, job_.world(),
+        std::make_shared<Communicator>(communicator, entry.name, entry.kind == Kind::of_session, job_.world(),
                                        world_ranks_of(communicator), entry.name);
   }
   return entry.shared;

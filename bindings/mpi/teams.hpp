@@ -28,6 +28,7 @@ struct Series {
   /// The same for the next persistent request. Nothing may fail once it is made: the name of a team
   /// that has been dropped cannot be used again.
   Series make_persistent();
+  std::uint64_t persistent_calls() const { return persistent_calls_; }
 
   /// As Team::poll_until.
   void poll_until(const char* name, const std::function<bool()>& done) const {
@@ -47,8 +48,8 @@ class Communicator {
  public:
   /// The arguments from `team` on are those of a Series.
   template <class... Arguments>
-  Communicator(MPI_Comm handle, bool of_session, const Arguments&... team)
-      : series(team...), is_of_session(of_session), handle_(handle) {}
+  Communicator(MPI_Comm handle, std::uint64_t name, bool of_session, const Arguments&... team)
+      : series(team...), is_of_session(of_session), handle_(handle), name_(name) {}
   Communicator(const Communicator&) = delete;
   Communicator& operator=(const Communicator&) = delete;
   ~Communicator();
@@ -58,11 +59,16 @@ class Communicator {
   /// The program's communicator is being freed.
   void stand_in(OwnSelf& self, MPI_Errhandler handler);
 
+  /// The same on members that have made the same calls, and carried the same of them.
+  std::uint64_t name_of_next_call() const;
+
   Series series;
+  std::uint64_t small_calls = 0;  ///< That the SizeRule has left to MPI.
   const bool is_of_session;  ///< Its requests may outlive MPI_Finalize, and so the job.
 
  private:
   std::atomic<MPI_Comm> handle_;
+  std::uint64_t name_;
   bool has_stand_in_ = false;
 };
 

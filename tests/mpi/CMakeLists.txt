@@ -59,6 +59,12 @@ function(add_c_tests library)
                FILTER LeftToMpi.ByTheSettings ENVIRONMENT ${settings})
   add_mpi_test(LeftToMpi.ByAllMembersOrNone succeeds "carried 4 of 4"
                FILTER LeftToMpi.ByAllMembersOrNone ENVIRONMENT ${settings})
+  add_mpi_test(LeftToMpi.ByNoneWhileOneIsLate succeeds "carried 1 of 3"
+               FILTER LeftToMpi.ByNoneWhileOneIsLate ENVIRONMENT ${settings})
+  foreach(test LeftToMpi.BySomeMembersEndsTheJob LeftToMpi.BySomeMembersMeetsNoLaterCall)
+    add_mpi_test(${test} fails "^landfall: MPI_.*LANDFALL_MPI_MIN_BLOCK lies between"
+                 FILTER ${test} ENVIRONMENT ${settings})
+  endforeach()
   add_mpi_test(Report succeeds "MPI_Barrier +1 +- +[0-9.]+ +left to MPI" FILTER Errors.BadArg*)
 
   foreach(test Unmatched.OnTheWorld Unmatched.OnACommunicatorsFirstCall

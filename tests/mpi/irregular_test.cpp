@@ -5,6 +5,8 @@
 
 #include <array>
 #include <numeric>
+#include <chrono>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -157,6 +159,40 @@ TEST(LeftToMpi, ByAllMembersOrNone) {
   EXPECT_EQ(source_of(MPI_Gather, size - 1, 0), rank == 0 ? size - 1 : -1);
   EXPECT_EQ(source_of(MPI_Allgather, size - 1), size - 1);
   EXPECT_EQ(source_of(MPI_Alltoall, size - 1), size - 1);
+}
+
+// The same settings. Only rank 2 has room beyond the least size.
+TEST(LeftToMpi, BySomeMembersEndsTheJob) {
+  const char mine = 0;
+  std::vector<char> receive(size_of(MPI_COMM_WORLD) * 2048);
+  MPI_Allgather(&mine, 1, MPI_CHAR, receive.data(), rank_in(MPI_COMM_WORLD) == 2 ? 2048 : 1,
+                MPI_CHAR, MPI_COMM_WORLD);
+}
+
+TEST(LeftToMpi, BySomeMembersMeetsNoLaterCall) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  const std::vector<char> send(2048);
+  std::vector<char> first(size_of(MPI_COMM_WORLD) * 2048);
+  std::vector<char> second = first;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Iallgather(send.data(), 1, MPI_CHAR, first.data(), rank == 2 ? 2048 : 1, MPI_CHAR,
+                 MPI_COMM_WORLD, &request);
+  if (rank == 2) {
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+  } else {
+    MPI_Allgather(send.data(), 2048, MPI_CHAR, second.data(), 2048, MPI_CHAR, MPI_COMM_WORLD);
+  }
+  MPI_Abort(MPI_COMM_WORLD, 2);  // The two calls have met, and succeeded.
+}
+
+// Calls that all have left are not taken for this one, however long it waits.
+TEST(LeftToMpi, ByNoneWhileOneIsLate) {
+  const char mine = 0;
+  std::vector<char> receive(size_of(MPI_COMM_WORLD) * 2048);
+  for (const int room : {1, 2048, 1}) {
+    if (room > 1 && rank_in(MPI_COMM_WORLD) == 0) std::this_thread::sleep_for(std::chrono::milliseconds(1200));
+    MPI_Allgather(&mine, 1, MPI_CHAR, receive.data(), room, MPI_CHAR, MPI_COMM_WORLD);
+  }
 }
 
 }  // namespace
