@@ -95,7 +95,8 @@ test_exports() {
   [[ $(ldd "$library") != *libmpi* ]] || fail "the library depends on MPI"
   nm --dynamic --defined-only --demangle --just-symbols "$library" >exported
 
-  grep '^LANDFALL_API' "$checkout/include/landfall/landfall.h" | grep -oP 'lf_\w+(?=\()' >declared
+  grep -h '^LANDFALL_API' "$checkout"/include/landfall/{landfall,mpi_progress}.h |
+    grep -oP 'lf_\w+(?=\()' >declared
   diff <(sort declared) <(grep '^lf_' exported | sort) || fail "C exports differ from the header"
 
   grep -v '^lf_' exported | sed -E 's/^(typeinfo|typeinfo name|vtable) for //' >cpp
