@@ -48,8 +48,10 @@ int duplicate(MPI_Comm parent, Arguments... arguments) {
 
 template <Name name, class... Arguments>
 int start_duplicate(MPI_Comm parent, Arguments... arguments) {
-  if (Runtime* runtime = Runtime::current()) runtime->progress.note_begun();
-  return duplicate<name>(parent, arguments...);
+  const int status = duplicate<name>(parent, arguments...);
+  if (Runtime* runtime = Runtime::current(); runtime != nullptr && status == MPI_SUCCESS)
+    runtime->progress.note_begun(*std::get<sizeof...(Arguments) - 1>(std::tuple(arguments...)));
+  return status;
 }
 
 template <Name name>

@@ -61,7 +61,8 @@ int dispatch(Function function, MPI_Comm communicator, MPI_Request* request,
   if (status != MPI_SUCCESS || sample.outcome == Outcome::carried) return status;
 
   status = leave_to_mpi();
-  if (function.form == Form::non_blocking) runtime->progress.note_begun();
+  if (function.form == Form::non_blocking && status == MPI_SUCCESS)
+    runtime->progress.note_begun(*request);
   runtime->record(sample);
   return status;
 }

@@ -22,7 +22,8 @@ bool is_first_of(Register handle) {
 }
 
 struct Role {
-  bool begins_work = false;
+  bool begins_work = false;  ///< Its last parameter receives a request.
+  bool opens_window = false;
   bool is_reported = true;
   bool is_collective = false;
 };
@@ -31,12 +32,19 @@ template <Name name, Role role, class... Words>
 int observe(Words... words) {
   Runtime* runtime = Runtime::current();
   if (runtime == nullptr) return call_mpi<name>(words...);
-  if (role.begins_work) runtime->progress.note_begun();
-  if (!role.is_reported || !runtime->options.report) return call_mpi<name>(words...);
+  const auto run = [&] {
+    const int status = call_mpi<name>(words...);
+    if (status != MPI_SUCCESS) return status;
+    if (role.begins_work)
+      runtime->progress.note_begun(*reinterpret_cast<MPI_Request*>(std::array{words...}.back()));
+    if (role.opens_window) runtime->progress.note_windows(1);
+    return status;
+  };
+  if (!role.is_reported || !runtime->options.report) return run();
 
   constexpr std::size_t kIndex = index_of(name.text);
   Sample sample{kIndex, role.is_collective ? Outcome::never_carried : Outcome::point_to_point};
-  const int status = call_mpi<name>(words...);
+  const int status = run();
   if (role.is_collective && status == MPI_SUCCESS) {
     sample.counts = is_first_of(std::array{words...}.rbegin()[role.begins_work ? 1 : 0]);
   }
@@ -51,8 +59,10 @@ Replacement observer(std::index_sequence<indices...> /*parameters*/) {
 
 template <Name name>
 int free_window(MPI_Win* window) {
-  if (Runtime* runtime = Runtime::current()) runtime->progress.note_ended(1);
-  return call_mpi<name>(window);
+  const int status = call_mpi<name>(window);
+  if (Runtime* runtime = Runtime::current(); runtime != nullptr && status == MPI_SUCCESS)
+    runtime->progress.note_windows(-1);
+  return status;
 }
 
 // An MPI that declares all these functions vouches for their numbers of parameters.
@@ -83,6 +93,7 @@ std::vector<Replacement> observed_calls() {
   LANDFALL_OBSERVE_ALL(LANDFALL_MPI_SENDS, .begins_work = false)
   LANDFALL_OBSERVE_ALL(LANDFALL_MPI_STARTED_SENDS, .begins_work = true)
   LANDFALL_OBSERVE_ALL(LANDFALL_MPI_OTHER_STARTS, .begins_work = true, .is_reported = false)
+  LANDFALL_OBSERVE_ALL(LANDFALL_MPI_WINDOW_MAKERS, .opens_window = true, .is_reported = false)
   return calls;
 }
 

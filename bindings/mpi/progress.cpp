@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 
-#include <algorithm>
 #include <csignal>
 
 #include "base/scope_exit.hpp"
@@ -17,12 +16,20 @@ thread_local bool is_background = false;
 
 }  // namespace
 
-void Progress::note_ended(int count) {
-  int seen = pending_.load(std::memory_order_relaxed);
-  while (
-      seen > 0 && count > 0 &&
-      !pending_.compare_exchange_weak(seen, std::max(seen - count, 0), std::memory_order_relaxed)) {
-  }
+void Progress::note_begun(MPI_Request request) noexcept try {
+  if (request == MPI_REQUEST_NULL) return;
+  const std::scoped_lock lock(mutex_);
+  requests_.insert(request);
+  request_count_ = requests_.size();
+} catch (const std::bad_alloc&) {
+  // It then moves at the slower pace.
+}
+
+void Progress::note_ended(std::span<const MPI_Request> requests) {
+  if (requests.empty()) return;
+  const std::scoped_lock lock(mutex_);
+  for (MPI_Request request : requests) requests_.erase(request);
+  request_count_ = requests_.size();
 }
 
 void Progress::probe() {

@@ -5,7 +5,10 @@
 #include <atomic>
 #include <functional>
 #include <future>
+#include <mutex>
+#include <span>
 #include <thread>
+#include <unordered_set>
 
 #include "teams.hpp"
 
@@ -17,11 +20,14 @@ class Progress {
   /// `idle` is a communicator on which no message waits.
   Progress(MPI_Comm idle, Team world) : idle_(idle), world_(std::move(world)) {}
 
-  /// Counts the program's requests and windows that MPI serves. A wrong count only costs time.
-  void note_begun(int count = 1) { pending_.fetch_add(count, std::memory_order_relaxed); }
-  void note_ended(int count);
+  // The program's requests and windows that MPI serves. A mistake here only costs time. Requests go
+  // by their handles, since a program also completes inactive ones, and some whose start is unseen.
+  void note_begun(MPI_Request request) noexcept;
+  void note_ended(std::span<const MPI_Request> requests);
+  void note_windows(int more) { windows_ += more; }
+  bool has_requests() const { return request_count_.load(std::memory_order_relaxed) > 0; }
   /// If so, a rank polls both libraries instead of sleeping in Landfall.
-  bool mpi_is_busy() const { return pending_.load(std::memory_order_relaxed) > 0; }
+  bool mpi_is_busy() const { return has_requests() || windows_ > 0; }
 
   /// Runs MPI's progress engine once, unless this is a background thread.
   void probe();
@@ -55,7 +61,10 @@ class Progress {
  private:
   MPI_Comm idle_;
   Series world_;
-  std::atomic<int> pending_ = 0;
+  std::mutex mutex_;
+  std::unordered_set<MPI_Request> requests_;
+  std::atomic<std::size_t> request_count_ = 0;
+  std::atomic<int> windows_ = 0;
   std::atomic<unsigned> ticks_ = 0;
 };
 

@@ -28,7 +28,9 @@ class Batch {
   Batch(int count, MPI_Request* handles, bool peek = false, Until until = Until::last)
       : handles_(handles), peek_(peek) {
     if (runtime_ == nullptr || handles == nullptr) return;
+    const bool notes = !peek && progress().has_requests();
     for (int index = 0; index < count && !ended_; ++index) {
+      if (notes) given_.push_back(handles[index]);
       if (handles[index] == MPI_REQUEST_NULL) continue;
       Request* request = runtime_->requests.find(handles[index]);
       if (request == nullptr) ++foreign_;
@@ -61,11 +63,16 @@ class Batch {
     });
   }
 
-  /// MPI has completed that many of its own requests, or all of them.
-  void note_completed(int count) const {
-    if (runtime_ != nullptr && !peek_) progress().note_ended(count);
+  /// MPI has completed its own requests at those places, or all of them.
+  void note_completed(int index) const {
+    if (!given_.empty()) progress().note_ended(std::span(given_).subspan(index, 1));
   }
-  void note_all_completed() const { note_completed(foreign_); }
+  void note_completed(int count, const int* indices) const {
+    for (int i = 0; count != MPI_UNDEFINED && i < count; ++i) note_completed(indices[i]);
+  }
+  void note_all_completed() const {
+    if (!given_.empty()) progress().note_ended(given_);
+  }
 
   /// Hands an ended request back to the program. The status keeps its error field.
   void complete(const Carried& carried, MPI_Status* status) {
@@ -96,6 +103,7 @@ class Batch {
   Runtime* runtime_ = Runtime::latest();
   MPI_Request* handles_;
   bool peek_;
+  std::vector<MPI_Request> given_;  ///< Before MPI changes them, if Progress has any to forget.
   int foreign_ = 0;
   bool mpi_is_idle_ = false;
   std::vector<Carried> active_;
@@ -193,13 +201,12 @@ class MixedArray {
 
   bool test(int index) {
     MPI_Request& handle = handles_[index];
-    const bool is_null = handle == MPI_REQUEST_NULL;
     MPI_Status* status = nth(statuses_, index);
     int done = 0;
     const int code = batch_.peeks() ? LANDFALL_OWN(MPI_Request_get_status)(handle, &done, status)
                                     : LANDFALL_OWN(MPI_Test)(&handle, &done, status);
     if (code != MPI_SUCCESS) failure_ = {index, code};
-    if (done != 0 && !is_null) batch_.note_completed(1);
+    if (done != 0 || failure_) batch_.note_completed(index);
     return done != 0 || failure_;
   }
 
@@ -219,7 +226,7 @@ int with_unfinished(MPI_Request& handle, Call call) {
   const auto cancel = [](void* /*state*/, int /*complete*/) { return MPI_SUCCESS; };
   MPI_Request unfinished = MPI_REQUEST_NULL;
   if (const int status =
-          LANDFALL_OWN(MPI_Grequest_start)(query, free, cancel, nullptr, &unfinished))
+          PMPI_Grequest_start(query, free, cancel, nullptr, &unfinished))
     return status;
   const ScopeExit restores([&, own = std::exchange(handle, unfinished)] {
     handle = own;
@@ -273,7 +280,7 @@ int test_any_of(Batch& batch, int count, MPI_Request* handles, int* index, int* 
   const int result = call_mpi<name>(count, handles, index, done, status);
   if (result != MPI_SUCCESS) return result;
   if (*index != MPI_UNDEFINED) {
-    batch.note_completed(1);
+    batch.note_completed(*index);
   } else if (!batch.active().empty()) {
     if (*done != 0) batch.note_mpi_is_idle();
     *done = 0;
@@ -293,7 +300,7 @@ int test_some_of(Batch& batch, int count, MPI_Request* handles, int* done, int* 
                  MPI_Status* statuses) {
   const int status = call_mpi<name>(count, handles, done, indices, statuses);
   if (status != MPI_SUCCESS) return status;
-  if (*done != MPI_UNDEFINED) batch.note_completed(*done);
+  batch.note_completed(*done, indices);
   if (batch.active().empty()) return status;
   if (*done == MPI_UNDEFINED) {
     batch.note_mpi_is_idle();
@@ -373,7 +380,7 @@ int wait_any(int count, MPI_Request* handles, int* index, MPI_Status* status) {
     Batch batch(count, handles, false, Batch::Until::first_ended);
     if (batch.active().empty()) {
       const int result = call_mpi<name>(count, handles, index, status);
-      if (result == MPI_SUCCESS && *index != MPI_UNDEFINED) batch.note_completed(1);
+      if (result == MPI_SUCCESS && *index != MPI_UNDEFINED) batch.note_completed(*index);
       return result;
     }
     int done = 0;
@@ -389,7 +396,7 @@ int wait_some(int count, MPI_Request* handles, int* done, int* indices, MPI_Stat
   int result = MPI_SUCCESS;
   if (batch.active().empty()) {
     result = call_mpi<name>(count, handles, done, indices, statuses);
-    if (result == MPI_SUCCESS && *done != MPI_UNDEFINED) batch.note_completed(*done);
+    if (result == MPI_SUCCESS) batch.note_completed(*done, indices);
     return result;
   }
   for (;; batch.pause()) {
@@ -426,8 +433,10 @@ int start_carried(const char* call, Request& request, bool has_begun) {
 template <Name name>
 int start(MPI_Request* handle) {
   if (Request* request = carried_by(handle)) return start_carried(name.text, *request, false);
-  if (Runtime* runtime = Runtime::current()) runtime->progress.note_begun();
-  return call_mpi<name>(handle);
+  const int status = call_mpi<name>(handle);
+  if (Runtime* runtime = Runtime::current(); runtime != nullptr && status == MPI_SUCCESS)
+    runtime->progress.note_begun(*handle);
+  return status;
 }
 
 template <Name name>
@@ -478,7 +487,7 @@ int cancel(MPI_Request* handle) {
                             : call_mpi<name>(handle);
 }
 
-/// A call that completes requests needs memory only beside carried ones, which have begun.
+/// The requests have begun, so a lack of memory here must reach the other members.
 template <Name name, auto complete, class... Arguments>
 int guarded(Arguments... arguments) try {
   return complete(arguments...);
@@ -511,7 +520,7 @@ std::vector<Replacement> request_calls() {
           LANDFALL_COMPLETE(MPI_Request_get_status_all, test_all),
           LANDFALL_COMPLETE(MPI_Request_get_status_any, test_any),
           LANDFALL_COMPLETE(MPI_Request_get_status_some, test_some),
-          LANDFALL_REPLACE(MPI_Request_free, free),
+          LANDFALL_COMPLETE(MPI_Request_free, free),
           LANDFALL_REPLACE(MPI_Cancel, cancel)};
 }
 

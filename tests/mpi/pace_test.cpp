@@ -21,12 +21,13 @@ long times_slept() {
 }
 
 // The other ranks stay away until rank 0 has probed often enough to tell.
-TEST(Progress, ARankWithAPendingRequestDoesNotSleepBetweenProbes) {
+void expect_no_sleep_between_probes(const std::function<void()>& after_posting) {
   constexpr int kEnough = 20;
   const int rank = rank_in(MPI_COMM_WORLD);
   const int size = size_of(MPI_COMM_WORLD);
   MPI_Request pending = MPI_REQUEST_NULL;
   MPI_Irecv(nullptr, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, &pending);
+  after_posting();
   int probes = 0;
   int in_a_row = 0;
   long slept = 0;
@@ -48,6 +49,19 @@ TEST(Progress, ARankWithAPendingRequestDoesNotSleepBetweenProbes) {
   MPI_Wait(&pending, MPI_STATUS_IGNORE);
   EXPECT_EQ(all.back(), size - 1);
   EXPECT_EQ(in_a_row, rank == 0 ? kEnough : 0);
+}
+
+TEST(Progress, ARankWithAPendingRequestDoesNotSleepBetweenProbes) {
+  expect_no_sleep_between_probes([] {});
+}
+
+TEST(Progress, AWaitForAnInactiveRequestLeavesThePendingOneCounted) {
+  expect_no_sleep_between_probes([] {
+    MPI_Request inactive = MPI_REQUEST_NULL;
+    MPI_Recv_init(nullptr, 0, MPI_INT, 0, 1, MPI_COMM_WORLD, &inactive);
+    MPI_Wait(&inactive, MPI_STATUS_IGNORE);
+    MPI_Request_free(&inactive);
+  });
 }
 
 }  // namespace

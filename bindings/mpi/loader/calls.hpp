@@ -67,15 +67,21 @@ extern "C" LANDFALL_API void* landfall_mpi_replacement(const char* name, void* m
   X(MPI_Isend, 7) X(MPI_Issend, 7) X(MPI_Ibsend, 7) X(MPI_Irsend, 7) X(MPI_Isend_c, 7)             \
   X(MPI_Issend_c, 7) X(MPI_Isendrecv, 12)
 
-/// The other calls after which MPI has work, until a request completes or a window is freed.
+/// The other calls after which MPI has work until a request completes.
 #define LANDFALL_MPI_OTHER_STARTS(X)                                                               \
   X(MPI_Irecv, 7) X(MPI_Irecv_c, 7) X(MPI_Imrecv, 5) X(MPI_Rput, 9) X(MPI_Rget, 9)                 \
-  X(MPI_Raccumulate, 10) X(MPI_Win_create, 6) X(MPI_Win_allocate, 6) X(MPI_Win_create_dynamic, 3) \
-  X(MPI_Grequest_start, 5)
+  X(MPI_Raccumulate, 10)
+
+/// MPI may have work until the window is freed.
+#define LANDFALL_MPI_WINDOW_MAKERS(X)                                                              \
+  X(MPI_Win_create, 6) X(MPI_Win_allocate, 6) X(MPI_Win_allocate_shared, 6)                        \
+  X(MPI_Win_create_dynamic, 3) X(MPI_Win_create_c, 6) X(MPI_Win_allocate_c, 6)                     \
+  X(MPI_Win_allocate_shared_c, 6)
 
 #define LANDFALL_MPI_OBSERVED_CALLS(X)                                                             \
   LANDFALL_MPI_OTHER_COLLECTIVES(X) LANDFALL_MPI_OTHER_STARTED_COLLECTIVES(X)                      \
-  LANDFALL_MPI_SENDS(X) LANDFALL_MPI_STARTED_SENDS(X) LANDFALL_MPI_OTHER_STARTS(X)
+  LANDFALL_MPI_SENDS(X) LANDFALL_MPI_STARTED_SENDS(X) LANDFALL_MPI_OTHER_STARTS(X)                 \
+  LANDFALL_MPI_WINDOW_MAKERS(X)
 
 #define LANDFALL_MPI_CALLS(X)                                                                      \
   LANDFALL_MPI_MANAGING_CALLS(X) LANDFALL_MPI_CARRIED_CALLS(X) LANDFALL_MPI_OBSERVED_CALLS(X)

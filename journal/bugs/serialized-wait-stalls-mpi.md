@@ -1,0 +1,20 @@
+# A joined rank never moved MPI under MPI_THREAD_SERIALIZED
+
+**Found by** the project itself, which knew it as a limit.
+
+**How it showed.** A rank with a pending send waited in Landfall for a peer that waited for that
+send. The manual stated it as a limit.
+
+**Cause.** The hook could not know whether another thread was in MPI, and so never called it.
+
+**Fix.** It calls MPI if all other threads of the program have slept since its last turn, in waits
+that only another of them can end. That covers one thread, a join, a condition variable and an idle
+OpenMP pool.
+
+**Cost.** A look at `/proc` every few milliseconds of such a wait. Programs must be built again.
+Beside a thread that runs or has a timeout the hang remains, and the program must give its own hook:
+MPI cannot be asked whether a thread is in it, and that thread may enter at any moment. A thread
+that sleeps inside MPI on a condition without a timeout would be taken for parked. That was not
+seen.
+
+**Test.** `pending_send.serialized` under both MPIs, and `mpi.pending_send.fortran_serialized`.
