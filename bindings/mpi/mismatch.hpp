@@ -11,7 +11,8 @@
 namespace landfall::mpi {
 
 inline constexpr const char* kPartedWays =
-    "LANDFALL_MPI_MIN_BLOCK lies between the members' receive sizes, so only some left a call to MPI";
+    "LANDFALL_MPI_MIN_BLOCK lies between the members' receive sizes, so only some left a call to "
+    "MPI";
 
 /// A rank's position on moving the blocks in Rounds.
 struct RoundsVote {

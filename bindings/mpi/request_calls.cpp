@@ -225,8 +225,7 @@ int with_unfinished(MPI_Request& handle, Call call) {
   const auto free = [](void* /*state*/) { return MPI_SUCCESS; };
   const auto cancel = [](void* /*state*/, int /*complete*/) { return MPI_SUCCESS; };
   MPI_Request unfinished = MPI_REQUEST_NULL;
-  if (const int status =
-          PMPI_Grequest_start(query, free, cancel, nullptr, &unfinished))
+  if (const int status = PMPI_Grequest_start(query, free, cancel, nullptr, &unfinished))
     return status;
   const ScopeExit restores([&, own = std::exchange(handle, unfinished)] {
     handle = own;

@@ -50,7 +50,7 @@ class Request {
   Runtime& runtime_;
   std::shared_ptr<Communicator> communicator_;
   std::optional<Series> own_series_;  ///< Members may start persistent calls in any order.
-  std::shared_ptr<void> watched_;  ///< By the SizeRule, until the call has ended once.
+  std::shared_ptr<void> watched_;     ///< By the SizeRule, until the call has ended once.
   Transfer transfer_;
   Sample sample_;
   bool is_persistent_;

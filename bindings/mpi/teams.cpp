@@ -137,8 +137,8 @@ std::shared_ptr<Communicator> Teams::of(MPI_Comm communicator) {
   Entry& entry = **found;
   if (!entry.shared) {
     entry.shared =
-        std::make_shared<Communicator>(communicator, entry.name, entry.kind == Kind::of_session, job_.world(),
-                                       world_ranks_of(communicator), entry.name);
+        std::make_shared<Communicator>(communicator, entry.name, entry.kind == Kind::of_session,
+                                       job_.world(), world_ranks_of(communicator), entry.name);
   }
   return entry.shared;
 }

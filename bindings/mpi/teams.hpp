@@ -64,7 +64,7 @@ class Communicator {
 
   Series series;
   std::uint64_t small_calls = 0;  ///< That the SizeRule has left to MPI.
-  const bool is_of_session;  ///< Its requests may outlive MPI_Finalize, and so the job.
+  const bool is_of_session;       ///< Its requests may outlive MPI_Finalize, and so the job.
 
  private:
   std::atomic<MPI_Comm> handle_;

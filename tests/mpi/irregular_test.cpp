@@ -4,8 +4,8 @@
 #include <sys/mman.h>
 
 #include <array>
-#include <numeric>
 #include <chrono>
+#include <numeric>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -190,7 +190,8 @@ TEST(LeftToMpi, ByNoneWhileOneIsLate) {
   const char mine = 0;
   std::vector<char> receive(size_of(MPI_COMM_WORLD) * 2048);
   for (const int room : {1, 2048, 1}) {
-    if (room > 1 && rank_in(MPI_COMM_WORLD) == 0) std::this_thread::sleep_for(std::chrono::milliseconds(1200));
+    if (room > 1 && rank_in(MPI_COMM_WORLD) == 0)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1200));
     MPI_Allgather(&mine, 1, MPI_CHAR, receive.data(), room, MPI_CHAR, MPI_COMM_WORLD);
   }
 }
