@@ -1,12 +1,6 @@
 // Joining and leaving.
 
-#include <unistd.h>
-
-#include <utility>
-
-#include "base/hash.hpp"
 #include "handles.hpp"
-#include "runtime/program_threads.hpp"
 
 namespace landfall::c {
 namespace {
@@ -63,15 +57,4 @@ lf_status lf_leave(lf_job* job) {
 
 void lf_abort(lf_job* job, const char* reason) {
   if (job != nullptr) job->job.abort(reason != nullptr ? reason : "no reason given");
-}
-
-// Declared in landfall/mpi_progress.h, which needs the header of an MPI.
-extern "C" LANDFALL_API int lf_other_threads_are_parked() try {
-  // One look takes the threads in turn, and could miss one that wakes another and then sleeps.
-  thread_local std::optional<std::uint64_t> before;
-  const std::optional<std::string> parked = landfall::parked_threads({gettid()});
-  const auto now = parked ? std::optional(landfall::hash_text(*parked)) : std::nullopt;
-  return std::exchange(before, now) == now && now ? 1 : 0;
-} catch (const std::exception&) {
-  return 0;
 }
