@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "base/program_threads.hpp"
 #include "landfall/export.h"
-#include "runtime/program_threads.hpp"
 
 extern "C" LANDFALL_API int lf_other_threads_are_parked() try {
   // One look takes the threads in turn, and could miss one that wakes another and then sleeps.
