@@ -34,7 +34,7 @@ struct Spacing {
   std::size_t blocks;
 };
 
-/// Lets the library use a static variable in place, as it does the heap.
+/// Lets the library use a static variable in place, and see that it overlaps the other end.
 template <class Void>
 Void* local(Void* address, std::size_t bytes) {
   void* found = find_symmetric(address, bytes);
@@ -47,8 +47,9 @@ void put(const Target& target, const Transfer& data, Mode mode = Mode::blocking)
     if (bytes == 0) return;
     const int rank = target.world_rank();
     void* dest = symmetric("dest", data.dest, bytes, rank);
-    if (mode == Mode::blocking) return job().put_bytes(dest, data.source, bytes, rank);
-    job().start_put_bytes(dest, local(data.source, bytes), bytes, rank);
+    const void* source = local(data.source, bytes);
+    if (mode == Mode::blocking) return job().put_bytes(dest, source, bytes, rank);
+    job().start_put_bytes(dest, source, bytes, rank);
   });
 }
 
@@ -62,8 +63,9 @@ void get(const Target& target, const Transfer& data, Mode mode = Mode::blocking)
       return;
     }
     const void* source = symmetric("source", data.source, bytes, rank);
-    if (mode == Mode::blocking) return job().get_bytes(data.dest, source, bytes, rank);
-    job().start_get_bytes(local(data.dest, bytes), source, bytes, rank);
+    void* dest = local(data.dest, bytes);
+    if (mode == Mode::blocking) return job().get_bytes(dest, source, bytes, rank);
+    job().start_get_bytes(dest, source, bytes, rank);
   });
 }
 
@@ -86,10 +88,11 @@ void put_signal(const Target& target, const Transfer& data, std::uint64_t* signa
     const std::size_t bytes = data.bytes();
     void* dest = bytes > 0 ? symmetric("dest", data.dest, bytes, rank) : word;
     const Signal how = operation == SHMEM_SIGNAL_ADD ? Signal::add : Signal::set;
+    const void* source = local(data.source, bytes);
     if (mode == Mode::blocking) {
-      return job().put_signal_bytes(dest, data.source, bytes, word, value, rank, how);
+      return job().put_signal_bytes(dest, source, bytes, word, value, rank, how);
     }
-    job().start_put_signal_bytes(dest, local(data.source, bytes), bytes, word, value, rank, how);
+    job().start_put_signal_bytes(dest, source, bytes, word, value, rank, how);
   });
 }
 
@@ -134,8 +137,21 @@ void strided(StridedMove move, const Target& target, const Transfer& data, const
     if (spacing.blocks == 0 || data.bytes() == 0) return;
     const Strides into("dst", spacing.dest, data.count, spacing.blocks, data.element_bytes);
     const Strides from("sst", spacing.source, data.count, spacing.blocks, data.element_bytes);
-    move(static_cast<std::byte*>(data.dest), into, static_cast<const std::byte*>(data.source), from,
-         target.world_rank());
+    auto* dest = static_cast<std::byte*>(data.dest);
+    const auto* source = static_cast<const std::byte*>(data.source);
+    const int rank = target.world_rank();
+    if (rank != job().rank() || dest >= source + from.extent() || source >= dest + into.extent())
+      return move(dest, into, source, from, rank);
+    // A block may land on a later one's source, so all are read first.
+    const Strides dense("bsize", 1, 1, spacing.blocks, from.block_bytes());
+    std::vector<std::byte> packed(dense.packed_bytes());
+    if (move == put_blocks) {
+      from.pack(packed.data(), source);
+      put_blocks(dest, into, packed.data(), dense, rank);
+    } else {
+      get_blocks(packed.data(), dense, source, from, rank);
+      into.unpack(dest, packed.data());
+    }
   });
 }
 

@@ -41,7 +41,7 @@ foreach(name
     untraced_statics_move_under_a_thread_that_stores
     statics_move_under_system_calls_and_blocked_signals a_child_stores_only_to_its_own_statics
     an_ended_writer_repeats_nothing a_fence_orders_own_puts_before_stores
-    reductions_ignore_the_rounding_mode)
+    reductions_ignore_the_rounding_mode overlapping_copies_to_oneself_read_first)
   shmem_case(${name} 0 "^")
 endforeach()
 

@@ -232,3 +232,24 @@ CASE(a_fence_orders_own_puts_before_stores) {
     EXPECT(own == step);
   }
 }
+
+CASE(overlapping_copies_to_oneself_read_first) {
+  enum { kCount = 1 << 17, kForms = 7 };
+  static long statics[kCount + 2];
+  static uint64_t arrived;
+  long* arrays[] = {statics, shmem_malloc(sizeof statics)};
+  for (int turn = 0; turn < 2 * kForms; turn++) {
+    long* array = arrays[turn / kForms];
+    const int form = turn % kForms;
+    for (long i = 0; i < kCount + 2; i++) array[i] = i;
+    if (form == 0) shmem_iput(array + 2, array, 2, 2, kCount / 2, me);
+    if (form == 1) shmem_iget(array + 2, array, 2, 2, kCount / 2, me);
+    if (form == 2) shmem_put(array + 2, array, kCount, me);
+    if (form == 3) shmem_get(array + 2, array, kCount, me);
+    if (form == 4) shmem_put_nbi(array + 2, array, kCount, me);
+    if (form == 5) shmem_get_nbi(array + 2, array, kCount, me);
+    if (form == 6) shmem_put_signal(array + 2, array, kCount, &arrived, 1, SHMEM_SIGNAL_ADD, me);
+    shmem_quiet();
+    for (long i = 0; i < kCount; i++) EXPECT(array[i + 2] == (form < 2 && i % 2 ? i + 2 : i));
+  }
+}
