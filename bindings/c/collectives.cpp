@@ -41,12 +41,19 @@ Layout to_layout(lf_layout layout, const lf_shape& array, const Team& team) {
 }
 
 Exchange to_exchange(const lf_exchange& call, const Team& team) {
+  const auto is_unused = [&](lf_pattern even, lf_pattern uneven) {
+    return team.rank() != call.root && (call.pattern == even || call.pattern == uneven);
+  };
   return {to_enum<Pattern>(call.pattern, LF_PATTERN_ALLTOALL, LF_PATTERN_BROADCAST, "pattern"),
           {static_cast<const std::byte*>(call.send), call.send_bytes},
           {static_cast<std::byte*>(call.receive), call.receive_bytes},
           call.root,
-          to_layout(call.send_layout, call.send_array, team),
-          to_layout(call.receive_layout, call.receive_array, team),
+          is_unused(LF_PATTERN_SCATTER, LF_PATTERN_SCATTERV)
+              ? Layout{}
+              : to_layout(call.send_layout, call.send_array, team),
+          is_unused(LF_PATTERN_GATHER, LF_PATTERN_GATHERV)
+              ? Layout{}
+              : to_layout(call.receive_layout, call.receive_array, team),
           std::max<std::size_t>(call.element_bytes, 1),
           landfall::Tag(call.tag != nullptr ? call.tag : "")};
 }

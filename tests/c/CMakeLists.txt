@@ -25,7 +25,7 @@ endfunction()
 add_binding_program(c_api_test landfall main.c collectives.c one_sided.c errors.c)
 foreach(case arrays
              identity even_collectives uneven_collectives allreduce plans teams put_and_get atomics
-             misuse mismatch abort insight bad_bootstrap error_at_exit)
+             misuse mismatch abort insight bad_bootstrap error_at_exit root_only_arrays)
   add_binding_test(c.${case} c_api_test ${case})
 endforeach()
 # The launcher reports this job as failed, so each rank has to say that it passed.

@@ -28,5 +28,6 @@ void test_mismatch(lf_job* job);
 void test_abort(lf_job* job);
 void test_bad_bootstrap(lf_job* job);
 void test_error_at_exit(lf_job* job);
+void test_root_only_arrays(lf_job* job);
 
 #endif

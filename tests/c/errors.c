@@ -52,6 +52,33 @@ void test_misuse(lf_job* job) {
   CHECK(value == (lf_rank(job) == 0 ? 7 : 0));
 }
 
+/* As in a program whose root alone has allocated the array, and knows its extents. */
+void test_root_only_arrays(lf_job* job) {
+  const int me = lf_rank(job);
+  const uint64_t extents[2] = {kRanks, 1};
+  const uint64_t counts[kRanks] = {1, 1, 1, 1, 1};
+  const lf_shape array = {.dimensions = 2, .extents = me == 1 ? extents : NULL};
+  const lf_pattern patterns[2][2] = {{LF_PATTERN_GATHER, LF_PATTERN_SCATTER},
+                                     {LF_PATTERN_GATHERV, LF_PATTERN_SCATTERV}};
+  for (int uneven = 0; uneven < 2; uneven++) {
+    int all[kRanks] = {0};
+    int mine = 10 + me;
+    const lf_layout layout = {uneven ? counts : NULL, NULL};
+    OK(lf_run(lf_world(job), &(lf_exchange){patterns[uneven][0], 1, &mine, sizeof mine, all,
+                                            sizeof all, .receive_layout = layout,
+                                            .element_bytes = sizeof mine, .receive_array = array}));
+    mine = 0;
+    OK(lf_run(lf_world(job), &(lf_exchange){patterns[uneven][1], 1, all, sizeof all, &mine,
+                                            sizeof mine, .send_layout = layout,
+                                            .element_bytes = sizeof mine, .send_array = array}));
+    CHECK(mine == 10 + me);
+  }
+  REJECTED(lf_run(lf_world(job), &(lf_exchange){.pattern = LF_PATTERN_GATHER,
+                                                .root = me,
+                                                .receive_array = {.dimensions = 2}}),
+           "extents");
+}
+
 void test_mismatch(lf_job* job) {
   int value = lf_rank(job);
   FAILS(lf_broadcast(lf_world(job), &value, sizeof value, lf_rank(job) == 4), LF_MISMATCH, "");

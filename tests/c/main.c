@@ -24,6 +24,7 @@ static const struct {
     {"mismatch", test_mismatch, LF_OK},
     {"abort", test_abort, LF_RANK_ABORTED},
     {"error_at_exit", test_error_at_exit, LF_OK},
+    {"root_only_arrays", test_root_only_arrays, LF_OK},
     {"bad_bootstrap", test_bad_bootstrap, LF_OK},
 };
 
