@@ -4,4 +4,5 @@ set(soversion 1)  # Rises with each release that breaks programs which are alrea
 set_target_properties(landfall PROPERTIES
   VERSION ${soversion}.${PROJECT_VERSION_MINOR}.${PROJECT_VERSION_PATCH} SOVERSION ${soversion}
   LINK_DEPENDS ${exports})
-target_link_options(landfall PRIVATE LINKER:--version-script=${exports})
+# nodelete: its exit handler, and a thread that waits for a disk, must outlive a dlclose.
+target_link_options(landfall PRIVATE LINKER:-z,nodelete LINKER:--version-script=${exports})

@@ -12,6 +12,7 @@
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>
+#include <optional>
 #include <thread>
 
 #include "base/waiting.hpp"
@@ -50,6 +51,9 @@ std::atomic<pid_t> member = 0;
 /// Joined, and not left in good order.
 std::atomic<int> open_jobs = 0;
 std::atomic<bool> has_failed = false;
+std::atomic<bool> is_at_fault = false;
+/// quick_exit() does not tell it.
+std::optional<int> exit_status;
 
 /// Sends a command, and returns the line that answers it.
 std::string ask(const std::string& command, Duration timeout) {
@@ -90,11 +94,15 @@ std::string field(std::string_view answer, const std::string& name) {
 /// exit handlers, which may yet call MPI_Finalize.
 [[gnu::destructor]] void finalize() try {
   if (member.exchange(0) != ::getpid()) return;
-  if (open_jobs <= 0) {
+  // The launcher may take an exit with 0 for the job's success. So then the other ranks get to
+  // notice that this one has not left, and a rank that has had an error names a status.
+  if (open_jobs <= 0 || (!has_failed && exit_status.value_or(0) == 0)) {
     ask("finalize", std::chrono::seconds(5));
   } else if (has_failed) {
     std::fflush(stdout);  // Another rank's exit may end this one.
-    std::this_thread::sleep_for(kTimeToReact);
+    // The first to exit gives the job its status.
+    std::this_thread::sleep_for(is_at_fault ? kTimeToReact : kTimeToReact * 3 / 2);
+    if (exit_status == 0) ask("abort exitcode=1", std::chrono::seconds(5));
   }
 } catch (const Error&) {
   // MPI_Finalize has said it, or the launcher is gone.
@@ -141,11 +149,16 @@ class PmiBootstrap final : public Bootstrap {
   }
 
   void joined() noexcept override {
-    if (member.exchange(::getpid()) == 0) std::at_quick_exit(finalize);
     ++open_jobs;
+    if (member.exchange(::getpid()) != 0) return;
+    std::at_quick_exit(finalize);
+    ::on_exit([](int status, void* /*unused*/) { exit_status = status & 0xff; }, nullptr);
   }
   void left() noexcept override { --open_jobs; }
-  void report(const Error& /*error*/) noexcept override { has_failed = true; }
+  void report(const Error& error) noexcept override {
+    is_at_fault = error.rank() == rank_;
+    has_failed = true;
+  }
 
  private:
   std::string demand(const std::string& command) const {

@@ -66,7 +66,7 @@ class Mpich(LaunchTest):
         self.assertEqual(self.succeeds(self.mpiexec(STEPPER, 3)).count("of 3 on 1 nodes"), 3)
 
     def test_gathers_every_length_and_byte(self):
-        self.succeeds(self.mpiexec(GATHER, "gather=20", "joined", "left"))
+        self.succeeds(self.mpiexec(GATHER, "gather=20", "joined"))
 
     def test_mpi_may_start_before_or_after(self):
         program = self.folder / "mpi_and_job"
@@ -84,7 +84,7 @@ class Mpich(LaunchTest):
         self.assertIn("join before MPI_Finalize", job.text)
 
     def test_a_failure_ends_the_ranks_that_are_stuck(self):
-        for steps in ("raise=19@1 blame=1 exit=4", "exit=7@0 sleep=1h"):
+        for steps in ("raise=19@1 blame=1 exit=4", "raise=19@1 blame=1", "exit=7@0 sleep=1h"):
             with self.subTest(steps):
                 job = self.mpiexec(GATHER, "gather=1", "joined", *steps.split())
                 self.assertNotEqual(job.finish(), 0, job.text)
