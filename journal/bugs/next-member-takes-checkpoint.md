@@ -9,8 +9,8 @@ finished. After a fault in member 1's plot, member 2 ended with member 1's resul
 command line had joined again before the fault.
 
 **Fix** A finished Job's checkpoint is handed out only with evidence that the script does not skip it
-(`restart/job_register.cpp`): a rank's command had already succeeded, so no Job was to follow; or a new
-command line was cut short, and has not run again yet, though a script that skips would have begun with it.
+(`restart/job_register.cpp`): a rank's command had already succeeded, so no Job was to follow. (A second
+kind of evidence [proved false](skipped-member-passes-checkpoint-on.md).)
 Everything else is `mismatch`. A rank that has stayed on its machine must also have the same folder and input
 file as the one that saved, which catches a script that skips the interrupted member.
 

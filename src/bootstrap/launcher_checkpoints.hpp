@@ -21,6 +21,8 @@ struct CheckpointPiece {
   std::uint64_t bytes = 0;
   std::uint64_t checksum = 0;
   std::uint64_t offset = 0;  ///< In the file that holds it.
+  /// The launcher's number for `rank`, once it is stored. A Bootstrap may have its own order.
+  std::int64_t launched_as = -1;
 };
 
 /// A piece with the file that it lies in.
@@ -29,8 +31,8 @@ struct HeldPiece {
   std::shared_ptr<const Fd> file;
 };
 
-// Whatever its Bootstrap, each Job of all the launcher's ranks says when it comes and goes. `job`
-// is a number that its ranks have drawn.
+// Whatever its Bootstrap, each Job says when it comes and goes. `job` is a number that its ranks
+// have drawn. It is empty, as is the first hash, unless the Job has all the launcher's ranks.
 
 /// Fields: kind, rank, a hash of the rank's command line.
 inline constexpr const char* kJobFormsRequest = "job forms";

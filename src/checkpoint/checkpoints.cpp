@@ -64,12 +64,17 @@ std::optional<HeldPiece> find_intact(const Offer& offer, int rank) {
 }  // namespace
 
 Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registration)
-    : job_(job), holder_(job, registration), rooms_{Room(memory), Room(memory)} {
+    : job_(job),
+      holder_(job, registration),
+      launched_as_(job.size()),
+      rooms_{Room(memory), Room(memory)} {
   const std::vector<int> keepers = find_keepers(job);
   keeper_ = keepers[job.rank()];
   for (int rank = 0; rank < job.size(); ++rank) {
     if (keepers[rank] == job.rank()) wards_.push_back(rank);
   }
+  launched_as_[job.rank()] = registration.rank();
+  take_maxima(job, launched_as_);
 }
 
 void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
@@ -154,6 +159,7 @@ std::vector<HeldPiece> Checkpoints::replicate(std::optional<CheckpointPiece> own
 }
 
 void Checkpoints::commit(Offer checkpoint) {
+  for (auto& [piece, file] : checkpoint.pieces) piece.launched_as = launched_as_[piece.rank];
   holder_.store(++sequence_, checkpoint.step, checkpoint.pieces);
   job_.world().barrier();
   holder_.confirm(sequence_);

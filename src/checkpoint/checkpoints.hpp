@@ -65,7 +65,8 @@ class Checkpoints {
   Job& job_;
   Holder holder_;
   int keeper_ = -1;
-  std::vector<int> wards_;  ///< The ranks whose keeper this is.
+  std::vector<int> wards_;                 ///< The ranks whose keeper this is.
+  std::vector<std::int32_t> launched_as_;  ///< As in CheckpointPiece, by rank.
   std::array<Room, 2> rooms_;
   int spare_ = 0;
   std::optional<Offer> confirmed_;

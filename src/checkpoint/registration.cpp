@@ -17,6 +17,10 @@
 namespace landfall {
 namespace {
 
+int number_from(const char* variable) {
+  return static_cast<int>(parse_count(environment_value(variable).value_or(""), 0, INT_MAX));
+}
+
 std::uint64_t hash_own_command() {
   std::ifstream file("/proc/thread-self/cmdline");
   return hash_text(std::string(std::istreambuf_iterator<char>(file), {}));
@@ -34,10 +38,11 @@ std::string describe_surroundings() {
 
 Registration::Registration(const Bootstrap& bootstrap) {
   const auto link = environment_value(kLinkVariable);
-  if (!link || !environment_value(kRestartsVariable)) return;
+  if (!link) return;
+  can_restart_ = environment_value(kRestartsVariable).has_value();
   try {
-    ranks_ =
-        static_cast<int>(parse_count(environment_value(kSizeVariable).value_or(""), 1, INT_MAX));
+    rank_ = number_from(kRankVariable);
+    ranks_ = number_from(kSizeVariable);
     socket_ = open_link(*link).socket;
   } catch (const Error& error) {
     trouble_ = error;  // It matters only to a Job that uses checkpoints.
@@ -46,7 +51,7 @@ Registration::Registration(const Bootstrap& bootstrap) {
   has_all_ranks_ = bootstrap.size() == ranks_;
   command_ = hash_of(bootstrap.rank(), hash_own_command());
   surroundings_ = describe_surroundings();
-  tell(kJobFormsRequest, {std::to_string(command_)});
+  tell(kJobFormsRequest, {has_all_ranks_ ? std::to_string(command_) : ""});
 }
 
 Registration::Shares Registration::shares() const {
@@ -63,6 +68,7 @@ void Registration::joined(const Shares& sums) {
 void Registration::left() const { tell(kJobLeftRequest, {job_}); }
 
 int Registration::socket() const {
+  if (!can_restart_) return -1;
   if (trouble_) throw Error(*trouble_);
   return socket_;
 }
@@ -73,7 +79,7 @@ std::string Registration::pack_request(const char* kind, Fields arguments) {
 }
 
 void Registration::tell(const char* kind, Fields arguments) const {
-  if (!has_all_ranks_) return;
+  if (socket_ < 0) return;
   const std::string request = pack_request(kind, std::move(arguments));
   TEMP_FAILURE_RETRY(::send(socket_, request.data(), request.size(), MSG_NOSIGNAL));
 }

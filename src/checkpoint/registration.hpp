@@ -8,8 +8,8 @@
 
 namespace landfall {
 
-/// Makes a Job known to a launcher that may restart it, so that the launcher can tell whose
-/// checkpoint it holds. That is apart from the Bootstrap, which may be the program's own.
+/// Makes a Job known to `landfall run`, so that it can tell whether the ranks have finished, and
+/// whose checkpoint it holds. That is apart from the Bootstrap, which may be the program's own.
 class Registration {
  public:
   /// Summed over the ranks: a name for their command lines, and a number for this Job alone.
@@ -24,7 +24,8 @@ class Registration {
 
   /// -1 if the job cannot restart. Throws if it can, but the launcher is out of reach.
   int socket() const;
-  /// How many ranks the launcher has, if there is a socket.
+  /// The launcher's number for this rank, and how many it has, if there is a socket.
+  int rank() const { return rank_; }
   int ranks() const { return ranks_; }
   /// Empty if the Job has other ranks than the launcher.
   const std::string& job() const { return job_; }
@@ -38,6 +39,8 @@ class Registration {
 
   int socket_ = -1;
   std::optional<Error> trouble_;
+  bool can_restart_ = false;
+  int rank_ = 0;
   int ranks_ = 0;
   bool has_all_ranks_ = false;
   std::uint64_t command_ = 0;

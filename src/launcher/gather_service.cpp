@@ -65,18 +65,34 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
     outcome_.note_gather(rank);
     contribute(rank, request[2], now);
   } else if (is_message(request, kJoinedRequest, 1)) {
-    outcome_.note_join(rank);
+    outcome_.note_join(rank, Outcome::Witness::bootstrap);
   } else if (is_message(request, kLeftRequest, 1)) {
-    outcome_.note_leave(rank);
+    outcome_.note_leave(rank, Outcome::Witness::bootstrap);
   } else if (is_message(request, kReportRequest, 4)) {
     const auto number = [](const std::string& text) {
       return text.empty() ? -1 : static_cast<int>(parse_count(text, 0, kMaxRanks));
     };
     outcome_.note_report(rank, request[4], number(request[2]), number(request[3]));
+  } else if (follow_job(rank, request, sender)) {
+    if (checkpoints_ != nullptr && !request[2].empty()) checkpoints_->serve(rank, request, {});
   } else if (checkpoints_ == nullptr || !checkpoints_->serve(rank, request, std::move(attached))) {
     throw Error(Code::startup,
                 fmt::format("it is unknown to version {} of Landfall", own_version()));
   }
+}
+
+bool GatherService::follow_job(int rank, const Fields& request, pid_t sender) {
+  if (is_message(request, kJobFormsRequest, 2)) {
+    if (!outcome_.is_in_a_job(rank)) joined_[rank] = sender;  // Not a helper's process.
+    outcome_.note_gather(rank);
+  } else if (is_message(request, kJobJoinedRequest, 3)) {
+    outcome_.note_join(rank, Outcome::Witness::job);
+  } else if (is_message(request, kJobLeftRequest, 2)) {
+    outcome_.note_leave(rank, Outcome::Witness::job);
+  } else {
+    return false;
+  }
+  return true;
 }
 
 void GatherService::refuse(const std::string& reason) {

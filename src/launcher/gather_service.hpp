@@ -43,6 +43,8 @@ class GatherService {
 
  private:
   void handle(const Fields& request, pid_t sender, Fd attached, Time now);
+  /// Returns whether the request is from a Job's Registration, about its coming or going.
+  bool follow_job(int rank, const Fields& request, pid_t sender);
   /// Fails the job, which must not go on as if a request had been served.
   void refuse(const std::string& reason);
   void contribute(int rank, const std::string& bytes, Time now);

@@ -15,15 +15,27 @@ constexpr int kSignalStatus = 128;
 
 }  // namespace
 
-void Outcome::note_leave(int rank) {
-  if (--open_jobs_[rank] == 0) have_left_.insert(rank);
+Outcome::Tally Outcome::tally(int rank, Witness witness) const {
+  const auto found = tallies_.find({rank, witness});
+  return found == tallies_.end() ? Tally{} : found->second;
+}
+
+bool Outcome::is_in_a_job(int rank) const {
+  const Tally one = tally(rank, Witness::bootstrap);
+  const Tally other = tally(rank, Witness::job);
+  return std::max(one.joins, other.joins) > std::max(one.leaves, other.leaves);
+}
+
+void Outcome::note_leave(int rank, Witness witness) {
+  ++tallies_[{rank, witness}].leaves;
+  if (!is_in_a_job(rank)) have_left_.insert(rank);
 }
 
 void Outcome::note_exit(int rank, int status) {
-  if (!failed() && (status != 0 || is_in_a_job(rank))) blame(layout_.node_of(rank));
+  const auto [joins, leaves] = tally(rank, Witness::bootstrap);
+  if (!failed() && (status != 0 || joins > leaves)) blame(layout_.node_of(rank));
   if (status == 0) {
-    if (open_jobs_[rank] > 0)
-      note_error(layout_.name_rank(rank) + " exited without leaving the job");
+    if (joins > leaves) note_error(layout_.name_rank(rank) + " exited without leaving the job");
     return;
   }
   has_bad_exit_ = true;
@@ -61,10 +73,6 @@ void Outcome::note_error(const std::string& message) {
   if (interrupt_ == 0) return;
   cause_ = fmt::format("interrupted by {}: {}", signal_name(interrupt_), cause_);
   exit_status_ = kSignalStatus + interrupt_;
-}
-
-bool Outcome::all_ranks_are_in_a_job(int ranks) const {
-  return std::ranges::count_if(open_jobs_, [](auto entry) { return entry.second > 0; }) == ranks;
 }
 
 void Outcome::note_interrupt(int signal) {

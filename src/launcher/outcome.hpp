@@ -12,11 +12,15 @@ namespace landfall {
 /// Picks the first cause of a failure out of all that follows from it.
 class Outcome {
  public:
+  /// Every Job says when it joins and leaves. So does its Bootstrap, unless that is the program's
+  /// own, and keeps the Job out of the exit status.
+  enum class Witness { bootstrap, job };
+
   explicit Outcome(const JobLayout& layout) : layout_(layout) {}
 
   void note_gather(int rank) { have_left_.erase(rank); }
-  void note_join(int rank) { ++open_jobs_[rank]; }
-  void note_leave(int rank);
+  void note_join(int rank, Witness witness) { ++tallies_[{rank, witness}].joins; }
+  void note_leave(int rank, Witness witness);
   /// A rank ended by itself, with this wait status.
   void note_exit(int rank, int status);
   /// An error from another node or the launcher.
@@ -39,8 +43,7 @@ class Outcome {
   bool has_bad_exit() const { return has_bad_exit_; }
   /// Where the failure seems to have begun, or -1.
   int blamed_node() const { return blamed_node_; }
-  bool is_in_a_job(int rank) const { return open_jobs_.contains(rank) && open_jobs_.at(rank) > 0; }
-  bool all_ranks_are_in_a_job(int ranks) const;
+  bool is_in_a_job(int rank) const;
   bool failed() const { return !cause_.empty(); }
   const std::string& cause() const { return cause_; }
   int exit_status() const { return failed() ? exit_status_ : 0; }
@@ -51,6 +54,13 @@ class Outcome {
   std::string describe_exit(int rank, int status) const;
 
  private:
+  struct Tally {
+    int joins = 0;
+    int leaves = 0;
+  };
+
+  Tally tally(int rank, Witness witness) const;
+
   const JobLayout& layout_;
   std::string cause_;
   int exit_status_ = 1;
@@ -60,7 +70,7 @@ class Outcome {
   bool a_rank_was_interrupted_ = false;
   bool has_bad_exit_ = false;
   std::set<int> have_left_;
-  std::map<int, int> open_jobs_;  ///< By rank.
+  std::map<std::pair<int, Witness>, Tally> tallies_;  ///< By rank.
   std::vector<int> stragglers_;
 };
 

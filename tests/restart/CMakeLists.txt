@@ -36,8 +36,8 @@ function(add_restart_tests file)
   endforeach()
 endfunction()
 
-add_restart_tests(checkpoints Calls Ensembles Owners Input Output Limits Spares Meeting
-                  ${languages})
+add_restart_tests(checkpoints Calls Ensembles Owners OwnBootstraps Input Output Limits Spares
+                  Meeting ${languages})
 add_restart_tests(checkpoints Memory)
 set_tests_properties(restart.checkpoints.Memory PROPERTIES LABELS no-sanitizer)
 add_restart_tests(versions Versions)

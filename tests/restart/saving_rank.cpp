@@ -3,7 +3,8 @@
 //   saving_rank STEP...
 //
 // Each step is ACTION[=VALUE][@RANK][#RESTARTS]: only that rank, or only that attempt, takes it.
-// With OWN_BOOTSTRAP in the environment, it joins through a Bootstrap of its own.
+// With OWN_BOOTSTRAP=N in the environment, it joins through a Bootstrap of its own, in which the
+// launcher's rank R is rank R * N. With OWN_BOOTSTRAP=files, its ranks meet in the folder.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -24,18 +25,59 @@
 
 namespace {
 
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
 /// Tells the launcher nothing of its own accord.
 class OwnBootstrap final : public landfall::Bootstrap {
  public:
-  int rank() const override { return actual_->rank(); }
+  explicit OwnBootstrap(int stride) : stride_(stride) {}
+
+  int rank() const override { return actual_->rank() * stride_ % size(); }
   int size() const override { return actual_->size(); }
   landfall::PlainVector<std::string> allgather(std::string_view mine) override {
-    return actual_->allgather(mine);
+    const auto theirs = actual_->allgather(mine);
+    std::vector<std::string> all(size());
+    for (int rank = 0; rank < size(); ++rank) all[rank * stride_ % size()] = theirs[rank];
+    return all;
   }
 
  private:
   std::unique_ptr<Bootstrap> actual_ = landfall::detect_bootstrap();
+  int stride_;
 };
+
+/// Does not even gather through the launcher.
+class FileBootstrap final : public landfall::Bootstrap {
+ public:
+  int rank() const override { return std::stoi(variable("LANDFALL_RANK")); }
+  int size() const override { return std::stoi(variable("LANDFALL_SIZE")); }
+  landfall::PlainVector<std::string> allgather(std::string_view mine) override {
+    const std::string stem = fmt::format("gather{}.{}.", variable("LANDFALL_RESTARTS"), ++round_);
+    const std::string own = stem + std::to_string(rank());
+    std::ofstream(own + ".new") << mine;
+    std::filesystem::rename(own + ".new", own);
+    std::vector<std::string> all;
+    for (int each = 0; each < size(); ++each) {
+      while (!std::filesystem::exists(stem + std::to_string(each))) ::usleep(1000);
+      std::ifstream file(stem + std::to_string(each));
+      all.emplace_back(std::istreambuf_iterator<char>(file), std::istreambuf_iterator<char>());
+    }
+    return all;
+  }
+
+ private:
+  int round_ = 0;
+};
+
+std::unique_ptr<landfall::Bootstrap> choose_bootstrap() {
+  const std::string kind = variable("OWN_BOOTSTRAP");
+  if (kind.empty()) return landfall::detect_bootstrap();
+  if (kind == "files") return std::make_unique<FileBootstrap>();
+  return std::make_unique<OwnBootstrap>(std::stoi(kind));
+}
 
 /// Rank 1 answers as version 0.4.0 did: with eleven numbers, of which the fourth is a small count.
 class OldPeer final : public landfall::Bootstrap {
@@ -273,17 +315,15 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
 }  // namespace
 
 int main(int argc, char** argv) try {
-  landfall::Job job(std::getenv("OWN_BOOTSTRAP") != nullptr ? std::make_unique<OwnBootstrap>()
-                                                            : landfall::detect_bootstrap());
+  landfall::Job job(choose_bootstrap());
   State state(job);
-  const char* restarts = std::getenv("LANDFALL_RESTARTS");
   for (int index = 1; index < argc; ++index) {
     std::string step = argv[index];
     const std::string attempt = take_suffix(step, '#');
     const std::string rank = take_suffix(step, '@');
     const std::string value = take_suffix(step, '=');
     if (!rank.empty() && rank != std::to_string(job.rank())) continue;
-    if (!attempt.empty() && attempt != (restarts != nullptr ? restarts : "")) continue;
+    if (!attempt.empty() && attempt != variable("LANDFALL_RESTARTS")) continue;
     try {
       take_step(job, state, step, value);
     } catch (const landfall::Error& error) {

@@ -162,10 +162,11 @@ class Ensembles(LaunchTest):
         self.assertEqual(text.count("step 1: its Job has finished"), 2, text)
         self.assertNotIn("whole", text)
 
-    def test_a_model_that_is_run_again_before_its_interrupted_plot_gets_its_checkpoint(self):
-        text = self.run_models_and_plots("", f"{SAVER} barrier raise=9@1#0 barrier")
-        self.assertEqual(text.count("restored 1 whole"), 2, text)
-        self.assertNotIn("mismatch", text)
+    def test_nor_does_it_if_the_plot_is_skipped_with_its_model(self):
+        text = self.run_models_and_plots("[ $LANDFALL_RESTARTS$m = 11 ] && return;",
+                                         f"{SAVER} barrier raise=9@1#0 barrier")
+        self.assertEqual(text.count("step 1: its Job has finished"), 2, text)
+        self.assertNotIn("whole", text)
 
     def test_a_fault_between_two_members_leaves_the_second_without_the_firsts_checkpoint(self):
         for second, answer in (("", "step 1: its Job has finished"), ("say", "restored nothing")):
@@ -219,11 +220,40 @@ class Owners(LaunchTest):
         script = f"{SAVER} restore#1 helper=3#0 barrier raise=9@1#0 barrier"
         self.assertEqual(self.run_script(script), ["mismatch"] * 2)
 
-    def test_the_last_job_gets_its_checkpoint_if_it_is_restarted_after_leaving(self):
-        # With this Bootstrap, the launcher does not take leaving for the end.
-        script = f"{SAVER} restore#1 save=7#0 leave raise=9@1#0"
-        self.assertEqual(self.run_script(script, env={"OWN_BOOTSTRAP": "1"}),
-                         ["restored 7 whole"] * 2)
+    def test_the_last_job_gets_its_checkpoint_if_another_rank_has_reached_the_scripts_end(self):
+        # A further Job of rank 1 keeps the launcher from taking the run for finished.
+        script = (f"{SAVER} restore#1 save=7#0 || exit; "
+                  f"[ $LANDFALL_RANK$LANDFALL_RESTARTS != 10 ] || {SAVER} say=further")
+        self.assertEqual(self.run_script(script), ["restored 7 whole"] * 2)
+
+
+class OwnBootstraps(LaunchTest):
+    def test_a_job_that_has_left_is_not_run_again(self):
+        job = self.launch("--nodes 2 --max-restarts 1", "sh", "-c", f"{SAVER} save=7; exit 5",
+                          env={"OWN_BOOTSTRAP": "1"})
+        self.fails(job, "exited with status 5", status=5)
+        self.assertEqual(job.text.count("saved"), 2, job.text)
+
+    def test_a_job_that_fails_after_one_that_has_left_is_restarted(self):
+        script = (f"{SAVER} && OWN_BOOTSTRAP=files {SAVER} restore#1 save=7#0 barrier raise=9@1#0 "
+                  "barrier")
+        job = self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script)
+        self.assertEqual(self.succeeds(job).count("restored 7 whole"), 2, job.text)
+
+    def test_survivors_have_their_grace(self):
+        job = self.launch("--nodes 2 --max-restarts 1", SAVER, "barrier", "raise=9@1#0",
+                          "sleep=1#0", "say=survived#0", env={"OWN_BOOTSTRAP": "files"})
+        self.assertIn("survived", self.succeeds(job))
+
+    def test_ranks_may_be_numbered_otherwise_in_each_attempt(self):
+        script = (f"OWN_BOOTSTRAP=$((LANDFALL_RESTARTS % 2 * 3 + 4)) exec {SAVER} restore#1 "
+                  "restore#2 save=7#0 barrier raise=9@1#0 raise=9@2#1 barrier")
+        jobs = [self.launch_node(node, "--nodes 3 --ranks-per-node 3 --max-restarts 2",
+                                 "sh", "-c", script) for node in range(3)]
+        for job in jobs:
+            job.finish()
+        for job in jobs:
+            self.assertEqual(self.succeeds(job).count("restored 7 whole"), 6, job.text)
 
 
 class Memory(LaunchTest):
@@ -264,8 +294,10 @@ class Memory(LaunchTest):
                 self.assertEqual(first[3::4], ["restored 2 whole"] * len(amounts))
 
     def test_of_a_finished_program_is_freed_but_for_its_checkpoint(self):
-        script = (f"{SAVER} restore save=1#0 leave say=left await_file=go && "
-                  f"{SAVER} await_file=end raise=9@1#0 barrier")
+        # A further Job of rank 1 keeps the launcher from taking the run for finished.
+        script = (f"{SAVER} restore save=1#0 leave say=left await_file=go || exit; "
+                  "until [ -e end ]; do sleep 0.05; done; "
+                  f"[ $LANDFALL_RANK$LANDFALL_RESTARTS != 10 ] || {SAVER} say=further")
         job = self.launch("--nodes 2 --max-restarts 1 --heap 16MiB", "sh", "-c", script)
         job.await_text("left", 2)
         keeper, = self.processes("landfall-keeper")

@@ -157,9 +157,9 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
   } else if (is_message(request, kJobJoinedRequest, 3)) {
     jobs_.note_join(number_in(request[2]), number_in(request[3]), last, ledger_.sequel());
   } else if (is_message(request, kJobLeftRequest, 2)) {
-    const bool was_running = ledger_.sequel().turns == 0;
+    const bool was_running = !ledger_.sequel().has_left;
     jobs_.note_leave(number_in(request[2]), last, ledger_.sequel());
-    if (was_running && ledger_.sequel().turns != 0) watch_files(last);
+    if (was_running && ledger_.sequel().has_left) watch_files(last);
   } else if (is_message(request, kNewestRequest, 1)) {
     require_attached();
     send_packet(attached.get(), pack({std::to_string(newest_)}));
@@ -190,7 +190,7 @@ void CheckpointService::store(int rank, const Fields& request) {
   const CheckpointId id{ballot_, number_in(request[3]), number_in(request[2])};
   Deposit deposit = std::exchange(arriving_[rank], {});
   for (const auto& [piece, file] : deposit) {
-    if (piece.rank < 0 || piece.rank >= launch_->layout.ranks()) {
+    if (piece.launched_as < 0 || piece.launched_as >= launch_->layout.ranks()) {
       throw Error(Code::startup, "its checkpoint names no rank of the job");
     }
   }

@@ -9,15 +9,12 @@ std::uint32_t count_of(const JobName& job, std::uint64_t command) {
   return job.counts.contains(command) ? job.counts.at(command) : 0;
 }
 
-bool is_between_jobs(const Sequel& sequel) { return sequel.turns % 2 == 1; }
-
 }  // namespace
 
 void JobRegister::note_forming(int rank, std::uint64_t command, const CheckpointId& last,
                                Sequel& sequel) {
   const std::uint32_t first = first_formed_.try_emplace({rank, command}, joined_).first->second;
-  if (!is_of_this_attempt(last) || sequel.turns == 0) return;
-  if (is_between_jobs(sequel)) ++sequel.turns;
+  if (!is_of_this_attempt(last) || !sequel.has_left) return;
   // A script that skips what has finished will begin with this Job, just as it once led up to the
   // checkpoint's.
   if (first < joined_at_owners_end_) sequel.is_ambiguous = true;
@@ -30,7 +27,7 @@ void JobRegister::note_join(std::uint64_t job, std::uint64_t command, const Chec
   ++counts_[command];
   open_[job] = {command, counts_};
   // The script is past the base's finished Job, so it skips that one.
-  if (!is_of_this_attempt(last) && sequel.turns != 0 &&
+  if (!is_of_this_attempt(last) && sequel.has_left &&
       counts_[command] > count_of(base_.owner, command)) {
     base_.sequel.is_ambiguous = sequel.is_ambiguous = true;
   }
@@ -45,12 +42,13 @@ void JobRegister::note_leave(std::uint64_t job, const CheckpointId& last, Sequel
     const JobName& name = left.mapped();
     if (name.command == base_.owner.command &&
         count_of(name, name.command) == count_of(base_.owner, name.command)) {
-      sequel.merge({.turns = 1, .is_ambiguous = true});
+      sequel.merge({.has_left = true, .is_ambiguous = true});
     }
     return;
   }
-  if (job == last.job) joined_at_owners_end_ = joined_;
-  if (sequel.turns == 0 ? job == last.job : !is_between_jobs(sequel)) ++sequel.turns;
+  if (job != last.job) return;
+  joined_at_owners_end_ = joined_;
+  sequel.has_left = true;
 }
 
 const JobName& JobRegister::name_of(std::uint64_t job) const {
@@ -73,17 +71,18 @@ JobRegister::Verdict JobRegister::judge(const JobName& asker) const {
   const auto refuse = [](const char* reason) { return Verdict{Claim::refused, reason}; };
   const JobName& owner = base_.owner;
   const Sequel& sequel = base_.sequel;
-  const bool is_finished = sequel.turns != 0;
   const bool is_at_or_past_owner = count_of(asker, owner.command) >= count_of(owner, owner.command);
   if (asker.command != owner.command && is_at_or_past_owner) return {Claim::none};
   if (count_of(asker, asker.command) > count_of(owner, asker.command)) {
-    if (is_at_or_past_owner || is_finished) return {Claim::none};
+    if (is_at_or_past_owner || sequel.has_left) return {Claim::none};
     return refuse("a program with another command line made it");
   }
   if (!is_at_or_past_owner) return refuse("a later Job made it");
-  // If another Job was cut short, a script that skips finished ones would have begun with that.
-  if (sequel.is_ambiguous || (is_between_jobs(sequel) && !sequel.has_ended)) {
-    return refuse("its Job has finished, and this may be the next one of the same command line");
+  // To skip the finished Job looks just like running it again, unless no other was to follow.
+  if (sequel.is_ambiguous || (sequel.has_left && !sequel.has_ended)) {
+    return refuse(
+        "its Job has finished, and this may be the next one of the same command line; let the "
+        "script skip finished Jobs, and give each its own arguments");
   }
   // The one that was refused may have been the owner, under a lower count.
   if (refused_.contains(asker.command)) {

@@ -49,8 +49,8 @@ std::vector<Holding> Ledger::holdings() const {
     std::map<int, std::set<std::int64_t>> ranks_by_place;
     for (const auto& [rank, deposit] : entry.by_rank) {
       for (const auto& [piece, file] : deposit) {
-        const int place = places_ == 1 ? 0 : layout_.node_of(static_cast<int>(piece.rank));
-        ranks_by_place[place].insert(piece.rank);
+        const int place = places_ == 1 ? 0 : layout_.node_of(static_cast<int>(piece.launched_as));
+        ranks_by_place[place].insert(piece.launched_as);
       }
     }
     Holding& holding = holdings.emplace_back(Holding{id, entry.place, {}});

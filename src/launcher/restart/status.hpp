@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <map>
@@ -34,13 +33,12 @@ struct JobName {
 
 /// What a launcher has seen since a checkpoint was made. Each member only grows.
 struct Sequel {
-  /// 0 until the checkpoint's Job has left. Then odd between Jobs, and even during a later one.
-  std::uint32_t turns = 0;
+  bool has_left = false;      ///< The checkpoint's Job has finished.
   bool has_ended = false;     ///< A rank's command has succeeded, so no Job was still to come.
   bool is_ambiguous = false;  ///< A later Job could pass for the checkpoint's own.
 
   void merge(const Sequel& other) {
-    turns = std::max(turns, other.turns);
+    has_left |= other.has_left;
     has_ended |= other.has_ended;
     is_ambiguous |= other.is_ambiguous;
   }

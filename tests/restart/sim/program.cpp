@@ -93,10 +93,10 @@ void Program::compute(int place, Dice& dice) {
     if (dice.chance(0.5)) continue;
     if (mine.stored < sequence_) {
       mine.stored = sequence_;
-      landfall::Deposit pieces{{{rank, 1, state_, offset_of(rank, false)}, nullptr}};
+      landfall::Deposit pieces{{{rank, 1, state_, offset_of(rank, false), rank}, nullptr}};
       for (int ward = 0; ward < layout_.ranks(); ++ward) {
         if (keeper_of(ward) == rank)
-          pieces.push_back({{ward, 1, state_, offset_of(ward, true)}, nullptr});
+          pieces.push_back({{ward, 1, state_, offset_of(ward, true), ward}, nullptr});
       }
       ledger.store(rank, {id, step_}, pieces);
     } else if (mine.confirmed < committed_) {
