@@ -22,6 +22,8 @@ class PathLimits {
     if (entry.mtu == 0 || ticks_of(now) >= entry.until) return {job_mtu, true};
     return {entry.mtu, entry.takes_trains};
   }
+  /// The newest limit, even if it has expired.
+  Limit last(int node, int job_mtu) const { return get(node, job_mtu, Time{}); }
 
   /// A guess holds for 250 ms, and four times as long each time that it is needed again at once.
   /// It starts at 4 s if it `is_costly` to find out again.

@@ -85,6 +85,35 @@ TEST(Pacer, FallsBelowADatagramARoundTripAndThenLetsGo) {
   EXPECT_EQ(pacer.rate(), 0);
 }
 
+TEST(Egress, KeepsToASmallRouteAtACrawl) {
+  FakeNode fake(0, 2);
+  Egress egress(fake.node, 0, 0, fake.status.threads[0].counts, fake.uplink);
+  const Time now = offer(egress.pacer(), fake.now, 20, 18);
+  ASSERT_TRUE(egress.pacer().is_crawling());
+  fake.status.paths.learn(1, 600, now);
+  egress.begin(now);
+  EXPECT_EQ(egress.max_payload(1), max_payload(600));
+  egress.on_black_hole(1, max_payload(600), true, milliseconds(1));
+  EXPECT_EQ(fake.status.paths.get(1, fake.job.mtu, now).mtu, 600);
+}
+
+TEST(EmulatedLink, ProbesFollowTheDataButDoNotCrowdItOut) {
+  const Uplink uplink{{.rate = 1'000'000}};
+  std::atomic<Time> busy_until;
+  EmulatedLink link(uplink, busy_until, 0, 0);
+  const Message payload(1000);
+  const Outgoing data{{.kind = Kind::put}, payload};
+  link.begin(kStart);
+  link.send(data);
+  for (int probe = 0; probe < 1000; ++probe) link.send({{.kind = Kind::probe}, {}});
+  link.send(data);
+  EXPECT_TRUE(link.pending().empty());
+  link.begin(kStart + milliseconds(50));
+  ASSERT_EQ(link.pending().size(), 1002);
+  EXPECT_EQ(link.pending().front().header.kind, Kind::put);
+  EXPECT_EQ(link.pending().back().header.kind, Kind::put);
+}
+
 TEST(ProbeBudget, OnlyAnswersPayForMoreThanABurst) {
   ProbeBudget budget;
   int sent = 0;

@@ -57,12 +57,15 @@ std::optional<Time> EmulatedLink::pass_rate_limit(const Outgoing& datagram) {
   const bool urgent = is_control_ || header.kind == Kind::ack || header.kind == Kind::message ||
                       (header.flags & kFullProbe) != 0;
   if (profile_.rate == 0 || urgent) return now_;
+  // A probe must not overtake the data that it asks about. It takes none of the rate, or probes to
+  // many peers could keep the queue so long that all data is dropped.
+  if (header.kind == Kind::probe) return std::max(busy_until_.load(), now_);
 
   const Duration on_wire(datagram.size() * 8 * 1'000'000'000 / profile_.rate);
   Time busy_until = busy_until_.load();
   Time departure;
   do {
-    if (busy_until > now_ + kLongestWait && header.kind != Kind::probe) return std::nullopt;
+    if (busy_until > now_ + kLongestWait) return std::nullopt;
     departure = std::max(busy_until, now_) + on_wire;
   } while (!busy_until_.compare_exchange_weak(busy_until, departure));
   return departure;

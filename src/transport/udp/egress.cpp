@@ -63,7 +63,7 @@ void Egress::on_black_hole(int peer, std::size_t payload_bytes, bool were_many,
   const int lost =
       std::min(path.mtu, static_cast<int>(payload_bytes + sizeof(Header) + kIpAndUdpHeaders));
   if (pacer_.rate() != 0) {
-    path = {kSmallestMtu, false};  // There is no time to try each step, and no speed to lose.
+    path = safest(path);  // There is no time to try each step, and no speed to lose.
   } else if (path.takes_trains && (were_many || lost == path.mtu) &&
              2 * lost <= static_cast<int>(kTrainBytes)) {
     path.takes_trains = false;

@@ -38,10 +38,17 @@ class Egress {
   Time deadline() const { return std::min(link_.deadline(), pacer_.deadline()); }
 
  private:
-  /// At a crawl, a guess about a path would expire before that peer's next turn.
+  /// Under the pacer, a guess about a path would expire before that peer's next turn, and the
+  /// losses of finding out again would keep the rate down.
   PathLimits::Limit limit(int peer) const {
-    if (pacer_.is_crawling()) return {kSmallestMtu, false};
-    return node_.status.paths.get(node_of(peer), node_.job.mtu, now_);
+    const PathLimits& paths = node_.status.paths;
+    if (pacer_.rate() == 0) return paths.get(node_of(peer), node_.job.mtu, now_);
+    const PathLimits::Limit known = paths.last(node_of(peer), node_.job.mtu);
+    return pacer_.is_crawling() ? safest(known) : known;
+  }
+  /// A route may be known to take even less than every path should.
+  static PathLimits::Limit safest(PathLimits::Limit known) {
+    return {std::min(known.mtu, kSmallestMtu), false};
   }
   void send_fragments(Outgoing whole, int mtu);
   void send_whole(Outgoing& datagram);
