@@ -90,4 +90,32 @@ void run_stalled_lanes(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+void run_busy(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.chance(0.3) ? dice.between(8, 32) : dice.between(2, 8);
+  Scenario scenario = draw_job(dice, nodes + dice.between(1, 12), nodes);
+  // Node 0 has most of the ranks that chatter.
+  for (int rank = 0; rank < scenario.ranks(); ++rank)
+    scenario.node_of[rank] = rank < nodes || dice.chance(0.3) ? rank % nodes : 0;
+  scenario.work = Scenario::Work::busy;
+  scenario.rounds = 2;
+  scenario.lanes = 1;
+  scenario.mtu = dice.one_of({1500, 9000, 9000, 65535});
+  if (dice.chance(0.5)) scenario.forced_driver = Driver::lanes;
+  scenario.credit_bytes = dice.one_of({32 << 10, 212'992 / 2, 212'992 / 2, 4 << 20});
+  scenario.call_bytes = 400 << 10;
+  scenario.longest_think = dice.one_of({10ms, 500ms});
+  scenario.weather = {.delay = dice.one_of<Duration>({1ms, 5ms}),
+                      .jitter = 3ms,
+                      .reorder = dice.one_of({0.01, 1.0}),
+                      .loss = dice.one_of({0.0, 0.0, 0.1})};
+  if (dice.chance(0.3)) scenario.weather.path_mtu = dice.one_of({1280, 1500, 4000});
+  // On slower links, even a fair share of them takes longer than the judge waits.
+  if (dice.chance(0.1)) scenario.profile.rate = 20'000'000;
+  if (dice.chance(0.1)) {
+    scenario.weather.uplink_rate = 20'000'000;
+    scenario.weather.uplink_queue = 5ms;
+  }
+  play(scenario);
+}
+
 }  // namespace landfall::sim

@@ -12,5 +12,7 @@ void run_short_queue(std::uint64_t seed, Dice& dice, const Player& play);
 void run_prompt(std::uint64_t seed, Dice& dice, const Player& play);
 /// Lanes lose their cores in the middle of passes, while steps commit, mismatch or are withdrawn.
 void run_stalled_lanes(std::uint64_t seed, Dice& dice, const Player& play);
+/// One-sided calls that never end by themselves starve no put, get or step.
+void run_busy(std::uint64_t seed, Dice& dice, const Player& play);
 
 }  // namespace landfall::sim

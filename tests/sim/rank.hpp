@@ -102,6 +102,7 @@ class Rank {
   std::span<std::byte> local_area(int letter, int half) const;
   bool run_atomics(int letter, std::uint64_t count);
   bool await_letter(int letter);
+  void keep_up(const Chatter& chatter);
 
   Stage& stage_;
   const Script& script_;
@@ -163,6 +164,7 @@ class Rank {
   std::vector<std::byte> buffer_;              ///< The source of staged puts.
   std::map<int, OneSided::Serial> open_puts_;  ///< Those in place, by letter.
   std::map<int, OpenGet> open_gets_;           ///< By letter.
+  std::vector<OneSided::Serial> chattered_;    ///< The newest call to each target.
   std::array<std::uint64_t, 2> fetched_{};
   std::vector<std::byte> touched_;                ///< What a touch gets.
   std::map<int, std::uint64_t> markers_, words_;  ///< What this rank last wrote, by letter.

@@ -54,6 +54,9 @@ bool Rank::attempt_letter(const Instruction& instruction) {
       return start_get(index, instruction.value);
     case Type::atomic:
       return run_atomics(index, instruction.value);
+    case Type::chatter:
+      keep_up(script_.chatter[instruction.value]);
+      return await_letter(index);
     default:
       return await_letter(index);
   }
@@ -187,6 +190,18 @@ bool Rank::run_atomics(int letter, std::uint64_t count) {
   words_[letter] = result_of(change, before) & mask;
   judges_.letters.check(letter, count, "an atomic behind a fence");
   return true;
+}
+
+void Rank::keep_up(const Chatter& chatter) {
+  chattered_.resize(chatter.targets.size());
+  const Extent local{script_.chatter_area() + Chatter::kMostBytes, chatter.bytes};
+  for (std::size_t i = 0; i < chattered_.size(); ++i) {
+    if (chattered_[i] != 0 && !one_sided_.is_done(chattered_[i])) continue;
+    const OneSided::Remote remote = one_sided_.begin(chatter.targets[i], script_.chatter_area());
+    if (!one_sided_.post_in_place(chatter.gets ? Opcode::read : Opcode::write, remote, local))
+      return;
+    chattered_[i] = remote.serial;
+  }
 }
 
 bool Rank::await_letter(int letter) {

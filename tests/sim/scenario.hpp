@@ -96,7 +96,8 @@ struct Scenario {
   bool beyond_4_gib = false;
 
   /// `entangled` is `mixed` with one-sided calls on the steps' buffers, strided and in-place
-  /// layouts, hundreds of steps at once, and plans that some members destroy.
+  /// layouts, hundreds of steps at once, and plans that some members destroy. In `busy`, some ranks
+  /// keep up one kind of one-sided call until the others have done their work.
   enum class Work {
     mixed,
     entangled,
@@ -105,7 +106,8 @@ struct Scenario {
     world_steps,
     long_haul,
     soak,
-    bulk
+    bulk,
+    busy
   };
   Work work = Work::mixed;
   Pattern bulk_pattern = Pattern::alltoall;  ///< Of the full-size steps of `bulk`, whose root is 0.

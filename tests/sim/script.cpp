@@ -22,13 +22,14 @@ class Writer {
     if (scenario.beyond_4_gib) {
       script_.first_area = (std::uint64_t{1} << 32) - dice_.below(3) * script_.area_bytes;
     }
-    letters_end_.assign(ranks_, script_.counter() + sizeof(std::uint64_t));
+    letters_end_.assign(ranks_, script_.chatter_area() + (is_busy() ? 2 * Chatter::kMostBytes : 0));
     draw_teams();
   }
 
   Script write() && {
     block_on(vote(0, Operation::join));
     for (int round = 0; round < scenario_.rounds; ++round) write_round(round);
+    if (is_busy()) end_chatter();
     leave();
     script_.heap_bytes = round_up(std::ranges::max(letters_end_), kCacheLine);
     return std::move(script_);
@@ -49,6 +50,8 @@ class Writer {
                                    : vote(0, Operation::allreduce));
       case Scenario::Work::bulk:
         return block_on(full_exchange(scenario_.bulk_pattern));
+      case Scenario::Work::busy:
+        return work_beside_chatter(round);
       case Scenario::Work::world_steps:
         return block_on(exchange(0, Pattern::broadcast));
       case Scenario::Work::long_haul:
@@ -81,6 +84,7 @@ class Writer {
   }
 
   bool is_entangled() const { return scenario_.work == Scenario::Work::entangled; }
+  bool is_busy() const { return scenario_.work == Scenario::Work::busy; }
   int any_team() { return dice_.chance(0.5) ? 0 : dice_.between(1, 4); }
   const std::vector<int>& members(const Call& call) const { return script_.teams[call.team]; }
   void emit(int rank, Type type, int subject = 0, std::uint64_t value = 0) {
@@ -450,6 +454,68 @@ class Writer {
       emit(source, fence, letter);
     emit(source, how == Type::fence ? fence : how, letter, count);
     if (how == Type::signal || how == Type::start_get) emit(source, fence, letter);
+  }
+
+  /// The workers, who are team 1, are the first rank of each node and some others.
+  void draw_workers() {
+    std::vector<int>& workers = script_.teams[1];
+    workers.clear();
+    std::vector<bool> has_worker(scenario_.nodes);
+    for (int rank = 0; rank < ranks_; ++rank) {
+      if (has_worker[scenario_.node_of[rank]] && dice_.chance(0.8)) continue;
+      has_worker[scenario_.node_of[rank]] = true;
+      workers.push_back(rank);
+    }
+    // The chatter gets time to fill the pools and shrink the windows.
+    const std::uint64_t head_start = dice_.below(scenario_.longest_think / 1us);
+    for (const int rank : workers) emit(rank, Type::think, 0, head_start);
+  }
+
+  void work_beside_chatter(int round) {
+    if (round == 0) draw_workers();
+    const std::vector<int>& workers = script_.teams[1];
+    for (const int rank : workers) {
+      if (dice_.chance(0.5)) continue;
+      const int letter = static_cast<int>(script_.letters.size());
+      const bool sends = dice_.chance(0.5);
+      const int source = sends ? workers.front() : rank;
+      draw_letter(source, sends ? rank : workers.front());
+      for (std::uint64_t count = 1; count <= script_.letters[letter].strokes.size(); ++count) {
+        emit(source, Type::put, letter, count);
+        follow_stroke(letter, count);
+      }
+    }
+    block_on(any_exchange(1));
+  }
+
+  /// Each of the other ranks chatters until the workers, who are done by now, say so.
+  void end_chatter() {
+    const std::vector<int>& workers = script_.teams[1];
+    block_on(vote(1, Operation::barrier));
+    for (int rank = 0; rank < ranks_; ++rank) {
+      if (std::ranges::count(workers, rank) != 0) continue;
+      const int letter = static_cast<int>(script_.letters.size());
+      draw_letter(workers.front(), rank);
+      script_.letters[letter].strokes.resize(1);
+      emit(workers.front(), Type::put, letter, 1);
+      emit(workers.front(), Type::signal, letter, script_.letters[letter].last_mark());
+      emit(rank, Type::chatter, letter, script_.chatter.size());
+      script_.chatter.push_back(draw_chatter(rank));
+    }
+  }
+
+  Chatter draw_chatter(int rank) {
+    Chatter chatter{
+        dice_.chance(0.5),
+        dice_.one_of<std::uint64_t>({8, 8, 8, 1000, 1000, 4000, 15'000, Chatter::kMostBytes}),
+        {}};
+    const int at_once = dice_.one_of({1, 3});
+    const double share = dice_.one_of({0.3, 1.0, 1.0});
+    for (const int target : script_.teams[1]) {
+      if (scenario_.node_of[target] != scenario_.node_of[rank] && dice_.chance(share))
+        chatter.targets.insert(chatter.targets.end(), at_once, target);
+    }
+    return chatter;
   }
 
   void leave() {

@@ -75,6 +75,15 @@ struct Letter {
   std::uint64_t last_mark() const { return strokes.size() + 1; }
 };
 
+/// Puts or gets of one size, each of which is followed by the next. They only move zeroes.
+struct Chatter {
+  static constexpr std::uint64_t kMostBytes = 256 << 10;
+
+  bool gets = false;
+  std::uint64_t bytes = 0;
+  std::vector<int> targets;  ///< One call is out for each entry.
+};
+
 struct Instruction {
   enum class Type : std::uint8_t {
     think,  ///< For `value` microseconds.
@@ -101,6 +110,7 @@ struct Instruction {
     start_get,
     atomic,
     await_letter,
+    chatter,  ///< Until the letter has come. `value` says which.
   };
 
   Type type = Type::think;
@@ -110,7 +120,7 @@ struct Instruction {
 
 /// What every rank of a job does, and where in its memory.
 ///
-/// A rank's memory holds areas for collectives, a shared counter and letters.
+/// A rank's memory holds areas for collectives, a shared counter, room for chatter, and letters.
 struct Script {
   static constexpr int kPlans = 3;
   static constexpr int kAreas = 3 + 2 * kPlans;
@@ -118,6 +128,7 @@ struct Script {
   std::vector<std::vector<int>> teams;  ///< World ranks, in team order. The first is the world.
   std::vector<Call> calls;
   std::vector<Letter> letters;
+  std::vector<Chatter> chatter;
   std::vector<std::vector<Instruction>> programs;  ///< By rank.
 
   std::uint64_t first_area = 0;
@@ -127,6 +138,7 @@ struct Script {
 
   std::uint64_t area(int index) const { return first_area + index * area_bytes; }
   std::uint64_t counter() const { return area(kAreas); }
+  std::uint64_t chatter_area() const { return counter() + sizeof(std::uint64_t); }
   std::uint64_t memory_bytes() const { return round_up(heap_bytes + private_bytes + 1, 4096); }
 
   Bytes stroke_contents(int letter, std::size_t stroke) const {

@@ -542,6 +542,7 @@ std::span<const Suite> suites() {
       {"suspension", 2000, run_suspension},
       {"prompt", 2000, run_prompt},
       {"stalled_lanes", 10'000, run_stalled_lanes},
+      {"busy", 1000, run_busy},
       {"weather", 30'000, run_weather},
   });
   return kSuites;

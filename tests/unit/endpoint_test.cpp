@@ -1,107 +1,12 @@
 #include <malloc.h>
 
-#include "fake_node.hpp"
+#include "endpoints.hpp"
 #include "property.hpp"
 
 namespace landfall::test {
 namespace {
 
 using std::chrono::milliseconds;
-
-constexpr RegionId kStep = 9;
-constexpr std::uint16_t kBulkPuts = 256;
-
-/// A receive area that only counts.
-struct Area final : Region {
-  bool write(std::uint32_t /*source*/, std::uint64_t /*offset*/, Bytes bytes) override {
-    landed += bytes.size();
-    return true;
-  }
-
-  std::uint64_t landed = 0;
-};
-
-/// One lane's endpoint on each of three nodes, on a network without delay unless a test adds it.
-class Endpoints : public testing::Test {
- protected:
-  struct End {
-    explicit End(int index) : fake(index, 3) {
-      fake.job.mtu = 9000;
-      udp.emplace(fake.node, fake.status.threads[0].counts, fake.uplink,
-                  UdpEndpoint::Config{index, 0, 0, &heaps});
-      udp->begin(fake.now);
-    }
-
-    FakeNode fake;
-    Landing heaps{fake.node};
-    std::optional<UdpEndpoint> udp;
-    Duration delay{};  ///< Of what it sends.
-    std::multimap<Time, Message> socket;
-    std::array<Area, 2> areas;
-  };
-
-  UdpEndpoint& udp(int node) { return *ends_[node].udp; }
-  std::uint64_t landed(int node, int target = 0) const { return ends_[node].areas[target].landed; }
-  void open(int node, RegionId id = kStep, int target = 0, int targets = 1) {
-    udp(node).open(id, target, targets, ends_[node].areas[target]);
-  }
-  void write(int to, std::size_t bytes, RegionId id = kStep, std::uint16_t target = 0) {
-    udp(0).write(id, {static_cast<std::uint16_t>(to), target, 0, Bytes(data_).first(bytes)});
-  }
-  void close_both(RegionId id, Closing closing) {
-    for (const int node : {0, 1}) udp(node).close(id, 0, closing);
-  }
-
-  bool pass(int node) {
-    End& end = ends_[node];
-    end.udp->begin(now_ += std::chrono::microseconds(5));
-    for (; !end.socket.empty() && end.socket.begin()->first <= now_;
-         end.socket.erase(end.socket.begin()))
-      end.udp->receive(end.socket.begin()->second, {});
-    bool worked = end.udp->finish();
-    for (const Outgoing& datagram : end.udp->egress().pending()) {
-      worked = true;
-      if (datagram.header.kind == Kind::put) put_bytes_ += datagram.payload.size();
-      if (loses_ && loses_(datagram)) continue;
-      Message& message = ends_[datagram.peer].socket.emplace(now_ + end.delay, Message())->second;
-      append(message, bytes_of(datagram.header));
-      append(message, datagram.payload);
-    }
-    end.udp->egress().clear();
-    return worked;
-  }
-  /// Until nobody has anything to do before a timer.
-  void run() {
-    while ((pass(0) ? 1 : 0) + (pass(1) ? 1 : 0) + (pass(2) ? 1 : 0) != 0) continue;
-  }
-  void run_for(Duration length) {
-    for (const Time end = now_ + length; now_ < end; now_ += milliseconds(1)) run();
-  }
-  void post_fenced_put(std::uint16_t node, std::uint16_t index) {
-    udp(0).post({.id = {0, index},
-                 .order = Order::fence,
-                 .node = node,
-                 .local = std::span(data_).first(FakeNode::kHeapBytes),
-                 .operands = {}});
-  }
-  void post_bulk_puts(std::uint16_t node) {
-    for (std::uint16_t index = 1; index <= kBulkPuts; ++index) post_fenced_put(node, index);
-  }
-  /// Whether a put to `node` that follows all earlier ones completes.
-  bool completes_fenced_put(std::uint16_t node, Duration within) {
-    post_fenced_put(node, 0);
-    run_for(within);
-    if (udp(0).completions().empty()) return false;
-    udp(0).completions().pop();
-    return true;
-  }
-
-  std::array<End, 3> ends_{End(0), End(1), End(2)};
-  Time now_ = ends_[0].fake.now;
-  std::vector<std::byte> data_ = std::vector<std::byte>(8 << 20);
-  std::function<bool(const Outgoing&)> loses_;
-  std::uint64_t put_bytes_ = 0;
-};
 
 TEST_F(Endpoints, BlocksForAnUnopenedRegionWaitAtTheirSourceAndLetAFencedPutPass) {
   open(0);

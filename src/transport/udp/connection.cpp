@@ -110,6 +110,7 @@ void Connection::take_feedback(const Datagram& datagram, const Arrival& arrival)
   if (feedback.next >= feedback_next_) standing_ = feedback.standing;
 
   if (path.on_feedback(header, arrival)) {
+    socket_.newest_echo = std::max(socket_.newest_echo, Path::echo_in(header, socket_.now));
     for (CongestionWindow* window : windows())
       window->on_queueing(path.queueing(), path.is_distance());
   }
@@ -124,8 +125,7 @@ void Connection::take_feedback(const Datagram& datagram, const Arrival& arrival)
 void Connection::on_delivered(const Piece& piece) {
   const std::uint64_t cost = cost_of(piece);
   in_flight_ -= cost;
-  count_in_flight(-static_cast<std::int64_t>(cost));
-  for (CongestionWindow* window : windows()) window->on_delivery(cost);
+  count_delivered(cost);
   if (piece.queue != nullptr) update(*piece.queue, [&] { piece.queue->on_acknowledged(cost); });
   if (!is_one_sided(piece.kind, piece.address)) return;
   --prompt_pieces_;
@@ -134,6 +134,12 @@ void Connection::on_delivered(const Piece& piece) {
   if (piece.kind == Kind::reply || piece.reply_bytes != 0) return;
   OpenAccess& access = socket_.accesses[piece.access()];
   socket_.accesses.finish(access, piece.kind == Kind::put ? piece.data.size() : access.started);
+}
+
+void Connection::count_delivered(std::uint64_t bytes) {
+  count_in_flight(-static_cast<std::int64_t>(bytes));
+  for (CongestionWindow* window : windows()) window->on_delivery(bytes);
+  undelivered_ -= std::min(undelivered_, bytes);
 }
 
 bool Connection::awaits(const Datagram& reply) {
@@ -153,8 +159,7 @@ void Connection::receive_reply(const Datagram& reply) {
   std::memcpy(&access->local[address.offset], reply.payload.data(), bytes);
   awaited_ -= bytes;
   socket_.credit.on_reply(account_, bytes);
-  count_in_flight(-static_cast<std::int64_t>(bytes));
-  for (CongestionWindow* window : windows()) window->on_delivery(bytes);
+  count_delivered(bytes);
   if (socket_.accesses.finish(*access, bytes) && access->opcode == Opcode::read)
     accesses_.on_read(*access);
 }
@@ -264,18 +269,25 @@ Path::Probe Connection::take_probe() {
   return budget.take_small(now) ? Path::Probe::small : Path::Probe::none;
 }
 
+void Connection::on_black_hole(const Outbox::Futility& futile) {
+  socket_.egress.on_black_hole(peer(), largest_piece_, futile.pieces > futile.rounds + 1,
+                               path().round_trip());
+  outbox_.path().on_progress(socket_.now);  // The next try deserves a quick answer.
+}
+
+void Connection::ask_for_echo() {
+  if (socket_.egress.probes().take_small(socket_.now)) send_probe(Path::Probe::small);
+}
+
 /// A full probe is only as large as a datagram that every path must take.
 void Connection::send_probe(Path::Probe probe) {
   static constexpr std::array<std::byte, kSmallestMtu - kIpAndUdpHeaders - sizeof(Header)> kZeroes =
       {};
   if (probe == Path::Probe::none) return;
-  if (const auto futile = outbox_.take_futility()) {
-    socket_.egress.on_black_hole(peer(), largest_piece_, futile->pieces > futile->rounds + 1,
-                                 path().round_trip());
-    outbox_.path().on_progress(socket_.now);  // The next try deserves a quick answer.
-  }
+  if (const auto futile = outbox_.take_futility()) on_black_hole(*futile);
   const bool full = probe == Path::Probe::full;
   announce();
+  sent_demand_ = announced_;
   socket_.egress.send(peer(),
                       {.kind = Kind::probe,
                        .flags = full ? std::uint8_t{kFullProbe} : std::uint8_t{},

@@ -8,6 +8,7 @@
 #include "transport/udp/credit.hpp"
 #include "transport/udp/egress.hpp"
 #include "transport/udp/outbox.hpp"
+#include "transport/udp/stall.hpp"
 
 namespace landfall {
 
@@ -50,6 +51,10 @@ struct SocketState {
   std::uint64_t queues_stopped = 0;  ///< How often a BlockQueue has left room for another.
   Time lossy_until = {};
   bool has_losses = false;  ///< A connection may be about to resend.
+
+  Time newest_echo = Time::min();             ///< When the newest answered datagram left.
+  const Connection* last_admitted = nullptr;  ///< By the windows.
+  Stall uplink_stall = {};
 
   // Of the connection whose turn it is.
   std::vector<Piece> train = {};
@@ -97,6 +102,10 @@ class Connection {
 
   /// Its turn in the rotation: sends resends, replies and a few trains. Returns how many bytes.
   std::size_t take_turn();
+  /// Since when it has waited for the uplink's window with no train out, or kNever.
+  Time refused_at() const { return refused_at_; }
+  /// Has the peer send an acknowledgment, if the socket's budget for probes allows.
+  void ask_for_echo();
 
   /// Sends the acknowledgment and the probe that are due. In a `hurry`, all that it owes is.
   void poll(bool hurry);
@@ -114,6 +123,8 @@ class Connection {
   bool peer_needs_credit() const;
   void take_feedback(const Datagram& datagram, const Arrival& arrival);
   void on_delivered(const Piece& piece);
+  void count_delivered(std::uint64_t bytes);
+  void on_black_hole(const Outbox::Futility& futile);
   void send_ack();
   void send_probe(Path::Probe probe);
   Path::Probe take_probe();
@@ -129,7 +140,10 @@ class Connection {
   void fill_train(BlockQueue& queue);
   void ask(BlockQueue& queue);
   bool may_reply() const;
+  bool windows_have_room();
   bool windows_admit();
+  void on_admitted();
+  std::uint64_t largest_train() const;
   bool has_room() const;
   bool has_credit_for_train(std::uint64_t queued);
   bool pay_for(const Piece& piece);
@@ -184,6 +198,10 @@ class Connection {
   std::size_t largest_piece_ = 0;  ///< What a full-size probe must match.
   std::uint64_t probes_ = 0;
   std::uint64_t awaited_ = 0;  ///< Bytes of replies. They count in the asker's windows.
+  /// What must yet be delivered before the last train that the windows admitted has been.
+  std::uint64_t undelivered_ = 0;
+  bool is_refused_ = false;  ///< In this turn.
+  Time refused_at_ = kNever;
   std::optional<std::uint32_t> feedback_stamp_;  ///< Of the newest feedback.
   std::uint64_t feedback_next_ = 0;
 
@@ -194,6 +212,7 @@ class Connection {
   std::uint64_t in_flight_ = 0;
   std::uint64_t unclocked_ = 0;  ///< Sent since an acknowledgment was last asked for.
   std::uint64_t announced_ = 0;
+  std::uint64_t sent_demand_ = 0;  ///< As much of that as a piece or a probe has carried.
   std::uint64_t granted_ = 0;
   std::uint64_t standing_;
 };

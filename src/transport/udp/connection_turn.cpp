@@ -77,7 +77,7 @@ bool Connection::has_unsent() const {
 }
 
 std::size_t Connection::take_turn() {
-  in_rotation_ = is_starved_ = false;
+  in_rotation_ = is_starved_ = is_refused_ = false;
   std::size_t sent = send_unpaid();
   for (int train = 0; train < kTrainsPerTurn; ++train) {
     const std::size_t bytes = send_train();
@@ -90,12 +90,15 @@ std::size_t Connection::take_turn() {
     sent += size_of(free_pieces_.front());
   if (owes_ack_) send_ack();
   may_have_credit_ = !is_starved_ || sent != 0;
+  refused_at_ = is_refused_ ? std::min(refused_at_, socket_.now) : kNever;
   attend();
   return sent;
 }
 
 /// What has been paid for, or needs no credit.
 std::size_t Connection::send_unpaid() {
+  // While other pieces arrive, no probe is sent that would look into this.
+  if (const auto futile = outbox_.take_hopeless()) on_black_hole(*futile);
   std::size_t sent = 0;
   outbox_.resend(socket_.now, [&](std::uint64_t number, const Piece& piece) {
     socket_.counts.resent.add();
@@ -130,6 +133,7 @@ std::size_t Connection::send_accesses() {
   std::vector<Piece>& small = socket_.small_pieces;
   std::size_t sent = 0;
   std::size_t large_bytes = 0;
+  const std::uint64_t most = is_trickle ? kTrainBytes : largest_train();
   for (std::size_t count = 1; count < kTrainDatagrams; ++count) {
     const OpenAccess* access = accesses_.front();
     if (access == nullptr) break;
@@ -138,7 +142,7 @@ std::size_t Connection::send_accesses() {
     // The pacer sees a piece only when it is launched.
     const bool is_small =
         piece.payload().size() <= kSmallPayload && socket_.egress.pacer().rate() == 0;
-    if (!is_small && large_bytes != 0 && large_bytes + size > kTrainBytes) break;
+    if (!is_small && large_bytes != 0 && large_bytes + size > most) break;
     if (!pay_for(piece)) break;
     queued_accesses_ -= cost_of(piece);
     accesses_.advance(bytes);
@@ -153,6 +157,7 @@ std::size_t Connection::send_accesses() {
     launch(std::move(piece));
     large_bytes += size;
   }
+  if (sent != 0 && !is_trickle) on_admitted();
   return sent;
 }
 
@@ -167,7 +172,8 @@ std::size_t Connection::send_blocks() {
 std::size_t Connection::send_blocks(BlockQueue& queue) {
   const std::uint64_t spent_before = spent_;
   const bool is_last_flight = socket_.is_last_flight() && may_reply();
-  if ((is_last_flight || (queue.owes_reply() && may_reply()) || windows_admit()) &&
+  const bool passes_windows = is_last_flight || (queue.owes_reply() && may_reply());
+  if ((passes_windows || windows_admit()) &&
       (queue.ready_cost() == 0 || has_credit_for_train(queue.ready_cost())))
     fill_train(queue);
   announce();
@@ -180,6 +186,7 @@ std::size_t Connection::send_blocks(BlockQueue& queue) {
   std::vector<Piece>& train = socket_.train;
   if (train.empty()) return 0;
 
+  if (!passes_windows && spent_ != spent_before) on_admitted();
   socket_.credit.trade(account_, spent_ - spent_before);
   unclocked_ += spent_ - spent_before;
   const bool needs_window =
@@ -203,10 +210,7 @@ void Connection::fill_train(BlockQueue& queue) {
   std::vector<Piece>& train = socket_.train;
   const std::size_t max_payload = socket_.egress.max_payload(peer());
   // The pacer sees a piece only when it is launched.
-  const std::uint64_t most =
-      socket_.egress.pacer().rate() != 0
-          ? 0
-          : std::min<std::uint64_t>({kTrainBytes, window_.size(), socket_.uplink.size()});
+  const std::uint64_t most = socket_.egress.pacer().rate() != 0 ? 0 : largest_train();
   if (!queue.has_sent && !queue.has_asked) unanswered_.push_back(&queue);
   for (std::size_t bytes = 0; queue.has_work();) {
     Piece piece = queue.front(max_payload);
@@ -235,8 +239,32 @@ bool Connection::may_reply() const {
   return path().queueing() <= kLongQueue && !window_.is_lossy() && !socket_.uplink.is_lossy();
 }
 
-bool Connection::windows_admit() {
+bool Connection::windows_have_room() {
   return socket_.uplink.admits(window_.in_flight()) && window_.admits(0);
+}
+
+/// Trickles, clocked blocks and what is out to paused peers can fill the windows for good. So a
+/// connection with no train out may also send once the socket's last train has left the link.
+bool Connection::windows_admit() {
+  const bool has_room = windows_have_room();
+  if (!has_room && undelivered_ != 0) return false;
+  const Connection* last = socket_.last_admitted;
+  const bool is_admitted = has_room || socket_.uplink.admits(0) || last == nullptr ||
+                           last->undelivered_ == 0 ||
+                           socket_.uplink_stall.is_proven(socket_.newest_echo);
+  is_refused_ = !is_admitted;
+  return is_admitted;
+}
+
+void Connection::on_admitted() {
+  undelivered_ = in_flight_ + awaited_;
+  is_refused_ = false;
+  socket_.last_admitted = this;
+  socket_.uplink_stall.restart(socket_.now);
+}
+
+std::uint64_t Connection::largest_train() const {
+  return std::min<std::uint64_t>({kTrainBytes, window_.size(), socket_.uplink.size()});
 }
 
 bool Connection::has_room() const {
@@ -264,7 +292,7 @@ bool Connection::pay_for(const Piece& piece) {
   }
   if (const std::uint64_t reply = piece.reply_bytes; reply != 0) {
     // One train of requests can ask for many of replies.
-    if (awaited_ >= kTrickle && !window_.admits(0)) return false;
+    if (awaited_ >= kTrickle && !windows_have_room()) return false;
     if (!socket_.credit.expect_reply(account_, reply)) return false;
     awaited_ += reply;
     count_in_flight(static_cast<std::int64_t>(reply));
@@ -278,7 +306,8 @@ void Connection::ask_for_credit(std::uint64_t cost) {
   // The answer to an ask acknowledges what was sent before it, and so frees the standing credit.
   const bool awaits_notice = !block_queues_.empty() && block_queues_.front()->has_asked &&
                              !block_queues_.front()->has_notice && cost <= standing_;
-  if (announced_ >= spent_ + cost || awaits_notice) return;
+  const std::uint64_t known = socket_.small_pieces.empty() ? sent_demand_ : announced_;
+  if (known >= spent_ + cost || awaits_notice) return;
   outbox_.path().on_send(socket_.now);
   send_probe(Path::Probe::small);
 }
@@ -314,6 +343,7 @@ void Connection::launch_all(std::vector<Piece>& pieces) {
 }
 
 void Connection::launch(Piece piece) {
+  sent_demand_ = announced_;
   largest_piece_ = std::max(largest_piece_, piece.payload().size());
   prompt_pieces_ += is_one_sided(piece.kind, piece.address) ? 1 : 0;
   outbox_.add(std::move(piece), socket_.now,

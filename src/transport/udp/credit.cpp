@@ -48,6 +48,7 @@ void Credit::review(Account& account) {
 bool Credit::expect_reply(Account& account, std::uint64_t bytes) {
   if (account.replies != 0 && lent_ + account.replies + bytes > pool()) return false;
   account.replies += bytes;
+  replies_ += bytes;
   lent_ += bytes;
   return true;
 }
@@ -55,6 +56,7 @@ bool Credit::expect_reply(Account& account, std::uint64_t bytes) {
 void Credit::on_reply(Account& account, std::uint64_t bytes) {
   bytes = std::min(bytes, account.replies);
   account.replies -= bytes;
+  replies_ -= bytes;
   lent_ -= bytes;
 }
 
@@ -79,6 +81,24 @@ Credit::Account* Credit::grant() {
     if (lent_ + account.lent() >= pool() || account.wanted <= account.covered()) continue;
     extend(account, size);
     queue_if_needy(account);
+    overdrawn_ = nullptr;
+    return &account;
+  }
+  return nullptr;
+}
+
+Credit::Account* Credit::overdraw(bool is_stalled) {
+  const bool has_come = overdrawn_ != nullptr && overdrawn_->received >= overdrawn_to_;
+  if (lent_ != replies_ && !has_come && !is_stalled) return nullptr;
+  for (std::size_t left = needy_.size(); left > 0; --left) {
+    Account& account = *needy_.pop();
+    account.is_queued = false;
+    const bool is_next = account.lent() == 0 && account.wanted > account.covered();
+    if (is_next) extend(account, least_grant());
+    queue_if_needy(account);
+    if (!is_next) continue;
+    overdrawn_ = &account;
+    overdrawn_to_ = account.granted;
     return &account;
   }
   return nullptr;

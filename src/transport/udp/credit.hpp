@@ -54,6 +54,11 @@ class Credit {
   void trade(Account& account, std::uint64_t cost);
   /// Makes one grant. Null if there is no need or no room.
   Account* grant();
+  /// Grants one train beyond the pool, to the first in turn that holds nothing: if only replies
+  /// fill the pool, if the last such train has come, or if the pool `is_stalled`. Otherwise null.
+  Account* overdraw(bool is_stalled);
+  /// Those that wait for a grant.
+  Queue<Account*>& needy() { return needy_; }
 
  private:
   std::uint64_t pool() const { return std::max(limit_ - std::min(limit_, standing_), least_pool_); }
@@ -66,7 +71,10 @@ class Credit {
   std::uint64_t standing_ = 0;  ///< Of all senders.
   std::uint64_t senders_ = 0;
   std::uint64_t lent_ = 0;
+  std::uint64_t replies_ = 0;  ///< Their part of that.
   Queue<Account*> needy_;
+  const Account* overdrawn_ = nullptr;  ///< Who had the last grant, if that was beyond the pool,
+  std::uint64_t overdrawn_to_ = 0;      ///< and up to which total.
 };
 
 }  // namespace landfall

@@ -101,20 +101,38 @@ class Outbox {
   std::optional<Futility> take_futility() {
     if (pacer_.rate() != 0 ? futile_.pieces == 0 : futile_.rounds < (futile_.pieces >= 8 ? 2 : 5))
       return std::nullopt;
-    return std::exchange(futile_, {});
+    return restart_search();
+  }
+
+  /// Once, if one piece has been lost too often for chance, whatever else has arrived meanwhile.
+  std::optional<Futility> take_hopeless() {
+    if (hopeless_ == 0) return std::nullopt;
+    futile_ = {kHopelessLosses, kHopelessLosses * hopeless_};
+    return restart_search();
   }
 
  private:
+  /// Where a tenth is lost, one piece in a hundred million is lost so often.
+  static constexpr int kHopelessLosses = 8;
+
   struct Entry {
     Piece piece;
     Time sent;  ///< kNever while it waits in lost_.
     bool arrived = false;
     bool resent = false;
+    std::uint8_t losses = 0;
 
     bool is_ordered() const { return (piece.flags & kOrdered) != 0; }
     /// The peer holds an ordered piece until the gap below it closes.
     bool is_done() const { return arrived && !is_ordered(); }
   };
+
+  /// The next way of sending is judged by its own losses.
+  Futility restart_search() {
+    for (std::size_t i = 0; i < entries_.size(); ++i) entries_[i].losses = 0;
+    hopeless_ = 0;
+    return std::exchange(futile_, {});
+  }
 
   void on_arrival(Entry& entry) {
     if (std::exchange(entry.arrived, true)) return;
@@ -153,6 +171,7 @@ class Outbox {
         ++futile_.pieces;
         losses_ += entry.piece.payload().size() <= max_payload_ ? 1 : 0;
         is_again |= entry.resent;
+        hopeless_ += ++entry.losses == kHopelessLosses ? 1 : 0;
       } else if (first_ + i < highest_arrived_ && !entry.resent) {
         suspect = std::min(suspect, entry.sent);
       } else if (!entry.resent) {
@@ -173,6 +192,7 @@ class Outbox {
   std::size_t losses_ = 0;      ///< and likewise.
   std::size_t max_payload_ = SIZE_MAX;
   Futility futile_;
+  int hopeless_ = 0;  ///< Pieces.
   Path path_;
   Pacer& pacer_;
 };

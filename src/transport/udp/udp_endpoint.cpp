@@ -102,6 +102,7 @@ void UdpEndpoint::begin(Time now) {
   socket_.block_ack_delay =
       std::max(node_.job.small_step(),
                std::min(kRoundTripsPerAck * socket_.usual_round_trip, kLongestAckDelay));
+  if (socket_.credit.needy().empty()) credit_stall_.restart(now);
   egress_.begin(now);
 }
 
@@ -179,20 +180,40 @@ bool UdpEndpoint::finish(bool hurry) {
   has_received_ = false;
   // A peer that has just been told of a smaller standing credit may need a grant in its place.
   const bool has_granted = grant();
+  probe_stalls();
   return std::exchange(has_worked_, false) || has_sent || has_granted;
 }
 
 bool UdpEndpoint::grant() {
-  bool has_granted = false;
-  for (; const Credit::Account* account = socket_.credit.grant(); has_granted = true)
+  Credit& credit = socket_.credit;
+  for (bool has_granted = false;; has_granted = true) {
+    const Credit::Account* account = credit.grant();
+    if (account == nullptr) account = credit.overdraw(credit_stall_.is_proven(socket_.newest_echo));
+    if (account == nullptr) return has_granted;
+    credit_stall_.restart(socket_.now);
     connection(account->peer).on_grant();
-  return has_granted;
+  }
+}
+
+/// Where peers wait for credit or the window and nothing moves, no answer would come by itself.
+void UdpEndpoint::probe_stalls() {
+  stall_probe_at_ = kNever;
+  const auto probe = [&](Stall& stall, std::size_t waiting, auto connection_at) {
+    if (waiting == 0 || stall.is_proven(socket_.newest_echo)) return;
+    if (stall.probe_at() <= socket_.now)
+      connection_at(stall.take_probe(socket_.now, waiting))->ask_for_echo();
+    stall_probe_at_ = std::min(stall_probe_at_, stall.probe_at());
+  };
+  Queue<Credit::Account*>& needy = socket_.credit.needy();
+  probe(credit_stall_, needy.size(), [&](std::size_t i) { return &connection(needy[i]->peer); });
+  probe(socket_.uplink_stall, refused_.size(), [&](std::size_t i) { return refused_[i]; });
 }
 
 /// What may be on its way here must fit this socket, and drain from the node's link in time.
 void UdpEndpoint::review_inflow() {
   Inflow& inflow = node_.status.inflow;
-  if (!has_received_) transit_.on_empty_socket();
+  // Only arrivals change the limit, so a pass that nothing has prompted finds no grant to make.
+  if (!has_received_) return transit_.on_empty_socket();
   if (unreported_bytes_ == 0) return;
   if (!std::exchange(has_joined_inflow_, true)) inflow.join();
   if (unreported_bytes_ >= inflow.least_report() || is_queued_)
@@ -234,6 +255,7 @@ bool UdpEndpoint::take_turns() {
   Queue<Connection*>& rotation = socket_.rotation;
   std::size_t sent = 0;
   socket_.has_losses = false;
+  put_longest_refused_first();
   for (std::size_t blocked = 0; blocked < rotation.size();) {
     if (sent >= kSendBytesPerPass) {
       for (std::size_t i = 0; i < rotation.size(); ++i)
@@ -245,11 +267,23 @@ bool UdpEndpoint::take_turns() {
     sent += bytes;
     blocked = bytes != 0 ? 0 : blocked + (rotation.size() - others);
   }
+  refused_.clear();
+  for (std::size_t i = 0; i < rotation.size(); ++i) {
+    if (rotation[i]->refused_at() != kNever) refused_.push_back(rotation[i]);
+  }
   return sent != 0;
 }
 
+/// Turns that need no window move the rotation too, and could always leave the same one in front.
+void UdpEndpoint::put_longest_refused_first() {
+  const auto longest = std::ranges::min_element(refused_, {}, &Connection::refused_at);
+  if (longest == refused_.end() || (*longest)->refused_at() > socket_.now - kPatience) return;
+  Queue<Connection*>& rotation = socket_.rotation;
+  while (rotation.front() != *longest) rotation.push(rotation.pop());
+}
+
 Time UdpEndpoint::deadline() const {
-  Time deadline = std::min(socket_.next_poll, egress_.deadline());
+  Time deadline = std::min({socket_.next_poll, stall_probe_at_, egress_.deadline()});
   for (const StepTraffic* step : attended_) deadline = std::min(deadline, step->deadline());
   return deadline;
 }

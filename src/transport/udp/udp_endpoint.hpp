@@ -73,6 +73,8 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   bool grant();
   void poll(bool hurry);
   bool take_turns();
+  void put_longest_refused_first();
+  void probe_stalls();
 
   const Node& node_;
   Config config_;
@@ -86,6 +88,10 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   std::unordered_map<RegionId, StepTraffic> steps_;
   std::vector<StepTraffic*> attended_;
   std::size_t open_regions_ = 0;
+
+  std::vector<Connection*> refused_;  ///< Those in the rotation that wait for the uplink's window.
+  Stall credit_stall_;
+  Time stall_probe_at_ = kNever;
 
   Transit transit_;
   std::uint64_t in_transit_ = 0;

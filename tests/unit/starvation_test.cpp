@@ -1,0 +1,147 @@
+#include "endpoints.hpp"
+
+namespace landfall::test {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// Nodes with a stock kernel's socket buffer, some of whose traffic never ends.
+class Starvation : public Endpoints {
+ protected:
+  static constexpr int kNodes = 24;
+  static constexpr std::uint64_t kLarge = FakeNode::kHeapBytes;
+
+  /// Accesses of one size from one node to another, each of which is followed by the next.
+  struct Flow {
+    int from;
+    Access access;
+    int finished = 0;
+    bool goes_on = true;
+  };
+
+  Starvation() : Endpoints(kNodes, 212'992 / 2) {
+    for (End& end : ends_) end.delay = milliseconds(1);
+  }
+
+  Flow& keep(Opcode opcode, int from, int to, std::uint64_t bytes, int at_once = 1) {
+    Flow& flow = flows_.emplace_back(Flow{from,
+                                          {.id = {static_cast<std::uint16_t>(flows_.size()), 0},
+                                           .opcode = opcode,
+                                           .node = static_cast<std::uint16_t>(to),
+                                           .local = std::span(data_).first(bytes),
+                                           .operands = {}}});
+    for (; flow.access.id.index < at_once; ++flow.access.id.index) udp(from).post(flow.access);
+    return flow;
+  }
+
+  /// A node runs only when a datagram, a post or its deadline would wake it.
+  void flow_for(Duration length) {
+    std::vector<bool> is_busy(kNodes, true);
+    for (const Time until = now_ + length; now_ < until; now_ += std::chrono::microseconds(100)) {
+      for (int node = 0; node < kNodes; ++node) {
+        const auto& socket = ends_[node].socket;
+        const Time arrival = socket.empty() ? kNever : socket.begin()->first;
+        if (is_busy[node] || std::min(arrival, udp(node).deadline()) <= now_)
+          is_busy[node] = pass(node);
+        for (Queue<AccessId>& done = udp(node).completions(); !done.empty(); is_busy[node] = true) {
+          const AccessId id = done.pop();
+          Flow& flow = flows_[id.sender];
+          ++flow.finished;
+          flow.access.id = id;
+          if (flow.goes_on) udp(node).post(flow.access);
+        }
+      }
+    }
+  }
+
+  /// The fewest accesses that any flow between running nodes finishes in that time.
+  int least_finished_in(Duration length) {
+    for (Flow& flow : flows_) flow.finished = 0;
+    flow_for(length);
+    int least = INT_MAX;
+    for (const Flow& flow : flows_) {
+      if (flow.goes_on && !ends_[flow.from].is_paused && !ends_[flow.access.node].is_paused)
+        least = std::min(least, flow.finished);
+    }
+    return least;
+  }
+
+  std::deque<Flow> flows_;
+};
+
+TEST_F(Starvation, PollingGetsLetPutsIn) {
+  for (int peer = 1; peer <= 6; ++peer) keep(Opcode::read, 0, peer, 8, 4);
+  flow_for(milliseconds(3));
+  ends_[1].delay = milliseconds(3);  // So that some reply is always on its way.
+  for (int peer = 1; peer <= 6; ++peer) keep(Opcode::write, peer, 0, kLarge);
+  flow_for(milliseconds(50));
+  EXPECT_GE(least_finished_in(milliseconds(200)), 3);
+}
+
+TEST_F(Starvation, AGetFromAPausedNodeLetsPutsIn) {
+  ends_[7].is_paused = true;
+  keep(Opcode::read, 0, 7, kLarge, 8);
+  for (int peer = 1; peer <= 6; ++peer) keep(Opcode::write, peer, 0, kLarge);
+  flow_for(milliseconds(50));
+  EXPECT_GE(least_finished_in(milliseconds(200)), 2);
+}
+
+TEST_F(Starvation, PausedSendersLetTheOthersIn) {
+  for (int peer = 1; peer <= 7; ++peer) keep(Opcode::write, peer, 0, kLarge, 8);
+  flow_for(milliseconds(50));
+  for (int peer = 1; peer <= 3; ++peer) ends_[peer].is_paused = true;
+  flow_for(milliseconds(700));
+  EXPECT_GE(least_finished_in(milliseconds(100)), 2);
+}
+
+TEST_F(Starvation, SmallPutsLetLargeOnesAndBlocksOut) {
+  Random random(1);
+  loses_ = [&](const Outgoing& /*datagram*/) { return random.chance(0.1); };  // Shrinks windows.
+  for (int peer = 3; peer < kNodes; ++peer) keep(Opcode::write, 0, peer, 100, 18);
+  flow_for(milliseconds(300));
+  for (int peer = 1; peer <= 2; ++peer) keep(Opcode::write, 0, peer, kLarge);
+  for (const int node : {0, 3}) open(node);
+  write(3, 200'000);
+  EXPECT_GE(least_finished_in(milliseconds(1000)), 2);
+  EXPECT_EQ(landed(3), 200'000);
+}
+
+TEST_F(Starvation, AGetFromAPausedNodeDelaysNoPutToAnother) {
+  for (End& end : ends_) {
+    end.fake.job.socket_bytes = 4 << 20;
+    end.delay = {};
+  }
+  // These make room for many requests, and for their replies.
+  keep(Opcode::write, 0, 1, 8).goes_on = false;
+  Flow& warming = keep(Opcode::write, 1, 0, kLarge, 128);
+  flow_for(milliseconds(100));
+  warming.goes_on = false;
+  flow_for(milliseconds(50));
+  ends_[1].is_paused = true;
+  keep(Opcode::read, 0, 1, kLarge, 128);
+  flow_for(milliseconds(5));
+  keep(Opcode::write, 0, 2, kLarge);
+  EXPECT_GE(least_finished_in(milliseconds(20)), 1);
+}
+
+TEST_F(Starvation, ManyPausedNodesLetAPutOut) {
+  for (int peer = 2; peer < kNodes; ++peer) ends_[peer].is_paused = true;
+  for (int peer = 4; peer < kNodes; ++peer) keep(Opcode::read, 0, peer, 15'000);
+  flow_for(milliseconds(5));
+  for (const int peer : {3, 2, 1}) keep(Opcode::write, 0, peer, kLarge);
+  flow_for(milliseconds(700));
+  EXPECT_GE(least_finished_in(milliseconds(100)), 2);
+}
+
+TEST_F(Starvation, AStreamOfSmallerPutsHidesNoBlackHole) {
+  loses_ = [](const Outgoing& datagram) { return datagram.size() + kIpAndUdpHeaders > 1500; };
+  keep(Opcode::write, 0, 1, 1000);
+  flow_for(milliseconds(10));
+  Flow& large = keep(Opcode::write, 0, 1, 8000);
+  large.goes_on = false;
+  flow_for(milliseconds(2000));
+  EXPECT_EQ(large.finished, 1);
+}
+
+}  // namespace
+}  // namespace landfall::test
