@@ -6,9 +6,11 @@
 #include <atomic>
 #include <chrono>
 #include <condition_variable>
+#include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <exception>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -25,6 +27,7 @@ namespace {
 
 constexpr std::string_view kGlobalExit = "shmem_global_exit with status ";
 constexpr auto kWatchPeriod = std::chrono::milliseconds(250);
+constexpr auto kHandlersTime = std::chrono::seconds(5);
 
 /// The status of the shmem_global_exit that caused this error, if one did.
 std::optional<int> global_exit_status(const Error& error) {
@@ -67,9 +70,19 @@ struct Runtime {
 
 Runtime* runtime = nullptr;
 std::atomic<bool> initialized = false;
-std::atomic<bool> ending = false;
+enum class Ending : std::uint8_t { not_yet, from_a_call, otherwise };
+std::atomic<Ending> ending = Ending::not_yet;
+thread_local bool is_ending_thread = false;
 std::atomic<bool> announced = false;
 int exit_status = 0;
+
+/// False if another thread was first, or this one already runs exit handlers.
+bool begin_ending(Ending how) {
+  Ending before = Ending::not_yet;
+  if (!ending.compare_exchange_strong(before, how)) return false;
+  is_ending_thread = true;
+  return true;
+}
 
 /// Tells the user and the other PEs, unless the PE at fault has. Returns the status to exit with.
 int announce(const char* call, const std::exception& cause) {
@@ -94,13 +107,36 @@ int announce(const char* call, const std::exception& cause) {
   std::quick_exit(status);
 }
 
+[[noreturn]] void skip_handlers(int status, const char* why) {
+  // Nothing else would tell the user that output may be missing.
+  if (status == 0)
+    dprintf(STDERR_FILENO, "landfall: exit handlers and destructors are skipped: %s\n", why);
+  exit_without_handlers(status);
+}
+
 /// For the first thread that ends this PE.
 [[noreturn]] void exit_with_handlers_if_safe(int status) {
-  // A pool's threads spin for a while before they sleep.
-  for (int looks = 0; looks < 10; ++looks) {
-    if (other_threads_are_idle()) std::exit(status);
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
+  static const int kStatus = status;
+  if (!other_threads_are_idle()) skip_handlers(status, "other threads are busy");
+  // Destructors expect that main has ended its threads. That of a std::thread would abort, and that
+  // of a condition variable wait for its sleepers.
+  std::set_terminate([] { skip_handlers(kStatus, "one called std::terminate"); });
+  pthread_t guard{};  // Not a std::thread, which throws if there is no room for it.
+  pthread_create(
+      &guard, nullptr,
+      [](void* /*unused*/) -> void* {
+        await_deadlock();
+        skip_handlers(kStatus, "one waits for ever");
+      },
+      nullptr);
+  std::exit(status);
+}
+
+/// For later threads. They must not cut the first one's exit handlers short, unless those wait for
+/// them.
+[[noreturn]] void exit_after_the_first(int status) {
+  if (ending == Ending::from_a_call && !is_ending_thread)
+    std::this_thread::sleep_for(kHandlersTime);
   exit_without_handlers(status);
 }
 
@@ -121,14 +157,15 @@ void watch() {
     while (nap()) runtime->job.check();
   } catch (const Error& error) {
     // A thread that is in a call gets time to notice, since it can exit the normal way.
-    if (nap() && !ending.exchange(true)) exit_without_handlers(announce("between calls", error));
+    if (nap() && begin_ending(Ending::otherwise))
+      exit_without_handlers(announce("between calls", error));
   }
 }
 
 /// Runs after the program's own exit handlers and destructors, which may still make calls.
 [[gnu::destructor]] void finalize_at_exit() {
   if (!is_member()) return;
-  ending = true;
+  begin_ending(Ending::otherwise);
   if (exit_status != 0) return runtime->job.abort(fmt::format("exit status {}", exit_status));
   guarded("exit without shmem_finalize", leave);
 }
@@ -158,7 +195,7 @@ void leave() {
 
 void exit_everywhere(int status) {
   const bool member = is_member();
-  if (ending.exchange(true)) exit_without_handlers(status);
+  if (!begin_ending(Ending::from_a_call)) exit_after_the_first(status);
   if (member) runtime->job.abort(fmt::format("{}{}", kGlobalExit, status));
   flush_and_await_others(member ? status : 0);
   exit_with_handlers_if_safe(status);
@@ -166,7 +203,9 @@ void exit_everywhere(int status) {
 
 bool is_initialized() noexcept { return initialized; }
 
-bool is_member() { return initialized && !ending && runtime->process == getpid(); }
+bool is_member() {
+  return initialized && ending == Ending::not_yet && runtime->process == getpid();
+}
 
 Job& job() {
   if (!is_initialized()) {
@@ -176,12 +215,12 @@ Job& job() {
 }
 
 void stop(const char* call, const std::exception& cause) noexcept {
-  const bool first = !ending.exchange(true);
+  const bool first = begin_ending(Ending::from_a_call);
   const int status = announce(call, cause);
   const auto* error = dynamic_cast<const Error*>(&cause);
   flush_and_await_others(error != nullptr ? global_exit_status(*error).value_or(0) : 0);
   if (first) exit_with_handlers_if_safe(status);
-  exit_without_handlers(status);
+  exit_after_the_first(status);
 }
 
 }  // namespace landfall::shmem

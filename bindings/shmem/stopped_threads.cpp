@@ -6,6 +6,7 @@
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -46,31 +47,39 @@ class Tracer {
   /// The threads go on when the process exits.
   State run(const std::function<void()>& work) {
     work_ = &work;
-    state_ = State::denied;
+    state_ = State::denied;  // Also if a filter of system calls kills the process.
     std::vector<std::byte> stack(kStackBytes);
     // Not clone(), which a sanitizer takes for a fork. The caller sleeps meanwhile.
-    const pid_t process = __clone([](void* self) { return static_cast<Tracer*>(self)->main(); },
-                                  stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, this);
+    const pid_t process = __clone(main, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, this);
     if (process > 0) waitpid(process, nullptr, __WALL);
     return state_;
   }
 
  private:
-  int main() {
+  static int main(void* tracer) {
+    // No core file then. A limit of 0 would not hold for one that goes to a pipe.
+    const rlimit no_core{1, 1};
+    setrlimit(RLIMIT_CORE, &no_core);
+    auto& self = *static_cast<Tracer*>(tracer);
+    self.state_ = self.stop_and_work();
+    return 0;
+  }
+
+  State stop_and_work() const {
     const int folder = static_cast<int>(
         syscall(SYS_openat, AT_FDCWD, folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (folder < 0) return 0;
-    state_ = State::stopping;
+    if (folder < 0) return State::denied;
+    State state = State::stopping;
     const auto deadline = Clock::now() + kPatience;
     // A thread may start another after the list was read, and stop before it is looked at.
-    for (int looks = 0; looks < 2; looks = state_ == State::stopped ? looks + 1 : 0) {
-      if (looks == 0 && Clock::now() > deadline) return 0;
-      state_ = stop_all(folder);
-      if (state_ == State::denied) return 0;
-      if (state_ == State::stopping) sched_yield();
+    for (int looks = 0; looks < 2; looks = state == State::stopped ? looks + 1 : 0) {
+      if (looks == 0 && Clock::now() > deadline) return state;
+      state = stop_all(folder);
+      if (state == State::denied) return state;
+      if (state == State::stopping) sched_yield();
     }
     (*work_)();
-    return 0;
+    return state;
   }
 
   State stop_all(int folder) const {

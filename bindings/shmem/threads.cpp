@@ -11,6 +11,7 @@
 #include <climits>
 #include <csignal>
 #include <fstream>
+#include <map>
 #include <string>
 #include <thread>
 #include <utility>
@@ -66,9 +67,9 @@ std::vector<std::filesystem::path> other_tasks() {
   return tasks;
 }
 
-/// The futexes in `pages` on which other threads sleep.
-std::vector<std::uint32_t*> awaited_words(const Segment& pages) {
-  std::vector<std::uint32_t*> words;
+/// The other threads that sleep on a futex in `pages`, each with that futex.
+std::map<pid_t, void*> sleepers_on(const Segment& pages) {
+  std::map<pid_t, void*> sleepers;
   for (const auto& task : other_tasks()) {
     std::ifstream call(task / "syscall");
     call.imbue(std::locale::classic());
@@ -76,16 +77,16 @@ std::vector<std::uint32_t*> awaited_words(const Segment& pages) {
     void* word = nullptr;
     call >> number >> word;
     if ((number == SYS_futex || number == SYS_restart_syscall) && pages.holds(word, 1)) {
-      words.push_back(static_cast<std::uint32_t*>(word));
+      sleepers[std::stoi(task.filename())] = word;
     }
   }
-  return words;
+  return sleepers;
 }
 
 bool hold_by_faults(const Segment& pages, const std::function<bool()>& replace) {
   // The kernel knows a shared futex by its mapping. So its sleepers move aside and are woken later.
   std::uint32_t aside = 0;
-  for (std::uint32_t* word : awaited_words(pages)) {
+  for (const auto& [thread, word] : sleepers_on(pages)) {
     syscall(SYS_futex, word, FUTEX_REQUEUE, 0, INT_MAX, &aside, 0);
   }
   catch_faults();
@@ -123,10 +124,31 @@ bool OtherThreads::hold(const Segment& pages, const std::function<bool()>& repla
 }
 
 bool other_threads_are_idle() {
-  // The destructor of a condition variable would wait for a thread that sleeps on it.
-  return parked_threads({gettid()}) && std::ranges::all_of(variable_pages(), [](const auto& pages) {
-           return awaited_words(pages).empty();
-         });
+  if (parked_threads({gettid()})) return true;
+  // An idle pool of OpenMP may spin for ever.
+  constexpr int kSoftPause = 1;
+  if (void* pause = dlsym(RTLD_DEFAULT, "omp_pause_resource_all"))
+    reinterpret_cast<int (*)(int)>(pause)(kSoftPause);
+  std::optional<std::string> before;
+  for (int looks = 0; looks < 8; ++looks) {
+    const std::optional<std::string> now = sleeping_threads({gettid()});
+    if (std::exchange(before, now) == now && now) return true;
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  return false;
+}
+
+void await_deadlock() {
+  for (std::optional<std::string> before;;) {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    // The variables lie in shared memory, but no other process wakes a futex among them.
+    std::set<pid_t> waiting = {gettid()};
+    for (const Segment& pages : variable_pages()) {
+      for (const auto& [thread, word] : sleepers_on(pages)) waiting.insert(thread);
+    }
+    const std::optional<std::string> now = parked_threads(waiting);
+    if (std::exchange(before, now) == now && now) return;
+  }
 }
 
 }  // namespace landfall::shmem

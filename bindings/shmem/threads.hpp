@@ -28,7 +28,11 @@ class OtherThreads {
   bool can_be_stopped_ = false;
 };
 
-/// Whether exit handlers and destructors would pull nothing from under another thread.
+/// Whether all other threads sleep for long, or soon do. Exit handlers and destructors then pull
+/// nothing from under one.
 bool other_threads_are_idle();
+
+/// Returns once all other threads wait for each other.
+void await_deadlock();
 
 }  // namespace landfall::shmem

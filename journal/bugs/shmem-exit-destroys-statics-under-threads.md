@@ -7,8 +7,8 @@ death.
 
 **Cause** A PE that learned of the end in a call ran `exit`.
 
-**Fix** It flushes first. It runs `exit` only if every other thread is a library's or is parked, as the search
-for deadlocks classes them, and none sleeps on a static. Otherwise it ends as a computing PE does.
+**Fix** It flushes first. It runs `exit` only if every other thread is a library's or
+[is idle](shmem-exit-beside-openmp-pool-loses-output.md). Otherwise it ends as a computing PE does.
 
 **Cost** With busy threads, exit handlers do not run, so a static `std::ofstream` is not flushed.
 

@@ -63,6 +63,8 @@ struct SystemCall {
     if (!file) number = -1;
   }
 
+  bool waits() const { return number >= 0; }
+
   /// As in a join, on a condition variable, or in an idle pool of OpenMP. In shared memory another
   /// process may end the wait.
   bool waits_for_another_thread() const {
@@ -139,18 +141,27 @@ bool is_of_a_library(pid_t thread) {
   return SystemCall(thread).waits_for_events() && was_started_by_mpi(thread);
 }
 
-}  // namespace
-
-std::optional<std::string> parked_threads(const std::set<pid_t>& waiting) {
+std::optional<std::string> threads_in(bool (SystemCall::*is_in_wait)() const,
+                                      const std::set<pid_t>& waiting) {
   const std::set<pid_t> threads = all_threads();
   if (threads.empty()) return std::nullopt;
   std::string state;
   for (const pid_t thread : threads) {
     if (waiting.contains(thread) || is_of_a_library(thread)) continue;
-    if (!SystemCall(thread).waits_for_another_thread()) return std::nullopt;
+    if (!(SystemCall(thread).*is_in_wait)()) return std::nullopt;
     state += context_switches(thread);
   }
   return state;
+}
+
+}  // namespace
+
+std::optional<std::string> parked_threads(const std::set<pid_t>& waiting) {
+  return threads_in(&SystemCall::waits_for_another_thread, waiting);
+}
+
+std::optional<std::string> sleeping_threads(const std::set<pid_t>& waiting) {
+  return threads_in(&SystemCall::waits, waiting);
 }
 
 bool all_program_threads_have_ended() {

@@ -15,6 +15,9 @@ namespace landfall {
 /// stays the same for as long as none of them runs.
 std::optional<std::string> parked_threads(const std::set<pid_t>& waiting);
 
+/// The same, but a thread may sleep in any system call.
+std::optional<std::string> sleeping_threads(const std::set<pid_t>& waiting);
+
 /// Whether only the threads of libraries keep the process from exiting.
 bool all_program_threads_have_ended();
 

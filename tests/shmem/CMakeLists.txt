@@ -38,7 +38,7 @@ foreach(name
     statics_move_under_a_thread_that_stores statics_cost_only_what_is_touched
     landing_in_statics landing_in_place_in_statics landing_in_blocks in_place_on_one_pe
     a_sleeper_on_a_static_wakes untraced_a_sleeper_on_a_static_wakes
-    untraced_statics_move_under_a_thread_that_stores
+    untraced_statics_move_under_a_thread_that_stores statics_move_where_ptrace_kills
     statics_move_under_system_calls_and_blocked_signals a_child_stores_only_to_its_own_statics
     an_ended_writer_repeats_nothing a_fence_orders_own_puts_before_stores
     reductions_ignore_the_rounding_mode overlapping_copies_to_oneself_read_first)
@@ -55,7 +55,7 @@ endforeach()
 # LeakSanitizer needs ptrace.
 set_tests_properties(shmem.untraced_a_sleeper_on_a_static_wakes
                      shmem.untraced_statics_move_under_a_thread_that_stores
-                     PROPERTIES LABELS no-sanitizer)
+                     shmem.statics_move_where_ptrace_kills PROPERTIES LABELS no-sanitizer)
 
 shmem_case(too_large_an_alignment_gives_null 0 "shmem_align gives NULL: .*2 MiB")
 shmem_test(predefined_teams_at_once 0 "^" $<TARGET_FILE:shmem_cases> predefined_teams_at_once)
@@ -65,7 +65,13 @@ shmem_case(global_exit_with_status 7 "output of a polling PE")
 shmem_case(exit_with_status 3 "output of a polling PE")
 shmem_case(killed failure "PE 1: between calls: .*rank 0")
 shmem_case(no_exit_handler_runs_under_a_thread 0 "output of a waiting PE")
-shmem_case(exit_handlers_run_beside_an_idle_pool 0 "an exit handler ran")
+shmem_test(skipped_exit_handlers_are_named 0 "are skipped: other threads are busy"
+           $<TARGET_FILE:shmem_cases> no_exit_handler_runs_under_a_thread)
+foreach(name exit_handlers_run_beside_an_idle_pool exit_handlers_run_beside_a_long_sleep
+             exit_handlers_run_beside_a_sleeper_on_a_static a_stuck_exit_handler_ends
+             a_second_waiter_lets_exit_handlers_finish)
+  shmem_case(${name} 0 "an exit handler ran")
+endforeach()
 shmem_case(finalize_strands_a_waiter 1 "PE .: shmem_finalize: .*rank 1 waits in wait_until")
 shmem_case(all_wait_for_each_other 1 "PE .: shmem_long_wait_until.*can never end")
 
@@ -98,6 +104,13 @@ shmem_case(clear_a_free_lock 1 "shmem_clear_lock: this PE does not hold the lock
 
 shmem_test(example 0 "192 x 192, 0 wrong" ${run} -- $<TARGET_FILE:shmem_transpose>)
 shmem_test(example_without_launcher 0 "32 x 32, 0 wrong" $<TARGET_FILE:shmem_transpose>)
+
+add_executable(shmem_openmp openmp.c)
+target_compile_options(shmem_openmp PRIVATE -fopenmp)
+target_link_libraries(shmem_openmp PRIVATE landfall_shmem -fopenmp)
+shmem_test(exit_handlers_run_beside_a_spinning_pool 0 "an exit handler saw 2 threads"
+           env OMP_WAIT_POLICY=active $<TARGET_FILE:shmem_openmp>)
+set_tests_properties(shmem.exit_handlers_run_beside_a_spinning_pool PROPERTIES LABELS no-sanitizer)
 
 add_executable(shmem_own_malloc own_malloc.c)
 add_executable(shmem_swapped_0 swapped.c)

@@ -42,17 +42,18 @@ static void start_and_put(int rounds) {
   }
 }
 
-/* As under a debugger, or in a strict container. */
-static void deny_tracing(void) {
+static void answer_ptrace_with(unsigned action) {
   struct sock_filter steps[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ptrace, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ptrace, 0, 1), BPF_STMT(BPF_RET | BPF_K, action),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
   const struct sock_fprog filter = {sizeof steps / sizeof *steps, steps};
   EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
   EXPECT(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
 }
+
+/* As under a debugger, or in a strict container. */
+static void deny_tracing(void) { answer_ptrace_with(SECCOMP_RET_ERRNO | EPERM); }
 
 static void block_all_signals(void) {
   sigset_t all;
@@ -94,6 +95,12 @@ RAW_CASE(statics_move_under_a_thread_that_stores) {
   finish(thread);
 }
 ALSO_UNTRACED(statics_move_under_a_thread_that_stores)
+
+/* As under systemd's SystemCallFilter. */
+RAW_CASE(statics_move_where_ptrace_kills) {
+  answer_ptrace_with(SECCOMP_RET_KILL_PROCESS);
+  statics_move_under_a_thread_that_stores();
+}
 
 static void* read_into_a_static(void* unused) {
   block_all_signals();
@@ -212,3 +219,38 @@ static void* sleep_on_the_stack(void* unused) {
 }
 
 CASE(exit_handlers_run_beside_an_idle_pool) { end_while_waiting(sleep_on_the_stack, say_so); }
+
+CASE(exit_handlers_run_beside_a_long_sleep) { end_while_waiting(sleep_for_ever, say_so); }
+
+/* As the destructor of a global pool does. */
+static void wake_the_sleeper(void) {
+  __atomic_store_n(&done, 1, __ATOMIC_RELAXED);
+  syscall(SYS_futex, &done, FUTEX_WAKE, 1, NULL, NULL, 0);
+  say_so();
+}
+
+CASE(exit_handlers_run_beside_a_sleeper_on_a_static) {
+  end_while_waiting(sleep_on_a_static, wake_the_sleeper);
+}
+
+/* As the destructor of a condition variable does, while a thread sleeps on it. */
+static void never_return(void) {
+  say_so();
+  sleep_on_the_stack(NULL);
+}
+
+CASE(a_stuck_exit_handler_ends) { end_while_waiting(sleep_on_a_static, never_return); }
+
+static void* wait_for_the_word(void* unused) {
+  shmem_wait_until(&word, SHMEM_CMP_NE, 0);
+  return unused;
+}
+
+static void say_so_slowly(void) {
+  usleep(300000);
+  say_so();
+}
+
+CASE(a_second_waiter_lets_exit_handlers_finish) {
+  end_while_waiting(wait_for_the_word, say_so_slowly);
+}
