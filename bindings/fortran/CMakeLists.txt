@@ -4,7 +4,7 @@ endif()
 
 # Static, so that only programs that join through MPI pull in the object that calls MPI, and so
 # that C programs pay nothing for finding it in `pkg-config --libs landfall`.
-add_library(landfall_fortran STATIC c_types.f90 c_api.f90 status.f90 job.f90 exchange.f90
+add_library(landfall_fortran STATIC c_types.f90 c_api.f90 status.f90 job.f90 exchange.F90
                                     geometry.c join_mpi.f90 typed.F90 checkpoint.f90
                                     flush_units.f90 any_type.F90 polymorphic.c
                                     landfall.f90)

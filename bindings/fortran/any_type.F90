@@ -171,8 +171,8 @@ contains
     integer, intent(in) :: root
 
     if (data%is_derived) then
-      status = rejected("data is an array of a derived type; pass each element or component, " // &
-        "and a pointer to a component as p(:)")
+      status = rejected("data is an array of a derived type, or a pointer into one; pass each " // &
+        "element or component")
     else
       status = exchange(team, BROADCAST, data, data, root)
     end if

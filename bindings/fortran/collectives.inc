@@ -135,10 +135,13 @@ subroutine plan_allgather(team, send, receive, plan, stat)
     exchange(team, ALLGATHER, kept(send), kept(receive), plan=plan), stat)
 end subroutine
 
-! For cells%salt or z%im, gfortran describes all of `cells` or `z`, and does not say which part.
 type(memory) function kept(array)
   ELEMENT, intent(in), pointer :: array(..)
 
   kept = view(array)
-  kept%is_derived = kept%is_derived .or. kept%element_bytes /= storage_size(array) / 8
+  if (any(lbound(array) /= 1)) kept%may_be_misplaced = .false.  ! Sections count from 1.
+  ! For cells%salt or z%im, gfortran describes all of `cells` or `z`, and does not say which part.
+  if (kept%is_derived .or. kept%element_bytes /= storage_size(array) / 8) then
+    kept%may_be_misplaced = .true.
+  end if
 end function

@@ -6,7 +6,7 @@
 
 #include "mapped.h"
 
-/* The type `geometry` of exchange.f90. The last dimension runs fastest, as in landfall.h. */
+/* The type `geometry` of exchange.F90. The last dimension runs fastest, as in landfall.h. */
 struct geometry {
   char* lowest;
   size_t bytes;
@@ -60,7 +60,7 @@ void lf_fortran_copy(const struct geometry* array, char* first, size_t element_b
   }
 }
 
-/* The type `element` of exchange.f90. */
+/* The type `element` of exchange.F90. */
 struct element {
   size_t bytes;
   const char* tag;

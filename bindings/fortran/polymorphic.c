@@ -104,6 +104,11 @@ int lf_fortran_is_copy_(const struct array* array) {
   return array->rank > 0 && array->dimensions[0].lower == 0;
 }
 
+/* Its elements are parts of larger ones. */
+int lf_fortran_is_component_(const struct array* array) {
+  return array->rank > 0 && array->span > (ptrdiff_t)array->element_bytes;
+}
+
 struct variable lf_fortran_scalar_(const struct scalar* scalar) {
   return (struct variable){scalar->data, scalar->type->bytes, form_of(scalar->type)};
 }

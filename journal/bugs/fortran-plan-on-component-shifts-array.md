@@ -9,13 +9,14 @@
 C, gfortran 12 changes the caller's own descriptor. The callee can neither see nor undo that.
 
 **Fix** No procedure is `bind(c)`. Plans take pointers, which are never copies. For `cells%salt` gfortran then
-describes all of `cells`, so the plan refuses it and names the remedy, `salt => cells%salt` and `salt(:)`.
+describes all of `cells`, so the plan refuses it and names [the
+remedy](fortran-section-of-component-pointer-moves-other-component.md), a pointer.
 Started transfers take gfortran's copy: a put stages it at once, and a get, which knows it by its lower bound
 of 0, waits for it. Vector subscripts do not compile in a plan or in `lf_array`.
 
 **Tried and failed** Making the plan work. A plain dummy gets a copy, and a pointer or `class(*)` dummy the
-address of the first component. A whole pointer to a component arrives with the same descriptor as
-`cells%salt`, which is why it needs the colon. With pointer dummies, the new test showed that an array whose
+address of the first component. After `salt => cells%salt`, the pointer arrives with the same descriptor as
+`cells%salt`, so the remedy has `cells(:)`. With pointer dummies, the new test showed that an array whose
 last bound is -1 was taken for one of assumed size; sizes now come from the extents. `lbound` does not show
 the copy's bound, so C reads it.
 

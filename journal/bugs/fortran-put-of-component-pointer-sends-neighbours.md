@@ -8,7 +8,8 @@ and `lf_get` overwrote them, with status 0.
 **Cause** `view` asked `is_contiguous`, which in gfortran 12 ignores the distance between such elements.
 
 **Fix** Contiguity comes from the strides in bytes. Dimensions of one element no longer count, so `heap(1:4,
-2:2)` is taken too.
+2:2)` is taken too. Such a pointer was [later
+refused](fortran-section-of-component-pointer-moves-other-component.md) for another reason.
 
 **Cost** None.
 

@@ -120,9 +120,11 @@ contains
     call lf_scatter(world, cells%depth, cells(me + 1)%depth, root)
     call check(nint(cells(me + 1)%depth) == from_to(root, me), "a scatter in place on a component")
     call lf_plan_alltoall(world, cells%depth, cells%depth, plan, stat)
-    call check_error(stat, LF_INVALID_ARGUMENT, "pass salt(:)")
-    depths => cells%depth
-    call lf_plan_alltoall(world, depths(:), depths(:), plan)
+    call check_error(stat, LF_INVALID_ARGUMENT, "salt(0:) => cells(:)%salt")
+    depths(0:) => cells(:)%depth
+    call lf_plan_allgather(world, depths(1:1), depths, plan, stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "where this component lies")
+    call lf_plan_alltoall(world, depths, depths, plan)
     cells%depth = from_to(me, peers)
     call lf_plan_start(plan)
     call lf_plan_wait(plan)

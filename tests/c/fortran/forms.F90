@@ -28,13 +28,13 @@ module test_forms
   ! The arrays that the forms select from.
   real(real64), target :: plain(n), shifted(-n:-1), table(3, n)
   real(real64), allocatable, target :: from_zero(:), assigned(:, :)
-  type(cell), target :: fixed(n), sheet(3, ranks)
+  type(cell), target :: fixed(n), haloed(n + 2), sheet(3, ranks)
   type(cell), allocatable, target :: cells(:)
   type(cell), pointer :: pointed(:)
   class(cell), allocatable, target :: dynamic(:)
   type(ocean), target :: sea
   complex(real64), target :: waves(n)
-  real(real64), pointer :: salt(:)
+  real(real64), pointer :: salt(:), far_salt(:)
   complex(real64), pointer :: wave(:, :)
 
   ! The other side of each call.
@@ -59,24 +59,27 @@ contains
     assigned = reshape(plain, [2, ranks])
     waves = unset
     salt => cells%salt
+    far_salt => haloed%salt
     wave => sheet(1:3:2, :)%wave
     call lf_allocate(job, reals, ranks * n)
     call lf_allocate(job, complexes, ranks * n)
     call lf_allocate(job, signal, 1)
-    call real_forms(cells, table(2, :), salt, water)
+    call real_forms(cells, table(2, :), salt, far_salt, water)
     call complex_forms()
     deallocate (from_zero, assigned, cells, pointed, dynamic, sea%cells)
   end subroutine
 
   ! MAY_REFUSE names the calls that need not take a form.
-  subroutine real_forms(dummy_cells, dummy_row, dummy_pointer, water)
+  subroutine real_forms(dummy_cells, dummy_row, dummy_pointer, dummy_haloed, water)
     type(column(n)), target :: water
     type(cell), target :: dummy_cells(:)
     real(real64), target :: dummy_row(:)
-    real(real64), pointer :: dummy_pointer(:)
-    real(real64), pointer :: near(:)
+    real(real64), pointer :: dummy_pointer(:), dummy_haloed(:)
+    real(real64), pointer :: near(:), haloed_salt(:), counted_from_zero(:)
 
     near => pointed%salt
+    haloed_salt => haloed%salt
+    counted_from_zero(0:) => cells(:)%salt
 #define OTHER reals
 #define VALUES(x) real(x)
 #define ARRAY plain
@@ -119,15 +122,18 @@ contains
 #define MAY_REFUSE "plan start save"
 #include "form.inc"
 #define ARRAY dummy_pointer
-#define MAY_REFUSE "broadcast plan start save"
+#define MAY_REFUSE "other broadcast plan start save"
 #include "form.inc"
-#define ARRAY dummy_pointer(:)
-#define MAY_REFUSE "start save"
+#define ARRAY dummy_haloed(2:n + 1)
+#define MAY_REFUSE "other broadcast plan start save"
 #include "form.inc"
 #define ARRAY near
 #define MAY_REFUSE "plan start save"
 #include "form.inc"
-#define ARRAY near(:)
+#define ARRAY haloed_salt(2:n + 1)
+#define MAY_REFUSE "plan start save"
+#include "form.inc"
+#define ARRAY counted_from_zero
 #define MAY_REFUSE "start save"
 #include "form.inc"
 #define ARRAY water%values
@@ -146,6 +152,9 @@ contains
   end subroutine
 
   subroutine complex_forms()
+    complex(real64), pointer :: near(:, :)
+
+    near(0:, 0:) => sheet(1:3:2, :)%wave
 #define OTHER complexes
 #define VALUES(x) x
 #define ARRAY waves
@@ -158,9 +167,9 @@ contains
 #define MAY_REFUSE "plan start save"
 #include "form.inc"
 #define ARRAY wave
-#define MAY_REFUSE "broadcast plan start save"
+#define MAY_REFUSE "other broadcast plan start save"
 #include "form.inc"
-#define ARRAY wave(:, :)
+#define ARRAY near
 #define MAY_REFUSE "start save"
 #include "form.inc"
   end subroutine
@@ -195,7 +204,8 @@ contains
     end if
     call check(all(abs([plain, shifted, table, from_zero] - unset) < 0.5) &
       .and. all(abs(waves - unset) < 0.5) .and. all(is_unset(sheet)) .and. all(is_unset(dynamic)) &
-      .and. all(is_unset([fixed, cells, pointed, sea%cells])), "untouched neighbours: " // what)
+      .and. all(is_unset([fixed, haloed, cells, pointed, sea%cells])), &
+      "untouched neighbours: " // what)
   end subroutine
 
   elemental logical function is_unset(one)

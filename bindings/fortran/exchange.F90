@@ -48,6 +48,10 @@ module landfall_exchange
       type(*), target :: array(..)
     end function
 
+    logical function lf_fortran_is_component(array)
+      type(*), target :: array(..)
+    end function
+
     subroutine copy_elements(array, first, element_bytes, packed, bytes, unpack) &
       bind(c, name="lf_fortran_copy")
       import
@@ -67,6 +71,9 @@ module landfall_exchange
     ! It has an assumed size, or it is empty: gfortran describes some empty arrays in the same way.
     ! It counts as empty where another argument would show that to be wrong.
     logical :: unsized
+    ! It is a pointer to a component, or a section of one. gfortran 12 gives salt(2:5) the address
+    ! that it would have in a dense array, and nothing tells that from the whole of `salt`.
+    logical :: may_be_misplaced = .false.
     type(geometry) :: place = geometry()
   end type
 
@@ -122,6 +129,9 @@ contains
     view = memory(c_loc(array), count * each%bytes, each%bytes, each%tag, each%is_derived, &
       contiguous=.true., unsized=count == 0 .and. size(array, kind=c_size_t) < 0, place=place)
     view%contiguous = .not. has_strides(view)
+#ifdef __GFORTRAN__
+    if (count == 1 .or. .not. view%contiguous) view%may_be_misplaced = lf_fortran_is_component(array)
+#endif
   end function
 
   ! Runs a collective, or plans it if `plan` is present.
@@ -147,10 +157,7 @@ contains
 
     status = size_status(send%unsized .and. receive%unsized &
       .and. .not. (present(from) .or. present(into)))
-    if (present(plan) .and. (send%is_derived .or. receive%is_derived)) then
-      status = rejected("gfortran does not tell a plan where a component such as cells%salt " // &
-        "lies: after salt => cells%salt, pass salt(:), with the colon")
-    end if
+    if (send%may_be_misplaced .or. receive%may_be_misplaced) status = misplaced()
     if (uses_layouts .and. present(from)) then
       call describe(from, "from", send%place, description%send_layout, description%send_array)
     end if
@@ -229,6 +236,7 @@ contains
     type(geometry), target :: place
 
     status = size_status(values%unsized)
+    if (values%may_be_misplaced) status = misplaced()
     if (parts > 1 .and. reduction /= LF_SUM) then
       status = rejected("reduction must be LF_SUM for complex values")
     end if
@@ -281,7 +289,7 @@ contains
     integer(c_int8_t), allocatable, target, intent(out) :: room(:)
 
     packed = array
-    if (array%contiguous) return
+    if (array%contiguous .or. array%may_be_misplaced) return
     allocate (room(array%bytes))
     packed%address = c_loc(room)
     packed%contiguous = .true.
@@ -307,6 +315,13 @@ contains
     end if
     if (.not. destination%contiguous) status = rejected("destination is not contiguous")
     if (.not. source%contiguous) status = rejected("source is not contiguous")
+    if (destination%may_be_misplaced .or. source%may_be_misplaced) status = misplaced()
+  end function
+
+  integer(c_int) function misplaced() result(status)
+    status = rejected("gfortran does not tell for certain where this component lies. Give a plan " // &
+      "all of a pointer that counts from 0, salt(0:) => cells(:)%salt, and other calls " // &
+      "cells%salt itself, with no pointer")
   end function
 
   integer(c_int) function size_status(unknown) result(status)
