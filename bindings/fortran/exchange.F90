@@ -130,7 +130,9 @@ contains
       contiguous=.true., unsized=count == 0 .and. size(array, kind=c_size_t) < 0, place=place)
     view%contiguous = .not. has_strides(view)
 #ifdef __GFORTRAN__
-    if (count == 1 .or. .not. view%contiguous) view%may_be_misplaced = lf_fortran_is_component(array)
+    if (count == 1 .or. .not. view%contiguous) then
+      view%may_be_misplaced = lf_fortran_is_component(array)
+    end if
 #endif
   end function
 
@@ -319,8 +321,8 @@ contains
   end function
 
   integer(c_int) function misplaced() result(status)
-    status = rejected("gfortran does not tell for certain where this component lies. Give a plan " // &
-      "all of a pointer that counts from 0, salt(0:) => cells(:)%salt, and other calls " // &
+    status = rejected("gfortran does not tell for certain where this component lies. Give a " // &
+      "plan all of a pointer that counts from 0, salt(0:) => cells(:)%salt, and other calls " // &
       "cells%salt itself, with no pointer")
   end function
 

@@ -34,7 +34,7 @@ module test_forms
   class(cell), allocatable, target :: dynamic(:)
   type(ocean), target :: sea
   complex(real64), target :: waves(n)
-  real(real64), pointer :: salt(:), far_salt(:)
+  real(real64), pointer :: salt(:)
   complex(real64), pointer :: wave(:, :)
 
   ! The other side of each call.
@@ -59,22 +59,22 @@ contains
     assigned = reshape(plain, [2, ranks])
     waves = unset
     salt => cells%salt
-    far_salt => haloed%salt
     wave => sheet(1:3:2, :)%wave
     call lf_allocate(job, reals, ranks * n)
     call lf_allocate(job, complexes, ranks * n)
     call lf_allocate(job, signal, 1)
-    call real_forms(cells, table(2, :), salt, far_salt, water)
+    call real_forms(cells, table(2, :), salt, water)
     call complex_forms()
+    call section_of_pointer(salt)
     deallocate (from_zero, assigned, cells, pointed, dynamic, sea%cells)
   end subroutine
 
   ! MAY_REFUSE names the calls that need not take a form.
-  subroutine real_forms(dummy_cells, dummy_row, dummy_pointer, dummy_haloed, water)
+  subroutine real_forms(dummy_cells, dummy_row, dummy_pointer, water)
     type(column(n)), target :: water
     type(cell), target :: dummy_cells(:)
     real(real64), target :: dummy_row(:)
-    real(real64), pointer :: dummy_pointer(:), dummy_haloed(:)
+    real(real64), pointer :: dummy_pointer(:)
     real(real64), pointer :: near(:), haloed_salt(:), counted_from_zero(:)
 
     near => pointed%salt
@@ -124,9 +124,6 @@ contains
 #define ARRAY dummy_pointer
 #define MAY_REFUSE "other broadcast plan start save"
 #include "form.inc"
-#define ARRAY dummy_haloed(2:n + 1)
-#define MAY_REFUSE "other broadcast plan start save"
-#include "form.inc"
 #define ARRAY near
 #define MAY_REFUSE "plan start save"
 #include "form.inc"
@@ -172,6 +169,21 @@ contains
 #define ARRAY near
 #define MAY_REFUSE "start save"
 #include "form.inc"
+  end subroutine
+
+  ! Not one of the forms, since gfortran 12 also misplaces the test's own stores to it.
+  subroutine section_of_pointer(far)
+    real(real64), pointer :: far(:)
+    integer :: stat(6)
+
+    reals = 1
+    call lf_alltoall(world, reals(:ranks), far(2:ranks + 1), stat(1))
+    call lf_allgather(world, far(2:2), reals(:ranks), stat(2))
+    call lf_allreduce(world, far(2:3), LF_SUM, stat(3))
+    call lf_broadcast(world, far(2:3), root, stat(4))
+    call lf_put(job, reals(:2), far(2:3), me, stat(5))
+    call lf_get(job, far(2:2), reals(:1), me, stat(6))
+    call check(all(stat == LF_INVALID_ARGUMENT) .and. all(is_unset(cells)), "refused sections")
   end subroutine
 
   function numbered(first, count)
