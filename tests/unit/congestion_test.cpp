@@ -30,6 +30,15 @@ TEST(CongestionWindow, StartsSmallAndDoublesUntilAQueueStands) {
   EXPECT_EQ(window.size(), 432 << 10);
 }
 
+TEST(CongestionWindow, FallsAtOnceWhenSecondsOfDataQueueWithinARound) {
+  CongestionWindow window(1 << 20, 1 << 20, milliseconds(100));
+  for (const int delay : {0, 1500, 2000, 2500, 0, 1500, 2000, 2500})
+    window.on_queueing(milliseconds(delay), false);
+  EXPECT_EQ(window.size(), 1 << 20) << "One slow path among others is not the uplink's queue.";
+  for (int delay = 3000; delay < 9000; delay += 500) window.on_queueing(milliseconds(delay), false);
+  EXPECT_EQ(window.size(), (1 << 20) / 10);
+}
+
 TEST(CongestionWindow, PassesItsAmpleSizeOnlyOnALongPath) {
   CongestionWindow window(128 << 10, 1 << 20, milliseconds(10));
   for (int round = 0; round < 20; ++round) run_round(window, {});

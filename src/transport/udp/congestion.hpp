@@ -36,6 +36,11 @@ class CongestionWindow {
   void on_queueing(Duration delay, bool is_distance) {
     least_queueing_ = std::min(least_queueing_, delay);
     distance_votes_ += is_distance ? 1 : -1;
+    // A step that fits into one round finds the queue empty at first, however long it then gets.
+    flooded_ = delay > kFlood ? flooded_ + 1 : 0;
+    if (flooded_ != kFloodSamples) return;
+    resize(window_ / (kFlood / tolerated_queueing_));
+    starting_ = false;
   }
   void on_loss(std::uint64_t bytes) {
     lost_ += bytes;
@@ -56,6 +61,8 @@ class CongestionWindow {
   static constexpr std::uint64_t kMost = 32 << 20;
   static constexpr std::uint64_t kShortestSample = 1 << 20;
   static constexpr std::uint64_t kToleratedPercent = 3;
+  static constexpr Duration kFlood = std::chrono::seconds(1);
+  static constexpr std::uint64_t kFloodSamples = 4;
 
   void end_round() {
     if (least_queueing_ > tolerated_queueing_ && least_queueing_ != Duration::max()) {
@@ -94,6 +101,7 @@ class CongestionWindow {
   std::uint64_t round_ = 0;
   Duration least_queueing_ = Duration::max();
   int distance_votes_ = 0;
+  std::uint64_t flooded_ = 0;  ///< Datagrams in a row that waited for over kFlood.
   bool limited_ = false;
   bool starting_ = true;
 
