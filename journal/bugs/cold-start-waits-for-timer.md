@@ -9,4 +9,6 @@ it.
 
 **Fix.** It remembers how much of its demand a piece or a probe has carried, and asks if that is too little.
 
+**Cost.** With the other fixes of starvation, `overhead` 1 went from 9.5% more datagrams than blocks to 9.9%.
+
 **Test.** `sim.prompt.cold_start`.

@@ -34,6 +34,16 @@ class Starvation : public Endpoints {
     return flow;
   }
 
+  /// Node 0's link takes 200 kB/s, and queues next to nothing.
+  void narrow_link() {
+    loses_ = [this, busy_until = Time()](const Outgoing& datagram) mutable {
+      if (datagram.header.sender != 0 || datagram.header.kind >= Kind::message) return false;
+      if (busy_until > now_ + milliseconds(5)) return true;
+      busy_until = std::max(busy_until, now_) + std::chrono::microseconds(5 * datagram.size());
+      return false;
+    };
+  }
+
   /// A node runs only when a datagram, a post or its deadline would wake it.
   void flow_for(Duration length) {
     std::vector<bool> is_busy(kNodes, true);
@@ -142,6 +152,66 @@ TEST_F(Starvation, AStreamOfSmallerPutsHidesNoBlackHole) {
   flow_for(milliseconds(2000));
   EXPECT_EQ(large.finished, 1);
 }
+
+TEST_F(Starvation, RepliesLeaveSomeOfThePacersRateToPuts) {
+  narrow_link();
+  keep(Opcode::read, 1, 0, kLarge, 8);
+  flow_for(milliseconds(3000));
+  ASSERT_NE(udp(0).egress().pacer().rate(), 0);
+  keep(Opcode::write, 0, 1, 8);
+  EXPECT_GE(least_finished_in(milliseconds(5000)), 3);
+}
+
+class StarvationBySeed : public Starvation, public testing::WithParamInterface<int> {};
+
+TEST_P(StarvationBySeed, EveryFlowGetsAShareOfANarrowLink) {
+  Random random(GetParam());
+  narrow_link();
+  constexpr std::array<std::uint64_t, 4> kSizes = {8, 4000, 20'000, kLarge};
+  for (int peer = 1; peer <= 6; ++peer) {
+    for (int left = 1 + static_cast<int>(random.next() % 2); left > 0; --left) {
+      const Opcode opcode = random.chance(0.5) ? Opcode::read : Opcode::write;
+      const bool is_outward = random.chance(opcode == Opcode::write ? 0.8 : 0.2);
+      const std::uint64_t bytes = kSizes[random.next() % kSizes.size()];
+      keep(opcode, is_outward ? 0 : peer, is_outward ? peer : 0, bytes, random.chance(0.5) ? 1 : 4);
+    }
+  }
+  flow_for(milliseconds(5000));
+  EXPECT_GE(least_finished_in(milliseconds(30'000)), 1);
+}
+
+TEST_P(StarvationBySeed, EveryFlowMovesBesideLossesAndPausedNodes) {
+  Random random(GetParam());
+  const auto one_of = [&](std::initializer_list<std::uint64_t> choices) {
+    return std::data(choices)[random.next() % choices.size()];
+  };
+  const double loss = random.chance(0.5) ? 0.1 : 0;
+  const std::uint64_t path_mtu = one_of({1280, 4000, 9000, 9000});
+  loses_ = [&](const Outgoing& datagram) {
+    return random.chance(loss) || datagram.size() + kIpAndUdpHeaders > path_mtu;
+  };
+  const std::uint64_t socket_bytes = one_of({16 << 10, 212'992 / 2, 4 << 20});
+  for (End& end : ends_) {
+    end.fake.job.socket_bytes = socket_bytes;
+    end.delay = milliseconds(one_of({1, 3, 10}));
+  }
+  const std::uint64_t peers = one_of({2, 6, kNodes - 1});
+  for (std::uint64_t left = 2 * peers; left > 0; --left) {
+    const int peer = 1 + static_cast<int>(random.next() % peers);
+    const bool is_outward = random.chance(0.5);
+    keep(random.chance(0.5) ? Opcode::read : Opcode::write, is_outward ? 0 : peer,
+         is_outward ? peer : 0, one_of({8, 8, 1000, 4000, 20'000, kLarge}),
+         static_cast<int>(one_of({1, 3})));
+  }
+  flow_for(milliseconds(one_of({0, 10, 300})));
+  const double paused = random.chance(0.5) ? 0.3 : 0;
+  for (int peer = 1; peer < kNodes; ++peer) ends_[peer].is_paused = random.chance(paused);
+  flow_for(milliseconds(1000));
+  EXPECT_GE(least_finished_in(milliseconds(3000)), 1);
+}
+
+// With the last two, a fixed order of turns put one peer's data behind another's each time.
+INSTANTIATE_TEST_SUITE_P(, StarvationBySeed, testing::Values(0, 1, 2, 3, 4, 5, 43, 65));
 
 }  // namespace
 }  // namespace landfall::test

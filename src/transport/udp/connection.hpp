@@ -132,7 +132,8 @@ class Connection {
   void set_deadline();
 
   bool has_unsent() const;
-  std::size_t send_unpaid();
+  std::size_t resend();
+  std::size_t send_replies(std::size_t before);
   std::size_t send_train();
   std::size_t send_accesses();
   std::size_t send_blocks();
@@ -191,6 +192,7 @@ class Connection {
   Queue<Piece> free_pieces_;
   Queue<Piece> replies_;
   bool blocks_go_first_ = false;
+  bool replied_last_ = false;
   bool is_starved_ = false;      ///< It has asked for credit,
   bool may_have_credit_ = true;  ///< and has had news or new work since.
   bool is_waiting_ = false;

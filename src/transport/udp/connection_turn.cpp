@@ -78,13 +78,18 @@ bool Connection::has_unsent() const {
 
 std::size_t Connection::take_turn() {
   in_rotation_ = is_starved_ = is_refused_ = false;
-  std::size_t sent = send_unpaid();
+  std::size_t sent = resend();
+  // The pacer may admit just one piece, and replies must not always be that one.
+  const bool replies_yield = replied_last_ && socket_.egress.pacer().rate() != 0;
+  if (!replies_yield) sent += send_replies(sent);
   for (int train = 0; train < kTrainsPerTurn; ++train) {
     const std::size_t bytes = send_train();
     if (bytes == 0) break;
     sent += bytes;
+    replied_last_ = false;
   }
   launch_all(socket_.small_pieces);
+  if (replies_yield) sent += send_replies(sent);
   // As a train's short last segment, one of these costs no further send.
   for (; !free_pieces_.empty() && has_room(); launch(free_pieces_.pop()))
     sent += size_of(free_pieces_.front());
@@ -95,8 +100,7 @@ std::size_t Connection::take_turn() {
   return sent;
 }
 
-/// What has been paid for, or needs no credit.
-std::size_t Connection::send_unpaid() {
+std::size_t Connection::resend() {
   // While other pieces arrive, no probe is sent that would look into this.
   if (const auto futile = outbox_.take_hopeless()) on_black_hole(*futile);
   std::size_t sent = 0;
@@ -107,10 +111,17 @@ std::size_t Connection::send_unpaid() {
     emit(number, piece, kAckNow);
     sent += size_of(piece);
   });
-  for (; !replies_.empty() && outbox_.room() != 0 && sent < kTrainBytes &&
+  return sent;
+}
+
+/// They need no credit. `before` is what this turn has sent so far.
+std::size_t Connection::send_replies(std::size_t before) {
+  std::size_t sent = 0;
+  for (; !replies_.empty() && outbox_.room() != 0 && before + sent < kTrainBytes &&
          socket_.egress.pacer().admits(socket_.now);
        launch(replies_.pop()))
     sent += size_of(replies_.front());
+  replied_last_ |= sent != 0;
   return sent;
 }
 
@@ -252,13 +263,16 @@ bool Connection::windows_admit() {
   const bool is_admitted = has_room || socket_.uplink.admits(0) || last == nullptr ||
                            last->undelivered_ == 0 ||
                            socket_.uplink_stall.is_proven(socket_.newest_echo);
-  is_refused_ = !is_admitted;
+  // It keeps its place until it can use it.
+  is_refused_ =
+      !is_admitted || (refused_at_ != kNever && !socket_.egress.pacer().admits(socket_.now));
   return is_admitted;
 }
 
 void Connection::on_admitted() {
   undelivered_ = in_flight_ + awaited_;
   is_refused_ = false;
+  refused_at_ = kNever;
   socket_.last_admitted = this;
   socket_.uplink_stall.restart(socket_.now);
 }
@@ -306,7 +320,8 @@ void Connection::ask_for_credit(std::uint64_t cost) {
   // The answer to an ask acknowledges what was sent before it, and so frees the standing credit.
   const bool awaits_notice = !block_queues_.empty() && block_queues_.front()->has_asked &&
                              !block_queues_.front()->has_notice && cost <= standing_;
-  const std::uint64_t known = socket_.small_pieces.empty() ? sent_demand_ : announced_;
+  // With data out, its acknowledgment brings another turn.
+  const std::uint64_t known = in_flight_ == 0 ? sent_demand_ : announced_;
   if (known >= spent_ + cost || awaits_notice) return;
   outbox_.path().on_send(socket_.now);
   send_probe(Path::Probe::small);

@@ -27,6 +27,7 @@ class Egress {
   void on_black_hole(int peer, std::size_t payload_bytes, bool were_many, Duration round_trip);
   bool is_overloaded() const { return node_.status.is_overloaded.load(std::memory_order_relaxed); }
   Pacer& pacer() { return pacer_; }
+  Random& random() { return random_; }
   ProbeBudget& probes() { return probes_; }
   int node_of(int peer) const {
     return thread_ == kRankSocket ? node_.job.places[peer].node : peer;

@@ -255,6 +255,10 @@ bool UdpEndpoint::take_turns() {
   Queue<Connection*>& rotation = socket_.rotation;
   std::size_t sent = 0;
   socket_.has_losses = false;
+  // An overloaded link drops what follows a large datagram, which must not always be the same
+  // peer's.
+  if (egress_.pacer().rate() != 0 && !rotation.empty())
+    std::swap(rotation.front(), rotation[egress_.random().next() % rotation.size()]);
   put_longest_refused_first();
   for (std::size_t blocked = 0; blocked < rotation.size();) {
     if (sent >= kSendBytesPerPass) {
@@ -279,7 +283,9 @@ void UdpEndpoint::put_longest_refused_first() {
   const auto longest = std::ranges::min_element(refused_, {}, &Connection::refused_at);
   if (longest == refused_.end() || (*longest)->refused_at() > socket_.now - kPatience) return;
   Queue<Connection*>& rotation = socket_.rotation;
-  while (rotation.front() != *longest) rotation.push(rotation.pop());
+  // The others keep their order.
+  for (std::size_t i = 1; rotation.front() != *longest; ++i)
+    std::swap(rotation.front(), rotation[i]);
 }
 
 Time UdpEndpoint::deadline() const {
