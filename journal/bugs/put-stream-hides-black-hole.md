@@ -14,4 +14,5 @@ arrived, and that is looked at before each resend.
 **Cost.** Heavy loss can now be taken for such a path while other pieces arrive. The guess expires.
 
 **Test.** `Starvation.AStreamOfSmallerPutsHidesNoBlackHole`. The tester's script was lost, so the bug was shown
-anew with this test. A form in which only trains vanish did not hang.
+anew with this test. A form in which only trains vanish did not hang. On real processes, a get of 8 kB beside a stream of smaller
+gets hung for all of 8 s before the fix, and took 0.1 s after it. The same with puts hung only in the unit test.
