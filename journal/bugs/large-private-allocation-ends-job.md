@@ -9,7 +9,7 @@ dead link.
 under the rank's lock, so nobody read the socket.
 
 **Fix.** The allocation claims its place first, and takes the pages that lie wholly inside it without the
-lock. Only the two slices of 2 MiB at its ends, which it may share, are taken under it.
+lock. Only the two slices of 64 KiB at its ends, which it may share, are taken under it.
 
 **Cost.** None. Giving pages back still holds the lock. That no longer ends a
 job ([slow-hook-or-handler-ends-job](slow-hook-or-handler-ends-job.md)).

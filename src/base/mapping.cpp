@@ -91,4 +91,17 @@ Mapping Mapping::map_further(const Extent& part) {
   return Mapping(all.subspan(part.offset));
 }
 
+bool Mapping::move_to(std::byte* address) {
+  // Moving would replace whatever lies there, so the place is claimed first.
+  const std::size_t size = bytes_.size();
+  void* const claimed = mmap(address, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (claimed == MAP_FAILED) return false;
+  if (claimed != address) {
+    munmap(claimed, size);
+    return false;
+  }
+  bytes_ = mapped(mremap(bytes_.data(), size, size, MREMAP_MAYMOVE | MREMAP_FIXED, address), size);
+  return true;
+}
+
 }  // namespace landfall

@@ -48,6 +48,8 @@ class Mapping {
   /// Maps a later part of the same file, without its descriptor. `part` counts from this mapping's
   /// start, and begins on a page at or after its end. This mapping moves.
   Mapping map_further(const Extent& part);
+  /// False, with nothing changed, unless the addresses from there on are free.
+  bool move_to(std::byte* address);
 
  private:
   explicit Mapping(std::span<std::byte> bytes) : bytes_(bytes) {}

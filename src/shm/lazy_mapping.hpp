@@ -29,7 +29,7 @@ class LazyMapping {
     if (part.bytes == 0 || !fits(part.offset, part.bytes, area_.bytes)) return {};
     const Run* run = runs_by_cell_[cell_of(part.offset)].load(std::memory_order_acquire);
     if (run == nullptr || part.offset + part.bytes > run->end()) run = &map(part);
-    return run->mapping.bytes().subspan(part.offset - run->offset, part.bytes);
+    return run->bytes.subspan(part.offset - run->offset, part.bytes);
   }
 
   /// Empty unless the address lies in what at() has mapped.
@@ -38,18 +38,20 @@ class LazyMapping {
  private:
   struct Run {
     std::uint64_t offset;  ///< In the area.
-    Mapping mapping;
+    std::span<std::byte> bytes;
 
-    std::uint64_t end() const { return offset + mapping.bytes().size(); }
+    std::uint64_t end() const { return offset + bytes.size(); }
   };
 
-  // A run is mapped at once, and has whole cells. Those grow with the offset, four to each
-  // doubling, so that there are few runs however much is used, and they reach at most a quarter
-  // further than that.
+  // A run has whole cells. Those grow with the offset, four to each doubling, so that there are few
+  // runs however much is used, and they reach at most a quarter further than that.
   static constexpr int kSmallestCellBits = 20;
 
   static constexpr int cell_bits(std::uint64_t offset) {
     return std::max(kSmallestCellBits, static_cast<int>(std::bit_width(offset)) - 3);
+  }
+  static constexpr std::uint64_t cell_start(std::uint64_t offset) {
+    return offset >> cell_bits(offset) << cell_bits(offset);
   }
   static constexpr std::size_t cell_of(std::uint64_t offset) {
     const int bits = cell_bits(offset);
@@ -57,12 +59,19 @@ class LazyMapping {
   }
 
   const Run& map(const Extent& extent) const;
+  Mapping map_anywhere(const Extent& part) const;
+  std::span<std::byte> map_at_home(const Extent& cells) const;
+  std::span<std::byte> keep(Mapping mapping) const;
 
   const Fd* file_;
   Role role_;
   Extent area_;
+  /// Runs of several cells lie at this address plus their offset, so that they share their cells.
+  std::byte* home_;
   mutable std::mutex mutex_;
   mutable Mapping page_before_;  ///< A neighbour grows all its runs from this.
+  mutable std::forward_list<Mapping> mappings_;
+  mutable std::vector<bool> is_at_home_;  ///< By cell.
   mutable std::forward_list<Run> runs_;
   /// Of the runs that hold a cell, the one that reaches furthest.
   mutable std::vector<std::atomic<const Run*>> runs_by_cell_;

@@ -81,5 +81,37 @@ TEST(LazyMapping, MapsLittleMoreThanIsUsedAndInFewPieces) {
   }
 }
 
+TEST(LazyMapping, MapsNoMoreForPartsOfEverySizeAndPlace) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the thread sanitizer chooses all addresses itself";
+#endif
+  constexpr std::uint64_t kUsed = 256 * kMebibyte;
+  for (const Role role : {Role::owner, Role::engine, Role::neighbour}) {
+    const Fd file = make_memory_file("varied", std::uint64_t{1} << 40);
+    const LazyMapping memory(file, {kArea, 100 * kUsed}, role);
+    for (std::uint64_t end = kMebibyte; end <= kUsed; end += kMebibyte) {
+      for (std::uint64_t start = end; start != 0; start -= kMebibyte)
+        memory.at({kArea + start - kMebibyte, end - start + kMebibyte});
+    }
+    EXPECT_LE(usage_of("memfd:varied").bytes, 2 * kUsed + kLargestPage);
+  }
+}
+
+TEST(LazyMapping, LeavesAloneWhatLiesInItsWay) {
+  const Fd file = make_memory_file("hemmed", in_file({0, 0}).offset + 8 * kMebibyte);
+  const LazyMapping memory(file, {0, 8 * kMebibyte}, Role::owner);
+  const std::span first = memory.at({0, 2 * kMebibyte});
+  auto* const stranger =
+      static_cast<char*>(mmap(first.data() + first.size(), kMebibyte, Mapping::kWritable,
+                              MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  *stranger = 7;
+  const std::span all = memory.at({0, 8 * kMebibyte});
+  std::ranges::fill(all, std::byte{1});
+  EXPECT_EQ(*stranger, 7);
+  EXPECT_EQ(first.back(), std::byte{1});
+  EXPECT_EQ(usage_of("memfd:hemmed").bytes, 10 * kMebibyte);
+  munmap(stranger, kMebibyte);
+}
+
 }  // namespace
 }  // namespace landfall::test
