@@ -74,7 +74,9 @@ DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call) {
       std::exchange(deeds_, call.one_sided().mark() + call.steps().decided());
   const bool is_still =
       !waits_changed_ && parked_ && parked_ == parked_before && deeds_ == deeds_before;
-  const bool is_busy = !call.one_sided().is_all_flushed() || call.steps().moves_blocks();
+  // A rank that stands still gets no further with its unwinding, so its farewells need not wait.
+  const bool is_busy = !call.one_sided().is_all_flushed() || call.steps().moves_blocks() ||
+                       (is_still && call.steps().hasten());
   waits_changed_ = is_busy;
   if (!is_still || is_busy) return Kind::none;
   const bool may_time_out = std::ranges::count(waits_, Kind::condition, &Wait::kind_) != 0;

@@ -1,8 +1,22 @@
 #include "api/request.hpp"
 #include "api/team_state.hpp"
 #include "api/unwinding.hpp"
+#include "base/unwinding_watch.hpp"
 
 namespace landfall {
+namespace {
+
+/// While it unwinds this thread, and a moment longer, since a handler may throw it again. Not for
+/// ever, since a destructor may wait for another rank by means that the library cannot see.
+std::function<bool(Time)> exception_may_abort(Duration silence) {
+  return [unwinds = watch_unwinding(), silence, last_seen = clock_now(),
+          limit = clock_now() + 10 * silence](Time now) mutable {
+    if (unwinds()) last_seen = now;
+    return now < std::min(last_seen + silence / 3, limit);
+  };
+}
+
+}  // namespace
 
 class Plan::State {
  public:
@@ -151,7 +165,7 @@ class Plan::State {
     farewell.arguments.planning = kFarewell;
     Request request(session_, call, *team_->membership(), farewell);
     // The exception may go on to abort the job, and the members should then hear of that.
-    if (is_unwound()) request.postpone_to(clock_now() + session_.job().silence / 3);
+    if (is_unwound()) request.hold_while(exception_may_abort(session_.job().silence));
     request.start(call);
   }
 

@@ -18,7 +18,7 @@ class Request {
 
   /// Does not wait, not even for the one-sided operations that must land first.
   void start(Session::Call& call, Bytes values = {});
-  void postpone_to(Time time) { step_.postpone_to(time); }
+  void hold_while(std::function<bool(Time)> is_held) { step_.hold_while(std::move(is_held)); }
   bool is_started() const { return is_started_; }
   bool is_decided() const { return step_.state() == Step::State::decided; }
 

@@ -31,8 +31,10 @@ class Step {
 
   /// It enters once all one-sided operations up to `mark` have landed.
   void start(Bytes values, std::uint64_t mark, Time now);
-  /// For a step in the background, which then does not enter before `time`.
-  void postpone_to(Time time) { postponed_to_ = time; }
+  /// For a step in the background, which then does not enter while `is_held` says so.
+  void hold_while(std::function<bool(Time)> is_held) { is_held_ = std::move(is_held); }
+  /// Takes that back. Returns whether the step was held.
+  bool hasten() { return static_cast<bool>(std::exchange(is_held_, nullptr)); }
   // Each returns whether it did anything.
   bool advance(Time now);
   bool copy() { return transfer_ ? transfer_->copy() : pack(); }
@@ -100,7 +102,7 @@ class Step {
   std::optional<Leader> leader_;
 
   VoteMessage decision_;
-  Time postponed_to_;
+  std::function<bool(Time)> is_held_;
   Time started_at_;
   Time ready_at_;
   Time voted_at_;

@@ -145,8 +145,10 @@ void Steps::tend(Time now) {
   for (Context* context : active_) context->undecided.front().complain_if_stuck(now);
 }
 
-void Steps::hasten() {
-  for (Context* context : background_) context->undecided.front().postpone_to({});
+bool Steps::hasten() {
+  bool was_held = false;
+  for (Context* context : background_) was_held |= context->undecided.front().hasten();
+  return was_held;
 }
 
 bool Steps::needs_socket() const {

@@ -38,8 +38,8 @@ class Steps {
   void settle();
   /// Advances the steps that nobody waits for. Call several times a second.
   void tend(Time now);
-  /// Takes back every Step::postpone_to().
-  void hasten();
+  /// Takes back every Step::hold_while(). Returns whether there was any.
+  bool hasten();
 
   /// Whether any step may have to move or take blocks or votes.
   bool is_active() const { return !active_.empty() || parked_on_socket_ != 0; }

@@ -79,6 +79,42 @@ TEST(Endings, AnExceptionThatUnwindsAPlanAndThenTheJobIsNoMismatch) {
   }
 }
 
+TEST(Endings, AnExceptionThatIsSlowToReachTheJobIsNoMismatch) {
+  try {
+    Job job(bootstrap());
+    const ScopeExit dawdles([&] {
+      if (job.rank() == 1) std::this_thread::sleep_for(milliseconds(2500));
+    });
+    unwind_past_a_plan(job, Code::rank_aborted, "an exception unwound its Job");
+  } catch (const std::logic_error&) {
+    EXPECT_EQ(bootstrap()->rank(), 1);
+  }
+}
+
+TEST(Endings, AnExceptionThatWaitsForThePlansMembersIsAMismatch) {
+  TestJob job;
+  const auto began = std::chrono::steady_clock::now();
+  try {
+    const ScopeExit meets([&] { job.world().barrier(); });
+    unwind_past_a_plan(job, Code::mismatch, "destroying the plan");
+  } catch (const std::logic_error&) {
+    EXPECT_EQ(job.rank(), 1);
+  }
+  EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(20));
+}
+
+TEST(Endings, AnExceptionThatUnwindsAPlanOnAThreadThatEndsIsAMismatch) {
+  TestJob job;
+  std::jthread([&] {
+    try {
+      unwind_past_a_plan(job, Code::mismatch, "destroying the plan");
+    } catch (const std::logic_error&) {
+      EXPECT_EQ(job.rank(), 1);
+    }
+  }).join();
+  bootstrap()->allgather("");
+}
+
 TEST(Endings, AnExceptionThatUnwindsOnlyAPlanIsAMismatch) {
   for (const bool leaves_at_once : {false, true}) {
     const Setting silence("LANDFALL_SILENCE", leaves_at_once ? "1min" : "3s");
