@@ -1,6 +1,7 @@
 """Runs the benchmarks on small jobs. Usage: programs_test.py BIN_DIRECTORY MPIEXEC [TEST...]"""
 import csv
 import json
+import os
 import pathlib
 import re
 import subprocess
@@ -86,7 +87,8 @@ class Programs(unittest.TestCase):
 
     def test_mpi_on_emulated_nodes(self):
         if subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode != 0:
-            self.skipTest("this user may make no namespaces")
+            give_up = self.fail if os.environ.get("CI") == "true" else self.skipTest
+            give_up("this user may make no namespaces")
         block, steps = 1 << 20, 3
         for nodes, per_node in (1, 4), (2, 2), (4, 1):
             run = subprocess.run(

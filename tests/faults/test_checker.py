@@ -372,8 +372,9 @@ class Leaving(Case):
 
     def test_only_the_step_that_meets_it_is_a_mismatch(self):
         for sequence, step, broken in ((WORLD, 4, []), (WORLD, 5, ["P7"]), (7, 4, ["P7"])):
-            self.story.doctor(1, 3, result=MISMATCH, sequence=sequence, step=step)
-            self.story.error(1)["serial"] = 5
+            for rank in range(5):
+                self.story.doctor(rank, 3, result=MISMATCH, sequence=sequence, step=step)
+                self.story.error(rank)["serial"] = 5
             self.expect(self.story, *broken)
 
     def test_the_step_that_meets_it_can_be_started_but_cannot_succeed(self):
@@ -506,6 +507,12 @@ class Agreement(Case):
     def test_survivors_disagree(self):
         story = killed(in_step=True)
         story.succeed_instead(2)
+        self.expect(story, "P6")
+
+    def test_a_mismatch_on_one_survivor_is_no_failure_on_another(self):
+        story = killed(in_step=True)
+        story.succeed_instead(2)
+        story.doctor(2, 3, name="mismatch", result=MISMATCH)
         self.expect(story, "P6")
 
     def test_a_paused_rank_owes_the_same_verdict(self):

@@ -20,7 +20,7 @@ class ControlGroups(LaunchTest):
         super().setUp()
         probe = ["unshare", "-Urm", "mount", "--bind", self.folder, "/sys/fs/cgroup"]
         if not shutil.which("unshare") or subprocess.run(probe, capture_output=True).returncode:
-            self.skipTest("needs user and mount namespaces")
+            self.cannot_run("needs user and mount namespaces")
 
     def make_group(self, name, limit, used=0):
         """With the files of both versions, since the kernel decides which are read."""

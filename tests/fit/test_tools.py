@@ -24,7 +24,7 @@ def cap_private_memory():
 class Tools(LaunchTest):
     def need(self, tool):
         if not shutil.which(tool):
-            self.skipTest(f"{tool} is not installed")
+            self.cannot_run(f"{tool} is not installed")
 
     def build(self, source, *flags):
         compiler = [os.environ["CC"]] if source.suffix == ".c" else [os.environ["CXX"],

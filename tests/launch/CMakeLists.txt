@@ -19,7 +19,7 @@ if(LANDFALL_FUZZ)
     add_custom_target(fuzzers)
   endif()
   add_dependencies(fuzzers rendezvous_fuzzer)
-  add_test(NAME fuzz.rendezvous COMMAND rendezvous_fuzzer -max_total_time=20
+  add_test(NAME fuzz.rendezvous COMMAND rendezvous_fuzzer -seed=1 -max_total_time=20
            -dict=${PROJECT_SOURCE_DIR}/tests/fuzz/rendezvous_words.dict)
   set_tests_properties(fuzz.rendezvous PROPERTIES LABELS fuzz TIMEOUT 120)
 endif()

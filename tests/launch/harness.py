@@ -171,4 +171,4 @@ def main():
     result = unittest.main(exit=False, verbosity=2).result
     if not result.wasSuccessful():
         sys.exit(1)
-    sys.exit(SKIPPED if len(result.skipped) >= max(result.testsRun, 1) else 0)
+    sys.exit(SKIPPED if result.skipped else 0)  # Even one, so that CTest lists it.

@@ -136,10 +136,10 @@ class Strangers(LaunchTest):
 class Slurm(LaunchTest):
     def in_slurm(self, script):
         if not all(shutil.which(program) for program in ("slurmctld", "slurmd", "sbatch")):
-            self.skipTest("Slurm is not installed")
+            self.cannot_run("Slurm is not installed")
         probe = subprocess.run(["unshare", "--net", "--mount", "true"], check=False)
         if os.geteuid() != 0 or probe.returncode != 0:
-            self.skipTest("a private Slurm needs root and namespaces")
+            self.cannot_run("a private Slurm needs root and namespaces")
         batch = 'batch() { sbatch --wait --output=out -N2 --ntasks-per-node=2 "$@"; cat out; }\n'
         env = {"PATH": f"{BIN}:{os.environ['PATH']}"}
         return self.succeeds(self.start(HERE / "with_slurm.sh", "bash", "-c", batch + script,

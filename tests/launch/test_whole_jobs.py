@@ -68,7 +68,7 @@ class Starts(LaunchTest):
 class Wrappers(LaunchTest):
     def run_under(self, tool, *options):
         if not shutil.which(tool):
-            self.skipTest(f"{tool} is not installed")
+            self.cannot_run(f"{tool} is not installed")
         job = self.launch("--nodes 2 --silence 1min", tool, *options, STEPPER, 1)
         self.assertEqual(self.succeeds(job).count("of 2 on 2 nodes"), 2, job.text)
 

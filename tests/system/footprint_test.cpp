@@ -114,11 +114,10 @@ void expect_at_most(const Job& job, const std::string& what, double value, doubl
   if (job.rank() == 0) std::cout << what << ": " << value << '\n';
 }
 
-/// The time that a wake-up takes is the machine's, so its bound only rules out real work.
 void expect_idle(const Job& job, const std::string& who, const fs::path& process, double wakeups) {
   const Load load = measure_idle_load(job, process);
   expect_at_most(job, "wake-ups a second, " + who, load.wakeups_a_second, wakeups);
-  expect_at_most(job, "% of a core, " + who, load.percent_of_a_core, 10);
+  expect_at_most(job, "% of a core, " + who, load.percent_of_a_core, 1);
 }
 
 TEST(Footprint, IsBoundedAfterCollectivesAndPutsToEveryRank) {

@@ -92,13 +92,13 @@ def same_verdict(run: Run) -> Iterator[Violation]:
     circles = {rank.rank: circle(run, rank) for rank in run.ranks}
     for step in run.steps.values():
         losers = {circles[rank]: rank for rank in step.failures()}
-        for rank, call in step.successes().items():
+        for rank, call in step.decisions().items():
             # Nodes that have left pass on no verdict, and a second fault can stop all others.
             if call.name == "leave" and len(run.faults_at_the_end) > 1:
                 break
             if circles[rank] in losers:
                 loser = losers[circles[rank]]
-                yield Violation("P6", f"{call} succeeded on rank {rank} and failed on rank {loser}")
+                yield Violation("P6", f"{call} was decided on rank {rank}, but failed on {loser}")
                 break
 
 

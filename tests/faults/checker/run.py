@@ -9,7 +9,7 @@ from typing import NamedTuple
 from checker.ending import ERROR_SECONDS, Ending
 from checker.faults import Fault
 from checker.hearing import time_after
-from checker.history import WORLD, Call, Rank
+from checker.history import MISMATCH, OK, WORLD, Call, Rank
 
 # "At once", for a process that may have to wait for a core.
 AT_ONCE_SECONDS = 1.0
@@ -34,6 +34,10 @@ class Step:
 
     def successes(self) -> dict[int, Call]:
         return {rank: call for rank, call in self.outcome.items() if call.succeeded}
+
+    def decisions(self) -> dict[int, Call]:
+        """Successes and mismatches."""
+        return {rank: call for rank, call in self.outcome.items() if call.result in (OK, MISMATCH)}
 
     def failures(self) -> dict[int, Call]:
         return {rank: call for rank, call in self.outcome.items() if call.failed}

@@ -139,9 +139,7 @@ def far_target(trial: Trial) -> None:
         near, far = median(nears), median(fars)
         trial.notes.append(f"puts of {size}: median {near:.2f} ms near, then {far:.0f} ms far")
         trial.demand(near + far >= FAR_MS / 2, "test", "nothing was pending to the far node")
-        trial.demand(near < FAR_MS / 2, "P3", f"puts of {size} to a near target were held up")
-        # Load delays some flushes, but a stall in the library delays them all.
-        trial.demand(min(nears) < 20, "P3", f"every put of {size} to a near target stalled")
+        trial.demand(near < 20, "P3", f"puts of {size} to a near target were held up")
 
 
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
