@@ -20,6 +20,16 @@ struct HeapRequest {
   std::size_t sparse_bytes = 0;
 };
 
+namespace detail {
+#if !defined(__GLIBCXX__) || _GLIBCXX_USE_CXX11_ABI
+using Gathered = PlainVector<std::string>;
+#else
+/// The library's std::string is another, and no linker would notice in a virtual call.
+struct NeedsGlibcxxUseCxx11Abi {};
+using Gathered = NeedsGlibcxxUseCxx11Abi;
+#endif
+}  // namespace detail
+
 /// How ranks find each other before the job exists. Job() picks one for the launcher that it finds;
 /// implement this to join through anything else. The job's key passes through it.
 class LANDFALL_API Bootstrap {
@@ -34,7 +44,7 @@ class LANDFALL_API Bootstrap {
 
   /// Returns every rank's bytes, by rank. Lengths may differ and may be 0. Called a few times, and
   /// only from Job's constructor. Throws Error(Code::startup) when a rank will never answer.
-  virtual PlainVector<std::string> allgather(std::string_view mine) = 0;
+  virtual detail::Gathered allgather(std::string_view mine) = 0;
 
   /// Follows the last allgather. Job's constructor returns on no rank before all have called this.
   virtual void joined() noexcept {}
@@ -49,7 +59,7 @@ class LANDFALL_API Bootstrap {
 /// A Bootstrap for anything that has a call like MPI_Allgatherv.
 class LANDFALL_API AllgathervBootstrap : public Bootstrap {
  public:
-  PlainVector<std::string> allgather(std::string_view mine) final;
+  detail::Gathered allgather(std::string_view mine) final;
 
  private:
   /// Delivers `bytes[r]` bytes of each rank r at `all + offsets[r]`. `mine` is never null.

@@ -15,7 +15,6 @@ to another step or shows the decision already.
 **Tried and failed.** Only considered: a larger buffer moves the limit and counts against `ulimit -v`. Holding
 votes back while the buffer is full could deadlock, since nodes reach their steps in different orders.
 
-**Cost.** 8 more bytes for each record of the log. At a job's end the engine maps the part of a leader's
-private memory that holds the slot. The segment is 1 MiB smaller.
+**Cost.** 8 more bytes for each record of the log. The segment is 1 MiB smaller.
 
 **Test.** `unit.LongVerdict.ReachesEveryStepThatWasDecided`.

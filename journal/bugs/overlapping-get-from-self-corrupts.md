@@ -11,7 +11,6 @@ no overlap.
 **Fix.** If the target is the caller and the ends overlap, every form of put and get flushes that target and
 then makes one `memmove`, outside the rank's lock.
 
-**Cost.** Such a transfer is done on return, so its `start_` form waits for the copy. An overlap through the
-program's own second mapping of `Allocation::file()` cannot be seen, as with `memmove`.
+**Cost.** Such a transfer is done on return, so its `start_` form waits for the copy.
 
 **Test.** `Calls.ATransferWithinARankMayOverlapItself` in `tests/system/`.

@@ -1,3 +1,4 @@
+#include <cxxabi.h>
 #include <fmt/format.h>
 
 #include "api/compound_call.hpp"
@@ -143,8 +144,11 @@ void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t ele
   block.bytes_ = {memory.at(place), mine};
   try {
     call.vote();  // Nobody may put to it before everybody has moved it.
-  } catch (const Error&) {
-    // The job is over, so nobody will. The block has changed, and the next call reports the error.
+  } catch (const abi::__forced_unwind&) {
+    throw;  // The thread is cancelled.
+  } catch (...) {
+    // By a fault or a hook's exception the job is over, so nobody will. The block has changed, and
+    // the next call reports the error.
   }
 }
 
@@ -159,8 +163,8 @@ Allocation Job::allocate_private_bytes(std::size_t count, std::size_t element_by
 
 Allocation::File Allocation::file() const {
   if (!session_) throw Error(Code::invalid_argument, "the allocation is empty");
-  const Memory& memory = session_->memory();
-  return {memory.file().get(),
+  Memory& memory = session_->memory();
+  return {memory.lend_file().get(),
           kMemoryStart + memory.locate_symmetric(bytes_.data(), bytes_.size(), "allocation")};
 }
 

@@ -68,7 +68,8 @@ class Values {
     if (size() == 0) return;
     const Bytes area = buffer.first(side_.callers_hull().bytes);
     session.memory().locate(area, "values");
-    is_exposed_ = session.memory().is_symmetric(area.data(), area.size());
+    is_exposed_ = session.memory().is_symmetric(area.data(), area.size()) ||
+                  session.memory().may_be_second_address(area.data());
     // No step has a region over them before the last, and that is too late to refuse the call.
     const Session::Call call(session, Session::Call::Finishing{});
     if (!call.steps().uses(Footprint(side_, buffer.data())) || session.is_over()) return;

@@ -72,14 +72,24 @@ DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call) {
   const std::optional<std::string> parked_before = std::exchange(parked_, parked_threads(waiting));
   const std::uint64_t deeds_before =
       std::exchange(deeds_, call.one_sided().mark() + call.steps().decided());
-  const bool is_still =
-      !waits_changed_ && parked_ && parked_ == parked_before && deeds_ == deeds_before;
+  const Duration in_hooks = session_->time_in_hooks();
+  const Time now = clock_now();
+  // A hook that only polls another library takes next to no time.
+  const bool hook_works =
+      2 * (in_hooks - std::exchange(in_hooks_, in_hooks)) > now - std::exchange(voted_at_, now);
+  const bool is_still = !waits_changed_ && !hook_works && parked_ && parked_ == parked_before &&
+                        deeds_ == deeds_before;
   // A rank that stands still gets no further with its unwinding, so its farewells need not wait.
   const bool is_busy = !call.one_sided().is_all_flushed() || call.steps().moves_blocks() ||
                        (is_still && call.steps().hasten());
   waits_changed_ = is_busy;
   if (!is_still || is_busy) return Kind::none;
-  const bool may_time_out = std::ranges::count(waits_, Kind::condition, &Wait::kind_) != 0;
+  const auto waits_for = [&](Kind kind) {
+    return std::ranges::count(waits_, kind, &Wait::kind_) != 0;
+  };
+  const bool may_time_out = waits_for(Kind::condition);
+  if ((may_time_out || waits_for(Kind::word)) && session_->memory().is_shared_with_a_child())
+    return Kind::none;
   return may_time_out && !leaving_member(*session_, *world_) ? Kind::none : foremost_wait().kind_;
 }
 

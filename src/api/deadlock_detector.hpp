@@ -73,6 +73,8 @@ class DeadlockDetector {
   Silence stillness_;  ///< Since the first of those.
 
   // As of this rank's last vote.
+  Time voted_at_;
+  Duration in_hooks_{};
   bool waits_changed_ = true;
   bool pause_is_stale_ = true;
   std::uint64_t deeds_ = 0;  ///< One-sided operations begun, and steps decided.

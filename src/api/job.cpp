@@ -55,8 +55,11 @@ Job::Job(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap)
 
 Job::~Job() {
   if (session_->is_forked()) return;
-  const ScopeExit frees(
-      [&] { Session::Call(*session_, Session::Call::Finishing{}).release_port(); });
+  const ScopeExit frees([&] {
+    Session::Call(*session_, Session::Call::Finishing{}).release_port();
+    // After a failure the engine stays a while, to pass on the verdict.
+    if (session_->has_fixed_ports()) session_->await_engine_exit();
+  });
   if (std::uncaught_exceptions() > exceptions_at_start_) {
     abort(describe_unwinding("its Job"));
     return;

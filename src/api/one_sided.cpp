@@ -42,15 +42,23 @@ std::optional<Extent> locate_local(const Session& session, const void* local, st
   return offset ? std::optional(Extent{*offset, bytes}) : std::nullopt;
 }
 
-/// Copies at once if the two ends are the same rank's and overlap. In pieces, or through a second
-/// mapping, such a copy would read bytes that it has written.
+/// Copies at once if the two ends are the same rank's and may overlap. In pieces, or through a
+/// second mapping, such a copy would read bytes that it has written.
 bool move_if_overlapping(Session& session, Session::Call& call, int target, void* destination,
                          const void* source, std::size_t bytes) {
   auto* const to = static_cast<std::byte*>(destination);
   const Bytes from(static_cast<const std::byte*>(source), bytes);
-  if (target != session.rank() || !overlap(extent_of({to, bytes}), extent_of(from))) return false;
+  if (target != session.rank() || bytes == 0) return false;
+  const Memory& memory = session.memory();
+  const bool is_hidden = memory.may_be_second_address(to) || memory.may_be_second_address(source);
+  if (!is_hidden && !overlap(extent_of({to, bytes}), extent_of(from))) return false;
   call.flush(target);  // What a fence has put before it.
-  call.await_unlocked([&] { word_safe_copy(to, from); });
+  call.await_unlocked([&] {
+    if (!is_hidden) return word_safe_copy(to, from);
+    const Workspace room(session.memory(), bytes);
+    word_safe_copy(room.data(), from);
+    word_safe_copy(to, {room.data(), bytes});
+  });
   call.one_sided().wake_watchers();
   return true;
 }

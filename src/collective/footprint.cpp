@@ -9,9 +9,9 @@ Footprint::Footprint(const Side& side, const std::byte* buffer)
   hull_.offset += buffer_;
 }
 
-const std::vector<Extent>& Footprint::pieces() const {
+const std::vector<Extent>& Footprint::pieces(const Stamina& stamina) const {
   if (!pieces_.empty()) return pieces_;
-  pieces_ = side_->pieces();
+  pieces_ = side_->pieces(stamina);
   for (Extent& piece : pieces_) piece.offset += buffer_;
   return pieces_;
 }
@@ -23,22 +23,24 @@ std::optional<Comb> Footprint::comb() const {
   return comb;
 }
 
-bool Footprint::overlaps(const Extent& addresses) const {
-  return overlap(hull_, addresses) && std::ranges::any_of(pieces(), [&](const Extent& piece) {
-           return overlap(piece, addresses);
-         });
+bool Footprint::overlaps(const Extent& addresses, const Stamina& stamina) const {
+  return overlap(hull_, addresses) &&
+         std::ranges::any_of(pieces(stamina),
+                             [&](const Extent& piece) { return overlap(piece, addresses); });
 }
 
-bool Footprint::overlaps(const Footprint& other, const Extent& except) const {
+bool Footprint::overlaps(const Footprint& other, const Stamina& stamina,
+                         const Extent& except) const {
   if (!overlap(hull_, other.hull_)) return false;
   // Listing the elements of a large field takes seconds, under the rank's lock.
   if (const auto one = comb(), two = other.comb(); one && two && one->passes(*two)) return false;
   const auto is_excepted = [&](const Extent& piece) {
     return piece.offset == except.offset && piece.bytes == except.bytes;
   };
-  auto mine = pieces().begin();
-  auto theirs = other.pieces().begin();
+  auto mine = pieces(stamina).begin();
+  auto theirs = other.pieces(stamina).begin();
   while (mine != pieces_.end() && theirs != other.pieces_.end()) {
+    stamina.spend();
     if (overlap(*mine, *theirs) && !(is_excepted(*mine) && is_excepted(*theirs))) return true;
     ++(mine->offset + mine->bytes <= theirs->offset + theirs->bytes ? mine : theirs);
   }

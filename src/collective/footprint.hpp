@@ -13,12 +13,13 @@ class Footprint {
 
   /// Has the gaps between the blocks too.
   const Extent& hull() const { return hull_; }
-  bool overlaps(const Extent& addresses) const;
+  bool overlaps(const Extent& addresses, const Stamina& stamina = {}) const;
   /// Leaves out a stretch that is exactly `except` in both.
-  bool overlaps(const Footprint& other, const Extent& except = {}) const;
+  bool overlaps(const Footprint& other, const Stamina& stamina = {},
+                const Extent& except = {}) const;
 
  private:
-  const std::vector<Extent>& pieces() const;
+  const std::vector<Extent>& pieces(const Stamina& stamina) const;
   std::optional<Comb> comb() const;
 
   const Side* side_ = nullptr;

@@ -142,13 +142,14 @@ std::uint64_t Packing::for_each_row(std::uint64_t done, std::uint64_t most, Visi
   return at * unit_;
 }
 
-std::vector<Extent> Packing::pieces() const {
+std::vector<Extent> Packing::pieces(const Stamina& stamina) const {
   std::vector<Extent> all;
   for_each_row(0, UINT64_MAX, [&](const Row& row) {
-    if (row.stride == static_cast<std::int64_t>(unit_))
-      return all.push_back({row.offset, row.count * unit_});
-    for (std::uint64_t i = 0; i < row.count; ++i)
-      all.push_back({row.offset + i * row.stride, unit_});
+    const std::uint64_t each = row.stride == static_cast<std::int64_t>(unit_) ? row.count : 1;
+    for (std::uint64_t i = 0; i < row.count; i += each) {
+      stamina.spend();
+      all.push_back({row.offset + i * row.stride, each * unit_});
+    }
   });
   return all;
 }

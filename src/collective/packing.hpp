@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/extent.hpp"
+#include "collective/stamina.hpp"
 
 namespace landfall {
 
@@ -50,7 +51,7 @@ class Packing {
   /// One that holds every element. It must not be empty().
   Comb comb() const;
   /// Every stretch without gaps, in the order of the copy.
-  std::vector<Extent> pieces() const;
+  std::vector<Extent> pieces(const Stamina& stamina) const;
 
   // Each copies about `most` bytes from `done` on, and returns how far the copy is done then.
   std::uint64_t pack(const std::byte* buffer, std::byte* packed, std::uint64_t done = 0,

@@ -30,14 +30,19 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
           is_any(exchange.pattern, {Pattern::scatter, Pattern::scatterv, Pattern::broadcast})) {
   auto send = locate(shape_.send, source_of(exchange), "send");
   auto receive = locate(shape_.receive, exchange.receive, "receive");
-  const auto is_symmetric = [&](const Side& side, std::optional<std::uint64_t> buffer) {
-    return buffer && *buffer + side.callers_hull().offset < heap_bytes;
-  };
-  awaits_entry_ = is_symmetric(shape_.send, send) || is_symmetric(shape_.receive, receive);
   reads_ = {shape_.send, source_};
   writes_ = {shape_.receive, destination_};
-  if (!packs() && overwrites_own_blocks()) shape_.send.pack();
-  packs_late_ = packs() && is_symmetric(shape_.send, send);
+  const auto may_be_symmetric = [&](const Side& side, std::optional<std::uint64_t> buffer) {
+    if (buffer) return *buffer + side.callers_hull().offset < heap_bytes;
+    return side.callers_hull().bytes != 0 && memory.has_second_addresses();
+  };
+  const bool reads_heap = may_be_symmetric(shape_.send, send);
+  const bool writes_heap = may_be_symmetric(shape_.receive, receive);
+  awaits_entry_ = reads_heap || writes_heap;
+  // A second address hides an overlap, and what lies there must not be staged before the entry.
+  const bool is_hidden = reads_heap && (!send || (writes_heap && !receive));
+  if (!packs() && (is_hidden || overwrites_own_blocks())) shape_.send.pack();
+  packs_late_ = packs() && reads_heap;
   const bool is_ordinary =
       (!send && reads_.hull().bytes != 0) || (!receive && writes_.hull().bytes != 0);
   driver_ = choose_driver(team, is_plan && !is_ordinary);
@@ -78,7 +83,7 @@ bool Schedule::overwrites_own_blocks() const {
   const int self = team_.member();
   const bool is_in_place =
       shape_.receive.packing.empty() && block_to(self).data() == block_from(self).data();
-  return reads_.overlaps(writes_, is_in_place ? extent_of(block_to(self)) : Extent{});
+  return reads_.overlaps(writes_, {}, is_in_place ? extent_of(block_to(self)) : Extent{});
 }
 
 void Schedule::count_blocks() {

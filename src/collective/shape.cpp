@@ -240,11 +240,11 @@ void Side::pack() {
   packing = std::move(order);
 }
 
-std::vector<Extent> Side::pieces() const {
-  std::vector<Extent> all = packing.pieces();
+std::vector<Extent> Side::pieces(const Stamina& stamina) const {
+  std::vector<Extent> all = packing.pieces(stamina);
   if (packing.empty())
     for_each_block(*this, [&](std::uint32_t, const Extent& block) { all.push_back(block); });
-  std::ranges::sort(all, {}, &Extent::offset);
+  std::ranges::sort(all, {}, [&](const Extent& each) { return stamina.spend(), each.offset; });
   return all;
 }
 

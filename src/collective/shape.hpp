@@ -27,7 +27,7 @@ struct Side {
   /// Moves blocks that have no `packing` yet into a copy.
   void pack();
   /// The stretches of the caller's buffer that the blocks take, in rising order.
-  std::vector<Extent> pieces() const;
+  std::vector<Extent> pieces(const Stamina& stamina = {}) const;
 };
 
 /// What one rank sends and receives in a collective: all that differs between the patterns.

@@ -5,12 +5,20 @@
 namespace landfall {
 namespace {
 
-bool any_touches(const auto& steps, const auto& addresses, const Extent hull) {
+/// Comparing large arrays holds up the error of the rank's other threads. So it ends with the
+/// node's halt, after which no step touches anything.
+bool meet(const Node& node, const Footprint& footprint, const auto& addresses) try {
+  return footprint.overlaps(addresses, Stamina([&] { return node.has_halted(); }));
+} catch (const Stamina::Needless&) {
+  return false;
+}
+
+bool any_touches(const Node& node, const auto& steps, const auto& addresses, const Extent hull) {
   return std::ranges::any_of(steps, [&](const auto& step) {
     if (!overlap(step.writes, hull) && !overlap(step.reads, hull)) return false;
-    return step->schedule()->writes().overlaps(addresses) ||
+    return meet(node, step->schedule()->writes(), addresses) ||
            (step->state() != Step::State::released &&
-            step->schedule()->reads().overlaps(addresses));
+            meet(node, step->schedule()->reads(), addresses));
   });
 }
 
@@ -57,7 +65,8 @@ void Steps::set_parked(Context& context, bool is_parked) {
 void Steps::check_send(const Schedule& schedule) const {
   for (const WithBlocks& step : with_blocks_) {
     if (!overlap(step.writes, schedule.reads().hull())) continue;
-    if (step->schedule() == &schedule || !schedule.reads().overlaps(step->schedule()->writes()))
+    if (step->schedule() == &schedule ||
+        !meet(parts_.node, schedule.reads(), step->schedule()->writes()))
       continue;
     throw Error(Code::invalid_argument,
                 "`send` overlaps the receive area of a released or started plan");
@@ -170,10 +179,12 @@ Time Steps::deadline() const {
   return deadline;
 }
 
-bool Steps::uses(const Extent& extent) const { return any_touches(with_blocks_, extent, extent); }
+bool Steps::uses(const Extent& extent) const {
+  return any_touches(parts_.node, with_blocks_, extent, extent);
+}
 
 bool Steps::uses(const Footprint& footprint) const {
-  return any_touches(with_blocks_, footprint, footprint.hull());
+  return any_touches(parts_.node, with_blocks_, footprint, footprint.hull());
 }
 
 bool Steps::has_started_step() const {

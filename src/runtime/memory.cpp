@@ -1,5 +1,6 @@
 #include "runtime/memory.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -24,12 +25,22 @@ Fd make_file(std::uint64_t heap_bytes) {
                           std::max(before + kLeast, most / kLargestPage * kLargestPage));
 }
 
+/// Returns the type of lock that F_GETLK found in the way.
+int lock_file(const Fd& file, int command, short type) {
+  struct flock whole {};
+  whole.l_type = type;
+  fcntl(file.get(), command, &whole);
+  return whole.l_type;
+}
+
 }  // namespace
 
 Memory::Memory(std::uint64_t heap_bytes, int local)
     : heap_bytes_(heap_bytes),
       local_(local),
       file_(make_file(heap_bytes)),
+      // The lock lasts until the child ends or executes another program, as its mappings do.
+      marks_file_([this] { lock_file(file_, F_SETLK, F_RDLCK); }),
       private_area_(private_area(file_, heap_bytes)),
       // With the gap, so that an empty range at the heap's end is nobody else's address.
       heap_mapping_(file_, in_file({0, private_area_.offset}), Mapping::kWritable,
@@ -66,6 +77,10 @@ Memory::Neighbour::Neighbour(const Fd& file, std::uint64_t heap_bytes)
     : heap(file, {0, heap_bytes}, LazyMapping::Role::neighbour),
       privates(file, private_area(file, heap_bytes), LazyMapping::Role::neighbour) {}
 
+bool Memory::is_shared_with_a_child() const {
+  return lock_file(file_, F_GETLK, F_WRLCK) != F_UNLCK;
+}
+
 std::byte* Memory::at(const Extent& extent) const {
   if (extent.offset < private_area_.offset) return heap_start() + extent.offset;
   return private_mapping_.at({extent.offset, std::max<std::uint64_t>(extent.bytes, 1)}).data();
@@ -100,15 +115,44 @@ void Memory::claim_in_heap(const Extent& extent, const Extent& contents) {
   if (end > shown) heap_mapping_.show_to_debuggers({shown, round_up(end, kLargestPage) - shown});
   heap_high_water_ = std::max(heap_high_water_, end);
   lock.unlock();
-  if (contents.offset != extent.offset) {
-    std::memmove(heap_start() + extent.offset, heap_start() + contents.offset, contents.bytes);
-  }
+  if (contents.offset != extent.offset) move_in_heap(contents, extent.offset);
   const std::uint64_t fresh = extent.offset + contents.bytes;
-  if (used_end <= fresh) return;
+  if (used_end > fresh) zero_in_heap({fresh, used_end - fresh});
+}
+
+void Memory::zero_in_heap(const Extent& extent) {
   // A hole reads as zeroes too, and leaves the sparse bytes without pages.
-  const std::uint64_t sparse_end = std::clamp(sparse_bytes_, fresh, used_end);
-  if (sparse_end > fresh) drop_pages(file_, in_file({fresh, sparse_end - fresh}));
-  std::memset(heap_start() + sparse_end, 0, used_end - sparse_end);
+  const std::uint64_t end = extent.offset + extent.bytes;
+  const std::uint64_t sparse_end = std::clamp(sparse_bytes_, extent.offset, end);
+  if (sparse_end > extent.offset)
+    drop_pages(file_, in_file({extent.offset, sparse_end - extent.offset}));
+  std::memset(heap_start() + sparse_end, 0, end - sparse_end);
+}
+
+/// Reading a hole would give it a page, so holes move as holes.
+void Memory::move_in_heap(const Extent& contents, std::uint64_t to) {
+  const std::uint64_t start = in_file(contents).offset;
+  const auto next = [&](std::uint64_t from, int kind) {
+    const off_t found = lseek(file_.get(), static_cast<off_t>(start + from), kind);
+    if (found < 0 && errno == ENXIO) return contents.bytes;  // No data follows.
+    return std::min(checked(found, "find a block's pages") - start, contents.bytes);
+  };
+  std::vector<std::pair<Extent, bool>> parts;
+  for (std::uint64_t done = 0; done < contents.bytes;) {
+    const std::uint64_t data = next(done, SEEK_DATA);
+    parts.push_back({{done, data - done}, true});
+    done = next(data, SEEK_HOLE);
+    parts.push_back({{data, done - data}, false});
+  }
+  if (to > contents.offset) std::ranges::reverse(parts);  // The two places may overlap.
+  for (const auto& [part, is_hole] : parts) {
+    if (is_hole) {
+      zero_in_heap({to + part.offset, part.bytes});
+    } else {
+      std::memmove(heap_start() + to + part.offset, heap_start() + contents.offset + part.offset,
+                   part.bytes);
+    }
+  }
 }
 
 void Memory::restore_in_heap(const Claim& claim) {

@@ -7,6 +7,7 @@
 #include "base/time.hpp"
 #include "runtime/arena.hpp"
 #include "runtime/backing.hpp"
+#include "runtime/in_forked_child.hpp"
 #include "shm/lazy_mapping.hpp"
 #include "shm/node_memory.hpp"
 
@@ -27,6 +28,16 @@ class Memory final : public NodeMemory {
 
   /// in_file() says where an extent lies in it.
   const Fd& file() const { return file_; }
+  /// For a program that may map it.
+  const Fd& lend_file() {
+    is_lent_ = true;
+    return file_;
+  }
+  bool has_second_addresses() const override { return is_lent_; }
+  /// Whether the address is outside this memory, and yet may show bytes of the heap.
+  bool may_be_second_address(const void* address) const { return is_lent_ && !offset_of(address); }
+  /// Whether a forked child lives that can still store here.
+  bool is_shared_with_a_child() const;
   std::byte* at(const Extent& extent) const override;
   /// Empty for ordinary memory.
   std::optional<std::uint64_t> offset_of(const void* address) const;
@@ -68,6 +79,8 @@ class Memory final : public NodeMemory {
     LazyMapping privates;
   };
 
+  void zero_in_heap(const Extent& extent);
+  void move_in_heap(const Extent& contents, std::uint64_t to);
   std::byte* heap_start() const { return heap_mapping_.bytes().data(); }
   std::uint64_t offset_in_heap(const void* address) const {
     return reinterpret_cast<std::uintptr_t>(address) - extent_of(heap_mapping_.bytes()).offset;
@@ -78,6 +91,8 @@ class Memory final : public NodeMemory {
   std::uint64_t reserved_end_ = 0;  ///< Only collectives of the world change it.
   int local_;
   Fd file_;
+  std::atomic<bool> is_lent_ = false;
+  InForkedChild marks_file_;
   Extent private_area_;
   Mapping heap_mapping_;
   LazyMapping private_mapping_;

@@ -2,12 +2,10 @@
 
 #include <sys/prctl.h>
 
-#include <csignal>
-
 #include "base/clock.hpp"
-#include "base/program_threads.hpp"
 #include "base/waiting.hpp"
 #include "base/watcher_thread.hpp"
+#include "runtime/last_thread.hpp"
 #include "runtime/quiet_thread.hpp"
 #include "shm/kill_switch.hpp"
 
@@ -16,20 +14,6 @@ namespace {
 
 /// A thread that outlasts SIGKILL by this long is held in the kernel, and never returns from there.
 constexpr Duration kDying = std::chrono::milliseconds(50);
-
-/// A process exits when its last thread ends, which the library's must not prevent. That takes a
-/// new thread, since an exit handler may leave the job, and the rank must go on beating.
-void exit_if_the_program_has_ended() {
-  static std::atomic_flag exits;
-  if (!all_program_threads_have_ended() || exits.test_and_set()) return;
-  std::thread([] {
-    prctl(PR_SET_NAME, program_invocation_short_name);
-    sigset_t none{};
-    sigemptyset(&none);
-    pthread_sigmask(SIG_SETMASK, &none, nullptr);
-    std::exit(0);
-  }).detach();
-}
 
 }  // namespace
 
@@ -45,6 +29,8 @@ ProgressThread::~ProgressThread() { stop(); }
 
 void ProgressThread::stop() {
   if (!thread_.joinable()) return;
+  // If it was the process's last thread, its work is done, and it now runs the exit handlers.
+  if (thread_.get_id() == std::this_thread::get_id()) return thread_.detach();
   stopping_ = true;
   driver_.interrupt();
   thread_.join();

@@ -4,6 +4,7 @@
 
 #include "base/spinner.hpp"
 #include "runtime/attachment.hpp"
+#include "runtime/in_forked_child.hpp"
 #include "runtime/progress.hpp"
 #include "transport/udp/udp_socket.hpp"
 
@@ -73,6 +74,7 @@ class RankDriver {
   Node node_;
   Bell& bell_;
   UdpSocket socket_;
+  InForkedChild frees_port_{[this] { release_port(); }};
   Fd timer_;
 
   std::mutex mutex_;

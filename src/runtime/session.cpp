@@ -52,6 +52,7 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
                  const HeapRequest& heap)
     : rank_(bootstrap->rank()),
       fork_count_(count_forks()),
+      has_fixed_ports_(settings.port != 0),
       timeline_(settings.timeline, settings.restarts, rank_, bootstrap->size()),
       attachment_(attach(*bootstrap, settings, heap)),
       bootstrap_(std::move(bootstrap)),
@@ -112,8 +113,10 @@ void Session::Call::rest(RankDriver::Waiter& waiter, Time now) {
     abort("the hook of while_waiting threw");  // A step still holds this call's buffers.
     throw;
   }
+  const Time end = clock_now();
   lock_.lock();
-  hook_due_ = clock_now() + kHookPeriod;
+  session_.time_in_hooks_ += end - now;
+  hook_due_ = end + kHookPeriod;
 }
 
 void Session::raise_alarm(std::string_view reason) {

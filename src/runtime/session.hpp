@@ -146,8 +146,12 @@ class Session {
   /// The team is gone. Not within a Call.
   void forget(std::uint64_t context);
   void set_waiting_hook(std::function<void()> hook);
+  /// Of all threads, so far. Within a Call.
+  Duration time_in_hooks() const { return time_in_hooks_; }
   /// Returns when the engine, which has ended the job, is gone.
   void await_engine_exit();
+  /// Whether the next job would ask for the same ones.
+  bool has_fixed_ports() const { return has_fixed_ports_; }
 
   std::shared_ptr<Registration> registration;
   std::shared_ptr<Checkpoints> checkpoints;  ///< Made by the first call that needs it.
@@ -160,6 +164,7 @@ class Session {
 
   int rank_;
   unsigned fork_count_;
+  bool has_fixed_ports_;
   Timeline timeline_;
   Attachment attachment_;
   std::unique_ptr<Bootstrap> bootstrap_;
@@ -168,6 +173,7 @@ class Session {
   RankDriver driver_;
   StepReport last_step_;
   std::function<void()> waiting_hook_;
+  Duration time_in_hooks_{};
   std::atomic<bool> reported_ = false;
 
   ProgressThread progress_thread_;

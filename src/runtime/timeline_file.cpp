@@ -15,6 +15,7 @@
 #include "base/log.hpp"
 #include "base/watcher_thread.hpp"
 #include "bootstrap/launcher_link.hpp"
+#include "runtime/last_thread.hpp"
 #include "runtime/quiet_thread.hpp"
 #include "settings/settings.hpp"
 
@@ -31,6 +32,7 @@ constexpr std::streamoff kMarkedBytes = 16 << 20;
 /// Steps do not wait for a disk whose last write took longer.
 constexpr Duration kSlowWrite = 1ms;
 constexpr Duration kPatience = 100ms;
+constexpr Duration kLookPeriod = 250ms;
 /// Beyond this every step waits, or a long stall would fill the memory.
 constexpr std::size_t kLargestBacklog = std::size_t{16} << 20;
 
@@ -105,7 +107,12 @@ class TimelineFile::Writer {
     prctl(PR_SET_NAME, kWatcherThreadName);
     std::string events;
     for (std::unique_lock lock(mutex_);; events.clear()) {
-      has_work_.wait(lock, [&] { return written_ < appended_ || is_closed_; });
+      while (!has_work_.wait_for(lock, kLookPeriod,
+                                 [&] { return written_ < appended_ || is_closed_; })) {
+        lock.unlock();
+        exit_if_the_program_has_ended();  // After a failure no other thread is left to see to it.
+        lock.lock();
+      }
       if (written_ == appended_) return;
       events.swap(backlog_);
       const std::uint64_t taken = appended_;

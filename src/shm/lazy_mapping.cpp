@@ -80,6 +80,12 @@ std::span<std::byte> LazyMapping::keep(Mapping mapping) const {
   return mappings_.emplace_front(std::move(mapping)).bytes();
 }
 
+void LazyMapping::visit(const Extent& extent, const std::function<void(std::byte*)>& use) const {
+  const std::uint64_t lead = extent.offset % kLargestPage;
+  const Mapping pages(*file_, in_file({extent.offset - lead, lead + extent.bytes}));
+  use(&pages.bytes()[lead]);
+}
+
 std::optional<std::uint64_t> LazyMapping::offset_of(const void* address) const {
   const std::scoped_lock lock(mutex_);
   for (const Run& run : runs_) {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <forward_list>
+#include <functional>
 #include <mutex>
 
 #include "base/mapping.hpp"
@@ -31,6 +32,9 @@ class LazyMapping {
     if (run == nullptr || part.offset + part.bytes > run->end()) run = &map(part);
     return run->bytes.subspan(part.offset - run->offset, part.bytes);
   }
+
+  /// Maps only the pages of `extent`, and only while `use` runs. Not for a neighbour.
+  void visit(const Extent& extent, const std::function<void(std::byte*)>& use) const;
 
   /// Empty unless the address lies in what at() has mapped.
   std::optional<std::uint64_t> offset_of(const void* address) const;

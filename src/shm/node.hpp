@@ -31,6 +31,10 @@ struct LocalRank {
     return extent.offset <= memory.size() ? memory.subspan(extent.offset, extent.bytes)
                                           : private_area->at(extent);
   }
+  /// The same for one use, which takes no addresses for good.
+  void visit(const Extent& extent, const std::function<void(std::byte*)>& use) const {
+    extent.offset <= memory.size() ? use(&memory[extent.offset]) : private_area->visit(extent, use);
+  }
 };
 
 /// One node, as the protocol logic of its engine or of a rank sees it.

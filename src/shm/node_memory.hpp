@@ -21,6 +21,8 @@ class NodeMemory {
   virtual void free_workspace(std::uint64_t offset) = 0;
   /// Empty for ordinary memory. Throws if the range is here but in no single live allocation.
   virtual std::optional<std::uint64_t> locate(Bytes range, const char* argument) const = 0;
+  /// Whether what seems ordinary memory may be the heap, which the program has mapped again.
+  virtual bool has_second_addresses() const { return false; }
 
   /// Part of a local rank's memory, or nothing if it has no such part. It stays readable.
   virtual Bytes view(int local, const Extent& extent) const = 0;

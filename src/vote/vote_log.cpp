@@ -86,11 +86,12 @@ void VoteLedger::publish_verdict(std::span<const VoteMessage> decisions) const {
 
 /// A leader that was paused after its log may wake and write too, but it writes the same decision.
 void VoteLedger::show(const SlotPlace& place, const VoteMessage& decision) const {
-  Slot& slot =
-      *reinterpret_cast<Slot*>(node_.ranks[place.local].at({place.offset, sizeof(Slot)}).data());
-  const std::uint64_t stamp = decision.header.id.stamp();
-  if (slot.entered.load() == stamp && slot.decided.load() != stamp)
-    show_decision(slot, decision, kNever);
+  node_.ranks[place.local].visit({place.offset, sizeof(Slot)}, [&](std::byte* bytes) {
+    Slot& slot = *reinterpret_cast<Slot*>(bytes);
+    const std::uint64_t stamp = decision.header.id.stamp();
+    if (slot.entered.load() == stamp && slot.decided.load() != stamp)
+      show_decision(slot, decision, kNever);
+  });
 }
 
 }  // namespace landfall

@@ -115,6 +115,14 @@ void run_out_of_addresses(Job& job) {
   fmt::print("exchanged\n");
 }
 
+/// The engine learns where each rank's part of a team lies, which is behind a large buffer.
+void split_behind_a_buffer(Job& job) {
+  const auto field = job.allocate_private<char>(128 << 20);
+  const int columns = job.size() / job.nodes();
+  job.world().split(job.rank() % columns, 0)->barrier();
+  job.leave();
+}
+
 /// Reads what others wrote over bytes that were undefined, and sends undefined padding.
 void overwrite_undefined(Job& job) {
   struct Padded {
@@ -162,15 +170,12 @@ void crash(Job& job) {
 }  // namespace
 
 int main(int argc, char** argv) try {
-  const std::map<std::string_view, void (*)(Job&)> ways = {{"heap", measure_heap},
-                                                           {"pause", pause_until_told},
-                                                           {"late", allocate_late},
-                                                           {"lock", lock_everything},
-                                                           {"exit", exit_without_leaving},
-                                                           {"exhaust", run_out_of_addresses},
-                                                           {"undefined", overwrite_undefined},
-                                                           {"checkpoint", take_checkpoint},
-                                                           {"crash", crash}};
+  const std::map<std::string_view, void (*)(Job&)> ways = {
+      {"heap", measure_heap},           {"pause", pause_until_told},
+      {"late", allocate_late},          {"lock", lock_everything},
+      {"exit", exit_without_leaving},   {"exhaust", run_out_of_addresses},
+      {"split", split_behind_a_buffer}, {"undefined", overwrite_undefined},
+      {"checkpoint", take_checkpoint},  {"crash", crash}};
   Job job;
   use_all_kinds(job);
   if (argc > 1) ways.at(argv[1])(job);

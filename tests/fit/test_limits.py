@@ -140,6 +140,9 @@ class AddressSpace(LaunchTest):
     def test_heaps_that_the_engine_cannot_map(self):
         self.fails(self.run_within(500_000, "--ranks-per-node 4 --heap 128MiB"), "ulimit -v")
 
+    def test_the_engine_needs_no_addresses_for_its_verdict(self):
+        self.succeeds(self.run_within(1 << 20, "--nodes 2 --ranks-per-node 16", "split"))
+
     def test_a_rank_that_cannot_map_its_neighbours_buffer_ends_the_job(self):
         job = self.launch("--ranks-per-node 2", RANK, "exhaust")
         self.fails(job, "rank 0", "ulimit -v")

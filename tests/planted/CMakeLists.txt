@@ -146,7 +146,7 @@ plant(neighbour_reads_before_the_packing CAUGHT_AS "P[15]" SUITES entangled EDIT
       collective/transfer.cpp "slot->packs_late &&" "false &&")
 
 plant(lands_on_blocks_yet_to_be_sent CAUGHT_AS "P[15]" SUITES entangled EDITS
-      collective/schedule.cpp "&& overwrites_own_blocks()" "&& false")
+      collective/schedule.cpp "|| overwrites_own_blocks()" "|| false")
 # AddressSanitizer stops at the overlapping copy, before a judge can see the result.
 set_property(TEST planted.lands_on_blocks_yet_to_be_sent APPEND PROPERTY LABELS no-sanitizer)
 

@@ -5,6 +5,7 @@ add_executable(system_tests
   plans_test.cpp startup_test.cpp strays_test.cpp teams_test.cpp)
 target_sources(system_tests PRIVATE long_copies_test.cpp resize_test.cpp scarcity_test.cpp)
 target_sources(system_tests PRIVATE data_path_test.cpp held_up_test.cpp transfers_test.cpp)
+target_sources(system_tests PRIVATE second_address_test.cpp)
 target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport
                                            GTest::gmock nlohmann_json::nlohmann_json)
 
@@ -40,7 +41,7 @@ foreach(driver lanes ranks)
   set(three_by_two "--nodes 3 --ranks-per-node 2 --driver ${driver}")
   add_system_test(misuse.${driver} Misuse.* "${three_by_two}")
   add_system_test(DataPath.${driver} DataPath.* "${three_by_two}")
-  foreach(suite Concurrency Endings LeavingAPlan Memory)
+  foreach(suite Concurrency Endings LeavingAPlan Memory SecondAddress)
     add_system_test(${suite}.${driver} ${suite}.* "${two_by_two} --driver ${driver}")
   endforeach()
 endforeach()
@@ -50,7 +51,7 @@ endforeach()
 # These mostly sleep, so they run side by side.
 foreach(case ALeaverEnds ALeaverStrands RanksThatAll TeamsAndPlans NotWhileOne NotWhileAnother
              NotWhileAThread NotWhileConditions NotBesideAThread NotBesideAWaitFor
-             NotBesideAWaiter)
+             NotBesideAWaiter NotWhileAHook NotUntilAForked)
   add_system_test(Deadlock.${case} Deadlock.${case}* "${two_by_two}")
   set_tests_properties(system.Deadlock.${case} PROPERTIES PROCESSORS 1)
 endforeach()
@@ -59,7 +60,7 @@ foreach(case NoSilence NoDeadlock)
   add_system_test(LongCopies.${case} LongCopies.*${case} "${two_by_two}" LABELS no-sanitizer)
   set_tests_properties(system.LongCopies.${case} PROPERTIES PROCESSORS 1)
 endforeach()
-foreach(case InAHook InASignalHandler ByAPageFault)
+foreach(case InAHook InASignalHandler ByAPageFault ByAComparison)
   add_system_test(HeldUp.${case} HeldUp.${case}* "--nodes 2 --driver ranks" LABELS no-sanitizer)
   set_tests_properties(system.HeldUp.${case} PROPERTIES PROCESSORS 1)
 endforeach()
@@ -82,13 +83,24 @@ add_executable(last_thread_rank last_thread_rank.cpp)
 target_link_libraries(last_thread_rank PRIVATE landfall)
 function(add_last_thread_test name outcome)
   add_test(NAME system.LastThread.${name} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run
-           --nodes 2 -- $<TARGET_FILE:last_thread_rank> ${ARGN})
+           --nodes 2 --grace 10s -- $<TARGET_FILE:last_thread_rank> ${ARGN})
   # A sanitizer's own thread would keep the process alive.
   set_tests_properties(system.LastThread.${name} PROPERTIES
     PASS_REGULAR_EXPRESSION ${outcome} LABELS "system;no-sanitizer" TIMEOUT 60)
 endfunction()
 add_last_thread_test(FailsAJobThatIsNotLeft "rank_died of rank 1")
 add_last_thread_test(RunsTheExitHandlers "all have left" static)
+add_last_thread_test(ExitsAfterAFailure "the last exit handler ran" static abort)
+add_last_thread_test(ExitsWithATimeline "the last exit handler ran" static abort)
+set_tests_properties(system.LastThread.ExitsWithATimeline PROPERTIES
+                     ENVIRONMENT LANDFALL_TIMELINE=${CMAKE_CURRENT_BINARY_DIR}/last_thread.json)
+
+# Under the other ABI of std::string, a Bootstrap of the program's own must not compile.
+add_test(NAME system.old_string_abi
+         COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -D_GLIBCXX_USE_CXX11_ABI=0
+                 -I${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR}/debug_containers_rank.cpp)
+set_tests_properties(system.old_string_abi PROPERTIES
+                     PASS_REGULAR_EXPRESSION NeedsGlibcxxUseCxx11Abi LABELS system TIMEOUT 120)
 
 add_executable(debug_containers_rank debug_containers_rank.cpp)
 target_compile_definitions(debug_containers_rank PRIVATE _GLIBCXX_DEBUG)

@@ -158,6 +158,37 @@ TEST(Deadlock, NotBesideAWaiterThatIsInItsHook) {
   job.leave();
 }
 
+TEST(Deadlock, NotWhileAHookWorksInTurns) {
+  Stuck job;
+  const auto end = std::chrono::steady_clock::now() + seconds(7);
+  job.while_waiting([&] {
+    if (job.rank() != 1) return;
+    std::this_thread::sleep_for(milliseconds(50));
+    if (std::chrono::steady_clock::now() > end && job.flag[0] == 0) job.set_flags();
+  });
+  job.wait_until(job.flag.data(), Compare::not_equal, 0);
+  job.while_waiting({});
+  job.leave();
+}
+
+TEST(Deadlock, NotUntilAForkedChildHasEnded) {
+  for (const bool stores : {true, false}) {
+    Stuck job;
+    const pid_t child = job.rank() == 1 ? fork() : -1;
+    if (child == 0) {
+      if (stores) sleep(7), job.flag[0] = 1;
+      _exit(0);
+    }
+    if (stores) {
+      if (job.rank() == 1) job.await_flag();
+      job.leave();
+    } else {
+      EXPECT_TRUE(fails(Code::rank_aborted, "can never end", [&] { job.await_flag(); }));
+    }
+    if (child > 0) waitpid(child, nullptr, 0);
+  }
+}
+
 TEST(Deadlock, NotBehindAQueueOfStartedSteps) {
   // Each step ends before its entry vote is due.
   const Setting network("LANDFALL_NETWORK", "delay=600us");

@@ -42,6 +42,35 @@ TEST(HeldUp, InASignalHandler) {
   });
 }
 
+/// The two colours of a chessboard, which only a list of their elements tells apart.
+TEST(HeldUp, ByAComparisonOfPlansOnlyUntilAFault) {
+  Job job(bootstrap());
+  const Team self = job.world().subset(std::vector{job.rank()});
+  constexpr std::uint64_t kSide = 14'000;
+  const std::uint64_t side = job.rank() == 0 ? kSide : 2;
+  std::vector<char> grid(side * side);
+  const std::vector<char> from(grid.size() / 2);
+  const std::array counts = {from.size()};
+  const std::array<std::uint64_t, 3> extents = {side / 2, 2, side / 2};
+  const auto plan_colour = [&](std::int64_t first) {
+    const auto row = static_cast<std::int64_t>(side);
+    const std::array<std::int64_t, 3> strides = {2 * row, row + 1 - 2 * first, 2};
+    return self.plan_alltoallv(from, {counts}, std::span(grid).subspan(first),
+                               {counts, {}, extents, strides});
+  };
+  std::array plans = {plan_colour(0), plan_colour(1)};
+  plans[0].release();
+  job.world().barrier();
+  const auto fault = std::chrono::steady_clock::now() + milliseconds(300);
+  const std::jthread other([&] {
+    if (job.rank() == 0) std::ignore = fails(Code::rank_aborted, "", [&] { plans[1].release(); });
+  });
+  std::this_thread::sleep_until(fault);
+  if (job.rank() == 1) job.abort("enough");
+  EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { job.world().barrier(); }));
+  EXPECT_LT(std::chrono::steady_clock::now() - fault, std::chrono::seconds(5));
+}
+
 /// The page stands for one of a file on a disk that has stalled.
 TEST(HeldUp, ByAPageFaultUnderTheRanksLock) {
   static void* const kPage = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

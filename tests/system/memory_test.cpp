@@ -58,6 +58,30 @@ TEST(Memory, SparseBytesComeBackZeroedAndWithoutPages) {
   EXPECT_EQ(odd[99], 'o');
 }
 
+TEST(Memory, ASparseBlockMovesWithoutItsHoles) {
+  constexpr std::size_t kBytes = 32 << 20;
+  const std::array<std::size_t, 4> touched = {0, 5000, kBytes / 2, kBytes - 1};
+  // Past a block that lies in its way, and then down over its own place.
+  for (const bool moves_up : {true, false}) {
+    Job job(bootstrap(), {.sparse_bytes = (moves_up ? 3 : 1) * kBytes});
+    Allocation before = job.allocate_bytes(moves_up ? 100 : 3 << 20);
+    std::ranges::fill(before.bytes(), std::byte{9});
+    Allocation block = job.allocate_bytes(kBytes);
+    const Allocation after = job.allocate_bytes(100);
+    before.reset();
+    for (const std::size_t at : touched) block.bytes()[at] = std::byte{1};
+    const std::byte* const place = block.bytes().data();
+    job.reallocate_bytes(block, kBytes + (1 << 20));
+    EXPECT_EQ(block.bytes().data() > place, moves_up);
+    struct stat file {};
+    fstat(block.file().descriptor, &file);
+    EXPECT_LT(file.st_blocks * 512, kBytes / 2);
+    for (const std::size_t at : touched)
+      EXPECT_EQ(std::exchange(block.bytes()[at], std::byte{}), std::byte{1});
+    EXPECT_EQ(std::ranges::count(block.bytes(), std::byte{}), block.bytes().size());
+  }
+}
+
 TEST(Memory, ACopyOfAnImpossibleBlockIsOutOfMemory) {
   TestJob job;
   std::byte first{};

@@ -116,6 +116,30 @@ TEST(Limits, AResizeThatTheJobsEndOvertakesIsDoneOrChangesNothing) {
   EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { job.world().barrier(); }));
 }
 
+TEST(Limits, AHookThatThrowsAfterTheMoveLeavesTheBlockWhereTheResultSays) {
+  Job job(bootstrap());
+  Allocation before = job.allocate_bytes(64 * kKibibyte);
+  Allocation block = job.allocate_bytes(1000 * kKibibyte);
+  const Allocation behind = job.allocate_bytes(64);
+  fill(block.bytes(), {job.rank()});
+  const std::span old = block.bytes();
+  static std::span<std::byte> gap;
+  gap = before.bytes();
+  before.reset();
+  if (job.rank() == 1) {  // It is slow to move, so that the others wait in their last vote.
+    mprotect(gap.data(), gap.size(), PROT_NONE);
+    std::signal(SIGSEGV,
+                [](int) { sleep(1), mprotect(gap.data(), gap.size(), PROT_READ | PROT_WRITE); });
+  }
+  job.while_waiting([&] {
+    if (job.rank() == 0 && block.bytes().data() != old.data()) throw std::logic_error("unforeseen");
+  });
+  EXPECT_NO_THROW(job.reallocate_bytes(block, old.size() + kKibibyte));
+  EXPECT_TRUE(holds(block.bytes().first(old.size()), {job.rank()}));
+  std::signal(SIGSEGV, SIG_DFL);
+  EXPECT_TRUE(fails(Code::rank_aborted, "hook", [&] { job.world().barrier(); }));
+}
+
 std::int64_t page_faults() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);

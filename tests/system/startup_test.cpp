@@ -3,6 +3,7 @@
 #include <linux/capability.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
@@ -46,6 +47,27 @@ TEST(Startup, AnEndedJobHoldsNoPortThroughItsBuffers) {
       fails ? job.abort("enough") : job.leave();
     }
     EXPECT_EQ(bound_ports(), before);
+  }
+}
+
+TEST(Startup, AForkedChildHoldsNoPort) {
+  const int before = bound_ports();
+  const TestJob job;
+  const pid_t child = fork();
+  if (child == 0) _exit(bound_ports() - before);
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+}
+
+TEST(Startup, AFailedJobLeavesItsFixedPortsToTheNext) {
+  // Below the ports that Linux gives out, and those that the launchers' tests claim.
+  const Setting base("LANDFALL_PORT",
+                     bootstrap()->allgather(std::to_string(7000 + getpid() % 59 * 50))[0]);
+  for (int turn = 0; turn < 3; ++turn) {
+    Job job(bootstrap());
+    if (job.rank() == 0) job.abort("enough");
+    EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { job.world().barrier(); }));
   }
 }
 

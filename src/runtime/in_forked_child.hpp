@@ -1,0 +1,19 @@
+#pragma once
+
+#include <functional>
+
+namespace landfall {
+
+/// While it lives, each forked child runs its action first, which must be async-signal-safe.
+class InForkedChild {
+ public:
+  explicit InForkedChild(std::function<void()> action);
+  InForkedChild(const InForkedChild&) = delete;
+  InForkedChild& operator=(const InForkedChild&) = delete;
+  ~InForkedChild();
+
+ private:
+  std::function<void()> action_;
+};
+
+}  // namespace landfall
