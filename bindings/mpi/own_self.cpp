@@ -8,6 +8,14 @@
 namespace landfall::mpi {
 namespace {
 
+// Of the receives that serve as handles. Open MPI 4 makes one from a rank out of a used receive,
+// whose error then counts in an array. With one from no rank, waits hang under MPICH.
+#ifdef OPEN_MPI
+constexpr int kSource = MPI_PROC_NULL;
+#else
+constexpr int kSource = 0;
+#endif
+
 /// The Fortran layer of Open MPI 5, the first with MPI_Allgather_init, takes the request of a
 /// persistent call for a collective's, and writes to fields that a receive's lacks.
 bool needs_collective([[maybe_unused]] bool for_persistent_call) {
@@ -31,7 +39,7 @@ OwnSelf::OwnSelf(MPI_Comm own_world) {
 MPI_Request OwnSelf::make_handle(bool for_persistent_call) {
   MPI_Request handle = MPI_REQUEST_NULL;
   if (!needs_collective(for_persistent_call)) {
-    check(PMPI_Recv_init(nullptr, 0, MPI_BYTE, 0, 0, communicator_, &handle));
+    check(PMPI_Recv_init(nullptr, 0, MPI_BYTE, kSource, 0, communicator_, &handle));
     return handle;
   }
   const std::scoped_lock lock(mutex_);

@@ -179,6 +179,28 @@ TEST_F(Errors, AFailedRequestIsReportedBesideAMessageThatNeverComes) {
   }
 }
 
+// MPI may make the next request from the memory of one that has failed.
+TEST_F(Errors, ACarriedRequestInheritsNoEarlierFailure) {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);  // MPICH raises it there.
+  const auto start_truncated = [&] {
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Irecv(&message_, 1, MPI_INT, rank_ ^ 1, 0, communicator_, &request);
+    MPI_Send(send_.data(), 2, MPI_INT, rank_ ^ 1, 0, communicator_);
+    return request;
+  };
+  MPI_Request first = start_truncated();
+  EXPECT_NE(MPI_Wait(&first, MPI_STATUS_IGNORE), MPI_SUCCESS);
+  Two requests = {start_alltoall(1), start_truncated()};
+  std::array<MPI_Status, 2> statuses{};
+  int code = MPI_SUCCESS;
+  for (int done = 0; done == 0 && code == MPI_SUCCESS;)
+    code = MPI_Testall(2, requests.data(), &done, statuses.data());
+  EXPECT_EQ(code, MPI_ERR_IN_STATUS);
+  EXPECT_EQ(MPI_Wait(requests.data(), MPI_STATUS_IGNORE), MPI_SUCCESS);
+  handled_codes.clear();
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_ARE_FATAL);
+}
+
 TEST_F(Errors, AFailureOfMpisIsReportedBesideACallThatOthersHaveYetToMake) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);  // MPICH raises it there.
   if (rank_ == 1) MPI_Send(send_.data(), 2, MPI_INT, 0, 0, communicator_);
