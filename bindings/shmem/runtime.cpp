@@ -47,7 +47,9 @@ class Launcher final : public Bootstrap {
   void joined() noexcept override { actual_->joined(); }
   void left() noexcept override { actual_->left(); }
   void report(const Error& error) noexcept override {
-    if (global_exit_status(error) == 0) return left();
+    // `landfall run` names the PE, and may restart. mpiexec would kill PEs that are still exiting.
+    const std::optional<int> status = global_exit_status(error);
+    if (status == 0 || (status && std::getenv("LANDFALL_RANK") == nullptr)) return left();
     actual_->report(error);
   }
 

@@ -62,6 +62,7 @@ shmem_test(predefined_teams_at_once 0 "^" $<TARGET_FILE:shmem_cases> predefined_
 
 shmem_case(global_exit_with_success 0 "output of a polling PE")
 shmem_case(global_exit_with_status 7 "output of a polling PE")
+shmem_case(global_exit_from_two_threads 0 "^")
 shmem_case(exit_with_status 3 "output of a polling PE")
 shmem_case(killed failure "PE 1: between calls: .*rank 0")
 shmem_case(no_exit_handler_runs_under_a_thread 0 "output of a waiting PE")
@@ -143,6 +144,11 @@ set(mpirun ${in_own_tmpdir} env OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_
   OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader OMPI_MCA_oob_tcp_if_include=lo
   OMPI_MCA_rmaps_base_oversubscribe=1 ${MPIEXEC_EXECUTABLE} -n 3)
 shmem_test(after_mpi_init 0 "^" ${mpirun} $<TARGET_FILE:shmem_after_mpi>)
+find_program(MPICH_LAUNCHER mpiexec.mpich)
+if(MPICH_LAUNCHER)
+  shmem_test(global_exit_under_mpiexec 7 "an exit handler ran"
+             ${MPICH_LAUNCHER} -n 4 $<TARGET_FILE:shmem_cases> global_exit_beside_a_slow_handler)
+endif()
 if(TARGET landfall_mpi)
   shmem_test(after_mpi_init_under_the_preload 0 "^" ${mpirun}
     env LD_PRELOAD=$<TARGET_FILE:landfall_mpi> $<TARGET_FILE:shmem_after_mpi>)

@@ -64,6 +64,18 @@ CASE(global_exit_with_status) {
   shmem_global_exit(7);
 }
 
+static void finish_slowly(void) {
+  sleep(4);
+  puts("an exit handler ran");
+}
+
+/* The launcher must not kill PE 3 once the others have exited. */
+CASE(global_exit_beside_a_slow_handler) {
+  if (me == 3) EXPECT(atexit(finish_slowly) == 0);
+  strand_the_others();
+  shmem_global_exit(7);
+}
+
 CASE(exit_with_status) {
   strand_the_others();
   exit(3);

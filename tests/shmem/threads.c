@@ -254,3 +254,19 @@ static void say_so_slowly(void) {
 CASE(a_second_waiter_lets_exit_handlers_finish) {
   end_while_waiting(wait_for_the_word, say_so_slowly);
 }
+
+static pthread_barrier_t both;
+
+static void* exit_with_the_other(void* unused) {
+  pthread_barrier_wait(&both);
+  shmem_global_exit(0);
+  return unused;
+}
+
+CASE(global_exit_from_two_threads) {
+  shmem_barrier_all();
+  if (me != 0) return;
+  EXPECT(pthread_barrier_init(&both, NULL, 2) == 0);
+  start_thread(exit_with_the_other);
+  exit_with_the_other(NULL);
+}
