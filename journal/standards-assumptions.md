@@ -15,7 +15,7 @@ Tests are in tests/mpi.
 | The team's attribute lasts as long as the communicator | Delete callbacks run in any order (Communicator Destructors), and are handed the communicator | A hang, on all four | `MPI_Comm_free` and `_disconnect` hold the team until they return | Callbacks |
 | A broadcast that is given up can be forgotten | Its buffer is MPI's until it completes, and it cannot be freed or cancelled (Nonblocking Collective Operations) | After a failed first call, a paused rank 0 woke and 8 bytes landed in a dead stack frame | The buffer is on the heap, and stays | Paused.LeavesNothingPendingOnTheStack |
 | Progress is owed only after 4 ms of waiting | It is owed during blocked calls (Progress) | A loop of short calls starved a pending receive for 8 s in two of four runs. In the others a chance stall ended it. | Every 64th call without a probe makes one. Probing after 5 ms came first: a probe yields the core, and the preload at 16×16 went from 26 to 40 ms. | Progress.AReceiveCompletesDuringManyShortCalls |
-| Our `MPI_Ibcast` can follow the program's `MPI_Comm_idup` | It can: non-blocking collectives match in order (Correctness). Open MPI does not keep to that. | Truncated messages and a hang, on both Open MPIs | Ours starts just before the duplication | Communicators.FirstUsedWhileBeingDuplicated |
+| Our `MPI_Ibcast` can follow the program's `MPI_Comm_idup` | It can: non-blocking collectives match in order (Correctness). Open MPI does not keep to that. | Truncated messages and a hang, on both Open MPIs | The library makes no broadcast, and so leaves no request: a duplicate's name follows from its parent's | Communicators.FirstUsedWhileBeingDuplicated |
 | A null buffer of a predefined type is a mistake | `MPI_BOTTOM` is zero on a flat address space (Correct Use of Addresses) | `MPI_ERR_BUFFER` for absolute displacements, which the MPIs take. Seen in a small program, before the test was written. | Left to MPI | FallBack.WhenDisplacementsAreAbsoluteAddresses |
 | A failed `MPI_Pack` only returns | It raises on its communicator (Error Handling) | The handler ran twice | Packing uses a private communicator | Errors.AFailureToPackReachesTheHandlerOnce |
 | One predefined handler ends the job | `MPI_ERRORS_ABORT` does too (Error Handling) | Found by reading: the cause was left to MPI's own message | It is printed | Aborts, run only after the fix on Open MPI 5. MPICH 4.0 dies on this handler without Landfall. |
@@ -93,11 +93,6 @@ One has no `main`, and one exits with 1 on purpose. Their output was not compare
 - Objects of a session must not meet those of the world in one call (The Sessions Model), but a
   session's group is translated against the world's, since nothing tells the two apart. It works on
   the three MPIs that have sessions. A session with a higher thread level than the world is a stated limit.
-- A communicator that is given to `MPI_Comm_idup`, and then neither used for a carried call nor freed,
-  still has our broadcast's request at `MPI_Finalize`.
-- Static variables are not symmetric if `MPI_Init` has started threads first, although the annex on
-  interoperability wants any order. There is no `pshmem.h`.
+- There is no `pshmem.h`.
 - Two threads cannot use one active set at once with different `pSync`. The text neither allows nor
   forbids that. Telling them apart by `pSync` would break programs that pass none, as they may today.
-- A put to a static variable of a PE with another executable is not refused. Two builds of one source
-  have different ids, and work today.

@@ -81,7 +81,7 @@ contains
     do i = 1, size(arrays)
       if (points_outside(arrays(i))) then
         status = rejected("a derived type has a pointer component or a type parameter, or a " // &
-          "component that was never set looks like one; pass its components one by one")
+          "part that was never set looks like one; set all of it, or pass its components one by one")
       end if
     end do
   end function

@@ -1,7 +1,7 @@
 # Wide strings and parameterized types were saved and broadcast only in part
 
 **Open.** Only a string whose length is a type parameter remains. It is a bare address, like a pointer to a
-scalar.
+scalar. The expected failure is `known.fortran-wide-string-and-length-type-lose-data`.
 
 **Found by** an independent tester (a model), part: bindings.
 

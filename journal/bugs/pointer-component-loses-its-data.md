@@ -1,8 +1,10 @@
 # A pointer component was saved and broadcast as its address
 
 **Open.** Pointers to arrays are refused now, but pointers to scalars still travel as addresses. No exact test
-can exist for those: the bytes and the run-time type are the same as for an `integer(int64)` with that value.
-Refusing every derived type would break the programs that broadcast their settings.
+can exist for those: gfortran 12 compiles a checkpoint of a type with `integer, pointer :: p => null()`, and
+one of a type with `integer(8) :: p = 0`, to the same object file, byte for byte, at -O0 and -O2.
+Refusing every derived type would break the programs that broadcast their settings. The expected failure is
+`known.pointer-component-loses-its-data`.
 
 **Found by** an independent tester (a model), part: leads.
 
@@ -17,9 +19,12 @@ then sends no bytes, so that the others get a mismatch and do not wait.
 
 **Tried and failed** Taking any mapped address for a pointer, in thought only. A type of `real :: time` and
 `integer :: step` holds one on some rank of a large job whenever the step passes 32,600, which would end
-healthy jobs at random.
+healthy jobs at random. Then a stricter test was built: the word must be the start of a block that `malloc` has
+in use, proved by walking its heap. It found the pointer. But in a healthy program's allocatable type with a
+partly filled list of 100 reals it found two more, left there by earlier owners of that memory, and up to 20
+mapped addresses in a local one. It would also have missed pointers to variables and array elements.
 
 **Cost** One pass over the bytes of derived types of 64 bytes or more. A component that was never set and
-holds a stale descriptor is refused too.
+holds a stale descriptor is [refused too](fortran-unset-component-taken-for-pointer.md).
 
 **Test** `fortran.pointing_types`.

@@ -1,5 +1,8 @@
 # A joined rank never moved MPI under MPI_THREAD_SERIALIZED
 
+**Open.** Beside a thread that runs or has a timeout, for the reason under Cost. The expected failure is
+`known.serialized-wait-stalls-mpi`.
+
 **Found by** the project itself, which knew it as a limit.
 
 **How it showed.** A rank with a pending send waited in Landfall for a peer that waited for that

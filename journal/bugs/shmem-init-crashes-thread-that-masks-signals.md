@@ -1,6 +1,7 @@
 # A thread that blocked SIGSEGV at times died in `shmem_init`
 
-**Open.** Only under a debugger or Valgrind, or where `ptrace` is forbidden.
+**Open.** Only under a debugger or Valgrind, or where `ptrace` is forbidden. The expected failure,
+also for the `EFAULT`, is `known.shmem-init-crashes-thread-that-masks-signals`.
 
 **Found by** an independent tester (a model), part: bindings.
 
