@@ -48,7 +48,6 @@ peer, so the first refusal decides. It is tested with a preloaded `sendmmsg`, no
 - The control thread writes its rare log lines with a blocking call. A stderr pipe that stays full
   for the silence limit would make the node look silent.
 - `cpu_set_t` holds 1,024 cores. On a larger machine start-up fails with "cannot list the cores".
-- Free memory is read before it is reserved. Two jobs that start together can both pass the check.
 
 ## Found in the same reading
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -41,12 +42,17 @@ inline constexpr const char* kJobJoinedRequest = "job joined";
 /// Fields: kind, rank, job.
 inline constexpr const char* kJobLeftRequest = "job left";
 
-/// Fields: kind, rank. A socket is attached, for the highest sequence that has been stored.
+/// What rank 0 may have read of its input, in the launcher's terms. Other ranks are given zeroes.
+/// It goes with each checkpoint, since the launchers' own news of it may be lost.
+using InputMark = std::array<std::uint64_t, 2>;
+
+/// Fields: kind, rank. A socket is attached, for the highest sequence that has been stored and an
+/// InputMark.
 inline constexpr const char* kNewestRequest = "newest";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";
-/// Fields: kind, rank, job, sequence, step, the rank's surroundings. The pieces since the
-/// last one are all that the rank holds. A socket is attached, for kHeldAnswer.
+/// Fields: kind, rank, job, sequence, step, the rank's surroundings, an InputMark. The pieces since
+/// the last one are all that the rank holds. A socket is attached, for kHeldAnswer.
 inline constexpr const char* kStoredRequest = "stored";
 /// Fields: kind, rank, job, sequence. Every rank has stored it, so earlier checkpoints may be
 /// overwritten.

@@ -88,7 +88,7 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   Room& room = spare();
   // First, since a restart may use a piece as soon as its keeper has it.
   holder_.flush();
-  sequence_ = std::max(sequence_, holder_.newest());
+  catch_up();
   if (agree(step, !room.is_laid_out || room.own.bytes().size() != own.bytes)) {
     room.is_laid_out = false;
     attempt([&] { room.own.resize(own.bytes); });
@@ -103,6 +103,11 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   pieces.push_back(place(own, room.own));
   std::ranges::for_each(pieces, take_off_seal);
   commit({step, std::move(pieces)});
+}
+
+void Checkpoints::catch_up() {
+  const AttemptProgress known = holder_.progress();
+  progress_ = {std::max(progress_.sequence, known.sequence), known.input};
 }
 
 std::vector<CheckpointPiece> Checkpoints::announce(std::optional<CheckpointPiece> own,
@@ -160,9 +165,10 @@ std::vector<HeldPiece> Checkpoints::replicate(std::optional<CheckpointPiece> own
 
 void Checkpoints::commit(Offer checkpoint) {
   for (auto& [piece, file] : checkpoint.pieces) piece.launched_as = launched_as_[piece.rank];
-  holder_.store(++sequence_, checkpoint.step, checkpoint.pieces);
+  ++progress_.sequence;
+  holder_.store(progress_, checkpoint.step, checkpoint.pieces);
   job_.world().barrier();
-  holder_.confirm(sequence_);
+  holder_.confirm(progress_.sequence);
   confirmed_ = std::move(checkpoint);
   spare_ = 1 - spare_;
 }
@@ -236,7 +242,7 @@ std::vector<std::size_t> Checkpoints::saved_sizes() {
 std::optional<Offer> Checkpoints::agree_on_offer() {
   spare().is_laid_out = false;  // Missing pieces pass through it.
   std::optional<Offer> offer;
-  sequence_ = std::max(sequence_, holder_.newest());
+  catch_up();
   attempt([&] { offer = find_offer(); });
   agree(offer ? std::optional(offer->step) : std::nullopt);
   return offer;
@@ -338,16 +344,19 @@ bool Checkpoints::agree(std::optional<std::uint64_t> step, bool raise) {
   const std::optional<Error> mine = std::exchange(error_, std::nullopt);
   const std::uint64_t ranks = job_.size();
   // The largest of a value and of its complement give its range.
-  std::array<std::uint64_t, 7> all = {mine ? ranks - job_.rank() : 0,
+  std::array<std::uint64_t, 9> all = {mine ? ranks - job_.rank() : 0,
                                       step.value_or(0),
                                       ~step.value_or(0),
                                       step ? 1U : 0U,
                                       step ? 0U : 1U,
                                       raise ? 1U : 0U,
-                                      sequence_};
+                                      progress_.sequence,
+                                      progress_.input[0],
+                                      progress_.input[1]};
   job_.world().allreduce(all, Reduction::max);
-  const auto [failing, highest, not_lowest, some_have_it, some_lack_it, raised, sequence] = all;
-  sequence_ = sequence;
+  const auto [failing, highest, not_lowest, some_have_it, some_lack_it, raised, sequence, extent,
+              hash] = all;
+  progress_ = {sequence, {extent, hash}};
   if (failing == 0 && highest == ~not_lowest && some_have_it != some_lack_it) return raised != 0;
 
   for (Room& room : rooms_) {

@@ -36,6 +36,8 @@ class Checkpoints {
 
   Room& spare() { return rooms_[spare_]; }
 
+  /// Asks the launcher for `progress_`. An agree() must follow.
+  void catch_up();
   std::optional<Offer> agree_on_offer();
   std::optional<Offer> find_offer();
   /// Brings each rank that lacks its own piece the other copy, into the spare room.
@@ -59,7 +61,7 @@ class Checkpoints {
   /// Keeps what `work` throws for agree(). Does nothing if there is such an error already.
   void attempt(const std::function<void()>& work);
   /// Throws on all ranks if one has an error, or if their values of `step` differ. Returns whether
-  /// any gave `raise`. Leaves all with the highest `sequence_`.
+  /// any gave `raise`. Leaves all with the furthest `progress_`.
   bool agree(std::optional<std::uint64_t> step, bool raise = false);
 
   Job& job_;
@@ -70,7 +72,7 @@ class Checkpoints {
   std::array<Room, 2> rooms_;
   int spare_ = 0;
   std::optional<Offer> confirmed_;
-  std::uint64_t sequence_ = 0;  ///< Of the last commit, or of a later one by another Job.
+  AttemptProgress progress_;  ///< As of the last commit, or of a later one by another Job.
   const char* call_ = "";
   std::optional<Error> error_;
 };

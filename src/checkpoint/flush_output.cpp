@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 #include <stdio_ext.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstdio>
 #include <filesystem>
 #include <iostream>
+#include <map>
+#include <set>
 
 #include "base/scope_exit.hpp"
 #include "checkpoint/fortran_units.hpp"
@@ -33,9 +36,10 @@ class Losses {
   /// `error` is an errno, or 0.
   void note(int error, std::string_view target) {
     // A program that was started with its output closed has nowhere to lose it.
-    if (error == 0 || error == EBADF || first_) return;
-    first_ = fmt::format("cannot flush {}: {}", target, std::generic_category().message(error));
+    if (error == 0 || error == EBADF) return;
+    note(fmt::format("cannot flush {}: {}", target, std::generic_category().message(error)));
   }
+  void note(const std::string& loss) { first_ = first_.value_or(loss); }
   void note_file(int error, const fs::path& link) {
     std::error_code unnamed;
     const fs::path name = error == 0 ? fs::path() : fs::read_symlink(link, unnamed);
@@ -68,22 +72,45 @@ void flush_stream(Stream& stream, const char* name, Losses& losses) {
   if (stream.good() && stream.rdbuf()->pubsync() < 0) losses.note(errno != 0 ? errno : EIO, name);
 }
 
+/// Only units on regular files have a buffer. To go by the files leaves alone a unit on which a
+/// thread waits for input, and finds those of NEWUNIT.
 void flush_fortran(Losses& losses) {
   const FortranUnits units;
-  if (!units.exist()) return;
+  if (!units.can_flush() && !units.may_hide_buffers()) return;
+  struct Uses {
+    std::set<int> descriptors;  ///< The standard ones count as one.
+    fs::path writer;
+  };
+  std::map<std::pair<dev_t, ino_t>, Uses> files;
   std::error_code error;
   for (fs::directory_iterator each("/proc/thread-self/fd", error);
        !error && each != fs::directory_iterator(); each.increment(error)) {
     const fs::path& link = each->path();
     struct stat mode {};
     struct stat file {};
-    if (::lstat(link.c_str(), &mode) == 0 && (mode.st_mode & S_IWUSR) != 0 &&
-        ::stat(link.c_str(), &file) == 0 && S_ISREG(file.st_mode)) {
-      losses.note_file(units.flush_file(link), link);
-    }
+    if (::stat(link.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) continue;
+    if (file.st_nlink == 0 && !units.can_flush()) continue;  // The job's memory, for one.
+    Uses& uses = files[{file.st_dev, file.st_ino}];
+    uses.descriptors.insert(std::max(std::stoi(link.filename()), STDERR_FILENO));
+    if (::lstat(link.c_str(), &mode) == 0 && (mode.st_mode & S_IWUSR) != 0) uses.writer = link;
   }
   losses.note(error.value(), "the Fortran units");
-  losses.note(units.flush_numbered(), "a Fortran unit");
+  bool units_may_share_a_file = false;
+  for (const auto& [file, uses] : files) {
+    if (uses.writer.empty()) continue;
+    if (!units.can_flush()) {
+      return losses.note(
+          "cannot flush the units of a static libgfortran: link with "
+          "-Wl,-u,_gfortran_st_inquire,-u,_gfortran_st_flush, or set GFORTRAN_UNBUFFERED_ALL=y");
+    }
+    const auto unit = units.unit_of(uses.writer);
+    if (!unit) continue;
+    losses.note_file(units.flush(*unit), uses.writer);
+    units_may_share_a_file |= uses.descriptors.size() > 1;
+  }
+  if (!units.can_flush()) return;
+  losses.note(units_may_share_a_file ? units.flush_all() : units.flush_standard(),
+              "a Fortran unit");
 }
 
 void flush_c_streams(Losses& losses) {

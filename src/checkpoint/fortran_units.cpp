@@ -2,8 +2,11 @@
 
 #include <dlfcn.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
+
+#include "settings/settings.hpp"
 
 namespace landfall {
 
@@ -12,7 +15,10 @@ namespace landfall {
 struct FortranStatement {
   static constexpr std::int32_t kHasIostat = 1 << 5;
   static constexpr std::int32_t kHasNumber = 1 << 9;
+  static constexpr std::int32_t kHasNextRecord = 1 << 11;
+  static constexpr std::int32_t kHasRecordLength = 1 << 12;
   static constexpr std::int32_t kHasFile = 1 << 14;
+  static constexpr std::int32_t kHasAction = 1 << 19;
 
   std::int32_t flags = 0;
   std::int32_t unit = 0;
@@ -22,9 +28,15 @@ struct FortranStatement {
   std::int32_t* iostat = nullptr;
   std::array<void*, 2> exist_and_opened{};
   std::int32_t* number = nullptr;
-  std::array<void*, 4> named_to_position{};
+  std::int32_t* named = nullptr;
+  std::int64_t* next_record = nullptr;
+  std::int64_t* record_length = nullptr;
+  std::int64_t* stream_position = nullptr;
   const char* file = nullptr;
   std::size_t file_length = 0;
+  std::array<void*, 8> access_to_position{};
+  std::size_t action_length = 0;
+  char* action = nullptr;
   std::array<void*, 64> rest{};
 };
 
@@ -35,12 +47,22 @@ struct FortranStatement {
 extern "C" {
 [[gnu::weak]] void _gfortran_st_inquire(landfall::FortranStatement*);
 [[gnu::weak]] void _gfortran_st_flush(landfall::FortranStatement*);
-[[gnu::weak]] void _gfortran_flush_i4(std::int32_t* unit);
+[[gnu::weak]] void _gfortran_st_write(landfall::FortranStatement*);
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 namespace landfall {
 namespace {
+
+using Statement = FortranStatement;
+
+constexpr std::int32_t kErrorUnit = 0;
+constexpr std::int32_t kInputUnit = 5;
+constexpr std::int32_t kOutputUnit = 6;
+constexpr std::int32_t kLastNumberedUnit = 9999;
+/// NEWUNIT gives the first free number from here down.
+constexpr std::int32_t kFirstNewUnit = -10;
+constexpr std::int32_t kMostNewUnits = 4096;
 
 /// A plug-in, such as a Python module, may have brought the library after this one was bound.
 template <class Function>
@@ -61,16 +83,18 @@ int error_of(const auto& flush) {
 FortranUnits::FortranUnits()
     : library_(::dlopen("libgfortran.so.5", RTLD_LAZY | RTLD_NOLOAD)),
       inquire_(find(_gfortran_st_inquire, library_, "_gfortran_st_inquire")),
-      flush_(find(_gfortran_st_flush, library_, "_gfortran_st_flush")),
-      flush_all_(find(_gfortran_flush_i4, library_, "_gfortran_flush_i4")) {}
+      flush_(find(_gfortran_st_flush, library_, "_gfortran_st_flush")) {}
 
 FortranUnits::~FortranUnits() {
   if (library_ != nullptr) ::dlclose(library_);
 }
 
-int FortranUnits::flush_file(const std::string& path) const {
-  if (inquire_ == nullptr || flush_ == nullptr) return 0;
-  using Statement = FortranStatement;
+bool FortranUnits::may_hide_buffers() const {
+  const std::string unbuffered = environment_value("GFORTRAN_UNBUFFERED_ALL").value_or("");
+  return !can_flush() && _gfortran_st_write != nullptr && unbuffered.find_first_of("yY1") != 0;
+}
+
+std::optional<std::int32_t> FortranUnits::unit_of(const std::string& path) const {
   std::int32_t status = 0;
   std::int32_t unit = -1;
   Statement inquiry{.flags = Statement::kHasIostat | Statement::kHasNumber | Statement::kHasFile,
@@ -79,13 +103,49 @@ int FortranUnits::flush_file(const std::string& path) const {
                     .file = path.data(),
                     .file_length = path.size()};
   inquire_(&inquiry);
-  if (status != 0 || unit == -1) return 0;
-  Statement flush{.flags = Statement::kHasIostat, .unit = unit, .iostat = &status};
-  return error_of([&] { flush_(&flush); });
+  return status != 0 || unit == -1 ? std::nullopt : std::optional(unit);
 }
 
-int FortranUnits::flush_numbered() const {
-  return flush_all_ == nullptr ? 0 : error_of([&] { flush_all_(nullptr); });
+/// An internal write leaves a unit behind that crashes FLUSH and most of INQUIRE. That one is
+/// sequential and for both directions, and its record is as long as the string was.
+bool FortranUnits::surely_has_file(std::int32_t unit) const {
+  constexpr std::int64_t kOfStreamAccess = -2;
+  constexpr std::int64_t kUnlimited = 1 << 30;
+  std::int32_t status = 0;
+  std::int64_t next_record = 0;
+  std::int64_t length = 0;
+  char action = ' ';
+  Statement inquiry{.flags = Statement::kHasIostat | Statement::kHasNextRecord |
+                             Statement::kHasRecordLength | Statement::kHasAction,
+                    .unit = unit,
+                    .iostat = &status,
+                    .next_record = &next_record,
+                    .record_length = &length,
+                    .action_length = 1,
+                    .action = &action};
+  inquire_(&inquiry);
+  return status == 0 &&
+         (action == 'W' || next_record > 0 || length == kOfStreamAccess || length >= kUnlimited);
+}
+
+int FortranUnits::flush(std::int32_t unit) const {
+  std::int32_t status = 0;
+  Statement statement{.flags = Statement::kHasIostat, .unit = unit, .iostat = &status};
+  return error_of([&] { flush_(&statement); });
+}
+
+int FortranUnits::flush_standard() const { return std::max(flush(kOutputUnit), flush(kErrorUnit)); }
+
+int FortranUnits::flush_all() const {
+  int error = 0;
+  for (std::int32_t unit = 0; unit <= kLastNumberedUnit; ++unit) {
+    if (unit != kInputUnit) error = std::max(error, flush(unit));
+  }
+  for (int count = 0; count < kMostNewUnits; ++count) {
+    const std::int32_t unit = kFirstNewUnit - count;
+    if (surely_has_file(unit)) error = std::max(error, flush(unit));
+  }
+  return error;
 }
 
 }  // namespace landfall

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace landfall {
 
 struct FortranStatement;
 
-/// The units of gfortran's run-time library, if the process has one. The calls return 0 or an
+/// The units of gfortran's run-time library, if the process has one. The flushes return 0 or an
 /// errno.
 class FortranUnits {
  public:
@@ -16,17 +17,25 @@ class FortranUnits {
   FortranUnits& operator=(const FortranUnits&) = delete;
   ~FortranUnits();
 
-  bool exist() const { return flush_all_ != nullptr || (inquire_ != nullptr && flush_ != nullptr); }
-  /// Flushes the unit that is open on this file, if any. Those of NEWUNIT can only be found so:
-  /// trying negative numbers crashes on the ones that internal writes have used.
-  int flush_file(const std::string& path) const;
-  int flush_numbered() const;
+  bool can_flush() const { return inquire_ != nullptr && flush_ != nullptr; }
+  /// A static libgfortran has WRITE, but not the statements that a flush takes.
+  bool may_hide_buffers() const;
+
+  // The rest needs can_flush().
+
+  /// One of the units that are open on this file.
+  std::optional<std::int32_t> unit_of(const std::string& path) const;
+  int flush(std::int32_t unit) const;
+  int flush_standard() const;
+  /// Tries the numbers in turn, and so waits for a READ on any unit but the standard input.
+  int flush_all() const;
 
  private:
+  bool surely_has_file(std::int32_t unit) const;
+
   void* library_;
   void (*inquire_)(FortranStatement*);
   void (*flush_)(FortranStatement*);
-  void (*flush_all_)(std::int32_t*);
 };
 
 }  // namespace landfall

@@ -82,18 +82,22 @@ void Holder::flush() const {
   if (const auto loss = flush_output()) give_up("its checkpoint " + *loss);
 }
 
-std::uint64_t Holder::newest() const {
-  if (socket_ < 0) return 0;
-  return parse_count(unpack(receive(ask(kNewestRequest, {})).bytes).at(0), 0, UINT64_MAX);
+AttemptProgress Holder::progress() const {
+  if (socket_ < 0) return {};
+  const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
+  const auto number = [&](int field) { return parse_count(answer.at(field), 0, UINT64_MAX); };
+  return {number(0), {number(1), number(2)}};
 }
 
-void Holder::store(std::uint64_t sequence, std::uint64_t step,
+void Holder::store(const AttemptProgress& progress, std::uint64_t step,
                    const std::vector<HeldPiece>& pieces) const {
   if (socket_ < 0) return;
   pack_by_file(pieces,
                [&](const std::string& packed, int file) { tell(kPiecesRequest, {packed}, file); });
-  receive(ask(kStoredRequest, {registration_.job(), std::to_string(sequence), std::to_string(step),
-                               registration_.surroundings()}));
+  receive(
+      ask(kStoredRequest, {registration_.job(), std::to_string(progress.sequence),
+                           std::to_string(step), registration_.surroundings(),
+                           std::to_string(progress.input[0]), std::to_string(progress.input[1])}));
 }
 
 void Holder::confirm(std::uint64_t sequence) const {

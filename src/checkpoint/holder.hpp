@@ -18,6 +18,12 @@ struct Offer {
   std::vector<HeldPiece> pieces;
 };
 
+/// How far the attempt has come.
+struct AttemptProgress {
+  std::uint64_t sequence = 0;  ///< The highest that the launcher has been given, by any Job.
+  InputMark input{};
+};
+
 /// A rank's line to the launcher that holds its checkpoints. If the job cannot restart there is
 /// none, and the calls do nothing.
 class Holder {
@@ -29,10 +35,9 @@ class Holder {
 
   /// Flushes the program's output, and ends the job if any is lost.
   void flush() const;
-  /// The highest sequence that the launcher has been given in this attempt, by any Job.
-  std::uint64_t newest() const;
+  AttemptProgress progress() const;
   /// Returns once the launcher holds the pieces.
-  void store(std::uint64_t sequence, std::uint64_t step,
+  void store(const AttemptProgress& progress, std::uint64_t step,
              const std::vector<HeldPiece>& pieces) const;
   void confirm(std::uint64_t sequence) const;
   /// What an earlier attempt left. Throws Error(Code::mismatch) if that is another Job's.

@@ -10,8 +10,9 @@ target_link_libraries(landfall_attempts PUBLIC landfall_bootstrap
 add_library(landfall_launcher STATIC
   gather_service.cpp keeper.cpp launch.cpp outcome.cpp process_table.cpp spawn.cpp supervisor.cpp
   rendezvous/tls_connection.cpp rendezvous/endpoint.cpp rendezvous/event_loop.cpp rendezvous/guest.cpp
-  rendezvous/host.cpp rendezvous/hub.cpp rendezvous/tls.cpp
+  rendezvous/host.cpp rendezvous/hub.cpp rendezvous/key_exchange.cpp rendezvous/tls.cpp
   restart/attempt_line.cpp restart/checkpoint_service.cpp restart/mesh.cpp restart/restarter.cpp
   restart/standard_input.cpp)
 target_include_directories(landfall_launcher SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})
-target_link_libraries(landfall_launcher PUBLIC landfall_attempts PRIVATE OpenSSL::SSL PkgConfig::ISAL)
+target_link_libraries(landfall_launcher PUBLIC landfall_attempts
+                                        PRIVATE OpenSSL::SSL PkgConfig::ISAL PkgConfig::SODIUM)

@@ -4,10 +4,12 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
 #include <utility>
 
 #include "base/closed_streams.hpp"
 #include "base/descriptor_limit.hpp"
+#include "base/hash.hpp"
 #include "base/mapping.hpp"
 #include "launcher/keeper.hpp"
 #include "launcher/rendezvous/guest.hpp"
@@ -84,12 +86,19 @@ std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
                     .nodes = meeting ? launch.layout.nodes() : 1,
                     .layout = launch.layout.describe(),
                     .timeout = settings.startup_timeout,
-                    .silence = settings.silence};
+                    .silence = settings.silence,
+                    .command = std::to_string(hash_command(launch))};
   if (party.node == 0) return std::make_unique<Host>(party, meeting, loop);
   return std::make_unique<Guest>(party, *meeting, loop);
 }
 
 }  // namespace
+
+std::uint64_t hash_command(const Launch& launch) {
+  std::error_code ignored;  // A folder that has been removed has no name.
+  return hash_text(pack(launch.command),
+                   hash_text(std::filesystem::current_path(ignored).native()));
+}
 
 int run_job(const Launch& launch) {
   const std::vector<Fd> plugs = plug_closed_streams();

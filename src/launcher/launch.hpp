@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
@@ -35,5 +36,8 @@ struct Launch {
 /// Runs the job with the settings in the environment, and returns the launcher's exit status.
 /// Throws Error for bad input, before any process has been started.
 int run_job(const Launch& launch);
+
+/// Of the command line and the working folder, by which runs in turn are told apart.
+std::uint64_t hash_command(const Launch& launch);
 
 }  // namespace landfall

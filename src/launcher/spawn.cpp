@@ -62,13 +62,19 @@ Spawner::Spawner(const Launch& launch, const Settings& settings)
   ::getrlimit(RLIMIT_NOFILE, &user_descriptor_limit_);
 }
 
-std::vector<pid_t> Spawner::start_ranks(const Launch& launch,
-                                        const Inheritance& inheritance) const {
-  // The pipe closes when the last child has executed the program, or carries the reason why not.
+std::optional<Error> Spawned::failure(const Launch& launch) const {
+  int reason = 0;
+  if (::read(failures.get(), &reason, sizeof reason) <= 0) return std::nullopt;
+  return Error(reason == ENOENT ? Code::invalid_argument : Code::startup,
+               fmt::format("cannot run '{}': {}", launch.command.front(),
+                           std::generic_category().message(reason)));
+}
+
+Spawned Spawner::start_ranks(const Launch& launch, const Inheritance& inheritance) const {
   std::array<int, 2> ends{};
-  checked(::pipe2(ends.data(), O_CLOEXEC), "open a pipe");
-  const Fd failures(ends[0]);
-  Fd failures_in(ends[1]);
+  checked(::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "open a pipe");
+  Fd failures(ends[0]);
+  const Fd failures_in(ends[1]);
   const pid_t keeper = ::getpid();
   std::vector<pid_t> pids;
   for (int rank = launch.first_rank(); rank < launch.end_rank(); ++rank) {
@@ -79,13 +85,7 @@ std::vector<pid_t> Spawner::start_ranks(const Launch& launch,
     const int reason = errno;
     ::_exit(::write(failures_in.get(), &reason, sizeof reason) < 0 ? 126 : 127);
   }
-  failures_in = Fd();
-  if (int reason = 0; ::read(failures.get(), &reason, sizeof reason) > 0) {
-    throw Error(reason == ENOENT ? Code::invalid_argument : Code::startup,
-                fmt::format("cannot run '{}': {}", launch.command.front(),
-                            std::generic_category().message(reason)));
-  }
-  return pids;
+  return {std::move(pids), std::move(failures)};
 }
 
 void Spawner::become_rank(const Launch& launch, int rank, const Inheritance& inheritance) const {

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "base/fd.hpp"
+#include "landfall/error.hpp"
 #include "launcher/launch.hpp"
 #include "settings/settings.hpp"
 
@@ -21,15 +23,23 @@ struct Inheritance {
   int input = STDIN_FILENO;     ///< For rank 0.
 };
 
+struct Spawned {
+  /// Once a rank has exited: why it never ran the program, if so. The code is invalid_argument if
+  /// the program is at fault.
+  std::optional<Error> failure(const Launch& launch) const;
+
+  std::vector<pid_t> pids;  ///< By rank.
+  Fd failures;              ///< A pipe, which carries an errno from each that failed.
+};
+
 /// Starts this machine's ranks.
 class Spawner {
  public:
   /// Throws Error(Code::invalid_argument) if the program cannot be run.
   Spawner(const Launch& launch, const Settings& settings);
 
-  /// Returns the ranks' process ids, once each is running the program. Throws
-  /// Error(Code::invalid_argument) if it turns out that the program cannot be run.
-  std::vector<pid_t> start_ranks(const Launch& launch, const Inheritance& inheritance) const;
+  /// Does not wait for the program to be opened, which a file server may take long for.
+  Spawned start_ranks(const Launch& launch, const Inheritance& inheritance) const;
   /// The process group in which ranks start.
   pid_t group() const { return launcher_group_; }
 

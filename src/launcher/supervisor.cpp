@@ -126,19 +126,22 @@ void Supervisor::start_ranks(const std::string& route) {
     int rank = launch_.first_rank();
     Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}, input_};
     if (checkpoints_ != nullptr) inheritance.restarts = checkpoints_->restarts();
-    for (const pid_t pid : spawner_.start_ranks(launch_, inheritance)) {
-      running_[pid] = {rank++};
-    }
+    spawned_ = spawner_.start_ranks(launch_, inheritance);
+    for (const pid_t pid : spawned_.pids) running_[pid] = {rank++};
   } catch (const Error& error) {
     end_descendants();
-    const std::string place = launch_.seat ? " on " + name_all("node", {launch_.seat->node}) : "";
-    outcome_.blame(launch_.layout.node_of(launch_.first_rank()));
-    if (error.code() == Code::invalid_argument) outcome_.note_bad_program();
-    fail(error.what() + place);
+    fail_to_start(error);
   }
   // Ranks stay in the launcher's process group, where they can use the terminal. The keeper leaves
   // it, to outlive a SIGKILL for the whole group.
   ::setpgid(0, 0);
+}
+
+void Supervisor::fail_to_start(const Error& error) {
+  const std::string place = launch_.seat ? " on " + name_all("node", {launch_.seat->node}) : "";
+  outcome_.blame(launch_.layout.node_of(launch_.first_rank()));
+  if (error.code() == Code::invalid_argument) outcome_.note_bad_program();
+  fail(error.what() + place);
 }
 
 void Supervisor::handle_signal(const ReceivedSignal& signal, Time now) {
@@ -178,6 +181,7 @@ void Supervisor::reap(Time now) {
       }
       continue;
     }
+    if (const auto error = spawned_.failure(launch_)) fail_to_start(*error);
     // What the rank reported before it exited is the earlier cause.
     gather_.advance(now);
     const Rank& rank = ended.mapped();

@@ -49,6 +49,7 @@ class Supervisor {
   void talk(Time now);
   void handle(const Fields& message);
   void start_ranks(const std::string& route);
+  void fail_to_start(const Error& error);
   void pass_on(const ReceivedSignal& signal) const;
   void reap(Time now);
   /// A program that has outlived its wrapper is still the rank, and keeps its grace.
@@ -65,6 +66,7 @@ class Supervisor {
   CheckpointService* checkpoints_;
   Outcome outcome_;
   GatherService gather_;
+  Spawned spawned_;
   std::map<pid_t, Rank> running_;
   int input_ = STDIN_FILENO;
   bool started_ = false;

@@ -177,7 +177,9 @@ void EngineStart::configure(EngineConfig& config, int node,
   job.socket_bytes = std::ranges::min(nodes, {}, &Announcement::socket_bytes).socket_bytes;
   job.crowding = topology_.crowding;
   job.silence = std::ranges::max(nodes, {}, &Announcement::silence).silence;
-  job.join_limit = std::max(job.silence, std::min(kJoinLimit, settings_.startup_timeout));
+  // Always longer than the silence limit: the lease knows start-up by the difference.
+  job.join_limit = std::max(job.silence + std::chrono::seconds(1),
+                            std::min(kJoinLimit, settings_.startup_timeout));
   std::ranges::copy(topology_.places, job.places.begin());
   std::ranges::transform(nodes, config.addresses.begin(), &Announcement::address);
   const std::vector<Candidate> interfaces = list_interfaces();

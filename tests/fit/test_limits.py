@@ -106,7 +106,8 @@ class ControlGroups(LaunchTest):
 
 
 class RealControlGroup(LaunchTest):
-    def test_ranks_that_reserve_too_much_at_once_are_refused_and_not_killed(self):
+    def setUp(self):
+        super().setUp()
         own = re.search(r":memory:(.*)|$", Path("/proc/self/cgroup").read_text())[1]
         group = Path(f"/sys/fs/cgroup/memory{own}/landfall-test-{os.getpid()}")
         if not os.access(group.parent / "memory.limit_in_bytes", os.W_OK):
@@ -115,10 +116,26 @@ class RealControlGroup(LaunchTest):
         self.addCleanup(group.rmdir)
         self.addCleanup(wait_for, lambda: not (group / "cgroup.procs").read_text(), "all exits")
         (group / "memory.limit_in_bytes").write_text(str(600 * MIB))
-        job = self.start("sh", "-c", 'echo $$ > "$0" && exec "$@"', group / "cgroup.procs",
-                         LANDFALL, "run", *"--nodes 2 --ranks-per-node 8 --heap 1MiB".split(), "--",
-                         RANK, "checkpoint")
+        self.members = group / "cgroup.procs"
+
+    def run_in_group(self, options, way):
+        return self.start("sh", "-c", 'echo $$ > "$0" && exec "$@"', self.members, LANDFALL, "run",
+                          *options.split(), "--", RANK, way)
+
+    def test_ranks_that_reserve_too_much_at_once_are_refused_and_not_killed(self):
+        job = self.run_in_group("--nodes 2 --ranks-per-node 8 --heap 1MiB", "checkpoint")
         self.assertEqual(self.succeeds(job).count("out_of_memory"), 16)
+
+    def test_so_are_jobs_that_start_together_and_fit_only_alone(self):
+        jobs = [self.run_in_group("--ranks-per-node 4 --heap 100MiB", "pause") for _ in range(2)]
+        wait_for(lambda: all("paused" in job.text or job.process.poll() is not None
+                             for job in jobs), "the start")
+        (self.folder / "go").touch()
+        refused = [job for job in jobs if job.finish() != 0]
+        self.assertTrue(refused)
+        for job in refused:
+            self.fails(job, "MiB")
+            self.assertNotIn("SIGKILL", job.text)
 
 
 class AddressSpace(LaunchTest):

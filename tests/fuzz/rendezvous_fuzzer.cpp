@@ -1,5 +1,5 @@
 // Feeds one input to everything that reads messages from launchers that know the token. A
-// stranger's bytes reach only OpenSSL.
+// stranger's bytes reach only libsodium and OpenSSL.
 
 #include <cstdint>
 #include <cstdlib>

@@ -101,6 +101,16 @@ class Startup(LaunchTest):
         self.assertGreaterEqual(job.text.count("rank 4 on node 1: "), 8, job.text)
         self.assertNotIn("firewall", job.text)
 
+    def test_a_firewall_is_named_however_long_the_silence_limit_is(self):
+        sandbox = ["unshare", "--map-root-user", "--net"]
+        if subprocess.run([*sandbox, "true"], check=False).returncode != 0:
+            self.cannot_run("this user may not make network namespaces")
+        script = ("ip link set lo up; ip rule add pref 1 ipproto udp blackhole; "
+                  'ip rule add pref 2 lookup local; ip rule delete pref 0; exec "$@"')
+        job = self.start(*sandbox, "sh", "-ec", script, "sh", LANDFALL, "run", "--nodes", 2,
+                         "--silence", "6s", "--startup-timeout", "6s", STEPPER, 1)
+        self.fails(job, "firewall")
+
 
 if __name__ == "__main__":
     main()

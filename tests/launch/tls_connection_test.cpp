@@ -153,5 +153,25 @@ TEST_F(ConnectionTest, RejectsAReplayedConnection) {
   EXPECT_EQ(received_.size(), 1);
 }
 
+TEST_F(ConnectionTest, ARecordingDoesNotTellTheRightGuessFromAWrongOne) {
+  TlsConnection connection = guest_.call(relay_address_.address);
+  run_until([&] { return !callers_.empty(); });
+  const auto answer_of_own_listener = [&](const char* guess) {
+    Switchboard listener(loop_, guess);
+    host_address_ = listen_somewhere([&](const auto& at) { listener.listen(at, 0, 1); });
+    const Fd replay = connect_to_host();
+    give(replay, recorded_);
+    std::size_t bytes = 0;
+    run_until([&] {
+      std::array<char, 4096> some{};
+      const auto length = ::recv(replay.get(), some.data(), some.size(), MSG_DONTWAIT);
+      bytes += std::max<ssize_t>(length, 0);
+      return length == 0 || (length < 0 && errno != EAGAIN);
+    });
+    return bytes;
+  };
+  EXPECT_EQ(answer_of_own_listener("the token"), answer_of_own_listener("a wrong guess"));
+}
+
 }  // namespace
 }  // namespace landfall

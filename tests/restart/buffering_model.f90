@@ -6,3 +6,11 @@ subroutine write_history() bind(c)
   open (newunit=history, file="history")
   write (history, "(a)") "buffered"
 end subroutine
+
+subroutine await_command() bind(c)
+  implicit none
+  character(8) :: line
+  integer :: error
+
+  read (*, "(a)", iostat=error) line
+end subroutine

@@ -1,4 +1,5 @@
-! Writes a line to two units, makes a checkpoint, and is killed. After the restart it does nothing.
+! Writes a line to each of some units, makes a checkpoint, and is killed. After the restart it does
+! nothing. With an argument, other units have the same files.
 program buffering_rank
   use, intrinsic :: iso_c_binding, only: c_int
   use landfall
@@ -19,10 +20,30 @@ program buffering_rank
   if (step == 0) then
     open (newunit=history, file="history")
     write (history, "(a)") "buffered"
+    if (command_argument_count() > 0) call write_shared_files()
     write (line, "(a)") "buffered"
     print "(a)", line
     call lf_checkpoint(job, 1, [lf_array(state)])
     call raise(9)
   end if
   call lf_leave(job)
+
+contains
+
+  subroutine write_shared_files()
+    character(*), parameter :: names(4) = ["plain ", "wide  ", "stream", "number"]
+    integer :: each, writer, reader
+
+    do each = 1, size(names)
+      open (newunit=reader, file=names(each))
+      writer = 30
+      if (each == 1) open (newunit=writer, file=names(each))
+      if (each == 2) open (newunit=writer, file=names(each), action="write", recl=200)
+      if (each == 3) open (newunit=writer, file=names(each), access="stream", form="formatted")
+      if (each == 4) open (writer, file=names(each))
+      open (newunit=reader, file=names(each), action="read")
+      open (20 + each, file=names(each), action="read")
+      write (writer, "(a)") "buffered"
+    end do
+  end subroutine
 end program

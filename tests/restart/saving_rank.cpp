@@ -233,10 +233,10 @@ void buffer_for_a_slow_reader() {
 }
 
 /// Through a plug-in, so that libgfortran comes after the library.
-void write_in_fortran(const std::string& plug_in) {
+void call_fortran(const std::string& plug_in, const char* procedure) {
   void* const library = ::dlopen(plug_in.c_str(), RTLD_NOW);
   if (library == nullptr) throw std::runtime_error("cannot load " + plug_in);
-  reinterpret_cast<void (*)()>(::dlsym(library, "write_history"))();
+  reinterpret_cast<void (*)()>(::dlsym(library, procedure))();
 }
 
 /// Removes `mark` and what follows it, and returns the latter.
@@ -274,7 +274,9 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
   } else if (action == "clog_pipe") {
     buffer_for_a_slow_reader();
   } else if (action == "fortran") {
-    write_in_fortran(value);
+    call_fortran(value, "write_history");
+  } else if (action == "fortran_reader") {
+    std::thread(call_fortran, value, "await_command").detach();
   } else if (action == "limit_files") {
     const rlimit limit{std::stoul(value), std::stoul(value)};
     ::setrlimit(RLIMIT_FSIZE, &limit);

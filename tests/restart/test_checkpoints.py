@@ -357,6 +357,13 @@ class Input(LaunchTest):
                 got = [(self.folder / name).read_text() for name in ("part", "whole", "again")]
                 self.assertTrue(got == [self.TEXT[:10000], self.TEXT, self.TEXT])
 
+    def test_may_be_a_file_that_grows_but_not_one_that_is_rewritten(self):
+        script = "[ $LANDFALL_RESTARTS = 1 ] || {{ echo two {} input{}; false; }}"
+        self.succeeds(self.launch("--max-restarts 1", "sh", "-c", script.format(">>", 0),
+                                  stdin=self.open_input("file", "one\n")))
+        self.fails(self.launch("--max-restarts 1", "sh", "-c", script.format(">", 1),
+                               stdin=self.open_input("file", "one\n")), "standard input")
+
     def test_that_no_rank_reads_stays_for_the_next_program(self):
         source = self.open_input("pipe", "next\n")
         self.succeeds(self.launch("--max-restarts 1", "sleep", "0.3", stdin=source))
@@ -656,6 +663,28 @@ class Fortran(C):
     def test_units_are_flushed_under_a_driver_in_another_language(self):
         self.succeeds(self.launch("--max-restarts 1", SAVER, f"fortran={self.MODEL}#0", "save=1#0",
                                   "raise=9#0"))
+        self.assertEqual((self.folder / "history").read_text(), "buffered\n")
+
+    def test_units_are_flushed_if_others_have_the_same_file(self):
+        self.succeeds(self.launch("--max-restarts 1", BIN / "buffering_rank", "share"))
+        for name in ("plain", "wide", "stream", "number"):
+            self.assertEqual((self.folder / name).read_text(), "buffered\n", name)
+
+    def test_units_of_a_static_library_are_flushed(self):
+        job = self.launch("--max-restarts 1", BIN / "static_buffering_rank")
+        self.assertEqual(self.succeeds(job).count("buffered"), 1)
+
+    def test_a_static_library_without_a_flush_is_refused_unless_it_has_no_buffers(self):
+        driver = BIN / "static_buffering_driver"
+        self.fails(self.launch("--max-restarts 1", driver), "cannot flush", "static libgfortran")
+        self.succeeds(self.launch("--max-restarts 1", driver, env={"GFORTRAN_UNBUFFERED_ALL": "y"}))
+
+    def test_a_thread_that_waits_for_input_holds_up_no_checkpoint(self):
+        job = self.launch("--max-restarts 1", SAVER, f"fortran={self.MODEL}#0",
+                          f"fortran_reader={self.MODEL}#0", "sleep=1#0", "save=1#0", "raise=9#0",
+                          stdin=subprocess.PIPE)
+        self.addCleanup(job.process.stdin.close)
+        self.assertIn("from step 1", self.succeeds(job))
         self.assertEqual((self.folder / "history").read_text(), "buffered\n")
 
     def test_a_unit_that_cannot_be_flushed_ends_the_attempt(self):

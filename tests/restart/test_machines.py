@@ -212,10 +212,9 @@ class Cuts(MachinesTest):
 class CutSpares(MachinesTest):
     NODES, SPARES = 2, 1
 
-    def test_learn_of_the_end_that_they_missed(self):
+    def miss_the_end(self, *steps):
         for machine in range(3):
-            self.boot(machine, "--max-restarts 1 --silence 10s", BIN / "saving_rank", "save=1",
-                      "await_file=go")
+            self.boot(machine, "--max-restarts 1 --silence 10s", BIN / "saving_rank", *steps)
         self.await_text("saved", 2)
         time.sleep(0.5)
         self.cut(2)
@@ -224,8 +223,39 @@ class CutSpares(MachinesTest):
         time.sleep(3)
         self.assertIsNone(self.launchers[0].process.poll())
         self.heal(2)
-        for launcher in self.launchers.values():
+        return self.launchers.values()
+
+    def test_learn_of_the_end_that_they_missed(self):
+        for launcher in self.miss_the_end("save=1", "await_file=go"):
             self.succeeds(launcher)
+
+    def test_learn_of_the_failure_that_they_missed(self):
+        for launcher in self.miss_the_end("save=1#1", "await_file=go#1", "raise=9@1", "barrier"):
+            self.fails(launcher, "no restart is left")
+
+
+class Inputs(MachinesTest):
+    NODES, SPARES = 2, 1
+
+    def test_are_compared_though_the_launchers_last_words_were_lost(self):
+        script = (f"{BIN / 'saving_rank'} say=joined await_file=read#0 save=1#0 "
+                  "await_error#0 say=finished & "
+                  "[ $LANDFALL_RANK = 0 ] && read line && touch read; wait $!")
+        for machine in range(3):
+            self.boot(machine, "--max-restarts 1 --silence 5s", "sh", "-c", script,
+                      stdin=subprocess.PIPE)
+            self.addCleanup(self.launchers[machine].process.stdin.close)
+        self.await_text("joined", 2)
+        ip(f"-n {self.name(0)} rule add ipproto tcp blackhole")
+        for machine, line in ((0, b"one\n"), (2, b"two\n")):
+            os.write(self.launchers[machine].process.stdin.fileno(), line)
+        self.await_text("saved", 2)
+        self.destroy(0)
+        for launcher in self.launchers.values():
+            launcher.finish()
+        for launcher in self.launchers.values():
+            self.fails(launcher, "give every launcher the same")
+        self.assertNotIn("finished", self.text)
 
 
 class Moves(MachinesTest):

@@ -157,6 +157,43 @@ class Successors(RunTest):
         self.assertNotIn("member", stranger.text)
 
 
+class EarlySuccessors(RunTest):
+    """Machine 1 begins the next run while a survivor on machine 0 still saves its work."""
+
+    def run_node(self, node, options, token, *steps):
+        return self.launch_node(node, "--nodes 2 " + options, SAVER, *steps, token=token)
+
+    def follow(self, options, next_options, next_token, is_killed=False):
+        go = f"go{len(self.started)}"
+        fault = "sleep=600@1" if is_killed else "raise=9@1"
+        steps = ("barrier", "say=ready", fault, f"await_file={go}#1" if options else
+                 f"await_file={go}", "barrier")
+        old = [self.run_node(node, options, "one", *steps) for node in (0, 1)]
+        if is_killed:
+            old[1].await_text("ready")
+            old[1].process.kill()
+        old[1].finish()
+        early = self.run_node(1, f"{options} {next_options}", next_token)
+        time.sleep(1)
+        self.touch(go)
+        self.assertNotEqual(old[0].finish(), 0)
+        self.assertIsNone(early.process.poll(), early.text)
+        for job in (self.run_node(0, f"{options} {next_options}", next_token), early):
+            self.succeeds(job)
+
+    def test_wait_with_another_token(self):
+        self.follow("", "", "two")
+
+    def test_wait_with_another_token_for_a_run_with_restarts(self):
+        self.follow("--max-restarts 1", "", "two")
+
+    def test_wait_with_another_layout_for_a_run_with_restarts(self):
+        self.follow("--max-restarts 1", "--ranks-per-node 2", "one")
+
+    def test_wait_with_another_command_in_place_of_a_killed_launcher(self):
+        self.follow("", "", "one", is_killed=True)
+
+
 class Beginnings(RunTest):
     def test_wait_for_a_paused_spare_which_may_hold_the_job(self):
         def start(node):
@@ -190,6 +227,11 @@ class Inputs(RunTest):
     TEXT = "1\n" * 600_000
 
     def source(self, kind, text):
+        if kind in ("open pipe", "terminal"):
+            ends = os.pipe() if kind == "open pipe" else os.openpty()[::-1]
+            for end in ends:
+                self.addCleanup(os.close, end)
+            return ends[0]
         path = self.folder / f"input{len(self.started)}"
         path.write_text(text)
         if kind == "file":
@@ -226,6 +268,12 @@ class Inputs(RunTest):
     def test_that_differs_at_its_end_is_refused(self):
         self.is_refused(self.TEXT + "1", self.TEXT + "2")
 
+    def test_that_stays_open_ends_where_it_had_ended(self):
+        for kind in ("open pipe", "terminal"):
+            with self.subTest(kind):
+                for job in self.move_node_0(("file", ""), (kind, "")):
+                    self.succeeds(job)
+
     def test_that_comes_slowly_is_awaited(self):
         for job in self.move_node_0(("pipe", self.TEXT), ("slow", self.TEXT)):
             self.succeeds(job)
@@ -240,6 +288,20 @@ class Troubles(RunTest):
         for job in jobs:
             self.succeeds(job)
         self.assertRegex(jobs[0].text, "restart 2 .* launcher 2 replaces launcher 1")
+
+    def test_a_program_that_is_slow_to_open_costs_no_restart(self):
+        program = self.folder / "slow"
+        program.write_text(f"#!/bin/sh\nexec {SAVER}\n")
+        program.chmod(0o755)
+        self.addCleanup(signal.signal, signal.SIGIO, signal.signal(signal.SIGIO, signal.SIG_IGN))
+        with program.open() as lease:
+            fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            jobs = [self.launch_node(node, self.PAIR, each)
+                    for node, each in enumerate((SAVER, program))]
+            wait_for(lambda: fcntl.fcntl(lease, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the opening")
+            time.sleep(PAUSE + 2)
+        for job in jobs:
+            self.assertNotIn("restart", self.succeeds(job))
 
     def test_a_spare_that_is_interrupted_between_attempts_leaves_alone(self):
         script = (f"{SAVER} save=1 raise=9@1#0 barrier && exit; echo failed; "

@@ -76,7 +76,8 @@ void Guest::call(Time now) {
     return;
   }
   connection_->send({message::kJoin, std::to_string(party_.node), party_.layout,
-                     format_duration(std::max<Duration>(join_deadline_ - now, 0s))});
+                     format_duration(std::max<Duration>(join_deadline_ - now, 0s)),
+                     party_.command});
   connection_->send({message::kTicket, ticket_});
 }
 

@@ -24,6 +24,7 @@ std::vector<Fields> Host::advance(Time now) {
       callers_.push_back({std::move(caller)});
   }
   callers_.remove_if([&](Caller& caller) { return !serve(caller, now); });
+  if (switchboard_) switchboard_->show_vacancy(hub_.has_vacancy());
   hub_.check_deadline(now);
   broadcast();
   return std::exchange(own_messages_, {});

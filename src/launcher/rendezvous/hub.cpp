@@ -16,12 +16,13 @@ struct Join {
   int node;
   std::string layout;
   Duration time_left;
+  std::string command;
 };
 
 std::optional<Join> read_join(const Fields& fields) try {
-  if (!is_message(fields, message::kJoin, 3)) return std::nullopt;
+  if (!is_message(fields, message::kJoin, 4)) return std::nullopt;
   return Join{static_cast<int>(parse_count(fields[1], 1, kMaxNodes)), fields[2],
-              parse_duration(fields[3])};
+              parse_duration(fields[3]), fields[4]};
 } catch (const Error&) {
   return std::nullopt;
 }
@@ -45,6 +46,11 @@ Hub::Admission Hub::admit(const Fields& join_message, Time now) {
   if (!join) return {{}, "node 0 did not understand this launcher"};
   // A node whose launcher has finished may be early for the next job at this address.
   if (finished_.contains(join->node) || (failed_ && !started_)) return {};
+  // So may the successor of one that was lost, unless it is the same again.
+  if (lost_.contains(join->node) &&
+      (join->command != commands_[join->node] || join->layout != party_.layout)) {
+    return {};
+  }
   if (started_) {
     return {{},
             fmt::format("the job at this rendezvous is already running, and node {} cannot "
@@ -61,6 +67,7 @@ Hub::Admission Hub::admit(const Fields& join_message, Time now) {
   if (!members_.emplace(join->node, now + join->time_left).second) {
     return {{}, fmt::format("another launcher has already joined with --node-rank {}", join->node)};
   }
+  commands_[join->node] = join->command;
   start_if_complete();
   return {join->node, {}};
 }
@@ -98,6 +105,7 @@ void Hub::add_part(int node, const std::string& bytes, Time now) {
 
 void Hub::lose(int node, const std::string& reason) {
   if (started_) {
+    lost_.insert(node);
     close(fmt::format("lost node {}: {}", node, reason));
   } else {
     members_.erase(node);  // It may come back.

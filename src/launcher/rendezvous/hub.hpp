@@ -29,6 +29,7 @@ class Hub {
   void check_deadline(Time now);
 
   bool has_finished(int node) const { return finished_.contains(node); }
+  bool has_vacancy() const { return !lost_.empty() || !finished_.empty(); }
   bool has_succeeded() const { return !failed_ && std::ssize(finished_) == party_.nodes; }
   Time deadline() const;
   /// Messages for every member, node 0 included.
@@ -45,7 +46,9 @@ class Hub {
 
   Party party_;
   std::map<int, Time> members_;  ///< With the time until which each waits for the start.
+  std::map<int, std::string> commands_;
   std::set<int> finished_;
+  std::set<int> lost_;  ///< Since the start.
   std::map<int, std::string> parts_;
   Time gather_deadline_ = kNever;
   bool started_ = false;

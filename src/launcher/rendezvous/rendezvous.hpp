@@ -12,7 +12,8 @@ namespace landfall {
 namespace message {
 
 // To node 0.
-inline constexpr const char* kJoin = "join";  ///< Node, layout, time left to the sender's deadline.
+/// Node, layout, time left to the sender's deadline, command.
+inline constexpr const char* kJoin = "join";
 inline constexpr const char* kPart = "part";  ///< The packed bytes of the node's ranks.
 inline constexpr const char* kBye = "bye";    ///< The node's ranks are gone. Follows any `failed`.
 inline constexpr const char* kTicket = "ticket";  ///< A random word, by which to return.
@@ -45,6 +46,7 @@ struct Party {
   std::string layout;
   Duration timeout{};
   Duration silence{};
+  std::string command{};  ///< A name for its command line and folder.
 
   /// How long another launcher's machine may answer nothing before the connection counts as lost.
   Duration longest_silence() const { return silence + timeout; }

@@ -1,7 +1,6 @@
 #include "launcher/rendezvous/tls.hpp"
 
 #include <openssl/err.h>
-#include <openssl/evp.h>
 
 #include <algorithm>
 #include <asio/ssl/error.hpp>
@@ -12,20 +11,15 @@
 namespace landfall {
 namespace {
 
-/// Launchers whose messages differ must differ in this too.
-constexpr std::string_view kIdentity = "landfall rendezvous 2";
-/// A recorded handshake allows guessing offline, so each guess should cost: 8 MiB and 20 ms.
-constexpr std::uint64_t kScryptCost = 1 << 13;
-constexpr std::uint64_t kScryptBlock = 8;
-constexpr std::size_t kKeyBytes = 32;
+constexpr std::string_view kIdentity = "landfall";
 
-const int kKeySlot = SSL_CTX_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
+const int kKeySlot = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
 
 unsigned copy_key(SSL* ssl, std::span<unsigned char> into) {
-  if (into.size() < kKeyBytes) return 0;
-  const void* key = SSL_CTX_get_ex_data(SSL_get_SSL_CTX(ssl), kKeySlot);
-  std::copy_n(static_cast<const unsigned char*>(key), kKeyBytes, into.begin());
-  return kKeyBytes;
+  const auto& key = *static_cast<const ConnectionKey*>(SSL_get_ex_data(ssl, kKeySlot));
+  if (into.size() < key.size()) return 0;
+  std::ranges::copy(key, into.begin());
+  return key.size();
 }
 
 unsigned offer_key(SSL* ssl, const char* /*hint*/, char* identity, unsigned identity_room,
@@ -40,19 +34,20 @@ unsigned find_key(SSL* ssl, const char* identity, unsigned char* key, unsigned k
 
 }  // namespace
 
-TokenTls::TokenTls(std::string_view token) {
-  static_assert(sizeof key_ == kKeyBytes);
-  SSL_CTX* context = context_.native_handle();
-  const auto* salt = reinterpret_cast<const unsigned char*>(kIdentity.data());
-  if (EVP_PBE_scrypt(token.data(), token.size(), salt, kIdentity.size(), kScryptCost, kScryptBlock,
-                     1, 0, key_.data(), key_.size()) != 1 ||
-      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
-      SSL_CTX_set_ex_data(context, kKeySlot, key_.data()) != 1) {
+asio::ssl::context make_tls_context() {
+  asio::ssl::context context(asio::ssl::context::tlsv13);
+  SSL_CTX* const handle = context.native_handle();
+  if (SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256") != 1) {
     throw Error(Code::startup, "cannot set up TLS 1.3 with OpenSSL");
   }
-  SSL_CTX_set_psk_client_callback(context, offer_key);
-  SSL_CTX_set_psk_server_callback(context, find_key);
-  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_psk_client_callback(handle, offer_key);
+  SSL_CTX_set_psk_server_callback(handle, find_key);
+  SSL_CTX_set_num_tickets(handle, 0);
+  return context;
+}
+
+void set_tls_key(SSL* connection, ConnectionKey& key) {
+  if (SSL_set_ex_data(connection, kKeySlot, &key) != 1) throw std::bad_alloc();
 }
 
 bool means_wrong_token(const std::error_code& error) {

@@ -31,6 +31,17 @@ constexpr std::size_t kSpareStrangers = 256;
 /// How long a call may go unanswered if the name has a further address: for two tries of TCP.
 constexpr std::chrono::milliseconds kTurnOfAnAddress(1200);
 
+/// Each side greets with this, a mark, and its share of the key. Launchers whose messages differ
+/// must differ here too. It is framed as a TLS record, so that 0.4.0 answers with an alert.
+constexpr std::string_view kBanner("\x16\x03\x01\x00\x36landfall rendezvous 3", 26);
+constexpr std::size_t kGreetingBytes = kBanner.size() + 1 + KeyExchange::kShareBytes;
+static_assert(kGreetingBytes == 5 + kBanner[4]);
+constexpr char kVacancyMark = '-';
+
+bool fits_banner(std::string_view bytes) {
+  return kBanner.starts_with(bytes.substr(0, kBanner.size()));
+}
+
 tcp::endpoint to_asio(const sockaddr_in& address) {
   return {asio::ip::address_v4(ntohl(address.sin_addr.s_addr)), ntohs(address.sin_port)};
 }
@@ -43,8 +54,9 @@ void keep_from_ranks(auto& socket) { ::fcntl(socket.native_handle(), F_SETFD, FD
 /// Pending operations share it with its TlsConnection.
 class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
  public:
-  Socket(tcp::socket socket, TokenTls& tls)
-      : tls_(std::move(socket), tls.context()),
+  Socket(tcp::socket socket, asio::ssl::context& context, const TokenPoint& token)
+      : token_(token),
+        tls_(std::move(socket), context),
         resolver_(tls_.get_executor()),
         turn_(tls_.get_executor()) {}
 
@@ -66,16 +78,15 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
     dial(0);
   }
 
-  void shake_hands(asio::ssl::stream_base::handshake_type role) {
+  void shake_hands(asio::ssl::stream_base::handshake_type role, bool has_vacancy = false) {
     std::error_code ignored;
     plain().set_option(tcp::no_delay(true), ignored);
     own_end = plain().local_endpoint(ignored).address().to_v4();
     other_end = plain().remote_endpoint(ignored).address().to_v4();
-    tls_.async_handshake(role, then([this] {
-                           authenticated = true;
-                           read_message();
-                           write_queued();
-                         }));
+    greeting_ = fmt::format("{}{}{}", kBanner, has_vacancy ? kVacancyMark : ' ',
+                            exchange_.emplace(token_).share());
+    asio::async_write(plain(), asio::buffer(greeting_),
+                      then([this, role] { read_greeting(role); }));
   }
 
   void send(std::string_view message) {
@@ -103,6 +114,10 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
     if (error == asio::error::connection_refused) fault = Fault::refused;
     if (!authenticated && error.category() == asio::error::get_ssl_category()) {
       fault = means_wrong_token(error) ? Fault::wrong_token : Fault::not_landfall;
+    }
+    if (fault == Fault::wrong_token && other_has_vacancy_) {
+      fault = Fault::other;
+      ending = "a run with a different LANDFALL_TOKEN is still there";
     }
     std::error_code ignored;
     plain().close(ignored);
@@ -168,6 +183,35 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
     shake_hands(asio::ssl::stream_base::client);
   }
 
+  void read_greeting(asio::ssl::stream_base::handshake_type role) {
+    reading_.resize(kGreetingBytes);
+    const auto left = [this](const std::error_code& error, std::size_t bytes) {
+      const bool may_fit = fits_banner(std::string_view(reading_).substr(0, bytes));
+      return error || !may_fit ? 0 : kGreetingBytes - bytes;
+    };
+    asio::async_read(plain(), asio::buffer(reading_), left, then([this, role] { secure(role); }));
+  }
+
+  void secure(asio::ssl::stream_base::handshake_type role) {
+    const bool is_caller = role == asio::ssl::stream_base::client;
+    const auto key = fits_banner(reading_)
+                         ? exchange_->key(reading_.substr(kBanner.size() + 1),
+                                          is_caller ? greeting_ + reading_ : reading_ + greeting_)
+                         : std::nullopt;
+    if (!key) {
+      end(std::make_error_code(std::errc::protocol_error));
+      fault = Fault::not_landfall;
+      return;
+    }
+    other_has_vacancy_ = reading_[kBanner.size()] == kVacancyMark;
+    set_tls_key(tls_.native_handle(), key_ = *key);
+    tls_.async_handshake(role, then([this] {
+                           authenticated = true;
+                           read_message();
+                           write_queued();
+                         }));
+  }
+
   void read(std::size_t bytes, std::function<void()> next) {
     if (bytes > kLargestMessage) return end(asio::error::message_size);
     reading_.resize(bytes);
@@ -199,6 +243,11 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
                       });
   }
 
+  TokenPoint token_;
+  std::optional<KeyExchange> exchange_;
+  std::string greeting_;
+  ConnectionKey key_{};
+  bool other_has_vacancy_ = false;
   asio::ssl::stream<tcp::socket> tls_;
   tcp::resolver resolver_;
   asio::steady_timer turn_;
@@ -272,7 +321,7 @@ std::optional<std::string> describe_stranger(TlsConnection::Fault fault,
 
 class Switchboard::State : public std::enable_shared_from_this<State> {
  public:
-  State(EventLoop& loop, std::string_view token) : tls(token), acceptor(loop.context()) {}
+  State(EventLoop& loop, std::string_view token) : point(token), acceptor(loop.context()) {}
 
   void accept() {
     acceptor.async_accept(
@@ -286,12 +335,14 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
 
   TlsConnection call(const auto& target) {
     const auto secured =
-        std::make_shared<TlsConnection::Socket>(tcp::socket(acceptor.get_executor()), tls);
+        std::make_shared<TlsConnection::Socket>(tcp::socket(acceptor.get_executor()), tls, point);
     secured->call(target);
     return TlsConnection(secured);
   }
 
-  TokenTls tls;
+  TokenPoint point;
+  asio::ssl::context tls = make_tls_context();
+  bool has_vacancy = false;
   tcp::acceptor acceptor;
   std::size_t most_strangers = 0;
   std::deque<TlsConnection> arrivals;
@@ -300,8 +351,8 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
   void greet(tcp::socket socket) {
     keep_from_ranks(socket);
     drop_strangers(most_strangers);
-    const auto secured = std::make_shared<TlsConnection::Socket>(std::move(socket), tls);
-    secured->shake_hands(asio::ssl::stream_base::server);
+    const auto secured = std::make_shared<TlsConnection::Socket>(std::move(socket), tls, point);
+    secured->shake_hands(asio::ssl::stream_base::server, has_vacancy);
     arrivals.emplace_back(secured);
   }
 
@@ -339,6 +390,8 @@ void Switchboard::listen(const TcpEndpoint& endpoint, int node, int expected_cal
   state_->most_strangers = expected_callers + kSpareStrangers;
   state_->accept();
 }
+
+void Switchboard::show_vacancy(bool has_vacancy) { state_->has_vacancy = has_vacancy; }
 
 void Switchboard::stop_listening() {
   std::error_code ignored;

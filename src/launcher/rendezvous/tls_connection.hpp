@@ -63,6 +63,9 @@ class Switchboard {
 
   /// `node` is for the error. Of those who have not shown the token, the oldest are dropped.
   void listen(const TcpEndpoint& endpoint, int node, int expected_callers);
+  /// A launcher of this run has gone. A caller with another token may then be its machine's next
+  /// one, and is told to try again: to fail would put that machine's loop ahead of the others.
+  void show_vacancy(bool has_vacancy);
   void stop_listening();
   /// The callers who have shown the token since the last time.
   std::vector<TlsConnection> take_callers();

@@ -72,7 +72,8 @@ bool AttemptAgreement::is_silent(const Peer& peer) const {
 }
 
 bool AttemptAgreement::is_over() const {
-  if (self_.phase != LauncherPhase::succeeded) return is_final(self_.phase);
+  const bool has_failed = self_.phase == LauncherPhase::failed && self_.run != 0;
+  if (self_.phase != LauncherPhase::succeeded && !has_failed) return is_final(self_.phase);
   if (self_.is_leaving || self_.history.ballot < newest_ballot_ ||
       awake_ - phase_since_ >= rules_.patience) {
     return true;
@@ -82,6 +83,12 @@ bool AttemptAgreement::is_over() const {
     return peer.status && peer.status->run == self_.run && !is_final(peer.status->phase) &&
            !peer.is_gone && !is_silent(peer);
   };
+  // Members learn of a failure by themselves, and may take their whole grace.
+  if (has_failed) {
+    return std::ranges::none_of(peers_, [&](const Peer& peer) {
+      return may_be_told(peer) && peer.status->phase == LauncherPhase::idle;
+    });
+  }
   return std::ranges::all_of(last_members_, [&](const Member& each) { return is_gone(each); }) &&
          std::ranges::none_of(peers_, may_be_told);
 }

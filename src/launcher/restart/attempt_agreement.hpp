@@ -75,7 +75,7 @@ class AttemptAgreement {
   const AttemptPlan& plan() const { return plan_; }
   /// Whether a failure of the current attempt can lead to another.
   bool may_restart() const;
-  /// Whether the launcher may exit. After a success it stays until the others know of it.
+  /// Whether the launcher may exit. It stays until the others know how the job has ended.
   bool is_over() const;
   /// Names a launcher that is turned away for its command, or is empty.
   std::string describe_stranger() const;

@@ -62,6 +62,12 @@ void spread(std::vector<Item> items, std::list<std::future<void>>& futures, Work
 
 std::uint64_t number_in(const std::string& field) { return parse_count(field, 0, UINT64_MAX); }
 
+InputMark mark_of(const InputDigest& input) {
+  return {2 * input.bytes + (input.has_ended ? 1 : 0), input.hash};
+}
+
+InputDigest digest_in(const InputMark& mark) { return {mark[0] / 2, mark[0] % 2 == 1, mark[1]}; }
+
 /// An empty field tells nothing.
 bool surroundings_differ(const std::string& then, const std::string& now) {
   return !std::ranges::equal(unpack(then), unpack(now), [](const auto& one, const auto& other) {
@@ -162,10 +168,12 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     if (was_running && ledger_.sequel().has_left) watch_files(last);
   } else if (is_message(request, kNewestRequest, 1)) {
     require_attached();
-    send_packet(attached.get(), pack({std::to_string(newest_)}));
+    const InputMark input = mark_of(rank == 0 ? input_.state().digest : InputDigest{});
+    send_packet(attached.get(), pack({std::to_string(newest_), std::to_string(input[0]),
+                                      std::to_string(input[1])}));
   } else if (is_message(request, kPiecesRequest, 2)) {
     unpack_pieces(request[2], share(std::move(attached)), arriving_[rank]);
-  } else if (is_message(request, kStoredRequest, 5)) {
+  } else if (is_message(request, kStoredRequest, 7)) {
     if (!std::ranges::all_of(arriving_[rank],
                              [](const HeldPiece& held) { return held.file != nullptr; })) {
       attached = Fd();
@@ -196,6 +204,8 @@ void CheckpointService::store(int rank, const Fields& request) {
   }
   ledger_.store(rank, {id, number_in(request[4]), jobs_.name_of(id.job)}, std::move(deposit));
   surroundings_[id][rank] = request[5];
+  stored_input_ =
+      std::max(stored_input_, digest_in({number_in(request[6]), number_in(request[7])}));
   newest_ = std::max(newest_, id.sequence);
 }
 

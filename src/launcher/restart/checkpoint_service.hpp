@@ -13,6 +13,7 @@
 #include "launcher/launch.hpp"
 #include "launcher/restart/job_register.hpp"
 #include "launcher/restart/ledger.hpp"
+#include "launcher/restart/standard_input.hpp"
 
 namespace landfall {
 
@@ -24,7 +25,8 @@ class CheckpointService {
     using std::runtime_error::runtime_error;
   };
 
-  CheckpointService(const JobLayout& layout, int places) : ledger_(layout, places) {}
+  CheckpointService(const JobLayout& layout, int places, const StandardInput& input)
+      : ledger_(layout, places), input_(input) {}
 
   /// `launch` has this launcher's place in the plan, and lasts as long as the attempt.
   void begin_attempt(const AttemptPlan& plan, const Launch& launch);
@@ -44,6 +46,8 @@ class CheckpointService {
 
   int restarts() const { return restarts_; }
   const Ledger& ledger() const { return ledger_; }
+  /// What the checkpoints that were stored here may depend on.
+  const InputDigest& stored_input() const { return stored_input_; }
 
  private:
   using File = std::shared_ptr<const Fd>;
@@ -56,6 +60,8 @@ class CheckpointService {
   void discard(std::vector<Deposit> deposits);
 
   Ledger ledger_;
+  const StandardInput& input_;
+  InputDigest stored_input_;
   const Launch* launch_ = nullptr;
   std::uint32_t ballot_ = 0;
   int restarts_ = 0;

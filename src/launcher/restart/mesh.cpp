@@ -48,7 +48,7 @@ TcpEndpoint listening_endpoint(const TcpEndpoint& rendezvous, int launcher) {
 }
 
 int launcher_in(const Fields& join, int launchers) try {
-  if (!is_message(join, message::kJoin, 3)) return -1;
+  if (!is_message(join, message::kJoin, 4)) return -1;
   return static_cast<int>(parse_count(join[1], 0, launchers - 1));
 } catch (const Error&) {
   return -1;
@@ -76,12 +76,17 @@ Mesh::News Mesh::advance(Time now) {
     read(launcher, incoming->take_messages(), now, news);
     if (!incoming->ending().empty()) incoming.reset();
   }
+  switchboard_.show_vacancy(has_vacancy());
   for (TlsConnection& caller : switchboard_.take_callers())
     callers_.push_back({std::move(caller), now});
   callers_.remove_if([&](Caller& caller) { return admit(caller, now, news); });
   for (int launcher = 0; launcher < party_.nodes; ++launcher) keep_calling(launcher, now, news);
   spread_addresses(now);
   return news;
+}
+
+bool Mesh::has_vacancy() const {
+  return may_be_ending_ && std::ranges::any_of(peers_, &Peer::has_hung_up);
 }
 
 bool Mesh::admit(Caller& caller, Time now, News& news) {
@@ -92,7 +97,9 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
   std::ranges::move(caller.connection.take_messages(), std::back_inserter(caller.unread));
   if (caller.unread.empty()) return !caller.connection.ending().empty();
   const Fields& join = caller.unread.front();
-  if (is_message(join, message::kJoin, 3) && join[2] != party_.layout) {
+  if (is_message(join, message::kJoin, 4) && join[2] != party_.layout) {
+    // It may be early for the next run.
+    if (has_vacancy()) return true;
     disagreement_ =
         fmt::format("the launchers disagree on the layout: node {} has {}, but node {} has {}",
                     join[1], join[2], party_.node, party_.layout);
@@ -213,7 +220,7 @@ void Mesh::call(int launcher, Time now) {
           : switchboard_.call(address_of(meeting_.endpoint, peer.address, launcher)));
   peer.next_call = now + kLongestCall + party_.nodes * kHandshakeShare;
   connection.send({message::kJoin, std::to_string(party_.node), party_.layout,
-                   format_duration(party_.timeout)});
+                   format_duration(party_.timeout), party_.command});
   connection.send(directory());
 }
 

@@ -27,6 +27,8 @@ class Mesh {
   /// The party's nodes are the launchers, spares included.
   Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop);
 
+  /// While the run may be ending, a caller that does not fit may be early for the next one.
+  void set_may_be_ending(bool may_be_ending) { may_be_ending_ = may_be_ending; }
   News advance(Time now);
   Time deadline() const;
   /// Dropped unless that launcher is connected.
@@ -48,6 +50,8 @@ class Mesh {
     Duration pause{};
     std::optional<TlsConnection> incoming;
     Time heard_at;
+
+    bool has_hung_up() const { return heard_at != Time() && !incoming; }
   };
   struct Caller {
     TlsConnection connection;
@@ -55,6 +59,7 @@ class Mesh {
     std::vector<Fields> unread{};
   };
 
+  bool has_vacancy() const;
   /// Returns whether the caller has been dealt with.
   bool admit(Caller& caller, Time now, News& news);
   void read(int launcher, std::vector<Fields> messages, Time now, News& news);
@@ -74,6 +79,7 @@ class Mesh {
   std::list<Caller> callers_;
   Fields spread_directory_;
   Time next_spreading_;
+  bool may_be_ending_ = false;
   bool called_node_0_by_name_ = false;
   std::string disagreement_;
   std::string node_0_trouble_ = "no answer";

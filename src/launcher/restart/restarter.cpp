@@ -2,13 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <filesystem>
 #include <future>
 #include <random>
 #include <thread>
 
 #include "base/clock.hpp"
-#include "base/hash.hpp"
 #include "base/log.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/attempt_line.hpp"
@@ -30,12 +28,6 @@ constexpr Duration kShutdownSpread = 1s;
 std::uint64_t draw_incarnation() {
   std::random_device source;
   return std::uniform_int_distribution<std::uint64_t>(1)(source);
-}
-
-std::uint64_t hash_command(const Launch& launch) {
-  std::error_code ignored;  // A folder that has been removed has no name.
-  return hash_text(pack(launch.command),
-                   hash_text(std::filesystem::current_path(ignored).native()));
 }
 
 /// A reader that is behind must not stop the heartbeats, nor keep the launcher from exiting.
@@ -83,8 +75,8 @@ class Restarter {
         rules_(rules_for(launch, settings)),
         agreement_(rules_, launch.seat ? launch.seat->node : 0, draw_incarnation(),
                    hash_command(launch), clock_now()),
-        checkpoints_(launch.layout, rules_.places),
-        input_(settings.startup_timeout) {
+        input_(settings.startup_timeout),
+        checkpoints_(launch.layout, rules_.places, input_) {
     if (!meeting) return;
     const Party party{
         .node = agreement_.status().launcher,
@@ -134,6 +126,7 @@ class Restarter {
     if (mesh_) handle(mesh_->advance(now), now);
     if (attempt_) supervise(now);
     agreement_.advance(now);
+    if (mesh_) mesh_->set_may_be_ending(phase() != LauncherPhase::running);
     // Before the ranks start, which takes a while.
     if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_) {
       const Fields fields{kStatusMessage, encode(*status)};
@@ -240,6 +233,7 @@ class Restarter {
     if (checkpoints_.is_freeing() || may_cancel) return;
     input_.end_attempt();
     last_status_ = outcome.exit_status();
+    agreement_.note_input(checkpoints_.stored_input());
     const Ledger& ledger = checkpoints_.ledger();
     agreement_.note_reaped({.stored = ledger.stored(),
                             .holdings = ledger.holdings(),
@@ -273,8 +267,8 @@ class Restarter {
   KeeperSignals& signals_;
   AttemptRules rules_;
   AttemptAgreement agreement_;
-  CheckpointService checkpoints_;
   StandardInput input_;
+  CheckpointService checkpoints_;
   std::optional<Mesh> mesh_;
   std::optional<Attempt> attempt_;
   std::vector<std::pair<int, Fields>> early_;

@@ -66,6 +66,8 @@ int StandardInput::begin_attempt(const InputDigest& earlier) {
     checked(::fcntl(in.get(), F_SETPIPE_SZ, kChunkBytes), "size a pipe");
     ranks_end_ = std::move(out);
     feeders_end = std::move(in);
+  } else if (kind_ == Kind::device && earlier.has_ended) {
+    ranks_end_ = std::move(open_pipe()[0]);  // Rank 0 had an empty input, which a terminal is not.
   }
   publish({});
   stop_ = Fd(checked(::eventfd(0, EFD_CLOEXEC), "open an eventfd"));
@@ -127,7 +129,11 @@ bool StandardInput::check_file(const InputDigest& earlier) {
     seen_.has_ended = count <= 0;
     if (count > 0) extend(seen_, std::string_view(chunk).substr(0, count));
   }
-  return earlier.has_ended ? seen_ == earlier : seen_.bytes >= earlier.bytes;
+  // The very same file may have grown, but another machine's longer one is another input.
+  const bool may_go_on = !earlier.has_ended || earlier == accepted_file_;
+  if (may_go_on ? seen_.bytes < earlier.bytes : seen_ != earlier) return false;
+  accepted_file_ = seen_;
+  return true;
 }
 
 bool StandardInput::check_stream(const InputDigest& earlier) {
@@ -159,7 +165,8 @@ std::string StandardInput::record_more(Time deadline) {
 bool StandardInput::feed(const InputDigest& earlier, const Fd& pipe) {
   if (!deliver(record_, pipe)) return true;
   for (;;) {
-    const std::string chunk = record_more(kNever);
+    // Where the input has ended before, it ends again, though this machine's pipe may stay open.
+    const std::string chunk = record_more(earlier.has_ended ? clock_now() : kNever);
     if (earlier.has_ended && !chunk.empty()) return false;
     publish({true, seen_});
     if (chunk.empty() || !deliver(chunk, pipe)) return true;

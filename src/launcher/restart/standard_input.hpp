@@ -61,7 +61,8 @@ class StandardInput {
   std::thread server_;
   // The server's, while it runs.
   InputDigest seen_;
-  std::string record_;  ///< Empty once the stream has outgrown it.
+  InputDigest accepted_file_;  ///< As the last attempt here began.
+  std::string record_;         ///< Empty once the stream has outgrown it.
   std::size_t peeked_ = 0;
 
   mutable std::mutex state_mutex_;

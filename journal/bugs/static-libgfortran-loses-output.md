@@ -1,0 +1,20 @@
+# With a static libgfortran, a checkpoint left Fortran output unflushed
+
+**Found by** an independent tester (a model), part: operator.
+
+**How it showed.** After one killed rank 40 of 100 lines were left, with status 0: of a Fortran program's `PRINT` under
+`> log 2>&1`, and of any unit under a driver in C.
+
+**Cause.** The library's weak references pull nothing from an archive. A Fortran program lacked the flush of all units,
+and a C driver every means to flush.
+
+**Fix.** The library now needs only `INQUIRE` and `FLUSH`, which the Fortran module brings in. If a program has `WRITE`
+without them, and a file open for writing, its checkpoint fails, and names the linker option that it needs.
+
+**Tried and failed.** Putting that option into `pkg-config`. A shared library that is linked with it, and without
+libgfortran, keeps the names undefined, and no program links against that.
+
+**Cost.** Such a C or C++ program must be linked again, or run with `GFORTRAN_UNBUFFERED_ALL=y`, to use restarts.
+
+**Test.** `restart.checkpoints.Fortran`: `test_units_of_a_static_library_are_flushed` and
+`test_a_static_library_without_a_flush_is_refused_unless_it_has_no_buffers`.
