@@ -1,5 +1,6 @@
 #include "launcher/supervisor.hpp"
 
+#include <fmt/format.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -28,6 +29,8 @@ constexpr Duration kSameInterrupt = 1s;
 constexpr Duration kGraceBeforeRestart = 100ms;
 /// A process may fork while its family is being killed.
 constexpr Duration kKillInterval = 100ms;
+/// One a silence limit. Far more than a harmless pause or cut.
+constexpr int kLooksAtLostJob = 4;
 constexpr std::string_view kEngineName = "landfall-engine";
 
 /// Their grace begins when the last of them may learn of the fault.
@@ -67,8 +70,8 @@ bool Supervisor::is_over() const { return hung_up_ && (can_end_no_more_ || !has_
 Time Supervisor::deadline() const {
   const Time own = std::min(next_sweep_, next_kill_);
   if (hung_up_) return own;
-  return std::min(
-      {own, gather_.deadline(), rendezvous_.deadline(), ranks_are_gone() ? end_of_grace_ : kNever});
+  return std::min({own, next_look_, gather_.deadline(), rendezvous_.deadline(),
+                   ranks_are_gone() ? end_of_grace_ : kNever});
 }
 
 void Supervisor::advance(Time now) {
@@ -89,6 +92,7 @@ void Supervisor::talk(Time now) {
   if (has_only_leftovers_ && now >= end_of_grace_) {
     outcome_.note_error("the ranks on other machines have not finished");
   }
+  if (now >= next_look_) look_for_lost_job(now);
   if (now >= next_sweep_ && !ranks_are_gone()) end_stragglers(now);
   if (outcome_.failed() && started_ && !std::exchange(failure_announced_, true)) {
     rendezvous_.send({message::kFailed, outcome_.cause()});
@@ -122,6 +126,7 @@ void Supervisor::handle(const Fields& message) {
 
 void Supervisor::start_ranks(const std::string& route) {
   started_ = true;
+  if (launch_.seat) next_look_ = clock_now() + settings_.silence;
   try {
     int rank = launch_.first_rank();
     Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}, input_};
@@ -198,6 +203,23 @@ void Supervisor::follow_orphan(const Rank& rank) {
   const ProcessTable table;
   for (const Process& child : table.children(::getpid())) {
     if (table.is_in_family(child.pid, joined)) running_.emplace(child.pid, rank);
+  }
+}
+
+/// An engine whose ranks are all stopped, and that hears nobody, waits: the whole job may be
+/// suspended. But then the other machines would still answer.
+void Supervisor::look_for_lost_job(Time now) {
+  next_look_ = now + settings_.silence;
+  const std::optional<int> node = rendezvous_.unreachable_node();
+  const int looks = std::exchange(looks_at_lost_job_, 0) + 1;
+  if (!node || outcome_.failed()) return;
+  const ProcessTable table;
+  for (const auto& [pid, rank] : running_) {
+    if (!any_stopped(table.family(pid))) continue;
+    looks_at_lost_job_ = looks;
+    if (looks < kLooksAtLostJob) return;
+    return fail(fmt::format("rank {} is stopped, and the machine of node {} does not answer",
+                            rank.number, *node));
   }
 }
 

@@ -54,6 +54,7 @@ class Supervisor {
   void reap(Time now);
   /// A program that has outlived its wrapper is still the rank, and keeps its grace.
   void follow_orphan(const Rank& rank);
+  void look_for_lost_job(Time now);
   void begin_ending(Time now, Duration allowance);
   void end_stragglers(Time now);
   void end_leftovers(Time now);
@@ -74,6 +75,8 @@ class Supervisor {
   bool failure_announced_ = false;
   bool has_only_leftovers_ = false;
   bool hung_up_ = false;
+  int looks_at_lost_job_ = 0;  ///< In a row.
+  Time next_look_ = kNever;
   Time interrupted_at_ = kNever;
   Time next_sweep_ = kNever;    ///< For ranks that cannot handle an error anyway.
   Time end_of_grace_ = kNever;  ///< For all ranks.

@@ -112,6 +112,10 @@ bool Guest::agree_on_success(Time now) {
   return has_succeeded_;
 }
 
+std::optional<int> Guest::unreachable_node() const {
+  return connection_ && connection_->is_answered() ? std::nullopt : std::optional(0);
+}
+
 void Guest::finish() {
   if (started_ && connection_) {
     connection_->send({has_succeeded_ ? message::kSucceeded : message::kBye});

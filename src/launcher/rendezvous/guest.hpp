@@ -19,6 +19,7 @@ class Guest final : public Rendezvous {
   std::vector<Fields> advance(Time now) override;
   void send(const Fields& fields) override;
   bool agree_on_success(Time now) override;
+  std::optional<int> unreachable_node() const override;
   void finish() override;
 
  private:

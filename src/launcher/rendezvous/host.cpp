@@ -111,6 +111,17 @@ void Host::broadcast() {
   }
 }
 
+std::optional<int> Host::unreachable_node() const {
+  std::set<int> reached;
+  for (const Caller& caller : callers_) {
+    if (caller.node && caller.connection.is_answered()) reached.insert(*caller.node);
+  }
+  for (int node = 1; node < party_.nodes; ++node) {
+    if (!reached.contains(node) && !hub_.has_finished(node)) return node;
+  }
+  return std::nullopt;
+}
+
 void Host::finish() {
   if (switchboard_) switchboard_->stop_listening();
   const Time deadline = clock_now() + kDrainTime;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -75,6 +76,8 @@ class Rendezvous {
   /// advance() until then. If that cannot be learnt, advance() gives a failure. Launchers that may
   /// restart agree on this by other means.
   virtual bool agree_on_success(Time /*now*/) { return true; }
+  /// A node of the running job whose machine does not answer.
+  virtual std::optional<int> unreachable_node() const = 0;
   /// Gives what is still unsent a moment to go out, and hangs up.
   virtual void finish() = 0;
 };

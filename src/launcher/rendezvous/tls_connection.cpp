@@ -300,6 +300,14 @@ void TlsConnection::watch_while_idle(Duration limit) {
   limit_silence(limit);
 }
 
+bool TlsConnection::is_answered() const {
+  constexpr unsigned kTwoProbesMs = 5000;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket_->plain().native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_state == TCP_ESTABLISHED && info.tcpi_last_ack_recv < kTwoProbesMs;
+}
+
 bool TlsConnection::authenticated() const { return socket_->authenticated; }
 TlsConnection::Fault TlsConnection::fault() const { return socket_->fault; }
 const std::string& TlsConnection::ending() const { return socket_->ending; }

@@ -34,6 +34,9 @@ class TlsConnection {
   void limit_silence(Duration limit);
   /// The same for a connection that may have nothing to send. Keeps firewalls from forgetting it.
   void watch_while_idle(Duration limit);
+  /// Whether the other machine has just acknowledged something, as it does for a stopped process
+  /// too.
+  bool is_answered() const;
 
   /// Whether the other side has shown that it knows the token.
   bool authenticated() const;

@@ -61,6 +61,13 @@ void AttemptLine::repeat_for(int launcher) {
   }
 }
 
+std::optional<int> AttemptLine::unreachable_node() const {
+  for (int place = 0; place < std::ssize(plan_.members); ++place) {
+    if (place != place_ && !mesh_->is_answered(plan_.members[place].launcher)) return place;
+  }
+  return std::nullopt;
+}
+
 Time AttemptLine::deadline() const {
   if (!own_messages_.empty()) return {};
   return hub_ ? hub_->deadline() : kNever;

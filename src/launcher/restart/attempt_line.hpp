@@ -31,6 +31,7 @@ class AttemptLine final : public Rendezvous {
   Time deadline() const override;
   std::vector<Fields> advance(Time now) override;
   void send(const Fields& fields) override;
+  std::optional<int> unreachable_node() const override;
   void finish() override {}
 
  private:

@@ -198,6 +198,7 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
       node_0_trouble_ = connection.ending();
       news.refusal = describe_stranger(connection.fault(), meeting_.endpoint).value_or("");
     }
+    peer.was_answered = connection.is_answered();
     peer.outgoing.reset();
     peer.is_reached = false;
     peer.pause = std::clamp(2 * peer.pause, kShortestPause, kLongestPause);
@@ -244,6 +245,11 @@ void Mesh::finish() {
   for (Peer& peer : peers_) {
     if (peer.outgoing && peer.is_reached) peer.outgoing->drain(loop_, deadline);
   }
+}
+
+bool Mesh::is_answered(int launcher) const {
+  const Peer& peer = peers_[launcher];
+  return peer.outgoing ? peer.outgoing->is_answered() : peer.was_answered;
 }
 
 std::string Mesh::route() const {

@@ -36,6 +36,8 @@ class Mesh {
   /// Gives what is still unsent a moment to go out, and hangs up.
   void finish();
 
+  /// Whether its machine answers, even if the launcher is stopped.
+  bool is_answered(int launcher) const;
   /// The address by which this machine reaches the others, or nothing if it is loopback.
   std::string route() const;
   /// Why a caller was refused or node 0 has never been reached, or nothing.
@@ -46,6 +48,7 @@ class Mesh {
     std::uint32_t address = 0;
     std::optional<TlsConnection> outgoing;
     bool is_reached = false;
+    bool was_answered = false;  ///< The last call, when it was given up.
     Time next_call;
     Duration pause{};
     std::optional<TlsConnection> incoming;
