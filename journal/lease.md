@@ -90,14 +90,12 @@ heartbeats of an overloaded job by ten. Ranks beat faster only on the unheard no
 | Being heard takes time | The definition lets an instant count. A node must learn that it hears another, see its ranks run, and tell somebody, and P4 forbids assuming any of them. No datagram crosses a window that is shorter than its trip, and under loss no window is certain. Only the size is a choice: 10 ms a beat, where the judges allow 50 ms and two round trips, or 100 ms in real runs. |
 | A single link needs 250 ms | Only a full-size probe shows that it lives. Twenty a second from every waiting socket have filled slow links before, and P7 holds however slow they are. So they begin after 2 s. |
 | A break of under 0.2 s is not seen | A thread that waits for a core looks the same. So a cut that lifts only within such a break can renew the lease. No schedule has shown it. |
-| An overload puts off the error for a dead link | A full socket or queue drops probes just as a dead link does, and no node knows which queues a path shares. So it is something else that is wrong. The dead link stalls the steps that need it, which ends their share of the load. |
+| An overload puts off the error for a dead link, now by a bounded time | A full socket or queue drops probes just as a dead link does, and no node knows which queues a path shares. So it is something else that is wrong. The dead link stalls the steps that need it, which ends their share of the load. |
 | Data for a node that has just failed fills a slow way out | Nothing arrives anywhere that can tell, and the sender's heartbeats wait behind it. Each other node sees exactly what it would see if the sender were cut off. |
 | An observer whose rank was paused for over 2 s while its node was cut off gets its error later | It looks like a suspension and then a harmless cut. The design does not count that time, and the history checker would. |
 
-One more is forced only by the cost. A node that loses all its contacts at once is cut off, though others live.
-Control traffic must stay logarithmic, and any graph of that degree is split by as many faults: five at 8 nodes, eleven at 64.
-A node could greet strangers once its contacts are silent. That would not help where the alarm comes with the losses,
-since the verdict takes no new members, and it is not built.
+A node that lost all its contacts at once used to be cut off, though others lived. It now greets strangers:
+see `bugs/lost-contacts-split-survivors.md`.
 
 ## Wrong guesses
 

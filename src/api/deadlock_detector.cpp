@@ -24,12 +24,13 @@ DeadlockDetector::Wait::Wait(DeadlockDetector& detector, Session::Call& call, Ki
                              const char* name)
     : detector_(detector), call_(call), kind_(kind), name_(name), thread_(this_thread()) {
   detector.waits_.push_back(this);
-  detector.waits_changed_ = detector.pause_is_stale_ = true;
+  detector.pause_is_stale_ = true;
+  detector.on_waits_changed();
 }
 
 DeadlockDetector::Wait::~Wait() {
   std::erase(detector_.waits_, this);
-  detector_.waits_changed_ = true;
+  detector_.on_waits_changed();
 }
 
 DeadlockDetector::DeadlockDetector(std::shared_ptr<Session> session,
@@ -37,6 +38,11 @@ DeadlockDetector::DeadlockDetector(std::shared_ptr<Session> session,
     : session_(std::move(session)),
       world_(std::make_shared<Membership>(session_->job(), session_->rank(), everybody)) {
   Session::Call(*session_, Session::Call::Finishing{}).steps().add(kContext, world_);
+}
+
+void DeadlockDetector::on_waits_changed() {
+  at_vote_.waits_changed = at_showing_.waits_changed = true;
+  session_->queues().is_stuck.store(false, std::memory_order_relaxed);
 }
 
 void DeadlockDetector::look(Session::Call& call) {
@@ -48,7 +54,7 @@ void DeadlockDetector::look(Session::Call& call) {
   Standing standing{};
   const auto bytes = std::as_writable_bytes(std::span(&standing, 1));
   if (round_) {
-    if (!round_->is_decided()) return;
+    if (!round_->is_decided()) return show_if_stuck(call, now);
     round_->wait(call, bytes);
     round_.reset();
     // The waits are tried again before the next vote, now that all earlier writes have landed.
@@ -56,33 +62,41 @@ void DeadlockDetector::look(Session::Call& call) {
     return judge(call, standing);
   }
   const bool is_leaving = std::ranges::count(waits_, Kind::leave, &Wait::kind_) != 0;
-  standing = {static_cast<int>(own_state(call)) * kMaxRanks + session_->rank(),
+  standing = {static_cast<int>(own_state(call, at_vote_)) * kMaxRanks + session_->rank(),
               is_leaving ? session_->rank() : -1};
   VoteHeader vote = vote_for({Operation::watch, 0, Scalar::i32, Reduction::max});
   vote.id = {kContext, ++rounds_};
   round_.emplace(*session_, call, *world_, vote).start(call, bytes);
 }
 
-DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call) {
+/// A dead link may hold the round up. That matters only if no rank can go on.
+void DeadlockDetector::show_if_stuck(Session::Call& call, Time now) {
+  if (now < next_showing_) return;
+  next_showing_ = now + session_->job().silence / 2;
+  session_->queues().is_stuck.store(own_state(call, at_showing_) != Kind::none);
+}
+
+DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call, Snapshot& last) {
   std::set<pid_t> waiting;
   for (const Wait* wait : waits_) {
     // One that has stopped looking runs a hook, a handler or a condition, like any other thread.
     if (clock_now() - wait->looked_at_ < 2 * kLongestGap) waiting.insert(wait->thread_);
   }
-  const std::optional<std::string> parked_before = std::exchange(parked_, parked_threads(waiting));
+  const std::optional<std::string> parked_before =
+      std::exchange(last.parked, parked_threads(waiting));
   const std::uint64_t deeds_before =
-      std::exchange(deeds_, call.one_sided().mark() + call.steps().decided());
+      std::exchange(last.deeds, call.one_sided().mark() + call.steps().decided());
   const Duration in_hooks = session_->time_in_hooks();
   const Time now = clock_now();
   // A hook that only polls another library takes next to no time.
-  const bool hook_works =
-      2 * (in_hooks - std::exchange(in_hooks_, in_hooks)) > now - std::exchange(voted_at_, now);
-  const bool is_still = !waits_changed_ && !hook_works && parked_ && parked_ == parked_before &&
-                        deeds_ == deeds_before;
+  const bool hook_works = 2 * (in_hooks - std::exchange(last.in_hooks, in_hooks)) >
+                          now - std::exchange(last.taken, now);
+  const bool is_still = !last.waits_changed && !hook_works && last.parked &&
+                        last.parked == parked_before && last.deeds == deeds_before;
   // A rank that stands still gets no further with its unwinding, so its farewells need not wait.
   const bool is_busy = !call.one_sided().is_all_flushed() || call.steps().moves_blocks() ||
                        (is_still && call.steps().hasten());
-  waits_changed_ = is_busy;
+  last.waits_changed = is_busy;
   if (!is_still || is_busy) return Kind::none;
   const auto waits_for = [&](Kind kind) {
     return std::ranges::count(waits_, kind, &Wait::kind_) != 0;
@@ -99,7 +113,7 @@ void DeadlockDetector::judge(Session::Call& call, Standing highest) {
   still_rounds_ = kind == Kind::none ? 0 : still_rounds_ + 1;
   if (still_rounds_ <= 1) stillness_.heard(clock_now());
   const bool is_for_a_write = kind == Kind::word || kind == Kind::condition;
-  if (still_rounds_ < kStillRounds || waits_changed_) return;
+  if (still_rounds_ < kStillRounds || at_vote_.waits_changed) return;
   if (!is_for_a_write &&
       stillness_.look(clock_now()) < kSilenceLimitsForAStep * session_->job().silence)
     return;

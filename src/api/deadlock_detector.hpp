@@ -57,8 +57,20 @@ class DeadlockDetector {
     std::int32_t leaver;  ///< Or -1.
   };
 
+  /// What the rank had done as of some earlier look.
+  struct Snapshot {
+    Time taken;
+    Duration in_hooks{};
+    bool waits_changed = true;
+    std::uint64_t deeds = 0;  ///< One-sided operations begun, and steps decided.
+    std::optional<std::string> parked;
+  };
+
+  void on_waits_changed();
   void look(Session::Call& call);
-  Kind own_state(Session::Call& call);
+  void show_if_stuck(Session::Call& call, Time now);
+  /// Kind::none if the rank has moved since `last`, which it brings up to date.
+  Kind own_state(Session::Call& call, Snapshot& last);
   void judge(Session::Call& call, Standing highest);
   const Wait& foremost_wait() const;
 
@@ -72,13 +84,10 @@ class DeadlockDetector {
   int still_rounds_ = 0;
   Silence stillness_;  ///< Since the first of those.
 
-  // As of this rank's last vote.
-  Time voted_at_;
-  Duration in_hooks_{};
-  bool waits_changed_ = true;
   bool pause_is_stale_ = true;
-  std::uint64_t deeds_ = 0;  ///< One-sided operations begun, and steps decided.
-  std::optional<std::string> parked_;
+  Snapshot at_vote_;
+  Snapshot at_showing_;
+  Time next_showing_;
 };
 
 }  // namespace landfall

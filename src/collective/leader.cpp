@@ -79,9 +79,11 @@ bool Leader::run_commit_vote(Time now) {
 bool Leader::may_cast_last_vote() { return neighbours_.team().nodes() == 1 || log_.note_vote(id_); }
 
 bool Leader::count(Tally& tally) {
+  const bool is_watch = own_->header.arguments.operation == Operation::watch;
   return tally.advance(inbox_, [&](int position, Bytes message) {
     const Membership& team = neighbours_.team();
-    parts_.transport.send(team.members()[team.members_at(position).front()], message);
+    parts_.transport.send(team.members()[team.members_at(position).front()], message,
+                          is_watch ? LinkNeed::at_standstill : LinkNeed::always);
   });
 }
 

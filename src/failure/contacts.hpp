@@ -18,4 +18,20 @@ inline std::vector<int> contacts_of(int node, int nodes) {
   return contacts;
 }
 
+/// By node: over how many contacts in a row news comes from there to `node`.
+inline std::vector<int> hops_to(int node, int nodes) {
+  std::vector<int> hops(nodes, nodes);
+  hops[node] = 0;
+  std::vector<int> reached = {node};
+  for (std::size_t next = 0; next < reached.size(); ++next) {
+    const int from = reached[next];
+    for (const int contact : contacts_of(from, nodes)) {
+      if (hops[contact] != nodes) continue;
+      hops[contact] = hops[from] + 1;
+      reached.push_back(contact);
+    }
+  }
+  return hops;
+}
+
 }  // namespace landfall

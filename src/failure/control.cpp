@@ -14,6 +14,9 @@ constexpr Duration kLinger = std::chrono::milliseconds(10);
 /// It delays an alarm by this much on each hop.
 constexpr Duration kNap = std::chrono::milliseconds(25);
 
+/// A member that takes part floods more often than this.
+constexpr Duration kLongestFloodGap = std::chrono::milliseconds(150);
+
 /// Heartbeats and alarms must pass a path that drops large datagrams.
 /// Only the commit of the very largest reductions is larger, and may travel in fragments.
 constexpr std::size_t kLargestPayload = max_payload(kSmallestMtu);
@@ -34,11 +37,10 @@ Control::Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t
       agreement_(node.job, node.index, kLargestPayload),
       jitter_(hash_of(node.index)),
       now_(now),
-      last_pass_(now),
       next_beat_(now) {}
 
 void Control::begin(Time now) {
-  last_pass_ = std::exchange(now_, now);
+  now_ = now;
   endpoint_.begin(now);
   lease_.look(now);
   if (!agreement_.raised() || agreement_.has_joined()) return;
@@ -55,16 +57,19 @@ void Control::receive(Bytes bytes, Duration waited) {
   const auto& [header, payload] = *datagram;
   const int sender = header.sender;
   if (header.kind == Kind::heartbeat || header.kind == Kind::alarm) {
-    // It may have waited in the socket since the last pass.
-    queue_meter_.on_arrival(sender, header.stamp, header.number, header.wall_stamp, last_pass_);
+    queue_meter_.on_arrival(sender, header.stamp, header.number, header.wall_stamp, now_ - waited);
     if (header.kind == Kind::alarm) return on_alarm(sender, payload);
-    if (!lease_.on_heartbeat(sender, payload)) counts_.rejected.add();
+    if (!lease_.on_heartbeat(sender, payload, waited)) return counts_.rejected.add();
+    if (agreement_.raised()) agreement_.add_contact(sender);
     return;
   }
-  // An alarmed engine takes in no decision but through the verdict, which all survivors share.
-  if (agreement_.raised()) return;
+  // An alarmed engine takes in no decision but through the verdict, which all survivors share. But
+  // on a slow network a node may have left before the alarm could reach it.
+  if (agreement_.raised() && !lease_.is_slow()) return;
   if (datagram->header.kind == Kind::obituary) {
-    if (!leaving_) raise(blame_dead_engine(node_.job, sender));
+    if (!payload.empty() && !on_leaving(sender, payload)) counts_.rejected.add();
+    if (payload.empty() && !leaving_ && !agreement_.raised())
+      raise(blame_dead_engine(node_.job, sender));
     return;
   }
   endpoint_.receive(*datagram, waited);
@@ -139,6 +144,7 @@ void Control::beat() {
   lease_.beat();
   lease_.renew_sign_of_life();
   send_heartbeat(contacts_);
+  send_heartbeat(lease_.strangers());
   show_age();
   // Engines that beat in step would lose the same heartbeats in a shared queue each time.
   next_beat_ = now_ + kBeatPeriod * static_cast<int>(100 + jitter_.next() % 11) / 100;
@@ -161,10 +167,30 @@ void Control::beat_urgently() {
 void Control::send_heartbeat(std::span<const int> nodes) {
   if (nodes.empty()) return;
   for (const auto& part : lease_.heartbeat(kLargestPayload)) post(Kind::heartbeat, nodes, part);
+  if (!leaving_) return;
+  // A moment between two cuts may be enough for a heartbeat, but not for a probe and a resend.
+  std::vector<std::byte> decision;
+  leaving_->write(decision);
+  post(Kind::obituary, nodes, decision);
+}
+
+/// Where the deadline and a decision that is still on its way conflict, the error waits.
+bool Control::awaits_news() const {
+  if (!agreement_.raised()) return false;
+  // The floods themselves may have built a queue, and what matters may be at its end.
+  const bool is_late = lease_.overload().has_late_arrivals();
+  const Duration stalled =
+      now_ - std::max(agreement_.progressed_at(), is_late ? agreement_.differed_at() : Time{});
+  if (!lease_.is_slow() || !agreement_.has_use_for_news()) return stalled < kLongestFloodGap;
+  return std::min(stalled, lease_.time_without_news()) < kLongestGap;
+}
+
+Duration Control::verdict_age() const {
+  return std::min(lease_.oldest_age(), awaits_news() ? limits_.lease : Duration::max());
 }
 
 void Control::show_age() {
-  const Duration age = lease_.oldest_age();
+  const Duration age = verdict_age();
   node_.status.beat.store({static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
                            static_cast<std::uint16_t>(lease_.stalest()),
                            static_cast<std::uint32_t>(std::clamp<std::int64_t>(
@@ -183,8 +209,14 @@ void Control::raise(const Cause& cause) {
 }
 
 void Control::settle() {
-  const Duration age = lease_.oldest_age();
-  if (age >= limits_.last_news) agreement_.refuse_latecomers();
+  const Duration age = verdict_age();
+  is_near_deadline_ |= age >= limits_.last_news;
+  // On a slow network every member is late, and a question and its answer take too long.
+  agreement_.refuse_latecomers(is_near_deadline_ && !lease_.is_slow() &&
+                               !lease_.overload().has_late_arrivals());
+  if (is_near_deadline_) agreement_.volunteer(FailureAgreement::kFewSteps);
+  if (lease_.overload().is_distant() || (is_near_deadline_ && lease_.is_slow()))
+    agreement_.volunteer(SIZE_MAX);
   const bool is_agreed = agreement_.poll(now_, [&](int node, Bytes alarm) {
     post(Kind::alarm, {&node, 1}, alarm);
   });

@@ -40,6 +40,8 @@ class Control {
   void beat();
   void beat_urgently();
   void send_heartbeat(std::span<const int> nodes);
+  bool awaits_news() const;
+  Duration verdict_age() const;
   void show_age();
   void raise(const Cause& cause);
   void settle();
@@ -59,10 +61,10 @@ class Control {
   Random jitter_;
   std::uint64_t posted_ = 0;  ///< Numbers heartbeats and alarms, for the QueueMeter.
   Time now_;
-  Time last_pass_;
   Time next_beat_;
   Time next_urgent_beat_;
   std::size_t urgent_beats_ = 0;
+  bool is_near_deadline_ = false;
   Time settled_at_ = kNever;
 
   std::optional<VoteMessage> leaving_;  ///< The decision to leave.

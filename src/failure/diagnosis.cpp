@@ -61,7 +61,7 @@ class Diagnosis {
 
   std::optional<Cause> find_dead_link() const {
     for (const Vitals::Wait& wait : lease_.vitals().waits()) {
-      if (lease_.unexplained(wait) < limit_) continue;
+      if (!lease_.shows_dead_link(wait, limit_)) continue;
       return blame_node(wait.node, "has not answered full-size datagrams from node {}",
                         node_.index);
     }

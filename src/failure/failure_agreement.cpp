@@ -20,17 +20,17 @@ constexpr Duration kShortestFloodGap = std::chrono::milliseconds(3);
 constexpr Duration kLinger = 10 * kFloodPeriod;
 /// A contact that is further behind gets one flood a beat.
 constexpr std::uint32_t kMostUnanswered = 8;
-/// So few go with every flood, and need no round trip to show that they were lost.
-constexpr std::size_t kFewSteps = 4;
 
-/// An alarm is a run of these, each followed by what it names.
-enum class Item : std::uint8_t { cause, summary, question, decision };
+/// An alarm is a run of these, each followed by what it names. Steps that are sent for the first
+/// time follow `news`.
+enum class Item : std::uint8_t { cause, summary, question, decision, news };
 
 }  // namespace
 
 FailureAgreement::FailureAgreement(const JobMap& job, int self, std::size_t most_bytes)
     : nodes_(job.nodes), self_(self), most_bytes_(most_bytes) {
-  for (const int contact : contacts_of(self, job.nodes)) contacts_[contact] = {};
+  for (const int contact : contacts_of(self, job.nodes)) add_contact(contact);
+  relays_ = std::ssize(contacts_) + 1 < nodes_;
 }
 
 void FailureAgreement::remember(const VoteMessage& decision, Time now) {
@@ -72,7 +72,28 @@ void FailureAgreement::join(const std::vector<StepId>& undecided) {
   on_change();
 }
 
+void FailureAgreement::volunteer(std::size_t most) {
+  if (!has_joined_ || most <= volunteered_ || state_.holders == state_.members) return;
+  volunteered_ = most;
+  std::vector<const Memory*> newest;
+  newest.reserve(last_decisions_.size());
+  for (const auto& [context, memory] : last_decisions_) newest.push_back(&memory);
+  std::ranges::stable_sort(newest, std::greater(), &Memory::when);
+  newest.resize(std::min(most, newest.size()));
+  for (const Memory* memory : newest) add(memory->decision.header.id);
+}
+
+bool FailureAgreement::has_use_for_news() const {
+  return relays_ ||
+         std::ranges::any_of(fates_, [](const auto& entry) { return !entry.second.decision; });
+}
+
 void FailureAgreement::ask(const StepId& id) {
+  add(id);
+  if (!std::exchange(fates_.at(id).is_asked, true)) ++asked_;
+}
+
+void FailureAgreement::add(const StepId& id) {
   if (!fates_.try_emplace(id, Fate{{}, version_ + 1}).second) return;
   state_.digest += hash_of(id.context, id.step, 0);
   on_change();
@@ -81,11 +102,11 @@ void FailureAgreement::ask(const StepId& id) {
     learn(known->second.decision);
 }
 
-/// Call after ask().
+/// Call after add().
 void FailureAgreement::learn(const VoteMessage& decision) {
   Fate& fate = fates_.at(decision.header.id);
   if (fate.decision) return;
-  fate = {decision, version_ + 1};
+  fate = {decision, version_ + 1, fate.is_asked};
   state_.digest += hash_of(decision.header.id.context, decision.header.id.step, 1);
   on_change();
 }
@@ -102,22 +123,45 @@ void FailureAgreement::flood_soon() {
 }
 
 bool FailureAgreement::listens_to(int node, Time now) const {
-  if (!contacts_.contains(node) || !state_.members.test(node)) return false;
+  if (!state_.members.test(node)) return false;
   return !refuses_latecomers_ || now - contacts_.at(node).heard <= kLongestGap;
 }
 
 void FailureAgreement::receive(int sender, Bytes alarm, Time now) {
+  if (sender == self_ || sender < 0 || sender >= nodes_) return;
+  contacts_[sender].has_spoken = true;
   if (!listens_to(sender, now)) return;
-  Contact& from = contacts_.at(sender);
-  from.heard = now;
+  contacts_.at(sender).heard = now;
+  const int version = version_;
+  read(sender, alarm, now);
+  if (contacts_.at(sender).newest.state.digest != state_.digest) differed_at_ = now;
+  if (version_ != version) on_progress(progress_ + 1, now);
+}
 
+void FailureAgreement::on_progress(std::uint64_t progress, Time now) {
+  if (progress <= progress_) return;
+  progress_ = progress;
+  progressed_at_ = now;
+}
+
+void FailureAgreement::read(int sender, Bytes alarm, Time now) {
+  Contact& from = contacts_.at(sender);
   while (const std::optional<Item> item = take<Item>(alarm)) {
     if (item == Item::cause) {
       if (!take<Cause>(alarm)) return;
+    } else if (item == Item::news) {
+      // Even if it is known here, it has held up what follows it in a queue.
+      on_progress(progress_ + 1, now);
     } else if (item == Item::summary) {
       const std::optional<Summary> other = take<Summary>(alarm);
       if (!other) return;
-      if (other->serial > from.newest.serial) from.newest = *other;
+      if (other->serial > from.newest.serial) {
+        const bool has_moved =
+            other->echo > from.newest.echo || other->state.digest != from.newest.state.digest;
+        if (has_moved && other->state.digest != state_.digest) progressed_at_ = now;
+        from.newest = *other;
+      }
+      on_progress(other->progress, now);
       on_state(other->state);
     } else if (item == Item::question) {
       const std::optional<StepId> id = take<StepId>(alarm);
@@ -126,8 +170,9 @@ void FailureAgreement::receive(int sender, Bytes alarm, Time now) {
     } else {
       const std::optional<VoteMessage> decision = VoteMessage::read(alarm);
       if (!decision || decision->header.is_last == 0) return;
-      ask(decision->header.id);
+      add(decision->header.id);
       learn(*decision);
+      fates_.at(decision->header.id).told_by.set(sender);
     }
   }
 }
@@ -174,20 +219,30 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
   const bool differs = newest.state.digest != state_.digest;
   const bool has_lost_some = is_current && newest.echo >= contact.steps_sent_with;
   const bool sends_all = has_lost_some || fates_.size() <= kFewSteps;
-  if (differs && (sends_all || !is_current)) {
-    for (const auto& steps : write_steps(sends_all ? 0 : contact.version_sent)) send(node, steps);
-    contact.steps_sent_with = contact.serial;
+  std::size_t turn = contact.serial;
+  const auto is_due = [&](const Fate& fate) {
+    // Nobody reports the loss of a volunteered step in time, so they are repeated, a few at once.
+    const bool has_turn = volunteered_ != 0 && ++turn % divide_up(fates_.size(), kFewSteps) == 0;
+    if (fate.told_by.test(node)) return false;
+    return sends_all || fate.version > contact.version_sent || has_turn ||
+           (fate.is_asked && asked_ <= kFewSteps);
+  };
+  // Steps for a dead node would hold up the others' on a slow link, where nobody could see why.
+  if (differs && (contact.has_spoken || state_.members.test(node))) {
+    for (const auto& steps : write_steps(is_due, !is_current)) send(node, steps);
+    if (sends_all || !is_current) contact.steps_sent_with = contact.serial;
   }
   contact.version_sent = version_;
   append(message, bytes_of(Item::summary));
-  append(message, bytes_of(Summary{state_, contact.serial, newest.serial}));
+  append(message, bytes_of(Summary{state_, contact.serial, newest.serial, progress_}));
   send(node, message);
 }
 
-std::vector<std::vector<std::byte>> FailureAgreement::write_steps(int newer_than) {
+std::vector<std::vector<std::byte>> FailureAgreement::write_steps(
+    const std::function<bool(const Fate&)>& is_due, bool are_new) {
   std::vector<std::vector<std::byte>> messages;
   for (const auto& [id, fate] : fates_) {
-    if (fate.version <= newer_than) continue;
+    if (!is_due(fate)) continue;
     std::vector<std::byte> item;
     append(item, bytes_of(fate.decision ? Item::decision : Item::question));
     if (fate.decision) {
@@ -195,8 +250,10 @@ std::vector<std::vector<std::byte>> FailureAgreement::write_steps(int newer_than
     } else {
       append(item, bytes_of(id));
     }
-    if (messages.empty() || messages.back().size() + item.size() > most_bytes_)
+    if (messages.empty() || messages.back().size() + item.size() > most_bytes_) {
       messages.emplace_back();
+      if (are_new) append(messages.back(), bytes_of(Item::news));
+    }
     append(messages.back(), item);
   }
   // With many steps in doubt a flood overflows sockets, which would drop the same tail every time.

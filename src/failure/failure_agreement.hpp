@@ -14,10 +14,14 @@ namespace landfall {
 /// Each engine floods a state that only grows: the members, which are the nodes that any member had
 /// in touch when it halted; the steps whose fate some member needs; and the decisions that any had
 /// for them. It listens only to members. So once all have held the same state, none can learn more,
-/// however slow the network. If a member fails meanwhile, the caller's deadline ends the wait.
+/// however slow the network. If a member fails meanwhile, the caller ends the wait once its
+/// deadline has passed and no news is on its way.
 class FailureAgreement {
  public:
   using Send = std::function<void(int node, Bytes alarm)>;
+
+  /// So few go with every flood, and need no round trip to show that they were lost.
+  static constexpr std::size_t kFewSteps = 4;
 
   FailureAgreement(const JobMap& job, int self, std::size_t most_bytes);
 
@@ -32,14 +36,25 @@ class FailureAgreement {
   /// Call once all of the node's decisions are remembered.
   void join(const std::vector<StepId>& undecided);
   void receive(int sender, Bytes alarm, Time now);
+  /// Floods go to `node` too, since the contacts may no longer lead there.
+  void add_contact(int node) { contacts_.try_emplace(node); }
+  /// Floods the newest decisions unasked, which saves whoever needs one the round trip of asking.
+  void volunteer(std::size_t most);
   /// The deadline is near. News from a member that comes back now could reach only some of us.
-  void refuse_latecomers() { refuses_latecomers_ = true; }
+  void refuse_latecomers(bool refuses = true) { refuses_latecomers_ = refuses; }
   /// Floods when that is due. True once the verdict stands, and the others have had time to see so.
   bool poll(Time now, const Send& send);
   Time deadline() const { return next_flood_; }
 
   bool raised() const { return cause_.has_value(); }
   bool has_joined() const { return has_joined_; }
+  /// Whether a decision that is yet to come could matter here, or to a node that it must be passed
+  /// to.
+  bool has_use_for_news() const;
+  /// When news last reached some member, or one was seen on its way to the same state.
+  Time progressed_at() const { return progressed_at_; }
+  /// When a member with other steps was last heard.
+  Time differed_at() const { return differed_at_; }
   const Cause& cause() const { return *cause_; }
   std::vector<VoteMessage> decisions() const;
 
@@ -57,11 +72,14 @@ class FailureAgreement {
     State state;
     std::uint32_t serial;
     std::uint32_t echo;  ///< The newest serial from that contact.
+    std::uint64_t progress;
   };
 
   struct Fate {
     std::optional<VoteMessage> decision;
     int version = 0;  ///< That of the state which first had it so.
+    bool is_asked = false;
+    Nodes told_by{};  ///< The contacts that have sent the decision, and so need no copy.
   };
 
   struct Memory {
@@ -70,6 +88,7 @@ class FailureAgreement {
   };
 
   struct Contact {
+    bool has_spoken = false;
     Time heard;
     Time sent;
     std::uint32_t serial = 0;
@@ -79,28 +98,39 @@ class FailureAgreement {
   };
 
   bool listens_to(int node, Time now) const;
+  void read(int sender, Bytes alarm, Time now);
+  void on_progress(std::uint64_t progress, Time now);
   void on_state(const State& other);
+  void add(const StepId& id);
   void ask(const StepId& id);
   void learn(const VoteMessage& decision);
   void on_change();
   void flood_soon();
   void flood(int node, Contact& contact, Time now, const Send& send);
-  std::vector<std::vector<std::byte>> write_steps(int newer_than);
+  std::vector<std::vector<std::byte>> write_steps(const std::function<bool(const Fate&)>& is_due,
+                                                  bool are_new);
 
   int nodes_;
   int self_;
   std::size_t most_bytes_;
   std::map<int, Contact> contacts_;
+  bool relays_;                                     ///< Not all nodes are each other's contacts.
   std::map<std::uint64_t, Memory> last_decisions_;  ///< By context: nobody is two steps behind.
 
   std::optional<Cause> cause_;
   std::map<StepId, Fate> fates_;
+  std::size_t asked_ = 0;        ///< Of the fates.
+  std::size_t volunteered_ = 0;  ///< The most that volunteer() has been asked for.
   State state_;
   int version_ = 0;
   bool has_joined_ = false;
   bool refuses_latecomers_ = false;
   bool is_left_out_ = false;  ///< All the others have agreed without this node.
   Time agreed_at_ = kNever;
+  /// Counts on with each piece of news for any member, of which there are only so many.
+  std::uint64_t progress_ = 0;
+  Time progressed_at_;
+  Time differed_at_;
   Time last_flood_;
   int resends_ = 0;
   Time next_flood_ = kNever;

@@ -18,24 +18,31 @@ struct Heartbeat {
     JobClock::Reading sent;
     Time sign_of_life;  ///< See Vitals.
     Overload::News overload;
-    std::uint32_t first = 0;       ///< Where in the table this part begins.
-    std::uint16_t is_hearing = 0;  ///< 1 if the sender hears some other node.
-    std::uint16_t is_unheard = 0;  ///< 1 if it lacks its echo, and so needs an answer at once.
-    Vitals::Pause pause{};         ///< The job's latest that was not harmless.
+    std::uint16_t first = 0;      ///< Where in the table this part begins.
+    std::uint8_t is_hearing = 0;  ///< 1 if the sender hears some other node.
+    std::uint8_t is_unheard = 0;  ///< 1 if it lacks its echo, and so needs an answer at once.
+    std::uint8_t is_behind = 0;   ///< See Overload::is_behind.
+    std::uint8_t has_halted = 0;
+    std::uint8_t hears_late = 0;  ///< See Overload::hears_late.
+    std::uint8_t greets = 0;      ///< See Circle.
+    Vitals::Pause pause{};        ///< The job's latest that was not harmless.
   };
   static_assert(std::has_unique_object_representations_v<Head>);
 
   static constexpr Duration kAgeUnit = std::chrono::milliseconds(5);
-  static constexpr Entry kUnknownAge = UINT16_MAX;
+  static constexpr Entry kUnknownAge = INT16_MAX;
+  /// Beside an age: the proof came with Head::is_behind.
+  static constexpr Entry kBehind = kUnknownAge + 1;
 
   /// Rounds up, so that passing a date on never makes it newer.
   static Entry age_entry(Duration age) {
     return static_cast<Entry>(
         std::clamp<std::int64_t>((age + kAgeUnit - Duration(1)) / kAgeUnit, 0, kUnknownAge));
   }
-  /// Moves `date` on to what `age` says, if that is newer.
-  void merge(Entry age, Time& date) const {
-    if (age != kUnknownAge) date = std::max(date, head.sent.job - age * kAgeUnit);
+  /// The beginning of time, if it is unknown.
+  Time date_of(Entry entry) const {
+    const int age = entry & kUnknownAge;
+    return age == kUnknownAge ? Time{} : head.sent.job - age * kAgeUnit;
   }
 
   /// Cuts `table` into datagrams of at most `most_bytes`.
@@ -47,7 +54,7 @@ struct Heartbeat {
           std::min((most_bytes - sizeof head) / sizeof(Entry), table.size() - head.first);
       append(parts.emplace_back(), bytes_of(head));
       append(parts.back(), std::as_bytes(table.subspan(head.first, count)));
-      head.first += count;
+      head.first += static_cast<std::uint16_t>(count);
     }
     return parts;
   }
@@ -60,7 +67,8 @@ struct Heartbeat {
     for (const Time time :
          {head->sent.job, head->sent.wall, head->sent.counting_since, head->sign_of_life,
           head->pause.since, head->pause.until, news.late_since, news.late_until, news.queued_until,
-          news.overloaded_until}) {
+          news.overloaded_until, news.congested_until, news.distant_until, news.long_until,
+          news.working_until}) {
       if (time < Time{} || time > Time(std::chrono::years(20))) return std::nullopt;
     }
     return Heartbeat{*head, payload};

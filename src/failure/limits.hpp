@@ -22,7 +22,7 @@ struct Limits {
   Duration hearsay;
   Duration last_news;    ///< 4.2 s: the verdict takes no news from a node that comes back later.
   Duration lease;        ///< 4.4 s, for two harmless faults in turn: any engine raises the alarm.
-  Duration verdict;      ///< 4.6 s: the verdict waits for nobody any longer.
+  Duration verdict;      ///< 4.6 s: the verdict waits only for news that is on its way.
   Duration last_resort;  ///< 4.75 s: a rank that has no verdict gives up alone.
 };
 

@@ -20,21 +20,25 @@ NodeLease::NodeLease(const Node& node, Time now)
       clock_(node.status, now),
       vitals_(node, now),
       overload_(node, clock_),
+      circle_(node.index, node.job.nodes),
+      hops_(hops_to(node.index, node.job.nodes)),
       allowance_(node.job.join_limit - node.job.silence),
+      hearing_(node.job.nodes),
       proofs_(node.job.nodes),
-      in_touch_(node.job.nodes) {
-  for (const int contact : contacts_of(node.index, node.job.nodes)) contacts_[contact] = {};
-}
+      is_behind_(node.job.nodes),
+      in_touch_(node.job.nodes) {}
 
 void NodeLease::look(Time now) {
   clock_.advance(now, vitals_.look(clock_, now, victim_heard_.has_value()));
-  if (victim_heard_) queue_since_halt_ = std::max(queue_since_halt_, overload_.long_queue());
+  is_long_ = overload_.is_long() || (is_long_ && victim_heard_);
+  if (!victim_heard_) return;
+  queue_since_halt_ = std::max(queue_since_halt_, overload_.long_queue());
+  is_slow_ |= queue_since_halt_ != Duration{} || overload_.is_distant();
 }
 
-bool NodeLease::on_heartbeat(int sender, Bytes payload) {
-  const auto found = contacts_.find(sender);
+bool NodeLease::on_heartbeat(int sender, Bytes payload, Duration waited) {
   const std::optional<Heartbeat> heartbeat = Heartbeat::read(payload);
-  if (found == contacts_.end() || !heartbeat) return false;
+  if (sender == node_.index || sender < 0 || sender >= node_.job.nodes || !heartbeat) return false;
   const Heartbeat::Head& head = heartbeat->head;
   if (head.first + heartbeat->entries.size() / sizeof(Entry) >
       proofs_.size() + divide_up(node_.job.ranks, kEntryBits))
@@ -43,17 +47,35 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload) {
 
   clock_.merge(head.sent);
   overload_.merge(head.overload);
+  circle_.on_heartbeat(sender, head.greets != 0, clock_.now());
   if (head.pause.until > pause_.until) pause_ = head.pause;
   merge_table(*heartbeat);
-  proofs_[sender] = std::max(proofs_[sender], head.sign_of_life);
+  renew_proof(sender, head.sign_of_life, head.is_behind != 0);
   echoed_.advance(proofs_[node_.index], {});
   newest_ = std::max(newest_, head.sent.job);
   time_way_in();
-  if (head.is_hearing != 0) found->second = std::max(found->second, head.sent.job);
+  // Only others can time the way out, and their word of it may be older than the way in is long.
+  outward_queue_ = std::max(outward_queue_, overload_.queue_in(head.overload, head.sent.job));
   if (head.is_unheard != 0 && std::ranges::count(askers_, sender) == 0) askers_.push_back(sender);
   // It counts as of when it was sent, so a late copy shows nothing about the link now.
-  vitals_.on_heartbeat(clock_.local() - (clock_.reading().wall - head.sent.wall));
+  const Duration age = clock_.reading().wall - head.sent.wall;
+  vitals_.on_heartbeat(clock_.local() - age);
+  const bool is_distant =
+      overload_.on_heartbeat(sender, head.sent.wall, age - waited, head.hears_late != 0);
+  if (is_distant) vitals_.on_heard(clock_.local() - waited);
+  if (head.is_hearing != 0 && head.has_halted == 0 && head.sent.job > hearing_[sender]) on_news();
+  // One that was deaf so long ago may be back by now.
+  if (head.is_hearing != 0 || is_distant)
+    hearing_[sender] = std::max(hearing_[sender], head.sent.job);
   return true;
+}
+
+void NodeLease::renew_proof(int node, Time date, bool is_behind) {
+  if (date <= proofs_[node]) return;
+  // The same proof comes again and again, each time rounded differently.
+  if (node != node_.index && date - proofs_[node] > 5 * Heartbeat::kAgeUnit) on_news();
+  proofs_[node] = date;
+  is_behind_[node] = is_behind;
 }
 
 void NodeLease::merge_table(const Heartbeat& heartbeat) {
@@ -61,7 +83,8 @@ void NodeLease::merge_table(const Heartbeat& heartbeat) {
   for (Bytes rest = heartbeat.entries; const std::optional<Entry> entry = take<Entry>(rest);
        ++index) {
     if (index < proofs_.size()) {
-      heartbeat.merge(*entry, proofs_[index]);
+      renew_proof(static_cast<int>(index), heartbeat.date_of(*entry),
+                  (*entry & Heartbeat::kBehind) != 0);
     } else {
       const std::size_t first_rank = (index - proofs_.size()) * kEntryBits;
       node_.status.leaving[first_rank / 64] |= std::uint64_t{*entry} << first_rank % 64;
@@ -77,13 +100,21 @@ void NodeLease::beat() {
   for (int node = 0; node < node_.job.nodes; ++node) {
     InTouch& touch = in_touch_[node];
     const Time heard = std::min(proofs_[node], proofs_[node_.index]);
-    if (heard - std::exchange(touch.until, heard) > kLongestLoss) touch.since = heard;
-    if (overload_.is_overloaded()) touch.since = clock_.now();
+    // A node behind a new queue takes itself for deaf, until it sees the queue.
+    if (heard - std::exchange(touch.until, heard) > kLongestLoss + queue()) touch.since = heard;
+    touch.answerable = std::min({heard, proofs_[node] - queue(), clock_.now() - 2 * queue()});
+    // Lanes count their waits through a suspension, and the job's clock does not.
+    if (is_behind_[node] || overload_.is_behind() || is_suspended_) touch.since = clock_.now();
   }
+  if (overload_.is_overloaded()) last_overload_ = clock_.now();
+  if (overload_.is_congested()) on_news();
+  test_links();
+  node_.status.is_at_standstill.store(overload_.is_at_standstill());
+  circle_.review(clock_.now() - kLongestLoss - queue() - allowance_);
   const Duration echo_delay =
       queue() == Duration{} ? Duration{} : clock_.now() - proofs_[node_.index] - kLongestGap;
   outward_queue_ = std::max(queue(), std::min(outward_queue_, echo_delay));
-  echoed_.forget_before(proofs_[stalest()]);
+  echoed_.forget_before(std::ranges::min(proofs_));
   const Vitals::Pause pause = vitals_.longest_pause(clock_);
   // A rank that has died stands still too, and so seem all to an engine that has just woken.
   if (allowance_ == Duration{} && node_.status.ended_local.load() == 0 &&
@@ -91,6 +122,22 @@ void NodeLease::beat() {
       pause.until - pause.since > Limits(node_.job.silence).harmless)
     pause_ = pause;
   note_leaving_ranks();
+}
+
+/// An overload spares the network most probes, and may drop the rest. So a wait that outlasts
+/// it gets one silence limit of all its probes, and is judged when they have had time to return.
+void NodeLease::test_links() {
+  const Time now = clock_.now();
+  const Duration silence = node_.job.silence;
+  bool is_testing = false;
+  for (const Vitals::Wait& wait : vitals_.waits()) {
+    InTouch& touch = in_touch_[wait.node];
+    const bool is_due = touch.answerable - began(wait) >= 2 * silence + allowance_;
+    if (is_due && !touch.is_tested_since(began(wait))) touch.tested_at = now;
+    is_testing |= touch.is_tested_since(began(wait)) && now < touch.tested_at + silence;
+  }
+  node_.status.is_overloaded.store(overload_.is_overloaded() && !is_testing,
+                                   std::memory_order_relaxed);
 }
 
 bool NodeLease::renew_sign_of_life() {
@@ -103,11 +150,16 @@ bool NodeLease::renew_sign_of_life() {
 std::vector<std::vector<std::byte>> NodeLease::heartbeat(std::size_t most_bytes) const {
   std::vector<Entry> table;
   table.reserve(proofs_.size());
-  for (const Time proof : proofs_) table.push_back(Heartbeat::age_entry(clock_.now() - proof));
+  for (int node = 0; node < node_.job.nodes; ++node) {
+    table.push_back(Heartbeat::age_entry(clock_.now() - proofs_[node]) |
+                    (is_behind_[node] ? Heartbeat::kBehind : 0));
+  }
   append_leaving_ranks(table);
-  return Heartbeat::write({clock_.reading(), sign_of_life_, overload_.news(), 0,
-                           vitals_.is_hearing(), is_unheard(), pause_},
-                          table, most_bytes);
+  return Heartbeat::write(
+      {clock_.reading(), sign_of_life_, overload_.news(), 0, vitals_.is_hearing(), is_unheard(),
+       overload_.is_behind(), victim_heard_.has_value(), overload_.hears_late(), circle_.greets(),
+       pause_},
+      table, most_bytes);
 }
 
 /// For ranks that would wait for them in another team.
@@ -137,7 +189,7 @@ void NodeLease::end_start_up() {
 void NodeLease::halt(const Cause& cause) {
   end_start_up();
   const bool is_own_rank = cause.node == node_.index && cause.rank >= 0;
-  victim_heard_ = is_own_rank ? sign_of_life_ : proofs_[cause.node];
+  victim_heard_ = is_own_rank ? sign_of_life_ : date_of_proof(cause.node);
 }
 
 Duration NodeLease::oldest_age() const {
@@ -145,7 +197,12 @@ Duration NodeLease::oldest_age() const {
 }
 
 Duration NodeLease::age(int node) const {
-  return age_of(proofs_[node]) - (node == node_.index ? second_queue() : Duration{}) + doubt();
+  return age_of(date_of_proof(node)) - (node == node_.index ? second_queue() : Duration{}) +
+         doubt();
+}
+
+Time NodeLease::date_of_proof(int node) const {
+  return proofs_[node] + (is_long_ ? std::max(hops_[node] - 1, 0) * queue() : Duration{});
 }
 
 /// What the echo may have waited beyond queue().
@@ -171,13 +228,14 @@ bool NodeLease::is_unheard() const {
 }
 
 bool NodeLease::misses_a_contact() const {
-  return !is_suspended_ && std::ranges::any_of(contacts_, [&](const auto& contact) {
-    return age(contact.first) > kUsualAge;
+  return !is_suspended_ && std::ranges::any_of(circle_.contacts(), [&](int contact) {
+    return age(contact) > kUsualAge;
   });
 }
 
 Duration NodeLease::age_while_heard(int node) const {
-  return echoed_.since(proofs_[node]) - queue() - overload_.unproven_queue() - allowance_;
+  const Duration hops = date_of_proof(node) - proofs_[node];
+  return echoed_.since(proofs_[node]) - hops - queue() - overload_.unproven_queue() - allowance_;
 }
 
 /// The socket of an engine that was paused may have dropped the newest heartbeats.
@@ -190,17 +248,17 @@ int NodeLease::stalest() const {
   int stalest = node_.index;
   Time oldest = proofs_[stalest] + second_queue();
   for (int node = 0; node < node_.job.nodes; ++node) {
-    if (node == node_.index || proofs_[node] > oldest) continue;
+    if (node == node_.index || date_of_proof(node) > oldest) continue;
     stalest = node;
-    oldest = proofs_[node];
+    oldest = date_of_proof(node);
   }
   return stalest;
 }
 
 std::vector<int> NodeLease::in_touch_within(Duration time) const {
   std::vector<int> nodes;
-  for (const auto& [node, in_touch_at] : contacts_) {
-    if (age_of(in_touch_at) < time) nodes.push_back(node);
+  for (int node = 0; node < node_.job.nodes; ++node) {
+    if (age_of(std::max(hearing_[node], proofs_[node])) < time) nodes.push_back(node);
   }
   return nodes;
 }
@@ -216,9 +274,16 @@ std::optional<Vitals::Pause> NodeLease::pause_behind(int node) const {
   return pause_;
 }
 
-Duration NodeLease::unexplained(const Vitals::Wait& wait) const {
+/// The wait counts from when both ends were last in touch and reading.
+Time NodeLease::began(const Vitals::Wait& wait) const {
+  return std::max(in_touch_[wait.node].since, clock_.now() - wait.length);
+}
+
+bool NodeLease::shows_dead_link(const Vitals::Wait& wait, Duration limit) const {
   const InTouch& touch = in_touch_[wait.node];
-  return touch.until - std::max(touch.since, clock_.now() - wait.length) - 2 * queue();
+  Time probed_since = std::max(began(wait), last_overload_);
+  if (touch.is_tested_since(began(wait))) probed_since = std::min(probed_since, touch.tested_at);
+  return touch.answerable - probed_since >= limit;
 }
 
 }  // namespace landfall

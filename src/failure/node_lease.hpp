@@ -1,8 +1,8 @@
 #pragma once
 
-#include <map>
 #include <utility>
 
+#include "failure/circle.hpp"
 #include "failure/heartbeat.hpp"
 #include "failure/limits.hpp"
 
@@ -17,8 +17,8 @@ class NodeLease {
 
   /// Moves the clock on. Call first in each pass.
   void look(Time now);
-  /// False if it is malformed.
-  bool on_heartbeat(int sender, Bytes payload);
+  /// False if it is malformed. It has `waited` in the socket.
+  bool on_heartbeat(int sender, Bytes payload, Duration waited = {});
   /// Call every kBeatPeriod.
   void beat();
   /// Call with each beat, and more often while is_unheard(). True if that ends a long gap.
@@ -27,6 +27,8 @@ class NodeLease {
   std::vector<std::vector<std::byte>> heartbeat(std::size_t most_bytes) const;
   /// The contacts that have asked for one since the last call.
   std::vector<int> take_askers() { return std::exchange(askers_, {}); }
+  /// The nodes that get this beat's heartbeat besides the contacts.
+  const std::vector<int>& strangers() const { return circle_.strangers(); }
   /// Every engine has started, so the allowance for that is over.
   void end_start_up();
   /// From now on the node gives no sign of life, and no news of the victim puts off its verdict.
@@ -44,30 +46,48 @@ class NodeLease {
   Duration time_alone() const;
   int stalest() const;
   Duration oldest_age() const;
-  /// The heartbeat contacts that have heard others, and been heard here, within `time`.
+  /// The nodes that have heard others, and been heard here, within `time`.
   std::vector<int> in_touch_within(Duration time) const;
   /// The pause of one of its ranks with which the silence of `node` began, if that is known.
   std::optional<Vitals::Pause> pause_behind(int node) const;
-  /// For how long `wait` has gone on with nothing else wrong, less queues.
-  Duration unexplained(const Vitals::Wait& wait) const;
+  /// Whether `wait` has gone on for `limit` with nothing else to explain it.
+  bool shows_dead_link(const Vitals::Wait& wait, Duration limit) const;
+  /// Since the halt: whether the verdict's trips take long.
+  bool is_slow() const { return is_slow_; }
+  /// For how long nothing has come that another node sent before its halt. What that node decided
+  /// follows right behind.
+  Duration time_without_news() const { return clock_.now() - last_news_; }
 
   Duration allowance() const { return allowance_; }
   /// After the halt it is the longest since, because the verdict must pass it more than once.
   Duration queue() const { return std::max(overload_.queue(), queue_since_halt_); }
   const JobClock& clock() const { return clock_; }
+  const Overload& overload() const { return overload_; }
   const Vitals& vitals() const { return vitals_; }
 
  private:
-  /// The last stretch in which this node and another were both heard, with the job not overloaded.
+  /// The last stretch in which this node and another were both heard, and kept up with their
+  /// sockets.
   struct InTouch {
     Time since;
     Time until;
+    Time answerable;  ///< What left by then has had time to be answered, by a node that ran.
+    /// When a wait that outlasted an overload made this node probe in spite of it.
+    Time tested_at;
+
+    bool is_tested_since(Time time) const { return tested_at > time; }
   };
 
   Duration age_of(Time date) const { return clock_.now() - date - queue() - allowance_; }
+  /// When the proof of `node` would have been given, if its way here had only one hop.
+  Time date_of_proof(int node) const;
   Duration second_queue() const;
   void time_way_in();
   Duration doubt() const;
+  Time began(const Vitals::Wait& wait) const;
+  void on_news() { last_news_ = clock_.now(); }
+  void test_links();
+  void renew_proof(int node, Time date, bool is_behind);
   void merge_table(const Heartbeat& heartbeat);
   void note_leaving_ranks();
   void append_leaving_ranks(std::vector<Heartbeat::Entry>& table) const;
@@ -76,10 +96,14 @@ class NodeLease {
   JobClock clock_;
   Vitals vitals_;
   Overload overload_;
+  Circle circle_;
+  std::vector<int> hops_;  ///< By node.
   Duration allowance_;
   Vitals::Pause pause_;  ///< See Heartbeat::Head.
   std::vector<int> askers_;
   bool is_suspended_ = false;
+  bool is_slow_ = false;
+  bool is_long_ = false;  ///< See Overload::is_long. It stays after the halt.
 
   // Times are on the job's clock.
   std::optional<Time> victim_heard_;  ///< Set at the halt.
@@ -88,10 +112,13 @@ class NodeLease {
   Duration outward_queue_{};
   Duration inward_queue_{};  ///< On its way back it is as late as the newest heartbeat.
   Time last_beat_;
+  Time last_overload_;
+  Time last_news_;
   Time sign_of_life_;
-  Time newest_;                   ///< When the newest heartbeat was sent.
-  std::map<int, Time> contacts_;  ///< When each last said that it hears others.
+  Time newest_;                ///< When the newest heartbeat was sent.
+  std::vector<Time> hearing_;  ///< By node: when it last told this one that it hears others.
   std::vector<Time> proofs_;
+  std::vector<bool> is_behind_;    ///< As of each proof.
   Uptime echoed_{Time{}};          ///< The time for which this node was heard.
   std::vector<InTouch> in_touch_;  ///< By node.
 };

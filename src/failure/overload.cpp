@@ -17,6 +17,8 @@ constexpr Duration kOverloadLasts = 6 * kBeatPeriod;
 constexpr Duration kLongestLull = 5 * kBeatPeriod;
 /// A thread that wakes from a pause sends or reads one burst of late datagrams, which is no queue.
 constexpr Duration kLongestBurst = 4 * kBeatPeriod;
+/// A decision that takes longer may miss a verdict that the lease has left only 0.2 s for.
+constexpr Duration kDistant = std::chrono::milliseconds(150);
 
 }  // namespace
 
@@ -35,30 +37,59 @@ void Overload::merge(const News& other) {
   news_.late_until = std::max(news_.late_until, other.late_until);
   news_.queued_until = std::max(news_.queued_until, other.queued_until);
   news_.overloaded_until = std::max(news_.overloaded_until, other.overloaded_until);
+  news_.congested_until = std::max(news_.congested_until, other.congested_until);
+  news_.distant_until = std::max(news_.distant_until, other.distant_until);
+  news_.long_until = std::max(news_.long_until, other.long_until);
+  news_.working_until = std::max(news_.working_until, other.working_until);
+}
+
+bool Overload::on_heartbeat(int node, Time sent, Duration delay, bool sender_hears_late) {
+  Way& way = ways_[node];
+  if (sent <= way.newest_sent) return false;
+  way.newest_sent = sent;
+  const Time now = clock_.now();
+  if (now - std::exchange(way.last_arrival, now) > kLongestLull || delay < kDistant)
+    way.slow_since = now;
+  if (now - way.slow_since <= 2 * kLongestBurst) return false;
+  news_.distant_until = now + Limits(node_.job.silence).harmless;
+  if (delay >= Counts::kLate) way.late_until = now + kLongestLull;
+  if (sender_hears_late && hears_late()) news_.long_until = news_.distant_until + kLongestLull;
+  return true;
+}
+
+bool Overload::hears_late() const {
+  return std::ranges::count_if(
+             ways_, [&](const auto& way) { return clock_.now() < way.second.late_until; }) > 1;
 }
 
 /// A harmless fault may hide a queue that still stands, so a long one counts in full for that time.
-Duration Overload::queue() const {
-  const Duration last_seen = news_.queued_until - news_.late_until;
-  const Time hidden_until = news_.late_until + Limits(node_.job.silence).harmless + kLongestLull;
-  if (last_seen > kLongestLull && clock_.now() < hidden_until) return last_seen;
-  return std::max(news_.queued_until - clock_.now(), Duration{});
+/// It then runs down: if ages leapt, the verdict would have no time.
+Duration Overload::queue_in(const News& news, Time now) const {
+  const Duration last_seen = news.queued_until - news.late_until;
+  const Time hidden_until = news.late_until + Limits(node_.job.silence).harmless + kLongestLull;
+  if (last_seen > kLongestLull)
+    return std::clamp(hidden_until + last_seen - now, Duration{}, last_seen);
+  return std::max(news.queued_until - now, Duration{});
 }
 
 Duration Overload::long_queue() const { return queue() > kLongestLull ? queue() : Duration{}; }
 
+bool Overload::has_late_arrivals() const {
+  return news_.late_until != Time{} && clock_.now() - news_.late_until <= kLongestLull;
+}
+
 Duration Overload::unproven_queue() const {
-  const bool is_late_now =
-      news_.late_until != Time{} && clock_.now() - news_.late_until <= kLongestLull;
-  return is_late_now ? kLongestBurst : Duration{};
+  return has_late_arrivals() ? kLongestBurst : Duration{};
 }
 
 bool Overload::look(const Vitals& vitals) {
   bool has_slow_reader = false;
+  bool has_queue = has_queued(control_, node_.status.threads[kControl].counts);
   Duration delay{};
   auto reader = readers_.begin();
   const auto look_at = [&](const Counts& counts, Time ran_at, Duration stuck) {
     has_slow_reader |= is_behind(*reader, counts, ran_at, stuck);
+    has_queue |= has_queued(*reader, counts);
     delay = std::max(delay, take_delay(*reader++, counts));
   };
   for (int local = 0; local < std::ssize(node_.ranks); ++local)
@@ -69,11 +100,20 @@ bool Overload::look(const Vitals& vitals) {
   const Duration longest =
       std::max(delay, take_delay(control_, node_.status.threads[kControl].counts));
   if (longest != Duration{}) on_late(longest);
-  // Late heartbeats alone do not count, or a long path would hide a dead link for ever.
-  if (has_slow_reader || (delay != Duration{} && queue() != Duration{}))
-    news_.overloaded_until = clock_.now() + kOverloadLasts;
-  node_.status.is_overloaded.store(is_overloaded(), std::memory_order_relaxed);
+  // Late heartbeats alone are not the job's load, and mere distance drops nothing.
+  if (has_queue && delay != Duration{} && queue() != Duration{})
+    news_.congested_until = clock_.now() + kOverloadLasts;
+  if (has_slow_reader) behind_until_ = clock_.now() + kOverloadLasts;
+  news_.overloaded_until = std::max({news_.overloaded_until, news_.congested_until, behind_until_});
+  if (!std::ranges::all_of(node_.ranks,
+                           [](const LocalRank& rank) { return rank.queues->is_stuck.load(); }))
+    news_.working_until = clock_.now() + node_.job.silence;
   return longest != Duration{} && long_queue() != Duration{};
+}
+
+bool Overload::has_queued(Reader& reader, const Counts& counts) {
+  const std::uint64_t queued = counts.queued.get();
+  return std::exchange(reader.queued, queued) != queued;
 }
 
 bool Overload::is_behind(Reader& reader, const Counts& counts, Time ran_at, Duration stuck) const {
@@ -101,10 +141,12 @@ Duration Overload::take_delay(Reader& reader, const Counts& counts) {
 void Overload::on_late(Duration delay) {
   const Time now = clock_.now();
   const Duration before = long_queue();
-  merge({now, now, {}, {}});
-  // A long queue stays credible through a lull.
-  const Duration credible = std::max(now - news_.late_since - kLongestBurst,
-                                     before != Duration{} ? before + kLongestLull : Duration{});
+  News late{};
+  late.late_since = late.late_until = now;
+  merge(late);
+  // A long queue stays credible through a lull, but lends no credit to a burst beside it.
+  const Duration credible =
+      before != Duration{} ? before + kLongestLull : now - news_.late_since - kLongestBurst;
   news_.queued_until = std::max(news_.queued_until, now + std::min(delay, credible));
 }
 

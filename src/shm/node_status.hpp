@@ -121,8 +121,10 @@ struct NodeStatus {
   std::atomic<bool> is_unheard;  ///< Ranks then beat every kUrgentBeatPeriod.
   /// What to add to the node's clock to get the job's wall clock, which QueueMeter stamps with.
   alignas(kCacheLine) std::atomic<Duration> wall_offset;
-  /// Somebody is far behind, so no link is taken for dead, and full probes would only add to that.
+  /// Somebody is far behind, and full probes would add to that, so only a few go.
   std::atomic<bool> is_overloaded;
+  /// Every rank of the job is stuck, so the deadlock detector's vote is needed.
+  std::atomic<bool> is_at_standstill;
   /// A bit for each rank of the job that is known to be leaving.
   std::array<std::atomic<std::uint64_t>, kMaxRanks / 64> leaving;
   std::array<ThreadStatus, kMaxLanes + 1> threads;

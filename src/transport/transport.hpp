@@ -86,6 +86,9 @@ struct Block {
 /// How a step has ended. A commit shows that all its blocks have landed, everywhere.
 enum class Closing : std::uint8_t { commit, cancel };
 
+/// When the link that a message takes must be alive.
+enum class LinkNeed : std::uint8_t { always, at_standstill };
+
 /// How a node or a rank reaches its **peers**, which are its like on other nodes. Nothing here
 /// waits, and only accesses have an order.
 class Transport : public HeapTransport {
@@ -99,7 +102,7 @@ class Transport : public HeapTransport {
   virtual void close(RegionId id, int target, Closing closing) = 0;
 
   /// A small message, delivered exactly once.
-  virtual void send(int peer, Bytes message) = 0;
+  virtual void send(int peer, Bytes message, LinkNeed need) = 0;
 };
 
 }  // namespace landfall

@@ -3,6 +3,9 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 add_executable(traffic_rank traffic_rank.cpp)
 target_link_libraries(traffic_rank PRIVATE landfall)
 
+add_executable(waiting_rank waiting_rank.cpp)
+target_link_libraries(waiting_rank PRIVATE landfall)
+
 function(add_network_tests)
   cmake_parse_arguments(PARSE_ARGV 0 ARG "" "" "CLASSES;LABELS")
   foreach(class IN LISTS ARG_CLASSES)
@@ -14,5 +17,5 @@ function(add_network_tests)
   endforeach()
 endfunction()
 
-add_network_tests(CLASSES PathMtu Trains Addresses)
+add_network_tests(CLASSES PathMtu Trains Addresses UnusedLink LostMachine)
 add_network_tests(CLASSES SharedLink Crowd LABELS no-sanitizer)

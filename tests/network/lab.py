@@ -45,12 +45,13 @@ class NetworkTest(harness.LaunchTest):
         self.addCleanup(host.holder.communicate)
         return host
 
-    def start_job(self, hosts, rendezvous, options="", block=65536, rounds=UNTIL_STOPPED):
+    def start_job(self, hosts, rendezvous, options="", block=65536, rounds=UNTIL_STOPPED,
+                  program=TRAFFIC):
         """One node for each entry of `hosts`."""
         self.nodes = [
             self.start(*host.inside, harness.LANDFALL, "run", "--nodes", len(hosts), "--node-rank",
                        node, "--rendezvous", f"{rendezvous}:7400", "--heap", "16MiB",
-                       *options.split(), "--", TRAFFIC, block, rounds,
+                       *options.split(), "--", program, block, rounds,
                        env={"LANDFALL_TOKEN": "open sesame"})
             for node, host in enumerate(hosts)]
 

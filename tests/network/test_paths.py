@@ -1,9 +1,10 @@
 """Real jobs on networks where TCP works, but a careless sender of UDP does not."""
 
 import os
+import signal
 import time
 
-from harness import LANDFALL, wait_for
+from harness import BIN, LANDFALL, wait_for
 from lab import TRAFFIC, NetworkTest, main
 
 
@@ -129,6 +130,58 @@ class Crowd(NetworkTest):
         core = min(os.sched_getaffinity(0))
         self.succeeds(self.start(*self.host().inside, "taskset", "--cpu-list", core, LANDFALL,
                                  "run", "--nodes", 64, "--heap", "2MiB", "--", TRAFFIC, 1024, 2))
+
+
+class ThreeHosts(NetworkTest):
+    def setUp(self):
+        super().setUp()
+        self.router = self.host()
+        self.router.run("sysctl -qw net.ipv4.ip_forward=1")
+        self.hosts = [self.host() for _ in range(3)]
+        for side, host in enumerate(self.hosts):
+            host.plug("e0", self.router, f"r{side}")
+            self.router.run(f"ip address add 10.{side}.0.1/24 dev r{side}")
+            host.run(f"ip address add 10.{side}.0.2/24 dev e0",
+                     f"ip route add default via 10.{side}.0.1")
+
+
+class UnusedLink(ThreeHosts):
+    """Only the deadlock detector's vote would take it."""
+
+    def setUp(self):
+        super().setUp()
+        self.start_job(self.hosts, "10.0.0.2", program=BIN / "waiting_rank")
+        for node in self.nodes:
+            node.await_text("ready")
+        self.router.drop("forward", "ip saddr != 10.0.0.2 ip daddr != 10.0.0.2")
+        (self.folder / "cut").touch()
+
+    def test_may_be_dead_while_some_rank_computes(self):
+        time.sleep(12)
+        self.router.run("nft flush ruleset")
+        (self.folder / "stop").touch()
+        self.finish_job()
+
+    def test_hides_no_deadlock(self):
+        (self.folder / "deadlock").touch()
+        self.fails(self.nodes[0], "has not answered")
+
+
+class LostMachine(ThreeHosts):
+    """To the engine of a stopped rank, a cut looks like the suspension of the whole job."""
+
+    def ends(self, node):
+        self.start_job(self.hosts, "10.0.0.2")
+        self.await_rounds()
+        os.kill(self.processes("traffic_rank", rank=node)[0], signal.SIGSTOP)
+        self.router.run("sysctl -qw net.ipv4.ip_forward=0")
+        self.fails(self.nodes[node], f"rank {node} is stopped")
+
+    def test_a_guest_ends_its_stopped_rank(self):
+        self.ends(2)
+
+    def test_node_0_ends_its_stopped_rank(self):
+        self.ends(0)
 
 
 if __name__ == "__main__":

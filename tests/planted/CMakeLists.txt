@@ -104,7 +104,7 @@ plant(entry_wakes_nobody CAUGHT_AS P7 SUITES weather EDITS
 # The lease and the failure agreement.
 
 plant(lease_never_runs_out CAUGHT_AS P4 SUITES in_turn EDITS
-      failure/node_lease.cpp "return age_of(proofs_[node]) -" "return Duration{} -")
+      failure/node_lease.cpp "return age_of(date_of_proof(node)) -" "return Duration{} -")
 
 plant(node_takes_its_own_word CAUGHT_AS P4 SUITES in_turn EDITS
       failure/node_lease.cpp "if (node_.job.nodes == 1) proofs_[0] = std::max(proofs_[0],"
@@ -117,7 +117,7 @@ plant(outages_in_turn_are_forgiven CAUGHT_AS P4 SUITES in_turn EDITS
       failure/vitals.cpp "since = back_by" "since = {}")
 
 plant(late_copy_renews_the_lease CAUGHT_AS P4 SUITES echoes EDITS
-      failure/node_lease.cpp "head.sign_of_life)" "head.sign_of_life + (clock_.now() - head.sent.job))")
+      failure/node_lease.cpp "head.sign_of_life," "head.sign_of_life + (clock_.now() - head.sent.job),")
 
 plant(own_cut_ages_the_others CAUGHT_AS P7 SUITES staggered EDITS
       failure/node_lease.cpp "echoed_.since(proofs_[node])" "clock_.now() - proofs_[node]")
@@ -133,6 +133,9 @@ plant(engine_counts_a_suspension CAUGHT_AS P7 SUITES suspension EDITS
 
 plant(verdict_waits_for_nobody CAUGHT_AS P6 SUITES slow_verdict EDITS
       failure/failure_agreement.cpp "state_.holders != state_.members && !is_left_out_" "false")
+
+plant(verdict_ends_by_the_clock CAUGHT_AS P6 SUITES slow_silence EDITS
+      failure/control.cpp "if (!agreement_.raised()) return false" "return false")
 
 # One-sided calls on a step's buffers, and packed copies.
 

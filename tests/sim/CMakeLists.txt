@@ -25,6 +25,15 @@ function(add_replay suite name)
   set_tests_properties(sim.${suite}.${name} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 900)
 endfunction()
 
+# Runs `count` seeds from `first`. Some are expected to fail as `known` says, and none in any other way.
+function(add_known_bug suite name first count known)
+  add_test(NAME sim.${suite}.${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/expect-only "${known}" $<TARGET_FILE:simulate> ${suite}
+                   --first ${first} --count ${count} --jobs 1 --stop-after ${count})
+  set_tests_properties(sim.${suite}.${name} PROPERTIES
+                       LABELS "sim;no-sanitizer" SKIP_RETURN_CODE 77 TIMEOUT 900)
+endfunction()
+
 add_simulation(large 4 1)
 set_property(TEST sim.large.2 sim.large.4 APPEND PROPERTY LABELS no-sanitizer)
 add_simulation(memory 2 1)
@@ -75,6 +84,12 @@ add_simulation(slow_port_faults 1 30)
 add_replay(slow_port_faults paused_rank_is_named 8001000 10700050 11100147 13300060 14100087 16300143)
 add_replay(slow_port_faults probes_hide_no_dead_link 30000792)
 add_simulation(slow_verdict 1 100)
+add_simulation(links_in_overload 1 100)
+add_replay(links_in_overload slow_both_ways 335)
+add_simulation(long_path 1 150)
+add_simulation(far_apart 1 16)
+add_simulation(lost_contacts 1 30)
+add_simulation(cuts_at_leaving 1 1000)
 add_simulation(queued_vote 1 100)
 add_simulation(suspension 1 200)
 add_simulation(crowded_alarm 1 100)
@@ -82,3 +97,6 @@ add_simulation(late_decisions 1 200)
 add_simulation(entangled 3 300)
 add_simulation(entangled_faults 3 300)
 add_simulation(weather 6 500)
+
+# Expected failures: the README lists them under "Known issues".
+add_known_bug(slow_silence agrees 0 600 "P4: rank [0-9]+ had no error")

@@ -1,5 +1,7 @@
 #include "failure_judge.hpp"
 
+#include <bit>
+
 namespace landfall::sim {
 namespace {
 
@@ -14,14 +16,21 @@ constexpr Duration kBeforeTheHalt = 1s;
 
 /// A connection that waits asks its peer this often, so it may miss a shorter life of its link.
 constexpr Duration kProbePeriod = 250ms;
-/// Faults that are further apart are left to P7.
-constexpr Duration kInTurn = 500ms;
+/// What the job may queue on a network of steady speed.
+constexpr Duration kShortQueue = 250ms;
+/// The most by which an overload puts off the error for a dead link.
+constexpr Duration kLongestOverload = 6500ms;
 constexpr Duration kSettling = 700ms;
 constexpr Duration kAtOnce = 100ms;
 /// Longer than any schedule's slowest step.
 constexpr Duration kHang = 40s;
 
 double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+/// The most from one node to another, between nodes at distances of a power of two.
+int hops(int nodes) {
+  return nodes <= 5 ? 1 : (std::bit_width(static_cast<unsigned>(nodes)) + 1) / 2;
+}
 
 bool names_node(const Cause& cause, int node) {
   return std::string_view(cause.message.data()).find(fmt::format("node {} ", node)) !=
@@ -52,14 +61,12 @@ void FailureJudge::on_engine_gone(int node) {
 
 void FailureJudge::on_return(int rank, Instruction::Type type, Time began, bool job_is_over) {
   last_progress_ = stage_.now();
-  if (errors_.empty()) last_progress_before_errors_ = stage_.now();
   if (!strikes_.empty()) returns_.push_back({rank, type, began, stage_.now(), job_is_over});
 }
 
 void FailureJudge::on_error(int rank, const Cause& cause) {
   stage_.trace(fmt::format("rank {} fails: {}", rank, cause.message.data()));
-  if (strikes_.empty() ||
-      (stage_.scenario.must_succeed && strikes_.back().time <= strikes_.front().end() + kInTurn))
+  if (strikes_.empty() || stage_.scenario.must_succeed)
     throw Violation("P7: rank {} failed: {}", rank, cause.message.data());
   if (frozen_.contains(rank)) return;
   frozen_[rank] = hash_heap(rank);
@@ -67,7 +74,9 @@ void FailureJudge::on_error(int rank, const Cause& cause) {
 }
 
 void FailureJudge::check_progress() const {
-  if (stage_.now() - last_progress_ > kHang + stage_.scenario.longest_think) report_hang();
+  if (stage_.now() - last_progress_ >
+      kHang + stage_.scenario.longest_think + 30 * stage_.scenario.distance())
+    report_hang();
 }
 
 void FailureJudge::report_hang() const {
@@ -93,6 +102,20 @@ void FailureJudge::on_end() {
 bool FailureJudge::touches(const Fault& fault, int node) const {
   if (fault.hits_only_rank()) return false;
   return node == node_of(fault.rank) || (fault.is_partial() && node == fault.other);
+}
+
+bool FailureJudge::may_miss_alarm(int node) const {
+  const auto is_touched = [&](int each) {
+    return std::ranges::any_of(strikes_, [&](const Strike& s) { return touches(s.fault, each); });
+  };
+  bool has_sender = false;
+  for (int other = 0; other < std::ssize(fates_); ++other)
+    has_sender |= other != node && fates_[other].halted != kNever && !is_touched(other);
+  return !has_sender || is_touched(node);
+}
+
+bool FailureJudge::is_harmless() const {
+  return errors_.empty() && std::ranges::all_of(strikes_, &Fault::is_harmless, &Strike::fault);
 }
 
 Time FailureJudge::first_alarm() const {
@@ -176,15 +199,14 @@ bool FailureJudge::names_victim(const Fault& fault, const Failure& failure) cons
 }
 
 /// P4: no call outlasts by 5 s the start of a gap of 4.6 s, or of a need for a dead link. The
-/// delay of a queue is added to both figures.
+/// delay of a queue is added to both figures. On a long path the verdict's own trips are added too.
 void FailureJudge::check_deadlines() {
-  const Duration deadline = kErrorDeadline + stage_.longest_queue;
   const Scenario& scenario = stage_.scenario;
   std::vector<Strike> strikes = strikes_;
   for (Strike& strike : strikes) {
     // A fault strikes just after a move of the job, and what is on the wire still arrives.
     Duration in_flight = scenario.weather.delay + scenario.weather.jitter;
-    if (touches(strike.fault, 0)) in_flight += stage_.longest_queue;
+    if (touches(strike.fault, 0)) in_flight += stage_.longest_queue(strike.time, strike.time);
     if (!strike.fault.is_cut()) in_flight = {};
     const Duration later = std::min(in_flight + 1ns, strike.fault.length);
     strike.time += later;
@@ -193,14 +215,7 @@ void FailureJudge::check_deadlines() {
   const Hearing hearing(scenario, strikes, fates_);
   Time for_all = doomed_by_one_fault();
   for (const Strike& link : strikes_) {
-    if (!link.fault.is_partial() || errors_.empty()) continue;
-    // The 5 s are those in which nothing else is wrong.
-    Time start = when_needed(link);
-    if (start == kNever) continue;
-    for (const Strike& other : strikes_) {
-      if (&other != &link && other.time < start + deadline) start = std::max(start, other.end());
-    }
-    if (link.end() >= start + kFatalGap) for_all = std::min(for_all, start);
+    if (link.fault.is_partial()) for_all = std::min(for_all, doomed_by_link(link, hearing));
   }
   std::vector<std::vector<int>> ranks_of(scenario.nodes);
   for (int rank = 0; rank < scenario.ranks(); ++rank) ranks_of[node_of(rank)].push_back(rank);
@@ -208,7 +223,7 @@ void FailureJudge::check_deadlines() {
   for (const Hearing::Gap& gap : hearing.gaps()) {
     for (const int rank : ranks_of[gap.observer]) {
       if (gap.from < starts[rank] &&
-          hearing.running_time(rank, gap.from, gap.to) >= kFatalGap + stage_.longest_queue)
+          hearing.running_time(rank, gap.from, gap.to) >= kFatalGap + delay(gap.from, gap.to))
         starts[rank] = gap.from;
     }
   }
@@ -224,24 +239,70 @@ void FailureJudge::check_deadlines() {
         each.rank, start,
         polls ? std::max(each.began, fates_[node_of(each.rank)].ended) : each.ended);
     slowest_error_ = std::max(slowest_error_, waited);
-    if (waited <= deadline) continue;
+    if (waited <= kErrorDeadline + delay(starts[each.rank], each.ended) + time_for_verdict())
+      continue;
     throw Violation("P4: rank {} had no error {:.2f} s after the silence that began at {:.2f} s",
                     each.rank, seconds(waited), seconds(start.time_since_epoch()));
   }
 }
 
-/// The link has lost something, no call has returned since, and the network is not congested.
+/// On a long path P6 goes before P4: the error waits for the last decisions to come, and to stop
+/// coming. A dead link first takes a probe's round trip, and then an agreement around that link.
+Duration FailureJudge::time_for_verdict() const {
+  const Scenario& scenario = stage_.scenario;
+  if (scenario.distance() == Duration{}) return {};
+  const int trips = hops(scenario.nodes);
+  const bool has_dead_link = std::ranges::any_of(strikes_, &Fault::is_partial, &Strike::fault);
+  return 500ms + (has_dead_link ? 1 + 3 * (trips + 1) : 2 * trips) * scenario.distance();
+}
+
+Duration FailureJudge::delay(Time from, Time to) const {
+  return stage_.longest_queue(from, to) + hops(stage_.scenario.nodes) * stage_.scenario.distance();
+}
+
+/// From then on the link kept losing datagrams until the alarm, or for too long to be harmless.
 Time FailureJudge::when_needed(const Strike& link) const {
-  const auto lost = stage_.link_needed_at.find(link.fault.rank);
-  if (lost == stage_.link_needed_at.end()) return kNever;
-  return std::max({link.time, lost->second, last_progress_before_errors_, stage_.congested_until});
+  const auto needs = stage_.link_needs.find(link.fault.rank);
+  if (needs == stage_.link_needs.end()) return kNever;
+  for (const auto& [began, ended] : needs->second) {
+    const Time start = std::max(began, link.time);
+    const bool is_last = !errors_.empty() && ended == needs->second.back().ended;
+    if (ended >= start && (is_last || ended >= start + kFatalGap)) return start;
+  }
+  return kNever;
+}
+
+/// The 5 s are those in which both ends are heard. Another dead link puts nothing off, and a long
+/// queue only for a bounded time.
+Time FailureJudge::doomed_by_link(const Strike& link, const Hearing& hearing) const {
+  Time start = when_needed(link);
+  if (start == kNever) return kNever;
+  const Duration queue = stage_.longest_queue(start, first_alarm());
+  // Each of the two waits for a probe's round trip.
+  const Duration overload = queue > kShortQueue ? kLongestOverload + 4 * queue : Duration{};
+  for (const Strike& other : strikes_) {
+    if (!other.fault.is_partial() && other.time < start + overload + kErrorDeadline + queue)
+      start = std::max(start, other.end());
+  }
+  // Several dead links may cut an end off, and its silence then has its own deadline.
+  for (const Hearing::Gap& gap : hearing.gaps()) {
+    if (touches(link.fault, gap.subject) &&
+        gap.from < std::min(first_alarm(), start + overload + kErrorDeadline + queue))
+      start = std::max(start, std::min(gap.to, link.end()));
+  }
+  start += overload;
+  const Time last_loss = stage_.link_needs.at(link.fault.rank).back().ended;
+  const bool lasts = link.end() >= start + kFatalGap + 2 * delay(start, start + kFatalGap);
+  return lasts && (!errors_.empty() || last_loss >= start + kFatalGap) ? start : kNever;
 }
 
 /// With no queue, a single fault of 4 s is enough, and the 5 s also hold for a shorter one that
 /// ends the job.
 Time FailureJudge::doomed_by_one_fault() const {
-  if (faults() != 1 || stage_.longest_queue != Duration{}) return kNever;
   const auto& [fault, time] = strikes_[0];
+  if (faults() != 1 || delay(time, first_alarm()) > kShortQueue ||
+      stage_.scenario.distance() != Duration{})
+    return kNever;
   if (fault.is_partial()) {
     const Time needed = when_needed(strikes_[0]);
     return errors_.empty() ? kNever : needed == kNever ? time : needed;
@@ -269,9 +330,10 @@ bool FailureJudge::finds_error_waiting(const Return& each) const {
 
 std::vector<int> FailureJudge::circles() const {
   const Time first_halt = std::ranges::min(fates_, {}, &Fate::halted).halted;
-  Time from = first_halt - kBeforeTheHalt;
+  // A cut drops datagrams as they set out, so its node misses them for as long as they travel.
+  Time from = first_halt - kBeforeTheHalt - stage_.scenario.distance();
   // A single fault that was over well before the first node ended splits nothing.
-  if (faults() == 1)
+  if (faults() == 1 && stage_.scenario.distance() == Duration{})
     from = std::max(from, std::ranges::min(fates_, {}, &Fate::ended).ended - kSettling);
   std::vector<int> circles(stage_.scenario.ranks());
   for (int rank = 0; rank < std::ssize(circles); ++rank) {

@@ -32,6 +32,11 @@ class FailureJudge {
 
   /// By rank. P6 binds the ranks of one circle: a node that a fault touched has its own.
   std::vector<int> circles() const;
+  /// Whether a fault of its engine or its links, or the lack of any other, may keep alarms from
+  /// `node`.
+  bool may_miss_alarm(int node) const;
+  /// Whether every rank has come to its end without an error.
+  bool is_harmless() const;
   bool has_errors() const { return !errors_.empty(); }
   int faults() const { return static_cast<int>(strikes_.size()); }
   /// The longest that a survivor waited for its error, counted as P4 says.
@@ -62,8 +67,11 @@ class FailureJudge {
   void check_blame(const Hearing& slow, const Failure& failure) const;
   bool names_victim(const Fault& fault, const Failure& failure) const;
   void check_deadlines();
+  Duration time_for_verdict() const;
   Time when_needed(const Strike& link) const;
+  Time doomed_by_link(const Strike& link, const Hearing& hearing) const;
   Time doomed_by_one_fault() const;
+  Duration delay(Time from, Time to) const;
   bool finds_error_waiting(const Return& each) const;
   std::size_t hash_heap(int rank) const;
 
@@ -76,7 +84,6 @@ class FailureJudge {
   std::vector<Failure> errors_;
   std::map<int, std::size_t> frozen_;  ///< The hash of each rank's heap at its first error.
   Time last_progress_;
-  Time last_progress_before_errors_;
   Duration slowest_error_{};
 };
 

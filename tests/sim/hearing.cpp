@@ -17,6 +17,7 @@ void keep_newer(std::vector<Time>& times, const std::vector<Time>& others) {
 Hearing::Hearing(const Scenario& scenario, const std::vector<Strike>& strikes,
                  const std::vector<Fate>& fates, Duration longer)
     : scenario_(scenario),
+      excuses_leavers_(longer != Duration{}),
       signs_(scenario.ranks()),
       known_(scenario.nodes, std::vector<Time>(scenario.nodes)),
       judged_(known_) {
@@ -40,8 +41,9 @@ void Hearing::play(Phase& phase, const std::vector<Fate>& fates) {
   Nodes& engines = phase.engines;
   Nodes whole_engines;
   for (int node = 0; node < scenario_.nodes; ++node) {
-    engines[node] = phase.begin < fates[node].ended;
-    whole_engines[node] = phase.begin < fates[node].halted;
+    const bool is_excused = excuses_leavers_ && fates[node].has_left;
+    engines[node] = is_excused || phase.begin < fates[node].ended;
+    whole_engines[node] = is_excused || phase.begin < fates[node].halted;
   }
   std::vector<bool> runs(node_of.size(), true);
   Nodes with_running_rank;

@@ -68,6 +68,7 @@ class Hearing {
   void look_for_gaps(Time now, bool ends_gaps);
 
   const Scenario& scenario_;
+  bool excuses_leavers_;  ///< For P7, a node that has left in order is no cause for an error.
   std::vector<Phase> phases_;
   std::vector<Time> signs_;  ///< By rank: when it last met the definition.
   Table known_;

@@ -6,8 +6,10 @@ namespace {
 /// What fits in the least MTU that a job accepts.
 constexpr std::size_t kSmallDatagram = 1280 - kIpAndUdpHeaders;
 
-/// What the job may queue on a network of steady speed.
-constexpr Duration kShortQueue = 250ms;
+/// Whoever waits for a link asks more often than this, which is rarely in an overload.
+Duration longest_probe_gap(const Weather& weather) {
+  return weather.slow_rate_in + weather.slow_rate_out == 0 ? 600ms : 2500ms;
+}
 
 /// Linux charges a socket for more than a datagram's bytes.
 std::uint64_t charge_for(const Packet& packet) { return packet.size() + 640; }
@@ -71,8 +73,12 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   const Fault* cut = find_cut(from, to, datagram.size(), false);
   if (cut != nullptr && cut->is_partial() && header.kind < Kind::heartbeat) {
     // Nobody may be waiting for one acknowledgment. Whoever is asks again within milliseconds.
-    if (header.kind != Kind::ack || ++lost_acks_ > 1)
-      stage_.link_needed_at.try_emplace(cut->rank, stage_.now());
+    if (header.kind != Kind::ack || ++lost_acks_ > 1) {
+      std::vector<Stretch>& needs = stage_.link_needs[cut->rank];
+      if (needs.empty() || stage_.now() > needs.back().ended + longest_probe_gap(weather))
+        needs.push_back({stage_.now(), {}});
+      needs.back().ended = stage_.now();
+    }
   }
   if (cut != nullptr || dice.chance(weather.loss)) return stage_.record("  lost");
   if (std::cmp_greater(datagram.size() + kIpAndUdpHeaders, weather.path_mtu))
@@ -127,9 +133,7 @@ Time Network::pass_port(Port& port, std::uint64_t rate, Time arrival, std::size_
   if (rate == 0 || port.bytes <= stage_.scenario.weather.fast_bytes) return arrival;
   const Duration on_wire((bytes + kIpAndUdpHeaders) * 8'000'000'000 / rate);
   port.busy_until = std::max(port.busy_until, arrival) + on_wire;
-  stage_.longest_queue = std::max(stage_.longest_queue, port.busy_until - arrival);
-  if (port.busy_until - arrival > kShortQueue)
-    stage_.congested_until = std::max(stage_.congested_until, port.busy_until);
+  stage_.port_waits.push_back({arrival, port.busy_until});
   return port.busy_until;
 }
 

@@ -115,6 +115,7 @@ struct Scenario {
   std::uint64_t call_bytes = 1 << 16;   ///< About the most that all ranks move in one call.
   std::uint64_t most_blocks = 1 << 14;  ///< In one call.
   Duration longest_think = 5ms;
+  Duration join_limit = 3s;
   bool leaves_early = false;  ///< One rank leaves while the others make a call of the world.
 
   Weather weather;
@@ -132,6 +133,8 @@ struct Scenario {
   }
   /// A node must hear another, be seen to run, and be heard, and its echo must come back.
   Duration time_to_be_heard() const;
+  /// The delay of a path so long that it counts like a queue, or zero.
+  Duration distance() const { return weather.delay >= 150ms ? weather.delay : Duration{}; }
   int ranks() const { return static_cast<int>(node_of.size()); }
 };
 

@@ -20,6 +20,11 @@ class Violation : public std::runtime_error {
       : std::runtime_error(fmt::format(text, std::forward<Args>(args)...)) {}
 };
 
+struct Stretch {
+  Time began;
+  Time ended;
+};
+
 /// What all the actors of one schedule share.
 class Stage : public Scheduler {
  public:
@@ -43,13 +48,23 @@ class Stage : public Scheduler {
   bool is_traced() const { return traced_; }
   std::uint64_t digest() const { return digest_; }
 
+  /// The longest wait at the slow port that bears on this time. Nobody can know that a queue has
+  /// gone until it has had time to drain.
+  Duration longest_queue(Time from, Time to) const {
+    Duration longest{};
+    for (const auto& [began, ended] : port_waits) {
+      if (began <= to && ended + (ended - began) >= from)
+        longest = std::max(longest, ended - began);
+    }
+    return longest;
+  }
+
   const Scenario& scenario;
   Dice dice;
-  /// By Fault::rank: when a dead link first lost something other than a heartbeat or an alarm.
-  std::map<int, Time> link_needed_at;
-  /// The longest wait at the slow port, and when it last delivered from a long queue.
-  Duration longest_queue{};
-  Time congested_until;
+  /// By Fault::rank: the stretches in which a dead link kept losing more than heartbeats and
+  /// alarms.
+  std::map<int, std::vector<Stretch>> link_needs;
+  std::vector<Stretch> port_waits;  ///< Of each datagram at the slow port.
   /// Called wherever a fault may strike `node`.
   std::function<void(int node)> on_moment;
 

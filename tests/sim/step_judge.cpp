@@ -191,8 +191,11 @@ void StepJudge::check_agreement(const std::vector<int>& circles) const {
     }
     for (int member = 0; member < std::ssize(members); ++member) {
       const int rank = rank_of(call, member);
-      if (members[member].result != Result::success || !losers.contains(circles[rank])) continue;
-      throw Violation("P6: {} succeeded on rank {} but failed on rank {}", name(call), rank,
+      const Result result = members[member].result;
+      if (result == Result::failure || result == Result::pending || !losers.contains(circles[rank]))
+        continue;
+      throw Violation("P6: {} {} on rank {} but failed on rank {}", name(call),
+                      result == Result::success ? "succeeded" : "was a mismatch", rank,
                       losers[circles[rank]]);
     }
   }

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "data_path_suites.hpp"
+#include "failure/contacts.hpp"
 #include "stage.hpp"
 
 namespace landfall::sim {
@@ -81,14 +82,15 @@ void run_staggered(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
-/// A scheduler stops every rank for a long time, and perhaps every engine.
+/// A scheduler stops every rank for a long time, and perhaps some or all engines.
 void run_suspension(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.between(1, 4);
   Scenario scenario = draw_job(dice, nodes + dice.between(0, nodes), nodes);
   draw_weather(dice, scenario);
-  const Type type = dice.one_of({Type::pause_rank, Type::pause_node});
+  const double share_with_engine = dice.one_of({0.0, 0.5, 1.0});
   const Duration length = 4s + dice.up_to(20s);
   for (int rank = 0; rank < scenario.ranks(); ++rank) {
+    const Type type = dice.chance(share_with_engine) ? Type::pause_node : Type::pause_rank;
     scenario.faults.push_back({.type = type,
                                .rank = rank,
                                .length = length + dice.up_to(1s),
@@ -225,6 +227,24 @@ void run_short_respites(std::uint64_t /*seed*/, Dice& dice, const Player& play) 
   play(scenario);
 }
 
+/// One node is cut off again and again, from about when the others decide to leave.
+void run_cuts_at_leaving(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(2, 4);
+  Scenario scenario = draw_job(dice, nodes, nodes);
+  scenario.work = Scenario::Work::world_steps;
+  scenario.rounds = 0;
+  Fault fault = draw_fault(dice, scenario, dice.one_of({Type::cut_node, Type::cut_inbound}));
+  fault.armed_by = 1;
+  fault.moment = dice.below(12);
+  fault.length = 2s;
+  fault.is_punctual = true;
+  for (int left = 4; left > 0; --left) {
+    scenario.faults.push_back(fault);
+    fault.after = fault.length + scenario.time_to_be_heard() + 1us + dice.up_to(20ms);
+  }
+  play(scenario);
+}
+
 /// The job's own traffic floods one slow link, which its heartbeats must cross too.
 void run_uplink(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.chance(0.1) ? dice.between(25, 64) : dice.between(2, 24);
@@ -311,9 +331,9 @@ void run_queued_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
-/// A rank dies while one node lags behind a queue, so that it decides steps, or learns of the
+/// A fault strikes while one node lags behind a queue, so that it decides steps, or learns of the
 /// alarm, long after the others.
-void run_slow_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+Scenario draw_slow_verdict(Dice& dice, Type type) {
   const int nodes = dice.between(3, 5);
   Scenario scenario = draw_job(dice, nodes, nodes);
   scenario.work = Scenario::Work::crowd;
@@ -321,10 +341,103 @@ void run_slow_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   // Its votes and alarms alone then queue for up to about 3 s.
   (dice.chance(0.5) ? scenario.weather.slow_rate_in : scenario.weather.slow_rate_out) =
       (nodes - 1) * dice.between(400, 1200) * 1000;
-  scenario.faults = {draw_fault(dice, scenario, Type::crash_rank)};
+  scenario.faults = {draw_fault(dice, scenario, type)};
   scenario.faults[0].armed_by = 1;
   scenario.faults[0].moment = 200 + dice.below(1000);
+  return scenario;
+}
+
+void run_slow_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_slow_verdict(dice, Type::crash_rank));
+}
+
+/// The alarm for a silent node comes too near the deadline for a trip through the queue.
+void run_slow_silence(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_slow_verdict(dice, Type::crash_node);
+  scenario.weather.slow_rate_in /= 2;
+  scenario.weather.slow_rate_out /= 2;
   play(scenario);
+}
+
+/// Every datagram takes up to 1.5 s, so there is no time for the verdict's round trips.
+void run_long_path(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.chance(0.2) ? dice.between(7, 16) : dice.between(3, 6);
+  Scenario scenario = draw_job(dice, nodes * dice.between(1, 2), nodes);
+  scenario.work = dice.one_of({Scenario::Work::mixed, Scenario::Work::one_of_each_phase});
+  scenario.rounds = 4;
+  scenario.call_bytes = 4 << 10;
+  scenario.credit_bytes = 1 << 20;
+  scenario.weather.delay = 150ms + dice.up_to(1350ms);
+  scenario.weather.loss = dice.one_of({0.0, 0.0, 0.01});
+  scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
+  scenario.faults[0].armed_by = dice.between(2, 4);
+  play(scenario);
+}
+
+/// Every datagram takes up to 5 s, and so does each hop of a proof.
+void run_far_apart(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.one_of({2, 3, 6, 12, 32});
+  Scenario scenario = draw_job(dice, nodes, nodes);
+  scenario.work = Scenario::Work::world_steps;
+  scenario.rounds = 2;
+  scenario.call_bytes = 4 << 10;
+  scenario.credit_bytes = 1 << 20;
+  scenario.join_limit = 60s;
+  scenario.weather.delay = 1500ms + dice.up_to(3500ms);
+  play(scenario);
+}
+
+/// All the contacts of one node crash, with or without an alarm from elsewhere.
+void run_lost_contacts(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.one_of({7, 8, 12, 16});
+  Scenario scenario = draw_job(dice, nodes, nodes);
+  scenario.work = Scenario::Work::crowd;
+  scenario.rounds = 1;
+  scenario.weather.jitter = 3ms;
+  scenario.weather.reorder = 1;
+  const auto crash = [&](Type type, int node) {
+    const int rank = std::ranges::find(scenario.node_of, node) - scenario.node_of.begin();
+    scenario.faults.push_back({.type = type,
+                               .rank = rank,
+                               .armed_by = 1,
+                               .moment = 200 + dice.below(1000),
+                               .with_the_last = !scenario.faults.empty()});
+  };
+  for (const int contact : contacts_of(0, nodes)) crash(Type::crash_node, contact);
+  if (dice.chance(0.5)) crash(Type::crash_rank, dice.one_of({0, nodes - 3}));
+  play(scenario);
+}
+
+/// Links die between fast nodes, while the job keeps a slow port busy.
+void run_links_in_overload(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_slow_port(dice, dice.between(4, 6), 512 << 10);
+  for (int left = dice.between(1, 2); left > 0; --left) {
+    Fault fault = draw_fault(dice, scenario, draw_fault_type(dice, Type::cut_link));
+    fault.length = Fault::kForever;
+    if (!scenario.faults.empty()) fault.after = 1us + dice.up_to(1s);
+    scenario.faults.push_back(fault);
+  }
+  play(scenario);
+}
+
+/// The slow node sends much to one node, which is then cut off. Nobody can see that queue, and the
+/// slow node's heartbeats wait in it. See "Queues that nobody sees" in journal/lease.md.
+Scenario draw_hidden_queue(Dice& dice, Duration cut) {
+  Scenario scenario = draw_slow_port(dice, 3, 1 << 20);
+  scenario.bulk_pattern = Pattern::scatter;
+  scenario.weather.slow_rate_in = 0;
+  scenario.weather.slow_rate_out = std::uint64_t{1000} * dice.between(300, 700);
+  scenario.faults = {draw_fault(dice, scenario, Type::cut_node)};
+  scenario.faults[0].length = cut;
+  return scenario;
+}
+
+void run_hidden_queue_cut(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_hidden_queue(dice, Fault::kForever));
+}
+
+void run_hidden_queue_pause(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_hidden_queue(dice, 2s));
 }
 
 /// No ICMP says that the path takes less than the cards, and the weather makes it hard to tell.
@@ -527,6 +640,7 @@ std::span<const Suite> suites() {
       {"overlaps", 40'000, run_overlaps},
       {"in_turn", 20'000, run_in_turn},
       {"short_respites", 20'000, run_short_respites},
+      {"cuts_at_leaving", 2000, run_cuts_at_leaving},
       {"crowded_alarm", 2000, run_crowded_alarm},
       {"late_decisions", 2000, run_late_decisions},
       {"entangled", 20'000, run_entangled},
@@ -538,6 +652,13 @@ std::span<const Suite> suites() {
       {"slow_port_pause", 0, run_slow_port_pause},
       {"unseen_queue", 0, run_unseen_queue},
       {"slow_verdict", 2000, run_slow_verdict},
+      {"long_path", 5000, run_long_path},
+      {"far_apart", 200, run_far_apart},
+      {"lost_contacts", 1000, run_lost_contacts},
+      {"slow_silence", 2000, run_slow_silence},
+      {"links_in_overload", 1000, run_links_in_overload},
+      {"hidden_queue_cut", 0, run_hidden_queue_cut},
+      {"hidden_queue_pause", 0, run_hidden_queue_pause},
       {"queued_vote", 10'000, run_queued_vote},
       {"suspension", 2000, run_suspension},
       {"prompt", 2000, run_prompt},

@@ -28,7 +28,8 @@ JobMap map_of(const Scenario& scenario, const Script& script) {
   job.socket_bytes = scenario.credit_bytes;
   job.crowding = scenario.forced_crowding.value_or(1 << scenario.script_seed % 4);
   job.driver = scenario.driver();
-  job.silence = job.join_limit = kSilence;
+  job.silence = kSilence;
+  job.join_limit = scenario.join_limit;
   std::vector<std::uint16_t> locals(scenario.nodes);
   for (int rank = 0; rank < job.ranks; ++rank) {
     const auto node = static_cast<std::uint16_t>(scenario.node_of[rank]);
@@ -90,7 +91,7 @@ class World final : Actor {
     outcome.failed = judges_.failures.has_errors();
     outcome.slowest_error = judges_.failures.slowest_error();
     outcome.length = ended_at_.time_since_epoch();
-    outcome.longest_queue = stage_.longest_queue;
+    outcome.longest_queue = stage_.longest_queue(Time{}, kNever);
     outcome.longest_lull = network_.longest_lull();
     return outcome;
   }
@@ -137,19 +138,29 @@ class World final : Actor {
   }
 
   void judge_the_end() {
-    judges_.failures.on_end();
+    // A late error must not hide a wrong answer.
     judges_.steps.check_agreement(judges_.failures.circles());
-    judges_.letters.on_end(judges_.failures.faults() == 0);
+    judges_.failures.on_end();
+    judges_.letters.on_end(judges_.failures.is_harmless());
     for (int rank = 0; rank < job_.ranks; ++rank) judges_.steps.check_areas(rank, "P2");
     for (int rank = 0; rank < job_.ranks; ++rank) {
       const int node = job_.places[rank].node;
       const Engine& engine = engines_[node];
-      // An engine waits for a rank that is suspended.
-      if (!ranks_[rank].process.dead && ranks_[rank].process.is_gone()) continue;
+      if (is_left_to_launcher(node)) continue;
       if (engine.process.is_gone() || engine.status().ending.load() != NodeStatus::Ending::none)
         continue;
       throw Violation("P4: the engine of node {} outlives its job", node);
     }
+  }
+
+  /// An engine whose ranks are all stopped for good, and which no alarm has reached, sees what it
+  /// would see of a suspended job. Only launchers can tell, and the simulator has none.
+  bool is_left_to_launcher(int node) const {
+    for (int rank = 0; rank < job_.ranks; ++rank) {
+      const Process& process = ranks_[rank].process;
+      if (job_.places[rank].node == node && (process.dead || !process.is_gone())) return false;
+    }
+    return judges_.failures.may_miss_alarm(node);
   }
 
   void trace_waiting_ranks() const {

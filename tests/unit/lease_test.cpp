@@ -99,7 +99,10 @@ TEST_F(LeaseOfNode, RefusesAMalformedHeartbeat) {
 }
 
 TEST_F(LeaseOfNode, OutlastsAQueueButNotItsEnd) {
-  run(20s, [&] { count_late(fake_.now - started_); });
+  run(20s, [&] {
+    count_late(fake_.now - started_);
+    lane_.queued.add();
+  });
   EXPECT_FALSE(is_alarmed());
   EXPECT_TRUE(fake_.status.is_overloaded);
   run(3s, [] {});
@@ -124,6 +127,40 @@ TEST_F(LeaseOfNode, IsOverloadedByAReaderThatReadsButNeverCatchesUp) {
   EXPECT_TRUE(is_overloaded_if(true, false));
   EXPECT_FALSE(is_overloaded_if(true, true));
   EXPECT_FALSE(is_overloaded_if(false, false)) << "one that is stuck is not slow";
+}
+
+TEST_F(LeaseOfNode, FindsADeadLinkInAnOverloadThatNeverEnds) {
+  const auto queue = [&] {
+    count_late(1s);
+    lane_.queued.add();
+    lease_.on_heartbeat(1, heartbeat());
+  };
+  run(5s, queue);
+  fake_.status.threads[0].longest_wait.set({fake_.now, 2});
+  run(6s, queue);
+  EXPECT_TRUE(fake_.status.is_overloaded);
+  run(4s, queue);
+  EXPECT_FALSE(fake_.status.is_overloaded) << "all probes must go out before a link is blamed";
+  EXPECT_FALSE(is_alarmed());
+  run(4s, queue);
+  EXPECT_TRUE(is_alarmed());
+}
+
+TEST_F(LeaseOfNode, CountsNoWaitOfALaneThroughASuspension) {
+  Duration suspended{};
+  const auto hear = [&] {
+    const Time wall{fake_.now - started_};
+    const Heartbeat::Head head{{wall - suspended, wall, wall}, wall - suspended, {}, 0, 1};
+    lease_.on_heartbeat(1, Heartbeat::write(head, std::vector<Heartbeat::Entry>(3), 1024)[0]);
+  };
+  run(10s, hear);
+  fake_.status.threads[0].longest_wait.set({fake_.now, 2});
+  run(
+      suspended = 5s, [] {}, false);
+  run(2s, hear);
+  EXPECT_FALSE(is_alarmed());
+  run(2s, hear);
+  EXPECT_TRUE(is_alarmed());
 }
 
 TEST_F(LeaseOfNode, CountsOnlyDatagramsThatComeLateAndInOrder) {

@@ -126,6 +126,7 @@ void Connection::on_delivered(const Piece& piece) {
   const std::uint64_t cost = cost_of(piece);
   in_flight_ -= cost;
   count_delivered(cost);
+  if (piece.need != LinkNeed::always) --needless_pieces_;
   if (piece.queue != nullptr) update(*piece.queue, [&] { piece.queue->on_acknowledged(cost); });
   if (!is_one_sided(piece.kind, piece.address)) return;
   --prompt_pieces_;
@@ -253,6 +254,11 @@ void Connection::send_ack() {
   gap_report_due_ = answer_due_ = kNever;
 }
 
+bool Connection::is_needed() const {
+  return outbox_.size() != needless_pieces_ || !accesses_.empty() || !block_queues_.empty() ||
+         socket_.egress.is_at_standstill();
+}
+
 /// The probe that is due, as far as the socket's budget allows.
 Path::Probe Connection::take_probe() {
   Path& path = outbox_.path();
@@ -261,10 +267,14 @@ Path::Probe Connection::take_probe() {
   if (probe == Path::Probe::none) return probe;
   ProbeBudget& budget = socket_.egress.probes();
   if (probe == Path::Probe::full) {
-    if (!socket_.egress.is_overloaded() &&
-        budget.take_full(peer(), socket_.egress.node_of(peer()), now, path.full_probe_at()))
+    const bool is_overloaded = socket_.egress.is_overloaded();
+    if (is_overloaded) path.probe_calmly(now);
+    if (!is_needed() ||
+        !budget.take_full(peer(), socket_.egress.node_of(peer()), now, path.full_probe_at())) {
+      path.on_refused(now);
+    } else if (!is_overloaded || budget.take_in_overload(now)) {
       return probe;
-    path.on_refused(now);
+    }
   }
   return budget.take_small(now) ? Path::Probe::small : Path::Probe::none;
 }

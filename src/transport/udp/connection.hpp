@@ -127,6 +127,7 @@ class Connection {
   void on_black_hole(const Outbox::Futility& futile);
   void send_ack();
   void send_probe(Path::Probe probe);
+  bool is_needed() const;
   Path::Probe take_probe();
   void attend();
   void set_deadline();
@@ -196,8 +197,9 @@ class Connection {
   bool is_starved_ = false;      ///< It has asked for credit,
   bool may_have_credit_ = true;  ///< and has had news or new work since.
   bool is_waiting_ = false;
-  std::size_t prompt_pieces_ = 0;  ///< Those out whose acknowledgment the peer does not put off.
-  std::size_t largest_piece_ = 0;  ///< What a full-size probe must match.
+  std::size_t prompt_pieces_ = 0;    ///< Those out whose acknowledgment the peer does not put off.
+  std::size_t needless_pieces_ = 0;  ///< Those out with LinkNeed::at_standstill.
+  std::size_t largest_piece_ = 0;    ///< What a full-size probe must match.
   std::uint64_t probes_ = 0;
   std::uint64_t awaited_ = 0;  ///< Bytes of replies. They count in the asker's windows.
   /// What must yet be delivered before the last train that the windows admitted has been.

@@ -25,6 +25,7 @@ class Egress {
   std::size_t max_payload(int peer) const { return landfall::max_payload(limit(peer).mtu); }
   /// Data keeps vanishing on the way to `peer`, which does answer small probes.
   void on_black_hole(int peer, std::size_t payload_bytes, bool were_many, Duration round_trip);
+  bool is_at_standstill() const { return node_.status.is_at_standstill.load(); }
   bool is_overloaded() const { return node_.status.is_overloaded.load(std::memory_order_relaxed); }
   Pacer& pacer() { return pacer_; }
   Random& random() { return random_; }

@@ -17,6 +17,7 @@ class Outbox {
   Outbox(std::uint64_t first_number, Pacer& pacer) : first_(first_number), pacer_(pacer) {}
 
   bool empty() const { return entries_.empty(); }
+  std::size_t size() const { return entries_.size(); }
   std::size_t room() const { return kReach - entries_.size(); }
   bool has_losses() const { return !lost_.empty(); }
   Path& path() { return path_; }

@@ -78,7 +78,8 @@ void Path::on_life(Time sent, Time now) {
   silence_.look(now);
   silence_.shorten_to(now - sent);
   is_refused_ = false;
-  full_probe_at_ = now + kFullProbePeriod;
+  // If very late answers put off the next probes, the silence would last two round trips.
+  if (now - sent < kHarmlessSilence) probe_calmly(now);
 }
 
 Time Path::small_probe_at() const {
@@ -98,8 +99,10 @@ Time Path::small_probe_at() const {
 void Path::on_refused(Time now) {
   is_refused_ = true;
   silence_.shorten_to({});
-  full_probe_at_ = now + kFullProbePeriod;
+  probe_calmly(now);
 }
+
+void Path::probe_calmly(Time now) { full_probe_at_ = now + kFullProbePeriod; }
 
 Path::Probe Path::take_probe(Time now) {
   if (now < deadline()) return Probe::none;

@@ -54,6 +54,8 @@ class Path {
   Time full_probe_at() const { return full_probe_at_; }
   /// The full probe just taken must wait its turn. A peer that is not asked is not silent.
   void on_refused(Time now);
+  /// The next full probe is not urgent, however long the silence.
+  void probe_calmly(Time now);
   /// Less the owner's own stalls.
   Duration silence(Time now) const {
     return is_refused_ ? Duration{} : Silence(silence_).look(now);

@@ -17,7 +17,8 @@ struct Piece {
   Bytes data = {};                    ///< In the memory of a rank.
   std::vector<std::byte> owned = {};  ///< The payload, if there is no `data`.
   std::uint32_t reply_bytes = 0;      ///< What its sender must make room for.
-  BlockQueue* queue = nullptr;        ///< That a block came from.
+  LinkNeed need = LinkNeed::always;
+  BlockQueue* queue = nullptr;  ///< That a block came from.
 
   Bytes payload() const { return data.empty() ? owned : data; }
   AccessId access() const { return std::bit_cast<AccessId>(address.source); }

@@ -32,6 +32,13 @@ class ProbeBudget {
     return true;
   }
 
+  /// In an overloaded job, only so many of the full probes that have their turn go out.
+  bool take_in_overload(Time now) {
+    if (now < next_in_overload_) return false;
+    next_in_overload_ = now + kPeriodInOverload;
+    return true;
+  }
+
   void on_answer(int peer, bool is_full) {
     paid_until_ -= paid_until_ > Time{} ? kPeriod : Duration{};
     if (!is_full) return;
@@ -43,6 +50,7 @@ class ProbeBudget {
  private:
   static constexpr int kBurst = 32;
   static constexpr Duration kPeriod = std::chrono::milliseconds(50);
+  static constexpr Duration kPeriodInOverload = std::chrono::seconds(2);
 
   struct Turn {
     int peer = -1;
@@ -51,6 +59,7 @@ class ProbeBudget {
   };
 
   Time paid_until_;
+  Time next_in_overload_;
   std::array<Turn, 2> turns_;
 };
 

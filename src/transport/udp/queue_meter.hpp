@@ -35,11 +35,15 @@ class QueueMeter {
       if (newest.stamp - stamp > kMostReordering) strays_ = std::min(strays_ + 1, kMostStrays);
       return;
     }
-    newest = {stamp, count, true};
+    const Duration queueing = newest.time_queue(stamp, arrived);
+    newest.stamp = stamp;
+    newest.count = count;
+    newest.is_known = true;
     const auto delay = static_cast<std::int16_t>(wall_stamp(status_, arrived) - sent) * kUnit;
     // Where a cut or a full socket has dropped their successors, some strays seem to be in order.
     if (std::exchange(strays_, std::max(strays_ - 1, 0)) != 0 || delay < Counts::kLate) return;
     counts_.late_ms.add(delay.count());
+    if (queueing > Counts::kLate / 2) counts_.queued.add();
     counts_.late.add();
   }
 
@@ -52,7 +56,20 @@ class QueueMeter {
   static constexpr std::uint32_t kMostReordering = 100'000;
   static constexpr int kMostStrays = 4;
 
+  /// Two clocks drift apart by less than one part in this.
+  static constexpr int kDrift = 5000;
+
   struct Newest {
+    /// How much longer than the sender's fastest datagram the one that follows has taken.
+    Duration time_queue(std::uint32_t next_stamp, Time next_arrived) {
+      const Duration sent_after = std::chrono::microseconds(next_stamp - stamp);
+      const Duration arrived_after = next_arrived - std::exchange(arrived, next_arrived);
+      if (is_known) queueing += arrived_after - sent_after - sent_after / kDrift;
+      return queueing = std::max(queueing, Duration{});
+    }
+
+    Time arrived;
+    Duration queueing{};
     std::uint32_t stamp = 0;
     std::uint16_t count = 0;
     bool is_known = false;

@@ -92,8 +92,9 @@ void UdpEndpoint::close(RegionId id, int target, Closing closing) {
   socket_.next_poll = socket_.now;  // Most timers have gone with the step.
 }
 
-void UdpEndpoint::send(int peer, Bytes message) {
-  connection(peer).send_free({.kind = Kind::message, .flags = 0, .owned = copy_of(message)});
+void UdpEndpoint::send(int peer, Bytes message, LinkNeed need) {
+  connection(peer).send_free(
+      {.kind = Kind::message, .flags = 0, .owned = copy_of(message), .need = need});
 }
 
 void UdpEndpoint::begin(Time now) {

@@ -34,7 +34,8 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   void open(RegionId id, int target, int targets, Region& region) override;
   void write(RegionId id, const Block& block) override;
   void close(RegionId id, int target, Closing closing) override;
-  void send(int peer, Bytes message) override;
+  void send(int peer, Bytes message, LinkNeed need) override;
+  void send(int peer, Bytes message) { send(peer, message, LinkNeed::always); }
 
   void begin(Time now);
   /// `waited` is how long the datagram lay in the socket.

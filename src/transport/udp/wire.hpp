@@ -22,7 +22,8 @@ enum class Kind : std::uint8_t {
   probe,  ///< Asks for an acknowledgment. Its `offset` is the whole demand.
   heartbeat,
   alarm,
-  obituary,  ///< From a rank: the engine of the sending node has died.
+  obituary,  ///< The engine of the sending node has died, or it leaves by the decision that
+             ///< follows.
 };
 
 enum Flag : std::uint8_t {
