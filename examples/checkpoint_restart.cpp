@@ -81,8 +81,7 @@ int restore(const landfall::Job& job, const fs::path& folder, State& state) {
 }
 
 void run(const fs::path& folder, int crash_step) {
-  fs::create_directories(folder);
-  force_to_disk(folder / "..");
+  if (fs::create_directories(folder)) force_to_disk(folder / "..");
   landfall::Job job;
   State state = job.allocate<std::uint64_t>(256 * job.size());
   State arrivals = job.allocate<std::uint64_t>(state.size());

@@ -52,8 +52,6 @@ std::atomic<pid_t> member = 0;
 std::atomic<int> open_jobs = 0;
 std::atomic<bool> has_failed = false;
 std::atomic<bool> is_at_fault = false;
-/// quick_exit() does not tell it.
-std::optional<int> exit_status;
 
 /// Sends a command, and returns the line that answers it.
 std::string ask(const std::string& command, Duration timeout) {
@@ -90,22 +88,28 @@ std::string field(std::string_view answer, const std::string& name) {
 }
 
 /// The launcher kills all ranks when one ends without this, and only then: after a failure nothing
-/// else would end a rank that is stuck. It closes the socket in return, so this comes after the
-/// exit handlers, which may yet call MPI_Finalize.
-[[gnu::destructor]] void finalize() try {
+/// else would end a rank that is stuck. quick_exit() tells no status.
+void finalize(std::optional<int> status) try {
   if (member.exchange(0) != ::getpid()) return;
   // The launcher may take an exit with 0 for the job's success. So then the other ranks get to
   // notice that this one has not left, and a rank that has had an error names a status.
-  if (open_jobs <= 0 || (!has_failed && exit_status.value_or(0) == 0)) {
+  if (!has_failed && (open_jobs <= 0 || status.value_or(0) == 0)) {
     ask("finalize", std::chrono::seconds(5));
   } else if (has_failed) {
-    std::fflush(stdout);  // Another rank's exit may end this one.
+    ::fcloseall();  // Another rank's exit may end this one. It flushes as exit() is about to.
     // The first to exit gives the job its status.
     std::this_thread::sleep_for(is_at_fault ? kTimeToReact : kTimeToReact * 3 / 2);
-    if (exit_status == 0) ask("abort exitcode=1", std::chrono::seconds(5));
+    if (status == 0) ask("abort exitcode=1", std::chrono::seconds(5));
   }
 } catch (const Error&) {
   // MPI_Finalize has said it, or the launcher is gone.
+}
+
+/// A handler that is added now runs after every other, and after every library's destructors. They
+/// may yet write their output, or call MPI_Finalize, which needs the socket.
+[[gnu::destructor]] void finalize_last() {
+  if (member == 0) return;
+  ::on_exit([](int status, void* /*unused*/) { finalize(status & 0xff); }, nullptr);
 }
 
 std::string encode(std::string_view bytes) {
@@ -149,10 +153,8 @@ class PmiBootstrap final : public Bootstrap {
   }
 
   void joined() noexcept override {
-    ++open_jobs;
-    if (member.exchange(::getpid()) != 0) return;
-    std::at_quick_exit(finalize);
-    ::on_exit([](int status, void* /*unused*/) { exit_status = status & 0xff; }, nullptr);
+    if (open_jobs++ == 0) has_failed = false;  // It has got over a start-up that failed.
+    if (member.exchange(::getpid()) == 0) std::at_quick_exit([] { finalize(std::nullopt); });
   }
   void left() noexcept override { --open_jobs; }
   void report(const Error& error) noexcept override {

@@ -34,9 +34,12 @@ struct Finding {
 
 Fd udp_socket() { return Fd(checked(::socket(AF_INET, SOCK_DGRAM, 0), "open a UDP socket")); }
 
+bool carries_a_job(const Interface& interface, const Settings& settings) {
+  return interface.mtu >= std::max(settings.mtu, kSmallestMtu);
+}
+
 Finding check_mtu(const Interface& interface, const Settings& settings) {
   Finding finding{"MTU", fmt::format("{} on {}", interface.mtu, interface.name)};
-  finding.fatal = interface.mtu < std::max(settings.mtu, kSmallestMtu);
   if (interface.mtu < kSmallestMtu) {
     finding.fix = fmt::format("ip link set {} mtu {}, or name another interface with --interface",
                               interface.name, kSmallestMtu);
@@ -113,25 +116,32 @@ Finding check_memory(const Settings& settings) {
   return finding;
 }
 
-/// Adds the interface's finding, and returns it. A machine without a network is left with loopback,
-/// if that is up.
-std::optional<Interface> check_interface(const Settings& settings, std::vector<Finding>& findings) {
+/// Adds the findings on both kinds of job, and returns the interface that matters most.
+std::optional<Interface> check_interfaces(const Settings& settings,
+                                          std::vector<Finding>& findings) {
+  std::optional<Interface> outer;
+  std::optional<Interface> inner;
   try {
-    Interface interface = choose_interface(settings.interface, true);
-    findings.push_back({"interface", fmt::format("{} ({}) between machines", interface.name,
-                                                 format_address(interface.address))});
-    return interface;
+    outer = choose_interface(settings.interface, true);
+    findings.push_back({"interface", fmt::format("{} ({}) between machines", outer->name,
+                                                 format_address(outer->address))});
   } catch (const Error& error) {
     findings.push_back({"interface", error.what(),
                         "to span machines, bring up an interface, or name one with --interface"});
   }
   try {
-    return choose_interface(settings.interface, false);
+    inner = choose_interface(settings.interface, false);
   } catch (const Error& error) {
-    findings.back() = {"interface", error.what(),
-                       "ip link set lo up, or name an interface that is up with --interface", true};
-    return std::nullopt;
+    if (!outer) findings.pop_back();
+    findings.push_back({outer ? "loopback" : "interface", error.what(),
+                        "ip link set lo up, or name an interface that is up with --interface"});
   }
+  if (outer) findings.push_back(check_mtu(*outer, settings));
+  if (inner && (!outer || (inner->name != outer->name && !carries_a_job(*inner, settings))))
+    findings.push_back(check_mtu(*inner, settings));
+  findings.back().fatal =
+      !(outer && carries_a_job(*outer, settings)) && !(inner && carries_a_job(*inner, settings));
+  return outer ? outer : inner;
 }
 
 }  // namespace
@@ -139,8 +149,7 @@ std::optional<Interface> check_interface(const Settings& settings, std::vector<F
 int run_doctor() {
   const Settings settings = settings_from_environment();
   std::vector<Finding> findings;
-  const std::optional<Interface> interface = check_interface(settings, findings);
-  if (interface) findings.push_back(check_mtu(*interface, settings));
+  const std::optional<Interface> interface = check_interfaces(settings, findings);
   findings.insert(findings.end(), {check_socket_buffer("receive buffers", "rmem_max", settings),
                                    check_socket_buffer("send buffers", "wmem_max", settings),
                                    check_kernel_offload(settings)});

@@ -7,8 +7,10 @@
 namespace landfall {
 namespace {
 
+constexpr const char* kDestroying = "destroying the plan";
+
 std::string name_call(const Arguments& arguments) {
-  if (arguments.planning == kFarewell) return "destroying the plan";
+  if (arguments.planning == kFarewell) return kDestroying;
   return fmt::format("{}{}", arguments.planning != 0 ? "a plan for " : "",
                      to_string(arguments.operation));
 }
@@ -64,6 +66,11 @@ std::string name_imbalance(const VoteHeader& decision, std::span<const std::uint
 }
 
 }  // namespace
+
+bool blames_farewell_of(std::string_view message, int rank) {
+  const std::string words = fmt::format("{} on rank {}", kDestroying, rank);
+  return message.ends_with(words) || message.find(words + ',') != std::string_view::npos;
+}
 
 Error mismatch_error(const VoteHeader& decision, std::span<const std::uint16_t> members) {
   const std::string what =

@@ -65,9 +65,11 @@ Spawner::Spawner(const Launch& launch, const Settings& settings)
 std::optional<Error> Spawned::failure(const Launch& launch) const {
   int reason = 0;
   if (::read(failures.get(), &reason, sizeof reason) <= 0) return std::nullopt;
-  return Error(reason == ENOENT ? Code::invalid_argument : Code::startup,
-               fmt::format("cannot run '{}': {}", launch.command.front(),
-                           std::generic_category().message(reason)));
+  const std::array of_the_program = {ENOENT, EACCES, ENOTDIR, ELOOP, ELIBBAD, EISDIR};
+  return Error(
+      std::ranges::count(of_the_program, reason) != 0 ? Code::invalid_argument : Code::startup,
+      fmt::format("cannot run '{}': {}", launch.command.front(),
+                  std::generic_category().message(reason)));
 }
 
 Spawned Spawner::start_ranks(const Launch& launch, const Inheritance& inheritance) const {

@@ -169,7 +169,8 @@ void Supervisor::pass_on(const ReceivedSignal& signal) const {
   for (const auto& [pid, rank] : running_) {
     // A shell around the program would die of the signal, and not pass it on.
     const pid_t joined = gather_.joined_process(rank.number);
-    const pid_t target = table.is_in_family(pid, joined) ? joined : pid;
+    // Not the wrapper's family: that may just have died, and left the program to the keeper.
+    const pid_t target = table.is_in_family(::getpid(), joined) ? joined : pid;
     // A wrapper such as `timeout` or `setsid` takes the program out of the group.
     if (signal.group_has_it && ::getpgid(target) == spawner_.group()) continue;
     ::kill(target, signal.number);
@@ -193,7 +194,7 @@ void Supervisor::reap(Time now) {
     if (!rank.told_to_end) outcome_.note_exit(rank.number, status);
     if (!rank.told_to_end && status == 0 && checkpoints_ != nullptr) checkpoints_->note_end();
     gather_.close(outcome_.describe_exit(rank.number, status));
-    if (outcome_.failed() || interrupted_at_ != kNever) follow_orphan(rank);
+    follow_orphan(rank);
   }
 }
 

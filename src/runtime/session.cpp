@@ -6,6 +6,7 @@
 #include "base/closed_streams.hpp"
 #include "base/log.hpp"
 #include "base/waiting.hpp"
+#include "collective/mismatch.hpp"
 
 namespace landfall {
 namespace {
@@ -144,12 +145,13 @@ void Session::Call::await_end() {
 void Session::Call::report() const {
   const std::optional<Cause> cause = session_.progress_thread_.failure();
   if (!cause || session_.reported_.exchange(true)) return;
-  // A rank that left too soon is at fault, whoever noticed, and its exit status is the job's.
+  // A rank that left the job or a plan too soon is at fault, whoever noticed, and its exit status
+  // is the job's.
   const std::string_view message = cause->message.data();
   int rank = cause->rank;
   int node = cause->node;
   for (int leaver = 0; leaver < session_.job().ranks; ++leaver) {
-    if (!message.ends_with(name_leaver(leaver))) continue;
+    if (!message.ends_with(name_leaver(leaver)) && !blames_farewell_of(message, leaver)) continue;
     rank = leaver;
     node = session_.job().places[leaver].node;
   }

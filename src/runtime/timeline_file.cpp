@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 
 #include <condition_variable>
 #include <fstream>
@@ -43,6 +44,11 @@ std::uint64_t identify_run() {
   if (const auto link = environment_value(kLinkVariable)) return hash_text(boot + *link);
   if (const auto name = environment_value("PMIX_NAMESPACE"))
     return hash_text(boot + *name + environment_value("PMIX_SERVER_URI2").value_or(""));
+  ucred launcher{};
+  socklen_t size = sizeof launcher;
+  const int pmi = std::atoi(environment_value("PMI_FD").value_or("-1").c_str());
+  if (getsockopt(pmi, SOL_SOCKET, SO_PEERCRED, &launcher, &size) == 0)
+    return hash_text(fmt::format("{} {}", boot, launcher.pid));
   std::random_device source;
   return std::uniform_int_distribution<std::uint64_t>()(source);
 }

@@ -56,6 +56,8 @@ void take_step(Bootstrap& bootstrap, std::string_view action, const std::string&
     gather(std::stoi(value));
   } else if (action == "say") {
     say(bootstrap, value);
+  } else if (action == "write") {
+    std::fputs("written", std::fopen(fmt::format("{}.{}", value, bootstrap.rank()).c_str(), "w"));
   } else if (action == "sleep") {
     std::this_thread::sleep_for(parse_duration(value));
   } else if (action == "await_file") {

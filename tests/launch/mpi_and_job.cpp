@@ -17,6 +17,13 @@ int main(int argc, char** argv) {
     if (step == "finalize") MPI_Finalize();
     if (step == "join") job.emplace();
     if (step == "join_mpi") job.emplace(landfall::join(MPI_COMM_WORLD));
+    if (step == "join_two") {
+      int rank = 0;
+      MPI_Comm two = MPI_COMM_NULL;
+      MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+      MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &two);
+      if (rank < 2) job.emplace(landfall::join(two));
+    }
     if (step == "leave") job.reset();
     if (step == "mpi") {
       int rank = 0;

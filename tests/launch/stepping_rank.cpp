@@ -3,7 +3,8 @@
 //   stepping_rank JOBS    makes that many jobs in a row, and checks an all-to-all in each
 //   stepping_rank         steps until the job fails, then takes its time over a checkpoint
 //   stepping_rank world   the last rank returns 5 from main while the others step in the world,
-//   stepping_rank team    or in another team
+//   stepping_rank team    or in another team,
+//   stepping_rank plan    or in a plan
 
 #include <fmt/format.h>
 
@@ -48,13 +49,16 @@ void step_until_failure() {
   }
 }
 
-int return_early(bool in_world) {
+int return_early(std::string_view where) {
   landfall::Job job;
   const landfall::Team team = job.world().split(0, job.rank()).value();
+  std::optional<landfall::Plan> plan;
+  if (where == "plan") plan = team.plan({});
   if (job.rank() == job.size() - 1) return 5;
+  if (plan) plan->start(), plan->wait();
   std::vector<int> send(std::size_t{20'000} * job.size());
   std::vector<int> receive(send.size());
-  (in_world ? job.world() : team).alltoall(send, receive);
+  (where == "world" ? job.world() : team).alltoall(send, receive);
   return 0;
 }
 
@@ -62,8 +66,9 @@ int return_early(bool in_world) {
 
 int main(int argc, char** argv) try {
   if (argc == 1) step_until_failure();
-  if (const std::string_view where = argc > 1 ? argv[1] : ""; where == "world" || where == "team")
-    return return_early(where == "world");
+  if (const std::string_view where = argc > 1 ? argv[1] : "";
+      where == "world" || where == "team" || where == "plan")
+    return return_early(where);
   for (int left = argc > 1 ? std::stoi(argv[1]) : 0; left > 0; --left) {
     landfall::Job job;
     exchange(job);

@@ -76,6 +76,12 @@ class BadInput(LaunchTest):
         script.chmod(0o755)
         self.fails(self.launch("--nodes 4", script), "cannot run", "No such file", status=2)
 
+    def test_an_interpreter_that_may_not_be_executed(self):
+        script = self.folder / "script"
+        script.write_text("#!/etc/passwd\n")
+        script.chmod(0o755)
+        self.fails(self.launch("--nodes 2", script), "cannot run", "denied", status=2)
+
 
 class Commands(LaunchTest):
     def test_help_has_examples(self):
@@ -105,6 +111,17 @@ class Commands(LaunchTest):
             doctor = self.start(*sandbox, "sh", "-c", f"{setup} && exec {LANDFALL} doctor")
             self.assertEqual(doctor.finish(), 1, doctor.text)
             self.assertRegex(doctor.text, rf"(?s)FAIL +{topic}.*fix: .*memory")
+
+    def test_doctor_warns_of_a_network_that_carries_only_some_jobs(self):
+        sandbox = ["unshare", "--map-root-user", "--net"]
+        if subprocess.run([*sandbox, "true"], check=False).returncode != 0:
+            self.cannot_run("this user may not make network namespaces")
+        card = ("ip link add d0 type veth peer name d1 && ip addr add 10.9.9.1/24 dev d0 && "
+                "ip link set d0 up && ip link set d1 up && sleep 1.5")
+        for setup, topic in [("true", "loopback"),
+                             ("ip link set lo up && ip link set d0 mtu 1200", "MTU")]:
+            doctor = self.start(*sandbox, "sh", "-c", f"{card} && {setup} && {LANDFALL} doctor")
+            self.assertRegex(self.succeeds(doctor), f"warn +{topic}")
 
     def test_doctor_fails_without_pidfds(self):
         doctor = self.start(LANDFALL, "doctor", preexec_fn=forbid_pidfds)
@@ -241,6 +258,28 @@ class Signals(LaunchTest):
         for job in jobs:
             self.fails(job, "SIGTERM", status=143)
             self.assertIn("saved", job.text)
+
+    def test_for_the_group_reach_a_program_whose_wrapper_has_just_died_of_them(self):
+        program = f"{GATHER} block gather=1 say=ready await_signal"
+        job = self.launch("--grace 20s", "sh", "-c", f"timeout 1h {program}; exit")
+        job.await_text("ready")
+        wrapper, = self.processes("sh")
+        keeper = int(status_of(wrapper, "PPid"))
+        os.kill(keeper, signal.SIGSTOP)
+        wait_for(lambda: status_of(keeper, "State") == "T", "the keeper's pause")
+        os.killpg(job.process.pid, signal.SIGTERM)
+        wait_for(lambda: status_of(wrapper, "State") == "Z", "the wrapper's end")
+        time.sleep(0.3)  # For the launcher to tell the keeper.
+        os.kill(keeper, signal.SIGCONT)
+        self.fails(job, "SIGTERM", status=143)
+        self.assertNotIn("had to end", job.text)
+
+    def test_a_program_that_outlives_its_successful_wrapper_is_awaited(self):
+        program = f"{GATHER} gather=1 say=ready sleep=5s say=saved"
+        job = self.launch("", "sh", "-c", f"{program} & exec {GATHER} await_file=go")
+        job.await_text("ready")
+        (self.folder / "go").touch()
+        self.assertIn("saved", self.succeeds(job))
 
     def test_an_interrupt_is_named(self):
         job = self.launch("--nodes 2", GATHER, "say=ready", "sleep=1h")

@@ -68,11 +68,15 @@ class Mpich(LaunchTest):
     def test_gathers_every_length_and_byte(self):
         self.succeeds(self.mpiexec(GATHER, "gather=20", "joined"))
 
-    def test_mpi_may_start_before_or_after(self):
+    def build_mpi_and_job(self):
         program = self.folder / "mpi_and_job"
         self.succeeds(self.start(
             "mpicxx.mpich", "-std=c++20", HERE / "mpi_and_job.cpp", f"-I{HERE.parents[1]}/include",
             f"-L{BIN}/../lib", f"-Wl,-rpath,{BIN}/../lib", "-llandfall", "-o", program))
+        return program
+
+    def test_mpi_may_start_before_or_after(self):
+        program = self.build_mpi_and_job()
         for steps in ("init join mpi landfall leave finalize",
                       "join init mpi landfall finalize leave",
                       "join leave join landfall leave init mpi finalize"):
@@ -84,11 +88,24 @@ class Mpich(LaunchTest):
         self.assertIn("join before MPI_Finalize", job.text)
 
     def test_a_failure_ends_the_ranks_that_are_stuck(self):
-        for steps in ("raise=19@1 blame=1 exit=4", "raise=19@1 blame=1", "exit=7@0 sleep=1h"):
+        for steps in ("raise=19@1 blame=1 exit=4", "raise=19@1 blame=1", "exit=7@0 sleep=1h",
+                      "left raise=19@1 blame=1 exit=4"):
             with self.subTest(steps):
                 job = self.mpiexec(GATHER, "gather=1", "joined", *steps.split())
                 self.assertNotEqual(job.finish(), 0, job.text)
                 wait_for(lambda: not self.processes(), "the end of all processes")
+
+    def test_survivors_that_exit_keep_what_they_wrote(self):
+        job = self.mpiexec(GATHER, "gather=1", "joined", "blame=0", "write=out", "exit=4")
+        self.assertNotEqual(job.finish(), 0, job.text)
+        self.assertEqual([path.read_text() for path in self.folder.glob("out.*")], ["written"] * 3)
+
+    def test_a_later_job_of_more_ranks_keeps_the_timeline_of_the_first(self):
+        steps = "init join_two landfall leave mpi join_mpi landfall leave finalize"
+        self.succeeds(self.mpiexec(self.build_mpi_and_job(), *steps.split(), UCX_TLS="self,sm",
+                                   LANDFALL_TIMELINE="steps.json"))
+        for name, ranks in (("steps.json", 2), ("steps.job2.json", 3)):
+            self.assertEqual((self.folder / name).read_text().count("allreduce commit"), ranks)
 
     def test_ranks_on_hosts_of_their_own_never_run_alone(self):
         job = self.mpiexec("-pmi-port", "-iface", "lo", "-hosts", "127.0.0.2,127.0.0.3,127.0.0.4",

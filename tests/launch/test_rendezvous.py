@@ -270,6 +270,20 @@ class Endings(RendezvousTest):
         for job in jobs:
             self.succeeds(job)
 
+    def test_the_doubt_of_a_finished_launcher_fails_no_other(self):
+        relay = Relay(self.port + 1, self.port)
+        self.addCleanup(relay.close)
+        jobs = self.start_with_a_late_node(0, ports=(0, 1, 0))
+        time.sleep(0.3)  # For node 1 to say that it has finished.
+        relay.is_open.clear()
+        relay.break_connections()
+        time.sleep(5.7)  # It has given up, and is handing in its last words.
+        relay.is_open.set()
+        jobs.pop(1).finish()
+        (self.folder / "go0").touch()
+        for job in jobs:
+            self.succeeds(job)
+
 
 if __name__ == "__main__":
     main()

@@ -92,6 +92,14 @@ class Example(LaunchTest):
                 self.assertRegex(calls, f"(?s)fsync {name}\n.*fsync saved\n")
         self.assertEqual(last, "fsync saved\n")
 
+    def test_its_folder_may_lie_in_one_that_cannot_be_listed(self):
+        if subprocess.run(["unshare", "--user", "true"], check=False).returncode != 0:
+            self.cannot_run("needs a user namespace, in which even root obeys a folder's mode")
+        (self.folder / "scratch" / "mine").mkdir(parents=True)
+        (self.folder / "scratch").chmod(0o311)
+        self.succeeds(self.start("unshare", "--map-user=1", LANDFALL, "run",
+                                 BIN / "example-checkpoint-restart", "scratch/mine"))
+
 
 class Refusals(LaunchTest):
     def test_a_udp_port_in_use(self):
@@ -139,7 +147,7 @@ class EarlyReturn(LaunchTest):
     CAUSE = "rank 5 (node 1) exited with status 5"
 
     def test_gives_its_status_whoever_notices(self):
-        for where in ["world"] * 12 + ["team"]:
+        for where in ["world"] * 12 + ["team"] + ["plan"] * 4:
             self.fails(self.launch("--nodes 2 --ranks-per-node 3 --heap 1MiB", STEPPER, where),
                        self.CAUSE, status=5)
 

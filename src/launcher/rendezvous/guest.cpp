@@ -102,6 +102,8 @@ std::optional<std::string> Guest::obstacle(Time now) const {
 }
 
 void Guest::send(const Fields& fields) {
+  // This node's ranks have succeeded, and its doubt about the others must end none of them.
+  if (clock_now() >= doubt_at_) return;
   if (fields.front() != message::kPart) last_words_.push_back(fields);
   if (connection_) connection_->send(fields);
 }
