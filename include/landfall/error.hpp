@@ -12,7 +12,7 @@
 namespace landfall {
 
 enum class Code : int {
-  // The call changed nothing, and the job goes on.
+  // The job goes on. The call changed nothing, but a mismatch leaves its receive blocks undefined.
   invalid_argument = 1,  ///< Misuse on this rank. The other ranks did not see the call.
   mismatch = 2,          ///< Ranks disagree on a collective's arguments. All members get this.
   out_of_memory = 3,     ///< The heap or the machine's memory is too small.

@@ -138,7 +138,8 @@ class LANDFALL_API Job {
 
   // The start_ calls wait only for room in this rank's queue. They use symmetric and private memory
   // in place, and stage other memory. The local buffer is the library's until wait() or test() says
-  // that the transfer is done, or until a flush or a collective returns, or the job fails.
+  // that the transfer is done, or until a flush of its target or a collective returns, or the job
+  // fails.
 
   /// As put. Done means that `source` may be reused, not that anything has landed.
   TransferId start_put_bytes(void* destination, const void* source, std::size_t bytes, int target);
@@ -219,7 +220,8 @@ class LANDFALL_API Job {
   }
 
   /// Collective over the world. Saves the arrays, which may be any memory and differ by rank, on
-  /// this node and on another. Once it returns on any rank, they survive the loss of any one node.
+  /// this node and on another, if the job has one. Once it returns on any rank, they survive the
+  /// loss of any one node.
   template <Saveable... A>
   void checkpoint(std::uint64_t step, const A&... arrays) {
     checkpoint_bytes(step, std::array<std::span<const std::byte>, sizeof...(A)>{

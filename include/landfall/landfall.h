@@ -257,8 +257,8 @@ typedef uint64_t lf_transfer;
 
 /* These wait only for room in this rank's queue. They use symmetric and private memory in place,
  * and stage other memory. The local buffer is the library's until the transfer is done: a put's
- * source may then be reused, and a get's bytes are there. After a flush or a collective it is done,
- * so `transfer` may be null. */
+ * source may then be reused, and a get's bytes are there. After a flush of its target or a
+ * collective it is done, so `transfer` may be null. */
 LANDFALL_API lf_status lf_start_put(lf_job* job, void* destination, const void* source,
                                     size_t bytes, int target, lf_transfer* transfer);
 LANDFALL_API lf_status lf_start_put_signal(lf_job* job, void* destination, const void* source,

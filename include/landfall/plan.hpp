@@ -21,7 +21,8 @@ class LANDFALL_API Plan {
 
   /// Gives up the receive area for the next step. Optional.
   void release();
-  /// Flushes, releases if need be, and begins a step. `send` must not change until it is done.
+  /// Releases if need be, and begins a step behind this rank's one-sided operations, without
+  /// waiting. `send` must not change until it is done.
   void start();
   /// True once the step is done, exactly as after wait(). Never blocks.
   bool test();

@@ -19,9 +19,9 @@ struct Series;
 /// An ordered set of ranks. Copies are handles to the same team.
 ///
 /// All members make the team's calls in the same order. Every call first flushes the caller's
-/// puts. When it returns, every block has landed on every member. Buffers may be any memory, and
-/// may overlap: all of `send` is read before any of it is overwritten. Roots and layouts count in
-/// team ranks.
+/// puts. When it returns, every block has landed on every member, or is copied into place there
+/// before that member's call returns. Buffers may be any memory, and may overlap: all of `send` is
+/// read before any of it is overwritten. Roots and layouts count in team ranks.
 class LANDFALL_API Team {
  public:
   class State;

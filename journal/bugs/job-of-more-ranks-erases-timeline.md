@@ -8,6 +8,6 @@
 
 **Fix.** The mark comes from the launcher's process on that machine.
 
-**Cost.** None.
+**Cost.** None. By reading, a machine that had no rank in the first job can still erase a file that machines share.
 
 **Test.** `launch.other_launchers.Mpich` (`test_a_later_job_of_more_ranks_keeps_the_timeline_of_the_first`).

@@ -22,7 +22,7 @@ function(add_fault_test name)
   add_test(NAME faults.${name}
            COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/faults.py ${ARGN}
                    --programs $<TARGET_FILE_DIR:fault-workload>)
-  set_tests_properties(faults.${name} PROPERTIES TIMEOUT 400 PROCESSORS 2 SKIP_RETURN_CODE 77
+  set_tests_properties(faults.${name} PROPERTIES TIMEOUT 400 PROCESSORS 4 SKIP_RETURN_CODE 77
                                                  LABELS faults)
 endfunction()
 
@@ -44,6 +44,9 @@ endforeach()
 add_fault_test(regression.hung_launcher run two_faults --seed 8703)
 add_fault_test(soak soak --seconds 10)
 add_fault_test(soak_plans soak --seconds 10 --mix plans)
+
+# These have dozens of nodes, or judge milliseconds.
+set_property(TEST faults.far_target faults.incast faults.shared_uplink ${costly} PROPERTY PROCESSORS 8)
 
 # Sanitizers hold on to freed memory, and make these crowds and heaps too costly.
 set_property(TEST faults.soak faults.soak_plans faults.large_offsets faults.crowd faults.incast

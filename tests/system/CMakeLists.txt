@@ -71,7 +71,7 @@ add_system_test(ManyRanks ManyRanks.* "--nodes 4 --ranks-per-node 16" LABELS no-
 add_system_test(footprint.small Footprint.* "${two_by_two}" LABELS no-sanitizer)
 add_system_test(footprint.large Footprint.* "--nodes 4 --ranks-per-node 16" LABELS no-sanitizer)
 add_library(sleepy_yield MODULE sleepy_yield.cpp)
-set_tests_properties(system.footprint.small system.footprint.large PROPERTIES
+set_tests_properties(system.footprint.small system.footprint.large PROPERTIES RUN_SERIAL ON
                      ENVIRONMENT LD_PRELOAD=$<TARGET_FILE:sleepy_yield>)
 
 add_library(fickle_kernel MODULE fickle_kernel.cpp)
