@@ -99,6 +99,14 @@ function(add_c_tests library)
   add_mpi_test(global_destructor succeeds "carried 2 of 2" $<TARGET_FILE:${mpi}_global_destructor>
                ENVIRONMENT MALLOC_PERTURB_=165 GLIBC_TUNABLES=glibc.malloc.tcache_count=0)
 
+  add_library(${mpi}_early_library SHARED early_library.c)
+  set_target_properties(${mpi}_early_library PROPERTIES C_VISIBILITY_PRESET default)
+  target_link_libraries(${mpi}_early_library PUBLIC ${library})
+  add_executable(${mpi}_early_program early_library.c)
+  target_compile_definitions(${mpi}_early_program PRIVATE PROGRAM)
+  target_link_libraries(${mpi}_early_program PRIVATE ${mpi}_early_library)
+  add_mpi_test(library_constructor succeeds "carried 1 of 1" $<TARGET_FILE:${mpi}_early_program>)
+
   add_executable(${mpi}_found_calls found_calls.c)
   add_library(${mpi}_found_calls_plugin MODULE found_calls.c)
   foreach(target ${mpi}_found_calls ${mpi}_found_calls_plugin)

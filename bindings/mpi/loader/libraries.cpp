@@ -37,9 +37,19 @@ std::string library_of(void* address) {
   return owner.dli_fname;
 }
 
-// Found as the library is loaded: the path may be relative, and the program may change directory.
-const std::string kSelf = library_of(reinterpret_cast<void*>(&loaded_libraries));
-const std::filesystem::path kFolder = std::filesystem::canonical(kSelf).parent_path();
+struct Self {
+  std::string path = library_of(reinterpret_cast<void*>(&loaded_libraries));
+  std::filesystem::path folder = std::filesystem::canonical(path).parent_path();
+};
+
+/// Another library may call MPI before this one's constructors, and after its destructors.
+const Self& self() {
+  static const Self* const kSelf = new Self;
+  return *kSelf;
+}
+
+/// The path may be relative, and the program may change directory.
+[[gnu::constructor]] void find_self() { self(); }
 
 /// The 40 of libmpi.so.40.30.4. MPIs that share it share their binary interface.
 std::string interface_of(const std::string& mpi) {
@@ -56,7 +66,7 @@ struct Libraries {
     const std::string path = library_of(hidden_definition("PMPI_Comm_rank"));
     // The backend links no MPI and takes its symbols from this one, so no second MPI is loaded.
     mpi = dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD | RTLD_GLOBAL);
-    const auto file = kFolder / "landfall" / fmt::format("mpi-{}.so", interface_of(path));
+    const auto file = self().folder / "landfall" / fmt::format("mpi-{}.so", interface_of(path));
     void* backend = dlopen(file.c_str(), RTLD_NOW);
     if (backend == nullptr) {
       quit(fmt::format(
@@ -88,7 +98,7 @@ void* hidden_definition(const char* name) {
     if (library == nullptr) continue;
     void* address = dlsym(library, name);
     dlclose(library);
-    if (address != nullptr && library_of(address) != kSelf) return address;
+    if (address != nullptr && library_of(address) != self().path) return address;
   }
   quit(fmt::format("no library defines {}. Link MPI's libraries dynamically.", name));
 }
