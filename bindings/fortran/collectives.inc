@@ -100,13 +100,14 @@ subroutine run_allreduce(team, values, reduction, stat)
   call conclude("lf_allreduce", allreduce(team, view(values), PARTS, SCALAR, reduction), stat)
 end subroutine
 
-! A plan keeps its arrays' addresses, so they are pointers: any other dummy may get a temporary
-! copy. BIND(C) would avoid that too, but for cells%salt gfortran 12 then moves the caller's `cells`.
-! ASYNCHRONOUS keeps vector subscripts out.
+! A plan keeps its arrays' addresses, so it refuses the temporary copy that gfortran makes of
+! cells%salt. With BIND(C), gfortran 12 would move the caller's `cells` instead, and a POINTER dummy
+! does not take every associate name. ASYNCHRONOUS keeps vector subscripts out.
 
 subroutine plan_alltoall(team, send, receive, plan, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), pointer, asynchronous :: send(..), receive(..)
+  ELEMENT, intent(in), target, asynchronous :: send(..)
+  ELEMENT, intent(inout), target, asynchronous :: receive(..)
   type(lf_plan), intent(out) :: plan
   integer, intent(out), optional :: stat
 
@@ -116,7 +117,8 @@ end subroutine
 
 subroutine plan_alltoallv(team, send, from, receive, into, plan, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), pointer, asynchronous :: send(..), receive(..)
+  ELEMENT, intent(in), target, asynchronous :: send(..)
+  ELEMENT, intent(inout), target, asynchronous :: receive(..)
   type(lf_layout), intent(in) :: from, into
   type(lf_plan), intent(out) :: plan
   integer, intent(out), optional :: stat
@@ -127,21 +129,11 @@ end subroutine
 
 subroutine plan_allgather(team, send, receive, plan, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), pointer, asynchronous :: send(..), receive(..)
+  ELEMENT, intent(in), target, asynchronous :: send(..)
+  ELEMENT, intent(inout), target, asynchronous :: receive(..)
   type(lf_plan), intent(out) :: plan
   integer, intent(out), optional :: stat
 
   call conclude("lf_plan_allgather", &
     exchange(team, ALLGATHER, kept(send), kept(receive), plan=plan), stat)
 end subroutine
-
-type(memory) function kept(array)
-  ELEMENT, intent(in), pointer :: array(..)
-
-  kept = view(array)
-  if (any(lbound(array) /= 1)) kept%may_be_misplaced = .false.  ! Sections count from 1.
-  ! For cells%salt or z%im, gfortran describes all of `cells` or `z`, and does not say which part.
-  if (kept%is_derived .or. kept%element_bytes /= storage_size(array) / 8) then
-    kept%may_be_misplaced = .true.
-  end if
-end function

@@ -5,7 +5,7 @@ module landfall_exchange
   use landfall_job
   implicit none
   private
-  public :: lf_layout, memory, view, lf_fortran_is_copy
+  public :: lf_layout, memory, view, kept, lf_fortran_is_copy
   public :: exchange, allreduce, reserve, copy_status, size_status, packed, unpack_into
 
   ! Where each member's block lies, in elements. Offsets count from 0, as in MPI.
@@ -133,6 +133,16 @@ contains
     if (count == 1 .or. .not. view%contiguous) then
       view%may_be_misplaced = lf_fortran_is_component(array)
     end if
+#endif
+  end function
+
+  ! For a plan, which keeps the address.
+  type(memory) function kept(array)
+    type(*), intent(in), target :: array(..)
+
+    kept = view(array)
+#ifdef __GFORTRAN__
+    if (lf_fortran_is_copy(array)) kept%may_be_misplaced = .true.
 #endif
   end function
 
@@ -322,8 +332,7 @@ contains
 
   integer(c_int) function misplaced() result(status)
     status = rejected("gfortran does not tell for certain where this component lies. Give a " // &
-      "plan all of a pointer that counts from 0, salt(0:) => cells(:)%salt, and other calls " // &
-      "cells%salt itself, with no pointer")
+      "plan an array of its own, and other calls cells%salt itself, with no pointer")
   end function
 
   integer(c_int) function size_status(unknown) result(status)

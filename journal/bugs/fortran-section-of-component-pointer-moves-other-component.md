@@ -9,14 +9,13 @@ procedure had set the pointer, so did blocking collectives, puts and gets.
 gets right strides and a wrong start. Where gfortran sees the pointer being set, it gives blocking calls a
 right copy.
 
-**Fix** An array whose descriptor shows elements inside larger ones is refused. A plan still takes a pointer
-whose lower bound is not 1, since that cannot be a section.
+**Fix** An array whose descriptor shows elements inside larger ones is refused.
 
 **Tried and failed** Refusing only sections. Their descriptors equal those of the whole pointer, field for
 field. Where the descriptor lies does not tell either: gfortran copies that of a whole pointer to the stack.
 `part => salt(2:5)` is no remedy, since it gets the same wrong address.
 
-**Cost** A whole pointer to a component was right, and is now refused: in plans if it counts from 1, and in
+**Cost** A whole pointer to a component was right, and is now refused: in plans, and in
 other calls if it was set in another procedure.
 
 **Test** `fortran.forms_O0`, `fortran.forms_O2` and `fortran.sections`.

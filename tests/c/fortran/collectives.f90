@@ -120,16 +120,10 @@ contains
     call lf_scatter(world, cells%depth, cells(me + 1)%depth, root)
     call check(nint(cells(me + 1)%depth) == from_to(root, me), "a scatter in place on a component")
     call lf_plan_alltoall(world, cells%depth, cells%depth, plan, stat)
-    call check_error(stat, LF_INVALID_ARGUMENT, "salt(0:) => cells(:)%salt")
-    depths(0:) => cells(:)%depth
-    call lf_plan_allgather(world, depths(1:1), depths, plan, stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "where this component lies")
-    call lf_plan_alltoall(world, depths, depths, plan)
-    cells%depth = from_to(me, peers)
-    call lf_plan_start(plan)
-    call lf_plan_wait(plan)
-    call lf_plan_free(plan)
-    call check(all(nint(cells%depth) == from_to(peers, me)), "a plan on a component, in place")
+    depths => cells%depth
+    call lf_plan_allgather(world, depths(2:2), depths, plan, stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "where this component lies")
   end subroutine
 
   ! A section of a symmetric array is not copied before earlier puts, or after the call's end.

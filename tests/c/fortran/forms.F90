@@ -26,7 +26,7 @@ module test_forms
   end type
 
   ! The arrays that the forms select from.
-  real(real64), target :: plain(n), shifted(-n:-1), table(3, n)
+  real(real64), target :: plain(n), shifted(-n:-1), fixed_from_zero(0:n - 1), table(3, n)
   real(real64), allocatable, target :: from_zero(:), assigned(:, :)
   type(cell), target :: fixed(n), haloed(n + 2), sheet(3, ranks)
   type(cell), allocatable, target :: cells(:)
@@ -79,7 +79,7 @@ contains
 
     near => pointed%salt
     haloed_salt => haloed%salt
-    counted_from_zero(0:) => cells(:)%salt
+    counted_from_zero(0:) => plain
 #define OTHER reals
 #define VALUES(x) real(x)
 #define ARRAY plain
@@ -131,7 +131,15 @@ contains
 #define MAY_REFUSE "plan start save"
 #include "form.inc"
 #define ARRAY counted_from_zero
-#define MAY_REFUSE "start save"
+#define MAY_REFUSE ""
+#include "form.inc"
+    associate (part => counted_from_zero(0:n - 1))
+#define ARRAY part
+#define MAY_REFUSE ""
+#include "form.inc"
+    end associate
+#define ARRAY fixed_from_zero
+#define MAY_REFUSE ""
 #include "form.inc"
 #define ARRAY water%values
 #define MAY_REFUSE ""
@@ -151,7 +159,7 @@ contains
   subroutine complex_forms()
     complex(real64), pointer :: near(:, :)
 
-    near(0:, 0:) => sheet(1:3:2, :)%wave
+    near => sheet(1:3:2, :)%wave
 #define OTHER complexes
 #define VALUES(x) x
 #define ARRAY waves
@@ -167,7 +175,7 @@ contains
 #define MAY_REFUSE "other broadcast plan start save"
 #include "form.inc"
 #define ARRAY near
-#define MAY_REFUSE "start save"
+#define MAY_REFUSE "plan start save"
 #include "form.inc"
   end subroutine
 
