@@ -11,3 +11,5 @@ so it stays doubled, as `timeout` doubles it too.
 **How it showed.** After `kill -TERM -PGID`, a rank's handler could run twice.
 
 **Cause.** The rank gets it directly, and again from the launcher, which passes on all but the terminal's SIGINT.
+
+**Test.** `known.group-signal-arrives-twice`.

@@ -22,9 +22,9 @@ The first fix followed a Job's end only in the attempt that made its checkpoint.
 later attempt, without a restore or a checkpoint, still passed it on.
 `test_a_job_that_finishes_without_restoring_does_not_pass_its_checkpoint_on` showed that.
 
-**What is left** A script that skips the very Job that was interrupted, and then runs one with the same
+**Open.** A script that skips the very Job that was interrupted, and then runs one with the same
 command lines, folder and input file, shows the launcher just what a script shows that runs the interrupted
-Job again. That one must get the checkpoint.
+Job again. That one must get the checkpoint. See `known.skipped-interrupted-member-passes-checkpoint-on`.
 
 **Cost** `mismatch` for a program that changes its folder or input file between attempts, and for a finished
 Job that is run again after a fault between two Jobs.

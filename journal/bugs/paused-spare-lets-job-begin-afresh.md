@@ -14,4 +14,5 @@ A mark on disk would not reach launchers that return on other machines, and was 
 **Cost.** A job no longer starts without its spares.
 
 **Test.** `restart.runs.Beginnings`. The test of a late spare in `restart.checkpoints.Meeting` now has one that
-leaves and returns. The simulator did not catch this bug, planted again, in 50,000 schedules.
+leaves and returns. The simulator did not catch this bug, planted again, in 50,000 schedules. It now has a fault
+in which all nodes reboot beside a paused spare, and does: `restart.planted.paused_spares_are_not_awaited`.

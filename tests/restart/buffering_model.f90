@@ -14,3 +14,12 @@ subroutine await_command() bind(c)
 
   read (*, "(a)", iostat=error) line
 end subroutine
+
+! Prints the next line of the standard input.
+subroutine echo_line() bind(c)
+  implicit none
+  character(20) :: line
+
+  read (*, "(a)") line
+  print "(a)", "read " // trim(line)
+end subroutine

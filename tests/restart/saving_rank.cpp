@@ -275,6 +275,8 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     buffer_for_a_slow_reader();
   } else if (action == "fortran") {
     call_fortran(value, "write_history");
+  } else if (action == "fortran_echo") {
+    call_fortran(value, "echo_line");
   } else if (action == "fortran_reader") {
     std::thread(call_fortran, value, "await_command").detach();
   } else if (action == "limit_files") {

@@ -216,6 +216,10 @@ class Owners(LaunchTest):
         job = self.launch("--nodes 2 --max-restarts 2", "sh", "-c", script)
         self.assertEqual(self.succeeds(job).count("step 1: its Job has finished"), 2, job.text)
 
+    def test_a_job_gets_none_once_an_earlier_job_has_made_a_new_one(self):
+        script = f"{SAVER} save=1 && {SAVER} restore#1 save=7#0 barrier raise=9@1#0 barrier"
+        self.assertEqual(self.run_script(script), ["restored nothing"] * 2)
+
     def test_a_job_does_not_get_its_helpers_checkpoint(self):
         script = f"{SAVER} restore#1 helper=3#0 barrier raise=9@1#0 barrier"
         self.assertEqual(self.run_script(script), ["mismatch"] * 2)
@@ -363,6 +367,23 @@ class Input(LaunchTest):
                                   stdin=self.open_input("file", "one\n")))
         self.fails(self.launch("--max-restarts 1", "sh", "-c", script.format(">", 1),
                                stdin=self.open_input("file", "one\n")), "standard input")
+
+    def test_that_rank_0_has_read_is_gone_for_the_next_run(self):
+        for kind in ("file", "pipe", "socket"):
+            with self.subTest(kind):
+                source = self.open_input(kind, "one\ntwo\nthree\n")
+                script = "read line; echo got $line; [ $LANDFALL_RESTARTS = 1 ]"
+                texts = [self.succeeds(self.launch("--max-restarts 1", "sh", "-c", script,
+                                                   stdin=source)) for _ in range(2)]
+                self.assertEqual(re.findall("got (.*)", "".join(texts)), ["one"] * 2 + ["two"] * 2)
+
+    def test_that_breaks_off_is_not_taken_for_ended(self):
+        source, sink = socket.socketpair()
+        self.addCleanup(source.close)
+        source.send(b"unread, which makes the close a reset")
+        sink.close()
+        job = self.launch("--max-restarts 1", "cat", stdin=source)
+        self.fails(job, "cannot read the standard input", "reset")
 
     def test_that_no_rank_reads_stays_for_the_next_program(self):
         source = self.open_input("pipe", "next\n")
@@ -686,6 +707,15 @@ class Fortran(C):
         self.addCleanup(job.process.stdin.close)
         self.assertIn("from step 1", self.succeeds(job))
         self.assertEqual((self.folder / "history").read_text(), "buffered\n")
+
+    def test_a_checkpoint_leaves_the_input_where_it_is(self):
+        lines = [str(number) for number in range(10, 50)]
+        (self.folder / "case").write_text("\n".join(["title", *lines, ""]))
+        source = self.enterContext((self.folder / "case").open("rb", buffering=0))
+        source.seek(len("title\n"))
+        echo = f"fortran_echo={self.MODEL}"
+        job = self.launch("--max-restarts 1", SAVER, echo, "save=1", *[echo] * 39, stdin=source)
+        self.assertEqual(re.findall("read (.*)", self.succeeds(job)), lines)
 
     def test_a_unit_that_cannot_be_flushed_ends_the_attempt(self):
         job = self.launch("--max-restarts 1", "sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", SAVER,

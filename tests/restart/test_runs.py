@@ -242,8 +242,9 @@ class Inputs(RunTest):
         self.addCleanup(writer.wait)
         return self.enterContext(writer.stdout)
 
-    def move_node_0(self, first, spares):
-        script = f"cat > got$LANDFALL_RANK && {SAVER} save=1#0 await_error#0 say=finished"
+    def move_node_0(self, first, spares, before=""):
+        script = (f"{before}cat > got$LANDFALL_RANK && "
+                  f"{SAVER} save=1#0 await_error#0 say=finished")
         jobs = [self.node(node, self.TRIO, script, stdin=self.source(*each))
                 for node, each in enumerate((first, ("file", ""), spares))]
         jobs[0].await_text("saved")
@@ -267,6 +268,14 @@ class Inputs(RunTest):
 
     def test_that_differs_at_its_end_is_refused(self):
         self.is_refused(self.TEXT + "1", self.TEXT + "2")
+
+    def test_that_lacks_what_rank_0_has_read_of_a_grown_file_is_refused(self):
+        grow = "[ $LANDFALL_MACHINE = 0 ] && echo two >> input0; "
+        jobs = self.move_node_0(("file", "one\n"), ("file", "one\n"), grow)
+        for job in jobs:
+            job.finish()
+        for job in jobs:
+            self.fails(job, "give every launcher the same")
 
     def test_that_stays_open_ends_where_it_had_ended(self):
         for kind in ("open pipe", "terminal"):

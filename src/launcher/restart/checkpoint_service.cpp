@@ -82,6 +82,7 @@ void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& lau
   ballot_ = plan.ballot;
   restarts_ = plan.restarts;
   base_ = plan.base;
+  base_is_replaced_ = false;
   jobs_ = JobRegister(plan.base);
   newest_ = 0;
   ledger_.begin_attempt(launch.seat ? launch.seat->node : 0, plan.base);
@@ -185,6 +186,7 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     const CheckpointId id{ballot_, number_in(request[3]), number_in(request[2])};
     surroundings_.erase(surroundings_.begin(), surroundings_.lower_bound(id));
     discard(ledger_.confirm(id));
+    base_is_replaced_ = true;
   } else if (is_message(request, kFetchRequest, 3)) {
     require_attached();
     answer_fetch(rank, request, attached);
@@ -227,6 +229,7 @@ void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& 
   } else if (base_.exists()) {
     verdict = {Claim::refused, "it is in a job of other ranks than the checkpoint has"};
   }
+  if (verdict.claim == Claim::granted && base_is_replaced_) verdict = {Claim::none};
   // Only a rank that has stayed on its machine can tell, since paths may differ between machines.
   if (verdict.claim == Claim::granted && surroundings_[base_.id].contains(rank) &&
       surroundings_differ(surroundings_[base_.id][rank], request[3])) {

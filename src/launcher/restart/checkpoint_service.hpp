@@ -25,7 +25,7 @@ class CheckpointService {
     using std::runtime_error::runtime_error;
   };
 
-  CheckpointService(const JobLayout& layout, int places, const StandardInput& input)
+  CheckpointService(const JobLayout& layout, int places, StandardInput& input)
       : ledger_(layout, places), input_(input) {}
 
   /// `launch` has this launcher's place in the plan, and lasts as long as the attempt.
@@ -60,12 +60,13 @@ class CheckpointService {
   void discard(std::vector<Deposit> deposits);
 
   Ledger ledger_;
-  const StandardInput& input_;
+  StandardInput& input_;
   InputDigest stored_input_;
   const Launch* launch_ = nullptr;
   std::uint32_t ballot_ = 0;
   int restarts_ = 0;
   Checkpoint base_;
+  bool base_is_replaced_ = false;  ///< By one that this attempt has confirmed.
   JobRegister jobs_;
   std::uint64_t newest_ = 0;  ///< The highest sequence that a rank has stored in this attempt.
   /// Of the ranks that stored each checkpoint here, by rank.

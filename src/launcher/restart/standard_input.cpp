@@ -5,12 +5,14 @@
 #include <isa-l/crc64.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
 #include <array>
 #include <climits>
+#include <utility>
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
@@ -70,6 +72,7 @@ int StandardInput::begin_attempt(const InputDigest& earlier) {
     ranks_end_ = std::move(open_pipe()[0]);  // Rank 0 had an empty input, which a terminal is not.
   }
   publish({});
+  fed_ = 0;
   stop_ = Fd(checked(::eventfd(0, EFD_CLOEXEC), "open an eventfd"));
   server_ = std::thread(&StandardInput::serve, this, earlier, std::move(feeders_end));
   return ranks_end_.get() >= 0 ? ranks_end_.get() : STDIN_FILENO;
@@ -80,12 +83,37 @@ void StandardInput::end_attempt() {
   ::eventfd_write(stop_.get(), 1);
   server_.join();
   stop_ = Fd();
+  consume_what_was_read();
   ranks_end_ = Fd();
 }
 
-StandardInput::State StandardInput::state() const {
+/// The next program must not find it in the stream again.
+void StandardInput::consume_what_was_read() {
+  int unread = 0;
+  if (peeked_ == 0 || ::ioctl(ranks_end_.get(), FIONREAD, &unread) < 0) return;
+  const std::uint64_t consumed = seen_.bytes - peeked_;
+  std::string part(std::max(fed_ - unread, consumed) - consumed, '\0');
+  if (part.empty()) return;
+  peeked_ -= std::max<ssize_t>(::read(STDIN_FILENO, part.data(), part.size()), 0);
+}
+
+StandardInput::State StandardInput::state() {
   const std::scoped_lock lock(state_mutex_);
+  if (kind_ == Kind::file && state_.is_checked) follow_growth(state_.digest);
   return state_;
+}
+
+/// Rank 0 shares the file's offset, and may read what was added after the check.
+void StandardInput::follow_growth(InputDigest& digest) const {
+  const off_t reached = ::lseek(STDIN_FILENO, 0, SEEK_CUR) - start_;
+  while (std::cmp_less(digest.bytes, reached)) {
+    std::string chunk(std::min<std::uint64_t>(kFileChunkBytes, reached - digest.bytes), '\0');
+    const ssize_t count = ::pread(STDIN_FILENO, chunk.data(), chunk.size(),
+                                  start_ + static_cast<off_t>(digest.bytes));
+    if (count <= 0) return;
+    extend(digest, std::string_view(chunk).substr(0, count));
+    digest.has_ended = false;
+  }
 }
 
 void StandardInput::publish(State state) {
@@ -107,16 +135,22 @@ void StandardInput::serve(const InputDigest& earlier, Fd pipe) {
     publish({true, seen_});
     if (!is_stream || feed(earlier, pipe)) return;
   }
-  const bool has_stalled = is_stream && !seen_.has_ended && seen_.bytes < earlier.bytes;
-  publish({.trouble = fmt::format(
-               "the standard input of the launcher that now runs node 0 is not the one that rank "
-               "0 had before{}; give every launcher the same",
-               has_stalled ? fmt::format(": after {} of its {} bytes, no more came within {} "
-                                         "(--startup-timeout)",
-                                         seen_.bytes, earlier.bytes, format_duration(patience_))
-                           : "")});
+  publish({.trouble = describe_trouble(earlier, is_stream)});
   // Rank 0 must not take this for the end of its input.
   wait_readable(stop_, kNever);
+}
+
+std::string StandardInput::describe_trouble(const InputDigest& earlier, bool is_stream) const {
+  if (read_error_ != 0)
+    return "cannot read the standard input: " + std::generic_category().message(read_error_);
+  const bool has_stalled = is_stream && !seen_.has_ended && seen_.bytes < earlier.bytes;
+  return fmt::format(
+      "the standard input of the launcher that now runs node 0 is not the one that rank "
+      "0 had before{}; give every launcher the same",
+      has_stalled ? fmt::format(": after {} of its {} bytes, no more came within {} "
+                                "(--startup-timeout)",
+                                seen_.bytes, earlier.bytes, format_duration(patience_))
+                  : "");
 }
 
 bool StandardInput::check_file(const InputDigest& earlier) {
@@ -148,12 +182,17 @@ bool StandardInput::check_stream(const InputDigest& earlier) {
 std::string StandardInput::record_more(Time deadline) {
   std::string chunk(kChunkBytes, '\0');
   if (peeked_ > 0 && ::read(STDIN_FILENO, chunk.data(), std::exchange(peeked_, 0)) < 0) return "";
-  if (seen_.has_ended || !wait_any_readable({STDIN_FILENO, stop_.get()}, deadline) || is_stopped())
+  if (seen_.has_ended || read_error_ != 0 ||
+      !wait_any_readable({STDIN_FILENO, stop_.get()}, deadline) || is_stopped())
     return "";
-  const ssize_t count = kind_ == Kind::pipe
-                            ? peek_pipe(STDIN_FILENO, scratch_, chunk)
-                            : ::recv(STDIN_FILENO, chunk.data(), chunk.size(), MSG_PEEK);
-  peeked_ = std::max<ssize_t>(count, 0);
+  const ssize_t count = TEMP_FAILURE_RETRY(
+      kind_ == Kind::pipe ? peek_pipe(STDIN_FILENO, scratch_, chunk)
+                          : ::recv(STDIN_FILENO, chunk.data(), chunk.size(), MSG_PEEK));
+  if (count < 0) {
+    read_error_ = errno;
+    return "";
+  }
+  peeked_ = count;
   chunk.resize(peeked_);
   seen_.has_ended = chunk.empty();
   extend(seen_, chunk);
@@ -167,17 +206,18 @@ bool StandardInput::feed(const InputDigest& earlier, const Fd& pipe) {
   for (;;) {
     // Where the input has ended before, it ends again, though this machine's pipe may stay open.
     const std::string chunk = record_more(earlier.has_ended ? clock_now() : kNever);
-    if (earlier.has_ended && !chunk.empty()) return false;
+    if (earlier.has_ended ? !chunk.empty() : read_error_ != 0) return false;
     publish({true, seen_});
     if (chunk.empty() || !deliver(chunk, pipe)) return true;
   }
 }
 
-bool StandardInput::deliver(std::string_view bytes, const Fd& pipe) const {
+bool StandardInput::deliver(std::string_view bytes, const Fd& pipe) {
   while (!bytes.empty()) {
     const ssize_t count = ::write(pipe.get(), bytes.data(), std::min(bytes.size(), kChunkBytes));
     if (count < 0) return false;
     bytes.remove_prefix(count);
+    fed_ += count;
     std::array<pollfd, 2> watched{{{pipe.get(), POLLOUT, 0}, {stop_.get(), POLLIN, 0}}};
     TEMP_FAILURE_RETRY(::poll(watched.data(), watched.size(), -1));
     if (watched[1].revents != 0) return false;

@@ -33,12 +33,13 @@ class StandardInput {
   /// launcher may have measured, and then feeds a stream to rank 0.
   int begin_attempt(const InputDigest& earlier);
   void end_attempt();
-  State state() const;
+  State state();
 
  private:
   enum class Kind { device, file, pipe, socket };
 
   void serve(const InputDigest& earlier, Fd pipe);
+  std::string describe_trouble(const InputDigest& earlier, bool is_stream) const;
   /// These return whether the input is the same, unless the attempt ends first.
   bool check_file(const InputDigest& earlier);
   bool check_stream(const InputDigest& earlier);
@@ -48,7 +49,9 @@ class StandardInput {
   /// Returns false if the stream goes on where it had ended before.
   bool feed(const InputDigest& earlier, const Fd& pipe);
   /// Returns whether rank 0 has read them all.
-  bool deliver(std::string_view bytes, const Fd& pipe) const;
+  bool deliver(std::string_view bytes, const Fd& pipe);
+  void consume_what_was_read();
+  void follow_growth(InputDigest& digest) const;
   bool is_stopped() const;
   void publish(State state);
 
@@ -64,8 +67,10 @@ class StandardInput {
   InputDigest accepted_file_;  ///< As the last attempt here began.
   std::string record_;         ///< Empty once the stream has outgrown it.
   std::size_t peeked_ = 0;
+  int read_error_ = 0;
+  std::uint64_t fed_ = 0;  ///< To rank 0's pipe, in this attempt.
 
-  mutable std::mutex state_mutex_;
+  std::mutex state_mutex_;
   State state_;
 };
 

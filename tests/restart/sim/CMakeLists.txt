@@ -53,3 +53,5 @@ plant_in_launcher(any_failure_is_obeyed runs attempt_agreement.cpp
                   "if (!is_our_run)" "if (!is_our_run && !(knew_it && peer.phase == LauncherPhase::failed))")
 plant_in_launcher(one_restart_too_many limit attempt_agreement.cpp
                   "restarts >= rules_.max_restarts" "restarts > rules_.max_restarts")
+plant_in_launcher(paused_spares_are_not_awaited "P8: began afresh" attempt_agreement.cpp
+                  "is_first && !unmet_spares().empty()" "false")

@@ -57,6 +57,7 @@ class World {
  public:
   World(std::uint64_t seed, bool traces)
       : dice_(seed),
+        outage_dice_(~seed),
         traces_(traces),
         must_succeed_(seed % 2 == 0),
         layout_(std::nullopt, draw_layout(dice_)),
@@ -309,7 +310,34 @@ class World {
             (runs && now_ > std::max(whole_since_, calm_from_) + 3s));
   }
 
+  /// Faults that come by chance almost never line up so: all of the job's own nodes reboot at once,
+  /// while the spares that have taken over are paused.
+  bool strike_outage() {
+    const auto has_taken_over = [&](const Machine& spare) {
+      return spare.launcher && veterans_.contains(spare.launcher->agreement.status().incarnation);
+    };
+    if (must_succeed_ ||
+        std::none_of(machines_.begin() + rules_.places, machines_.end(), has_taken_over) ||
+        !outage_dice_.chance(0.1)) {
+      return false;
+    }
+    trace("outage");
+    for (int index = 0; index < count_; ++index) {
+      Machine& machine = machines_[index];
+      if (index >= rules_.places) {
+        machine.paused_until = now_ + outage_dice_.up_to(10s);
+        continue;
+      }
+      if (machine.launcher) lose_memory(index, false);
+      machine.boots_at = now_ + outage_dice_.up_to(500ms);
+    }
+    faults_left_ = 0;
+    ++result_.faults;
+    return true;
+  }
+
   void strike() {
+    if (strike_outage()) return;
     const int victim = dice_.below(count_);
     Machine& machine = machines_[victim];
     const Time until = now_ + dice_.up_to(dice_.chance(0.3) ? 2s : 10s);
@@ -375,6 +403,7 @@ class World {
   }
 
   Dice dice_;
+  Dice outage_dice_;  ///< Its own, so that other schedules stay as they are.
   bool traces_;
   bool must_succeed_;
   landfall::JobLayout layout_;
