@@ -58,11 +58,18 @@ bool blocks_faults(const std::filesystem::path& task) {
   return (blocked >> (SIGSEGV - 1) & 1) != 0;
 }
 
+/// The caller's number in /proc, which may belong to an outer PID namespace. 0 without /proc.
+pid_t own_task() {
+  std::error_code no_proc;
+  const auto path = std::filesystem::read_symlink("/proc/thread-self", no_proc);
+  return no_proc ? 0 : std::stoi(path.filename());
+}
+
 std::vector<std::filesystem::path> other_tasks() {
   std::error_code no_proc;
   std::vector<std::filesystem::path> tasks(
       std::filesystem::directory_iterator("/proc/self/task", no_proc), {});
-  const auto self = std::filesystem::read_symlink("/proc/thread-self", no_proc).filename();
+  const std::string self = std::to_string(own_task());
   std::erase_if(tasks, [&](const auto& task) { return task.filename() == self; });
   return tasks;
 }
@@ -104,7 +111,7 @@ bool hold_by_faults(const Segment& pages, const std::function<bool()>& replace) 
 OtherThreads::OtherThreads() : tasks_(other_tasks()) {}
 
 bool OtherThreads::can_be_held() {
-  can_be_stopped_ = can_stop_threads();
+  can_be_stopped_ = own_task() == gettid() && can_stop_threads();  // It finds them in /proc.
   if (can_be_stopped_) return true;
   // ThreadSanitizer has one that blocks every signal, and that leaves the variables alone.
   const int harmless = dlsym(RTLD_DEFAULT, "__tsan_init") != nullptr ? 1 : 0;
@@ -124,14 +131,14 @@ bool OtherThreads::hold(const Segment& pages, const std::function<bool()>& repla
 }
 
 bool other_threads_are_idle() {
-  if (parked_threads({gettid()})) return true;
+  if (parked_threads({own_task()})) return true;
   // An idle pool of OpenMP may spin for ever.
   constexpr int kSoftPause = 1;
   if (void* pause = dlsym(RTLD_DEFAULT, "omp_pause_resource_all"))
     reinterpret_cast<int (*)(int)>(pause)(kSoftPause);
   std::optional<std::string> before;
   for (int looks = 0; looks < 8; ++looks) {
-    const std::optional<std::string> now = sleeping_threads({gettid()});
+    const std::optional<std::string> now = sleeping_threads({own_task()});
     if (std::exchange(before, now) == now && now) return true;
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
@@ -142,7 +149,7 @@ void await_deadlock() {
   for (std::optional<std::string> before;;) {
     std::this_thread::sleep_for(std::chrono::seconds(1));
     // The variables lie in shared memory, but no other process wakes a futex among them.
-    std::set<pid_t> waiting = {gettid()};
+    std::set<pid_t> waiting = {own_task()};
     for (const Segment& pages : variable_pages()) {
       for (const auto& [thread, word] : sleepers_on(pages)) waiting.insert(thread);
     }

@@ -57,6 +57,15 @@ set_tests_properties(shmem.untraced_a_sleeper_on_a_static_wakes
                      shmem.untraced_statics_move_under_a_thread_that_stores
                      shmem.statics_move_where_ptrace_kills PROPERTIES LABELS no-sanitizer)
 
+set(cases many_pages_move_under_a_thread_that_stores exit_handlers_run_beside_an_idle_pool)
+set(patterns "^" "an exit handler ran")
+foreach(name pattern IN ZIP_LISTS cases patterns)
+  shmem_test(in_pid_namespace.${name} 0 "${pattern}"
+             ${CMAKE_CURRENT_SOURCE_DIR}/in-pid-namespace $<TARGET_FILE:shmem_cases> ${name})
+  set_tests_properties(shmem.in_pid_namespace.${name} PROPERTIES LABELS no-sanitizer
+                       SKIP_REGULAR_EXPRESSION "exit status 77")
+endforeach()
+
 shmem_case(too_large_an_alignment_gives_null 0 "shmem_align gives NULL: .*2 MiB")
 shmem_test(predefined_teams_at_once 0 "^" $<TARGET_FILE:shmem_cases> predefined_teams_at_once)
 

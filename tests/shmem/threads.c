@@ -96,6 +96,20 @@ RAW_CASE(statics_move_under_a_thread_that_stores) {
 }
 ALSO_UNTRACED(statics_move_under_a_thread_that_stores)
 
+static void* count_on_many_pages(void* unused) {
+  static volatile long pages[1024][512];
+  for (long count = 1; !is_done(); count++) {
+    for (int page = 0; page < 1024; page++) EXPECT(++pages[page][0] == count);
+  }
+  return unused;
+}
+
+RAW_CASE(many_pages_move_under_a_thread_that_stores) {
+  const pthread_t thread = start_thread(count_on_many_pages);
+  start_and_put(3);
+  finish(thread);
+}
+
 /* As under systemd's SystemCallFilter. */
 RAW_CASE(statics_move_where_ptrace_kills) {
   answer_ptrace_with(SECCOMP_RET_KILL_PROCESS);
