@@ -75,6 +75,21 @@ with_preload() {
   done
 }
 
+beside_cxx_subproject() {
+  mkdir -p outer/helper
+  echo 'project(helper CXX)' >outer/helper/CMakeLists.txt
+  cat >outer/CMakeLists.txt <<END
+cmake_minimum_required(VERSION 3.25)
+project(outer C)
+add_subdirectory(helper)
+find_package(Landfall REQUIRED)
+add_executable(model ../consumer/alltoall.c)
+target_link_libraries(model PRIVATE Landfall::landfall)
+END
+  cmake -S outer -B outer/build -G Ninja --log-level=WARNING -DCMAKE_PREFIX_PATH="$1"
+  cmake --build outer/build
+}
+
 use_prefix() {
   local prefix=$1 language
   [[ $("$prefix/bin/landfall" --version) == *"$version"* ]] || fail "--version"
@@ -123,6 +138,7 @@ test_moved_prefix() {
   cmake --install "$build" --strip --prefix "$scratch/first" >/dev/null
   mv first second
   use_prefix "$scratch/second"
+  beside_cxx_subproject "$scratch/second"
 
   # The programs must have used this prefix's engine, and no other.
   find second -name landfall-engine -delete
