@@ -120,18 +120,19 @@ class Meeting(RendezvousTest):
 
 
 class Names(RendezvousTest):
-    def test_with_several_addresses_are_tried_in_turn(self):
+    def reach_the_host_behind(self, silent):
         sandbox = ["unshare", "--map-root-user", "--net", "--mount"]
         if subprocess.run([*sandbox, "true"], check=False).returncode != 0:
             self.cannot_run("this user may not make network namespaces")
-        # Only the second is the host's. What is sent to the first vanishes.
-        (self.folder / "hosts").write_text("10.0.0.9 head\n10.1.0.1 head\n")
+        # Only the last is the host's. What is sent to the others vanishes.
+        (self.folder / "hosts").write_text(
+            "".join(f"10.0.0.{9 + each} head\n" for each in range(silent)) + "10.1.0.1 head\n")
         (self.folder / "sources").write_text("hosts: files\n")
-        (self.folder / "order").write_text("precedence ::ffff:10.0.0.9/128 100\n")
+        (self.folder / "order").write_text("precedence ::ffff:10.0.0.0/120 100\n")
         script = f"""
             mount --bind hosts /etc/hosts; mount --bind sources /etc/nsswitch.conf
             [ ! -e /etc/gai.conf ] || mount --bind order /etc/gai.conf
-            ip link set lo up; ip address add 10.1.0.1 dev lo; ip route add 10.0.0.9 dev lo
+            ip link set lo up; ip address add 10.1.0.1 dev lo; ip route add 10.0.0.0/24 dev lo
             run="{LANDFALL} run --nodes 2 --rendezvous head:7400 --startup-timeout 20s $*"
             $run --node-rank 1 {GATHER} gather=1 &
             $run --node-rank 0 {GATHER} gather=1
@@ -139,6 +140,12 @@ class Names(RendezvousTest):
         for options in ("", "--max-restarts 1"):
             self.succeeds(self.start(*sandbox, "sh", "-ec", script, "sh", options,
                                      env={"LANDFALL_TOKEN": "t", "RESOLV_MULTI": "on"}))
+
+    def test_with_several_addresses_are_tried_in_turn(self):
+        self.reach_the_host_behind(1)
+
+    def test_with_many_addresses_are_tried_to_the_last(self):
+        self.reach_the_host_behind(5)
 
 
 class Outsiders(RendezvousTest):

@@ -46,6 +46,7 @@ add_restart_tests(checkpoints Calls Ensembles Owners OwnBootstraps Input Output 
 add_restart_tests(checkpoints Memory)
 set_tests_properties(restart.checkpoints.Memory PROPERTIES LABELS no-sanitizer)
 add_restart_tests(versions Versions)
-add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Inputs Moves)
+add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Inputs Moves
+                  Firewalls)
 add_restart_tests(runs Endings Successors EarlySuccessors Beginnings Inputs Troubles)
 add_subdirectory(sim)

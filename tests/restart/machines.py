@@ -69,6 +69,18 @@ class MachinesTest(LaunchTest):
         for machine in machines:
             ip(f"link set {self.name(machine)} master {self.bridge}")
 
+    @contextlib.contextmanager
+    def firewall(self, machines, source, action):
+        """These machines treat all that comes from `source` in this way."""
+        def nft(script):
+            for machine in machines:
+                subprocess.run(["ip", "netns", "exec", self.name(machine), "nft", script],
+                               check=True)
+        nft(f"table ip cut {{ chain in {{ type filter hook input priority 0;"
+            f" ip saddr 10.20.30.{source + 1} jump {{ {action}; }}; }}; }}")
+        yield
+        nft("delete table ip cut")
+
     def destroy(self, machine):
         self.cut(machine)
         self.kill(machine)

@@ -190,11 +190,16 @@ class Names(MachinesTest):
 class Cuts(MachinesTest):
     NODES, SPARES = 2, 0
 
-    def outlast_a_cut(self, script, seconds):
+    def outlast_a_cut(self, script, seconds, earlier_seconds=0):
         wait = "echo waiting; until [ -e go ]; do sleep 0.05; done"
         for machine in (0, 1):
             self.boot(machine, "--max-restarts 1", "sh", "-c", script.format(wait=wait))
         self.await_text("waiting", 2)
+        if earlier_seconds:
+            self.cut(1)
+            time.sleep(earlier_seconds)
+            self.heal(1)
+            time.sleep(0.9)
         self.cut(1)
         time.sleep(seconds)
         (self.folder / "go").touch()
@@ -207,6 +212,49 @@ class Cuts(MachinesTest):
 
     def test_shorter_than_the_silence_cost_no_restart_before_ranks_join(self):
         self.outlast_a_cut(f"{{wait}}; {BIN / 'saving_rank'}", 2.2)
+
+    def test_count_apart_though_tcp_sends_nothing_between_them(self):
+        self.outlast_a_cut(f"{{wait}}; {BIN / 'saving_rank'}", 2.7, earlier_seconds=1.9)
+
+
+class Firewalls(MachinesTest):
+    NODES, SPARES = 3, 1
+    REJECT = "meta l4proto tcp reject with tcp reset; reject"
+
+    def boot_all(self, machines, *steps):
+        for machine in machines:
+            self.boot(machine, "--max-restarts 1 --startup-timeout 30s", BIN / "saving_rank",
+                      *steps)
+
+    def end_without_a_restart(self):
+        (self.folder / "go").touch()
+        for launcher in self.launchers.values():
+            self.assertNotIn("restart", self.succeeds(launcher))
+
+    def test_that_reject_for_a_moment_cost_no_restart(self):
+        self.boot_all(range(4), "save=1", "await_file=go", "barrier")
+        self.await_text("saved", 3)
+        with self.firewall([0, 2], 1, self.REJECT):
+            time.sleep(1)
+        self.end_without_a_restart()
+
+    def test_that_reject_for_long_are_waited_out(self):
+        self.boot_all(range(4), "restore", "save=1#0", "await_error#0")
+        self.await_text("saved", 3)
+        self.kill(3)
+        with self.firewall([0, 2], 1, self.REJECT):
+            wait_for(lambda: not self.processes("saving_rank"), "the end of both sides")
+            time.sleep(5)
+        for launcher in self.launchers.values():
+            self.assertIn("restored 1 whole", self.succeeds(launcher))
+
+    def test_that_drop_for_a_moment_as_an_attempt_is_agreed_cost_no_restart(self):
+        self.boot_all(range(3), "save=1")
+        time.sleep(1.5)
+        with self.firewall([2], 1, "drop"):
+            self.boot_all([3], "save=1")
+            time.sleep(1.9)
+        self.end_without_a_restart()
 
 
 class CutSpares(MachinesTest):

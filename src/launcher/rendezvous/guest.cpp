@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <random>
 #include <utility>
 
 #include "base/clock.hpp"
@@ -16,11 +15,6 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestPause = 250ms;
 /// The kernel's own retries back off for minutes, so an unanswered call is made afresh.
 constexpr Duration kLongestCall = 5s;
-
-std::string draw_ticket() {
-  std::random_device source;
-  return std::to_string(std::uniform_int_distribution<std::uint64_t>()(source));
-}
 
 }  // namespace
 
@@ -63,6 +57,7 @@ std::vector<Fields> Guest::advance(Time now) {
     is_lost_ = started_;
     hang_up(connection_->ending(), now);
   }
+  if (connection_) next_call_ = connection_->dialed_at() + kLongestCall;
   if (!reached_host() && now >= next_call_) call(now);
   return messages;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
+#include <random>
 #include <string>
 #include <vector>
 
@@ -32,6 +34,12 @@ inline constexpr const char* kFailed = "failed";  ///< Why the job failed, or wa
 
 inline bool is_message(const Fields& fields, std::string_view kind, std::size_t arguments) {
   return fields.size() == arguments + 1 && fields.front() == kind;
+}
+
+/// Tells this launcher from another with its node rank.
+inline std::string draw_ticket() {
+  std::random_device source;
+  return std::to_string(std::uniform_int_distribution<std::uint64_t>()(source));
 }
 
 /// How long others wait beyond a deadline for node 0, whose error names who is missing.

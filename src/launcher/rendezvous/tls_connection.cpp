@@ -110,7 +110,7 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
       ending += error.value() == EADDRNOTAVAIL ? fmt::format(": {}", kNoFreePort)
                                                : limit_hint(error.value());
     }
-    fault = Fault::other;
+    fault = closed ? Fault::hung_up : Fault::other;
     if (error == asio::error::connection_refused) fault = Fault::refused;
     if (!authenticated && error.category() == asio::error::get_ssl_category()) {
       fault = means_wrong_token(error) ? Fault::wrong_token : Fault::not_landfall;
@@ -128,6 +128,7 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
   tcp::socket& plain() { return tls_.next_layer(); }
 
   std::vector<Fields> messages;
+  Time dialed_at = clock_now();
   bool authenticated = false;
   Fault fault = Fault::none;
   std::string ending;
@@ -156,6 +157,7 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
     tls_.set_verify_mode(asio::ssl::verify_peer);
     // A caller's port may be one that a listener is about to ask for.
     plain().set_option(tcp::socket::reuse_address(true), error);
+    dialed_at = clock_now();
     const int call = ++calls_;
     plain().async_connect(targets_[index],
                           [self = shared_from_this(), index, call](const std::error_code& result) {
@@ -306,6 +308,22 @@ bool TlsConnection::is_answered() const {
   socklen_t size = sizeof info;
   ::getsockopt(socket_->plain().native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
   return info.tcpi_state == TCP_ESTABLISHED && info.tcpi_last_ack_recv < kTwoProbesMs;
+}
+
+void TlsConnection::abandon() {
+  std::error_code ignored;
+  socket_->plain().set_option(tcp::socket::linger(true, 0), ignored);
+  socket_->end(asio::error::operation_aborted);
+}
+
+Time TlsConnection::dialed_at() const { return socket_->dialed_at; }
+bool TlsConnection::is_connected() const { return !socket_->other_end.is_unspecified(); }
+
+bool TlsConnection::is_stalled() const {
+  tcp_info info{};
+  socklen_t bytes = sizeof info;
+  ::getsockopt(socket_->plain().native_handle(), IPPROTO_TCP, TCP_INFO, &info, &bytes);
+  return info.tcpi_retransmits > 0;
 }
 
 bool TlsConnection::authenticated() const { return socket_->authenticated; }

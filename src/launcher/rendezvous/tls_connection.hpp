@@ -18,7 +18,7 @@ namespace landfall {
 class TlsConnection {
  public:
   class Socket;
-  enum class Fault { none, refused, not_landfall, wrong_token, other };
+  enum class Fault { none, refused, hung_up, not_landfall, wrong_token, other };
 
   explicit TlsConnection(std::shared_ptr<Socket> secured);
   TlsConnection(TlsConnection&&) noexcept = default;
@@ -38,6 +38,15 @@ class TlsConnection {
   /// too.
   bool is_answered() const;
 
+  /// Ends it with a reset, which the other side does not take for the end of this process.
+  void abandon();
+
+  /// When the call went to its latest address.
+  Time dialed_at() const;
+  /// Whether the other machine has taken the call.
+  bool is_connected() const;
+  /// Whether TCP is sending again what has gone unacknowledged, and so backs off.
+  bool is_stalled() const;
   /// Whether the other side has shown that it knows the token.
   bool authenticated() const;
   Fault fault() const;

@@ -21,7 +21,7 @@ constexpr Duration kIdleTick = 20ms;
 constexpr Duration kTurn = 300ms;
 /// Time for a launcher that is alive to be heard as it now is.
 constexpr Duration kSettling = 3s;
-/// TCP's back-off can make a shorter cut last until the silence limit. A new call then follows.
+/// A shorter cut can reach the silence limit, with a heartbeat's period and the new call after it.
 constexpr Duration kCallingAgain = 2s;
 
 std::string describe_wait(const std::string& what, Duration wait) {
@@ -489,15 +489,15 @@ void AttemptAgreement::give_up(std::string obstacle) {
 
 void AttemptAgreement::await_members() {
   int agreed = 0;
-  bool is_refused = awake_ - phase_since_ >= rules_.silence || self_.interrupted;
+  bool is_refused = awake_ - phase_since_ >= rules_.silence + kCallingAgain || self_.interrupted;
   for (const Member& member : plan_.members) {
     const Status& status = status_of(member.launcher);
     if (status.tag == plan_.tag &&
         (status.phase != LauncherPhase::idle || status.history.tag == plan_.tag)) {
       ++agreed;
     } else {
-      is_refused |= !is_present(member.launcher) || status.ballot > member.ballot ||
-                    status.incarnation != member.incarnation;
+      is_refused |=
+          is_gone(member) || is_silent(peers_[member.launcher]) || status.ballot > member.ballot;
     }
   }
   if (agreed == rules_.places) {

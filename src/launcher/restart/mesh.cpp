@@ -16,6 +16,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// Follows the join. Fields: the caller's ticket, and the number of its call.
+constexpr const char* kCall = "call";
 /// Fields: the address of each launcher, or nothing.
 constexpr const char* kDirectory = "directory";
 /// Before an address at which the sender now reaches that launcher.
@@ -27,6 +29,8 @@ constexpr Duration kShortestPause = 5ms;
 constexpr Duration kLongestPause = 250ms;
 /// The kernel's own retries back off for minutes, so an unanswered call is made afresh.
 constexpr Duration kLongestCall = 3s;
+/// Shorter than the gap between two cuts that count apart, which TCP's retries may miss.
+constexpr Duration kProbingPeriod = 200ms;
 /// At start-up all handshakes come at once, and giving up on the slow ones would only add more.
 constexpr Duration kHandshakeShare = 40ms;
 /// What a launcher sent before it ended has arrived by this long after its successor's call.
@@ -54,6 +58,12 @@ int launcher_in(const Fields& join, int launchers) try {
   return -1;
 }
 
+std::uint64_t number_in(const Fields& call) try {
+  return is_message(call, kCall, 2) ? parse_count(call[2], 1, INT64_MAX) : 0;
+} catch (const Error&) {
+  return 0;
+}
+
 }  // namespace
 
 Mesh::Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop)
@@ -74,13 +84,17 @@ Mesh::News Mesh::advance(Time now) {
     std::optional<TlsConnection>& incoming = peers_[launcher].incoming;
     if (!incoming) continue;
     read(launcher, incoming->take_messages(), now, news);
+    peers_[launcher].has_closed = incoming->fault() == TlsConnection::Fault::hung_up;
     if (!incoming->ending().empty()) incoming.reset();
   }
   switchboard_.show_vacancy(has_vacancy());
   for (TlsConnection& caller : switchboard_.take_callers())
     callers_.push_back({std::move(caller), now});
   callers_.remove_if([&](Caller& caller) { return admit(caller, now, news); });
-  for (int launcher = 0; launcher < party_.nodes; ++launcher) keep_calling(launcher, now, news);
+  for (int launcher = 0; launcher < party_.nodes; ++launcher) {
+    keep_probing(launcher, now);
+    keep_calling(launcher, now, news);
+  }
   spread_addresses(now);
   return news;
 }
@@ -106,22 +120,30 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
     return refuse(disagreement_);
   }
   const int launcher = launcher_in(join, party_.nodes);
-  if (launcher < 0)
+  if (launcher >= 0 && caller.unread.size() < 2) return !caller.connection.ending().empty();
+  const std::uint64_t number = launcher < 0 ? 0 : number_in(caller.unread[1]);
+  if (number == 0)
     return refuse(fmt::format("node {} did not understand this launcher", party_.node));
   Peer& peer = peers_[launcher];
-  if (launcher == party_.node ||
-      (peer.incoming && peer.heard_at > caller.since + kStragglingTime)) {
+  const std::string& ticket = caller.unread[1][1];
+  // A call that its maker has replaced would bring old news.
+  if (ticket == peer.ticket && number < peer.call_number) return true;
+  const bool has_rival = peer.incoming && ticket != peer.ticket;
+  if (launcher == party_.node || (has_rival && peer.heard_at > caller.since + kStragglingTime)) {
     return refuse(fmt::format("another launcher has already joined with --node-rank {}", launcher));
   }
   // A machine that was reset never closed its old connection.
-  if (peer.incoming && now < peer.heard_at + std::min(silence_, kLongestCall)) return false;
+  if (has_rival && now < peer.heard_at + std::min(silence_, kLongestCall)) return false;
 
   if (!peer.is_reached || peer.address != caller.connection.peer_address()) {
     peer.address = caller.connection.peer_address();
     if (!peer.outgoing) peer.next_call = now;
   }
   peer.incoming = std::move(caller.connection);
-  caller.unread.erase(caller.unread.begin());
+  peer.ticket = ticket;
+  peer.call_number = number;
+  peer.has_closed = false;
+  caller.unread.erase(caller.unread.begin(), caller.unread.begin() + 2);
   peer.heard_at = now;
   read(launcher, std::move(caller.unread), now, news);
   return true;
@@ -189,9 +211,10 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
       if (launcher == 0) node_0_trouble_.clear();
       news.reached.push_back(launcher);
     }
+    peer.next_call = connection.dialed_at() + longest_call();
     if (connection.ending().empty() && (peer.is_reached || now < peer.next_call)) return;
 
-    if (connection.fault() == TlsConnection::Fault::refused && !peer.incoming) {
+    if (connection.fault() == TlsConnection::Fault::refused && peer.has_closed) {
       news.gone.push_back(launcher);
     }
     if (launcher == 0 && !node_0_trouble_.empty() && !connection.ending().empty()) {
@@ -219,9 +242,35 @@ void Mesh::call(int launcher, Time now) {
       launcher == 0 && called_node_0_by_name_
           ? switchboard_.call(meeting_.endpoint)
           : switchboard_.call(address_of(meeting_.endpoint, peer.address, launcher)));
-  peer.next_call = now + kLongestCall + party_.nodes * kHandshakeShare;
+  peer.next_call = now + longest_call();
+  introduce(connection);
+}
+
+Duration Mesh::longest_call() const { return kLongestCall + party_.nodes * kHandshakeShare; }
+
+/// The stalled connection stays until a new one is made, since the network may only be slow.
+void Mesh::keep_probing(int launcher, Time now) {
+  Peer& peer = peers_[launcher];
+  if (!peer.outgoing || peer.heard_at == Time() || !peer.outgoing->is_stalled())
+    return peer.probe.reset();
+  if (peer.probe && peer.probe->authenticated()) {
+    peer.outgoing->abandon();
+    peer.outgoing = std::exchange(peer.probe, std::nullopt);
+    peer.is_reached = false;
+    return introduce(*peer.outgoing);
+  }
+  if (now < peer.next_probe) return;
+  peer.next_probe = now + kProbingPeriod;
+  const bool is_under_way = peer.probe && peer.probe->is_connected() &&
+                            peer.probe->ending().empty() && !peer.probe->is_stalled();
+  if (!is_under_way)
+    peer.probe = switchboard_.call(address_of(meeting_.endpoint, peer.address, launcher));
+}
+
+void Mesh::introduce(TlsConnection& connection) {
   connection.send({message::kJoin, std::to_string(party_.node), party_.layout,
                    format_duration(party_.timeout), party_.command});
+  connection.send({kCall, ticket_, std::to_string(++calls_)});
   connection.send(directory());
 }
 
@@ -230,6 +279,7 @@ Time Mesh::deadline() const {
   for (int launcher = 0; launcher < party_.nodes; ++launcher) {
     const Peer& peer = peers_[launcher];
     if (can_call(launcher) && !peer.is_reached) earliest = std::min(earliest, peer.next_call);
+    if (peer.probe) earliest = std::min(earliest, peer.next_probe);
   }
   return earliest;
 }

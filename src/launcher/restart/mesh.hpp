@@ -20,7 +20,7 @@ class Mesh {
   struct News {
     std::vector<std::pair<int, Fields>> messages;  ///< With their senders.
     std::vector<int> reached;  ///< They may have missed what was sent until now.
-    std::vector<int> gone;     ///< Their machines refuse the call.
+    std::vector<int> gone;     ///< They have hung up, and their machines refuse the call.
     std::string refusal;       ///< Why this launcher does not belong to the job.
   };
 
@@ -51,8 +51,14 @@ class Mesh {
     bool was_answered = false;  ///< The last call, when it was given up.
     Time next_call;
     Duration pause{};
+    std::optional<TlsConnection> probe;  ///< A further call, while `outgoing` is stalled.
+    Time next_probe;
     std::optional<TlsConnection> incoming;
     Time heard_at;
+    std::string ticket;  ///< Of the process that made `incoming`.
+    std::uint64_t call_number = 0;
+    /// Its last connection was closed. A reset or a refusal alone may come from a firewall.
+    bool has_closed = false;
 
     bool has_hung_up() const { return heard_at != Time() && !incoming; }
   };
@@ -72,12 +78,17 @@ class Mesh {
   void keep_calling(int launcher, Time now, News& news);
   bool can_call(int launcher) const;
   void call(int launcher, Time now);
+  void keep_probing(int launcher, Time now);
+  void introduce(TlsConnection& connection);
+  Duration longest_call() const;
 
   Party party_;
   Meeting meeting_;
   Duration silence_;
   EventLoop& loop_;
   Switchboard switchboard_;
+  std::string ticket_ = draw_ticket();
+  std::uint64_t calls_ = 0;
   std::vector<Peer> peers_;
   std::list<Caller> callers_;
   Fields spread_directory_;
