@@ -3,7 +3,7 @@
 **Found by** an independent reader (a model), part: the judges. P6 had exempted such a node.
 
 **How it showed**. With the nodes at distances ±1, ±2, ±4, … of one node dead, that node blamed itself and settled
-alone. The old code breaks a promise in 22 of 60 schedules of `lost_contacts`.
+alone. The old code splits the survivors in 7 of 30 schedules of `lost_contacts`.
 
 **Cause**. Heartbeats and alarms took a fixed graph.
 

@@ -4,7 +4,7 @@
 model) on real processes with seconds of delay.
 
 **How it showed**. A step succeeded on one untouched node and failed on another. The old code does so in about 4 of
-100 schedules of the new suite `slow_silence`, and in several of 100 of `long_path`.
+100 schedules of the new suite `slow_silence`, and in as many of `long_path`.
 
 **Cause**. Timers ended the verdict while a decision was on its way: the deadline of 4.6 s, the rule that refuses a
 member unheard for 0.35 s, and the ranks' last resort. A decision was sent only when asked for, which takes a round
@@ -27,4 +27,5 @@ A node whose every datagram is held up unseen beyond the deadline still counts a
 **Cost**. Where the deadline and a right answer conflict, the error is late: see `late-errors-behind-slow-port.md`.
 The formats of heartbeats and alarms changed.
 
-**Test**. `sim.slow_silence.agrees`, `sim.long_path.1`, `planted.verdict_ends_by_the_clock`.
+**Test**. `sim.slow_silence.agrees`, `sim.slow_port_faults.late_decision`,
+`sim.long_path.1`, `planted.verdict_ends_by_the_clock`.

@@ -241,7 +241,8 @@ Duration NodeLease::age_while_heard(int node) const {
 /// The socket of an engine that was paused may have dropped the newest heartbeats.
 Duration NodeLease::time_alone() const {
   if (node_.job.nodes == 1) return {};
-  return std::min(age_of(newest_), vitals_.since_own_outage() - queue());
+  return std::min(age_of(newest_), vitals_.since_own_outage() - queue()) -
+         overload_.unproven_queue();
 }
 
 int NodeLease::stalest() const {

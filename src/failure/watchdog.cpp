@@ -15,7 +15,7 @@ Time Watchdog::beat(Time now) {
   queues_.beat += period_ / kUrgentBeatPeriod;
   const EngineBeat beat = status_.beat.load();
   // An engine that wakes may first show what it had worked out before its pause.
-  const bool had_gap = engine_.look(now) > kLongestGap;
+  const bool had_gap = engine_.look(now) >= kLongestGap;
   const int least_beats = had_gap ? 2 : 1;
   if (static_cast<std::uint16_t>(beat.count - shown_.count) >= least_beats) {
     shown_ = beat;

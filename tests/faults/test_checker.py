@@ -466,6 +466,16 @@ class Silences(Case):
                 story.doctor(1, 3, end=due + late)
                 self.expect(story, *broken)
 
+    def test_the_loss_of_large_datagrams_has_five_seconds_from_the_call_that_it_stops(self):
+        for end, broken in ((8.99, []), (9.01, ["P4"])):
+            story = Story()
+            story.faults = [Fault("drop_large", FAULT_AT, nodes=[2], peers=[0])]
+            story.fail(story.ranks, "node_silent", node=2)
+            for rank in range(6):
+                story.error(rank)["message"] = "node 2 has been silent to node 0"
+            story.doctor(1, 3, end=end)
+            self.expect(story, *broken)
+
     def test_two_short_pauses_may_end_the_job_only_back_to_back_on_one_rank(self):
         for second, broken in (
             (Fault("stop_engine", 5.59, 7, nodes=[2]), []),

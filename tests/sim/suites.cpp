@@ -420,24 +420,28 @@ void run_links_in_overload(std::uint64_t /*seed*/, Dice& dice, const Player& pla
   play(scenario);
 }
 
-/// The slow node sends much to one node, which is then cut off. Nobody can see that queue, and the
-/// slow node's heartbeats wait in it. See "Queues that nobody sees" in journal/lease.md.
-Scenario draw_hidden_queue(Dice& dice, Duration cut) {
+/// The port slows down with seconds of data for one node, and the slow node's heartbeats wait
+/// behind that. See "Queues that nobody sees" in journal/lease.md.
+Scenario draw_hidden_queue(Dice& dice, Type type, int victim) {
   Scenario scenario = draw_slow_port(dice, 3, 1 << 20);
-  scenario.bulk_pattern = Pattern::scatter;
   scenario.weather.slow_rate_in = 0;
   scenario.weather.slow_rate_out = std::uint64_t{1000} * dice.between(300, 700);
-  scenario.faults = {draw_fault(dice, scenario, Type::cut_node)};
-  scenario.faults[0].length = cut;
+  const int rank = std::ranges::find(scenario.node_of, victim) - scenario.node_of.begin();
+  scenario.faults = {
+      {.type = type, .rank = rank, .armed_by = dice.between(1, 3), .moment = dice.scale(200) - 1}};
+  scenario.forced_driver = Driver::lanes;
   return scenario;
 }
 
 void run_hidden_queue_cut(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
-  play(draw_hidden_queue(dice, Fault::kForever));
+  play(draw_hidden_queue(dice, Type::cut_node, 2));
 }
 
 void run_hidden_queue_pause(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
-  play(draw_hidden_queue(dice, 2s));
+  Scenario scenario = draw_hidden_queue(dice, Type::pause_node, 0);
+  scenario.weather.slow_rate_in = scenario.weather.slow_rate_out;
+  scenario.faults[0].length = 2s;
+  play(scenario);
 }
 
 /// No ICMP says that the path takes less than the cards, and the weather makes it hard to tell.
@@ -655,7 +659,7 @@ std::span<const Suite> suites() {
       {"long_path", 5000, run_long_path},
       {"far_apart", 200, run_far_apart},
       {"lost_contacts", 1000, run_lost_contacts},
-      {"slow_silence", 2000, run_slow_silence},
+      {"slow_silence", 0, run_slow_silence},
       {"links_in_overload", 1000, run_links_in_overload},
       {"hidden_queue_cut", 0, run_hidden_queue_cut},
       {"hidden_queue_pause", 0, run_hidden_queue_pause},

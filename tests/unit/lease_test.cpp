@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "failure/diagnosis.hpp"
+#include "failure/watchdog.hpp"
 #include "fake_node.hpp"
 #include "transport/udp/queue_meter.hpp"
 
@@ -87,6 +88,19 @@ TEST_F(LeaseOfNode, AllowsItsEchoOnlyOneQueueWhileHeartbeatsComeInTime) {
     lease_.on_heartbeat(1, Heartbeat::write({{now, now}, now, {}, 0, 1}, ages, 1024)[0]);
   });
   EXPECT_EQ(lease_.age(0), 4s);
+}
+
+TEST_F(LeaseOfNode, IsNotAloneWhileANewQueueHasYetToShow) {
+  run(10s, [&] { lease_.on_heartbeat(1, heartbeat()); });
+  run(2700ms, [] {});
+  run(400ms, [&] { count_late(400ms); });
+  EXPECT_FALSE(is_alarmed());
+}
+
+TEST_F(LeaseOfNode, RankShowsItselfAtOnceAfterAPauseInItsFirstBeat) {
+  Watchdog watchdog(fake_.job, 0, fake_.status, *fake_.ranks[0].queues, fake_.now);
+  EXPECT_EQ(watchdog.beat(fake_.now), fake_.now + kBeatPeriod);
+  EXPECT_EQ(watchdog.beat(fake_.now + 2s), fake_.now + 2s + kUrgentBeatPeriod);
 }
 
 TEST_F(LeaseOfNode, RefusesAMalformedHeartbeat) {
@@ -180,6 +194,18 @@ TEST_F(LeaseOfNode, CountsOnlyDatagramsThatComeLateAndInOrder) {
   EXPECT_EQ(arrive(1'000'000, 8, 3s), 3) << "a stray";
   EXPECT_EQ(arrive(2'100'000, 11, 2s), 3) << "this may be one too";
   EXPECT_EQ(arrive(2'200'000, 12, 2s), 4);
+}
+
+TEST_F(LeaseOfNode, TellsAVeryLateStrayFromAStampThatHasWrapped) {
+  QueueMeter meter(fake_.status, lane_);
+  const auto arrive = [&](Duration sent, Duration arrived) {
+    meter.on_arrival(2, static_cast<std::uint32_t>(sent / 1us), 0,
+                     QueueMeter::wall_stamp(fake_.status, fake_.now + sent), fake_.now + arrived);
+    return lane_.late.get();
+  };
+  EXPECT_EQ(arrive(0s, 0s), 0);
+  EXPECT_EQ(arrive(70min, 70min + 1s), 1);
+  EXPECT_EQ(arrive(69min, 70min + 2s), 1);
 }
 
 TEST_F(LeaseOfNode, LanesAndRanksGoOnMeasuringQueuesAfterTheHalt) {

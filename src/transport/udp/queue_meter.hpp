@@ -28,9 +28,10 @@ class QueueMeter {
                   Time arrived) {
     if (sender >= newest_.size()) newest_.resize(sender + 1);
     Newest& newest = newest_[sender];
+    if (arrived - newest.arrived > kLongestComparable) newest = {};
     const auto count = static_cast<std::uint16_t>(number);
     const bool is_old = stamp == newest.stamp ? static_cast<std::int16_t>(count - newest.count) <= 0
-                                              : newest.stamp - stamp < kOldestCopy;
+                                              : static_cast<std::int32_t>(stamp - newest.stamp) < 0;
     if (newest.is_known && is_old) {
       if (newest.stamp - stamp > kMostReordering) strays_ = std::min(strays_ + 1, kMostStrays);
       return;
@@ -49,8 +50,8 @@ class QueueMeter {
 
  private:
   static constexpr std::chrono::milliseconds kUnit{10};
-  /// In microseconds. A stamp that seems older has wrapped since its sender's last datagram.
-  static constexpr std::uint32_t kOldestCopy = 30'000'000;
+  /// After so long a sender's stamp may have gone half way round, and seem older than its last.
+  static constexpr Duration kLongestComparable = std::chrono::minutes(30);
 
   /// In microseconds. No queue lets a datagram fall further behind.
   static constexpr std::uint32_t kMostReordering = 100'000;

@@ -145,10 +145,19 @@ class Ending:
         return gaps
 
     @cached_property
+    def first_stuck(self) -> float:
+        """When the first call began that failed, or that started a step which did."""
+        failures = [rank.first_failure for rank in self.ranks if rank.first_failure]
+        steps = {(call.sequence, call.step) for call in failures if call.sequence}
+        starts = [c for rank in self.ranks for c in rank.calls if (c.sequence, c.step) in steps]
+        return min((call.begin for call in failures + starts), default=-inf)
+
+    @cached_property
     def lone_starts(self) -> list[float]:
         """From each, nothing else was wrong for 5 s, and one fault ended the job or had to.
 
-        That includes a dead link, since the workload needs every link all the time.
+        That includes a dead link, since the workload needs every link all the time. Large datagrams
+        it needs only now and then.
         """
         starts = []
         first_error = min(self.errors.values(), default=inf)
@@ -156,7 +165,7 @@ class Ending:
             if fault.leaves or all(map(fault.pauses_node, range(self.nodes))):
                 continue
             others = sorted((f.at, f.end) for f in self.faults if f is not fault)
-            start = fault.at
+            start = max(fault.at, self.first_stuck) if fault.kind == "drop_large" else fault.at
             for begin, end in others:
                 if begin < start + ERROR_SECONDS:
                     start = max(start, end)
