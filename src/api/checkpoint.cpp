@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "api/team_state.hpp"
 #include "checkpoint/checkpoints.hpp"
 #include "runtime/session.hpp"
 
@@ -9,13 +10,13 @@ namespace {
 /// Beyond any memory, yet safe to add up over all ranks.
 constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 48;
 
-Checkpoints& prepare(Job& job, Session& session, const char* call, const auto& arrays) {
+Checkpoints& prepare(Job& job, Team::State& world, Operation call, const auto& arrays) {
   job.check();
   std::uint64_t room = kMostBytes;
   for (std::size_t index = 0; index < arrays.size(); ++index) {
     const auto refuse = [&](std::string_view why) {
-      throw Error(Code::invalid_argument,
-                  fmt::format("{}: array {} of {} {}", call, index + 1, arrays.size(), why));
+      throw Error(Code::invalid_argument, fmt::format("{}: array {} of {} {}", to_string(call),
+                                                      index + 1, arrays.size(), why));
     };
     const std::size_t bytes = arrays[index].size();
     if (arrays[index].data() == nullptr && bytes != 0) refuse("is null");
@@ -23,6 +24,9 @@ Checkpoints& prepare(Job& job, Session& session, const char* call, const auto& a
       refuse(fmt::format("has the impossible size of {} bytes", static_cast<std::int64_t>(bytes)));
     room -= bytes;
   }
+  // The steps that follow are ordinary collectives, which could pass for those of another call.
+  world.vote({.operation = call});
+  Session& session = *world.session();
   if (!session.checkpoints) {
     session.checkpoints =
         std::make_shared<Checkpoints>(job, session.memory(), *session.registration);
@@ -33,15 +37,15 @@ Checkpoints& prepare(Job& job, Session& session, const char* call, const auto& a
 }  // namespace
 
 void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays) {
-  prepare(*this, *session_, "checkpoint", arrays).save(step, arrays);
+  prepare(*this, *world_.state_, Operation::checkpoint, arrays).save(step, arrays);
 }
 
 PlainVector<std::size_t> Job::saved_sizes() {
-  return prepare(*this, *session_, "saved_sizes", Arrays()).saved_sizes();
+  return prepare(*this, *world_.state_, Operation::saved_sizes, Arrays()).saved_sizes();
 }
 
 std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::byte>> arrays) {
-  return prepare(*this, *session_, "restore", arrays).restore(arrays);
+  return prepare(*this, *world_.state_, Operation::restore, arrays).restore(arrays);
 }
 
 }  // namespace landfall

@@ -6,11 +6,11 @@
 namespace landfall {
 
 const char* to_string(Operation operation) {
-  static constexpr std::array kNames = {"alltoall",  "alltoallv", "allgather", "allgatherv",
-                                        "scatter",   "scatterv",  "gather",    "gatherv",
-                                        "broadcast", "barrier",   "allreduce", "allocate",
-                                        "split",     "join",      "leave",     "watch"};
-  static_assert(kNames.size() == static_cast<std::size_t>(Operation::watch) + 1);
+  static constexpr std::array kNames = {
+      "alltoall", "alltoallv", "allgather",  "allgatherv", "scatter",    "scatterv", "gather",
+      "gatherv",  "broadcast", "barrier",    "allreduce",  "allocate",   "split",    "join",
+      "leave",    "watch",     "checkpoint", "restore",    "saved_sizes"};
+  static_assert(kNames.size() == static_cast<std::size_t>(Operation::saved_sizes) + 1);
   const auto index = static_cast<std::size_t>(operation);
   return index < kNames.size() ? kNames[index] : "an unknown call";
 }

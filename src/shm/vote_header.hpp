@@ -18,6 +18,9 @@ enum class Operation : std::uint8_t {
   join,
   leave,
   watch,  ///< A round of the deadlock detector.
+  checkpoint,
+  restore,
+  saved_sizes,
 };
 
 constexpr Operation operation_of(Pattern pattern) { return static_cast<Operation>(pattern); }

@@ -293,6 +293,9 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     const landfall::Job mixed(std::make_unique<OldPeer>());
   } else if (action == "leave") {
     job.leave();
+  } else if (action == "maximum") {
+    const std::uint64_t mine = std::stoul(value);
+    state.say(fmt::format("maximum {}", job.world().allreduce(mine, landfall::Reduction::max)));
   } else if (action == "barrier") {
     job.world().barrier();
   } else if (action == "raise") {

@@ -89,6 +89,14 @@ class Calls(LaunchTest):
         self.assertEqual(text.count("mismatch: checkpoint: the ranks disagree on the step"), 2)
         self.assertEqual(text.count("restored 5 whole"), 2)
 
+    def test_calls_that_differ_are_refused_on_all_ranks_and_leave_them_in_step(self):
+        for steps in ("save=5@0 maximum=9@1", "save=5 save=5@0 restore@1",
+                      "save=5 save=5@0 resize_as_saved@1"):
+            with self.subTest(steps):
+                text = self.run_saver("--ranks-per-node 2", f"{steps} maximum=1 maximum=2")
+                self.assertEqual(text.count("mismatch"), 2, text)
+                self.assertCountEqual(re.findall(r"maximum (\d+)", text), "1122")
+
     def test_too_little_memory_names_the_amount_and_loses_nothing(self):
         text = self.run_saver("--nodes 2 --max-restarts 1",
                               "save_huge#0 save=5#0 save_huge#0 barrier raise=9@0#0 restore#1")
