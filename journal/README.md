@@ -9,6 +9,9 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | None, but often a yardstick | `b249408` |
 | 0.2.0 | `6d22acf` |
 | 0.3.0 | `a94df96` |
+| 0.4.0 | `f7e08b6` |
+
+[`bugs/`](bugs/README.md) has an entry for each bug since 0.4.0.
 
 ## The step
 

@@ -1,0 +1,226 @@
+# Bugs
+
+One entry for each bug that was found in 0.4.0 or in its fixes: who found it, how it showed, its cause, the fix and its cost,
+and the test. All testers were models.
+
+## Open, in whole or in part
+
+The README's [known issues](../../README.md#known-issues) say how to avoid them.
+
+| Entry | Bug |
+|---|---|
+| [checkpoint-hangs-beside-fortran-read](checkpoint-hangs-beside-fortran-read.md) | A checkpoint hung while another thread waited in a Fortran READ |
+| [checkpoint-misses-unit-of-file-opened-twice](checkpoint-misses-unit-of-file-opened-twice.md) | A checkpoint missed a NEWUNIT whose file was open on another unit too |
+| [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
+| [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
+| [fortran-unset-component-taken-for-pointer](fortran-unset-component-taken-for-pointer.md) | A Fortran type with an unset part is refused as if it had a pointer |
+| [fortran-wide-string-and-length-type-lose-data](fortran-wide-string-and-length-type-lose-data.md) | Wide strings and parameterized types were saved and broadcast only in part |
+| [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
+| [identical-runs-mix](identical-runs-mix.md) | Two runs with one token, address, command line and folder can mix |
+| [late-machine-pairs-different-members](late-machine-pairs-different-members.md) | Launchers of different ensemble members form one job |
+| [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turns a plan's `mismatch` into an abort |
+| [long-absent-spare-fails-next-run](long-absent-spare-fails-next-run.md) | A spare that is away beyond the silence limit at a run's end fails an identical next run |
+| [next-member-takes-checkpoint](next-member-takes-checkpoint.md) | An ensemble member restored the previous member's checkpoint |
+| [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
+| [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
+| [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
+| [shmem-init-crashes-thread-that-masks-signals](shmem-init-crashes-thread-that-masks-signals.md) | A thread that blocked SIGSEGV at times died in `shmem_init` |
+
+## Fixed
+
+| Entry | Bug |
+|---|---|
+| [allreduce-bits-differ-between-nodes](allreduce-bits-differ-between-nodes.md) | Members got different bits from one sum |
+| [atomic-result-overwrites-next-allocation](atomic-result-overwrites-next-allocation.md) | The old value of a started atomic landed in the next allocation |
+| [bench-heap-grows-with-square-of-ranks](bench-heap-grows-with-square-of-ranks.md) | `bench alltoallv --skew` asked for a heap that grew with the square of the ranks |
+| [both-copies-on-one-machine](both-copies-on-one-machine.md) | Both copies of a piece lay on one machine, though the job had two |
+| [busy-hook-taken-for-deadlock](busy-hook-taken-for-deadlock.md) | A hook that worked in many turns was taken for a deadlock |
+| [c-checkpoint-loses-newunit-output](c-checkpoint-loses-newunit-output.md) | A checkpoint from C or C++ did not flush Fortran's NEWUNIT files |
+| [c-huge-block-gives-internal-and-job-goes-on](c-huge-block-gives-internal-and-job-goes-on.md) | A block of 2^62 bytes gave `LF_INTERNAL` |
+| [c-last-error-freed-before-exit-handlers](c-last-error-freed-before-exit-handlers.md) | An exit handler read a freed message from `lf_last_error` |
+| [c-null-extents-refused-off-the-root](c-null-extents-refused-off-the-root.md) | `lf_run` refused null extents on a side that only the root uses |
+| [checkpoint-hides-full-disk](checkpoint-hides-full-disk.md) | A checkpoint swallowed a failed flush |
+| [checkpoint-of-spans-saves-addresses](checkpoint-of-spans-saves-addresses.md) | A checkpoint of spans or pointers saved their addresses |
+| [checkpoint-shifts-fortran-input](checkpoint-shifts-fortran-input.md) | A checkpoint moved or dropped Fortran's input |
+| [chessboard-plans-delay-error](chessboard-plans-delay-error.md) | Comparing two interleaved plans held up the error of a crash |
+| [child-communicator-shares-parents-team](child-communicator-shares-parents-team.md) | A communicator could get its parent's team |
+| [cold-start-waits-for-timer](cold-start-waits-for-timer.md) | At a cold start a sender waited for a timer to ask for credit |
+| [confirmed-checkpoints-never-held](confirmed-checkpoints-never-held.md) | Checkpoints were confirmed that no launcher held |
+| [ctrl-c-misses-wrapped-ranks](ctrl-c-misses-wrapped-ranks.md) | Ctrl-C did not reach a rank in another process group |
+| [debug-containers-break-saved-sizes-and-bootstrap](debug-containers-break-saved-sizes-and-bootstrap.md) | With `-D_GLIBCXX_DEBUG`, `saved_sizes` said that there was no checkpoint |
+| [deferred-free-callback-gathers-from-wrong-team](deferred-free-callback-gathers-from-wrong-team.md) | A deferred callback of MPI_Comm_free ran on another communicator's team |
+| [doctor-judges-only-the-outer-interface](doctor-judges-only-the-outer-interface.md) | `doctor` said FAIL where jobs on one machine ran |
+| [doctor-passes-unusable-network](doctor-passes-unusable-network.md) | `doctor` passed an MTU that no job can use, and gave no report without loopback |
+| [doubt-of-finished-node-ends-healthy-ranks](doubt-of-finished-node-ends-healthy-ranks.md) | A finished launcher's doubt ended ranks on other machines |
+| [earlier-jobs-checkpoint-aborts-later-restore](earlier-jobs-checkpoint-aborts-later-restore.md) | A job was granted a checkpoint that an earlier job had replaced |
+| [early-return-beside-plan-loses-exit-status](early-return-beside-plan-loses-exit-status.md) | `return 5` with a plan in scope gave status 1 |
+| [early-return-loses-exit-status](early-return-loses-exit-status.md) | `return 5` on one rank gave status 1, and named another rank |
+| [early-session-communicator-is-carried](early-session-communicator-is-carried.md) | Communicators from a session that began before MPI_Init were carried at any thread level |
+| [example-checkpoint-lost-in-power-cut](example-checkpoint-lost-in-power-cut.md) | The example's checkpoint on disk was empty after a power cut |
+| [example-checkpoint-needs-readable-parent](example-checkpoint-needs-readable-parent.md) | The checkpoint example failed below a folder that it could not list |
+| [exit-0-though-a-rank-failed](exit-0-though-a-rank-failed.md) | A launcher exited with 0 although a rank on another machine failed |
+| [failed-job-blocks-next-job](failed-job-blocks-next-job.md) | With `--port`, a failed job or a forked child kept the next job from starting |
+| [failed-reallocate-has-moved-the-block](failed-reallocate-has-moved-the-block.md) | `reallocate_bytes` threw after it had moved the block |
+| [failed-reallocate-kills-plans](failed-reallocate-kills-plans.md) | A failed `reallocate_bytes` made the block's plans unusable |
+| [fetchcontent-fails-without-cxx](fetchcontent-fails-without-cxx.md) | `FetchContent` failed in a C or Fortran project |
+| [finalize-in-destructor-crashes](finalize-in-destructor-crashes.md) | A carried call from a global's destructor used freed statics |
+| [finished-jobs-checkpoint-ends-next-job](finished-jobs-checkpoint-ends-next-job.md) | The loss of a skipped job's checkpoint ended the next job |
+| [finished-program-keeps-its-memory](finished-program-keeps-its-memory.md) | The launcher kept a finished program's whole heap |
+| [flush-waits-for-other-node](flush-waits-for-other-node.md) | A flush waited out another node's pause |
+| [fortran-join-null-communicator-aborts](fortran-join-null-communicator-aborts.md) | `lf_join_mpi(MPI_COMM_NULL)` ended the MPI job although `stat` was given |
+| [fortran-plan-on-associate-name-does-not-compile](fortran-plan-on-associate-name-does-not-compile.md) | A Fortran plan on an associate name no longer compiled |
+| [fortran-plan-on-complex-component-has-wrong-strides](fortran-plan-on-complex-component-has-wrong-strides.md) | A Fortran plan or started put on a complex component sent other bytes |
+| [fortran-plan-on-component-shifts-array](fortran-plan-on-component-shifts-array.md) | A Fortran plan on `cells%salt` moved the caller's array |
+| [fortran-put-of-component-pointer-sends-neighbours](fortran-put-of-component-pointer-sends-neighbours.md) | Fortran puts and gets through a pointer to a component moved its neighbours |
+| [fortran-scatter-in-place-on-component-loses-block](fortran-scatter-in-place-on-component-loses-block.md) | A Fortran scatter in place on a component kept the old value |
+| [fortran-section-of-component-pointer-moves-other-component](fortran-section-of-component-pointer-moves-other-component.md) | A section of a pointer to a component sent and overwrote another component |
+| [french-locale-stops-start-up](french-locale-stops-start-up.md) | Under a French locale, joining failed with "cannot read /proc/meminfo" |
+| [full-rank-fails-checkpoint-alone](full-rank-fails-checkpoint-alone.md) | A rank without any memory failed a checkpoint alone |
+| [full-timeline-disk-fails-every-restart](full-timeline-disk-fails-every-restart.md) | A timeline that had filled its disk failed every restart |
+| [grant-that-nothing-prompted](grant-that-nothing-prompted.md) | A rank found work for which nothing had woken it |
+| [grants-wait-behind-own-blocks](grants-wait-behind-own-blocks.md) | A slow node's grants waited behind its own blocks |
+| [group-signal-misses-program-under-timeout](group-signal-misses-program-under-timeout.md) | SIGTERM for the group sometimes missed a program under `timeout` |
+| [grown-input-file-forbids-restart](grown-input-file-forbids-restart.md) | A line added to the launcher's input file ended the job at its next restart |
+| [grown-input-passes-on-spare](grown-input-passes-on-spare.md) | A spare passed without the lines that rank 0 had read from a growing file |
+| [hanging-machine-never-replaced](hanging-machine-never-replaced.md) | A machine whose ranks hung before joining was never replaced |
+| [harmless-cuts-fail-leaving](harmless-cuts-fail-leaving.md) | Harmless cuts in a row failed `leave` on one node |
+| [helper-job-forfeits-checkpoint](helper-job-forfeits-checkpoint.md) | After a nested Job, the outer Job's checkpoints were refused |
+| [helper-process-taken-for-deadlock](helper-process-taken-for-deadlock.md) | A wait for another process was taken for a deadlock |
+| [inactive-request-slows-pending-send](inactive-request-slows-pending-send.md) | A wait for an inactive request made the MPI library forget a pending one |
+| [input-differs-after-first-mib](input-differs-after-first-mib.md) | A spare's input was compared only in its first MiB |
+| [interrupted-spare-ends-job](interrupted-spare-ends-job.md) | SIGINT for a spare ended the job between attempts |
+| [job-of-more-ranks-erases-timeline](job-of-more-ranks-erases-timeline.md) | Under MPICH, a later job with more ranks erased the first one's timeline |
+| [join-fails-after-main-thread-ends](join-fails-after-main-thread-ends.md) | `Job()` failed once the main thread had ended |
+| [joined-rank-stalls-mpich](joined-rank-stalls-mpich.md) | A joined rank that waited did not move MPICH |
+| [kept-buffer-blocks-next-job](kept-buffer-blocks-next-job.md) | With `--port`, a buffer of an earlier job kept the next from starting |
+| [large-private-allocation-ends-job](large-private-allocation-ends-job.md) | One thread's allocation of many gibibytes ended a healthy job |
+| [last-thread-after-failure-aborts](last-thread-after-failure-aborts.md) | After a failure, a rank whose main thread had ended crashed or never exited |
+| [last-thread-exit-hangs-job](last-thread-exit-hangs-job.md) | A rank whose last own thread had ended was awaited for ever |
+| [later-job-refused-after-restart](later-job-refused-after-restart.md) | A job after the restored one was refused, if its like had come before |
+| [long-ensemble-ends-launcher](long-ensemble-ends-launcher.md) | A long ensemble ended the launcher |
+| [long-path-ends-healthy-job](long-path-ends-healthy-job.md) | Jobs without a fault ended on paths with seconds of delay |
+| [long-silence-hides-firewall](long-silence-hides-firewall.md) | With a long silence limit, a firewall at start-up was called a silent node |
+| [long-verdict-splits-survivors](long-verdict-splits-survivors.md) | With some 900 steps in doubt, survivors failed different ones |
+| [longest-silence-ends-job-at-once](longest-silence-ends-job-at-once.md) | A `--silence` above 26,970 hours ended a healthy job at once |
+| [lost-contacts-split-survivors](lost-contacts-split-survivors.md) | A node that lost all its contacts was cut off from the other survivors |
+| [lost-digest-lets-other-input-pass](lost-digest-lets-other-input-pass.md) | A spare's other input passed if node 0's last news was lost |
+| [many-waiting-threads-get-error-late](many-waiting-threads-get-error-late.md) | With 1,500 steps open on a rank, the error took up to 15 s |
+| [min-block-hangs-unequal-receives](min-block-hangs-unequal-receives.md) | LANDFALL_MPI_MIN_BLOCK between two receive sizes hung the job |
+| [missing-interpreter-gives-status-1](missing-interpreter-gives-status-1.md) | A script without its interpreter gave status 1, not 2 |
+| [mixed-versions-hang](mixed-versions-hang.md) | Ranks of two versions spun for ever, and blamed the firewall |
+| [moved-launchers-begin-afresh-beside-live-spare](moved-launchers-begin-afresh-beside-live-spare.md) | Launchers that returned at new addresses began afresh beside a live spare |
+| [mpi-init-in-library-constructor-finds-no-backend](mpi-init-in-library-constructor-finds-no-backend.md) | `MPI_Init` in a library's constructor found no backend |
+| [mpiexec-hangs-on-rank-stuck-between-jobs](mpiexec-hangs-on-rank-stuck-between-jobs.md) | `mpiexec` never returned if a rank was stuck between two jobs |
+| [mpiexec-kills-exiting-survivors-unflushed](mpiexec-kills-exiting-survivors-unflushed.md) | Under `mpiexec`, survivors that were exiting lost their buffered files |
+| [mpiexec-never-returns-after-failure](mpiexec-never-returns-after-failure.md) | Under MPICH's mpiexec, a failed job with a stuck rank never ended |
+| [next-member-refused-after-finished-one](next-member-refused-after-finished-one.md) | The member after a finished one was refused in every attempt |
+| [next-members-launcher-joins-running-job](next-members-launcher-joins-running-job.md) | A launcher of another ensemble member was given a node |
+| [next-run-gets-finished-runs-checkpoint](next-run-gets-finished-runs-checkpoint.md) | The next run got a finished run's checkpoint |
+| [next-run-pairs-different-members](next-run-pairs-different-members.md) | Ranks of two runs formed one job after a failed run |
+| [next-run-reads-last-runs-piped-input](next-run-reads-last-runs-piped-input.md) | The next run read the piped input of the last one again |
+| [no-memory-crosses-requests](no-memory-crosses-requests.md) | A call that was repeated after MPI_ERR_NO_MEM crossed later requests |
+| [no-memory-in-rounds-ends-job](no-memory-in-rounds-ends-job.md) | Repeating a large call after MPI_ERR_NO_MEM ended the job |
+| [old-abi-bootstrap-crashes](old-abi-bootstrap-crashes.md) | A `Bootstrap` built with the old ABI of `std::string` corrupted the heap |
+| [old-program-fails-with-status-0](old-program-fails-with-status-0.md) | A failed job on an older library exited with 0 |
+| [one-rank-a-host-runs-as-jobs-of-one](one-rank-a-host-runs-as-jobs-of-one.md) | Under an unknown launcher with one rank a host, every rank ran alone |
+| [only-the-caller-shows-both-layouts](only-the-caller-shows-both-layouts.md) | With restarts, only one launcher showed that the layouts differed |
+| [open-pipe-on-spare-hangs-restart](open-pipe-on-spare-hangs-restart.md) | A spare whose input stayed open hung the restart |
+| [orphan-status-113-ends-job](orphan-status-113-ends-job.md) | A rank's helper that exited with 113 ended a healthy job |
+| [oshrun-x-changes-wrappers-own-variables](oshrun-x-changes-wrappers-own-variables.md) | `landfall-oshrun -x` changed the wrapper's own variables |
+| [other-user-blocks-start-up](other-user-blocks-start-up.md) | Another local user could take the doorbells' names first |
+| [overlapping-get-from-self-corrupts](overlapping-get-from-self-corrupts.md) | A put or get to oneself whose ends overlap gave wrong bytes |
+| [overload-hides-dead-link](overload-hides-dead-link.md) | A dead link was never reported beside a slow port or on a long path |
+| [own-bootstrap-reruns-finished-job](own-bootstrap-reruns-finished-job.md) | The launcher did not see a job that had a Bootstrap of its own |
+| [own-bootstrap-restores-other-programs-checkpoint](own-bootstrap-restores-other-programs-checkpoint.md) | A program with a Bootstrap of its own restored another program's checkpoint |
+| [own-rank-order-loses-checkpoint](own-rank-order-loses-checkpoint.md) | A checkpoint was called lost if a Bootstrap had its own order of ranks |
+| [own-token-fails-runs-after-failed-one](own-token-fails-runs-after-failed-one.md) | After one failed run, a machine raced through all its other runs |
+| [paced-sender-forgets-black-holes](paced-sender-forgets-black-holes.md) | A paced sender kept forgetting which paths drop large datagrams |
+| [paused-sender-blocks-other-senders](paused-sender-blocks-other-senders.md) | A paused sender held up the other senders |
+| [paused-spare-lets-job-begin-afresh](paused-spare-lets-job-begin-afresh.md) | Returned launchers began afresh while the spare was paused |
+| [pending-receive-hides-deadlock](pending-receive-hides-deadlock.md) | A deadlock was not found beside a pending request, or in MPI_Waitany |
+| [plan-destructor-hangs-forked-child](plan-destructor-hangs-forked-child.md) | `~Plan` in a forked child waited for a copied mutex |
+| [plans-sharing-an-array-end-job](plans-sharing-an-array-end-job.md) | Two plans on the fields of one large array ended a healthy job |
+| [polling-gets-starve-incoming-puts](polling-gets-starve-incoming-puts.md) | Polling gets held up all puts to their node |
+| [preload-breaks-calls-found-by-weak-symbol](preload-breaks-calls-found-by-weak-symbol.md) | Programs found MPI calls that only the preload had |
+| [put-stream-hides-black-hole](put-stream-hides-black-hole.md) | A stream of puts hid a path that drops large datagrams |
+| [queue-of-started-steps-false-deadlock](queue-of-started-steps-false-deadlock.md) | A wait behind a long queue of started steps was taken for a deadlock |
+| [ranks-outlive-killed-launcher](ranks-outlive-killed-launcher.md) | If its output was not read, a killed launcher left every process behind |
+| [rate-limit-livelocks-puts](rate-limit-livelocks-puts.md) | Probes used up an emulated slow link |
+| [reallocate-fills-sparse-heap](reallocate-fills-sparse-heap.md) | Moving a sparse block gave pages to both of its places |
+| [rendezvous-name-with-two-addresses](rendezvous-name-with-two-addresses.md) | Only the first address of the rendezvous name was used |
+| [replies-starve-paced-puts](replies-starve-paced-puts.md) | On an overloaded link, some calls never got their turn |
+| [resend-without-thread-fakes-success](resend-without-thread-fakes-success.md) | A request succeeded without data when no thread could start |
+| [reset-input-socket-passes-for-its-end](reset-input-socket-passes-for-its-end.md) | An error on the standard input reached rank 0 as its end |
+| [restart-skips-unflushed-output](restart-skips-unflushed-output.md) | A restart used a checkpoint before which the lost rank had not flushed |
+| [resubmission-after-sigterm-fails](resubmission-after-sigterm-fails.md) | The run after a cancelled one never started |
+| [retried-subset-crosses-teams](retried-subset-crosses-teams.md) | After a repeated `subset`, collectives succeeded with another team's blocks |
+| [returned-launcher-never-meets-survivors](returned-launcher-never-meets-survivors.md) | A returned launcher never learnt where the survivors were |
+| [returned-launcher-says-finished-job-failed](returned-launcher-says-finished-job-failed.md) | A replaced launcher said that a finished job had failed |
+| [same-piped-input-ends-job](same-piped-input-ends-job.md) | The same input from a slow pipe was called different |
+| [second-failed-receive-crashes-mixed-testall](second-failed-receive-crashes-mixed-testall.md) | Under Open MPI 4, a second failed receive crashed a mixed MPI_Testall |
+| [second-failure-crashes-finalize](second-failure-crashes-finalize.md) | A second failure crashed MPI_Finalize under MPICH 5 |
+| [second-job-erases-timeline](second-job-erases-timeline.md) | A second job erased the first one's timeline |
+| [second-mapping-gives-stale-blocks](second-mapping-gives-stale-blocks.md) | A collective on a second mapping of the heap sent old data |
+| [session-request-fakes-success](session-request-fakes-success.md) | A request on a session's communicator did nothing after MPI_Finalize |
+| [shmem-abort-is-silent-under-mpiexec](shmem-abort-is-silent-under-mpiexec.md) | Under `mpiexec`, an abort by the library printed no cause |
+| [shmem-deadlock-never-ends](shmem-deadlock-never-ends.md) | An OpenSHMEM deadlock was never found |
+| [shmem-exit-beside-openmp-pool-loses-output](shmem-exit-beside-openmp-pool-loses-output.md) | `shmem_global_exit` beside idle threads skipped the exit handlers |
+| [shmem-exit-destroys-statics-under-threads](shmem-exit-destroys-statics-under-threads.md) | A PE that had to exit destroyed its statics under its other threads |
+| [shmem-exit-leaves-hole-in-output](shmem-exit-leaves-hole-in-output.md) | A PE that was ended while it printed lost or repeated records |
+| [shmem-fence-lets-own-put-pass-store](shmem-fence-lets-own-put-pass-store.md) | A PE's put to itself landed after a store that followed a fence |
+| [shmem-forked-child-writes-parents-statics](shmem-forked-child-writes-parents-statics.md) | Just after `fork`, a child's stores reached its parent's variables |
+| [shmem-global-exit-from-two-threads-fails-job](shmem-global-exit-from-two-threads-fails-job.md) | `shmem_global_exit(0)` from two threads failed the job |
+| [shmem-global-exit-gives-9-under-mpiexec](shmem-global-exit-gives-9-under-mpiexec.md) | Under `mpiexec`, `shmem_global_exit(5)` gave status 9 |
+| [shmem-init-hangs-where-ptrace-kills](shmem-init-hangs-where-ptrace-kills.md) | `shmem_init` hung where a filter kills the callers of `ptrace` |
+| [shmem-init-loses-own-threads-malloc](shmem-init-loses-own-threads-malloc.md) | `shmem_init` lost the stores of the library's own thread to the program's allocator |
+| [shmem-init-loses-stores-in-pid-namespace](shmem-init-loses-stores-in-pid-namespace.md) | `shmem_init` lost other threads' stores in a PID namespace with the outer `/proc` |
+| [shmem-init-loses-wakeups-on-statics](shmem-init-loses-wakeups-on-statics.md) | A thread that slept on a static during `shmem_init` never woke |
+| [shmem-overlapping-static-corrupts](shmem-overlapping-static-corrupts.md) | An OpenSHMEM copy to oneself that shifted an array gave wrong words |
+| [shmem-products-and-scans-depend-on-rounding-mode](shmem-products-and-scans-depend-on-rounding-mode.md) | OpenSHMEM products and scans depended on one PE's rounding mode |
+| [shmem-put-lands-on-other-programs-variable](shmem-put-lands-on-other-programs-variable.md) | Two OpenSHMEM executables without a build id passed for one |
+| [shmem-quiet-accepts-destroyed-context](shmem-quiet-accepts-destroyed-context.md) | Quiet, fence and sessions took a destroyed context |
+| [short-cut-before-join-uses-up-restart](short-cut-before-join-uses-up-restart.md) | A short cut before the ranks joined used up a restart |
+| [short-cut-reruns-finished-job](short-cut-reruns-finished-job.md) | A short cut made a finished job run again |
+| [short-write-spoils-whole-timeline](short-write-spoils-whole-timeline.md) | Half an event made `summary` refuse the whole timeline |
+| [signal-in-checkpoint-drops-output](signal-in-checkpoint-drops-output.md) | A signal during a checkpoint's flush dropped the buffer |
+| [skipped-member-passes-checkpoint-on](skipped-member-passes-checkpoint-on.md) | A member restored the checkpoint of a finished member that the script skipped |
+| [slow-exec-fails-attempt](slow-exec-fails-attempt.md) | A program that took 5 s to open failed the attempt |
+| [slow-hook-or-handler-ends-job](slow-hook-or-handler-ends-job.md) | A hook or signal handler of over 5 s ended a healthy job |
+| [slow-network-splits-survivors](slow-network-splits-survivors.md) | Survivors failed different steps behind a slow port or on a long path |
+| [slow-unwinding-shows-as-mismatch](slow-unwinding-shows-as-mismatch.md) | An exception that was slow to reach the `Job` showed as `mismatch` |
+| [small-mtu-path-dies-after-congestion](small-mtu-path-dies-after-congestion.md) | Congestion killed a route with a small MTU |
+| [small-puts-starve-large-put](small-puts-starve-large-put.md) | Small puts to many nodes held up a large one |
+| [spare-misses-failure-and-stops-next-run](spare-misses-failure-and-stops-next-run.md) | A spare that missed a run's failure stopped the next run |
+| [spare-runs-on-longer-input](spare-runs-on-longer-input.md) | A spare's longer input was taken for the same |
+| [spares-short-cut-stops-next-run](spares-short-cut-stops-next-run.md) | A spare that missed the end of a run stopped the next one |
+| [sparse-heap-filled-on-reuse](sparse-heap-filled-on-reuse.md) | Allocating sparse bytes again touched all their pages |
+| [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | The manual said that a stalled timeline disk never slows a step |
+| [started-calls-grow-memory-under-mpich-4](started-calls-grow-memory-under-mpich-4.md) | Started calls with a derived type leaked under MPICH 4.0 |
+| [static-libgfortran-loses-output](static-libgfortran-loses-output.md) | With a static libgfortran, a checkpoint left Fortran output unflushed |
+| [stopped-rank-holds-launcher](stopped-rank-holds-launcher.md) | A launcher waited for ever if its only rank was stopped and its machine cut off |
+| [store-of-forked-child-false-deadlock](store-of-forked-child-false-deadlock.md) | A wait for a forked child's store was taken for a deadlock |
+| [summary-blames-clock-after-first-machine-crashes](summary-blames-clock-after-first-machine-crashes.md) | With an empty first file, `summary` took a clock's offset for a slow rank |
+| [summary-blames-equal-ranks](summary-blames-equal-ranks.md) | `summary` called equal ranks slow in teams of two |
+| [summary-blames-waiting-rank](summary-blames-waiting-rank.md) | `summary` counted spinning in `wait_until` as computing |
+| [summary-takes-overlapped-work-for-clock-offset](summary-takes-overlapped-work-for-clock-offset.md) | `summary` took work between a plan's start and wait for a clock's offset |
+| [survivors-ended-before-their-error](survivors-ended-before-their-error.md) | The launcher ended survivors before they had their error |
+| [suspended-job-blames-a-link](suspended-job-blames-a-link.md) | A suspended job blamed a link on waking, if only some engines had stopped |
+| [thread-started-while-joining-false-deadlock](thread-started-while-joining-false-deadlock.md) | A thread that began during `Job()` was overlooked by the deadlock detector |
+| [throwing-hook-crashes-job-destructor](throwing-hook-crashes-job-destructor.md) | A hook that threw during `~Job` called `terminate` |
+| [throwing-hook-fails-moved-reallocate](throwing-hook-fails-moved-reallocate.md) | A hook's exception made `reallocate_bytes` throw after it had moved the block |
+| [timeline-at-file-limit-kills-job](timeline-at-file-limit-kills-job.md) | A timeline that reached `ulimit -f` killed the job |
+| [timeline-disk-stall-ends-job](timeline-disk-stall-ends-job.md) | A stall of the timeline's disk ended a healthy job |
+| [timeline-of-failed-job-lacks-steps](timeline-of-failed-job-lacks-steps.md) | The timeline of an interrupted job or a crashed rank lacked its steps |
+| [two-jobs-pass-the-memory-check](two-jobs-pass-the-memory-check.md) | Two jobs that start together could both pass the check of free memory |
+| [unread-output-loses-restart](unread-output-loses-restart.md) | Output that nobody read cost a restart |
+| [unusable-interpreter-gives-status-1](unusable-interpreter-gives-status-1.md) | An interpreter that may not be executed gave status 1 |
+| [unused-dead-link-ends-job](unused-dead-link-ends-job.md) | A dead link that no call needed ended the job |
+| [upgrade-in-place-loses-checkpoint](upgrade-in-place-loses-checkpoint.md) | After an upgrade in place, a restarted job began at step 0 |
+| [varying-private-sizes-exhaust-addresses](varying-private-sizes-exhaust-addresses.md) | Buffers of varying sizes used up a rank's addresses |
+| [verdict-lost-under-address-limit](verdict-lost-under-address-limit.md) | Under `ulimit -v` the engine died as it wrote its verdict |
+| [wait-until-sees-store-late](wait-until-sees-store-late.md) | `wait_until` saw another thread's store after 280 ms, not 100 |
+| [waitall-fails-beside-persistent-allreduce](waitall-fails-beside-persistent-allreduce.md) | MPI_Waitall failed beside a persistent collective of MPICH's |
+| [waitall-hides-fault](waitall-hides-fault.md) | MPI_Waitall and MPI_Testall hid a failed request behind one of MPI's |
+| [woken-node-ends-restart-with-success](woken-node-ends-restart-with-success.md) | A woken launcher ended a running restart with status 0 |
+| [wrapped-rank-killed-in-its-grace](wrapped-rank-killed-in-its-grace.md) | A program inside a wrapper was killed 3 s into its grace |
+| [wrapper-that-exits-0-loses-grace-with-status-0](wrapper-that-exits-0-loses-grace-with-status-0.md) | A wrapper that exited with 0 had its program killed, with status 0 |
