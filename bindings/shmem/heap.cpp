@@ -73,7 +73,7 @@ void* shmem_calloc(size_t count, size_t size) {
 void* shmem_align(size_t alignment, size_t size) { return allocate(__func__, size, 1, alignment); }
 
 void shmem_free(void* ptr) {
-  if (ptr == nullptr) return;
+  if (ptr == nullptr || is_exiting()) return;
   guarded(__func__, [&] {
     const auto block = find_block(ptr);
     meet(job().world(), "shmem_free");

@@ -137,8 +137,8 @@ int announce(const char* call, const std::exception& cause) {
 /// For later threads. They must not cut the first one's exit handlers short, unless those wait for
 /// them.
 [[noreturn]] void exit_after_the_first(int status) {
-  if (ending == Ending::from_a_call && !is_ending_thread)
-    std::this_thread::sleep_for(kHandlersTime);
+  if (is_exiting()) skip_handlers(status, "one has made a call after the job's end");
+  if (ending == Ending::from_a_call) std::this_thread::sleep_for(kHandlersTime);
   exit_without_handlers(status);
 }
 
@@ -208,6 +208,8 @@ bool is_initialized() noexcept { return initialized; }
 bool is_member() {
   return initialized && ending == Ending::not_yet && runtime->process == getpid();
 }
+
+bool is_exiting() { return ending == Ending::from_a_call && is_ending_thread; }
 
 Job& job() {
   if (!is_initialized()) {

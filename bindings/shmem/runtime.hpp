@@ -21,6 +21,8 @@ void leave();
 bool is_initialized() noexcept;
 /// As is_initialized(), but false in a forked child, and once this PE is on its way out.
 bool is_member();
+/// Whether this thread runs exit handlers after the job has ended. What they release can stay.
+bool is_exiting();
 
 /// Throws outside shmem_init and shmem_finalize.
 Job& job();

@@ -227,7 +227,7 @@ int shmem_team_split_2d(shmem_team_t parent_team, int xrange,
 }
 
 void shmem_team_destroy(shmem_team_t team) {
-  if (team == SHMEM_TEAM_INVALID) return;
+  if (team == SHMEM_TEAM_INVALID || is_exiting()) return;
   guarded(__func__, [&] {
     if (is_predefined(team)) refuse("a predefined team cannot be destroyed");
     job().flush_all();  // The team's contexts end with it.
@@ -250,7 +250,7 @@ int shmem_team_create_ctx(shmem_team_t team, long /*options*/, shmem_ctx_t* ctx)
 }
 
 void shmem_ctx_destroy(shmem_ctx_t ctx) {
-  if (ctx == SHMEM_CTX_INVALID) return;
+  if (ctx == SHMEM_CTX_INVALID || is_exiting()) return;
   guarded(__func__, [&] {
     job().flush_all();
     registry().contexts.remove(ctx);

@@ -75,6 +75,10 @@ shmem_case(global_exit_from_two_threads 0 "^")
 shmem_case(exit_with_status 3 "output of a polling PE")
 shmem_case(killed failure "PE 1: between calls: .*rank 0")
 shmem_case(no_exit_handler_runs_under_a_thread 0 "output of a waiting PE")
+shmem_test(exit_handlers_may_release 0 "an exit handler ran"
+           $<TARGET_FILE:shmem_cases> exit_handlers_may_release)
+shmem_test(exit_handlers_cannot_communicate 0 "are skipped: one has made a call"
+           $<TARGET_FILE:shmem_cases> exit_handlers_cannot_communicate)
 shmem_test(skipped_exit_handlers_are_named 0 "are skipped: other threads are busy"
            $<TARGET_FILE:shmem_cases> no_exit_handler_runs_under_a_thread)
 foreach(name exit_handlers_run_beside_an_idle_pool exit_handlers_run_beside_a_long_sleep

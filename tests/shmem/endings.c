@@ -76,6 +76,29 @@ CASE(global_exit_beside_a_slow_handler) {
   shmem_global_exit(7);
 }
 
+static void* owned_block;
+static shmem_team_t owned_team;
+static shmem_ctx_t owned_context;
+
+static void release_all(void) {
+  shmem_ctx_destroy(owned_context);
+  shmem_team_destroy(owned_team);
+  shmem_free(owned_block);
+  puts("an exit handler ran");
+}
+
+CASE(exit_handlers_may_release) {
+  owned_block = shmem_malloc(1);
+  EXPECT(shmem_team_split_strided(SHMEM_TEAM_WORLD, 0, 1, pes, NULL, 0, &owned_team) == 0);
+  EXPECT(shmem_ctx_create(0, &owned_context) == 0 && atexit(release_all) == 0);
+  shmem_global_exit(0);
+}
+
+CASE(exit_handlers_cannot_communicate) {
+  EXPECT(atexit(abort) == 0 && atexit(shmem_barrier_all) == 0);
+  shmem_global_exit(0);
+}
+
 CASE(exit_with_status) {
   strand_the_others();
   exit(3);
