@@ -170,8 +170,8 @@ class UnusedLink(ThreeHosts):
 class LostMachine(ThreeHosts):
     """To the engine of a stopped rank, a cut looks like the suspension of the whole job."""
 
-    def ends(self, node):
-        self.start_job(self.hosts, "10.0.0.2")
+    def ends(self, node, options=""):
+        self.start_job(self.hosts, "10.0.0.2", options)
         self.await_rounds()
         os.kill(self.processes("traffic_rank", rank=node)[0], signal.SIGSTOP)
         self.router.run("sysctl -qw net.ipv4.ip_forward=0")
@@ -182,6 +182,9 @@ class LostMachine(ThreeHosts):
 
     def test_node_0_ends_its_stopped_rank(self):
         self.ends(0)
+
+    def test_a_launcher_that_may_restart_does_so_too(self):
+        self.ends(2, "--max-restarts 1 --startup-timeout 5s")
 
 
 if __name__ == "__main__":

@@ -104,5 +104,6 @@ add_simulation(weather 6 500)
 
 # Expected failures: the README lists them under "Known issues".
 add_known_bug(slow_silence agrees 0 600 "P4: rank [0-9]+ had no error")
+add_known_bug(unseen_queue late_error 650 100 "P4: rank [0-9]+ (was given the wrong cause|had no error)")
 add_known_bug(hidden_queue_cut wrong_node 0 300 "P4: rank [0-9]+ (was given the wrong cause|had no error)")
 add_known_bug(hidden_queue_pause job_ends 280 300 "P7: (rank [0-9]+ failed|the job hangs)")
