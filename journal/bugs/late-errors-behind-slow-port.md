@@ -7,6 +7,10 @@
 **How it shows**. Behind a port of about 1 Mbit/s, an error comes 7 to 14 s after the fault, which is more than 5 s and
 the longest queue: in about 1 of 150 schedules of `slow_silence`, and about 1 of 1,000 of `unseen_queue`.
 
+A dead link is judged only after two round trips through the longest queue anywhere. In `links_in_overload` 742 that
+queue grows to 17 s, and the alarm takes 40 s; 510 is late too (2 of 900). So is 1 of 3,000 of `long_path` (5238).
+The full campaign reports such seeds.
+
 **Cause**. One queue puts off the alarm, and the verdict then waits in a second, often of its own making. It used to
 give up at its deadline, and survivors then failed different steps (`slow-network-splits-survivors.md`). So that fix
 made late errors more frequent.
