@@ -277,6 +277,20 @@ class CutSpares(MachinesTest):
         for launcher in self.miss_the_end("save=1", "await_file=go"):
             self.succeeds(launcher)
 
+    def test_learn_of_an_unknown_outcome_before_they_find_a_launcher_gone(self):
+        script = f"{BIN / 'saving_rank'} save=1; echo writing; [ $LANDFALL_RANK = 0 ] || sleep 100"
+        for machine in range(3):
+            self.boot(machine, "--max-restarts 1 --silence 10s --startup-timeout 20s",
+                      "sh", "-c", script)
+        self.await_text("writing", 2)
+        time.sleep(1)
+        self.signal_all(2, signal.SIGSTOP)
+        self.kill(1)
+        self.assertEqual(self.launchers[0].finish(), 1)
+        self.signal_all(2, signal.SIGCONT)
+        self.assertEqual(self.launchers[2].finish(), 1)
+        self.assertRegex(self.launchers[2].text, "outcome is unknown.*ranks here have finished")
+
     def test_learn_of_the_failure_that_they_missed(self):
         for launcher in self.miss_the_end("save=1#1", "await_file=go#1", "raise=9@1", "barrier"):
             self.fails(launcher, "no restart is left")

@@ -19,6 +19,8 @@ constexpr Duration kBusyTick = 250ms;
 constexpr Duration kIdleTick = 20ms;
 /// Each member of a plan leaves the one before it this long to propose it.
 constexpr Duration kTurn = 300ms;
+/// The last words of a launcher may come this long after another has told of its end.
+constexpr Duration kStraggling = 1s;
 /// Time for a launcher that is alive to be heard as it now is.
 constexpr Duration kSettling = 3s;
 /// A shorter cut can reach the silence limit, with a heartbeat's period and the new call after it.
@@ -178,7 +180,7 @@ void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
   if (!is_our_run) return;
   if (peer.phase == LauncherPhase::left && knew_it && self_.phase == LauncherPhase::idle &&
       !peer.cause.empty()) {
-    quitter_ = peer.launcher;
+    quitter_ = Quitter{peer.cause, peer.is_in_doubt, awake_};
   }
   // One that has been replaced speaks only of an attempt that is past.
   if (peer.ballot < newest_ballot_) return;
@@ -273,7 +275,18 @@ void AttemptAgreement::advance(Time now) {
     before = self_.phase;
     step();
   } while (self_.phase != before && self_.phase != LauncherPhase::idle);
-  quitter_.reset();
+  if (quitter_ && !may_yet_follow_quitter()) quitter_.reset();
+}
+
+/// Those that seem busy may be the dead whom it gave up on, unless one has been heard since.
+bool AttemptAgreement::may_yet_follow_quitter() const {
+  std::optional<Duration> last_heard;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    if (is_present(launcher) && status_of(launcher).phase != LauncherPhase::idle)
+      last_heard = std::max(last_heard.value_or(0s), peers_[launcher].heard_at);
+  }
+  return self_.phase == LauncherPhase::idle && last_heard &&
+         *last_heard < quitter_->heard_at + kStraggling;
 }
 
 void AttemptAgreement::step() {
@@ -421,8 +434,8 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
   plannable_since_.reset();
   // Its own reason would now name the launcher that has just left, too.
   if (!others_are_busy && quitter_) {
-    self_.is_in_doubt = status_of(*quitter_).is_in_doubt;
-    return end(LauncherPhase::left, status_of(*quitter_).cause);
+    self_.is_in_doubt = quitter_->is_in_doubt;
+    return end(LauncherPhase::left, quitter_->cause);
   }
   if (awake_ - waiting_since_ >= rules_.patience) {
     return prospect.is_loss ? give_up_after_loss(prospect.obstacle)

@@ -92,6 +92,13 @@ class AttemptAgreement {
     Fate fate = Fate::unknown;
   };
 
+  /// The last word of another launcher, which has given up.
+  struct Quitter {
+    std::string cause;
+    bool is_in_doubt = false;
+    Duration heard_at{};
+  };
+
   bool is_present(int launcher) const;
   const Status& status_of(int launcher) const;
   bool is_gone(const Member& member) const;
@@ -106,6 +113,7 @@ class AttemptAgreement {
   void end(LauncherPhase phase, const std::string& cause);
 
   void step();
+  bool may_yet_follow_quitter() const;
   void wait_as_idle();
   bool accept_a_proposal();
   void accept(const AttemptPlan& plan);
@@ -136,7 +144,7 @@ class AttemptAgreement {
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
-  std::optional<int> quitter_;  ///< Another launcher, which has just given up.
+  std::optional<Quitter> quitter_;
 
   // Times count only while this launcher runs, so that its own pause makes nobody absent.
   Time last_advance_;
