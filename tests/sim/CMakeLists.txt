@@ -48,6 +48,7 @@ set_property(TEST sim.overhead.1 sim.overhead.known_cold_start_3 sim.overhead.kn
              APPEND PROPERTY LABELS no-sanitizer)
 add_simulation(short_queue 1 48)
 add_replay(prompt smaller_standing_credit 200400029)
+add_replay(short_queue trades_are_no_stall 910023 910071)
 add_replay(short_queue four_sockets 22100001 25400007)
 add_replay(prompt cold_start 200600034 204400169)
 add_replay(staggered no_grant_unprompted 401000176)

@@ -66,7 +66,15 @@ void Credit::queue_if_needy(Account& account) {
 }
 
 void Credit::trade(Account& account, std::uint64_t cost) {
-  if (lent_ + cost <= pool() && account.lent() < kMostTraded) extend(account, cost);
+  if (trades_ == Trades::stopped || lent_ + cost > pool() || account.lent() >= kMostTraded) return;
+  extend(account, cost);
+  trades_ = Trades::made;
+}
+
+bool Credit::stop_trades() {
+  if (trades_ != Trades::made) return false;
+  trades_ = Trades::stopped;
+  return true;
 }
 
 Credit::Account* Credit::grant() {
@@ -82,6 +90,7 @@ Credit::Account* Credit::grant() {
     extend(account, size);
     queue_if_needy(account);
     overdrawn_ = nullptr;
+    trades_ = Trades::none;
     return &account;
   }
   return nullptr;
@@ -98,6 +107,7 @@ Credit::Account* Credit::overdraw(bool is_stalled) {
     queue_if_needy(account);
     if (!is_next) continue;
     overdrawn_ = &account;
+    trades_ = Trades::stopped;
     overdrawn_to_ = account.granted;
     return &account;
   }

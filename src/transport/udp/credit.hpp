@@ -52,6 +52,8 @@ class Credit {
 
   /// Data for the peer brings it the credit for as large a reply, if it wants that.
   void trade(Account& account, std::uint64_t cost);
+  /// Until the next grant from the pool. False if none has been made since the last.
+  bool stop_trades();
   /// Makes one grant. Null if there is no need or no room.
   Account* grant();
   /// Grants one train beyond the pool, to the first in turn that holds nothing: if only replies
@@ -73,6 +75,7 @@ class Credit {
   std::uint64_t lent_ = 0;
   std::uint64_t replies_ = 0;  ///< Their part of that.
   Queue<Account*> needy_;
+  enum class Trades : std::uint8_t { none, made, stopped } trades_ = Trades::none;
   const Account* overdrawn_ = nullptr;  ///< Who had the last grant, if that was beyond the pool,
   std::uint64_t overdrawn_to_ = 0;      ///< and up to which total.
 };

@@ -187,6 +187,9 @@ bool UdpEndpoint::finish(bool hurry) {
 
 bool UdpEndpoint::grant() {
   Credit& credit = socket_.credit;
+  // What trades have lent since the last grant may well be in a queue, so that must drain first.
+  if (credit_stall_.is_proven(socket_.newest_echo) && credit.stop_trades())
+    credit_stall_.restart(socket_.now);
   for (bool has_granted = false;; has_granted = true) {
     const Credit::Account* account = credit.grant();
     if (account == nullptr) account = credit.overdraw(credit_stall_.is_proven(socket_.newest_echo));
