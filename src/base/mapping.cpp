@@ -100,7 +100,10 @@ bool Mapping::move_to(std::byte* address) {
     munmap(claimed, size);
     return false;
   }
-  bytes_ = mapped(mremap(bytes_.data(), size, size, MREMAP_MAYMOVE | MREMAP_FIXED, address), size);
+  // Not through libc, whose mremap UCX replaces with one that drops the new address.
+  const long moved =
+      syscall(SYS_mremap, bytes_.data(), size, size, MREMAP_MAYMOVE | MREMAP_FIXED, address);
+  bytes_ = mapped(reinterpret_cast<void*>(moved), size);
   return true;
 }
 
