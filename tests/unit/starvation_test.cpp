@@ -116,6 +116,20 @@ TEST_F(Starvation, SmallPutsLetLargeOnesAndBlocksOut) {
   EXPECT_EQ(landed(3), 200'000);
 }
 
+TEST_F(Starvation, ALostRequestForCreditIsRepeatedThoughTheWindowIsMostlyFull) {
+  Random random(1);
+  bool has_asked = false;
+  loses_ = [&](const Outgoing& datagram) {
+    if (datagram.peer == 1 && !std::exchange(has_asked, true)) return true;
+    return datagram.header.kind == Kind::put && random.chance(0.1);  // Shrinks windows.
+  };
+  for (End& end : ends_) end.delay = milliseconds(3);
+  for (int peer = 2; peer < kNodes; ++peer) keep(Opcode::write, 0, peer, 4000, 12);
+  flow_for(milliseconds(1000));
+  keep(Opcode::write, 0, 1, kLarge);
+  EXPECT_GE(least_finished_in(milliseconds(2000)), 1);
+}
+
 TEST_F(Starvation, AGetFromAPausedNodeDelaysNoPutToAnother) {
   for (End& end : ends_) {
     end.fake.job.socket_bytes = 4 << 20;

@@ -78,6 +78,7 @@ bool Connection::has_unsent() const {
 }
 
 std::size_t Connection::take_turn() {
+  const bool was_starved = is_starved_;
   in_rotation_ = is_starved_ = is_refused_ = false;
   std::size_t sent = resend();
   // The pacer may admit just one piece, and replies must not always be that one.
@@ -96,6 +97,8 @@ std::size_t Connection::take_turn() {
     sent += size_of(free_pieces_.front());
   if (owes_ack_) send_ack();
   may_have_credit_ = !is_starved_ || sent != 0;
+  // A turn that the windows or the pacer end early must not stop the timer that asks again.
+  is_starved_ |= was_starved && in_flight_ == 0 && spent_ >= granted_;
   refused_at_ = is_refused_ ? std::min(refused_at_, socket_.now) : kNever;
   attend();
   return sent;
