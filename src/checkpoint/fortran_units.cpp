@@ -1,6 +1,7 @@
 #include "checkpoint/fortran_units.hpp"
 
 #include <dlfcn.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -47,6 +48,7 @@ struct FortranStatement {
 extern "C" {
 [[gnu::weak]] void _gfortran_st_inquire(landfall::FortranStatement*);
 [[gnu::weak]] void _gfortran_st_flush(landfall::FortranStatement*);
+[[gnu::weak]] std::int32_t _gfortran_fnum_i4(std::int32_t* unit);
 [[gnu::weak]] void _gfortran_st_write(landfall::FortranStatement*);
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
@@ -83,7 +85,8 @@ int error_of(const auto& flush) {
 FortranUnits::FortranUnits()
     : library_(::dlopen("libgfortran.so.5", RTLD_LAZY | RTLD_NOLOAD)),
       inquire_(find(_gfortran_st_inquire, library_, "_gfortran_st_inquire")),
-      flush_(find(_gfortran_st_flush, library_, "_gfortran_st_flush")) {}
+      flush_(find(_gfortran_st_flush, library_, "_gfortran_st_flush")),
+      descriptor_of_(find(_gfortran_fnum_i4, library_, "_gfortran_fnum_i4")) {}
 
 FortranUnits::~FortranUnits() {
   if (library_ != nullptr) ::dlclose(library_);
@@ -108,24 +111,31 @@ std::optional<std::int32_t> FortranUnits::unit_of(const std::string& path) const
 
 /// An internal write leaves a unit behind that crashes FLUSH and most of INQUIRE. That one is
 /// sequential and for both directions, and its record is as long as the string was.
-bool FortranUnits::surely_has_file(std::int32_t unit) const {
+bool FortranUnits::surely_writes_file(std::int32_t unit) const {
   constexpr std::int64_t kOfStreamAccess = -2;
   constexpr std::int64_t kUnlimited = 1 << 30;
   std::int32_t status = 0;
   std::int64_t next_record = 0;
   std::int64_t length = 0;
-  char action = ' ';
+  std::array<char, sizeof "READ"> letters{};
   Statement inquiry{.flags = Statement::kHasIostat | Statement::kHasNextRecord |
                              Statement::kHasRecordLength | Statement::kHasAction,
                     .unit = unit,
                     .iostat = &status,
                     .next_record = &next_record,
                     .record_length = &length,
-                    .action_length = 1,
-                    .action = &action};
+                    .action_length = letters.size(),
+                    .action = letters.data()};
   inquire_(&inquiry);
-  return status == 0 &&
-         (action == 'W' || next_record > 0 || length == kOfStreamAccess || length >= kUnlimited);
+  const std::string_view action(letters.data(), letters.size());
+  const bool is_external = unit >= 0 || action == "WRITE" || next_record > 0 ||
+                           length == kOfStreamAccess || length >= kUnlimited;
+  if (status != 0 || !is_external || (action != "WRITE" && action != "READW")) return false;
+  // A flush drops what was read ahead from a pipe. A static library may not tell which unit has
+  // one.
+  struct stat file {};
+  return descriptor_of_ == nullptr ||
+         (::fstat(descriptor_of_(&unit), &file) == 0 && S_ISREG(file.st_mode));
 }
 
 int FortranUnits::flush(std::int32_t unit) const {
@@ -139,11 +149,11 @@ int FortranUnits::flush_standard() const { return std::max(flush(kOutputUnit), f
 int FortranUnits::flush_all() const {
   int error = 0;
   for (std::int32_t unit = 0; unit <= kLastNumberedUnit; ++unit) {
-    if (unit != kInputUnit) error = std::max(error, flush(unit));
+    if (unit != kInputUnit && surely_writes_file(unit)) error = std::max(error, flush(unit));
   }
   for (int count = 0; count < kMostNewUnits; ++count) {
     const std::int32_t unit = kFirstNewUnit - count;
-    if (surely_has_file(unit)) error = std::max(error, flush(unit));
+    if (surely_writes_file(unit)) error = std::max(error, flush(unit));
   }
   return error;
 }

@@ -31,11 +31,12 @@ class FortranUnits {
   int flush_all() const;
 
  private:
-  bool surely_has_file(std::int32_t unit) const;
+  bool surely_writes_file(std::int32_t unit) const;
 
   void* library_;
   void (*inquire_)(FortranStatement*);
   void (*flush_)(FortranStatement*);
+  std::int32_t (*descriptor_of_)(std::int32_t*);
 };
 
 }  // namespace landfall

@@ -1,5 +1,5 @@
 ! Writes a line to each of some units, makes a checkpoint, and is killed. After the restart it does
-! nothing. With an argument, other units have the same files.
+! nothing. With an argument, other units have the same files. With two, it reads a pipe as well.
 program buffering_rank
   use, intrinsic :: iso_c_binding, only: c_int
   use landfall
@@ -12,8 +12,9 @@ program buffering_rank
   end interface
   type(lf_job) :: job
   real, target :: state = 0
-  character(8) :: line
-  integer :: step = 0, history
+  character(9) :: line
+  integer :: step = 0, history, input
+  character :: letter
 
   call lf_join(job)
   call lf_restore(job, step, [lf_array(state)])
@@ -23,7 +24,18 @@ program buffering_rank
     if (command_argument_count() > 0) call write_shared_files()
     write (line, "(a)") "buffered"
     print "(a)", line
+    if (command_argument_count() > 1) then
+      call get_command_argument(2, line)
+      open (newunit=input, file="/dev/stdin", access="stream", action=line)
+      read (input) letter
+    end if
     call lf_checkpoint(job, 1, [lf_array(state)])
+    if (command_argument_count() > 1) then
+      read (input) letter
+      open (newunit=history, file="letter")
+      write (history, "(a)") letter
+      close (history)
+    end if
     call raise(9)
   end if
   call lf_leave(job)

@@ -699,6 +699,14 @@ class Fortran(C):
         for name in ("plain", "wide", "stream", "number"):
             self.assertEqual((self.folder / name).read_text(), "buffered\n", name)
 
+    def test_a_pipe_keeps_its_input_if_units_have_the_same_file(self):
+        for action in ("read", "readwrite"):
+            with self.subTest(action):
+                (self.folder / "letter").write_text("")
+                self.succeeds(self.launch("--max-restarts 1", "sh", "-c", 'echo ab | "$@"', "sh",
+                                          BIN / "buffering_rank", "share", action))
+                self.assertEqual((self.folder / "letter").read_text(), "b\n")
+
     def test_units_of_a_static_library_are_flushed(self):
         job = self.launch("--max-restarts 1", BIN / "static_buffering_rank")
         self.assertEqual(self.succeeds(job).count("buffered"), 1)

@@ -1,0 +1,14 @@
+# A checkpoint dropped Fortran's piped input if a written file was open twice
+
+**Found by** an independent tester (a model), part: the fixes to checkpoints.
+
+**How it showed.** With a history that was open to write and to read, or with `3>&1`, a model that read a pipe gave a total of 55
+for 5050, and status 0.
+
+**Cause.** [The search for a shared file's units](checkpoint-misses-unit-of-file-opened-twice.md) flushed all that it found, and
+a flush drops what was read ahead.
+
+**Fix.** It flushes only units that may write, and whose descriptor is a regular file's. A static libgfortran without `FNUM`
+does not tell the latter, so there a pipe must be opened with `action="read"`.
+
+**Test.** `restart.checkpoints.Fortran`, `test_a_pipe_keeps_its_input_if_units_have_the_same_file`.
