@@ -22,8 +22,10 @@ if(LANDFALL_FORTRAN)
   endforeach()
   add_executable(static_buffering_driver buffering_driver.c buffering_model.f90)
   target_link_libraries(static_buffering_driver PRIVATE landfall)
-  set_target_properties(static_buffering_rank static_buffering_driver PROPERTIES
-                        LINKER_LANGUAGE Fortran LINK_OPTIONS -static-libgfortran)
+  foreach(program IN ITEMS static_buffering_rank static_buffering_driver)
+    set_target_properties(${program} PROPERTIES LINKER_LANGUAGE Fortran)
+    target_link_options(${program} PRIVATE -static-libgfortran)
+  endforeach()
   add_library(buffering_model MODULE buffering_model.f90)
   set_target_properties(buffering_model PROPERTIES
     LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
