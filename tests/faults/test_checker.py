@@ -827,6 +827,15 @@ class Soak(unittest.TestCase):
         self.assertEqual(growth([{"x": n} for n in range(40)], "x"), 20)
         self.assertEqual(growth([{"x": min(n, 9)} for n in range(40)], "x"), 0)
 
+    def test_one_low_sample_hides_no_leaked_descriptor(self):
+        counts = [6] * 20 + [7] * 19 + [5]
+        self.assertEqual(growth([{"descriptors": n} for n in counts], "descriptors"), 1)
+
+    def test_overlapping_parts_count_beyond_twice_their_bytes(self):
+        lines = [f"{n}0000000-{n}{n:02x}00000 r--s 0 00:01 7  /memfd:landfall-heap (deleted)\n"
+                 for n in range(1, 9)]
+        self.assertEqual(address_space("".join(lines), False)["VmSize"], (36 - 2 * 8) << 10)
+
     def test_a_part_of_a_ranks_memory_counts_when_it_repeats_or_reaches_further(self):
         def space(*parts):
             lines = [f"{n + 1}00000-{n + 2}00000 {access} {mebibyte}00000 00:01 {file}  "

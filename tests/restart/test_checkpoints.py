@@ -170,6 +170,11 @@ class Ensembles(LaunchTest):
         self.assertEqual(text.count("step 1: its Job has finished"), 2, text)
         self.assertNotIn("whole", text)
 
+    def test_nor_does_a_model_that_is_run_again_before_its_plot(self):
+        text = self.run_models_and_plots("", f"{SAVER} barrier raise=9@1#0 barrier")
+        self.assertEqual(text.count("step 1: its Job has finished"), 2, text)
+        self.assertNotIn("whole", text)
+
     def test_nor_does_it_if_the_plot_is_skipped_with_its_model(self):
         text = self.run_models_and_plots("[ $LANDFALL_RESTARTS$m = 11 ] && return;",
                                          f"{SAVER} barrier raise=9@1#0 barrier")

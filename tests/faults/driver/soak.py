@@ -4,6 +4,7 @@ import os
 import re
 import time
 from collections import defaultdict
+from statistics import median_low
 
 from driver import processes
 from driver.trial import Trial
@@ -15,6 +16,16 @@ HEAP_MAPPING = re.compile(r"^(\w+)-(\w+) (\S+) (\w+) \S+ (\d+) +/memfd:landfall-
 Sample = dict[str, int]
 
 
+def covered(parts: set[tuple[str, int, int]]) -> int:
+    """The bytes of all files that lie in any part."""
+    ends: dict[str, int] = defaultdict(int)
+    total = 0
+    for file, offset, size in sorted(parts):
+        total += max(0, offset + size - max(offset, ends[file]))
+        ends[file] = max(ends[file], offset + size)
+    return total
+
+
 def address_space(maps: str, is_rank: bool) -> Sample:
     """A process maps each part of a rank's memory when it first needs it, which may be late. So a
     part counts only if it is mapped again, and its owner answers for how far the parts reach."""
@@ -23,10 +34,12 @@ def address_space(maps: str, is_rank: bool) -> Sample:
     parts, reach = set(), 0
     for start, end, access, offset, file in HEAP_MAPPING.findall(maps):
         size = int(end, 16) - int(start, 16)
-        parts.add((file, offset, size))
+        parts.add((file, int(offset, 16), size))
         if is_rank and "w" in access:
             reach = max(reach, int(offset, 16) + size)
-    return {"VmSize": (total - sum(size for *_, size in parts)) >> 10, "private area": reach >> 10}
+    # The library maps a byte at most twice: on its own, and within a larger part.
+    excused = min(sum(size for *_, size in parts), 2 * covered(parts))
+    return {"VmSize": (total - excused) >> 10, "private area": reach >> 10}
 
 
 def measure(pid: int, is_rank: bool) -> Sample | None:
@@ -45,7 +58,7 @@ def growth(samples: list[Sample], name: str) -> int:
     quarter = len(samples) // 4
     if name == "descriptors":  # A file may be open for a moment, but one that has leaked stays.
         counts = [sample[name] for sample in samples]
-        return min(counts[-3:]) - min(counts[quarter:2 * quarter])
+        return median_low(counts[-5:]) - median_low(counts[quarter:2 * quarter])
     early = max(sample[name] for sample in samples[quarter:2 * quarter])
     return max(sample[name] for sample in samples[-quarter:]) - early
 

@@ -24,7 +24,7 @@ function(plant_in_launcher name caught_as file find replace)
   target_link_libraries(planted_${name} PRIVATE restart_simulator)
   add_test(NAME restart.planted.${name} COMMAND planted_${name} --count 50000)
   set_tests_properties(restart.planted.${name} PROPERTIES
-    PASS_REGULAR_EXPRESSION "VIOLATION ${caught_as}" LABELS "sim;no-sanitizer" TIMEOUT 300)
+    PASS_REGULAR_EXPRESSION "VIOLATION (${caught_as})" LABELS "sim;no-sanitizer" TIMEOUT 300)
 endfunction()
 
 plant_in_launcher(no_quorum_of_memory "P8: (began|restored)" planner.cpp

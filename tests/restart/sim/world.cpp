@@ -89,7 +89,7 @@ class World {
       }
       for (int index = 0; index < count_ && !is_new_job_; ++index) run_machine(index);
     }
-    if (must_succeed_ && !result_.succeeded && !has_lost_results_)
+    if (must_succeed_ && !result_.succeeded && !(has_lost_results_ && ended_by_a_loss_))
       throw Violation("P8: a job that could go on did not");
     result_.attempts = static_cast<int>(programs_.size());
     return result_;
@@ -190,6 +190,9 @@ class World {
             static_cast<int>(status.phase), status.ballot, status.history.stored.step,
             status.cause);
     }
+    ended_by_a_loss_ |= machine.run == 0 && launcher.agreement.is_over() &&
+                        (status.is_in_doubt || status.cause.starts_with("the launcher of node") ||
+                         status.cause.ends_with("has dropped out of the attempt"));
     if (status.phase == LauncherPhase::succeeded) {
       judge.on_launcher_success();
       result_.succeeded |= machine.run == 0;
@@ -430,6 +433,7 @@ class World {
   Time whole_since_ = kNever;
   bool is_new_job_ = false;
   bool has_lost_results_ = false;  ///< A member lost its memory after the ranks had left.
+  bool ended_by_a_loss_ = false;   ///< A launcher ended for that, and for no other cause.
   Result result_;
 };
 
