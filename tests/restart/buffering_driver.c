@@ -4,6 +4,10 @@
 
 void write_history(void);
 
+// libgfortran's own OPEN takes two of its locks in both orders.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+const char* __tsan_default_suppressions(void) { return "deadlock:_gfortrani_find_file"; }
+
 int main(void) {
   lf_job* job = NULL;
   if (lf_join(&job) != LF_OK) return 1;
