@@ -69,7 +69,7 @@ class Values {
     const Bytes area = buffer.first(side_.callers_hull().bytes);
     session.memory().locate(area, "values");
     is_exposed_ = session.memory().is_symmetric(area.data(), area.size()) ||
-                  session.memory().may_be_second_address(area.data());
+                  session.memory().may_be_second_address(area);
     // No step has a region over them before the last, and that is too late to refuse the call.
     const Session::Call call(session, Session::Call::Finishing{});
     if (!call.steps().uses(Footprint(side_, buffer.data())) || session.is_over()) return;

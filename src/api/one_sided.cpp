@@ -50,7 +50,8 @@ bool move_if_overlapping(Session& session, Session::Call& call, int target, void
   const Bytes from(static_cast<const std::byte*>(source), bytes);
   if (target != session.rank() || bytes == 0) return false;
   const Memory& memory = session.memory();
-  const bool is_hidden = memory.may_be_second_address(to) || memory.may_be_second_address(source);
+  const bool is_hidden =
+      memory.may_be_second_address({to, bytes}) || memory.may_be_second_address(from);
   if (!is_hidden && !overlap(extent_of({to, bytes}), extent_of(from))) return false;
   call.flush(target);  // What a fence has put before it.
   call.await_unlocked([&] {

@@ -72,8 +72,9 @@ void flush_stream(Stream& stream, const char* name, Losses& losses) {
   if (stream.good() && stream.rdbuf()->pubsync() < 0) losses.note(errno != 0 ? errno : EIO, name);
 }
 
-/// Only units on regular files have a buffer. To go by the files leaves alone a unit on which a
-/// thread waits for input, and finds those of NEWUNIT.
+/// To go by the files leaves alone a unit on which a thread waits for input, and finds those of
+/// NEWUNIT. A flush drops what was read ahead from a pipe, so one counts only if this process holds
+/// an end that cannot read.
 void flush_fortran(Losses& losses) {
   const FortranUnits units;
   if (!units.can_flush() && !units.may_hide_buffers()) return;
@@ -88,11 +89,15 @@ void flush_fortran(Losses& losses) {
     const fs::path& link = each->path();
     struct stat mode {};
     struct stat file {};
-    if (::stat(link.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) continue;
+    if (::stat(link.c_str(), &file) != 0) continue;
+    const bool is_pipe = S_ISFIFO(file.st_mode) && units.can_flush();
+    if (!S_ISREG(file.st_mode) && !is_pipe) continue;
     if (file.st_nlink == 0 && !units.can_flush()) continue;  // The job's memory, for one.
     Uses& uses = files[{file.st_dev, file.st_ino}];
     uses.descriptors.insert(std::max(std::stoi(link.filename()), STDERR_FILENO));
-    if (::lstat(link.c_str(), &mode) == 0 && (mode.st_mode & S_IWUSR) != 0) uses.writer = link;
+    const mode_t telling = is_pipe ? S_IRUSR | S_IWUSR : S_IWUSR;
+    if (::lstat(link.c_str(), &mode) == 0 && (mode.st_mode & telling) == S_IWUSR)
+      uses.writer = link;
   }
   losses.note(error.value(), "the Fortran units");
   bool units_may_share_a_file = false;
@@ -109,7 +114,11 @@ void flush_fortran(Losses& losses) {
     units_may_share_a_file |= uses.descriptors.size() > 1;
   }
   if (!units.can_flush()) return;
-  losses.note(units_may_share_a_file ? units.flush_all() : units.flush_standard(),
+  const auto is_output = [&](int descriptor) {
+    struct stat file {};
+    return ::fstat(descriptor, &file) == 0 && !files[{file.st_dev, file.st_ino}].writer.empty();
+  };
+  losses.note(units_may_share_a_file ? units.flush_all(is_output) : units.flush_standard(),
               "a Fortran unit");
 }
 

@@ -1,7 +1,6 @@
 #include "checkpoint/fortran_units.hpp"
 
 #include <dlfcn.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -111,7 +110,7 @@ std::optional<std::int32_t> FortranUnits::unit_of(const std::string& path) const
 
 /// An internal write leaves a unit behind that crashes FLUSH and most of INQUIRE. That one is
 /// sequential and for both directions, and its record is as long as the string was.
-bool FortranUnits::surely_writes_file(std::int32_t unit) const {
+bool FortranUnits::may_write(std::int32_t unit) const {
   constexpr std::int64_t kOfStreamAccess = -2;
   constexpr std::int64_t kUnlimited = 1 << 30;
   std::int32_t status = 0;
@@ -130,12 +129,7 @@ bool FortranUnits::surely_writes_file(std::int32_t unit) const {
   const std::string_view action(letters.data(), letters.size());
   const bool is_external = unit >= 0 || action == "WRITE" || next_record > 0 ||
                            length == kOfStreamAccess || length >= kUnlimited;
-  if (status != 0 || !is_external || (action != "WRITE" && action != "READW")) return false;
-  // A flush drops what was read ahead from a pipe. A static library may not tell which unit has
-  // one.
-  struct stat file {};
-  return descriptor_of_ == nullptr ||
-         (::fstat(descriptor_of_(&unit), &file) == 0 && S_ISREG(file.st_mode));
+  return status == 0 && is_external && (action == "WRITE" || action == "READW");
 }
 
 int FortranUnits::flush(std::int32_t unit) const {
@@ -146,14 +140,18 @@ int FortranUnits::flush(std::int32_t unit) const {
 
 int FortranUnits::flush_standard() const { return std::max(flush(kOutputUnit), flush(kErrorUnit)); }
 
-int FortranUnits::flush_all() const {
+int FortranUnits::flush_all(const std::function<bool(int descriptor)>& is_output) const {
+  // A static library may not tell a unit's descriptor.
+  const auto writes = [&](std::int32_t unit) {
+    return may_write(unit) && (descriptor_of_ == nullptr || is_output(descriptor_of_(&unit)));
+  };
   int error = 0;
   for (std::int32_t unit = 0; unit <= kLastNumberedUnit; ++unit) {
-    if (unit != kInputUnit && surely_writes_file(unit)) error = std::max(error, flush(unit));
+    if (unit != kInputUnit && writes(unit)) error = std::max(error, flush(unit));
   }
   for (int count = 0; count < kMostNewUnits; ++count) {
     const std::int32_t unit = kFirstNewUnit - count;
-    if (surely_writes_file(unit)) error = std::max(error, flush(unit));
+    if (writes(unit)) error = std::max(error, flush(unit));
   }
   return error;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -28,10 +29,10 @@ class FortranUnits {
   int flush(std::int32_t unit) const;
   int flush_standard() const;
   /// Tries the numbers in turn, and so waits for a READ on any unit but the standard input.
-  int flush_all() const;
+  int flush_all(const std::function<bool(int descriptor)>& is_output) const;
 
  private:
-  bool surely_writes_file(std::int32_t unit) const;
+  bool may_write(std::int32_t unit) const;
 
   void* library_;
   void (*inquire_)(FortranStatement*);

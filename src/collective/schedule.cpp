@@ -32,12 +32,14 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
   auto receive = locate(shape_.receive, exchange.receive, "receive");
   reads_ = {shape_.send, source_};
   writes_ = {shape_.receive, destination_};
-  const auto may_be_symmetric = [&](const Side& side, std::optional<std::uint64_t> buffer) {
-    if (buffer) return *buffer + side.callers_hull().offset < heap_bytes;
-    return side.callers_hull().bytes != 0 && memory.has_second_addresses();
+  const auto may_be_symmetric = [&](const Side& side, Bytes array,
+                                    std::optional<std::uint64_t> buffer) {
+    const Extent hull = side.callers_hull();
+    if (buffer) return *buffer + hull.offset < heap_bytes;
+    return hull.bytes != 0 && memory.may_be_second_address(array.subspan(hull.offset, hull.bytes));
   };
-  const bool reads_heap = may_be_symmetric(shape_.send, send);
-  const bool writes_heap = may_be_symmetric(shape_.receive, receive);
+  const bool reads_heap = may_be_symmetric(shape_.send, source_of(exchange), send);
+  const bool writes_heap = may_be_symmetric(shape_.receive, exchange.receive, receive);
   awaits_entry_ = reads_heap || writes_heap;
   // A second address hides an overlap, and what lies there must not be staged before the entry.
   const bool is_hidden = reads_heap && (!send || (writes_heap && !receive));

@@ -216,7 +216,10 @@ void Supervisor::look_for_lost_job(Time now) {
   if (!node || outcome_.failed()) return;
   const ProcessTable table;
   for (const auto& [pid, rank] : running_) {
-    if (!any_stopped(table.family(pid))) continue;
+    // A program that has joined is the rank. Its helpers may be stopped for their own reasons.
+    const pid_t joined = gather_.joined_process(rank.number);
+    if (joined != 0 ? !table.family(joined).front().stopped : !any_stopped(table.family(pid)))
+      continue;
     looks_at_lost_job_ = looks;
     if (looks < kLooksAtLostJob) return;
     return fail(fmt::format("rank {} is stopped, and the machine of node {} does not answer",

@@ -19,6 +19,8 @@ Actions& actions() {
     pthread_atfork([] { actions().mutex.lock(); }, [] { actions().mutex.unlock(); },
                    [] {
                      for (const auto* action : actions().all) (*action)();
+                     // The child may close what they act on, and reuse its numbers.
+                     actions().all.clear();
                      actions().mutex.unlock();
                    });
     return new Actions;

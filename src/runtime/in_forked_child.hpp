@@ -4,7 +4,8 @@
 
 namespace landfall {
 
-/// While it lives, each forked child runs its action first, which must be async-signal-safe.
+/// While it lives, each child that this process forks runs its action first, which must be
+/// async-signal-safe.
 class InForkedChild {
  public:
   explicit InForkedChild(std::function<void()> action);

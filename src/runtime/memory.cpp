@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/scope_exit.hpp"
 #include "runtime/heap_size.hpp"
@@ -12,6 +13,7 @@
 namespace landfall {
 namespace {
 
+constexpr const char* kFileName = "landfall-heap";
 constexpr std::uint64_t kPage = 4096;
 /// Long enough that fetching the pages again costs a program little, however it uses them.
 constexpr Duration kSweepPeriod = std::chrono::seconds(10);
@@ -21,16 +23,35 @@ Fd make_file(std::uint64_t heap_bytes) {
   constexpr std::uint64_t kLeast = 1 << 20;
   const std::uint64_t before = kMemoryStart + private_start(heap_bytes);
   const std::uint64_t most = std::min(before + 2 * total_memory(), soft_limit(RLIMIT_FSIZE));
-  return make_memory_file("landfall-heap",
-                          std::max(before + kLeast, most / kLargestPage * kLargestPage));
+  return make_memory_file(kFileName, std::max(before + kLeast, most / kLargestPage * kLargestPage));
 }
 
-/// Returns the type of lock that F_GETLK found in the way.
+/// Returns the type of lock that F_OFD_GETLK found in the way.
 int lock_file(const Fd& file, int command, short type) {
   struct flock whole {};
   whole.l_type = type;
   fcntl(file.get(), command, &whole);
   return whole.l_type;
+}
+
+/// A mapping keeps the lock, so it lasts as the process's other mappings do: in its children, and
+/// whatever it closes, until it ends or executes another program.
+void lock_while_mapped(const std::string& path) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  lock_file(file, F_OFD_SETLK, F_RDLCK);
+  std::ignore = mmap(nullptr, 1, PROT_NONE, MAP_SHARED, file.get(), 0);
+}
+
+/// Whether any of the range is a mapping of a rank's memory, or Linux does not tell.
+bool shows_a_heap(const Extent& addresses) {
+  std::ifstream maps("/proc/thread-self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find(kFileName) == std::string::npos) continue;
+    const std::uint64_t start = std::stoull(line, nullptr, 16);
+    const std::uint64_t end = std::stoull(line.substr(line.find('-') + 1), nullptr, 16);
+    if (overlap({start, end - start}, addresses)) return true;
+  }
+  return !maps.eof();
 }
 
 }  // namespace
@@ -39,8 +60,8 @@ Memory::Memory(std::uint64_t heap_bytes, int local)
     : heap_bytes_(heap_bytes),
       local_(local),
       file_(make_file(heap_bytes)),
-      // The lock lasts until the child ends or executes another program, as its mappings do.
-      marks_file_([this] { lock_file(file_, F_SETLK, F_RDLCK); }),
+      marks_file_(
+          [path = fmt::format("/proc/self/fd/{}", file_.get())] { lock_while_mapped(path); }),
       private_area_(private_area(file_, heap_bytes)),
       // With the gap, so that an empty range at the heap's end is nobody else's address.
       heap_mapping_(file_, in_file({0, private_area_.offset}), Mapping::kWritable,
@@ -78,7 +99,14 @@ Memory::Neighbour::Neighbour(const Fd& file, std::uint64_t heap_bytes)
       privates(file, private_area(file, heap_bytes), LazyMapping::Role::neighbour) {}
 
 bool Memory::is_shared_with_a_child() const {
-  return lock_file(file_, F_GETLK, F_WRLCK) != F_UNLCK;
+  return lock_file(file_, F_OFD_GETLK, F_WRLCK) != F_UNLCK;
+}
+
+bool Memory::may_be_second_address(Bytes range) const {
+  // Asking Linux takes longer than to copy a small range.
+  constexpr std::size_t kWorthAsking = 1 << 20;
+  return is_lent_ && !range.empty() && !offset_of(range.data()) &&
+         (range.size() < kWorthAsking || shows_a_heap(extent_of(range)));
 }
 
 std::byte* Memory::at(const Extent& extent) const {

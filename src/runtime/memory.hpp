@@ -33,9 +33,7 @@ class Memory final : public NodeMemory {
     is_lent_ = true;
     return file_;
   }
-  bool has_second_addresses() const override { return is_lent_; }
-  /// Whether the address is outside this memory, and yet may show bytes of the heap.
-  bool may_be_second_address(const void* address) const { return is_lent_ && !offset_of(address); }
+  bool may_be_second_address(Bytes range) const override;
   /// Whether a forked child lives that can still store here.
   bool is_shared_with_a_child() const;
   std::byte* at(const Extent& extent) const override;

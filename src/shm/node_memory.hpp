@@ -22,7 +22,7 @@ class NodeMemory {
   /// Empty for ordinary memory. Throws if the range is here but in no single live allocation.
   virtual std::optional<std::uint64_t> locate(Bytes range, const char* argument) const = 0;
   /// Whether what seems ordinary memory may be the heap, which the program has mapped again.
-  virtual bool has_second_addresses() const { return false; }
+  virtual bool may_be_second_address(Bytes /*range*/) const { return false; }
 
   /// Part of a local rank's memory, or nothing if it has no such part. It stays readable.
   virtual Bytes view(int local, const Extent& extent) const = 0;

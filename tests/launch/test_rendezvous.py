@@ -277,6 +277,22 @@ class Endings(RendezvousTest):
         for job in jobs:
             self.succeeds(job)
 
+    def test_a_stopped_helper_ends_no_job_that_has_lost_the_rendezvous(self):
+        relay = Relay(self.port + 1, self.port)
+        helper = "sh -c 'kill -STOP $$' & exec \"$@\""
+        jobs = [self.start(LANDFALL, "run", "--nodes", 2, "--node-rank", node, "--rendezvous",
+                           f"127.0.0.1:{self.port + node}", "sh", "-c", helper, "sh", GATHER,
+                           "gather=1", "say=ready", "sleep=19s", "say=finished",
+                           env={"LANDFALL_TOKEN": "t"}) for node in range(2)]
+        jobs[1].await_text("ready")
+        relay.server.shutdown(socket.SHUT_RDWR)
+        relay.break_connections()
+        relay.close()
+        for job in jobs:
+            job.finish()
+            self.assertIn("finished", job.text)
+            self.assertNotIn("is stopped", job.text)
+
     def test_the_doubt_of_a_finished_launcher_fails_no_other(self):
         relay = Relay(self.port + 1, self.port)
         self.addCleanup(relay.close)

@@ -22,6 +22,10 @@ program buffering_rank
     open (newunit=history, file="history")
     write (history, "(a)") "buffered"
     if (command_argument_count() > 0) call write_shared_files()
+    if (command_argument_count() == 1) then
+      open (10, file="/dev/stdout", access="stream", form="unformatted")
+      write (10) "binary"
+    end if
     write (line, "(a)") "buffered"
     print "(a)", line
     if (command_argument_count() > 1) then

@@ -704,6 +704,11 @@ class Fortran(C):
         for name in ("plain", "wide", "stream", "number"):
             self.assertEqual((self.folder / name).read_text(), "buffered\n", name)
 
+    def test_binary_output_to_a_pipe_is_flushed(self):
+        job = self.launch("--max-restarts 1", "bash", "-c", 'set -o pipefail; "$@" | cat', "sh",
+                          BIN / "buffering_rank", "share")
+        self.assertIn("binary", self.succeeds(job))
+
     def test_a_pipe_keeps_its_input_if_units_have_the_same_file(self):
         for action in ("read", "readwrite"):
             with self.subTest(action):

@@ -176,7 +176,7 @@ TEST(Deadlock, NotUntilAForkedChildHasEnded) {
     Stuck job;
     const pid_t child = job.rank() == 1 ? fork() : -1;
     if (child == 0) {
-      if (stores) sleep(7), job.flag[0] = 1;
+      if (stores) closefrom(3), sleep(7), job.flag[0] = 1;
       _exit(0);
     }
     if (stores) {

@@ -1,6 +1,7 @@
 // Symmetric memory that the program has mapped again, through Allocation::file().
 
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <numeric>
 
@@ -68,6 +69,19 @@ TEST_F(SecondAddress, ATransferToOneselfCopiesLikeMemmove) {
     job_.flush(job_.rank());
     EXPECT_TRUE(std::ranges::equal(first_.subspan(1), expected));
   }
+}
+
+TEST_F(SecondAddress, LargeOrdinaryMemoryTakesNoCopy) {
+  const auto file_bytes = [&] {
+    struct stat file {};
+    fstat(block_.file().descriptor, &file);
+    return static_cast<std::size_t>(file.st_blocks) * 512;
+  };
+  const std::size_t before = file_bytes();
+  job_.put(first_.data(), Sizes(kWords, 7), job_.rank());
+  job_.flush(job_.rank());
+  EXPECT_EQ(std::ranges::count(first_, 7), kWords);
+  EXPECT_LT(file_bytes(), before + kBytes / 2);
 }
 
 }  // namespace

@@ -60,6 +60,27 @@ TEST(Startup, AForkedChildHoldsNoPort) {
   EXPECT_EQ(status, 0);
 }
 
+TEST(Startup, AGrandchildKeepsTheDescriptorsOfItsParent) {
+  const TestJob job;
+  const auto status_of_child = [](const std::function<int()>& work) {
+    const pid_t child = fork();
+    if (child == 0) _exit(work());
+    int status = -1;
+    waitpid(child, &status, 0);
+    return WEXITSTATUS(status);
+  };
+  const auto count_sockets = [] {
+    int count = 0;
+    sockaddr address{};
+    for (int descriptor = 3; descriptor < 200; ++descriptor) {
+      socklen_t size = sizeof address;
+      count += getsockname(descriptor, &address, &size) == 0 ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(status_of_child([&] { return closefrom(3), status_of_child(count_sockets); }), 0);
+}
+
 TEST(Startup, AFailedJobLeavesItsFixedPortsToTheNext) {
   // Below the ports that Linux gives out, and those that the launchers' tests claim.
   const Setting base("LANDFALL_PORT",
