@@ -19,13 +19,19 @@ Message draw_payload(FuzzedDataProvider& input) {
       const auto date = [&] {
         return Time(std::chrono::milliseconds(draw<std::uint32_t>(input, 9000)));
       };
-      const Heartbeat::Head head{{date(), date(), date()},
-                                 date(),
-                                 {date(), date(), date(), date()},
-                                 draw<std::uint32_t>(input, 4),
-                                 draw<std::uint16_t>(input, 1),
-                                 draw<std::uint16_t>(input, 1),
-                                 {date(), date(), draw<std::int64_t>(input, 7)}};
+      const auto flag = [&] { return draw<std::uint8_t>(input, 1); };
+      const Heartbeat::Head head{
+          .sent = {date(), date(), date()},
+          .sign_of_life = date(),
+          .overload = {date(), date(), date(), date(), date(), date(), date(), date()},
+          .first = draw<std::uint16_t>(input, 4),
+          .is_hearing = flag(),
+          .is_unheard = flag(),
+          .is_behind = flag(),
+          .has_halted = flag(),
+          .hears_late = flag(),
+          .greets = flag(),
+          .pause = {date(), date(), draw<std::int64_t>(input, 7)}};
       append(payload, bytes_of(head));
     } else if (what == 3) {
       Message summary = draw_bytes(input, 9);

@@ -6,11 +6,16 @@
 #include <stdio.h>
 #include <stdlib.h>
 
-#define PROBED(X)                                                           \
-  X(MPI_Isend_c)                                                            \
-  X(PMPI_Irecv_c)                                                           \
-  X(MPI_Isendrecv) X(MPI_Alltoall_c) X(MPI_Gather_init) X(MPIX_Gather_init) \
-      X(MPI_Request_get_status_all) X(MPI_Comm_create_from_group) X(MPI_Wait)
+#define PROBED(X)               \
+  X(MPI_Isend_c)                \
+  X(PMPI_Irecv_c)               \
+  X(MPI_Isendrecv)              \
+  X(MPI_Alltoall_c)             \
+  X(MPI_Gather_init)            \
+  X(MPIX_Gather_init)           \
+  X(MPI_Request_get_status_all) \
+  X(MPI_Comm_create_from_group) \
+  X(MPI_Wait)
 
 #define DECLARE(name) int name(void) __attribute__((weak));
 PROBED(DECLARE)
