@@ -200,6 +200,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [short-cut-before-join-uses-up-restart](short-cut-before-join-uses-up-restart.md) | A short cut before the ranks joined used up a restart |
 | [short-cut-reruns-finished-job](short-cut-reruns-finished-job.md) | A short cut made a finished job run again |
 | [short-rejecting-cut-fails-job](short-rejecting-cut-fails-job.md) | A short cut by a firewall that resets TCP failed a healthy job |
+| [short-reset-before-join-fails-plain-job](short-reset-before-join-fails-plain-job.md) | Without restarts, a reset connection between launchers failed the next `Job` |
 | [short-write-spoils-whole-timeline](short-write-spoils-whole-timeline.md) | Half an event made `summary` refuse the whole timeline |
 | [signal-in-checkpoint-drops-output](signal-in-checkpoint-drops-output.md) | A signal during a checkpoint's flush dropped the buffer |
 | [sixth-rendezvous-address-never-tried](sixth-rendezvous-address-never-tried.md) | The sixth address of the rendezvous name was never tried |

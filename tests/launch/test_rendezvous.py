@@ -199,6 +199,24 @@ class Losses(RendezvousTest):
     def test_of_node_0_during_a_gather(self):
         self.lose_during_a_gather(0)
 
+    def test_of_a_connection_fail_no_gather(self):
+        relay = Relay(self.port + 1, self.port)
+        self.addCleanup(relay.close)
+        jobs = [self.start(LANDFALL, "run", "--nodes", 3, "--node-rank", node, "--rendezvous",
+                           f"127.0.0.1:{self.port + min(node, 1)}", GATHER, "say=ready",
+                           "await_file=go", "gather=3000", env={"LANDFALL_TOKEN": "t"})
+                for node in range(3)]
+        for job in jobs:
+            job.await_text("ready")
+        relay.break_connections()
+        time.sleep(0.5)
+        (self.folder / "go").touch()
+        for _ in range(10):
+            time.sleep(0.3)
+            relay.break_connections()
+        for job in jobs:
+            self.succeeds(job)
+
     def test_of_a_rank_is_named_on_every_node(self):
         for job in self.start_three("exit=7@1", "gather=1"):
             self.fails(job, "rank 1 (node 1) exited with status 7")

@@ -31,7 +31,8 @@ Time Guest::give_up_time() const {
 }
 
 Time Guest::deadline() const {
-  if (started_) return std::min(doubt_at_, reached_host() ? kNever : next_call_);
+  if (started_)
+    return std::min({doubt_at_, part_ ? missed_at_ : kNever, reached_host() ? kNever : next_call_});
   return reached_host() ? give_up_time() : std::min(next_call_, give_up_time());
 }
 
@@ -40,11 +41,14 @@ std::vector<Fields> Guest::advance(Time now) {
   if (connection_) messages = connection_->take_messages();
   for (Fields& fields : messages) {
     has_succeeded_ |= is_message(fields, message::kSucceeded, 0);
+    if (is_message(fields, message::kAnswer, 1)) ++answers_, part_.reset();
+    if (is_message(fields, message::kReturn, 1) && fields[1].empty() && part_)
+      connection_->send(*part_);
     const bool starts = is_message(fields, message::kStart, 1);
     if (starts || is_message(fields, message::kReturn, 1)) {
       connection_->watch_while_idle(party_.longest_silence());
       is_lost_ = false;
-      doubt_at_ = kNever;
+      doubt_at_ = missed_at_ = kNever;
     }
     if (!starts) continue;
     started_ = true;
@@ -53,9 +57,13 @@ std::vector<Fields> Guest::advance(Time now) {
   }
   if (const auto reason = obstacle(now)) messages.push_back({message::kFailed, *reason});
   if (connection_ && !connection_->ending().empty()) {
-    if (started_) messages.push_back({message::kClosed, "lost node 0: " + connection_->ending()});
+    if (started_) missed_at_ = std::min(missed_at_, now + party_.longest_absence());
     is_lost_ = started_;
     hang_up(connection_->ending(), now);
+  }
+  if (part_ && now >= missed_at_) {
+    part_.reset();
+    messages.push_back({message::kClosed, "lost node 0: " + last_ending_});
   }
   if (connection_) next_call_ = connection_->dialed_at() + kLongestCall;
   if (!reached_host() && now >= next_call_) call(now);
@@ -66,7 +74,7 @@ void Guest::call(Time now) {
   connection_ = switchboard_.call(meeting_.endpoint);
   next_call_ = now + kLongestCall;
   if (started_) {
-    connection_->send({message::kReturn, ticket_});
+    connection_->send({message::kReturn, ticket_, std::to_string(answers_)});
     for (const Fields& fields : last_words_) connection_->send(fields);
     return;
   }
@@ -99,7 +107,12 @@ std::optional<std::string> Guest::obstacle(Time now) const {
 void Guest::send(const Fields& fields) {
   // This node's ranks have succeeded, and its doubt about the others must end none of them.
   if (clock_now() >= doubt_at_) return;
-  if (fields.front() != message::kPart) last_words_.push_back(fields);
+  if (fields.front() == message::kPart) {
+    part_ = fields;
+    if (is_lost_) return;  // Until node 0 has taken this launcher back.
+  } else {
+    last_words_.push_back(fields);
+  }
   if (connection_) connection_->send(fields);
 }
 

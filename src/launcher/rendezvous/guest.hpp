@@ -43,6 +43,9 @@ class Guest final : public Rendezvous {
   std::string ticket_;
   std::vector<Fields> last_words_;  ///< Each new connection repeats them.
   bool is_lost_ = false;            ///< Since the start, and node 0 has not taken it back.
+  std::optional<Fields> part_;      ///< Of the gather that is open.
+  std::uint64_t answers_ = 0;
+  Time missed_at_ = kNever;  ///< From when a gather gives node 0 up.
   bool has_said_bye_ = false;
   bool has_succeeded_ = false;
   Time doubt_at_ = kNever;

@@ -15,7 +15,11 @@ Host::Host(const Party& party, const std::optional<Meeting>& meeting, EventLoop&
 }
 
 Time Host::deadline() const {
-  return own_messages_.empty() ? std::min(hub_.deadline(), give_up_at_) : Time();
+  if (!own_messages_.empty()) return {};
+  Time earliest = std::min(hub_.deadline(), give_up_at_);
+  for (const auto& [node, due] : absent_)
+    earliest = std::min(earliest, hub_.is_gathering() ? due : kNever);
+  return earliest;
 }
 
 std::vector<Fields> Host::advance(Time now) {
@@ -25,12 +29,16 @@ std::vector<Fields> Host::advance(Time now) {
   }
   callers_.remove_if([&](Caller& caller) { return !serve(caller, now); });
   if (switchboard_) switchboard_->show_vacancy(hub_.has_vacancy());
+  for (const auto& [node, due] : absent_) {
+    if (now >= due && hub_.is_gathering()) hub_.lose(node, losses_.at(node));
+  }
   hub_.check_deadline(now);
   broadcast();
   return std::exchange(own_messages_, {});
 }
 
 bool Host::serve(Caller& caller, Time now) {
+  if (caller.is_replaced) return false;
   for (const Fields& fields : caller.connection.take_messages()) {
     if (caller.node && is_message(fields, message::kTicket, 1)) {
       tickets_[fields[1]] = *caller.node;
@@ -38,15 +46,22 @@ bool Host::serve(Caller& caller, Time now) {
       informed_.insert(*caller.node);
     } else if (caller.node) {
       hub_.receive(*caller.node, fields, now);
-    } else if (is_message(fields, message::kReturn, 1)) {
-      if (!take_back(caller, fields[1])) return false;
+    } else if (is_message(fields, message::kReturn, 2)) {
+      if (!take_back(caller, fields[1], fields[2])) return false;
     } else if (!admit(caller, fields, now)) {
       return false;
     }
   }
   const std::string& ending = caller.connection.ending();
   if (ending.empty()) return true;
-  if (caller.node) hub_.lose(*caller.node, losses_[*caller.node] = ending);
+  if (!caller.node) return false;
+  losses_[*caller.node] = ending;
+  if (hub_.has_started()) {
+    hub_.miss(*caller.node);
+    absent_[*caller.node] = now + party_.longest_absence();
+  } else {
+    hub_.lose(*caller.node, ending);
+  }
   return false;
 }
 
@@ -59,11 +74,18 @@ bool Host::admit(Caller& caller, const Fields& join, Time now) {
   return caller.node.has_value();
 }
 
-bool Host::take_back(Caller& caller, const std::string& ticket) {
+bool Host::take_back(Caller& caller, const std::string& ticket, const std::string& answers) {
   if (!tickets_.contains(ticket)) return false;  // It belongs to an earlier job at this address.
-  caller.node = tickets_.at(ticket);
+  const int node = tickets_.at(ticket);
+  broadcast();  // So that it gets each answer either from there or from here.
+  for (Caller& old : callers_) old.is_replaced |= old.node == node;
+  caller.node = node;
+  absent_.erase(node);
   caller.connection.watch_while_idle(party_.longest_silence());
-  caller.connection.send({message::kReturn, ticket});
+  // No gather ends without it, so it can have missed only the last answer.
+  if (answers != std::to_string(answers_)) caller.connection.send(last_answer_);
+  caller.connection.send({message::kReturn, hub_.has_part(node) ? "kept" : ""});
+  if (closing_) caller.connection.send(*closing_);
   if (verdict_) caller.connection.send(*verdict_);
   return true;
 }
@@ -104,6 +126,8 @@ void Host::broadcast() {
     if (is_message(fields, message::kStart, 1)) fields[1] = route_;
     if (fields.front() == message::kFailed || fields.front() == message::kSucceeded)
       verdict_ = fields;
+    if (fields.front() == message::kClosed) closing_ = fields;
+    if (fields.front() == message::kAnswer) ++answers_, last_answer_ = fields;
     for (Caller& caller : callers_) {
       if (caller.node) caller.connection.send(fields);
     }

@@ -26,12 +26,13 @@ class Host final : public Rendezvous {
   struct Caller {
     TlsConnection connection;
     std::optional<int> node{};  ///< Once it has been admitted.
+    bool is_replaced = false;   ///< By a newer call of its node.
   };
 
   /// Returns whether to keep the connection.
   bool serve(Caller& caller, Time now);
   bool admit(Caller& caller, const Fields& join, Time now);
-  bool take_back(Caller& caller, const std::string& ticket);
+  bool take_back(Caller& caller, const std::string& ticket, const std::string& answers);
   /// Gives up on the guests that are lost, once nobody else is still at work.
   void await_lost_guests(Time now);
   void broadcast();
@@ -46,7 +47,11 @@ class Host final : public Rendezvous {
   std::map<std::string, int> tickets_;
   std::map<int, std::string> losses_;  ///< How each node's last connection ended.
   std::optional<Fields> verdict_;      ///< For guests that return.
-  std::set<int> informed_;             ///< Of the success.
+  std::optional<Fields> closing_;
+  std::uint64_t answers_ = 0;
+  Fields last_answer_;
+  std::map<int, Time> absent_;  ///< With the time from which a gather gives each up.
+  std::set<int> informed_;      ///< Of the success.
   Time give_up_at_ = kNever;
   Time leave_at_ = kNever;
 };

@@ -105,7 +105,7 @@ void Hub::add_part(int node, const std::string& bytes, Time now) {
 
 void Hub::lose(int node, const std::string& reason) {
   if (started_) {
-    lost_.insert(node);
+    miss(node);
     close(fmt::format("lost node {}: {}", node, reason));
   } else {
     members_.erase(node);  // It may come back.

@@ -25,9 +25,14 @@ class Hub {
   /// `join` is the first message of a guest that knows the token.
   Admission admit(const Fields& join, Time now);
   void receive(int node, const Fields& fields, Time now);
+  /// Its connection has broken since the start, and it may call again.
+  void miss(int node) { lost_.insert(node); }
   void lose(int node, const std::string& reason);
   void check_deadline(Time now);
 
+  bool has_started() const { return started_; }
+  bool is_gathering() const { return gather_deadline_ != kNever; }
+  bool has_part(int node) const { return parts_.contains(node); }
   bool has_finished(int node) const { return finished_.contains(node); }
   bool has_vacancy() const { return !lost_.empty() || !finished_.empty(); }
   bool has_succeeded() const { return !failed_ && std::ssize(finished_) == party_.nodes; }
