@@ -18,4 +18,4 @@ function(add_network_tests)
 endfunction()
 
 add_network_tests(CLASSES PathMtu Trains Addresses UnusedLink LostMachine)
-add_network_tests(CLASSES SharedLink Crowd LABELS no-sanitizer)
+add_network_tests(CLASSES SharedLink Crowd TimeSlices LABELS no-sanitizer)

@@ -187,5 +187,23 @@ class LostMachine(ThreeHosts):
         self.ends(2, "--max-restarts 1 --startup-timeout 5s")
 
 
+class TimeSlices(ThreeHosts):
+    def test_a_launcher_that_wakes_before_its_rank_finds_no_machine_lost(self):
+        self.start_job(self.hosts, "10.0.0.2", "--max-restarts 1")
+        self.await_rounds()
+        launchers = self.processes("landfall") + self.processes("landfall-keeper")
+        children = self.processes("traffic_rank") + self.processes("landfall-engine")
+        for _ in range(5):
+            for group, number, seconds in ((launchers + children, signal.SIGSTOP, 5.5),
+                                           (launchers, signal.SIGCONT, 0.2),
+                                           (children, signal.SIGCONT, 0.5)):
+                for pid in group:
+                    os.kill(pid, number)
+                time.sleep(seconds)
+        self.stop_job()
+        for node in self.nodes:
+            self.assertNotIn("restart", node.text)
+
+
 if __name__ == "__main__":
     main()

@@ -284,13 +284,6 @@ void TlsConnection::drain(EventLoop& loop, Time deadline) {
   }
 }
 
-void TlsConnection::limit_silence(Duration limit) {
-  const auto milliseconds =
-      static_cast<int>(std::min<std::int64_t>(limit / std::chrono::milliseconds(1), INT_MAX));
-  ::setsockopt(socket_->plain().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds,
-               sizeof milliseconds);
-}
-
 void TlsConnection::watch_while_idle(Duration limit) {
   constexpr int kSecondsBetweenProbes = 2;
   std::error_code ignored;
@@ -299,7 +292,10 @@ void TlsConnection::watch_while_idle(Duration limit) {
     ::setsockopt(socket_->plain().native_handle(), IPPROTO_TCP, option, &kSecondsBetweenProbes,
                  sizeof kSecondsBetweenProbes);
   }
-  limit_silence(limit);
+  const auto milliseconds =
+      static_cast<int>(std::min<std::int64_t>(limit / std::chrono::milliseconds(1), INT_MAX));
+  ::setsockopt(socket_->plain().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds,
+               sizeof milliseconds);
 }
 
 bool TlsConnection::is_answered() const {

@@ -30,9 +30,8 @@ class TlsConnection {
   std::vector<Fields> take_messages();
   /// Waits until the other side has acknowledged all that was sent, but not beyond `deadline`.
   void drain(EventLoop& loop, Time deadline);
-  /// Ends the connection once the other machine has acknowledged nothing for this long.
-  void limit_silence(Duration limit);
-  /// The same for a connection that may have nothing to send. Keeps firewalls from forgetting it.
+  /// Ends the connection once the other machine has acknowledged nothing for this long, even with
+  /// nothing to send. Keeps firewalls from forgetting it.
   void watch_while_idle(Duration limit);
   /// Whether the other machine has just acknowledged something, as it does for a stopped process
   /// too.

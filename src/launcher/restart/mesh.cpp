@@ -205,7 +205,8 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
       if (is_message(fields, message::kFailed, 1)) news.refusal = fields[1];
     }
     if (connection.authenticated() && !std::exchange(peer.is_reached, true)) {
-      connection.limit_silence(silence_);
+      // Without the kernel's probes, a launcher that wakes would find every peer unanswered.
+      connection.watch_while_idle(silence_);
       peer.pause = {};
       peer.address = connection.peer_address();
       if (launcher == 0) node_0_trouble_.clear();
