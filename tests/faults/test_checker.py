@@ -476,6 +476,28 @@ class Silences(Case):
             story.doctor(1, 3, end=end)
             self.expect(story, *broken)
 
+    def test_and_from_an_earlier_call_that_it_holds_up(self):
+        for held_until, broken in ((5.4, []), (5.6, ["P4"])):
+            story = Story()
+            story.faults = [Fault("drop_large", FAULT_AT, nodes=[2], peers=[0])]
+            story.call(story.ranks[1], "flush", 3.4, held_until)
+            story.fail(story.ranks, "node_silent", node=2)
+            for rank in range(6):
+                story.error(rank)["message"] = "node 2 has been silent to node 0"
+            story.doctor(0, 3, end=8.9)
+            self.expect(story, *broken)
+
+    def test_a_second_dead_link_puts_off_no_error(self):
+        for end, broken in ((8.49, []), (8.51, ["P4"])):
+            story = Story()
+            story.faults = [Fault("cut", FAULT_AT, nodes=[2], peers=[0])]
+            story.faults.append(Fault("drop_large", 5, nodes=[1], peers=[0]))
+            story.fail(story.ranks, "node_silent", node=2)
+            for rank in range(6):
+                story.error(rank)["message"] = "node 2 has been silent to node 0"
+            story.doctor(1, 3, end=end)
+            self.expect(story, *broken)
+
     def test_two_short_pauses_may_end_the_job_only_back_to_back_on_one_rank(self):
         for second, broken in (
             (Fault("stop_engine", 5.59, 7, nodes=[2]), []),

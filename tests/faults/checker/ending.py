@@ -9,7 +9,7 @@ from math import inf
 from typing import NamedTuple
 
 from checker.faults import Fault
-from checker.hearing import Gap, Hearing, Interval, Span, Subject, time_after
+from checker.hearing import Gap, Hearing, Interval, Phase, Span, Subject, time_after
 from checker.history import Rank
 
 # The limits that the promises state.
@@ -144,28 +144,40 @@ class Ending:
             gaps[gap.observer].add((injected.get(gap.begin, gap.begin), gap.end))
         return gaps
 
-    @cached_property
-    def first_stuck(self) -> float:
-        """When the first call began that failed, or that started a step which did."""
+    def first_stuck(self, fault: Fault) -> float:
+        """When the first call began that it held up, that failed, or whose step did."""
         failures = [rank.first_failure for rank in self.ranks if rank.first_failure]
         steps = {(call.sequence, call.step) for call in failures if call.sequence}
         starts = [c for rank in self.ranks for c in rank.calls if (c.sequence, c.step) in steps]
-        return min((call.begin for call in failures + starts), default=-inf)
+        calls = (call for rank in self.ranks for call in rank.calls)
+        held = [call for call in calls if call.end - max(call.begin, fault.at) > PATIENCE_SECONDS]
+        return min((call.begin for call in failures + starts + held), default=-inf)
+
+    @cached_property
+    def bypassed_links(self) -> list[Fault]:
+        """The dead links, unless together they cut a node off."""
+        links = [fault for fault in self.faults if fault.spares_a_path(self.nodes)]
+        phase = Phase(self.nodes, links, set())
+        connected = all(len(phase.upstream(node)) == self.nodes for node in range(self.nodes))
+        return links if connected else []
 
     @cached_property
     def lone_starts(self) -> list[float]:
         """From each, nothing else was wrong for 5 s, and one fault ended the job or had to.
 
         That includes a dead link, since the workload needs every link all the time. Large datagrams
-        it needs only now and then.
+        it needs only now and then. One dead link does not put off the error for another.
         """
         starts = []
         first_error = min(self.errors.values(), default=inf)
         for fault in self.faults:
             if fault.leaves or all(map(fault.pauses_node, range(self.nodes))):
                 continue
-            others = sorted((f.at, f.end) for f in self.faults if f is not fault)
-            start = max(fault.at, self.first_stuck) if fault.kind == "drop_large" else fault.at
+            alike = self.bypassed_links if fault in self.bypassed_links else []
+            others = sorted((f.at, f.end) for f in self.faults if f is not fault and f not in alike)
+            start = fault.at
+            if fault.kind == "drop_large":
+                start = max(start, self.first_stuck(fault))
             for begin, end in others:
                 if begin < start + ERROR_SECONDS:
                     start = max(start, end)
