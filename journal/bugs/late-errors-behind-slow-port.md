@@ -1,22 +1,26 @@
-# Behind a slow port, an error may come seconds later than the queue explains
+# Behind a slow port or on a long path, an error may come later than the delay explains
 
 **Open.**
 
 **Found by** the simulator (`slow_port_faults` 202200012, 203200305 and 204200737 on f7e08b6, which now pass).
 
-**How it shows**. Behind a port of about 1 Mbit/s, an error comes 7 to 14 s after the fault, which is more than 5 s and
-the longest queue: in about 1 of 150 schedules of `slow_silence`, and about 1 of 1,000 of `unseen_queue`.
+**How it shows**.
 
-A dead link is judged only after two round trips through the longest queue anywhere. In `links_in_overload` 742 that
-queue grows to 17 s, and the alarm takes 40 s; 510 is late too (2 of 900). So is 1 of 3,000 of `long_path` (5238).
-The full campaign reports such seeds.
+| Case | How late | How often |
+|---|---|---|
+| A port of about 1 Mbit/s or less | 6 to 15 s after the fault, which is more than 5 s and the longest queue | 1 in 200 of `slow_silence`, 1 of 2,000 of `slow_port_faults`, 1 in 10 of `hidden_vote` |
+| A path of 0.15 to 1.5 s | By the delay for each trip, where P4 adds it once: up to 21 s | A quarter of `long_path_in_time` |
+| A path that starts to drop large datagrams, behind a slow port | The search for its MTU takes up to half a minute, as so few datagrams are out. The job then goes on. | 4 of 2,000 of `links_in_overload` (510, 902, 1275, 1850) |
 
 **Cause**. One queue puts off the alarm, and the verdict then waits in a second, often of its own making. It used to
 give up at its deadline, and survivors then failed different steps (`slow-network-splits-survivors.md`). So that fix
-made late errors more frequent.
+made late errors more frequent. A dead link is judged only after two round trips through the longest queue anywhere.
 
 **Tried**. Engines send no decision back to whoever sent it, and no steps to a node that is out of touch. They send
-decisions unasked only while heartbeats are slow or the deadline is near, which cut late errors from 56 to 8 in 1,200.
-A node without a step in doubt could give its ranks their error and stay to pass news on. That is not built.
+decisions unasked only while heartbeats are slow, or near the deadline once asking has taken 150 ms. Before that last
+condition, hundreds of decisions built a drained queue again (`sim.slow_silence.asks_once_the_queue_has_drained`).
+`probes-fill-slow-port.md` removed another cause, and the error of 40 s. A node without a step in doubt could give its
+ranks their error and stay to pass news on. That is not built.
 
-**Test**. `sim.slow_silence.agrees` expects such errors, and fails on any other violation.
+**Test**. `sim.slow_silence.agrees`, `sim.slow_port_faults.late_error`, `sim.long_path_in_time.late_error` and
+`sim.links_in_overload.slow_search_for_the_mtu` expect a bounded number of these, and fail on any other violation.

@@ -156,6 +156,7 @@ class Plan::State {
   void open(Session::Call& call) {
     vote_.id.step = steps_ + 1;
     request_.emplace(session_, call, *team_->membership(), vote_, &schedule_);
+    request_->expect_farewells();
   }
 
   /// A member that starts the next step gets a mismatch, and does not wait for this one.

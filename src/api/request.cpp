@@ -36,13 +36,10 @@ bool has_leaver(const VoteHeader& decision) {
 }  // namespace
 
 std::optional<int> leaving_member(const Session& session, const Membership& team) {
-  const auto& leaving = session.status().leaving;
-  if (std::all_of(leaving.begin(), leaving.begin() + divide_up(session.job().ranks, 64),
-                  [](const auto& word) { return word.load() == 0; })) {
-    return std::nullopt;
-  }
+  const Leavers& leavers = session.status().leavers;
+  if (leavers.is_empty(session.job().ranks)) return std::nullopt;
   for (const int rank : team.members()) {
-    if ((leaving[rank / 64].load() >> rank % 64 & 1) != 0) return rank;
+    if (leavers.has_rank(rank)) return rank;
   }
   return std::nullopt;
 }
@@ -121,6 +118,8 @@ VoteHeader Request::conclude(Session::Call& call, std::span<std::byte> values) {
 void Request::check_nobody_left(Session::Call& call) {
   const VoteHeader& vote = step_.vote();
   if (vote.id.context == kWorldContext) return;
+  // One that has destroyed the plan votes with its farewell, however long the others take.
+  if (gets_farewells_ && !session_.status().leavers.may_hold(vote.id.context)) return;
   const std::optional<int> rank = leaving_member(session_, team_);
   if (!rank) return;
   // It may have left rightly, on a decision that is still on its way here. Before our last vote

@@ -19,6 +19,8 @@ class Request {
   /// Does not wait, not even for the one-sided operations that must land first.
   void start(Session::Call& call, Bytes values = {});
   void hold_while(std::function<bool(Time)> is_held) { step_.hold_while(std::move(is_held)); }
+  /// For a step of a plan with a context of its own.
+  void expect_farewells() { gets_farewells_ = true; }
   bool is_started() const { return is_started_; }
   bool is_decided() const { return step_.state() == Step::State::decided; }
 
@@ -39,6 +41,7 @@ class Request {
   const Membership& team_;
   Step& step_;
   bool is_started_ = false;
+  bool gets_farewells_ = false;
   std::optional<Silence> since_leaving_;
 };
 

@@ -94,6 +94,12 @@ void Steps::forget(std::uint64_t context) {
   if (found->second.undecided.empty()) erase(context);
 }
 
+void Steps::show_held() const {
+  for (const auto& [id, context] : contexts_) {
+    if (!context.is_forgotten) parts_.node.status.leavers.add_held(id);
+  }
+}
+
 void Steps::erase(std::uint64_t context) {
   contexts_.erase(context);
   inboxes_.erase(inboxes_.lower_bound({context, 0}), inboxes_.upper_bound({context, UINT64_MAX}));

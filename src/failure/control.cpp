@@ -18,8 +18,10 @@ constexpr Duration kNap = std::chrono::milliseconds(25);
 constexpr Duration kLongestFloodGap = std::chrono::milliseconds(150);
 
 /// Heartbeats and alarms must pass a path that drops large datagrams.
-/// Only the commit of the very largest reductions is larger, and may travel in fragments.
+/// Only the commit of the very largest reductions is larger, and travels in fragments.
 constexpr std::size_t kLargestPayload = max_payload(kSmallestMtu);
+/// Just enough for an alarm's summary. So where members hear each other, their steps get through.
+constexpr int kLastResortMtu = 408;
 
 }  // namespace
 
@@ -75,10 +77,10 @@ void Control::receive(Bytes bytes, Duration waited) {
   endpoint_.receive(*datagram, waited);
 }
 
-void Control::post(Kind kind, std::span<const int> nodes, Bytes payload) {
+void Control::post(Kind kind, std::span<const int> nodes, Bytes payload, int mtu) {
   const Bytes kept = egress_.keep(payload);
   ++posted_;
-  for (const int node : nodes) egress_.send(node, {.kind = kind, .number = posted_}, kept);
+  for (const int node : nodes) egress_.send(node, {.kind = kind, .number = posted_}, kept, mtu);
 }
 
 bool Control::on_leaving(int node, Bytes message) {
@@ -177,6 +179,9 @@ void Control::send_heartbeat(std::span<const int> nodes) {
 /// Where the deadline and a decision that is still on its way conflict, the error waits.
 bool Control::awaits_news() const {
   if (!agreement_.raised()) return false;
+  // A member that answers, but learns nothing in several round trips, is not getting the steps.
+  const Duration patience = node_.job.silence / (lease_.is_slow() ? 1 : 3) + 4 * lease_.queue();
+  if (now_ - agreement_.changed_at() > patience) return false;
   // The floods themselves may have built a queue, and what matters may be at its end.
   const bool is_late = lease_.overload().has_late_arrivals();
   const Duration stalled =
@@ -187,6 +192,13 @@ bool Control::awaits_news() const {
 
 Duration Control::verdict_age() const {
   return std::min(lease_.oldest_age(), awaits_news() ? limits_.lease : Duration::max());
+}
+
+/// The fault may be a path that drops all but small datagrams. Fragments are lost more easily, so
+/// a verdict that drags on tries them and whole datagrams in turn.
+int Control::alarm_mtu() const {
+  const Duration turn = kLongestFloodGap + 2 * lease_.queue();
+  return (now_ - raised_at_) / turn % 2 == 0 ? kSmallestMtu : kLastResortMtu;
 }
 
 void Control::show_age() {
@@ -201,6 +213,7 @@ void Control::show_age() {
 void Control::raise(const Cause& cause) {
   node_.status.first_cause.offer(cause);
   node_.halt_lanes();
+  raised_at_ = now_;
   std::vector<int> in_touch = lease_.in_touch_within(limits_.harmless);
   // The verdict would wait for a dead engine until its deadline.
   if (cause.code == Code::engine_lost) std::erase(in_touch, cause.node);
@@ -215,10 +228,12 @@ void Control::settle() {
   agreement_.refuse_latecomers(is_near_deadline_ && !lease_.is_slow() &&
                                !lease_.overload().has_late_arrivals());
   if (is_near_deadline_) agreement_.volunteer(FailureAgreement::kFewSteps);
-  if (lease_.overload().is_distant() || (is_near_deadline_ && lease_.is_slow()))
+  // If the queue has drained, asking is quick, and all the decisions would only build it again.
+  const bool is_asking_slow = lease_.is_slow() && now_ - raised_at_ >= kLongestFloodGap;
+  if (lease_.overload().is_distant() || (is_near_deadline_ && is_asking_slow))
     agreement_.volunteer(SIZE_MAX);
   const bool is_agreed = agreement_.poll(now_, [&](int node, Bytes alarm) {
-    post(Kind::alarm, {&node, 1}, alarm);
+    post(Kind::alarm, {&node, 1}, alarm, alarm_mtu());
   });
   if (settled_at_ == kNever) {
     if (!agreement_.has_joined() || (!is_agreed && age < limits_.verdict)) return;

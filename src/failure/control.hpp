@@ -32,7 +32,7 @@ class Control {
   }
 
  private:
-  void post(Kind kind, std::span<const int> nodes, Bytes payload);
+  void post(Kind kind, std::span<const int> nodes, Bytes payload, int mtu = kSmallestMtu);
   bool on_leaving(int node, Bytes message);
   void read_logs();
   void on_decision(const VoteMessage& decision);
@@ -42,6 +42,7 @@ class Control {
   void send_heartbeat(std::span<const int> nodes);
   bool awaits_news() const;
   Duration verdict_age() const;
+  int alarm_mtu() const;
   void show_age();
   void raise(const Cause& cause);
   void settle();
@@ -65,6 +66,7 @@ class Control {
   Time next_urgent_beat_;
   std::size_t urgent_beats_ = 0;
   bool is_near_deadline_ = false;
+  Time raised_at_;
   Time settled_at_ = kNever;
 
   std::optional<VoteMessage> leaving_;  ///< The decision to leave.

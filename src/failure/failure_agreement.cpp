@@ -60,7 +60,7 @@ std::optional<Cause> FailureAgreement::cause_in(Bytes alarm) const {
 
 void FailureAgreement::raise(const Cause& cause, const std::vector<int>& in_touch, Time now) {
   cause_ = cause;
-  next_flood_ = now;
+  next_flood_ = changed_at_ = now;
   state_.members.set(self_);
   for (const int node : in_touch) state_.members.set(node);
   for (auto& [node, contact] : contacts_) contact.heard = now;
@@ -141,7 +141,7 @@ void FailureAgreement::receive(int sender, Bytes alarm, Time now) {
 void FailureAgreement::on_progress(std::uint64_t progress, Time now) {
   if (progress <= progress_) return;
   progress_ = progress;
-  progressed_at_ = now;
+  progressed_at_ = changed_at_ = now;
 }
 
 void FailureAgreement::read(int sender, Bytes alarm, Time now) {

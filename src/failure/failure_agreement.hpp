@@ -53,6 +53,8 @@ class FailureAgreement {
   bool has_use_for_news() const;
   /// When news last reached some member, or one was seen on its way to the same state.
   Time progressed_at() const { return progressed_at_; }
+  /// The same, but only for news, of which there is only so much.
+  Time changed_at() const { return changed_at_; }
   /// When a member with other steps was last heard.
   Time differed_at() const { return differed_at_; }
   const Cause& cause() const { return *cause_; }
@@ -130,6 +132,7 @@ class FailureAgreement {
   /// Counts on with each piece of news for any member, of which there are only so many.
   std::uint64_t progress_ = 0;
   Time progressed_at_;
+  Time changed_at_;
   Time differed_at_;
   Time last_flood_;
   int resends_ = 0;

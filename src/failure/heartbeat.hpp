@@ -10,7 +10,7 @@ namespace landfall {
 /// One datagram of what an engine tells its heartbeat contacts each beat.
 ///
 /// It carries a part of a table of 16-bit entries: the age of the sender's proof of each node, and
-/// then a bit for each rank that is leaving, up to the last one.
+/// then the parts of Leavers, up to the last that has a bit.
 struct Heartbeat {
   using Entry = std::uint16_t;
 

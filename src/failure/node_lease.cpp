@@ -6,17 +6,18 @@ namespace landfall {
 namespace {
 
 using Entry = Heartbeat::Entry;
-constexpr int kEntryBits = 16;
-constexpr int kEntriesPerWord = 64 / kEntryBits;
 /// A longer gap in the proofs of a node is an outage, and not a few heartbeats lost in a row.
 constexpr Duration kLongestLoss = 7 * kBeatPeriod;
 /// A contact's proof is at most about this old.
 constexpr Duration kUsualAge = 5 * kBeatPeriod;
+/// The same proof comes again and again, each time rounded differently.
+constexpr Duration kRounding = 5 * Heartbeat::kAgeUnit;
 
 }  // namespace
 
 NodeLease::NodeLease(const Node& node, Time now)
     : node_(node),
+      leavers_(node.status.leavers.parts(node.job.ranks)),
       clock_(node.status, now),
       vitals_(node, now),
       overload_(node, clock_),
@@ -40,8 +41,7 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload, Duration waited) {
   const std::optional<Heartbeat> heartbeat = Heartbeat::read(payload);
   if (sender == node_.index || sender < 0 || sender >= node_.job.nodes || !heartbeat) return false;
   const Heartbeat::Head& head = heartbeat->head;
-  if (head.first + heartbeat->entries.size() / sizeof(Entry) >
-      proofs_.size() + divide_up(node_.job.ranks, kEntryBits))
+  if (head.first + heartbeat->entries.size() / sizeof(Entry) > proofs_.size() + leavers_.size())
     return false;
   if (head.pause.rank < 0 || head.pause.rank >= node_.job.ranks) return false;
 
@@ -72,8 +72,7 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload, Duration waited) {
 
 void NodeLease::renew_proof(int node, Time date, bool is_behind) {
   if (date <= proofs_[node]) return;
-  // The same proof comes again and again, each time rounded differently.
-  if (node != node_.index && date - proofs_[node] > 5 * Heartbeat::kAgeUnit) on_news();
+  if (node != node_.index && date - proofs_[node] > kRounding) on_news();
   proofs_[node] = date;
   is_behind_[node] = is_behind;
 }
@@ -86,8 +85,7 @@ void NodeLease::merge_table(const Heartbeat& heartbeat) {
       renew_proof(static_cast<int>(index), heartbeat.date_of(*entry),
                   (*entry & Heartbeat::kBehind) != 0);
     } else {
-      const std::size_t first_rank = (index - proofs_.size()) * kEntryBits;
-      node_.status.leaving[first_rank / 64] |= std::uint64_t{*entry} << first_rank % 64;
+      leavers_[index - proofs_.size()] |= *entry;
     }
   }
 }
@@ -99,12 +97,17 @@ void NodeLease::beat() {
   if (has_late_arrivals || !victim_heard_) time_way_in();
   for (int node = 0; node < node_.job.nodes; ++node) {
     InTouch& touch = in_touch_[node];
+    if (proofs_[node] - touch.proof > kRounding) {
+      touch.proof = proofs_[node];
+      touch.renewed_at = clock_.now();
+    }
     const Time heard = std::min(proofs_[node], proofs_[node_.index]);
     // A node behind a new queue takes itself for deaf, until it sees the queue.
     if (heard - std::exchange(touch.until, heard) > kLongestLoss + queue()) touch.since = heard;
     touch.answerable = std::min({heard, proofs_[node] - queue(), clock_.now() - 2 * queue()});
     // Lanes count their waits through a suspension, and the job's clock does not.
-    if (is_behind_[node] || overload_.is_behind() || is_suspended_) touch.since = clock_.now();
+    if (is_behind_[node] || overload_.is_behind() || is_suspended_ || is_silent(node))
+      touch.since = clock_.now();
   }
   if (overload_.is_overloaded()) last_overload_ = clock_.now();
   if (overload_.is_congested()) on_news();
@@ -129,15 +132,24 @@ void NodeLease::beat() {
 void NodeLease::test_links() {
   const Time now = clock_.now();
   const Duration silence = node_.job.silence;
-  bool is_testing = false;
+  std::vector<bool> is_tested(node_.job.nodes);
   for (const Vitals::Wait& wait : vitals_.waits()) {
     InTouch& touch = in_touch_[wait.node];
     const bool is_due = touch.answerable - began(wait) >= 2 * silence + allowance_;
     if (is_due && !touch.is_tested_since(began(wait))) touch.tested_at = now;
-    is_testing |= touch.is_tested_since(began(wait)) && now < touch.tested_at + silence;
+    if (touch.is_tested_since(began(wait)) && now < touch.tested_at + silence)
+      is_tested[wait.node] = true;
   }
-  node_.status.is_overloaded.store(overload_.is_overloaded() && !is_testing,
-                                   std::memory_order_relaxed);
+  for (int node = 0; node < node_.job.nodes; ++node) {
+    const bool is_spared = (overload_.is_overloaded() && !is_tested[node]) || is_silent(node);
+    node_.status.is_spared[node].store(is_spared, std::memory_order_relaxed);
+  }
+}
+
+/// Probes for a lost node would queue up ahead of this node's heartbeats, and arrive nowhere to
+/// show it.
+bool NodeLease::is_silent(int node) const {
+  return clock_.now() - in_touch_[node].renewed_at > 2 * kLongestLoss + queue() + allowance_;
 }
 
 bool NodeLease::renew_sign_of_life() {
@@ -165,18 +177,13 @@ std::vector<std::vector<std::byte>> NodeLease::heartbeat(std::size_t most_bytes)
 /// For ranks that would wait for them in another team.
 void NodeLease::note_leaving_ranks() {
   for (const LocalRank& local : node_.ranks) {
-    if (local.queues->state.load() != RankState::leaving) continue;
-    node_.status.leaving[local.rank / 64] |= std::uint64_t{1} << local.rank % 64;
+    if (local.queues->state.load() == RankState::leaving) node_.status.leavers.add_rank(local.rank);
   }
 }
 
 void NodeLease::append_leaving_ranks(std::vector<Entry>& table) const {
-  const auto& leaving = node_.status.leaving;
   const std::size_t ages = table.size();
-  for (std::size_t entry = 0; entry < divide_up(node_.job.ranks, kEntryBits); ++entry) {
-    table.push_back(static_cast<Entry>(leaving[entry / kEntriesPerWord].load() >>
-                                       entry % kEntriesPerWord * kEntryBits));
-  }
+  for (const auto& part : leavers_) table.push_back(part.load());
   while (table.size() > ages && table.back() == 0) table.pop_back();
 }
 
@@ -190,6 +197,9 @@ void NodeLease::halt(const Cause& cause) {
   end_start_up();
   const bool is_own_rank = cause.node == node_.index && cause.rank >= 0;
   victim_heard_ = is_own_rank ? sign_of_life_ : date_of_proof(cause.node);
+  // The end of a dead link has a fresh proof, but somebody has already waited so long for it.
+  if (cause.code == Code::node_silent)
+    victim_heard_ = std::min(*victim_heard_, clock_.now() - node_.job.silence);
 }
 
 Duration NodeLease::oldest_age() const {

@@ -74,6 +74,8 @@ class NodeLease {
     Time answerable;  ///< What left by then has had time to be answered, by a node that ran.
     /// When a wait that outlasted an overload made this node probe in spite of it.
     Time tested_at;
+    Time proof;  ///< As of `renewed_at`, the last beat at which it had moved.
+    Time renewed_at;
 
     bool is_tested_since(Time time) const { return tested_at > time; }
   };
@@ -87,12 +89,14 @@ class NodeLease {
   Time began(const Vitals::Wait& wait) const;
   void on_news() { last_news_ = clock_.now(); }
   void test_links();
+  bool is_silent(int node) const;
   void renew_proof(int node, Time date, bool is_behind);
   void merge_table(const Heartbeat& heartbeat);
   void note_leaving_ranks();
   void append_leaving_ranks(std::vector<Heartbeat::Entry>& table) const;
 
   const Node& node_;
+  std::span<std::atomic<Leavers::Part>> leavers_;
   JobClock clock_;
   Vitals vitals_;
   Overload overload_;

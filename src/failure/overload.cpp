@@ -35,6 +35,7 @@ void Overload::merge(const News& other) {
     news_.late_since = std::min(news_.late_since, other.late_since);
   }
   news_.late_until = std::max(news_.late_until, other.late_until);
+  if (news_.late_until - news_.late_since >= 2 * kBeatPeriod) last_run_ = news_.late_until;
   news_.queued_until = std::max(news_.queued_until, other.queued_until);
   news_.overloaded_until = std::max(news_.overloaded_until, other.overloaded_until);
   news_.congested_until = std::max(news_.congested_until, other.congested_until);
@@ -78,8 +79,15 @@ bool Overload::has_late_arrivals() const {
   return news_.late_until != Time{} && clock_.now() - news_.late_until <= kLongestLull;
 }
 
+/// A new queue takes over a second to be believed, and its node's word of it may be stuck in it.
+/// After any sign of one, the early alarms therefore come no sooner than the lease would without
+/// it.
 Duration Overload::unproven_queue() const {
-  return has_late_arrivals() ? kLongestBurst : Duration{};
+  const Limits limits(node_.job.silence);
+  const bool had_sign = last_run_ != Time{} && clock_.now() - last_run_ < limits.lease &&
+                        news_.queued_until - news_.late_until < limits.lease - limits.hearsay;
+  return std::max(has_late_arrivals() ? kLongestBurst : Duration{},
+                  had_sign ? limits.lease - limits.hearsay - queue() : Duration{});
 }
 
 bool Overload::look(const Vitals& vitals) {
@@ -102,13 +110,13 @@ bool Overload::look(const Vitals& vitals) {
   if (longest != Duration{}) on_late(longest);
   // Late heartbeats alone are not the job's load, and mere distance drops nothing.
   if (has_queue && delay != Duration{} && queue() != Duration{})
-    news_.congested_until = clock_.now() + kOverloadLasts;
-  if (has_slow_reader) behind_until_ = clock_.now() + kOverloadLasts;
+    news_.congested_until = wall() + kOverloadLasts;
+  if (has_slow_reader) behind_until_ = wall() + kOverloadLasts;
   news_.overloaded_until = std::max({news_.overloaded_until, news_.congested_until, behind_until_});
   if (!std::ranges::all_of(node_.ranks,
                            [](const LocalRank& rank) { return rank.queues->is_stuck.load(); }))
     news_.working_until = clock_.now() + node_.job.silence;
-  return longest != Duration{} && long_queue() != Duration{};
+  return longest != Duration{} && queue() != Duration{};
 }
 
 bool Overload::has_queued(Reader& reader, const Counts& counts) {

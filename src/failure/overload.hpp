@@ -15,13 +15,16 @@ namespace landfall {
 ///   only after a longer test. A path that has always been long is no overload.
 class Overload {
  public:
-  /// What heartbeats spread. It is all dates on the job's clock, so none outlives its cause.
+  /// What heartbeats spread. It is all dates, so none outlives its cause. They are on the job's
+  /// clock unless they say otherwise.
   struct News {
     // The last stretch in which datagrams kept coming late. What one slow sender sends is spread
     // over many nodes, so no single one need see that.
     Time late_since;
     Time late_until;
     Time queued_until;  ///< When the longest queue would be empty, if nothing joined it.
+    /// On the wall clock: the job's clock of a node that was paused lags until a heartbeat has
+    /// passed the queue, so its word would have expired on arrival.
     Time overloaded_until;
     Time congested_until;  ///< The same, but only by a queue.
     Time distant_until;    ///< Heartbeats keep taking long, if only by distance.
@@ -49,15 +52,15 @@ class Overload {
   bool has_late_arrivals() const;
   /// How much longer the queue may be than it has yet had time to show.
   Duration unproven_queue() const;
-  bool is_overloaded() const { return clock_.now() < news_.overloaded_until; }
-  bool is_congested() const { return clock_.now() < news_.congested_until; }
+  bool is_overloaded() const { return wall() < news_.overloaded_until; }
+  bool is_congested() const { return wall() < news_.congested_until; }
   bool is_distant() const { return clock_.now() < news_.distant_until; }
   bool is_long() const { return clock_.now() < news_.long_until; }
   /// Whether the heartbeats of several contacts keep coming late.
   bool hears_late() const;
   bool is_at_standstill() const { return clock_.now() > news_.working_until + queue(); }
   /// Whether a rank or lane of this node is far behind in reading its socket.
-  bool is_behind() const { return clock_.now() < behind_until_; }
+  bool is_behind() const { return wall() < behind_until_; }
 
  private:
   /// A socket, as of the last look.
@@ -80,6 +83,7 @@ class Overload {
     Time late_until;
   };
 
+  Time wall() const { return clock_.reading().wall; }
   static bool has_queued(Reader& reader, const Counts& counts);
   bool is_behind(Reader& reader, const Counts& counts, Time ran_at, Duration stuck) const;
   static Duration take_delay(Reader& reader, const Counts& counts);
@@ -90,7 +94,8 @@ class Overload {
   std::vector<Reader> readers_;
   Reader control_;
   std::map<int, Way> ways_;
-  Time behind_until_;
+  Time behind_until_;  ///< On the wall clock.
+  Time last_run_;  ///< The end of the last stretch of late datagrams that was more than one burst.
   News news_;
 };
 

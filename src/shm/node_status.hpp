@@ -5,6 +5,7 @@
 
 #include "landfall/error.hpp"
 #include "shm/inflow.hpp"
+#include "shm/leavers.hpp"
 #include "shm/path_limits.hpp"
 #include "shm/rank_queues.hpp"
 
@@ -121,12 +122,11 @@ struct NodeStatus {
   std::atomic<bool> is_unheard;  ///< Ranks then beat every kUrgentBeatPeriod.
   /// What to add to the node's clock to get the job's wall clock, which QueueMeter stamps with.
   alignas(kCacheLine) std::atomic<Duration> wall_offset;
-  /// Somebody is far behind, and full probes would add to that, so only a few go.
-  std::atomic<bool> is_overloaded;
+  /// By node: full probes would show nothing now, and could fill a slow port, so only a few go.
+  std::array<std::atomic<bool>, kMaxNodes> is_spared;
   /// Every rank of the job is stuck, so the deadlock detector's vote is needed.
   std::atomic<bool> is_at_standstill;
-  /// A bit for each rank of the job that is known to be leaving.
-  std::array<std::atomic<std::uint64_t>, kMaxRanks / 64> leaving;
+  Leavers leavers;
   std::array<ThreadStatus, kMaxLanes + 1> threads;
   Inflow inflow;
   /// Under load, as the socket that has last taken data sees it. Votes wait in the same queues.

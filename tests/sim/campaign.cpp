@@ -8,6 +8,7 @@
 #include <cstring>
 #include <ctime>
 #include <map>
+#include <regex>
 
 #include "pages.hpp"
 #include "stage.hpp"
@@ -64,6 +65,7 @@ class Runner {
   struct Shared {
     std::atomic<std::size_t> next;
     std::atomic<std::uint64_t> violations;
+    std::array<std::atomic<std::uint64_t>, 64> known;  ///< By suite.
   };
 
   struct Report {
@@ -100,12 +102,19 @@ class Runner {
       try {
         run_trial(trial);
       } catch (const Violation& violation) {
-        ++shared().violations;
-        print_violation(trial, violation.what());
+        const bool is_known = count_as_known(*campaign_.trials[trial].suite, violation.what());
+        if (!is_known) ++shared().violations;
+        print_violation(trial, violation.what(), is_known ? "EXPECTED" : "VIOLATION");
       }
       report(trial).totals.cpu_seconds = static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
       report(trial).running_in = 0;
     }
+  }
+
+  bool count_as_known(const Suite& suite, const char* what) const {
+    return campaign_.expects_known && suite.known != nullptr &&
+           std::regex_search(what, std::regex(suite.known)) &&
+           ++shared().known.at(&suite - suites().data()) <= suite.most_known;
   }
 
   void run_trial(std::size_t trial) {
@@ -125,9 +134,10 @@ class Runner {
     });
   }
 
-  void print_violation(std::size_t trial, std::string_view what) const {
+  void print_violation(std::size_t trial, std::string_view what,
+                       const char* label = "VIOLATION") const {
     const char* driver = campaign_.driver == Driver::lanes ? " --driver lanes" : " --driver ranks";
-    fmt::print("VIOLATION {}\n  replay: simulate {} --seed {}{} --trace\n", what,
+    fmt::print("{} {}\n  replay: simulate {} --seed {}{} --trace\n", label, what,
                campaign_.trials[trial].suite->name, campaign_.trials[trial].seed,
                campaign_.driver ? driver : "");
     std::fflush(stdout);

@@ -14,6 +14,7 @@ struct Campaign {
   int jobs = 1;
   std::uint64_t most_violations = 10;  ///< It stops after this many.
   bool traced = false;
+  bool expects_known = false;    ///< See Suite::known.
   std::optional<Driver> driver;  ///< Of every schedule that does not force its own.
 };
 

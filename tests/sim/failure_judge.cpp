@@ -20,6 +20,8 @@ constexpr Duration kProbePeriod = 250ms;
 constexpr Duration kShortQueue = 250ms;
 /// The most by which an overload puts off the error for a dead link.
 constexpr Duration kLongestOverload = 6500ms;
+/// A path that takes this much carries the verdict.
+constexpr int kVerdictMtu = 408;
 constexpr Duration kSettling = 700ms;
 constexpr Duration kAtOnce = 100ms;
 /// Longer than any schedule's slowest step.
@@ -61,6 +63,7 @@ void FailureJudge::on_engine_gone(int node) {
 
 void FailureJudge::on_return(int rank, Instruction::Type type, Time began, bool job_is_over) {
   last_progress_ = stage_.now();
+  if (errors_.empty()) last_before_error_ = last_progress_;
   if (!strikes_.empty()) returns_.push_back({rank, type, began, stage_.now(), job_is_over});
 }
 
@@ -215,7 +218,8 @@ void FailureJudge::check_deadlines() {
   const Hearing hearing(scenario, strikes, fates_);
   Time for_all = doomed_by_one_fault();
   for (const Strike& link : strikes_) {
-    if (link.fault.is_partial()) for_all = std::min(for_all, doomed_by_link(link, hearing));
+    if (!link.fault.is_partial()) continue;
+    for_all = std::min({for_all, doomed_by_link(link, hearing), doomed_by_link_at_rest(link)});
   }
   std::vector<std::vector<int>> ranks_of(scenario.nodes);
   for (int rank = 0; rank < scenario.ranks(); ++rank) ranks_of[node_of(rank)].push_back(rank);
@@ -250,14 +254,16 @@ void FailureJudge::check_deadlines() {
 /// coming. A dead link first takes a probe's round trip, and then an agreement around that link.
 Duration FailureJudge::time_for_verdict() const {
   const Scenario& scenario = stage_.scenario;
-  if (scenario.distance() == Duration{}) return {};
+  if (scenario.distance() == Duration{} || scenario.adds_delay_once) return {};
   const int trips = hops(scenario.nodes);
   const bool has_dead_link = std::ranges::any_of(strikes_, &Fault::is_partial, &Strike::fault);
   return 500ms + (has_dead_link ? 1 + 3 * (trips + 1) : 2 * trips) * scenario.distance();
 }
 
 Duration FailureJudge::delay(Time from, Time to) const {
-  return stage_.longest_queue(from, to) + hops(stage_.scenario.nodes) * stage_.scenario.distance();
+  const Scenario& scenario = stage_.scenario;
+  const int trips = scenario.adds_delay_once ? 1 : hops(scenario.nodes);
+  return stage_.longest_queue(from, to) + trips * scenario.distance();
 }
 
 /// From then on the link kept losing datagrams until the alarm, or for too long to be harmless.
@@ -294,6 +300,21 @@ Time FailureJudge::doomed_by_link(const Strike& link, const Hearing& hearing) co
   const Time last_loss = stage_.link_needs.at(link.fault.rank).back().ended;
   const bool lasts = link.end() >= start + kFatalGap + 2 * delay(start, start + kFatalGap);
   return lasts && (!errors_.empty() || last_loss >= start + kFatalGap) ? start : kNever;
+}
+
+/// Once the job has come to rest and its queues have drained, nothing but a fault puts it off.
+Time FailureJudge::doomed_by_link_at_rest(const Strike& link) const {
+  const auto needs = stage_.link_needs.find(link.fault.rank);
+  if (needs == stage_.link_needs.end() || errors_.empty()) return kNever;
+  Time start = std::max({link.time, needs->second.front().began, last_before_error_});
+  for (const auto& [began, ended] : stage_.port_waits) {
+    if (ended - began > kShortQueue) start = std::max(start, ended);
+  }
+  const Duration deadline = kErrorDeadline + stage_.longest_queue(Time{}, kNever);
+  for (const Strike& other : strikes_) {
+    if (&other != &link && other.time < start + deadline) start = std::max(start, other.end());
+  }
+  return link.end() >= start + kFatalGap ? start : kNever;
 }
 
 /// With no queue, a single fault of 4 s is enough, and the 5 s also hold for a shorter one that
@@ -339,6 +360,7 @@ std::vector<int> FailureJudge::circles() const {
   for (int rank = 0; rank < std::ssize(circles); ++rank) {
     const int node = node_of(rank);
     for (const Strike& strike : strikes_) {
+      if (strike.fault.type == Type::drop_large && strike.fault.mtu >= kVerdictMtu) continue;
       if (touches(strike.fault, node) && strike.end() >= from && strike.time <= fates_[node].ended)
         circles[rank] = 1 + node;
     }

@@ -70,6 +70,7 @@ class FailureJudge {
   Duration time_for_verdict() const;
   Time when_needed(const Strike& link) const;
   Time doomed_by_link(const Strike& link, const Hearing& hearing) const;
+  Time doomed_by_link_at_rest(const Strike& link) const;
   Time doomed_by_one_fault() const;
   Duration delay(Time from, Time to) const;
   bool finds_error_waiting(const Return& each) const;
@@ -84,6 +85,7 @@ class FailureJudge {
   std::vector<Failure> errors_;
   std::map<int, std::size_t> frozen_;  ///< The hash of each rank's heap at its first error.
   Time last_progress_;
+  Time last_before_error_;  ///< The last progress before the first error.
   Duration slowest_error_{};
 };
 

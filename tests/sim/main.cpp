@@ -39,6 +39,7 @@ int main(int argc, char** argv) {
       campaign.trials.push_back({&suite, first + i});
     }
   }
+  campaign.expects_known = seeds.empty() && count == 0;
   if (campaign.traced || campaign.trials.size() == 1) campaign.jobs = 1;
   return sim::run_campaign(campaign) ? 0 : 1;
 }

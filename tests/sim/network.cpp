@@ -3,9 +3,6 @@
 namespace landfall::sim {
 namespace {
 
-/// What fits in the least MTU that a job accepts.
-constexpr std::size_t kSmallDatagram = 1280 - kIpAndUdpHeaders;
-
 /// Whoever waits for a link asks more often than this, which is rarely in an overload.
 Duration longest_probe_gap(const Weather& weather) {
   return weather.slow_rate_in + weather.slow_rate_out == 0 ? 600ms : 2500ms;
@@ -163,7 +160,8 @@ const Fault* Network::find_cut(int from, int to, std::size_t bytes, bool behind_
     const bool lies_behind = from == 0 && scenario.weather.slow_rate_out != 0 &&
                              !cut.fault.is_partial() && scenario.node_of[cut.fault.rank] != 0;
     return lies_behind == behind_port && stage_.now() < cut.until &&
-           cut.fault.drops(from, to, bytes > kSmallDatagram, scenario.node_of);
+           cut.fault.drops(from, to, std::cmp_greater(bytes + kIpAndUdpHeaders, cut.fault.mtu),
+                           scenario.node_of);
   });
   return found == cuts_.end() ? nullptr : &found->fault;
 }

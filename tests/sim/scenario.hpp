@@ -58,6 +58,7 @@ struct Fault {
   int rank = 0;   ///< The victim, or a rank on the victim node.
   int other = 0;  ///< The node at the other end of a link.
   Duration length = kForever;
+  int mtu = 1280;  ///< Of drop_large: what still passes. With less than this, the link is dead.
   /// It strikes `moment` moments of the victim's node after any rank has entered this call, or
   /// after the first alarm. A moment is a rank's instruction, half a busy pass, or a datagram sent.
   int armed_by = 0;
@@ -94,6 +95,8 @@ struct Scenario {
   std::uint64_t first_step = 1;
   std::uint64_t first_microsecond = 0;
   bool beyond_4_gib = false;
+  /// The judge adds a long path's delay to the 5 s only once, as P4 says, and not for each trip.
+  bool adds_delay_once = false;
 
   /// `entangled` is `mixed` with one-sided calls on the steps' buffers, strided and in-place
   /// layouts, hundreds of steps at once, and plans that some members destroy. In `busy`, some ranks
@@ -107,6 +110,7 @@ struct Scenario {
     long_haul,
     soak,
     bulk,
+    beside_bulk,
     busy
   };
   Work work = Work::mixed;

@@ -50,6 +50,8 @@ class Writer {
                                    : vote(0, Operation::allreduce));
       case Scenario::Work::bulk:
         return block_on(full_exchange(scenario_.bulk_pattern));
+      case Scenario::Work::beside_bulk:
+        return vote_beside_bulk();
       case Scenario::Work::busy:
         return work_beside_chatter(round);
       case Scenario::Work::world_steps:
@@ -275,6 +277,26 @@ class Writer {
     for (const auto& [index, rank] : parts) {
       emit(rank, Type::wait, index);
       emit(rank, Type::forget, index);
+    }
+  }
+
+  /// Rank 0 sends rank 2 a large block, and meanwhile meets rank 1 in a barrier.
+  void vote_beside_bulk() {
+    script_.teams[1] = {0, 2};
+    script_.teams[2] = {0, 1};
+    Call bulk = full_exchange(Pattern::scatter);
+    bulk.team = 1;
+    bulk.id = next_step(1);
+    const int index = add(bulk);
+    for (const int rank : members(bulk)) {
+      emit(rank, Type::open, index);
+      emit(rank, Type::start, index);
+      emit(rank, Type::think, 0, dice_.below(scenario_.longest_think / 1us));
+    }
+    block_on(vote(2, Operation::barrier));
+    for (const int rank : members(bulk)) {
+      emit(rank, Type::wait, index);
+      emit(rank, Type::read, index);
     }
   }
 

@@ -282,8 +282,7 @@ void run_slow_port(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(draw_slow_port(dice, dice.one_of({2, 4, 8, 16}), 2 << 20));
 }
 
-/// A harmless fault keeps the late datagrams from whoever could tell that they are in a queue. That
-/// ends about one job in 2,500, so no campaign runs this by default.
+/// A harmless fault keeps the late datagrams from whoever could tell that they are in a queue.
 void run_slow_port_pause(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_slow_port(dice, dice.between(2, 6), 1 << 20);
   scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice, Type::pause_rank))};
@@ -302,22 +301,18 @@ Scenario draw_slow_port_faults(Dice& dice) {
   return scenario;
 }
 
-/// On the way out, one step's share takes at most 2 s.
+/// A slow way out is also tried at six times its speed, where its queue is too short to hide.
 void run_slow_port_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_slow_port_faults(dice);
+  play(scenario);
+  if (scenario.weather.slow_rate_out == 0) return;
   scenario.weather.slow_rate_out *= 6;
   play(scenario);
 }
 
-/// Without that bound about one error in 4,000 blames the wrong node, so no campaign runs this by
-/// default. See "Queues that nobody sees" in journal/lease.md.
-void run_unseen_queue(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
-  play(draw_slow_port_faults(dice));
-}
-
 /// A rank dies while a vote waits behind seconds of data on the way out of its node, which may have
 /// decided that step. Only that data shows the others, who have halted, how long to wait.
-void run_queued_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+Scenario draw_queued_vote(Dice& dice, Type type) {
   Scenario scenario = draw_job(dice, dice.one_of({3, 6, 12}), 3);
   scenario.work = Scenario::Work::entangled;
   scenario.rounds = 8;
@@ -326,8 +321,19 @@ void run_queued_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   scenario.call_bytes = 512 << 10;
   scenario.weather.fast_bytes = dice.below(512 << 10);
   scenario.weather.slow_rate_out = std::uint64_t{1000} * dice.between(150, 220);
-  scenario.faults = {draw_fault(dice, scenario, Type::crash_rank)};
+  scenario.faults = {draw_fault(dice, scenario, type)};
   scenario.faults[0].armed_by *= 2;
+  return scenario;
+}
+
+void run_queued_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_queued_vote(dice, Type::crash_rank));
+}
+
+/// The same, but the data is for a node that is lost, so it may show nobody how long to wait.
+void run_queued_vote_lost_node(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_queued_vote(dice, dice.one_of({Type::crash_node, Type::cut_node}));
+  scenario.faults[0].length = Fault::kForever;
   play(scenario);
 }
 
@@ -360,7 +366,7 @@ void run_slow_silence(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 }
 
 /// Every datagram takes up to 1.5 s, so there is no time for the verdict's round trips.
-void run_long_path(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+Scenario draw_long_path(Dice& dice) {
   const int nodes = dice.chance(0.2) ? dice.between(7, 16) : dice.between(3, 6);
   Scenario scenario = draw_job(dice, nodes * dice.between(1, 2), nodes);
   scenario.work = dice.one_of({Scenario::Work::mixed, Scenario::Work::one_of_each_phase});
@@ -371,6 +377,16 @@ void run_long_path(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   scenario.weather.loss = dice.one_of({0.0, 0.0, 0.01});
   scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
   scenario.faults[0].armed_by = dice.between(2, 4);
+  return scenario;
+}
+
+void run_long_path(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_long_path(dice));
+}
+
+void run_long_path_in_time(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_long_path(dice);
+  scenario.adds_delay_once = true;
   play(scenario);
 }
 
@@ -441,6 +457,32 @@ void run_hidden_queue_pause(std::uint64_t /*seed*/, Dice& dice, const Player& pl
   Scenario scenario = draw_hidden_queue(dice, Type::pause_node, 0);
   scenario.weather.slow_rate_in = scenario.weather.slow_rate_out;
   scenario.faults[0].length = 2s;
+  play(scenario);
+}
+
+/// What waits behind the data is the vote of a step that the slow node has decided.
+void run_hidden_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_hidden_queue(dice, Type::cut_node, 2);
+  scenario.node_of = {0, 1, 2};
+  scenario.work = Scenario::Work::beside_bulk;
+  scenario.call_bytes = 3 << 20;
+  scenario.longest_think = 5ms;
+  scenario.weather.fast_bytes = 4 << 10;
+  scenario.weather.slow_rate_out /= 2;
+  scenario.faults = {{.type = Type::cut_node, .rank = 2, .armed_by = 1, .moment = dice.below(60)}};
+  play(scenario);
+}
+
+/// A link shrinks below what a job needs. It passes heartbeats, but no large decision in one piece.
+void run_narrow_link(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(2, 3);
+  Scenario scenario = draw_job(dice, nodes, nodes);
+  scenario.work = Scenario::Work::crowd;
+  scenario.rounds = 1;
+  scenario.faults = {draw_fault(dice, scenario, Type::drop_large)};
+  scenario.faults[0].mtu = dice.one_of({410, 560, 1000});
+  scenario.faults[0].length = Fault::kForever;
+  scenario.faults[0].armed_by = 1;
   play(scenario);
 }
 
@@ -624,6 +666,11 @@ void run_memory(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 }  // namespace
 
 std::span<const Suite> suites() {
+  // See late-errors-behind-slow-port.md and hidden-queue.md in journal/bugs.
+  static constexpr const char* kLate = R"(^P4: rank \d+ had no error)";
+  static constexpr const char* kLateOrWrong = R"(^P4: rank \d+ (had no error|was given the wrong))";
+  static constexpr const char* kEnds = R"(^P7: rank \d+ failed)";
+  static constexpr const char* kSplits = R"(^P6|^P4: rank \d+ (had no error|was given the wrong))";
   static constexpr auto kSuites = std::to_array<Suite>({
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},
@@ -649,20 +696,23 @@ std::span<const Suite> suites() {
       {"late_decisions", 2000, run_late_decisions},
       {"entangled", 20'000, run_entangled},
       {"entangled_faults", 20'000, run_entangled_faults},
+      {"narrow_link", 1000, run_narrow_link},
       {"black_hole", 3000, run_black_hole},
       {"uplink", 1000, run_uplink},
       {"slow_port", 500, run_slow_port},
-      {"slow_port_faults", 2000, run_slow_port_faults},
-      {"slow_port_pause", 0, run_slow_port_pause},
-      {"unseen_queue", 0, run_unseen_queue},
+      {"slow_port_faults", 2000, run_slow_port_faults, kLateOrWrong, 3},
+      {"slow_port_pause", 2000, run_slow_port_pause},
       {"slow_verdict", 2000, run_slow_verdict},
       {"long_path", 5000, run_long_path},
+      {"long_path_in_time", 500, run_long_path_in_time, kLate, 150},
       {"far_apart", 200, run_far_apart},
       {"lost_contacts", 1000, run_lost_contacts},
-      {"slow_silence", 0, run_slow_silence},
-      {"links_in_overload", 1000, run_links_in_overload},
-      {"hidden_queue_cut", 0, run_hidden_queue_cut},
-      {"hidden_queue_pause", 0, run_hidden_queue_pause},
+      {"slow_silence", 2000, run_slow_silence, kLate, 14},
+      {"links_in_overload", 1000, run_links_in_overload, kLate, 3},
+      {"hidden_queue_cut", 1000, run_hidden_queue_cut, kLateOrWrong, 10},
+      {"hidden_queue_pause", 2000, run_hidden_queue_pause, kEnds, 8},
+      {"queued_vote_lost_node", 2000, run_queued_vote_lost_node, kLateOrWrong, 10},
+      {"hidden_vote", 500, run_hidden_vote, kSplits, 90},
       {"queued_vote", 10'000, run_queued_vote},
       {"suspension", 2000, run_suspension},
       {"prompt", 2000, run_prompt},

@@ -15,6 +15,9 @@ struct Suite {
   const char* name;
   std::uint64_t seeds;  ///< In the full campaign.
   void (*run)(std::uint64_t seed, Dice& dice, const Player& play);
+  /// The violations of open bugs, as a regular expression. The full campaign expects them.
+  const char* known = nullptr;
+  std::uint64_t most_known = 0;  ///< Any more are violations again.
 };
 
 /// The slowest come first.

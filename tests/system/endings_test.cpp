@@ -238,6 +238,19 @@ TEST(Leaving, EndsABarrierOfAnotherTeam) {
   expect_no_hang(job, [&] { copy_of_world(job).barrier(); });
 }
 
+TEST(LeavingAPlan, ThatItDestroyedIsAMismatchHoweverLateAThirdMemberIs) {
+  Job job(bootstrap());
+  const Plan kept = job.world().plan({});
+  std::vector<int> send(job.size());
+  std::vector<int> receive(job.size());
+  if (Plan plan = job.world().plan_alltoall(send, receive); job.rank() != 0) {
+    if (job.rank() == 2) std::this_thread::sleep_for(std::chrono::milliseconds(1500));
+    plan.start();
+    EXPECT_TRUE(fails(Code::mismatch, "destroying the plan", [&] { plan.wait(); }));
+  }
+  job.leave();
+}
+
 TEST(LeavingAPlan, EndsAStepThatItReleasedButNeverStarted) {
   Job job(bootstrap());
   Plan plan = job.world().plan({});

@@ -97,6 +97,53 @@ TEST_F(LeaseOfNode, IsNotAloneWhileANewQueueHasYetToShow) {
   EXPECT_FALSE(is_alarmed());
 }
 
+TEST_F(LeaseOfNode, WaitsOutItsLeaseAfterASignOfAQueue) {
+  run(10s, [&] { lease_.on_heartbeat(1, heartbeat()); });
+  run(2s, [] {});
+  run(300ms, [&] { count_late(400ms); });
+  run(1700ms, [] {});
+  EXPECT_FALSE(is_alarmed());
+  run(400ms, [] {});
+  EXPECT_TRUE(is_alarmed());
+}
+
+TEST_F(LeaseOfNode, HearsThroughAQueueAsSoonAsItBelievesInIt) {
+  run(2s, [] {});
+  run(600ms, [&] { count_late(400ms); });
+  EXPECT_TRUE(lease_.vitals().is_hearing());
+}
+
+TEST_F(LeaseOfNode, TellsOfAnOverloadThoughItsClockLagsAfterAPause) {
+  FakeNode other{1, 3};
+  NodeLease running{other.node, other.now};
+  fake_.now += 2s;
+  run(1s, [&] {
+    count_late(1s);
+    lane_.queued.add();
+  });
+  for (const Time end = other.now + 3s; other.now < end;) {
+    other.now += kBeatPeriod;
+    other.beat();
+    running.look(other.now);
+  }
+  ASSERT_GT(running.clock().now(), lease_.clock().now() + 1s);
+  running.on_heartbeat(0, lease_.heartbeat(1024)[0]);
+  EXPECT_TRUE(running.overload().is_overloaded());
+}
+
+TEST_F(LeaseOfNode, SparesASilentNodeItsFullProbes) {
+  run(10s, [&] { lease_.on_heartbeat(1, heartbeat()); });
+  run(2s, [&] {
+    const Time now{fake_.now - started_};
+    const std::vector<Heartbeat::Entry> ages = {0, 0, Heartbeat::kUnknownAge};
+    lease_.on_heartbeat(1, Heartbeat::write({{now, now}, now, {}, 0, 1}, ages, 1024)[0]);
+  });
+  EXPECT_FALSE(fake_.status.is_spared[1]);
+  EXPECT_TRUE(fake_.status.is_spared[2]);
+  run(kBeatPeriod, [&] { lease_.on_heartbeat(1, heartbeat()); });
+  EXPECT_FALSE(fake_.status.is_spared[2]);
+}
+
 TEST_F(LeaseOfNode, RankShowsItselfAtOnceAfterAPauseInItsFirstBeat) {
   Watchdog watchdog(fake_.job, 0, fake_.status, *fake_.ranks[0].queues, fake_.now);
   EXPECT_EQ(watchdog.beat(fake_.now), fake_.now + kBeatPeriod);
@@ -107,7 +154,8 @@ TEST_F(LeaseOfNode, RefusesAMalformedHeartbeat) {
   Message cut_short = heartbeat();
   cut_short.pop_back();
   EXPECT_FALSE(lease_.on_heartbeat(1, cut_short));
-  const std::vector<Heartbeat::Entry> too_many(5);
+  const std::vector<Heartbeat::Entry> too_many(
+      3 + fake_.status.leavers.parts(fake_.job.ranks).size() + 1);
   EXPECT_FALSE(lease_.on_heartbeat(1, Heartbeat::write({}, too_many, 1024)[0]));
   EXPECT_FALSE(lease_.on_heartbeat(0, heartbeat()));
 }
@@ -118,10 +166,10 @@ TEST_F(LeaseOfNode, OutlastsAQueueButNotItsEnd) {
     lane_.queued.add();
   });
   EXPECT_FALSE(is_alarmed());
-  EXPECT_TRUE(fake_.status.is_overloaded);
+  EXPECT_TRUE(lease_.overload().is_overloaded());
   run(3s, [] {});
   EXPECT_TRUE(is_alarmed());
-  EXPECT_FALSE(fake_.status.is_overloaded);
+  EXPECT_FALSE(lease_.overload().is_overloaded());
 }
 
 TEST_F(LeaseOfNode, TakesOneBurstOfLateDatagramsForNoQueue) {
@@ -135,8 +183,9 @@ TEST_F(LeaseOfNode, IsOverloadedByAReaderThatReadsButNeverCatchesUp) {
     run(3s, [&] {
       lane_.reads.add(reads ? 1 : 0);
       lane_.drains.add(drains ? 1 : 0);
+      lease_.on_heartbeat(1, heartbeat());
     });
-    return fake_.status.is_overloaded.load();
+    return fake_.status.is_spared[2].load();
   };
   EXPECT_TRUE(is_overloaded_if(true, false));
   EXPECT_FALSE(is_overloaded_if(true, true));
@@ -152,9 +201,10 @@ TEST_F(LeaseOfNode, FindsADeadLinkInAnOverloadThatNeverEnds) {
   run(5s, queue);
   fake_.status.threads[0].longest_wait.set({fake_.now, 2});
   run(6s, queue);
-  EXPECT_TRUE(fake_.status.is_overloaded);
+  EXPECT_TRUE(fake_.status.is_spared[2]);
   run(4s, queue);
-  EXPECT_FALSE(fake_.status.is_overloaded) << "all probes must go out before a link is blamed";
+  EXPECT_FALSE(fake_.status.is_spared[2]) << "all probes must go out before a link is blamed";
+  EXPECT_TRUE(fake_.status.is_spared[1]) << "those of other links would only add to the queue";
   EXPECT_FALSE(is_alarmed());
   run(4s, queue);
   EXPECT_TRUE(is_alarmed());

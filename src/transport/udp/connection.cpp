@@ -267,12 +267,12 @@ Path::Probe Connection::take_probe() {
   if (probe == Path::Probe::none) return probe;
   ProbeBudget& budget = socket_.egress.probes();
   if (probe == Path::Probe::full) {
-    const bool is_overloaded = socket_.egress.is_overloaded();
-    if (is_overloaded) path.probe_calmly(now);
+    const bool is_spared = socket_.egress.spares(peer());
+    if (is_spared) path.probe_calmly(now);
     if (!is_needed() ||
         !budget.take_full(peer(), socket_.egress.node_of(peer()), now, path.full_probe_at())) {
       path.on_refused(now);
-    } else if (!is_overloaded || budget.take_in_overload(now)) {
+    } else if (!is_spared || budget.take_in_overload(now)) {
       return probe;
     }
   }

@@ -25,8 +25,9 @@ void Egress::begin(Time now) {
   link_.begin(now);
 }
 
-void Egress::send(int peer, const Header& header, Bytes payload) {
-  const PathLimits::Limit path = limit(peer);
+void Egress::send(int peer, const Header& header, Bytes payload, int most_mtu) {
+  PathLimits::Limit path = limit(peer);
+  path.mtu = std::min(path.mtu, most_mtu);
   Outgoing datagram{header, payload, peer, path.takes_trains};
   datagram.header.stamp = stamp_of(now_);
   datagram.header.wall_stamp = QueueMeter::wall_stamp(node_.status, now_);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <climits>
+
 #include "shm/node.hpp"
 #include "transport/emulation/emulated_link.hpp"
 #include "transport/udp/pacer.hpp"
@@ -16,8 +18,8 @@ class Egress {
 
   /// Sets the time of the sends that follow, and makes pending what was delayed until then.
   void begin(Time now);
-  /// `payload` must last until clear().
-  void send(int peer, const Header& header, Bytes payload = {});
+  /// `payload` must last until clear(). No packet exceeds `most_mtu`, whatever the path may take.
+  void send(int peer, const Header& header, Bytes payload = {}, int most_mtu = INT_MAX);
   /// A copy that lasts until clear().
   Bytes keep(Bytes bytes) { return link_.keep(bytes); }
 
@@ -26,7 +28,10 @@ class Egress {
   /// Data keeps vanishing on the way to `peer`, which does answer small probes.
   void on_black_hole(int peer, std::size_t payload_bytes, bool were_many, Duration round_trip);
   bool is_at_standstill() const { return node_.status.is_at_standstill.load(); }
-  bool is_overloaded() const { return node_.status.is_overloaded.load(std::memory_order_relaxed); }
+  /// Whether `peer` must be spared most full probes.
+  bool spares(int peer) const {
+    return node_.status.is_spared[node_of(peer)].load(std::memory_order_relaxed);
+  }
   Pacer& pacer() { return pacer_; }
   Random& random() { return random_; }
   ProbeBudget& probes() { return probes_; }
