@@ -8,7 +8,6 @@
 #include <cstring>
 #include <ctime>
 #include <map>
-#include <regex>
 
 #include "pages.hpp"
 #include "stage.hpp"
@@ -111,9 +110,11 @@ class Runner {
     }
   }
 
-  bool count_as_known(const Suite& suite, const char* what) const {
-    return campaign_.expects_known && suite.known != nullptr &&
-           std::regex_search(what, std::regex(suite.known)) &&
+  bool count_as_known(const Suite& suite, std::string_view what) const {
+    const auto is_in = [&](std::string_view words) {
+      return !words.empty() && what.find(words) != std::string_view::npos;
+    };
+    return campaign_.expects_known && std::ranges::any_of(suite.known, is_in) &&
            ++shared().known.at(&suite - suites().data()) <= suite.most_known;
   }
 

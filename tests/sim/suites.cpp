@@ -667,10 +667,10 @@ void run_memory(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 
 std::span<const Suite> suites() {
   // See late-errors-behind-slow-port.md and hidden-queue.md in journal/bugs.
-  static constexpr const char* kLate = R"(^P4: rank \d+ had no error)";
-  static constexpr const char* kLateOrWrong = R"(^P4: rank \d+ (had no error|was given the wrong))";
-  static constexpr const char* kEnds = R"(^P7: rank \d+ failed)";
-  static constexpr const char* kSplits = R"(^P6|^P4: rank \d+ (had no error|was given the wrong))";
+  static constexpr Suite::Known kLate = {"had no error"};
+  static constexpr Suite::Known kLateOrWrong = {kLate[0], "was given the wrong cause"};
+  static constexpr Suite::Known kEnds = {"P7: rank"};
+  static constexpr Suite::Known kSplits = {kLateOrWrong[0], kLateOrWrong[1], "P6: "};
   static constexpr auto kSuites = std::to_array<Suite>({
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <span>
+#include <string_view>
 
 #include "world.hpp"
 
@@ -12,11 +14,13 @@ using Player = std::function<Outcome(const Scenario&)>;
 
 /// A family of schedules. A seed picks one of them, or a few that are judged together.
 struct Suite {
+  using Known = std::array<std::string_view, 3>;
+
   const char* name;
   std::uint64_t seeds;  ///< In the full campaign.
   void (*run)(std::uint64_t seed, Dice& dice, const Player& play);
-  /// The violations of open bugs, as a regular expression. The full campaign expects them.
-  const char* known = nullptr;
+  /// Words from the violations of open bugs. The full campaign expects them.
+  Known known{};
   std::uint64_t most_known = 0;  ///< Any more are violations again.
 };
 
