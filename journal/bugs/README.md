@@ -19,9 +19,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [identical-runs-mix](identical-runs-mix.md) | Two runs with one token, address, command line and folder can mix |
-| [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port, an error may come seconds later than the queue explains |
+| [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
 | [late-machine-pairs-different-members](late-machine-pairs-different-members.md) | Launchers of different ensemble members form one job |
-| [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turns a plan's `mismatch` into an abort |
 | [long-absent-spare-fails-next-run](long-absent-spare-fails-next-run.md) | A spare that is away beyond the silence limit at a run's end fails an identical next run |
 | [next-member-takes-checkpoint](next-member-takes-checkpoint.md) | An ensemble member restored the previous member's checkpoint |
 | [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
@@ -60,6 +59,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [doctor-passes-unusable-network](doctor-passes-unusable-network.md) | `doctor` passed an MTU that no job can use, and gave no report without loopback |
 | [doubt-of-finished-node-ends-healthy-ranks](doubt-of-finished-node-ends-healthy-ranks.md) | A finished launcher's doubt ended ranks on other machines |
 | [earlier-jobs-checkpoint-aborts-later-restore](earlier-jobs-checkpoint-aborts-later-restore.md) | A job was granted a checkpoint that an earlier job had replaced |
+| [early-alarm-overtakes-new-queue](early-alarm-overtakes-new-queue.md) | After a pause of 2 s, the alarm came before a new queue was believed |
 | [early-return-beside-plan-loses-exit-status](early-return-beside-plan-loses-exit-status.md) | `return 5` with a plan in scope gave status 1 |
 | [early-return-loses-exit-status](early-return-loses-exit-status.md) | `return 5` on one rank gave status 1, and named another rank |
 | [early-session-communicator-is-carried](early-session-communicator-is-carried.md) | Communicators from a session that began before MPI_Init were carried at any thread level |
@@ -106,12 +106,14 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [last-thread-after-failure-aborts](last-thread-after-failure-aborts.md) | After a failure, a rank whose main thread had ended crashed or never exited |
 | [last-thread-exit-hangs-job](last-thread-exit-hangs-job.md) | A rank whose last own thread had ended was awaited for ever |
 | [later-job-refused-after-restart](later-job-refused-after-restart.md) | A job after the restored one was refused, if its like had come before |
+| [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turned a plan's `mismatch` into an abort |
 | [long-ensemble-ends-launcher](long-ensemble-ends-launcher.md) | A long ensemble ended the launcher |
 | [long-path-ends-healthy-job](long-path-ends-healthy-job.md) | Jobs without a fault ended on paths with seconds of delay |
 | [long-silence-hides-firewall](long-silence-hides-firewall.md) | With a long silence limit, a firewall at start-up was called a silent node |
 | [long-verdict-splits-survivors](long-verdict-splits-survivors.md) | With some 900 steps in doubt, survivors failed different ones |
 | [longest-silence-ends-job-at-once](longest-silence-ends-job-at-once.md) | A `--silence` above 26,970 hours ended a healthy job at once |
 | [lost-contacts-split-survivors](lost-contacts-split-survivors.md) | A node that lost all its contacts was cut off from the other survivors |
+| [lost-decision-hangs-verdict](lost-decision-hangs-verdict.md) | The verdict never ended if a path passed its summaries but dropped a decision |
 | [lost-digest-lets-other-input-pass](lost-digest-lets-other-input-pass.md) | A spare's other input passed if node 0's last news was lost |
 | [lost-request-for-credit-never-repeated](lost-request-for-credit-never-repeated.md) | A lost request for credit was not repeated |
 | [many-waiting-threads-get-error-late](many-waiting-threads-get-error-late.md) | With 1,500 steps open on a rank, the error took up to 15 s |
@@ -155,6 +157,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [polling-gets-starve-incoming-puts](polling-gets-starve-incoming-puts.md) | Polling gets held up all puts to their node |
 | [preload-breaks-calls-found-by-weak-symbol](preload-breaks-calls-found-by-weak-symbol.md) | Programs found MPI calls that only the preload had |
 | [private-memory-fails-beside-ucx](private-memory-fails-beside-ucx.md) | Larger private buffers could not be allocated in a program that loads UCX |
+| [probes-fill-slow-port](probes-fill-slow-port.md) | The library's own probes filled a slow port, and so put off errors and steps |
 | [put-stream-hides-black-hole](put-stream-hides-black-hole.md) | A stream of puts hid a path that drops large datagrams |
 | [queue-of-started-steps-false-deadlock](queue-of-started-steps-false-deadlock.md) | A wait behind a long queue of started steps was taken for a deadlock |
 | [ranks-outlive-killed-launcher](ranks-outlive-killed-launcher.md) | If its output was not read, a killed launcher left every process behind |
@@ -162,6 +165,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [reallocate-fills-sparse-heap](reallocate-fills-sparse-heap.md) | Moving a sparse block gave pages to both of its places |
 | [rejecting-cut-loses-job](rejecting-cut-loses-job.md) | A long cut by a firewall that resets TCP lost the job |
 | [rendezvous-name-with-two-addresses](rendezvous-name-with-two-addresses.md) | Only the first address of the rendezvous name was used |
+| [repeated-suspensions-end-healthy-job](repeated-suspensions-end-healthy-job.md) | With `--max-restarts`, a job that was suspended four times in a row was ended as lost |
 | [replies-starve-paced-puts](replies-starve-paced-puts.md) | On an overloaded link, some calls never got their turn |
 | [resend-without-thread-fakes-success](resend-without-thread-fakes-success.md) | A request succeeded without data when no thread could start |
 | [reset-input-socket-passes-for-its-end](reset-input-socket-passes-for-its-end.md) | An error on the standard input reached rank 0 as its end |
@@ -242,6 +246,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [upgrade-in-place-loses-checkpoint](upgrade-in-place-loses-checkpoint.md) | After an upgrade in place, a restarted job began at step 0 |
 | [varying-private-sizes-exhaust-addresses](varying-private-sizes-exhaust-addresses.md) | Buffers of varying sizes used up a rank's addresses |
 | [verdict-lost-under-address-limit](verdict-lost-under-address-limit.md) | Under `ulimit -v` the engine died as it wrote its verdict |
+| [verdict-on-dead-link-starts-afresh](verdict-on-dead-link-starts-afresh.md) | A cut during the verdict on a dead link put the error off to 7.7 s |
 | [very-late-strays-put-off-error](very-late-strays-put-off-error.md) | A few datagrams that strayed for over 30 s put off an error by 15 s |
 | [wait-until-sees-store-late](wait-until-sees-store-late.md) | `wait_until` saw another thread's store after 280 ms, not 100 |
 | [waitall-fails-beside-persistent-allreduce](waitall-fails-beside-persistent-allreduce.md) | MPI_Waitall failed beside a persistent collective of MPICH's |
