@@ -73,14 +73,16 @@ void flush_stream(Stream& stream, const char* name, Losses& losses) {
 }
 
 /// To go by the files leaves alone a unit on which a thread waits for input, and finds those of
-/// NEWUNIT. A flush drops what was read ahead from a pipe, so one counts only if this process holds
-/// an end that cannot read.
+/// NEWUNIT. A flush drops what was read ahead from a pipe, so one counts only if this process
+/// cannot read it, or has it as standard output.
 void flush_fortran(Losses& losses) {
   const FortranUnits units;
   if (!units.can_flush() && !units.may_hide_buffers()) return;
   struct Uses {
     std::set<int> descriptors;  ///< The standard ones count as one.
     fs::path writer;
+    bool may_be_input = false;
+    bool is_standard_output = false;
   };
   std::map<std::pair<dev_t, ino_t>, Uses> files;
   std::error_code error;
@@ -95,10 +97,16 @@ void flush_fortran(Losses& losses) {
     if (file.st_nlink == 0 && !units.can_flush()) continue;  // The job's memory, for one.
     Uses& uses = files[{file.st_dev, file.st_ino}];
     uses.descriptors.insert(std::max(std::stoi(link.filename()), STDERR_FILENO));
-    const mode_t telling = is_pipe ? S_IRUSR | S_IWUSR : S_IWUSR;
-    if (::lstat(link.c_str(), &mode) == 0 && (mode.st_mode & telling) == S_IWUSR)
-      uses.writer = link;
+    if (::lstat(link.c_str(), &mode) != 0) continue;
+    const bool reads = is_pipe && (mode.st_mode & S_IRUSR) != 0;
+    if ((mode.st_mode & S_IWUSR) != 0 && !reads) uses.writer = link;
+    uses.may_be_input |= reads;
+    uses.is_standard_output |= !reads && std::stoi(link.filename()) <= STDERR_FILENO;
   }
+  // A unit on /dev/stdout may be open for both directions.
+  std::erase_if(files, [](const auto& each) {
+    return each.second.may_be_input && !each.second.is_standard_output;
+  });
   losses.note(error.value(), "the Fortran units");
   bool units_may_share_a_file = false;
   for (const auto& [file, uses] : files) {

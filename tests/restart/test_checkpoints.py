@@ -717,6 +717,15 @@ class Fortran(C):
                                           BIN / "buffering_rank", "share", action))
                 self.assertEqual((self.folder / "letter").read_text(), "b\n")
 
+    def test_a_pipe_keeps_its_input_if_the_rank_holds_its_other_end(self):
+        for action in ("read", "readwrite"):
+            with self.subTest(action):
+                (self.folder / "letter").write_text("")
+                self.succeeds(self.launch("--max-restarts 1", "sh", "-c",
+                                          'echo ab | "$@" 9> /dev/stdin', "sh",
+                                          BIN / "buffering_rank", "share", action))
+                self.assertEqual((self.folder / "letter").read_text(), "b\n")
+
     def test_units_of_a_static_library_are_flushed(self):
         job = self.launch("--max-restarts 1", BIN / "static_buffering_rank")
         self.assertEqual(self.succeeds(job).count("buffered"), 1)
