@@ -1,5 +1,8 @@
 # A late third member turned a plan's `mismatch` into an abort
 
+**Open.** For a leaver that holds many teams or plans: see Cost. The expected failure is
+`known.leaving-member-turns-mismatch-into-abort`.
+
 **Found by** an independent tester (a model), part: leads.
 
 **How it showed**. One member destroys a plan and leaves, a second starts it, and a third computes for over 0.75 s
