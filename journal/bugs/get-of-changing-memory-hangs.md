@@ -1,0 +1,16 @@
+# A get of memory that kept changing never ended on a slow port
+
+**Found by** an independent tester (a model) that tried the transport's fixes. 0.4.0 has it too.
+
+**How it showed.** Gets of 64 KiB from a table of live counters hung without an error, behind a port of 10 Mbit/s
+with room for 6 kB, and on loopback with `--network rate=1Mbit`. Unchanging memory took 5 s.
+
+**Cause.** A reply that was cut for a larger MTU travels in fragments, and the queue held fewer than it had. The
+fragments of several tries add up only if their payloads have one checksum, and each try read the heap anew.
+
+**Open.** This fix was written, but there was no time to test it enough, and it is not in the code:
+
+The first resend of any piece copies it, and all resends send that copy. That covers a put whose source
+changes, which hung in the same way.
+
+**Test.** `known.get-of-changing-memory-hangs`, expected to fail.
