@@ -18,9 +18,11 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-plan-refuses-function-pointer-counted-from-0](fortran-plan-refuses-function-pointer-counted-from-0.md) | A Fortran plan refuses a function's pointer to an array that counts from 0 |
 | [fortran-unset-component-taken-for-pointer](fortran-unset-component-taken-for-pointer.md) | A Fortran type with an unset part is refused as if it had a pointer |
 | [fortran-wide-string-and-length-type-lose-data](fortran-wide-string-and-length-type-lose-data.md) | Wide strings and parameterized types were saved and broadcast only in part |
+| [get-of-changing-memory-hangs](get-of-changing-memory-hangs.md) | A get of memory that kept changing never ended on a slow port |
 | [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [identical-runs-mix](identical-runs-mix.md) | Two runs with one token, address, command line and folder can mix |
+| [incast-on-shallow-port-taken-for-dead-link](incast-on-shallow-port-taken-for-dead-link.md) | Puts overran a slow port with a short queue, and a live link was taken for dead |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
 | [late-machine-pairs-different-members](late-machine-pairs-different-members.md) | Launchers of different ensemble members form one job |
 | [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turned a plan's `mismatch` into an abort |
