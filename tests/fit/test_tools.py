@@ -7,7 +7,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from harness import BIN, LANDFALL, LaunchTest, main, wait_for
+from harness import BIN, LANDFALL, LaunchTest, main
 
 ROOT = Path(__file__).resolve().parents[2]
 RANK = BIN / "fit_rank"
@@ -48,7 +48,7 @@ class Debuggers(Tools):
         job = self.start("valgrind", "-q", RANK, "exit", preexec_fn=cap_private_memory)
         _, status, usage = os.wait4(job.process.pid, 0)
         self.assertEqual(status, 0, job.text)
-        wait_for(lambda: not self.processes(), "the engine, which no launcher waits for")
+        self.await_end_of_all()  # No launcher waits for the engine.
         self.assertLess(usage.ru_maxrss << 10, 300 * MIB)
 
     def test_locking_all_memory_takes_only_what_is_used(self):

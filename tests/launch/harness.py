@@ -72,6 +72,7 @@ class Started:
 
     def __init__(self, command, log, **options):
         self.log = log
+        self.is_awaited = False
         options.setdefault("stdin", subprocess.DEVNULL)
         with open(log, "ab") as output:
             self.process = subprocess.Popen([str(word) for word in command], stdout=output,
@@ -86,6 +87,7 @@ class Started:
         assert self.text.count(text) >= times, f"no {times} of '{text}' in:\n{self.text}"
 
     def finish(self):
+        self.is_awaited = True
         return self.process.wait(PATIENCE)
 
 
@@ -106,6 +108,9 @@ class LaunchTest(unittest.TestCase):
         for started in self.started:
             started.process.wait()
         self.assertEqual(left, {}, "processes were left behind")
+        # Otherwise the check above would race with their end, and fail only now and then.
+        self.assertEqual([started.process.args for started in self.started
+                          if not started.is_awaited], [], "the test did not wait for these")
 
     def cannot_run(self, reason):
         """Skips the test, except in CI, where nobody would notice."""
@@ -138,8 +143,8 @@ class LaunchTest(unittest.TestCase):
     def start(self, *command, env=None, **options):
         inherited = {key: value for key, value in os.environ.items()
                      if not key.startswith(("LANDFALL_", "SLURM_", "PMI"))}
-        environment = {**inherited, "LAUNCH_TEST": self.mark, **(env or {})}
         log = self.folder / f"log{len(self.started)}"
+        environment = {**inherited, "LAUNCH_TEST": self.mark, "LAUNCH_LOG": str(log), **(env or {})}
         self.started.append(Started(command, log, env=environment, cwd=self.folder, **options))
         return self.started[-1]
 
@@ -150,6 +155,18 @@ class LaunchTest(unittest.TestCase):
         meeting = f"--node-rank {node} --rendezvous 127.0.0.1:{self.port}"
         return self.launch(f"{options} {meeting}", *command, env={"LANDFALL_TOKEN": token},
                            **keywords)
+
+    def kill_launcher(self, started):
+        """Kills it alone, and waits until all that it had started has ended by itself."""
+        started.process.kill()
+        started.finish()
+        wait_for(lambda: all(environment_of(pid).get("LAUNCH_LOG") != str(started.log)
+                             for pid in self.processes()), "the end of a killed launcher's node")
+
+    def await_end_of_all(self):
+        wait_for(lambda: not self.processes(), "the end of all processes")
+        for started in self.started:
+            started.finish()
 
     def succeeds(self, started):
         self.assertEqual(started.finish(), 0, started.text)

@@ -361,7 +361,7 @@ class Cleanup(LaunchTest):
 
     def test_after_the_launcher_is_killed(self):
         self.start_with_daemons().process.kill()
-        wait_for(lambda: not self.processes(), "the end of all processes")
+        self.await_end_of_all()
 
     def test_after_the_launcher_is_killed_while_nobody_reads_its_output(self):
         os.mkfifo(self.folder / "pipe")
@@ -378,14 +378,14 @@ class Cleanup(LaunchTest):
                 job.await_text("ready")
                 time.sleep(0.3)
                 job.process.kill()
-                wait_for(lambda: not self.processes(), "the end of all processes")
+                self.await_end_of_all()
 
     def test_after_its_process_group_is_killed(self):
         job = self.start_with_daemons()
         keeper, = self.processes("landfall-keeper")
         wait_for(lambda: os.getpgid(keeper) == keeper, "the keeper's own group")
         os.killpg(job.process.pid, signal.SIGKILL)
-        wait_for(lambda: not self.processes(), "the end of all processes")
+        self.await_end_of_all()
 
     def test_after_the_keeper_is_killed(self):
         job = self.start_with_daemons()

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from harness import BIN, GATHER, STEPPER, LaunchTest, main, wait_for
+from harness import BIN, GATHER, STEPPER, LaunchTest, main
 
 HERE = Path(__file__).resolve().parent
 EXAMPLES = HERE.parents[1] / "examples" / "slurm"
@@ -93,7 +93,7 @@ class Mpich(LaunchTest):
             with self.subTest(steps):
                 job = self.mpiexec(GATHER, "gather=1", "joined", *steps.split())
                 self.assertNotEqual(job.finish(), 0, job.text)
-                wait_for(lambda: not self.processes(), "the end of all processes")
+                self.await_end_of_all()
 
     def test_survivors_that_exit_keep_what_they_wrote(self):
         job = self.mpiexec(GATHER, "gather=1", "joined", "blame=0", "write=out", "exit=4")

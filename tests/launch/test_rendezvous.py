@@ -191,7 +191,7 @@ class Losses(RendezvousTest):
         jobs.pop(victim).process.kill()
         for job in jobs:
             self.fails(job, f"lost node {victim}")
-        wait_for(lambda: not self.processes(), "the end of the victim's ranks")
+        self.await_end_of_all()
 
     def test_of_a_guest_during_a_gather(self):
         self.lose_during_a_gather(2)
@@ -228,8 +228,7 @@ class Losses(RendezvousTest):
 
     def test_of_the_rendezvous_after_start_up_ends_no_rank(self):
         host, *guests = self.start_three("await_file=go", "say=finished")
-        host.process.kill()
-        wait_for(lambda: not self.processes(rank=0), "the end of node 0")
+        self.kill_launcher(host)
         (self.folder / "go").touch()
         for guest in guests:
             self.fails(guest, "cannot tell whether all ranks succeeded", "lost node 0", status=1)
@@ -259,7 +258,7 @@ class Endings(RendezvousTest):
 
     def test_the_loss_of_its_launcher_is_no_success(self):
         jobs = self.start_with_a_late_node(2)
-        jobs.pop().process.kill()
+        self.kill_launcher(jobs.pop())
         for job in jobs:
             self.fails(job, "cannot tell whether all ranks succeeded", "lost node 2", status=1)
 

@@ -9,7 +9,7 @@ import socket
 import subprocess
 from pathlib import Path
 
-from harness import BIN, LANDFALL, STEPPER, LaunchTest, main, wait_for
+from harness import BIN, LANDFALL, STEPPER, LaunchTest, main
 
 
 class Starts(LaunchTest):
@@ -194,7 +194,7 @@ class Faults(LaunchTest):
         for engine in engines:
             os.kill(engine, signal.SIGSTOP)
         job.process.kill()
-        wait_for(lambda: not self.processes(), "the end of all processes")
+        self.await_end_of_all()
 
     def test_a_whole_node_stopped_under_its_own_launcher(self):
         jobs = [self.launch_node(node, "--nodes 2", STEPPER) for node in (0, 1)]

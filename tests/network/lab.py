@@ -62,6 +62,10 @@ class NetworkTest(harness.LaunchTest):
         for node in self.nodes:
             self.succeeds(node)
 
+    def all_fail(self):
+        for node in self.nodes:
+            self.assertNotEqual(node.finish(), 0, node.text)
+
     def stop_job(self):
         self.await_rounds()
         (self.folder / "stop").touch()

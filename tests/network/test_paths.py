@@ -165,6 +165,7 @@ class UnusedLink(ThreeHosts):
     def test_hides_no_deadlock(self):
         (self.folder / "deadlock").touch()
         self.fails(self.nodes[0], "has not answered")
+        self.all_fail()
 
 
 class LostMachine(ThreeHosts):
@@ -176,6 +177,7 @@ class LostMachine(ThreeHosts):
         os.kill(self.processes("traffic_rank", rank=node)[0], signal.SIGSTOP)
         self.router.run("sysctl -qw net.ipv4.ip_forward=0")
         self.fails(self.nodes[node], f"rank {node} is stopped")
+        self.all_fail()
 
     def test_a_guest_ends_its_stopped_rank(self):
         self.ends(2)

@@ -409,7 +409,7 @@ class Input(LaunchTest):
                                  script, stdin=self.open_input(*each))
                 for node, each in enumerate(inputs)]
         jobs[0].await_text("saved")
-        jobs[0].process.kill()
+        self.kill_launcher(jobs[0])
         return jobs[1:]
 
     def test_follows_node_0_to_a_spare_that_has_it(self):
@@ -663,10 +663,9 @@ class Meeting(LaunchTest):
                                     f"{patience}", SAVER, "restore", "save=1", "await_error")
         first, second, spare = (start(node, "5s") for node in range(3))
         first.await_text("saved")
-        first.process.kill()
+        self.kill_launcher(first)
         spare.await_text("saved")
-        second.process.kill()
-        wait_for(lambda: len(self.processes("landfall-keeper")) == 1, "the two nodes' end")
+        self.kill_launcher(second)
         returned = [start(node, "10s") for node in (0, 1)]
         self.fails(spare, "too few launchers remember the job")
         for job in returned:

@@ -32,10 +32,6 @@ class RunTest(LaunchTest):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
 
-    def lose(self, node, job):
-        job.process.kill()
-        wait_for(lambda: not self.processes(machine=node), "the machine's end")
-
     def touch(self, name):
         (self.folder / name).touch()
 
@@ -61,7 +57,7 @@ class Endings(RunTest):
 
     def test_a_job_that_may_have_finished_keeps_its_checkpoint_from_the_next_run(self):
         first, second = self.start_writing(self.PAIR, 2)
-        self.lose(0, first)
+        self.kill_launcher(first)
         self.touch("go")
         early = self.node(0, self.PAIR, self.WRITES)
         self.assertEqual(second.finish(), 1, second.text)
@@ -81,6 +77,7 @@ class Endings(RunTest):
             self.signal_machine(node, signal.SIGKILL)
         self.assertEqual(jobs[2].finish(), 1)
         self.assertRegex(jobs[2].text, "outcome is unknown.*may have finished the job")
+        self.await_end_of_all()
 
 
 class Successors(RunTest):
@@ -125,7 +122,7 @@ class Successors(RunTest):
     def test_with_another_command_replace_no_lost_launcher(self):
         first, second = (self.member(node, self.PAIR, 1) for node in (0, 1))
         second.await_text("member1")
-        self.lose(1, second)
+        self.kill_launcher(second)
         stranger = self.member(1, self.PAIR, 2)
         self.fails(first, "launcher 1 has another command line")
         self.assertNotIn("member", stranger.text)
@@ -150,7 +147,7 @@ class Successors(RunTest):
         first, second, stranger = (self.member(node, self.TRIO, number)
                                    for node, number in enumerate((2, 2, 1)))
         second.await_text("member2")
-        self.lose(1, second)
+        self.kill_launcher(second)
         self.fails(first, "no spare is left")
         stranger.process.terminate()
         stranger.finish()
@@ -200,16 +197,16 @@ class Beginnings(RunTest):
             return self.node(node, self.TRIO, f"{SAVER} restore save=1 await_error")
         first, second, spare = map(start, range(3))
         first.await_text("saved")
-        self.lose(0, first)
+        self.kill_launcher(first)
         spare.await_text("saved")
-        self.lose(1, second)
+        self.kill_launcher(second)
         self.signal_machine(2, signal.SIGSTOP)
         returned = [start(node) for node in (0, 1)]
         time.sleep(PAUSE)
         texts = [job.text for job in returned]
         for node in range(3):
             self.signal_machine(node, signal.SIGKILL)
-        wait_for(lambda: not self.processes(), "the end")
+        self.await_end_of_all()
         self.assertEqual(texts, ["", ""])
 
     def test_name_a_spare_that_never_joins(self):
@@ -249,7 +246,7 @@ class Inputs(RunTest):
                 for node, each in enumerate((first, ("file", ""), spares))]
         jobs[0].await_text("saved")
         time.sleep(0.5)
-        self.lose(0, jobs[0])
+        self.kill_launcher(jobs[0])
         self.touch("lost")
         return jobs[1:]
 
@@ -332,11 +329,11 @@ class Troubles(RunTest):
             return self.node(node, self.TRIO, script)
         first, second, spare = map(start, range(3))
         second.await_text("model")
-        self.lose(1, second)
+        self.kill_launcher(second)
         spare.await_text("model")
         returned = start(1)
         time.sleep(1)  # It must see the job run.
-        self.lose(0, first)
+        self.kill_launcher(first)
         for job in (spare, returned):
             self.assertIn("restored nothing", self.succeeds(job))
 
