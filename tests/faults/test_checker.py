@@ -858,6 +858,11 @@ class Soak(unittest.TestCase):
                  for n in range(1, 9)]
         self.assertEqual(address_space("".join(lines), False)["VmSize"], (36 - 2 * 8) << 10)
 
+    def test_files_are_counted_since_their_first_mappings_are_not(self):
+        lines = [f"{n}00000-{n + 1}00000 r--s 0 00:01 {n // 2}  /memfd:landfall-heap (deleted)\n"
+                 for n in range(2, 8)]
+        self.assertEqual(address_space("".join(lines), False)["files"], 3)
+
     def test_a_part_of_a_ranks_memory_counts_when_it_repeats_or_reaches_further(self):
         def space(*parts):
             lines = [f"{n + 1}00000-{n + 2}00000 {access} {mebibyte}00000 00:01 {file}  "

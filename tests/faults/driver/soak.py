@@ -3,7 +3,7 @@
 import os
 import re
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from statistics import median_low
 
 from driver import processes
@@ -39,7 +39,8 @@ def address_space(maps: str, is_rank: bool) -> Sample:
             reach = max(reach, int(offset, 16) + size)
     # The library maps a byte at most twice: on its own, and within a larger part.
     excused = min(sum(size for *_, size in parts), 2 * covered(parts))
-    return {"VmSize": (total - excused) >> 10, "private area": reach >> 10}
+    return {"VmSize": (total - excused) >> 10, "private area": reach >> 10,
+            "files": len({file for file, *_ in parts})}
 
 
 def measure(pid: int, is_rank: bool) -> Sample | None:
@@ -80,6 +81,11 @@ def soak(trial: Trial) -> None:
     trial.notes += [f"{end['steps']} steps" for end in run.ranks[0].events_of("end")]
     if min(len(samples[who]) for who in pids) < 8:
         return trial.demand(False, "test", "the run was too short to judge growth")
+    # Each rank has one file, so no more can be excused as mapped for the first time.
+    files, who = max((sample["files"], who) for who in pids for sample in samples[who])
+    neighbours = max(Counter(rank.node for rank in run.ranks).values())
+    trial.notes.append(f"{files} heap files mapped at most")
+    trial.demand(files <= neighbours, "soak", f"{who} mapped {files} files of {neighbours} ranks")
     for name, allowance in ALLOWANCE.items():
         most, who = max((growth(series, name), who) for who, series in samples.items())
         text = f"{name} grew by {most}{' KiB' if allowance else ''}"
