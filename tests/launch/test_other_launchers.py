@@ -91,8 +91,9 @@ class Mpich(LaunchTest):
         for steps in ("raise=19@1 blame=1 exit=4", "raise=19@1 blame=1", "exit=7@0 sleep=1h",
                       "left raise=19@1 blame=1 exit=4"):
             with self.subTest(steps):
-                job = self.mpiexec(GATHER, "gather=1", "joined", *steps.split())
+                job = self.mpiexec(GATHER, "say=started", "gather=1", "joined", *steps.split())
                 self.assertNotEqual(job.finish(), 0, job.text)
+                self.assertIn("started", job.text)
                 self.await_end_of_all()
 
     def test_survivors_that_exit_keep_what_they_wrote(self):
