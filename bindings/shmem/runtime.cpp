@@ -1,6 +1,8 @@
 #include "runtime.hpp"
 
+#include <linux/futex.h>
 #include <pthread.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -25,9 +27,12 @@
 namespace landfall::shmem {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 constexpr std::string_view kGlobalExit = "shmem_global_exit with status ";
 constexpr auto kWatchPeriod = std::chrono::milliseconds(250);
-constexpr auto kHandlersTime = std::chrono::seconds(5);
+/// Exit handlers that poll for a parked thread look like slow ones, and must not hang the job.
+constexpr auto kLongestParking = std::chrono::minutes(1);
 
 /// The status of the shmem_global_exit that caused this error, if one did.
 std::optional<int> global_exit_status(const Error& error) {
@@ -75,12 +80,16 @@ std::atomic<bool> initialized = false;
 enum class Ending : std::uint8_t { not_yet, from_a_call, otherwise };
 std::atomic<Ending> ending = Ending::not_yet;
 thread_local bool is_ending_thread = false;
+std::atomic<bool> main_thread_exits = false;
+std::atomic<pid_t> ending_process = 0;
+std::atomic<Clock::time_point> parked_until = Clock::time_point::max();
 std::atomic<bool> announced = false;
 int exit_status = 0;
 
 /// False if another thread was first, or this one already runs exit handlers.
 bool begin_ending(Ending how) {
   Ending before = Ending::not_yet;
+  if (ending == before) ending_process = getpid();
   if (!ending.compare_exchange_strong(before, how)) return false;
   is_ending_thread = true;
   return true;
@@ -120,6 +129,7 @@ int announce(const char* call, const std::exception& cause) {
 [[noreturn]] void exit_with_handlers_if_safe(int status) {
   static const int kStatus = status;
   if (!other_threads_are_idle()) skip_handlers(status, "other threads are busy");
+  if (main_thread_exits && gettid() != getpid()) skip_handlers(status, "main has begun them");
   // Destructors expect that main has ended its threads. That of a std::thread would abort, and that
   // of a condition variable wait for its sleepers.
   std::set_terminate([] { skip_handlers(kStatus, "one called std::terminate"); });
@@ -127,18 +137,27 @@ int announce(const char* call, const std::exception& cause) {
   pthread_create(
       &guard, nullptr,
       [](void* /*unused*/) -> void* {
-        await_deadlock();
-        skip_handlers(kStatus, "one waits for ever");
+        const bool is_stuck = await_deadlock([] { return Clock::now() < parked_until.load(); });
+        skip_handlers(kStatus, is_stuck ? "one waits for ever"
+                                        : "a second thread has waited a minute for them");
       },
       nullptr);
   std::exit(status);
 }
 
-/// For later threads. They must not cut the first one's exit handlers short, unless those wait for
-/// them.
+/// A later thread must not cut the first one's exit handlers short. If those wait for it, their
+/// guard ends the process.
+void park_if_another_thread_exits() {
+  if (ending != Ending::from_a_call || is_ending_thread || ending_process != getpid()) return;
+  parked_until = Clock::now() + kLongestParking;
+  // The guard takes only a futex without a timeout for a wait.
+  for (int zero = 0;;) syscall(SYS_futex, &zero, FUTEX_WAIT_PRIVATE, 0, nullptr, nullptr, 0);
+}
+
+/// For later threads.
 [[noreturn]] void exit_after_the_first(int status) {
   if (is_exiting()) skip_handlers(status, "one has made a call after the job's end");
-  if (ending == Ending::from_a_call) std::this_thread::sleep_for(kHandlersTime);
+  park_if_another_thread_exits();
   exit_without_handlers(status);
 }
 
@@ -172,11 +191,21 @@ void watch() {
   guarded("exit without shmem_finalize", leave);
 }
 
+/// Two threads must not run exit handlers at once. exit() destroys its thread's objects before it
+/// takes the first handler, and nothing else destroys the main thread's.
+struct MainThreadsExit {
+  ~MainThreadsExit() {
+    park_if_another_thread_exits();
+    main_thread_exits = true;
+  }
+};
+
 }  // namespace
 
 void join(const HeapRequest& heap) {
   if (runtime == nullptr)
     on_exit([](int status, void* /*unused*/) { exit_status = status; }, nullptr);
+  if (gettid() == getpid()) thread_local const MainThreadsExit kWatch;
   delete std::exchange(runtime, nullptr);
   runtime = new Runtime(heap);
   initialized = true;

@@ -145,8 +145,8 @@ bool other_threads_are_idle() {
   return false;
 }
 
-void await_deadlock() {
-  for (std::optional<std::string> before;;) {
+bool await_deadlock(const std::function<bool()>& go_on) {
+  for (std::optional<std::string> before; go_on();) {
     std::this_thread::sleep_for(std::chrono::seconds(1));
     // The variables lie in shared memory, but no other process wakes a futex among them.
     std::set<pid_t> waiting = {own_task()};
@@ -154,8 +154,9 @@ void await_deadlock() {
       for (const auto& [thread, word] : sleepers_on(pages)) waiting.insert(thread);
     }
     const std::optional<std::string> now = parked_threads(waiting);
-    if (std::exchange(before, now) == now && now) return;
+    if (std::exchange(before, now) == now && now) return true;
   }
+  return false;
 }
 
 }  // namespace landfall::shmem

@@ -32,7 +32,7 @@ class OtherThreads {
 /// nothing from under one.
 bool other_threads_are_idle();
 
-/// Returns once all other threads wait for each other.
-void await_deadlock();
+/// True once all other threads wait for each other, or false once `go_on` is.
+bool await_deadlock(const std::function<bool()>& go_on);
 
 }  // namespace landfall::shmem

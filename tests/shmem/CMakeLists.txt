@@ -86,6 +86,13 @@ foreach(name exit_handlers_run_beside_an_idle_pool exit_handlers_run_beside_a_lo
              a_second_waiter_lets_exit_handlers_finish)
   shmem_case(${name} 0 "an exit handler ran")
 endforeach()
+function(shmem_alone name status pattern)
+  shmem_test(${name} ${status} "${pattern}" $<TARGET_FILE:shmem_cases> ${name})
+endfunction()
+shmem_alone(a_second_waiter_lets_slow_exit_handlers_finish 0 "an exit handler ran")
+shmem_alone(a_return_from_main_lets_exit_handlers_finish 7 "an exit handler ran")
+shmem_alone(an_exit_handler_that_joins_a_second_waiter_ends 0 "are skipped")
+shmem_alone(exit_handlers_of_main_are_not_cut_silently 0 "are skipped")
 shmem_case(finalize_strands_a_waiter 1 "PE .: shmem_finalize: .*rank 1 waits in wait_until")
 shmem_case(all_wait_for_each_other 1 "PE .: shmem_long_wait_until.*can never end")
 

@@ -284,3 +284,56 @@ CASE(global_exit_from_two_threads) {
   start_thread(exit_with_the_other);
   exit_with_the_other(NULL);
 }
+
+static void say_so_after_seconds(void) {
+  sleep(6);
+  say_so();
+}
+
+CASE(a_second_waiter_lets_slow_exit_handlers_finish) {
+  end_while_waiting(wait_for_the_word, say_so_after_seconds);
+}
+
+static pthread_t waiter;
+
+static void join_the_waiter(void) { pthread_join(waiter, NULL); }
+
+CASE(an_exit_handler_that_joins_a_second_waiter_ends) {
+  waiter = start_thread(wait_for_the_word);
+  EXPECT(atexit(join_the_waiter) == 0);
+  shmem_global_exit(0);
+}
+
+static int handler_has_begun[2];
+
+static void let_main_return_and_say_so(void) {
+  EXPECT(write(handler_has_begun[1], "", 1) == 1);
+  say_so_slowly();
+}
+
+static void* exit_with_7(void* unused) {
+  shmem_global_exit(7);
+  return unused;
+}
+
+CASE(a_return_from_main_lets_exit_handlers_finish) {
+  char byte = 0;
+  EXPECT(pipe(handler_has_begun) == 0 && atexit(let_main_return_and_say_so) == 0);
+  start_thread(exit_with_7);
+  EXPECT(read(handler_has_begun[0], &byte, 1) == 1);
+}
+
+static void* exit_with_0(void* unused) {
+  shmem_global_exit(0);
+  return unused;
+}
+
+static void let_another_thread_exit(void) {
+  start_thread(exit_with_0);
+  pause();
+}
+
+RAW_CASE(exit_handlers_of_main_are_not_cut_silently) {
+  start();
+  EXPECT(atexit(let_another_thread_exit) == 0);
+}
