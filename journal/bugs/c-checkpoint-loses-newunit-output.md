@@ -9,6 +9,8 @@
 **Fix** The library itself asks libgfortran for the unit of each open file, and flushes it
 (`checkpoint/fortran_units.cpp`). It also finds a libgfortran that a plug-in loaded later.
 
+**Since then** the checkpoint [reads from libgfortran](checkpoint-misses-unit-of-file-opened-twice.md) which units to flush.
+
 **Cost** The library knows the start of libgfortran 5's block for INQUIRE, as every compiled Fortran program
 does.
 

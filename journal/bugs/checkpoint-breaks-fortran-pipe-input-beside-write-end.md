@@ -10,6 +10,8 @@ descriptor could only write.
 
 **Fix.** None may be able to read, unless the pipe is the standard output.
 
+**Since then** the checkpoint [reads from libgfortran](checkpoint-misses-unit-of-file-opened-twice.md) which units to flush.
+
 **Cost.** None.
 
 **Test.** `restart.checkpoints.Fortran` (`test_a_pipe_keeps_its_input_if_the_rank_holds_its_other_end`).

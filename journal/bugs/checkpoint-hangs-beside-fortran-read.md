@@ -6,10 +6,11 @@
 
 **Cause.** libgfortran's flush of all units takes the lock of each, and the waiting `READ` holds one.
 
-**Fix.** Only units on regular files have a buffer, so only those are flushed, found by their files, and units 0 and 6.
+**Tried and failed.** Finding units by their files. If two units had one file, all but 5 were still visited, and a
+`READ` on a named pipe still held up the checkpoint.
 
-**Open.** If [two units have one file](checkpoint-misses-unit-of-file-opened-twice.md), all units but 5 are still visited,
-since libgfortran names only one unit for a file, and no call tells that a unit is busy without waiting for it.
+**Fix.** The checkpoint [reads from libgfortran](checkpoint-misses-unit-of-file-opened-twice.md) which units were last written to, and
+touches no other.
 
-**Test.** `restart.checkpoints.Fortran`, `test_a_thread_that_waits_for_input_holds_up_no_checkpoint`. What is left is
-`known.fortran-units-share-a-file`.
+**Test.** `restart.checkpoints.Fortran` (`test_a_thread_that_waits_for_input_holds_up_no_checkpoint`) and
+`restart.fortran_units.*` (`test_a_read_under_way_holds_up_no_checkpoint`).

@@ -11,4 +11,6 @@ count.
 **Fix.** That of [the hang beside a READ](checkpoint-hangs-beside-fortran-read.md): only files that are open for writing
 are flushed.
 
+**Since then** the checkpoint [reads from libgfortran](checkpoint-misses-unit-of-file-opened-twice.md) which units to flush.
+
 **Test.** `restart.checkpoints.Fortran`, `test_a_checkpoint_leaves_the_input_where_it_is`.

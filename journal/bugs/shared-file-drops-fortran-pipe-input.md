@@ -8,7 +8,10 @@ for 5050, and status 0.
 **Cause.** [The search for a shared file's units](checkpoint-misses-unit-of-file-opened-twice.md) flushed all that it found, and
 a flush drops what was read ahead.
 
-**Fix.** It flushes only units that may write, and whose descriptor is a regular file's. A static libgfortran without `FNUM`
-does not tell the latter, so there a pipe must be opened with `action="read"`.
+**Tried and failed.** Flushing only units that may write, and whose descriptor is a regular file's. A static libgfortran
+without `FNUM` does not tell the latter, and still lost input.
 
-**Test.** `restart.checkpoints.Fortran`, `test_a_pipe_keeps_its_input_if_units_have_the_same_file`.
+**Fix.** The checkpoint [reads from libgfortran](checkpoint-misses-unit-of-file-opened-twice.md) which units were last written to.
+
+**Test.** `restart.checkpoints.Fortran` (`test_a_pipe_keeps_its_input_if_units_have_the_same_file`) and
+`restart.fortran_units.Static` (`test_pipes_keep_their_input`).

@@ -9,12 +9,13 @@
 and a C driver every means to flush.
 
 **Fix.** The library now needs only `INQUIRE` and `FLUSH`, which the Fortran module brings in. If a program has `WRITE`
-without them, and a file open for writing, its checkpoint fails, and names the linker option that it needs.
+without them, and a written unit with a buffer, its checkpoint fails, and names the linker option that it needs.
 
 **Tried and failed.** Putting that option into `pkg-config`. A shared library that is linked with it, and without
 libgfortran, keeps the names undefined, and no program links against that.
 
-**Cost.** Such a C or C++ program must be linked again, or run with `GFORTRAN_UNBUFFERED_ALL=y`, to use restarts.
+**Cost.** Such a C or C++ program must be linked again to use restarts. `GFORTRAN_UNBUFFERED_ALL=y` does too, except
+for stream access.
 
 **Test.** `restart.checkpoints.Fortran`: `test_units_of_a_static_library_are_flushed` and
 `test_a_static_library_without_a_flush_is_refused_unless_it_has_no_buffers`.

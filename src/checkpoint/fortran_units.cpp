@@ -1,159 +1,197 @@
+// No call of libgfortran lists the units, or tells whether one was last read or written, and each
+// call on a unit waits for a READ under way. So this reads the library's own records.
 #include "checkpoint/fortran_units.hpp"
 
-#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
-#include <cerrno>
+#include <climits>
+#include <fstream>
+#include <map>
+#include <mutex>
+#include <set>
 
-#include "settings/settings.hpp"
-
-namespace landfall {
-
-/// What gfortran passes for INQUIRE, of which FLUSH takes the start. Compiled programs hold this
-/// layout, so it lasts as long as libgfortran.so.5.
-struct FortranStatement {
-  static constexpr std::int32_t kHasIostat = 1 << 5;
-  static constexpr std::int32_t kHasNumber = 1 << 9;
-  static constexpr std::int32_t kHasNextRecord = 1 << 11;
-  static constexpr std::int32_t kHasRecordLength = 1 << 12;
-  static constexpr std::int32_t kHasFile = 1 << 14;
-  static constexpr std::int32_t kHasAction = 1 << 19;
-
-  std::int32_t flags = 0;
-  std::int32_t unit = 0;
-  const char* source = "";
-  std::int32_t line = 0;
-  std::array<void*, 2> iomsg{};
-  std::int32_t* iostat = nullptr;
-  std::array<void*, 2> exist_and_opened{};
-  std::int32_t* number = nullptr;
-  std::int32_t* named = nullptr;
-  std::int64_t* next_record = nullptr;
-  std::int64_t* record_length = nullptr;
-  std::int64_t* stream_position = nullptr;
-  const char* file = nullptr;
-  std::size_t file_length = 0;
-  std::array<void*, 8> access_to_position{};
-  std::size_t action_length = 0;
-  char* action = nullptr;
-  std::array<void*, 64> rest{};
-};
-
-}  // namespace landfall
-
-// These make a program that has libgfortran linked into it export them.
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): libgfortran's names.
-extern "C" {
-[[gnu::weak]] void _gfortran_st_inquire(landfall::FortranStatement*);
-[[gnu::weak]] void _gfortran_st_flush(landfall::FortranStatement*);
-[[gnu::weak]] std::int32_t _gfortran_fnum_i4(std::int32_t* unit);
-[[gnu::weak]] void _gfortran_st_write(landfall::FortranStatement*);
-}
-// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+#include "base/fd.hpp"
 
 namespace landfall {
 namespace {
 
-using Statement = FortranStatement;
+using Address = std::uintptr_t;
 
-constexpr std::int32_t kErrorUnit = 0;
-constexpr std::int32_t kInputUnit = 5;
-constexpr std::int32_t kOutputUnit = 6;
-constexpr std::int32_t kLastNumberedUnit = 9999;
-/// NEWUNIT gives the first free number from here down.
-constexpr std::int32_t kFirstNewUnit = -10;
-constexpr std::int32_t kMostNewUnits = 4096;
+/// The start of libgfortran's `gfc_unit`, which all versions of libgfortran.so.5 share.
+struct Unit {
+  static constexpr std::uint32_t kWriting = 1;
+  static constexpr std::uint32_t kStreamAccess = 3;
+  static constexpr std::uint32_t kReadAction = 0;
+  static constexpr std::uint32_t kInternalStatus = 5;
+  static constexpr std::uint32_t kAsynchronous = 0;
 
-/// A plug-in, such as a Python module, may have brought the library after this one was bound.
-template <class Function>
-Function* find(Function* bound, void* library, const char* name) {
-  if (bound != nullptr || library == nullptr) return bound;
-  return reinterpret_cast<Function*>(::dlsym(library, name));
+  std::int32_t number;
+  Address stream, left, right;
+  std::uint32_t priority;
+  std::array<std::uint32_t, 5> position;
+  std::uint32_t mode, access, action;
+  std::array<std::uint32_t, 5> blank_to_position;
+  std::uint32_t status;
+  std::array<std::uint32_t, 7> pad_to_sign;
+  std::uint32_t asynchronous;
+};
+
+/// The start of its `unix_stream`.
+struct UnitStream {
+  Address methods;
+  std::array<std::int64_t, 4> offsets;
+  Address buffer;
+};
+
+bool is_plausible(const Unit& unit) {
+  constexpr std::uint32_t kPriorities = 44071;
+  return unit.priority < kPriorities && unit.mode <= Unit::kWriting &&
+         std::max({unit.access, unit.action, unit.status}) <= Unit::kInternalStatus;
 }
 
-/// libgfortran reports no failure of a flush, but leaves errno. It gets over these two itself.
-int error_of(const auto& flush) {
-  errno = 0;
-  flush();
-  return errno == EINTR || errno == ESPIPE ? 0 : errno;
+bool may_hold_output(const Unit& unit) {
+  // An asynchronous WRITE sets the mode only when its turn comes.
+  return unit.mode == Unit::kWriting ||
+         (unit.asynchronous == Unit::kAsynchronous && unit.action != Unit::kReadAction);
+}
+
+/// Copies through a pipe, so that a wrong address is no crash. Unlike /proc/self/mem and
+/// process_vm_readv, that is open to every process.
+class MemoryReader {
+ public:
+  MemoryReader() {
+    std::array<int, 2> ends{};
+    checked(::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "look for Fortran's units");
+    out_ = Fd(ends[0]);
+    in_ = Fd(ends[1]);
+  }
+
+  /// At most PIPE_BUF bytes.
+  bool copy(Address from, void* to, std::size_t bytes) const {
+    // A sanitizer's write() would object to the address.
+    return ::syscall(SYS_write, in_.get(), from, bytes) > 0 &&
+           ::read(out_.get(), to, bytes) == static_cast<ssize_t>(bytes);
+  }
+
+  /// Calls `visit(place, word)` for each word that could be a result of malloc.
+  void each_pointer(const Extent& range, const auto& visit) const {
+    std::array<Address, PIPE_BUF / sizeof(Address)> words{};
+    const Address end = range.offset + range.bytes;
+    for (Address at = range.offset - range.offset % sizeof(Address); at < end; at += sizeof words) {
+      const std::size_t count = std::min<Address>(sizeof words, end - at) / sizeof(Address);
+      if (!copy(at, words.data(), count * sizeof(Address))) continue;
+      for (std::size_t i = 0; i < count; ++i) {
+        if (words[i] != 0 && words[i] % sizeof(Address) == 0) {
+          visit(at + i * sizeof(Address), words[i]);
+        }
+      }
+    }
+  }
+
+ private:
+  Fd out_, in_;
+};
+
+/// Adds the written units of the tree at `root`, which may be any number. Says whether the tree has
+/// an open unit. That is known by its stream, whose methods are the library's.
+bool walk(const MemoryReader& memory, const FortranImage& image, Address root,
+          std::set<Address>& visited, std::map<std::int32_t, WrittenUnit>& written) {
+  bool has_open_unit = false;
+  for (std::vector<Address> ahead{root}; !ahead.empty();) {
+    const Address address = ahead.back();
+    ahead.pop_back();
+    Unit unit{};
+    if (address == 0 || visited.contains(address) || !memory.copy(address, &unit, sizeof unit) ||
+        !is_plausible(unit)) {
+      continue;
+    }
+    visited.insert(address);
+    ahead.insert(ahead.end(), {unit.left, unit.right});
+    // FLUSH crashes on the unit of an internal READ or WRITE, which stays in the tree.
+    UnitStream stream{};
+    if (unit.status == Unit::kInternalStatus || !memory.copy(unit.stream, &stream, sizeof stream) ||
+        !overlap({stream.methods, 1}, image.addresses)) {
+      continue;
+    }
+    has_open_unit = true;
+    if (may_hold_output(unit)) {
+      written[unit.number] = {unit.number, stream.buffer != 0, unit.access == Unit::kStreamAccess};
+    }
+  }
+  return has_open_unit;
+}
+
+/// From their ends to their starts.
+std::map<Address, Address> writable_mappings() {
+  std::map<Address, Address> mappings;
+  std::ifstream maps("/proc/thread-self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.substr(line.find(' '), 3) != " rw") continue;
+    mappings[std::stoull(line.substr(line.find('-') + 1), nullptr, 16)] =
+        std::stoull(line, nullptr, 16);
+  }
+  return mappings;
+}
+
+/// The parts of `variables` around pointers to units. The tree's root has no exported name, but is
+/// one of them. A program with a static libgfortran may have gigabytes here, so it is searched
+/// once.
+std::vector<Extent> places_of_roots(const MemoryReader& memory, const FortranImage& image) {
+  static std::mutex mutex;
+  static std::map<std::pair<Address, Address>, std::vector<Extent>> known;
+  const std::scoped_lock lock(mutex);
+  std::vector<Extent>& places = known[{image.addresses.offset, image.addresses.bytes}];
+  if (!places.empty()) return places;
+
+  // The root may be changing just now. The cache of recent units, which is beside it, then counts.
+  constexpr Address kMargin = 512;
+  const std::map<Address, Address> mappings = writable_mappings();
+  for (const Extent& variables : image.variables) {
+    memory.each_pointer(variables, [&](Address place, Address word) {
+      // Small integers look like addresses in a program that is not position-independent.
+      if (overlap({word, 1}, image.addresses)) return;
+      const auto mapping = mappings.upper_bound(word);
+      if (mapping == mappings.end() || word < mapping->second) return;
+      std::set<Address> visited;
+      std::map<std::int32_t, WrittenUnit> written;
+      if (!walk(memory, image, word, visited, written)) return;
+      const Address start = std::max<Address>(place - kMargin, variables.offset);
+      const Address end = std::min<Address>(place + kMargin, variables.offset + variables.bytes);
+      places.push_back({start, end - start});
+    });
+  }
+  return places;
 }
 
 }  // namespace
 
-FortranUnits::FortranUnits()
-    : library_(::dlopen("libgfortran.so.5", RTLD_LAZY | RTLD_NOLOAD)),
-      inquire_(find(_gfortran_st_inquire, library_, "_gfortran_st_inquire")),
-      flush_(find(_gfortran_st_flush, library_, "_gfortran_st_flush")),
-      descriptor_of_(find(_gfortran_fnum_i4, library_, "_gfortran_fnum_i4")) {}
-
-FortranUnits::~FortranUnits() {
-  if (library_ != nullptr) ::dlclose(library_);
-}
-
-bool FortranUnits::may_hide_buffers() const {
-  const std::string unbuffered = environment_value("GFORTRAN_UNBUFFERED_ALL").value_or("");
-  return !can_flush() && _gfortran_st_write != nullptr && unbuffered.find_first_of("yY1") != 0;
-}
-
-std::optional<std::int32_t> FortranUnits::unit_of(const std::string& path) const {
-  std::int32_t status = 0;
-  std::int32_t unit = -1;
-  Statement inquiry{.flags = Statement::kHasIostat | Statement::kHasNumber | Statement::kHasFile,
-                    .iostat = &status,
-                    .number = &unit,
-                    .file = path.data(),
-                    .file_length = path.size()};
-  inquire_(&inquiry);
-  return status != 0 || unit == -1 ? std::nullopt : std::optional(unit);
-}
-
-/// An internal write leaves a unit behind that crashes FLUSH and most of INQUIRE. That one is
-/// sequential and for both directions, and its record is as long as the string was.
-bool FortranUnits::may_write(std::int32_t unit) const {
-  constexpr std::int64_t kOfStreamAccess = -2;
-  constexpr std::int64_t kUnlimited = 1 << 30;
-  std::int32_t status = 0;
-  std::int64_t next_record = 0;
-  std::int64_t length = 0;
-  std::array<char, sizeof "READ"> letters{};
-  Statement inquiry{.flags = Statement::kHasIostat | Statement::kHasNextRecord |
-                             Statement::kHasRecordLength | Statement::kHasAction,
-                    .unit = unit,
-                    .iostat = &status,
-                    .next_record = &next_record,
-                    .record_length = &length,
-                    .action_length = letters.size(),
-                    .action = letters.data()};
-  inquire_(&inquiry);
-  const std::string_view action(letters.data(), letters.size());
-  const bool is_external = unit >= 0 || action == "WRITE" || next_record > 0 ||
-                           length == kOfStreamAccess || length >= kUnlimited;
-  return status == 0 && is_external && (action == "WRITE" || action == "READW");
-}
-
-int FortranUnits::flush(std::int32_t unit) const {
-  std::int32_t status = 0;
-  Statement statement{.flags = Statement::kHasIostat, .unit = unit, .iostat = &status};
-  return error_of([&] { flush_(&statement); });
-}
-
-int FortranUnits::flush_standard() const { return std::max(flush(kOutputUnit), flush(kErrorUnit)); }
-
-int FortranUnits::flush_all(const std::function<bool(int descriptor)>& is_output) const {
-  // A static library may not tell a unit's descriptor.
-  const auto writes = [&](std::int32_t unit) {
-    return may_write(unit) && (descriptor_of_ == nullptr || is_output(descriptor_of_(&unit)));
-  };
-  int error = 0;
-  for (std::int32_t unit = 0; unit <= kLastNumberedUnit; ++unit) {
-    if (unit != kInputUnit && writes(unit)) error = std::max(error, flush(unit));
+std::optional<std::vector<WrittenUnit>> written_units(const FortranImage& image,
+                                                      const std::function<void()>& await_changes) {
+  const MemoryReader memory;
+  const std::vector<Extent> places = places_of_roots(memory, image);
+  std::map<std::int32_t, WrittenUnit> written;
+  bool has_open_unit = false;
+  // Another thread's OPEN or CLOSE turns the tree, which can hide a branch from one walk.
+  constexpr int kWalksWithoutNews = 4;
+  for (int quiet = 0; quiet < kWalksWithoutNews;) {
+    await_changes();
+    const std::size_t before = written.size();
+    std::set<Address> visited;
+    for (const Extent& place : places) {
+      memory.each_pointer(place, [&](Address, Address word) {
+        has_open_unit |= walk(memory, image, word, visited, written);
+      });
+    }
+    quiet = written.size() == before ? quiet + 1 : 0;
   }
-  for (int count = 0; count < kMostNewUnits; ++count) {
-    const std::int32_t unit = kFirstNewUnit - count;
-    if (writes(unit)) error = std::max(error, flush(unit));
-  }
-  return error;
+  if (!has_open_unit) return std::nullopt;
+  std::vector<WrittenUnit> units;
+  units.reserve(written.size());
+  for (const auto& [number, unit] : written) units.push_back(unit);
+  return units;
 }
 
 }  // namespace landfall

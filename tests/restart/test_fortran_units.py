@@ -1,0 +1,71 @@
+"""What a checkpoint does to Fortran's units, by kind of file, access, form, action, number,
+sharing and linking."""
+
+import itertools
+import os
+import select
+import subprocess
+
+from harness import BIN, LaunchTest, main, wait_for
+
+
+def names(kind, *choices):
+    """As unit_forms.f90 makes them."""
+    return [kind + "".join(digits) for digits in itertools.product(*choices)]
+
+
+class Shared(LaunchTest):
+    PROGRAM = BIN / "unit_forms"
+
+    def start_case(self, case, **keywords):
+        # libgfortran's own OPEN takes two of its locks in both orders.
+        options = os.environ.get("TSAN_OPTIONS", "") + " detect_deadlocks=0"
+        return self.launch("--max-restarts 1", self.PROGRAM, case, env={"TSAN_OPTIONS": options},
+                           **keywords)
+
+    def finish(self, job):
+        self.assertIn("from step 1", self.succeeds(job))
+        self.assertEqual((self.folder / "history").read_text(), "buffered")
+
+    def pipe(self, name):
+        os.mkfifo(self.folder / name)
+        descriptor = os.open(self.folder / name, os.O_RDWR | os.O_NONBLOCK)
+        return self.enterContext(open(descriptor, "r+b", buffering=0))
+
+    def test_files_are_flushed(self):
+        self.finish(self.start_case("files"))
+        self.assertEqual([name for name in names("file", "123", "12", "12", "123", "12")
+                          if b"buffered" not in (self.folder / name).read_bytes()], [])
+
+    def test_pipes_are_flushed(self):
+        pipes = {name: self.pipe(name) for name in names("pipe", "12", "12", "12", "123", "12")}
+        self.finish(self.start_case("pipes"))
+        self.assertEqual([name for name, pipe in pipes.items()
+                          if b"buffered" not in (pipe.read(100) or b"")], [])
+
+    def test_pipes_keep_their_input(self):
+        for name in names("input", "12", "23", "123"):
+            self.pipe(name).write(b"ab")
+        self.finish(self.start_case("input"))
+        self.assertEqual((self.folder / "read").read_text(), "buffered")
+
+    def test_a_read_under_way_holds_up_no_checkpoint(self):
+        # The READ takes the first letter, and then waits for the rest of its line.
+        commands = self.pipe("commands")
+        commands.write(b"a")
+        job = self.start_case("waiting", stdin=subprocess.PIPE)
+        with job.process.stdin as go_on:
+            wait_for(lambda: not select.select([commands], [], [], 0)[0], "the READ")
+            go_on.write(b"1\n")
+        self.finish(job)
+
+    def test_another_thread_may_open_and_close_units(self):
+        self.finish(self.start_case("changes"))
+
+
+class Static(Shared):
+    PROGRAM = BIN / "static_unit_forms"
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,195 @@
+! Opens units in every form, makes a checkpoint, and is killed. After the restart it does nothing.
+! The argument names the case. test_fortran_units.py makes the pipes, and looks at what has arrived.
+module unit_cases
+  use, intrinsic :: iso_c_binding
+  use landfall
+  implicit none
+  interface
+    subroutine raise(signal) bind(c)
+      import
+      integer(c_int), value :: signal
+    end subroutine
+    subroutine pthread_create(thread, attributes, start, argument) bind(c)
+      import
+      integer(c_long), intent(out) :: thread
+      type(c_ptr), value :: attributes, argument
+      type(c_funptr), value :: start
+    end subroutine
+  end interface
+  character(*), parameter :: accesses(3) = ["sequential", "stream    ", "direct    "]
+  character(*), parameter :: forms(2) = ["formatted  ", "unformatted"]
+  character(*), parameter :: actions(3) = ["write    ", "readwrite", "read     "]
+  integer, parameter :: SEQUENTIAL = 1, STREAM = 2, DIRECT = 3, FORMATTED = 1
+  type(lf_job) :: job
+  real, target :: state = 0
+  integer :: last_number = 10
+
+contains
+
+  subroutine checkpoint()
+    call lf_checkpoint(job, 1, [lf_array(state)])
+  end subroutine
+
+  ! `numbering` is 1 for a small number, 2 for a huge one and 3 for NEWUNIT.
+  integer function opened(name, access, form, action, numbering) result(unit)
+    character(*), intent(in) :: name
+    integer, intent(in) :: access, form, action, numbering
+
+    last_number = last_number + 1
+    unit = merge(last_number, huge(unit) - last_number, numbering == 1)
+    if (access == STREAM .and. numbering == 3) then
+      open (newunit=unit, file=name, access="stream", form=forms(form), action=actions(action))
+    else if (access == STREAM) then
+      open (unit, file=name, access="stream", form=forms(form), action=actions(action))
+    else if (numbering == 3) then
+      open (newunit=unit, file=name, access=accesses(access), form=forms(form), &
+        action=actions(action), recl=20)
+    else
+      open (unit, file=name, access=accesses(access), form=forms(form), action=actions(action), &
+        recl=20)
+    end if
+  end function
+
+  subroutine write_word(unit, access, form)
+    integer, intent(in) :: unit, access, form
+
+    if (access == DIRECT .and. form == FORMATTED) write (unit, "(a)", rec=1) "buffered"
+    if (access == DIRECT .and. form /= FORMATTED) write (unit, rec=1) "buffered"
+    if (access /= DIRECT .and. form == FORMATTED) write (unit, "(a)", advance="no") "buffered"
+    if (access /= DIRECT .and. form /= FORMATTED) write (unit) "buffered"
+  end subroutine
+
+  ! With `sharing` 2, readers open the file before and after the writer.
+  subroutine write_all(kind, last_access)
+    character(*), intent(in) :: kind
+    integer, intent(in) :: last_access
+    character(20) :: name
+    integer :: access, form, action, numbering, sharing, reader
+
+    do access = 1, last_access
+      do form = 1, 2
+        do action = 1, 2
+          do numbering = 1, 3
+            do sharing = 1, 2
+              write (name, "(a, 5i1)") kind, access, form, action, numbering, sharing
+              if (sharing == 2) reader = opened(name, STREAM, form, 2, 3)
+              call write_word(opened(name, access, form, action, numbering), access, form)
+              if (sharing == 2) reader = opened(name, STREAM, form, 3, 1)
+            end do
+          end do
+        end do
+      end do
+    end do
+  end subroutine
+
+  ! A file on two units, which once sent the checkpoint through all units.
+  subroutine write_history()
+    integer :: reader
+
+    call write_word(opened("history", SEQUENTIAL, FORMATTED, 2, 1), SEQUENTIAL, FORMATTED)
+    reader = opened("history", SEQUENTIAL, FORMATTED, 3, 1)
+  end subroutine
+
+  ! Each pipe holds "ab". The first letter is read before the checkpoint, and the second after it.
+  subroutine read_around_checkpoint()
+    character(20) :: name
+    character(2) :: letters(2, 2:3, 3)
+    integer :: units(2, 2:3, 3), form, action, numbering, i
+
+    do i = 1, 2
+      do form = 1, 2
+        do action = 2, 3
+          do numbering = 1, 3
+            associate (unit => units(form, action, numbering))
+              write (name, "(a, 3i1)") "input", form, action, numbering
+              if (i == 1) unit = opened(name, STREAM, form, action, numbering)
+              if (form == FORMATTED) read (unit, "(a)", advance="no") name(1:1)
+              if (form /= FORMATTED) read (unit) name(1:1)
+              letters(form, action, numbering)(i:i) = name(1:1)
+            end associate
+          end do
+        end do
+      end do
+      if (i == 1) call checkpoint()
+    end do
+    if (all(letters == "ab")) call write_word(opened("read", STREAM, 2, 1, 1), STREAM, 2)
+    call checkpoint()
+  end subroutine
+
+  subroutine await_command() bind(c)
+    character :: line
+
+    read (9, "(a)") line
+  end subroutine
+
+  subroutine open_and_close() bind(c)
+    integer :: unit
+
+    do
+      do unit = 1001, 1199, 2
+        open (unit, file="history", action="read")
+        close (unit)
+      end do
+    end do
+  end subroutine
+
+  subroutine start(routine)
+    type(c_funptr), value :: routine
+    integer(c_long) :: thread
+
+    call pthread_create(thread, c_null_ptr, routine, c_null_ptr)
+  end subroutine
+
+  ! Stops if a checkpoint leaves one of the units unflushed.
+  subroutine write_beside_changes()
+    character(20) :: name
+    integer :: step, unit
+
+    do unit = 1000, 1200, 2
+      write (name, "(a, i0)") "busy", unit
+      open (unit, file=name, access="stream")
+      open (unit + 1000, file=name, access="stream", action="read")
+    end do
+    call start(c_funloc(open_and_close))
+    do step = 1, 100
+      do unit = 1000, 1200, 2
+        write (unit) "x"
+      end do
+      call checkpoint()
+      do unit = 1000, 1200, 2
+        read (unit + 1000) name(1:1)
+      end do
+    end do
+  end subroutine
+end module
+
+program unit_forms
+  use unit_cases
+  implicit none
+  character(20) :: name
+  integer :: step = 0
+
+  call lf_join(job)
+  call lf_restore(job, step, [lf_array(state)])
+  if (step == 0) then
+    call get_command_argument(1, name)
+    call write_history()
+    select case (name)
+      case ("files")
+        call write_all("file", DIRECT)
+      case ("pipes")
+        call write_all("pipe", STREAM)
+      case ("input")
+        call read_around_checkpoint()
+      case ("waiting")
+        open (9, file="commands")
+        call start(c_funloc(await_command))
+        read (*, *) step
+      case ("changes")
+        call write_beside_changes()
+    end select
+    call checkpoint()
+    call raise(9)
+  end if
+  call lf_leave(job)
+end program
