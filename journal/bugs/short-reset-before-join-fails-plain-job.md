@@ -9,8 +9,8 @@ failed, though the launchers had long been in touch again.
 new keep-alives drew the reset.
 
 **Fix.** A launcher that returns gets the answer that it missed, and repeats its part if node 0 lacks it. A gather
-gives a launcher up only after 2 s more than the silence limit.
+gives a launcher up only after a while.
 
-**Cost.** Ranks that are joining learn of a killed launcher after 5 s, and not at once.
+**Cost.** Ranks that are joining learn of a killed launcher [after 4.5 s](joining-ranks-learn-late-of-killed-launcher.md), and not at once.
 
 **Test.** `launch.rendezvous.Losses` (`test_of_a_connection_fail_no_gather`).

@@ -29,8 +29,9 @@ constexpr Duration kSameInterrupt = 1s;
 constexpr Duration kGraceBeforeRestart = 100ms;
 /// A process may fork while its family is being killed.
 constexpr Duration kKillInterval = 100ms;
-/// One a silence limit. Far more than a harmless pause or cut.
-constexpr int kLooksAtLostJob = 4;
+constexpr Duration kLookInterval = 1s;
+/// In silence limits. Far more than a harmless pause or cut.
+constexpr int kPatienceWithLostJob = 4;
 constexpr std::string_view kEngineName = "landfall-engine";
 
 /// Their grace begins when the last of them may learn of the fault.
@@ -126,7 +127,7 @@ void Supervisor::handle(const Fields& message) {
 
 void Supervisor::start_ranks(const std::string& route) {
   started_ = true;
-  if (launch_.seat) next_look_ = clock_now() + settings_.silence;
+  if (launch_.seat) next_look_ = clock_now() + kLookInterval;
   try {
     int rank = launch_.first_rank();
     Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}, input_};
@@ -210,18 +211,19 @@ void Supervisor::follow_orphan(const Rank& rank) {
 /// An engine whose ranks are all stopped, and that hears nobody, waits: the whole job may be
 /// suspended. But then the other machines would still answer.
 void Supervisor::look_for_lost_job(Time now) {
-  next_look_ = now + settings_.silence;
+  // A launcher that has just woken knows nothing of the meantime, and has yet to call again.
+  const bool has_slept = now > std::exchange(next_look_, now + kLookInterval) + kLookInterval;
   const std::optional<int> node = rendezvous_.unreachable_node();
-  const int looks = std::exchange(looks_at_lost_job_, 0) + 1;
-  if (!node || outcome_.failed()) return;
+  const Time since = std::min(std::exchange(lost_since_, kNever), now);
+  if (has_slept || !node || outcome_.failed()) return;
   const ProcessTable table;
   for (const auto& [pid, rank] : running_) {
     // A program that has joined is the rank. Its helpers may be stopped for their own reasons.
     const pid_t joined = gather_.joined_process(rank.number);
     if (joined != 0 ? !table.family(joined).front().stopped : !any_stopped(table.family(pid)))
       continue;
-    looks_at_lost_job_ = looks;
-    if (looks < kLooksAtLostJob) return;
+    lost_since_ = since;
+    if (now - since < kPatienceWithLostJob * settings_.silence) return;
     return fail(fmt::format("rank {} is stopped, and the machine of node {} does not answer",
                             rank.number, *node));
   }

@@ -75,7 +75,7 @@ class Supervisor {
   bool failure_announced_ = false;
   bool has_only_leftovers_ = false;
   bool hung_up_ = false;
-  int looks_at_lost_job_ = 0;  ///< In a row.
+  Time lost_since_ = kNever;  ///< Every look since has found the job lost.
   Time next_look_ = kNever;
   Time interrupted_at_ = kNever;
   Time next_sweep_ = kNever;    ///< For ranks that cannot handle an error anyway.

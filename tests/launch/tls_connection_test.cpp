@@ -9,6 +9,8 @@
 
 #include "base/clock.hpp"
 #include "base/fd.hpp"
+#include "launcher/rendezvous/guest.hpp"
+#include "launcher/rendezvous/host.hpp"
 
 namespace landfall {
 namespace {
@@ -171,6 +173,40 @@ TEST_F(ConnectionTest, ARecordingDoesNotTellTheRightGuessFromAWrongOne) {
     return bytes;
   };
   EXPECT_EQ(answer_of_own_listener("the token"), answer_of_own_listener("a wrong guess"));
+}
+
+/// The time that it passes to the launchers stands still.
+void expect_a_gather_to_fail_in_time(int victim) {
+  EventLoop loop;
+  Party party{.nodes = 2, .layout = "two", .timeout = 60s, .silence = 3s};
+  std::array<std::unique_ptr<Rendezvous>, 2> launchers;
+  const TcpEndpoint address = listen_somewhere([&](const TcpEndpoint& endpoint) {
+    launchers[0] = std::make_unique<Host>(party, Meeting{endpoint, "token"}, loop);
+  });
+  party.node = 1;
+  launchers[1] = std::make_unique<Guest>(party, Meeting{address, "token"}, loop);
+  const Time now = clock_now();
+  while (launchers[1]->advance(now).empty()) {
+    loop.wait({}, clock_now() + 1ms);
+    launchers[0]->advance(now);
+  }
+  Rendezvous& survivor = *launchers[1 - victim];
+  survivor.send({message::kPart, "mine"});
+  launchers[victim].reset();
+  do {
+    loop.wait({}, clock_now() + 1ms);
+    survivor.advance(now);
+  } while (survivor.deadline() > now + 10s);
+  EXPECT_THAT(survivor.advance(now + 4s), IsEmpty());
+  EXPECT_THAT(survivor.advance(now + 4600ms),
+              ElementsAre(ElementsAre(message::kClosed, HasSubstr("lost node"))));
+}
+
+TEST(KilledLauncher, OfNode0FailsAGatherWellWithinFiveSeconds) {
+  expect_a_gather_to_fail_in_time(0);
+}
+TEST(KilledLauncher, OfAGuestFailsAGatherWellWithinFiveSeconds) {
+  expect_a_gather_to_fail_in_time(1);
 }
 
 }  // namespace

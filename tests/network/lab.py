@@ -1,5 +1,6 @@
 """Hosts that are network namespaces, inside a user namespace that vanishes with the test."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -54,6 +55,14 @@ class NetworkTest(harness.LaunchTest):
                        *options.split(), "--", program, block, rounds,
                        env={"LANDFALL_TOKEN": "open sesame"})
             for node, host in enumerate(hosts)]
+
+    @contextlib.contextmanager
+    def resets(self, host, match=""):
+        """The host's firewall answers TCP with resets."""
+        host.run("nft 'table ip cut { chain in { type filter hook input priority 0;"
+                 f" {match} meta l4proto tcp reject with tcp reset; }}; }}'")
+        yield
+        host.run("nft delete table ip cut")
 
     def await_rounds(self, count=5):
         self.nodes[0].await_text("round", self.nodes[0].text.count("round") + count)

@@ -4,8 +4,13 @@ import os
 import signal
 import time
 
-from harness import BIN, LANDFALL, wait_for
+from harness import BIN, GATHER, LANDFALL, wait_for
 from lab import TRAFFIC, NetworkTest, main
+
+
+def signal_all(pids, number):
+    for pid in pids:
+        os.kill(pid, number)
 
 
 class PathMtu(NetworkTest):
@@ -205,6 +210,80 @@ class TimeSlices(ThreeHosts):
         self.stop_job()
         for node in self.nodes:
             self.assertNotIn("restart", node.text)
+
+
+class LostProbes(ThreeHosts):
+    def test_in_each_of_several_suspensions_are_not_one_outage(self):
+        self.start_job(self.hosts, "10.0.0.2", "--max-restarts 1")
+        self.await_rounds()
+        launchers = self.processes("landfall") + self.processes("landfall-keeper")
+        children = self.processes("traffic_rank") + self.processes("landfall-engine")
+        for _ in range(5):
+            signal_all(launchers + children, signal.SIGSTOP)
+            for forwards, seconds in ((0, 3.5), (1, 2)):
+                self.router.run(f"sysctl -qw net.ipv4.ip_forward={forwards}")
+                time.sleep(seconds)
+            for group, seconds in ((launchers, 0.2), (children, 0.5)):
+                signal_all(group, signal.SIGCONT)
+                time.sleep(seconds)
+        self.stop_job()
+        for node in self.nodes:
+            self.assertNotIn("restart", node.text)
+
+
+class StoppedLauncher(ThreeHosts):
+    def test_is_not_called_until_its_listen_queue_is_full(self):
+        self.hosts[0].run("sysctl -qw net.core.somaxconn=1")
+        self.start_job(self.hosts, "10.0.0.2", "--max-restarts 1")
+        self.await_rounds()
+        stopped = self.processes("traffic_rank") + self.processes("landfall-engine")
+        stopped += [pid for pid in self.processes("landfall-keeper") if os.path.samefile(
+            f"/proc/{pid}/ns/net", f"/proc/{self.hosts[0].holder.pid}/ns/net")]
+        signal_all(stopped, signal.SIGSTOP)
+        # The connections end, as they do once their buffers are full.
+        with self.resets(self.hosts[0]):
+            time.sleep(1)
+        time.sleep(22)
+        signal_all(stopped, signal.SIGCONT)
+        self.stop_job()
+        for node in self.nodes:
+            self.assertNotIn("restart", node.text)
+
+
+class LateNode(ThreeHosts):
+    def connections(self, node):
+        return len(self.hosts[node].run("ss -Htn state established").splitlines())
+
+    def start_node(self, node):
+        return self.start(*self.hosts[node].inside, LANDFALL, "run", "--nodes", 3, "--node-rank",
+                          node, "--rendezvous", "10.0.0.2:7400", "--startup-timeout", "30s", GATHER,
+                          "gather=1", env={"LANDFALL_TOKEN": "open sesame"})
+
+    def reset_only_the_end_of(self, node, starts_meanwhile=False):
+        self.nodes = [self.start_node(each) for each in (0, 1)]
+        # Node 0 begins to probe once it has admitted the guest.
+        wait_for(lambda: "keepalive" in self.hosts[0].run("ss -Htno state established"), "node 1")
+        with self.resets(self.hosts[1 - node]):
+            if starts_meanwhile:
+                self.nodes.append(self.start_node(2))
+                wait_for(lambda: self.processes("gather_rank"), "the start")
+            else:
+                wait_for(lambda: not self.connections(node), "the reset")
+        if not starts_meanwhile:
+            self.nodes.append(self.start_node(2))
+        self.finish_job()
+
+    def resets(self, host):
+        return super().resets(host, "ip saddr != 10.2.0.2 ip daddr != 10.2.0.2")
+
+    def test_is_awaited_after_a_reset_at_node_0(self):
+        self.reset_only_the_end_of(0)
+
+    def test_is_awaited_after_a_reset_at_a_guest(self):
+        self.reset_only_the_end_of(1)
+
+    def test_starts_the_job_as_the_start_draws_a_reset(self):
+        self.reset_only_the_end_of(0, starts_meanwhile=True)
 
 
 if __name__ == "__main__":

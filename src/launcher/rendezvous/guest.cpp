@@ -38,7 +38,11 @@ Time Guest::deadline() const {
 
 std::vector<Fields> Guest::advance(Time now) {
   std::vector<Fields> messages;
-  if (connection_) messages = connection_->take_messages();
+  if (connection_) {
+    messages = connection_->take_messages();
+    // Also before the start, or this end would never learn that node 0's has been reset.
+    connection_->watch_while_idle(party_.longest_silence());
+  }
   for (Fields& fields : messages) {
     has_succeeded_ |= is_message(fields, message::kSucceeded, 0);
     if (is_message(fields, message::kAnswer, 1)) ++answers_, part_.reset();
@@ -46,7 +50,6 @@ std::vector<Fields> Guest::advance(Time now) {
       connection_->send(*part_);
     const bool starts = is_message(fields, message::kStart, 1);
     if (starts || is_message(fields, message::kReturn, 1)) {
-      connection_->watch_while_idle(party_.longest_silence());
       is_lost_ = false;
       doubt_at_ = missed_at_ = kNever;
     }
@@ -57,7 +60,7 @@ std::vector<Fields> Guest::advance(Time now) {
   }
   if (const auto reason = obstacle(now)) messages.push_back({message::kFailed, *reason});
   if (connection_ && !connection_->ending().empty()) {
-    if (started_) missed_at_ = std::min(missed_at_, now + party_.longest_absence());
+    if (started_) missed_at_ = std::min(missed_at_, now + party_.longest_gap());
     is_lost_ = started_;
     hang_up(connection_->ending(), now);
   }
@@ -66,6 +69,8 @@ std::vector<Fields> Guest::advance(Time now) {
     messages.push_back({message::kClosed, "lost node 0: " + last_ending_});
   }
   if (connection_) next_call_ = connection_->dialed_at() + kLongestCall;
+  if (started_ && connection_ && now >= next_call_ && connection_->is_on_hold())
+    next_call_ = now + kLongestCall;
   if (!reached_host() && now >= next_call_) call(now);
   return messages;
 }
@@ -78,10 +83,10 @@ void Guest::call(Time now) {
     for (const Fields& fields : last_words_) connection_->send(fields);
     return;
   }
+  connection_->send({message::kTicket, ticket_});
   connection_->send({message::kJoin, std::to_string(party_.node), party_.layout,
                      format_duration(std::max<Duration>(join_deadline_ - now, 0s)),
                      party_.command});
-  connection_->send({message::kTicket, ticket_});
 }
 
 void Guest::hang_up(const std::string& reason, Time now) {

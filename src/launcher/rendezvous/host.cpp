@@ -40,8 +40,8 @@ std::vector<Fields> Host::advance(Time now) {
 bool Host::serve(Caller& caller, Time now) {
   if (caller.is_replaced) return false;
   for (const Fields& fields : caller.connection.take_messages()) {
-    if (caller.node && is_message(fields, message::kTicket, 1)) {
-      tickets_[fields[1]] = *caller.node;
+    if (!caller.node && is_message(fields, message::kTicket, 1)) {
+      caller.ticket = fields[1];
     } else if (caller.node && is_message(fields, message::kSucceeded, 0)) {
       informed_.insert(*caller.node);
     } else if (caller.node) {
@@ -58,16 +58,33 @@ bool Host::serve(Caller& caller, Time now) {
   losses_[*caller.node] = ending;
   if (hub_.has_started()) {
     hub_.miss(*caller.node);
-    absent_[*caller.node] = now + party_.longest_absence();
+    absent_[*caller.node] = now + party_.longest_gap();
   } else {
-    hub_.lose(*caller.node, ending);
+    forget(caller);
   }
   return false;
 }
 
+void Host::forget(Caller& caller) {
+  hub_.lose(*caller.node, "");
+  tickets_.erase(caller.ticket);
+  caller.is_replaced = true;
+}
+
 bool Host::admit(Caller& caller, const Fields& join, Time now) {
+  if (caller.ticket.empty()) return false;
+  if (hub_.has_started() && tickets_.contains(caller.ticket)) {
+    broadcast();
+    caller.connection.send({message::kStart, route_});  // It was lost with the last connection.
+    return take_back(caller, caller.ticket, "0");
+  }
+  // A reset may have reached only the guest's end.
+  for (Caller& old : callers_) {
+    if (old.node && !old.is_replaced && old.ticket == caller.ticket) forget(old);
+  }
   const Hub::Admission admission = hub_.admit(join, now);
   caller.node = admission.node;
+  if (caller.node) tickets_[caller.ticket] = *caller.node;
   if (caller.node && route_.empty()) route_ = caller.connection.route();
   if (caller.node) caller.connection.watch_while_idle(party_.longest_silence());
   if (!admission.refusal.empty()) caller.connection.send({message::kFailed, admission.refusal});
@@ -80,6 +97,7 @@ bool Host::take_back(Caller& caller, const std::string& ticket, const std::strin
   broadcast();  // So that it gets each answer either from there or from here.
   for (Caller& old : callers_) old.is_replaced |= old.node == node;
   caller.node = node;
+  caller.ticket = ticket;
   absent_.erase(node);
   caller.connection.watch_while_idle(party_.longest_silence());
   // No gather ends without it, so it can have missed only the last answer.

@@ -27,10 +27,13 @@ class Host final : public Rendezvous {
     TlsConnection connection;
     std::optional<int> node{};  ///< Once it has been admitted.
     bool is_replaced = false;   ///< By a newer call of its node.
+    std::string ticket{};
   };
 
   /// Returns whether to keep the connection.
   bool serve(Caller& caller, Time now);
+  /// Before the start. Its node may join again.
+  void forget(Caller& caller);
   bool admit(Caller& caller, const Fields& join, Time now);
   bool take_back(Caller& caller, const std::string& ticket, const std::string& answers);
   /// Gives up on the guests that are lost, once nobody else is still at work.

@@ -19,7 +19,8 @@ namespace message {
 inline constexpr const char* kJoin = "join";
 inline constexpr const char* kPart = "part";  ///< The packed bytes of the node's ranks.
 inline constexpr const char* kBye = "bye";    ///< The node's ranks are gone. Follows any `failed`.
-inline constexpr const char* kTicket = "ticket";  ///< A random word, by which to return.
+/// A random word, by which a guest is known again. Precedes `join`.
+inline constexpr const char* kTicket = "ticket";
 // From node 0.
 inline constexpr const char* kStart = "start";    ///< The address that reached the rendezvous.
 inline constexpr const char* kAnswer = "answer";  ///< All parts, by node.
@@ -61,6 +62,8 @@ struct Party {
   Duration longest_silence() const { return silence + timeout; }
   /// How long a launcher that has nothing else to wait for waits for a lost connection's successor.
   Duration longest_absence() const { return silence + kHostAllowance; }
+  /// How long a gather waits for that. Its ranks are due their error within 5/3 of the silence.
+  Duration longest_gap() const { return silence / 2 * 3; }
 };
 
 /// Why a launcher cannot exit with 0 although its own ranks did. `loss` is "lost node 3: ...".

@@ -129,6 +129,7 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
 
   std::vector<Fields> messages;
   Time dialed_at = clock_now();
+  Duration idle_limit{};
   bool authenticated = false;
   Fault fault = Fault::none;
   std::string ending;
@@ -286,6 +287,7 @@ void TlsConnection::drain(EventLoop& loop, Time deadline) {
 
 void TlsConnection::watch_while_idle(Duration limit) {
   constexpr int kSecondsBetweenProbes = 2;
+  if (!is_connected() || std::exchange(socket_->idle_limit, limit) == limit) return;
   std::error_code ignored;
   socket_->plain().set_option(tcp::socket::keep_alive(true), ignored);
   for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
@@ -304,6 +306,10 @@ bool TlsConnection::is_answered() const {
   socklen_t size = sizeof info;
   ::getsockopt(socket_->plain().native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
   return info.tcpi_state == TCP_ESTABLISHED && info.tcpi_last_ack_recv < kTwoProbesMs;
+}
+
+bool TlsConnection::is_on_hold() const {
+  return is_connected() && !authenticated() && is_answered() && !is_stalled();
 }
 
 void TlsConnection::abandon() {

@@ -31,11 +31,14 @@ class TlsConnection {
   /// Waits until the other side has acknowledged all that was sent, but not beyond `deadline`.
   void drain(EventLoop& loop, Time deadline);
   /// Ends the connection once the other machine has acknowledged nothing for this long, even with
-  /// nothing to send. Keeps firewalls from forgetting it.
+  /// nothing to send. Keeps firewalls from forgetting it. Does nothing until it is connected.
   void watch_while_idle(Duration limit);
   /// Whether the other machine has just acknowledged something, as it does for a stopped process
   /// too.
   bool is_answered() const;
+  /// Whether the other machine has taken the call and answers, but its process does not. Each new
+  /// call would stay in a stopped process's listen queue, and a full one answers nothing.
+  bool is_on_hold() const;
 
   /// Ends it with a reset, which the other side does not take for the end of this process.
   void abandon();

@@ -204,15 +204,20 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
     for (const Fields& fields : connection.take_messages()) {
       if (is_message(fields, message::kFailed, 1)) news.refusal = fields[1];
     }
+    // Without the kernel's probes, a launcher that wakes would find every peer unanswered. The
+    // short limit ends a connection that a stopped peer has let fill up, and that TCP probes ever
+    // less.
+    connection.watch_while_idle(connection.authenticated() ? silence_ : silence_ + party_.timeout);
     if (connection.authenticated() && !std::exchange(peer.is_reached, true)) {
-      // Without the kernel's probes, a launcher that wakes would find every peer unanswered.
-      connection.watch_while_idle(silence_);
       peer.pause = {};
       peer.address = connection.peer_address();
       if (launcher == 0) node_0_trouble_.clear();
       news.reached.push_back(launcher);
     }
     peer.next_call = connection.dialed_at() + longest_call();
+    const bool has_fallen_silent = peer.heard_at != Time() && now > peer.heard_at + kLongestCall;
+    if (now >= peer.next_call && has_fallen_silent && connection.is_on_hold())
+      peer.next_call = now + kLongestCall;
     if (connection.ending().empty() && (peer.is_reached || now < peer.next_call)) return;
 
     if (connection.fault() == TlsConnection::Fault::refused && peer.has_closed) {
