@@ -250,6 +250,19 @@ class StoppedLauncher(ThreeHosts):
             self.assertNotIn("restart", node.text)
 
 
+class LastWords(ThreeHosts):
+    def test_of_a_launcher_that_must_call_again_hold_up_no_other(self):
+        self.start_job(self.hosts, "10.0.0.2", "--max-restarts 1 --startup-timeout 10min")
+        self.await_rounds()
+        with self.resets(self.hosts[0], "ip saddr 10.2.0.2 tcp dport 7400"):
+            wait_for(lambda: not self.hosts[2].run("ss -Htn state established dport 7400"),
+                     "the reset")
+            # Node 1 tells node 0 of the success, so only node 2's farewell is missing.
+            (self.folder / "stop").touch()
+            self.succeeds(self.nodes[1])
+        self.finish_job()
+
+
 class LateNode(ThreeHosts):
     def connections(self, node):
         return len(self.hosts[node].run("ss -Htn state established").splitlines())

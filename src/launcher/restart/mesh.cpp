@@ -214,10 +214,9 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
       if (launcher == 0) node_0_trouble_.clear();
       news.reached.push_back(launcher);
     }
-    peer.next_call = connection.dialed_at() + longest_call();
+    peer.next_call = std::max(peer.next_call, connection.dialed_at() + longest_call());
     const bool has_fallen_silent = peer.heard_at != Time() && now > peer.heard_at + kLongestCall;
-    if (now >= peer.next_call && has_fallen_silent && connection.is_on_hold())
-      peer.next_call = now + kLongestCall;
+    if (has_fallen_silent && connection.is_on_hold()) peer.next_call = now + longest_call();
     if (connection.ending().empty() && (peer.is_reached || now < peer.next_call)) return;
 
     if (connection.fault() == TlsConnection::Fault::refused && peer.has_closed) {
@@ -293,6 +292,12 @@ Time Mesh::deadline() const {
 void Mesh::send(int launcher, const Fields& fields) {
   Peer& peer = peers_[launcher];
   if (peer.outgoing && peer.is_reached) peer.outgoing->send(fields);
+}
+
+bool Mesh::owes_news(Time now) const {
+  return std::ranges::any_of(peers_, [&](const Peer& peer) {
+    return peer.incoming && !peer.is_reached && now < peer.heard_at + kLongestCall;
+  });
 }
 
 void Mesh::finish() {

@@ -33,6 +33,8 @@ class Mesh {
   Time deadline() const;
   /// Dropped unless that launcher is connected.
   void send(int launcher, const Fields& fields);
+  /// Whether a launcher that this one hears cannot hear it yet.
+  bool owes_news(Time now) const;
   /// Gives what is still unsent a moment to go out, and hangs up.
   void finish();
 

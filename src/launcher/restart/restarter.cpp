@@ -24,6 +24,7 @@ constexpr const char* kStatusMessage = "status";
 constexpr Duration kWorkPoll = 2ms;
 /// A machine that shuts down signals all its processes within this time, in any order.
 constexpr Duration kShutdownSpread = 1s;
+constexpr Duration kTimeToCallAgain = 5s;
 
 std::uint64_t draw_incarnation() {
   std::random_device source;
@@ -89,6 +90,7 @@ class Restarter {
 
   int run() {
     for (advance(clock_now()); !agreement_.is_over(); advance(clock_now())) wait();
+    if (mesh_ && phase() == LauncherPhase::succeeded) take_leave();
     if (mesh_) mesh_->finish();
     return conclude();
   }
@@ -119,6 +121,15 @@ class Restarter {
       deadline = std::min(deadline, clock_now() + kWorkPoll);
     if (!attempt_->is_reaped) deadline = std::min(deadline, attempt_->supervisor.deadline());
     loop_.wait({signals_.fd(), attempt_->supervisor.fd()}, deadline);
+  }
+
+  /// A member that has not heard this one's last word would wait for it.
+  void take_leave() {
+    const Time latest = clock_now() + kTimeToCallAgain;
+    while (interrupt_ == 0 && clock_now() < latest && mesh_->owes_news(clock_now())) {
+      wait();
+      advance(clock_now());
+    }
   }
 
   void advance(Time now) {
