@@ -11,8 +11,9 @@ target_compile_options(landfall_shmem PRIVATE -Wmissing-declarations)
 # Its checks read a variable that lies among the executable's, which a forked child lacks at first.
 set_source_files_properties(fork.cpp PROPERTIES COMPILE_OPTIONS -fno-sanitize=all)
 # nodelete: the handlers for exit and fork must outlive a dlclose.
-target_link_options(landfall_shmem PRIVATE
-  LINKER:-z,nodelete LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+# initfirst: its fork handlers must be the oldest. So no other constructor may need a library.
+target_link_options(landfall_shmem PRIVATE LINKER:-z,nodelete LINKER:-z,initfirst
+  LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(landfall_shmem PROPERTIES
   EXPORT_NAME shmem VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
   LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

@@ -16,8 +16,8 @@
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming): glibc's name.
 extern "C" int __sigaction(int signal, const struct sigaction* action, struct sigaction* before);
 
-// The child starts without the variables' pages, since fork handlers that are older than this
-// library run before it can replace them. Until then this file must not touch the variables either.
+// The child starts without the variables' pages, since after a dlopen older fork handlers run
+// before this library can replace them. Until then this file must not touch the variables either.
 // So it uses neither malloc nor a call that a sanitizer replaces, whose state may be among them.
 namespace landfall::shmem {
 namespace {
@@ -132,6 +132,8 @@ void in_child() {
   end_fork();
 }
 
+/// The oldest handlers run nearest to the fork, so the snapshot has what all others store. The
+/// library is linked to be initialized first.
 [[gnu::constructor]] void prepare_for_fork() { pthread_atfork(before_fork, in_parent, in_child); }
 
 }  // namespace

@@ -5,7 +5,8 @@
 
 namespace landfall::shmem {
 
-/// No thread forks while another holds it.
+/// No thread forks while another holds it. Its holder must allocate nothing, since the fork
+/// handlers of an allocator may have taken their locks.
 std::mutex& fork_mutex();
 
 }  // namespace landfall::shmem

@@ -24,9 +24,6 @@ constexpr std::size_t kPieceBytes = 16 << 20;
 struct Statics {
   Allocation in_heap;  ///< The pages of variable_pages(), one after the other.
   bool symmetric = false;
-  /// What they are mapped from, if not from the executable. It outlasts their job.
-  Allocation::File file;
-  ino_t file_identity = 0;
 };
 
 /// Never destroyed: the variables live in this allocation until the process is gone.
@@ -49,16 +46,54 @@ ino_t identity_of(int descriptor) {
   return fstat(descriptor, &status) == 0 ? status.st_ino : 0;
 }
 
-/// False too if the program has closed it.
-bool has_file() {
-  return statics().file.descriptor >= 0 &&
-         identity_of(statics().file.descriptor) == statics().file_identity;
-}
+/// A heap's file that variables are mapped from. It outlasts their job.
+class KeptFile {
+ public:
+  KeptFile() = default;
+  explicit KeptFile(const Allocation::File& file)
+      : file_{fcntl(file.descriptor, F_DUPFD_CLOEXEC, 3), file.offset},
+        identity_(identity_of(file.descriptor)) {
+    if (!exists())
+      throw std::system_error(errno, std::generic_category(), "keeping the heap's file");
+  }
 
-void forget_file() {
-  if (has_file()) close(statics().file.descriptor);
-  statics().file = {};
-}
+  bool exists() const { return file_.descriptor >= 0; }
+
+  void forget() {
+    if (is_open()) close(file_.descriptor);
+    file_ = {};
+  }
+
+  /// As copy_variables.
+  void copy(std::byte* to, const Segment& from, std::size_t position) const {
+    if (!is_open()) return copy_onto_zeros(to, from);
+    const int file = file_.descriptor;
+    const auto first = static_cast<off_t>(file_.offset + position);
+    const off_t end = first + static_cast<off_t>(from.bytes);
+    for (off_t data = lseek(file, first, SEEK_DATA); data >= 0 && data < end;) {
+      const off_t hole = std::min(end, lseek(file, data, SEEK_HOLE));
+      copy_onto_zeros(to + (data - first),
+                      {from.start + (data - first), static_cast<std::size_t>(hole - data)});
+      data = lseek(file, hole, SEEK_DATA);
+    }
+  }
+
+ private:
+  /// False too if the program has closed it.
+  bool is_open() const { return exists() && identity_of(file_.descriptor) == identity_; }
+
+  Allocation::File file_;
+  ino_t identity_ = 0;
+};
+
+/// Changes under fork_mutex(). A fork may come between two pieces of a move.
+struct Mapping {
+  KeptFile file;  ///< None while the variables are the executable's own.
+  KeptFile next;
+  std::size_t moved_bytes = 0;  ///< These come from `next` already.
+};
+
+constinit Mapping mapping;
 
 /// Not through libc, where ThreadSanitizer would take it for a store to every variable.
 bool map_over(const Segment& pages, const Allocation::File& file, std::size_t position) {
@@ -71,7 +106,10 @@ bool map_over(const Segment& pages, const Allocation::File& file, std::size_t po
 void move_into_heap(Statics& all, const OtherThreads& threads) {
   all.in_heap = job().allocate_bytes(static_bytes(), 1, page_bytes());
   const Allocation::File file = all.in_heap.file();
-  const std::scoped_lock no_fork(fork_mutex());
+  const KeptFile next(file);
+  std::unique_lock no_fork(fork_mutex());
+  mapping.next = next;
+  no_fork.unlock();
   std::size_t position = 0;
   for (const Segment& segment : variable_pages()) {
     for (std::size_t done = 0; done < segment.bytes; done += kPieceBytes) {
@@ -79,18 +117,18 @@ void move_into_heap(Statics& all, const OtherThreads& threads) {
       std::byte* const copy = &all.in_heap.bytes()[position];
       const bool moved = threads.hold(piece, [&] {
         copy_variables(copy, piece, position);
-        return map_over(piece, file, position);
+        if (!map_over(piece, file, position)) return false;
+        mapping.moved_bytes = position + piece.bytes;
+        return true;
       });
       if (!moved)
         throw std::system_error(errno, std::generic_category(), "mapping the static variables");
       position += piece.bytes;
     }
   }
-  forget_file();
-  all.file = {fcntl(file.descriptor, F_DUPFD_CLOEXEC, 3), file.offset};
-  if (all.file.descriptor < 0)
-    throw std::system_error(errno, std::generic_category(), "keeping the heap's file");
-  all.file_identity = identity_of(file.descriptor);
+  no_fork.lock();
+  mapping.file.forget();
+  mapping = {mapping.next, {}, 0};
 }
 
 }  // namespace
@@ -101,24 +139,20 @@ std::size_t static_bytes() {
   return bytes;
 }
 
-bool variables_are_shared() { return statics().file.descriptor >= 0; }
+bool variables_are_shared() { return mapping.file.exists() || mapping.next.exists(); }
 
 void forget_shared_variables() {
   statics().symmetric = false;
-  forget_file();
+  mapping.file.forget();
+  mapping.next.forget();
+  mapping.moved_bytes = 0;
 }
 
 void copy_variables(std::byte* to, const Segment& from, std::size_t position) {
-  if (!has_file()) return copy_onto_zeros(to, from);
-  const int file = statics().file.descriptor;
-  const auto first = static_cast<off_t>(statics().file.offset + position);
-  const off_t end = first + static_cast<off_t>(from.bytes);
-  for (off_t data = lseek(file, first, SEEK_DATA); data >= 0 && data < end;) {
-    const off_t hole = std::min(end, lseek(file, data, SEEK_HOLE));
-    copy_onto_zeros(to + (data - first),
-                    {from.start + (data - first), static_cast<std::size_t>(hole - data)});
-    data = lseek(file, hole, SEEK_DATA);
-  }
+  const std::size_t moved =
+      std::clamp(mapping.moved_bytes, position, position + from.bytes) - position;
+  mapping.next.copy(to, {from.start, moved}, position);
+  mapping.file.copy(to + moved, {from.start + moved, from.bytes - moved}, position + moved);
 }
 
 void share_statics(OtherThreads& threads) {

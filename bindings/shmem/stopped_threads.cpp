@@ -14,12 +14,16 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <csignal>
 #include <cstdint>
 #include <cstdlib>
+#include <fstream>
 #include <string>
+#include <string_view>
 #include <thread>
 #include <vector>
 
+#include "fork.hpp"
 #include "landfall/error.hpp"
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming): glibc's name.
@@ -41,28 +45,50 @@ long trace(int request, pid_t thread, void* result = nullptr) {
   return syscall(SYS_ptrace, request, thread, nullptr, result);
 }
 
-/// Threads cannot trace each other. So this is a process, which shares the caller's memory.
-class Tracer {
+/// Threads cannot trace each other, nor outlast a SIGSTOP. So this is a process, which shares the
+/// caller's memory. The caller sleeps in the kernel meanwhile, and takes no part in a SIGSTOP. That
+/// therefore never completes, and no shell learns of it.
+class Stopper {
  public:
+  explicit Stopper(Stop way) : way_(way) {}
+
   /// The threads go on when the process exits.
   State run(const std::function<void()>& work) {
     work_ = &work;
     state_ = State::denied;  // Also if a filter of system calls kills the process.
     std::vector<std::byte> stack(kStackBytes);
-    // Not clone(), which a sanitizer takes for a fork. The caller sleeps meanwhile.
+    const std::scoped_lock no_fork(fork_mutex());
+    // Not clone(), which a sanitizer takes for a fork.
     const pid_t process = __clone(main, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, this);
     if (process > 0) waitpid(process, nullptr, __WALL);
+    if (way_ == Stop::by_signal) take_own_sigcont();
     return state_;
   }
 
  private:
-  static int main(void* tracer) {
+  static int main(void* stopper) {
     // No core file then. A limit of 0 would not hold for one that goes to a pipe.
     const rlimit no_core{1, 1};
     setrlimit(RLIMIT_CORE, &no_core);
-    auto& self = *static_cast<Tracer*>(tracer);
+    auto& self = *static_cast<Stopper*>(stopper);
+    // Nothing may be stopped that a filter would then keep from going on.
+    if (self.way_ == Stop::by_signal && !self.send(self.caller_, SIGCONT)) return 0;
     self.state_ = self.stop_and_work();
+    if (self.way_ == Stop::by_signal) self.send(self.caller_, SIGCONT);
     return 0;
+  }
+
+  bool send(pid_t thread, int signal) const {
+    return syscall(SYS_tgkill, process_, thread, signal) == 0;
+  }
+
+  /// It continues every thread, but is pending only for this one. The program must not get it.
+  static void take_own_sigcont() {
+    sigset_t wanted;
+    sigemptyset(&wanted);
+    sigaddset(&wanted, SIGCONT);
+    const timespec at_once{};
+    sigtimedwait(&wanted, nullptr, &at_once);
   }
 
   State stop_and_work() const {
@@ -97,7 +123,26 @@ class Tracer {
     return all;
   }
 
-  static State stop(int folder, pid_t thread) {
+  State stop(int folder, pid_t thread) const {
+    if (way_ == Stop::none) return State::stopped;
+    return way_ == Stop::by_tracing ? seize(folder, thread) : signal(folder, thread);
+  }
+
+  State signal(int folder, pid_t thread) const {
+    if (has_ended(folder, thread)) return State::stopped;
+    std::array<char, 64> text{};
+    fmt::format_to(text.data(), "{}/stat", thread);
+    const long file = syscall(SYS_openat, folder, text.data(), O_RDONLY | O_CLOEXEC);
+    const long bytes = syscall(SYS_read, file, text.data(), text.size());
+    syscall(SYS_close, file);
+    if (bytes <= 0) return has_ended(folder, thread) ? State::stopping : State::denied;
+    const std::string_view stat(text.data(), bytes);
+    const char state = stat[stat.rfind(')') + 2];
+    if (state == 'T' || state == 'Z') return State::stopped;
+    return send(thread, SIGSTOP) || errno == ESRCH ? State::stopping : State::denied;
+  }
+
+  static State seize(int folder, pid_t thread) {
     unsigned long event = 0;
     if (trace(PTRACE_GETEVENTMSG, thread, &event) == 0 || has_ended(folder, thread)) {
       return State::stopped;
@@ -116,25 +161,42 @@ class Tracer {
            (errno == ENOENT || errno == ESRCH);
   }
 
-  const std::string folder_ = fmt::format("/proc/{}/task", getpid());
+  const Stop way_;
+  const pid_t process_ = getpid();
+  const std::string folder_ = fmt::format("/proc/{}/task", process_);
   const pid_t caller_ = gettid();
   const std::function<void()>* work_ = nullptr;
   State state_ = State::denied;
 };
 
-}  // namespace
-
-bool can_stop_threads() {
-  // Valgrind makes a fork of the tracer, whose answer is lost, as its work would be.
-  const auto is_allowed = [] { return Tracer().run([] {}) != State::denied; };
-  // Under Yama a process must name its tracer, which replaces any leave that MPI has given to all.
-  return is_allowed() || (prctl(PR_SET_PTRACER, getpid()) == 0 && is_allowed());
+/// Valgrind makes a fork of the stopper, whose answer is lost, as its work would be.
+bool is_allowed(Stop way) {
+  return Stopper(way).run([] {}) != State::denied;
 }
 
-void with_threads_stopped(const std::function<void()>& work) {
+bool is_traced() {
+  std::ifstream status("/proc/thread-self/status");
+  std::string word;
+  while (status >> word && word != "TracerPid:") continue;
+  return !(status >> word) || word != "0";
+}
+
+}  // namespace
+
+bool can_trace_threads() {
+  // Under Yama a process must name its tracer, which replaces any leave that MPI has given to all.
+  return is_allowed(Stop::by_tracing) ||
+         (prctl(PR_SET_PTRACER, getpid()) == 0 && is_allowed(Stop::by_tracing));
+}
+
+bool can_signal_threads() {
+  return getpid() != 1 && !is_traced() && is_allowed(Stop::none) && is_allowed(Stop::by_signal);
+}
+
+void with_threads_stopped(Stop way, const std::function<void()>& work) {
   for (State state = State::stopping; state != State::stopped;) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));  // The threads' turn.
-    state = Tracer().run(work);
+    state = Stopper(way).run(work);
     if (state == State::denied) throw Error(Code::startup, "cannot stop the other threads");
   }
 }

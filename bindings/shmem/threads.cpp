@@ -17,7 +17,7 @@
 #include <utility>
 
 #include "base/program_threads.hpp"
-#include "stopped_threads.hpp"
+#include "fork.hpp"
 
 namespace landfall::shmem {
 namespace {
@@ -41,6 +41,7 @@ void on_fault(int signal, siginfo_t* info, void* /*context*/) {
 }
 
 void catch_faults() {
+  const std::scoped_lock no_fork(fork_mutex());  // A fork has a handler of its own.
   struct sigaction ours {};
   struct sigaction before {};
   ours.sa_sigaction = on_fault;
@@ -90,18 +91,23 @@ std::map<pid_t, void*> sleepers_on(const Segment& pages) {
   return sleepers;
 }
 
+bool replace_while_protected(const Segment& pages, const std::function<bool()>& replace) {
+  ++phase;
+  mprotect(pages.start, pages.bytes, PROT_READ);
+  const bool replaced = replace();
+  if (!replaced) mprotect(pages.start, pages.bytes, PROT_READ | PROT_WRITE);
+  ++phase;
+  return replaced;
+}
+
 bool hold_by_faults(const Segment& pages, const std::function<bool()>& replace) {
   // The kernel knows a shared futex by its mapping. So its sleepers move aside and are woken later.
   std::uint32_t aside = 0;
   for (const auto& [thread, word] : sleepers_on(pages)) {
     syscall(SYS_futex, word, FUTEX_REQUEUE, 0, INT_MAX, &aside, 0);
   }
-  catch_faults();
-  ++phase;
-  mprotect(pages.start, pages.bytes, PROT_READ);
-  const bool replaced = replace();
-  if (!replaced) mprotect(pages.start, pages.bytes, PROT_READ | PROT_WRITE);
-  ++phase;
+  const std::scoped_lock no_fork(fork_mutex());
+  const bool replaced = replace_while_protected(pages, replace);
   syscall(SYS_futex, &aside, FUTEX_WAKE, INT_MAX, nullptr, nullptr, 0);
   return replaced;
 }
@@ -111,8 +117,14 @@ bool hold_by_faults(const Segment& pages, const std::function<bool()>& replace) 
 OtherThreads::OtherThreads() : tasks_(other_tasks()) {}
 
 bool OtherThreads::can_be_held() {
-  can_be_stopped_ = own_task() == gettid() && can_stop_threads();  // It finds them in /proc.
-  if (can_be_stopped_) return true;
+  if (own_task() == gettid()) {  // Both ways find them in /proc.
+    if (can_trace_threads()) {
+      stop_ = Stop::by_tracing;
+    } else if (!tasks_.empty() && can_signal_threads()) {
+      stop_ = Stop::by_signal;
+    }
+  }
+  if (stop_ != Stop::none) return true;
   // ThreadSanitizer has one that blocks every signal, and that leaves the variables alone.
   const int harmless = dlsym(RTLD_DEFAULT, "__tsan_init") != nullptr ? 1 : 0;
   // A thread blocks all signals until it has first run, which on a busy machine takes a while.
@@ -124,9 +136,12 @@ bool OtherThreads::can_be_held() {
 }
 
 bool OtherThreads::hold(const Segment& pages, const std::function<bool()>& replace) const {
-  if (!can_be_stopped_) return hold_by_faults(pages, replace);
+  if (stop_ != Stop::by_tracing) catch_faults();
+  if (stop_ == Stop::none) return hold_by_faults(pages, replace);
   bool replaced = false;
-  with_threads_stopped([&] { replaced = replace(); });
+  with_threads_stopped(stop_, [&] {
+    replaced = stop_ == Stop::by_tracing ? replace() : replace_while_protected(pages, replace);
+  });
   return replaced;
 }
 

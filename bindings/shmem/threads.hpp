@@ -6,11 +6,12 @@
 #include <vector>
 
 #include "executable.hpp"
+#include "stopped_threads.hpp"
 
 namespace landfall::shmem {
 
-/// They are stopped where the process may be traced. Elsewhere, as under a debugger, their stores
-/// wait in a handler of SIGSEGV.
+/// They are stopped where that can be done. Elsewhere, as under a debugger, their stores wait in a
+/// handler of SIGSEGV.
 class OtherThreads {
  public:
   /// Call before joining. The job's own threads need no look.
@@ -19,13 +20,13 @@ class OtherThreads {
   /// False if they cannot be stopped and one blocks SIGSEGV, since a store would end the process.
   bool can_be_held();
 
-  /// Runs `replace`, which maps writable pages over `pages`, and returns whether it could. It must
-  /// take no lock and allocate nothing. Call it after can_be_held().
+  /// Runs `replace`, which maps writable pages over `pages`, and returns whether it could. It runs
+  /// under fork_mutex(), and must take no lock and allocate nothing. Call it after can_be_held().
   bool hold(const Segment& pages, const std::function<bool()>& replace) const;
 
  private:
   std::vector<std::filesystem::path> tasks_;
-  bool can_be_stopped_ = false;
+  Stop stop_ = Stop::none;
 };
 
 /// Whether all other threads sleep for long, or soon do. Exit handlers and destructors then pull

@@ -1,6 +1,7 @@
-# A forked child lacks what an older fork handler stored to the statics
+# A forked child lacked what an older fork handler stored to the statics
 
-**Open.**
+**Open.** Only for a handler that was registered before the library is loaded with `dlopen`. The expected failure is
+`known.shmem-child-misses-stores-of-fork-handler`.
 
 **Found by** an independent tester (a model), part: clients.
 
@@ -9,9 +10,13 @@ in its `pthread_atfork` prepare handler. The child had the value from before.
 
 **Cause** The child's copy is taken in a prepare handler, and older ones run later.
 
-**Tried and failed** Both in thought only. If the child took the copy, it would race with the parent's older
-handlers, which also run before the library's could make the parent wait. Linking with `-z initfirst` would
-register first, but would run the library's constructors before those of the C++ runtime, and not help after
-`dlopen`.
+**Fix** The library is linked with `-z initfirst`, so its handlers are the oldest, even beside those from
+`.preinit_array`. It has no other constructor, and so needs no other library that early. Its handler now runs
+under the locks of all others: see [the hang that this would have widened](shmem-init-hangs-beside-fork.md).
 
-**Test** The expected failure `known.shmem-child-misses-stores-of-fork-handler`.
+**Tried and failed** In thought only, for `dlopen`. glibc has no call that puts a handler first. If the child took the
+copy, it would race with the parent's older handlers, which also run before the library's could make the parent wait.
+With a private mapping for the time of the fork, other threads would miss the puts that land meanwhile.
+
+**Test** `shmem.a_child_has_the_stores_of_fork_handlers`. `shmem.loaded_late` now covers handlers that run in the
+child before it has its variables.

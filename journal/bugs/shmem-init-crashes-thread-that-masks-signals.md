@@ -1,7 +1,7 @@
 # A thread that blocked SIGSEGV at times died in `shmem_init`
 
-**Open.** Only under a debugger or Valgrind, or where `ptrace` is forbidden. The expected failure,
-also for the `EFAULT`, is `known.shmem-init-crashes-thread-that-masks-signals`.
+**Open.** Only under a debugger or Valgrind, with the `/proc` of another PID namespace, or in a process 1 that may not
+use `ptrace`. The expected failure, also for the `EFAULT`, is `known.shmem-init-crashes-thread-that-masks-signals`.
 
 **Found by** an independent tester (a model), part: bindings.
 
@@ -11,15 +11,19 @@ A system call that wrote to a static could get `EFAULT`.
 **Cause** The pages were write-protected during the move, after one look at each thread's mask.
 
 **Fix** A child that shares the PE's memory stops all other threads with `ptrace`, and moves the pages. No
-mask matters, and no system call is in progress. The old way remains where the process cannot be traced. The
-call that Yama needs was not tried, since this machine has no Yama.
+mask matters, and no system call is in progress. The call that Yama needs was not tried, since this machine has no Yama.
 
-**Tried and failed** In thought only. glibc's unblockable signal would cut other threads' sleeps short.
-`SIGSTOP` would show to the shell. `userfaultfd` cannot protect the executable's private file pages.
+Where `ptrace` is forbidden, the child sends `SIGSTOP` to each thread instead. That was first dismissed, since a shell
+would see it. But the caller waits for the child in the kernel and takes no part, so the stop never completes and
+`waitpid` never reports it. `SIGCONT` goes to the caller alone, which takes it before the program can. The pages are
+write-protected as well, since somebody else's `SIGCONT` would let the threads run.
+
+**Tried and failed** In thought only. A debugger takes `SIGSTOP` for the program's, and halts. glibc's unblockable signal
+would cut other threads' sleeps short. `userfaultfd` cannot protect the executable's private file pages.
 
 **Cost** A process and a millisecond for each 16 MiB of variables. `epoll_wait` in another thread may return
-`EINTR`.
+`EINTR`. Without `ptrace`, the PE's parent gets a `SIGCHLD`, and a pause from outside that falls into the move ends with it.
 
-**Test** `shmem.statics_move_under_system_calls_and_blocked_signals`.
-`shmem.statics_beside_a_thread_that_blocks_faults` now forbids `ptrace`, since the refusal that it checks is
-otherwise not needed.
+**Test** `shmem.statics_move_under_system_calls_and_blocked_signals`, the same with `untraced_`, and
+`shmem.nobody_sees_the_threads_stop`. `shmem.statics_beside_a_thread_that_blocks_faults` and `shmem.unstopped_*` forbid
+both ways, since the write protection that they check is otherwise not needed.

@@ -27,6 +27,10 @@ function(shmem_case name status pattern)
   shmem_test(${name} ${status} "${pattern}" ${run} ${ARGN} -- $<TARGET_FILE:shmem_cases> ${name})
 endfunction()
 
+function(shmem_alone name status pattern)
+  shmem_test(${name} ${status} "${pattern}" $<TARGET_FILE:shmem_cases> ${name})
+endfunction()
+
 foreach(name
     heap_blocks realloc_needs_no_room_for_two symmetric_size_excludes_statics statics_keep_their_values
     default_heap_excludes_statics constants_can_be_read two_executables init_after_finalize
@@ -37,8 +41,7 @@ foreach(name
     empty_collectives every_active_set nested_init no_finalize calls_from_earlier_exit_handlers
     statics_move_under_a_thread_that_stores statics_cost_only_what_is_touched
     landing_in_statics landing_in_place_in_statics landing_in_blocks in_place_on_one_pe
-    a_sleeper_on_a_static_wakes untraced_a_sleeper_on_a_static_wakes
-    untraced_statics_move_under_a_thread_that_stores statics_move_where_ptrace_kills
+    a_sleeper_on_a_static_wakes a_child_has_the_stores_of_fork_handlers
     statics_move_under_system_calls_and_blocked_signals a_child_stores_only_to_its_own_statics
     an_ended_writer_repeats_nothing a_fence_orders_own_puts_before_stores
     reductions_ignore_the_rounding_mode overlapping_copies_to_oneself_read_first)
@@ -52,10 +55,18 @@ foreach(name
   shmem_case(${name} 0 "^" --network hostile)
 endforeach()
 
-# LeakSanitizer needs ptrace.
-set_tests_properties(shmem.untraced_a_sleeper_on_a_static_wakes
-                     shmem.untraced_statics_move_under_a_thread_that_stores
-                     shmem.statics_move_where_ptrace_kills PROPERTIES LABELS no-sanitizer)
+# LeakSanitizer needs ptrace, and AddressSanitizer does not lock its state for a fork.
+foreach(name
+    untraced_a_sleeper_on_a_static_wakes unstopped_a_sleeper_on_a_static_wakes
+    untraced_statics_move_under_a_thread_that_stores unstopped_statics_move_under_a_thread_that_stores
+    statics_move_under_a_thread_that_forks untraced_statics_move_under_a_thread_that_forks
+    unstopped_statics_move_under_a_thread_that_forks statics_move_where_ptrace_kills
+    untraced_statics_move_under_system_calls_and_blocked_signals)
+  shmem_case(${name} 0 "^")
+  set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
+endforeach()
+shmem_alone(nobody_sees_the_threads_stop 0 "^")
+set_tests_properties(shmem.nobody_sees_the_threads_stop PROPERTIES LABELS no-sanitizer)
 
 set(cases many_pages_move_under_a_thread_that_stores exit_handlers_run_beside_an_idle_pool)
 set(patterns "^" "an exit handler ran")
@@ -86,9 +97,6 @@ foreach(name exit_handlers_run_beside_an_idle_pool exit_handlers_run_beside_a_lo
              a_second_waiter_lets_exit_handlers_finish)
   shmem_case(${name} 0 "an exit handler ran")
 endforeach()
-function(shmem_alone name status pattern)
-  shmem_test(${name} ${status} "${pattern}" $<TARGET_FILE:shmem_cases> ${name})
-endfunction()
 shmem_alone(a_second_waiter_lets_slow_exit_handlers_finish 0 "an exit handler ran")
 shmem_alone(a_return_from_main_lets_exit_handlers_finish 7 "an exit handler ran")
 shmem_alone(an_exit_handler_that_joins_a_second_waiter_ends 0 "are skipped")
@@ -99,6 +107,7 @@ shmem_case(all_wait_for_each_other 1 "PE .: shmem_long_wait_until.*can never end
 shmem_case(statics_beside_a_thread_that_blocks_faults 1 "shmem_long_p: dest is a static .*SIGSEGV")
 shmem_case(a_fault_reaches_the_programs_handler 9 "^")
 shmem_case(untraced_a_fault_reaches_the_programs_handler 9 "^")
+shmem_case(unstopped_a_fault_reaches_the_programs_handler 9 "^")
 foreach(call quiet pe_quiet fence session_start session_stop)
   shmem_case(destroyed_context_${call} 1 "shmem_ctx_${call}: the context is invalid or was destroyed")
 endforeach()
@@ -132,6 +141,15 @@ target_link_libraries(shmem_openmp PRIVATE landfall_shmem -fopenmp)
 shmem_test(exit_handlers_run_beside_a_spinning_pool 0 "an exit handler saw 2 threads"
            env OMP_WAIT_POLICY=active $<TARGET_FILE:shmem_openmp>)
 set_tests_properties(shmem.exit_handlers_run_beside_a_spinning_pool PROPERTIES LABELS no-sanitizer)
+
+add_executable(shmem_loaded_late loaded_late.c)
+add_executable(shmem_locked_malloc locked_malloc.c)
+target_link_libraries(shmem_loaded_late PRIVATE ${CMAKE_DL_LIBS})
+target_link_libraries(shmem_locked_malloc PRIVATE landfall_shmem Threads::Threads)
+add_dependencies(shmem_loaded_late landfall_shmem)
+shmem_test(loaded_late 0 "^" $<TARGET_FILE:shmem_loaded_late> $<TARGET_FILE:landfall_shmem>)
+shmem_test(locked_malloc 0 "^" $<TARGET_FILE:shmem_locked_malloc>)
+set_tests_properties(shmem.loaded_late shmem.locked_malloc PROPERTIES LABELS no-sanitizer)
 
 add_executable(shmem_own_malloc own_malloc.c)
 add_executable(shmem_swapped_0 swapped.c)

@@ -42,18 +42,24 @@ static void start_and_put(int rounds) {
   }
 }
 
-static void answer_ptrace_with(unsigned action) {
+static void answer_with(unsigned call, unsigned action) {
   struct sock_filter steps[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ptrace, 0, 1), BPF_STMT(BPF_RET | BPF_K, action),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1), BPF_STMT(BPF_RET | BPF_K, action),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
   const struct sock_fprog filter = {sizeof steps / sizeof *steps, steps};
   EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
   EXPECT(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
 }
 
-/* As under a debugger, or in a strict container. */
-static void deny_tracing(void) { answer_ptrace_with(SECCOMP_RET_ERRNO | EPERM); }
+/* As in a strict container. */
+static void deny_tracing(void) { answer_with(SYS_ptrace, SECCOMP_RET_ERRNO | EPERM); }
+
+/* As under a debugger. */
+static void deny_stopping(void) {
+  deny_tracing();
+  answer_with(SYS_tgkill, SECCOMP_RET_ERRNO | EPERM);
+}
 
 static void block_all_signals(void) {
   sigset_t all;
@@ -61,10 +67,14 @@ static void block_all_signals(void) {
   EXPECT(pthread_sigmask(SIG_BLOCK, &all, NULL) == 0);
 }
 
-#define ALSO_UNTRACED(name)   \
-  RAW_CASE(untraced_##name) { \
-    deny_tracing();           \
-    name();                   \
+#define ALSO_UNTRACED(name)    \
+  RAW_CASE(untraced_##name) {  \
+    deny_tracing();            \
+    name();                    \
+  }                            \
+  RAW_CASE(unstopped_##name) { \
+    deny_stopping();           \
+    name();                    \
   }
 
 /* With the shared kind of futex, as std::latch does. */
@@ -112,7 +122,7 @@ RAW_CASE(many_pages_move_under_a_thread_that_stores) {
 
 /* As under systemd's SystemCallFilter. */
 RAW_CASE(statics_move_where_ptrace_kills) {
-  answer_ptrace_with(SECCOMP_RET_KILL_PROCESS);
+  answer_with(SYS_ptrace, SECCOMP_RET_KILL_PROCESS);
   statics_move_under_a_thread_that_stores();
 }
 
@@ -137,10 +147,27 @@ RAW_CASE(statics_move_under_system_calls_and_blocked_signals) {
   start_and_put(3);
   finish(thread);
 }
+ALSO_UNTRACED(statics_move_under_system_calls_and_blocked_signals)
+
+static void on_continue(int signal) { _exit(signal); }
+
+/* A shell would put the program into the background. */
+RAW_CASE(nobody_sees_the_threads_stop) {
+  const pid_t child = fork();
+  if (child == 0) {
+    EXPECT(signal(SIGCONT, on_continue) != SIG_ERR);
+    untraced_statics_move_under_system_calls_and_blocked_signals();
+    _exit(0);
+  }
+  int status = -1;
+  EXPECT(waitpid(child, &status, WUNTRACED) == child);
+  if (WIFSTOPPED(status)) kill(child, SIGKILL);
+  EXPECT(status == 0);
+}
 
 /* Reductions still take statics. A put stops the program. */
 RAW_CASE(statics_beside_a_thread_that_blocks_faults) {
-  deny_tracing();
+  deny_stopping();
   block_all_signals();
   start_thread(sleep_for_ever);
   word = 42;
@@ -172,8 +199,12 @@ static void in_child(void) {
 
 static void on_signal(int signal) { by_signal = signal; }
 
-/* Before any library's constructor, as if the library were loaded late. */
-static void register_early(void) { pthread_atfork(NULL, NULL, in_child); }
+static volatile long forks;
+
+static void before_fork(void) { ++forks; }
+
+/* As early as a program can. */
+static void register_early(void) { pthread_atfork(before_fork, NULL, in_child); }
 __attribute__((section(".preinit_array"), used)) static void (*const kEarly)(void) = register_early;
 
 CASE(a_child_stores_only_to_its_own_statics) {
@@ -190,6 +221,28 @@ CASE(a_child_stores_only_to_its_own_statics) {
     EXPECT(!by_handler && !by_signal);
   }
 }
+
+static void fork_and_compare(void) {
+  const long expected = forks + 1;
+  const pid_t child = fork();
+  if (child == 0) _exit(forks++ == expected ? 0 : 1);
+  int status = -1;
+  EXPECT(waitpid(child, &status, 0) == child && status == 0 && forks == expected);
+}
+
+CASE(a_child_has_the_stores_of_fork_handlers) { fork_and_compare(); }
+
+static void* fork_until_done(void* unused) {
+  while (!is_done()) fork_and_compare();
+  return unused;
+}
+
+RAW_CASE(statics_move_under_a_thread_that_forks) {
+  const pthread_t thread = start_thread(fork_until_done);
+  start_and_put(3);
+  finish(thread);
+}
+ALSO_UNTRACED(statics_move_under_a_thread_that_forks)
 
 /* A slow file that takes the bytes 0, 1, ... 250, 0, 1, ... and one writer at a time. */
 static ssize_t check_order(void* cookie, const char* bytes, size_t count) {
