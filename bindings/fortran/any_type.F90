@@ -1,6 +1,6 @@
 ! The calls that take variables of any type: lf_array and lf_broadcast.
 !
-! Only a polymorphic argument shows whether a derived type is plain. gfortran 12 loses the strides
+! Only a polymorphic argument shows whether a derived type owns memory. gfortran 12 loses the strides
 ! of one whose rank is assumed, so each rank has its own procedures.
 module landfall_any_type
   use landfall_c_api
@@ -9,7 +9,7 @@ module landfall_any_type
   use landfall_exchange
   implicit none
   private
-  public :: lf_array, lf_broadcast, c_array, places_of, array_status, contents_status
+  public :: lf_array, lf_broadcast, c_array, places_of, array_status
 
   enum, bind(c)
     enumerator :: PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT
@@ -39,13 +39,6 @@ module landfall_any_type
 #endif
   end interface
 
-  interface
-    logical(c_bool) function points_outside(array) bind(c, name="lf_fortran_points_outside")
-      import
-      type(lf_array), intent(in) :: array
-    end function
-  end interface
-
   interface lf_broadcast
     module procedure broadcast_0, broadcast_1, broadcast_2, broadcast_3, broadcast_4, broadcast_5
     module procedure broadcast_6, broadcast_7, broadcast_8, broadcast_9, broadcast_10, broadcast_11
@@ -66,24 +59,15 @@ contains
 
     status = LF_OK
     if (any(arrays%form == SCATTERED)) status = rejected("an array is not contiguous")
+    if (any(arrays%form == MAY_POINT)) then
+      status = rejected("gfortran does not tell whether a derived type has a pointer component " // &
+        "or one sized by a type parameter, which would travel as an address. If it has none, " // &
+        "give lf_array or lf_broadcast plain=.true.; otherwise pass its components one by one")
+    end if
     if (any(arrays%form == OWNS_MEMORY)) then
       status = rejected("a derived type has an allocatable component or a final procedure; " // &
         "pass its components one by one")
     end if
-  end function
-
-  ! As array_status, for variables whose values are about to leave the process.
-  integer(c_int) function contents_status(arrays) result(status)
-    type(lf_array), intent(in) :: arrays(:)
-    integer :: i
-
-    status = array_status(arrays)
-    do i = 1, size(arrays)
-      if (points_outside(arrays(i))) then
-        status = rejected("a derived type has a pointer component or a type parameter, or a " // &
-          "part that was never set looks like one; set all of it, or pass its components one by one")
-      end if
-    end do
   end function
 
   ! Takes no derived type, since it cannot look at the components.
@@ -98,12 +82,14 @@ contains
   end function
 
 #ifdef __GFORTRAN__
-  type(lf_array) function array_0(variable) result(array)
+  type(lf_array) function array_0(variable, plain) result(array)
     class(*), target :: variable
+    logical, intent(in), optional :: plain
     interface
-      type(lf_array) function lf_fortran_scalar(variable)
+      type(lf_array) function lf_fortran_scalar(variable, plain)
         import :: lf_array
         class(*), target :: variable
+        logical, intent(in), optional :: plain
       end function
     end interface
 
@@ -113,22 +99,27 @@ contains
       type is (character(*, kind=wide))
         array = opaque_array(variable)
       class default
-        array = lf_fortran_scalar(variable)
+        array = lf_fortran_scalar(variable, plain)
     end select
   end function
 #endif
 
-  subroutine broadcast_0(team, data, root, stat)
+  subroutine broadcast_0(team, data, root, stat, plain)
     type(lf_team), intent(in) :: team
     class(*), intent(inout), target :: data
     integer, intent(in) :: root
     integer, intent(out), optional :: stat
+    logical, intent(in), optional :: plain
     type(lf_array) :: array
     type(memory) :: bytes
     integer(c_int8_t), pointer :: octets(:)
     integer(c_int) :: status
 
+#ifdef __GFORTRAN__
+    array = lf_array(data, plain)
+#else
     array = lf_array(data)
+#endif
     ! Members compare the types of numbers, and the sizes of the rest.
     select type (data)
       type is (integer(c_int8_t))
@@ -153,14 +144,6 @@ contains
         bytes%tag = c_null_ptr
     end select
     status = array_status([array])
-    if (status == LF_OK .and. lf_rank(team) == root) then
-      if (points_outside(array)) then
-        ! Only the root can tell. With no bytes from it, the others fail too, and do not wait.
-        bytes%place%bytes = 0
-        status = exchange(team, BROADCAST, bytes, bytes, root)
-        if (status == LF_OK .or. status == LF_MISMATCH) status = contents_status([array])
-      end if
-    end if
     if (status == LF_OK) status = exchange(team, BROADCAST, bytes, bytes, root)
     call conclude("lf_broadcast", status, stat)
   end subroutine

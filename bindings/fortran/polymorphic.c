@@ -5,8 +5,6 @@
 #include <stddef.h>
 #include <stdint.h>
 
-#include "mapped.h"
-
 /* As in any_type.F90. */
 enum { PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT };
 
@@ -19,7 +17,9 @@ struct variable {
 struct run_time_type {
   int32_t hash;
   size_t bytes;
-  void *parent, *initial_value, *copy;
+  void* parent;
+  void* initial_value; /* Null for an intrinsic type. */
+  void* copy;
   void* finalize; /* Also frees the allocatable components, at any depth. */
 };
 
@@ -43,32 +43,18 @@ struct array {
   } dimensions[];
 };
 
-enum { INTEGER = 1, CHARACTER = 6, LAST_CATEGORY = 12, MAX_RANK = 15 };
+enum { CHARACTER = 6 };
 
-static size_t descriptor_bytes(int rank) {
-  return sizeof(struct array) + rank * sizeof(((struct array*)NULL)->dimensions[0]);
-}
-
-static int form_of(const struct run_time_type* type) {
+/* A pointer component compiles to the same code as an integer, and no look at the values tells them
+   apart. So unless its size rules out a pointer, only the caller can say that a type is `plain`. */
+static int form_of(const struct run_time_type* type, const int* plain) {
   if (type->finalize != NULL) return OWNS_MEMORY;
-  return type->bytes >= descriptor_bytes(1) ? MAY_POINT : PLAIN;
+  const bool may_point =
+      type->initial_value != NULL && type->bytes > 0 && type->bytes % _Alignof(void*) == 0;
+  return may_point && (plain == NULL || *plain == 0) ? MAY_POINT : PLAIN;
 }
 
-/* An address alone would prove nothing: a real beside an integer can look like one. */
-static bool is_descriptor(const struct array* array, size_t room) {
-  if (array->version != 0 || array->rank < 1 || array->rank > MAX_RANK ||
-      array->category < INTEGER || array->category > LAST_CATEGORY ||
-      descriptor_bytes(array->rank) > room || array->dimensions[0].stride == 0) {
-    return false;
-  }
-  size_t first = array->offset;
-  for (int i = 0; i < array->rank; ++i) {
-    first += (size_t)array->dimensions[i].lower * array->dimensions[i].stride;
-  }
-  return first == 0 && is_mapped((uintptr_t)array->data);
-}
-
-static struct variable of_array(const struct array* array) {
+static struct variable of_array(const struct array* array, const int* plain) {
   const struct run_time_type* type = array->dimensions[array->rank].type;
   /* A section such as points%x comes with the descriptor of `points`, and a polymorphic array with
      the size of its declared type. */
@@ -81,20 +67,8 @@ static struct variable of_array(const struct array* array) {
     dense = dense && (extent == 1 || array->dimensions[i].stride * span == (ptrdiff_t)bytes);
     bytes *= extent > 0 ? extent : 0;
   }
-  return (struct variable){array->data, bytes, dense || bytes == 0 ? form_of(type) : SCATTERED};
-}
-
-/* Whether a component is the descriptor of an array that lies elsewhere. The type does not say so
-   of a pointer, or of any component of a parameterized type. */
-bool lf_fortran_points_outside(const struct variable* variable) {
-  if (variable->form != MAY_POINT) return false;
-  const size_t word = _Alignof(struct array);
-  const char* bytes = variable->data;
-  for (size_t at = -(uintptr_t)bytes % word; at + descriptor_bytes(1) <= variable->bytes;
-       at += word) {
-    if (is_descriptor((const struct array*)(bytes + at), variable->bytes - at)) return true;
-  }
-  return false;
+  return (struct variable){array->data, bytes,
+                           dense || bytes == 0 ? form_of(type, plain) : SCATTERED};
 }
 
 /* NOLINTBEGIN(readability-identifier-naming) */
@@ -109,13 +83,13 @@ int lf_fortran_is_component_(const struct array* array) {
   return array->rank > 0 && array->span > (ptrdiff_t)array->element_bytes;
 }
 
-struct variable lf_fortran_scalar_(const struct scalar* scalar) {
-  return (struct variable){scalar->data, scalar->type->bytes, form_of(scalar->type)};
+struct variable lf_fortran_scalar_(const struct scalar* scalar, const int* plain) {
+  return (struct variable){scalar->data, scalar->type->bytes, form_of(scalar->type, plain)};
 }
 
-#define FOR_RANK(rank)                                                    \
-  struct variable lf_fortran_array_##rank##_(const struct array* array) { \
-    return of_array(array);                                               \
+#define FOR_RANK(rank)                                                                      \
+  struct variable lf_fortran_array_##rank##_(const struct array* array, const int* plain) { \
+    return of_array(array, plain);                                                          \
   }
 
 FOR_RANK(1)

@@ -1,9 +1,6 @@
 # A Fortran type with an unset part is refused as if it had a pointer
 
-**Open.** [The refusal of pointer components](pointer-component-loses-its-data.md) causes it. That stays, since
-lost data is worse than an error that names its remedy.
-
-**Found by** a model that worked on that fix, with a sweep over healthy programs.
+**Found by** a model that worked on the search for pointer components, with a sweep over healthy programs.
 
 **How it showed** A local variable with a partly filled list got `LF_INVALID_ARGUMENT` from `lf_broadcast`. Of
 204 such variables, with lists of 8 to 1,000 reals, each made right after one of six kinds of call, 128 held a
@@ -17,6 +14,9 @@ one with eight integers.
 204. But the fields of a null pointer are unset too, so a local variable with one null and one associated pointer
 passed, and `fortran.pointing_types` failed. Counting addresses on the stack as well gained nothing.
 
-**Cost** Programs must set all of such a variable.
+**Fix** No call looks at the values any more. [The caller says](pointer-component-loses-its-data.md) that the type is
+plain, and it then travels whatever it holds.
 
-**Test** The expected failure `known.fortran-unset-component-taken-for-pointer`.
+**Cost** The program that showed this is still refused until it says `plain=.true.`, but now always.
+
+**Test** `fortran.any_values`.
