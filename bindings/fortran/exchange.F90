@@ -332,7 +332,8 @@ contains
 
   integer(c_int) function misplaced() result(status)
     status = rejected("gfortran does not tell for certain where this component lies. Give a " // &
-      "plan an array of its own, and other calls cells%salt itself, with no pointer")
+      "plan an array of its own, by its name and not as a function's result, and other calls " // &
+      "cells%salt itself, with no pointer")
   end function
 
   integer(c_int) function size_status(unknown) result(status)

@@ -73,9 +73,15 @@ static struct variable of_array(const struct array* array, const int* plain) {
 
 /* NOLINTBEGIN(readability-identifier-naming) */
 
-/* For an argument of assumed rank. The compiler's temporary copies count from 0, and no others. */
+/* For an argument of assumed rank. The compiler's temporary copies are dense, and count from 0 in
+   each dimension. A variable arrives counting from 1, but a function's result keeps its bounds. */
 int lf_fortran_is_copy_(const struct array* array) {
-  return array->rank > 0 && array->dimensions[0].lower == 0;
+  ptrdiff_t dense = 1;
+  for (int i = 0; i < array->rank && dense > 0; ++i) {
+    if (array->dimensions[i].lower != 0 || array->dimensions[i].stride != dense) return false;
+    dense *= array->dimensions[i].upper + 1;
+  }
+  return array->rank > 0;
 }
 
 /* Its elements are parts of larger ones. */

@@ -1,6 +1,6 @@
 # A Fortran plan refuses a function's pointer to an array that counts from 0
 
-**Open.** No fix has been tried yet.
+**Open.** For a dense array that counts from 0 in every dimension. Others are taken now.
 
 **Found by** an independent tester (a model), part: the second batch of fixes to the clients.
 
@@ -9,6 +9,22 @@
 **Cause.** A lower bound of 0 is how a plan knows the compiler's copy of a component. gfortran 12 keeps the bounds of
 a function's pointer result. The refusal stays, since a plan on such a copy moves wrong data.
 
-**Left to try.** Find a second sign of the copy.
+**Fix, in part.** A copy is dense and counts from 0 in every dimension, so only such an array is refused.
 
-**Test.** `known.fortran-plan-refuses-function-pointer-counted-from-0`, which is expected to fail.
+**Why the rest stays.** gfortran 12's tree dump shows the same call for `f()` and for `cells%salt`: a descriptor on the
+caller's stack, equal in every field, whose data is a block from `malloc`. They differ only after the return, when the caller
+frees its copy. So a plan that takes the one takes the other, and later writes to freed memory. Each other kind of dummy fails:
+
+| Dummy | What gfortran 12 does |
+|---|---|
+| `pointer` | Makes no copy, but [rejects associate names](fortran-plan-on-associate-name-does-not-compile.md). A generic cannot have it beside a plain dummy. |
+| `class(*)` | Makes no copy, but compiles a send and a receive of different types, and loses the strides if its rank is assumed. |
+| of a `bind(c)` procedure | [Moves the caller's array](fortran-plan-on-component-shifts-array.md), also with `pointer`. |
+
+None of them would let a plan take a component. The first two get the address of the first component for `cells%salt`,
+and [cannot tell](fortran-section-of-component-pointer-moves-other-component.md) a right section from a misplaced one.
+
+**Left to try.** An address in Landfall's heap, or of a static variable, is no copy either.
+
+**Test.** `fortran.forms_O0` and `fortran.forms_O2`. What is left is
+`known.fortran-plan-refuses-function-pointer-counted-from-0`, which is expected to fail.

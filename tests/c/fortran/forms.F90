@@ -66,6 +66,7 @@ contains
     call real_forms(cells, table(2, :), salt, water)
     call complex_forms()
     call section_of_pointer(salt)
+    call results_of_functions()
     deallocate (from_zero, assigned, cells, pointed, dynamic, sea%cells)
   end subroutine
 
@@ -193,6 +194,35 @@ contains
     call lf_get(job, far(2:2), reals(:1), me, stat(6))
     call check(all(stat == LF_INVALID_ARGUMENT) .and. all(is_unset(cells)), "refused sections")
   end subroutine
+
+  ! gfortran keeps the bounds of these, so they count from 0 as its copies do.
+  subroutine results_of_functions()
+    type(lf_plan) :: plan
+    integer :: each
+
+    do each = 1, 2
+      if (each == 1) call lf_plan_alltoall(world, rows_from_zero(), reals(:n), plan)
+      if (each == 2) call lf_plan_alltoall(world, strided_from_zero(), reals(:n), plan)
+      plain = me + each
+      table(1, :) = me + each
+      call lf_plan_start(plan)
+      call lf_plan_wait(plan)
+      call lf_plan_free(plan)
+      call check(all(nint(reals(:n:2)) == peers + each), "a plan on a function's result")
+    end do
+  end subroutine
+
+  function rows_from_zero() result(rows)
+    real(real64), pointer :: rows(:, :)
+
+    rows(0:1, 1:ranks) => plain
+  end function
+
+  function strided_from_zero() result(row)
+    real(real64), pointer :: row(:)
+
+    row(0:) => table(1, :)
+  end function
 
   function numbered(first, count)
     integer, intent(in) :: first, count
