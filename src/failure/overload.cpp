@@ -17,6 +17,8 @@ constexpr Duration kOverloadLasts = 6 * kBeatPeriod;
 constexpr Duration kLongestLull = 5 * kBeatPeriod;
 /// A thread that wakes from a pause sends or reads one burst of late datagrams, which is no queue.
 constexpr Duration kLongestBurst = 4 * kBeatPeriod;
+/// By how much the delay of a new queue is ahead of what is believed of it.
+constexpr Duration kLongestHeadStart = Counts::kLate + kLongestBurst + kLongestLull;
 /// A decision that takes longer may miss a verdict that the lease has left only 0.2 s for.
 constexpr Duration kDistant = std::chrono::milliseconds(150);
 
@@ -29,7 +31,7 @@ Overload::Overload(const Node& node, const JobClock& clock)
                {.read_at = clock.local(), .drained_at = clock.local()}) {}
 
 void Overload::merge(const News& other) {
-  if (other.late_since > news_.late_until + kLongestLull) {
+  if (news_.late_until == Time{} || other.late_since > news_.late_until + kLongestLull) {
     news_.late_since = other.late_since;
   } else if (other.late_until + kLongestLull >= news_.late_since) {
     news_.late_since = std::min(news_.late_since, other.late_since);
@@ -116,7 +118,9 @@ bool Overload::look(const Vitals& vitals) {
   if (!std::ranges::all_of(node_.ranks,
                            [](const LocalRank& rank) { return rank.queues->is_stuck.load(); }))
     news_.working_until = clock_.now() + node_.job.silence;
-  return longest != Duration{} && queue() != Duration{};
+  // A few strays can make up a short queue too. But a new queue has had no time to grow so long.
+  const bool is_credible = long_queue() != Duration{} || longest <= queue() + kLongestHeadStart;
+  return longest != Duration{} && queue() != Duration{} && is_credible;
 }
 
 bool Overload::has_queued(Reader& reader, const Counts& counts) {
