@@ -4,6 +4,8 @@ namespace landfall {
 namespace {
 
 constexpr Duration kFullLogPause = std::chrono::milliseconds(1);
+/// A port that can carry the heartbeats passes this in less than a harmless time.
+constexpr std::int64_t kMostDataBeside = 8 << 10;
 
 }  // namespace
 
@@ -12,6 +14,7 @@ bool Leader::advance(Time now) {
   if (!own_) sum_neighbours(now);
   deadline_ = now + kFullLogPause;
   if (!log_.has_room()) return false;
+  if (confirmation_) return run_confirmation();
   if (run_commit_vote(now)) return true;
   const bool shown = run_entry_vote(now);
   deadline_ = entry_ ? kNever : entry_due_;
@@ -28,6 +31,7 @@ void Leader::sum_neighbours(Time now) {
     } else {
       own_ = {slot.vote, {values.begin(), values.end()}};
     }
+    own_outflow_ += slot.outflow;
     if (slot.entered_at > last_entered_at_) last = index;
     last_entered_at_ = std::max(last_entered_at_, slot.entered_at);
   }
@@ -76,7 +80,29 @@ bool Leader::run_commit_vote(Time now) {
   return true;
 }
 
-bool Leader::may_cast_last_vote() { return neighbours_.team().nodes() == 1 || log_.note_vote(id_); }
+bool Leader::run_confirmation() {
+  deadline_ = kNever;
+  if (!count(*confirmation_)) return false;
+  show();
+  return true;
+}
+
+bool Leader::may_cast_last_vote() {
+  if (neighbours_.team().nodes() == 1) return true;
+  own_->header.needs_confirmation = has_data_beside() ? 1 : 0;
+  return log_.note_vote(id_);
+}
+
+/// The step's own blocks have left the node by the time that anybody can decide it.
+bool Leader::has_data_beside() const {
+  const Arguments& arguments = own_->header.arguments;
+  const Operation operation = arguments.operation;
+  // Engines act on the first two as soon as they are logged, and no call returns the others.
+  if (operation == Operation::join || operation == Operation::leave ||
+      operation == Operation::watch || arguments.planning == kFarewell)
+    return false;
+  return parts_.node.status.outflow.bytes() - own_outflow_ > kMostDataBeside;
+}
 
 bool Leader::count(Tally& tally) {
   const bool is_watch = own_->header.arguments.operation == Operation::watch;
@@ -88,8 +114,20 @@ bool Leader::count(Tally& tally) {
 }
 
 void Leader::decide(const VoteMessage& decision, Time ready_at) {
-  if (!log_.note_decision(decision)) return;
-  show_decision(neighbours_.own(), decision, ready_at);
+  decision_ = &decision;
+  ready_at_ = ready_at;
+  if (decision.header.needs_confirmation == 0) return show();
+  if (!log_.note_unconfirmed(decision)) return;
+  VoteMessage vote{own_->header, {}};
+  vote.header.phase = Phase::confirmation;
+  vote.header.value_bytes = 0;
+  confirmation_.emplace(neighbours_.team().rounds(), std::move(vote));
+  run_confirmation();
+}
+
+void Leader::show() {
+  if (!log_.note_decision(*decision_)) return;
+  show_decision(neighbours_.own(), *decision_, ready_at_);
   neighbours_.wake_all();
 }
 

@@ -8,6 +8,10 @@ namespace landfall {
 
 /// What a node's first member does for the others in one step: it sums their votes, meets the other
 /// nodes' leaders, and shows the results in its slot.
+///
+/// A vote that leaves behind other data may wait in a queue that nobody sees, for so long that the
+/// others take its node for cut off. The decision is then shown only once a further vote has
+/// confirmed that every node has it. Until then the node can still follow the others' verdict.
 class Leader {
  public:
   /// `inbox` gets the other leaders' messages.
@@ -30,9 +34,12 @@ class Leader {
   void sum_neighbours(Time now);
   bool run_entry_vote(Time now);
   bool run_commit_vote(Time now);
+  bool run_confirmation();
   bool may_cast_last_vote();
+  bool has_data_beside() const;
   bool count(Tally& tally);
   void decide(const VoteMessage& decision, Time ready_at);
+  void show();
 
   const StepParts& parts_;
   Neighbourhood& neighbours_;
@@ -41,12 +48,16 @@ class Leader {
   VoteLogWriter log_;
 
   std::optional<VoteMessage> own_;  ///< The node's sum, once all its members have entered.
+  std::int64_t own_outflow_ = 0;
   Time last_entered_at_;
   Time entry_due_ = kNever;
   Time voted_at_;
   Time deadline_ = kNever;
   std::optional<Tally> entry_;
   std::optional<Tally> commit_;
+  std::optional<Tally> confirmation_;
+  const VoteMessage* decision_ = nullptr;  ///< The sum of the entry or the commit vote.
+  Time ready_at_;
   bool has_shown_entry_ = false;
 };
 

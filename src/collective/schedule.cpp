@@ -89,7 +89,6 @@ bool Schedule::overwrites_own_blocks() const {
 }
 
 void Schedule::count_blocks() {
-  std::uint64_t sent_bytes = 0;
   std::uint64_t sent_blocks = 0;
   for (int member = 0; member < team_.size(); ++member) {
     const std::uint64_t bytes = block_from(member).size();
@@ -97,7 +96,7 @@ void Schedule::count_blocks() {
     hears_from_all_ &= bytes != 0 || member == team_.member();
     if (!team_.is_remote(member)) continue;
     if (!is_shared_ || proxy_of(member) == team_.member()) remote_bytes_ += bytes;
-    sent_bytes += block_to(member).size();
+    sent_bytes_ += block_to(member).size();
     sent_blocks += block_to(member).empty() ? 0 : 1;
   }
   // A halo gains nothing from a carrier. A root does, since its neighbours would be idle.
@@ -105,7 +104,7 @@ void Schedule::count_blocks() {
   const bool has_flows = sent_blocks * team_.neighbours().size() <= kMostRankFlows;
   needs_no_carrier_ =
       team_.neighbours().size() == 1 ||
-      (!is_from_root_ && has_flows && (is_sparse || sent_bytes >= sent_blocks * kLargeBlockBytes));
+      (!is_from_root_ && has_flows && (is_sparse || sent_bytes_ >= sent_blocks * kLargeBlockBytes));
 }
 
 int Schedule::proxy_of(int source) const {

@@ -65,6 +65,8 @@ class Schedule {
   std::uint64_t receive_bytes() const { return receive_bytes_; }
   /// Of those, the bytes that come to this rank from other nodes.
   std::uint64_t remote_bytes() const { return remote_bytes_; }
+  /// The bytes of its blocks for other nodes.
+  std::uint64_t sent_bytes() const { return sent_bytes_; }
 
   // What the neighbours read.
   const Blocks& shown_send() const { return send_.blocks; }
@@ -105,6 +107,7 @@ class Schedule {
   bool needs_no_carrier_ = false;
   std::uint64_t receive_bytes_ = 0;
   std::uint64_t remote_bytes_ = 0;
+  std::uint64_t sent_bytes_ = 0;
   Blocks relay_;
   Shown send_;
   Shown receive_;

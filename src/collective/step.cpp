@@ -80,6 +80,8 @@ void Step::enter(Time now) {
     slot.packs_late = schedule_->packs_late();
     slot.awaits_entry = schedule_->awaits_entry();
   }
+  slot.outflow = schedule_ != nullptr ? static_cast<std::int64_t>(schedule_->sent_bytes()) : 0;
+  outflow_.set(parts_.node.status.outflow, slot.outflow);
   slot.vote = vote_.header;
   slot.entered_at = now;
   std::ranges::copy(vote_.values, slot.values.begin());
@@ -131,6 +133,7 @@ bool Step::learn_decision() {
 void Step::finish(VoteMessage decision, Time ready_at) {
   LANDFALL_ASSERT(state_ == State::voted || (state_ == State::entered && schedule_ == nullptr));
   stop(decision.header.agreed() ? Closing::commit : Closing::cancel);
+  outflow_.set(parts_.node.status.outflow, 0);
   leader_.reset();
   decision_ = std::move(decision);
   ready_at_ = ready_at;

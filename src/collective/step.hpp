@@ -98,6 +98,7 @@ class Step {
   bool agreed_ = true;
   bool has_stopped_ = false;
   bool complained_ = false;
+  Outflow::Share outflow_;
   std::optional<Transfer> transfer_;
   std::optional<Leader> leader_;
 

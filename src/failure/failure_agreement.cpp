@@ -68,6 +68,7 @@ void FailureAgreement::raise(const Cause& cause, const std::vector<int>& in_touc
 
 void FailureAgreement::join(const std::vector<StepId>& undecided) {
   has_joined_ = true;
+  own_doubts_ = undecided;
   for (const StepId& id : undecided) ask(id);
   on_change();
 }
@@ -130,12 +131,39 @@ bool FailureAgreement::listens_to(int node, Time now) const {
 void FailureAgreement::receive(int sender, Bytes alarm, Time now) {
   if (sender == self_ || sender < 0 || sender >= nodes_) return;
   contacts_[sender].has_spoken = true;
+  overhear(state_.members.test(sender) ? of_members_ : of_others_, alarm);
   if (!listens_to(sender, now)) return;
   contacts_.at(sender).heard = now;
   const int version = version_;
   read(sender, alarm, now);
   if (contacts_.at(sender).newest.state.digest != state_.digest) differed_at_ = now;
   if (version_ != version) on_progress(progress_ + 1, now);
+}
+
+void FailureAgreement::overhear(Hearsay& hearsay, Bytes alarm) {
+  while (const std::optional<Item> item = take<Item>(alarm)) {
+    if (item == Item::question) {
+      if (const std::optional<StepId> id = take<StepId>(alarm)) hearsay.try_emplace(*id);
+    } else if (item == Item::decision) {
+      const std::optional<VoteMessage> decision = VoteMessage::read(alarm);
+      if (!decision || decision->header.is_last == 0) return;
+      hearsay[decision->header.id] = decision;
+    } else if (item != Item::news) {
+      return;  // Steps travel by themselves.
+    }
+  }
+}
+
+bool FailureAgreement::is_heard() const {
+  return std::ranges::any_of(contacts_,
+                             [](const auto& entry) { return entry.second.newest.echo != 0; });
+}
+
+/// A node that hears nobody is no member. It is followed only if no member has been heard from.
+const FailureAgreement::Hearsay& FailureAgreement::hearsay() const {
+  const bool has_member = std::ranges::any_of(
+      contacts_, [](const auto& entry) { return entry.second.newest.serial != 0; });
+  return has_member ? of_members_ : of_others_;
 }
 
 void FailureAgreement::on_progress(std::uint64_t progress, Time now) {
@@ -219,20 +247,24 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
   const bool differs = newest.state.digest != state_.digest;
   const bool has_lost_some = is_current && newest.echo >= contact.steps_sent_with;
   const bool sends_all = has_lost_some || fates_.size() <= kFewSteps;
+  // Steps for a dead node would hold up the others' on a slow link, where nobody could see why.
+  // But one that only seems dead needs those in doubt, to follow the verdict: many once that
+  // stands.
+  const bool is_present = contact.has_spoken || state_.members.test(node);
   std::size_t turn = contact.serial;
   const auto is_due = [&](const Fate& fate) {
     // Nobody reports the loss of a volunteered step in time, so they are repeated, a few at once.
     const bool has_turn = volunteered_ != 0 && ++turn % divide_up(fates_.size(), kFewSteps) == 0;
-    if (fate.told_by.test(node)) return false;
+    if (fate.told_by.test(node) || !(is_present || fate.is_asked)) return false;
     return sends_all || fate.version > contact.version_sent || has_turn ||
            (fate.is_asked && asked_ <= kFewSteps);
   };
-  // Steps for a dead node would hold up the others' on a slow link, where nobody could see why.
-  if (differs && (contact.has_spoken || state_.members.test(node))) {
+  const bool gets_steps = is_present || asked_ <= kFewSteps || state_.holders == state_.members;
+  if (differs && gets_steps) {
     for (const auto& steps : write_steps(is_due, !is_current)) send(node, steps);
     if (sends_all || !is_current) contact.steps_sent_with = contact.serial;
   }
-  contact.version_sent = version_;
+  if (gets_steps) contact.version_sent = version_;
   append(message, bytes_of(Item::summary));
   append(message, bytes_of(Summary{state_, contact.serial, newest.serial, progress_}));
   send(node, message);
@@ -265,9 +297,17 @@ std::vector<std::vector<std::byte>> FailureAgreement::write_steps(
 }
 
 std::vector<VoteMessage> FailureAgreement::decisions() const {
+  Hearsay verdict;
+  if (!is_heard()) {
+    const Hearsay& others = hearsay();
+    for (const StepId& id : own_doubts_) {
+      if (const auto heard = others.find(id); heard != others.end()) verdict.insert(*heard);
+    }
+  }
+  for (const auto& [id, fate] : fates_) verdict.try_emplace(id, fate.decision);
   std::vector<VoteMessage> decisions;
-  for (const auto& [id, fate] : fates_) {
-    if (fate.decision) decisions.push_back(*fate.decision);
+  for (const auto& [id, decision] : verdict) {
+    if (decision) decisions.push_back(*decision);
   }
   return decisions;
 }

@@ -16,6 +16,9 @@ namespace landfall {
 /// for them. It listens only to members. So once all have held the same state, none can learn more,
 /// however slow the network. If a member fails meanwhile, the caller ends the wait once its
 /// deadline has passed and no news is on its way.
+///
+/// A node whose floods reach nobody follows what it hears of the others' verdict, since it may be
+/// behind a queue, and so a survivor like them.
 class FailureAgreement {
  public:
   using Send = std::function<void(int node, Bytes alarm)>;
@@ -99,6 +102,12 @@ class FailureAgreement {
     Summary newest{};
   };
 
+  /// The steps that other nodes have sent, with a decision if any of them had one.
+  using Hearsay = std::map<StepId, std::optional<VoteMessage>>;
+
+  bool is_heard() const;
+  const Hearsay& hearsay() const;
+  static void overhear(Hearsay& hearsay, Bytes alarm);
   bool listens_to(int node, Time now) const;
   void read(int sender, Bytes alarm, Time now);
   void on_progress(std::uint64_t progress, Time now);
@@ -121,6 +130,9 @@ class FailureAgreement {
 
   std::optional<Cause> cause_;
   std::map<StepId, Fate> fates_;
+  std::vector<StepId> own_doubts_;
+  Hearsay of_members_;
+  Hearsay of_others_;
   std::size_t asked_ = 0;        ///< Of the fates.
   std::size_t volunteered_ = 0;  ///< The most that volunteer() has been asked for.
   State state_;

@@ -6,6 +6,7 @@
 #include "landfall/error.hpp"
 #include "shm/inflow.hpp"
 #include "shm/leavers.hpp"
+#include "shm/outflow.hpp"
 #include "shm/path_limits.hpp"
 #include "shm/rank_queues.hpp"
 
@@ -129,6 +130,7 @@ struct NodeStatus {
   Leavers leavers;
   std::array<ThreadStatus, kMaxLanes + 1> threads;
   Inflow inflow;
+  alignas(kCacheLine) Outflow outflow;
   /// Under load, as the socket that has last taken data sees it. Votes wait in the same queues.
   alignas(kCacheLine) std::atomic<Duration> usual_round_trip;
   PathLimits paths;

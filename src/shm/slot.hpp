@@ -52,6 +52,7 @@ struct Slot {
   bool packs_late;    ///< And only once it has packed them.
   VoteHeader vote;
   Time entered_at;
+  std::int64_t outflow;  ///< The step's share of the node's Outflow.
 
   /// Its blocks from other nodes have come. It takes those of `relay` for the whole node.
   alignas(kCacheLine) Stamp landed;

@@ -4,7 +4,14 @@ namespace landfall {
 namespace {
 
 /// Each is followed by the offset of the leader's slot, and a StepId or a VoteMessage.
-enum class Record : std::uint8_t { vote, decision };
+enum class Record : std::uint8_t { vote, unconfirmed, decision };
+
+std::vector<std::byte> begin_record(Record kind, std::uint64_t slot) {
+  std::vector<std::byte> record;
+  append(record, bytes_of(kind));
+  append(record, bytes_of(slot));
+  return record;
+}
 
 }  // namespace
 
@@ -16,22 +23,24 @@ void show_decision(Slot& slot, const VoteMessage& decision, Time ready_at) {
 }
 
 bool VoteLogWriter::has_room() const {
-  return log_.room() >=
-         2 * (sizeof(Record) + sizeof slot_) + sizeof(StepId) + sizeof(VoteHeader) + kMaxVoteValues;
+  return log_.room() >= 3 * (sizeof(Record) + sizeof slot_) + sizeof(StepId) +
+                            2 * (sizeof(VoteHeader) + kMaxVoteValues);
 }
 
 bool VoteLogWriter::note_vote(const StepId& id) {
-  std::vector<std::byte> record;
-  append(record, bytes_of(Record::vote));
-  append(record, bytes_of(slot_));
+  std::vector<std::byte> record = begin_record(Record::vote, slot_);
   append(record, bytes_of(id));
   return write(record, false);
 }
 
+bool VoteLogWriter::note_unconfirmed(const VoteMessage& decision) {
+  std::vector<std::byte> record = begin_record(Record::unconfirmed, slot_);
+  decision.write(record);
+  return write(record, false);
+}
+
 bool VoteLogWriter::note_decision(const VoteMessage& decision) {
-  std::vector<std::byte> record;
-  append(record, bytes_of(Record::decision));
-  append(record, bytes_of(slot_));
+  std::vector<std::byte> record = begin_record(Record::decision, slot_);
   decision.write(record);
   const Operation operation = decision.header.arguments.operation;
   return write(record, operation == Operation::join || operation == Operation::leave);
@@ -57,9 +66,10 @@ void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_dec
         const StepId id = take<StepId>(rest).value_or(StepId{});
         in_doubt_[id.context] = {id.step, slot};
       } else if (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
+        on_decision(*decision);
+        if (kind == Record::unconfirmed) continue;
         in_doubt_.erase(decision->header.id.context);
         unshown.push_back({std::move(*decision), slot});
-        on_decision(unshown.back().decision);
       }
     }
     if (unshown.size() > 1 && !node_.has_halted())

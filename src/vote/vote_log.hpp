@@ -30,6 +30,8 @@ class VoteLogWriter {
 
   /// The node's last vote is about to leave, so others may decide the step.
   bool note_vote(const StepId& id);
+  /// The leader has a decision that it shows to nobody yet. The step stays in doubt.
+  bool note_unconfirmed(const VoteMessage& decision);
   bool note_decision(const VoteMessage& decision);
 
  private:
@@ -46,7 +48,7 @@ class VoteLedger {
   explicit VoteLedger(const Node& node) : node_(node), unshown_(node.ranks.size()) {}
 
   void read_logs(const std::function<void(const VoteMessage&)>& on_decision);
-  /// The steps that may have been decided without this node hearing of it.
+  /// The steps that may have been decided without this node hearing of it, or confirming it.
   std::vector<StepId> undecided() const;
   /// Tells the ranks how their open steps were decided, given the decisions that others know of.
   /// It writes them where the leaders would have, so that there is room for any number.

@@ -21,6 +21,7 @@ struct VoteMessage {
     header.last_rank = last_rank;
     header.last_waited_us = std::min(header.last_waited_us, other.last_waited_us);
     header.needs_entry |= other.needs_entry;
+    header.needs_confirmation |= other.needs_confirmation;
     header.is_last &= other.is_last;
     if (header.dissenter >= 0) {
       header.value_bytes = 0;
@@ -38,7 +39,7 @@ struct VoteMessage {
   /// Removes one from the front of `message`, if it is well formed.
   static std::optional<VoteMessage> read(Bytes& message) {
     const std::optional<VoteHeader> header = take<VoteHeader>(message);
-    if (!header || header->phase > Phase::commit || header->voter < 0) return std::nullopt;
+    if (!header || header->phase > Phase::confirmation || header->voter < 0) return std::nullopt;
     if (header->value_bytes > std::min(kMaxVoteValues, message.size())) return std::nullopt;
     const Bytes values = message.first(header->value_bytes);
     message = message.subspan(values.size());

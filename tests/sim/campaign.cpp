@@ -114,7 +114,11 @@ class Runner {
     const auto is_in = [&](std::string_view words) {
       return !words.empty() && what.find(words) != std::string_view::npos;
     };
-    return campaign_.expects_known && std::ranges::any_of(suite.known, is_in) &&
+    constexpr std::string_view kLate = "had no error ";
+    if (is_in(kLate) && std::stod(std::string(what.substr(what.find(kLate) + kLate.size()))) >=
+                            suite.latest_known / 1.0s)
+      return false;
+    return campaign_.expects_known && has_known_bugs_ && std::ranges::any_of(suite.known, is_in) &&
            ++shared().known.at(&suite - suites().data()) <= suite.most_known;
   }
 
@@ -125,6 +129,7 @@ class Runner {
     Dice dice(hash_of(salt, seed));
     suite->run(seed, dice, [&](Scenario scenario) {
       if (!scenario.forced_driver) scenario.forced_driver = campaign_.driver;
+      has_known_bugs_ = scenario.has_known_bugs;
       if (campaign_.traced) fmt::print("schedule: {}\n", describe(scenario));
       Outcome outcome = simulate(scenario, campaign_.traced);
       report(trial).totals.add({1, outcome.steps, outcome.datagrams, outcome.resent,
@@ -161,6 +166,7 @@ class Runner {
   const Campaign& campaign_;
   Pages shared_;
   Pages reports_;
+  bool has_known_bugs_ = false;  ///< Of the schedule that this process has played last.
 };
 
 }  // namespace

@@ -268,7 +268,7 @@ Duration FailureJudge::delay(Time from, Time to) const {
 
 /// From then on the link kept losing datagrams until the alarm, or for too long to be harmless.
 Time FailureJudge::when_needed(const Strike& link) const {
-  const auto needs = stage_.link_needs.find(link.fault.rank);
+  const auto needs = stage_.link_needs.find(link.fault.link());
   if (needs == stage_.link_needs.end()) return kNever;
   for (const auto& [began, ended] : needs->second) {
     const Time start = std::max(began, link.time);
@@ -297,14 +297,14 @@ Time FailureJudge::doomed_by_link(const Strike& link, const Hearing& hearing) co
       start = std::max(start, std::min(gap.to, link.end()));
   }
   start += overload;
-  const Time last_loss = stage_.link_needs.at(link.fault.rank).back().ended;
+  const Time last_loss = stage_.link_needs.at(link.fault.link()).back().ended;
   const bool lasts = link.end() >= start + kFatalGap + 2 * delay(start, start + kFatalGap);
   return lasts && (!errors_.empty() || last_loss >= start + kFatalGap) ? start : kNever;
 }
 
 /// Once the job has come to rest and its queues have drained, nothing but a fault puts it off.
 Time FailureJudge::doomed_by_link_at_rest(const Strike& link) const {
-  const auto needs = stage_.link_needs.find(link.fault.rank);
+  const auto needs = stage_.link_needs.find(link.fault.link());
   if (needs == stage_.link_needs.end() || errors_.empty()) return kNever;
   Time start = std::max({link.time, needs->second.front().began, last_before_error_});
   for (const auto& [began, ended] : stage_.port_waits) {

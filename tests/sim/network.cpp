@@ -71,7 +71,7 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   if (cut != nullptr && cut->is_partial() && header.kind < Kind::heartbeat) {
     // Nobody may be waiting for one acknowledgment. Whoever is asks again within milliseconds.
     if (header.kind != Kind::ack || ++lost_acks_ > 1) {
-      std::vector<Stretch>& needs = stage_.link_needs[cut->rank];
+      std::vector<Stretch>& needs = stage_.link_needs[cut->link()];
       if (needs.empty() || stage_.now() > needs.back().ended + longest_probe_gap(weather))
         needs.push_back({stage_.now(), {}});
       needs.back().ended = stage_.now();

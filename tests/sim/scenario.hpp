@@ -69,6 +69,7 @@ struct Fault {
   bool with_the_last = false;  ///< It strikes together with the fault before it instead.
   bool only_lane = false;  ///< Of pause_engine: the first lane is stuck, and the other threads run.
 
+  std::pair<int, int> link() const { return {rank, other}; }
   bool is_cut() const { return type >= Type::cut_node; }
   bool hits_only_rank() const { return type <= Type::abort_rank || type == Type::pause_rank; }
   /// Whether it stays unnoticed until somebody needs the path.
@@ -111,6 +112,7 @@ struct Scenario {
     soak,
     bulk,
     beside_bulk,
+    before_bulk,
     busy
   };
   Work work = Work::mixed;
@@ -127,6 +129,7 @@ struct Scenario {
   std::vector<Fault> faults;
   /// If the faults overlap or come in turn, even where P7 would let them go either way.
   bool must_succeed = false;
+  bool has_known_bugs = true;  ///< If its suite has any.
 
   std::optional<Driver> forced_driver;
   std::optional<int> forced_crowding;

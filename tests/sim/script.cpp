@@ -52,6 +52,8 @@ class Writer {
         return block_on(full_exchange(scenario_.bulk_pattern));
       case Scenario::Work::beside_bulk:
         return vote_beside_bulk();
+      case Scenario::Work::before_bulk:
+        return vote_before_bulk();
       case Scenario::Work::busy:
         return work_beside_chatter(round);
       case Scenario::Work::world_steps:
@@ -280,10 +282,11 @@ class Writer {
     }
   }
 
-  /// Rank 0 sends rank 2 a large block, and meanwhile meets rank 1 in a barrier.
+  /// Rank 0 sends rank 2 a large block, and meanwhile meets the other ranks in a barrier.
   void vote_beside_bulk() {
     script_.teams[1] = {0, 2};
-    script_.teams[2] = {0, 1};
+    script_.teams[2] = script_.teams[0];
+    std::erase(script_.teams[2], 2);
     Call bulk = full_exchange(Pattern::scatter);
     bulk.team = 1;
     bulk.id = next_step(1);
@@ -297,6 +300,17 @@ class Writer {
     for (const int rank : members(bulk)) {
       emit(rank, Type::wait, index);
       emit(rank, Type::read, index);
+    }
+  }
+
+  /// Rank 0 puts to rank 2 as soon as it has passed a barrier of the world.
+  void vote_before_bulk() {
+    block_on(vote(0, Operation::barrier));
+    const int letter = static_cast<int>(script_.letters.size());
+    draw_letter(0, 2);
+    for (std::uint64_t count = 1; count <= script_.letters[letter].strokes.size(); ++count) {
+      emit(0, Type::put, letter, count);
+      emit(0, Type::fence, letter, count);
     }
   }
 

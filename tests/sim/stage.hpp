@@ -61,9 +61,9 @@ class Stage : public Scheduler {
 
   const Scenario& scenario;
   Dice dice;
-  /// By Fault::rank: the stretches in which a dead link kept losing more than heartbeats and
+  /// By Fault::link(): the stretches in which a dead link kept losing more than heartbeats and
   /// alarms.
-  std::map<int, std::vector<Stretch>> link_needs;
+  std::map<std::pair<int, int>, std::vector<Stretch>> link_needs;
   std::vector<Stretch> port_waits;  ///< Of each datagram at the slow port.
   /// Called wherever a fault may strike `node`.
   std::function<void(int node)> on_moment;

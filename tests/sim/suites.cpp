@@ -1,6 +1,7 @@
 #include "suites.hpp"
 
 #include <array>
+#include <numeric>
 
 #include "data_path_suites.hpp"
 #include "failure/contacts.hpp"
@@ -304,9 +305,12 @@ Scenario draw_slow_port_faults(Dice& dice) {
 /// A slow way out is also tried at six times its speed, where its queue is too short to hide.
 void run_slow_port_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_slow_port_faults(dice);
-  play(scenario);
-  if (scenario.weather.slow_rate_out == 0) return;
-  scenario.weather.slow_rate_out *= 6;
+  if (scenario.weather.slow_rate_out != 0) {
+    Scenario faster = scenario;
+    faster.weather.slow_rate_out *= 6;
+    faster.has_known_bugs = false;
+    play(faster);
+  }
   play(scenario);
 }
 
@@ -460,8 +464,8 @@ void run_hidden_queue_pause(std::uint64_t /*seed*/, Dice& dice, const Player& pl
   play(scenario);
 }
 
-/// What waits behind the data is the vote of a step that the slow node has decided.
-void run_hidden_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+/// What waits behind the data is the vote of a step whose other votes the slow node has.
+Scenario draw_hidden_vote(Dice& dice) {
   Scenario scenario = draw_hidden_queue(dice, Type::cut_node, 2);
   scenario.node_of = {0, 1, 2};
   scenario.work = Scenario::Work::beside_bulk;
@@ -470,6 +474,31 @@ void run_hidden_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   scenario.weather.fast_bytes = 4 << 10;
   scenario.weather.slow_rate_out /= 2;
   scenario.faults = {{.type = Type::cut_node, .rank = 2, .armed_by = 1, .moment = dice.below(60)}};
+  return scenario;
+}
+
+void run_hidden_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_hidden_vote(dice));
+}
+
+/// The same among more nodes, which agree without the slow one.
+void run_hidden_vote_of_many(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_hidden_vote(dice);
+  scenario.nodes = dice.between(4, 7);
+  scenario.node_of.resize(scenario.nodes);
+  std::iota(scenario.node_of.begin(), scenario.node_of.end(), 0);
+  scenario.call_bytes = std::uint64_t{1 << 20} * scenario.nodes;
+  scenario.weather.fast_bytes = std::uint64_t{1400} * scenario.nodes;
+  scenario.faults[0].type = dice.one_of({Type::cut_node, Type::crash_node});
+  scenario.faults[0].moment = dice.below(100);
+  play(scenario);
+}
+
+/// The victim's vote may reach only the slow node, whose data follows the step.
+void run_hidden_decision(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_hidden_vote(dice);
+  scenario.work = Scenario::Work::before_bulk;
+  scenario.faults[0].moment = dice.below(20);
   play(scenario);
 }
 
@@ -670,7 +699,8 @@ std::span<const Suite> suites() {
   static constexpr Suite::Known kLate = {"had no error"};
   static constexpr Suite::Known kLateOrWrong = {kLate[0], "was given the wrong cause"};
   static constexpr Suite::Known kEnds = {"P7: rank"};
-  static constexpr Suite::Known kSplits = {kLateOrWrong[0], kLateOrWrong[1], "P6: "};
+  static constexpr Suite::Known kSplits = {kLateOrWrong[0], kLateOrWrong[1],
+                                           "(barrier) succeeded on rank 0"};
   static constexpr auto kSuites = std::to_array<Suite>({
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},
@@ -704,7 +734,7 @@ std::span<const Suite> suites() {
       {"slow_port_pause", 2000, run_slow_port_pause},
       {"slow_verdict", 2000, run_slow_verdict},
       {"long_path", 5000, run_long_path},
-      {"long_path_in_time", 500, run_long_path_in_time, kLate, 150},
+      {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
       {"far_apart", 200, run_far_apart},
       {"lost_contacts", 1000, run_lost_contacts},
       {"slow_silence", 2000, run_slow_silence, kLate, 14},
@@ -712,7 +742,9 @@ std::span<const Suite> suites() {
       {"hidden_queue_cut", 1000, run_hidden_queue_cut, kLateOrWrong, 10},
       {"hidden_queue_pause", 2000, run_hidden_queue_pause, kEnds, 8},
       {"queued_vote_lost_node", 2000, run_queued_vote_lost_node, kLateOrWrong, 10},
-      {"hidden_vote", 500, run_hidden_vote, kSplits, 90},
+      {"hidden_vote", 500, run_hidden_vote, kLateOrWrong, 90, 20s},
+      {"hidden_vote_of_many", 500, run_hidden_vote_of_many, kLateOrWrong, 225, 20s},
+      {"hidden_decision", 3000, run_hidden_decision, kSplits, 10},
       {"queued_vote", 10'000, run_queued_vote},
       {"suspension", 2000, run_suspension},
       {"prompt", 2000, run_prompt},

@@ -21,7 +21,8 @@ struct Suite {
   void (*run)(std::uint64_t seed, Dice& dice, const Player& play);
   /// Words from the violations of open bugs. The full campaign expects them.
   Known known{};
-  std::uint64_t most_known = 0;  ///< Any more are violations again.
+  std::uint64_t most_known = 0;                      ///< Any more are violations again.
+  Duration latest_known = std::chrono::seconds(15);  ///< And so is any later error.
 };
 
 /// The slowest come first.

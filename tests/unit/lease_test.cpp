@@ -349,6 +349,22 @@ TEST_F(Verdict, TakesNoNewsFromANodeThatWasOutOfTouch) {
   EXPECT_TRUE(engines_[0].decisions().empty() && engines_[1].decisions().empty());
 }
 
+TEST_F(Verdict, IsFollowedByANodeThatNobodyHears) {
+  raise({0, 1});
+  VoteMessage unconfirmed;
+  unconfirmed.header.id = kStep;
+  unconfirmed.header.is_last = 1;
+  FailureAgreement unheard(fake_.job, 2, 1024);
+  unheard.remember(unconfirmed, fake_.now);
+  unheard.raise(engines_[0].cause(), {0, 1}, fake_.now);
+  unheard.join({kStep});
+  EXPECT_EQ(unheard.decisions().size(), 1);
+  engines_[0].poll(fake_.now, [&](int to, Bytes alarm) {
+    if (to == 2) unheard.receive(0, alarm, fake_.now);
+  });
+  EXPECT_TRUE(unheard.decisions().empty());
+}
+
 TEST_F(Verdict, TakesNoNewsFromAMemberThatComesBackAtTheDeadline) {
   raise({0, 1, 2});
   run(1s, 2);

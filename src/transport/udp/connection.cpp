@@ -130,6 +130,7 @@ void Connection::on_delivered(const Piece& piece) {
   if (piece.queue != nullptr) update(*piece.queue, [&] { piece.queue->on_acknowledged(cost); });
   if (!is_one_sided(piece.kind, piece.address)) return;
   --prompt_pieces_;
+  socket_.one_sided_out -= cost;
   open_accesses_ -= cost;
   // What asks for a reply is finished by that.
   if (piece.kind == Kind::reply || piece.reply_bytes != 0) return;

@@ -44,6 +44,7 @@ struct SocketState {
   Duration usual_round_trip = {};
   AccessTable accesses = {};
   std::uint64_t block_backlog = 0;   ///< The cost of all blocks that have yet to leave.
+  std::uint64_t one_sided_out = 0;   ///< The cost of such pieces that are unacknowledged.
   Queue<Connection*> rotation = {};  ///< Those with something to send, in the order of their turns.
   /// Of each connection, so that a look at all of them touches little memory.
   std::vector<Time> deadlines = {};

@@ -364,7 +364,10 @@ void Connection::launch_all(std::vector<Piece>& pieces) {
 void Connection::launch(Piece piece) {
   sent_demand_ = announced_;
   largest_piece_ = std::max(largest_piece_, piece.payload().size());
-  prompt_pieces_ += is_one_sided(piece.kind, piece.address) ? 1 : 0;
+  if (is_one_sided(piece.kind, piece.address)) {
+    ++prompt_pieces_;
+    socket_.one_sided_out += cost_of(piece);
+  }
   outbox_.add(std::move(piece), socket_.now,
               [&](std::uint64_t number, const Piece& added) { emit(number, added); });
 }

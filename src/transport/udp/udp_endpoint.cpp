@@ -182,6 +182,9 @@ bool UdpEndpoint::finish(bool hurry) {
   // A peer that has just been told of a smaller standing credit may need a grant in its place.
   const bool has_granted = grant();
   probe_stalls();
+  // In whole pages, so that a small put costs no write to shared memory.
+  outflow_.set(node_.status.outflow,
+               static_cast<std::int64_t>(socket_.one_sided_out / 4096 * 4096));
   return std::exchange(has_worked_, false) || has_sent || has_granted;
 }
 

@@ -96,6 +96,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
 
   Transit transit_;
   std::uint64_t in_transit_ = 0;
+  Outflow::Share outflow_;
   std::uint64_t unreported_bytes_ = 0;  ///< To the node's Inflow.
   bool has_joined_inflow_ = false;
   bool is_queued_ = false;
