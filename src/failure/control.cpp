@@ -202,7 +202,7 @@ int Control::alarm_mtu() const {
 }
 
 void Control::show_age() {
-  const Duration age = verdict_age();
+  const Duration age = shown_age_ = verdict_age();
   node_.status.beat.store({static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
                            static_cast<std::uint16_t>(lease_.stalest()),
                            static_cast<std::uint32_t>(std::clamp<std::int64_t>(
@@ -223,6 +223,8 @@ void Control::raise(const Cause& cause) {
 
 void Control::settle() {
   const Duration age = verdict_age();
+  // Ranks would count on from the old age, and give up on a verdict that has just been put off.
+  if (age < shown_age_ && shown_age_ > limits_.lease) show_age();
   is_near_deadline_ |= age >= limits_.last_news;
   // On a slow network every member is late, and a question and its answer take too long.
   agreement_.refuse_latecomers(is_near_deadline_ && !lease_.is_slow() &&

@@ -66,6 +66,7 @@ class Control {
   Time next_urgent_beat_;
   std::size_t urgent_beats_ = 0;
   bool is_near_deadline_ = false;
+  Duration shown_age_{};
   Time raised_at_;
   Time settled_at_ = kNever;
 
