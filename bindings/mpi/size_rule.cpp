@@ -1,10 +1,10 @@
 #include "size_rule.hpp"
 
-#include <algorithm>
 #include <atomic>
 
 #include "base/watcher_thread.hpp"
 #include "mismatch.hpp"
+#include "next_look.hpp"
 #include "progress.hpp"
 #include "settings/settings.hpp"
 
@@ -22,6 +22,7 @@ SizeRule::SizeRule(Job& job, std::uint64_t least_block_bytes)
     : job_(job), least_block_bytes_(least_block_bytes) {
   if (least_block_bytes == 0) return;
   left_ = job.allocate_bytes(kPlaces, sizeof(std::uint64_t));
+  began_ = Clock::now();
   watcher_ = Progress::in_background(kWatcherThreadName, [this] { look_until_stopped(); });
 }
 
@@ -44,7 +45,7 @@ bool SizeRule::leaves(const Call& call, Communicator& communicator) {
 }
 
 std::shared_ptr<void> SizeRule::watch(const Call& call, const Communicator& communicator) {
-  if (!applies_to(call) || call.bytes_to(0) >= least_block_bytes_) return nullptr;
+  if (!applies_to(call)) return nullptr;
   const Team& team = communicator.series.team;
   const Clock::time_point now = Clock::now();
   std::unique_lock lock(mutex_);
@@ -68,7 +69,7 @@ void SizeRule::look_until_stopped() {
     std::vector<Doubt> due;
     for (Doubt& doubt : doubts_) {
       if (doubt.due > now) continue;
-      doubt.due = now + std::min(now - doubt.began, longest_gap);
+      doubt.due = began_ + next_look(doubt.began - began_, now - began_, longest_gap);
       due.push_back(doubt);
     }
     lock.unlock();

@@ -14,7 +14,7 @@ namespace landfall::mpi {
 
 /// LANDFALL_MPI_MIN_BLOCK. Members choose by their room and without a message, so they part ways if
 /// only some have room beyond the limit. No local rule avoids that, but this one notices it: a rank
-/// shows which calls it has left, and one that sends less than the limit looks there as it waits.
+/// shows which calls it has left, and one that carries a call looks there as it waits.
 class SizeRule {
  public:
   /// Collective.
@@ -47,7 +47,8 @@ class SizeRule {
 
   Job& job_;
   std::uint64_t least_block_bytes_;
-  Allocation left_;  ///< The names of recent calls, each in its place_of().
+  Allocation left_;          ///< The names of recent calls, each in its place_of().
+  Clock::time_point began_;  ///< About the same moment on every rank.
   std::mutex mutex_;
   std::list<Doubt> doubts_;
   bool is_stopped_ = false;

@@ -61,7 +61,8 @@ function(add_c_tests library)
                FILTER LeftToMpi.ByAllMembersOrNone ENVIRONMENT ${settings})
   add_mpi_test(LeftToMpi.ByNoneWhileOneIsLate succeeds "carried 1 of 3"
                FILTER LeftToMpi.ByNoneWhileOneIsLate ENVIRONMENT ${settings})
-  foreach(test LeftToMpi.BySomeMembersEndsTheJob LeftToMpi.BySomeMembersMeetsNoLaterCall)
+  foreach(test LeftToMpi.BySomeMembersEndsTheJob LeftToMpi.BySomeMembersMeetsNoLaterCall
+               LeftToMpi.BySomeMembersWhoseCountsDifferEndsTheJob)
     add_mpi_test(${test} fails "^landfall: MPI_.*LANDFALL_MPI_MIN_BLOCK lies between"
                  FILTER ${test} ENVIRONMENT ${settings})
   endforeach()
@@ -117,6 +118,10 @@ function(add_c_tests library)
   add_mpi_test(found_calls.plugin succeeds "^0 wrong" $<TARGET_FILE:mpi_plugin_host>
                $<TARGET_FILE:${mpi}_found_calls_plugin>)
 endfunction()
+
+add_executable(mpi_next_look next_look_test.cpp)
+target_link_libraries(mpi_next_look PRIVATE GTest::gtest_main)
+add_test(NAME mpi.NextLook COMMAND mpi_next_look)
 
 add_executable(mpi_plugin_host plugin_host.cpp)
 target_link_libraries(mpi_plugin_host PRIVATE ${CMAKE_DL_LIBS})

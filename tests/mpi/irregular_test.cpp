@@ -169,6 +169,14 @@ TEST(LeftToMpi, BySomeMembersEndsTheJob) {
                 MPI_CHAR, MPI_COMM_WORLD);
 }
 
+// Rank 2 also sends as much as it has room for.
+TEST(LeftToMpi, BySomeMembersWhoseCountsDifferEndsTheJob) {
+  const int count = rank_in(MPI_COMM_WORLD) == 2 ? 2048 : 1;
+  const std::vector<char> send(size_of(MPI_COMM_WORLD) * 2048);
+  std::vector<char> receive = send;
+  MPI_Alltoall(send.data(), count, MPI_CHAR, receive.data(), count, MPI_CHAR, MPI_COMM_WORLD);
+}
+
 TEST(LeftToMpi, BySomeMembersMeetsNoLaterCall) {
   const int rank = rank_in(MPI_COMM_WORLD);
   const std::vector<char> send(2048);
