@@ -1,11 +1,17 @@
 # A spare that is away beyond the silence limit at a run's end fails an identical next run
 
-**Open.** To the spare, new launchers after an end that it missed look like nodes that have all lost their memory, and such a job
-must not begin afresh. Considered: members could wait `--startup-timeout` for every silent launcher, which would delay each
-job that has lost a machine by a minute. Or they could leave a note on disk, which launchers do not do.
-
 **Found by** a developer (a model), by reading, and then shown on real processes.
 
 **How it showed.** The second run failed without running: "too few launchers remember the job".
 
-**Test.** `known.long-absent-spare-fails-next-run`.
+**Cause.** To the spare, new launchers after an end that it missed looked like nodes that have all lost their memory, and such
+a job must not begin afresh.
+
+**Fix.** A launcher that ends while another of its run is silent leaves its last status in its
+[note](late-machine-pairs-different-members.md). The next one of that session hands it to whoever is still in that run.
+
+**Considered and not built.** Waiting `--startup-timeout` for every silent launcher would delay each job that has lost a machine.
+
+**Left.** A next run that starts in new sessions has no notes, and still fails without running.
+
+**Test.** `network.AbsentSpare`.

@@ -16,6 +16,7 @@
 #include "launcher/rendezvous/host.hpp"
 #include "launcher/restart/restarter.hpp"
 #include "launcher/spawn.hpp"
+#include "launcher/succession.hpp"
 #include "launcher/supervisor.hpp"
 #include "settings/interface.hpp"
 #include "settings/settings.hpp"
@@ -81,13 +82,15 @@ void check_descriptors(const Launch& launch) {
 
 std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
                                             const std::optional<Meeting>& meeting,
-                                            const Settings& settings, EventLoop& loop) {
+                                            const Settings& settings, const Succession& succession,
+                                            EventLoop& loop) {
   const Party party{.node = meeting ? launch.seat->node : 0,
                     .nodes = meeting ? launch.layout.nodes() : 1,
                     .layout = launch.layout.describe(),
                     .timeout = settings.startup_timeout,
                     .silence = settings.silence,
-                    .command = std::to_string(hash_command(launch))};
+                    .command = std::to_string(hash_command(launch)),
+                    .trail = succession.trail()};
   if (party.node == 0) return std::make_unique<Host>(party, meeting, loop);
   return std::make_unique<Guest>(party, *meeting, loop);
 }
@@ -103,6 +106,7 @@ std::uint64_t hash_command(const Launch& launch) {
 int run_job(const Launch& launch) {
   const std::vector<Fd> plugs = plug_closed_streams();
   check_nodes(launch);
+  const Succession succession(launch, environment_value(kTokenVariable).value_or(""));
   const Settings settings = settings_from_environment();
   if (!settings.interface.empty()) choose_interface(settings.interface, false);
   const std::optional<Meeting> meeting = take_meeting(launch, settings.startup_timeout);
@@ -113,10 +117,13 @@ int run_job(const Launch& launch) {
     check_descriptors(launch);
     EventLoop loop;
     if (launch.restarts.max_restarts > 0) {
-      return run_with_restarts(launch, settings, spawner, meeting, loop, signals);
+      return run_with_restarts(launch, settings, spawner, meeting, succession, loop, signals);
     }
-    const auto rendezvous = open_rendezvous(launch, meeting, settings, loop);
-    return Supervisor(launch, settings, spawner, *rendezvous).run(loop, signals);
+    const auto rendezvous = open_rendezvous(launch, meeting, settings, succession, loop);
+    Supervisor supervisor(launch, settings, spawner, *rendezvous);
+    const int status = supervisor.run(loop, signals);
+    if (supervisor.has_started()) succession.note_end();
+    return status;
   });
 }
 

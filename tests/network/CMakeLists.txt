@@ -17,5 +17,6 @@ function(add_network_tests)
   endforeach()
 endfunction()
 
-add_network_tests(CLASSES PathMtu Trains Addresses UnusedLink LostMachine LastWords LateNode)
+add_network_tests(CLASSES PathMtu Trains Addresses UnusedLink LostMachine LastWords
+                  AbsentSpare LateNode)
 add_network_tests(CLASSES SharedLink Crowd TimeSlices LostProbes StoppedLauncher LABELS no-sanitizer)

@@ -263,6 +263,34 @@ class LastWords(ThreeHosts):
         self.finish_job()
 
 
+class AbsentSpare(ThreeHosts):
+    def miss_the_end(self, ending):
+        """Each machine runs one line twice. The first run's ranks end with this command."""
+        rank = f"[ -e second ] && exit; echo ran; until [ -e go ]; do sleep 0.05; done; {ending}"
+        self.nodes = [
+            self.start(*host.inside, "sh", "-c", '"$@"; echo first: $?; touch second; "$@"; exit',
+                       "sh", LANDFALL, "run", "--nodes", 2, "--spare-nodes", 1, "--max-restarts", 1,
+                       "--node-rank", node, "--rendezvous", "10.0.0.2:7400", "--startup-timeout",
+                       "30s", "sh", "-c", rank,
+                       env={"LANDFALL_TOKEN": "open sesame", "TMPDIR": str(self.folder)})
+            for node, host in enumerate(self.hosts)]
+        for node in self.nodes[:2]:
+            node.await_text("ran")
+        time.sleep(1)  # For the spare to see the job run.
+        with self.resets(self.hosts[2]):
+            (self.folder / "go").touch()
+            for node in self.nodes[:2]:
+                node.await_text("first:")
+        self.finish_job()
+        return self.nodes[2].text
+
+    def test_learns_of_a_success_from_the_next_run(self):
+        self.assertIn("first: 0", self.miss_the_end("true"))
+
+    def test_learns_of_a_failure_from_the_next_run(self):
+        self.assertIn("no restart is left", self.miss_the_end("false"))
+
+
 class LateNode(ThreeHosts):
     def connections(self, node):
         return len(self.hosts[node].run("ss -Htn state established").splitlines())

@@ -58,5 +58,6 @@ endif()
 add_restart_tests(versions Versions)
 add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Inputs Moves
                   Firewalls)
-add_restart_tests(runs Endings Successors EarlySuccessors Beginnings Inputs Troubles)
+add_restart_tests(runs Endings Successors EarlySuccessors LateMachines LoopsOfRestarts
+                  Beginnings Inputs Troubles)
 add_subdirectory(sim)

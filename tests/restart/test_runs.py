@@ -3,11 +3,12 @@
 import contextlib
 import fcntl
 import os
+import re
 import signal
 import subprocess
 import time
 
-from harness import BIN, LANDFALL, LaunchTest, main, wait_for
+from harness import BIN, GATHER, LANDFALL, LaunchTest, main, wait_for
 
 SAVER = str(BIN / "saving_rank")
 # Longer than the silence limit, and than a first attempt waits for launchers to meet.
@@ -191,6 +192,99 @@ class EarlySuccessors(RunTest):
         self.follow("", "", "one", is_killed=True)
 
 
+class LoopTest(RunTest):
+    def loop(self, node, options, script):
+        """One machine's shell, in which `run` starts a launcher."""
+        run = (f"{LANDFALL} run {options} --node-rank {node} --rendezvous 127.0.0.1:{self.port}"
+               ' "$@"')
+        return self.start("sh", "-c", f"run() {{ {run}; }}; {script}; exit",
+                          env={"LANDFALL_TOKEN": "open sesame", "LANDFALL_MACHINE": str(node),
+                               "TMPDIR": str(self.folder), "MACHINE": str(node)})
+
+    def notes(self):
+        return list(self.folder.glob("landfall-run-*"))
+
+
+class LateMachines(LoopTest):
+    def catch_up(self, late, options, member):
+        """`member` runs `$rank` for member `$m`. The punctual machine gives up on the first."""
+        gone_on = f"gone_on{len(self.started)}"
+        script = f"rank='{GATHER} gather=1 say=member'; for m in 1 2; do "
+
+        def start(node, first_timeout):
+            timeout = f"export LANDFALL_STARTUP_TIMEOUT=$((m == 1 ? {first_timeout} : 50))"
+            return self.loop(node, "--nodes 2 " + options,
+                             f"{script}({timeout}; {member}); touch {gone_on}; done")
+        jobs = [start(1 - late, 1)]
+        wait_for(lambda: (self.folder / gone_on).exists() and self.processes("landfall-keeper"),
+                 "the second member")
+        jobs.append(start(late, 5 if options else 50))
+        for job in jobs:
+            job.finish()
+        for job in jobs:
+            self.assertEqual(re.findall(r"member\d", job.text), ["member2"], job.text)
+        self.assertEqual(self.notes(), [])
+        return jobs[1].text
+
+    def test_are_known_by_an_argument_beside_one_of_their_own(self):
+        for late in (0, 1):
+            text = self.catch_up(late, "", "run -- ${rank}$m say=$MACHINE")
+            self.assertIn("has gone on to a later run, with another argument 2", text)
+
+    def test_are_known_by_their_folder(self):
+        self.catch_up(0, "", 'mkdir -p $m; cd $m; run -- sh -c "$rank\\${PWD##*/}"')
+
+    def test_are_known_by_their_input(self):
+        self.catch_up(1, "", 'echo > $m; run -- sh -c '
+                      '"$rank\\$(basename \\$(readlink /proc/\\$PPID/fd/0))" < $m')
+
+    def test_are_known_by_a_variable_with_restarts(self):
+        text = self.catch_up(0, "--max-restarts 1", 'export M=$m; run -- sh -c "$rank\\$M"')
+        self.assertIn("another value of M", text)
+
+    def test_may_differ_once_both_have_given_up_the_same_run(self):
+        jobs = [self.loop(node, "--nodes 2",
+                          f"run --nodes 3 --startup-timeout 1s -- {GATHER} say=0; "
+                          f"touch {node}; {await_file(1 - node)}; run -- {GATHER} say={node}")
+                for node in (0, 1)]
+        for job in jobs:
+            self.succeeds(job)
+
+
+class LoopsOfRestarts(LoopTest):
+    RANK = f"-- sh -c '{SAVER} say=member$M save=1#0 await_error#0'"
+
+    def kill_launcher_of(self, machine):
+        for pid in self.processes("landfall", machine=machine):
+            os.kill(pid, signal.SIGKILL)
+
+    def test_a_killed_launchers_successor_with_another_variable_does_not_replace_it(self):
+        first = self.loop(0, self.PAIR + " --startup-timeout 5s", f"export M=1; run {self.RANK}")
+        second = self.loop(1, self.PAIR, f"for m in 1 2; do export M=$m; run {self.RANK}; "
+                           f"{await_file('go')}; done")
+        second.await_text("saved")
+        self.kill_launcher_of(1)
+        wait_for(lambda: not self.processes("landfall-keeper", machine=1), "the keeper's end")
+        self.touch("go")
+        first.finish()
+        self.signal_machine(1, signal.SIGKILL)
+        self.await_end_of_all()
+        self.fails(first, "launcher 1 has gone on to a later run, with another value of M")
+        self.assertNotIn("member2", second.text)
+
+    def test_one_that_changes_only_what_was_its_own_does(self):
+        jobs = [self.loop(node, self.PAIR, f"export M=1; run {self.RANK} && exit; "
+                          f"{await_file('go')}; export MACHINE=new MORE=1; run {self.RANK}")
+                for node in (0, 1)]
+        jobs[1].await_text("saved")
+        self.kill_launcher_of(1)
+        wait_for(lambda: not self.processes("landfall-keeper", machine=1), "the keeper's end")
+        self.touch("go")
+        for job in jobs:
+            self.succeeds(job)
+        self.assertEqual(self.notes(), [])
+
+
 class Beginnings(RunTest):
     def test_wait_for_a_paused_spare_which_may_hold_the_job(self):
         def start(node):
@@ -213,6 +307,10 @@ class Beginnings(RunTest):
         for job in [self.node(node, self.TRIO + " --startup-timeout 4s", "true")
                     for node in (0, 1)]:
             self.fails(job, "spare launcher 2 did not join within 4s")
+
+    def test_show_that_only_node_0_has_no_restarts(self):
+        for job in [self.node(0, "--nodes 2", "true"), self.node(1, self.PAIR, "true")]:
+            self.fails(job, "disagree", "--max-restarts 2")
 
     def test_show_both_layouts_on_the_launcher_that_was_called_too(self):
         for job in [self.node(node, f"{self.PAIR} --ranks-per-node {node + 1} --startup-timeout 4s",

@@ -83,7 +83,7 @@ void Guest::call(Time now) {
     for (const Fields& fields : last_words_) connection_->send(fields);
     return;
   }
-  connection_->send({message::kTicket, ticket_});
+  connection_->send({message::kTicket, ticket_, party_.trail});
   connection_->send({message::kJoin, std::to_string(party_.node), party_.layout,
                      format_duration(std::max<Duration>(join_deadline_ - now, 0s)),
                      party_.command});

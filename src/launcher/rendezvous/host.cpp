@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "launcher/succession.hpp"
 
 namespace landfall {
 
@@ -40,8 +41,9 @@ std::vector<Fields> Host::advance(Time now) {
 bool Host::serve(Caller& caller, Time now) {
   if (caller.is_replaced) return false;
   for (const Fields& fields : caller.connection.take_messages()) {
-    if (!caller.node && is_message(fields, message::kTicket, 1)) {
+    if (!caller.node && is_message(fields, message::kTicket, 2)) {
       caller.ticket = fields[1];
+      caller.order = compare_trails(party_.trail, fields[2]);
     } else if (caller.node && is_message(fields, message::kSucceeded, 0)) {
       informed_.insert(*caller.node);
     } else if (caller.node) {
@@ -72,7 +74,6 @@ void Host::forget(Caller& caller) {
 }
 
 bool Host::admit(Caller& caller, const Fields& join, Time now) {
-  if (caller.ticket.empty()) return false;
   if (hub_.has_started() && tickets_.contains(caller.ticket)) {
     broadcast();
     caller.connection.send({message::kStart, route_});  // It was lost with the last connection.
@@ -82,7 +83,7 @@ bool Host::admit(Caller& caller, const Fields& join, Time now) {
   for (Caller& old : callers_) {
     if (old.node && !old.is_replaced && old.ticket == caller.ticket) forget(old);
   }
-  const Hub::Admission admission = hub_.admit(join, now);
+  const Hub::Admission admission = hub_.admit(join, now, caller.order);
   caller.node = admission.node;
   if (caller.node) tickets_[caller.ticket] = *caller.node;
   if (caller.node && route_.empty()) route_ = caller.connection.route();

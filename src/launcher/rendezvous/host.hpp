@@ -28,6 +28,7 @@ class Host final : public Rendezvous {
     std::optional<int> node{};  ///< Once it has been admitted.
     bool is_replaced = false;   ///< By a newer call of its node.
     std::string ticket{};
+    RunOrder order{};
   };
 
   /// Returns whether to keep the connection.

@@ -41,14 +41,15 @@ Hub::Hub(Party party, Time now) : party_(std::move(party)), members_{{0, now + p
   start_if_complete();
 }
 
-Hub::Admission Hub::admit(const Fields& join_message, Time now) {
+Hub::Admission Hub::admit(const Fields& join_message, Time now, const RunOrder& order) {
   const auto join = read_join(join_message);
   if (!join) return {{}, "node 0 did not understand this launcher"};
   // A node whose launcher has finished may be early for the next job at this address.
   if (finished_.contains(join->node) || (failed_ && !started_)) return {};
   // So may the successor of one that was lost, unless it is the same again.
+  const bool is_ahead = !order.other_is_ahead.empty();
   if (lost_.contains(join->node) &&
-      (join->command != commands_[join->node] || join->layout != party_.layout)) {
+      (is_ahead || join->command != commands_[join->node] || join->layout != party_.layout)) {
     return {};
   }
   if (started_) {
@@ -57,6 +58,13 @@ Hub::Admission Hub::admit(const Fields& join_message, Time now) {
                         "join it late or again",
                         join->node)};
   }
+  // The one that is behind fails, so that its machine's loop catches up with the other.
+  if (is_ahead && !members_.contains(join->node)) {
+    fail(describe_order(order, name_all("node", {join->node})));
+    return {};
+  }
+  if (!order.other_is_behind.empty())
+    return {{}, describe_order({.other_is_ahead = order.other_is_behind}, "node 0")};
   if (join->layout != party_.layout || join->node >= party_.nodes) {
     const std::string reason =
         fmt::format("the launchers disagree on the layout: node {} has {}, but node 0 has {}",

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "launcher/rendezvous/rendezvous.hpp"
+#include "launcher/run_order.hpp"
 
 namespace landfall {
 
@@ -23,7 +24,7 @@ class Hub {
   explicit Hub(Party party) : party_(std::move(party)), started_(true) {}
 
   /// `join` is the first message of a guest that knows the token.
-  Admission admit(const Fields& join, Time now);
+  Admission admit(const Fields& join, Time now, const RunOrder& order = {});
   void receive(int node, const Fields& fields, Time now);
   /// Its connection has broken since the start, and it may call again.
   void miss(int node) { lost_.insert(node); }

@@ -19,7 +19,7 @@ namespace message {
 inline constexpr const char* kJoin = "join";
 inline constexpr const char* kPart = "part";  ///< The packed bytes of the node's ranks.
 inline constexpr const char* kBye = "bye";    ///< The node's ranks are gone. Follows any `failed`.
-/// A random word, by which a guest is known again. Precedes `join`.
+/// A random word, by which a guest is known again, and its trail. Precedes `join`.
 inline constexpr const char* kTicket = "ticket";
 // From node 0.
 inline constexpr const char* kStart = "start";    ///< The address that reached the rendezvous.
@@ -57,6 +57,7 @@ struct Party {
   Duration timeout{};
   Duration silence{};
   std::string command{};  ///< A name for its command line and folder.
+  std::string trail{};    ///< Of its Succession.
 
   /// How long another launcher's machine may answer nothing before the connection counts as lost.
   Duration longest_silence() const { return silence + timeout; }

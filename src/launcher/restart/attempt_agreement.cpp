@@ -95,8 +95,15 @@ bool AttemptAgreement::is_over() const {
          std::ranges::none_of(peers_, may_be_told);
 }
 
-void AttemptAgreement::receive(Status status) {
-  if (status.launcher == self_.launcher || turn_away(status)) return;
+bool AttemptAgreement::has_absentee() const {
+  return std::ranges::any_of(peers_, [&](const Peer& peer) {
+    return is_silent(peer) && peer.status->run == self_.run && !is_final(peer.status->phase) &&
+           !peer.is_gone;
+  });
+}
+
+void AttemptAgreement::receive(Status status, const RunOrder& order) {
+  if (status.launcher == self_.launcher || turn_away(status, order)) return;
   Peer& peer = peers_[status.launcher];
   const bool knew_it = peer.status && peer.status->incarnation == status.incarnation &&
                        !is_final(peer.status->phase);
@@ -118,19 +125,29 @@ void AttemptAgreement::receive(Status status) {
 }
 
 /// Returns whether the sender belongs to another run.
-bool AttemptAgreement::turn_away(const Status& status) {
+bool AttemptAgreement::turn_away(const Status& status, RunOrder order) {
   Peer& peer = peers_[status.launcher];
   const bool has_run = status.run != 0;
-  peer.has_other_command = self_.run != 0 ? !has_run && !self_.commands.contains(status.command)
-                                          : has_run && !status.commands.contains(self_.command);
+  const bool has_other_command = self_.run != 0
+                                     ? !has_run && !self_.commands.contains(status.command)
+                                     : has_run && !status.commands.contains(self_.command);
+  // What a launcher's machine has left behind does not matter once it is in a run.
+  if (has_run) order.other_is_ahead.clear();
+  if (self_.run != 0) order.other_is_behind.clear();
+  is_behind_ |= !order.other_is_ahead.empty();
+  const std::string name = name_all("launcher", {status.launcher});
+  peer.estrangement =
+      has_other_command
+          ? name + " has another command line or working folder, and so belongs to another run"
+          : describe_order(order, name);
   const bool has_other_run =
       has_run && (self_.run != 0 ? status.run != self_.run : status.run == ended_run_);
-  if (!peer.has_other_command && !has_other_run) return false;
+  if (peer.estrangement.empty() && !has_other_run) return false;
   peer.is_gone = true;
   if (self_.run != 0) return true;
   peer.status.reset();
   // To give up would put a loop of runs on this machine ahead of those on the others.
-  waiting_since_ = awake_;
+  if (has_run || !is_behind_) waiting_since_ = awake_;
   return true;
 }
 
@@ -485,11 +502,9 @@ void AttemptAgreement::give_up_after_loss(const std::string& loss) {
 }
 
 std::string AttemptAgreement::describe_stranger() const {
-  const auto stranger = std::ranges::find_if(peers_, &Peer::has_other_command);
-  if (stranger == peers_.end()) return "";
-  return fmt::format(
-      "launcher {} has another command line or working folder, and so belongs to another run",
-      stranger - peers_.begin());
+  const auto stranger =
+      std::ranges::find_if(peers_, [](const Peer& peer) { return !peer.estrangement.empty(); });
+  return stranger == peers_.end() ? "" : stranger->estrangement;
 }
 
 void AttemptAgreement::give_up(std::string obstacle) {

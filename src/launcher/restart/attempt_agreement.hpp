@@ -6,6 +6,7 @@
 
 #include "base/time.hpp"
 #include "launcher/restart/planner.hpp"
+#include "launcher/run_order.hpp"
 
 namespace landfall {
 
@@ -50,7 +51,7 @@ class AttemptAgreement {
                    std::uint64_t command, Time now);
 
   /// Statuses of one sender come in order, and were made after this launcher started.
-  void receive(Status status);
+  void receive(Status status, const RunOrder& order = {});
   /// Its machine says that its process is no more.
   void note_gone(int launcher);
   /// The whole job is to end.
@@ -77,7 +78,9 @@ class AttemptAgreement {
   bool may_restart() const;
   /// Whether the launcher may exit. It stays until the others know how the job has ended.
   bool is_over() const;
-  /// Names a launcher that is turned away for its command, or is empty.
+  /// Whether a launcher of this run has fallen silent without having heard of its end.
+  bool has_absentee() const;
+  /// Names a launcher that is turned away for its command or its order, or is empty.
   std::string describe_stranger() const;
 
  private:
@@ -88,7 +91,7 @@ class AttemptAgreement {
     std::optional<Status> status;
     Duration heard_at{};
     bool is_gone = false;
-    bool has_other_command = false;
+    std::string estrangement;  ///< Why it belongs to another run, where a user should know.
     Fate fate = Fate::unknown;
   };
 
@@ -103,7 +106,7 @@ class AttemptAgreement {
   const Status& status_of(int launcher) const;
   bool is_gone(const Member& member) const;
   bool is_silent(const Peer& peer) const;
-  bool turn_away(const Status& status);
+  bool turn_away(const Status& status, RunOrder order);
   void join_run(std::uint64_t run, const Commands& commands);
   void remember_run(const Status& peer);
   void note_fate(const Status& status);
@@ -144,6 +147,7 @@ class AttemptAgreement {
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
+  bool is_behind_ = false;  ///< Another machine has gone on to a later run.
   std::optional<Quitter> quitter_;
 
   // Times count only while this launcher runs, so that its own pause makes nobody absent.

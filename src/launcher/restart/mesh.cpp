@@ -8,6 +8,7 @@
 
 #include "base/clock.hpp"
 #include "landfall/error.hpp"
+#include "launcher/succession.hpp"
 #include "settings/interface.hpp"
 #include "settings/units.hpp"
 
@@ -16,7 +17,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Follows the join. Fields: the caller's ticket, and the number of its call.
+/// Follows the join. Fields: the caller's ticket, the number of its call, and its trail.
 constexpr const char* kCall = "call";
 /// Fields: the address of each launcher, or nothing.
 constexpr const char* kDirectory = "directory";
@@ -59,7 +60,7 @@ int launcher_in(const Fields& join, int launchers) try {
 }
 
 std::uint64_t number_in(const Fields& call) try {
-  return is_message(call, kCall, 2) ? parse_count(call[2], 1, INT64_MAX) : 0;
+  return is_message(call, kCall, 3) ? parse_count(call[2], 1, INT64_MAX) : 0;
 } catch (const Error&) {
   return 0;
 }
@@ -109,6 +110,9 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
     return true;
   };
   std::ranges::move(caller.connection.take_messages(), std::back_inserter(caller.unread));
+  // A launcher without restarts begins so. Its join tells how its options differ.
+  std::erase_if(caller.unread,
+                [](const Fields& fields) { return is_message(fields, message::kTicket, 2); });
   if (caller.unread.empty()) return !caller.connection.ending().empty();
   const Fields& join = caller.unread.front();
   if (is_message(join, message::kJoin, 4) && join[2] != party_.layout) {
@@ -140,6 +144,7 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
     if (!peer.outgoing) peer.next_call = now;
   }
   peer.incoming = std::move(caller.connection);
+  if (ticket != peer.ticket) peer.order = compare_trails(party_.trail, caller.unread[1][3]);
   peer.ticket = ticket;
   peer.call_number = number;
   peer.has_closed = false;
@@ -275,7 +280,7 @@ void Mesh::keep_probing(int launcher, Time now) {
 void Mesh::introduce(TlsConnection& connection) {
   connection.send({message::kJoin, std::to_string(party_.node), party_.layout,
                    format_duration(party_.timeout), party_.command});
-  connection.send({kCall, ticket_, std::to_string(++calls_)});
+  connection.send({kCall, ticket_, std::to_string(++calls_), party_.trail});
   connection.send(directory());
 }
 

@@ -6,6 +6,7 @@
 
 #include "launcher/rendezvous/rendezvous.hpp"
 #include "launcher/rendezvous/tls_connection.hpp"
+#include "launcher/run_order.hpp"
 
 namespace landfall {
 
@@ -38,6 +39,7 @@ class Mesh {
   /// Gives what is still unsent a moment to go out, and hangs up.
   void finish();
 
+  const RunOrder& order_of(int launcher) const { return peers_[launcher].order; }
   /// Whether its machine answers, even if the launcher is stopped.
   bool is_answered(int launcher) const;
   /// The address by which this machine reaches the others, or nothing if it is loopback.
@@ -58,6 +60,7 @@ class Mesh {
     std::optional<TlsConnection> incoming;
     Time heard_at;
     std::string ticket;  ///< Of the process that made `incoming`.
+    RunOrder order;
     std::uint64_t call_number = 0;
     /// Its last connection was closed. A reset or a refusal alone may come from a firewall.
     bool has_closed = false;

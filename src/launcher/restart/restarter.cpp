@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 
 /// Fields: an encoded Status.
 constexpr const char* kStatusMessage = "status";
+/// Fields: the last Status of the launcher before this one on its machine.
+constexpr const char* kLastWordsMessage = "last words";
 /// While other threads free memory, check the input or print.
 constexpr Duration kWorkPoll = 2ms;
 /// A machine that shuts down signals all its processes within this time, in any order.
@@ -67,10 +69,12 @@ Launch at_place(Launch launch, int place) {
 class Restarter {
  public:
   Restarter(const Launch& launch, const Settings& settings, const Spawner& spawner,
-            const std::optional<Meeting>& meeting, EventLoop& loop, KeeperSignals& signals)
+            const std::optional<Meeting>& meeting, const Succession& succession, EventLoop& loop,
+            KeeperSignals& signals)
       : launch_(launch),
         settings_(settings),
         spawner_(spawner),
+        succession_(succession),
         loop_(loop),
         signals_(signals),
         rules_(rules_for(launch, settings)),
@@ -84,7 +88,8 @@ class Restarter {
         .nodes = launchers(),
         .layout = fmt::format("{} --max-restarts {} --spare-nodes {}", launch.layout.describe(),
                               rules_.max_restarts, rules_.spares),
-        .timeout = settings.startup_timeout};
+        .timeout = settings.startup_timeout,
+        .trail = succession.trail()};
     mesh_.emplace(party, *meeting, settings.silence, loop);
   }
 
@@ -92,6 +97,8 @@ class Restarter {
     for (advance(clock_now()); !agreement_.is_over(); advance(clock_now())) wait();
     if (mesh_ && phase() == LauncherPhase::succeeded) take_leave();
     if (mesh_) mesh_->finish();
+    if (phase() != LauncherPhase::left && agreement_.status().run != 0)
+      succession_.note_end(agreement_.has_absentee() ? encode(agreement_.status()) : "");
     return conclude();
   }
 
@@ -137,6 +144,8 @@ class Restarter {
     if (mesh_) handle(mesh_->advance(now), now);
     if (attempt_) supervise(now);
     agreement_.advance(now);
+    if (agreement_.status().run != 0 && !std::exchange(has_noted_start_, true))
+      succession_.note_start();
     if (mesh_) mesh_->set_may_be_ending(phase() != LauncherPhase::running);
     // Before the ranks start, which takes a while.
     if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_) {
@@ -172,7 +181,12 @@ class Restarter {
     for (const auto& [launcher, fields] : news.messages) {
       if (is_message(fields, kStatusMessage, 1)) {
         auto status = decode_status(fields[1], rules_.places, launchers());
-        if (status && status->launcher == launcher) agreement_.receive(std::move(*status));
+        if (status && status->launcher == launcher)
+          agreement_.receive(std::move(*status), mesh_->order_of(launcher));
+      } else if (is_message(fields, kLastWordsMessage, 1)) {
+        auto status = decode_status(fields[1], rules_.places, launchers());
+        if (status && status->launcher == launcher && status->run == agreement_.status().run)
+          agreement_.receive(std::move(*status));
       } else if (fields.size() > 3 && fields.front() == AttemptLine::kEnvelope) {
         // Other members may have started a moment sooner.
         if (attempt_) attempt_->line.deliver(launcher, fields, now);
@@ -185,6 +199,8 @@ class Restarter {
       if (has_named_stranger_) log_in_background(stranger + "; waiting for that to end");
     }
     for (const int launcher : news.reached) {
+      if (!succession_.last_words().empty())
+        mesh_->send(launcher, {kLastWordsMessage, succession_.last_words()});
       mesh_->send(launcher, {kStatusMessage, encode(agreement_.status())});
       if (attempt_) attempt_->line.repeat_for(launcher);
     }
@@ -274,6 +290,7 @@ class Restarter {
   const Launch& launch_;
   const Settings& settings_;
   const Spawner& spawner_;
+  const Succession& succession_;
   EventLoop& loop_;
   KeeperSignals& signals_;
   AttemptRules rules_;
@@ -284,6 +301,7 @@ class Restarter {
   std::optional<Attempt> attempt_;
   std::vector<std::pair<int, Fields>> early_;
   bool has_named_stranger_ = false;
+  bool has_noted_start_ = false;
   int interrupt_ = 0;
   int last_status_ = 0;
 };
@@ -291,9 +309,9 @@ class Restarter {
 }  // namespace
 
 int run_with_restarts(const Launch& launch, const Settings& settings, const Spawner& spawner,
-                      const std::optional<Meeting>& meeting, EventLoop& loop,
-                      KeeperSignals& signals) {
-  return Restarter(launch, settings, spawner, meeting, loop, signals).run();
+                      const std::optional<Meeting>& meeting, const Succession& succession,
+                      EventLoop& loop, KeeperSignals& signals) {
+  return Restarter(launch, settings, spawner, meeting, succession, loop, signals).run();
 }
 
 }  // namespace landfall
