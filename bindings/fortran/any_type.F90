@@ -2,6 +2,14 @@
 !
 ! Only a polymorphic argument shows whether a derived type owns memory. gfortran 12 loses the strides
 ! of one whose rank is assumed, so each rank has its own procedures.
+!
+! From version 14 on, gfortran gives such an argument a copy of cells%salt, which looks like any array
+! that counts from 0. There lf_array is polymorphic only if it is given `plain`.
+#if defined(__GFORTRAN__) && __GNUC__ < 14
+#define PLAIN_IS_OPTIONAL , optional
+#else
+#define PLAIN_IS_OPTIONAL
+#endif
 module landfall_any_type
   use landfall_c_api
   use landfall_status
@@ -12,7 +20,7 @@ module landfall_any_type
   public :: lf_array, lf_broadcast, c_array, places_of, array_status
 
   enum, bind(c)
-    enumerator :: PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT
+    enumerator :: PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT, PLAIN_RECORDS
   end enum
 
   integer, parameter :: wide = selected_char_kind("ISO_10646")
@@ -34,7 +42,8 @@ module landfall_any_type
     module procedure array_0
 #define EACH_RANK "array.inc"
 #include "each_rank.inc"
-#else
+#endif
+#if !defined(__GFORTRAN__) || __GNUC__ >= 14
     module procedure opaque_array
 #endif
   end interface
@@ -59,6 +68,12 @@ contains
 
     status = LF_OK
     if (any(arrays%form == SCATTERED)) status = rejected("an array is not contiguous")
+#if defined(__GFORTRAN__) && __GNUC__ >= 15
+    if (any(arrays%form == SCATTERED .or. arrays%form == PLAIN_RECORDS)) then
+      status = rejected("an array is not contiguous, or is of a derived type, whose strides " // &
+        "this gfortran does not tell: pass its elements one by one")
+    end if
+#endif
     if (any(arrays%form == MAY_POINT)) then
       status = rejected("gfortran does not tell whether a derived type has a pointer component " // &
         "or one sized by a type parameter, which would travel as an address. If it has none, " // &
@@ -72,17 +87,35 @@ contains
 
   ! Takes no derived type, since it cannot look at the components.
   type(lf_array) function opaque_array(variable) result(array)
-    type(*), target :: variable(..)
+    type(*), target, asynchronous :: variable(..)
     type(memory) :: bytes
+#ifdef __GFORTRAN__
+    interface
+      logical function lf_fortran_is_intrinsic(variable)
+        type(*), target :: variable(..)
+      end function
+    end interface
 
-    bytes = view(variable)
+    array%place = c_array(c_null_ptr, 0)
+    array%form = MAY_POINT
+    if (.not. lf_fortran_is_intrinsic(variable)) return
+#endif
+
+    bytes = kept(variable)
     array%place = c_array(bytes%address, bytes%bytes)
     array%form = merge(OWNS_MEMORY, PLAIN, bytes%is_derived)
-    if (bytes%unsized .or. .not. bytes%contiguous) array%form = SCATTERED
+    if (bytes%unsized .or. bytes%may_be_misplaced .or. .not. bytes%contiguous) array%form = SCATTERED
   end function
 
 #ifdef __GFORTRAN__
   type(lf_array) function array_0(variable, plain) result(array)
+    class(*), target :: variable
+    logical, intent(in) PLAIN_IS_OPTIONAL :: plain
+
+    array = scalar(variable, plain)
+  end function
+
+  type(lf_array) function scalar(variable, plain) result(array)
     class(*), target :: variable
     logical, intent(in), optional :: plain
     interface
@@ -116,7 +149,7 @@ contains
     integer(c_int) :: status
 
 #ifdef __GFORTRAN__
-    array = lf_array(data, plain)
+    array = scalar(data, plain)
 #else
     array = lf_array(data)
 #endif

@@ -3,7 +3,7 @@
 type(lf_array) function RANKED(lf_fortran_array)(variable, plain)
   import :: lf_array
   class(*), target, asynchronous :: variable(DIMENSIONS)
-  logical, intent(in), optional :: plain
+  logical, intent(in) PLAIN_IS_OPTIONAL :: plain
 end function
 
 #undef RANKED

@@ -6,7 +6,7 @@
 #include <stdint.h>
 
 /* As in any_type.F90. */
-enum { PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT };
+enum { PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT, PLAIN_RECORDS };
 
 struct variable {
   void* data;
@@ -17,9 +17,7 @@ struct variable {
 struct run_time_type {
   int32_t hash;
   size_t bytes;
-  void* parent;
-  void* initial_value; /* Null for an intrinsic type. */
-  void* copy;
+  void *parent, *initial_value, *copy;
   void* finalize; /* Also frees the allocatable components, at any depth. */
 };
 
@@ -43,15 +41,30 @@ struct array {
   } dimensions[];
 };
 
-enum { CHARACTER = 6 };
+enum { INTEGER = 1, COMPLEX = 4, CHARACTER = 6 };
+
+/* An intrinsic type has a hash and no initial value. In gfortran 16 one with a length parameter has
+   neither. */
+static bool is_derived(const struct run_time_type* type) {
+  return type->initial_value != NULL || type->hash == 0;
+}
 
 /* A pointer component compiles to the same code as an integer, and no look at the values tells them
    apart. So unless its size rules out a pointer, only the caller can say that a type is `plain`. */
 static int form_of(const struct run_time_type* type, const int* plain) {
   if (type->finalize != NULL) return OWNS_MEMORY;
-  const bool may_point =
-      type->initial_value != NULL && type->bytes > 0 && type->bytes % _Alignof(void*) == 0;
+  const bool may_point = is_derived(type) && type->bytes > 0 && type->bytes % _Alignof(void*) == 0;
   return may_point && (plain == NULL || *plain == 0) ? MAY_POINT : PLAIN;
+}
+
+/* The compiler's temporary copies are dense, and count from 0 in each dimension. */
+static bool may_be_copy(const struct array* array) {
+  ptrdiff_t dense = 1;
+  for (int i = 0; i < array->rank && dense > 0; ++i) {
+    if (array->dimensions[i].lower != 0 || array->dimensions[i].stride != dense) return false;
+    dense *= array->dimensions[i].upper + 1;
+  }
+  return array->rank > 0;
 }
 
 static struct variable of_array(const struct array* array, const int* plain) {
@@ -67,21 +80,21 @@ static struct variable of_array(const struct array* array, const int* plain) {
     dense = dense && (extent == 1 || array->dimensions[i].stride * span == (ptrdiff_t)bytes);
     bytes *= extent > 0 ? extent : 0;
   }
-  return (struct variable){array->data, bytes,
-                           dense || bytes == 0 ? form_of(type, plain) : SCATTERED};
+  /* With `plain`, an intrinsic type comes here also from a gfortran that copies sections. */
+  if (!is_derived(type) && plain != NULL && may_be_copy(array)) dense = false;
+  int form = form_of(type, plain);
+  if (form == PLAIN && is_derived(type)) form = PLAIN_RECORDS;
+  return (struct variable){array->data, bytes, dense || bytes == 0 ? form : SCATTERED};
 }
 
 /* NOLINTBEGIN(readability-identifier-naming) */
 
-/* For an argument of assumed rank. The compiler's temporary copies are dense, and count from 0 in
-   each dimension. A variable arrives counting from 1, but a function's result keeps its bounds. */
-int lf_fortran_is_copy_(const struct array* array) {
-  ptrdiff_t dense = 1;
-  for (int i = 0; i < array->rank && dense > 0; ++i) {
-    if (array->dimensions[i].lower != 0 || array->dimensions[i].stride != dense) return false;
-    dense *= array->dimensions[i].upper + 1;
-  }
-  return array->rank > 0;
+/* For an argument of assumed rank. There a variable counts from 1, though a function's result keeps
+   its bounds. */
+int lf_fortran_is_copy_(const struct array* array) { return may_be_copy(array); }
+
+int lf_fortran_is_intrinsic_(const struct array* array) {
+  return (array->category >= INTEGER && array->category <= COMPLEX) || array->category == CHARACTER;
 }
 
 /* Its elements are parts of larger ones. */

@@ -146,11 +146,11 @@ contains
     call check(names(1) == "" .and. names(2) == name, "a restored name")
 
     seconds => pairs%second
-    call lf_checkpoint(job, 2, [lf_array(seconds)], stat)
+    call lf_checkpoint(job, 2, [lf_array(seconds, plain)], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
-    call lf_checkpoint(job, 2, [lf_array(pairs%second)], stat)
+    call lf_checkpoint(job, 2, [lf_array(pairs%second, plain)], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
-    call lf_checkpoint(job, 2, [lf_array(pairs(1:1)%second)], stat)
+    call lf_checkpoint(job, 2, [lf_array(pairs(1:1)%second, plain)], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
     pairs(2)%second%name = "lake"
     call lf_checkpoint(job, 2, [lf_array(pairs(2:2)%second%name)])
@@ -311,7 +311,7 @@ contains
     call lf_checkpoint(job, 1, [lf_array(dynamics, plain)])
     call lf_restore(job, step, [lf_array(copies, plain)])
     call check(all(copies(3)%seeds == 7), "an array of an extended type")
-    call lf_checkpoint(job, 2, [lf_array(dynamics(::2))], stat)
+    call lf_checkpoint(job, 2, [lf_array(dynamics(::2), plain)], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
   end subroutine
 end module

@@ -1,0 +1,22 @@
+# With gfortran 14 or later, a checkpoint saved the compiler's dead copy of a component
+
+**Found by** a model that ran the Fortran tests under gfortran 13 to 16.
+
+**How it showed** `lf_array(cells%salt)` gave a checkpoint and a restore with status 0 and wrong values. From 15 on, arrays of
+derived types were also refused or taken by chance.
+
+**Cause** From 14 on, gfortran gives a `class(*)` dummy a copy of such a section, which is gone when `lf_array` returns. Its
+descriptor equals that of any array that counts from 0. From 15 on, it leaves the unit of the strides unset if the
+array's type is derived and not polymorphic, so a pointer to a component of a derived type looks dense.
+
+**Fix** With those compilers `lf_array` has a `type(*)` dummy of assumed rank, for which only a copy counts from 0, and refuses
+copies. It takes the polymorphic way only if it is given `plain`. From 15 on it refuses arrays of derived types.
+
+**Tried and failed** `type(*)` for derived types too. It gives a polymorphic scalar the size of its declared type.
+
+**Cost** From 14 on, every derived type and `class(*)` needs `plain=.true.`, and `lf_array` refuses a function's pointer result
+that counts from 0 and a component of a section of one element. Tests that expect otherwise fail there. Nothing changes with
+12 or 13.
+
+**Test** `fortran.forms_O0` and `fortran.forms_O2`, if `FC` is such a compiler. Their program failed without the fix under 16, and
+passes under 12 to 16. CI has only gfortran 12.
