@@ -1,7 +1,9 @@
 #include "checkpoint/registration.hpp"
 
+#include <fcntl.h>
 #include <sodium.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <climits>
@@ -26,12 +28,23 @@ std::uint64_t hash_own_command() {
   return hash_text(std::string(std::istreambuf_iterator<char>(file), {}));
 }
 
+/// A file's name, and what stays when it is renamed. Its number alone may pass to a new file.
+std::string describe_file(const std::string& name) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, name.c_str(), 0, STATX_INO | STATX_BTIME, &status) < 0) return "";
+  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+  return pack(
+      {name, std::to_string(hash_of(status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+                                    status.stx_btime.tv_sec, status.stx_btime.tv_nsec))});
+}
+
 std::string describe_surroundings() {
   namespace fs = std::filesystem;
   std::error_code ignored;
   // A pipe has a new name in each attempt, and so has the nameless file of a here-document.
   const fs::path input = fs::read_symlink("/proc/thread-self/fd/0", ignored);
-  return pack({fs::current_path(ignored), fs::is_regular_file(input, ignored) ? input : ""});
+  return pack({describe_file(fs::current_path(ignored)),
+               fs::is_regular_file(input, ignored) ? describe_file(input) : ""});
 }
 
 }  // namespace

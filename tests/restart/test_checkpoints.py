@@ -198,6 +198,19 @@ class Ensembles(LaunchTest):
                 text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
                 self.assertEqual(text.count("step 1: a Job in another folder"), 2, text)
 
+    def test_a_member_keeps_its_checkpoint_if_its_folder_or_input_is_renamed_or_made_anew(self):
+        for number, change in enumerate(("mv $PWD $PWD.old", "mv input input~",
+                                         "cp input new; mv new input; exec < input")):
+            with self.subTest(change):
+                folder = self.folder / f"run{number}"
+                folder.mkdir()
+                (folder / "input").touch()
+                script = (f"[ $LANDFALL_RESTARTS = 1 ] && {{ {change}; }}; "
+                          f"{SAVER} restore save=1#0 raise=9@0#0")
+                job = self.start("sh", "-c", f'cd {folder}; exec "$@" < input', "sh", LANDFALL,
+                                 "run", "--max-restarts", 1, "sh", "-c", script)
+                self.assertIn("restored 1 whole", self.succeeds(job))
+
 
 class Owners(LaunchTest):
     def run_script(self, script, **keywords):

@@ -68,10 +68,11 @@ InputMark mark_of(const InputDigest& input) {
 
 InputDigest digest_in(const InputMark& mark) { return {mark[0] / 2, mark[0] % 2 == 1, mark[1]}; }
 
-/// An empty field tells nothing.
+/// A file is the same if it has kept its name or its identity. An empty field tells nothing.
 bool surroundings_differ(const std::string& then, const std::string& now) {
   return !std::ranges::equal(unpack(then), unpack(now), [](const auto& one, const auto& other) {
-    return one == other || one.empty() || other.empty();
+    return one.empty() || other.empty() ||
+           !std::ranges::equal(unpack(one), unpack(other), std::not_equal_to());
   });
 }
 
