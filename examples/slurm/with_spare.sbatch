@@ -23,7 +23,8 @@ export SUCCEEDED=$PWD/landfall-$SLURM_JOB_ID.succeeded
 # shellcheck disable=SC2016 # Each node's shell expands its own SLURM_NODEID.
 srun --mpi=none --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpu-bind=none \
   --no-kill --kill-on-bad-exit=0 --wait=0 \
-  sh -c 'landfall run --node-rank "$SLURM_NODEID" "$@" && touch "$SUCCEEDED"' sh \
+  sh -c 'trap : INT TERM HUP USR1 USR2  # Slurm signals this shell too.
+    landfall run --node-rank "$SLURM_NODEID" "$@" && touch "$SUCCEEDED"' sh \
   --nodes $((SLURM_JOB_NUM_NODES - spares)) --spare-nodes "$spares" --max-restarts 3 \
   --ranks-per-node "$SLURM_NTASKS_PER_NODE" --rendezvous "$first_node:$port" -- "$@" ||
   [[ -e $SUCCEEDED ]]

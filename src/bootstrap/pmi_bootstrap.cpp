@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "base/waiting.hpp"
+#include "bootstrap/patience.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
@@ -48,7 +49,7 @@ const ino_t kSocketIdentity = socket_identity(kSocket);
 
 /// The process that has joined a job, which a forked child has not.
 std::atomic<pid_t> member = 0;
-/// Joined, and not left in good order.
+/// Joined, and neither failed nor left in good order.
 std::atomic<int> open_jobs = 0;
 std::atomic<bool> has_failed = false;
 std::atomic<bool> is_at_fault = false;
@@ -61,10 +62,12 @@ std::string ask(const std::string& command, Duration timeout) {
   const std::string line = fmt::format("cmd={}\n", command);
   checked(TEMP_FAILURE_RETRY(::send(kSocket, line.data(), line.size(), MSG_NOSIGNAL)),
           "reach the launcher through PMI, which serves one program in each task");
-  const Time deadline = clock_now() + timeout;
+  const auto await_bytes = [](Duration time) {
+    return wait_any_readable({kSocket}, clock_now() + time);
+  };
   std::string answer;
   while (!answer.ends_with('\n')) {
-    if (!wait_any_readable({kSocket}, deadline)) {
+    if (!wait_while_awake(timeout, await_bytes)) {
       throw Error(Code::startup, fmt::format("start-up failed: some ranks did not join within {} "
                                              "(LANDFALL_STARTUP_TIMEOUT)",
                                              format_duration(timeout)));
@@ -153,16 +156,22 @@ class PmiBootstrap final : public Bootstrap {
   }
 
   void joined() noexcept override {
-    if (open_jobs++ == 0) has_failed = false;  // It has got over a start-up that failed.
+    is_open_ = true;
+    if (open_jobs++ == 0) has_failed = false;  // It has got over an earlier job's failure.
     if (member.exchange(::getpid()) == 0) std::at_quick_exit([] { finalize(std::nullopt); });
   }
-  void left() noexcept override { --open_jobs; }
+  void left() noexcept override { close(); }
   void report(const Error& error) noexcept override {
+    close();
     is_at_fault = error.rank() == rank_;
     has_failed = true;
   }
 
  private:
+  void close() {
+    if (is_open_.exchange(false)) --open_jobs;
+  }
+
   std::string demand(const std::string& command) const {
     std::string answer = ask(command, timeout_);
     if (const std::string code = field(answer, "rc"); code.empty() || code == "0") return answer;
@@ -202,6 +211,7 @@ class PmiBootstrap final : public Bootstrap {
   int rank_ = number_from("PMI_RANK");
   int size_ = number_from("PMI_SIZE");
   std::string store_;
+  std::atomic<bool> is_open_ = false;
 };
 
 }  // namespace

@@ -11,6 +11,7 @@
 
 #include "base/clock.hpp"
 #include "bootstrap/fields.hpp"
+#include "bootstrap/patience.hpp"
 #include "bootstrap/pmix_library.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
@@ -139,7 +140,10 @@ class PmixBootstrap final : public Bootstrap {
       return pmix_->fence_nb(call->processes.data(), call->processes.size(), &call->info, 1,
                              complete, call);
     });
-    if (fence.wait_for(timeout_) == std::future_status::timeout) {
+    const auto await_fence = [&](Duration time) {
+      return fence.wait_for(time) != std::future_status::timeout;
+    };
+    if (!wait_while_awake(timeout_, await_fence)) {
       throw Error(
           Code::startup,
           fmt::format("start-up failed: {} did not join within {} (LANDFALL_STARTUP_TIMEOUT)",

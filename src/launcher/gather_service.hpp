@@ -32,6 +32,8 @@ class GatherService {
   /// Takes in the ranks' requests, and checks the deadline.
   void advance(Time now);
   Time deadline() const;
+  /// As in Rendezvous.
+  void excuse(Duration pause) { put_off(deadline_, pause); }
 
   void answer(std::string_view bytes);
   /// No gather can succeed any more. That is a failure only if one is under way, or begins later.

@@ -29,6 +29,8 @@ constexpr Duration kSameInterrupt = 1s;
 constexpr Duration kGraceBeforeRestart = 100ms;
 /// A process may fork while its family is being killed.
 constexpr Duration kKillInterval = 100ms;
+/// A gap between two advances of more than two of these is this launcher's own pause.
+constexpr Duration kTick = 250ms;
 constexpr Duration kLookInterval = 1s;
 /// In silence limits. Far more than a harmless pause or cut.
 constexpr int kPatienceWithLostJob = 4;
@@ -53,7 +55,8 @@ Supervisor::Supervisor(const Launch& launch, const Settings& settings, const Spa
       rendezvous_(rendezvous),
       checkpoints_(checkpoints),
       outcome_(launch.layout),
-      gather_(launch, settings.startup_timeout, rendezvous, outcome_, checkpoints) {}
+      gather_(launch, settings.startup_timeout, rendezvous, outcome_, checkpoints),
+      advanced_at_(clock_now()) {}
 
 int Supervisor::run(EventLoop& loop, KeeperSignals& signals) {
   for (;; loop.wait({signals.fd(), fd()}, deadline())) {
@@ -71,11 +74,20 @@ bool Supervisor::is_over() const { return hung_up_ && (can_end_no_more_ || !has_
 Time Supervisor::deadline() const {
   const Time own = std::min(next_sweep_, next_kill_);
   if (hung_up_) return own;
-  return std::min({own, next_look_, gather_.deadline(), rendezvous_.deadline(),
-                   ranks_are_gone() ? end_of_grace_ : kNever});
+  return std::min({own, advanced_at_ + kTick, next_look_, gather_.deadline(),
+                   rendezvous_.deadline(), ranks_are_gone() ? end_of_grace_ : kNever});
+}
+
+void Supervisor::excuse_own_pause(Time now) {
+  const Duration pause = now - std::exchange(advanced_at_, now) - kTick;
+  if (pause <= kTick) return;
+  gather_.excuse(pause);
+  rendezvous_.excuse(pause);
+  put_off(end_of_grace_, pause);
 }
 
 void Supervisor::advance(Time now) {
+  excuse_own_pause(now);
   reap(now);
   gather_.advance(now);
   if (now >= next_kill_) kill_everything(now);
@@ -151,6 +163,7 @@ void Supervisor::fail_to_start(const Error& error) {
 }
 
 void Supervisor::handle_signal(const ReceivedSignal& signal, Time now) {
+  excuse_own_pause(now);  // Before a grace begins that it would lengthen.
   if (signal.number == SIGCHLD) return;
   pass_on(signal);
   if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return;

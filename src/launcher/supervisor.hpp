@@ -47,6 +47,7 @@ class Supervisor {
   };
 
   bool ranks_are_gone() const { return started_ ? running_.empty() : outcome_.failed(); }
+  void excuse_own_pause(Time now);
   void talk(Time now);
   void handle(const Fields& message);
   void start_ranks(const std::string& route);
@@ -68,6 +69,7 @@ class Supervisor {
   CheckpointService* checkpoints_;
   Outcome outcome_;
   GatherService gather_;
+  Time advanced_at_;
   Spawned spawned_;
   std::map<pid_t, Rank> running_;
   int input_ = STDIN_FILENO;

@@ -50,7 +50,7 @@ function(add_launch_tests file)
 endfunction()
 
 add_launch_tests(one_machine CLASSES BadInput Commands Ranks Failures Signals Cleanup)
-add_launch_tests(rendezvous CLASSES Meeting Outsiders Losses Endings)
+add_launch_tests(rendezvous CLASSES Meeting Suspensions Outsiders Losses Endings)
 add_launch_tests(rendezvous CLASSES Names LABELS no-sanitizer)
 add_launch_tests(whole_jobs CLASSES Starts Refusals EarlyReturn Faults)
 add_launch_tests(silence CLASSES Suspension DeadEngine)

@@ -6,12 +6,13 @@ import subprocess
 from pathlib import Path
 
 from harness import BIN, GATHER, STEPPER, LaunchTest, main
+from suspension import LATE_RANK, SHORT_TIMEOUT, JoinTest
 
 HERE = Path(__file__).resolve().parent
 EXAMPLES = HERE.parents[1] / "examples" / "slurm"
 
 
-class OpenMpi(LaunchTest):
+class OpenMpi(JoinTest):
     def environment(self):
         return {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
                 "OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,vader",
@@ -51,6 +52,10 @@ class OpenMpi(LaunchTest):
         self.assertNotEqual(job.finish(), 0)
         self.assertRegex(job.text, r"rank 1 \(on .+\) did not join within 4s")
 
+    def test_a_suspension_in_the_join_makes_nobody_late(self):
+        self.succeeds(self.suspend_in_the_join(
+            [self.mpirun(*LATE_RANK, LANDFALL_STARTUP_TIMEOUT=SHORT_TIMEOUT)])[0])
+
     def test_ranks_in_the_fence_of_another_library_are_named(self):
         job = self.mpirun(GATHER, "gather=1", ":", "-np", 2, BIN / "pmix_stranger",
                           LANDFALL_STARTUP_TIMEOUT="6s")
@@ -58,7 +63,7 @@ class OpenMpi(LaunchTest):
         self.assertRegex(job.text, r"ranks 3[-,]4 \(on .+\) did not join")
 
 
-class Mpich(LaunchTest):
+class Mpich(JoinTest):
     def mpiexec(self, *command, **variables):
         return self.start("mpiexec.hydra", "-launcher", "fork", "-np", 3, *command, env=variables)
 
@@ -95,6 +100,13 @@ class Mpich(LaunchTest):
                 self.assertNotEqual(job.finish(), 0, job.text)
                 self.assertIn("started", job.text)
                 self.await_end_of_all()
+
+    def test_a_program_that_recovers_with_a_second_job_succeeds(self):
+        self.succeeds(self.mpiexec(GATHER, "gather=1", "joined", "blame=0", "joined", "left"))
+
+    def test_a_suspension_in_the_join_makes_nobody_late(self):
+        self.succeeds(self.suspend_in_the_join(
+            [self.mpiexec(*LATE_RANK, LANDFALL_STARTUP_TIMEOUT=SHORT_TIMEOUT)])[0])
 
     def test_survivors_that_exit_keep_what_they_wrote(self):
         job = self.mpiexec(GATHER, "gather=1", "joined", "blame=0", "write=out", "exit=4")
@@ -181,6 +193,14 @@ class Slurm(LaunchTest):
             "status=$?; cat out; exit $status")
         self.assertIn("launcher 2 replaces launcher 0 as node 0", text)
         self.assertEqual(text.count("restored 3 whole"), 4, text)
+
+    def test_the_example_with_a_spare_outlives_a_signal_that_its_ranks_handle(self):
+        text = self.in_slurm(
+            f"sbatch --wait --output=out -N3 --ntasks-per-node=1 {EXAMPLES}/with_spare.sbatch "
+            "gather_rank block say=ready await_signal & "
+            'until [ "$(grep -cs ready out)" = 2 ]; do sleep 0.1; done; '
+            "scancel --signal=USR1 1; wait $!; status=$?; cat out; exit $status")
+        self.assertEqual(text.count("signal 10"), 2, text)
 
     def test_a_batch_script_needs_no_srun(self):
         text = self.in_slurm(

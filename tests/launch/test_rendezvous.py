@@ -9,6 +9,7 @@ import threading
 import time
 
 from harness import GATHER, LANDFALL, LaunchTest, main, wait_for
+from suspension import LATE_RANK, SHORT_TIMEOUT, JoinTest
 
 
 class Relay:
@@ -117,6 +118,36 @@ class Meeting(RendezvousTest):
         self.await_connections("listening", 1)
         job.process.send_signal(signal.SIGINT)
         self.fails(job, "interrupted by SIGINT", status=130)
+
+
+class Suspensions(JoinTest):
+    def test_in_the_join_make_no_rank_late(self):
+        options = f"--startup-timeout {SHORT_TIMEOUT} --nodes 3"
+        jobs = [self.launch(options, *LATE_RANK)]
+        for more in ("", "--max-restarts 1"):
+            jobs += [self.launch_node(node, f"{options} {more}", *LATE_RANK) for node in range(3)]
+            self.port += 8
+        for job in self.suspend_in_the_join(jobs, ranks=9):
+            self.assertNotIn("restart", self.succeeds(job))
+
+    def test_before_the_start_make_no_node_late(self):
+        options = f"--startup-timeout {SHORT_TIMEOUT} --nodes 3"
+        jobs = [self.launch_node(node, options, "true") for node in (0, 1)]
+        command = ["ss", "-Htn", "state", "established", f"src 127.0.0.1:{self.port}"]
+        wait_for(lambda: subprocess.check_output(command), "node 1")
+        self.suspend_all()
+        for job in [*jobs, self.launch_node(2, options, "true")]:
+            self.succeeds(job)
+
+    def test_use_up_no_grace(self):
+        job = self.launch(f"--grace {SHORT_TIMEOUT}", GATHER, "block", "say=ready", "await_signal",
+                          "await_file=go")
+        job.await_text("ready")
+        job.process.terminate()
+        job.await_text("signal 15")
+        self.suspend_all()
+        (self.folder / "go").touch()
+        self.succeeds(job)
 
 
 class Names(RendezvousTest):

@@ -75,6 +75,10 @@ std::vector<Fields> Guest::advance(Time now) {
   return messages;
 }
 
+void Guest::excuse(Duration pause) {
+  for (Time* deadline : {&join_deadline_, &missed_at_, &doubt_at_}) put_off(*deadline, pause);
+}
+
 void Guest::call(Time now) {
   connection_ = switchboard_.call(meeting_.endpoint);
   next_call_ = now + kLongestCall;

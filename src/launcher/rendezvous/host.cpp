@@ -38,6 +38,13 @@ std::vector<Fields> Host::advance(Time now) {
   return std::exchange(own_messages_, {});
 }
 
+void Host::excuse(Duration pause) {
+  hub_.excuse(pause);
+  for (auto& [node, due] : absent_) put_off(due, pause);
+  put_off(give_up_at_, pause);
+  put_off(leave_at_, pause);
+}
+
 bool Host::serve(Caller& caller, Time now) {
   if (caller.is_replaced) return false;
   for (const Fields& fields : caller.connection.take_messages()) {

@@ -17,6 +17,7 @@ class Host final : public Rendezvous {
 
   Time deadline() const override;
   std::vector<Fields> advance(Time now) override;
+  void excuse(Duration pause) override;
   void send(const Fields& fields) override;
   bool agree_on_success(Time now) override;
   std::optional<int> unreachable_node() const override;

@@ -138,6 +138,11 @@ void Hub::check_deadline(Time now) {
   }
 }
 
+void Hub::excuse(Duration pause) {
+  for (auto& [node, deadline] : members_) put_off(deadline, pause);
+  put_off(gather_deadline_, pause);
+}
+
 Time Hub::deadline() const {
   if (!forming()) return gather_deadline_;
   Time earliest = kNever;

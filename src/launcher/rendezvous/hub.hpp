@@ -30,6 +30,8 @@ class Hub {
   void miss(int node) { lost_.insert(node); }
   void lose(int node, const std::string& reason);
   void check_deadline(Time now);
+  /// As in Rendezvous.
+  void excuse(Duration pause);
 
   bool has_started() const { return started_; }
   bool is_gathering() const { return gather_deadline_ != kNever; }

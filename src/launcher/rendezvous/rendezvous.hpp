@@ -46,6 +46,10 @@ inline std::string draw_ticket() {
 /// How long others wait beyond a deadline for node 0, whose error names who is missing.
 inline constexpr Duration kHostAllowance = std::chrono::seconds(2);
 
+inline void put_off(Time& deadline, Duration delay) {
+  if (deadline != kNever) deadline += delay;
+}
+
 /// "`what` within 60s", and how to wait longer.
 std::string describe_lateness(std::string_view what, Duration timeout);
 
@@ -83,6 +87,8 @@ class Rendezvous {
   virtual Time deadline() const = 0;
   /// Never blocks. Returns the messages for this launcher.
   virtual std::vector<Fields> advance(Time now) = 0;
+  /// This launcher has not run for so long. If the whole job was suspended, nobody is late.
+  virtual void excuse(Duration pause) = 0;
   virtual void send(const Fields& fields) = 0;
   /// This launcher's ranks have succeeded. Returns whether all have, and is asked again after each
   /// advance() until then. If that cannot be learnt, advance() gives a failure. Launchers that may

@@ -83,6 +83,10 @@ std::vector<Fields> AttemptLine::advance(Time now) {
   return std::exchange(own_messages_, {});
 }
 
+void AttemptLine::excuse(Duration pause) {
+  if (hub_) hub_->excuse(pause);
+}
+
 void AttemptLine::send(const Fields& fields) {
   if (!hub_) return transmit(fields);
   tell_hub(0, fields, clock_now());

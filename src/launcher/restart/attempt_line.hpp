@@ -30,6 +30,7 @@ class AttemptLine final : public Rendezvous {
 
   Time deadline() const override;
   std::vector<Fields> advance(Time now) override;
+  void excuse(Duration pause) override;
   void send(const Fields& fields) override;
   std::optional<int> unreachable_node() const override;
   void finish() override {}
