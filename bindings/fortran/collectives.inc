@@ -102,11 +102,11 @@ end subroutine
 
 ! A plan keeps its arrays' addresses, so it refuses the temporary copy that gfortran makes of
 ! cells%salt. With BIND(C), gfortran 12 would move the caller's `cells` instead, and a POINTER dummy
-! does not take every associate name. ASYNCHRONOUS keeps vector subscripts out.
+! does not take every associate name. INTENT(INOUT) keeps expressions out, also as `send`.
 
 subroutine plan_alltoall(team, send, receive, plan, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target, asynchronous :: send(..)
+  ELEMENT, intent(inout), target, asynchronous :: send(..)
   ELEMENT, intent(inout), target, asynchronous :: receive(..)
   type(lf_plan), intent(out) :: plan
   integer, intent(out), optional :: stat
@@ -117,7 +117,7 @@ end subroutine
 
 subroutine plan_alltoallv(team, send, from, receive, into, plan, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target, asynchronous :: send(..)
+  ELEMENT, intent(inout), target, asynchronous :: send(..)
   ELEMENT, intent(inout), target, asynchronous :: receive(..)
   type(lf_layout), intent(in) :: from, into
   type(lf_plan), intent(out) :: plan
@@ -129,7 +129,7 @@ end subroutine
 
 subroutine plan_allgather(team, send, receive, plan, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target, asynchronous :: send(..)
+  ELEMENT, intent(inout), target, asynchronous :: send(..)
   ELEMENT, intent(inout), target, asynchronous :: receive(..)
   type(lf_plan), intent(out) :: plan
   integer, intent(out), optional :: stat

@@ -26,6 +26,8 @@ function(add_refusal_test name source call)
 endfunction()
 add_refusal_test(mixed_types_do_not_compile mixed_types.f90 lf_alltoall)
 add_refusal_test(assumed_size_does_not_compile assumed_size.f90 lf_broadcast)
+add_refusal_test(planned_expressions_do_not_compile planned_expression.f90
+                 "lf_plan_alltoall.*lf_plan_alltoallv.*lf_plan_allgather")
 add_refusal_test(vector_subscripts_do_not_compile vector_subscripts.f90
                  "lf_plan_alltoall.*lf_array.*Error")
 
