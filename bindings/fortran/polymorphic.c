@@ -74,7 +74,8 @@ static struct variable of_array(const struct array* array, const int* plain) {
   size_t bytes = array->category == CHARACTER ? array->element_bytes : type->bytes;
   /* gfortran 12 does not always set the span. */
   const ptrdiff_t span = array->span > 0 ? array->span : (ptrdiff_t)array->element_bytes;
-  bool dense = array->category == CHARACTER || span == (ptrdiff_t)bytes;
+  /* Even one element of a pointer to a component may come with a wrong address. */
+  bool dense = span == (ptrdiff_t)bytes;
   for (int i = 0; i < array->rank; ++i) {
     const ptrdiff_t extent = array->dimensions[i].upper - array->dimensions[i].lower + 1;
     dense = dense && (extent == 1 || array->dimensions[i].stride * span == (ptrdiff_t)bytes);

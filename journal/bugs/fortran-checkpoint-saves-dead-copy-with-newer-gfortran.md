@@ -15,7 +15,7 @@ copies. It takes the polymorphic way only if it is given `plain`. From 15 on it 
 **Tried and failed** `type(*)` for derived types too. It gives a polymorphic scalar the size of its declared type.
 
 **Cost** From 14 on, every derived type and `class(*)` needs `plain=.true.`, and `lf_array` refuses a function's pointer result
-that counts from 0 and a component of a section of one element. Tests that expect otherwise fail there. Nothing changes with
+that counts from 0. Tests that expect otherwise fail there. Nothing changes with
 12 or 13.
 
 **Test** `fortran.forms_O0` and `fortran.forms_O2`, if `FC` is such a compiler. Their program failed without the fix under 16, and

@@ -85,6 +85,7 @@ contains
     class(settings), allocatable, target :: dynamic, dynamics(:)
     type(pair), target :: pairs(2)
     type(settings), pointer :: seconds(:)
+    character(5), pointer :: labels(:)
     complex :: waves(3)
     integer(int64) :: bytes(4)
     integer :: saved, step, stat
@@ -153,9 +154,15 @@ contains
     call lf_checkpoint(job, 2, [lf_array(pairs(1:1)%second, plain)], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
     pairs(2)%second%name = "lake"
-    call lf_checkpoint(job, 2, [lf_array(pairs(2:2)%second%name)])
+    call lf_checkpoint(job, 2, [lf_array(pairs(2)%second%name)])
     call lf_restore(job, step, [lf_array(one%name)])
-    call check(one%name == "lake", "a string in a section of one element")
+    call check(one%name == "lake", "a string in an element")
+    ! gfortran 12 gives the second a wrong address, and describes both alike.
+    call lf_checkpoint(job, 2, [lf_array(pairs(2:2)%second%name)], stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
+    labels => many%name
+    call lf_restore(job, step, [lf_array(labels(2:2))], stat=stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
     waves = cmplx(me, me)
     call lf_broadcast(world, waves%im, root)
     call check(all(nint(waves%re) == me .and. nint(waves%im) == root), "imaginary parts")
@@ -192,6 +199,7 @@ contains
     character(9, wide), target :: title, titles(3)
     character(:, wide), allocatable, target :: deferred
     character(4), target :: words(3)
+    character(:), allocatable, target, save :: lone(:)
     integer :: step, stat
 
     title = merge(right, repeat(wide_"-", 9), me == root)
@@ -212,6 +220,11 @@ contains
     deferred(:) = wide_""
     call lf_restore(job, step, [lf_array(title), lf_array(titles), lf_array(deferred)])
     call check(title == right .and. all(titles == right) .and. deferred == right, "restored ones")
+    allocate (character(4) :: lone(1))
+    lone(:) = "sea"
+    call lf_checkpoint(job, 2, [lf_array(lone), lf_array(titles(2:2)), lf_array(words(3:))])
+    call lf_restore(job, step, [lf_array(words(:1)), lf_array(titles(:1)), lf_array(lone)])
+    call check(words(1) == "sea" .and. lone(1) == words(3), "arrays of one string")
     call lf_checkpoint(job, 2, [lf_array(words(:)(2:3))], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
   end subroutine
