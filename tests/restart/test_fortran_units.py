@@ -43,6 +43,18 @@ class Shared(LaunchTest):
         self.assertEqual([name for name, pipe in pipes.items()
                           if b"buffered" not in (pipe.read(100) or b"")], [])
 
+    def test_a_terminal_is_flushed(self):
+        screen, terminal = (self.enterContext(open(end, "rb", buffering=0)) for end in os.openpty())
+        (self.folder / "terminal").symlink_to(os.ttyname(terminal.fileno()))
+        self.finish(self.start_case("terminal"))
+        wait_for(lambda: select.select([screen], [], [], 0)[0], "the output")
+        self.assertEqual(screen.read(100), b"buffered")
+
+    def test_standard_output_is_flushed_under_another_number(self):
+        job = self.launch("--max-restarts 1", self.PROGRAM, "renumbered",
+                          env={"GFORTRAN_STDOUT_UNIT": "7"})
+        self.assertIn("buffered", self.succeeds(job))
+
     def test_pipes_keep_their_input(self):
         for name in names("input", "12", "23", "123"):
             self.pipe(name).write(b"ab")

@@ -173,12 +173,16 @@ program unit_forms
   call lf_restore(job, step, [lf_array(state)])
   if (step == 0) then
     call get_command_argument(1, name)
-    call write_history()
+    if (name /= "renumbered") call write_history()
     select case (name)
       case ("files")
         call write_all("file", DIRECT)
       case ("pipes")
         call write_all("pipe", STREAM)
+      case ("terminal")
+        call write_word(opened("terminal", STREAM, 2, 1, 3), STREAM, 2)
+      case ("renumbered")
+        write (7, "(a)") "buffered"
       case ("input")
         call read_around_checkpoint()
       case ("waiting")
