@@ -24,7 +24,11 @@ later attempt, without a restore or a checkpoint, still passed it on.
 
 **Open.** A script that skips the very Job that was interrupted, and then runs one with the same
 command lines, folder and input file, shows the launcher just what a script shows that runs the interrupted
-Job again. That one must get the checkpoint. See `known.skipped-interrupted-member-passes-checkpoint-on`.
+Job again. That one must get the checkpoint. A variable does not
+tell them apart either: `MEMBER=$m ./model` after a skip, and `LOG=log.$LANDFALL_RESTARTS ./model` or a `TMPDIR` from `mktemp`
+in a script that skips nothing, each show one Job in each attempt and one changed value. The manual has always allowed the second,
+and a refusal would lose its checkpoint. A variable that differs between the Jobs of one attempt would be evidence, but where
+such Jobs came before the interrupted one, the next member is refused already by its count. See `known.skipped-interrupted-member-passes-checkpoint-on`.
 
 **Cost** `mismatch` for a program that changes its folder or input file between attempts, and for a finished
 Job that is run again after a fault between two Jobs.

@@ -64,6 +64,8 @@ class PmixBootstrap final : public Bootstrap {
   int size() const override { return size_; }
 
   PlainVector<std::string> allgather(std::string_view mine) override {
+    // A server that has taken one disconnection for a crash ends no fence of a lone rank.
+    if (size_ == 1) return {std::string(mine)};
     // PMIx caches all of a rank's keys at once, those of an earlier program in this task too. So
     // only the first key is fixed, and in each gather rank 0 draws the next.
     static std::string next_key = "landfall";

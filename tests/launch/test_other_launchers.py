@@ -30,6 +30,14 @@ class OpenMpi(JoinTest):
         job = self.mpirun("sh", "-c", f"{first} && {STEPPER} 1", LANDFALL_STARTUP_TIMEOUT="20s")
         self.assertEqual(self.succeeds(job).count("of 3 on 1 nodes"), 3)
 
+    def test_a_lone_rank_joins_after_the_server_has_counted_it_out(self):
+        # A crash while connected does what the server now and then does after a disconnection.
+        job = self.start(os.environ["MPIRUN"], "-np", 1, "sh", "-c",
+                         f"{GATHER} raise=9; {STEPPER} 2",
+                         env={**self.environment(), "LANDFALL_STARTUP_TIMEOUT": "10s"})
+        job.finish()
+        self.assertIn("done: 0 of 1", job.text)
+
     def test_mpi_may_start_and_end_before_or_after(self):
         for steps in ("init join mpi landfall leave finalize",
                       "join init mpi landfall finalize leave",
