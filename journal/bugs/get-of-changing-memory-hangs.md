@@ -8,9 +8,12 @@ with room for 6 kB, and on loopback with `--network rate=1Mbit`. Unchanging memo
 **Cause.** A reply that was cut for a larger MTU travels in fragments, and the queue held fewer than it had. The
 fragments of several tries add up only if their payloads have one checksum, and each try read the heap anew.
 
-**Open.** This fix was written, but there was no time to test it enough, and it is not in the code:
-
-The first resend of any piece copies it, and all resends send that copy. That covers a put whose source
+**Fix.** The second resend of any piece copies it, and all later ones send that copy. That covers a put whose source
 changes, which hung in the same way.
 
-**Test.** `known.get-of-changing-memory-hangs`, expected to fail.
+**Tried first.** Copying at the first resend. Three planted bugs then went uncaught, in each of which a lane resends
+from a buffer that it has given back. It also costs a copy for every loss.
+
+**Cost.** A copy of each piece that is lost twice, until it arrives.
+
+**Test.** `unit.Starvation.AGetOrPutOfChangingMemoryEndsThoughEachTryLosesAFragment`.

@@ -53,9 +53,10 @@ struct Pair {
   }
   std::vector<std::uint64_t> resends() {
     std::vector<std::uint64_t> numbers;
-    outbox.resend(now, [&](std::uint64_t number, const Piece& piece) {
+    outbox.resend(now, [&](std::uint64_t number, const Piece& piece, std::size_t /*from*/) {
       EXPECT_EQ(number, piece.address.offset) << "a resend keeps its number";
       numbers.push_back(number);
+      return piece.payload().size();
     });
     return numbers;
   }

@@ -50,6 +50,24 @@ TEST(Fragments, OfSeveralSendsAddUpToOneDatagram) {
   FAIL() << "the datagram never became whole";
 }
 
+TEST(Fragments, OfAThousandSendersInTurnAllAddUp) {
+  constexpr int kSenders = 1000;
+  FakeNode fake(0, kSenders + 1);
+  ProbeBudget probes;
+  Ingress ingress(fake.job, 0, 0, fake.status.threads[0].counts, probes);
+  int whole = 0;
+  for (const std::uint16_t offset : {std::uint16_t{0}, std::uint16_t{kGrain}}) {
+    Message part;
+    append(part, bytes_of(Fragment{1, offset, 2 * kGrain}));
+    part.resize(part.size() + kGrain);
+    for (int sender = 1; sender <= kSenders; ++sender)
+      whole += ingress.open(fake.sealed(sender, 0, {.kind = Kind::put, .flags = kFragment}, part))
+                   ? 1
+                   : 0;
+  }
+  EXPECT_EQ(whole, kSenders);
+}
+
 /// Offers 20 datagrams every 25 ms, of which `lost` are lost. Returns when it has finished.
 Time offer(Pacer& pacer, Time now, int samples, int lost) {
   for (int sample = 0; sample < samples; ++sample) {

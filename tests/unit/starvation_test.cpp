@@ -176,6 +176,92 @@ TEST_F(Starvation, RepliesLeaveSomeOfThePacersRateToPuts) {
   EXPECT_GE(least_finished_in(milliseconds(5000)), 3);
 }
 
+TEST_F(Starvation, AGetOrPutOfChangingMemoryEndsThoughEachTryLosesAFragment) {
+  for (const Opcode opcode : {Opcode::read, Opcode::write}) {
+    const int peer = opcode == Opcode::read ? 1 : 2;
+    std::byte* source =
+        opcode == Opcode::read ? ends_[peer].fake.ranks[0].memory.data() : &data_[0];
+    std::uint64_t count = 0;
+    loses_ = [&](const Outgoing& datagram) {
+      if (datagram.payload.size() <= kSmallPayload || datagram.header.kind > Kind::reply)
+        return false;
+      ends_[datagram.header.sender].fake.status.paths.learn(datagram.peer, kSmallestMtu, now_);
+      std::memcpy(source, &++count, sizeof count);
+      return datagram.size() > kSmallestMtu || count % 5 == 0;
+    };
+    Flow& flow = keep(opcode, 0, peer, 8192);
+    flow.goes_on = false;
+    flow_for(milliseconds(2000));
+    EXPECT_EQ(flow.finished, 1) << "with node " << peer;
+  }
+}
+
+/// The port towards node 0 slows down, and has room for 6 kB. What is out by then must go in
+/// fragments.
+class ShortQueue : public Starvation {
+ protected:
+  ShortQueue() {
+    for (End& end : ends_) end.fake.job.socket_bytes = 4 << 20;
+  }
+
+  void slow_port(Duration per_byte) {
+    loses_ = [this, per_byte, busy_until = Time()](const Outgoing& datagram) mutable {
+      if (datagram.peer != 0) return false;
+      const Time until = std::max(busy_until, now_) + static_cast<int>(datagram.size()) * per_byte;
+      if (until > now_ + 6000 * per_byte) return true;
+      busy_until = until;
+      return false;
+    };
+  }
+};
+
+TEST_F(ShortQueue, ManySendersSlowDownBeforeTheirLinksSeemDead) {
+  for (int peer = 1; peer < kNodes; ++peer) keep(Opcode::write, peer, 0, kLarge, 8);
+  flow_for(milliseconds(50));
+  slow_port(std::chrono::nanoseconds(1600));
+  for (int look = 0; look < 100; ++look) {
+    flow_for(milliseconds(100));
+    Unanswered longest{now_};
+    for (int peer = 1; peer < kNodes; ++peer) longest.keep_longer(udp(peer).longest_wait());
+    ASSERT_LT((now_ - longest.since) / milliseconds(1), 3000) << "the default silence limit";
+  }
+}
+
+TEST_F(ShortQueue, ALoneSenderOfFragmentsStillUsesThePort) {
+  Flow& flow = keep(Opcode::write, 1, 0, kLarge, 16);
+  flow_for(milliseconds(50));
+  slow_port(std::chrono::microseconds(4));
+  flow.goes_on = false;
+  flow_for(milliseconds(10'000));  // The port needs a quarter of that.
+  EXPECT_TRUE(udp(1).awaited().empty());
+}
+
+TEST_F(ShortQueue, FragmentsForManyPeersStillUseASlowUplink) {
+  constexpr Duration kPerByte = std::chrono::microseconds(8);
+  for (End& end : ends_) end.fake.job.mtu = 65'000;
+  loses_ = [&, busy_until = Time()](const Outgoing& datagram) mutable {
+    if (datagram.header.sender != 0 || datagram.header.kind >= Kind::message) return false;
+    if (busy_until > now_ + 6000 * kPerByte) return true;
+    busy_until = std::max(busy_until, now_) + static_cast<int>(datagram.size()) * kPerByte;
+    return false;
+  };
+  for (int peer = 1; peer < kNodes; ++peer) keep(Opcode::write, 0, peer, 10'000).goes_on = false;
+  flow_for(milliseconds(7000));  // The link needs a quarter of that.
+  EXPECT_EQ(std::ranges::count(flows_, 1, &Flow::finished), kNodes - 1);
+}
+
+TEST_F(ShortQueue, RandomLossOfFragmentsDoesNotKeepThePacerDown) {
+  for (int peer = 1; peer < kNodes; ++peer) keep(Opcode::write, 0, peer, kLarge, 2);
+  flow_for(milliseconds(50));
+  for (Flow& flow : flows_) flow.goes_on = false;
+  Random random(1);
+  loses_ = [&, mended = now_ + milliseconds(1500)](const Outgoing& datagram) {
+    return random.chance(0.1) || (now_ < mended && datagram.header.kind == Kind::put);
+  };
+  flow_for(milliseconds(8000));
+  EXPECT_TRUE(udp(0).awaited().empty());
+}
+
 class StarvationBySeed : public Starvation, public testing::WithParamInterface<int> {};
 
 TEST_P(StarvationBySeed, EveryFlowGetsAShareOfANarrowLink) {

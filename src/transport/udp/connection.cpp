@@ -135,7 +135,8 @@ void Connection::on_delivered(const Piece& piece) {
   // What asks for a reply is finished by that.
   if (piece.kind == Kind::reply || piece.reply_bytes != 0) return;
   OpenAccess& access = socket_.accesses[piece.access()];
-  socket_.accesses.finish(access, piece.kind == Kind::put ? piece.data.size() : access.started);
+  socket_.accesses.finish(access,
+                          piece.kind == Kind::put ? piece.payload().size() : access.started);
 }
 
 void Connection::count_delivered(std::uint64_t bytes) {
@@ -269,7 +270,11 @@ Path::Probe Connection::take_probe() {
   ProbeBudget& budget = socket_.egress.probes();
   if (probe == Path::Probe::full) {
     const bool is_spared = socket_.egress.spares(peer());
-    if (is_spared) path.probe_calmly(now);
+    if (is_spared) {
+      path.probe_calmly(now);
+    } else if (socket_.egress.pacer().rate() != 0) {
+      path.scatter_full_probe(now, socket_.egress.random().fraction());
+    }
     if (!is_needed() ||
         !budget.take_full(peer(), socket_.egress.node_of(peer()), now, path.full_probe_at())) {
       path.on_refused(now);

@@ -114,6 +114,7 @@ class Connection {
     return inbox_.classify(number) == Inbox::Novelty::duplicate;
   }
   bool has_losses() const { return outbox_.has_losses(); }
+  bool is_amid_piece() const { return outbox_.is_amid_piece(); }
   bool has_unacknowledged() const { return !outbox_.empty(); }
   Duration silence() const { return is_waiting_ ? path().silence(socket_.now) : Duration{}; }
 
@@ -156,7 +157,8 @@ class Connection {
   void announce();
   void launch_all(std::vector<Piece>& pieces);
   void launch(Piece piece);
-  void emit(std::uint64_t number, const Piece& piece, std::uint8_t more_flags = 0);
+  Header header_of(std::uint64_t number, const Piece& piece, std::uint8_t more_flags = 0);
+  Bytes payload_of(const Piece& piece);
   Feedback report();
 
   void count_in_flight(std::int64_t bytes);

@@ -108,12 +108,16 @@ std::size_t Connection::resend() {
   // While other pieces arrive, no probe is sent that would look into this.
   if (const auto futile = outbox_.take_hopeless()) on_black_hole(*futile);
   std::size_t sent = 0;
-  outbox_.resend(socket_.now, [&](std::uint64_t number, const Piece& piece) {
-    socket_.counts.resent.add();
+  outbox_.resend(socket_.now, [&](std::uint64_t number, const Piece& piece, std::size_t from) {
     socket_.lossy_until = socket_.now + kLossMemory;
-    for (CongestionWindow* window : windows()) window->on_loss(cost_of(piece));
-    emit(number, piece, kAckNow);
-    sent += size_of(piece);
+    if (from == 0) {
+      socket_.counts.resent.add();
+      for (CongestionWindow* window : windows()) window->on_loss(cost_of(piece));
+    }
+    const std::size_t to =
+        socket_.egress.resend(peer(), header_of(number, piece, kAckNow), payload_of(piece), from);
+    sent += sizeof(Header) + to - std::min(from, to);
+    return to;
   });
   return sent;
 }
@@ -368,20 +372,23 @@ void Connection::launch(Piece piece) {
     ++prompt_pieces_;
     socket_.one_sided_out += cost_of(piece);
   }
-  outbox_.add(std::move(piece), socket_.now,
-              [&](std::uint64_t number, const Piece& added) { emit(number, added); });
+  outbox_.add(std::move(piece), socket_.now, [&](std::uint64_t number, const Piece& added) {
+    socket_.egress.send(peer(), header_of(number, added), payload_of(added));
+  });
 }
 
-void Connection::emit(std::uint64_t number, const Piece& piece, std::uint8_t more_flags) {
-  // A get reads memory that others may be changing, and the checksum must match what is sent.
-  const Bytes payload = piece.kind == Kind::put ? piece.data : socket_.egress.keep(piece.payload());
-  socket_.egress.send(peer(),
-                      {.kind = piece.kind,
-                       .flags = static_cast<std::uint8_t>(piece.flags | more_flags),
-                       .number = number,
-                       .address = piece.address,
-                       .feedback = report()},
-                      payload);
+Header Connection::header_of(std::uint64_t number, const Piece& piece, std::uint8_t more_flags) {
+  return {.kind = piece.kind,
+          .flags = static_cast<std::uint8_t>(piece.flags | more_flags),
+          .number = number,
+          .address = piece.address,
+          .feedback = report()};
+}
+
+/// A get reads memory that others may be changing, and the checksum must match what is sent.
+Bytes Connection::payload_of(const Piece& piece) {
+  const bool is_in_place = piece.kind == Kind::put && !piece.data.empty();
+  return is_in_place ? piece.data : socket_.egress.keep(piece.payload());
 }
 
 }  // namespace landfall

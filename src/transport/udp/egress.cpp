@@ -9,6 +9,14 @@ constexpr int kEthernetMtu = 1500;
 /// Five rounds of resends, with their back-off, then fit in the shortest life of a guess.
 constexpr Duration kQuickRoundTrip = std::chrono::milliseconds(2);
 
+bool is_within(Bytes payload, int mtu) {
+  return kIpAndUdpHeaders + sizeof(Header) + payload.size() <= static_cast<std::size_t>(mtu);
+}
+
+std::size_t fragment_size(Bytes payload, int mtu) {
+  return piece_size(payload.size(), max_payload(mtu - static_cast<int>(sizeof(Fragment))));
+}
+
 }  // namespace
 
 Egress::Egress(const Node& node, int self, int thread, Counts& counts, const Uplink& uplink)
@@ -25,36 +33,58 @@ void Egress::begin(Time now) {
   link_.begin(now);
 }
 
+Outgoing Egress::stamp(int peer, const Header& header, Bytes payload, bool takes_trains) const {
+  Outgoing datagram{header, payload, peer, takes_trains};
+  datagram.header.stamp = stamp_of(now_);
+  datagram.header.wall_stamp = QueueMeter::wall_stamp(node_.status, now_);
+  return datagram;
+}
+
 void Egress::send(int peer, const Header& header, Bytes payload, int most_mtu) {
   PathLimits::Limit path = limit(peer);
   path.mtu = std::min(path.mtu, most_mtu);
-  Outgoing datagram{header, payload, peer, path.takes_trains};
-  datagram.header.stamp = stamp_of(now_);
-  datagram.header.wall_stamp = QueueMeter::wall_stamp(node_.status, now_);
+  Outgoing datagram = stamp(peer, header, payload, path.takes_trains);
   if (header.kind < Kind::message) pacer_.on_send(datagram.size(), now_);
-  if (datagram.size() + kIpAndUdpHeaders > static_cast<std::size_t>(path.mtu))
-    return send_fragments(datagram, path.mtu);
+  if (!is_within(payload, path.mtu)) return send_fragments(datagram, path.mtu);
   send_whole(datagram);
 }
 
-void Egress::send_fragments(Outgoing whole, int mtu) {
+std::size_t Egress::resend(int peer, const Header& header, Bytes payload, std::size_t from) {
+  const PathLimits::Limit path = limit(peer);
+  if (pacer_.rate() == 0 || header.kind >= Kind::message || is_within(payload, path.mtu)) {
+    send(peer, header, payload);
+    return payload.size();
+  }
+  const std::size_t size = std::min(fragment_size(payload, path.mtu), payload.size() - from);
+  pacer_.on_send(sizeof header + sizeof(Fragment) + size, now_,
+                 static_cast<double>(size) / static_cast<double>(payload.size()));
+  send_fragment(stamp(peer, header, payload, path.takes_trains), crc_of(payload), from, size);
+  return from + size;
+}
+
+void Egress::send_fragments(const Outgoing& whole, int mtu) {
   const Bytes payload = whole.payload;
-  const std::size_t size =
-      piece_size(payload.size(), landfall::max_payload(mtu - static_cast<int>(sizeof(Fragment))));
-  Fragment place{crc_of(payload), 0, static_cast<std::uint16_t>(payload.size())};
-  whole.header.flags |= kFragment;
+  const std::size_t size = fragment_size(payload, mtu);
+  const std::uint32_t crc = crc_of(payload);
   // A full queue drops the end of a burst, which must not be the same fragments each time.
   const std::size_t count = divide_up(payload.size(), size);
   const std::size_t first = random_.next() % count;
   for (std::size_t index = 0; index < count; ++index) {
     const std::size_t offset = (first + index) % count * size;
-    place.offset = static_cast<std::uint16_t>(offset);
-    std::vector<std::byte> part;
-    append(part, bytes_of(place));
-    append(part, payload.subspan(offset, std::min(size, payload.size() - offset)));
-    whole.payload = keep(part);
-    send_whole(whole);
+    send_fragment(whole, crc, offset, std::min(size, payload.size() - offset));
   }
+}
+
+void Egress::send_fragment(Outgoing whole, std::uint32_t crc, std::size_t offset,
+                           std::size_t size) {
+  const Fragment place{crc, static_cast<std::uint16_t>(offset),
+                       static_cast<std::uint16_t>(whole.payload.size())};
+  std::vector<std::byte> part;
+  append(part, bytes_of(place));
+  append(part, whole.payload.subspan(offset, size));
+  whole.header.flags |= kFragment;
+  whole.payload = keep(part);
+  send_whole(whole);
 }
 
 /// Each call takes one step down: no trains, then trains of smaller datagrams.

@@ -5,7 +5,8 @@
 namespace landfall {
 namespace {
 
-/// Beyond these the oldest is lost, as on any network.
+/// Beyond these a sender loses its oldest, as on any network. Never its only one: paced fragments
+/// come far apart, with those of all other senders in between.
 constexpr std::size_t kMostPartials = 256;
 
 }  // namespace
@@ -42,7 +43,12 @@ std::optional<Datagram> Ingress::join(const Datagram& fragment) {
            each.header.kind == header.kind;
   });
   if (partial == partials_.end()) {
-    if (partials_.size() == kMostPartials) partials_.pop_back();
+    if (partials_.size() >= kMostPartials) {
+      const auto oldest =
+          std::find_if(partials_.rbegin(), partials_.rend(),
+                       [&](const Partial& each) { return each.header.sender == header.sender; });
+      if (oldest != partials_.rend()) partials_.erase(std::next(oldest).base());
+    }
     partials_.push_front({header, place->payload_crc, std::vector<std::byte>(place->total), {}});
     partial = partials_.begin();
   }

@@ -20,6 +20,8 @@ class Outbox {
   std::size_t size() const { return entries_.size(); }
   std::size_t room() const { return kReach - entries_.size(); }
   bool has_losses() const { return !lost_.empty(); }
+  /// Whether some fragments of a lost piece have been resent, and the others wait for the pacer.
+  bool is_amid_piece() const { return resent_bytes_ != 0; }
   Path& path() { return path_; }
   const Path& path() const { return path_; }
 
@@ -33,7 +35,7 @@ class Outbox {
     send(first_ + entries_.size() - 1, entries_.back().piece);
   }
 
-  /// A larger piece travels in fragments, and its loss says little: any one of them may be missing.
+  /// A larger piece travels in fragments, and its loss says less: any one of them may be missing.
   void set_max_payload(std::size_t bytes) { max_payload_ = bytes; }
 
   /// Takes the feedback of any datagram, whose echo was sent at `echo`. Calls done(piece) for each
@@ -74,21 +76,26 @@ class Outbox {
     for (; !entries_.empty() && entries_.front().is_done(); ++first_) entries_.pop();
   }
 
-  /// Calls send(number, piece) for each lost piece. It keeps its number, so it lands only once.
+  /// Calls send(number, piece, from) for each lost piece, which returns up to which byte it has now
+  /// sent that, until it has sent all. A piece keeps its number, so it lands only once.
   template <class Send>
   void resend(Time now, Send send) {
     while (!lost_.empty()) {
       const bool is_missing = lost_.front() >= first_ && !entries_[lost_.front() - first_].arrived;
       if (is_missing && !pacer_.admits(now)) return;
-      const std::uint64_t number = lost_.pop();
       path_.set_held(false);
-      if (!is_missing) continue;
-      Entry& entry = entries_[number - first_];
-      ++travelling_;
-      entry.sent = now;
-      entry.resent = true;
-      path_.on_send(now);
-      send(number, entry.piece);
+      if (is_missing) {
+        Entry& entry = entries_[lost_.front() - first_];
+        // Most losses are mended by one resend, which is not worth a copy.
+        if (std::exchange(entry.resent, true)) entry.piece.freeze();
+        path_.on_send(now);
+        resent_bytes_ = send(lost_.front(), entry.piece, resent_bytes_);
+        if (resent_bytes_ < entry.piece.payload().size()) continue;
+        ++travelling_;
+        entry.sent = now;
+      }
+      lost_.pop();
+      resent_bytes_ = 0;
     }
   }
 
@@ -137,7 +144,7 @@ class Outbox {
 
   void on_arrival(Entry& entry) {
     if (std::exchange(entry.arrived, true)) return;
-    ++arrivals_;
+    arrivals_ += std::max<std::size_t>(divide_up(entry.piece.payload().size(), max_payload_), 1);
     if (entry.sent != kNever) --travelling_;
     // Small pieces pass where large ones vanish.
     if (entry.resent || entry.piece.payload().size() > kSmallPayload) futile_ = {};
@@ -166,11 +173,15 @@ class Outbox {
       Entry& entry = entries_[i];
       if (entry.arrived || entry.sent == kNever) continue;
       if (entry.sent + path_.reorder_allowance() < echo) {
+        if (entry.piece.payload().size() <= max_payload_) {
+          ++losses_;
+        } else {
+          pacer_.on_incomplete(entry.sent);
+        }
         entry.sent = kNever;
         lost_.push(first_ + i);
         --travelling_;
         ++futile_.pieces;
-        losses_ += entry.piece.payload().size() <= max_payload_ ? 1 : 0;
         is_again |= entry.resent;
         hopeless_ += ++entry.losses == kHopelessLosses ? 1 : 0;
       } else if (first_ + i < highest_arrived_ && !entry.resent) {
@@ -188,10 +199,11 @@ class Outbox {
   std::uint64_t first_;
   std::uint64_t highest_arrived_ = 0;
   Queue<std::uint64_t> lost_;
-  std::size_t travelling_ = 0;  ///< Neither arrived nor known to be lost.
-  std::size_t arrivals_ = 0;    ///< That the current feedback shows,
-  std::size_t losses_ = 0;      ///< and likewise.
-  std::size_t max_payload_ = SIZE_MAX;
+  std::size_t resent_bytes_ = 0;  ///< Of the first of those.
+  std::size_t travelling_ = 0;    ///< Neither arrived nor known to be lost.
+  std::size_t arrivals_ = 0;      ///< That the current feedback shows,
+  std::size_t losses_ = 0;        ///< and likewise.
+  std::size_t max_payload_ = kTrainBytes;
   Futility futile_;
   int hopeless_ = 0;  ///< Pieces.
   Path path_;

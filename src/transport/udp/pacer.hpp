@@ -19,15 +19,19 @@ class Pacer {
     refused_ = is_limiting_ = true;
     return false;
   }
-  void on_send(std::uint64_t bytes, Time now) {
+  /// The `bytes` are that `share` of a piece.
+  void on_send(std::uint64_t bytes, Time now, double share = 1) {
     sent_bytes_ += bytes;
-    if (rate_ != 0) charge(bytes, now);
+    if (rate_ != 0) charge(bytes, now, share);
   }
   /// Call at the start of each pass.
   void begin(Time now) { refused_ = refused_ && now < free_at_; }
   Time deadline() const { return refused_ ? free_at_ : kNever; }
 
   void on_lost_resend() { lost_resend_ = true; }
+  /// Some of the fragments of a piece that left at `sent` are missing. If the rate has been
+  /// lowered since, that is no news.
+  void on_incomplete(Time sent) { incomplete_ += sent >= slowed_at_ ? 1 : 0; }
   /// What one acknowledgment has shown, in datagrams.
   void on_outcomes(std::uint64_t arrived, std::uint64_t lost, Time now);
   /// In bytes a second, or 0 if there is no limit.
@@ -38,10 +42,11 @@ class Pacer {
  private:
   static constexpr double kCrawl = 64 << 10;
 
-  void charge(std::uint64_t bytes, Time now);
+  void charge(std::uint64_t bytes, Time now, double share);
   void end_sample(Duration length);
 
   double rate_ = 0;
+  Time slowed_at_;
   Time free_at_;
   bool refused_ = false;
 
@@ -49,6 +54,7 @@ class Pacer {
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t arrived_ = 0;
   std::uint64_t lost_ = 0;
+  std::uint64_t incomplete_ = 0;
   bool lost_resend_ = false;
   bool is_limiting_ = false;
   int severe_samples_ = 0;

@@ -104,6 +104,10 @@ void Path::on_refused(Time now) {
 
 void Path::probe_calmly(Time now) { full_probe_at_ = now + kFullProbePeriod; }
 
+void Path::scatter_full_probe(Time now, double chance) {
+  full_probe_at_ -= std::chrono::duration_cast<Duration>((full_probe_at_ - now) * chance / 2);
+}
+
 Path::Probe Path::take_probe(Time now) {
   if (now < deadline()) return Probe::none;
   if (is_held_ && is_proven_) {

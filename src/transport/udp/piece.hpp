@@ -21,6 +21,12 @@ struct Piece {
   BlockQueue* queue = nullptr;  ///< That a block came from.
 
   Bytes payload() const { return data.empty() ? owned : data; }
+  /// Its memory may be changing. That fails a checksum, and only fragments of equal payloads add
+  /// up.
+  void freeze() {
+    if (!data.empty()) owned.assign(data.begin(), data.end());
+    data = {};
+  }
   AccessId access() const { return std::bit_cast<AccessId>(address.source); }
 };
 

@@ -267,6 +267,7 @@ bool UdpEndpoint::take_turns() {
   if (egress_.pacer().rate() != 0 && !rotation.empty())
     std::swap(rotation.front(), rotation[egress_.random().next() % rotation.size()]);
   put_longest_refused_first();
+  if (egress_.pacer().rate() != 0) put_half_resent_first();
   for (std::size_t blocked = 0; blocked < rotation.size();) {
     if (sent >= kSendBytesPerPass) {
       for (std::size_t i = 0; i < rotation.size(); ++i)
@@ -293,6 +294,14 @@ void UdpEndpoint::put_longest_refused_first() {
   // The others keep their order.
   for (std::size_t i = 1; rotation.front() != *longest; ++i)
     std::swap(rotation.front(), rotation[i]);
+}
+
+/// Only whole pieces are acknowledged. If all peers took turns, the pacer would long learn nothing.
+void UdpEndpoint::put_half_resent_first() {
+  Queue<Connection*>& rotation = socket_.rotation;
+  for (std::size_t i = 0; i < rotation.size(); ++i) {
+    if (rotation[i]->is_amid_piece()) return std::swap(rotation.front(), rotation[i]);
+  }
 }
 
 Time UdpEndpoint::deadline() const {

@@ -75,6 +75,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   void poll(bool hurry);
   bool take_turns();
   void put_longest_refused_first();
+  void put_half_resent_first();
   void probe_stalls();
 
   const Node& node_;
