@@ -1,13 +1,14 @@
-# A child that is forked at the limit of descriptors is missed by the deadlock detector
-
-**Open.** No fix has been tried yet.
+# A child that was forked at the limit of descriptors was missed by the deadlock detector
 
 **Found by** an independent tester (a model), part: the third batch of fixes.
 
-**How it shows.** A wait for that child's store ends the job with "can never end".
+**How it showed.** A wait for that child's store ended the job with "can never end".
 
-**Cause.** [Its mark](child-that-closes-descriptors-false-deadlock.md) needs a free descriptor in the child.
+**Cause.** [Its mark](child-that-closes-descriptors-false-deadlock.md) needs a free descriptor in the child. So did
+giving up the rank's port, which such a child therefore kept.
 
-**Left to try.** Let the child first close one of the library's own.
+**Fix.** The child first closes the rank's socket, which it never uses, and then makes its mark.
 
-**Test.** `known.fork-at-descriptor-limit-false-deadlock`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `system.Deadlock.NotWithAChild`.

@@ -60,8 +60,7 @@ Memory::Memory(std::uint64_t heap_bytes, int local)
     : heap_bytes_(heap_bytes),
       local_(local),
       file_(make_file(heap_bytes)),
-      marks_file_(
-          [path = fmt::format("/proc/self/fd/{}", file_.get())] { lock_while_mapped(path); }),
+      path_(fmt::format("/proc/self/fd/{}", file_.get())),
       private_area_(private_area(file_, heap_bytes)),
       // With the gap, so that an empty range at the heap's end is nobody else's address.
       heap_mapping_(file_, in_file({0, private_area_.offset}), Mapping::kWritable,
@@ -101,6 +100,8 @@ Memory::Neighbour::Neighbour(const Fd& file, std::uint64_t heap_bytes)
 bool Memory::is_shared_with_a_child() const {
   return lock_file(file_, F_OFD_GETLK, F_WRLCK) != F_UNLCK;
 }
+
+void Memory::mark_as_shared() const { lock_while_mapped(path_); }
 
 bool Memory::may_be_second_address(Bytes range) const {
   // Asking Linux takes longer than to copy a small range.

@@ -3,11 +3,11 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <string>
 
 #include "base/time.hpp"
 #include "runtime/arena.hpp"
 #include "runtime/backing.hpp"
-#include "runtime/in_forked_child.hpp"
 #include "shm/lazy_mapping.hpp"
 #include "shm/node_memory.hpp"
 
@@ -36,6 +36,8 @@ class Memory final : public NodeMemory {
   bool may_be_second_address(Bytes range) const override;
   /// Whether a forked child lives that can still store here.
   bool is_shared_with_a_child() const;
+  /// Makes the calling child count as one. It needs a free descriptor for a moment.
+  void mark_as_shared() const;
   std::byte* at(const Extent& extent) const override;
   /// Empty for ordinary memory.
   std::optional<std::uint64_t> offset_of(const void* address) const;
@@ -90,7 +92,7 @@ class Memory final : public NodeMemory {
   int local_;
   Fd file_;
   std::atomic<bool> is_lent_ = false;
-  InForkedChild marks_file_;
+  std::string path_;  ///< Of file_. A forked child may not be able to format it.
   Extent private_area_;
   Mapping heap_mapping_;
   LazyMapping private_mapping_;

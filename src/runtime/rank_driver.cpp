@@ -168,6 +168,12 @@ void RankDriver::release_port() {
   dup3(unbound.get(), socket_.fd(), O_CLOEXEC);
 }
 
+/// The child must not hold the port. It may have no other descriptor to spare for its mark.
+void RankDriver::set_up_child() const {
+  close(socket_.fd());
+  attachment_.memory->mark_as_shared();
+}
+
 void RankDriver::set_timer(Time time) {
   if (time != std::exchange(timer_at_, time)) arm(timer_, time);
 }

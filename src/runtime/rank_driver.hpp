@@ -68,13 +68,14 @@ class RankDriver {
   void sleep(Lock& lock, Poller who, std::uint32_t rings, Time until);
   Time work(Time until);
   void set_timer(Time time);
+  void set_up_child() const;
 
   const Attachment& attachment_;
   const EngineConfig& config_;
   Node node_;
   Bell& bell_;
   UdpSocket socket_;
-  InForkedChild frees_port_{[this] { release_port(); }};
+  InForkedChild sets_up_child_{[this] { set_up_child(); }};
   Fd timer_;
 
   std::mutex mutex_;

@@ -51,7 +51,7 @@ endforeach()
 # These mostly sleep, so they run side by side.
 foreach(case ALeaverEnds ALeaverStrands RanksThatAll TeamsAndPlans NotWhileOne NotWhileAnother
              NotWhileAThread NotWhileConditions NotBesideAThread NotBesideAWaitFor
-             NotBesideAWaiter NotWhileAHook NotUntilAForked)
+             NotBesideAWaiter NotWhileAHook NotUntilAForked NotWithAChild)
   add_system_test(Deadlock.${case} Deadlock.${case}* "${two_by_two}")
   set_tests_properties(system.Deadlock.${case} PROPERTIES PROCESSORS 1)
 endforeach()

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <semaphore.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <future>
@@ -187,6 +188,24 @@ TEST(Deadlock, NotUntilAForkedChildHasEnded) {
     }
     if (child > 0) waitpid(child, nullptr, 0);
   }
+}
+
+TEST(Deadlock, NotWithAChildThatWasForkedAtTheLimitOfDescriptors) {
+  Stuck job;
+  if (job.rank() != 1) return job.leave();
+  rlimit before{};
+  getrlimit(RLIMIT_NOFILE, &before);
+  const rlimit low{256, before.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &low);
+  std::vector<int> fillers;
+  for (int filler = 0; (filler = dup(2)) >= 0;) fillers.push_back(filler);
+  const pid_t child = fork();
+  if (child == 0) closefrom(3), sleep(7), job.flag[0] = 1, _exit(0);
+  for (const int filler : fillers) close(filler);
+  setrlimit(RLIMIT_NOFILE, &before);
+  EXPECT_NO_THROW(job.await_flag());
+  waitpid(child, nullptr, 0);
+  job.leave();
 }
 
 TEST(Deadlock, NotBehindAQueueOfStartedSteps) {
