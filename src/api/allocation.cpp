@@ -91,7 +91,7 @@ Extent unused_extent(Session& session, Bytes bytes, const char* action) {
   // The program need not wait for a started transfer, so this does.
   call.await(
       [&] { return session.is_over() || call.one_sided().is_done_with(reserved, bytes.data()); });
-  const bool in_use = call.steps().uses(extent_of({bytes.data(), reserved.bytes}));
+  const bool in_use = call.steps().needs(extent_of({bytes.data(), reserved.bytes}));
   if (!in_use || session.is_over()) return reserved;
   throw Error(Code::invalid_argument,
               fmt::format("a buffer was {} while a released or started plan uses it", action));

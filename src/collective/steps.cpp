@@ -13,11 +13,12 @@ bool meet(const Node& node, const Footprint& footprint, const auto& addresses) t
   return false;
 }
 
-bool any_touches(const Node& node, const auto& steps, const auto& addresses, const Extent hull) {
+bool any_touches(const Node& node, const auto& steps, const auto& addresses, const Extent hull,
+                 bool counts_later_reads) {
   return std::ranges::any_of(steps, [&](const auto& step) {
     if (!overlap(step.writes, hull) && !overlap(step.reads, hull)) return false;
     return meet(node, step->schedule()->writes(), addresses) ||
-           (step->state() != Step::State::released &&
+           ((counts_later_reads || step->state() != Step::State::released) &&
             meet(node, step->schedule()->reads(), addresses));
   });
 }
@@ -185,12 +186,12 @@ Time Steps::deadline() const {
   return deadline;
 }
 
-bool Steps::uses(const Extent& extent) const {
-  return any_touches(parts_.node, with_blocks_, extent, extent);
+bool Steps::uses(const Footprint& footprint) const {
+  return any_touches(parts_.node, with_blocks_, footprint, footprint.hull(), false);
 }
 
-bool Steps::uses(const Footprint& footprint) const {
-  return any_touches(parts_.node, with_blocks_, footprint, footprint.hull());
+bool Steps::needs(const Extent& extent) const {
+  return any_touches(parts_.node, with_blocks_, extent, extent, true);
 }
 
 bool Steps::has_started_step() const {

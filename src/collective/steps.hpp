@@ -50,8 +50,9 @@ class Steps {
   Time deadline() const;
 
   /// Whether an open step reads or writes any of these addresses.
-  bool uses(const Extent& extent) const;
   bool uses(const Footprint& footprint) const;
+  /// Likewise, or a released step will read them once it starts.
+  bool needs(const Extent& extent) const;
   bool has_started_step() const;
   /// Whether this rank stages a step, or all members have entered one that is not yet decided.
   bool moves_blocks() const;

@@ -133,6 +133,7 @@ TEST_F(Misuse, OfAPlanOrOfMemoryInItsRegion) {
   EXPECT_REFUSED("`receive` overlaps", world_.alltoall(ordinary, b_));
   EXPECT_REFUSED("`send` overlaps", world_.alltoall(b_, ordinary));
   EXPECT_REFUSED("was freed while", b_.reset());
+  EXPECT_REFUSED("was freed while", a_.reset());
   fill_alltoall(world_, a_, 1);
   plan.start();
   EXPECT_REFUSED("is started", plan.start());
