@@ -1,15 +1,16 @@
-# The manual said that a stalled timeline disk never slows a step
+# A stalled timeline disk holds a job to ten steps a second
+
+**Open.** No call fails, and no event is lost.
 
 **Found by** an independent tester (a model), part: fixes to the core.
 
-**How it showed.** Two seconds into a freeze of the disk, a job fell from 20,000 steps a second to 10.
+**How it shows.** Two seconds into a freeze of the disk, a job fell from 20,000 steps a second to 10.
 
-**Cause.** Beyond 16 MiB of unwritten events each step waits 0.1 s, [by design](timeline-disk-stall-ends-job.md).
-The manual's sentence was wrong.
+**Cause.** Beyond 16 MiB of unwritten events, about 35,000 steps, each step
+[waits 0.1 s](timeline-disk-stall-ends-job.md). The manual had said that a stall delays only the file.
 
-**Fix.** Only the manual changed. A disk that takes nothing leaves three choices: lose events, fill the memory, or
-slow down. The first two lose data or end the job.
+**Why it stays.** While a disk takes nothing, a job can only lose events, fill the memory, or slow down. The first two
+lose data or end the job. Keeping the backlog in binary, or on a second disk, would only put the choice off, and was
+not built. The manual now describes the wait.
 
-**Cost.** None.
-
-**Test.** None.
+**Test.** `known.stalled-timeline-slows-steps`, which is expected to fail.
