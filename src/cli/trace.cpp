@@ -71,9 +71,19 @@ class Reader {
     const auto& name = event.at("name").get_ref<const std::string&>();
     if (name == "thread_name") {
       name_track(event, file);
+    } else if (name == "process_name") {
+      check_job(event.at("args").value("job", ""));
     } else if (event.at("ph") == "X") {
       add_phase(event, name, file);
     }
+  }
+
+  /// Jobs that form side by side may number their files differently on each machine.
+  void check_job(const std::string& job) {
+    if (job_.empty()) job_ = job;
+    if (!job.empty() && job != job_)
+      throw std::runtime_error(
+          "it is of another job than an earlier file; give one from each machine");
   }
 
   void name_track(const Json& event, int file) {
@@ -112,6 +122,7 @@ class Reader {
   }
 
   Trace trace_;
+  std::string job_;
   std::map<int, int> files_;  ///< By rank.
   std::map<int, Track> tracks_;
   std::map<std::pair<std::string, std::uint64_t>, std::size_t> numbers_;

@@ -81,7 +81,8 @@ void connect(Attachment& attachment, std::uint64_t listener, Place place, Durati
 
 }  // namespace
 
-Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequest& heap) {
+Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequest& heap,
+                  const std::function<void(std::uint64_t)>& prepare) {
   checked(sodium_init(), "start libsodium");
   const Topology topology = discover_topology(bootstrap, settings, heap);
   const Place place = topology.places[bootstrap.rank()];
@@ -100,6 +101,7 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequ
 
   Attachment attachment;
   const std::vector<std::string> bound = on_all_ranks(bootstrap, topology, [&] {
+    prepare(nodes[0].job_id);
     attachment.memory = std::make_unique<Memory>(topology.heap_bytes, place.local);
     attachment.memory->start_heap(topology.sparse_bytes, topology.reserved_bytes);
     BoundSocket mine = bind_rank_socket(settings, topology, nodes[place.node].address.ip);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/home_core.hpp"
@@ -23,7 +24,9 @@ struct Attachment {
 };
 
 /// Collective. Reserves the heap, starts one engine for each node, and connects this rank to its
-/// own. What goes wrong on one rank is thrown on all.
-Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequest& heap);
+/// own. What goes wrong on one rank is thrown on all. That holds for `prepare` too, which every
+/// rank runs with the job's random id before any engine starts.
+Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequest& heap,
+                  const std::function<void(std::uint64_t)>& prepare);
 
 }  // namespace landfall

@@ -139,6 +139,7 @@ EngineStart::EngineStart(const Settings& settings, const Topology& topology)
   announcement_.driver = settings.driver;
   announcement_.silence = settings.silence;
   randombytes_buf(&announcement_.key, sizeof announcement_.key);
+  randombytes_buf(&announcement_.job_id, sizeof announcement_.job_id);
   randombytes_buf(&announcement_.listener, sizeof announcement_.listener);
   listener_ = listen_locally(announcement_.listener);
 

@@ -13,6 +13,7 @@ struct Announcement {
   std::uint64_t socket_bytes;
   // Those of node 0 count for the job.
   JobKey key;
+  std::uint64_t job_id;  ///< No secret, unlike the key.
   Driver driver;
   int radix;
   Duration silence;

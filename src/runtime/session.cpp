@@ -54,8 +54,11 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
     : rank_(bootstrap->rank()),
       fork_count_(count_forks()),
       has_fixed_ports_(settings.port != 0),
-      timeline_(settings.timeline, settings.restarts, rank_, bootstrap->size()),
-      attachment_(attach(*bootstrap, settings, heap)),
+      timeline_(rank_, bootstrap->size()),
+      attachment_(attach(*bootstrap, settings, heap,
+                         [&](std::uint64_t job_id) {
+                           timeline_.open(settings.timeline, settings.restarts, job_id);
+                         })),
       bootstrap_(std::move(bootstrap)),
       queues_(attachment_.segment->queues(job().places[rank_].local)),
       driver_(attachment_, rank_),

@@ -44,12 +44,14 @@ Timeline::Waiting::~Waiting() {
   if (began_) other_waits += thread_cpu_time() - *began_;
 }
 
-Timeline::Timeline(const std::string& path, int restarts, int rank, int ranks)
+Timeline::Timeline(int rank, int ranks)
     : rank_(rank),
       ranks_(ranks),
       to_wall_clock_(std::chrono::system_clock::now().time_since_epoch() -
-                     clock_now().time_since_epoch()) {
-  if (!path.empty()) file_.emplace(path, restarts, rank);
+                     clock_now().time_since_epoch()) {}
+
+void Timeline::open(const std::string& path, int restarts, std::uint64_t job_id) {
+  if (!path.empty()) file_.emplace(path, restarts, job_id, rank_);
 }
 
 void Timeline::begin_wait() const {

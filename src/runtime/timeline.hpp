@@ -26,8 +26,9 @@ class Timeline {
     std::optional<Duration> began_;
   };
 
-  /// Does nothing if `path` is empty. Every rank makes its own before any records a step.
-  Timeline(const std::string& path, int restarts, int rank, int ranks);
+  Timeline(int rank, int ranks);
+  /// Does nothing if `path` is empty. Every rank opens its own before any records a step.
+  void open(const std::string& path, int restarts, std::uint64_t job_id);
 
   /// The calling thread is about to wait for a step, until record().
   void begin_wait() const;

@@ -2,18 +2,22 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include <condition_variable>
 #include <fstream>
 #include <mutex>
 #include <random>
+#include <sstream>
 
 #include "base/clock.hpp"
 #include "base/fd.hpp"
 #include "base/hash.hpp"
 #include "base/log.hpp"
+#include "base/scope_exit.hpp"
 #include "base/watcher_thread.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "runtime/last_thread.hpp"
@@ -25,9 +29,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// It has one event, so that every later one can start with its comma.
-constexpr std::string_view kOpening =
-    R"([{"ph":"M","name":"process_name","pid":1,"args":{"name":"node 0"}})";
 /// The first events of the largest job lie within this.
 constexpr std::streamoff kMarkedBytes = 16 << 20;
 /// Steps do not wait for a disk whose last write took longer.
@@ -36,6 +37,17 @@ constexpr Duration kPatience = 100ms;
 constexpr Duration kLookPeriod = 250ms;
 /// Beyond this every step waits, or a long stall would fill the memory.
 constexpr std::size_t kLargestBacklog = std::size_t{16} << 20;
+
+/// In ticks since the boot. Empty if the process cannot be seen from here.
+std::string start_time_of(pid_t pid) {
+  constexpr int kFieldsAfterName = 20;
+  std::string status;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), status, '\0');
+  std::istringstream fields(status.substr(status.rfind(')') + 1));
+  std::string field;
+  for (int left = kFieldsAfterName; left > 0; --left) fields >> field;
+  return field;
+}
 
 /// The same for the programs that one task of a launcher runs in turn.
 std::uint64_t identify_run() {
@@ -47,34 +59,55 @@ std::uint64_t identify_run() {
   ucred launcher{};
   socklen_t size = sizeof launcher;
   const int pmi = std::atoi(environment_value("PMI_FD").value_or("-1").c_str());
-  if (getsockopt(pmi, SOL_SOCKET, SO_PEERCRED, &launcher, &size) == 0)
-    return hash_text(fmt::format("{} {}", boot, launcher.pid));
+  struct stat link {};
+  if (getsockopt(pmi, SOL_SOCKET, SO_PEERCRED, &launcher, &size) == 0 && fstat(pmi, &link) == 0) {
+    // In a container every run's launcher has the same number, which is 0 if it is outside.
+    return hash_text(launcher.pid == 0 ? fmt::format("{} {}", boot, link.st_ino)
+                                       : fmt::format("{} {} {}", boot, launcher.pid,
+                                                     start_time_of(launcher.pid)));
+  }
   std::random_device source;
   return std::uniform_int_distribution<std::uint64_t>()(source);
 }
 
-bool is_taken(const std::filesystem::path& path) {
+enum class Owner { nobody, this_job, another_job };
+
+/// The files of earlier runs are nobody's.
+Owner owner_of(const std::filesystem::path& path, const std::string& job_mark) {
   std::error_code ignored;
-  if (!std::filesystem::is_regular_file(path, ignored)) return false;
+  if (!std::filesystem::is_regular_file(path, ignored)) return Owner::nobody;
   std::ifstream file(path);
   std::string line;
   for (std::streamoff seen = 0; seen < kMarkedBytes && std::getline(file, line);
        seen += std::ssize(line) + 1) {
-    if (line.find(TimelineFile::mark()) != std::string::npos) return true;
+    if (line.find(job_mark) != std::string::npos) return Owner::this_job;
+    if (line.find(TimelineFile::mark()) != std::string::npos) return Owner::another_job;
   }
-  return false;
+  return Owner::nobody;
 }
 
 std::filesystem::path beside(std::filesystem::path path, std::string_view what, int number) {
   return path.replace_extension(fmt::format(".{}{}{}", what, number, path.extension().c_str()));
 }
 
-Fd begin_file(const std::filesystem::path& path) {
+/// Empty if another job of this run has the file.
+Fd claim(const std::filesystem::path& path, std::uint64_t job_id) {
   const std::string action = "write the timeline " + path.string();
-  // All ranks write the same opening at the same place, whether or not they share the file.
   Fd file(checked(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666), action));
-  checked(write(file.get(), kOpening.data(), kOpening.size()), action);
-  checked(ftruncate(file.get(), kOpening.size()), action);
+  // Jobs may form side by side. A single one also does without, where the file system has no locks.
+  std::ignore = TEMP_FAILURE_RETRY(flock(file.get(), LOCK_EX));
+  const ScopeExit unlocks([descriptor = file.get()] { flock(descriptor, LOCK_UN); });
+  const std::string job_mark = fmt::format(R"("job":"{:016x}")", job_id);
+  const Owner owner = owner_of(path, job_mark);
+  if (owner == Owner::another_job) return {};
+  if (owner == Owner::nobody) {
+    // It has one event, so that every later one can start with its comma.
+    const std::string opening = fmt::format(
+        R"([{{"ph":"M","name":"process_name","pid":1,"args":{{"name":"node 0",{},{}}}}})", job_mark,
+        TimelineFile::mark());
+    checked(write(file.get(), opening.data(), opening.size()), action);
+    checked(ftruncate(file.get(), std::ssize(opening)), action);
+  }
   checked(fcntl(file.get(), F_SETFL, O_APPEND), action);
   return file;
 }
@@ -180,14 +213,13 @@ class TimelineFile::Writer {
   bool is_closed_ = false;
 };
 
-TimelineFile::TimelineFile(std::filesystem::path path, int restarts, int rank) {
+TimelineFile::TimelineFile(std::filesystem::path path, int restarts, std::uint64_t job_id,
+                           int rank) {
   if (restarts != 0) path = beside(path, "restart", restarts);
-  // No rank marks a file before all have chosen theirs.
   const std::filesystem::path first = path;
-  for (int job = 2; is_taken(path); ++job) path = beside(first, "job", job);
   Fd file;
   try {
-    file = begin_file(path);
+    for (int job = 2; !(file = claim(path, job_id)); ++job) path = beside(first, "job", job);
   } catch (const Error& error) {
     // A bad path shows at the start. Later the disk may be full, and the work so far is at stake.
     if (restarts == 0 && path == first) throw;
@@ -207,7 +239,8 @@ TimelineFile::~TimelineFile() {
 }
 
 const std::string& TimelineFile::mark() {
-  static const auto* const kMark = new std::string(fmt::format(R"("run":"{:x}")", identify_run()));
+  static const auto* const kMark =
+      new std::string(fmt::format(R"("run":"{:016x}")", identify_run()));
   return *kMark;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -15,8 +16,8 @@ class TimelineFile {
   /// Each event follows this.
   static constexpr std::string_view kSeparator = ",\n";
 
-  /// Takes `path`, or a file beside it if an earlier attempt or an earlier job of this run has.
-  TimelineFile(std::filesystem::path path, int restarts, int rank);
+  /// Takes `path`, or a file beside it if an earlier attempt or another job of this run has.
+  TimelineFile(std::filesystem::path path, int restarts, std::uint64_t job_id, int rank);
   TimelineFile(const TimelineFile&) = delete;
   TimelineFile& operator=(const TimelineFile&) = delete;
   /// Does not wait for a disk that has stalled, since an error may be on its way to the program.

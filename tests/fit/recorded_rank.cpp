@@ -1,14 +1,17 @@
 // A rank for the tests of the timeline.
 //
 //   recorded_rank JOB...
+//   recorded_rank --together JOB JOB
 //
 // Each JOB is actions with commas between: a number of barriers, or one of the words below.
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include <barrier>
 #include <cstdio>
 #include <ctime>
 #include <filesystem>
+#include <future>
 #include <landfall/landfall.hpp>
 #include <sstream>
 #include <thread>
@@ -44,13 +47,44 @@ void act(landfall::Job& job, const std::string& action) {
   }
 }
 
+void run(landfall::Job job, const std::string& list) {
+  std::istringstream actions(list);
+  for (std::string action; std::getline(actions, action, ',');) act(job, action);
+}
+
+/// A job of one rank, which forms in step with another.
+class InStep final : public landfall::Bootstrap {
+ public:
+  explicit InStep(std::barrier<>& both) : both_(both) {}
+
+  int rank() const override { return 0; }
+  int size() const override { return 1; }
+  std::vector<std::string> allgather(std::string_view mine) override {
+    both_.arrive_and_wait();
+    return {std::string(mine)};
+  }
+
+ private:
+  std::barrier<>& both_;
+};
+
+void run_together(const char* first, const char* second) {
+  std::barrier both(2);
+  const auto run_one = [&](const char* list) {
+    run(landfall::Job(std::make_unique<InStep>(both)), list);
+  };
+  auto other = std::async(std::launch::async, run_one, second);
+  run_one(first);
+  other.get();
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
-  for (int index = 1; index < argc; ++index) {
-    landfall::Job job;
-    std::istringstream actions(argv[index]);
-    for (std::string action; std::getline(actions, action, ',');) act(job, action);
+  if (argc == 4 && std::string_view(argv[1]) == "--together") {
+    run_together(argv[2], argv[3]);
+  } else {
+    for (int index = 1; index < argc; ++index) run(landfall::Job(), argv[index]);
   }
   return 0;
 } catch (const landfall::Error& error) {

@@ -38,6 +38,13 @@ class Records(TimelineTest):
             self.succeeds(self.start(RANK, 3, 4, env={"LANDFALL_TIMELINE": "steps.json"}))
             self.assertEqual((len(self.barriers()), len(self.barriers("steps.job2.json"))), (3, 4))
 
+    def test_jobs_that_form_side_by_side_in_files_of_their_own(self):
+        self.succeeds(self.start(RANK, "--together", 3, 4, env={
+            "LANDFALL_TIMELINE": "steps.json", "LANDFALL_HEAP": "1MiB"}))
+        self.assertCountEqual([len(self.barriers(path.name))
+                               for path in self.folder.glob("steps*")], [3, 4])
+        self.fails(self.start(LANDFALL, "summary", "steps.json", "steps.job2.json"), "another job")
+
     def test_nothing_after_a_restart_that_cannot_have_a_file(self):
         (self.folder / "steps.restart1.json").mkdir()
         job = self.launch(f"{OPTIONS} --max-restarts 1", "sh", "-c",

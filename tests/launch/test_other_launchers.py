@@ -128,6 +128,18 @@ class Mpich(JoinTest):
         for name, ranks in (("steps.json", 2), ("steps.job2.json", 3)):
             self.assertEqual((self.folder / name).read_text().count("allreduce commit"), ranks)
 
+    def test_the_next_run_in_a_container_replaces_the_timeline(self):
+        container = ["unshare", "--map-root-user", "--pid", "--fork", "--mount-proc"]
+        if self.start(*container, "true").finish() != 0:
+            self.skipTest("cannot make a PID namespace")
+        mpiexec = ["mpiexec.hydra", "-launcher", "fork", "-np", 1]
+        for command in (container + mpiexec, mpiexec + container):
+            for _ in range(2):
+                self.succeeds(self.start(*command, STEPPER, 1,
+                                         env={"LANDFALL_TIMELINE": "steps.json"}))
+                (path,) = self.folder.glob("steps*")
+                self.assertEqual(path.name, "steps.json")
+
     def test_ranks_on_hosts_of_their_own_never_run_alone(self):
         job = self.mpiexec("-pmi-port", "-iface", "lo", "-hosts", "127.0.0.2,127.0.0.3,127.0.0.4",
                            GATHER, "say=running")
