@@ -139,6 +139,22 @@ class Suspensions(JoinTest):
         for job in [*jobs, self.launch_node(2, options, "true")]:
             self.succeeds(job)
 
+    def test_just_after_a_reset_lose_no_node(self):
+        relay = Relay(self.port + 1, self.port)
+        self.addCleanup(relay.close)
+        jobs = [self.start(LANDFALL, "run", "--nodes", 3, "--node-rank", node, "--rendezvous",
+                           f"127.0.0.1:{self.port + node // 2}", *LATE_RANK,
+                           env={"LANDFALL_TOKEN": "t"}) for node in range(3)]
+        for job in jobs:
+            job.await_text("ready")
+        relay.is_open.clear()
+        relay.break_connections()
+        self.suspend_all()
+        relay.is_open.set()
+        (self.folder / "go").touch()
+        for job in jobs:
+            self.succeeds(job)
+
     def test_use_up_no_grace(self):
         job = self.launch(f"--grace {SHORT_TIMEOUT}", GATHER, "block", "say=ready", "await_signal",
                           "await_file=go")

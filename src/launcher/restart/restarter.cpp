@@ -199,7 +199,7 @@ class Restarter {
       if (has_named_stranger_) log_in_background(stranger + "; waiting for that to end");
     }
     for (const int launcher : news.reached) {
-      if (!succession_.last_words().empty())
+      if (!succession_.last_words().empty() && agreement_.status().ballot == 0)
         mesh_->send(launcher, {kLastWordsMessage, succession_.last_words()});
       mesh_->send(launcher, {kStatusMessage, encode(agreement_.status())});
       if (attempt_) attempt_->line.repeat_for(launcher);
