@@ -35,12 +35,12 @@ void Step::start(Bytes values, std::uint64_t mark, Time now) {
   state_ = State::started;
 }
 
-bool Step::advance(Time now) {
+bool Step::advance(Time now, bool may_stage) {
   if (state_ == State::closing) return leave();
   const State before = state_;
   if (is_held_ && !is_held_(now)) hasten();
   bool worked = !is_held_ && state_ == State::started && parts_.is_flushed(mark_);
-  if (worked && (schedule_ == nullptr || schedule_->stage(staged_))) enter(now);
+  if (worked && (schedule_ == nullptr || (may_stage && schedule_->stage(staged_)))) enter(now);
   worked |= state_ >= State::entered && learn_entry();
   if (!transfer_ && !has_stopped_ && may_open())
     transfer_.emplace(parts_, neighbours_, *schedule_, id(), region_);

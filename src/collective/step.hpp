@@ -36,7 +36,7 @@ class Step {
   /// Takes that back. Returns whether the step was held.
   bool hasten() { return static_cast<bool>(std::exchange(is_held_, nullptr)); }
   // Each returns whether it did anything.
-  bool advance(Time now);
+  bool advance(Time now, bool may_stage = true);
   bool copy() { return transfer_ ? transfer_->copy() : pack(); }
   /// For a step that was never started. It may be closed once has_given_back().
   void withdraw() { stop(Closing::cancel); }
@@ -58,6 +58,8 @@ class Step {
   bool needs_socket() const {
     return (leader_ && neighbours_.team().nodes() > 1) || is_driven_by(Driver::ranks);
   }
+  /// How many bytes it has staged, packed and copied so far.
+  std::uint64_t copied() const { return staged_ + packed_ + (transfer_ ? transfer_->copied() : 0); }
   bool is_staging() const { return state_ == State::started && staged_ != 0; }
   bool knows_all_entered() const { return all_entered_; }
   Time deadline() const {

@@ -5,6 +5,9 @@
 namespace landfall {
 namespace {
 
+/// For all steps together. The thread that copies also shows that the rank is alive.
+constexpr std::uint64_t kMostCopiedInAPass = 16 * kCopyBytesPerPass;
+
 /// Comparing large arrays holds up the error of the rank's other threads. So it ends with the
 /// node's halt, after which no step touches anything.
 bool meet(const Node& node, const Footprint& footprint, const auto& addresses) try {
@@ -137,8 +140,26 @@ bool Steps::advance(std::vector<Context*>& contexts, const std::function<bool(St
   return worked;
 }
 
+/// Runs `action` on the active steps. Those that may not copy in this pass go first in the next.
+bool Steps::share_pass(const std::function<bool(Step&, bool may_copy)>& action) {
+  std::uint64_t copied = 0;
+  std::ptrdiff_t passed_over = 0;
+  const bool worked = advance(active_, [&](Step& step) {
+    const bool may_copy = copied < kMostCopiedInAPass;
+    const std::uint64_t before = step.copied();
+    const bool has_worked = action(step, may_copy);
+    copied += std::max(step.copied(), before) - before;
+    passed_over += may_copy ? 0 : 1;
+    return has_worked;
+  });
+  std::rotate(active_.begin(), active_.end() - std::min(passed_over, std::ssize(active_)),
+              active_.end());
+  return worked;
+}
+
 bool Steps::advance(Time now) {
-  const bool worked = advance(active_, [&](Step& step) { return step.advance(now); });
+  const bool worked =
+      share_pass([&](Step& step, bool may_copy) { return step.advance(now, may_copy); });
   std::erase_if(active_, [&](Context* context) {
     const std::list<Step>& steps = context->undecided;
     set_parked(*context, steps.size() == 1 && steps.front().state() == Step::State::released);
@@ -148,7 +169,7 @@ bool Steps::advance(Time now) {
 }
 
 bool Steps::copy() {
-  return advance(active_, [](Step& step) { return step.copy(); });
+  return share_pass([](Step& step, bool may_copy) { return may_copy && step.copy(); });
 }
 
 void Steps::settle() {

@@ -83,6 +83,7 @@ class Steps {
   };
 
   bool advance(std::vector<Context*>& contexts, const std::function<bool(Step&)>& action);
+  bool share_pass(const std::function<bool(Step&, bool may_copy)>& action);
   void set_parked(Context& context, bool is_parked);
   void erase(std::uint64_t context);
 

@@ -106,6 +106,7 @@ bool Transfer::copy() {
     next = {next.from.subspan(part.size()), next.to + part.size()};
     if (next.from.empty()) copies_.pop();
   }
+  copied_ += copied;
   return copied != 0 || (has_all_blocks() && schedule_.unpack(unpacked_));
 }
 

@@ -24,6 +24,8 @@ class Transfer {
   Time deadline() const { return is_open_ && mover_ ? mover_->deadline() : kNever; }
   /// Copies some of those. False if there was nothing to copy.
   bool copy();
+  /// How many bytes that has moved so far.
+  std::uint64_t copied() const { return copied_ + unpacked_; }
   /// All blocks for this rank are in place, and all that it sends is on its way.
   bool is_complete() const {
     return has_all_blocks() && unpacked_ == schedule_.shape().receive.packing.bytes();
@@ -60,6 +62,7 @@ class Transfer {
   std::vector<int> unseen_;   ///< Neighbours whose blocks are not ready yet.
   std::vector<int> proxies_;  ///< Those whose shared blocks from other nodes are not.
   Queue<Copy> copies_;
+  std::uint64_t copied_ = 0;
   std::uint64_t unpacked_ = 0;
   bool is_open_ = true;
   bool has_landed_ = false;

@@ -41,8 +41,10 @@ class FakeNode final : private Waker {
     /// Opens an alltoall from the send area into the receive area.
     Step& open_alltoall(StepId id, std::uint64_t block) {
       const std::uint64_t bytes = block * world->size();
-      const Exchange exchange{Pattern::alltoall, memory.subspan(kSendAt, bytes),
-                              memory.subspan(kReceiveAt, bytes)};
+      return open(id, Exchange{Pattern::alltoall, memory.subspan(kSendAt, bytes),
+                               memory.subspan(kReceiveAt, bytes)});
+    }
+    Step& open(StepId id, const Exchange& exchange) {
       const Schedule& schedule =
           schedules_.emplace_back(*world, exchange, static_cast<NodeMemory&>(*this), kHeapBytes);
       return open(id, schedule.shape().arguments, &schedule);

@@ -109,6 +109,38 @@ class StepHandler : public testing::Test {
   Control control_{fake_.node, fake_.uplink, fake_.now};
 };
 
+/// The thread that copies must get round to its next beat, however many steps are ready.
+TEST(ManySteps, ShareOnePassOfCopying) {
+  constexpr std::size_t kSteps = 100;
+  constexpr std::size_t kBytes = 256 << 10;
+  FakeNode fake(0, 1, 1, kSteps * kBytes + (1 << 20));
+  const auto area = [&](int local, std::size_t step) {
+    return fake.ranks[local].memory.subspan((1 << 20) + step * kBytes, kBytes);
+  };
+  for (const int local : {0, 1}) {
+    for (std::size_t step = 0; step < kSteps; ++step) {
+      std::ranges::fill(area(local, step), static_cast<std::byte>(1 - local));
+      const Exchange exchange{Pattern::broadcast, area(local, step), area(local, step)};
+      fake.ranks[local].open({step + 1, 1}, exchange).start({}, 0, fake.now);
+    }
+  }
+  const auto landed = [&] {
+    std::size_t steps = 0;
+    for (std::size_t step = 0; step < kSteps; ++step) steps += area(1, step).back() == std::byte{1};
+    return steps;
+  };
+  Progress& target = fake.ranks[1].progress;
+  for (std::size_t pass = 0; pass < kSteps && landed() < kSteps; ++pass) {
+    fake.pass_rank(0);
+    const std::size_t before = landed();
+    ASSERT_TRUE(target.begin(fake.now));
+    target.advance();
+    target.finish();
+    EXPECT_LE(landed() - before, kSteps / 4);
+  }
+  EXPECT_EQ(landed(), kSteps);
+}
+
 TEST_F(StepHandler, AVoteCountsOnceHoweverOftenItComes) {
   hand(1, 0, vote_of(1, 100));
   EXPECT_TRUE(vote_locally(0, 1).empty());
