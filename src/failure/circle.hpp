@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/time.hpp"
 #include "failure/contacts.hpp"
 
@@ -14,6 +16,7 @@ class Circle {
 
   void on_heartbeat(int node, bool greets, Time now) {
     peers_[node].heard = now;
+    peers_[node].is_known = true;
     if (greets) peers_[node].greeted = now;
   }
 
@@ -38,6 +41,14 @@ class Circle {
     strangers_.erase(std::unique(strangers_.begin(), strangers_.end()), strangers_.end());
   }
 
+  /// A contact that has been heard, but not after `since`.
+  std::optional<int> lost_contact(Time since) const {
+    for (const int node : contacts_) {
+      if (peers_[node].is_known && peers_[node].heard <= since) return node;
+    }
+    return std::nullopt;
+  }
+
   const std::vector<int>& contacts() const { return contacts_; }
   /// Whether strangers are to answer.
   bool greets() const { return greets_; }
@@ -50,6 +61,7 @@ class Circle {
   struct Peer {
     Time heard;
     Time greeted;
+    bool is_known = false;
   };
 
   bool is_contact(int node) const { return std::ranges::binary_search(contacts_, node); }

@@ -41,6 +41,12 @@ class Diagnosis {
     const int self = node_.index;
     const int next = (self + 1) % node_.job.nodes;
     if (lease_.time_alone() >= node_.job.silence) return blame_solitude(next);
+    if (const std::optional<int> lost = lease_.lost_in_start_up()) {
+      return Cause{
+          Code::node_silent, -1, *lost,
+          to_text(fmt::format("{} has been silent to node {} for {}", name_node(node_.job, *lost),
+                              self, format_duration(node_.job.silence)))};
+    }
     const int stalest = lease_.stalest();
     const bool is_hearsay = lease_.age_while_heard(stalest) >= limits.hearsay;
     if (lease_.age(stalest) < limits.lease && !is_hearsay) return std::nullopt;

@@ -248,6 +248,12 @@ Duration NodeLease::age_while_heard(int node) const {
   return echoed_.since(proofs_[node]) - hops - queue() - overload_.unproven_queue() - allowance_;
 }
 
+std::optional<int> NodeLease::lost_in_start_up() const {
+  if (allowance_ == Duration{} || vitals_.since_own_outage() < node_.job.silence)
+    return std::nullopt;
+  return circle_.lost_contact(clock_.now() - node_.job.silence - queue());
+}
+
 /// The socket of an engine that was paused may have dropped the newest heartbeats.
 Duration NodeLease::time_alone() const {
   if (node_.job.nodes == 1) return {};

@@ -42,6 +42,8 @@ class NodeLease {
   bool is_unheard() const;
   /// Whether some contact may soon find the same of itself.
   bool misses_a_contact() const;
+  /// The start-up allowance is not for an engine that has been heard, and has since fallen silent.
+  std::optional<int> lost_in_start_up() const;
   /// The age of the newest heartbeat from anybody.
   Duration time_alone() const;
   int stalest() const;

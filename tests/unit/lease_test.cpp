@@ -150,6 +150,23 @@ TEST_F(LeaseOfNode, RankShowsItselfAtOnceAfterAPauseInItsFirstBeat) {
   EXPECT_EQ(watchdog.beat(fake_.now + 2s), fake_.now + 2s + kUrgentBeatPeriod);
 }
 
+TEST_F(LeaseOfNode, AllowsForStartUpOnlyUntilAnEngineHasBeenHeard) {
+  fake_.job.join_limit = 20s;
+  NodeLease starting(fake_.node, fake_.now);
+  const auto beat = [&] {
+    starting.look(fake_.now);
+    starting.beat();
+  };
+  run(10s, beat);
+  starting.on_heartbeat(1, Heartbeat::write({}, std::vector(3, Heartbeat::kUnknownAge), 1024)[0]);
+  run(2900ms, beat);
+  EXPECT_FALSE(diagnose(fake_.node, starting));
+  run(100ms, beat);
+  const Cause cause = diagnose(fake_.node, starting).value_or(Cause{});
+  EXPECT_EQ(cause.code, Code::node_silent);
+  EXPECT_EQ(cause.node, 1);
+}
+
 TEST_F(LeaseOfNode, RefusesAMalformedHeartbeat) {
   Message cut_short = heartbeat();
   cut_short.pop_back();
