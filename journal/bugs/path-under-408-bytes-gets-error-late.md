@@ -1,13 +1,13 @@
-# A node that gets heartbeats but no alarms has its error after 7.6 s
-
-**Open.** No fix has been tried yet.
+# A node that got heartbeats but no alarms had its error after 7.6 s
 
 **Found by** an independent tester (a model), part: the last batch of fixes.
 
-**How it shows.** A path begins to drop datagrams over about 250 to 407 bytes. The other nodes have their error in time.
+**How it showed.** A path began to drop datagrams over about 250 to 407 bytes. The other nodes had their error in time.
 
-**Cause.** An alarm needs 408 bytes. The node is content until the others exit, and then waits for its own cut.
+**Cause.** An alarm needs 408 bytes. The node was content until the others exited, and then waited for its own cut.
 
-**Left to try.** Take `has_halted` in a heartbeat for an alarm.
+**Fix.** Heartbeats say whether their sender has halted. If one sender's have said so for 0.7 s and no alarm has come,
+the engine raises its own, and counts its deadline from the first of them. A single such heartbeat is not enough: the
+alarm may only have been lost, and it names the cause better.
 
-**Test.** `known.path-under-408-bytes-gets-error-late`, which is expected to fail.
+**Test.** `sim.tiny_link.1`.

@@ -74,6 +74,15 @@ class Diagnosis {
     return std::nullopt;
   }
 
+  std::optional<Cause> find_lost_alarm() const {
+    const std::optional<int> halted = lease_.halted_node();
+    if (!halted) return std::nullopt;
+    return Cause{
+        Code::node_silent, -1, *halted,
+        to_text(fmt::format("{} has ended the job, and only its smallest datagrams reach node {}",
+                            name_node(node_.job, *halted), node_.index))};
+  }
+
  private:
   Cause blame_rank(Code code, int rank, std::string_view deed) const {
     const int node = node_.job.places[rank].node;
@@ -113,8 +122,9 @@ Cause blame_dead_engine(const JobMap& job, int node) {
 
 std::optional<Cause> diagnose(const Node& node, const NodeLease& lease) {
   const Diagnosis diagnosis(node, lease);
-  for (const auto find : {&Diagnosis::find_ended_rank, &Diagnosis::find_local_silence,
-                          &Diagnosis::find_remote_silence, &Diagnosis::find_dead_link}) {
+  for (const auto find :
+       {&Diagnosis::find_ended_rank, &Diagnosis::find_local_silence,
+        &Diagnosis::find_remote_silence, &Diagnosis::find_dead_link, &Diagnosis::find_lost_alarm}) {
     if (std::optional<Cause> cause = (diagnosis.*find)()) return cause;
   }
   return std::nullopt;

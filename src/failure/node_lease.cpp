@@ -64,6 +64,10 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload, Duration waited) {
       overload_.on_heartbeat(sender, head.sent.wall, age - waited, head.hears_late != 0);
   if (is_distant) vitals_.on_heard(clock_.local() - waited);
   if (head.is_hearing != 0 && head.has_halted == 0 && head.sent.job > hearing_[sender]) on_news();
+  if (head.has_halted != 0 && !victim_heard_) {
+    const Time since = halted_since_.try_emplace(sender, head.sent.job).first->second;
+    if (head.sent.job - since >= kLongestLoss) halted_node_ = sender;
+  }
   // One that was deaf so long ago may be back by now.
   if (head.is_hearing != 0 || is_distant)
     hearing_[sender] = std::max(hearing_[sender], head.sent.job);
@@ -197,9 +201,13 @@ void NodeLease::halt(const Cause& cause) {
   end_start_up();
   const bool is_own_rank = cause.node == node_.index && cause.rank >= 0;
   victim_heard_ = is_own_rank ? sign_of_life_ : date_of_proof(cause.node);
-  // The end of a dead link has a fresh proof, but somebody has already waited so long for it.
+  // The end of a dead link has a fresh proof, but somebody has already waited so long for it, and
+  // then for its heartbeats.
+  Time alarm = clock_.now();
+  for (const auto& [node, since] : halted_since_) alarm = std::min(alarm, since - kBeatPeriod);
+  if (*victim_heard_ > alarm - kLongestLoss) alarm -= 2 * kBeatPeriod;
   if (cause.code == Code::node_silent)
-    victim_heard_ = std::min(*victim_heard_, clock_.now() - node_.job.silence);
+    victim_heard_ = std::min(*victim_heard_, alarm - node_.job.silence);
 }
 
 Duration NodeLease::oldest_age() const {

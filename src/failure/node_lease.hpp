@@ -44,6 +44,8 @@ class NodeLease {
   bool misses_a_contact() const;
   /// The start-up allowance is not for an engine that has been heard, and has since fallen silent.
   std::optional<int> lost_in_start_up() const;
+  /// A node whose heartbeats have said for a while that it has halted. Its alarms do not get here.
+  std::optional<int> halted_node() const { return halted_node_; }
   /// The age of the newest heartbeat from anybody.
   Duration time_alone() const;
   int stalest() const;
@@ -107,12 +109,14 @@ class NodeLease {
   Duration allowance_;
   Vitals::Pause pause_;  ///< See Heartbeat::Head.
   std::vector<int> askers_;
+  std::optional<int> halted_node_;
   bool is_suspended_ = false;
   bool is_slow_ = false;
   bool is_long_ = false;  ///< See Overload::is_long. It stays after the halt.
 
   // Times are on the job's clock.
   std::optional<Time> victim_heard_;  ///< Set at the halt.
+  std::map<int, Time> halted_since_;  ///< By node, as far as its heartbeats have said so.
   Duration queue_since_halt_{};
   /// The echo may have passed a queue on its way out too, when that was longer than now.
   Duration outward_queue_{};

@@ -515,6 +515,16 @@ void run_narrow_link(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+/// A link shrinks so far that it passes heartbeats, but no alarm.
+void run_tiny_link(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_job(dice, dice.between(2, 4), 2);
+  scenario.weather.loss = dice.one_of({0.0, 0.03});
+  scenario.faults = {draw_fault(dice, scenario, Type::drop_large)};
+  scenario.faults[0].mtu = dice.between(260, 407);
+  scenario.faults[0].length = Fault::kForever;
+  play(scenario);
+}
+
 /// No ICMP says that the path takes less than the cards, and the weather makes it hard to tell.
 void run_black_hole(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_small_job(dice);
@@ -727,6 +737,7 @@ std::span<const Suite> suites() {
       {"entangled", 20'000, run_entangled},
       {"entangled_faults", 20'000, run_entangled_faults},
       {"narrow_link", 1000, run_narrow_link},
+      {"tiny_link", 1000, run_tiny_link},
       {"black_hole", 3000, run_black_hole},
       {"uplink", 1000, run_uplink},
       {"slow_port", 500, run_slow_port},
