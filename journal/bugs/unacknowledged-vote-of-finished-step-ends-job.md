@@ -1,15 +1,20 @@
-# A dead link ends the job while all ranks compute, over a vote that had arrived
-
-**Open.** No fix has been tried yet.
+# A dead link ended the job while all ranks computed, over a vote that had arrived
 
 **Found by** an independent tester (a model), part: the fixes of failure detection.
 
-**How it shows.** A link dies one way while a rank is late for a barrier. The barrier succeeds everywhere, and the link
-is back before the next call, but the job has ended.
+**How it showed.** A link died one way while a rank was late for a barrier. The barrier succeeded everywhere, and the link
+was back before the next call, but the job had ended.
 
-**Cause**, by reading. The late node's vote arrives, and its acknowledgment is lost. The sender cannot tell that from a
-lost vote, so the link counts as needed.
+**Cause.** The late node's vote arrived, and its acknowledgment was lost. The sender could not tell that from a
+lost vote, so the link counted as needed.
 
-**Left to try.** The receiver could say by way of other nodes that it has decided the step.
+**Fix.** Each node's proof of life says whether it has waited for a decision for over 1.5 s, and reaches the sender by way
+of other nodes. A link that holds only votes of steps which the sender has decided is judged only while its other end
+waits so. It is probed all along, so a vote that was really lost gives its error as early as before.
 
-**Test.** `known.unacknowledged-vote-of-finished-step-ends-job`, which is expected to fail.
+The mark does not name the step. So the link still counts as needed while its other end waits that long for any other
+step, such as one of a team with a late member.
+
+**Cost.** A heartbeat passes on ages of up to 82 s, not 164.
+
+**Test.** `sim.spent_vote.1`.

@@ -14,6 +14,7 @@ class Queue {
   bool empty() const { return size_ == 0; }
   std::size_t size() const { return size_; }
   T& operator[](std::size_t index) { return items_[(first_ + index) & mask_]; }
+  const T& operator[](std::size_t index) const { return items_[(first_ + index) & mask_]; }
   T& front() { return items_[first_]; }
   const T& front() const { return items_[first_]; }
 

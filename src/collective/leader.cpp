@@ -90,7 +90,7 @@ bool Leader::run_confirmation() {
 bool Leader::may_cast_last_vote() {
   if (neighbours_.team().nodes() == 1) return true;
   own_->header.needs_confirmation = has_data_beside() ? 1 : 0;
-  return log_.note_vote(id_);
+  return log_.note_vote(id_, is_watch());
 }
 
 /// The step's own blocks have left the node by the time that anybody can decide it.
@@ -105,11 +105,10 @@ bool Leader::has_data_beside() const {
 }
 
 bool Leader::count(Tally& tally) {
-  const bool is_watch = own_->header.arguments.operation == Operation::watch;
   return tally.advance(inbox_, [&](int position, Bytes message) {
     const Membership& team = neighbours_.team();
     parts_.transport.send(team.members()[team.members_at(position).front()], message,
-                          is_watch ? LinkNeed::at_standstill : LinkNeed::always);
+                          is_watch() ? LinkNeed::at_standstill : LinkNeed::always);
   });
 }
 

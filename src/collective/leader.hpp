@@ -35,6 +35,7 @@ class Leader {
   bool run_entry_vote(Time now);
   bool run_commit_vote(Time now);
   bool run_confirmation();
+  bool is_watch() const { return own_->header.arguments.operation == Operation::watch; }
   bool may_cast_last_vote();
   bool has_data_beside() const;
   bool count(Tally& tally);

@@ -114,11 +114,19 @@ bool Steps::receive(Bytes message) {
   std::optional<VoteMessage> vote = VoteMessage::read(message);
   if (!vote) return false;
   const StepId id = vote->header.id;
-  const auto context = contexts_.find(id.context);
-  const bool is_stale = context == contexts_.end() ? forgotten_.contains(id.context)
-                                                   : id.step <= context->second.last_decided;
-  if (!is_stale) inboxes_[id].push_back(std::move(*vote));
+  if (!is_decided(id)) inboxes_[id].push_back(std::move(*vote));
   return true;
+}
+
+bool Steps::has_decided(Bytes message) const {
+  const std::optional<VoteHeader> vote = take<VoteHeader>(message);
+  return vote && is_decided(vote->id);
+}
+
+bool Steps::is_decided(const StepId& id) const {
+  const auto context = contexts_.find(id.context);
+  return context == contexts_.end() ? forgotten_.contains(id.context)
+                                    : id.step <= context->second.last_decided;
 }
 
 /// Runs `action` on the first step of each, and moves on from those that it leaves decided.

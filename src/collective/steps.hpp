@@ -34,6 +34,8 @@ class Steps {
 
   /// Takes another leader's message. False if it is malformed.
   bool receive(Bytes message);
+  /// Whether this rank has decided the step of a message that it has sent.
+  bool has_decided(Bytes message) const;
   // Each returns whether it did anything. See Step.
   bool advance(Time now);
   bool copy();
@@ -84,6 +86,7 @@ class Steps {
 
   bool advance(std::vector<Context*>& contexts, const std::function<bool(Step&)>& action);
   bool share_pass(const std::function<bool(Step&, bool may_copy)>& action);
+  bool is_decided(const StepId& id) const;
   void set_parked(Context& context, bool is_parked);
   void erase(std::uint64_t context);
 

@@ -143,7 +143,8 @@ bool Control::finish() {
 }
 
 void Control::beat() {
-  lease_.beat();
+  // Early enough for the news to spread before anybody would take a link for dead.
+  lease_.beat(ledger_.longest_doubt(now_) > node_.job.silence / 2);
   lease_.renew_sign_of_life();
   send_heartbeat(contacts_);
   send_heartbeat(lease_.strangers());

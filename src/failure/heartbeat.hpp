@@ -21,7 +21,7 @@ struct Heartbeat {
     std::uint16_t first = 0;      ///< Where in the table this part begins.
     std::uint8_t is_hearing = 0;  ///< 1 if the sender hears some other node.
     std::uint8_t is_unheard = 0;  ///< 1 if it lacks its echo, and so needs an answer at once.
-    std::uint8_t is_behind = 0;   ///< See Overload::is_behind.
+    std::uint8_t marks = 0;       ///< Of `sign_of_life`.
     std::uint8_t has_halted = 0;
     std::uint8_t hears_late = 0;  ///< See Overload::hears_late.
     std::uint8_t greets = 0;      ///< See Circle.
@@ -30,9 +30,11 @@ struct Heartbeat {
   static_assert(std::has_unique_object_representations_v<Head>);
 
   static constexpr Duration kAgeUnit = std::chrono::milliseconds(5);
-  static constexpr Entry kUnknownAge = INT16_MAX;
-  /// Beside an age: the proof came with Head::is_behind.
-  static constexpr Entry kBehind = kUnknownAge + 1;
+  // A proof's marks, which an entry has above the age.
+  static constexpr std::uint8_t kBehind = 1;     ///< See Overload::is_behind.
+  static constexpr std::uint8_t kUndecided = 2;  ///< The node may be missing a vote.
+  static constexpr int kAgeBits = 14;
+  static constexpr Entry kUnknownAge = (1 << kAgeBits) - 1;
 
   /// Rounds up, so that passing a date on never makes it newer.
   static Entry age_entry(Duration age) {

@@ -26,7 +26,7 @@ NodeLease::NodeLease(const Node& node, Time now)
       allowance_(node.job.join_limit - node.job.silence),
       hearing_(node.job.nodes),
       proofs_(node.job.nodes),
-      is_behind_(node.job.nodes),
+      marks_(node.job.nodes),
       in_touch_(node.job.nodes) {}
 
 void NodeLease::look(Time now) {
@@ -50,7 +50,7 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload, Duration waited) {
   circle_.on_heartbeat(sender, head.greets != 0, clock_.now());
   if (head.pause.until > pause_.until) pause_ = head.pause;
   merge_table(*heartbeat);
-  renew_proof(sender, head.sign_of_life, head.is_behind != 0);
+  renew_proof(sender, head.sign_of_life, head.marks);
   echoed_.advance(proofs_[node_.index], {});
   newest_ = std::max(newest_, head.sent.job);
   time_way_in();
@@ -74,11 +74,11 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload, Duration waited) {
   return true;
 }
 
-void NodeLease::renew_proof(int node, Time date, bool is_behind) {
+void NodeLease::renew_proof(int node, Time date, std::uint8_t marks) {
   if (date <= proofs_[node]) return;
   if (node != node_.index && date - proofs_[node] > kRounding) on_news();
   proofs_[node] = date;
-  is_behind_[node] = is_behind;
+  marks_[node] = marks;
 }
 
 void NodeLease::merge_table(const Heartbeat& heartbeat) {
@@ -87,14 +87,15 @@ void NodeLease::merge_table(const Heartbeat& heartbeat) {
        ++index) {
     if (index < proofs_.size()) {
       renew_proof(static_cast<int>(index), heartbeat.date_of(*entry),
-                  (*entry & Heartbeat::kBehind) != 0);
+                  *entry >> Heartbeat::kAgeBits);
     } else {
       leavers_[index - proofs_.size()] |= *entry;
     }
   }
 }
 
-void NodeLease::beat() {
+void NodeLease::beat(bool is_undecided) {
+  is_undecided_ = is_undecided;
   is_suspended_ = std::exchange(last_beat_, clock_.now()) == clock_.now();
   const bool has_late_arrivals = overload_.look(vitals_);
   if (has_late_arrivals) vitals_.on_heard(clock_.local());
@@ -110,8 +111,11 @@ void NodeLease::beat() {
     if (heard - std::exchange(touch.until, heard) > kLongestLoss + queue()) touch.since = heard;
     touch.answerable = std::min({heard, proofs_[node] - queue(), clock_.now() - 2 * queue()});
     // Lanes count their waits through a suspension, and the job's clock does not.
-    if (is_behind_[node] || overload_.is_behind() || is_suspended_ || is_silent(node))
+    if ((marks_[node] & Heartbeat::kBehind) != 0 || overload_.is_behind() || is_suspended_ ||
+        is_silent(node))
       touch.since = clock_.now();
+    node_.status.misses_no_vote[node].store((marks_[node] & Heartbeat::kUndecided) == 0,
+                                            std::memory_order_relaxed);
   }
   if (overload_.is_overloaded()) last_overload_ = clock_.now();
   if (overload_.is_congested()) on_news();
@@ -168,13 +172,14 @@ std::vector<std::vector<std::byte>> NodeLease::heartbeat(std::size_t most_bytes)
   table.reserve(proofs_.size());
   for (int node = 0; node < node_.job.nodes; ++node) {
     table.push_back(Heartbeat::age_entry(clock_.now() - proofs_[node]) |
-                    (is_behind_[node] ? Heartbeat::kBehind : 0));
+                    marks_[node] << Heartbeat::kAgeBits);
   }
   append_leaving_ranks(table);
+  const auto marks = static_cast<std::uint8_t>((overload_.is_behind() ? Heartbeat::kBehind : 0) |
+                                               (is_undecided_ ? Heartbeat::kUndecided : 0));
   return Heartbeat::write(
       {clock_.reading(), sign_of_life_, overload_.news(), 0, vitals_.is_hearing(), is_unheard(),
-       overload_.is_behind(), victim_heard_.has_value(), overload_.hears_late(), circle_.greets(),
-       pause_},
+       marks, victim_heard_.has_value(), overload_.hears_late(), circle_.greets(), pause_},
       table, most_bytes);
 }
 

@@ -19,8 +19,8 @@ class NodeLease {
   void look(Time now);
   /// False if it is malformed. It has `waited` in the socket.
   bool on_heartbeat(int sender, Bytes payload, Duration waited = {});
-  /// Call every kBeatPeriod.
-  void beat();
+  /// Call every kBeatPeriod. See Heartbeat::kUndecided.
+  void beat(bool is_undecided = false);
   /// Call with each beat, and more often while is_unheard(). True if that ends a long gap.
   bool renew_sign_of_life();
   /// The datagrams of one heartbeat.
@@ -94,7 +94,7 @@ class NodeLease {
   void on_news() { last_news_ = clock_.now(); }
   void test_links();
   bool is_silent(int node) const;
-  void renew_proof(int node, Time date, bool is_behind);
+  void renew_proof(int node, Time date, std::uint8_t marks);
   void merge_table(const Heartbeat& heartbeat);
   void note_leaving_ranks();
   void append_leaving_ranks(std::vector<Heartbeat::Entry>& table) const;
@@ -111,6 +111,7 @@ class NodeLease {
   std::vector<int> askers_;
   std::optional<int> halted_node_;
   bool is_suspended_ = false;
+  bool is_undecided_ = false;
   bool is_slow_ = false;
   bool is_long_ = false;  ///< See Overload::is_long. It stays after the halt.
 
@@ -128,9 +129,9 @@ class NodeLease {
   Time newest_;                ///< When the newest heartbeat was sent.
   std::vector<Time> hearing_;  ///< By node: when it last told this one that it hears others.
   std::vector<Time> proofs_;
-  std::vector<bool> is_behind_;    ///< As of each proof.
-  Uptime echoed_{Time{}};          ///< The time for which this node was heard.
-  std::vector<InTouch> in_touch_;  ///< By node.
+  std::vector<std::uint8_t> marks_;  ///< As of each proof.
+  Uptime echoed_{Time{}};            ///< The time for which this node was heard.
+  std::vector<InTouch> in_touch_;    ///< By node.
 };
 
 }  // namespace landfall

@@ -54,7 +54,13 @@ void Progress::tend() {
   next_tending_ = now_ + kTendingPeriod;
   steps_.tend(now_);
   PathSilence silence;
-  if (const Unanswered wait = endpoint_.longest_wait(); wait.since != Time{})
+  // If both ends have decided a step, only the acknowledgment of its vote can be missing.
+  const auto is_spent = [&](int rank, Bytes message) {
+    return node_.status.misses_no_vote[node_.job.places[rank].node].load(
+               std::memory_order_relaxed) &&
+           steps_.has_decided(message);
+  };
+  if (const Unanswered wait = endpoint_.longest_wait(is_spent); wait.since != Time{})
     silence.keep_longer(now_ - wait.since, wait.node);
   queues_.longest_silence.store(silence);
 }

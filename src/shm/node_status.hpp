@@ -125,6 +125,8 @@ struct NodeStatus {
   alignas(kCacheLine) std::atomic<Duration> wall_offset;
   /// By node: full probes would show nothing now, and could fill a slow port, so only a few go.
   std::array<std::atomic<bool>, kMaxNodes> is_spared;
+  /// By node: it has no step that has long been waiting for its decision.
+  std::array<std::atomic<bool>, kMaxNodes> misses_no_vote;
   /// Every rank of the job is stuck, so the deadlock detector's vote is needed.
   std::atomic<bool> is_at_standstill;
   Leavers leavers;

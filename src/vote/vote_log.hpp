@@ -29,7 +29,7 @@ class VoteLogWriter {
   // Each returns false if the node has halted, and the leader must not go on.
 
   /// The node's last vote is about to leave, so others may decide the step.
-  bool note_vote(const StepId& id);
+  bool note_vote(const StepId& id, bool is_watch);
   /// The leader has a decision that it shows to nobody yet. The step stays in doubt.
   bool note_unconfirmed(const VoteMessage& decision);
   bool note_decision(const VoteMessage& decision);
@@ -50,6 +50,8 @@ class VoteLedger {
   void read_logs(const std::function<void(const VoteMessage&)>& on_decision);
   /// The steps that may have been decided without this node hearing of it, or confirming it.
   std::vector<StepId> undecided() const;
+  /// Of those, for how long the oldest that a call may wait for has been seen by this function.
+  Duration longest_doubt(Time now);
   /// Tells the ranks how their open steps were decided, given the decisions that others know of.
   /// It writes them where the leaders would have, so that there is room for any number.
   void publish_verdict(std::span<const VoteMessage> decisions) const;
@@ -62,6 +64,8 @@ class VoteLedger {
   struct Doubt {
     std::uint64_t step;
     SlotPlace slot;
+    bool is_watch;
+    Time since = kNever;
   };
   struct Unshown {
     VoteMessage decision;

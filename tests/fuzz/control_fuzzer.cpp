@@ -27,7 +27,7 @@ Message draw_payload(FuzzedDataProvider& input) {
           .first = draw<std::uint16_t>(input, 4),
           .is_hearing = flag(),
           .is_unheard = flag(),
-          .is_behind = flag(),
+          .marks = draw<std::uint8_t>(input, 3),
           .has_halted = flag(),
           .hears_late = flag(),
           .greets = flag(),

@@ -218,7 +218,7 @@ void FailureJudge::check_deadlines() {
   const Hearing hearing(scenario, strikes, fates_);
   Time for_all = doomed_by_one_fault();
   for (const Strike& link : strikes_) {
-    if (!link.fault.is_partial()) continue;
+    if (!link.fault.is_partial() || scenario.must_succeed) continue;
     for_all = std::min({for_all, doomed_by_link(link, hearing), doomed_by_link_at_rest(link)});
   }
   std::vector<std::vector<int>> ranks_of(scenario.nodes);

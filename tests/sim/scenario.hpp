@@ -113,6 +113,7 @@ struct Scenario {
     bulk,
     beside_bulk,
     before_bulk,
+    late_barrier,
     busy
   };
   Work work = Work::mixed;

@@ -54,6 +54,8 @@ class Writer {
         return vote_beside_bulk();
       case Scenario::Work::before_bulk:
         return vote_before_bulk();
+      case Scenario::Work::late_barrier:
+        return vote_late();
       case Scenario::Work::busy:
         return work_beside_chatter(round);
       case Scenario::Work::world_steps:
@@ -312,6 +314,15 @@ class Writer {
       emit(0, Type::put, letter, count);
       emit(0, Type::fence, letter, count);
     }
+  }
+
+  /// The ranks of node 1 are late for a barrier, after which all compute for long.
+  void vote_late() {
+    for (int rank = 0; rank < ranks_; ++rank) {
+      if (scenario_.node_of[rank] == 1) emit(rank, Type::think, 0, 3s / 1us);
+    }
+    block_on(vote(0, Operation::barrier));
+    for (int rank = 0; rank < ranks_; ++rank) emit(rank, Type::think, 0, 12s / 1us);
   }
 
   /// As with Team::start: several steps of one team are started before any is awaited.

@@ -261,6 +261,16 @@ bool Connection::is_needed() const {
          socket_.egress.is_at_standstill();
 }
 
+bool Connection::has_only(const IsSpent& is_spent) const {
+  if (!accesses_.empty() || !block_queues_.empty() || !free_pieces_.empty() ||
+      socket_.egress.is_at_standstill())
+    return false;
+  return outbox_.all_of([&](const Piece& piece) {
+    return piece.kind == Kind::message &&
+           (piece.need != LinkNeed::always || is_spent(peer(), piece.payload()));
+  });
+}
+
 /// The probe that is due, as far as the socket's budget allows.
 Path::Probe Connection::take_probe() {
   Path& path = outbox_.path();

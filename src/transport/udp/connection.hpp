@@ -75,6 +75,9 @@ struct SocketState {
 /// connection.cpp has what arrives and the timers, and connection_turn.cpp what leaves.
 class Connection {
  public:
+  /// Whether nothing depends any more on a message to a peer.
+  using IsSpent = std::function<bool(int peer, Bytes message)>;
+
   Connection(int peer, SocketState& socket);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
@@ -116,6 +119,8 @@ class Connection {
   bool has_losses() const { return outbox_.has_losses(); }
   bool is_amid_piece() const { return outbox_.is_amid_piece(); }
   bool has_unacknowledged() const { return !outbox_.empty(); }
+  /// Whether it waits for nothing but the acknowledgments of such messages.
+  bool has_only(const IsSpent& is_spent) const;
   Duration silence() const { return is_waiting_ ? path().silence(socket_.now) : Duration{}; }
 
  private:

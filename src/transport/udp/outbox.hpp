@@ -25,6 +25,15 @@ class Outbox {
   Path& path() { return path_; }
   const Path& path() const { return path_; }
 
+  /// Of the pieces that have yet to take effect.
+  template <class Predicate>
+  bool all_of(Predicate predicate) const {
+    for (std::size_t i = 0; i < entries_.size(); ++i) {
+      if (!entries_[i].is_done() && !predicate(entries_[i].piece)) return false;
+    }
+    return true;
+  }
+
   /// Calls send(number, piece).
   template <class Send>
   void add(Piece piece, Time now, Send send) {

@@ -310,12 +310,12 @@ Time UdpEndpoint::deadline() const {
   return deadline;
 }
 
-Unanswered UdpEndpoint::longest_wait() const {
+Unanswered UdpEndpoint::longest_wait(const Connection::IsSpent& is_spent) const {
   Unanswered longest;
   for (std::size_t i = 0; i < connections_.size(); ++i) {
     const Duration silence =
         socket_.deadlines[i] == kNever ? Duration{} : connections_[i]->silence();
-    if (silence != Duration{})
+    if (silence != Duration{} && !(is_spent && connections_[i]->has_only(is_spent)))
       longest.keep_longer({socket_.now - silence, connections_[i]->peer()});
   }
   return longest;

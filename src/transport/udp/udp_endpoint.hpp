@@ -56,8 +56,8 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   bool may_resend() const { return socket_.has_losses; }
   bool is_lossy() const { return socket_.is_lossy(); }
   bool has_regions() const { return open_regions_ != 0; }
-  /// `node` is the peer here.
-  Unanswered longest_wait() const;
+  /// `node` is the peer here. A wait only for messages that are spent does not count.
+  Unanswered longest_wait(const Connection::IsSpent& is_spent = {}) const;
   /// The peers that have yet to acknowledge something.
   std::vector<int> awaited() const;
 
