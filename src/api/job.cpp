@@ -85,7 +85,7 @@ void Job::leave() {
                                       "wait for a started plan, before leaving,");
     call.await([&] { return !call.steps().has_started_step(); }, [&] { wait.look(); });
     call.steps().hasten();  // No exception will abort the job any more.
-    call.steps().show_held();
+    call.steps().show_farewells();
     RankState running = RankState::running;
     session_->queues().state.compare_exchange_strong(running, RankState::leaving);
   }

@@ -35,11 +35,12 @@ bool has_leaver(const VoteHeader& decision) {
 
 }  // namespace
 
-std::optional<int> leaving_member(const Session& session, const Membership& team) {
+std::optional<int> leaving_member(const Session& session, const Membership& team,
+                                  std::optional<std::uint64_t> plan) {
   const Leavers& leavers = session.status().leavers;
   if (leavers.is_empty(session.job().ranks)) return std::nullopt;
   for (const int rank : team.members()) {
-    if (leavers.has_rank(rank)) return rank;
+    if (leavers.has_rank(rank) && !(plan && leavers.may_have_farewell(rank, *plan))) return rank;
   }
   return std::nullopt;
 }
@@ -119,9 +120,10 @@ void Request::check_nobody_left(Session::Call& call) {
   const VoteHeader& vote = step_.vote();
   if (vote.id.context == kWorldContext) return;
   // One that has destroyed the plan votes with its farewell, however long the others take.
-  if (gets_farewells_ && !session_.status().leavers.may_hold(vote.id.context)) return;
-  const std::optional<int> rank = leaving_member(session_, team_);
-  if (!rank) return;
+  // Where the filter errs, the deadlock detector ends the wait.
+  const std::optional<int> rank = leaving_member(
+      session_, team_, gets_farewells_ ? std::optional(vote.id.context) : std::nullopt);
+  if (!rank) return since_leaving_.reset();
   // It may have left rightly, on a decision that is still on its way here. Before our last vote
   // that can only be a mismatch, which is not worth a long wait. A step that waits for its turn may
   // be behind one that is.

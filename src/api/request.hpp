@@ -6,8 +6,10 @@ namespace landfall {
 
 inline constexpr std::uint64_t kWorldContext = 1;
 
-/// A member of `team` that is known to be leaving the job.
-std::optional<int> leaving_member(const Session& session, const Membership& team);
+/// A member of `team` that is known to be leaving the job. With the context of a `plan`, one that
+/// has no farewell to vote for it there.
+std::optional<int> leaving_member(const Session& session, const Membership& team,
+                                  std::optional<std::uint64_t> plan = {});
 
 /// A call's hold on one Step: it waits for the decision, and turns it into a result or an Error.
 class Request {

@@ -98,9 +98,10 @@ void Steps::forget(std::uint64_t context) {
   if (found->second.undecided.empty()) erase(context);
 }
 
-void Steps::show_held() const {
+void Steps::show_farewells() const {
+  const int rank = parts_.node.ranks[parts_.local].rank;
   for (const auto& [id, context] : contexts_) {
-    if (!context.is_forgotten) parts_.node.status.leavers.add_held(id);
+    if (context.is_forgotten) parts_.node.status.leavers.add_farewell(rank, id);
   }
 }
 

@@ -29,8 +29,8 @@ class Steps {
   void close(Step& step);
   /// The team or plan is gone. Its last step, if that is still open, closes itself.
   void forget(std::uint64_t context);
-  /// For a rank that is leaving: tells the job which teams and plans it has not forgotten.
-  void show_held() const;
+  /// For a rank that is leaving: tells the job in which plans its farewell still votes.
+  void show_farewells() const;
 
   /// Takes another leader's message. False if it is malformed.
   bool receive(Bytes message);

@@ -10,19 +10,19 @@
 
 namespace landfall {
 
-/// The ranks that are known to be leaving the job, and a Bloom filter of the teams and plans that
-/// they still hold. Bits are only ever set, so heartbeats spread them in any order.
+/// The ranks that are known to be leaving the job, and a Bloom filter of their farewells to plans
+/// that were undecided by then. Bits are only ever set, so heartbeats spread them in any order.
 class Leavers {
  public:
   using Part = std::uint16_t;
 
   void add_rank(int rank) { set(kFilterBits + rank); }
   bool has_rank(int rank) const { return test(kFilterBits + rank); }
-  void add_held(std::uint64_t context) {
-    for (const std::size_t bit : bits_of(context)) set(bit);
+  void add_farewell(int rank, std::uint64_t context) {
+    for (const std::size_t bit : bits_of(rank, context)) set(bit);
   }
-  bool may_hold(std::uint64_t context) const {
-    return std::ranges::all_of(bits_of(context), [&](std::size_t bit) { return test(bit); });
+  bool may_have_farewell(int rank, std::uint64_t context) const {
+    return std::ranges::all_of(bits_of(rank, context), [&](std::size_t bit) { return test(bit); });
   }
 
   /// All that a job of `ranks` uses.
@@ -37,8 +37,8 @@ class Leavers {
   static constexpr int kFilterBits = 512;
 
   static int count(int ranks) { return (kFilterBits + ranks + kPartBits - 1) / kPartBits; }
-  static std::array<std::size_t, 4> bits_of(std::uint64_t context) {
-    const auto bit = [&](int index) { return hash_of(context, index) % kFilterBits; };
+  static std::array<std::size_t, 4> bits_of(int rank, std::uint64_t context) {
+    const auto bit = [&](int index) { return hash_of(context, rank, index) % kFilterBits; };
     return {bit(0), bit(1), bit(2), bit(3)};
   }
   void set(std::size_t bit) { parts_[bit / kPartBits] |= static_cast<Part>(1 << bit % kPartBits); }
