@@ -1,4 +1,5 @@
 #include "api/compound_call.hpp"
+#include "base/long_work.hpp"
 #include "base/reduce.hpp"
 #include "base/sliced_reduction.hpp"
 #include "collective/array.hpp"
@@ -9,6 +10,8 @@ namespace {
 /// With more values than this from all members together, copying costs more than a second step.
 /// Measured on 32 ranks: see journal/small-steps.md.
 constexpr std::size_t kMostBytesEverywhere = 256 << 10;
+// A call of one step is committed before it reduces, and must not fail then.
+static_assert(kMostBytesEverywhere < LongWork::kBytesBetweenChecks);
 constexpr std::size_t kMostBytesEverywhereInANode = 64 << 10;
 /// Between nodes, slices smaller than a datagram would only add datagrams.
 constexpr std::size_t kLeastSliceBytes = 8 << 10;
@@ -20,7 +23,8 @@ bool is_one_node(const Team::State& team) { return team.membership()->nodes() ==
 class Contributions {
  public:
   Contributions(const Team::State& team, std::size_t block_bytes)
-      : lease_(team.session()->memory(), block_bytes * team.membership()->size()),
+      : session_(*team.session()),
+        lease_(team.session()->memory(), block_bytes * team.membership()->size()),
         blocks_(lease_.data(), block_bytes * team.membership()->size()),
         block_bytes_(block_bytes) {}
 
@@ -28,14 +32,20 @@ class Contributions {
 
   /// Combines them in rank order, into the first.
   Bytes reduce(const Arguments& arguments) const {
+    constexpr std::size_t kPart = LongWork::kBytesBetweenChecks;
+    LongWork work([this] { session_.check_not_failed(); });
     for (std::size_t at = block_bytes_; at < blocks_.size(); at += block_bytes_) {
-      reduce_into(blocks_.data(), blocks_.subspan(at, block_bytes_), arguments.scalar,
-                  arguments.reduction);
+      for (std::size_t done = 0; done < block_bytes_; done += kPart) {
+        const Bytes part = blocks_.subspan(at + done, std::min(kPart, block_bytes_ - done));
+        reduce_into(blocks_.data() + done, part, arguments.scalar, arguments.reduction);
+        work.count(part.size());
+      }
     }
     return blocks_.first(block_bytes_);
   }
 
  private:
+  Session& session_;
   Workspace lease_;
   std::span<std::byte> blocks_;
   std::size_t block_bytes_;

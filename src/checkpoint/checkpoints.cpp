@@ -54,9 +54,9 @@ HeldPiece place(CheckpointPiece piece, const Area& area, std::uint64_t offset = 
   return {piece, {std::shared_ptr<void>(), &area.file()}};
 }
 
-std::optional<HeldPiece> find_intact(const Offer& offer, int rank) {
+std::optional<HeldPiece> find_intact(const Offer& offer, int rank, const LongWork::Check& check) {
   for (const HeldPiece& held : offer.pieces) {
-    if (held.piece.rank == rank && is_intact(held)) return held;
+    if (held.piece.rank == rank && is_intact(held, check)) return held;
   }
   return std::nullopt;
 }
@@ -98,7 +98,7 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
     room.is_laid_out = true;
   }
   // Only now have the earlier puts and gets of all ranks landed in the arrays.
-  write_sealed_image(arrays, room.own.bytes());
+  write_sealed_image(arrays, room.own.bytes(), check_);
   std::vector<HeldPiece> pieces = replicate(own, room.theirs);
   pieces.push_back(place(own, room.own));
   std::ranges::for_each(pieces, take_off_seal);
@@ -185,11 +185,12 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
   const int ranks = job_.size();
   Offer rebuilt{offer->step, {}};
   std::vector<std::int32_t> is_missing(2 * ranks);
-  std::optional<HeldPiece> own = find_intact(*offer, job_.rank());
+  std::optional<HeldPiece> own = find_intact(*offer, job_.rank(), check_);
   is_missing[job_.rank()] = own ? 0 : 1;
   std::vector<int> lacking;
   for (const int ward : wards_) {
-    const std::optional<HeldPiece> kept = may_stay ? find_intact(*offer, ward) : std::nullopt;
+    const std::optional<HeldPiece> kept =
+        may_stay ? find_intact(*offer, ward, check_) : std::nullopt;
     kept ? rebuilt.pieces.push_back(*kept) : lacking.push_back(ward);
     is_missing[ranks + ward] = kept ? 0 : 1;
   }
@@ -203,7 +204,7 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
     if (!misfit.empty()) throw Error(Code::mismatch, misfit);
     if ((may_stay && !sends) || is_missing[job_.rank()] != 0) return;
     spare().own.resize(image.piece.bytes);
-    copy_piece(image, spare().own.bytes());
+    copy_piece(image, spare().own.bytes(), check_);
     image = place(image.piece, spare().own);
   });
   const std::optional sent = sends ? std::optional(image.piece) : std::nullopt;
@@ -231,7 +232,7 @@ std::vector<std::size_t> Checkpoints::saved_sizes() {
   call_ = "saved_sizes";
   const std::optional<Offer> offer = agree_on_offer();
   if (!offer) return {};
-  std::optional<HeldPiece> own = find_intact(*offer, job_.rank());
+  std::optional<HeldPiece> own = find_intact(*offer, job_.rank(), check_);
   std::vector<std::int32_t> is_missing(job_.size());
   is_missing[job_.rank()] = own ? 0 : 1;
   take_maxima(job_, is_missing);
@@ -264,7 +265,7 @@ void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
   attempt([&] {
     std::vector<HeldPiece> wanted = offer.pieces;
     std::erase_if(wanted, [&](const HeldPiece& held) {
-      return is_missing[held.piece.rank] == 0 || !is_intact(held);
+      return is_missing[held.piece.rank] == 0 || !is_intact(held, check_);
     });
     std::uint64_t total = 0;
     for (const HeldPiece& held : wanted) total += held.piece.bytes;
@@ -272,7 +273,7 @@ void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
     for (const HeldPiece& held : wanted) {
       const CheckpointPiece& piece = held.piece;
       total -= piece.bytes;
-      copy_piece(held, staging.bytes().subspan(total, piece.bytes));
+      copy_piece(held, staging.bytes().subspan(total, piece.bytes), check_);
       supplies[piece.rank] = {piece.rank, piece.bytes, piece.checksum, total};
       supplier[piece.rank] = job_.rank();
     }

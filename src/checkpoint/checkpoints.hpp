@@ -65,6 +65,7 @@ class Checkpoints {
   bool agree(std::optional<std::uint64_t> step, bool raise = false);
 
   Job& job_;
+  LongWork::Check check_ = [this] { job_.check(); };
   Holder holder_;
   int keeper_ = -1;
   std::vector<int> wards_;                 ///< The ranks whose keeper this is.

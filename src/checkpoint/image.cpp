@@ -44,7 +44,9 @@ std::uint64_t checksum_of(Bytes image, std::uint64_t so_far) {
                          image.size());
 }
 
-void write_sealed_image(ConstArrays arrays, std::span<std::byte> image) {
+void write_sealed_image(ConstArrays arrays, std::span<std::byte> image,
+                        const LongWork::Check& check) {
+  LongWork work(check);
   std::uint64_t checksum = 0;
   const auto write = [&](Bytes source) {
     for (std::size_t done = 0; done < source.size(); done += kSlice) {
@@ -52,6 +54,7 @@ void write_sealed_image(ConstArrays arrays, std::span<std::byte> image) {
       checksum = checksum_of(slice, checksum);
       stream_copy(image.data(), slice);
       image = image.subspan(slice.size());
+      work.count(slice.size());
     }
   };
   write(bytes_of(std::uint64_t{arrays.size()}));
@@ -67,18 +70,28 @@ void take_off_seal(HeldPiece& sealed) {
   read(sealed, piece.bytes, std::as_writable_bytes(std::span(&piece.checksum, 1)));
 }
 
-bool is_intact(const HeldPiece& image) {
+bool is_intact(const HeldPiece& image, const LongWork::Check& check) {
+  LongWork work(check);
   std::vector<std::byte> buffer(kSlice);
   std::uint64_t checksum = 0;
   for (std::uint64_t at = 0; at < image.piece.bytes; at += kSlice) {
     const std::span slice(buffer.data(), std::min(kSlice, image.piece.bytes - at));
     if (!try_to_read(image, at, slice)) return false;
     checksum = checksum_of(slice, checksum);
+    work.count(slice.size());
   }
   return checksum == image.piece.checksum;
 }
 
-void copy_piece(const HeldPiece& image, std::span<std::byte> into) { read(image, 0, into); }
+void copy_piece(const HeldPiece& image, std::span<std::byte> into, const LongWork::Check& check) {
+  LongWork work(check);
+  for (std::size_t at = 0; at < into.size(); at += LongWork::kBytesBetweenChecks) {
+    const std::span part =
+        into.subspan(at, std::min(LongWork::kBytesBetweenChecks, into.size() - at));
+    read(image, at, part);
+    work.count(part.size());
+  }
+}
 
 std::vector<std::size_t> read_sizes(const HeldPiece& image) {
   std::uint64_t count = 0;

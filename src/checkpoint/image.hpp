@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/long_work.hpp"
 #include "bootstrap/launcher_checkpoints.hpp"
 
 // A rank's arrays as one run of bytes: their number, their sizes, and then each in turn.
@@ -15,15 +16,16 @@ using ConstArrays = std::span<const Bytes>;
 using Arrays = std::span<const std::span<std::byte>>;
 
 std::uint64_t sealed_size(ConstArrays arrays);
-void write_sealed_image(ConstArrays arrays, std::span<std::byte> image);
+void write_sealed_image(ConstArrays arrays, std::span<std::byte> image,
+                        const LongWork::Check& check);
 /// Makes a piece that is a sealed image describe the image and its checksum.
 void take_off_seal(HeldPiece& sealed);
 std::uint64_t checksum_of(Bytes image, std::uint64_t so_far = 0);
 
 /// Whether the piece can be read, and is as it was written.
-bool is_intact(const HeldPiece& image);
+bool is_intact(const HeldPiece& image, const LongWork::Check& check);
 // These are for a piece that is intact.
-void copy_piece(const HeldPiece& image, std::span<std::byte> into);
+void copy_piece(const HeldPiece& image, std::span<std::byte> into, const LongWork::Check& check);
 std::vector<std::size_t> read_sizes(const HeldPiece& image);
 /// How the arrays differ from those in the image, or nothing.
 std::string describe_misfit(const HeldPiece& image, Arrays arrays);

@@ -41,8 +41,9 @@ void drop_pages(const Fd& file, const Extent& extent) {
             static_cast<off_t>(extent.offset), static_cast<off_t>(extent.bytes));
 }
 
-void reserve_pages(const Fd& file, const Extent& extent, Code code) {
+void reserve_pages(const Fd& file, const Extent& extent, Code code, const LongWork::Check& check) {
   std::uint64_t done = 0;
+  LongWork work(check);
   try {
     for (std::uint64_t allowed = 0; done < extent.bytes;) {
       if (done == allowed) allowed += look_at_memory(extent, extent.bytes - done, code);
@@ -50,6 +51,7 @@ void reserve_pages(const Fd& file, const Extent& extent, Code code) {
       const auto bytes = static_cast<off_t>(std::min(kMostInOneCall, allowed - done));
       checked(TEMP_FAILURE_RETRY(fallocate(file.get(), 0, offset, bytes)), "reserve memory", code);
       done += bytes;
+      if (done < extent.bytes) work.count(bytes);
     }
   } catch (const Error&) {
     drop_pages(file, {extent.offset, done});
@@ -100,13 +102,14 @@ void Backing::fill(const Extent& extent, Reserve reserve) {
   }
 }
 
-void Backing::use(const Extent& extent, std::unique_lock<std::mutex>& lock) {
+void Backing::use(const Extent& extent, std::unique_lock<std::mutex>& lock,
+                  const LongWork::Check& check) {
   for (Slice& slice : slices_of(extent)) {
     stop_keeping(slice);
     ++slice.users;
   }
   const auto reserve = [&](const Extent& place) {
-    reserve_pages(file_, place, Code::out_of_memory);
+    reserve_pages(file_, place, Code::out_of_memory, check);
   };
   const std::uint64_t first = round_up(extent.offset, kSlice);
   const std::uint64_t end = std::max(first, (extent.offset + extent.bytes) / kSlice * kSlice);

@@ -4,12 +4,14 @@
 #include <vector>
 
 #include "base/fd.hpp"
+#include "base/long_work.hpp"
 #include "shm/memory_layout.hpp"
 
 namespace landfall {
 
 /// Gives a part of a memory file its pages now, so that a shortage is an error and not a kill.
-void reserve_pages(const Fd& file, const Extent& extent, Code code);
+void reserve_pages(const Fd& file, const Extent& extent, Code code,
+                   const LongWork::Check& check = {});
 void drop_pages(const Fd& file, const Extent& extent);
 
 /// Decides which parts of a private area have pages: all that are in use, and of the rest those
@@ -27,7 +29,8 @@ class Backing {
 
   /// Makes no system call if the pages were kept. Gibibytes take seconds, so it gives up the
   /// caller's `lock` for the slices that nobody else can use. Call release() even if it throws.
-  void use(const Extent& extent, std::unique_lock<std::mutex>& lock);
+  void use(const Extent& extent, std::unique_lock<std::mutex>& lock,
+           const LongWork::Check& check = {});
   /// The library's scratch space keeps its pages, since the next step needs as much.
   void release(const Extent& extent, User user);
   /// Gives back what has not been used since the last sweep.

@@ -85,7 +85,7 @@ void Memory::reserve_heap(std::uint64_t end, const std::function<void(bool has_r
   });
   bool has_room = true;
   try {
-    reserve_pages(file_, more, Code::out_of_memory);
+    reserve_pages(file_, more, Code::out_of_memory, check_);
   } catch (const Error&) {
     has_room = false;
   }
@@ -207,7 +207,7 @@ std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
     }
     private_.claim(extent);
     try {
-      backing_.use(part, lock);
+      backing_.use(part, lock, check_);
       private_mapping_.at(extent);
     } catch (const Error&) {
       backing_.release(part, Backing::User::program);
@@ -215,6 +215,7 @@ std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
       throw;
     }
   } catch (const Error& error) {
+    if (error.ends_job()) throw;
     throw Error(Code::out_of_memory,
                 fmt::format("cannot allocate {} bytes of private memory: {}", bytes, error.what()));
   }

@@ -69,6 +69,8 @@ class Memory final : public NodeMemory {
   void on_failure_to_view(std::function<void(const Error&)> give_up) {
     give_up_ = std::move(give_up);
   }
+  /// A long reservation ends if this throws.
+  void check_with(LongWork::Check check) { check_ = std::move(check); }
   Bytes view(int local, const Extent& extent) const override;
 
  private:
@@ -98,6 +100,7 @@ class Memory final : public NodeMemory {
   LazyMapping private_mapping_;
   std::deque<Neighbour> neighbours_;
   std::function<void(const Error&)> give_up_;
+  LongWork::Check check_;
 
   mutable std::mutex mutex_;
   Arena heap_;

@@ -64,6 +64,7 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
       driver_(attachment_, rank_),
       progress_thread_(attachment_, queues_, driver_) {
   memory().on_failure_to_view([this](const Error& error) { raise_alarm(error.what()); });
+  memory().check_with([this] { check_not_failed(); });
 }
 
 std::vector<const Counts*> Session::node_counts() const {
@@ -145,28 +146,33 @@ void Session::Call::await_end() {
   lock_.lock();
 }
 
-void Session::Call::report() const {
-  const std::optional<Cause> cause = session_.progress_thread_.failure();
-  if (!cause || session_.reported_.exchange(true)) return;
+void Session::report(std::uint64_t step) {
+  const std::optional<Cause> cause = progress_thread_.failure();
+  if (!cause || reported_.exchange(true)) return;
   // A rank that left the job or a plan too soon is at fault, whoever noticed, and its exit status
   // is the job's.
   const std::string_view message = cause->message.data();
   int rank = cause->rank;
   int node = cause->node;
-  for (int leaver = 0; leaver < session_.job().ranks; ++leaver) {
+  for (int leaver = 0; leaver < job().ranks; ++leaver) {
     if (!message.ends_with(name_leaver(leaver)) && !blames_farewell_of(message, leaver)) continue;
     rank = leaver;
-    node = session_.job().places[leaver].node;
+    node = job().places[leaver].node;
   }
-  session_.bootstrap_->report(Error(cause->code, cause->message.data(), step_, rank, node));
+  bootstrap_->report(Error(cause->code, cause->message.data(), step, rank, node));
+}
+
+void Session::check_not_failed(const char* operation, std::uint64_t step) {
+  const std::optional<Cause> cause = progress_thread_.failure();
+  if (!cause) return;
+  report(step);
+  const std::string where = step == 0 ? "" : fmt::format("{} step {} failed: ", operation, step);
+  throw Error(cause->code, where + cause->message.data(), step, cause->rank, cause->node);
 }
 
 void Session::Call::fail() const {
-  const std::optional<Cause> cause = session_.progress_thread_.failure();
-  if (!cause) throw Error(Code::invalid_argument, "this rank has left the job");
-  report();
-  const std::string where = step_ == 0 ? "" : fmt::format("{} step {} failed: ", operation_, step_);
-  throw Error(cause->code, where + cause->message.data(), step_, cause->rank, cause->node);
+  session_.check_not_failed(operation_, step_);
+  throw Error(Code::invalid_argument, "this rank has left the job");
 }
 
 }  // namespace landfall

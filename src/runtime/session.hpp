@@ -95,7 +95,7 @@ class Session {
     void await_end();
     void release_port() const { session_.driver_.release_port(); }
     /// Tells the launcher, once, why the job failed, if it has.
-    void report() const;
+    void report() const { session_.report(step_); }
     /// Throws the reason why the job is over.
     [[noreturn]] void fail() const;
 
@@ -150,6 +150,8 @@ class Session {
   Duration time_in_hooks() const { return time_in_hooks_; }
   /// Returns when the engine, which has ended the job, is gone.
   void await_engine_exit();
+  /// Throws if the job has failed. It needs no lock.
+  void check_not_failed(const char* operation = nullptr, std::uint64_t step = 0);
   /// Whether the next job would ask for the same ones.
   bool has_fixed_ports() const { return has_fixed_ports_; }
 
@@ -159,6 +161,7 @@ class Session {
  private:
   Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings, const HeapRequest& heap);
 
+  void report(std::uint64_t step);
   /// With the lock held.
   void raise_alarm(std::string_view reason);
 

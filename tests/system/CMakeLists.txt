@@ -56,7 +56,7 @@ foreach(case ALeaverEnds ALeaverStrands RanksThatAll TeamsAndPlans NotWhileOne N
   set_tests_properties(system.Deadlock.${case} PROPERTIES PROCESSORS 1)
 endforeach()
 add_system_test(Deadlock.NotBehindAQueue Deadlock.NotBehindAQueue* "--nodes 4" LABELS no-sanitizer)
-foreach(case NoSilence NoDeadlock)
+foreach(case NoSilence NoDeadlock EndWithTheJob)
   add_system_test(LongCopies.${case} LongCopies.*${case} "${two_by_two}" LABELS no-sanitizer)
   set_tests_properties(system.LongCopies.${case} PROPERTIES PROCESSORS 1)
 endforeach()

@@ -21,6 +21,7 @@ class SlowMemory {
     struct sigaction action = {};
     action.sa_flags = SA_SIGINFO;
     action.sa_sigaction = [](int /*signal*/, siginfo_t* fault, void* /*context*/) {
+      touched += kPieceBytes;
       std::this_thread::sleep_for(piece_time);
       const std::size_t offset = static_cast<std::byte*>(fault->si_addr) - start;
       mprotect(start + offset / kPieceBytes * kPieceBytes, kPieceBytes, PROT_READ | PROT_WRITE);
@@ -37,6 +38,7 @@ class SlowMemory {
   }
 
   static inline std::byte* start = nullptr;
+  static inline std::atomic<std::size_t> touched = 0;
 
  private:
   static constexpr std::size_t kPieceBytes = 128 << 10;
@@ -63,6 +65,21 @@ TEST(LongCopies, ThePackingInACallIsNoDeadlock) {
   const SlowMemory slow(quick.size(), milliseconds(15'000));
   const std::span<std::byte> both(job.rank() == 0 ? SlowMemory::start : quick.data(), quick.size());
   EXPECT_NO_THROW(job.world().alltoall(both, both));
+}
+
+TEST(LongCopies, ACheckpointAndAReservationEndWithTheJob) {
+  Job job(bootstrap());
+  constexpr std::size_t kBytes = 32 * SlowMemory::kBytes;
+  const SlowMemory slow(kBytes, milliseconds(40'000));
+  const std::span<std::byte> state(SlowMemory::start, job.rank() == 0 ? kBytes : 0);
+  const std::jthread aborts([&](const std::stop_token& stop) {
+    while (SlowMemory::touched == 0 && !stop.stop_requested())
+      std::this_thread::sleep_for(milliseconds(1));
+    job.abort("enough");
+  });
+  EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { job.checkpoint(1, state); }));
+  EXPECT_LT(SlowMemory::touched, kBytes / 2);
+  EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { job.allocate_private<char>(kBytes); }));
 }
 
 TEST(LongCopies, AGetWithinTheNodeIsNoSilence) {
