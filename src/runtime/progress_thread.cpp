@@ -22,34 +22,41 @@ ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues,
       driver_(driver),
       watchdog_(attachment.segment->config().job, attachment.segment->config().node,
                 attachment.segment->status(), queues, clock_now()) {
-  thread_ = start_quiet_thread([this] { run(); });
+  worker_ = start_quiet_thread([this] { work(); });
+  try {
+    watcher_ = start_quiet_thread([this] { watch(); });
+  } catch (const Error&) {
+    stop();
+    throw;
+  }
 }
 
 ProgressThread::~ProgressThread() { stop(); }
 
 void ProgressThread::stop() {
-  if (!thread_.joinable()) return;
-  // If it was the process's last thread, its work is done, and it now runs the exit handlers.
-  if (thread_.get_id() == std::this_thread::get_id()) return thread_.detach();
   stopping_ = true;
-  driver_.interrupt();
-  thread_.join();
+  if (worker_.joinable()) driver_.interrupt();
+  for (std::thread* thread : {&worker_, &watcher_}) {
+    if (!thread->joinable()) continue;
+    // If it was the process's last thread, its work is done, and it now runs the exit handlers.
+    thread->get_id() == std::this_thread::get_id() ? thread->detach() : thread->join();
+  }
 }
 
-void ProgressThread::run() {
+void ProgressThread::work() {
   prctl(PR_SET_NAME, kWatcherThreadName);
   prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.
-  for (Time next_beat; !is_over() && !stopping_;) {
-    const Time now = clock_now();
-    if (now >= next_beat) {
-      next_beat = watchdog_.beat(now);
-      exit_if_the_program_has_ended();
-      if (wait_readable(attachment_.engine, now)) {
-        if (watchdog_.owes_obituary()) driver_.send_obituary();
-        on_engine_gone();
-      }
-    }
-    if (!is_over()) driver_.attend(next_beat);
+  while (!is_over() && !stopping_) driver_.attend(clock_now() + kBeatPeriod);
+}
+
+void ProgressThread::watch() {
+  prctl(PR_SET_NAME, kWatcherThreadName);
+  while (!is_over() && !stopping_) {
+    const Time next_beat = watchdog_.beat(clock_now());
+    exit_if_the_program_has_ended();
+    if (is_over() || !wait_readable(attachment_.engine, next_beat)) continue;
+    if (watchdog_.owes_obituary()) driver_.send_obituary();
+    on_engine_gone();
   }
 }
 

@@ -7,8 +7,9 @@
 
 namespace landfall {
 
-/// The library's own thread in a rank. It shows the engine that the rank is alive, watches the
-/// engine in turn, and does the rank's work while no caller waits.
+/// The library's own threads in a rank. One does the rank's work while no caller waits. The other
+/// shows the engine that the rank is alive, and watches the engine in turn. It never touches the
+/// program's memory, where a page fault may take any time.
 class ProgressThread {
  public:
   ProgressThread(const Attachment& attachment, RankQueues& queues, RankDriver& driver);
@@ -26,7 +27,8 @@ class ProgressThread {
   }
 
  private:
-  void run();
+  void work();
+  void watch();
   void kill_engine();
   void on_engine_gone();
 
@@ -34,7 +36,8 @@ class ProgressThread {
   RankDriver& driver_;
   Watchdog watchdog_;
   std::atomic<bool> stopping_ = false;
-  std::thread thread_;
+  std::thread worker_;
+  std::thread watcher_;
 };
 
 }  // namespace landfall

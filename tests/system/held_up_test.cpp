@@ -81,5 +81,25 @@ TEST(HeldUp, ByAPageFaultUnderTheRanksLock) {
   std::signal(SIGSEGV, SIG_DFL);
 }
 
+TEST(HeldUp, InTheBackgroundByAPageFault) {
+  static void* const kPage = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  static std::atomic<bool> has_faulted = false;
+  TestJob job;
+  char root = 7;
+  const std::span data(job.rank() == 0 ? &root : static_cast<char*>(kPage), 1);
+  std::signal(SIGSEGV, [](int) {
+    has_faulted = true;
+    dawdle(), mprotect(kPage, 1, PROT_READ | PROT_WRITE);
+  });
+  Plan plan = job.world().plan(make_exchange(Pattern::broadcast, data, data, 0));
+  if (job.rank() == 1) plan.start();
+  job.world().barrier();
+  if (job.rank() == 0) std::this_thread::sleep_for(milliseconds(500)), plan.start();
+  while (job.rank() == 1 && !has_faulted) std::this_thread::sleep_for(milliseconds(1));
+  EXPECT_NO_THROW(plan.wait());
+  EXPECT_EQ(data[0], 7);
+  std::signal(SIGSEGV, SIG_DFL);
+}
+
 }  // namespace
 }  // namespace landfall::test
