@@ -1,5 +1,9 @@
 # A few stray copies gave a deaf node a sign of life
 
+**Open.** Only for three or more copies that come in order and about 1 s late, just as through a new queue. The error is
+then later by less than their delay, which the rule on queues allows and the simulator's judge does not
+(`sim.in_turn.strays_like_a_new_queue`, expected to fail). Nothing at the receiver tells them apart in time.
+
 **Found by** the simulator (`in_turn` 910010681 and 910011521).
 
 **How it showed**. A node was paused, cut off inward and paused again. The error came after 6.22 s, or a silence of

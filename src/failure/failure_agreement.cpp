@@ -20,6 +20,9 @@ constexpr Duration kShortestFloodGap = std::chrono::milliseconds(3);
 constexpr Duration kLinger = 10 * kFloodPeriod;
 /// A contact that is further behind gets one flood a beat.
 constexpr std::uint32_t kMostUnanswered = 8;
+/// More repeats would keep a long queue from draining, and the answer that ends the verdict must
+/// pass it too.
+constexpr Duration kQueuedFloodPeriod = 3 * kBeatPeriod;
 
 /// An alarm is a run of these, each followed by what it names. Steps that are sent for the first
 /// time follow `news`.
@@ -234,7 +237,8 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
   const Summary& newest = contact.newest;
   const bool is_current = contact.version_sent == version_;
   const bool is_answering = contact.serial - newest.echo < kMostUnanswered;
-  if (!is_answering && now - contact.sent < kBeatPeriod) return;
+  const Duration gap = is_current && is_queued_ ? kQueuedFloodPeriod : kBeatPeriod;
+  if (!is_answering && now - contact.sent < gap) return;
   contact.sent = now;
   ++contact.serial;
 

@@ -45,6 +45,8 @@ class FailureAgreement {
   void volunteer(std::size_t most);
   /// The deadline is near. News from a member that comes back now could reach only some of us.
   void refuse_latecomers(bool refuses = true) { refuses_latecomers_ = refuses; }
+  /// The floods may be waiting in a long queue.
+  void spare_the_network(bool is_queued) { is_queued_ = is_queued; }
   /// Floods when that is due. True once the verdict stands, and the others have had time to see so.
   bool poll(Time now, const Send& send);
   Time deadline() const { return next_flood_; }
@@ -139,6 +141,7 @@ class FailureAgreement {
   int version_ = 0;
   bool has_joined_ = false;
   bool refuses_latecomers_ = false;
+  bool is_queued_ = false;
   bool is_left_out_ = false;  ///< All the others have agreed without this node.
   Time agreed_at_ = kNever;
   /// Counts on with each piece of news for any member, of which there are only so many.
