@@ -179,8 +179,7 @@ std::vector<std::string> print_lateness(std::string_view title, const std::vecto
     const std::string steps = fmt::format("{} of {}", each.delays.size(), each.steps);
     fmt::print(kRow, name(each.who), steps, format_time(median(each.delays)),
                format_time(sum(each.delays)));
-    const double usual = median(each.waits) * static_cast<double>(each.waits.size());
-    if (!each.is_habit() || usual < kNotableDelay * span) continue;
+    if (!each.is_habit() || sum(each.waits) < kNotableDelay * span) continue;
     findings.push_back(fmt::format("{} came last in {} steps, and kept all others waiting for {}",
                                    name(each.who), steps, format_time(sum(each.waits))));
   }

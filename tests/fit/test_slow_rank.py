@@ -53,6 +53,14 @@ class Summary(LaunchTest):
         self.assertEqual(findings(text), ["Slow: rank 1 (node 0) came last in 15 of 20 steps, "
                                           "and kept all others waiting for 30.000 ms."])
 
+    def test_a_rank_is_found_whose_long_delays_are_the_fewer(self):
+        def entry(rank, step):
+            return 0 if rank != 1 else 3000 if step % 3 == 0 else 1
+
+        text = self.summarize(write_timeline(self.folder / "a", range(4), entry))
+        self.assertEqual(findings(text), ["Slow: rank 1 (node 0) came last in 20 of 20 steps, "
+                                          "and kept all others waiting for 18.014 ms."])
+
     def test_a_node_whose_ranks_take_turns_is_found(self):
         def entry(rank, step):
             return 0 if rank < 2 else 3000 + (rank + step) % 2
