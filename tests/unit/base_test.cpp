@@ -4,6 +4,7 @@
 #include <cmath>
 #include <csignal>
 #include <deque>
+#include <fstream>
 #include <thread>
 
 #include "base/copy.hpp"
@@ -112,6 +113,14 @@ TEST(Pulse, DatesBeatsThatItSeesLateByTheirNumber) {
   EXPECT_EQ(pulse.heard(), start + 3 * kBeatPeriod);
 }
 
+std::string state_of(pid_t process) {
+  std::ifstream status("/proc/" + std::to_string(process) + "/status");
+  std::string word;
+  while (status >> word && word != "State:") continue;
+  status >> word;
+  return word;
+}
+
 TEST(Waiting, EndsOnWakingIfItsDeadlinePassedDuringAStop) {
   constexpr Duration kWait = std::chrono::seconds(2);
   std::array<int, 2> ends{};
@@ -120,7 +129,8 @@ TEST(Waiting, EndsOnWakingIfItsDeadlinePassedDuringAStop) {
   const Fd in(ends[1]);
   const pid_t child = fork();
   if (child == 0) _exit(wait_readable(out, clock_now() + kWait) ? 1 : 0);
-  std::this_thread::sleep_for(milliseconds(100));
+  // A child that is stopped before it waits would take a later deadline.
+  while (state_of(child) != "S") std::this_thread::sleep_for(milliseconds(1));
   kill(child, SIGSTOP);
   std::this_thread::sleep_for(kWait + milliseconds(500));
   kill(child, SIGCONT);
