@@ -1,8 +1,10 @@
 #include "checkpoint/flush_fortran.hpp"
 
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <link.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -11,6 +13,7 @@
 #include <span>
 #include <system_error>
 
+#include "base/fd.hpp"
 #include "base/scope_exit.hpp"
 #include "checkpoint/fortran_units.hpp"
 #include "landfall/error.hpp"
@@ -38,7 +41,11 @@ using Call = void (*)(void*);
 struct Statement {
   static constexpr std::int32_t kHasIostat = 1 << 5;
   static constexpr std::int32_t kHasOpened = 1 << 8;
+  static constexpr std::int32_t kHasNumber = 1 << 9;
+  static constexpr std::int32_t kHasFile = 1 << 14;
   static constexpr std::int32_t kHasName = 1 << 22;
+  static constexpr std::int32_t kHasMoreFlags = INT32_MIN;
+  static constexpr std::int32_t kHasSize = 1 << 6;  ///< One of the `more_flags`.
 
   std::int32_t flags = 0;
   std::int32_t unit = 0;
@@ -48,10 +55,18 @@ struct Statement {
   std::int32_t* iostat = nullptr;
   void* exist = nullptr;
   std::int32_t* opened = nullptr;
-  std::array<void*, 21> number_to_pad{};
+  std::int32_t* number = nullptr;
+  std::array<void*, 4> named_to_stream_position{};
+  const char* file = nullptr;
+  std::size_t file_length = 0;
+  std::array<void*, 14> access_to_pad{};
   char* name = nullptr;
   std::size_t name_length = 0;
-  std::array<void*, 64> rest{};
+  std::array<void*, 16> sequential_to_convert{};
+  std::int32_t more_flags = 0;
+  std::array<void*, 11> asynchronous_to_pending{};
+  std::int64_t* size = nullptr;
+  std::array<void*, 32> rest{};
 };
 
 struct LoadedObject {
@@ -109,13 +124,52 @@ std::string name_of(Call inquire, std::int32_t unit) {
 }
 
 /// Gives 0 or an errno. libgfortran reports no failure of a flush, but leaves errno.
-int flush_unit(Call flush, std::int32_t unit) {
-  std::int32_t status = 0;
-  Statement statement{.flags = Statement::kHasIostat, .unit = unit, .iostat = &status};
+int error_of(Call flushing, Statement statement) {
   errno = 0;
-  flush(&statement);
+  flushing(&statement);
   // It repeats an interrupted write. A program whose output is closed has nowhere to lose it.
   return errno == EINTR || errno == EBADF ? 0 : errno;
+}
+
+int flush_by_number(Call flush, std::int32_t unit) {
+  std::int32_t status = 0;
+  return error_of(flush, {.flags = Statement::kHasIostat, .unit = unit, .iostat = &status});
+}
+
+/// Another thread may close a NEWUNIT just now, and its next internal WRITE then takes the number,
+/// on which FLUSH crashes. To ask for the size of the unit's file flushes too, and needs no number.
+/// Gives nothing if that has not reached the unit, which may have been closed.
+std::optional<int> flush_by_file(Call inquire, Call flush, const WrittenUnit& unit) {
+  const auto link = [](int to) { return fmt::format("/proc/thread-self/fd/{}", to); };
+  const Fd file(::open(link(unit.descriptor).c_str(), O_PATH | O_CLOEXEC));
+  struct stat found {};
+  if (::fstat(file.get(), &found) != 0 || found.st_dev != unit.device ||
+      found.st_ino != unit.inode) {
+    return std::nullopt;
+  }
+  // The file may lead to another unit, which on a pipe would lose its input.
+  if (unit.may_hold_more || !S_ISREG(found.st_mode)) return flush_by_number(flush, unit.number);
+  const std::string path = link(file.get());
+  std::int32_t status = 0;
+  std::int32_t number = 0;
+  std::int64_t size = 0;
+  const int error = error_of(inquire, {.flags = Statement::kHasIostat | Statement::kHasNumber |
+                                                Statement::kHasFile | Statement::kHasMoreFlags,
+                                       .iostat = &status,
+                                       .number = &number,
+                                       .file = path.data(),
+                                       .file_length = path.size(),
+                                       .more_flags = Statement::kHasSize,
+                                       .size = &size});
+  constexpr std::int32_t kNotOpen = -1;
+  if (number == kNotOpen) return 0;
+  return number == unit.number || error != 0 ? std::optional(error) : std::nullopt;
+}
+
+bool is_among(const WrittenUnit& unit, const std::vector<WrittenUnit>& units) {
+  return std::ranges::any_of(units, [&](const WrittenUnit& other) {
+    return other.number == unit.number && other.priority == unit.priority;
+  });
 }
 
 bool needs_flush(const WrittenUnit& unit) {
@@ -129,7 +183,8 @@ std::optional<std::string> flush_units_of(void* handle, const FortranImage& imag
   const Call flush = own_function(handle, image, "_gfortran_st_flush");
 
   constexpr std::int32_t kNoUnit = -5;  // The search for it takes only the lock of the tree.
-  const auto units = written_units(image, [&] { is_open(inquire, kNoUnit); });
+  const auto look = [&] { return written_units(image, [&] { is_open(inquire, kNoUnit); }); };
+  const auto units = look();
   if (!units) {
     constexpr std::int32_t kOutputUnit = 6;
     if (!is_open(inquire, kOutputUnit)) return std::nullopt;
@@ -141,11 +196,23 @@ std::optional<std::string> flush_units_of(void* handle, const FortranImage& imag
            "-Wl,-u,_gfortran_st_inquire,-u,_gfortran_st_flush";
   }
   std::optional<std::string> loss;
-  for (const WrittenUnit& unit : *units) {
-    const int error = flush_unit(flush, unit.number);
-    if (error == 0 || loss) continue;
+  const auto note = [&](const WrittenUnit& unit, int error) {
+    if (error == 0 || loss) return;
     loss = fmt::format("cannot flush {}: {}", name_of(inquire, unit.number),
                        std::generic_category().message(error));
+  };
+  std::vector<WrittenUnit> missed;
+  for (const WrittenUnit& unit : *units) {
+    const std::optional<int> error = unit.number >= 0 || inquire == nullptr
+                                         ? flush_by_number(flush, unit.number)
+                                         : flush_by_file(inquire, flush, unit);
+    error ? note(unit, *error) : missed.push_back(unit);
+  }
+  if (missed.empty()) return loss;
+  // Those that outlast any CLOSE under way have a file that leads to another unit.
+  for (const WrittenUnit& unit : missed) is_open(inquire, unit.number);
+  for (const WrittenUnit& unit : look().value_or(missed)) {
+    if (is_among(unit, missed)) note(unit, flush_by_number(flush, unit.number));
   }
   return loss;
 }

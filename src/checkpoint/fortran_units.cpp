@@ -31,7 +31,8 @@ struct Unit {
   std::int32_t number;
   Address stream, left, right;
   std::uint32_t priority;
-  std::array<std::uint32_t, 5> position;
+  std::array<std::uint32_t, 3> position;
+  std::uint32_t is_within_line, end_of_file;
   std::uint32_t mode, access, action;
   std::array<std::uint32_t, 5> blank_to_position;
   std::uint32_t status;
@@ -39,11 +40,14 @@ struct Unit {
   std::uint32_t asynchronous;
 };
 
-/// The start of its `unix_stream`.
+/// The start of its `unix_stream`. Older versions differ after `buffer`.
 struct UnitStream {
   Address methods;
   std::array<std::int64_t, 4> offsets;
   Address buffer;
+  std::int64_t buffer_size;
+  std::int32_t descriptor, active, dirty;
+  std::uint64_t device, inode;
 };
 
 bool is_plausible(const Unit& unit) {
@@ -118,7 +122,16 @@ bool walk(const MemoryReader& memory, const FortranImage& image, Address root,
     }
     has_open_unit = true;
     if (may_hold_output(unit)) {
-      written[unit.number] = {unit.number, stream.buffer != 0, unit.access == Unit::kStreamAccess};
+      const bool is_stream = unit.access == Unit::kStreamAccess;
+      written[unit.number] = {.number = unit.number,
+                              .priority = unit.priority,
+                              .has_buffer = stream.buffer != 0,
+                              .is_stream = is_stream,
+                              .may_hold_more = (is_stream && unit.is_within_line != 0) ||
+                                               unit.asynchronous == Unit::kAsynchronous,
+                              .descriptor = stream.descriptor,
+                              .device = stream.device,
+                              .inode = stream.inode};
     }
   }
   return has_open_unit;

@@ -18,9 +18,16 @@ struct FortranImage {
 /// A unit that was last written to. No other holds output, since a READ flushes first.
 struct WrittenUnit {
   std::int32_t number = 0;
+  /// Random, and so tells it from a later unit with that number.
+  std::uint32_t priority = 0;
   bool has_buffer = false;
   /// Stream access keeps output back even under GFORTRAN_UNBUFFERED_ALL.
   bool is_stream = false;
+  /// Some of its output may not have reached that buffer yet.
+  bool may_hold_more = false;
+  /// Nonsense in the oldest versions of libgfortran.so.5.
+  int descriptor = -1;
+  std::uint64_t device = 0, inode = 0;
 };
 
 /// Reads libgfortran's tree of units, without waiting for any unit. Gives nothing if it finds no

@@ -24,7 +24,7 @@ class Shared(LaunchTest):
                            **keywords)
 
     def finish(self, job):
-        self.assertIn("from step 1", self.succeeds(job))
+        self.assertRegex(self.succeeds(job), "from step 1: .*SIGKILL")
         self.assertEqual((self.folder / "history").read_text(), "buffered")
 
     def pipe(self, name):
@@ -73,6 +73,9 @@ class Shared(LaunchTest):
 
     def test_another_thread_may_open_and_close_units(self):
         self.finish(self.start_case("changes"))
+
+    def test_another_thread_may_write_files(self):
+        self.finish(self.start_case("results"))
 
 
 class Static(Shared):

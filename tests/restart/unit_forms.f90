@@ -133,6 +133,21 @@ contains
     end do
   end subroutine
 
+  ! Each internal WRITE takes the number of the unit that was just closed.
+  subroutine write_results() bind(c)
+    character(20) :: name
+    integer :: unit, line
+
+    do
+      write (name, "(a)") "results"
+      open (newunit=unit, file=name)
+      do line = 1, 100
+        write (unit, *) line
+      end do
+      close (unit)
+    end do
+  end subroutine
+
   subroutine start(routine)
     type(c_funptr), value :: routine
     integer(c_long) :: thread
@@ -189,6 +204,11 @@ program unit_forms
         open (9, file="commands")
         call start(c_funloc(await_command))
         read (*, *) step
+      case ("results")
+        call start(c_funloc(write_results))
+        do step = 1, 500
+          call checkpoint()
+        end do
       case ("changes")
         call write_beside_changes()
     end select

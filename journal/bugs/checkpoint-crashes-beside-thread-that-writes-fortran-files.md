@@ -1,0 +1,21 @@
+# A checkpoint crashed beside a thread that wrote Fortran files
+
+**Open.** Only for a `NEWUNIT` that another thread closes during the flush, and that is on a pipe, shares its file, is asynchronous, or
+is a formatted stream within a line. These are still flushed by number.
+
+**Found by** a model that put [the new flush](checkpoint-misses-unit-of-file-opened-twice.md) under stress. The one before had it too.
+
+**How it showed** One thread made file names by internal writes, and opened, wrote and closed the files. Within 3,000 checkpoints
+of the other thread, most runs ended with SIGSEGV.
+
+**Cause** `FLUSH` waits for the unit's lock. If the unit has been closed meanwhile, it looks the number up again. An internal
+write has taken that by then, and left a unit without a stream.
+
+**Fix** A `NEWUNIT` on a regular file is flushed by `INQUIRE(FILE=, SIZE=)`, which finds, locks and flushes in one call. If that
+misses, the unit is flushed by number only if a second walk shows the same one.
+
+**Tried and failed** Knowing the same unit by its number and descriptor, over eight walks: the next `OPEN` gets both. Holding
+the lock by a `READ` that fails: on the remains of an internal write that would open a file.
+
+**Test** `restart.fortran_units.*` (`test_another_thread_may_write_files`). What is left is
+`known.checkpoint-crashes-beside-thread-that-writes-fortran-files`.
