@@ -28,7 +28,6 @@ finished that could have raised it. A tenth of random loss kept it there too, fo
 long. A first version of the unit test allowed 2 s of silence, but probes only become frequent from then on.
 
 **Cost.** A paced socket sends a third more full probes. After 1.5 s in which only large datagrams vanish, what was out
-takes up to 2 s longer. With 23 senders behind a port of 2 Mbit/s the silence can still pass 3 s, since their urgent
-probes alone overload it.
+takes up to 2 s longer. [A port of 2 Mbit/s](incast-on-very-slow-port-taken-for-dead-link.md) still fails.
 
 **Test.** `unit.ShortQueue.*` and `unit.Fragments.OfAThousandSendersInTurnAllAddUp`.
