@@ -1,5 +1,7 @@
 # A dead link ended the job while all ranks computed, over a vote that had arrived
 
+**Open.** Only where the other end of the link then waits in another step: see below.
+
 **Found by** an independent tester (a model), part: the fixes of failure detection.
 
 **How it showed.** A link died one way while a rank was late for a barrier. The barrier succeeded everywhere, and the link
@@ -15,6 +17,9 @@ waits so. It is probed all along, so a vote that was really lost gives its error
 The mark does not name the step. So the link still counts as needed while its other end waits that long for any other
 step, such as one of a team with a late member.
 
+The simulator's judge still takes such lost acknowledgments for a need. So it faults `long_path` 940000187, whose link is
+first needed 10.6 s after it died.
+
 **Cost.** A heartbeat passes on ages of up to 82 s, not 164.
 
-**Test.** `sim.spent_vote.1`.
+**Test.** `sim.spent_vote.1`. `sim.spent_vote_beside_wait.job_ends` expects the failure that is left.

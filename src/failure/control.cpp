@@ -234,7 +234,7 @@ void Control::settle() {
   // If the queue has drained, asking is quick, and all the decisions would only build it again.
   const bool is_asking_slow = lease_.is_slow() && now_ - raised_at_ >= kLongestFloodGap;
   if (lease_.overload().is_distant() || (is_near_deadline_ && is_asking_slow))
-    agreement_.volunteer(SIZE_MAX);
+    agreement_.volunteer(FailureAgreement::kManySteps);
   agreement_.spare_the_network(lease_.overload().long_queue() != Duration{});
   const bool is_agreed = agreement_.poll(now_, [&](int node, Bytes alarm) {
     post(Kind::alarm, {&node, 1}, alarm, alarm_mtu());

@@ -37,19 +37,23 @@ FailureAgreement::FailureAgreement(const JobMap& job, int self, std::size_t most
 }
 
 void FailureAgreement::remember(const VoteMessage& decision, Time now) {
+  const StepId& id = decision.header.id;
   // Every member has finished the plan's steps, and nobody waits for a farewell.
-  if (decision.commits() && decision.header.arguments.planning == kFarewell) {
-    last_decisions_.erase(decision.header.id.context);
-    return;
+  const bool is_farewell = decision.commits() && decision.header.arguments.planning == kFarewell;
+  if (!is_farewell && fates_.contains(id)) learn(decision);
+  if (const auto last = last_decisions_.find(id.context); last != last_decisions_.end()) {
+    // A contact's word of the last step may come before the ranks' logs of earlier ones are read.
+    if (id.step < last->second->decision.header.id.step) return;
+    memories_.erase(last->second);
+    last_decisions_.erase(last);
   }
-  if (fates_.contains(decision.header.id)) learn(decision);
-  // A contact's word of the last step may come before the ranks' logs of earlier ones are read.
-  Memory& last = last_decisions_[decision.header.id.context];
-  if (decision.header.id.step >= last.decision.header.id.step) last = {decision, now};
+  if (!is_farewell)
+    last_decisions_[id.context] = memories_.insert(memories_.begin(), {decision, now});
 }
 
 void FailureAgreement::forget_older_than(Time time) {
-  std::erase_if(last_decisions_, [&](const auto& entry) { return entry.second.when < time; });
+  for (; !memories_.empty() && memories_.back().when < time; memories_.pop_back())
+    last_decisions_.erase(memories_.back().decision.header.id.context);
 }
 
 std::optional<Cause> FailureAgreement::cause_in(Bytes alarm) const {
@@ -79,12 +83,8 @@ void FailureAgreement::join(const std::vector<StepId>& undecided) {
 void FailureAgreement::volunteer(std::size_t most) {
   if (!has_joined_ || most <= volunteered_ || state_.holders == state_.members) return;
   volunteered_ = most;
-  std::vector<const Memory*> newest;
-  newest.reserve(last_decisions_.size());
-  for (const auto& [context, memory] : last_decisions_) newest.push_back(&memory);
-  std::ranges::stable_sort(newest, std::greater(), &Memory::when);
-  newest.resize(std::min(most, newest.size()));
-  for (const Memory* memory : newest) add(memory->decision.header.id);
+  for (auto memory = memories_.begin(); memory != memories_.end() && most > 0; ++memory, --most)
+    add(memory->decision.header.id);
 }
 
 bool FailureAgreement::has_use_for_news() const {
@@ -102,8 +102,8 @@ void FailureAgreement::add(const StepId& id) {
   state_.digest += hash_of(id.context, id.step, 0);
   on_change();
   const auto known = last_decisions_.find(id.context);
-  if (known != last_decisions_.end() && known->second.decision.header.id == id)
-    learn(known->second.decision);
+  if (known != last_decisions_.end() && known->second->decision.header.id == id)
+    learn(known->second->decision);
 }
 
 /// Call after add().

@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <functional>
+#include <list>
 #include <map>
 
 #include "shm/node_status.hpp"
@@ -25,6 +26,9 @@ class FailureAgreement {
 
   /// So few go with every flood, and need no round trip to show that they were lost.
   static constexpr std::size_t kFewSteps = 4;
+
+  /// Short-lived teams leave any number of decisions, among which those that matter would be lost.
+  static constexpr std::size_t kManySteps = 512;
 
   FailureAgreement(const JobMap& job, int self, std::size_t most_bytes);
 
@@ -127,8 +131,10 @@ class FailureAgreement {
   int self_;
   std::size_t most_bytes_;
   std::map<int, Contact> contacts_;
-  bool relays_;                                     ///< Not all nodes are each other's contacts.
-  std::map<std::uint64_t, Memory> last_decisions_;  ///< By context: nobody is two steps behind.
+  bool relays_;                 ///< Not all nodes are each other's contacts.
+  std::list<Memory> memories_;  ///< The newest first.
+  /// By context: nobody is two steps behind.
+  std::map<std::uint64_t, std::list<Memory>::iterator> last_decisions_;
 
   std::optional<Cause> cause_;
   std::map<StepId, Fate> fates_;

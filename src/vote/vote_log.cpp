@@ -13,6 +13,10 @@ std::vector<std::byte> begin_record(Record kind, std::uint64_t slot) {
   return record;
 }
 
+bool is_for_engines(Operation operation) {
+  return operation == Operation::join || operation == Operation::leave;
+}
+
 }  // namespace
 
 void show_decision(Slot& slot, const VoteMessage& decision, Time ready_at) {
@@ -42,8 +46,7 @@ bool VoteLogWriter::note_unconfirmed(const VoteMessage& decision) {
 bool VoteLogWriter::note_decision(const VoteMessage& decision) {
   std::vector<std::byte> record = begin_record(Record::decision, slot_);
   decision.write(record);
-  const Operation operation = decision.header.arguments.operation;
-  return write(record, operation == Operation::join || operation == Operation::leave);
+  return write(record, is_for_engines(decision.header.arguments.operation));
 }
 
 bool VoteLogWriter::write(Bytes record, bool is_urgent) {
@@ -66,7 +69,10 @@ void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_dec
         const StepId id = take<StepId>(rest).value_or(StepId{});
         in_doubt_[id.context] = {id.step, slot, kind == Record::watch};
       } else if (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
-        on_decision(*decision);
+        // No other node can ask about a step that has not left this one.
+        const Operation operation = decision->header.arguments.operation;
+        if (in_doubt_.contains(decision->header.id.context) || is_for_engines(operation))
+          on_decision(*decision);
         if (kind == Record::unconfirmed) continue;
         in_doubt_.erase(decision->header.id.context);
         unshown.push_back({std::move(*decision), slot});

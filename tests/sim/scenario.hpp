@@ -123,6 +123,7 @@ struct Scenario {
   std::uint64_t most_blocks = 1 << 14;  ///< In one call.
   Duration longest_think = 5ms;
   Duration join_limit = 3s;
+  bool waits_again = false;   ///< After a `late_barrier` node 0 waits in one without node 1.
   bool leaves_early = false;  ///< One rank leaves while the others make a call of the world.
 
   Weather weather;

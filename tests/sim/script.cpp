@@ -322,7 +322,13 @@ class Writer {
       if (scenario_.node_of[rank] == 1) emit(rank, Type::think, 0, 3s / 1us);
     }
     block_on(vote(0, Operation::barrier));
-    for (int rank = 0; rank < ranks_; ++rank) emit(rank, Type::think, 0, 12s / 1us);
+    script_.teams[1].clear();
+    for (int rank = 0; rank < ranks_; ++rank) {
+      const int node = scenario_.node_of[rank];
+      if (node != 1) script_.teams[1].push_back(rank);
+      if (node != 0 || !scenario_.waits_again) emit(rank, Type::think, 0, 12s / 1us);
+    }
+    if (scenario_.waits_again) block_on(vote(1, Operation::barrier));
   }
 
   /// As with Team::start: several steps of one team are started before any is awaited.

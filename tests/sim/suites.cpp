@@ -515,29 +515,41 @@ void run_narrow_link(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
-/// A link dies once its vote has passed, and loses only the acknowledgments of the late vote. Or it
-/// loses that vote, in the other direction, and must then end the job.
-void run_spent_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+int rank_on(const Scenario& scenario, int node) {
+  return static_cast<int>(std::ranges::find(scenario.node_of, node) - scenario.node_of.begin());
+}
+
+/// A link dies once its vote has passed, and loses only the acknowledgments of the late vote.
+Scenario draw_spent_vote(Dice& dice) {
   const int nodes = dice.between(3, 8);
   Scenario scenario = draw_job(dice, nodes * dice.between(1, 2), nodes);
   scenario.radix = 8;
   scenario.work = Scenario::Work::late_barrier;
   scenario.rounds = 1;
   scenario.longest_think = 100us;
-  const auto rank_on = [&](int node) {
-    return static_cast<int>(std::ranges::find(scenario.node_of, node) - scenario.node_of.begin());
-  };
   const Fault start{.type = Type::pause_rank, .length = 1us};
   scenario.faults = {start,
                      {.type = Type::cut_link_one_way,
-                      .rank = rank_on(0),
+                      .rank = rank_on(scenario, 0),
                       .other = 1,
                       .length = 9s,
                       .after = 500ms + dice.up_to(2s),
                       .is_punctual = true}};
   scenario.must_succeed = true;
+  return scenario;
+}
+
+void run_spent_vote_beside_wait(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_spent_vote(dice);
+  scenario.waits_again = true;
   play(scenario);
-  scenario.faults[1].rank = rank_on(1);
+}
+
+/// In the other direction the link loses that vote, and must end the job.
+void run_spent_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_spent_vote(dice);
+  play(scenario);
+  scenario.faults[1].rank = rank_on(scenario, 1);
   scenario.faults[1].other = 0;
   scenario.must_succeed = false;
   if (!play(scenario).failed) throw Violation("P4: a vote was lost for seconds without an error");
@@ -767,6 +779,7 @@ std::span<const Suite> suites() {
       {"narrow_link", 1000, run_narrow_link},
       {"tiny_link", 1000, run_tiny_link},
       {"spent_vote", 500, run_spent_vote},
+      {"spent_vote_beside_wait", 10, run_spent_vote_beside_wait, kEnds, 10},
       {"black_hole", 3000, run_black_hole},
       {"uplink", 1000, run_uplink},
       {"slow_port", 500, run_slow_port},

@@ -141,6 +141,31 @@ TEST(ManySteps, ShareOnePassOfCopying) {
   EXPECT_EQ(landed(), kSteps);
 }
 
+TEST_F(StepHandler, AVerdictVolunteersOnlySoManyDecisions) {
+  VoteLogWriter log(fake_.node, 0, *std::make_unique<Slot>());
+  VoteMessage decision;
+  decision.header.is_last = 1;
+  for (auto& context = decision.header.id.context; ++context < 20'000;) {
+    log.note_vote(decision.header.id, false);
+    log.note_decision(decision);
+    if (context % 100 == 0) fake_.pass(control_);
+  }
+  // The others' heartbeats say that the network is slow.
+  const Time now{fake_.now - started_};
+  Heartbeat::Head head{{now, now}, now, {}, 0, 1};
+  head.overload.distant_until = now + std::chrono::seconds(2);
+  const Message heartbeat = Heartbeat::write(head, std::vector<Heartbeat::Entry>(3), 1024)[0];
+  fake_.pass(control_, {fake_.sealed(1, kControl, {.kind = Kind::heartbeat}, heartbeat)});
+  fake_.status.ended_local = 1;
+  std::size_t bytes = 0;
+  for (int pass = 0; pass < 3; ++pass, fake_.now += kBeatPeriod / 10) {
+    for (const Sent& sent : of_kind(Kind::alarm, fake_.pass(control_)))
+      bytes += sent.payload.size();
+  }
+  EXPECT_GT(bytes, 200 * sizeof(VoteHeader));
+  EXPECT_LT(bytes, 4000 * sizeof(VoteHeader));
+}
+
 TEST_F(StepHandler, AVoteCountsOnceHoweverOftenItComes) {
   hand(1, 0, vote_of(1, 100));
   EXPECT_TRUE(vote_locally(0, 1).empty());

@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "failure/failure_agreement.hpp"
 #include "fake_node.hpp"
 
 namespace landfall::test {
@@ -58,6 +59,26 @@ TEST_F(LongVerdict, DoesNotSlowThePassesOfStepsThatFailed) {
   ledger_.publish_verdict(std::span(decisions_).first(kTeams / 2));
   pass();
   EXPECT_LT(cpu_time_of_passes(), 10 * before + CLOCKS_PER_SEC / 20);
+}
+
+TEST(ShortLivedTeams, WithinANodeLeaveNothingToRemember) {
+  FakeNode fake(0, 1);
+  for (FakeNode::Rank& rank : fake.ranks) rank.open({7, 1}, Arguments{}).start({}, 0, fake.now);
+  for (const int local : {1, 0}) fake.pass_rank(local);
+  ASSERT_EQ(fake.ranks[0].progress.steps().decided(), 1);
+  VoteLedger(fake.node).read_logs([](const VoteMessage&) { ADD_FAILURE(); });
+}
+
+TEST(ShortLivedTeams, DoNotSlowTheBeats) {
+  const FakeNode fake(0, 3);
+  FailureAgreement agreement(fake.job, 0, 1024);
+  const std::clock_t start = std::clock();
+  VoteMessage decision;
+  for (auto& context = decision.header.id.context; context < 50'000; ++context)
+    agreement.remember(decision, fake.now);
+  const std::clock_t remembered = std::clock();
+  for (int beat = 0; beat < 1000; ++beat) agreement.forget_older_than(fake.now);
+  EXPECT_LT(std::clock() - remembered, remembered - start);
 }
 
 }  // namespace
