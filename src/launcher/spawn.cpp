@@ -8,8 +8,8 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
-#include <cstdlib>
 #include <filesystem>
+#include <map>
 
 #include "base/cpu_set.hpp"
 #include "base/fd.hpp"
@@ -43,8 +43,11 @@ std::string find_program(const std::string& name) {
   throw Error(Code::invalid_argument, fmt::format("cannot run '{}': {}", name, obstacle));
 }
 
-void set_variable(const char* variable, const std::string& value) {
-  if (::setenv(variable, value.c_str(), 1) < 0) std::abort();
+/// As exec() takes them.
+std::vector<char*> pointers_to(std::vector<std::string>& words) {
+  std::vector<char*> pointers(words.size() + 1);
+  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
+  return pointers;
 }
 
 void close_standard_input() {
@@ -78,28 +81,47 @@ Spawned Spawner::start_ranks(const Launch& launch, const Inheritance& inheritanc
   Fd failures(ends[0]);
   const Fd failures_in(ends[1]);
   const pid_t keeper = ::getpid();
+  std::vector<std::string> words = launch.command;
+  const std::vector<char*> arguments = pointers_to(words);
   std::vector<pid_t> pids;
   for (int rank = launch.first_rank(); rank < launch.end_rank(); ++rank) {
-    pids.push_back(checked(::fork(), fmt::format("start rank {}", rank)));
-    if (pids.back() != 0) continue;
+    std::vector<std::string> variables = environment_of(launch, rank, inheritance);
+    const std::vector<char*> environment = pointers_to(variables);
+    const pid_t child = ::fork();
+    if (child != 0) {
+      pids.push_back(checked(child, fmt::format("start rank {}", rank)));
+      continue;
+    }
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (::getppid() == keeper) become_rank(launch, rank, inheritance);
+    if (::getppid() == keeper) become_rank(rank, inheritance, arguments.data(), environment.data());
     const int reason = errno;
     ::_exit(::write(failures_in.get(), &reason, sizeof reason) < 0 ? 126 : 127);
   }
   return {std::move(pids), std::move(failures)};
 }
 
-void Spawner::become_rank(const Launch& launch, int rank, const Inheritance& inheritance) const {
-  // Only the child changes its environment: the keeper has a thread that reads it to look up names.
-  set_variable(kSizeVariable, std::to_string(launch.layout.ranks()));
-  set_variable(kRankVariable, std::to_string(rank));
-  set_variable("LANDFALL_NODE", std::to_string(launch.layout.node_of(rank)));
-  set_variable(kLinkVariable, describe_link(inheritance.socket, inheritance.board));
-  set_variable("LANDFALL_ENGINE_CPUS", format_ranges(engine_cpus_));
-  if (!inheritance.route.empty()) set_variable(kRouteVariable, inheritance.route);
-  ::unsetenv(kRestartsVariable);
-  if (inheritance.restarts) set_variable(kRestartsVariable, std::to_string(*inheritance.restarts));
+std::vector<std::string> Spawner::environment_of(const Launch& launch, int rank,
+                                                 const Inheritance& inheritance) const {
+  std::map<std::string_view, std::string> own = {
+      {kSizeVariable, std::to_string(launch.layout.ranks())},
+      {kRankVariable, std::to_string(rank)},
+      {"LANDFALL_NODE", std::to_string(launch.layout.node_of(rank))},
+      {kLinkVariable, describe_link(inheritance.socket, inheritance.board)},
+      {"LANDFALL_ENGINE_CPUS", format_ranges(engine_cpus_)}};
+  if (!inheritance.route.empty()) own[kRouteVariable] = inheritance.route;
+  if (inheritance.restarts) own[kRestartsVariable] = std::to_string(*inheritance.restarts);
+  std::vector<std::string> entries;
+  for (char** inherited = environ; *inherited != nullptr; ++inherited) {
+    const std::string_view entry = *inherited;
+    const std::string_view name = entry.substr(0, entry.find('='));
+    if (!own.contains(name) && name != kRestartsVariable) entries.emplace_back(entry);
+  }
+  for (const auto& [name, value] : own) entries.push_back(fmt::format("{}={}", name, value));
+  return entries;
+}
+
+void Spawner::become_rank(int rank, const Inheritance& inheritance, char* const* arguments,
+                          char* const* environment) const {
   ::setpgid(0, launcher_group_);  // The keeper has left it if this is a restart.
   ::dup2(inheritance.input, STDIN_FILENO);
   if (rank != 0) close_standard_input();
@@ -109,11 +131,7 @@ void Spawner::become_rank(const Launch& launch, int rank, const Inheritance& inh
   sigset_t none;
   ::sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
-
-  std::vector<std::string> words = launch.command;
-  std::vector<char*> arguments(words.size() + 1);
-  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
-  ::execvp(program_.c_str(), arguments.data());
+  ::execvpe(program_.c_str(), arguments, environment);
 }
 
 }  // namespace landfall

@@ -44,8 +44,12 @@ class Spawner {
   pid_t group() const { return launcher_group_; }
 
  private:
-  /// Runs in the child, and returns only on failure.
-  void become_rank(const Launch& launch, int rank, const Inheritance& inheritance) const;
+  std::vector<std::string> environment_of(const Launch& launch, int rank,
+                                          const Inheritance& inheritance) const;
+  /// Runs in the child, and returns only on failure. It must not allocate: another of the keeper's
+  /// threads may have held the allocator's lock at the fork.
+  void become_rank(int rank, const Inheritance& inheritance, char* const* arguments,
+                   char* const* environment) const;
 
   std::string program_;
   std::vector<int> engine_cpus_;

@@ -36,6 +36,7 @@ add_executable(stepping_rank stepping_rank.cpp)
 target_link_libraries(stepping_rank PRIVATE landfall fmt::fmt)
 
 add_library(watched_disk MODULE watched_disk.cpp)
+add_library(no_heap_after_fork MODULE no_heap_after_fork.cpp)
 
 # Each class of a Python file is one test, so that they run side by side.
 function(add_launch_tests file)

@@ -79,6 +79,12 @@ class Wrappers(LaunchTest):
     def test_valgrind(self):
         self.run_under("valgrind", "--quiet", "--error-exitcode=9")
 
+    def test_an_allocator_that_does_not_survive_a_fork(self):
+        allocator = {"LD_PRELOAD": str(BIN.parent / "lib" / "libno_heap_after_fork.so")}
+        for options in ("--nodes 2", "--nodes 2 --max-restarts 1"):
+            text = self.succeeds(self.launch(options, "printenv", "LANDFALL_RANK", env=allocator))
+            self.assertEqual(sorted(text.split()), ["0", "1"])
+
 
 class Example(LaunchTest):
     def test_a_checkpoint_is_on_the_disk_before_it_counts(self):
