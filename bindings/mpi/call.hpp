@@ -3,6 +3,7 @@
 #include <mpi.h>
 
 #include "blocks.hpp"
+#include "landfall/tag.hpp"
 #include "operation.hpp"
 
 namespace landfall::mpi {
@@ -23,6 +24,7 @@ struct Call {
   bool keeps_own_block = false;          ///< The root of a scatter gave MPI_IN_PLACE.
   bool swaps_in_place = false;           ///< An all-to-all got MPI_IN_PLACE.
   std::uint64_t small_calls_before = 0;  ///< That this rank has left to MPI on the communicator.
+  Tag tag = {};
 };
 
 /// The caller's place in the communicator.

@@ -25,12 +25,13 @@ void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, bo
   const Member member{shared->series.team.rank(), shared->series.team.size()};
   Call call = read(member);
   call.small_calls_before = shared->small_calls;
+  call.tag = runtime.size_rule.tag_for(call);
   sample.counts = member.rank == 0;
   if (runtime.options.report) sample.sent_bytes = bytes_sent(call, member.size);
 
   if (runtime.options.leaves(call.operation)) {
     sample.outcome = Outcome::chosen;
-  } else if (runtime.size_rule.leaves(call, *shared)) {
+  } else if (runtime.size_rule.leaves(call, shared)) {
     sample.outcome = Outcome::too_small;
   } else if (function.form == Form::blocking) {
     const std::shared_ptr<void> watched = runtime.size_rule.watch(call, *shared);
@@ -61,6 +62,8 @@ int dispatch(Function function, MPI_Comm communicator, MPI_Request* request,
   if (status != MPI_SUCCESS || sample.outcome == Outcome::carried) return status;
 
   status = leave_to_mpi();
+  if (status != MPI_SUCCESS && sample.outcome == Outcome::too_small)
+    runtime->size_rule.note_failure(status, runtime->teams.of(communicator));
   if (function.form == Form::non_blocking && status == MPI_SUCCESS)
     runtime->progress.note_begun(*request);
   runtime->record(sample);

@@ -1,6 +1,10 @@
 #include "size_rule.hpp"
 
+#include <algorithm>
+#include <array>
 #include <atomic>
+#include <map>
+#include <string>
 
 #include "base/watcher_thread.hpp"
 #include "mismatch.hpp"
@@ -11,17 +15,27 @@
 namespace landfall::mpi {
 namespace {
 
-constexpr std::size_t kPlaces = 256;
+constexpr std::size_t kPlaces = 511;  ///< With their count, they fill the least heap.
 constexpr auto kFirstLook = std::chrono::milliseconds(500);
 /// Each look shows the job as alive, so they must become rare enough for a deadlock to be found.
 constexpr int kSilenceLimitsBetweenLooks = 8;
+
+/// The upper half names the next call to be carried, and the lower counts those that were left.
+std::uint64_t standing_of(const Communicator& communicator) {
+  return communicator.name_of_next_call() << 32 |
+         static_cast<std::uint32_t>(communicator.small_calls);
+}
+
+bool has_left_more(std::uint64_t other, std::uint64_t own) {
+  return other >> 32 == own >> 32 && static_cast<std::int32_t>(other - own) > 0;
+}
 
 }  // namespace
 
 SizeRule::SizeRule(Job& job, std::uint64_t least_block_bytes)
     : job_(job), least_block_bytes_(least_block_bytes) {
   if (least_block_bytes == 0) return;
-  left_ = job.allocate_bytes(kPlaces, sizeof(std::uint64_t));
+  left_ = job.allocate_bytes(1 + kPlaces, sizeof(std::uint64_t));
   began_ = Clock::now();
   watcher_ = Progress::in_background(kWatcherThreadName, [this] { look_until_stopped(); });
 }
@@ -32,16 +46,53 @@ bool SizeRule::applies_to(const Call& call) const {
          (call.operation == Operation::alltoall || call.operation == Operation::allgather);
 }
 
-std::uint64_t* SizeRule::place_of(std::uint64_t call) const {
-  return reinterpret_cast<std::uint64_t*>(left_.bytes().data()) + call % kPlaces;
+Tag SizeRule::tag_for(const Call& call) const {
+  return applies_to(call) ? Tag(std::to_string(call.small_calls_before)) : Tag();
 }
 
-bool SizeRule::leaves(const Call& call, Communicator& communicator) {
+std::uint64_t* SizeRule::words() const {
+  return reinterpret_cast<std::uint64_t*>(left_.bytes().data());
+}
+
+/// A communicator has its own, so that calls on others cannot hide one that is pending.
+std::size_t SizeRule::take_place(const std::shared_ptr<Communicator>& communicator) {
+  const std::scoped_lock lock(mutex_);
+  const std::size_t place =
+      std::ranges::find_if(owners_, &std::weak_ptr<Communicator>::expired) - owners_.begin();
+  if (place == kPlaces) return kPlaces - 1;
+  if (place == owners_.size()) owners_.emplace_back();
+  owners_[place] = communicator;
+  std::atomic_ref(words()[0]).store(owners_.size());
+  return place;
+}
+
+void SizeRule::show(const std::shared_ptr<Communicator>& communicator) {
+  std::atomic_ref(words()[1 + communicator->place.value_or(0)]).store(standing_of(*communicator));
+}
+
+std::vector<std::uint64_t> SizeRule::shown_by(int rank) const {
+  std::vector<std::uint64_t> standings(job_.atomic_fetch_add(words(), 0, rank));
+  for (std::size_t place = 0; place < standings.size(); ++place)
+    standings[place] = job_.atomic_fetch_add(words() + 1 + place, 0, rank);
+  return standings;
+}
+
+bool SizeRule::leaves(const Call& call, const std::shared_ptr<Communicator>& communicator) {
   if (!applies_to(call) || call.room_for(0) >= least_block_bytes_) return false;
-  const std::uint64_t name = communicator.name_of_next_call();
-  std::atomic_ref(*place_of(name)).store(name);
-  ++communicator.small_calls;
+  if (!communicator->place) communicator->place = take_place(communicator);
+  ++communicator->small_calls;
+  show(communicator);
   return true;
+}
+
+void SizeRule::note_failure(int status, const std::shared_ptr<Communicator>& communicator) {
+  static constexpr std::array kRefusals = {MPI_ERR_ARG,  MPI_ERR_BUFFER,  MPI_ERR_COUNT,
+                                           MPI_ERR_TYPE, MPI_ERR_REQUEST, MPI_ERR_NO_MEM};
+  int kind = MPI_ERR_OTHER;
+  PMPI_Error_class(status, &kind);
+  if (std::ranges::count(kRefusals, kind) == 0) return;
+  --communicator->small_calls;
+  show(communicator);
 }
 
 std::shared_ptr<void> SizeRule::watch(const Call& call, const Communicator& communicator) {
@@ -50,8 +101,8 @@ std::shared_ptr<void> SizeRule::watch(const Call& call, const Communicator& comm
   const Clock::time_point now = Clock::now();
   std::unique_lock lock(mutex_);
   const auto doubt = doubts_.insert(
-      doubts_.end(), {communicator.name_of_next_call(),
-                      team.world_rank((team.rank() + 1) % team.size()), now, now + kFirstLook});
+      doubts_.end(), {standing_of(communicator), team.world_rank((team.rank() + 1) % team.size()),
+                      now, now + kFirstLook});
   lock.unlock();
   return {nullptr, [this, doubt](void* /*nothing*/) {
             const std::scoped_lock erasing(mutex_);
@@ -73,9 +124,12 @@ void SizeRule::look_until_stopped() {
       due.push_back(doubt);
     }
     lock.unlock();
+    std::map<int, std::vector<std::uint64_t>> shown;
     for (const Doubt& doubt : due) {
-      if (job_.atomic_fetch_add(place_of(doubt.call), 0, doubt.successor) == doubt.call)
-        return job_.abort(kPartedWays);
+      if (!shown.contains(doubt.successor)) shown[doubt.successor] = shown_by(doubt.successor);
+      for (const std::uint64_t standing : shown[doubt.successor]) {
+        if (has_left_more(standing, doubt.standing)) return job_.abort(kPartedWays);
+      }
     }
     lock.lock();
   }

@@ -5,6 +5,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "call.hpp"
 #include "landfall/job.hpp"
@@ -14,15 +15,21 @@ namespace landfall::mpi {
 
 /// LANDFALL_MPI_MIN_BLOCK. Members choose by their room and without a message, so they part ways if
 /// only some have room beyond the limit. No local rule avoids that, but this one notices it: a rank
-/// shows which calls it has left, and one that carries a call looks there as it waits.
+/// shows how many calls it has left, and one that carries a call looks there as it waits.
 class SizeRule {
  public:
   /// Collective.
   SizeRule(Job& job, std::uint64_t least_block_bytes);
   ~SizeRule() { stop_watching(); }
 
+  /// Keeps a call that only some members carry from matching the others' next one.
+  Tag tag_for(const Call& call) const;
+
   /// Whether the call goes to MPI. If so it is counted, and must be made.
-  bool leaves(const Call& call, Communicator& communicator);
+  bool leaves(const Call& call, const std::shared_ptr<Communicator>& communicator);
+  /// For a call that was left, and gave `status`. One that MPI refused on this rank may be
+  /// repeated.
+  void note_failure(int status, const std::shared_ptr<Communicator>& communicator);
 
   /// For a call that is carried. While the result lives, the job ends if another member is seen to
   /// have left that call. Null if none can have.
@@ -35,20 +42,24 @@ class SizeRule {
 
   /// If members part ways, one that carries is followed by one that leaves.
   struct Doubt {
-    std::uint64_t call;
+    std::uint64_t standing;
     int successor;  ///< In the world.
     Clock::time_point began;
     Clock::time_point due;
   };
 
   bool applies_to(const Call& call) const;
-  std::uint64_t* place_of(std::uint64_t call) const;
+  std::uint64_t* words() const;
+  std::size_t take_place(const std::shared_ptr<Communicator>& communicator);
+  void show(const std::shared_ptr<Communicator>& communicator);
+  std::vector<std::uint64_t> shown_by(int rank) const;
   void look_until_stopped();
 
   Job& job_;
   std::uint64_t least_block_bytes_;
-  Allocation left_;          ///< The names of recent calls, each in its place_of().
-  Clock::time_point began_;  ///< About the same moment on every rank.
+  Allocation left_;  ///< How many places are in use, and then each one's standing.
+  std::vector<std::weak_ptr<Communicator>> owners_;  ///< By place.
+  Clock::time_point began_;                          ///< About the same moment on every rank.
   std::mutex mutex_;
   std::list<Doubt> doubts_;
   bool is_stopped_ = false;

@@ -100,7 +100,7 @@ Communicator::~Communicator() {
 }
 
 std::uint64_t Communicator::name_of_next_call() const {
-  return hash_of(name_, series.calls(), series.persistent_calls(), small_calls);
+  return hash_of(name_, series.calls(), series.persistent_calls());
 }
 
 void Communicator::stand_in(OwnSelf& self, MPI_Errhandler handler) {

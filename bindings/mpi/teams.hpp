@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <unordered_map>
 
 #include "landfall/job.hpp"
@@ -59,12 +60,13 @@ class Communicator {
   /// The program's communicator is being freed.
   void stand_in(OwnSelf& self, MPI_Errhandler handler);
 
-  /// The same on members that have made the same calls, and carried the same of them.
+  /// The same on members that have carried the same calls.
   std::uint64_t name_of_next_call() const;
 
   Series series;
-  std::uint64_t small_calls = 0;  ///< That the SizeRule has left to MPI.
-  const bool is_of_session;       ///< Its requests may outlive MPI_Finalize, and so the job.
+  std::uint64_t small_calls = 0;     ///< That the SizeRule has left to MPI.
+  std::optional<std::size_t> place;  ///< Where it shows them.
+  const bool is_of_session;          ///< Its requests may outlive MPI_Finalize, and so the job.
 
  private:
   std::atomic<MPI_Comm> handle_;

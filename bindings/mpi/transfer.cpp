@@ -55,7 +55,8 @@ void Transfer::begin(const Series& series, bool vetoes, Launch launch) {
                      .receive = receive.bytes,
                      .root = call_.root,
                      .send_layout = {call_.send.sizes(), send.offsets},
-                     .receive_layout = {call_.receive.sizes(), receive.offsets}});
+                     .receive_layout = {call_.receive.sizes(), receive.offsets},
+                     .tag = call_.tag});
     }
   } catch (const Error& error) {
     if (error.code() != Code::invalid_argument) throw;

@@ -7,7 +7,7 @@ for ever. With a non-blocking call, the carried one could meet the others' next 
 
 **Cause.** Each member decides by its own receive size, without a message.
 
-**Fix.** The job now ends with that cause. A rank writes the name of each call that it leaves into
+**Fix.** The job now ends with that cause. A rank notes each call that it leaves in
 its heap. One that carries a call reads its successor's entry
 once the call has lasted half a second, and then ever more rarely. Members that negotiate also
 compare how many calls they have left. Such a call still cannot be completed: it is an error in MPI,

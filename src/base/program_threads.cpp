@@ -88,27 +88,41 @@ std::string library_of(void* address) {
   return dladdr(address, &owner) == 0 ? "" : std::filesystem::path(owner.dli_fname).filename();
 }
 
-/// Neither a thread's age nor its system call tells a library's loop from the program's. Its start
-/// routine does. glibc keeps that and its argument in the thread's descriptor, among these words.
-std::array<void*, 128> descriptor_of(pid_t thread) {
-  std::array<void*, 128> words{};
-  std::streamoff list = 0;
-  std::size_t list_bytes = 0;
-  if (syscall(SYS_get_robust_list, thread, &list, &list_bytes) != 0) return words;
-  std::ifstream memory;  // Not by a pointer, since the thread may end meanwhile.
+/// Not by a pointer, since a thread may end meanwhile. Zeros where nothing can be read.
+template <std::size_t Count>
+std::array<void*, Count> words_at(void* address) {
+  std::array<void*, Count> words{};
+  std::ifstream memory;
   memory.rdbuf()->pubsetbuf(nullptr, 0);
   memory.open("/proc/thread-self/mem");
-  memory.seekg(list).read(reinterpret_cast<char*>(words.data()), sizeof words);
+  memory.seekg(reinterpret_cast<std::streamoff>(address))
+      .read(reinterpret_cast<char*>(words.data()), sizeof words);
   return words;
 }
 
-bool was_started_by_mpi(pid_t thread) {
+/// Neither a thread's age nor its system call tells a library's loop from the program's. Its start
+/// routine does. glibc keeps that and its argument in the thread's descriptor, among these words.
+std::array<void*, 128> descriptor_of(pid_t thread) {
+  void* list = nullptr;
+  std::size_t list_bytes = 0;
+  if (syscall(SYS_get_robust_list, thread, &list, &list_bytes) != 0) return {};
+  return words_at<128>(list);
+}
+
+bool is_in_mpi(void* code) {
   static constexpr auto kPrefixes = std::to_array<std::string_view>(
       {"libmpi", "libopen-", "mca_", "libpmi", "libucs", "libfabric", "libpsm"});
-  return std::ranges::any_of(descriptor_of(thread), [](void* word) {
-    const std::string file = library_of(word);
-    return std::ranges::any_of(kPrefixes, [&](auto prefix) { return file.starts_with(prefix); });
-  });
+  const std::string file = library_of(code);
+  return std::ranges::any_of(kPrefixes, [&](auto prefix) { return file.starts_with(prefix); });
+}
+
+/// AddressSanitizer starts every thread itself, and its argument holds the true start routine.
+bool was_started_by_mpi(pid_t thread) {
+  const std::array words = descriptor_of(thread);
+  return std::ranges::any_of(words, is_in_mpi) ||
+         std::ranges::adjacent_find(words, [](void* routine, void* argument) {
+           return library_of(routine).starts_with("libasan") && is_in_mpi(words_at<2>(argument)[1]);
+         }) != words.end();
 }
 
 /// ThreadSanitizer starts the program's threads too, but passes each an argument.

@@ -61,8 +61,12 @@ function(add_c_tests library)
                FILTER LeftToMpi.ByAllMembersOrNone ENVIRONMENT ${settings})
   add_mpi_test(LeftToMpi.ByNoneWhileOneIsLate succeeds "carried 1 of 3"
                FILTER LeftToMpi.ByNoneWhileOneIsLate ENVIRONMENT ${settings})
+  add_mpi_test(LeftToMpi.ByOneInVainDoesNotCount succeeds "PASSED.* 1 test"
+               FILTER LeftToMpi.ByOneInVainDoesNotCount ENVIRONMENT ${settings})
   foreach(test LeftToMpi.BySomeMembersEndsTheJob LeftToMpi.BySomeMembersMeetsNoLaterCall
-               LeftToMpi.BySomeMembersWhoseCountsDifferEndsTheJob)
+               LeftToMpi.BySomeMembersWhoseCountsDifferEndsTheJob
+               LeftToMpi.BySomeMembersWhoseCountsDifferMeetsNoLaterCall
+               LeftToMpi.BySomeMembersIsNotForgotten)
     add_mpi_test(${test} fails "^landfall: MPI_.*LANDFALL_MPI_MIN_BLOCK lies between"
                  FILTER ${test} ENVIRONMENT ${settings})
   endforeach()
@@ -93,6 +97,17 @@ function(add_c_tests library)
   endforeach()
   add_mpi_test(pending_send.serialized succeeds "^0 wrong" $<TARGET_FILE:${mpi}_pending_send>
                c serialized ${over_tcp})
+
+  # AddressSanitizer starts every thread, so it hides which ones are MPI's.
+  if(NOT LANDFALL_SANITIZE)
+    set(program ${mpi}_pending_send_address)
+    add_executable(${program} pending_send.cpp)
+    target_compile_definitions(${program} PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+    target_compile_options(${program} PRIVATE -fsanitize=address)
+    target_link_libraries(${program} PRIVATE landfall ${library} -fsanitize=address)
+    add_mpi_test(pending_send.serialized_under_asan succeeds "^0 wrong" $<TARGET_FILE:${program}>
+                 c serialized ${over_tcp} ASAN_OPTIONS=detect_leaks=0)
+  endif()
 
   add_executable(${mpi}_global_destructor global_destructor.cpp)
   target_compile_definitions(${mpi}_global_destructor PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)

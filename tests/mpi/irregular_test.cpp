@@ -193,6 +193,61 @@ TEST(LeftToMpi, BySomeMembersMeetsNoLaterCall) {
   MPI_Abort(MPI_COMM_WORLD, 2);  // The two calls have met, and succeeded.
 }
 
+TEST(LeftToMpi, BySomeMembersWhoseCountsDifferMeetsNoLaterCall) {
+  const int count = rank_in(MPI_COMM_WORLD) == 2 ? 2048 : 1;
+  const std::vector<char> send(2048);
+  std::vector<char> first(size_of(MPI_COMM_WORLD) * 2048);
+  std::vector<char> second = first;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Iallgather(send.data(), count, MPI_CHAR, first.data(), count, MPI_CHAR, MPI_COMM_WORLD,
+                 &request);
+  if (count > 1) {
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+  } else {
+    MPI_Allgather(send.data(), 2048, MPI_CHAR, second.data(), 2048, MPI_CHAR, MPI_COMM_WORLD);
+  }
+  MPI_Abort(MPI_COMM_WORLD, 2);  // The two calls have met, and succeeded.
+}
+
+// Rank 2 comes when rank 3 has left many later calls, on many communicators.
+TEST(LeftToMpi, BySomeMembersIsNotForgotten) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  const char mine = 0;
+  char copy = 0;
+  std::vector<char> receive(size_of(MPI_COMM_WORLD) * 2048);
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (rank == 2) MPI_Recv(nullptr, 0, MPI_CHAR, 3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  MPI_Iallgather(&mine, 1, MPI_CHAR, receive.data(), rank == 2 ? 2048 : 1, MPI_CHAR, MPI_COMM_WORLD,
+                 &request);
+  for (int i = 0; rank == 3 && i < 2000; ++i) {
+    MPI_Comm alone = MPI_COMM_NULL;
+    MPI_Comm_dup(MPI_COMM_SELF, &alone);
+    MPI_Allgather(&mine, 1, MPI_CHAR, &copy, 1, MPI_CHAR, alone);
+    MPI_Comm_free(&alone);
+  }
+  if (rank == 3) MPI_Send(nullptr, 0, MPI_CHAR, 2, 0, MPI_COMM_WORLD);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+TEST(LeftToMpi, ByOneInVainDoesNotCount) {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  const std::vector<char> send(2048);
+  std::vector<char> receive(size_of(MPI_COMM_WORLD) * 2048);
+  MPI_Datatype uncommitted = MPI_DATATYPE_NULL;
+  MPI_Type_contiguous(1, MPI_CHAR, &uncommitted);
+  if (rank_in(MPI_COMM_WORLD) == 2) {
+    EXPECT_NE(
+        MPI_Allgather(send.data(), 1, uncommitted, receive.data(), 1, MPI_CHAR, MPI_COMM_WORLD),
+        MPI_SUCCESS);
+  }
+  MPI_Type_free(&uncommitted);
+  for (const int count : {1, 2048}) {
+    EXPECT_EQ(MPI_Allgather(send.data(), count, MPI_CHAR, receive.data(), count, MPI_CHAR,
+                            MPI_COMM_WORLD),
+              MPI_SUCCESS);
+  }
+}
+
 // Calls that all have left are not taken for this one, however long it waits.
 TEST(LeftToMpi, ByNoneWhileOneIsLate) {
   const char mine = 0;
