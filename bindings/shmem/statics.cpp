@@ -9,7 +9,10 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <fstream>
+#include <string>
 #include <system_error>
+#include <vector>
 
 #include "executable.hpp"
 #include "fork.hpp"
@@ -72,9 +75,10 @@ class KeptFile {
     const off_t end = first + static_cast<off_t>(from.bytes);
     for (off_t data = lseek(file, first, SEEK_DATA); data >= 0 && data < end;) {
       const off_t hole = std::min(end, lseek(file, data, SEEK_HOLE));
-      copy_onto_zeros(to + (data - first),
-                      {from.start + (data - first), static_cast<std::size_t>(hole - data)});
-      data = lseek(file, hole, SEEK_DATA);
+      // Not through `from`, where the program may have a guard page.
+      const long bytes = syscall(SYS_pread64, file, to + (data - first), hole - data, data);
+      if (bytes <= 0) return copy_onto_zeros(to, from);
+      data = lseek(file, data + bytes, SEEK_DATA);
     }
   }
 
@@ -101,11 +105,37 @@ bool map_over(const Segment& pages, const Allocation::File& file, std::size_t po
                  file.descriptor, file.offset + position) != -1;
 }
 
+struct Protection {
+  Segment pages;
+  int access;
+};
+
+/// What the program has changed among its variables, as for the guard page of a stack.
+std::vector<Protection> programs_protections() {
+  std::vector<Protection> found;
+  std::ifstream maps("/proc/thread-self/maps");
+  maps.imbue(std::locale::classic());
+  std::uintptr_t start = 0;
+  std::uintptr_t end = 0;
+  char dash = 0;
+  std::string rights;
+  for (std::string rest; std::getline(maps >> std::hex >> start >> dash >> end >> rights, rest);) {
+    const Segment pages{reinterpret_cast<std::byte*>(start), end - start};
+    const auto holds = [&](const Segment& all) { return all.holds(pages.start, pages.bytes); };
+    if (rights.starts_with("rw-") || std::ranges::none_of(variable_pages(), holds)) continue;
+    found.push_back({pages, (rights[0] == 'r' ? PROT_READ : 0) |
+                                (rights[1] == 'w' ? PROT_WRITE : 0) |
+                                (rights[2] == 'x' ? PROT_EXEC : 0)});
+  }
+  return found;
+}
+
 /// One allocation, since PEs that run different executables have different segments. As the job's
 /// first, it takes the sparse part of the heap.
 void move_into_heap(Statics& all, const OtherThreads& threads) {
   all.in_heap = job().allocate_bytes(static_bytes(), 1, page_bytes());
   const Allocation::File file = all.in_heap.file();
+  const std::vector<Protection> protections = programs_protections();
   const KeptFile next(file);
   std::unique_lock no_fork(fork_mutex());
   mapping.next = next;
@@ -116,8 +146,12 @@ void move_into_heap(Statics& all, const OtherThreads& threads) {
       const Segment piece{segment.start + done, std::min(kPieceBytes, segment.bytes - done)};
       std::byte* const copy = &all.in_heap.bytes()[position];
       const bool moved = threads.hold(piece, [&] {
+        mprotect(piece.start, piece.bytes, PROT_READ);  // A guard page is copied too.
         copy_variables(copy, piece, position);
-        if (!map_over(piece, file, position)) return false;
+        if (!map_over(piece, file, position)) {
+          mprotect(piece.start, piece.bytes, PROT_READ | PROT_WRITE);
+          return false;
+        }
         mapping.moved_bytes = position + piece.bytes;
         return true;
       });
@@ -126,6 +160,7 @@ void move_into_heap(Statics& all, const OtherThreads& threads) {
       position += piece.bytes;
     }
   }
+  for (const auto& [pages, access] : protections) mprotect(pages.start, pages.bytes, access);
   no_fork.lock();
   mapping.file.forget();
   mapping = {mapping.next, {}, 0};

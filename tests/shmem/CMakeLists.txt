@@ -41,7 +41,7 @@ foreach(name
     empty_collectives every_active_set nested_init no_finalize calls_from_earlier_exit_handlers
     statics_move_under_a_thread_that_stores statics_cost_only_what_is_touched
     landing_in_statics landing_in_place_in_statics landing_in_blocks in_place_on_one_pe
-    a_sleeper_on_a_static_wakes a_child_has_the_stores_of_fork_handlers
+    a_sleeper_on_a_static_wakes a_child_has_the_stores_of_fork_handlers statics_may_have_guard_pages
     statics_move_under_system_calls_and_blocked_signals a_child_stores_only_to_its_own_statics
     an_ended_writer_repeats_nothing a_fence_orders_own_puts_before_stores
     reductions_ignore_the_rounding_mode overlapping_copies_to_oneself_read_first)

@@ -232,6 +232,32 @@ static void fork_and_compare(void) {
 
 CASE(a_child_has_the_stores_of_fork_handlers) { fork_and_compare(); }
 
+static char guarded[3 << 16] __attribute__((aligned(1 << 16)));
+
+static int can_be_read(const char* byte) {
+  int ends[2];
+  EXPECT(pipe(ends) == 0);
+  const long written = syscall(SYS_write, ends[1], byte, 1);
+  EXPECT(close(ends[0]) == 0 && close(ends[1]) == 0);
+  return written == 1;
+}
+
+RAW_CASE(statics_may_have_guard_pages) {
+  char* early = guarded;
+  char* late = guarded + (2 << 16);
+  *early = 3;
+  *late = 4;
+  EXPECT(mprotect(early, 1, PROT_NONE) == 0);
+  start_and_put(2);
+  EXPECT(!can_be_read(early) && mprotect(late, 1, PROT_NONE) == 0);
+  const pid_t child = fork();
+  EXPECT(mprotect(guarded, sizeof guarded, PROT_READ | PROT_WRITE) == 0);
+  EXPECT(*early == 3 && *late == 4);
+  if (child == 0) _exit(0);
+  int status = -1;
+  EXPECT(waitpid(child, &status, 0) == child && status == 0);
+}
+
 static void* fork_until_done(void* unused) {
   while (!is_done()) fork_and_compare();
   return unused;
