@@ -125,6 +125,28 @@ TEST_F(NoMemory, ACallInRoundsIsRepeated) { repeat_alltoall(2 << 20, true); }
 
 TEST_F(NoMemory, ACallThatIsCopiedForNeighboursIsRepeated) { repeat_alltoall(4 << 20, false); }
 
+TEST_F(NoMemory, BlocksThatComeBeforeTheCallWaitForRoom) {
+  constexpr int kCount = 1 << 18;
+  const std::vector<int> send(kCount * size_, rank_);
+  std::vector<int> receive = send;
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank_ == kShortRank) {
+    std::vector<void*> hoard;
+    hoard.reserve(1 << 14);
+    // The heap's free parts go first, while the library's thread can still get more.
+    for (void* end = sbrk(0); end == sbrk(0) && hoard.size() < hoard.capacity();)
+      hoard.push_back(std::malloc(16 << 10));
+    with_room(384 << 10, [&] { usleep(300'000); });
+    for (void* memory : hoard) std::free(memory);
+  } else {
+    usleep(100'000);
+  }
+  ASSERT_EQ(
+      MPI_Alltoall(send.data(), kCount, MPI_INT, receive.data(), kCount, MPI_INT, MPI_COMM_WORLD),
+      MPI_SUCCESS);
+  for (int source = 0; source < size_; ++source) EXPECT_EQ(receive[source * kCount], source);
+}
+
 /// Each of these ends the Landfall job, so each needs a launch of its own.
 class EachAllocation : public NoMemory {
  protected:

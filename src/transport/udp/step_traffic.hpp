@@ -23,6 +23,9 @@ class StepTraffic {
   bool needs_attention() const { return has_news_ || is_crowded_ || notice_due_ != kNever; }
   Time deadline() const { return notice_due_; }
   bool is_open() const { return open_now_ != 0; }
+  bool is_open(std::size_t target) const {
+    return target < regions_.size() && regions_[target] != nullptr;
+  }
   /// Whether it holds nothing.
   bool is_over() const { return !is_open() && early_.empty() && askers_.empty() && pairs_.empty(); }
 

@@ -1,5 +1,7 @@
 #include "transport/udp/udp_endpoint.hpp"
 
+#include <cstdlib>
+
 #include "transport/udp/responder.hpp"
 
 namespace landfall {
@@ -138,11 +140,31 @@ void UdpEndpoint::measure(const Header& header, Time arrived) {
   queue_meter_.on_arrival(header.sender, header.stamp, header.number, header.wall_stamp, arrived);
 }
 
+/// Asks the allocator only now and then, and for enough to leave a margin for the bookkeeping,
+/// which cannot be refused.
+bool UdpEndpoint::may_keep(std::size_t bytes) {
+  constexpr std::size_t kBetweenAsks = 128 << 10;
+  if (bytes > may_keep_bytes_) {
+    void* volatile memory = std::malloc(4 * kBetweenAsks);
+    if (memory == nullptr) return false;
+    std::free(memory);
+    may_keep_bytes_ = kBetweenAsks;
+  }
+  may_keep_bytes_ -= bytes;
+  return true;
+}
+
 bool UdpEndpoint::is_valid(Connection& from, const Datagram& piece) {
   const Header& header = piece.header;
   if (header.address.target >= kMaxRanksPerNode) return false;
   if (header.address.region != 0) {
     if (config_.thread == kControl) return false;
+    if (header.kind == Kind::put && (header.flags & kEager) != 0) {
+      // An early block must be kept once it is acknowledged. One that is refused comes again.
+      const auto found = steps_.find(header.address.region);
+      const bool is_early = found == steps_.end() || !found->second.is_open(header.address.target);
+      if (is_early && !may_keep(piece.payload.size())) return false;
+    }
     return header.kind == Kind::put ? !piece.payload.empty() : header.kind >= Kind::ask;
   }
   if (header.kind == Kind::message) return config_.on_message != nullptr;

@@ -68,6 +68,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
 
   Connection& connection(int peer);
   LeastRoundTrip& least_round_trip(const Connection& to) const;
+  bool may_keep(std::size_t bytes);
   StepTraffic& step(RegionId id);
   void attend(RegionId id, StepTraffic& step);
   void review_inflow();
@@ -88,6 +89,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   std::vector<std::unique_ptr<Connection>> connections_;  ///< In the order of the deadlines.
   std::vector<Connection*> by_peer_;                      ///< Null until it is needed.
   std::unordered_map<RegionId, StepTraffic> steps_;
+  std::size_t may_keep_bytes_ = 0;
   std::vector<StepTraffic*> attended_;
   std::size_t open_regions_ = 0;
 
