@@ -146,12 +146,8 @@ void move_into_heap(Statics& all, const OtherThreads& threads) {
       const Segment piece{segment.start + done, std::min(kPieceBytes, segment.bytes - done)};
       std::byte* const copy = &all.in_heap.bytes()[position];
       const bool moved = threads.hold(piece, [&] {
-        mprotect(piece.start, piece.bytes, PROT_READ);  // A guard page is copied too.
         copy_variables(copy, piece, position);
-        if (!map_over(piece, file, position)) {
-          mprotect(piece.start, piece.bytes, PROT_READ | PROT_WRITE);
-          return false;
-        }
+        if (!map_over(piece, file, position)) return false;
         mapping.moved_bytes = position + piece.bytes;
         return true;
       });

@@ -140,6 +140,8 @@ bool OtherThreads::hold(const Segment& pages, const std::function<bool()>& repla
   if (stop_ == Stop::none) return hold_by_faults(pages, replace);
   bool replaced = false;
   with_threads_stopped(stop_, [&] {
+    // A guard page must be readable. Writing stays allowed, since a sanitizer's state may lie here.
+    if (stop_ == Stop::by_tracing) mprotect(pages.start, pages.bytes, PROT_READ | PROT_WRITE);
     replaced = stop_ == Stop::by_tracing ? replace() : replace_while_protected(pages, replace);
   });
   return replaced;
