@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/extent.hpp"
+
 #ifdef __x86_64__
 #include <immintrin.h>
 #endif
@@ -30,12 +32,48 @@ bool copy_if_word(std::byte* destination, Bytes source) {
   return true;
 }
 
+/// Being volatile, the store is neither repeated nor made part of a memcpy.
+template <class Unit>
+void store_once(std::byte*& destination, Bytes& source) {
+  using Store [[gnu::may_alias]] = volatile Unit;
+  Unit unit;
+  std::memcpy(&unit, source.data(), sizeof unit);
+  *reinterpret_cast<Store*>(destination) = unit;
+  destination += sizeof unit;
+  source = source.subspan(sizeof unit);
+}
+
+/// memcpy stores some bytes twice, which would undo a store of one who has seen them arrive.
+void copy_once(std::byte* destination, Bytes source) {
+  using Vector [[gnu::vector_size(16)]] = std::uint64_t;
+  const auto takes = [&](std::size_t bytes) {
+    return source.size() >= bytes && reinterpret_cast<std::uintptr_t>(destination) % bytes == 0;
+  };
+  while (!source.empty()) {
+    if (takes(sizeof(Vector))) {
+#pragma GCC unroll 4
+      for (std::size_t left = source.size() / sizeof(Vector); left > 0; --left)
+        store_once<Vector>(destination, source);
+    } else if (takes(8)) {
+      store_once<std::uint64_t>(destination, source);
+    } else if (takes(4)) {
+      store_once<std::uint32_t>(destination, source);
+    } else if (takes(2)) {
+      store_once<std::uint16_t>(destination, source);
+    } else {
+      store_once<std::uint8_t>(destination, source);
+    }
+  }
+}
+
 }  // namespace
 
 void word_safe_copy(std::byte* destination, Bytes source) {
   if (copy_if_word<std::uint64_t>(destination, source)) return;
   if (copy_if_word<std::uint32_t>(destination, source)) return;
   if (copy_if_word<std::uint16_t>(destination, source)) return;
+  if (!overlap(extent_of(Bytes(destination, source.size())), extent_of(source)))
+    return copy_once(destination, source);
   std::memmove(destination, source.data(), source.size());
 }
 
@@ -72,21 +110,18 @@ void stream_copy(std::byte* destination, Bytes source) {
   const std::size_t to_line = -reinterpret_cast<std::uintptr_t>(destination) % kCacheLine;
   const std::size_t head = std::min(to_line, source.size());
   const std::size_t tail = head + (source.size() - head) / kCacheLine * kCacheLine;
-  if (head != 0) std::memcpy(destination, source.data(), head);
+  copy_once(destination, source.first(head));
   // The loader's own choice among versions would run before ThreadSanitizer starts, and crash.
   const auto stream = __builtin_cpu_supports("avx512f") ? stream_lines : stream_quarter_lines;
   stream(destination + head, source.data() + head, tail - head);
-  if (tail != source.size())
-    std::memcpy(destination + tail, source.data() + tail, source.size() - tail);
+  copy_once(destination + tail, source.subspan(tail));
 }
 
 void finish_streaming() { _mm_sfence(); }
 
 #else
 
-void stream_copy(std::byte* destination, Bytes source) {
-  std::memcpy(destination, source.data(), source.size());
-}
+void stream_copy(std::byte* destination, Bytes source) { copy_once(destination, source); }
 
 void finish_streaming() { std::atomic_thread_fence(std::memory_order_release); }
 

@@ -13,6 +13,7 @@ void finish_streaming();
 void copy_bytes(std::byte* destination, Bytes source, bool is_bulk);
 
 /// As memmove, but an aligned word is one load and one store, so that nobody sees a part of it.
+/// Unless the two overlap, each byte is stored just once.
 void word_safe_copy(std::byte* destination, Bytes source);
 
 }  // namespace landfall
