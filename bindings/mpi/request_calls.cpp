@@ -167,12 +167,20 @@ class MixedArray {
   }
 
   void wait() {
-    for (const auto& [index, carried] : batch_.active()) {
-      batch_.progress().await_carried(
-          carried->name(), [&, request = carried] { return request->test() || test_mpis(); });
-      if (failure_) return;
-      carried->wait();
-      if (carried->has_failed()) break;
+    const std::vector<Batch::Carried>& all = batch_.active();
+    std::size_t turn = 0;
+    bool has_failed = false;
+    for (const Batch::Carried& carried : all) {
+      batch_.progress().await_carried(carried.request->name(), [&] {
+        // Any may fail first. One for each look keeps a long array cheap.
+        Request& other = *all[turn++ % all.size()].request;
+        has_failed = has_failed || (other.test() && other.has_failed());
+        if (has_failed || carried.request->test()) return true;
+        return test_mpis() && (failure_ || &carried == &all.back());
+      });
+      if (failure_ || has_failed) return;
+      carried.request->wait();
+      if (carried.request->has_failed()) break;
     }
     while (!test_mpis() && !batch_.any_has_failed()) batch_.progress().pause();
   }

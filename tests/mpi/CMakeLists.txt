@@ -78,7 +78,7 @@ function(add_c_tests library)
                Paused.LeavesNothingPendingOnTheStack Paused.WhileRequestsOfBothLibrariesAreAwaited
                Unmatched.BesidePendingReceivesAndInEveryWaitCall Unmatched.AfterAnEarlierFailure
                EachAllocation.OfABlockingCall EachAllocation.OfANonBlockingCall
-               EachAllocation.OfAPersistentCall)
+               EachAllocation.OfAPersistentCall MixedWaitall.ReturnsForAFailureBehindAPendingRequest)
     add_mpi_test(${test} succeeds "PASSED.* 1 test" FILTER ${test})
   endforeach()
   add_mpi_test(Paused.WithTheDefaultHandler fails "^landfall: MPI_Alltoall: .*rank 4"

@@ -330,6 +330,37 @@ TEST(Unmatched, OnACommunicatorsFirstCall) {
   call_alone(copy);
 }
 
+// The others begin the first request only once rank 0 has returned.
+TEST(MixedWaitall, ReturnsForAFailureBehindAPendingRequest) {
+  MPI_Comm other = MPI_COMM_NULL;
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_dup(MPI_COMM_WORLD, &other);
+  const int rank = rank_in(MPI_COMM_WORLD);
+  const std::array<int, 2> two{};
+  std::vector<int> room(2 * size_of(MPI_COMM_WORLD));
+  std::vector<int> ranks = room;
+  std::array<MPI_Request, 3> requests = {MPI_REQUEST_NULL, MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+  std::array<MPI_Status, 3> statuses{};
+  const auto start_first = [&] {
+    MPI_Iallgather(&rank, 1, MPI_INT, ranks.data(), 1, MPI_INT, other, requests.data());
+  };
+  MPI_Iallgather(two.data(), 2, MPI_INT, room.data(), rank == 1 ? 1 : 2, MPI_INT, MPI_COMM_WORLD,
+                 &requests[1]);
+  if (rank == 0) {
+    start_first();
+    MPI_Irecv(nullptr, 0, MPI_INT, 1, 0, other, &requests[2]);
+    EXPECT_EQ(MPI_Waitall(3, requests.data(), statuses.data()), MPI_ERR_IN_STATUS);
+    EXPECT_EQ(statuses[0].MPI_ERROR, MPI_ERR_PENDING);
+  } else {
+    EXPECT_NE(MPI_Wait(&requests[1], MPI_STATUS_IGNORE), MPI_SUCCESS);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank != 0) start_first();
+  if (rank == 1) MPI_Send(nullptr, 0, MPI_INT, 0, 0, other);
+  EXPECT_EQ(MPI_Waitall(3, requests.data(), statuses.data()), MPI_SUCCESS);
+  MPI_Comm_free(&other);
+}
+
 TEST(Unmatched, WhenEveryRankWaitsForAnother) {
   std::array<MPI_Comm, 2> copies{};
   for (MPI_Comm& copy : copies) {
