@@ -1,15 +1,7 @@
 ! The calls that take variables of any type: lf_array and lf_broadcast.
 !
-! Only a polymorphic argument shows whether a derived type owns memory. gfortran 12 loses the strides
+! Only a polymorphic argument shows whether a derived type is plain. gfortran 12 loses the strides
 ! of one whose rank is assumed, so each rank has its own procedures.
-!
-! From version 14 on, gfortran gives such an argument a copy of cells%salt, which looks like any array
-! that counts from 0. There lf_array is polymorphic only if it is given `plain`.
-#if defined(__GFORTRAN__) && __GNUC__ < 14
-#define PLAIN_IS_OPTIONAL , optional
-#else
-#define PLAIN_IS_OPTIONAL
-#endif
 module landfall_any_type
   use landfall_c_api
   use landfall_status
@@ -17,10 +9,15 @@ module landfall_any_type
   use landfall_exchange
   implicit none
   private
-  public :: lf_array, lf_broadcast, c_array, places_of, array_status
+  public :: lf_array, lf_broadcast, c_array, places_of, array_status, contents_status
 
   enum, bind(c)
-    enumerator :: PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT, PLAIN_RECORDS
+    enumerator :: PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT
+  end enum
+
+  ! What makes an array unsafe with a newer gfortran.
+  enum, bind(c)
+    enumerator :: NO_DOUBT, LIKE_COPY, RECORDS
   end enum
 
   integer, parameter :: wide = selected_char_kind("ISO_10646")
@@ -34,7 +31,7 @@ module landfall_any_type
   type, bind(c) :: lf_array
     private
     type(c_array) :: place
-    integer(c_int) :: form
+    integer(c_int) :: form, doubt
   end type
 
   interface lf_array
@@ -42,10 +39,16 @@ module landfall_any_type
     module procedure array_0
 #define EACH_RANK "array.inc"
 #include "each_rank.inc"
-#endif
-#if !defined(__GFORTRAN__) || __GNUC__ >= 14
+#else
     module procedure opaque_array
 #endif
+  end interface
+
+  interface
+    logical(c_bool) function points_outside(array) bind(c, name="lf_fortran_points_outside")
+      import
+      type(lf_array), intent(in) :: array
+    end function
   end interface
 
   interface lf_broadcast
@@ -68,61 +71,56 @@ contains
 
     status = LF_OK
     if (any(arrays%form == SCATTERED)) status = rejected("an array is not contiguous")
+#if defined(__GFORTRAN__) && __GNUC__ >= 14
+    if (any(arrays%doubt == LIKE_COPY)) then
+      status = rejected("an array is not contiguous, or counts from 0 as this gfortran's copies do")
+    end if
+#endif
 #if defined(__GFORTRAN__) && __GNUC__ >= 15
-    if (any(arrays%form == SCATTERED .or. arrays%form == PLAIN_RECORDS)) then
+    if (any(arrays%doubt == RECORDS)) then
       status = rejected("an array is not contiguous, or is of a derived type, whose strides " // &
         "this gfortran does not tell: pass its elements one by one")
     end if
 #endif
-    if (any(arrays%form == MAY_POINT)) then
-      status = rejected("gfortran does not tell whether a derived type has a pointer component " // &
-        "or one sized by a type parameter, which would travel as an address. If it has none, " // &
-        "give lf_array or lf_broadcast plain=.true.; otherwise pass its components one by one")
-    end if
     if (any(arrays%form == OWNS_MEMORY)) then
       status = rejected("a derived type has an allocatable component or a final procedure; " // &
         "pass its components one by one")
     end if
   end function
 
+  ! As array_status, for variables whose values are about to leave the process.
+  integer(c_int) function contents_status(arrays) result(status)
+    type(lf_array), intent(in) :: arrays(:)
+    integer :: i
+
+    status = array_status(arrays)
+    do i = 1, size(arrays)
+      if (points_outside(arrays(i))) then
+        status = rejected("a derived type has a pointer component or a type parameter, or a " // &
+          "part that was never set looks like one; set all of it, or pass its components one by one")
+      end if
+    end do
+  end function
+
   ! Takes no derived type, since it cannot look at the components.
   type(lf_array) function opaque_array(variable) result(array)
-    type(*), target, asynchronous :: variable(..)
+    type(*), target :: variable(..)
     type(memory) :: bytes
-#ifdef __GFORTRAN__
-    interface
-      logical function lf_fortran_is_intrinsic(variable)
-        type(*), target :: variable(..)
-      end function
-    end interface
 
-    array%place = c_array(c_null_ptr, 0)
-    array%form = MAY_POINT
-    if (.not. lf_fortran_is_intrinsic(variable)) return
-#endif
-
-    bytes = kept(variable)
+    bytes = view(variable)
     array%place = c_array(bytes%address, bytes%bytes)
+    array%doubt = NO_DOUBT
     array%form = merge(OWNS_MEMORY, PLAIN, bytes%is_derived)
-    if (bytes%unsized .or. bytes%may_be_misplaced .or. .not. bytes%contiguous) array%form = SCATTERED
+    if (bytes%unsized .or. .not. bytes%contiguous) array%form = SCATTERED
   end function
 
 #ifdef __GFORTRAN__
-  type(lf_array) function array_0(variable, plain) result(array)
+  type(lf_array) function array_0(variable) result(array)
     class(*), target :: variable
-    logical, intent(in) PLAIN_IS_OPTIONAL :: plain
-
-    array = scalar(variable, plain)
-  end function
-
-  type(lf_array) function scalar(variable, plain) result(array)
-    class(*), target :: variable
-    logical, intent(in), optional :: plain
     interface
-      type(lf_array) function lf_fortran_scalar(variable, plain)
+      type(lf_array) function lf_fortran_scalar(variable)
         import :: lf_array
         class(*), target :: variable
-        logical, intent(in), optional :: plain
       end function
     end interface
 
@@ -132,27 +130,22 @@ contains
       type is (character(*, kind=wide))
         array = opaque_array(variable)
       class default
-        array = lf_fortran_scalar(variable, plain)
+        array = lf_fortran_scalar(variable)
     end select
   end function
 #endif
 
-  subroutine broadcast_0(team, data, root, stat, plain)
+  subroutine broadcast_0(team, data, root, stat)
     type(lf_team), intent(in) :: team
     class(*), intent(inout), target :: data
     integer, intent(in) :: root
     integer, intent(out), optional :: stat
-    logical, intent(in), optional :: plain
     type(lf_array) :: array
     type(memory) :: bytes
     integer(c_int8_t), pointer :: octets(:)
     integer(c_int) :: status
 
-#ifdef __GFORTRAN__
-    array = scalar(data, plain)
-#else
     array = lf_array(data)
-#endif
     ! Members compare the types of numbers, and the sizes of the rest.
     select type (data)
       type is (integer(c_int8_t))
@@ -177,6 +170,14 @@ contains
         bytes%tag = c_null_ptr
     end select
     status = array_status([array])
+    if (status == LF_OK .and. lf_rank(team) == root) then
+      if (points_outside(array)) then
+        ! Only the root can tell. With no bytes from it, the others fail too, and do not wait.
+        bytes%place%bytes = 0
+        status = exchange(team, BROADCAST, bytes, bytes, root)
+        if (status == LF_OK .or. status == LF_MISMATCH) status = contents_status([array])
+      end if
+    end if
     if (status == LF_OK) status = exchange(team, BROADCAST, bytes, bytes, root)
     call conclude("lf_broadcast", status, stat)
   end subroutine

@@ -52,7 +52,7 @@ contains
     integer, intent(out), optional :: stat
     integer(c_int) :: status
 
-    status = array_status(arrays)
+    status = contents_status(arrays)
     if (status == LF_OK) then
       call flush_units()
       status = c_checkpoint(job%handle, step, places_of(arrays), size(arrays, kind=c_size_t))

@@ -5,13 +5,16 @@
 #include <stddef.h>
 #include <stdint.h>
 
+#include "mapped.h"
+
 /* As in any_type.F90. */
-enum { PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT, PLAIN_RECORDS };
+enum { PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT };
+enum { NO_DOUBT, LIKE_COPY, RECORDS };
 
 struct variable {
   void* data;
   size_t bytes;
-  int form;
+  int form, doubt;
 };
 
 struct run_time_type {
@@ -41,20 +44,29 @@ struct array {
   } dimensions[];
 };
 
-enum { INTEGER = 1, COMPLEX = 4, CHARACTER = 6 };
+enum { INTEGER = 1, CHARACTER = 6, LAST_CATEGORY = 12, MAX_RANK = 15 };
 
-/* An intrinsic type has a hash and no initial value. In gfortran 16 one with a length parameter has
-   neither. */
-static bool is_derived(const struct run_time_type* type) {
-  return type->initial_value != NULL || type->hash == 0;
+static size_t descriptor_bytes(int rank) {
+  return sizeof(struct array) + rank * sizeof(((struct array*)NULL)->dimensions[0]);
 }
 
-/* A pointer component compiles to the same code as an integer, and no look at the values tells them
-   apart. So unless its size rules out a pointer, only the caller can say that a type is `plain`. */
-static int form_of(const struct run_time_type* type, const int* plain) {
+static int form_of(const struct run_time_type* type) {
   if (type->finalize != NULL) return OWNS_MEMORY;
-  const bool may_point = is_derived(type) && type->bytes > 0 && type->bytes % _Alignof(void*) == 0;
-  return may_point && (plain == NULL || *plain == 0) ? MAY_POINT : PLAIN;
+  return type->bytes >= descriptor_bytes(1) ? MAY_POINT : PLAIN;
+}
+
+/* An address alone would prove nothing: a real beside an integer can look like one. */
+static bool is_descriptor(const struct array* array, size_t room) {
+  if (array->version != 0 || array->rank < 1 || array->rank > MAX_RANK ||
+      array->category < INTEGER || array->category > LAST_CATEGORY ||
+      descriptor_bytes(array->rank) > room || array->dimensions[0].stride == 0) {
+    return false;
+  }
+  size_t first = array->offset;
+  for (int i = 0; i < array->rank; ++i) {
+    first += (size_t)array->dimensions[i].lower * array->dimensions[i].stride;
+  }
+  return first == 0 && is_mapped((uintptr_t)array->data);
 }
 
 /* The compiler's temporary copies are dense, and count from 0 in each dimension. */
@@ -67,7 +79,14 @@ static bool may_be_copy(const struct array* array) {
   return array->rank > 0;
 }
 
-static struct variable of_array(const struct array* array, const int* plain) {
+/* An intrinsic type has a hash and no initial value. In gfortran 16 one with a length parameter has
+   neither. */
+static int doubt_of(const struct array* array, const struct run_time_type* type) {
+  if (type->initial_value != NULL || type->hash == 0) return RECORDS;
+  return may_be_copy(array) ? LIKE_COPY : NO_DOUBT;
+}
+
+static struct variable of_array(const struct array* array) {
   const struct run_time_type* type = array->dimensions[array->rank].type;
   /* A section such as points%x comes with the descriptor of `points`, and a polymorphic array with
      the size of its declared type. */
@@ -81,11 +100,21 @@ static struct variable of_array(const struct array* array, const int* plain) {
     dense = dense && (extent == 1 || array->dimensions[i].stride * span == (ptrdiff_t)bytes);
     bytes *= extent > 0 ? extent : 0;
   }
-  /* With `plain`, an intrinsic type comes here also from a gfortran that copies sections. */
-  if (!is_derived(type) && plain != NULL && may_be_copy(array)) dense = false;
-  int form = form_of(type, plain);
-  if (form == PLAIN && is_derived(type)) form = PLAIN_RECORDS;
-  return (struct variable){array->data, bytes, dense || bytes == 0 ? form : SCATTERED};
+  return (struct variable){array->data, bytes, dense || bytes == 0 ? form_of(type) : SCATTERED,
+                           doubt_of(array, type)};
+}
+
+/* Whether a component is the descriptor of an array that lies elsewhere. The type does not say so
+   of a pointer, or of any component of a parameterized type. */
+bool lf_fortran_points_outside(const struct variable* variable) {
+  if (variable->form != MAY_POINT) return false;
+  const size_t word = _Alignof(struct array);
+  const char* bytes = variable->data;
+  for (size_t at = -(uintptr_t)bytes % word; at + descriptor_bytes(1) <= variable->bytes;
+       at += word) {
+    if (is_descriptor((const struct array*)(bytes + at), variable->bytes - at)) return true;
+  }
+  return false;
 }
 
 /* NOLINTBEGIN(readability-identifier-naming) */
@@ -94,22 +123,18 @@ static struct variable of_array(const struct array* array, const int* plain) {
    its bounds. */
 int lf_fortran_is_copy_(const struct array* array) { return may_be_copy(array); }
 
-int lf_fortran_is_intrinsic_(const struct array* array) {
-  return (array->category >= INTEGER && array->category <= COMPLEX) || array->category == CHARACTER;
-}
-
 /* Its elements are parts of larger ones. */
 int lf_fortran_is_component_(const struct array* array) {
   return array->rank > 0 && array->span > (ptrdiff_t)array->element_bytes;
 }
 
-struct variable lf_fortran_scalar_(const struct scalar* scalar, const int* plain) {
-  return (struct variable){scalar->data, scalar->type->bytes, form_of(scalar->type, plain)};
+struct variable lf_fortran_scalar_(const struct scalar* scalar) {
+  return (struct variable){scalar->data, scalar->type->bytes, form_of(scalar->type), NO_DOUBT};
 }
 
-#define FOR_RANK(rank)                                                                      \
-  struct variable lf_fortran_array_##rank##_(const struct array* array, const int* plain) { \
-    return of_array(array, plain);                                                          \
+#define FOR_RANK(rank)                                                    \
+  struct variable lf_fortran_array_##rank##_(const struct array* array) { \
+    return of_array(array);                                               \
   }
 
 FOR_RANK(1)

@@ -9,14 +9,11 @@ derived types were also refused or taken by chance.
 descriptor equals that of any array that counts from 0. From 15 on, it leaves the unit of the strides unset if the
 array's type is derived and not polymorphic, so a pointer to a component of a derived type looks dense.
 
-**Fix** With those compilers `lf_array` has a `type(*)` dummy of assumed rank, for which only a copy counts from 0, and refuses
-copies. It takes the polymorphic way only if it is given `plain`. From 15 on it refuses arrays of derived types.
+**Fix** With those compilers `lf_array` refuses what looks like a copy. From 15 on it refuses arrays of derived types.
 
 **Tried and failed** `type(*)` for derived types too. It gives a polymorphic scalar the size of its declared type.
 
-**Cost** From 14 on, every derived type and `class(*)` needs `plain=.true.`, and `lf_array` refuses a function's pointer result
-that counts from 0. Tests that expect otherwise fail there. Nothing changes with
-12 or 13.
+**Cost** From 14 on, an array that counts from 0 has to be given as a section: `a(:)`. Nothing changes with 12 or 13.
 
 **Test** `fortran.forms_O0` and `fortran.forms_O2`, if `FC` is such a compiler. Their program failed without the fix under 16, and
 passes under 12 to 16. CI has only gfortran 12.

@@ -1,6 +1,9 @@
 # A Fortran type with an unset part is refused as if it had a pointer
 
-**Found by** a model that worked on the search for pointer components, with a sweep over healthy programs.
+**Open.** [The refusal of pointer components](pointer-component-loses-its-data.md) causes it. That stays, since
+lost data is worse than an error that names its remedy.
+
+**Found by** a model that worked on that fix, with a sweep over healthy programs.
 
 **How it showed** A local variable with a partly filled list got `LF_INVALID_ARGUMENT` from `lf_broadcast`. Of
 204 such variables, with lists of 8 to 1,000 reals, each made right after one of six kinds of call, 128 held a
@@ -14,9 +17,6 @@ one with eight integers.
 204. But the fields of a null pointer are unset too, so a local variable with one null and one associated pointer
 passed, and `fortran.pointing_types` failed. Counting addresses on the stack as well gained nothing.
 
-**Fix** No call looks at the values any more. [The caller says](pointer-component-loses-its-data.md) that the type is
-plain, and it then travels whatever it holds.
+**Cost** Programs must set all of such a variable.
 
-**Cost** The program that showed this is still refused until it says `plain=.true.`, but now always.
-
-**Test** `fortran.any_values`.
+**Test** The expected failure `known.fortran-unset-component-taken-for-pointer`.

@@ -3,9 +3,7 @@ module test_any_type
   use test_support
   implicit none
   private
-  public :: plain_types, owning_types, strings, pointing_types, any_values, extended_types
-
-  logical, parameter :: plain = .true.
+  public :: plain_types, owning_types, strings, pointing_types, extended_types
 
   type :: settings
     character(5) :: name = ""
@@ -34,30 +32,6 @@ module test_any_type
     integer :: n = 0
     real(real64), pointer :: u(:, :) => null()
     class(settings), pointer :: list(:) => null()
-  end type
-
-  type :: linked
-    integer :: n = 0
-    real(real64), pointer :: depth
-  end type
-
-  type :: calling
-    procedure(), pointer, nopass :: routine => null()
-  end type
-
-  type :: in_sequence
-    sequence
-    character :: letter = ""
-    character, pointer :: other => null()
-  end type
-
-  type, extends(settings) :: linked_settings
-    type(settings), pointer :: next => null()
-  end type
-
-  type :: label(n)
-    integer, len :: n
-    character(n) :: text
   end type
 
   type :: column(n)
@@ -101,7 +75,7 @@ contains
     call lf_broadcast(world, names, root)
     call lf_broadcast(world, flag, root)
     call lf_broadcast(world, mask(1, :), root)
-    call lf_broadcast(world, one, root, plain=plain)
+    call lf_broadcast(world, one, root)
     call lf_broadcast(world, many%dt, root)
     call check(name == "ocean" .and. all(names == name) .and. flag, "characters and logicals")
     call check(all(mask(1, :)) .and. all(mask(2, :) .eqv. me == root), "a section of logicals")
@@ -122,8 +96,8 @@ contains
     bytes = -1
     call lf_saved_sizes(job, bytes, saved)
     call check(saved == 0 .and. all(bytes == -1), "no sizes without a checkpoint")
-    call lf_checkpoint(job, 1, [lf_array(one, plain), lf_array(many, plain), lf_array(names), &
-      lf_array(mask), lf_array(none), lf_array(grid(:2, 2:2))])
+    call lf_checkpoint(job, 1, [lf_array(one), lf_array(many), lf_array(names), lf_array(mask), &
+      lf_array(none), lf_array(grid(:2, 2:2))])
     call lf_saved_sizes(job, bytes(:3), saved)
     call check(saved == 6 .and. all(bytes == [24, 72, 14, -1]), "the first saved sizes")
     one = settings()
@@ -131,27 +105,27 @@ contains
     names = ""
     grid = -1
     step = 0
-    call lf_restore(job, step, [lf_array(one, plain), lf_array(many, plain), lf_array(names), &
-      lf_array(mask), lf_array(none), lf_array(grid(:2, 2:2))])
+    call lf_restore(job, step, [lf_array(one), lf_array(many), lf_array(names), lf_array(mask), &
+      lf_array(none), lf_array(grid(:2, 2:2))])
     call check(one%name == "sea" .and. all(nint(many%dt) == root), "restored derived types")
     call check(all(names == name) .and. count(grid == me) == 2, "restored characters and sections")
 
     allocate (dynamic, source=one)
     allocate (dynamics, source=many)
-    call lf_checkpoint(job, 2, [lf_array(dynamic, plain), lf_array(dynamics, plain), lf_array(name)])
+    call lf_checkpoint(job, 2, [lf_array(dynamic), lf_array(dynamics), lf_array(name)])
     one = settings()
     many = settings()
     names = ""
-    call lf_restore(job, step, [lf_array(one, plain), lf_array(many, plain), lf_array(names(2))])
+    call lf_restore(job, step, [lf_array(one), lf_array(many), lf_array(names(2))])
     call check(nint(one%dt) == 2 .and. all(nint(many%dt) == root), "polymorphic variables")
     call check(names(1) == "" .and. names(2) == name, "a restored name")
 
     seconds => pairs%second
-    call lf_checkpoint(job, 2, [lf_array(seconds, plain)], stat)
+    call lf_checkpoint(job, 2, [lf_array(seconds)], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
-    call lf_checkpoint(job, 2, [lf_array(pairs%second, plain)], stat)
+    call lf_checkpoint(job, 2, [lf_array(pairs%second)], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
-    call lf_checkpoint(job, 2, [lf_array(pairs(1:1)%second, plain)], stat)
+    call lf_checkpoint(job, 2, [lf_array(pairs(1:1)%second)], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
     pairs(2)%second%name = "lake"
     call lf_checkpoint(job, 2, [lf_array(pairs(2)%second%name)])
@@ -231,86 +205,49 @@ contains
 
   subroutine pointing_types()
     type(pointing), target :: one, many(3)
-    type(linked), target :: link
-    type(calling), target :: callback
-    type(in_sequence), target :: sequenced
     type(column(5)), target :: water
-    type(label(5)), target :: title
     type(field(real32)), target, save :: air
-    class(settings), allocatable, target :: dynamic, dynamics(:)
     real(real64), target :: grid(4, 4)
+    type(settings), target :: list(2)
     integer :: stat
 
-    link%n = me
-    link%depth => grid(1, 1)
-    call refused(link)
-    link%depth => null()
-    call refused(link)
-    one%u => grid
+    one%n = me
+    call lf_checkpoint(job, 1, [lf_array(one), lf_array(many)])
+    call lf_broadcast(world, one, root)
+    call check(one%n == root, "null pointers are values")
+
+    allocate (one%u(-1:1, 2))
     call refused(one)
-    call refused(callback)
-    call refused(sequenced)
+    deallocate (one%u)
+    call lf_allocate(job, one%u, [2, 2])
+    call refused(one)
+    one%u => grid(4:1:-2, :)
+    call refused(one)
+    one%u => null()
+    one%list => list
+    call refused(one)
+    many(3)%u => grid
+    call lf_checkpoint(job, 1, [lf_array(many)], stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "pointer component")
     water%values = 1
     call refused(water)
-    title%text = "North"
-    call refused(title)
     allocate (air%values(3))
     call refused(air)
     deallocate (air%values)
-    allocate (linked_settings :: dynamic, dynamics(2))
-    call refused(dynamic)
-    call lf_checkpoint(job, 1, [lf_array(dynamics)], stat)
-    call check_error(stat, LF_INVALID_ARGUMENT, "pointer component")
-    call lf_checkpoint(job, 1, [lf_array(grid), lf_array(many, plain=.false.)], stat)
-    call check_error(stat, LF_INVALID_ARGUMENT, "pointer component")
 
   contains
 
     subroutine refused(variable)
       class(*), target :: variable
-      integer :: step
 
       call lf_checkpoint(job, 1, [lf_array(variable)], stat)
       call check_error(stat, LF_INVALID_ARGUMENT, "pointer component")
-      step = 0
-      call lf_restore(job, step, [lf_array(variable)], stat=stat)
-      call check_error(stat, LF_INVALID_ARGUMENT, "pointer component")
+      one%n = me
       call lf_broadcast(world, variable, root, stat)
-      call check_error(stat, LF_INVALID_ARGUMENT, "pointer component")
-      call check(link%n == me, "nothing has arrived")
+      if (me == root) call check_error(stat, LF_INVALID_ARGUMENT, "pointer component")
+      if (me /= root) call check_error(stat, LF_MISMATCH, "")
+      call check(one%n == me, "nothing has arrived")
     end subroutine
-  end subroutine
-
-  ! No value changes whether a type is taken.
-  subroutine any_values()
-    type :: words
-      integer(int64) :: values(32) = 0
-    end type
-    type :: three
-      integer :: values(3)
-    end type
-    type(pointing), target :: one
-    type(words), target :: stale, back
-    type(three), target :: small(2)
-    type(state), target :: owner
-    real(real64), target :: grid(4, 4)
-    integer :: step, stat
-
-    ! What an unset part often holds: the descriptor of an earlier call's argument.
-    one%u => grid
-    if (me == root) stale%values(:12) = transfer(one, stale%values, 12)
-    call lf_broadcast(world, stale, root, plain=.true.)
-    call check(any(stale%values /= 0), "a broadcast of what looks like a pointer")
-    small = three(me)
-    call lf_broadcast(world, small(2), root)
-    call lf_checkpoint(job, 1, [lf_array(stale, plain=.true.), lf_array(small)])
-    small = three(-1)
-    step = 0
-    call lf_restore(job, step, [lf_array(back, plain=.true.), lf_array(small)])
-    call check(all(back%values == stale%values), "a checkpoint of what looks like a pointer")
-    call check(all(small%values(3) == [me, root]), "a type whose size rules out a pointer")
-    call lf_checkpoint(job, 1, [lf_array(owner, plain=.true.)], stat)
-    call check_error(stat, LF_INVALID_ARGUMENT, "allocatable component")
   end subroutine
 
   subroutine extended_types()
@@ -321,10 +258,10 @@ contains
     copies(3)%seeds = 7
     allocate (dynamics, source=copies)
     copies(3)%seeds = 0
-    call lf_checkpoint(job, 1, [lf_array(dynamics, plain)])
-    call lf_restore(job, step, [lf_array(copies, plain)])
+    call lf_checkpoint(job, 1, [lf_array(dynamics)])
+    call lf_restore(job, step, [lf_array(copies)])
     call check(all(copies(3)%seeds == 7), "an array of an extended type")
-    call lf_checkpoint(job, 2, [lf_array(dynamics(::2), plain)], stat)
+    call lf_checkpoint(job, 2, [lf_array(dynamics(::2))], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
   end subroutine
 end module

@@ -42,8 +42,6 @@ program fortran_api_test
       call strings()
     case ("pointing_types")
       call pointing_types()
-    case ("any_values")
-      call any_values()
     case ("extended_types")
       call extended_types()
     case ("misuse")

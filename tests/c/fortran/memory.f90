@@ -146,8 +146,7 @@ contains
     call check_error(stat, LF_INVALID_ARGUMENT, "negative")
     call lf_checkpoint(job, 1, [lf_array(points%x)], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
-    call lf_checkpoint(job, 1, [lf_array(points, plain=.true.), &
-      lf_array(points(2), plain=.true.), lf_array(heap(:, 2))], stat)
+    call lf_checkpoint(job, 1, [lf_array(points), lf_array(points(2)), lf_array(heap(:, 2))], stat)
     call check(stat == LF_OK, "whole variables of any type can be saved")
     call lf_allocate(job, line, 4)
     call lf_start_get(job, reals(::2), line(:3), 0, stat=stat)
