@@ -9,41 +9,38 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
-| [checkpoint-hangs-beside-fortran-read](checkpoint-hangs-beside-fortran-read.md) | A checkpoint hung while another thread waited in a Fortran READ |
-| [checkpoint-leaves-fortran-pipe-output-unflushed](checkpoint-leaves-fortran-pipe-output-unflushed.md) | A checkpoint did not flush binary Fortran output to a pipe |
-| [checkpoint-misses-unit-of-file-opened-twice](checkpoint-misses-unit-of-file-opened-twice.md) | A checkpoint missed a NEWUNIT whose file was open on another unit too |
+| [checkpoint-crashes-beside-thread-that-writes-fortran-files](checkpoint-crashes-beside-thread-that-writes-fortran-files.md) | A checkpoint crashed beside a thread that wrote Fortran files |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
+| [dropped-plan-needs-dead-link](dropped-plan-needs-dead-link.md) | Dropping a finished plan makes a dead link needed, and ends the job |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
-| [fork-at-descriptor-limit-false-deadlock](fork-at-descriptor-limit-false-deadlock.md) | A child that is forked at the limit of descriptors is missed by the deadlock detector |
+| [fortran-plan-in-procedure-keeps-copy-of-component](fortran-plan-in-procedure-keeps-copy-of-component.md) | A Fortran plan keeps the copy that a program's own procedure got of a component |
 | [fortran-plan-refuses-function-pointer-counted-from-0](fortran-plan-refuses-function-pointer-counted-from-0.md) | A Fortran plan refuses a function's pointer to an array that counts from 0 |
 | [fortran-unset-component-taken-for-pointer](fortran-unset-component-taken-for-pointer.md) | A Fortran type with an unset part is refused as if it had a pointer |
 | [fortran-wide-string-and-length-type-lose-data](fortran-wide-string-and-length-type-lose-data.md) | Wide strings and parameterized types were saved and broadcast only in part |
-| [get-of-changing-memory-hangs](get-of-changing-memory-hangs.md) | A get of memory that kept changing never ended on a slow port |
 | [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [identical-runs-mix](identical-runs-mix.md) | Two runs with one token, address, command line and folder can mix |
-| [incast-on-shallow-port-taken-for-dead-link](incast-on-shallow-port-taken-for-dead-link.md) | Puts overran a slow port with a short queue, and a live link was taken for dead |
+| [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue take a live link for dead |
+| [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
-| [late-machine-pairs-different-members](late-machine-pairs-different-members.md) | Launchers of different ensemble members form one job |
-| [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turned a plan's `mismatch` into an abort |
-| [long-absent-spare-fails-next-run](long-absent-spare-fails-next-run.md) | A spare that is away beyond the silence limit at a run's end fails an identical next run |
-| [long-suspension-fills-backlog-and-ends-job](long-suspension-fills-backlog-and-ends-job.md) | A long suspension ends a job that may restart, if only some launchers are stopped |
+| [many-persistent-requests-stall-startall](many-persistent-requests-stall-startall.md) | Thousands of persistent requests, started in differing order, stall for minutes |
 | [next-member-takes-checkpoint](next-member-takes-checkpoint.md) | An ensemble member restored the previous member's checkpoint |
-| [path-under-408-bytes-gets-error-late](path-under-408-bytes-gets-error-late.md) | A node that gets heartbeats but no alarms has its error after 7.6 s |
 | [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
-| [reset-while-waiting-for-late-node-fails-job](reset-while-waiting-for-late-node-fails-job.md) | A TCP reset while launchers wait for a late node fails the job |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
-| [shmem-child-misses-stores-of-fork-handler](shmem-child-misses-stores-of-fork-handler.md) | A forked child lacks what an older fork handler stored to the statics |
+| [shmem-child-misses-stores-of-fork-handler](shmem-child-misses-stores-of-fork-handler.md) | A forked child lacked what an older fork handler stored to the statics |
 | [shmem-init-crashes-thread-that-masks-signals](shmem-init-crashes-thread-that-masks-signals.md) | A thread that blocked SIGSEGV at times died in `shmem_init` |
-| [shmem-second-thread-cuts-exit-handler-silently](shmem-second-thread-cuts-exit-handler-silently.md) | A second caller of `shmem_global_exit` cuts a slow exit handler short |
-| [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ends the job while all ranks compute, over a vote that had arrived |
+| [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
+| [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
+| [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
+| [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
 
 ## Fixed
 
 | Entry | Bug |
 |---|---|
 | [allreduce-bits-differ-between-nodes](allreduce-bits-differ-between-nodes.md) | Members got different bits from one sum |
+| [asan-hides-mpis-threads](asan-hides-mpis-threads.md) | Under AddressSanitizer, MPI's threads hid deadlocks and stalled a serialized wait |
 | [atomic-result-overwrites-next-allocation](atomic-result-overwrites-next-allocation.md) | The old value of a started atomic landed in the next allocation |
 | [bench-heap-grows-with-square-of-ranks](bench-heap-grows-with-square-of-ranks.md) | `bench alltoallv --skew` asked for a heap that grew with the square of the ranks |
 | [both-copies-on-one-machine](both-copies-on-one-machine.md) | Both copies of a piece lay on one machine, though the job had two |
@@ -53,8 +50,15 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [c-last-error-freed-before-exit-handlers](c-last-error-freed-before-exit-handlers.md) | An exit handler read a freed message from `lf_last_error` |
 | [c-null-extents-refused-off-the-root](c-null-extents-refused-off-the-root.md) | `lf_run` refused null extents on a side that only the root uses |
 | [c-project-with-cxx-subproject-cannot-configure](c-project-with-cxx-subproject-cannot-configure.md) | `find_package` failed in a C project with a sub-project in C++ |
+| [checkpoint-beside-restore-shifts-steps](checkpoint-beside-restore-shifts-steps.md) | After a checkpoint met a restore, ranks stayed one step apart |
 | [checkpoint-breaks-fortran-pipe-input-beside-write-end](checkpoint-breaks-fortran-pipe-input-beside-write-end.md) | A checkpoint broke a Fortran unit that reads a pipe, if the rank held its other end |
+| [checkpoint-drops-fortran-pipe-input](checkpoint-drops-fortran-pipe-input.md) | A checkpoint dropped Fortran input that was read ahead from a pipe |
+| [checkpoint-hangs-beside-fortran-read](checkpoint-hangs-beside-fortran-read.md) | A checkpoint hung while another thread waited in a Fortran READ |
 | [checkpoint-hides-full-disk](checkpoint-hides-full-disk.md) | A checkpoint swallowed a failed flush |
+| [checkpoint-leaves-fortran-pipe-output-unflushed](checkpoint-leaves-fortran-pipe-output-unflushed.md) | A checkpoint did not flush binary Fortran output to a pipe |
+| [checkpoint-leaves-fortran-terminal-output-unflushed](checkpoint-leaves-fortran-terminal-output-unflushed.md) | A checkpoint did not flush binary Fortran output to a terminal |
+| [checkpoint-misses-renumbered-fortran-stdout](checkpoint-misses-renumbered-fortran-stdout.md) | A checkpoint did not flush Fortran's standard output under another number |
+| [checkpoint-misses-unit-of-file-opened-twice](checkpoint-misses-unit-of-file-opened-twice.md) | A checkpoint missed a NEWUNIT whose file was open on another unit too |
 | [checkpoint-of-spans-saves-addresses](checkpoint-of-spans-saves-addresses.md) | A checkpoint of spans or pointers saved their addresses |
 | [checkpoint-passes-for-another-call](checkpoint-passes-for-another-call.md) | A checkpoint on some ranks passed for another call on the others |
 | [checkpoint-shifts-fortran-input](checkpoint-shifts-fortran-input.md) | A checkpoint moved or dropped Fortran's input |
@@ -63,6 +67,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [child-that-closes-descriptors-false-deadlock](child-that-closes-descriptors-false-deadlock.md) | A child that closed its descriptors was missed by the deadlock detector |
 | [cold-start-waits-for-timer](cold-start-waits-for-timer.md) | At a cold start a sender waited for a timer to ask for credit |
 | [confirmed-checkpoints-never-held](confirmed-checkpoints-never-held.md) | Checkpoints were confirmed that no launcher held |
+| [connection-closed-at-start-message-fails-job](connection-closed-at-start-message-fails-job.md) | A connection that closed while node 0's `start` was on its way failed the job |
 | [ctrl-c-misses-wrapped-ranks](ctrl-c-misses-wrapped-ranks.md) | Ctrl-C did not reach a rank in another process group |
 | [debug-containers-break-saved-sizes-and-bootstrap](debug-containers-break-saved-sizes-and-bootstrap.md) | With `-D_GLIBCXX_DEBUG`, `saved_sizes` said that there was no checkpoint |
 | [deferred-free-callback-gathers-from-wrong-team](deferred-free-callback-gathers-from-wrong-team.md) | A deferred callback of MPI_Comm_free ran on another communicator's team |
@@ -71,6 +76,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [doubt-of-finished-node-ends-healthy-ranks](doubt-of-finished-node-ends-healthy-ranks.md) | A finished launcher's doubt ended ranks on other machines |
 | [earlier-jobs-checkpoint-aborts-later-restore](earlier-jobs-checkpoint-aborts-later-restore.md) | A job was granted a checkpoint that an earlier job had replaced |
 | [early-alarm-overtakes-new-queue](early-alarm-overtakes-new-queue.md) | After a pause of 2 s, the alarm came before a new queue was believed |
+| [early-blocks-crash-rank-without-memory](early-blocks-crash-rank-without-memory.md) | Blocks that came before their call crashed a rank that was short of memory |
 | [early-return-beside-plan-loses-exit-status](early-return-beside-plan-loses-exit-status.md) | `return 5` with a plan in scope gave status 1 |
 | [early-return-loses-exit-status](early-return-loses-exit-status.md) | `return 5` on one rank gave status 1, and named another rank |
 | [early-session-communicator-is-carried](early-session-communicator-is-carried.md) | Communicators from a session that began before MPI_Init were carried at any thread level |
@@ -85,16 +91,23 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [finished-jobs-checkpoint-ends-next-job](finished-jobs-checkpoint-ends-next-job.md) | The loss of a skipped job's checkpoint ended the next job |
 | [finished-program-keeps-its-memory](finished-program-keeps-its-memory.md) | The launcher kept a finished program's whole heap |
 | [flush-waits-for-other-node](flush-waits-for-other-node.md) | A flush waited out another node's pause |
+| [fork-at-descriptor-limit-false-deadlock](fork-at-descriptor-limit-false-deadlock.md) | A child that was forked at the limit of descriptors was missed by the deadlock detector |
+| [forked-child-blocks-next-job](forked-child-blocks-next-job.md) | With `--port`, a forked child kept the next job from starting |
+| [forked-rank-hangs-in-allocator](forked-rank-hangs-in-allocator.md) | A rank could hang between the launcher's fork and its program |
+| [fortran-checkpoint-saves-dead-copy-with-newer-gfortran](fortran-checkpoint-saves-dead-copy-with-newer-gfortran.md) | With gfortran 14 or later, a checkpoint saved the compiler's dead copy of a component |
 | [fortran-join-null-communicator-aborts](fortran-join-null-communicator-aborts.md) | `lf_join_mpi(MPI_COMM_NULL)` ended the MPI job although `stat` was given |
 | [fortran-plan-on-associate-name-does-not-compile](fortran-plan-on-associate-name-does-not-compile.md) | A Fortran plan on an associate name no longer compiled |
 | [fortran-plan-on-complex-component-has-wrong-strides](fortran-plan-on-complex-component-has-wrong-strides.md) | A Fortran plan or started put on a complex component sent other bytes |
 | [fortran-plan-on-component-shifts-array](fortran-plan-on-component-shifts-array.md) | A Fortran plan on `cells%salt` moved the caller's array |
+| [fortran-plan-on-function-result-sends-freed-memory](fortran-plan-on-function-result-sends-freed-memory.md) | A Fortran plan on a function's allocatable result sent freed memory |
 | [fortran-put-of-component-pointer-sends-neighbours](fortran-put-of-component-pointer-sends-neighbours.md) | Fortran puts and gets through a pointer to a component moved its neighbours |
+| [fortran-restore-of-one-name-through-pointer-hits-other-component](fortran-restore-of-one-name-through-pointer-hits-other-component.md) | A restore of one string through a pointer overwrote another component |
 | [fortran-scatter-in-place-on-component-loses-block](fortran-scatter-in-place-on-component-loses-block.md) | A Fortran scatter in place on a component kept the old value |
 | [fortran-section-of-component-pointer-moves-other-component](fortran-section-of-component-pointer-moves-other-component.md) | A section of a pointer to a component sent and overwrote another component |
 | [french-locale-stops-start-up](french-locale-stops-start-up.md) | Under a French locale, joining failed with "cannot read /proc/meminfo" |
 | [full-rank-fails-checkpoint-alone](full-rank-fails-checkpoint-alone.md) | A rank without any memory failed a checkpoint alone |
 | [full-timeline-disk-fails-every-restart](full-timeline-disk-fails-every-restart.md) | A timeline that had filled its disk failed every restart |
+| [get-of-changing-memory-hangs](get-of-changing-memory-hangs.md) | A get of memory that kept changing never ended on a slow port |
 | [grandchild-loses-its-file](grandchild-loses-its-file.md) | The library's fork handler replaced a file of a rank's grandchild |
 | [grant-that-nothing-prompted](grant-that-nothing-prompted.md) | A rank found work for which nothing had woken it |
 | [grants-wait-behind-own-blocks](grants-wait-behind-own-blocks.md) | A slow node's grants waited behind its own blocks |
@@ -106,34 +119,47 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [helper-job-forfeits-checkpoint](helper-job-forfeits-checkpoint.md) | After a nested Job, the outer Job's checkpoints were refused |
 | [helper-process-taken-for-deadlock](helper-process-taken-for-deadlock.md) | A wait for another process was taken for a deadlock |
 | [inactive-request-slows-pending-send](inactive-request-slows-pending-send.md) | A wait for an inactive request made the MPI library forget a pending one |
+| [incast-on-shallow-port-taken-for-dead-link](incast-on-shallow-port-taken-for-dead-link.md) | Puts overran a slow port with a short queue, and a live link was taken for dead |
 | [input-differs-after-first-mib](input-differs-after-first-mib.md) | A spare's input was compared only in its first MiB |
 | [interrupted-spare-ends-job](interrupted-spare-ends-job.md) | SIGINT for a spare ended the job between attempts |
 | [job-of-more-ranks-erases-timeline](job-of-more-ranks-erases-timeline.md) | Under MPICH, a later job with more ranks erased the first one's timeline |
 | [join-fails-after-main-thread-ends](join-fails-after-main-thread-ends.md) | `Job()` failed once the main thread had ended |
 | [joined-rank-stalls-mpich](joined-rank-stalls-mpich.md) | A joined rank that waited did not move MPICH |
+| [joining-ranks-learn-late-of-killed-launcher](joining-ranks-learn-late-of-killed-launcher.md) | Ranks that were joining learnt of a killed launcher after more than 5 s |
 | [kept-buffer-blocks-next-job](kept-buffer-blocks-next-job.md) | With `--port`, a buffer of an earlier job kept the next from starting |
+| [large-copies-delay-error](large-copies-delay-error.md) | A call that reserved gibibytes gave a crash's error only when it had reserved them all |
 | [large-datagrams-needed-later](large-datagrams-needed-later.md) | The checker took a timely error for a late one where only large datagrams were lost |
 | [large-private-allocation-ends-job](large-private-allocation-ends-job.md) | One thread's allocation of many gibibytes ended a healthy job |
 | [last-thread-after-failure-aborts](last-thread-after-failure-aborts.md) | After a failure, a rank whose main thread had ended crashed or never exited |
 | [last-thread-exit-hangs-job](last-thread-exit-hangs-job.md) | A rank whose last own thread had ended was awaited for ever |
+| [late-machine-pairs-different-members](late-machine-pairs-different-members.md) | Launchers of different ensemble members form one job |
 | [later-job-refused-after-restart](later-job-refused-after-restart.md) | A job after the restored one was refused, if its like had come before |
+| [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turned a plan's `mismatch` into an abort |
+| [lone-checkpoint-passes-for-allreduce](lone-checkpoint-passes-for-allreduce.md) | A checkpoint on one rank passed for the others' `allreduce` |
+| [long-absent-spare-fails-next-run](long-absent-spare-fails-next-run.md) | A spare that is away beyond the silence limit at a run's end fails an identical next run |
 | [long-ensemble-ends-launcher](long-ensemble-ends-launcher.md) | A long ensemble ended the launcher |
 | [long-path-ends-healthy-job](long-path-ends-healthy-job.md) | Jobs without a fault ended on paths with seconds of delay |
 | [long-silence-hides-firewall](long-silence-hides-firewall.md) | With a long silence limit, a firewall at start-up was called a silent node |
+| [long-suspension-fills-backlog-and-ends-job](long-suspension-fills-backlog-and-ends-job.md) | A long suspension ends a job that may restart, if only some launchers are stopped |
 | [long-verdict-splits-survivors](long-verdict-splits-survivors.md) | With some 900 steps in doubt, survivors failed different ones |
 | [longest-silence-ends-job-at-once](longest-silence-ends-job-at-once.md) | A `--silence` above 26,970 hours ended a healthy job at once |
 | [lost-contacts-split-survivors](lost-contacts-split-survivors.md) | A node that lost all its contacts was cut off from the other survivors |
 | [lost-decision-hangs-verdict](lost-decision-hangs-verdict.md) | The verdict never ended if a path passed its summaries but dropped a decision |
 | [lost-digest-lets-other-input-pass](lost-digest-lets-other-input-pass.md) | A spare's other input passed if node 0's last news was lost |
 | [lost-request-for-credit-never-repeated](lost-request-for-credit-never-repeated.md) | A lost request for credit was not repeated |
+| [many-started-plans-taken-for-pause](many-started-plans-taken-for-pause.md) | Thousands of started plans were taken for a paused rank |
 | [many-waiting-threads-get-error-late](many-waiting-threads-get-error-late.md) | With 1,500 steps open on a rank, the error took up to 15 s |
+| [min-block-hangs-after-other-small-calls](min-block-hangs-after-other-small-calls.md) | LANDFALL_MPI_MIN_BLOCK hung after many other small calls, and could cross two calls |
+| [min-block-hangs-ranks-whose-counts-differ](min-block-hangs-ranks-whose-counts-differ.md) | LANDFALL_MPI_MIN_BLOCK hung ranks that disagreed on the count |
 | [min-block-hangs-unequal-receives](min-block-hangs-unequal-receives.md) | LANDFALL_MPI_MIN_BLOCK between two receive sizes hung the job |
 | [missing-interpreter-gives-status-1](missing-interpreter-gives-status-1.md) | A script without its interpreter gave status 1, not 2 |
 | [mixed-versions-hang](mixed-versions-hang.md) | Ranks of two versions spun for ever, and blamed the firewall |
+| [mixed-waitall-overlooks-later-failed-request](mixed-waitall-overlooks-later-failed-request.md) | A mixed `MPI_Waitall` overlooked a failed request behind a pending one |
 | [moved-launchers-begin-afresh-beside-live-spare](moved-launchers-begin-afresh-beside-live-spare.md) | Launchers that returned at new addresses began afresh beside a live spare |
 | [mpi-init-in-library-constructor-finds-no-backend](mpi-init-in-library-constructor-finds-no-backend.md) | `MPI_Init` in a library's constructor found no backend |
 | [mpiexec-hangs-on-rank-stuck-between-jobs](mpiexec-hangs-on-rank-stuck-between-jobs.md) | `mpiexec` never returned if a rank was stuck between two jobs |
 | [mpiexec-kills-exiting-survivors-unflushed](mpiexec-kills-exiting-survivors-unflushed.md) | Under `mpiexec`, survivors that were exiting lost their buffered files |
+| [mpiexec-kills-program-that-recovered](mpiexec-kills-program-that-recovered.md) | Under mpiexec, a program that had recovered with a second job was killed as it wrote its result |
 | [mpiexec-never-returns-after-failure](mpiexec-never-returns-after-failure.md) | Under MPICH's mpiexec, a failed job with a stuck rank never ended |
 | [new-queue-taken-for-solitude](new-queue-taken-for-solitude.md) | A pause of 2 s behind a slow port ended a job of two nodes |
 | [next-member-refused-after-finished-one](next-member-refused-after-finished-one.md) | The member after a finished one was refused in every attempt |
@@ -143,6 +169,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [next-run-reads-last-runs-piped-input](next-run-reads-last-runs-piped-input.md) | The next run read the piped input of the last one again |
 | [no-memory-crosses-requests](no-memory-crosses-requests.md) | A call that was repeated after MPI_ERR_NO_MEM crossed later requests |
 | [no-memory-in-rounds-ends-job](no-memory-in-rounds-ends-job.md) | Repeating a large call after MPI_ERR_NO_MEM ended the job |
+| [node-lost-at-end-of-join-gives-error-after-20s](node-lost-at-end-of-join-gives-error-after-20s.md) | A node that was lost as the job joined gave its error after 20 s, and blamed the firewall |
 | [old-abi-bootstrap-crashes](old-abi-bootstrap-crashes.md) | A `Bootstrap` built with the old ABI of `std::string` corrupted the heap |
 | [old-program-fails-with-status-0](old-program-fails-with-status-0.md) | A failed job on an older library exited with 0 |
 | [one-rank-a-host-runs-as-jobs-of-one](one-rank-a-host-runs-as-jobs-of-one.md) | Under an unknown launcher with one rank a host, every rank ran alone |
@@ -158,6 +185,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [own-rank-order-loses-checkpoint](own-rank-order-loses-checkpoint.md) | A checkpoint was called lost if a Bootstrap had its own order of ranks |
 | [own-token-fails-runs-after-failed-one](own-token-fails-runs-after-failed-one.md) | After one failed run, a machine raced through all its other runs |
 | [paced-sender-forgets-black-holes](paced-sender-forgets-black-holes.md) | A paced sender kept forgetting which paths drop large datagrams |
+| [path-under-408-bytes-gets-error-late](path-under-408-bytes-gets-error-late.md) | A node that got heartbeats but no alarms had its error after 7.6 s |
 | [pause-in-first-beat-wastes-respite](pause-in-first-beat-wastes-respite.md) | Two harmless faults under 0.1 s apart ended a job that had just begun |
 | [paused-sender-blocks-other-senders](paused-sender-blocks-other-senders.md) | A paused sender held up the other senders |
 | [paused-spare-lets-job-begin-afresh](paused-spare-lets-job-begin-afresh.md) | Returned launchers began afresh while the spare was paused |
@@ -170,15 +198,20 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [probes-fill-slow-port](probes-fill-slow-port.md) | The library's own probes filled a slow port, and so put off errors and steps |
 | [put-stream-hides-black-hole](put-stream-hides-black-hole.md) | A stream of puts hid a path that drops large datagrams |
 | [queue-of-started-steps-false-deadlock](queue-of-started-steps-false-deadlock.md) | A wait behind a long queue of started steps was taken for a deadlock |
+| [rank-gives-up-before-put-off-verdict](rank-gives-up-before-put-off-verdict.md) | A rank gave up just before its node's verdict, and failed a step that others passed |
 | [ranks-outlive-killed-launcher](ranks-outlive-killed-launcher.md) | If its output was not read, a killed launcher left every process behind |
 | [rate-limit-livelocks-puts](rate-limit-livelocks-puts.md) | Probes used up an emulated slow link |
 | [reallocate-fills-sparse-heap](reallocate-fills-sparse-heap.md) | Moving a sparse block gave pages to both of its places |
 | [rejecting-cut-loses-job](rejecting-cut-loses-job.md) | A long cut by a firewall that resets TCP lost the job |
+| [released-plan-loses-its-send-buffer](released-plan-loses-its-send-buffer.md) | `reset()` freed the send buffer of a released plan |
+| [renamed-input-file-loses-checkpoint](renamed-input-file-loses-checkpoint.md) | Renaming the input file or the run's folder lost the checkpoint at the next fault |
 | [rendezvous-name-with-two-addresses](rendezvous-name-with-two-addresses.md) | Only the first address of the rendezvous name was used |
 | [repeated-suspensions-end-healthy-job](repeated-suspensions-end-healthy-job.md) | With `--max-restarts`, a job that was suspended four times in a row was ended as lost |
 | [replies-starve-paced-puts](replies-starve-paced-puts.md) | On an overloaded link, some calls never got their turn |
 | [resend-without-thread-fakes-success](resend-without-thread-fakes-success.md) | A request succeeded without data when no thread could start |
+| [reset-before-suspension-fails-forming-job](reset-before-suspension-fails-forming-job.md) | A reset between launchers just before a suspension failed a forming job on waking |
 | [reset-input-socket-passes-for-its-end](reset-input-socket-passes-for-its-end.md) | An error on the standard input reached rank 0 as its end |
+| [reset-while-waiting-for-late-node-fails-job](reset-while-waiting-for-late-node-fails-job.md) | A TCP reset while launchers wait for a late node fails the job |
 | [restart-skips-unflushed-output](restart-skips-unflushed-output.md) | A restart used a checkpoint before which the lost rank had not flushed |
 | [resubmission-after-sigterm-fails](resubmission-after-sigterm-fails.md) | The run after a cancelled one never started |
 | [retried-subset-crosses-teams](retried-subset-crosses-teams.md) | After a repeated `subset`, collectives succeeded with another team's blocks |
@@ -201,6 +234,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-free-in-destructor-cuts-exit-short](shmem-free-in-destructor-cuts-exit-short.md) | `shmem_free` in a destructor after `shmem_global_exit` skipped the other destructors |
 | [shmem-global-exit-from-two-threads-fails-job](shmem-global-exit-from-two-threads-fails-job.md) | `shmem_global_exit(0)` from two threads failed the job |
 | [shmem-global-exit-gives-9-under-mpiexec](shmem-global-exit-gives-9-under-mpiexec.md) | Under `mpiexec`, `shmem_global_exit(5)` gave status 9 |
+| [shmem-guard-page-in-static-array-crashes-fork](shmem-guard-page-in-static-array-crashes-fork.md) | A guard page in a static array crashed `fork`, or failed `shmem_init` |
+| [shmem-init-hangs-beside-fork](shmem-init-hangs-beside-fork.md) | `shmem_init` hung beside a thread that forked, if the allocator had fork handlers |
 | [shmem-init-hangs-where-ptrace-kills](shmem-init-hangs-where-ptrace-kills.md) | `shmem_init` hung where a filter kills the callers of `ptrace` |
 | [shmem-init-loses-own-threads-malloc](shmem-init-loses-own-threads-malloc.md) | `shmem_init` lost the stores of the library's own thread to the program's allocator |
 | [shmem-init-loses-stores-in-pid-namespace](shmem-init-loses-stores-in-pid-namespace.md) | `shmem_init` lost other threads' stores in a PID namespace with the outer `/proc` |
@@ -210,9 +245,12 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-put-lands-on-other-programs-variable](shmem-put-lands-on-other-programs-variable.md) | Two OpenSHMEM executables without a build id passed for one |
 | [shmem-put-to-self-needs-second-copy](shmem-put-to-self-needs-second-copy.md) | An OpenSHMEM put to oneself needed as much memory again |
 | [shmem-quiet-accepts-destroyed-context](shmem-quiet-accepts-destroyed-context.md) | Quiet, fence and sessions took a destroyed context |
+| [shmem-second-thread-cuts-exit-handler-silently](shmem-second-thread-cuts-exit-handler-silently.md) | A second caller of `shmem_global_exit` cut a slow exit handler short |
 | [short-cut-at-agreement-uses-up-restart](short-cut-at-agreement-uses-up-restart.md) | A short cut while an attempt was agreed used up a restart |
 | [short-cut-before-join-uses-up-restart](short-cut-before-join-uses-up-restart.md) | A short cut before the ranks joined used up a restart |
 | [short-cut-reruns-finished-job](short-cut-reruns-finished-job.md) | A short cut made a finished job run again |
+| [short-lived-teams-end-healthy-job](short-lived-teams-end-healthy-job.md) | Making and dropping teams in a loop ended a healthy job |
+| [short-lived-teams-split-survivors](short-lived-teams-split-survivors.md) | After many short-lived teams, one crash split the survivors |
 | [short-rejecting-cut-fails-job](short-rejecting-cut-fails-job.md) | A short cut by a firewall that resets TCP failed a healthy job |
 | [short-reset-before-join-fails-plain-job](short-reset-before-join-fails-plain-job.md) | Without restarts, a reset connection between launchers failed the next `Job` |
 | [short-write-spoils-whole-timeline](short-write-spoils-whole-timeline.md) | Half an event made `summary` refuse the whole timeline |
@@ -224,14 +262,16 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [slow-network-splits-survivors](slow-network-splits-survivors.md) | Survivors failed different steps behind a slow port or on a long path |
 | [slow-unwinding-shows-as-mismatch](slow-unwinding-shows-as-mismatch.md) | An exception that was slow to reach the `Job` showed as `mismatch` |
 | [small-mtu-path-dies-after-congestion](small-mtu-path-dies-after-congestion.md) | Congestion killed a route with a small MTU |
+| [small-put-lands-twice](small-put-lands-twice.md) | A put stored some bytes twice, and so undid the target's later store |
 | [small-puts-starve-large-put](small-puts-starve-large-put.md) | Small puts to many nodes held up a large one |
+| [spare-example-reports-failure-after-usr1](spare-example-reports-failure-after-usr1.md) | `with_spare.sbatch` reported a finished job as failed after a SIGUSR1 |
 | [spare-misses-failure-and-stops-next-run](spare-misses-failure-and-stops-next-run.md) | A spare that missed a run's failure stopped the next run |
 | [spare-misses-unknown-outcome](spare-misses-unknown-outcome.md) | A spare missed that a run had ended with an unknown outcome |
 | [spare-runs-on-longer-input](spare-runs-on-longer-input.md) | A spare's longer input was taken for the same |
 | [spares-short-cut-stops-next-run](spares-short-cut-stops-next-run.md) | A spare that missed the end of a run stopped the next one |
 | [sparse-heap-filled-on-reuse](sparse-heap-filled-on-reuse.md) | Allocating sparse bytes again touched all their pages |
-| [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | The manual said that a stalled timeline disk never slows a step |
 | [started-calls-grow-memory-under-mpich-4](started-calls-grow-memory-under-mpich-4.md) | Started calls with a derived type leaked under MPICH 4.0 |
+| [started-step-on-stalled-disk-taken-for-pause](started-step-on-stalled-disk-taken-for-pause.md) | A started step on a mapped file was taken for a paused rank when the disk stalled |
 | [static-libgfortran-loses-output](static-libgfortran-loses-output.md) | With a static libgfortran, a checkpoint left Fortran output unflushed |
 | [stopped-helper-ends-job-after-lost-rendezvous](stopped-helper-ends-job-after-lost-rendezvous.md) | After a lost rendezvous, a rank's stopped helper ended the job |
 | [stopped-rank-holds-launcher](stopped-rank-holds-launcher.md) | A launcher waited for ever if its only rank was stopped and its machine cut off |
@@ -239,22 +279,31 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [summary-blames-clock-after-first-machine-crashes](summary-blames-clock-after-first-machine-crashes.md) | With an empty first file, `summary` took a clock's offset for a slow rank |
 | [summary-blames-equal-ranks](summary-blames-equal-ranks.md) | `summary` called equal ranks slow in teams of two |
 | [summary-blames-waiting-rank](summary-blames-waiting-rank.md) | `summary` counted spinning in `wait_until` as computing |
+| [summary-misses-rank-that-blocks-most-of-the-run](summary-misses-rank-that-blocks-most-of-the-run.md) | `summary` named nobody, though one rank blocked the others for most of the run |
 | [summary-takes-overlapped-work-for-clock-offset](summary-takes-overlapped-work-for-clock-offset.md) | `summary` took work between a plan's start and wait for a clock's offset |
 | [survivors-ended-before-their-error](survivors-ended-before-their-error.md) | The launcher ended survivors before they had their error |
 | [suspended-job-blames-a-link](suspended-job-blames-a-link.md) | A suspended job blamed a link on waking, if only some engines had stopped |
+| [suspension-during-join-fails-job](suspension-during-join-fails-job.md) | A job that was suspended while some ranks waited in `Job()` failed on waking |
+| [suspensions-with-lost-probes-end-healthy-job](suspensions-with-lost-probes-end-healthy-job.md) | Four suspensions ended a healthy job, if a keep-alive was lost in each |
+| [tests-race-with-unawaited-launchers](tests-race-with-unawaited-launchers.md) | Tests looked for leftover processes while a launcher was still ending |
 | [thread-started-while-joining-false-deadlock](thread-started-while-joining-false-deadlock.md) | A thread that began during `Job()` was overlooked by the deadlock detector |
 | [throwing-hook-crashes-job-destructor](throwing-hook-crashes-job-destructor.md) | A hook that threw during `~Job` called `terminate` |
 | [throwing-hook-fails-moved-reallocate](throwing-hook-fails-moved-reallocate.md) | A hook's exception made `reallocate_bytes` throw after it had moved the block |
 | [timeline-at-file-limit-kills-job](timeline-at-file-limit-kills-job.md) | A timeline that reached `ulimit -f` killed the job |
 | [timeline-disk-stall-ends-job](timeline-disk-stall-ends-job.md) | A stall of the timeline's disk ended a healthy job |
+| [timeline-mixes-jobs-that-run-side-by-side](timeline-mixes-jobs-that-run-side-by-side.md) | Jobs that formed side by side shared one timeline |
 | [timeline-of-failed-job-lacks-steps](timeline-of-failed-job-lacks-steps.md) | The timeline of an interrupted job or a crashed rank lacked its steps |
+| [timeline-of-next-container-run-is-stale](timeline-of-next-container-run-is-stale.md) | Under MPICH in a container, a new run left the old run's timeline in place |
+| [timeline-thread-keeps-failed-rank-alive](timeline-thread-keeps-failed-rank-alive.md) | With `--timeline`, a survivor whose last thread had ended never exited |
 | [two-jobs-pass-the-memory-check](two-jobs-pass-the-memory-check.md) | Two jobs that start together could both pass the check of free memory |
 | [two-short-cuts-before-join-use-up-restart](two-short-cuts-before-join-use-up-restart.md) | Two short cuts before the ranks joined used up a restart |
+| [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
 | [unread-output-loses-restart](unread-output-loses-restart.md) | Output that nobody read cost a restart |
 | [unusable-interpreter-gives-status-1](unusable-interpreter-gives-status-1.md) | An interpreter that may not be executed gave status 1 |
 | [unused-dead-link-ends-job](unused-dead-link-ends-job.md) | A dead link that no call needed ended the job |
 | [upgrade-in-place-loses-checkpoint](upgrade-in-place-loses-checkpoint.md) | After an upgrade in place, a restarted job began at step 0 |
 | [varying-private-sizes-exhaust-addresses](varying-private-sizes-exhaust-addresses.md) | Buffers of varying sizes used up a rank's addresses |
+| [verdict-exhausts-engines-addresses](verdict-exhausts-engines-addresses.md) | Under `ulimit -v` a job without a fault failed at `leave` |
 | [verdict-lost-under-address-limit](verdict-lost-under-address-limit.md) | Under `ulimit -v` the engine died as it wrote its verdict |
 | [verdict-on-dead-link-starts-afresh](verdict-on-dead-link-starts-afresh.md) | A cut during the verdict on a dead link put the error off to 7.7 s |
 | [very-late-strays-put-off-error](very-late-strays-put-off-error.md) | A few datagrams that strayed for over 30 s put off an error by 15 s |
