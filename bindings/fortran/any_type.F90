@@ -9,13 +9,13 @@ module landfall_any_type
   use landfall_exchange
   implicit none
   private
-  public :: lf_array, lf_broadcast, c_array, places_of, array_status, contents_status
+  public :: lf_array, lf_broadcast, c_array, places_of, array_status, contents_status, lifetime_status
 
   enum, bind(c)
-    enumerator :: PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT
+    enumerator :: PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT, LOST_STRINGS
   end enum
 
-  ! What makes an array unsafe with a newer gfortran.
+  ! What its descriptor leaves open about an array. The compiler's copies count from 0.
   enum, bind(c)
     enumerator :: NO_DOUBT, LIKE_COPY, RECORDS
   end enum
@@ -49,6 +49,17 @@ module landfall_any_type
       import
       type(lf_array), intent(in) :: array
     end function
+
+    logical(c_bool) function is_freed(data, bytes) bind(c, name="lf_fortran_is_freed")
+      import
+      type(c_ptr), value :: data
+      integer(c_size_t), value :: bytes
+    end function
+
+    logical(c_bool) function is_on_stack(data) bind(c, name="lf_fortran_is_on_stack")
+      import
+      type(c_ptr), value :: data
+    end function
   end interface
 
   interface lf_broadcast
@@ -71,11 +82,10 @@ contains
 
     status = LF_OK
     if (any(arrays%form == SCATTERED)) status = rejected("an array is not contiguous")
-#if defined(__GFORTRAN__) && __GNUC__ >= 14
-    if (any(arrays%doubt == LIKE_COPY)) then
-      status = rejected("an array is not contiguous, or counts from 0 as this gfortran's copies do")
+    if (any(arrays%form == LOST_STRINGS)) then
+      status = rejected("gfortran does not tell where the strings of this class(*) array lie; " // &
+        "give lf_array the array of strings itself")
     end if
-#endif
 #if defined(__GFORTRAN__) && __GNUC__ >= 15
     if (any(arrays%doubt == RECORDS)) then
       status = rejected("an array is not contiguous, or is of a derived type, whose strides " // &
@@ -99,6 +109,28 @@ contains
         status = rejected("a derived type has a pointer component or a type parameter, or a " // &
           "part that was never set looks like one; set all of it, or pass its components one by one")
       end if
+    end do
+  end function
+
+  ! For arrays that have passed array_status. lf_array may have been given a temporary.
+  integer(c_int) function lifetime_status(arrays) result(status)
+    type(lf_array), intent(in) :: arrays(:)
+    integer :: i
+
+    status = LF_OK
+    do i = 1, size(arrays)
+      if (is_freed(arrays(i)%place%data, arrays(i)%place%bytes)) then
+        status = rejected("an array has been freed. It may be the compiler's copy of an " // &
+          "expression, or of an array that is not contiguous")
+      end if
+#if defined(__GFORTRAN__) && __GNUC__ >= 14
+      ! From this version on, cells%salt arrives as a copy.
+      if (arrays(i)%doubt /= LIKE_COPY .or. arrays(i)%place%bytes == 0) cycle
+      if (is_on_stack(arrays(i)%place%data)) then
+        status = rejected("an array is not contiguous, or is a local one that counts from 0, " // &
+          "as this gfortran's copies do: pass that as u(:)")
+      end if
+#endif
     end do
   end function
 

@@ -52,7 +52,9 @@ contains
     integer, intent(out), optional :: stat
     integer(c_int) :: status
 
-    status = contents_status(arrays)
+    status = array_status(arrays)
+    if (status == LF_OK) status = lifetime_status(arrays)
+    if (status == LF_OK) status = contents_status(arrays)
     if (status == LF_OK) then
       call flush_units()
       status = c_checkpoint(job%handle, step, places_of(arrays), size(arrays, kind=c_size_t))
@@ -81,6 +83,7 @@ contains
 
     found = .false.
     status = array_status(arrays)
+    if (status == LF_OK) status = lifetime_status(arrays)
     if (status == LF_OK) then
       status = c_restore(job%handle, step, places_of(arrays), size(arrays, kind=c_size_t), found)
     end if

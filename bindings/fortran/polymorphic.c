@@ -8,7 +8,7 @@
 #include "mapped.h"
 
 /* As in any_type.F90. */
-enum { PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT };
+enum { PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT, LOST_STRINGS };
 enum { NO_DOUBT, LIKE_COPY, RECORDS };
 
 struct variable {
@@ -40,7 +40,10 @@ struct array {
     struct {
       ptrdiff_t stride, lower, upper;
     };
-    const struct run_time_type* type; /* After the last dimension. */
+    struct { /* After the last dimension. */
+      const struct run_time_type* type;
+      size_t letters; /* Of a string. 0 for other intrinsic types, and unset for derived ones. */
+    };
   } dimensions[];
 };
 
@@ -81,8 +84,12 @@ static bool may_be_copy(const struct array* array) {
 
 /* An intrinsic type has a hash and no initial value. In gfortran 16 one with a length parameter has
    neither. */
+static bool is_derived(const struct run_time_type* type) {
+  return type->initial_value != NULL || type->hash == 0;
+}
+
 static int doubt_of(const struct array* array, const struct run_time_type* type) {
-  if (type->initial_value != NULL || type->hash == 0) return RECORDS;
+  if (is_derived(type)) return RECORDS;
   return may_be_copy(array) ? LIKE_COPY : NO_DOUBT;
 }
 
@@ -91,6 +98,12 @@ static struct variable of_array(const struct array* array) {
   /* A section such as points%x comes with the descriptor of `points`, and a polymorphic array with
      the size of its declared type. */
   size_t bytes = array->category == CHARACTER ? array->element_bytes : type->bytes;
+  /* In a class(*) array gfortran takes each string for one letter. So it misplaces v(2:3), which it
+     describes like the whole. */
+  if (array->category != CHARACTER && !is_derived(type) &&
+      array->dimensions[array->rank].letters > 1) {
+    return (struct variable){NULL, 0, LOST_STRINGS, NO_DOUBT};
+  }
   /* gfortran 12 does not always set the span. */
   const ptrdiff_t span = array->span > 0 ? array->span : (ptrdiff_t)array->element_bytes;
   /* Even one element of a pointer to a component may come with a wrong address. */

@@ -1,9 +1,12 @@
 add_binding_program(fortran_api_test landfall_fortran check.f90 collectives.f90 memory.f90
                     any_type.f90 main.f90)
 foreach(case allocation even_collectives uneven_collectives sections allreduce plans teams one_sided
-             boxes any_type strings pointing_types extended_types misuse)
+             boxes any_type strings pointing_types extended_types any_strings copies misuse)
   add_binding_test(fortran.${case} fortran_api_test ${case})
 endforeach()
+# A sanitizer's malloc keeps freed blocks back.
+add_binding_test(fortran.expressions fortran_api_test copies expressions)
+set_property(TEST fortran.expressions APPEND PROPERTY LABELS no-sanitizer)
 
 # The code that gfortran makes for a call depends on how far it optimizes.
 foreach(level O0 O2)

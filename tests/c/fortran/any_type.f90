@@ -3,7 +3,7 @@ module test_any_type
   use test_support
   implicit none
   private
-  public :: plain_types, owning_types, strings, pointing_types, extended_types
+  public :: plain_types, owning_types, strings, pointing_types, extended_types, any_strings, copies
 
   type :: settings
     character(5) :: name = ""
@@ -263,5 +263,67 @@ contains
     call check(all(copies(3)%seeds == 7), "an array of an extended type")
     call lf_checkpoint(job, 2, [lf_array(dynamics(::2))], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
+  end subroutine
+
+  subroutine any_strings()
+    character(8), target :: names(3), back(3)
+    class(*), allocatable, target :: dynamic(:)
+    integer :: step, stat
+
+    names = ["salinity", "pressure", "velocity"]
+    call save_any(names)
+    call check_saved(names)
+    allocate (dynamic, source=names)
+    call lf_checkpoint(job, 1, [lf_array(dynamic)], stat)
+    call check_saved(names)
+    call lf_checkpoint(job, 1, [lf_array(dynamic(2:3))], stat)
+    call check_saved(names(2:3))
+
+  contains
+
+    subroutine save_any(values)
+      class(*), target :: values(:)
+
+      call lf_checkpoint(job, 1, [lf_array(values)], stat)
+    end subroutine
+
+    ! Refused, unless the compiler tells where they lie.
+    subroutine check_saved(expected)
+      character(*), intent(in) :: expected(:)
+
+      if (stat /= LF_OK) then
+        call check_error(stat, LF_INVALID_ARGUMENT, "class(*)")
+      else
+        back = ""
+        call lf_restore(job, step, [lf_array(back(:size(expected)))])
+        call check(all(back(:size(expected)) == expected), "strings through class(*)")
+      end if
+    end subroutine
+  end subroutine
+
+  ! Arrays that count from 0 look like the compiler's copies.
+  subroutine copies()
+    real, target, save :: fixed(0:9, 0:1)
+    real, allocatable, target :: u(:), back(:)
+    integer :: power, step, stat
+
+    fixed = 1
+    do power = 0, 6
+      allocate (u(0:10**power), back(0:10**power), source=real(power))
+      call lf_checkpoint(job, 1, [lf_array(u), lf_array(fixed)])
+      back = -1
+      call lf_restore(job, step, [lf_array(back), lf_array(fixed)])
+      call check(all(nint(back) == power), "an array that counts from 0")
+      ! Which larger block malloc hands out next depends on the other threads.
+      if (power <= 1 .and. command_argument_count() > 1) then
+        call lf_checkpoint(job, 2, [lf_array(2 * u)], stat)
+        call check_error(stat, LF_INVALID_ARGUMENT, "freed")
+        call lf_checkpoint(job, 2, [lf_array(repeat("a", size(u)))], stat)
+        call check_error(stat, LF_INVALID_ARGUMENT, "freed")
+        call lf_restore(job, step, [lf_array(2 * u), lf_array(fixed)], stat=stat)
+        call check_error(stat, LF_INVALID_ARGUMENT, "freed")
+      end if
+      deallocate (u, back)
+    end do
   end subroutine
 end module
