@@ -15,7 +15,9 @@ write has taken that by then, and left a unit without a stream.
 misses, the unit is flushed by number only if a second walk shows the same one.
 
 **Tried and failed** Knowing the same unit by its number and descriptor, over eight walks: the next `OPEN` gets both. Holding
-the lock by a `READ` that fails: on the remains of an internal write that would open a file.
+the lock by a `READ` that fails: on the remains of an internal write that would open a file. Every exported call that
+empties a unit's line buffer finds the unit by its number, and none checks for a stream. To take the unit's lock directly is a
+write to memory that `CLOSE` may have freed.
 
 **Test** `restart.fortran_units.*` (`test_another_thread_may_write_files`). What is left is
 `known.checkpoint-crashes-beside-thread-that-writes-fortran-files`.

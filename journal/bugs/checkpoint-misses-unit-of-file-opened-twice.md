@@ -16,7 +16,7 @@ call lists the units or tells whether one was last read or written, and each cal
 **Fix.** The checkpoint reads libgfortran's own tree of units (`checkpoint/fortran_units.cpp`), and gives `FLUSH` those
 that were last written to. No other can hold output, since a change of direction flushes. Files, descriptors and numbers no
 longer count. The root has no exported name, so it is looked for among the library's variables. Each copy of libgfortran
-in the process is served. If no tree is found though unit 6 is open, the checkpoint fails.
+in the process is served. If [the records look different](checkpoint-trusts-other-libgfortran.md), the checkpoint fails.
 
 **Cost.** The library knows the first 124 bytes of libgfortran's record of a unit. The tests passed with libgfortran 12 and
 16, and those with a driver in C++ with 9. With a static libgfortran, the first checkpoint reads all of the program's static

@@ -12,7 +12,9 @@
 #include <climits>
 #include <span>
 #include <system_error>
+#include <thread>
 
+#include "base/clock.hpp"
 #include "base/fd.hpp"
 #include "base/scope_exit.hpp"
 #include "checkpoint/fortran_units.hpp"
@@ -24,6 +26,7 @@ extern "C" {
 [[gnu::weak]] void _gfortran_st_inquire(void*);
 [[gnu::weak]] void _gfortran_st_flush(void*);
 [[gnu::weak]] void _gfortran_st_write(void*);
+[[gnu::weak]] void _gfortran_st_wait_async(void*);
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
@@ -32,20 +35,22 @@ namespace {
 
 using Call = void (*)(void*);
 
-/// These references make a program that has libgfortran linked into it export the names.
-[[gnu::used, gnu::retain]] const std::array<Call, 3> kExported{
-    _gfortran_st_inquire, _gfortran_st_flush, _gfortran_st_write};
+/// These references make a program that has libgfortran linked into it export the names. The last
+/// keeps the calls of `flush_by_hidden_calls` in one that is linked with --gc-sections.
+[[gnu::used, gnu::retain]] const std::array<Call, 4> kExported{
+    _gfortran_st_inquire, _gfortran_st_flush, _gfortran_st_write, _gfortran_st_wait_async};
 
 /// What gfortran passes for INQUIRE, of which FLUSH takes the start. Compiled programs hold this
 /// layout, so it lasts as long as libgfortran.so.5.
 struct Statement {
+  static constexpr std::int32_t kOutcome = 3;  ///< The library sets these bits after a failure.
   static constexpr std::int32_t kHasIostat = 1 << 5;
   static constexpr std::int32_t kHasOpened = 1 << 8;
   static constexpr std::int32_t kHasNumber = 1 << 9;
   static constexpr std::int32_t kHasFile = 1 << 14;
   static constexpr std::int32_t kHasName = 1 << 22;
   static constexpr std::int32_t kHasMoreFlags = INT32_MIN;
-  static constexpr std::int32_t kHasSize = 1 << 6;  ///< One of the `more_flags`.
+  static constexpr std::int32_t kHasPending = 1 << 5, kHasSize = 1 << 6;  ///< In `more_flags`.
 
   std::int32_t flags = 0;
   std::int32_t unit = 0;
@@ -64,7 +69,8 @@ struct Statement {
   std::size_t name_length = 0;
   std::array<void*, 16> sequential_to_convert{};
   std::int32_t more_flags = 0;
-  std::array<void*, 11> asynchronous_to_pending{};
+  std::array<void*, 10> asynchronous_to_sign{};
+  std::int32_t* pending = nullptr;
   std::int64_t* size = nullptr;
   std::array<void*, 32> rest{};
 };
@@ -123,47 +129,103 @@ std::string name_of(Call inquire, std::int32_t unit) {
   return name.empty() ? fmt::format("Fortran's unit {}", unit) : name;
 }
 
+/// libgfortran repeats an interrupted write. A program whose output is closed has nowhere to lose
+/// it.
+int unless_harmless(int error) { return error == EINTR || error == EBADF ? 0 : error; }
+
 /// Gives 0 or an errno. libgfortran reports no failure of a flush, but leaves errno.
-int error_of(Call flushing, Statement statement) {
+int error_of(Call flushing, Statement& statement) {
   errno = 0;
   flushing(&statement);
-  // It repeats an interrupted write. A program whose output is closed has nowhere to lose it.
-  return errno == EINTR || errno == EBADF ? 0 : errno;
+  return unless_harmless(errno);
 }
 
-int flush_by_number(Call flush, std::int32_t unit) {
+int flush_by_number(Call flush, const WrittenUnit& unit) {
   std::int32_t status = 0;
-  return error_of(flush, {.flags = Statement::kHasIostat, .unit = unit, .iostat = &status});
+  Statement statement{.flags = Statement::kHasIostat, .unit = unit.number, .iostat = &status};
+  const int error = error_of(flush, statement);
+  constexpr std::int32_t kBadOption = 5002, kBadUnit = 5005;  // Either means that it is closed.
+  if ((statement.flags & Statement::kOutcome) == 0 || !unit.is_asynchronous ||
+      status == kBadOption || std::abs(status) == kBadUnit) {
+    return error;
+  }
+  unlock_if_held(unit);
+  return EIO;  // The cause is in the errno of the library's thread.
 }
+
+/// The unit's file, under a name that stays while this lasts.
+class FileOfUnit {
+ public:
+  explicit FileOfUnit(const WrittenUnit& unit)
+      : file_(::open(link(unit.descriptor).c_str(), O_PATH | O_CLOEXEC)), path_(link(file_.get())) {
+    struct stat found {};
+    is_found_ = ::fstat(file_.get(), &found) == 0 && found.st_dev == unit.device &&
+                found.st_ino == unit.inode;
+    is_regular_ = is_found_ && S_ISREG(found.st_mode);
+  }
+
+  /// Otherwise the unit may have been closed.
+  bool is_found() const { return is_found_; }
+  /// A file may lead to another unit, which on a pipe would lose its input or wait for more.
+  bool is_regular() const { return is_regular_; }
+
+  /// Gives `number` the unit that answers.
+  Statement inquiry(std::int32_t& status, std::int32_t& number) const {
+    return {.flags = Statement::kHasIostat | Statement::kHasNumber | Statement::kHasFile |
+                     Statement::kHasMoreFlags,
+            .iostat = &status,
+            .number = &number,
+            .file = path_.data(),
+            .file_length = path_.size()};
+  }
+
+ private:
+  static std::string link(int to) { return fmt::format("/proc/thread-self/fd/{}", to); }
+
+  Fd file_;
+  std::string path_;
+  bool is_found_ = false, is_regular_ = false;
+};
 
 /// Another thread may close a NEWUNIT just now, and its next internal WRITE then takes the number,
 /// on which FLUSH crashes. To ask for the size of the unit's file flushes too, and needs no number.
 /// Gives nothing if that has not reached the unit, which may have been closed.
 std::optional<int> flush_by_file(Call inquire, Call flush, const WrittenUnit& unit) {
-  const auto link = [](int to) { return fmt::format("/proc/thread-self/fd/{}", to); };
-  const Fd file(::open(link(unit.descriptor).c_str(), O_PATH | O_CLOEXEC));
-  struct stat found {};
-  if (::fstat(file.get(), &found) != 0 || found.st_dev != unit.device ||
-      found.st_ino != unit.inode) {
-    return std::nullopt;
-  }
-  // The file may lead to another unit, which on a pipe would lose its input.
-  if (unit.may_hold_more || !S_ISREG(found.st_mode)) return flush_by_number(flush, unit.number);
-  const std::string path = link(file.get());
+  const FileOfUnit file(unit);
+  if (!file.is_found()) return std::nullopt;
+  if (unit.may_hold_more || !file.is_regular()) return flush_by_number(flush, unit);
   std::int32_t status = 0;
   std::int32_t number = 0;
   std::int64_t size = 0;
-  const int error = error_of(inquire, {.flags = Statement::kHasIostat | Statement::kHasNumber |
-                                                Statement::kHasFile | Statement::kHasMoreFlags,
-                                       .iostat = &status,
-                                       .number = &number,
-                                       .file = path.data(),
-                                       .file_length = path.size(),
-                                       .more_flags = Statement::kHasSize,
-                                       .size = &size});
+  Statement inquiry = file.inquiry(status, number);
+  inquiry.more_flags = Statement::kHasSize;
+  inquiry.size = &size;
+  const int error = error_of(inquire, inquiry);
   constexpr std::int32_t kNotOpen = -1;
   if (number == kNotOpen) return 0;
   return number == unit.number || error != 0 ? std::optional(error) : std::nullopt;
+}
+
+/// Whether the last of an asynchronous unit's transfers is a READ. A FLUSH would take its error,
+/// such as the end of the file, from the program's WAIT. INQUIRE does not.
+bool ends_with_read(Call inquire, const WrittenUnit& unit) {
+  if (!unit.is_asynchronous || !unit.may_be_read || inquire == nullptr) return false;
+  const FileOfUnit file(unit);
+  // Another thread may keep the unit busy for ever. FLUSH holds that one off.
+  const Time deadline = clock_now() + std::chrono::seconds(1);
+  while (file.is_regular() && clock_now() < deadline) {
+    std::int32_t status = 0;
+    std::int32_t number = 0;
+    std::int32_t pending = 0;
+    Statement inquiry = file.inquiry(status, number);
+    inquiry.more_flags = Statement::kHasPending;
+    inquiry.pending = &pending;
+    inquire(&inquiry);
+    if (number != unit.number) return false;
+    if (pending == 0) return was_last_read(unit);
+    std::this_thread::sleep_for(std::chrono::microseconds(100));
+  }
+  return false;
 }
 
 bool is_among(const WrittenUnit& unit, const std::vector<WrittenUnit>& units) {
@@ -183,17 +245,14 @@ std::optional<std::string> flush_units_of(void* handle, const FortranImage& imag
   const Call flush = own_function(handle, image, "_gfortran_st_flush");
 
   constexpr std::int32_t kNoUnit = -5;  // The search for it takes only the lock of the tree.
-  const auto look = [&] { return written_units(image, [&] { is_open(inquire, kNoUnit); }); };
+  const auto look = [&] {
+    return written_units(
+        image, [&] { is_open(inquire, kNoUnit); },
+        [&](std::int32_t unit) { return inquire == nullptr || is_open(inquire, unit); });
+  };
   const auto units = look();
   if (!units) {
-    constexpr std::int32_t kOutputUnit = 6;
-    if (!is_open(inquire, kOutputUnit)) return std::nullopt;
     return "cannot flush Fortran's units, since it does not know this version of libgfortran";
-  }
-  if (flush == nullptr) {
-    if (std::ranges::none_of(*units, needs_flush)) return std::nullopt;
-    return "cannot flush the units of a static libgfortran: link with "
-           "-Wl,-u,_gfortran_st_inquire,-u,_gfortran_st_flush";
   }
   std::optional<std::string> loss;
   const auto note = [&](const WrittenUnit& unit, int error) {
@@ -201,10 +260,24 @@ std::optional<std::string> flush_units_of(void* handle, const FortranImage& imag
     loss = fmt::format("cannot flush {}: {}", name_of(inquire, unit.number),
                        std::generic_category().message(error));
   };
+  if (flush == nullptr) {
+    for (const WrittenUnit& unit : *units) {
+      if (!needs_flush(unit)) continue;
+      const std::optional<int> error = flush_by_hidden_calls(image, unit);
+      if (!error) {
+        return "cannot flush the units of a static libgfortran: link with "
+               "-Wl,-u,_gfortran_st_inquire,-u,_gfortran_st_flush";
+      }
+      note(unit, unless_harmless(*error));
+    }
+    return loss;
+  }
   std::vector<WrittenUnit> missed;
-  for (const WrittenUnit& unit : *units) {
-    const std::optional<int> error = unit.number >= 0 || inquire == nullptr
-                                         ? flush_by_number(flush, unit.number)
+  for (WrittenUnit unit : *units) {
+    const bool was_read = ends_with_read(inquire, unit);
+    if (was_read) unit.may_hold_more = false;
+    const std::optional<int> error = !was_read && (unit.number >= 0 || inquire == nullptr)
+                                         ? flush_by_number(flush, unit)
                                          : flush_by_file(inquire, flush, unit);
     error ? note(unit, *error) : missed.push_back(unit);
   }
@@ -212,7 +285,7 @@ std::optional<std::string> flush_units_of(void* handle, const FortranImage& imag
   // Those that outlast any CLOSE under way have a file that leads to another unit.
   for (const WrittenUnit& unit : missed) is_open(inquire, unit.number);
   for (const WrittenUnit& unit : look().value_or(missed)) {
-    if (is_among(unit, missed)) note(unit, flush_by_number(flush, unit.number));
+    if (is_among(unit, missed)) note(unit, flush_by_number(flush, unit));
   }
   return loss;
 }

@@ -3,10 +3,13 @@
 #include "checkpoint/fortran_units.hpp"
 
 #include <fcntl.h>
+#include <pthread.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <climits>
 #include <fstream>
 #include <map>
@@ -14,6 +17,8 @@
 #include <set>
 
 #include "base/fd.hpp"
+#include "base/scope_exit.hpp"
+#include "checkpoint/program_symbols.hpp"
 
 namespace landfall {
 namespace {
@@ -23,9 +28,10 @@ using Address = std::uintptr_t;
 /// The start of libgfortran's `gfc_unit`, which all versions of libgfortran.so.5 share.
 struct Unit {
   static constexpr std::uint32_t kWriting = 1;
-  static constexpr std::uint32_t kStreamAccess = 3;
-  static constexpr std::uint32_t kReadAction = 0;
-  static constexpr std::uint32_t kInternalStatus = 5;
+  static constexpr std::uint32_t kSequentialAccess = 0, kStreamAccess = 3;
+  static constexpr std::uint32_t kReadAction = 0, kWriteAction = 1;
+  static constexpr std::uint32_t kFormatted = 0;
+  static constexpr std::uint32_t kOldStatus = 1, kInternalStatus = 5;
   static constexpr std::uint32_t kAsynchronous = 0;
 
   std::int32_t number;
@@ -34,8 +40,7 @@ struct Unit {
   std::array<std::uint32_t, 3> position;
   std::uint32_t is_within_line, end_of_file;
   std::uint32_t mode, access, action;
-  std::array<std::uint32_t, 5> blank_to_position;
-  std::uint32_t status;
+  std::uint32_t blank, delimiter, form, is_not_padded, position_at_open, status;
   std::array<std::uint32_t, 7> pad_to_sign;
   std::uint32_t asynchronous;
 };
@@ -54,6 +59,20 @@ bool is_plausible(const Unit& unit) {
   constexpr std::uint32_t kPriorities = 44071;
   return unit.priority < kPriorities && unit.mode <= Unit::kWriting &&
          std::max({unit.access, unit.action, unit.status}) <= Unit::kInternalStatus;
+}
+
+/// As libgfortran connects standard output and error. Records with a field more or less fail this.
+bool is_standard_output(const Unit& unit) {
+  return unit.access == Unit::kSequentialAccess && unit.action == Unit::kWriteAction &&
+         unit.form == Unit::kFormatted && unit.is_not_padded == 0 &&
+         unit.status == Unit::kOldStatus;
+}
+
+/// OPEN gives no unit a standard descriptor.
+bool is_on_own_file(const UnitStream& stream) {
+  struct stat file {};
+  return stream.descriptor > STDERR_FILENO && ::fstat(stream.descriptor, &file) == 0 &&
+         file.st_dev == stream.device && file.st_ino == stream.inode;
 }
 
 bool may_hold_output(const Unit& unit) {
@@ -99,10 +118,19 @@ class MemoryReader {
   Fd out_, in_;
 };
 
-/// Adds the written units of the tree at `root`, which may be any number. Says whether the tree has
-/// an open unit. That is known by its stream, whose methods are the library's.
+constexpr std::array<std::int32_t, 2> kErrorAndOutputUnits{0, 6};
+
+struct Findings {
+  std::map<std::int32_t, WrittenUnit> written;
+  bool has_standard_output = false;
+  /// Those of `kErrorAndOutputUnits` that the program has given other files.
+  std::set<std::int32_t> redirected;
+};
+
+/// Adds the units of the tree at `root`, which may be any number. Says whether the tree has an open
+/// unit. That is known by its stream, whose methods are the library's.
 bool walk(const MemoryReader& memory, const FortranImage& image, Address root,
-          std::set<Address>& visited, std::map<std::int32_t, WrittenUnit>& written) {
+          std::set<Address>& visited, Findings& found) {
   bool has_open_unit = false;
   for (std::vector<Address> ahead{root}; !ahead.empty();) {
     const Address address = ahead.back();
@@ -121,18 +149,25 @@ bool walk(const MemoryReader& memory, const FortranImage& image, Address root,
       continue;
     }
     has_open_unit = true;
-    if (may_hold_output(unit)) {
-      const bool is_stream = unit.access == Unit::kStreamAccess;
-      written[unit.number] = {.number = unit.number,
-                              .priority = unit.priority,
-                              .has_buffer = stream.buffer != 0,
-                              .is_stream = is_stream,
-                              .may_hold_more = (is_stream && unit.is_within_line != 0) ||
-                                               unit.asynchronous == Unit::kAsynchronous,
-                              .descriptor = stream.descriptor,
-                              .device = stream.device,
-                              .inode = stream.inode};
+    found.has_standard_output |= is_standard_output(unit);
+    if (std::ranges::count(kErrorAndOutputUnits, unit.number) > 0 && is_on_own_file(stream)) {
+      found.redirected.insert(unit.number);
     }
+    if (!may_hold_output(unit)) continue;
+    const bool is_stream = unit.access == Unit::kStreamAccess;
+    const bool is_asynchronous = unit.asynchronous == Unit::kAsynchronous;
+    found.written[unit.number] = {
+        .address = address,
+        .number = unit.number,
+        .priority = unit.priority,
+        .has_buffer = stream.buffer != 0,
+        .is_stream = is_stream,
+        .may_hold_more = (is_stream && unit.is_within_line != 0) || is_asynchronous,
+        .is_asynchronous = is_asynchronous,
+        .may_be_read = unit.action != Unit::kWriteAction,
+        .descriptor = stream.descriptor,
+        .device = stream.device,
+        .inode = stream.inode};
   }
   return has_open_unit;
 }
@@ -169,8 +204,8 @@ std::vector<Extent> places_of_roots(const MemoryReader& memory, const FortranIma
       const auto mapping = mappings.upper_bound(word);
       if (mapping == mappings.end() || word < mapping->second) return;
       std::set<Address> visited;
-      std::map<std::int32_t, WrittenUnit> written;
-      if (!walk(memory, image, word, visited, written)) return;
+      Findings found;
+      if (!walk(memory, image, word, visited, found)) return;
       const Address start = std::max<Address>(place - kMargin, variables.offset);
       const Address end = std::min<Address>(place + kMargin, variables.offset + variables.bytes);
       places.push_back({start, end - start});
@@ -181,30 +216,86 @@ std::vector<Extent> places_of_roots(const MemoryReader& memory, const FortranIma
 
 }  // namespace
 
-std::optional<std::vector<WrittenUnit>> written_units(const FortranImage& image,
-                                                      const std::function<void()>& await_changes) {
+std::optional<std::vector<WrittenUnit>> written_units(
+    const FortranImage& image, const std::function<void()>& await_changes,
+    const std::function<bool(std::int32_t)>& may_be_open) {
   const MemoryReader memory;
   const std::vector<Extent> places = places_of_roots(memory, image);
-  std::map<std::int32_t, WrittenUnit> written;
-  bool has_open_unit = false;
+  Findings found;
   // Another thread's OPEN or CLOSE turns the tree, which can hide a branch from one walk.
   constexpr int kWalksWithoutNews = 4;
   for (int quiet = 0; quiet < kWalksWithoutNews;) {
     await_changes();
-    const std::size_t before = written.size();
+    const std::size_t before = found.written.size();
     std::set<Address> visited;
     for (const Extent& place : places) {
-      memory.each_pointer(place, [&](Address, Address word) {
-        has_open_unit |= walk(memory, image, word, visited, written);
-      });
+      memory.each_pointer(
+          place, [&](Address, Address word) { walk(memory, image, word, visited, found); });
     }
-    quiet = written.size() == before ? quiet + 1 : 0;
+    quiet = found.written.size() == before ? quiet + 1 : 0;
   }
-  if (!has_open_unit) return std::nullopt;
+  const auto is_unexplained = [&](std::int32_t number) {
+    return !found.redirected.contains(number) && may_be_open(number);
+  };
+  if (!found.has_standard_output && std::ranges::any_of(kErrorAndOutputUnits, is_unexplained)) {
+    return std::nullopt;
+  }
   std::vector<WrittenUnit> units;
-  units.reserve(written.size());
-  for (const auto& [number, unit] : written) units.push_back(unit);
+  units.reserve(found.written.size());
+  for (const auto& [number, unit] : found.written) units.push_back(unit);
   return units;
+}
+
+bool was_last_read(const WrittenUnit& unit) {
+  Unit now{};
+  return MemoryReader().copy(unit.address, &now, sizeof now) && now.number == unit.number &&
+         now.priority == unit.priority && now.mode != Unit::kWriting;
+}
+
+void unlock_if_held(const WrittenUnit& unit) {
+  // The lock's place depends on the version. It is the one that names this thread.
+  constexpr Address kLastPlace = 384;
+  const MemoryReader memory;
+  for (Address at = unit.address + sizeof(Unit); at <= unit.address + kLastPlace;
+       at += alignof(pthread_mutex_t)) {
+    pthread_mutex_t lock{};
+    if (memory.copy(at, &lock, sizeof lock) && lock.__data.__owner == ::gettid() &&
+        lock.__data.__lock != 0 && lock.__data.__count == 0 && lock.__data.__nusers > 0) {
+      ::pthread_mutex_unlock(reinterpret_cast<pthread_mutex_t*>(at));
+      return;
+    }
+  }
+}
+
+std::optional<int> flush_by_hidden_calls(const FortranImage& image, const WrittenUnit& unit) {
+  static constexpr auto kFind = "_gfortrani_find_unit", kUnlock = "_gfortrani_unlock_unit",
+                        kFlushLine = "_gfortrani_fbuf_flush";
+  static const auto functions =
+      functions_of_program({kFind, kUnlock, kFlushLine, "buf_flush", "raw_flush"});
+  const auto address_of = [&](const char* name) {
+    const auto found = functions.find(name);
+    return found != functions.end() && overlap({found->second, 1}, image.addresses) ? found->second
+                                                                                    : 0;
+  };
+  const auto find = reinterpret_cast<Unit* (*)(std::int32_t)>(address_of(kFind));
+  const auto unlock = reinterpret_cast<void (*)(Unit*)>(address_of(kUnlock));
+  const auto flush_line = reinterpret_cast<int (*)(Unit*, std::uint32_t)>(address_of(kFlushLine));
+  if (find == nullptr || unlock == nullptr || flush_line == nullptr || unit.is_asynchronous) {
+    return std::nullopt;
+  }
+
+  Unit* const locked = find(unit.number);
+  if (locked == nullptr) return 0;
+  const ScopeExit unlocks([&] { unlock(locked); });
+  if (locked->stream == 0 || locked->mode != Unit::kWriting) return 0;
+  constexpr int kFlushMethod = 6;
+  auto* const stream = reinterpret_cast<UnitStream*>(locked->stream);
+  const Address method = reinterpret_cast<const Address*>(stream->methods)[kFlushMethod];
+  if (std::ranges::none_of(functions, [&](const auto& known) { return known.second == method; })) {
+    return std::nullopt;
+  }
+  const auto flush = reinterpret_cast<int (*)(UnitStream*)>(method);
+  return flush_line(locked, Unit::kWriting) == 0 && flush(stream) == 0 ? 0 : errno;
 }
 
 }  // namespace landfall

@@ -17,6 +17,7 @@ struct FortranImage {
 
 /// A unit that was last written to. No other holds output, since a READ flushes first.
 struct WrittenUnit {
+  std::uintptr_t address = 0;
   std::int32_t number = 0;
   /// Random, and so tells it from a later unit with that number.
   std::uint32_t priority = 0;
@@ -25,14 +26,29 @@ struct WrittenUnit {
   bool is_stream = false;
   /// Some of its output may not have reached that buffer yet.
   bool may_hold_more = false;
+  /// It counts as written to, since a WRITE may be waiting its turn.
+  bool is_asynchronous = false;
+  bool may_be_read = false;
   /// Nonsense in the oldest versions of libgfortran.so.5.
   int descriptor = -1;
   std::uint64_t device = 0, inode = 0;
 };
 
-/// Reads libgfortran's tree of units, without waiting for any unit. Gives nothing if it finds no
-/// open unit at all. `await_changes` returns once no thread is halfway through changing the tree.
-std::optional<std::vector<WrittenUnit>> written_units(const FortranImage& image,
-                                                      const std::function<void()>& await_changes);
+/// Reads libgfortran's tree of units, without waiting for any unit. Gives nothing if the records
+/// are not laid out as expected. `await_changes` returns once no thread is halfway through changing
+/// the tree. `may_be_open` says what the library's own calls know of a unit.
+std::optional<std::vector<WrittenUnit>> written_units(
+    const FortranImage& image, const std::function<void()>& await_changes,
+    const std::function<bool(std::int32_t)>& may_be_open);
+
+/// For an asynchronous unit with nothing pending.
+bool was_last_read(const WrittenUnit& unit);
+
+/// A FLUSH that meets the error of an asynchronous transfer leaves its unit locked.
+void unlock_if_held(const WrittenUnit& unit);
+
+/// Does what FLUSH does, for a program that has libgfortran linked into it without that statement.
+/// Gives 0 or an errno, or nothing if the program lacks the means.
+std::optional<int> flush_by_hidden_calls(const FortranImage& image, const WrittenUnit& unit);
 
 }  // namespace landfall

@@ -7,6 +7,13 @@ subroutine write_history() bind(c)
   write (history, "(a)") "buffered"
 end subroutine
 
+subroutine write_within_line() bind(c)
+  implicit none
+
+  open (10, file="line", access="stream", form="formatted")
+  write (10, "(a)", advance="no") "buffered"
+end subroutine
+
 subroutine await_command() bind(c)
   implicit none
   character(8) :: line

@@ -742,8 +742,23 @@ class Fortran(C):
         job = self.launch("--max-restarts 1", BIN / "static_buffering_rank")
         self.assertEqual(self.succeeds(job).count("buffered"), 1)
 
-    def test_a_static_library_without_a_flush_is_refused_unless_it_has_no_buffers(self):
-        driver = BIN / "static_buffering_driver"
+    def test_a_static_library_without_a_flush_is_flushed(self):
+        self.succeeds(self.launch("--max-restarts 1", BIN / "static_buffering_driver", "line"))
+        self.assertEqual((self.folder / "history").read_text(), "buffered\n")
+        self.assertEqual((self.folder / "line").read_text(), "buffered")
+
+    def test_a_library_whose_records_differ_is_refused(self):
+        def launch(fields):
+            return self.launch("--max-restarts 1", SAVER,
+                               f"fortran={BIN}/libother_libgfortran{fields}.so", "save=1")
+
+        self.assertIn("flushed unit 6", self.succeeds(launch(4)))
+        for fields in (3, 5, 6):
+            with self.subTest(fields):
+                self.fails(launch(fields), "does not know this version of libgfortran")
+
+    def test_a_stripped_library_without_a_flush_is_refused_unless_it_has_no_buffers(self):
+        driver = BIN / "stripped_buffering_driver"
         self.fails(self.launch("--max-restarts 1", driver), "cannot flush", "static libgfortran")
         self.succeeds(self.launch("--max-restarts 1", driver, env={"GFORTRAN_UNBUFFERED_ALL": "y"}))
 

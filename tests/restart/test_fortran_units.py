@@ -71,6 +71,19 @@ class Shared(LaunchTest):
             go_on.write(b"1\n")
         self.finish(job)
 
+    def test_both_standard_units_may_have_other_files(self):
+        self.finish(self.start_case("redirected"))
+        self.assertEqual((self.folder / "output").read_text(), "buffered\n")
+
+    def test_a_failed_asynchronous_read_is_left_to_the_program(self):
+        self.finish(self.start_case("past_end"))
+        self.assertEqual((self.folder / "short").read_text(), "buffered")
+
+    def test_a_failed_asynchronous_write_ends_the_attempt(self):
+        output = self.succeeds(self.start_case("too_large"))
+        self.assertRegex(output, "from step 1: .*cannot flush large")
+        self.assertIn("the unit is free", output)
+
     def test_another_thread_may_open_and_close_units(self):
         self.finish(self.start_case("changes"))
 

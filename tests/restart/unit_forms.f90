@@ -9,6 +9,10 @@ module unit_cases
       import
       integer(c_int), value :: signal
     end subroutine
+    subroutine quick_exit(status) bind(c)
+      import
+      integer(c_int), value :: status
+    end subroutine
     subroutine pthread_create(thread, attributes, start, argument) bind(c)
       import
       integer(c_long), intent(out) :: thread
@@ -148,6 +152,35 @@ contains
     end do
   end subroutine
 
+  ! The error of an asynchronous READ is for the program's WAIT.
+  subroutine read_past_end()
+    integer, asynchronous, save :: words(1000) = 0
+    integer :: error
+
+    open (9, file="short", access="stream", asynchronous="yes")
+    write (9, asynchronous="yes") "buffered"
+    wait (9)
+    read (9, asynchronous="yes") words
+    call checkpoint()
+    wait (9, iostat=error)
+    if (error == 0) error stop "WAIT has missed the end of the file"
+  end subroutine
+
+  ! Only the unit's thread finds out that the record is too short.
+  subroutine fail_to_write()
+    character(100), asynchronous, save :: text = ""
+    integer :: stat
+
+    open (9, file="large", form="unformatted", recl=20, asynchronous="yes")
+    write (9, asynchronous="yes") text
+    call lf_checkpoint(job, 2, [lf_array(state)], stat)
+    if (stat == LF_OK) error stop "the checkpoint has missed the failure"
+    inquire (9, number=stat)
+    print "(a)", "the unit is free"
+    flush (6)
+    call quick_exit(1)
+  end subroutine
+
   subroutine start(routine)
     type(c_funptr), value :: routine
     integer(c_long) :: thread
@@ -209,6 +242,15 @@ program unit_forms
         do step = 1, 500
           call checkpoint()
         end do
+      case ("past_end")
+        call read_past_end()
+      case ("too_large")
+        call checkpoint()
+        call fail_to_write()
+      case ("redirected")
+        open (0, file="errors")
+        open (6, file="output")
+        print "(a)", "buffered"
       case ("changes")
         call write_beside_changes()
     end select
