@@ -131,7 +131,7 @@ class Mpich(JoinTest):
     def test_the_next_run_in_a_container_replaces_the_timeline(self):
         container = ["unshare", "--map-root-user", "--pid", "--fork", "--mount-proc"]
         if self.start(*container, "true").finish() != 0:
-            self.skipTest("cannot make a PID namespace")
+            self.cannot_run("cannot make a PID namespace")
         mpiexec = ["mpiexec.hydra", "-launcher", "fork", "-np", 1]
         for command in (container + mpiexec, mpiexec + container):
             for _ in range(2):

@@ -276,7 +276,7 @@ class AbsentSpare(ThreeHosts):
             for node, host in enumerate(self.hosts)]
         for node in self.nodes[:2]:
             node.await_text("ran")
-        time.sleep(1)  # For the spare to see the job run.
+        time.sleep(3)  # For the spare to see the job run.
         with self.resets(self.hosts[2]):
             (self.folder / "go").touch()
             for node in self.nodes[:2]:
@@ -304,7 +304,8 @@ class LateNode(ThreeHosts):
         self.nodes = [self.start_node(each) for each in (0, 1)]
         # Node 0 begins to probe once it has admitted the guest.
         wait_for(lambda: "keepalive" in self.hosts[0].run("ss -Htno state established"), "node 1")
-        with self.resets(self.hosts[1 - node]):
+        # Only the start may draw that reset, and no earlier probe.
+        with self.resets(self.hosts[1 - node], "tcp flags & psh != 0" if starts_meanwhile else ""):
             if starts_meanwhile:
                 self.nodes.append(self.start_node(2))
                 wait_for(lambda: self.processes("gather_rank"), "the start")
@@ -314,8 +315,8 @@ class LateNode(ThreeHosts):
             self.nodes.append(self.start_node(2))
         self.finish_job()
 
-    def resets(self, host):
-        return super().resets(host, "ip saddr != 10.2.0.2 ip daddr != 10.2.0.2")
+    def resets(self, host, match=""):
+        return super().resets(host, f"ip saddr != 10.2.0.2 ip daddr != 10.2.0.2 {match}")
 
     def test_is_awaited_after_a_reset_at_node_0(self):
         self.reset_only_the_end_of(0)

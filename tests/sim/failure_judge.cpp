@@ -250,7 +250,7 @@ void FailureJudge::check_deadlines() {
   }
 }
 
-/// On a long path P6 goes before P4: the error waits for the last decisions to come, and to stop
+/// A known issue: on a long path the error waits for the last decisions to come, and to stop
 /// coming. A dead link first takes a probe's round trip, and then an agreement around that link.
 Duration FailureJudge::time_for_verdict() const {
   const Scenario& scenario = stage_.scenario;

@@ -74,6 +74,9 @@ add_library(sleepy_yield MODULE sleepy_yield.cpp)
 set_tests_properties(system.footprint.small system.footprint.large PROPERTIES RUN_SERIAL ON
                      ENVIRONMENT LD_PRELOAD=$<TARGET_FILE:sleepy_yield>)
 
+# It uses up all descriptors, and the sanitizer needs a pipe to check a type.
+set_property(TEST system.Deadlock.NotWithAChild APPEND PROPERTY LABELS no-sanitizer)
+
 add_library(fickle_kernel MODULE fickle_kernel.cpp)
 add_system_test(calls.fickle_kernel Calls* "${two_by_two}" LABELS no-sanitizer)
 set_tests_properties(system.calls.fickle_kernel PROPERTIES

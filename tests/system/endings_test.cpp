@@ -242,7 +242,7 @@ TEST(LeavingAPlan, ThatItDestroyedIsAMismatchHoweverLateAThirdMemberIs) {
   Job job(bootstrap());
   const Plan kept = job.world().plan({});
   std::vector<Team> teams;
-  while (teams.size() < 1000) teams.push_back(job.world().subset(std::vector{job.rank()}));
+  while (teams.size() < 2000) teams.push_back(job.world().subset(std::vector{job.rank()}));
   std::vector<int> send(job.size());
   std::vector<int> receive(job.size());
   if (Plan plan = job.world().plan_alltoall(send, receive); job.rank() != 0) {

@@ -130,7 +130,8 @@ TEST(Waiting, EndsOnWakingIfItsDeadlinePassedDuringAStop) {
   const pid_t child = fork();
   if (child == 0) _exit(wait_readable(out, clock_now() + kWait) ? 1 : 0);
   // A child that is stopped before it waits would take a later deadline.
-  while (state_of(child) != "S") std::this_thread::sleep_for(milliseconds(1));
+  while (state_of(child) != "S" && state_of(child) != "Z")
+    std::this_thread::sleep_for(milliseconds(1));
   kill(child, SIGSTOP);
   std::this_thread::sleep_for(kWait + milliseconds(500));
   kill(child, SIGCONT);

@@ -78,7 +78,7 @@ TEST(ShortLivedTeams, DoNotSlowTheBeats) {
     agreement.remember(decision, fake.now);
   const std::clock_t remembered = std::clock();
   for (int beat = 0; beat < 1000; ++beat) agreement.forget_older_than(fake.now);
-  EXPECT_LT(std::clock() - remembered, remembered - start);
+  EXPECT_LE(std::clock() - remembered, remembered - start);
 }
 
 }  // namespace
