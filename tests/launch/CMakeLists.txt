@@ -46,7 +46,7 @@ function(add_launch_tests file)
              COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${file}.py ${class})
     set_tests_properties(launch.${file}.${class} PROPERTIES
       ENVIRONMENT "PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};MPIRUN=${MPIEXEC_EXECUTABLE}"
-      LABELS "${ARG_LABELS}" PROCESSORS 2 SKIP_RETURN_CODE 77 TIMEOUT 300)
+      LABELS "${ARG_LABELS}" SKIP_RETURN_CODE 77 TIMEOUT 300)
   endforeach()
 endfunction()
 
@@ -61,6 +61,11 @@ if(TARGET example-checkpoint-restart)
   add_launch_tests(whole_jobs CLASSES Example LABELS no-sanitizer)
 endif()
 add_launch_tests(other_launchers CLASSES Mpich Strangers Slurm LABELS no-sanitizer)
+# The others mostly wait, and use less than a core even under the thread sanitizer.
+set_property(TEST launch.rendezvous.Meeting launch.silence.Suspension launch.silence.DeadEngine
+             launch.silence.StuckLane launch.silence.Containers launch.silence.Startup
+             launch.whole_jobs.Wrappers launch.whole_jobs.Limits launch.other_launchers.Mpich
+             launch.other_launchers.Slurm PROPERTY PROCESSORS 2)
 
 find_package(MPI COMPONENTS C)
 if(MPI_C_FOUND)

@@ -13,10 +13,13 @@ function(add_network_tests)
              COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_paths.py ${class})
     set_tests_properties(network.${class} PROPERTIES
       ENVIRONMENT "PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch"
-      LABELS "network;${ARG_LABELS}" PROCESSORS 2 SKIP_RETURN_CODE 77 TIMEOUT 300)
+      LABELS "network;${ARG_LABELS}" SKIP_RETURN_CODE 77 TIMEOUT 300)
   endforeach()
 endfunction()
 
 add_network_tests(CLASSES PathMtu Trains Addresses UnusedLink LostMachine LastWords
                   AbsentSpare LateNode)
 add_network_tests(CLASSES SharedLink Crowd TimeSlices LostProbes StoppedLauncher LABELS no-sanitizer)
+# The others mostly wait, and use less than a core even under the thread sanitizer.
+set_property(TEST network.PathMtu network.Trains network.SharedLink network.Crowd network.TimeSlices
+             PROPERTY PROCESSORS 2)

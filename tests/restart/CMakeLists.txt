@@ -55,7 +55,7 @@ function(add_restart_tests file)
              COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${file}.py ${class})
     set_tests_properties(restart.${file}.${class} PROPERTIES
       ENVIRONMENT "PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch"
-      PROCESSORS 2 SKIP_RETURN_CODE 77 TIMEOUT 300)
+      SKIP_RETURN_CODE 77 TIMEOUT 300)
   endforeach()
 endfunction()
 
@@ -71,4 +71,8 @@ add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares
                   Firewalls)
 add_restart_tests(runs Endings Successors EarlySuccessors LateMachines LoopsOfRestarts
                   Beginnings Inputs Troubles)
+# The others mostly wait, and use less than a core even under the thread sanitizer.
+set_property(TEST restart.checkpoints.Spares restart.checkpoints.Memory restart.machines.Silences
+             restart.machines.Losses PROPERTY PROCESSORS 2)
+set_property(TEST restart.machines.Crashes PROPERTY PROCESSORS 3)
 add_subdirectory(sim)
