@@ -15,7 +15,8 @@ one with eight integers.
 
 **Tried and failed** Passing a variable that also holds a return address. That was built, and left 15 of the
 204. But the fields of a null pointer are unset too, so a local variable with one null and one associated pointer
-passed, and `fortran.pointing_types` failed. Counting addresses on the stack as well gained nothing.
+passed, and `fortran.pointing_types` failed. Counting addresses on the stack as well gained nothing. Looking at no
+value, and asking the caller instead, [was withdrawn](pointer-component-loses-its-data.md).
 
 **Cost** Programs must set all of such a variable.
 
