@@ -1,7 +1,7 @@
 add_library(landfall_shmem SHARED
   atomics.cpp collectives.cpp environment.cpp executable.cpp fork.cpp heap.cpp locks.cpp
-  ordering.cpp queries.cpp reductions.cpp rma.cpp runtime.cpp start_and_end.cpp statics.cpp
-  stopped_threads.cpp streams.cpp teams.cpp threads.cpp waits.cpp)
+  ordering.cpp protections.cpp queries.cpp reductions.cpp rma.cpp runtime.cpp start_and_end.cpp
+  statics.cpp stopped_threads.cpp streams.cpp teams.cpp threads.cpp waits.cpp)
 add_library(Landfall::shmem ALIAS landfall_shmem)
 target_include_directories(landfall_shmem PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                                  $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
@@ -9,7 +9,7 @@ target_link_libraries(landfall_shmem PRIVATE landfall landfall_base)
 # A call that <shmem.h> does not declare would be compiled and then hidden.
 target_compile_options(landfall_shmem PRIVATE -Wmissing-declarations)
 # Its checks read a variable that lies among the executable's, which a forked child lacks at first.
-set_source_files_properties(fork.cpp PROPERTIES COMPILE_OPTIONS -fno-sanitize=all)
+set_source_files_properties(fork.cpp protections.cpp PROPERTIES COMPILE_OPTIONS -fno-sanitize=all)
 # nodelete: the handlers for exit and fork must outlive a dlclose.
 # initfirst: its fork handlers must be the oldest. So no other constructor may need a library.
 target_link_options(landfall_shmem PRIVATE LINKER:-z,nodelete LINKER:-z,initfirst

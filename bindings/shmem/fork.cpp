@@ -11,6 +11,7 @@
 #include <span>
 #include <string_view>
 
+#include "protections.hpp"
 #include "statics.hpp"
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming): glibc's name.
@@ -31,6 +32,7 @@ struct Snapshot {
 struct Fork {
   std::array<Snapshot, 64> room;
   std::span<Snapshot> snapshots;
+  Protections protections;
   long parent = 0;
   long thread = 0;
   bool child_has_variables = false;
@@ -62,6 +64,7 @@ void give_child_its_variables() {
       syscall(SYS_exit_group, EXIT_FAILURE);
     }
   }
+  current.protections.restore();
   stop_catching_faults();
 }
 
@@ -88,6 +91,7 @@ void before_fork() {
   current.parent = getpid();
   current.thread = gettid();
   current.child_has_variables = false;
+  current.protections.note();
 
   std::size_t count = 0;
   std::size_t position = 0;
@@ -111,6 +115,7 @@ void before_fork() {
 void end_fork() {
   const sigset_t mask = current.programs_mask;
   const bool has_blocked = !current.snapshots.empty();
+  current.protections.forget();
   fork_mutex().unlock();
   if (has_blocked) pthread_sigmask(SIG_SETMASK, &mask, nullptr);
 }

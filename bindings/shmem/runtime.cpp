@@ -145,10 +145,14 @@ int announce(const char* call, const std::exception& cause) {
   std::exit(status);
 }
 
+bool another_thread_exits() {
+  return ending == Ending::from_a_call && !is_ending_thread && ending_process == getpid();
+}
+
 /// A later thread must not cut the first one's exit handlers short. If those wait for it, their
 /// guard ends the process.
 void park_if_another_thread_exits() {
-  if (ending != Ending::from_a_call || is_ending_thread || ending_process != getpid()) return;
+  if (!another_thread_exits()) return;
   parked_until = Clock::now() + kLongestParking;
   // The guard takes only a futex without a timeout for a wait.
   for (int zero = 0;;) syscall(SYS_futex, &zero, FUTEX_WAIT_PRIVATE, 0, nullptr, nullptr, 0);
@@ -183,8 +187,21 @@ void watch() {
   }
 }
 
+/// The exit handler that stops a later thread's exit(). It registers itself anew for the next one.
+/// That also sends the first thread back to the head of glibc's list, of which this one has freed
+/// a part.
+void note_exit(int status, void* /*unused*/) {
+  if (another_thread_exits()) {
+    on_exit(note_exit, nullptr);
+    park_if_another_thread_exits();
+  }
+  exit_status = status;
+}
+
 /// Runs after the program's own exit handlers and destructors, which may still make calls.
 [[gnu::destructor]] void finalize_at_exit() {
+  // The first thread is past note_exit. This one must finish the other libraries' destructors.
+  if (another_thread_exits()) on_exit(note_exit, nullptr);
   if (!is_member()) return;
   begin_ending(Ending::otherwise);
   if (exit_status != 0) return runtime->job.abort(fmt::format("exit status {}", exit_status));
@@ -203,8 +220,7 @@ struct MainThreadsExit {
 }  // namespace
 
 void join(const HeapRequest& heap) {
-  if (runtime == nullptr)
-    on_exit([](int status, void* /*unused*/) { exit_status = status; }, nullptr);
+  if (runtime == nullptr) on_exit(note_exit, nullptr);
   if (gettid() == getpid()) thread_local const MainThreadsExit kWatch;
   delete std::exchange(runtime, nullptr);
   runtime = new Runtime(heap);

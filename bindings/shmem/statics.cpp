@@ -9,13 +9,14 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
-#include <fstream>
 #include <string>
 #include <system_error>
 #include <vector>
 
+#include "base/scope_exit.hpp"
 #include "executable.hpp"
 #include "fork.hpp"
+#include "protections.hpp"
 #include "runtime.hpp"
 
 namespace landfall::shmem {
@@ -105,37 +106,14 @@ bool map_over(const Segment& pages, const Allocation::File& file, std::size_t po
                  file.descriptor, file.offset + position) != -1;
 }
 
-struct Protection {
-  Segment pages;
-  int access;
-};
-
-/// What the program has changed among its variables, as for the guard page of a stack.
-std::vector<Protection> programs_protections() {
-  std::vector<Protection> found;
-  std::ifstream maps("/proc/thread-self/maps");
-  maps.imbue(std::locale::classic());
-  std::uintptr_t start = 0;
-  std::uintptr_t end = 0;
-  char dash = 0;
-  std::string rights;
-  for (std::string rest; std::getline(maps >> std::hex >> start >> dash >> end >> rights, rest);) {
-    const Segment pages{reinterpret_cast<std::byte*>(start), end - start};
-    const auto holds = [&](const Segment& all) { return all.holds(pages.start, pages.bytes); };
-    if (rights.starts_with("rw-") || std::ranges::none_of(variable_pages(), holds)) continue;
-    found.push_back({pages, (rights[0] == 'r' ? PROT_READ : 0) |
-                                (rights[1] == 'w' ? PROT_WRITE : 0) |
-                                (rights[2] == 'x' ? PROT_EXEC : 0)});
-  }
-  return found;
-}
-
 /// One allocation, since PEs that run different executables have different segments. As the job's
 /// first, it takes the sparse part of the heap.
 void move_into_heap(Statics& all, const OtherThreads& threads) {
   all.in_heap = job().allocate_bytes(static_bytes(), 1, page_bytes());
   const Allocation::File file = all.in_heap.file();
-  const std::vector<Protection> protections = programs_protections();
+  Protections protections;
+  protections.note();
+  const ScopeExit forgets([&] { protections.forget(); });
   const KeptFile next(file);
   std::unique_lock no_fork(fork_mutex());
   mapping.next = next;
@@ -156,7 +134,7 @@ void move_into_heap(Statics& all, const OtherThreads& threads) {
       position += piece.bytes;
     }
   }
-  for (const auto& [pages, access] : protections) mprotect(pages.start, pages.bytes, access);
+  protections.restore();
   no_fork.lock();
   mapping.file.forget();
   mapping = {mapping.next, {}, 0};

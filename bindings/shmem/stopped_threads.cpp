@@ -50,7 +50,7 @@ long trace(int request, pid_t thread, void* result = nullptr) {
 /// therefore never completes, and no shell learns of it.
 class Stopper {
  public:
-  explicit Stopper(Stop way) : way_(way) {}
+  Stopper(Stop way, bool is_trial) : way_(way), is_trial_(is_trial) {}
 
   /// The threads go on when the process exits.
   State run(const std::function<void()>& work) {
@@ -61,7 +61,7 @@ class Stopper {
     // Not clone(), which a sanitizer takes for a fork.
     const pid_t process = __clone(main, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, this);
     if (process > 0) waitpid(process, nullptr, __WALL);
-    if (way_ == Stop::by_signal) take_own_sigcont();
+    if (has_continued_) take_own_sigcont();
     return state_;
   }
 
@@ -72,10 +72,33 @@ class Stopper {
     setrlimit(RLIMIT_CORE, &no_core);
     auto& self = *static_cast<Stopper*>(stopper);
     // Nothing may be stopped that a filter would then keep from going on.
-    if (self.way_ == Stop::by_signal && !self.send(self.caller_, SIGCONT)) return 0;
+    if (self.way_ == Stop::by_signal && self.is_trial_ && !self.continue_all()) return 0;
     self.state_ = self.stop_and_work();
-    if (self.way_ == Stop::by_signal) self.send(self.caller_, SIGCONT);
+    if (self.has_stopped_) self.continue_all();
     return 0;
+  }
+
+  /// SIGCONT discards a suspension from outside. Its signal is pending for the whole process, while
+  /// ours go to single threads. The threads then go on with the SIGCONT that ends it.
+  bool continue_all() {
+    const std::uint64_t pending = pending_for_process();
+    if ((pending >> (SIGSTOP - 1) & 1) != 0 && has_stopped_) return true;
+    has_continued_ = send(caller_, SIGCONT);
+    // The program may catch these, so they need not be followed by a SIGCONT.
+    for (const int number : {SIGTSTP, SIGTTIN, SIGTTOU}) {
+      if ((pending >> (number - 1) & 1) != 0) syscall(SYS_kill, process_, number);
+    }
+    return has_continued_;
+  }
+
+  std::uint64_t pending_for_process() const {
+    static constexpr std::string_view kLabel = "\nShdPnd:\t";
+    std::array<char, 32 << 10> text{};
+    const long file = syscall(SYS_openat, AT_FDCWD, status_.c_str(), O_RDONLY | O_CLOEXEC);
+    syscall(SYS_read, file, text.data(), text.size() - 1);
+    syscall(SYS_close, file);
+    const std::size_t at = std::string_view(text.data()).find(kLabel);
+    return at == std::string_view::npos ? 0 : std::strtoull(&text[at + kLabel.size()], nullptr, 16);
   }
 
   bool send(pid_t thread, int signal) const {
@@ -91,7 +114,7 @@ class Stopper {
     sigtimedwait(&wanted, nullptr, &at_once);
   }
 
-  State stop_and_work() const {
+  State stop_and_work() {
     const int folder = static_cast<int>(
         syscall(SYS_openat, AT_FDCWD, folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (folder < 0) return State::denied;
@@ -108,7 +131,7 @@ class Stopper {
     return state;
   }
 
-  State stop_all(int folder) const {
+  State stop_all(int folder) {
     State all = State::stopped;
     alignas(dirent64) std::array<char, 4096> entries{};
     lseek(folder, 0, SEEK_SET);
@@ -123,12 +146,12 @@ class Stopper {
     return all;
   }
 
-  State stop(int folder, pid_t thread) const {
+  State stop(int folder, pid_t thread) {
     if (way_ == Stop::none) return State::stopped;
     return way_ == Stop::by_tracing ? seize(folder, thread) : signal(folder, thread);
   }
 
-  State signal(int folder, pid_t thread) const {
+  State signal(int folder, pid_t thread) {
     if (has_ended(folder, thread)) return State::stopped;
     std::array<char, 64> text{};
     fmt::format_to(text.data(), "{}/stat", thread);
@@ -139,6 +162,7 @@ class Stopper {
     const std::string_view stat(text.data(), bytes);
     const char state = stat[stat.rfind(')') + 2];
     if (state == 'T' || state == 'Z') return State::stopped;
+    has_stopped_ = true;
     return send(thread, SIGSTOP) || errno == ESRCH ? State::stopping : State::denied;
   }
 
@@ -162,16 +186,20 @@ class Stopper {
   }
 
   const Stop way_;
+  const bool is_trial_;
   const pid_t process_ = getpid();
   const std::string folder_ = fmt::format("/proc/{}/task", process_);
   const pid_t caller_ = gettid();
+  const std::string status_ = fmt::format("{}/{}/status", folder_, caller_);
   const std::function<void()>* work_ = nullptr;
   State state_ = State::denied;
+  bool has_stopped_ = false;  ///< With a signal.
+  bool has_continued_ = false;
 };
 
 /// Valgrind makes a fork of the stopper, whose answer is lost, as its work would be.
 bool is_allowed(Stop way) {
-  return Stopper(way).run([] {}) != State::denied;
+  return Stopper(way, true).run([] {}) != State::denied;
 }
 
 bool is_traced() {
@@ -196,7 +224,7 @@ bool can_signal_threads() {
 void with_threads_stopped(Stop way, const std::function<void()>& work) {
   for (State state = State::stopping; state != State::stopped;) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));  // The threads' turn.
-    state = Stopper(way).run(work);
+    state = Stopper(way, false).run(work);
     if (state == State::denied) throw Error(Code::startup, "cannot stop the other threads");
   }
 }

@@ -10,7 +10,8 @@
 **Fix** Variables that lie in the heap's file are read from it. The move makes its pages readable first, and gives them
 the program's protection again afterwards.
 
-**Cost** A forked child's copy has no guard pages. The tester also saw that `MADV_DONTNEED` no longer clears a static
-array, and that a thread whose stack is one forks a child that dies. No fix was tried for these three.
+**Cost** None. The tester also saw that [a child lacked the guard pages](shmem-child-loses-guard-pages.md), that
+[`MADV_DONTNEED` clears no static array](shmem-madvise-does-not-clear-statics.md), and that
+[a thread whose stack is one cannot fork](shmem-thread-on-static-stack-cannot-fork.md).
 
 **Test** `shmem.statics_may_have_guard_pages`.

@@ -22,7 +22,8 @@ write-protected as well, since somebody else's `SIGCONT` would let the threads r
 would cut other threads' sleeps short. `userfaultfd` cannot protect the executable's private file pages.
 
 **Cost** A process and a millisecond for each 16 MiB of variables. `epoll_wait` in another thread may return
-`EINTR`. Without `ptrace`, the PE's parent gets a `SIGCHLD`, and a pause from outside that falls into the move ends with it.
+`EINTR`. Without `ptrace`, the PE's parent gets a `SIGCHLD`. The `SIGCONT` also
+[undid suspensions](shmem-init-without-ptrace-undoes-suspension.md).
 
 **Test** `shmem.statics_move_under_system_calls_and_blocked_signals`, the same with `untraced_`, and
 `shmem.nobody_sees_the_threads_stop`. `shmem.statics_beside_a_thread_that_blocks_faults` and `shmem.unstopped_*` forbid

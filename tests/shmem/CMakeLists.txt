@@ -65,8 +65,10 @@ foreach(name
   shmem_case(${name} 0 "^")
   set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
 endforeach()
-shmem_alone(nobody_sees_the_threads_stop 0 "^")
-set_tests_properties(shmem.nobody_sees_the_threads_stop PROPERTIES LABELS no-sanitizer)
+foreach(name nobody_sees_the_threads_stop a_suspension_during_the_move_holds)
+  shmem_alone(${name} 0 "^")
+  set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
+endforeach()
 
 set(cases many_pages_move_under_a_thread_that_stores exit_handlers_run_beside_an_idle_pool)
 set(patterns "^" "an exit handler ran")
@@ -98,7 +100,11 @@ foreach(name exit_handlers_run_beside_an_idle_pool exit_handlers_run_beside_a_lo
   shmem_case(${name} 0 "an exit handler ran")
 endforeach()
 shmem_alone(a_second_waiter_lets_slow_exit_handlers_finish 0 "an exit handler ran")
-shmem_alone(a_return_from_main_lets_exit_handlers_finish 7 "an exit handler ran")
+foreach(name a_return_from_main_lets_exit_handlers_finish a_second_exit_lets_exit_handlers_finish
+             a_second_exit_lets_earlier_exit_handlers_finish
+             a_main_that_did_not_init_lets_exit_handlers_finish)
+  shmem_alone(${name} 7 "an exit handler ran")
+endforeach()
 shmem_alone(an_exit_handler_that_joins_a_second_waiter_ends 0 "are skipped")
 shmem_alone(exit_handlers_of_main_are_not_cut_silently 0 "are skipped")
 shmem_case(finalize_strands_a_waiter 1 "PE .: shmem_finalize: .*rank 1 waits in wait_until")

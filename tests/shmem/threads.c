@@ -165,6 +165,43 @@ RAW_CASE(nobody_sees_the_threads_stop) {
   EXPECT(status == 0);
 }
 
+static int signal_during_move;
+static pid_t moving_pe;
+static volatile sig_atomic_t caught;
+
+/* The process that has stopped the threads calls it, and is the PE's child. */
+/* NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name) */
+__attribute__((visibility("default"), no_sanitize("address", "thread"))) int mprotect(void* start,
+                                                                                      size_t bytes,
+                                                                                      int access) {
+  if (signal_during_move != 0 && getppid() == moving_pe) kill(moving_pe, signal_during_move);
+  return (int)syscall(SYS_mprotect, start, bytes, access);
+}
+
+static void catch_it(int signal) { caught = signal; }
+
+RAW_CASE(a_suspension_during_the_move_holds) {
+  const pid_t child = fork();
+  if (child == 0) {
+    deny_tracing();
+    start_thread(count_in_a_static);
+    moving_pe = getpid();
+    signal_during_move = SIGSTOP;
+    start_and_put(1);
+    EXPECT(signal(SIGTSTP, catch_it) != SIG_ERR);
+    signal_during_move = SIGTSTP;
+    start_and_put(1);
+    alarm(20);
+    while (!caught) usleep(1000);
+    _exit(0);
+  }
+  int status = -1;
+  int stops = 0;
+  for (; waitpid(child, &status, WUNTRACED) == child && WIFSTOPPED(status); stops++)
+    EXPECT(kill(child, SIGCONT) == 0);
+  EXPECT(status == 0 && stops > 0);
+}
+
 /* Reductions still take statics. A put stops the program. */
 RAW_CASE(statics_beside_a_thread_that_blocks_faults) {
   deny_stopping();
@@ -251,6 +288,7 @@ RAW_CASE(statics_may_have_guard_pages) {
   start_and_put(2);
   EXPECT(!can_be_read(early) && mprotect(late, 1, PROT_NONE) == 0);
   const pid_t child = fork();
+  EXPECT(!can_be_read(early) && can_be_read(early + (1 << 16)) && !can_be_read(late));
   EXPECT(mprotect(guarded, sizeof guarded, PROT_READ | PROT_WRITE) == 0);
   EXPECT(*early == 3 && *late == 4);
   if (child == 0) _exit(0);
@@ -415,4 +453,42 @@ static void let_another_thread_exit(void) {
 RAW_CASE(exit_handlers_of_main_are_not_cut_silently) {
   start();
   EXPECT(atexit(let_another_thread_exit) == 0);
+}
+
+static void* exit_once_a_handler_runs(void* unused) {
+  char byte = 0;
+  EXPECT(read(handler_has_begun[0], &byte, 1) == 1);
+  exit(0);
+  return unused;
+}
+
+static void start_beside_a_second_exit(void) {
+  EXPECT(pipe(handler_has_begun) == 0);
+  start_thread(exit_once_a_handler_runs);
+  start();
+}
+
+RAW_CASE(a_second_exit_lets_exit_handlers_finish) {
+  start_beside_a_second_exit();
+  EXPECT(atexit(let_main_return_and_say_so) == 0);
+  shmem_global_exit(7);
+}
+
+RAW_CASE(a_second_exit_lets_earlier_exit_handlers_finish) {
+  EXPECT(atexit(let_main_return_and_say_so) == 0);
+  start_beside_a_second_exit();
+  shmem_global_exit(7);
+}
+
+static void* start_and_exit_with_7(void* unused) {
+  start();
+  EXPECT(atexit(let_main_return_and_say_so) == 0);
+  return exit_with_7(unused);
+}
+
+RAW_CASE(a_main_that_did_not_init_lets_exit_handlers_finish) {
+  char byte = 0;
+  EXPECT(pipe(handler_has_begun) == 0);
+  start_thread(start_and_exit_with_7);
+  EXPECT(read(handler_has_begun[0], &byte, 1) == 1);
 }
