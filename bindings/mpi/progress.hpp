@@ -40,6 +40,9 @@ class Progress {
     std::this_thread::yield();
   }
 
+  /// For a loop of pause(), whose CPU time the timeline would take for the program's work.
+  std::shared_ptr<void> count_as_waiting() const { return world_.count_as_waiting(); }
+
   /// Polls until `done`. The rank counts as waiting in the call `name` when the job looks for a
   /// deadlock, so the call must be one that no message of MPI's can end.
   template <class Done>

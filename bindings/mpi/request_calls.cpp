@@ -167,6 +167,7 @@ class MixedArray {
   }
 
   void wait() {
+    const std::shared_ptr<void> waiting = batch_.progress().count_as_waiting();
     const std::vector<Batch::Carried>& all = batch_.active();
     std::size_t turn = 0;
     bool has_failed = false;
@@ -383,7 +384,7 @@ int wait_all(int count, MPI_Request* handles, MPI_Status* statuses) {
 
 template <Name name>
 int wait_any(int count, MPI_Request* handles, int* index, MPI_Status* status) {
-  for (;;) {
+  for (std::shared_ptr<void> waiting;;) {
     Batch batch(count, handles, false, Batch::Until::first_ended);
     if (batch.active().empty()) {
       const int result = call_mpi<name>(count, handles, index, status);
@@ -393,6 +394,7 @@ int wait_any(int count, MPI_Request* handles, int* index, MPI_Status* status) {
     int done = 0;
     const int result = test_any_of<"MPI_Testany">(batch, count, handles, index, &done, status);
     if (result != MPI_SUCCESS || done != 0) return result;
+    if (!waiting) waiting = batch.progress().count_as_waiting();
     batch.pause();
   }
 }
@@ -406,6 +408,7 @@ int wait_some(int count, MPI_Request* handles, int* done, int* indices, MPI_Stat
     if (result == MPI_SUCCESS) batch.note_completed(*done, indices);
     return result;
   }
+  const std::shared_ptr<void> waiting = batch.progress().count_as_waiting();
   for (;; batch.pause()) {
     result = test_some_of<"MPI_Testsome">(batch, count, handles, done, indices, statuses);
     if (result != MPI_SUCCESS || *done != 0) return result;

@@ -35,6 +35,8 @@ struct Series {
   void poll_until(const char* name, const std::function<bool()>& done) const {
     team.poll_until(name, done);
   }
+  /// As Team::count_as_waiting.
+  std::shared_ptr<void> count_as_waiting() const { return team.count_as_waiting(); }
 
   Team team;
 

@@ -130,6 +130,9 @@ class LANDFALL_API Team {
   /// Calls `done` until it holds, which only the end of a step that it tests may bring about. The
   /// thread counts as waiting in `name` when the job looks for a deadlock.
   void poll_until(const char* name, const std::function<bool()>& done) const;
+  /// For any other wait that polls. The timeline counts this thread as blocked while the result
+  /// lives, which must end on this thread.
+  std::shared_ptr<void> count_as_waiting() const;
 
   std::shared_ptr<State> state_;
 };

@@ -8,7 +8,11 @@
 **Cause.** MPI's event threads are known by their start routine. The sanitizer starts every thread through its own, so they
 counted as the program's, which might still act.
 
-**Fix.** For a thread that `libasan` has started, the true routine is read from its argument. That was checked with GCC 12.
-With another layout, or a runtime that is linked statically, the threads count as the program's, as before.
+**Fix.** For a thread that the sanitizer has started, the true routine is read from its argument. That was checked with
+GCC 12 and Clang 14. With another layout the threads count as the program's, as before.
 
-**Test.** `pending_send.serialized_under_asan`, under both MPIs.
+**Tried and failed.** The first fix knew the sanitizer by the file name `libasan`, and so missed a runtime that is linked
+statically, as Clang's is. GCC's exports no name of its own then, not even `__asan_init`. It is now also known as the file
+that replaces both `pthread_create` and `atoi`. ThreadSanitizer leaves the latter alone.
+
+**Test.** `pending_send.serialized_under_asan`, under both MPIs, and `.serialized_under_static_asan`.

@@ -10,6 +10,6 @@ more than the rank had room for.
 **Fix.** Such a block is refused unless 512 KiB were free at the last look, which comes after each 128 KiB. Its sender repeats it like a lost one.
 
 **Cost.** A look-up for each eager datagram, and now and then an allocation, not measured. The thread's other
-allocations still end the process if the program has used up all memory: with 48 KiB left, one run in sixteen died.
+allocations [end the job](library-thread-dies-without-memory.md) if the program has used up all memory.
 
 **Test.** `NoMemory.BlocksThatComeBeforeTheCallWaitForRoom`, under both MPIs.

@@ -14,7 +14,7 @@ waiting rank reads all of its successor's. The number is also the tag of each ca
 negotiate, and the job ends with the cause. A call that MPI refuses for its arguments is not counted.
 
 **Cost.** A look takes one atomic operation for each such communicator. Beyond 511 of them they share the last place, and
-one that is freed gives its place up, though its call may be pending. Such an erroneous program can still hang.
+one that is freed gives its place up, though its call may be pending. Such an erroneous program [can still hang](min-block-hangs-on-many-communicators.md).
 
 **Test.** `LeftToMpi.BySomeMembersIsNotForgotten` and `.BySomeMembersWhoseCountsDifferMeetsNoLaterCall`.
 `.ByOneInVainDoesNotCount` guards against a false alarm.

@@ -22,6 +22,7 @@ std::uint64_t Team::steps_begun() const { return state_->next_step() - 1; }
 void Team::poll_until(const char* name, const std::function<bool()>& done) const {
   Session::Call call(*state_->session(), Session::Call::Finishing{});
   const DeadlockDetector::Wait wait(*state_->detector(), call, DeadlockDetector::Kind::step, name);
+  const Timeline::Waiting waiting(call.timeline());
   for (bool ended = false;;) {
     call.await_unlocked([&, look_due = clock_now() + kBeatPeriod / 2] {
       while (!ended && clock_now() < look_due) ended = done();
@@ -29,6 +30,11 @@ void Team::poll_until(const char* name, const std::function<bool()>& done) const
     if (ended) return;
     if (!state_->session()->is_over()) wait.look();
   }
+}
+
+std::shared_ptr<void> Team::count_as_waiting() const {
+  const Timeline& timeline = state_->session()->timeline();
+  return timeline.is_on() ? std::make_shared<Timeline::Waiting>(timeline) : nullptr;
 }
 
 std::optional<Team> Team::split(int colour, int key) const {

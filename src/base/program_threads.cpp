@@ -116,12 +116,23 @@ bool is_in_mpi(void* code) {
   return std::ranges::any_of(kPrefixes, [&](auto prefix) { return file.starts_with(prefix); });
 }
 
+/// Its runtime may be part of the executable, and need not export a name of its own there. It is
+/// then known by two of the calls that it replaces.
+bool is_in_address_sanitizer(void* code) {
+  const std::string file = library_of(code);
+  const auto supplies = [&](const char* call) {
+    return file == library_of(dlsym(RTLD_DEFAULT, call));
+  };
+  return file.starts_with("libasan") || (!file.empty() && !file.starts_with("libc.") &&
+                                         supplies("pthread_create") && supplies("atoi"));
+}
+
 /// AddressSanitizer starts every thread itself, and its argument holds the true start routine.
 bool was_started_by_mpi(pid_t thread) {
   const std::array words = descriptor_of(thread);
   return std::ranges::any_of(words, is_in_mpi) ||
          std::ranges::adjacent_find(words, [](void* routine, void* argument) {
-           return library_of(routine).starts_with("libasan") && is_in_mpi(words_at<2>(argument)[1]);
+           return is_in_address_sanitizer(routine) && is_in_mpi(words_at<2>(argument)[1]);
          }) != words.end();
 }
 

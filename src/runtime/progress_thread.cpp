@@ -14,6 +14,7 @@ namespace {
 
 /// A thread that outlasts SIGKILL by this long is held in the kernel, and never returns from there.
 constexpr Duration kDying = std::chrono::milliseconds(50);
+constexpr Duration kEndLookPeriod = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -46,7 +47,10 @@ void ProgressThread::stop() {
 void ProgressThread::work() {
   prctl(PR_SET_NAME, kWatcherThreadName);
   prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.
-  while (!is_over() && !stopping_) driver_.attend(clock_now() + kBeatPeriod);
+  const std::function<void()> await_end = [this] {
+    while (!is_over() && !stopping_) std::this_thread::sleep_for(kEndLookPeriod);
+  };
+  while (!is_over() && !stopping_) driver_.attend(clock_now() + kBeatPeriod, await_end);
 }
 
 void ProgressThread::watch() {

@@ -42,9 +42,10 @@ RankDriver::RankDriver(Attachment& attachment, int rank)
     : attachment_(attachment),
       config_(attachment.segment->config()),
       node_(node_of(attachment)),
-      bell_(node_.ranks[config_.job.places[rank].local].queues->caller_bell),
+      queues_(*node_.ranks[config_.job.places[rank].local].queues),
+      bell_(queues_.caller_bell),
       socket_(std::move(attachment.socket), config_, kRankSocket, node_.status.paths,
-              node_.ranks[config_.job.places[rank].local].queues->counts),
+              queues_.counts),
       timer_(
           checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "create a timer")),
       progress_(node_, config_.job.places[rank].local, *attachment.memory,
@@ -178,17 +179,34 @@ void RankDriver::set_timer(Time time) {
   if (time != std::exchange(timer_at_, time)) arm(timer_, time);
 }
 
-void RankDriver::attend(Time until) {
-  const Time due = work(until);
+void RankDriver::raise_alarm(std::string_view reason) {
+  if (queues_.state.load() == RankState::aborted) return;
+  queues_.abort_reason = to_text(reason);
+  queues_.state.store(RankState::aborted);
+  attachment_.doorbells->wake_thread(kControl);
+}
+
+void RankDriver::attend(Time until, const std::function<void()>& await_end) {
+  Time due;
+  {
+    // It never waits for the lock, or the rank could seem paused.
+    Lock lock(mutex_, std::try_to_lock);
+    try {
+      due = work(lock, until);
+    } catch (const std::bad_alloc&) {
+      // Half a pass cannot be undone, so no caller may go on from it.
+      raise_alarm("it ran out of memory between calls");
+      return await_end();
+    }
+  }
   std::uint64_t expiries = 0;
   if (due > clock_now() && wait_readable(timer_, due))
     std::ignore = read(timer_.get(), &expiries, sizeof expiries);
 }
 
-/// Returns when to come again. It never waits for the lock, or the rank could seem paused.
-Time RankDriver::work(Time until) {
+/// Returns when to come again.
+Time RankDriver::work(Lock& lock, Time until) {
   const Time now = clock_now();
-  Lock lock(mutex_, std::try_to_lock);
   // A waiter may be held up in the program's own code, and peers would take that for a dead link.
   // One that dozes may be in a hook or a signal handler, which only its absence shows.
   if (waiters_.load() != 0 && now - waiter_polled_at_.load() < kLongestGap) {

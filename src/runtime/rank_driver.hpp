@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
+#include <string_view>
 
 #include "base/spinner.hpp"
 #include "runtime/attachment.hpp"
@@ -50,12 +52,15 @@ class RankDriver {
   void poll();
   /// Call at the end of each call. Has the progress thread woken for what is left to do.
   void hand_over();
+  /// Has the engine end the job.
+  void raise_alarm(std::string_view reason);
 
   /// Once the job is over, for the next one: a buffer may keep this object for longer.
   void release_port();
 
-  /// The progress thread's turn: it works, or sleeps until `until` at most.
-  void attend(Time until);
+  /// The progress thread's turn: it works, or sleeps until `until` at most. If memory runs out, it
+  /// raises the alarm and keeps the lock until `await_end` returns.
+  void attend(Time until, const std::function<void()>& await_end);
   /// Ends that sleep. Any thread may call.
   void interrupt();
   /// Tells the other nodes that this one's engine has died. Any thread may call.
@@ -66,13 +71,14 @@ class RankDriver {
 
   bool poll(Time now, int own_waiters);
   void sleep(Lock& lock, Poller who, std::uint32_t rings, Time until);
-  Time work(Time until);
+  Time work(Lock& lock, Time until);
   void set_timer(Time time);
   void set_up_child() const;
 
   const Attachment& attachment_;
   const EngineConfig& config_;
   Node node_;
+  RankQueues& queues_;
   Bell& bell_;
   UdpSocket socket_;
   InForkedChild sets_up_child_{[this] { set_up_child(); }};

@@ -63,7 +63,7 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
       queues_(attachment_.segment->queues(job().places[rank_].local)),
       driver_(attachment_, rank_),
       progress_thread_(attachment_, queues_, driver_) {
-  memory().on_failure_to_view([this](const Error& error) { raise_alarm(error.what()); });
+  memory().on_failure_to_view([this](const Error& error) { driver_.raise_alarm(error.what()); });
   memory().check_with([this] { check_not_failed(); });
 }
 
@@ -124,15 +124,8 @@ void Session::Call::rest(RankDriver::Waiter& waiter, Time now) {
   hook_due_ = end + kHookPeriod;
 }
 
-void Session::raise_alarm(std::string_view reason) {
-  if (queues_.state.load() == RankState::aborted) return;
-  queues_.abort_reason = to_text(reason);
-  queues_.state.store(RankState::aborted);
-  attachment_.doorbells->wake_thread(kControl);
-}
-
 void Session::Call::abort(std::string_view reason) {
-  session_.raise_alarm(reason);
+  session_.driver_.raise_alarm(reason);
   await_end();
 }
 

@@ -136,6 +136,7 @@ class Session {
   /// Of all the node's sockets.
   std::vector<const Counts*> node_counts() const;
   RankQueues& queues() const { return queues_; }
+  const Timeline& timeline() const { return timeline_; }
 
   bool has_reported() const { return reported_; }
   void report_leaving() const { bootstrap_->left(); }
@@ -162,8 +163,6 @@ class Session {
   Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings, const HeapRequest& heap);
 
   void report(std::uint64_t step);
-  /// With the lock held.
-  void raise_alarm(std::string_view reason);
 
   int rank_;
   unsigned fork_count_;

@@ -21,27 +21,36 @@ Duration thread_cpu_time() {
 // Readings of thread_cpu_time().
 thread_local std::optional<Duration> step_ended;
 thread_local std::optional<Duration> wait_began;
+thread_local std::optional<Duration> other_wait_began;
 
 thread_local Duration other_waits{};
 thread_local Time blocked_since = kNever;
+thread_local Time in_other_wait_since = kNever;
 thread_local bool has_recorded = false;
 
 /// What this thread has used since its last step, without its waits.
 Duration take_work() {
   const Duration now = thread_cpu_time();
   const Duration until = std::exchange(wait_began, {}).value_or(now);
+  if (other_wait_began) other_waits += until - std::exchange(*other_wait_began, now);
   const Duration used = until - std::exchange(step_ended, now).value_or(until);
   return std::max(used - std::exchange(other_waits, {}), Duration::zero());
 }
 
 }  // namespace
 
-Timeline::Waiting::Waiting(const Timeline& timeline) {
-  if (timeline.is_on() && !wait_began) began_ = thread_cpu_time();
+Timeline::Waiting::Waiting(const Timeline& timeline)
+    : counts_(timeline.is_on() && !wait_began && !other_wait_began) {
+  if (!counts_) return;
+  other_wait_began = thread_cpu_time();
+  in_other_wait_since = clock_now();
 }
 
 Timeline::Waiting::~Waiting() {
-  if (began_) other_waits += thread_cpu_time() - *began_;
+  if (!counts_ || !other_wait_began) return;
+  other_waits += thread_cpu_time() - *other_wait_began;
+  other_wait_began.reset();
+  in_other_wait_since = kNever;
 }
 
 Timeline::Timeline(int rank, int ranks)
@@ -81,7 +90,8 @@ void Timeline::record(int node, std::uint64_t context, Operation operation, Time
   track_ends_[track] = start + report.ready + report.transfer + report.commit;
   const Duration work = take_work();
   const Time end = track_ends_[track];
-  const Duration blocked = end - std::min(end, std::exchange(blocked_since, kNever));
+  const Duration blocked =
+      end - std::min({end, std::exchange(blocked_since, kNever), in_other_wait_since});
   Duration at = start.time_since_epoch() + to_wall_clock_;
   for (const auto& [phase, length] : {std::pair{"ready", report.ready},
                                       {"transfer", report.transfer},

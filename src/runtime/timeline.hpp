@@ -15,6 +15,7 @@ namespace landfall {
 class Timeline {
  public:
   /// While it lives, the calling thread waits, and the CPU time that it uses is not its own work.
+  /// It counts as blocked for each step that it records meanwhile.
   class Waiting {
    public:
     explicit Waiting(const Timeline& timeline);
@@ -23,7 +24,7 @@ class Timeline {
     ~Waiting();
 
    private:
-    std::optional<Duration> began_;
+    bool counts_;  ///< Not within another wait.
   };
 
   Timeline(int rank, int ranks);

@@ -35,7 +35,7 @@ set(over_tcp NO_PRELOAD ENVIRONMENT OMPI_MCA_btl=self,tcp OMPI_MCA_btl_tcp_if_in
 function(add_c_tests library)
   add_executable(${mpi}_tests main.cpp compare.cpp buffers_test.cpp callbacks_test.cpp
     communicators_test.cpp errors_test.cpp irregular_test.cpp memory_test.cpp no_memory_test.cpp
-    pace_test.cpp requests_test.cpp)
+    pace_test.cpp requests_test.cpp timeline_test.cpp)
   target_compile_definitions(${mpi}_tests PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(${mpi}_tests PRIVATE GTest::gtest ${library} ${CMAKE_DL_LIBS})
   add_dependencies(${mpi}_tests landfall_mpi)
@@ -47,6 +47,7 @@ function(add_c_tests library)
   endforeach()
   # Otherwise any thread's first allocation may take the address space that a test has left.
   add_mpi_test(NoMemory succeeds ${all_carried} FILTER NoMemory.* ENVIRONMENT MALLOC_ARENA_MAX=1)
+  add_mpi_test(LibrarysThread succeeds "PASSED.* 1 test" FILTER LibrarysThread.*)
   add_mpi_test(Buffers.hostile_network succeeds ${all_carried} FILTER Buffers.Every*
                ENVIRONMENT LANDFALL_NETWORK=hostile)
   add_mpi_test(Finalize succeeds "MPI_Alltoall 7 of 7" FILTER Finalize.*)
@@ -70,6 +71,8 @@ function(add_c_tests library)
     add_mpi_test(${test} fails "^landfall: MPI_.*LANDFALL_MPI_MIN_BLOCK lies between"
                  FILTER ${test} ENVIRONMENT ${settings})
   endforeach()
+  add_mpi_test(Timeline succeeds "PASSED.* 1 test" FILTER Timeline.*
+               ENVIRONMENT LANDFALL_TIMELINE=${CMAKE_CURRENT_BINARY_DIR}/${mpi}_timeline.json)
   add_mpi_test(Report succeeds "MPI_Barrier +1 +- +[0-9.]+ +left to MPI" FILTER Errors.BadArg*)
 
   foreach(test Unmatched.OnTheWorld Unmatched.OnACommunicatorsFirstCall
@@ -99,15 +102,23 @@ function(add_c_tests library)
                c serialized ${over_tcp})
 
   # AddressSanitizer starts every thread, so it hides which ones are MPI's.
-  if(NOT LANDFALL_SANITIZE)
-    set(program ${mpi}_pending_send_address)
+  set(runtimes asan)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND library STREQUAL "MPI::MPI_C")
+    list(APPEND runtimes static_asan)
+  endif()
+  if(LANDFALL_SANITIZE)
+    set(runtimes)
+  endif()
+  foreach(runtime IN LISTS runtimes)
+    set(program ${mpi}_pending_send_${runtime})
     add_executable(${program} pending_send.cpp)
     target_compile_definitions(${program} PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
     target_compile_options(${program} PRIVATE -fsanitize=address)
     target_link_libraries(${program} PRIVATE landfall ${library} -fsanitize=address)
-    add_mpi_test(pending_send.serialized_under_asan succeeds "^0 wrong" $<TARGET_FILE:${program}>
-                 c serialized ${over_tcp} ASAN_OPTIONS=detect_leaks=0)
-  endif()
+    target_link_options(${program} PRIVATE $<$<STREQUAL:${runtime},static_asan>:-static-libasan>)
+    add_mpi_test(pending_send.serialized_under_${runtime} succeeds "^0 wrong"
+                 $<TARGET_FILE:${program}> c serialized ${over_tcp} ASAN_OPTIONS=detect_leaks=0)
+  endforeach()
 
   add_executable(${mpi}_global_destructor global_destructor.cpp)
   target_compile_definitions(${mpi}_global_destructor PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)

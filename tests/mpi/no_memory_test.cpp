@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cstdlib>
 #include <fstream>
 #include <functional>
@@ -21,12 +22,19 @@ namespace {
 
 /// Counts down to the allocation that fails. 0 for none.
 thread_local int allocations_left = 0;
+/// Unless it is 0, the allocations of all other threads fail.
+std::atomic<pid_t> only_thread_with_memory = 0;
+
+[[maybe_unused]] bool allocation_fails() {
+  const pid_t only = only_thread_with_memory;
+  return (only != 0 && only != gettid()) || (allocations_left > 0 && --allocations_left == 0);
+}
 
 }  // namespace
 
 #ifndef __SANITIZE_THREAD__  // Which has its own.
 [[gnu::noinline]] void* operator new(std::size_t bytes) {
-  void* memory = allocations_left > 0 && --allocations_left == 0 ? nullptr : std::malloc(bytes);
+  void* memory = allocation_fails() ? nullptr : std::malloc(bytes);
   return memory != nullptr ? memory : throw std::bad_alloc();
 }
 [[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
@@ -145,6 +153,20 @@ TEST_F(NoMemory, BlocksThatComeBeforeTheCallWaitForRoom) {
       MPI_Alltoall(send.data(), kCount, MPI_INT, receive.data(), kCount, MPI_INT, MPI_COMM_WORLD),
       MPI_SUCCESS);
   for (int source = 0; source < size_; ++source) EXPECT_EQ(receive[source * kCount], source);
+}
+
+using LibrarysThread = NoMemory;
+
+TEST_F(LibrarysThread, EndsTheJobIfItHasNoMemory) {
+  std::vector<int> receive(size_);
+  if (rank_ == kShortRank) only_thread_with_memory = gettid();
+  MPI_Barrier(MPI_COMM_WORLD);
+  // That thread has to keep the others' blocks, since its rank stays away until they have failed.
+  if (rank_ == kShortRank) MPI_Barrier(MPI_COMM_WORLD);
+  const int code = MPI_Allgather(&rank_, 1, MPI_INT, receive.data(), 1, MPI_INT, MPI_COMM_WORLD);
+  if (rank_ != kShortRank) MPI_Barrier(MPI_COMM_WORLD);
+  only_thread_with_memory = 0;
+  EXPECT_EQ(class_of(code), MPI_ERR_OTHER);
 }
 
 /// Each of these ends the Landfall job, so each needs a launch of its own.

@@ -1,0 +1,16 @@
+# A call that LANDFALL_MPI_MIN_BLOCK splits can hang on a freed communicator, or beyond 511
+
+**Open.** The expected failure is `known.min-block-hangs-on-many-communicators`.
+
+**Found by** the project itself, in [the fix of a wider hang](min-block-hangs-after-other-small-calls.md).
+
+**How it showed.** Ranks give a non-blocking call different receive sizes, which is an error in MPI, and the limit lies between
+them. The rank that left the call to MPI then frees its communicator and makes a small call on a new one. The job hangs instead
+of ending with the cause. So it does if that rank makes small calls on over 511 live communicators.
+
+**Cause.** A rank shows what it has left in 511 places of its heap. A freed communicator gives its place up, and those beyond the
+last share it.
+
+**Tried and failed.** In thought only. More places only move the limit, and each costs the waiting rank an atomic operation.
+Keeping a place until its request ends loses it for good where that end is unseen. If the waiting rank asked instead, the other
+would have to remember every communicator that it ever had.
