@@ -9,6 +9,9 @@
 **Fix.** The rank aborts the job with that reason, as it does within a step, so every rank gets an error. The thread keeps the
 rank's lock until the job is over, so that no caller goes on from half a pass.
 
+**Tried and failed.** That alone still crashed: both of the library's threads allocated a list of descriptors for each sleep.
+It now lies on the stack.
+
 **Cost.** The job still ends. The threads that watch the engine and write the timeline catch nothing. They allocate only
 once the job or the disk fails, or the main thread has ended.
 

@@ -2,10 +2,9 @@
 
 #include <poll.h>
 
+#include <array>
 #include <cerrno>
-#include <initializer_list>
 #include <span>
-#include <vector>
 
 #include "base/clock.hpp"
 #include "base/fd.hpp"
@@ -24,10 +23,11 @@ inline int poll_for(std::span<pollfd> sources, Duration timeout) {
   return ppoll(sources.data(), sources.size(), &left, nullptr);
 }
 
-/// False if the deadline came first.
-inline bool wait_any_readable(std::initializer_list<int> fds, Time deadline) {
-  std::vector<pollfd> polled;
-  for (const int fd : fds) polled.push_back({fd, POLLIN, 0});
+/// False if the deadline came first. It allocates nothing, or a rank without memory would die here.
+template <std::size_t Count>
+bool wait_any_readable(const int (&fds)[Count], Time deadline) {  // NOLINT(*-avoid-c-arrays)
+  std::array<pollfd, Count> polled{};
+  for (std::size_t i = 0; i < Count; ++i) polled[i] = {fds[i], POLLIN, 0};
   int ready = 0;
   do {
     ready = poll_for(polled, deadline - clock_now());
