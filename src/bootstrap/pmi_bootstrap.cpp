@@ -51,6 +51,7 @@ const ino_t kSocketIdentity = socket_identity(kSocket);
 std::atomic<pid_t> member = 0;
 /// Joined, and neither failed nor left in good order.
 std::atomic<int> open_jobs = 0;
+std::atomic<int> jobs_left = 0;
 std::atomic<bool> has_failed = false;
 std::atomic<bool> is_at_fault = false;
 
@@ -157,12 +158,21 @@ class PmiBootstrap final : public Bootstrap {
 
   void joined() noexcept override {
     is_open_ = true;
+    jobs_left_before_ = jobs_left.load();
     if (open_jobs++ == 0) has_failed = false;  // It has got over an earlier job's failure.
     if (member.exchange(::getpid()) == 0) std::at_quick_exit([] { finalize(std::nullopt); });
   }
-  void left() noexcept override { close(); }
-  void report(const Error& error) noexcept override {
+  void left() noexcept override {
     close();
+    ++jobs_left;
+    has_failed = false;  // Every rank has gone on since, so none is stuck.
+  }
+  void report(const Error& error) noexcept override {
+    // This may be old news. The rank that aborted knows whether they have all recovered since.
+    const bool may_be_over = is_open_ && jobs_left != jobs_left_before_ &&
+                             error.code() == Code::rank_aborted && error.rank() != rank_;
+    close();
+    if (may_be_over) return;
     is_at_fault = error.rank() == rank_;
     has_failed = true;
   }
@@ -212,6 +222,7 @@ class PmiBootstrap final : public Bootstrap {
   int size_ = number_from("PMI_SIZE");
   std::string store_;
   std::atomic<bool> is_open_ = false;
+  std::atomic<int> jobs_left_before_ = 0;
 };
 
 }  // namespace

@@ -3,28 +3,31 @@
 #include <mpi.h>
 
 #include <cstdio>
-#include <optional>
+#include <memory>
 #include <string_view>
 
 #include "landfall/landfall.hpp"
 #include "landfall/mpi.hpp"
 
 int main(int argc, char** argv) {
-  std::optional<landfall::Job> job;
+  std::unique_ptr<landfall::Job> job;
+  std::unique_ptr<landfall::Job> other;
   for (int index = 1; index < argc; ++index) {
     const std::string_view step = argv[index];
     if (step == "init") MPI_Init(nullptr, nullptr);
     if (step == "finalize") MPI_Finalize();
-    if (step == "join") job.emplace();
-    if (step == "join_mpi") job.emplace(landfall::join(MPI_COMM_WORLD));
+    if (step == "join") job = std::make_unique<landfall::Job>();
+    if (step == "join_mpi") job = std::make_unique<landfall::Job>(landfall::join(MPI_COMM_WORLD));
     if (step == "join_two") {
       int rank = 0;
       MPI_Comm two = MPI_COMM_NULL;
       MPI_Comm_rank(MPI_COMM_WORLD, &rank);
       MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &two);
-      if (rank < 2) job.emplace(landfall::join(two));
+      if (rank < 2) job = std::make_unique<landfall::Job>(landfall::join(two));
     }
     if (step == "leave") job.reset();
+    if (step == "swap") job.swap(other);
+    if (step == "abort" && job && job->rank() == 1) job->abort("diverged");
     if (step == "mpi") {
       int rank = 0;
       int sum = 0;

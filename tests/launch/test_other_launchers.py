@@ -112,6 +112,17 @@ class Mpich(JoinTest):
     def test_a_program_that_recovers_with_a_second_job_succeeds(self):
         self.succeeds(self.mpiexec(GATHER, "gather=1", "joined", "blame=0", "joined", "left"))
 
+    def test_a_job_that_is_left_after_an_abort_is_a_recovery_beside_any_other(self):
+        program = self.build_mpi_and_job()
+        for steps in ("join swap join abort leave join leave swap leave",
+                      "join swap join abort leave swap leave",
+                      "join abort swap join leave swap leave"):
+            with self.subTest(steps):
+                self.succeeds(self.mpiexec(program, *steps.split()))
+        job = self.mpiexec(program, *"join swap join leave swap abort leave".split())
+        self.assertNotEqual(job.finish(), 0, job.text)
+        self.await_end_of_all()
+
     def test_a_suspension_in_the_join_makes_nobody_late(self):
         self.succeeds(self.suspend_in_the_join(
             [self.mpiexec(*LATE_RANK, LANDFALL_STARTUP_TIMEOUT=SHORT_TIMEOUT)])[0])
