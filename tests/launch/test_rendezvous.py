@@ -18,6 +18,7 @@ class Relay:
     def __init__(self, port, target):
         self.server = socket.create_server(("127.0.0.1", port))
         self.ends = []
+        self.doomed = None  # This end is closed when it next sends, and its partner stays open.
         self.is_open = threading.Event()
         self.is_open.set()
         threading.Thread(target=self.accept, args=[target], daemon=True).start()
@@ -36,10 +37,12 @@ class Relay:
                 for ends in [(caller, callee), (callee, caller)]:
                     threading.Thread(target=self.copy, args=ends, daemon=True).start()
 
-    @staticmethod
-    def copy(source, sink):
+    def copy(self, source, sink):
         with contextlib.suppress(OSError):
             while data := source.recv(65536):
+                if source is self.doomed:
+                    source.shutdown(socket.SHUT_RDWR)
+                    return
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_WR)
 
@@ -302,6 +305,15 @@ class Endings(RendezvousTest):
             for node, job in enumerate(jobs):
                 self.fails(job, f"rank {late} (node {late}) exited with status 7",
                            status=7 if node == late else 1)
+
+    def test_its_failure_passes_a_proxy_that_closes_only_its_side(self):
+        relay = Relay(self.port + 1, self.port)
+        self.addCleanup(relay.close)
+        jobs = self.start_with_a_late_node(1, "exit=7@1", ports=(0, 1, 0))
+        relay.doomed = relay.ends[-2]
+        (self.folder / "go1").touch()
+        for job in jobs:
+            self.fails(job, "rank 1 (node 1) exited with status 7")
 
     def test_the_loss_of_its_launcher_is_no_success(self):
         jobs = self.start_with_a_late_node(2)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/clock.hpp"
@@ -15,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestPause = 250ms;
 /// The kernel's own retries back off for minutes, so an unanswered call is made afresh.
 constexpr Duration kLongestCall = 5s;
+constexpr Duration kEchoPoll = 10ms;
 
 }  // namespace
 
@@ -45,12 +47,13 @@ std::vector<Fields> Guest::advance(Time now) {
   }
   for (Fields& fields : messages) {
     has_succeeded_ |= is_message(fields, message::kSucceeded, 0);
+    has_heard_failure_ |= is_message(fields, message::kFailed, 1);
     if (is_message(fields, message::kAnswer, 1)) ++answers_, part_.reset();
     if (is_message(fields, message::kReturn, 1) && fields[1].empty() && part_)
       connection_->send(*part_);
     const bool starts = is_message(fields, message::kStart, 1);
     if (starts || is_message(fields, message::kReturn, 1)) {
-      is_lost_ = false;
+      is_lost_ = is_refused_ = false;
       doubt_at_ = missed_at_ = kNever;
     }
     if (!starts) continue;
@@ -95,6 +98,7 @@ void Guest::call(Time now) {
 
 void Guest::hang_up(const std::string& reason, Time now) {
   last_ending_ = reason;
+  is_refused_ = connection_->fault() == TlsConnection::Fault::refused;
   connection_.reset();
   next_call_ = now + pause_;
   pause_ = std::min(pause_ * 2, kLongestPause);
@@ -135,10 +139,22 @@ std::optional<int> Guest::unreachable_node() const {
   return connection_ && connection_->is_answered() ? std::nullopt : std::optional(0);
 }
 
+bool Guest::owes_failure() const {
+  return !has_heard_failure_ && !is_refused_ &&
+         std::ranges::any_of(last_words_, [](const Fields& fields) {
+           return is_message(fields, message::kFailed, 1);
+         });
+}
+
 void Guest::finish() {
-  if (started_ && connection_) {
-    connection_->send({has_succeeded_ ? message::kSucceeded : message::kBye});
-    connection_->drain(loop_, clock_now() + kDrainTime);
+  const Time deadline = clock_now() + kDrainTime;
+  if (started_) {
+    last_words_.push_back({has_succeeded_ ? message::kSucceeded : message::kBye});
+    if (connection_) connection_->send(last_words_.back());
+    // A proxy may take the bytes and drop them, and keep node 0's connection open.
+    for (; owes_failure() && clock_now() < deadline; advance(clock_now()))
+      loop_.wait({}, clock_now() + kEchoPoll);
+    if (connection_) connection_->drain(loop_, deadline);
   }
   connection_.reset();
 }

@@ -30,6 +30,7 @@ class Guest final : public Rendezvous {
   std::optional<std::string> obstacle(Time now) const;
   bool reached_host() const { return connection_ && connection_->authenticated(); }
   Time give_up_time() const;
+  bool owes_failure() const;
 
   Party party_;
   Meeting meeting_;
@@ -49,6 +50,8 @@ class Guest final : public Rendezvous {
   Time missed_at_ = kNever;  ///< From when a gather gives node 0 up.
   bool has_said_bye_ = false;
   bool has_succeeded_ = false;
+  bool has_heard_failure_ = false;
+  bool is_refused_ = false;  ///< Nobody listened to the last call.
   Time doubt_at_ = kNever;
 };
 
