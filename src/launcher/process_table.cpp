@@ -61,6 +61,20 @@ bool ProcessTable::is_in_family(pid_t root, pid_t pid) const {
   return std::ranges::count(family(root), pid, &Process::pid) > 0;
 }
 
+std::uint64_t count_context_switches(pid_t pid) {
+  std::uint64_t sum = 0;
+  std::error_code error;
+  // The process may end meanwhile.
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
+       !error && thread != end; thread.increment(error)) {
+    std::ifstream status(thread->path() / "status");
+    for (std::string word; status >> word;) {
+      if (std::uint64_t count = 0; word.ends_with("ctxt_switches:") && status >> count) sum += count;
+    }
+  }
+  return sum;
+}
+
 void abandon(pid_t pid) {
   abandoned.insert(pid);
   log_line(

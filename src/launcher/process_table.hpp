@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <map>
 #include <optional>
 #include <string>
@@ -33,6 +34,9 @@ class ProcessTable {
   std::map<pid_t, Process> by_pid_;
   std::multimap<pid_t, Process> by_parent_;
 };
+
+/// How often the threads of a process have left a core, or 0 if the kernel does not say.
+std::uint64_t count_context_switches(pid_t pid);
 
 /// Says that a killed process has not died, and waits for it no more. It cannot run again.
 void abandon(pid_t pid);

@@ -8,7 +8,6 @@
 #include "base/clock.hpp"
 #include "base/engine_exit.hpp"
 #include "base/log.hpp"
-#include "launcher/process_table.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -221,6 +220,18 @@ void Supervisor::follow_orphan(const Rank& rank) {
   }
 }
 
+bool Supervisor::is_held(pid_t pid, Rank& rank, const ProcessTable& table) const {
+  // A program that has joined is the rank. Its helpers may be stopped for their own reasons.
+  const pid_t joined = gather_.joined_process(rank.number);
+  if (joined == 0) return any_stopped(table.family(pid));
+  if (table.family(joined).front().stopped) return true;
+  // No state tells a frozen process from one that sleeps, or a debugger from strace. But in a job,
+  // a thread wakes for each heartbeat.
+  const std::uint64_t switches = count_context_switches(joined);
+  return std::exchange(rank.context_switches, switches) == switches && switches != 0 &&
+         outcome_.is_in_a_job(rank.number);
+}
+
 /// An engine whose ranks are all stopped, and that hears nobody, waits: the whole job may be
 /// suspended. But then the other machines would still answer.
 void Supervisor::look_for_lost_job(Time now) {
@@ -230,11 +241,8 @@ void Supervisor::look_for_lost_job(Time now) {
   const Time since = std::min(std::exchange(lost_since_, kNever), now);
   if (has_slept || !node || outcome_.failed()) return;
   const ProcessTable table;
-  for (const auto& [pid, rank] : running_) {
-    // A program that has joined is the rank. Its helpers may be stopped for their own reasons.
-    const pid_t joined = gather_.joined_process(rank.number);
-    if (joined != 0 ? !table.family(joined).front().stopped : !any_stopped(table.family(pid)))
-      continue;
+  for (auto& [pid, rank] : running_) {
+    if (!is_held(pid, rank, table)) continue;
     lost_since_ = since;
     if (now - since < kPatienceWithLostJob * settings_.silence) return;
     return fail(fmt::format("rank {} is stopped, and the machine of node {} does not answer",

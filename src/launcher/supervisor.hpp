@@ -5,6 +5,7 @@
 #include "launcher/gather_service.hpp"
 #include "launcher/keeper.hpp"
 #include "launcher/outcome.hpp"
+#include "launcher/process_table.hpp"
 #include "launcher/rendezvous/event_loop.hpp"
 #include "launcher/spawn.hpp"
 
@@ -44,6 +45,7 @@ class Supervisor {
   struct Rank {
     int number = 0;
     std::optional<Time> told_to_end{};
+    std::uint64_t context_switches = 0;  ///< At the last look.
   };
 
   bool ranks_are_gone() const { return started_ ? running_.empty() : outcome_.failed(); }
@@ -56,6 +58,7 @@ class Supervisor {
   void reap(Time now);
   /// A program that has outlived its wrapper is still the rank, and keeps its grace.
   void follow_orphan(const Rank& rank);
+  bool is_held(pid_t pid, Rank& rank, const ProcessTable& table) const;
   void look_for_lost_job(Time now);
   void begin_ending(Time now, Duration allowance);
   void end_stragglers(Time now);

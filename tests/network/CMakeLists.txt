@@ -19,7 +19,8 @@ endfunction()
 
 add_network_tests(CLASSES PathMtu Trains Addresses UnusedLink LostMachine LastWords
                   AbsentSpare LateNode)
-add_network_tests(CLASSES SharedLink Crowd TimeSlices LostProbes StoppedLauncher LABELS no-sanitizer)
+add_network_tests(CLASSES SharedLink Crowd TimeSlices LostProbes StoppedLauncher DebuggedRank
+                  LABELS no-sanitizer)
 # The others mostly wait, and use less than a core even under the thread sanitizer.
 set_property(TEST network.PathMtu network.Trains network.SharedLink network.Crowd network.TimeSlices
              PROPERTY PROCESSORS 2)

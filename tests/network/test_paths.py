@@ -1,10 +1,11 @@
 """Real jobs on networks where TCP works, but a careless sender of UDP does not."""
 
+import ctypes
 import os
 import signal
 import time
 
-from harness import BIN, GATHER, LANDFALL, wait_for
+from harness import BIN, GATHER, LANDFALL, status_of, wait_for
 from lab import TRAFFIC, NetworkTest, main
 
 
@@ -192,6 +193,31 @@ class LostMachine(ThreeHosts):
 
     def test_a_launcher_that_may_restart_does_so_too(self):
         self.ends(2, "--max-restarts 1 --startup-timeout 5s")
+
+
+class DebuggedRank(ThreeHosts):
+    def test_on_a_lost_machine_holds_its_launcher_no_longer_than_a_stopped_one(self):
+        ptrace_seize, ptrace_interrupt, any_thread = 0x4206, 0x4207, 0x40000000
+        self.start_job(self.hosts, "10.0.0.2", "--grace 1s")
+        self.await_rounds()
+        [rank] = self.processes("traffic_rank", rank=2)
+        threads = sorted(map(int, os.listdir(f"/proc/{rank}/task")), key=rank.__eq__)
+        ptrace = ctypes.CDLL(None).ptrace
+        if any(ptrace(ptrace_seize, thread, None, None) != 0 for thread in threads):
+            self.stop_job()
+            self.cannot_run("ptrace is not allowed")
+        try:
+            for thread in threads:
+                ptrace(ptrace_interrupt, thread, None, None)
+            self.router.run("sysctl -qw net.ipv4.ip_forward=0")
+            wait_for(lambda: status_of(rank, "State") == "Z", "the end of the rank")
+        finally:
+            os.kill(rank, signal.SIGKILL)
+            for thread in threads:
+                while os.WIFSTOPPED(os.waitpid(thread, any_thread)[1]):
+                    continue
+        self.fails(self.nodes[2], "rank 2 is stopped")
+        self.all_fail()
 
 
 class TimeSlices(ThreeHosts):
