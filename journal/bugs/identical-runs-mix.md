@@ -17,7 +17,8 @@ It says which, and `setsid` lets it in.
 **Open.** Runs that differ only in a file's contents still mix. The successor then has the same line, folder, input and
 environment as the lost launcher started again, which must be let in, and no launcher knows which files a program will read.
 The same holds for a variable that is only added or removed, as an operator's shell does at any time, and for a successor in
-a new session, whose variables a new login would change too. And a value is no evidence against a launcher whose own
-forerunner had it, so a second try of one run can still meet the next.
+a new session, whose variables a new login would change too. A second try of a start that failed can still
+meet the next run, since an operator may mean that. And runs whose values no two machines share, such as `out-$run-$node`, show only
+unequal counts, as a corrected typing error does.
 
 **Test.** `restart.runs.LoopsOfRestarts`. What is left is `known.identical-runs-mix`.

@@ -11,15 +11,17 @@ members formed one job, with status 0.
 **Cause.** A launcher's first meeting took any command line, since the machines of one job may run different programs,
 or have arguments and folders of their own. No launcher had a history by which to tell.
 
-**Fix.** It has one now (`launcher/succession.cpp`). A launcher leaves a note in the temporary folder until it has seen its run
-end. The next one of that session learns from it which arguments, folder, input file and variables it has changed, and tells
-the others. One that still has such an old value is a run behind. It fails, and the one ahead waits, so the loops are in step
-again. A value that the one behind shares with its own forerunner does not count, so a second try passes.
+**Fix.** It has one now (`launcher/trail.cpp`), which a note in the temporary folder hands to the session's next launcher: the runs
+begun since the last job started, each with its arguments, folder, input file and variables. A launcher is behind if it has begun
+fewer than another, and has the values that the other had at that count. It fails, and the one ahead waits, so the loops are in step
+again. If counts and values disagree, all launchers fail, which moves no loop against another. A second try passes.
+
+**First attempt.** It compared values alone. See [note-puts-loops-out-of-step](note-puts-loops-out-of-step.md).
 
 **Considered and not built.** Refusing any difference would stop jobs that work.
 
-**Cost.** A small file for each session whose last run did not end. After a start that failed on one machine, a change made
-on that machine alone fails the other launchers once. With restarts, the one behind fails only after `--startup-timeout`.
+**Cost.** A small file for each session whose last run did not succeed. After a start that failed on one machine, a change made
+on that machine alone fails the other launchers once.
 
 **Left.** See [identical-runs-mix](identical-runs-mix.md).
 

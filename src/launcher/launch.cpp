@@ -90,7 +90,8 @@ std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
                     .timeout = settings.startup_timeout,
                     .silence = settings.silence,
                     .command = std::to_string(hash_command(launch)),
-                    .trail = succession.trail()};
+                    .trail = succession.trail(),
+                    .note_start = [&](const auto& guests) { succession.note_start(guests); }};
   if (party.node == 0) return std::make_unique<Host>(party, meeting, loop);
   return std::make_unique<Guest>(party, *meeting, loop);
 }
@@ -120,9 +121,8 @@ int run_job(const Launch& launch) {
       return run_with_restarts(launch, settings, spawner, meeting, succession, loop, signals);
     }
     const auto rendezvous = open_rendezvous(launch, meeting, settings, succession, loop);
-    Supervisor supervisor(launch, settings, spawner, *rendezvous);
-    const int status = supervisor.run(loop, signals);
-    if (supervisor.has_started()) succession.note_end();
+    const int status = Supervisor(launch, settings, spawner, *rendezvous).run(loop, signals);
+    if (status == 0) succession.remove_note();
     return status;
   });
 }

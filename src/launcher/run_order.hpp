@@ -4,19 +4,33 @@
 
 namespace landfall {
 
-/// Whether two launchers belong to runs in turn. Each names what has changed between the runs, such
-/// as "argument 1", or is empty.
+/// Where another launcher stands in its machine's loop over runs, seen from this one.
 struct RunOrder {
-  std::string other_is_ahead{};
-  std::string other_is_behind{};
+  /// `same` also where nothing tells otherwise.
+  enum class Place { same, ahead, behind, in_doubt };
+
+  Place place = Place::same;
+  std::string change{};  ///< What differs between the two runs, such as "argument 1".
+  std::string other_id{};
+  /// Since its last job, the other's session has changed something that this launcher has.
+  bool other_has_moved_on = false;
 };
 
 /// Why `other` and this launcher cannot form a job, or nothing.
-inline std::string describe_order(const RunOrder& order, const std::string& other) {
-  if (!order.other_is_ahead.empty())
-    return other + " has gone on to a later run, with another " + order.other_is_ahead;
-  if (order.other_is_behind.empty()) return "";
-  return other + " is in a run that this session has left, with another " + order.other_is_behind;
+inline std::string describe_order(RunOrder::Place place, const std::string& change,
+                                  const std::string& other) {
+  switch (place) {
+    case RunOrder::Place::ahead:
+      return other + " has gone on to a later run, with another " + change;
+    case RunOrder::Place::behind:
+      return other + " is in a run that this session has left, with another " + change;
+    case RunOrder::Place::in_doubt:
+      return other + " may belong to another run, with another " + change +
+             "; if it does not, start the launchers with setsid";
+    case RunOrder::Place::same:
+      break;
+  }
+  return "";
 }
 
 }  // namespace landfall

@@ -13,20 +13,13 @@
 #include "base/hash.hpp"
 #include "base/mapping.hpp"
 #include "bootstrap/fields.hpp"
+#include "launcher/rendezvous/rendezvous.hpp"
 
 namespace landfall {
 namespace {
 
 namespace fs = std::filesystem;
-/// Each is "name=hash".
-using Marks = std::set<std::string>;
-
-std::string_view name_in(std::string_view mark) { return mark.substr(0, mark.find('=') + 1); }
-
-bool has_name(const Marks& marks, std::string_view name) {
-  const auto found = marks.lower_bound(std::string(name));
-  return found != marks.end() && found->starts_with(name);
-}
+using Marks = Trail::Marks;
 
 /// A shell changes these by itself, and a setting may be put right for one machine.
 bool is_incidental(std::string_view variable) {
@@ -70,11 +63,11 @@ std::string name_session() {
                std::to_string(::getsid(0))});
 }
 
-/// Nothing for a job's only launcher, or for a session's leader, which has no successor in it.
+/// Nothing for a job's only launcher.
 fs::path place_note(const std::optional<Seat>& seat) {
   std::error_code error;
   const fs::path folder = fs::temp_directory_path(error);
-  if (error || !seat || ::getsid(0) == ::getpid()) return {};
+  if (error || !seat) return {};
   const std::string owner = pack({name_session(), seat->rendezvous, std::to_string(seat->node)});
   return folder / fmt::format("landfall-run-{:016x}", hash_text(owner, ::geteuid()));
 }
@@ -88,8 +81,6 @@ Fd open_own(const fs::path& path, int flags) {
   return is_own ? std::move(file) : Fd();
 }
 
-std::string pack_marks(const Marks& marks) { return pack(Fields(marks.begin(), marks.end())); }
-
 /// A launcher may have been killed as it wrote its note.
 Fields unpack_if_whole(const std::string& packed) try {
   return unpack(packed);
@@ -97,60 +88,31 @@ Fields unpack_if_whole(const std::string& packed) try {
   return {};
 }
 
-std::string field_in(const std::string& packed, std::size_t field) {
-  const Fields fields = unpack_if_whole(packed);
-  return field < fields.size() ? fields[field] : "";
-}
-
-Marks marks_in(const std::string& packed, std::size_t field) {
-  const Fields marks = unpack_if_whole(field_in(packed, field));
-  return {marks.begin(), marks.end()};
-}
-
-// The fields of a note, after the token's name: the last launcher's marks, those of all that left
-// a run unfinished, and last words.
-constexpr std::size_t kLast = 1;
-constexpr std::size_t kUnfinished = 2;
-constexpr std::size_t kLastWords = 3;
-// The fields of a trail: the marks that are new on the machine, and those that it has changed.
-constexpr std::size_t kFresh = 0;
-constexpr std::size_t kDropped = 1;
-
-std::string change_between(const std::string& earlier, const std::string& later) {
-  const Marks fresh = marks_in(earlier, kFresh);
-  for (const std::string& mark : marks_in(later, kDropped)) {
-    if (fresh.contains(mark)) return mark.substr(0, mark.find('='));
-  }
-  return "";
-}
-
 }  // namespace
 
 Succession::Succession(const Launch& launch, const std::string& token)
-    : note_(place_note(launch.seat)),
-      token_name_(pack({std::to_string(hash_text(token))})),
-      marks_(marks_of(launch)) {
-  const std::string note = read_note();
-  // What a launcher shares with its own forerunner does not put it behind, so a second try passes.
-  Marks fresh = marks_;
-  for (const std::string& mark : marks_in(note, kLast)) fresh.erase(mark);
-  Marks unfinished = marks_in(note, kUnfinished);
-  Marks dropped = unfinished;
-  std::erase_if(dropped, [&](const std::string& mark) {
-    return marks_.contains(mark) || !has_name(marks_, name_in(mark));
-  });
-  trail_ = pack({pack_marks(fresh), pack_marks(dropped)});
-  unfinished.insert(marks_.begin(), marks_.end());
-  last_words_ = field_in(note, kLastWords);
-  write_note(marks_, unfinished, last_words_);
+    : note_(place_note(launch.seat)), token_name_(pack({std::to_string(hash_text(token))})) {
+  Trail trail;
+  if (const Fields note = unpack_if_whole(read_note()); note.size() == 3) {
+    trail = decode_trail(note[1]);
+    last_words_ = note[2];
+  }
+  // A session's leader has no successor in it. It has forerunners if a shell has become it.
+  if (::getsid(0) == ::getpid()) {
+    remove_note();
+    note_.clear();
+  }
+  trail.begin({draw_ticket(), marks_of(launch)});
+  write_note(trail, last_words_);
+  trail_ = trail.abridged();
 }
 
-void Succession::note_start() const { write_note(marks_, marks_, ""); }
-
-void Succession::note_end(const std::string& last_words) const {
-  ::unlink(note_.c_str());
-  if (!last_words.empty()) write_note({}, {}, last_words);
+void Succession::note_start(const std::set<std::string>& companions,
+                            const std::string& last_words) const {
+  write_note({.runs = {trail_.runs.back()}, .companions = companions}, last_words);
 }
+
+void Succession::remove_note() const { ::unlink(note_.c_str()); }
 
 std::string Succession::read_note() const {
   const Fd file = open_own(note_, O_RDONLY);
@@ -159,19 +121,12 @@ std::string Succession::read_note() const {
   return is_whole && bytes.starts_with(token_name_) ? bytes : "";
 }
 
-void Succession::write_note(const Marks& last, const Marks& unfinished,
-                            const std::string& last_words) const {
-  const std::string bytes =
-      token_name_ + pack({pack_marks(last), pack_marks(unfinished), last_words});
+void Succession::write_note(const Trail& trail, const std::string& last_words) const {
+  const std::string bytes = token_name_ + pack({encode(trail), last_words});
   if (bytes.size() > soft_limit(RLIMIT_FSIZE)) return;
   const Fd file = open_own(note_, O_WRONLY | O_CREAT);
   if (::ftruncate(file.get(), 0) < 0 || ::write(file.get(), bytes.data(), bytes.size()) < 0)
-    ::unlink(note_.c_str());
-}
-
-RunOrder compare_trails(const std::string& own, const std::string& other) {
-  return {.other_is_ahead = change_between(own, other),
-          .other_is_behind = change_between(other, own)};
+    remove_note();
 }
 
 }  // namespace landfall

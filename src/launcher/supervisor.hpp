@@ -38,7 +38,6 @@ class Supervisor {
 
   /// Whether every process that the attempt started is gone, or cannot be ended.
   bool is_over() const;
-  bool has_started() const { return started_; }
   Outcome& outcome() { return outcome_; }
 
  private:

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import re
 import signal
 import time
 
@@ -315,6 +316,43 @@ class AbsentSpare(ThreeHosts):
 
     def test_learns_of_a_failure_from_the_next_run(self):
         self.assertIn("no restart is left", self.miss_the_end("false"))
+
+
+class MissedStart(ThreeHosts):
+    """Machine 2 has met node 0, and is then cut off until the others have begun their next run."""
+
+    def loop(self, node, options, rank):
+        script = 'for RUN in 1 2; do export RUN; "$@"; status=$?; echo ended; done; exit $status'
+        return self.start(*self.hosts[node].inside, "sh", "-c", script, "sh", LANDFALL, "run",
+                          *options.split(), "--node-rank", node, "--rendezvous", "10.0.0.2:7400",
+                          "sh", "-c", f"echo member $RUN; {rank}",
+                          env={"LANDFALL_TOKEN": "open sesame", "TMPDIR": str(self.folder),
+                               **{f"PADDING{number}": "" for number in range(500)}})
+
+    def miss_the_start(self, options, rank, sign_of_meeting):
+        self.nodes = [self.loop(node, options, rank) for node in (0, 2)]
+        wait_for(lambda: re.search(sign_of_meeting, self.hosts[0].run("ss -Hti")), "their meeting")
+        self.router.run("nft 'table ip cut { chain c { type filter hook forward priority 0;"
+                        " ip saddr 10.2.0.2 drop; ip daddr 10.2.0.2 drop; }; }'")
+        self.nodes.append(self.loop(1, options, rank))
+        for node in self.nodes[::2]:
+            node.await_text("ended")
+        # Or the kernels would yet deliver the news of the start.
+        self.router.run("nft insert rule ip cut c ip daddr 10.2.0.2 meta l4proto tcp"
+                        " reject with tcp reset")
+        wait_for(lambda: not self.hosts[0].run("ss -Htn dst 10.2.0.2"), "the resets")
+        self.router.run("nft delete table ip cut")
+        self.finish_job()
+        self.assertIn("has gone on to a later run, with another value of RUN", self.nodes[1].text)
+        self.assertNotIn("member 1", self.nodes[1].text)
+
+    def test_keeps_a_node_from_the_next_run(self):
+        # Only the join, which names the padding, is this long.
+        self.miss_the_start("--nodes 3", "[ $RUN = 2 ]", r"bytes_received:\d{5}")
+
+    def test_keeps_a_spare_from_the_next_run(self):
+        self.miss_the_start("--nodes 2 --spare-nodes 1 --max-restarts 1", "true",
+                            r"data_segs_in:([2-9]\d|\d{3})")  # Heartbeats.
 
 
 class LateNode(ThreeHosts):

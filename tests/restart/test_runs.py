@@ -194,10 +194,11 @@ class EarlySuccessors(RunTest):
 
 class LoopTest(RunTest):
     def loop(self, node, options, script):
-        """One machine's shell, in which `run` starts a launcher."""
+        """One machine's shell, in which `run` starts a launcher, and `last` becomes one."""
         run = (f"{LANDFALL} run {options} --node-rank {node} --rendezvous 127.0.0.1:{self.port}"
                ' "$@"')
-        return self.start("sh", "-c", f"run() {{ {run}; }}; {script}; exit",
+        return self.start("sh", "-c",
+                          f"run() {{ {run}; }}; last() {{ exec {run}; }}; {script}; exit",
                           env={"LANDFALL_TOKEN": "open sesame", "LANDFALL_MACHINE": str(node),
                                "TMPDIR": str(self.folder), "MACHINE": str(node)})
 
@@ -231,6 +232,15 @@ class LateMachines(LoopTest):
             text = self.catch_up(late, "", "run -- ${rank}$m say=$MACHINE")
             self.assertIn("has gone on to a later run, with another argument 2", text)
 
+    def test_are_known_to_a_launcher_that_has_replaced_its_shell(self):
+        first = self.loop(1, "--nodes 2", f"run --startup-timeout 1s -- {GATHER} say=1; "
+                          f"last -- {GATHER} say=2")
+        first.await_text("job failed")
+        late = self.loop(0, "--nodes 2", f"run -- {GATHER} say=1 || last -- {GATHER} say=2")
+        self.assertIn("has gone on to a later run", self.succeeds(late))
+        self.succeeds(first)
+        self.assertEqual(self.notes(), [])
+
     def test_are_known_by_their_folder(self):
         self.catch_up(0, "", 'mkdir -p $m; cd $m; run -- sh -c "$rank\\${PWD##*/}"')
 
@@ -249,6 +259,42 @@ class LateMachines(LoopTest):
                 for node in (0, 1)]
         for job in jobs:
             self.succeeds(job)
+
+
+class Sweeps(LoopTest):
+    def test_over_two_variables_catch_up(self):
+        def start(node, options, timeouts):
+            return self.loop(node, "--nodes 2 " + options, f"set -- {timeouts}; "
+                             "for g in a b; do for w in c d; do export G=$g W=$w; "
+                             "run --startup-timeout $1 -- sh -c 'echo member $G$W'; shift; "
+                             "done; done")
+        for options in ("", "--max-restarts 1"):
+            first = start(0, options, "1 1 50 50")
+            first.await_text("job failed", 2)
+            for job in [first, start(1, options, "50 50 50 50")]:
+                self.assertEqual(re.findall(r"member (..)", self.succeeds(job)), ["bc", "bd"])
+
+    def test_stay_in_step_if_a_value_passes_to_another_machine(self):
+        rank = f"echo ready; [ $RUN = 1 ] && exec {GATHER} await_file=never; echo member $RUN"
+        jobs = [self.loop(node, "--nodes 2", "for r in 1 2; do export RUN=$r; "
+                          f"run -- sh -c '{rank}' $((r + {node})); "
+                          f"touch {node}; {await_file(1 - node)}; done") for node in (0, 1)]
+        for job in jobs:
+            job.await_text("ready")
+        os.kill(self.processes("landfall", machine=1)[0], signal.SIGKILL)
+        wait_for(lambda: self.processes("gather_rank", machine=0), "the first rank")
+        os.kill(self.processes("gather_rank", machine=0)[0], signal.SIGKILL)
+        self.await_end_of_all()
+        for job in jobs:
+            self.assertIn("member 2", job.text)
+
+    def test_fail_on_every_machine_if_in_doubt(self):
+        for options in ("--nodes 3", "--nodes 3 --max-restarts 1"):
+            first = self.loop(1, options, "for m in typo 1; do run --startup-timeout 1s -- echo $m; "
+                              "done 2> /dev/null; echo gone on; run -- echo 2")
+            first.await_text("gone on")
+            for job in [first] + [self.loop(node, options, "run -- echo 1") for node in (0, 2)]:
+                self.fails(job, "may belong to another run, with another argument 1")
 
 
 class LoopsOfRestarts(LoopTest):

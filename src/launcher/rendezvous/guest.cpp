@@ -57,7 +57,7 @@ std::vector<Fields> Guest::advance(Time now) {
       doubt_at_ = missed_at_ = kNever;
     }
     if (!starts) continue;
-    started_ = true;
+    if (!std::exchange(started_, true)) party_.note_start({});
     // Without a route of its own this launcher is on node 0's machine, and shares its route.
     if (std::string route = connection_->route(); !route.empty()) fields[1] = route;
   }
@@ -90,7 +90,7 @@ void Guest::call(Time now) {
     for (const Fields& fields : last_words_) connection_->send(fields);
     return;
   }
-  connection_->send({message::kTicket, ticket_, party_.trail});
+  connection_->send({message::kTicket, ticket_, encode(party_.trail)});
   connection_->send({message::kJoin, std::to_string(party_.node), party_.layout,
                      format_duration(std::max<Duration>(join_deadline_ - now, 0s)),
                      party_.command});

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/clock.hpp"
-#include "launcher/succession.hpp"
 
 namespace landfall {
 
@@ -50,7 +49,7 @@ bool Host::serve(Caller& caller, Time now) {
   for (const Fields& fields : caller.connection.take_messages()) {
     if (!caller.node && is_message(fields, message::kTicket, 2)) {
       caller.ticket = fields[1];
-      caller.order = compare_trails(party_.trail, fields[2]);
+      caller.order = compare_trails(party_.trail, decode_trail(fields[2]));
     } else if (caller.node && is_message(fields, message::kSucceeded, 0)) {
       informed_.insert(*caller.node);
     } else if (caller.node) {
@@ -149,7 +148,10 @@ void Host::send(const Fields& fields) {
 
 void Host::broadcast() {
   for (Fields& fields : hub_.take_broadcasts()) {
-    if (is_message(fields, message::kStart, 1)) fields[1] = route_;
+    if (is_message(fields, message::kStart, 1)) {
+      fields[1] = route_;
+      party_.note_start(hub_.guest_ids());
+    }
     if (fields.front() == message::kFailed || fields.front() == message::kSucceeded)
       verdict_ = fields;
     if (fields.front() == message::kClosed) closing_ = fields;

@@ -47,9 +47,8 @@ Hub::Admission Hub::admit(const Fields& join_message, Time now, const RunOrder& 
   // A node whose launcher has finished may be early for the next job at this address.
   if (finished_.contains(join->node) || (failed_ && !started_)) return {};
   // So may the successor of one that was lost, unless it is the same again.
-  const bool is_ahead = !order.other_is_ahead.empty();
   if (lost_.contains(join->node) &&
-      (is_ahead || join->command != commands_[join->node] || join->layout != party_.layout)) {
+      (order.other_has_moved_on || join->command != commands_[join->node] || join->layout != party_.layout)) {
     return {};
   }
   if (started_) {
@@ -59,12 +58,13 @@ Hub::Admission Hub::admit(const Fields& join_message, Time now, const RunOrder& 
                         join->node)};
   }
   // The one that is behind fails, so that its machine's loop catches up with the other.
-  if (is_ahead && !members_.contains(join->node)) {
-    fail(describe_order(order, name_all("node", {join->node})));
+  const RunOrder::Place ahead = RunOrder::Place::ahead;
+  if (order.place == ahead && !members_.contains(join->node)) {
+    fail(describe_order(ahead, order.change, name_all("node", {join->node})));
     return {};
   }
-  if (!order.other_is_behind.empty())
-    return {{}, describe_order({.other_is_ahead = order.other_is_behind}, "node 0")};
+  if (order.place == RunOrder::Place::behind)
+    return {{}, describe_order(ahead, order.change, "node 0")};
   if (join->layout != party_.layout || join->node >= party_.nodes) {
     const std::string reason =
         fmt::format("the launchers disagree on the layout: node {} has {}, but node 0 has {}",
@@ -76,14 +76,26 @@ Hub::Admission Hub::admit(const Fields& join_message, Time now, const RunOrder& 
     return {{}, fmt::format("another launcher has already joined with --node-rank {}", join->node)};
   }
   commands_[join->node] = join->command;
+  orders_[join->node] = order;
   start_if_complete();
   return {join->node, {}};
 }
 
 void Hub::start_if_complete() {
   if (std::ssize(members_) < party_.nodes) return;
+  // Only now, or a machine that is still to come would be a run behind the others.
+  for (const auto& [node, order] : orders_) {
+    if (order.place != RunOrder::Place::same)
+      return fail(describe_order(order.place, order.change, name_all("node", {node})));
+  }
   started_ = true;
   broadcasts_.push_back({message::kStart, ""});
+}
+
+std::set<std::string> Hub::guest_ids() const {
+  std::set<std::string> ids;
+  for (const auto& [node, order] : orders_) ids.insert(order.other_id);
+  return ids;
 }
 
 void Hub::receive(int node, const Fields& fields, Time now) {

@@ -39,6 +39,7 @@ class Hub {
   bool has_finished(int node) const { return finished_.contains(node); }
   bool has_vacancy() const { return !lost_.empty() || !finished_.empty(); }
   bool has_succeeded() const { return !failed_ && std::ssize(finished_) == party_.nodes; }
+  std::set<std::string> guest_ids() const;
   Time deadline() const;
   /// Messages for every member, node 0 included.
   std::vector<Fields> take_broadcasts();
@@ -55,6 +56,7 @@ class Hub {
   Party party_;
   std::map<int, Time> members_;  ///< With the time until which each waits for the start.
   std::map<int, std::string> commands_;
+  std::map<int, RunOrder> orders_;
   std::set<int> finished_;
   std::set<int> lost_;  ///< Since the start.
   std::map<int, std::string> parts_;

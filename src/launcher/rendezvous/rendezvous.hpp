@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <random>
 #include <string>
@@ -8,6 +9,7 @@
 
 #include "base/time.hpp"
 #include "bootstrap/fields.hpp"
+#include "launcher/trail.hpp"
 
 namespace landfall {
 
@@ -61,7 +63,9 @@ struct Party {
   Duration timeout{};
   Duration silence{};
   std::string command{};  ///< A name for its command line and folder.
-  std::string trail{};    ///< Of its Succession.
+  Trail trail{};
+  /// Called as a job without restarts starts. Node 0 passes the ids in its guests' trails.
+  std::function<void(const std::set<std::string>&)> note_start = [](const auto& /*guests*/) {};
 
   /// How long another launcher's machine may answer nothing before the connection counts as lost.
   Duration longest_silence() const { return silence + timeout; }

@@ -102,6 +102,12 @@ bool AttemptAgreement::has_absentee() const {
   });
 }
 
+bool AttemptAgreement::has_reached_all() const {
+  return std::ranges::count_if(peers_, [&](const Peer& peer) {
+           return peer.status && peer.status->run == self_.run;
+         }) == std::ssize(peers_) - 1;
+}
+
 void AttemptAgreement::receive(Status status, const RunOrder& order) {
   if (status.launcher == self_.launcher || turn_away(status, order)) return;
   Peer& peer = peers_[status.launcher];
@@ -125,21 +131,22 @@ void AttemptAgreement::receive(Status status, const RunOrder& order) {
 }
 
 /// Returns whether the sender belongs to another run.
-bool AttemptAgreement::turn_away(const Status& status, RunOrder order) {
+bool AttemptAgreement::turn_away(const Status& status, const RunOrder& order) {
   Peer& peer = peers_[status.launcher];
   const bool has_run = status.run != 0;
   const bool has_other_command = self_.run != 0
                                      ? !has_run && !self_.commands.contains(status.command)
                                      : has_run && !status.commands.contains(self_.command);
-  // What a launcher's machine has left behind does not matter once it is in a run.
-  if (has_run) order.other_is_ahead.clear();
-  if (self_.run != 0) order.other_is_behind.clear();
-  is_behind_ |= !order.other_is_ahead.empty();
   const std::string name = name_all("launcher", {status.launcher});
+  std::string disorder =
+      has_run && self_.run != 0 ? "" : describe_order(order.place, order.change, name);
+  if (order.place == RunOrder::Place::ahead && self_.run == 0) why_behind_ = disorder;
+  if (order.place == RunOrder::Place::in_doubt && self_.run == 0 && !has_run)
+    doubt_ = std::exchange(disorder, "");
   peer.estrangement =
       has_other_command
           ? name + " has another command line or working folder, and so belongs to another run"
-          : describe_order(order, name);
+          : disorder;
   const bool has_other_run =
       has_run && (self_.run != 0 ? status.run != self_.run : status.run == ended_run_);
   if (peer.estrangement.empty() && !has_other_run) return false;
@@ -147,7 +154,7 @@ bool AttemptAgreement::turn_away(const Status& status, RunOrder order) {
   if (self_.run != 0) return true;
   peer.status.reset();
   // To give up would put a loop of runs on this machine ahead of those on the others.
-  if (has_run || !is_behind_) waiting_since_ = awake_;
+  waiting_since_ = awake_;
   return true;
 }
 
@@ -327,7 +334,9 @@ void AttemptAgreement::list_the_unheard() {
 
 void AttemptAgreement::wait_as_idle() {
   if (self_.is_leaving) return end(LauncherPhase::left, "");
+  if (self_.run == 0 && !why_behind_.empty()) return end(LauncherPhase::left, why_behind_);
   catch_up();
+  if (self_.run == 0 && self_.heard_of_run == 0 && !doubt_.empty()) return refuse_in_doubt();
   if (self_.history.ballot != 0 && self_.history.restarts >= rules_.max_restarts) {
     return end(LauncherPhase::failed, fmt::format("{}; no restart is left (--max-restarts {})",
                                                   self_.cause, rules_.max_restarts));
@@ -354,6 +363,16 @@ void AttemptAgreement::wait_as_idle() {
     // Ranks in their grace period still write to the files that their successors would open.
     others_are_ending ? forget_prospects() : try_to_plan(idle, others_are_busy);
   }
+}
+
+/// Once all hear each other, so that all follow, and no machine's loop gets ahead.
+void AttemptAgreement::refuse_in_doubt() {
+  const bool all_have_met =
+      self_.unheard.empty() && std::ranges::all_of(peers_, [](const Peer& peer) {
+        return !peer.status || peer.status->unheard.empty();
+      });
+  if (all_have_met || quitter_ || awake_ - waiting_since_ >= rules_.patience)
+    end(LauncherPhase::left, doubt_);
 }
 
 void AttemptAgreement::catch_up() {

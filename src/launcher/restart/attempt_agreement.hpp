@@ -80,6 +80,12 @@ class AttemptAgreement {
   bool is_over() const;
   /// Whether a launcher of this run has fallen silent without having heard of its end.
   bool has_absentee() const;
+  /// Whether every launcher has been heard to be in this run.
+  bool has_reached_all() const;
+  /// Whether another machine has gone on to a later run.
+  bool is_behind() const { return !why_behind_.empty(); }
+  /// Whether it is heard, and not turned away.
+  bool is_present(int launcher) const;
   /// Names a launcher that is turned away for its command or its order, or is empty.
   std::string describe_stranger() const;
 
@@ -102,11 +108,10 @@ class AttemptAgreement {
     Duration heard_at{};
   };
 
-  bool is_present(int launcher) const;
   const Status& status_of(int launcher) const;
   bool is_gone(const Member& member) const;
   bool is_silent(const Peer& peer) const;
-  bool turn_away(const Status& status, RunOrder order);
+  bool turn_away(const Status& status, const RunOrder& order);
   void join_run(std::uint64_t run, const Commands& commands);
   void remember_run(const Status& peer);
   void note_fate(const Status& status);
@@ -118,6 +123,7 @@ class AttemptAgreement {
   void step();
   bool may_yet_follow_quitter() const;
   void wait_as_idle();
+  void refuse_in_doubt();
   bool accept_a_proposal();
   void accept(const AttemptPlan& plan);
   void catch_up();
@@ -147,7 +153,8 @@ class AttemptAgreement {
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
-  bool is_behind_ = false;  ///< Another machine has gone on to a later run.
+  std::string why_behind_;
+  std::string doubt_;       ///< Whether all that wait for the first attempt belong to one run.
   std::optional<Quitter> quitter_;
 
   // Times count only while this launcher runs, so that its own pause makes nobody absent.

@@ -8,7 +8,6 @@
 
 #include "base/clock.hpp"
 #include "landfall/error.hpp"
-#include "launcher/succession.hpp"
 #include "settings/interface.hpp"
 #include "settings/units.hpp"
 
@@ -144,7 +143,7 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
     if (!peer.outgoing) peer.next_call = now;
   }
   peer.incoming = std::move(caller.connection);
-  if (ticket != peer.ticket) peer.order = compare_trails(party_.trail, caller.unread[1][3]);
+  if (ticket != peer.ticket) peer.order = compare_trails(party_.trail, decode_trail(caller.unread[1][3]));
   peer.ticket = ticket;
   peer.call_number = number;
   peer.has_closed = false;
@@ -280,7 +279,7 @@ void Mesh::keep_probing(int launcher, Time now) {
 void Mesh::introduce(TlsConnection& connection) {
   connection.send({message::kJoin, std::to_string(party_.node), party_.layout,
                    format_duration(party_.timeout), party_.command});
-  connection.send({kCall, ticket_, std::to_string(++calls_), party_.trail});
+  connection.send({kCall, ticket_, std::to_string(++calls_), encode(party_.trail)});
   connection.send(directory());
 }
 

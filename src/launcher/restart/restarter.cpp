@@ -22,6 +22,8 @@ using namespace std::chrono_literals;
 constexpr const char* kStatusMessage = "status";
 /// Fields: the last Status of the launcher before this one on its machine.
 constexpr const char* kLastWordsMessage = "last words";
+/// Fields: the ids of the launchers that the sender has met in its run.
+constexpr const char* kCompanionsMessage = "companions";
 /// While other threads free memory, check the input or print.
 constexpr Duration kWorkPoll = 2ms;
 /// A machine that shuts down signals all its processes within this time, in any order.
@@ -97,8 +99,7 @@ class Restarter {
     for (advance(clock_now()); !agreement_.is_over(); advance(clock_now())) wait();
     if (mesh_ && phase() == LauncherPhase::succeeded) take_leave();
     if (mesh_) mesh_->finish();
-    if (phase() != LauncherPhase::left && agreement_.status().run != 0)
-      succession_.note_end(agreement_.has_absentee() ? encode(agreement_.status()) : "");
+    if (phase() != LauncherPhase::left && agreement_.status().run != 0) note_end();
     return conclude();
   }
 
@@ -144,8 +145,7 @@ class Restarter {
     if (mesh_) handle(mesh_->advance(now), now);
     if (attempt_) supervise(now);
     agreement_.advance(now);
-    if (agreement_.status().run != 0 && !std::exchange(has_noted_start_, true))
-      succession_.note_start();
+    if (agreement_.status().run != 0) note_companions();
     if (mesh_) mesh_->set_may_be_ending(phase() != LauncherPhase::running);
     // Before the ranks start, which takes a while.
     if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_) {
@@ -158,6 +158,34 @@ class Restarter {
       attempt_->supervisor.fail(agreement_.status().cause);
       if (agreement_.may_restart()) attempt_->supervisor.expect_restart(now);
     }
+  }
+
+  /// A spare may have met only one node before the job began, and all must know it again.
+  void note_companions() {
+    if (!mesh_ || std::exchange(noted_companions_, companions_.size()) == companions_.size()) return;
+    succession_.note_start(companions_);
+    if (std::exchange(has_named_companions_, true)) return;
+    Fields fields{kCompanionsMessage};
+    fields.insert(fields.end(), companions_.begin(), companions_.end());
+    for (int launcher = 0; launcher < launchers(); ++launcher) mesh_->send(launcher, fields);
+  }
+
+  void note_end() const {
+    if (agreement_.has_absentee()) {
+      succession_.note_start(companions_, encode(agreement_.status()));
+    } else if (agreement_.has_reached_all()) {
+      succession_.remove_note();
+    }
+  }
+
+  void receive(Status status) {
+    const int launcher = status.launcher;
+    const std::uint64_t run = agreement_.status().run;
+    // A newcomer may be early for the next run.
+    const bool may_be_companion = run == 0 || status.run == run;
+    agreement_.receive(std::move(status), mesh_->order_of(launcher));
+    if (may_be_companion && agreement_.is_present(launcher))
+      companions_.insert(mesh_->order_of(launcher).other_id);
   }
 
   void handle_signal(const ReceivedSignal& signal, Time now) {
@@ -181,8 +209,9 @@ class Restarter {
     for (const auto& [launcher, fields] : news.messages) {
       if (is_message(fields, kStatusMessage, 1)) {
         auto status = decode_status(fields[1], rules_.places, launchers());
-        if (status && status->launcher == launcher)
-          agreement_.receive(std::move(*status), mesh_->order_of(launcher));
+        if (status && status->launcher == launcher) receive(std::move(*status));
+      } else if (!fields.empty() && fields.front() == kCompanionsMessage) {
+        if (agreement_.is_present(launcher)) companions_.insert(fields.begin() + 1, fields.end());
       } else if (is_message(fields, kLastWordsMessage, 1)) {
         auto status = decode_status(fields[1], rules_.places, launchers());
         if (status && status->launcher == launcher && status->run == agreement_.status().run)
@@ -196,7 +225,7 @@ class Restarter {
     if (agreement_.status().run == 0 && !has_named_stranger_) {
       const std::string stranger = agreement_.describe_stranger();
       has_named_stranger_ = !stranger.empty();
-      if (has_named_stranger_) log_in_background(stranger + "; waiting for that to end");
+      if (has_named_stranger_ && !agreement_.is_behind()) log_in_background(stranger + "; waiting for that to end");
     }
     for (const int launcher : news.reached) {
       if (!succession_.last_words().empty() && agreement_.status().ballot == 0)
@@ -301,7 +330,9 @@ class Restarter {
   std::optional<Attempt> attempt_;
   std::vector<std::pair<int, Fields>> early_;
   bool has_named_stranger_ = false;
-  bool has_noted_start_ = false;
+  std::set<std::string> companions_;
+  std::optional<std::size_t> noted_companions_;
+  bool has_named_companions_ = false;
   int interrupt_ = 0;
   int last_status_ = 0;
 };
