@@ -12,6 +12,7 @@ a job must not begin afresh.
 
 **Considered and not built.** Waiting `--startup-timeout` for every silent launcher would delay each job that has lost a machine.
 
-**Left.** A next run that starts in new sessions has no notes, and still fails without running.
+**Open.** A next run that starts in new sessions has no notes, and still fails without running. A note for the whole machine was not built:
+a launcher in a new session may be an operator's replacement for a lost one, and two sessions may share a token and an address.
 
-**Test.** `network.AbsentSpare`.
+**Test.** `network.AbsentSpare`. What is left is `known.long-absent-spare-fails-next-run`.
