@@ -16,7 +16,7 @@
 #include <thread>
 
 #include "base/waiting.hpp"
-#include "bootstrap/patience.hpp"
+#include "base/patience.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 

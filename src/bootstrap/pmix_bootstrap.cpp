@@ -11,7 +11,7 @@
 
 #include "base/clock.hpp"
 #include "bootstrap/fields.hpp"
-#include "bootstrap/patience.hpp"
+#include "base/patience.hpp"
 #include "bootstrap/pmix_library.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"

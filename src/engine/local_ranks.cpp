@@ -7,6 +7,7 @@
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
+#include "base/patience.hpp"
 #include "shm/handover.hpp"
 #include "shm/memory_layout.hpp"
 
@@ -17,12 +18,13 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
   ranks_ = segment.ranks();
   processes_.resize(ranks_.size());
 
-  const Time deadline = clock_now() + config.job.join_limit / 2;
-  for (std::size_t arrived = 0; arrived < processes_.size() && wait_readable(listener, deadline);) {
+  Duration patience = config.job.join_limit / 2;
+  for (std::size_t arrived = 0; arrived < processes_.size() && wait_readable_while_awake(listener, patience);) {
     Fd connection(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (!connection && (errno == EMFILE || errno == ENFILE)) checked(-1, "accept a rank");
     if (!connection || !peer_is_same_user(connection)) continue;
-    Parcel parcel = receive_parcel(connection, deadline);
+    wait_readable_while_awake(connection, patience);
+    Parcel parcel = receive_parcel(connection, clock_now() + patience);
     const std::size_t local = std::strtoul(parcel.text.c_str(), nullptr, 10);
     if (parcel.fds.size() == 1) parcel.fds.push_back(peer_pidfd(connection));
     if (parcel.fds.size() != 2 || !parcel.fds[1] || local >= processes_.size() ||

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <utility>
 
+#include "base/clock.hpp"
 #include "base/closed_streams.hpp"
 #include "base/descriptor_limit.hpp"
 #include "base/hash.hpp"
@@ -120,8 +121,9 @@ int run_job(const Launch& launch) {
     if (launch.restarts.max_restarts > 0) {
       return run_with_restarts(launch, settings, spawner, meeting, succession, loop, signals);
     }
+    const Time since = clock_now();
     const auto rendezvous = open_rendezvous(launch, meeting, settings, succession, loop);
-    const int status = Supervisor(launch, settings, spawner, *rendezvous).run(loop, signals);
+    const int status = Supervisor(launch, settings, spawner, *rendezvous).run(loop, signals, since);
     if (status == 0) succession.remove_note();
     return status;
   });

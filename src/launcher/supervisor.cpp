@@ -57,7 +57,8 @@ Supervisor::Supervisor(const Launch& launch, const Settings& settings, const Spa
       gather_(launch, settings.startup_timeout, rendezvous, outcome_, checkpoints),
       advanced_at_(clock_now()) {}
 
-int Supervisor::run(EventLoop& loop, KeeperSignals& signals) {
+int Supervisor::run(EventLoop& loop, KeeperSignals& signals, Time since) {
+  advanced_at_ = since;
   for (;; loop.wait({signals.fd(), fd()}, deadline())) {
     const Time now = clock_now();
     while (const auto signal = signals.next()) handle_signal(*signal, now);

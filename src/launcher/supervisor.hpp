@@ -21,7 +21,8 @@ class Supervisor {
 
   /// All of a job that has one attempt. Prints the summary of a failure, and returns the exit
   /// status.
-  int run(EventLoop& loop, KeeperSignals& signals);
+  /// A pause is excused from `since`, before the rendezvous took its deadlines.
+  int run(EventLoop& loop, KeeperSignals& signals, Time since);
 
   /// advance() is due when this is readable, after a signal, and at the deadline.
   int fd() const { return gather_.fd(); }

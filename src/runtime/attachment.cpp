@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include "base/clock.hpp"
+#include "base/patience.hpp"
 #include "runtime/engine_start.hpp"
 #include "shm/handover.hpp"
 
@@ -56,7 +57,8 @@ void connect(Attachment& attachment, std::uint64_t listener, Place place, Durati
   const Time deadline = clock_now() + patience;
   const Fd connection = greet_engine(listener, place, attachment.memory->file(), deadline);
   const auto receive = [&] {
-    Parcel parcel = receive_parcel(connection, deadline);
+    wait_readable_while_awake(connection, patience);
+    Parcel parcel = receive_parcel(connection, clock_now() + patience);
     if (!parcel.fds.empty()) return parcel;
     throw Error(Code::startup,
                 parcel.text.empty() ? fmt::format("the engine of node {} did not start{}",

@@ -169,7 +169,7 @@ class Suspensions(JoinTest):
         self.succeeds(job)
 
 
-class Names(RendezvousTest):
+class Names(JoinTest):
     def reach_the_host_behind(self, silent):
         sandbox = ["unshare", "--map-root-user", "--net", "--mount"]
         if subprocess.run([*sandbox, "true"], check=False).returncode != 0:
@@ -190,6 +190,22 @@ class Names(RendezvousTest):
         for options in ("", "--max-restarts 1"):
             self.succeeds(self.start(*sandbox, "sh", "-ec", script, "sh", options,
                                      env={"LANDFALL_TOKEN": "t", "RESOLV_MULTI": "on"}))
+
+    def test_are_awaited_beyond_a_suspension(self):
+        sandbox = ["unshare", "--map-root-user", "--net", "--mount"]
+        if subprocess.run([*sandbox, "true"], check=False).returncode != 0:
+            self.cannot_run("this user may not make network namespaces")
+        (self.folder / "hosts").touch()
+        (self.folder / "sources").write_text("hosts: files\n")
+        job = self.start(*sandbox, "sh", "-ec", f"""
+            mount --bind hosts /etc/hosts; mount --bind sources /etc/nsswitch.conf
+            ip link set lo up
+            exec {LANDFALL} run --node-rank 0 --rendezvous head:7400 \\
+                --startup-timeout {SHORT_TIMEOUT} true""", env={"LANDFALL_TOKEN": "t"})
+        job.await_text("waiting for it")
+        self.suspend_all()
+        (self.folder / "hosts").write_text("127.0.0.1 head\n")
+        self.succeeds(job)
 
     def test_with_several_addresses_are_tried_in_turn(self):
         self.reach_the_host_behind(1)

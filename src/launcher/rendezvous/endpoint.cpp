@@ -54,13 +54,16 @@ TcpEndpoint resolve_endpoint(const std::string& name, std::optional<Duration> pa
   std::string trouble = look_up(host, endpoint);
   // A mistyped name should not show only at the deadline.
   if (!trouble.empty()) log_line("--rendezvous: {}; waiting for it", trouble);
-  for (const Time since = clock_now(); patience && !trouble.empty();) {
-    if (clock_now() - since >= *patience) {
+  for (Duration waited{}; patience && !trouble.empty();) {
+    if (waited >= *patience) {
       throw Error(Code::invalid_argument,
                   describe_lateness(trouble + "; it did not appear", *patience));
     }
     std::this_thread::sleep_for(kLookUpPeriod);
+    // A suspension does not count, but a slow name server does.
+    const Time asked_at = clock_now();
     trouble = look_up(host, endpoint);
+    waited += kLookUpPeriod + (clock_now() - asked_at);
   }
   return endpoint;
 } catch (const Error& error) {

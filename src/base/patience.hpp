@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.hpp"
+#include "base/waiting.hpp"
 
 namespace landfall {
 
@@ -12,6 +15,16 @@ bool wait_while_awake(Duration timeout, const auto& wait) {
     if (wait(kSlice)) return true;
   }
   return wait(timeout);
+}
+
+/// Likewise for input, and takes the time that it has waited from `patience`.
+inline bool wait_readable_while_awake(const Fd& fd, Duration& patience) {
+  return wait_while_awake(patience, [&](Duration slice) {
+    const Time since = clock_now();
+    const bool is_readable = wait_readable(fd, since + slice);
+    patience -= std::min(clock_now() - since, slice);
+    return is_readable;
+  });
 }
 
 }  // namespace landfall
