@@ -15,8 +15,8 @@
 #include <optional>
 #include <thread>
 
-#include "base/waiting.hpp"
 #include "base/patience.hpp"
+#include "base/waiting.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 

@@ -10,8 +10,8 @@
 #include <utility>
 
 #include "base/clock.hpp"
-#include "bootstrap/fields.hpp"
 #include "base/patience.hpp"
+#include "bootstrap/fields.hpp"
 #include "bootstrap/pmix_library.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"

@@ -19,7 +19,8 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
   processes_.resize(ranks_.size());
 
   Duration patience = config.job.join_limit / 2;
-  for (std::size_t arrived = 0; arrived < processes_.size() && wait_readable_while_awake(listener, patience);) {
+  for (std::size_t arrived = 0;
+       arrived < processes_.size() && wait_readable_while_awake(listener, patience);) {
     Fd connection(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (!connection && (errno == EMFILE || errno == ENFILE)) checked(-1, "accept a rank");
     if (!connection || !peer_is_same_user(connection)) continue;

@@ -69,7 +69,8 @@ std::uint64_t count_context_switches(pid_t pid) {
        !error && thread != end; thread.increment(error)) {
     std::ifstream status(thread->path() / "status");
     for (std::string word; status >> word;) {
-      if (std::uint64_t count = 0; word.ends_with("ctxt_switches:") && status >> count) sum += count;
+      if (std::uint64_t count = 0; word.ends_with("ctxt_switches:") && status >> count)
+        sum += count;
     }
   }
   return sum;

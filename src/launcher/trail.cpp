@@ -98,7 +98,8 @@ Trail Trail::abridged() const {
 
 std::string encode(const Trail& trail) {
   Fields fields{trail.is_second_try ? "again" : "", pack_set(trail.companions)};
-  for (const Trail::Run& run : trail.runs) fields.insert(fields.end(), {run.id, pack_set(run.marks)});
+  for (const Trail::Run& run : trail.runs)
+    fields.insert(fields.end(), {run.id, pack_set(run.marks)});
   return pack(fields);
 }
 
@@ -126,7 +127,8 @@ RunOrder compare_trails(const Trail& own, const Trail& other) {
   const Side& first = other_has_more ? there : here;
   const Side& last = other_has_more ? here : there;
   const std::size_t same_count = first.job + last.count();
-  if (!is_even && !last.insists()) order.change = old_value_in(last.marks(), first.trail, same_count);
+  if (!is_even && !last.insists())
+    order.change = old_value_in(last.marks(), first.trail, same_count);
   if (!order.change.empty() && !has_new_value(last.marks(), first.trail, same_count)) {
     order.place = other_has_more ? RunOrder::Place::ahead : RunOrder::Place::behind;
     return order;

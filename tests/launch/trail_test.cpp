@@ -12,7 +12,8 @@ using Place = RunOrder::Place;
 Trail trail_of(const std::string& machine, const std::vector<Trail::Marks>& launchers,
                Trail trail = {}) {
   int number = 0;
-  for (const Trail::Marks& marks : launchers) trail.begin({machine + std::to_string(number++), marks});
+  for (const Trail::Marks& marks : launchers)
+    trail.begin({machine + std::to_string(number++), marks});
   return decode_trail(encode(trail.abridged()));
 }
 
@@ -44,9 +45,9 @@ TEST(Trail, CountsFromAJobWhoseStartOneSideHasMissed) {
 
 TEST(Trail, IsInDoubtOnBothSidesIfCountAndMarksDisagree) {
   const Trail one = trail_of("a", {{"run=typo"}, {"run=1"}, {"run=2"}});
-  for (const Trail& other : {trail_of("b", {{"run=1"}}),
-                             trail_of("b", {{"run=x"}, {"run=y"}, {"run=1"}}),
-                             trail_of("b", {{"run=x"}, {"run=y"}, {"run=z"}, {"run=1"}})}) {
+  for (const Trail& other :
+       {trail_of("b", {{"run=1"}}), trail_of("b", {{"run=x"}, {"run=y"}, {"run=1"}}),
+        trail_of("b", {{"run=x"}, {"run=y"}, {"run=z"}, {"run=1"}})}) {
     EXPECT_EQ(compare_trails(one, other).place, Place::in_doubt);
     EXPECT_EQ(compare_trails(other, one).place, Place::in_doubt);
   }

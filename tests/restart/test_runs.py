@@ -290,8 +290,8 @@ class Sweeps(LoopTest):
 
     def test_fail_on_every_machine_if_in_doubt(self):
         for options in ("--nodes 3", "--nodes 3 --max-restarts 1"):
-            first = self.loop(1, options, "for m in typo 1; do run --startup-timeout 1s -- echo $m; "
-                              "done 2> /dev/null; echo gone on; run -- echo 2")
+            first = self.loop(1, options, "for m in typo 1; do run --startup-timeout 1s -- "
+                              "echo $m; done 2> /dev/null; echo gone on; run -- echo 2")
             first.await_text("gone on")
             for job in [first] + [self.loop(node, options, "run -- echo 1") for node in (0, 2)]:
                 self.fails(job, "may belong to another run, with another argument 1")

@@ -48,7 +48,8 @@ Hub::Admission Hub::admit(const Fields& join_message, Time now, const RunOrder& 
   if (finished_.contains(join->node) || (failed_ && !started_)) return {};
   // So may the successor of one that was lost, unless it is the same again.
   if (lost_.contains(join->node) &&
-      (order.other_has_moved_on || join->command != commands_[join->node] || join->layout != party_.layout)) {
+      (order.other_has_moved_on || join->command != commands_[join->node] ||
+       join->layout != party_.layout)) {
     return {};
   }
   if (started_) {

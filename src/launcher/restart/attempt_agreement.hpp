@@ -154,7 +154,7 @@ class AttemptAgreement {
   bool has_news_ = true;
   bool job_has_failed_ = false;
   std::string why_behind_;
-  std::string doubt_;       ///< Whether all that wait for the first attempt belong to one run.
+  std::string doubt_;  ///< Whether all that wait for the first attempt belong to one run.
   std::optional<Quitter> quitter_;
 
   // Times count only while this launcher runs, so that its own pause makes nobody absent.

@@ -143,7 +143,8 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
     if (!peer.outgoing) peer.next_call = now;
   }
   peer.incoming = std::move(caller.connection);
-  if (ticket != peer.ticket) peer.order = compare_trails(party_.trail, decode_trail(caller.unread[1][3]));
+  if (ticket != peer.ticket)
+    peer.order = compare_trails(party_.trail, decode_trail(caller.unread[1][3]));
   peer.ticket = ticket;
   peer.call_number = number;
   peer.has_closed = false;

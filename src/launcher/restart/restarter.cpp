@@ -162,7 +162,8 @@ class Restarter {
 
   /// A spare may have met only one node before the job began, and all must know it again.
   void note_companions() {
-    if (!mesh_ || std::exchange(noted_companions_, companions_.size()) == companions_.size()) return;
+    if (!mesh_ || std::exchange(noted_companions_, companions_.size()) == companions_.size())
+      return;
     succession_.note_start(companions_);
     if (std::exchange(has_named_companions_, true)) return;
     Fields fields{kCompanionsMessage};
@@ -225,7 +226,8 @@ class Restarter {
     if (agreement_.status().run == 0 && !has_named_stranger_) {
       const std::string stranger = agreement_.describe_stranger();
       has_named_stranger_ = !stranger.empty();
-      if (has_named_stranger_ && !agreement_.is_behind()) log_in_background(stranger + "; waiting for that to end");
+      if (has_named_stranger_ && !agreement_.is_behind())
+        log_in_background(stranger + "; waiting for that to end");
     }
     for (const int launcher : news.reached) {
       if (!succession_.last_words().empty() && agreement_.status().ballot == 0)
