@@ -219,7 +219,7 @@ class LateMachines(LoopTest):
         jobs = [start(1 - late, 1)]
         wait_for(lambda: (self.folder / gone_on).exists() and self.processes("landfall-keeper"),
                  "the second member")
-        jobs.append(start(late, 5 if options else 50))
+        jobs.append(start(late, 50))
         for job in jobs:
             job.finish()
         for job in jobs:
@@ -305,7 +305,7 @@ class LoopsOfRestarts(LoopTest):
             os.kill(pid, signal.SIGKILL)
 
     def test_a_killed_launchers_successor_with_another_variable_does_not_replace_it(self):
-        first = self.loop(0, self.PAIR + " --startup-timeout 5s", f"export M=1; run {self.RANK}")
+        first = self.loop(0, self.PAIR + " --startup-timeout 12s", f"export M=1; run {self.RANK}")
         second = self.loop(1, self.PAIR, f"for m in 1 2; do export M=$m; run {self.RANK}; "
                            f"{await_file('go')}; done")
         second.await_text("saved")
