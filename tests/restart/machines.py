@@ -98,6 +98,7 @@ class MachinesTest(LaunchTest):
 def main_in_a_sandbox():
     if "RESTART_SANDBOX" not in os.environ:
         os.environ["RESTART_SANDBOX"] = "1"
+        os.environ["PATH"] += ":/usr/sbin:/sbin"  # For nft, which only root has on its path.
         os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc",
                               "--kill-child", sys.executable, "-B", *sys.argv])
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
