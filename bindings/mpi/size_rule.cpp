@@ -46,8 +46,9 @@ bool SizeRule::applies_to(const Call& call) const {
          (call.operation == Operation::alltoall || call.operation == Operation::allgather);
 }
 
+// Of every kind: any call that succeeded would move the standing on, and so hide the parting.
 Tag SizeRule::tag_for(const Call& call) const {
-  return applies_to(call) ? Tag(std::to_string(call.small_calls_before)) : Tag();
+  return least_block_bytes_ != 0 ? Tag(std::to_string(call.small_calls_before)) : Tag();
 }
 
 std::uint64_t* SizeRule::words() const {

@@ -67,6 +67,7 @@ function(add_c_tests library)
   foreach(test LeftToMpi.BySomeMembersEndsTheJob LeftToMpi.BySomeMembersMeetsNoLaterCall
                LeftToMpi.BySomeMembersWhoseCountsDifferEndsTheJob
                LeftToMpi.BySomeMembersWhoseCountsDifferMeetsNoLaterCall
+               LeftToMpi.BySomeMembersIsNotHiddenByCallsBeforeItsStart
                LeftToMpi.BySomeMembersIsNotForgotten)
     add_mpi_test(${test} fails "^landfall: MPI_.*LANDFALL_MPI_MIN_BLOCK lies between"
                  FILTER ${test} ENVIRONMENT ${settings})

@@ -229,6 +229,19 @@ TEST(LeftToMpi, BySomeMembersIsNotForgotten) {
   MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
+TEST(LeftToMpi, BySomeMembersIsNotHiddenByCallsBeforeItsStart) {
+  const char mine = 0;
+  std::vector<char> receive(size_of(MPI_COMM_WORLD) * 2048);
+  MPI_Request request = MPI_REQUEST_NULL;
+  PERSISTENT(Allgather)
+  (&mine, 1, MPI_CHAR, receive.data(), rank_in(MPI_COMM_WORLD) == 2 ? 2048 : 1, MPI_CHAR,
+   MPI_COMM_WORLD, MPI_INFO_NULL, &request);
+  MPI_Gather(&mine, 1, MPI_CHAR, receive.data(), 1, MPI_CHAR, 0, MPI_COMM_WORLD);
+  MPI_Allgather(&mine, 1, MPI_CHAR, receive.data(), 1, MPI_CHAR, MPI_COMM_WORLD);
+  MPI_Start(&request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
 TEST(LeftToMpi, ByOneInVainDoesNotCount) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   const std::vector<char> send(2048);
