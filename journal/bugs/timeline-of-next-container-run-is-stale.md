@@ -9,7 +9,7 @@ In a new PID namespace that is the same each time, and from within a rank's own 
 
 **Fix.** The time at which that process started counts too. If it cannot be seen, the socket to it stands in.
 
-**Cost.** None. By reading, where each rank has a namespace of its own, a later job of more ranks can again erase the
-first one's file.
+**Cost.** Where each rank has a namespace of its own, jobs
+[erased each other's files](timelines-side-by-side-lost-in-rank-containers.md) again.
 
 **Test.** `launch.other_launchers.Mpich` (`test_the_next_run_in_a_container_replaces_the_timeline`).

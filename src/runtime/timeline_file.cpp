@@ -2,14 +2,16 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <fstream>
+#include <limits>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <sstream>
 
@@ -37,6 +39,21 @@ constexpr Duration kPatience = 100ms;
 constexpr Duration kLookPeriod = 250ms;
 /// Beyond this every step waits, or a long stall would fill the memory.
 constexpr std::size_t kLargestBacklog = std::size_t{16} << 20;
+/// Locks lie beyond the events, since some file systems enforce them.
+constexpr off_t kChoosingByte = std::numeric_limits<off_t>::max() - 2;
+constexpr off_t kWritingByte = kChoosingByte - 2;
+
+std::int64_t ticks_since_boot() noexcept {
+  return std::chrono::steady_clock::now().time_since_epoch().count();
+}
+
+const std::int64_t kProgramStart = ticks_since_boot();
+
+std::string boot_id() {
+  std::string boot;
+  std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot);
+  return boot;
+}
 
 /// In ticks since the boot. Empty if the process cannot be seen from here.
 std::string start_time_of(pid_t pid) {
@@ -51,8 +68,7 @@ std::string start_time_of(pid_t pid) {
 
 /// The same for the programs that one task of a launcher runs in turn.
 std::uint64_t identify_run() {
-  std::string boot;
-  std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot);
+  const std::string boot = boot_id();
   if (const auto link = environment_value(kLinkVariable)) return hash_text(boot + *link);
   if (const auto name = environment_value("PMIX_NAMESPACE"))
     return hash_text(boot + *name + environment_value("PMIX_SERVER_URI2").value_or(""));
@@ -70,45 +86,114 @@ std::uint64_t identify_run() {
   return std::uniform_int_distribution<std::uint64_t>()(source);
 }
 
-enum class Owner { nobody, this_job, another_job };
+/// Returns the kind of lock that is in the way, for F_OFD_GETLK. A file system without locks shows
+/// none, and a single job does without.
+int lock_byte(int file, int command, short kind, off_t byte) {
+  struct flock lock {};
+  lock.l_type = kind;
+  lock.l_whence = SEEK_SET;
+  lock.l_start = byte;
+  lock.l_len = 1;
+  return TEMP_FAILURE_RETRY(fcntl(file, command, &lock)) == 0 ? lock.l_type : F_UNLCK;
+}
 
-/// The files of earlier runs are nobody's.
-Owner owner_of(const std::filesystem::path& path, const std::string& job_mark) {
+/// Empty if there is no such file.
+std::string opening_of(const std::filesystem::path& path) {
+  constexpr std::size_t kLongest = 512;
   std::error_code ignored;
-  if (!std::filesystem::is_regular_file(path, ignored)) return Owner::nobody;
+  if (!std::filesystem::is_regular_file(path, ignored)) return {};
+  std::string opening(kLongest, '\0');
+  opening.resize(std::ifstream(path).read(opening.data(), kLongest).gcount());
+  return opening;
+}
+
+/// The time of the opening follows this.
+std::string time_key() {
+  return fmt::format(R"("boot":"{:016x}","opened":)", hash_text(boot_id()));
+}
+
+/// Empty if that was by another clock.
+std::optional<std::int64_t> time_of_opening(const std::filesystem::path& path) {
+  const std::string opening = opening_of(path);
+  const std::string key = time_key();
+  const std::size_t found = opening.find(key);
+  if (found == std::string::npos) return std::nullopt;
+  const std::int64_t time = std::strtoll(opening.c_str() + found + key.size(), nullptr, 10);
+  if (time > ticks_since_boot()) return std::nullopt;
+  return time;
+}
+
+bool has_mark_of_this_run(const std::filesystem::path& path) {
+  std::error_code ignored;
+  if (!std::filesystem::is_regular_file(path, ignored)) return false;
   std::ifstream file(path);
   std::string line;
   for (std::streamoff seen = 0; seen < kMarkedBytes && std::getline(file, line);
        seen += std::ssize(line) + 1) {
-    if (line.find(job_mark) != std::string::npos) return Owner::this_job;
-    if (line.find(TimelineFile::mark()) != std::string::npos) return Owner::another_job;
+    if (line.find(TimelineFile::mark()) != std::string::npos) return true;
   }
-  return Owner::nobody;
+  return false;
 }
 
 std::filesystem::path beside(std::filesystem::path path, std::string_view what, int number) {
   return path.replace_extension(fmt::format(".{}{}{}", what, number, path.extension().c_str()));
 }
 
-/// Empty if another job of this run has the file.
-Fd claim(const std::filesystem::path& path, std::uint64_t job_id) {
-  const std::string action = "write the timeline " + path.string();
-  Fd file(checked(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666), action));
-  // Jobs may form side by side. A single one also does without, where the file system has no locks.
-  std::ignore = TEMP_FAILURE_RETRY(flock(file.get(), LOCK_EX));
-  const ScopeExit unlocks([descriptor = file.get()] { flock(descriptor, LOCK_UN); });
-  const std::string job_mark = fmt::format(R"("job":"{:016x}")", job_id);
-  const Owner owner = owner_of(path, job_mark);
-  if (owner == Owner::another_job) return {};
-  if (owner == Owner::nobody) {
+std::string writing(const std::filesystem::path& path) {
+  return "write the timeline " + path.string();
+}
+
+Fd open_timeline(const std::filesystem::path& path) {
+  return Fd(checked(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666), writing(path)));
+}
+
+/// Moves `path` on to the file that another rank has taken for the job, if one has.
+bool find_taken(std::filesystem::path& path, const std::string& job_mark) {
+  std::error_code ignored;
+  std::filesystem::path next = path;
+  for (int job = 2; std::filesystem::exists(next, ignored); next = beside(path, "job", job++)) {
+    if (opening_of(next).find(job_mark) == std::string::npos) continue;
+    path = next;
+    return true;
+  }
+  return false;
+}
+
+/// Moves `path` on to the first file that is new or an earlier run's, and starts that afresh. Marks
+/// alone do not tell, since spawned jobs and ranks in containers have their own.
+void take_free(std::filesystem::path& path, const std::string& job_mark) {
+  const std::filesystem::path first = path;
+  std::int64_t run_start = kProgramStart;
+  for (int job = 2;; path = beside(first, "job", job++)) {
+    const Fd file = open_timeline(path);
+    const std::optional<std::int64_t> opened = time_of_opening(path);
+    if ((opened && *opened >= run_start) || has_mark_of_this_run(path) ||
+        lock_byte(file.get(), F_OFD_GETLK, F_WRLCK, kWritingByte) != F_UNLCK) {
+      run_start = std::min(run_start, opened.value_or(run_start));
+      continue;
+    }
     // It has one event, so that every later one can start with its comma.
     const std::string opening = fmt::format(
-        R"([{{"ph":"M","name":"process_name","pid":1,"args":{{"name":"node 0",{},{}}}}})", job_mark,
-        TimelineFile::mark());
-    checked(write(file.get(), opening.data(), opening.size()), action);
-    checked(ftruncate(file.get(), std::ssize(opening)), action);
+        R"([{{"ph":"M","name":"process_name","pid":1,"args":{{"name":"node 0",{},{},{}{}}}}})",
+        job_mark, TimelineFile::mark(), time_key(), ticks_since_boot());
+    checked(write(file.get(), opening.data(), opening.size()), writing(path));
+    checked(ftruncate(file.get(), std::ssize(opening)), writing(path));
+    return;
   }
-  checked(fcntl(file.get(), F_SETFL, O_APPEND), action);
+}
+
+/// Moves `path` on to the job's file, which counts as in use while the result is open.
+Fd claim(std::filesystem::path& path, std::uint64_t job_id) {
+  // Jobs may form side by side, so ranks choose in turn.
+  const Fd first = open_timeline(path);
+  lock_byte(first.get(), F_OFD_SETLKW, F_WRLCK, kChoosingByte);
+  const ScopeExit unlocks(
+      [descriptor = first.get()] { lock_byte(descriptor, F_OFD_SETLK, F_UNLCK, kChoosingByte); });
+  const std::string job_mark = fmt::format(R"("job":"{:016x}")", job_id);
+  if (!find_taken(path, job_mark)) take_free(path, job_mark);
+  Fd file = open_timeline(path);
+  lock_byte(file.get(), F_OFD_SETLK, F_RDLCK, kWritingByte);
+  checked(fcntl(file.get(), F_SETFL, O_APPEND), writing(path));
   return file;
 }
 
@@ -219,7 +304,7 @@ TimelineFile::TimelineFile(std::filesystem::path path, int restarts, std::uint64
   const std::filesystem::path first = path;
   Fd file;
   try {
-    for (int job = 2; !(file = claim(path, job_id)); ++job) path = beside(first, "job", job);
+    file = claim(path, job_id);
   } catch (const Error& error) {
     // A bad path shows at the start. Later the disk may be full, and the work so far is at stake.
     if (restarts == 0 && path == first) throw;

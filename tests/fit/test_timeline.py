@@ -45,6 +45,17 @@ class Records(TimelineTest):
                                for path in self.folder.glob("steps*")], [3, 4])
         self.fails(self.start(LANDFALL, "summary", "steps.json", "steps.job2.json"), "another job")
 
+    def test_jobs_that_share_no_launcher_beside_one_that_lives(self):
+        settings = {"LANDFALL_TIMELINE": "steps.json", "LANDFALL_HEAP": "1MiB"}
+        first = self.start(RANK, "3,say,await,1", 7, env=settings)
+        first.await_text("is here")
+        for steps in (5, 6):
+            self.succeeds(self.start(RANK, steps, env=settings))
+        (self.folder / "go").touch()
+        self.succeeds(first)
+        self.assertEqual([len(self.barriers(f"steps{job}.json"))
+                          for job in ("", ".job2", ".job3", ".job4")], [4, 5, 6, 7])
+
     def test_nothing_after_a_restart_that_cannot_have_a_file(self):
         (self.folder / "steps.restart1.json").mkdir()
         job = self.launch(f"{OPTIONS} --max-restarts 1", "sh", "-c",
