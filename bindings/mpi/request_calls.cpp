@@ -44,7 +44,9 @@ class Batch {
   const std::vector<Carried>& active() const { return active_; }
   const std::optional<Carried>& first_ended() const { return ended_; }
   bool all_have_ended() const {
-    return std::ranges::all_of(active_, &Request::test, &Carried::request);
+    if (!is_mixed()) return std::ranges::all_of(active_, &Request::test, &Carried::request);
+    // Each is tested, since only that shows a failure.
+    return std::ranges::count_if(active_, &Request::test, &Carried::request) == std::ssize(active_);
   }
   bool any_has_failed() const {
     return std::ranges::any_of(active_, &Request::has_failed, &Carried::request);

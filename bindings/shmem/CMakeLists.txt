@@ -1,7 +1,7 @@
 add_library(landfall_shmem SHARED
   atomics.cpp collectives.cpp environment.cpp executable.cpp fork.cpp heap.cpp locks.cpp
-  ordering.cpp protections.cpp queries.cpp reductions.cpp rma.cpp runtime.cpp start_and_end.cpp
-  statics.cpp stopped_threads.cpp streams.cpp teams.cpp threads.cpp waits.cpp)
+  mappings.cpp ordering.cpp protections.cpp queries.cpp reductions.cpp rma.cpp runtime.cpp
+  start_and_end.cpp statics.cpp stopped_threads.cpp streams.cpp teams.cpp threads.cpp waits.cpp)
 add_library(Landfall::shmem ALIAS landfall_shmem)
 target_include_directories(landfall_shmem PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                                  $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)

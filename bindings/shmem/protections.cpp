@@ -1,61 +1,20 @@
 #include "protections.hpp"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <array>
-#include <charconv>
-#include <cstdint>
 #include <span>
 
+#include "mappings.hpp"
+
 namespace landfall::shmem {
-namespace {
-
-/// Enough of a line of the maps for its addresses and rights.
-using Line = std::array<char, 40>;
-
-/// Until `take` returns false.
-template <class Take>
-void read_maps(Take take) {
-  const long file = syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/maps", O_RDONLY | O_CLOEXEC);
-  if (file < 0) return;
-  std::array<char, 512> text{};
-  Line line{};
-  std::size_t length = 0;
-  for (bool goes_on = true; goes_on;) {
-    const long count = syscall(SYS_read, file, text.data(), text.size());
-    goes_on = count > 0;
-    for (long i = 0; goes_on && i < count; ++i) {
-      if (length < line.size()) line[length++] = text[i];
-      if (text[i] != '\n') continue;
-      goes_on = take(line);
-      length = 0;
-    }
-  }
-  syscall(SYS_close, file);
-}
-
-}  // namespace
 
 void Protections::note() {
-  read_maps([&](const Line& line) {
-    std::uintptr_t start = 0;
-    std::uintptr_t end = 0;
-    const char* const last = line.data() + line.size();
-    const char* const dash = std::from_chars(line.data(), last, start, 16).ptr;
-    const char* const rights = std::from_chars(dash + 1, last, end, 16).ptr + 1;
-    const int access = (rights[0] == 'r' ? PROT_READ : 0) | (rights[1] == 'w' ? PROT_WRITE : 0) |
-                       (rights[2] == 'x' ? PROT_EXEC : 0);
-    const Segment pages{reinterpret_cast<std::byte*>(start), end - start};
-    const auto holds = [&](const Segment& all) { return all.holds(pages.start, pages.bytes); };
-    if (access != (PROT_READ | PROT_WRITE) && std::ranges::any_of(variable_pages(), holds))
-      add({pages, access});
-    return std::ranges::any_of(
-        variable_pages(), [&](const Segment& all) { return pages.start < all.start + all.bytes; });
-  });
+  const auto take = [&](const MappedPart& part) {
+    if (part.access != (PROT_READ | PROT_WRITE)) add({part.pages, part.access});
+  };
+  for (const Segment& variables : variable_pages()) for_each_mapping(variables, std::cref(take));
 }
 
 void Protections::add(const Protection& protection) {

@@ -16,6 +16,7 @@
 #include "base/scope_exit.hpp"
 #include "executable.hpp"
 #include "fork.hpp"
+#include "mappings.hpp"
 #include "protections.hpp"
 #include "runtime.hpp"
 
@@ -68,9 +69,25 @@ class KeptFile {
     file_ = {};
   }
 
-  /// As copy_variables.
+  /// As copy_variables. The program may have protected, unmapped or replaced any of the pages.
   void copy(std::byte* to, const Segment& from, std::size_t position) const {
-    if (!is_open()) return copy_onto_zeros(to, from);
+    if (from.bytes == 0) return;
+    const bool has_file = is_open();
+    const auto take = [&](const MappedPart& part) {
+      const auto& [pages, access, shared_file] = part;
+      const std::size_t offset = pages.start - from.start;
+      if (has_file && shared_file == identity_) return read(to + offset, pages, position + offset);
+      const bool is_guard = (access & PROT_READ) == 0;
+      if (is_guard) mprotect(pages.start, pages.bytes, access | PROT_READ);
+      copy_onto_zeros(to + offset, pages);
+      if (is_guard) mprotect(pages.start, pages.bytes, access);
+    };
+    if (for_each_mapping(from, std::cref(take))) return;
+    has_file ? read(to, from, position) : copy_onto_zeros(to, from);
+  }
+
+ private:
+  void read(std::byte* to, const Segment& from, std::size_t position) const {
     const int file = file_.descriptor;
     const auto first = static_cast<off_t>(file_.offset + position);
     const off_t end = first + static_cast<off_t>(from.bytes);
@@ -83,7 +100,6 @@ class KeptFile {
     }
   }
 
- private:
   /// False too if the program has closed it.
   bool is_open() const { return exists() && identity_of(file_.descriptor) == identity_; }
 

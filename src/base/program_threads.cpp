@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <fmt/format.h>
+#include <link.h>
 #include <linux/futex.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -11,6 +12,7 @@
 #include <ctime>
 #include <filesystem>
 #include <fstream>
+#include <span>
 #include <string_view>
 
 #include "base/watcher_thread.hpp"
@@ -109,11 +111,24 @@ std::array<void*, 128> descriptor_of(pid_t thread) {
   return words_at<128>(list);
 }
 
+bool is_code(void* address) {
+  const auto holds = [](dl_phdr_info* object, std::size_t /*size*/, void* wanted) {
+    const std::uintptr_t place = reinterpret_cast<std::uintptr_t>(wanted) - object->dlpi_addr;
+    for (const auto& header : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      if ((header.p_flags & PF_X) != 0 && place - header.p_vaddr < header.p_memsz) return 1;
+    }
+    return 0;
+  };
+  return dl_iterate_phdr(holds, address) != 0;
+}
+
+/// Not its data: Open MPI's handles point there, and the program's threads hold them.
 bool is_in_mpi(void* code) {
   static constexpr auto kPrefixes = std::to_array<std::string_view>(
       {"libmpi", "libopen-", "mca_", "libpmi", "libucs", "libfabric", "libpsm"});
   const std::string file = library_of(code);
-  return std::ranges::any_of(kPrefixes, [&](auto prefix) { return file.starts_with(prefix); });
+  return std::ranges::any_of(kPrefixes, [&](auto prefix) { return file.starts_with(prefix); }) &&
+         is_code(code);
 }
 
 /// Its runtime may be part of the executable, and need not export a name of its own there. It is

@@ -150,6 +150,12 @@ add_executable(mpi_next_look next_look_test.cpp)
 target_link_libraries(mpi_next_look PRIVATE GTest::gtest_main)
 add_test(NAME mpi.NextLook COMMAND mpi_next_look)
 
+add_executable(mpi_own_thread own_thread_test.cpp)
+target_compile_definitions(mpi_own_thread PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+target_link_libraries(mpi_own_thread PRIVATE GTest::gtest_main landfall_base MPI::MPI_C ${CMAKE_DL_LIBS})
+add_test(NAME mpi.OwnThread COMMAND mpi_own_thread)
+set_tests_properties(mpi.OwnThread PROPERTIES TIMEOUT 120 LABELS no-sanitizer)
+
 add_executable(mpi_plugin_host plugin_host.cpp)
 target_link_libraries(mpi_plugin_host PRIVATE ${CMAKE_DL_LIBS})
 

@@ -331,7 +331,7 @@ TEST(Unmatched, OnACommunicatorsFirstCall) {
 }
 
 // The others begin the first request only once rank 0 has returned.
-TEST(MixedWaitall, ReturnsForAFailureBehindAPendingRequest) {
+void fail_behind_a_pending_request(bool polls) {
   MPI_Comm other = MPI_COMM_NULL;
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_dup(MPI_COMM_WORLD, &other);
@@ -349,7 +349,10 @@ TEST(MixedWaitall, ReturnsForAFailureBehindAPendingRequest) {
   if (rank == 0) {
     start_first();
     MPI_Irecv(nullptr, 0, MPI_INT, 1, 0, other, &requests[2]);
-    EXPECT_EQ(MPI_Waitall(3, requests.data(), statuses.data()), MPI_ERR_IN_STATUS);
+    int code = polls ? MPI_SUCCESS : MPI_Waitall(3, requests.data(), statuses.data());
+    for (int done = 0; polls && done == 0 && code == MPI_SUCCESS;)
+      code = MPI_Testall(3, requests.data(), &done, statuses.data());
+    EXPECT_EQ(code, MPI_ERR_IN_STATUS);
     EXPECT_EQ(statuses[0].MPI_ERROR, MPI_ERR_PENDING);
   } else {
     EXPECT_NE(MPI_Wait(&requests[1], MPI_STATUS_IGNORE), MPI_SUCCESS);
@@ -359,6 +362,11 @@ TEST(MixedWaitall, ReturnsForAFailureBehindAPendingRequest) {
   if (rank == 1) MPI_Send(nullptr, 0, MPI_INT, 0, 0, other);
   EXPECT_EQ(MPI_Waitall(3, requests.data(), statuses.data()), MPI_SUCCESS);
   MPI_Comm_free(&other);
+}
+
+TEST(MixedWaitall, ReturnsForAFailureBehindAPendingRequest) {
+  fail_behind_a_pending_request(false);
+  fail_behind_a_pending_request(true);
 }
 
 TEST(Unmatched, WhenEveryRankWaitsForAnother) {

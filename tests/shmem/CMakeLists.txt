@@ -65,7 +65,8 @@ foreach(name
   shmem_case(${name} 0 "^")
   set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
 endforeach()
-foreach(name nobody_sees_the_threads_stop a_suspension_during_the_move_holds)
+foreach(name nobody_sees_the_threads_stop a_suspension_during_the_move_holds
+             statics_may_be_mapped_anew statics_may_have_holes_and_outlast_all_descriptors)
   shmem_alone(${name} 0 "^")
   set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
 endforeach()

@@ -296,6 +296,39 @@ RAW_CASE(statics_may_have_guard_pages) {
   EXPECT(waitpid(child, &status, 0) == child && status == 0);
 }
 
+RAW_CASE(statics_may_be_mapped_anew) {
+  enum { kPart = 1 << 16 };
+  char* fresh = guarded + kPart;
+  start();
+  *guarded = *fresh = 1;
+  EXPECT(mmap(fresh, kPart, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1,
+              0) == fresh);
+  fresh[kPart - 1] = 2;
+  const pid_t child = fork();
+  if (child != 0) {
+    int status = -1;
+    EXPECT(waitpid(child, &status, 0) == child && status == 0);
+    shmem_finalize();
+    start_and_put(1);
+  }
+  EXPECT(*guarded == 1 && *fresh == 0 && fresh[kPart - 1] == 2);
+  if (child == 0) _exit(0);
+}
+
+RAW_CASE(statics_may_have_holes_and_outlast_all_descriptors) {
+  char* late = guarded + (2 << 16);
+  *late = 4;
+  EXPECT(munmap(guarded, 1 << 16) == 0 && mprotect(late, 1, PROT_NONE) == 0);
+  start_and_put(1);
+  closefrom(3);
+  const pid_t child = fork();
+  EXPECT(!can_be_read(late) && mprotect(late, 1, PROT_READ) == 0 && *late == 4);
+  if (child == 0) _exit(0);
+  int status = -1;
+  EXPECT(waitpid(child, &status, 0) == child && status == 0);
+  _exit(0);
+}
+
 static void* fork_until_done(void* unused) {
   while (!is_done()) fork_and_compare();
   return unused;

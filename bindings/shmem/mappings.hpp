@@ -1,0 +1,21 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+
+#include "executable.hpp"
+
+namespace landfall::shmem {
+
+struct MappedPart {
+  Segment pages;
+  int access = 0;
+  ino_t shared_file = 0;  ///< 0 for a private mapping.
+};
+
+/// Calls `take` for the part of each mapping that lies `within`. False if the list could not be
+/// read, or not all of it. It allocates nothing, if `take` is a std::cref.
+bool for_each_mapping(const Segment& within, const std::function<void(const MappedPart&)>& take);
+
+}  // namespace landfall::shmem
