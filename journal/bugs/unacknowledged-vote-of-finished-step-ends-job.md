@@ -17,8 +17,16 @@ waits so. It is probed all along, so a vote that was really lost gives its error
 The mark does not name the step. So the link still counts as needed while its other end waits that long for any other
 step, such as one of a team with a late member.
 
-The simulator's judge still takes such lost acknowledgments for a need. So it faults `long_path` 940000187, whose link is
-first needed 10.6 s after it died.
+Three ways to name it were weighed, and none was built:
+
+- The sender could keep it in mind once the other end has shown no mark since the step. That does nothing where one wait
+  follows the other at once.
+- Heartbeats could tell when each node's oldest wait began. That doubles their table, and fails beside an older wait.
+- The sender could ask about the step by way of other nodes. That is exact, but a new protocol whose round trip must fit
+  into the 5 s.
+
+The simulator's judge took such lost acknowledgments for a need, and so faulted `long_path` 940000187, whose link is
+first needed 10.6 s after it died. It now excuses two ranks that have traded only votes, all of which have arrived.
 
 **Cost.** A heartbeat passes on ages of up to 82 s, not 164.
 

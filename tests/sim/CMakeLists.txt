@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 
 # The programs of tests/planted link the same objects.
 add_library(simulator OBJECT campaign.cpp data_path_suites.cpp engine.cpp failure_judge.cpp letter_judge.cpp main.cpp
-                             network.cpp hearing.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp rank_touches.cpp
+                             network.cpp hearing.cpp idle_talk.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp rank_touches.cpp
                              scenario.cpp script.cpp step_judge.cpp suites.cpp world.cpp)
 target_link_libraries(simulator PUBLIC landfall_lane landfall_progress PRIVATE CLI11::CLI11)
 
@@ -66,6 +66,7 @@ add_simulation(staggered 1 300)
 add_simulation(lossy_cut 1 1000)
 add_simulation(slow 2 400)
 add_simulation(faults 6 500)
+add_replay(faults second_link_cuts_off_the_alarm 940000089)
 add_simulation(overlaps 3 500)
 add_replay(overlaps fault_within_a_short_pause 12704965 15404616)
 add_replay(overlaps late_heartbeat_after_a_pause 15706785 60014336)
@@ -108,6 +109,7 @@ add_replay(links_in_overload slow_both_ways 335)
 add_replay(links_in_overload only_one_link_is_tested 742)
 add_simulation(long_path 1 150)
 add_replay(long_path urgent_beats_are_no_silence 691 721 1709)
+add_replay(long_path link_is_needed_later 940000187)
 add_simulation(far_apart 1 16)
 add_simulation(lost_contacts 1 30)
 add_simulation(cuts_at_leaving 1 1000)

@@ -267,9 +267,9 @@ Duration FailureJudge::delay(Time from, Time to) const {
 }
 
 /// From then on the link kept losing datagrams until the alarm, or for too long to be harmless.
-Time FailureJudge::when_needed(const Strike& link) const {
-  const auto needs = stage_.link_needs.find(link.fault.link());
-  if (needs == stage_.link_needs.end()) return kNever;
+Time FailureJudge::when_needed(const Strike& link, const StretchesByLink& stretches) const {
+  const auto needs = stretches.find(link.fault.link());
+  if (needs == stretches.end()) return kNever;
   for (const auto& [began, ended] : needs->second) {
     const Time start = std::max(began, link.time);
     const bool is_last = !errors_.empty() && ended == needs->second.back().ended;
@@ -281,7 +281,7 @@ Time FailureJudge::when_needed(const Strike& link) const {
 /// The 5 s are those in which both ends are heard. Another dead link puts nothing off, and a long
 /// queue only for a bounded time.
 Time FailureJudge::doomed_by_link(const Strike& link, const Hearing& hearing) const {
-  Time start = when_needed(link);
+  Time start = when_needed(link, stage_.link_needs);
   if (start == kNever) return kNever;
   const Duration queue = stage_.longest_queue(start, first_alarm());
   // Each of the two waits for a probe's round trip.
@@ -291,10 +291,18 @@ Time FailureJudge::doomed_by_link(const Strike& link, const Hearing& hearing) co
       start = std::max(start, other.end());
   }
   // Several dead links may cut an end off, and its silence then has its own deadline.
-  for (const Hearing::Gap& gap : hearing.gaps()) {
-    if (touches(link.fault, gap.subject) &&
-        gap.from < std::min(first_alarm(), start + overload + kErrorDeadline + queue))
-      start = std::max(start, std::min(gap.to, link.end()));
+  const auto await_ends = [&](const Hearing& each, Time before) {
+    for (const Hearing::Gap& gap : each.gaps()) {
+      if (touches(link.fault, gap.subject) &&
+          gap.from < std::min(before, start + overload + kErrorDeadline + queue))
+        start = std::max(start, std::min(gap.to, link.end()));
+    }
+  };
+  await_ends(hearing, first_alarm());
+  // Likewise if they do so before its alarm is out. The silence of its halt alone is no excuse.
+  if (first_alarm() != kNever) {
+    await_ends(Hearing(stage_.scenario, strikes_, std::vector<Fate>(fates_.size())),
+               first_alarm() + stage_.scenario.time_to_be_heard());
   }
   start += overload;
   const Time last_loss = stage_.link_needs.at(link.fault.link()).back().ended;
@@ -304,8 +312,8 @@ Time FailureJudge::doomed_by_link(const Strike& link, const Hearing& hearing) co
 
 /// Once the job has come to rest and its queues have drained, nothing but a fault puts it off.
 Time FailureJudge::doomed_by_link_at_rest(const Strike& link) const {
-  const auto needs = stage_.link_needs.find(link.fault.link());
-  if (needs == stage_.link_needs.end() || errors_.empty()) return kNever;
+  const auto needs = stage_.link_losses.find(link.fault.link());
+  if (needs == stage_.link_losses.end() || errors_.empty()) return kNever;
   Time start = std::max({link.time, needs->second.front().began, last_before_error_});
   for (const auto& [began, ended] : stage_.port_waits) {
     if (ended - began > kShortQueue) start = std::max(start, ended);
@@ -325,7 +333,8 @@ Time FailureJudge::doomed_by_one_fault() const {
       stage_.scenario.distance() != Duration{})
     return kNever;
   if (fault.is_partial()) {
-    const Time needed = when_needed(strikes_[0]);
+    Time needed = when_needed(strikes_[0], stage_.link_needs);
+    if (needed == kNever) needed = when_needed(strikes_[0], stage_.link_losses);
     return errors_.empty() ? kNever : needed == kNever ? time : needed;
   }
   const bool cuts_nothing = fault.is_cut() && stage_.scenario.nodes == 1;

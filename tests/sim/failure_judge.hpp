@@ -68,7 +68,7 @@ class FailureJudge {
   bool names_victim(const Fault& fault, const Failure& failure) const;
   void check_deadlines();
   Duration time_for_verdict() const;
-  Time when_needed(const Strike& link) const;
+  Time when_needed(const Strike& link, const StretchesByLink& stretches) const;
   Time doomed_by_link(const Strike& link, const Hearing& hearing) const;
   Time doomed_by_link_at_rest(const Strike& link) const;
   Time doomed_by_one_fault() const;

@@ -8,6 +8,12 @@ Duration longest_probe_gap(const Weather& weather) {
   return weather.slow_rate_in + weather.slow_rate_out == 0 ? 600ms : 2500ms;
 }
 
+void extend(std::vector<Stretch>& stretches, Time now, const Weather& weather) {
+  if (stretches.empty() || now > stretches.back().ended + longest_probe_gap(weather))
+    stretches.push_back({now, {}});
+  stretches.back().ended = now;
+}
+
 /// Linux charges a socket for more than a datagram's bytes.
 std::uint64_t charge_for(const Packet& packet) { return packet.size() + 640; }
 
@@ -68,13 +74,13 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   const Weather& weather = stage_.scenario.weather;
   Dice& dice = stage_.dice;
   const Fault* cut = find_cut(from, to, datagram.size(), false);
+  const bool is_idle = is_rank && std::ranges::any_of(stage_.scenario.faults, &Fault::is_partial) &&
+                       idle_talk_.includes(datagram);
   if (cut != nullptr && cut->is_partial() && header.kind < Kind::heartbeat) {
     // Nobody may be waiting for one acknowledgment. Whoever is asks again within milliseconds.
     if (header.kind != Kind::ack || ++lost_acks_ > 1) {
-      std::vector<Stretch>& needs = stage_.link_needs[cut->link()];
-      if (needs.empty() || stage_.now() > needs.back().ended + longest_probe_gap(weather))
-        needs.push_back({stage_.now(), {}});
-      needs.back().ended = stage_.now();
+      extend(stage_.link_losses[cut->link()], stage_.now(), weather);
+      if (!is_idle) extend(stage_.link_needs[cut->link()], stage_.now(), weather);
     }
   }
   if (cut != nullptr || dice.chance(weather.loss)) return stage_.record("  lost");

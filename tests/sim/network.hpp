@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/queue.hpp"
+#include "idle_talk.hpp"
 #include "stage.hpp"
 #include "transport/udp/egress.hpp"
 
@@ -103,6 +104,7 @@ class Network final : Actor {
   std::vector<Socket*> rank_sockets_;
   std::vector<Cut> cuts_;
   int lost_acks_ = 0;
+  IdleTalk idle_talk_;
   Time last_piece_at_;
   Duration longest_lull_{};
   Port inward_;

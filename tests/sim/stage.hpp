@@ -25,6 +25,8 @@ struct Stretch {
   Time ended;
 };
 
+using StretchesByLink = std::map<std::pair<int, int>, std::vector<Stretch>>;
+
 /// What all the actors of one schedule share.
 class Stage : public Scheduler {
  public:
@@ -63,7 +65,8 @@ class Stage : public Scheduler {
   Dice dice;
   /// By Fault::link(): the stretches in which a dead link kept losing more than heartbeats and
   /// alarms.
-  std::map<std::pair<int, int>, std::vector<Stretch>> link_needs;
+  StretchesByLink link_losses;
+  StretchesByLink link_needs;  ///< Likewise, more than IdleTalk too.
   std::vector<Stretch> port_waits;  ///< Of each datagram at the slow port.
   /// Called wherever a fault may strike `node`.
   std::function<void(int node)> on_moment;
