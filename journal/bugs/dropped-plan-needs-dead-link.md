@@ -1,16 +1,20 @@
-# Dropping a finished plan makes a dead link needed, and ends the job
-
-**Open.** No fix has been built.
+# Dropping a finished plan made a dead link needed, and ended the job
 
 **Found by** an independent tester (a model), part: the core.
 
-**How it shows.** A link is down for 6 s, while all ranks destroy a finished plan and compute. It is back before the next
-call, but the job has ended.
+**How it showed.** A link was down for 6 s, while all ranks destroyed a finished plan and computed. It was back before the
+next call, but the job had ended.
 
-**Cause.** Destroying a plan starts a farewell vote in the background, and its link counts as needed.
+**Cause.** Destroying a plan starts a farewell vote in the background, and its link counted as needed.
 
-**Left to try.** Send votes that hold only farewells as the deadlock detector's are sent, which need their link only once
-every rank is stuck. By itself that delays the error of a member that starts the plan and waits for such a vote. So
-heartbeats would have to say that some call waits.
+**Fix.** A farewell needs its link only once its leader has seen the vote of a member that started the plan. That is
+enough: each round of a vote takes such a member's word to every node of a larger group, so it reaches whoever holds the
+member up. The link is probed all along, so the error then comes at once. A node that lacks only farewells no longer says
+that it may be missing a vote, which would have made the link needed for finished steps.
 
-**Test.** `known.dropped-plan-needs-dead-link`, which is expected to fail.
+A first idea was a mark in heartbeats that some call waits. Any late member would have set it.
+
+**Cost.** None. No message has changed.
+
+**Test.** `network.UnusedLink`, whose ranks now also destroy a plan, and `sim.dropped_plan.1`. Of its 60 seeds 44 fail
+without the fix, and 16 if a farewell never needs its link.

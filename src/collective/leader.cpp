@@ -90,7 +90,7 @@ bool Leader::run_confirmation() {
 bool Leader::may_cast_last_vote() {
   if (neighbours_.team().nodes() == 1) return true;
   own_->header.needs_confirmation = has_data_beside() ? 1 : 0;
-  return log_.note_vote(id_, is_watch());
+  return log_.note_vote(id_, is_watch() || (own_->header.is_farewell() && !has_shown_entry_));
 }
 
 /// The step's own blocks have left the node by the time that anybody can decide it.

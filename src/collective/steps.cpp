@@ -124,6 +124,14 @@ bool Steps::has_decided(Bytes message) const {
   return vote && is_decided(vote->id);
 }
 
+bool Steps::is_unawaited_farewell(Bytes message) const {
+  const std::optional<VoteHeader> vote = take<VoteHeader>(message);
+  if (!vote || !vote->is_farewell()) return false;
+  const auto inbox = inboxes_.find(vote->id);
+  return inbox == inboxes_.end() ||
+         std::ranges::all_of(inbox->second, &VoteHeader::is_farewell, &VoteMessage::header);
+}
+
 bool Steps::is_decided(const StepId& id) const {
   const auto context = contexts_.find(id.context);
   return context == contexts_.end() ? forgotten_.contains(id.context)

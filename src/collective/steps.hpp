@@ -36,6 +36,9 @@ class Steps {
   bool receive(Bytes message);
   /// Whether this rank has decided the step of a message that it has sent.
   bool has_decided(Bytes message) const;
+  /// Whether a message that it has sent is a farewell, and no call is known to wait for that. The
+  /// vote of a member that has started the plan reaches every leader that holds it up.
+  bool is_unawaited_farewell(Bytes message) const;
   // Each returns whether it did anything. See Step.
   bool advance(Time now);
   bool copy();

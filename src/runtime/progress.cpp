@@ -54,8 +54,9 @@ void Progress::tend() {
   next_tending_ = now_ + kTendingPeriod;
   steps_.tend(now_);
   PathSilence silence;
-  // If both ends have decided a step, only the acknowledgment of its vote can be missing.
   const auto is_spent = [&](int rank, Bytes message) {
+    if (steps_.is_unawaited_farewell(message)) return true;
+    // If both ends have decided a step, only the acknowledgment of its vote can be missing.
     return node_.status.misses_no_vote[node_.job.places[rank].node].load(
                std::memory_order_relaxed) &&
            steps_.has_decided(message);

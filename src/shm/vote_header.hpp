@@ -110,6 +110,10 @@ struct VoteHeader {
   /// Counts in another vote, or sum of votes, for the same step. Not its values.
   void add(const VoteHeader& other);
   bool agreed() const { return dissenter < 0 && balance.hashes == 0; }
+  /// Whether all its voters have destroyed the plan, and know of no member that has started it.
+  bool is_farewell() const {
+    return arguments.planning == kFarewell && agreed() && phase == Phase::entry;
+  }
 };
 static_assert(std::has_unique_object_representations_v<VoteHeader>);
 

@@ -4,7 +4,7 @@ namespace landfall {
 namespace {
 
 /// Each is followed by the offset of the leader's slot, and a StepId or a VoteMessage.
-enum class Record : std::uint8_t { vote, watch, unconfirmed, decision };
+enum class Record : std::uint8_t { vote, unawaited_vote, unconfirmed, decision };
 
 std::vector<std::byte> begin_record(Record kind, std::uint64_t slot) {
   std::vector<std::byte> record;
@@ -31,8 +31,8 @@ bool VoteLogWriter::has_room() const {
                             2 * (sizeof(VoteHeader) + kMaxVoteValues);
 }
 
-bool VoteLogWriter::note_vote(const StepId& id, bool is_watch) {
-  std::vector<std::byte> record = begin_record(is_watch ? Record::watch : Record::vote, slot_);
+bool VoteLogWriter::note_vote(const StepId& id, bool is_unawaited) {
+  std::vector<std::byte> record = begin_record(is_unawaited ? Record::unawaited_vote : Record::vote, slot_);
   append(record, bytes_of(id));
   return write(record, false);
 }
@@ -65,9 +65,9 @@ void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_dec
     node_.ranks[local].queues->vote_log.drain([&](std::byte byte) { records_.push_back(byte); });
     for (Bytes rest = records_; const std::optional<Record> kind = take<Record>(rest);) {
       const SlotPlace slot{local, take<std::uint64_t>(rest).value_or(0)};
-      if (kind == Record::vote || kind == Record::watch) {
+      if (kind == Record::vote || kind == Record::unawaited_vote) {
         const StepId id = take<StepId>(rest).value_or(StepId{});
-        in_doubt_[id.context] = {id.step, slot, kind == Record::watch};
+        in_doubt_[id.context] = {id.step, slot, kind == Record::unawaited_vote};
       } else if (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
         // No other node can ask about a step that has not left this one.
         const Operation operation = decision->header.arguments.operation;
@@ -94,7 +94,7 @@ Duration VoteLedger::longest_doubt(Time now) {
   Time oldest = now;
   for (auto& [context, doubt] : in_doubt_) {
     doubt.since = std::min(doubt.since, now);
-    if (!doubt.is_watch) oldest = std::min(oldest, doubt.since);
+    if (!doubt.is_unawaited) oldest = std::min(oldest, doubt.since);
   }
   return now - oldest;
 }

@@ -29,7 +29,7 @@ class VoteLogWriter {
   // Each returns false if the node has halted, and the leader must not go on.
 
   /// The node's last vote is about to leave, so others may decide the step.
-  bool note_vote(const StepId& id, bool is_watch);
+  bool note_vote(const StepId& id, bool is_unawaited);
   /// The leader has a decision that it shows to nobody yet. The step stays in doubt.
   bool note_unconfirmed(const VoteMessage& decision);
   bool note_decision(const VoteMessage& decision);
@@ -64,7 +64,7 @@ class VoteLedger {
   struct Doubt {
     std::uint64_t step;
     SlotPlace slot;
-    bool is_watch;
+    bool is_unawaited;
     Time since = kNever;
   };
   struct Unshown {

@@ -153,7 +153,7 @@ class ThreeHosts(NetworkTest):
 
 
 class UnusedLink(ThreeHosts):
-    """Only the deadlock detector's vote would take it."""
+    """Only the deadlock detector's vote would take it, and that of a plan which all destroy."""
 
     def setUp(self):
         super().setUp()
@@ -161,15 +161,17 @@ class UnusedLink(ThreeHosts):
         for node in self.nodes:
             node.await_text("ready")
         self.router.drop("forward", "ip saddr != 10.0.0.2 ip daddr != 10.0.0.2")
-        (self.folder / "cut").touch()
 
     def test_may_be_dead_while_some_rank_computes(self):
+        (self.folder / "drop").touch()
+        (self.folder / "cut").touch()
         time.sleep(12)
         self.router.run("nft flush ruleset")
         (self.folder / "stop").touch()
         self.finish_job()
 
     def test_hides_no_deadlock(self):
+        (self.folder / "cut").touch()
         (self.folder / "deadlock").touch()
         self.fails(self.nodes[0], "has not answered")
         self.all_fail()

@@ -1,13 +1,13 @@
 // Ranks 1 and 2 each share a team with rank 0 only, so no call needs the link between them.
 //
 //   waiting_rank    they wait for rank 0 once there is a file called "cut". It meets them once
-//   there
-//                   is one called "stop", or waits in another team if there is one called
-//                   "deadlock"
+//                   there is one called "stop", or waits in another team if there is one called
+//                   "deadlock". With one called "drop", all first destroy a plan of the world.
 
 #include <array>
 #include <cstdio>
 #include <filesystem>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -22,15 +22,20 @@ int main() try {
     if (job.rank() == 0 || job.rank() == other)
       teams.push_back(job.world().subset(std::array{0, other}));
   }
+  std::vector<int> send(job.size());
+  std::vector<int> receive(job.size());
+  std::optional<landfall::Plan> plan = job.world().plan_alltoall(send, receive);
   std::this_thread::sleep_for(1s);  // For the last acknowledgments of that.
   std::puts("ready");
   std::fflush(stdout);
   while (!exists("cut")) std::this_thread::sleep_for(10ms);
+  if (exists("drop")) plan.reset();
   while (job.rank() == 0 && !exists("stop")) {
     if (exists("deadlock")) teams.back().barrier();
     std::this_thread::sleep_for(10ms);
   }
   for (const landfall::Team& team : teams) team.barrier();
+  plan.reset();
   job.leave();
   return 0;
 } catch (const landfall::Error& error) {

@@ -114,6 +114,7 @@ struct Scenario {
     beside_bulk,
     before_bulk,
     late_barrier,
+    dropped_plan,
     busy
   };
   Work work = Work::mixed;
@@ -124,6 +125,7 @@ struct Scenario {
   Duration longest_think = 5ms;
   Duration join_limit = 3s;
   bool waits_again = false;   ///< After a `late_barrier` node 0 waits in one without node 1.
+  int plan_starter = -1;  ///< A rank that starts the `dropped_plan` instead.
   bool leaves_early = false;  ///< One rank leaves while the others make a call of the world.
 
   Weather weather;

@@ -56,6 +56,8 @@ class Writer {
         return vote_before_bulk();
       case Scenario::Work::late_barrier:
         return vote_late();
+      case Scenario::Work::dropped_plan:
+        return drop_plan();
       case Scenario::Work::busy:
         return work_beside_chatter(round);
       case Scenario::Work::world_steps:
@@ -329,6 +331,25 @@ class Writer {
       if (node != 0 || !scenario_.waits_again) emit(rank, Type::think, 0, 12s / 1us);
     }
     if (scenario_.waits_again) block_on(vote(1, Operation::barrier));
+  }
+
+  /// The ranks compute, destroy a plan, and compute for long.
+  void drop_plan() {
+    Call call = full_exchange(dice_.one_of({Pattern::alltoall, Pattern::broadcast}));
+    call.planned = call.is_abandoned = true;
+    call.id = {dice_.next(), scenario_.first_step};
+    const int index = add(call);
+    for (int rank = 0; rank < ranks_; ++rank) {
+      emit(rank, Type::think, 0, 3s / 1us);
+      if (rank == scenario_.plan_starter) {
+        emit(rank, Type::think, 0, dice_.below(2s / 1us));
+        for (const Type type : {Type::open, Type::start, Type::wait}) emit(rank, type, index);
+      } else {
+        emit(rank, Type::bid_farewell, index);
+      }
+      emit(rank, Type::forget, index);
+      emit(rank, Type::think, 0, 12s / 1us);
+    }
   }
 
   /// As with Team::start: several steps of one team are started before any is awaited.

@@ -555,6 +555,30 @@ void run_spent_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   if (!play(scenario).failed) throw Violation("P4: a vote was lost for seconds without an error");
 }
 
+/// A link is dead while all destroy a plan. It is needed only if a member starts that plan instead.
+void run_dropped_plan(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(3, 12);
+  Scenario scenario = draw_job(dice, nodes * dice.between(1, 2), nodes);
+  scenario.work = Scenario::Work::dropped_plan;
+  scenario.rounds = 1;
+  scenario.call_bytes = 4 << 10;
+  scenario.longest_think = 100us;
+  const int node = dice.between(0, nodes - 1);
+  const Fault start{.type = Type::pause_rank, .length = 1us};
+  scenario.faults = {start,
+                     {.type = dice.one_of({Type::cut_link, Type::cut_link_one_way}),
+                      .rank = rank_on(scenario, node),
+                      .other = (node + dice.between(1, nodes - 1)) % nodes,
+                      .length = 11s,
+                      .after = 1s + dice.up_to(1s),
+                      .is_punctual = true}};
+  scenario.must_succeed = true;
+  play(scenario);
+  scenario.plan_starter = dice.between(0, scenario.ranks() - 1);
+  scenario.must_succeed = false;
+  play(scenario);
+}
+
 /// A link shrinks so far that it passes heartbeats, but no alarm.
 void run_tiny_link(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_job(dice, dice.between(2, 4), 2);
@@ -780,6 +804,7 @@ std::span<const Suite> suites() {
       {"tiny_link", 1000, run_tiny_link},
       {"spent_vote", 500, run_spent_vote},
       {"spent_vote_beside_wait", 10, run_spent_vote_beside_wait, kEnds, 10},
+      {"dropped_plan", 2000, run_dropped_plan},
       {"black_hole", 3000, run_black_hole},
       {"uplink", 1000, run_uplink},
       {"slow_port", 500, run_slow_port},

@@ -262,13 +262,16 @@ bool Connection::is_needed() const {
 }
 
 bool Connection::has_only(const IsSpent& is_spent) const {
-  if (!accesses_.empty() || !block_queues_.empty() || !free_pieces_.empty() ||
-      socket_.egress.is_at_standstill())
+  if (!accesses_.empty() || !block_queues_.empty() || socket_.egress.is_at_standstill())
     return false;
-  return outbox_.all_of([&](const Piece& piece) {
+  const auto is_needless = [&](const Piece& piece) {
     return piece.kind == Kind::message &&
            (piece.need != LinkNeed::always || is_spent(peer(), piece.payload()));
-  });
+  };
+  for (std::size_t i = 0; i < free_pieces_.size(); ++i) {
+    if (!is_needless(free_pieces_[i])) return false;
+  }
+  return outbox_.all_of(is_needless);
 }
 
 /// The probe that is due, as far as the socket's budget allows.
