@@ -58,5 +58,5 @@ other. Adding the unproven queue to the lease might save them, but would break P
 tried.
 
 **Test**. `sim.hidden_vote_of_many.slow_node_follows_the_verdict`, `sim.hidden_vote.agrees` and
-`sim.hidden_vote_of_many.agrees` allow no split. `sim.hidden_decision.split`, `sim.hidden_queue_cut.wrong_node` and
+`sim.hidden_vote_of_many.agrees` allow no split. `sim.hidden_decision.split`, `sim.hidden_queue_cut.wrong_node`, `sim.queued_vote_lost_node.wrong_node` and
 `sim.hidden_queue_pause.job_ends*` expect the failures that are left.

@@ -121,6 +121,11 @@ class Engine {
   void run_control(const Node& node) {
     Control control(node, uplink_, clock_now());
     loop(kControl, kControlReads).run(control, home_of(0));
+    if (node.status.ending.load() != NodeStatus::Ending::failed) return;
+    // The verdict counts on its last floods, and those on an emulated path would end with the
+    // engine.
+    control.egress().release_delayed();
+    sockets_[kControl]->send(control.egress().pending());
   }
 
   Fd segment_file_{kSegmentFd};

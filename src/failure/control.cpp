@@ -60,6 +60,7 @@ void Control::receive(Bytes bytes, Duration waited) {
   const int sender = header.sender;
   if (header.kind == Kind::heartbeat || header.kind == Kind::alarm) {
     queue_meter_.on_arrival(sender, header.stamp, header.number, header.wall_stamp, now_ - waited);
+    heard_at_ = now_;
     if (header.kind == Kind::alarm) return on_alarm(sender, payload);
     if (!lease_.on_heartbeat(sender, payload, waited)) return counts_.rejected.add();
     if (agreement_.raised()) agreement_.add_contact(sender);
@@ -183,6 +184,8 @@ bool Control::awaits_news() const {
   // A member that answers, but learns nothing in several round trips, is not getting the steps.
   const Duration patience = node_.job.silence / (lease_.is_slow() ? 1 : 3) + 4 * lease_.queue();
   if (now_ - agreement_.changed_at() > patience) return false;
+  // Until the others fall silent, a missing echo does not show that they have settled without us.
+  if (lease_.is_slow() && now_ - heard_at_ < kLongestGap && agreement_.awaits_echo()) return true;
   // The floods themselves may have built a queue, and what matters may be at its end.
   const bool is_late = lease_.overload().has_late_arrivals();
   const Duration stalled =

@@ -68,6 +68,7 @@ class Control {
   bool is_near_deadline_ = false;
   Duration shown_age_{};
   Time raised_at_;
+  Time heard_at_;  ///< When a heartbeat or an alarm last came.
   Time settled_at_ = kNever;
 
   std::optional<VoteMessage> leaving_;  ///< The decision to leave.

@@ -92,6 +92,12 @@ bool FailureAgreement::has_use_for_news() const {
          std::ranges::any_of(fates_, [](const auto& entry) { return !entry.second.decision; });
 }
 
+bool FailureAgreement::awaits_echo() const {
+  return !is_heard() && std::ranges::any_of(own_doubts_, [&](const StepId& id) {
+    return relays_ || fates_.at(id).decision;
+  });
+}
+
 void FailureAgreement::ask(const StepId& id) {
   add(id);
   if (!std::exchange(fates_.at(id).is_asked, true)) ++asked_;

@@ -60,6 +60,9 @@ class FailureAgreement {
   /// Whether a decision that is yet to come could matter here, or to a node that it must be passed
   /// to.
   bool has_use_for_news() const;
+  /// Whether no flood has been echoed yet, though this node has a decision that is not confirmed,
+  /// or lacks one that may have to be relayed.
+  bool awaits_echo() const;
   /// When news last reached some member, or one was seen on its way to the same state.
   Time progressed_at() const { return progressed_at_; }
   /// The same, but only for news, of which there is only so much.

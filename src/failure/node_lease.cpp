@@ -66,7 +66,7 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload, Duration waited) {
   if (head.is_hearing != 0 && head.has_halted == 0 && head.sent.job > hearing_[sender]) on_news();
   if (head.has_halted != 0 && !victim_heard_) {
     const Time since = halted_since_.try_emplace(sender, head.sent.job).first->second;
-    if (head.sent.job - since >= kLongestLoss) halted_node_ = sender;
+    if (head.sent.job - since >= kLongestLoss + queue()) halted_node_ = sender;
   }
   // One that was deaf so long ago may be back by now.
   if (head.is_hearing != 0 || is_distant)

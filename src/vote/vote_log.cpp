@@ -32,7 +32,8 @@ bool VoteLogWriter::has_room() const {
 }
 
 bool VoteLogWriter::note_vote(const StepId& id, bool is_unawaited) {
-  std::vector<std::byte> record = begin_record(is_unawaited ? Record::unawaited_vote : Record::vote, slot_);
+  std::vector<std::byte> record =
+      begin_record(is_unawaited ? Record::unawaited_vote : Record::vote, slot_);
   append(record, bytes_of(id));
   return write(record, false);
 }

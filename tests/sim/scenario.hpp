@@ -113,6 +113,7 @@ struct Scenario {
     bulk,
     beside_bulk,
     before_bulk,
+    beside_stuck_bulk,
     late_barrier,
     dropped_plan,
     busy
@@ -125,7 +126,7 @@ struct Scenario {
   Duration longest_think = 5ms;
   Duration join_limit = 3s;
   bool waits_again = false;   ///< After a `late_barrier` node 0 waits in one without node 1.
-  int plan_starter = -1;  ///< A rank that starts the `dropped_plan` instead.
+  int plan_starter = -1;      ///< A rank that starts the `dropped_plan` instead.
   bool leaves_early = false;  ///< One rank leaves while the others make a call of the world.
 
   Weather weather;

@@ -54,6 +54,8 @@ class Writer {
         return vote_beside_bulk();
       case Scenario::Work::before_bulk:
         return vote_before_bulk();
+      case Scenario::Work::beside_stuck_bulk:
+        return vote_beside_stuck_bulk();
       case Scenario::Work::late_barrier:
         return vote_late();
       case Scenario::Work::dropped_plan:
@@ -315,6 +317,43 @@ class Writer {
     for (std::uint64_t count = 1; count <= script_.letters[letter].strokes.size(); ++count) {
       emit(0, Type::put, letter, count);
       emit(0, Type::fence, letter, count);
+    }
+  }
+
+  /// An all-to-all waits for the last rank. The others meet in barriers, a few of them at a time.
+  void vote_beside_stuck_bulk() {
+    script_.teams[1] = script_.teams[0];
+    script_.teams[1].pop_back();
+    Call bulk = full_exchange(Pattern::alltoall);
+    bulk.id = next_step(0);
+    const int stuck = add(bulk);
+    emit(ranks_ - 1, Type::think, 0, 15s / 1us);
+    for (int rank = 0; rank < ranks_; ++rank) {
+      emit(rank, Type::open, stuck);
+      emit(rank, Type::start, stuck);
+    }
+    const int at_a_time = dice_.one_of({1, 1, 4, 16});
+    for (int batch = 0; batch < 30; ++batch) {
+      std::vector<int> barriers(at_a_time);
+      for (int& index : barriers) {
+        Call call = vote(1, Operation::barrier);
+        call.id = {dice_.next(), scenario_.first_step};
+        index = add(call);
+      }
+      for (const int rank : script_.teams[1]) {
+        for (const int index : barriers) {
+          emit(rank, Type::think, 0, dice_.below(scenario_.longest_think / 1us / at_a_time));
+          emit(rank, Type::open, index);
+        }
+        for (const int index : barriers) {
+          emit(rank, Type::wait, index);
+          emit(rank, Type::forget, index);
+        }
+      }
+    }
+    for (int rank = 0; rank < ranks_; ++rank) {
+      emit(rank, Type::wait, stuck);
+      emit(rank, Type::read, stuck);
     }
   }
 

@@ -66,7 +66,7 @@ class Stage : public Scheduler {
   /// By Fault::link(): the stretches in which a dead link kept losing more than heartbeats and
   /// alarms.
   StretchesByLink link_losses;
-  StretchesByLink link_needs;  ///< Likewise, more than IdleTalk too.
+  StretchesByLink link_needs;       ///< Likewise, more than IdleTalk too.
   std::vector<Stretch> port_waits;  ///< Of each datagram at the slow port.
   /// Called wherever a fault may strike `node`.
   std::function<void(int node)> on_moment;

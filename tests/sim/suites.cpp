@@ -394,6 +394,24 @@ void run_long_path_in_time(std::uint64_t /*seed*/, Dice& dice, const Player& pla
   play(scenario);
 }
 
+/// At the halt some survivors hold a decision that awaits its confirmation, and others have none.
+void run_long_confirmation(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.chance(0.7) ? 3 : dice.between(4, 8);
+  Scenario scenario = draw_job(dice, nodes, nodes);
+  scenario.work = Scenario::Work::beside_stuck_bulk;
+  scenario.rounds = 1;
+  scenario.call_bytes = std::uint64_t{16 << 10} * nodes * nodes;
+  scenario.longest_think = 500ms;
+  scenario.weather.delay = 50ms + dice.up_to(dice.one_of({450ms, 1450ms}));
+  scenario.weather.loss = dice.one_of({0.0, 0.0, 0.01});
+  scenario.faults = {{.type = dice.one_of({Type::pause_node, Type::crash_node, Type::cut_node,
+                                           Type::cut_inbound, Type::cut_outbound}),
+                      .rank = nodes - 1,
+                      .armed_by = 2,
+                      .moment = dice.below(100)}};
+  play(scenario);
+}
+
 /// Every datagram takes up to 5 s, and so does each hop of a proof.
 void run_far_apart(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.one_of({2, 3, 6, 12, 32});
@@ -813,6 +831,7 @@ std::span<const Suite> suites() {
       {"slow_verdict", 2000, run_slow_verdict},
       {"long_path", 5000, run_long_path},
       {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
+      {"long_confirmation", 3000, run_long_confirmation},
       {"far_apart", 200, run_far_apart},
       {"lost_contacts", 1000, run_lost_contacts},
       {"slow_silence", 2000, run_slow_silence, kLate, 14},

@@ -44,6 +44,8 @@ class Egress {
 
   std::span<const Outgoing> pending() const { return link_.pending(); }
   void clear() { link_.clear(); }
+  /// Makes pending all that the network profile still delays.
+  void release_delayed() { link_.begin(kNever - Duration(1)); }
   /// When the next delayed datagram is due, or the pacer admits one that it has refused.
   Time deadline() const { return std::min(link_.deadline(), pacer_.deadline()); }
 
