@@ -10,9 +10,12 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | Entry | Bug |
 |---|---|
 | [checkpoint-crashes-beside-thread-that-writes-fortran-files](checkpoint-crashes-beside-thread-that-writes-fortran-files.md) | A checkpoint crashed beside a thread that wrote Fortran files |
+| [checkpoint-waits-for-asynchronous-read-of-pipe](checkpoint-waits-for-asynchronous-read-of-pipe.md) | A checkpoint waits for an asynchronous Fortran READ of a pipe |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
-| [dropped-plan-needs-dead-link](dropped-plan-needs-dead-link.md) | Dropping a finished plan makes a dead link needed, and ends the job |
+| [endless-mtu-search-on-long-path](endless-mtu-search-on-long-path.md) | On a path of a second, the search for a smaller MTU may not end |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
+| [floods-behind-slow-port-split-survivors](floods-behind-slow-port-split-survivors.md) | A verdict that begins near its deadline behind a slow port may split a step |
+| [fortran-checkpoint-saves-freed-expression](fortran-checkpoint-saves-freed-expression.md) | A Fortran checkpoint saved the freed value of an expression |
 | [fortran-plan-in-procedure-keeps-copy-of-component](fortran-plan-in-procedure-keeps-copy-of-component.md) | A Fortran plan keeps the copy that a program's own procedure got of a component |
 | [fortran-plan-refuses-function-pointer-counted-from-0](fortran-plan-refuses-function-pointer-counted-from-0.md) | A Fortran plan refuses a function's pointer to an array that counts from 0 |
 | [fortran-unset-component-taken-for-pointer](fortran-unset-component-taken-for-pointer.md) | A Fortran type with an unset part is refused as if it had a pointer |
@@ -23,13 +26,20 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue take a live link for dead |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
+| [long-absent-spare-fails-next-run](long-absent-spare-fails-next-run.md) | A spare that is away beyond the silence limit at a run's end fails an identical next run |
 | [many-persistent-requests-stall-startall](many-persistent-requests-stall-startall.md) | Thousands of persistent requests, started in differing order, stall for minutes |
+| [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang on a freed communicator, or beyond 511 |
+| [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
 | [next-member-takes-checkpoint](next-member-takes-checkpoint.md) | An ensemble member restored the previous member's checkpoint |
 | [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [shmem-child-misses-stores-of-fork-handler](shmem-child-misses-stores-of-fork-handler.md) | A forked child lacked what an older fork handler stored to the statics |
+| [shmem-exit-from-other-thread-cuts-handlers-silently](shmem-exit-from-other-thread-cuts-handlers-silently.md) | A second thread's `exit` cut the handlers of `shmem_global_exit` short |
 | [shmem-init-crashes-thread-that-masks-signals](shmem-init-crashes-thread-that-masks-signals.md) | A thread that blocked SIGSEGV at times died in `shmem_init` |
+| [shmem-madvise-does-not-clear-statics](shmem-madvise-does-not-clear-statics.md) | After `shmem_init`, `MADV_DONTNEED` does not clear a static array |
+| [shmem-other-guard-pages-fail-init-or-fork](shmem-other-guard-pages-fail-init-or-fork.md) | Other kinds of guard page in a static array failed `shmem_init`, or crashed `fork` |
+| [shmem-thread-on-static-stack-cannot-fork](shmem-thread-on-static-stack-cannot-fork.md) | After `shmem_init`, a thread whose stack is a static array cannot fork |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
@@ -52,6 +62,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [c-project-with-cxx-subproject-cannot-configure](c-project-with-cxx-subproject-cannot-configure.md) | `find_package` failed in a C project with a sub-project in C++ |
 | [checkpoint-beside-restore-shifts-steps](checkpoint-beside-restore-shifts-steps.md) | After a checkpoint met a restore, ranks stayed one step apart |
 | [checkpoint-breaks-fortran-pipe-input-beside-write-end](checkpoint-breaks-fortran-pipe-input-beside-write-end.md) | A checkpoint broke a Fortran unit that reads a pipe, if the rank held its other end |
+| [checkpoint-changes-stale-byte-of-formatted-stream](checkpoint-changes-stale-byte-of-formatted-stream.md) | A checkpoint changed a stray byte in a formatted stream file |
 | [checkpoint-drops-fortran-pipe-input](checkpoint-drops-fortran-pipe-input.md) | A checkpoint dropped Fortran input that was read ahead from a pipe |
 | [checkpoint-hangs-beside-fortran-read](checkpoint-hangs-beside-fortran-read.md) | A checkpoint hung while another thread waited in a Fortran READ |
 | [checkpoint-hides-full-disk](checkpoint-hides-full-disk.md) | A checkpoint swallowed a failed flush |
@@ -60,8 +71,10 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [checkpoint-misses-renumbered-fortran-stdout](checkpoint-misses-renumbered-fortran-stdout.md) | A checkpoint did not flush Fortran's standard output under another number |
 | [checkpoint-misses-unit-of-file-opened-twice](checkpoint-misses-unit-of-file-opened-twice.md) | A checkpoint missed a NEWUNIT whose file was open on another unit too |
 | [checkpoint-of-spans-saves-addresses](checkpoint-of-spans-saves-addresses.md) | A checkpoint of spans or pointers saved their addresses |
+| [checkpoint-of-strings-through-class-star-saves-one-byte-each](checkpoint-of-strings-through-class-star-saves-one-byte-each.md) | A checkpoint saved one byte of each string that came through a class(*) array |
 | [checkpoint-passes-for-another-call](checkpoint-passes-for-another-call.md) | A checkpoint on some ranks passed for another call on the others |
 | [checkpoint-shifts-fortran-input](checkpoint-shifts-fortran-input.md) | A checkpoint moved or dropped Fortran's input |
+| [checkpoint-trusts-other-libgfortran](checkpoint-trusts-other-libgfortran.md) | A libgfortran with other records would have lost output in silence |
 | [chessboard-plans-delay-error](chessboard-plans-delay-error.md) | Comparing two interleaved plans held up the error of a crash |
 | [child-communicator-shares-parents-team](child-communicator-shares-parents-team.md) | A communicator could get its parent's team |
 | [child-that-closes-descriptors-false-deadlock](child-that-closes-descriptors-false-deadlock.md) | A child that closed its descriptors was missed by the deadlock detector |
@@ -69,11 +82,14 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [confirmed-checkpoints-never-held](confirmed-checkpoints-never-held.md) | Checkpoints were confirmed that no launcher held |
 | [connection-closed-at-start-message-fails-job](connection-closed-at-start-message-fails-job.md) | A connection that closed while node 0's `start` was on its way failed the job |
 | [ctrl-c-misses-wrapped-ranks](ctrl-c-misses-wrapped-ranks.md) | Ctrl-C did not reach a rank in another process group |
+| [cut-off-spare-serves-next-run](cut-off-spare-serves-next-run.md) | A spare that was cut off as a run began stood in for a node of the next |
 | [debug-containers-break-saved-sizes-and-bootstrap](debug-containers-break-saved-sizes-and-bootstrap.md) | With `-D_GLIBCXX_DEBUG`, `saved_sizes` said that there was no checkpoint |
+| [debugged-rank-holds-cut-off-launcher](debugged-rank-holds-cut-off-launcher.md) | A debugged or frozen rank on a machine that was cut off held its launcher |
 | [deferred-free-callback-gathers-from-wrong-team](deferred-free-callback-gathers-from-wrong-team.md) | A deferred callback of MPI_Comm_free ran on another communicator's team |
 | [doctor-judges-only-the-outer-interface](doctor-judges-only-the-outer-interface.md) | `doctor` said FAIL where jobs on one machine ran |
 | [doctor-passes-unusable-network](doctor-passes-unusable-network.md) | `doctor` passed an MTU that no job can use, and gave no report without loopback |
 | [doubt-of-finished-node-ends-healthy-ranks](doubt-of-finished-node-ends-healthy-ranks.md) | A finished launcher's doubt ended ranks on other machines |
+| [dropped-plan-needs-dead-link](dropped-plan-needs-dead-link.md) | Dropping a finished plan made a dead link needed, and ended the job |
 | [earlier-jobs-checkpoint-aborts-later-restore](earlier-jobs-checkpoint-aborts-later-restore.md) | A job was granted a checkpoint that an earlier job had replaced |
 | [early-alarm-overtakes-new-queue](early-alarm-overtakes-new-queue.md) | After a pause of 2 s, the alarm came before a new queue was believed |
 | [early-blocks-crash-rank-without-memory](early-blocks-crash-rank-without-memory.md) | Blocks that came before their call crashed a rank that was short of memory |
@@ -83,6 +99,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [example-checkpoint-lost-in-power-cut](example-checkpoint-lost-in-power-cut.md) | The example's checkpoint on disk was empty after a power cut |
 | [example-checkpoint-needs-readable-parent](example-checkpoint-needs-readable-parent.md) | The checkpoint example failed below a folder that it could not list |
 | [exit-0-though-a-rank-failed](exit-0-though-a-rank-failed.md) | A launcher exited with 0 although a rank on another machine failed |
+| [failed-asynchronous-io-hangs-after-checkpoint](failed-asynchronous-io-hangs-after-checkpoint.md) | After a checkpoint, the WAIT for a failed asynchronous transfer never returned |
 | [failed-job-blocks-next-job](failed-job-blocks-next-job.md) | With `--port`, a failed job or a forked child kept the next job from starting |
 | [failed-reallocate-has-moved-the-block](failed-reallocate-has-moved-the-block.md) | `reallocate_bytes` threw after it had moved the block |
 | [failed-reallocate-kills-plans](failed-reallocate-kills-plans.md) | A failed `reallocate_bytes` made the block's plans unusable |
@@ -114,6 +131,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [group-signal-misses-program-under-timeout](group-signal-misses-program-under-timeout.md) | SIGTERM for the group sometimes missed a program under `timeout` |
 | [grown-input-file-forbids-restart](grown-input-file-forbids-restart.md) | A line added to the launcher's input file ended the job at its next restart |
 | [grown-input-passes-on-spare](grown-input-passes-on-spare.md) | A spare passed without the lines that rank 0 had read from a growing file |
+| [half-closing-proxy-loses-failure](half-closing-proxy-loses-failure.md) | A proxy that closed only a joining launcher's side lost its failure |
 | [hanging-machine-never-replaced](hanging-machine-never-replaced.md) | A machine whose ranks hung before joining was never replaced |
 | [harmless-cuts-fail-leaving](harmless-cuts-fail-leaving.md) | Harmless cuts in a row failed `leave` on one node |
 | [helper-job-forfeits-checkpoint](helper-job-forfeits-checkpoint.md) | After a nested Job, the outer Job's checkpoints were refused |
@@ -126,17 +144,19 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [join-fails-after-main-thread-ends](join-fails-after-main-thread-ends.md) | `Job()` failed once the main thread had ended |
 | [joined-rank-stalls-mpich](joined-rank-stalls-mpich.md) | A joined rank that waited did not move MPICH |
 | [joining-ranks-learn-late-of-killed-launcher](joining-ranks-learn-late-of-killed-launcher.md) | Ranks that were joining learnt of a killed launcher after more than 5 s |
+| [judge-faults-two-lawful-dead-links](judge-faults-two-lawful-dead-links.md) | The simulator's judge faulted two dead links whose errors were in time |
 | [kept-buffer-blocks-next-job](kept-buffer-blocks-next-job.md) | With `--port`, a buffer of an earlier job kept the next from starting |
 | [large-copies-delay-error](large-copies-delay-error.md) | A call that reserved gibibytes gave a crash's error only when it had reserved them all |
 | [large-datagrams-needed-later](large-datagrams-needed-later.md) | The checker took a timely error for a late one where only large datagrams were lost |
 | [large-private-allocation-ends-job](large-private-allocation-ends-job.md) | One thread's allocation of many gibibytes ended a healthy job |
+| [last-run-of-remote-command-mixes](last-run-of-remote-command-mixes.md) | The last run of a remote command ignored the note |
 | [last-thread-after-failure-aborts](last-thread-after-failure-aborts.md) | After a failure, a rank whose main thread had ended crashed or never exited |
 | [last-thread-exit-hangs-job](last-thread-exit-hangs-job.md) | A rank whose last own thread had ended was awaited for ever |
 | [late-machine-pairs-different-members](late-machine-pairs-different-members.md) | Launchers of different ensemble members form one job |
 | [later-job-refused-after-restart](later-job-refused-after-restart.md) | A job after the restored one was refused, if its like had come before |
 | [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turned a plan's `mismatch` into an abort |
+| [library-thread-dies-without-memory](library-thread-dies-without-memory.md) | The library's thread crashed a rank that had no memory left |
 | [lone-checkpoint-passes-for-allreduce](lone-checkpoint-passes-for-allreduce.md) | A checkpoint on one rank passed for the others' `allreduce` |
-| [long-absent-spare-fails-next-run](long-absent-spare-fails-next-run.md) | A spare that is away beyond the silence limit at a run's end fails an identical next run |
 | [long-ensemble-ends-launcher](long-ensemble-ends-launcher.md) | A long ensemble ended the launcher |
 | [long-path-ends-healthy-job](long-path-ends-healthy-job.md) | Jobs without a fault ended on paths with seconds of delay |
 | [long-silence-hides-firewall](long-silence-hides-firewall.md) | With a long silence limit, a firewall at start-up was called a silent node |
@@ -150,6 +170,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [many-started-plans-taken-for-pause](many-started-plans-taken-for-pause.md) | Thousands of started plans were taken for a paused rank |
 | [many-waiting-threads-get-error-late](many-waiting-threads-get-error-late.md) | With 1,500 steps open on a rank, the error took up to 15 s |
 | [min-block-hangs-after-other-small-calls](min-block-hangs-after-other-small-calls.md) | LANDFALL_MPI_MIN_BLOCK hung after many other small calls, and could cross two calls |
+| [min-block-hangs-persistent-request-after-other-calls](min-block-hangs-persistent-request-after-other-calls.md) | LANDFALL_MPI_MIN_BLOCK hung a split persistent request if other calls came before its start |
 | [min-block-hangs-ranks-whose-counts-differ](min-block-hangs-ranks-whose-counts-differ.md) | LANDFALL_MPI_MIN_BLOCK hung ranks that disagreed on the count |
 | [min-block-hangs-unequal-receives](min-block-hangs-unequal-receives.md) | LANDFALL_MPI_MIN_BLOCK between two receive sizes hung the job |
 | [missing-interpreter-gives-status-1](missing-interpreter-gives-status-1.md) | A script without its interpreter gave status 1, not 2 |
@@ -160,6 +181,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [mpiexec-hangs-on-rank-stuck-between-jobs](mpiexec-hangs-on-rank-stuck-between-jobs.md) | `mpiexec` never returned if a rank was stuck between two jobs |
 | [mpiexec-kills-exiting-survivors-unflushed](mpiexec-kills-exiting-survivors-unflushed.md) | Under `mpiexec`, survivors that were exiting lost their buffered files |
 | [mpiexec-kills-program-that-recovered](mpiexec-kills-program-that-recovered.md) | Under mpiexec, a program that had recovered with a second job was killed as it wrote its result |
+| [mpiexec-kills-recovered-beside-open-job](mpiexec-kills-recovered-beside-open-job.md) | Under mpiexec, a program that had recovered was still killed if it had two jobs at once |
 | [mpiexec-never-returns-after-failure](mpiexec-never-returns-after-failure.md) | Under MPICH's mpiexec, a failed job with a stuck rank never ended |
 | [new-queue-taken-for-solitude](new-queue-taken-for-solitude.md) | A pause of 2 s behind a slow port ended a job of two nodes |
 | [next-member-refused-after-finished-one](next-member-refused-after-finished-one.md) | The member after a finished one was refused in every attempt |
@@ -170,6 +192,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [no-memory-crosses-requests](no-memory-crosses-requests.md) | A call that was repeated after MPI_ERR_NO_MEM crossed later requests |
 | [no-memory-in-rounds-ends-job](no-memory-in-rounds-ends-job.md) | Repeating a large call after MPI_ERR_NO_MEM ended the job |
 | [node-lost-at-end-of-join-gives-error-after-20s](node-lost-at-end-of-join-gives-error-after-20s.md) | A node that was lost as the job joined gave its error after 20 s, and blamed the firewall |
+| [note-puts-loops-out-of-step](note-puts-loops-out-of-step.md) | The note put loops that were in step out of step |
 | [old-abi-bootstrap-crashes](old-abi-bootstrap-crashes.md) | A `Bootstrap` built with the old ABI of `std::string` corrupted the heap |
 | [old-program-fails-with-status-0](old-program-fails-with-status-0.md) | A failed job on an older library exited with 0 |
 | [one-rank-a-host-runs-as-jobs-of-one](one-rank-a-host-runs-as-jobs-of-one.md) | Under an unknown launcher with one rank a host, every rank ran alone |
@@ -187,6 +210,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [paced-sender-forgets-black-holes](paced-sender-forgets-black-holes.md) | A paced sender kept forgetting which paths drop large datagrams |
 | [path-under-408-bytes-gets-error-late](path-under-408-bytes-gets-error-late.md) | A node that got heartbeats but no alarms had its error after 7.6 s |
 | [pause-in-first-beat-wastes-respite](pause-in-first-beat-wastes-respite.md) | Two harmless faults under 0.1 s apart ended a job that had just begun |
+| [paused-machine-joins-next-run](paused-machine-joins-next-run.md) | A machine that missed the start of a run joined the next |
 | [paused-sender-blocks-other-senders](paused-sender-blocks-other-senders.md) | A paused sender held up the other senders |
 | [paused-spare-lets-job-begin-afresh](paused-spare-lets-job-begin-afresh.md) | Returned launchers began afresh while the spare was paused |
 | [pending-receive-hides-deadlock](pending-receive-hides-deadlock.md) | A deadlock was not found beside a pending request, or in MPI_Waitany |
@@ -203,6 +227,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [rate-limit-livelocks-puts](rate-limit-livelocks-puts.md) | Probes used up an emulated slow link |
 | [reallocate-fills-sparse-heap](reallocate-fills-sparse-heap.md) | Moving a sparse block gave pages to both of its places |
 | [rejecting-cut-loses-job](rejecting-cut-loses-job.md) | A long cut by a firewall that resets TCP lost the job |
+| [relayed-alarm-taken-for-lost](relayed-alarm-taken-for-lost.md) | On a long path, an alarm that was being relayed was taken for lost |
 | [released-plan-loses-its-send-buffer](released-plan-loses-its-send-buffer.md) | `reset()` freed the send buffer of a released plan |
 | [renamed-input-file-loses-checkpoint](renamed-input-file-loses-checkpoint.md) | Renaming the input file or the run's folder lost the checkpoint at the next fault |
 | [rendezvous-name-with-two-addresses](rendezvous-name-with-two-addresses.md) | Only the first address of the rendezvous name was used |
@@ -225,6 +250,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [session-request-fakes-success](session-request-fakes-success.md) | A request on a session's communicator did nothing after MPI_Finalize |
 | [shared-file-drops-fortran-pipe-input](shared-file-drops-fortran-pipe-input.md) | A checkpoint dropped Fortran's piped input if a written file was open twice |
 | [shmem-abort-is-silent-under-mpiexec](shmem-abort-is-silent-under-mpiexec.md) | Under `mpiexec`, an abort by the library printed no cause |
+| [shmem-child-loses-guard-pages](shmem-child-loses-guard-pages.md) | A forked child's static arrays had no guard pages |
 | [shmem-deadlock-never-ends](shmem-deadlock-never-ends.md) | An OpenSHMEM deadlock was never found |
 | [shmem-exit-beside-openmp-pool-loses-output](shmem-exit-beside-openmp-pool-loses-output.md) | `shmem_global_exit` beside idle threads skipped the exit handlers |
 | [shmem-exit-destroys-statics-under-threads](shmem-exit-destroys-statics-under-threads.md) | A PE that had to exit destroyed its statics under its other threads |
@@ -240,11 +266,13 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-init-loses-own-threads-malloc](shmem-init-loses-own-threads-malloc.md) | `shmem_init` lost the stores of the library's own thread to the program's allocator |
 | [shmem-init-loses-stores-in-pid-namespace](shmem-init-loses-stores-in-pid-namespace.md) | `shmem_init` lost other threads' stores in a PID namespace with the outer `/proc` |
 | [shmem-init-loses-wakeups-on-statics](shmem-init-loses-wakeups-on-statics.md) | A thread that slept on a static during `shmem_init` never woke |
+| [shmem-init-without-ptrace-undoes-suspension](shmem-init-without-ptrace-undoes-suspension.md) | Without `ptrace`, `shmem_init` undid a suspension |
 | [shmem-overlapping-static-corrupts](shmem-overlapping-static-corrupts.md) | An OpenSHMEM copy to oneself that shifted an array gave wrong words |
 | [shmem-products-and-scans-depend-on-rounding-mode](shmem-products-and-scans-depend-on-rounding-mode.md) | OpenSHMEM products and scans depended on one PE's rounding mode |
 | [shmem-put-lands-on-other-programs-variable](shmem-put-lands-on-other-programs-variable.md) | Two OpenSHMEM executables without a build id passed for one |
 | [shmem-put-to-self-needs-second-copy](shmem-put-to-self-needs-second-copy.md) | An OpenSHMEM put to oneself needed as much memory again |
 | [shmem-quiet-accepts-destroyed-context](shmem-quiet-accepts-destroyed-context.md) | Quiet, fence and sessions took a destroyed context |
+| [shmem-remapped-static-array-gets-old-bytes](shmem-remapped-static-array-gets-old-bytes.md) | A static array that the program had mapped anew got its old bytes back |
 | [shmem-second-thread-cuts-exit-handler-silently](shmem-second-thread-cuts-exit-handler-silently.md) | A second caller of `shmem_global_exit` cut a slow exit handler short |
 | [short-cut-at-agreement-uses-up-restart](short-cut-at-agreement-uses-up-restart.md) | A short cut while an attempt was agreed used up a restart |
 | [short-cut-before-join-uses-up-restart](short-cut-before-join-uses-up-restart.md) | A short cut before the ranks joined used up a restart |
@@ -270,6 +298,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [spare-runs-on-longer-input](spare-runs-on-longer-input.md) | A spare's longer input was taken for the same |
 | [spares-short-cut-stops-next-run](spares-short-cut-stops-next-run.md) | A spare that missed the end of a run stopped the next one |
 | [sparse-heap-filled-on-reuse](sparse-heap-filled-on-reuse.md) | Allocating sparse bytes again touched all their pages |
+| [spawned-job-destroys-parents-timeline](spawned-job-destroys-parents-timeline.md) | A job from MPI_Comm_spawn emptied its parent's timeline |
 | [started-calls-grow-memory-under-mpich-4](started-calls-grow-memory-under-mpich-4.md) | Started calls with a derived type leaked under MPICH 4.0 |
 | [started-step-on-stalled-disk-taken-for-pause](started-step-on-stalled-disk-taken-for-pause.md) | A started step on a mapped file was taken for a paused rank when the disk stalled |
 | [static-libgfortran-loses-output](static-libgfortran-loses-output.md) | With a static libgfortran, a checkpoint left Fortran output unflushed |
@@ -278,14 +307,19 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [store-of-forked-child-false-deadlock](store-of-forked-child-false-deadlock.md) | A wait for a forked child's store was taken for a deadlock |
 | [summary-blames-clock-after-first-machine-crashes](summary-blames-clock-after-first-machine-crashes.md) | With an empty first file, `summary` took a clock's offset for a slow rank |
 | [summary-blames-equal-ranks](summary-blames-equal-ranks.md) | `summary` called equal ranks slow in teams of two |
+| [summary-blames-rank-that-waits-in-waitany](summary-blames-rank-that-waits-in-waitany.md) | `summary` blamed the rank that waited in `MPI_Waitany` |
 | [summary-blames-waiting-rank](summary-blames-waiting-rank.md) | `summary` counted spinning in `wait_until` as computing |
+| [summary-misses-late-rank-in-mixed-waitall](summary-misses-late-rank-in-mixed-waitall.md) | `summary` missed the late rank if a mixed `MPI_Waitall` had two carried requests |
 | [summary-misses-rank-that-blocks-most-of-the-run](summary-misses-rank-that-blocks-most-of-the-run.md) | `summary` named nobody, though one rank blocked the others for most of the run |
 | [summary-takes-overlapped-work-for-clock-offset](summary-takes-overlapped-work-for-clock-offset.md) | `summary` took work between a plan's start and wait for a clock's offset |
 | [survivors-ended-before-their-error](survivors-ended-before-their-error.md) | The launcher ended survivors before they had their error |
 | [suspended-job-blames-a-link](suspended-job-blames-a-link.md) | A suspended job blamed a link on waking, if only some engines had stopped |
+| [suspension-as-engine-starts-fails-job](suspension-as-engine-starts-fails-job.md) | Three waits of start-up still counted a suspension |
 | [suspension-during-join-fails-job](suspension-during-join-fails-job.md) | A job that was suspended while some ranks waited in `Job()` failed on waking |
 | [suspensions-with-lost-probes-end-healthy-job](suspensions-with-lost-probes-end-healthy-job.md) | Four suspensions ended a healthy job, if a keep-alive was lost in each |
+| [sweep-over-two-variables-mixes-runs](sweep-over-two-variables-mixes-runs.md) | A nested loop over two variables formed one job of two runs |
 | [tests-race-with-unawaited-launchers](tests-race-with-unawaited-launchers.md) | Tests looked for leftover processes while a launcher was still ending |
+| [thread-given-mpi-comm-world-false-deadlock](thread-given-mpi-comm-world-false-deadlock.md) | A thread that was given `MPI_COMM_WORLD` passed for MPI's own, and a healthy job ended as a deadlock |
 | [thread-started-while-joining-false-deadlock](thread-started-while-joining-false-deadlock.md) | A thread that began during `Job()` was overlooked by the deadlock detector |
 | [throwing-hook-crashes-job-destructor](throwing-hook-crashes-job-destructor.md) | A hook that threw during `~Job` called `terminate` |
 | [throwing-hook-fails-moved-reallocate](throwing-hook-fails-moved-reallocate.md) | A hook's exception made `reallocate_bytes` throw after it had moved the block |
@@ -295,8 +329,10 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [timeline-of-failed-job-lacks-steps](timeline-of-failed-job-lacks-steps.md) | The timeline of an interrupted job or a crashed rank lacked its steps |
 | [timeline-of-next-container-run-is-stale](timeline-of-next-container-run-is-stale.md) | Under MPICH in a container, a new run left the old run's timeline in place |
 | [timeline-thread-keeps-failed-rank-alive](timeline-thread-keeps-failed-rank-alive.md) | With `--timeline`, a survivor whose last thread had ended never exited |
+| [timelines-side-by-side-lost-in-rank-containers](timelines-side-by-side-lost-in-rank-containers.md) | With a container for each rank under MPICH, jobs side by side erased each other's timelines |
 | [two-jobs-pass-the-memory-check](two-jobs-pass-the-memory-check.md) | Two jobs that start together could both pass the check of free memory |
 | [two-short-cuts-before-join-use-up-restart](two-short-cuts-before-join-use-up-restart.md) | Two short cuts before the ranks joined used up a restart |
+| [unconfirmed-decision-splits-survivors](unconfirmed-decision-splits-survivors.md) | A decision that awaited its confirmation split the survivors on a long path |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
 | [unread-output-loses-restart](unread-output-loses-restart.md) | Output that nobody read cost a restart |
 | [unusable-interpreter-gives-status-1](unusable-interpreter-gives-status-1.md) | An interpreter that may not be executed gave status 1 |
