@@ -230,3 +230,19 @@ contains
 #define EACH_RANK "broadcast.inc"
 #include "each_rank.inc"
 end module
+
+! For polymorphic.c, which cannot tell one intrinsic type from another.
+logical(c_bool) function lf_fortran_is_string(variable) result(is_string)
+  use, intrinsic :: iso_c_binding, only: c_bool
+  implicit none
+  class(*), intent(in) :: variable
+
+  select type (variable)
+    type is (character(*))
+      is_string = .true.
+    type is (character(*, selected_char_kind("ISO_10646")))
+      is_string = .true.
+    class default
+      is_string = .false.
+  end select
+end function

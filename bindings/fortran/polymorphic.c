@@ -27,6 +27,7 @@ struct run_time_type {
 struct scalar {
   void* data;
   const struct run_time_type* type;
+  size_t letters;
 };
 
 struct array {
@@ -42,12 +43,15 @@ struct array {
     };
     struct { /* After the last dimension. */
       const struct run_time_type* type;
-      size_t letters; /* Of a string. 0 for other intrinsic types, and unset for derived ones. */
+      size_t letters; /* Of a string. It may be unset for other types. */
     };
   } dimensions[];
 };
 
 enum { INTEGER = 1, CHARACTER = 6, LAST_CATEGORY = 12, MAX_RANK = 15 };
+
+/* NOLINTNEXTLINE(readability-identifier-naming) */
+bool lf_fortran_is_string_(const struct scalar* scalar);
 
 static size_t descriptor_bytes(int rank) {
   return sizeof(struct array) + rank * sizeof(((struct array*)NULL)->dimensions[0]);
@@ -100,7 +104,8 @@ static struct variable of_array(const struct array* array) {
   size_t bytes = array->category == CHARACTER ? array->element_bytes : type->bytes;
   /* In a class(*) array gfortran takes each string for one letter. So it misplaces v(2:3), which it
      describes like the whole. */
-  if (array->category != CHARACTER && !is_derived(type) &&
+  if (array->category != CHARACTER &&
+      lf_fortran_is_string_(&(struct scalar){array->data, type, 1}) &&
       array->dimensions[array->rank].letters > 1) {
     return (struct variable){NULL, 0, LOST_STRINGS, NO_DOUBT};
   }

@@ -278,8 +278,29 @@ contains
     call check_saved(names)
     call lf_checkpoint(job, 1, [lf_array(dynamic(2:3))], stat)
     call check_saved(names(2:3))
+    call litter_the_stack()
+    call save_moved_numbers()
 
   contains
+
+    subroutine litter_the_stack()
+      integer, volatile :: scratch(2000)
+
+      scratch = 77
+    end subroutine
+
+    ! move_alloc leaves the length of a string unset.
+    subroutine save_moved_numbers()
+      integer, allocatable :: built(:)
+      class(*), allocatable, target :: moved(:)
+      integer, target :: restored(5)
+
+      allocate (built(5), source=7)
+      call move_alloc(built, moved)
+      call lf_checkpoint(job, 1, [lf_array(moved)])
+      call lf_restore(job, step, [lf_array(restored)])
+      call check(all(restored == 7), "numbers through class(*)")
+    end subroutine
 
     subroutine save_any(values)
       class(*), target :: values(:)
