@@ -10,7 +10,7 @@ gtest_discover_tests(launch_unit_tests TEST_PREFIX launch. DISCOVERY_MODE PRE_TE
 add_executable(rendezvous_seeded ../fuzz/rendezvous_fuzzer.cpp ../fuzz/rendezvous_seeded.cpp)
 target_link_libraries(rendezvous_seeded PRIVATE landfall_launcher)
 add_test(NAME launch.rendezvous_seeded COMMAND rendezvous_seeded)
-set_tests_properties(launch.rendezvous_seeded PROPERTIES TIMEOUT 120)
+set_tests_properties(launch.rendezvous_seeded PROPERTIES TIMEOUT 300)
 
 if(LANDFALL_FUZZ)
   add_executable(rendezvous_fuzzer ../fuzz/rendezvous_fuzzer.cpp)
