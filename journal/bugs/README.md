@@ -41,6 +41,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-other-guard-pages-fail-init-or-fork](shmem-other-guard-pages-fail-init-or-fork.md) | Other kinds of guard page in a static array failed `shmem_init`, or crashed `fork` |
 | [shmem-thread-on-static-stack-cannot-fork](shmem-thread-on-static-stack-cannot-fork.md) | After `shmem_init`, a thread whose stack is a static array cannot fork |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
+| [static-libgfortran-with-closed-unit-fails-checkpoint](static-libgfortran-with-closed-unit-fails-checkpoint.md) | With a static libgfortran, a closed unit 0 or 6 makes every checkpoint fail |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
@@ -69,6 +70,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [checkpoint-leaves-fortran-pipe-output-unflushed](checkpoint-leaves-fortran-pipe-output-unflushed.md) | A checkpoint did not flush binary Fortran output to a pipe |
 | [checkpoint-leaves-fortran-terminal-output-unflushed](checkpoint-leaves-fortran-terminal-output-unflushed.md) | A checkpoint did not flush binary Fortran output to a terminal |
 | [checkpoint-misses-renumbered-fortran-stdout](checkpoint-misses-renumbered-fortran-stdout.md) | A checkpoint did not flush Fortran's standard output under another number |
+| [checkpoint-misses-unit-beside-changing-units](checkpoint-misses-unit-beside-changing-units.md) | A checkpoint could miss a Fortran unit while another thread opened and closed others |
 | [checkpoint-misses-unit-of-file-opened-twice](checkpoint-misses-unit-of-file-opened-twice.md) | A checkpoint missed a NEWUNIT whose file was open on another unit too |
 | [checkpoint-of-spans-saves-addresses](checkpoint-of-spans-saves-addresses.md) | A checkpoint of spans or pointers saved their addresses |
 | [checkpoint-of-strings-through-class-star-saves-one-byte-each](checkpoint-of-strings-through-class-star-saves-one-byte-each.md) | A checkpoint saved one byte of each string that came through a class(*) array |

@@ -222,8 +222,9 @@ std::optional<std::vector<WrittenUnit>> written_units(
   const MemoryReader memory;
   const std::vector<Extent> places = places_of_roots(memory, image);
   Findings found;
-  // Another thread's OPEN or CLOSE turns the tree, which can hide a branch from one walk.
-  constexpr int kWalksWithoutNews = 4;
+  // Another thread's OPEN or CLOSE turns the tree, which can hide a branch from one walk. Beside
+  // a thread that does nothing else, each further walk makes a miss about seven times rarer.
+  constexpr int kWalksWithoutNews = 24;
   for (int quiet = 0; quiet < kWalksWithoutNews;) {
     await_changes();
     const std::size_t before = found.written.size();

@@ -25,6 +25,8 @@ int main() try {
   std::vector<int> send(job.size());
   std::vector<int> receive(job.size());
   std::optional<landfall::Plan> plan = job.world().plan_alltoall(send, receive);
+  plan->start();
+  plan->wait();
   std::this_thread::sleep_for(1s);  // For the last acknowledgments of that.
   std::puts("ready");
   std::fflush(stdout);

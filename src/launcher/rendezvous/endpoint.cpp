@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -60,10 +61,10 @@ TcpEndpoint resolve_endpoint(const std::string& name, std::optional<Duration> pa
                   describe_lateness(trouble + "; it did not appear", *patience));
     }
     std::this_thread::sleep_for(kLookUpPeriod);
-    // A suspension does not count, but a slow name server does.
+    // A slow name server counts. A suspension does not, or in a look-up for at most half the time.
     const Time asked_at = clock_now();
     trouble = look_up(host, endpoint);
-    waited += kLookUpPeriod + (clock_now() - asked_at);
+    waited += kLookUpPeriod + std::min(clock_now() - asked_at, *patience / 2);
   }
   return endpoint;
 } catch (const Error& error) {
