@@ -128,7 +128,10 @@ TEST(Waiting, EndsOnWakingIfItsDeadlinePassedDuringAStop) {
   const Fd out(ends[0]);
   const Fd in(ends[1]);
   const pid_t child = fork();
-  if (child == 0) _exit(wait_readable(out, clock_now() + kWait) ? 1 : 0);
+  if (child == 0) {
+    signal(SIGHUP, SIG_IGN);  // Stopped processes of a background job may be sent one.
+    _exit(wait_readable(out, clock_now() + kWait) ? 1 : 0);
+  }
   // A child that is stopped before it waits would take a later deadline.
   while (state_of(child) != "S" && state_of(child) != "Z")
     std::this_thread::sleep_for(milliseconds(1));
