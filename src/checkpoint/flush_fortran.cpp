@@ -244,14 +244,21 @@ std::optional<std::string> flush_units_of(void* handle, const FortranImage& imag
   const Call inquire = own_function(handle, image, "_gfortran_st_inquire");
   const Call flush = own_function(handle, image, "_gfortran_st_flush");
 
+  const auto ask_if_open = [&](std::int32_t unit) {
+    return inquire != nullptr ? is_open(inquire, unit) : is_open_by_hidden_calls(image, unit);
+  };
+  constexpr auto kLacksCalls =
+      "cannot flush the units of a static libgfortran: link with "
+      "-Wl,-u,_gfortran_st_inquire,-u,_gfortran_st_flush";
   constexpr std::int32_t kNoUnit = -5;  // The search for it takes only the lock of the tree.
   const auto look = [&] {
     return written_units(
-        image, [&] { is_open(inquire, kNoUnit); },
-        [&](std::int32_t unit) { return inquire == nullptr || is_open(inquire, unit); });
+        image, [&] { ask_if_open(kNoUnit); },
+        [&](std::int32_t unit) { return ask_if_open(unit).value_or(true); });
   };
   const auto units = look();
   if (!units) {
+    if (!ask_if_open(kNoUnit).has_value()) return kLacksCalls;
     return "cannot flush Fortran's units, since it does not know this version of libgfortran";
   }
   std::optional<std::string> loss;
@@ -264,10 +271,7 @@ std::optional<std::string> flush_units_of(void* handle, const FortranImage& imag
     for (const WrittenUnit& unit : *units) {
       if (!needs_flush(unit)) continue;
       const std::optional<int> error = flush_by_hidden_calls(image, unit);
-      if (!error) {
-        return "cannot flush the units of a static libgfortran: link with "
-               "-Wl,-u,_gfortran_st_inquire,-u,_gfortran_st_flush";
-      }
+      if (!error) return kLacksCalls;
       note(unit, unless_harmless(*error));
     }
     return loss;

@@ -214,6 +214,40 @@ std::vector<Extent> places_of_roots(const MemoryReader& memory, const FortranIma
   return places;
 }
 
+/// The functions behind FLUSH, which only the program's symbol table names.
+struct HiddenCalls {
+  static constexpr auto kFind = "_gfortrani_find_unit", kUnlock = "_gfortrani_unlock_unit",
+                        kFlushLine = "_gfortrani_fbuf_flush";
+
+  static const auto& functions() {
+    static const auto kFunctions =
+        functions_of_program({kFind, kUnlock, kFlushLine, "buf_flush", "raw_flush"});
+    return kFunctions;
+  }
+
+  static bool has(Address function) {
+    return std::ranges::any_of(functions(),
+                               [&](const auto& known) { return known.second == function; });
+  }
+
+  static Address address_of(const FortranImage& image, const char* name) {
+    const auto found = functions().find(name);
+    const bool is_own = found != functions().end() && overlap({found->second, 1}, image.addresses);
+    return is_own ? found->second : 0;
+  }
+
+  explicit HiddenCalls(const FortranImage& image)
+      : find(reinterpret_cast<decltype(find)>(address_of(image, kFind))),
+        unlock(reinterpret_cast<decltype(unlock)>(address_of(image, kUnlock))),
+        flush_line(reinterpret_cast<decltype(flush_line)>(address_of(image, kFlushLine))) {}
+
+  bool are_found() const { return find != nullptr && unlock != nullptr && flush_line != nullptr; }
+
+  Unit* (*find)(std::int32_t);  ///< Locks the unit.
+  void (*unlock)(Unit*);
+  int (*flush_line)(Unit*, std::uint32_t);
+};
+
 }  // namespace
 
 std::optional<std::vector<WrittenUnit>> written_units(
@@ -268,35 +302,28 @@ void unlock_if_held(const WrittenUnit& unit) {
   }
 }
 
-std::optional<int> flush_by_hidden_calls(const FortranImage& image, const WrittenUnit& unit) {
-  static constexpr auto kFind = "_gfortrani_find_unit", kUnlock = "_gfortrani_unlock_unit",
-                        kFlushLine = "_gfortrani_fbuf_flush";
-  static const auto functions =
-      functions_of_program({kFind, kUnlock, kFlushLine, "buf_flush", "raw_flush"});
-  const auto address_of = [&](const char* name) {
-    const auto found = functions.find(name);
-    return found != functions.end() && overlap({found->second, 1}, image.addresses) ? found->second
-                                                                                    : 0;
-  };
-  const auto find = reinterpret_cast<Unit* (*)(std::int32_t)>(address_of(kFind));
-  const auto unlock = reinterpret_cast<void (*)(Unit*)>(address_of(kUnlock));
-  const auto flush_line = reinterpret_cast<int (*)(Unit*, std::uint32_t)>(address_of(kFlushLine));
-  if (find == nullptr || unlock == nullptr || flush_line == nullptr || unit.is_asynchronous) {
-    return std::nullopt;
-  }
+std::optional<bool> is_open_by_hidden_calls(const FortranImage& image, std::int32_t number) {
+  const HiddenCalls calls(image);
+  if (!calls.are_found()) return std::nullopt;
+  Unit* const locked = calls.find(number);
+  if (locked != nullptr) calls.unlock(locked);
+  return locked != nullptr;
+}
 
-  Unit* const locked = find(unit.number);
+std::optional<int> flush_by_hidden_calls(const FortranImage& image, const WrittenUnit& unit) {
+  const HiddenCalls calls(image);
+  if (!calls.are_found() || unit.is_asynchronous) return std::nullopt;
+
+  Unit* const locked = calls.find(unit.number);
   if (locked == nullptr) return 0;
-  const ScopeExit unlocks([&] { unlock(locked); });
+  const ScopeExit unlocks([&] { calls.unlock(locked); });
   if (locked->stream == 0 || locked->mode != Unit::kWriting) return 0;
   constexpr int kFlushMethod = 6;
   auto* const stream = reinterpret_cast<UnitStream*>(locked->stream);
   const Address method = reinterpret_cast<const Address*>(stream->methods)[kFlushMethod];
-  if (std::ranges::none_of(functions, [&](const auto& known) { return known.second == method; })) {
-    return std::nullopt;
-  }
+  if (!HiddenCalls::has(method)) return std::nullopt;
   const auto flush = reinterpret_cast<int (*)(UnitStream*)>(method);
-  return flush_line(locked, Unit::kWriting) == 0 && flush(stream) == 0 ? 0 : errno;
+  return calls.flush_line(locked, Unit::kWriting) == 0 && flush(stream) == 0 ? 0 : errno;
 }
 
 }  // namespace landfall

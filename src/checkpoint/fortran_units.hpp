@@ -47,6 +47,10 @@ bool was_last_read(const WrittenUnit& unit);
 /// A FLUSH that meets the error of an asynchronous transfer leaves its unit locked.
 void unlock_if_held(const WrittenUnit& unit);
 
+/// Answers as INQUIRE does, for a program that has libgfortran linked into it without that
+/// statement. Gives nothing if the program lacks the means.
+std::optional<bool> is_open_by_hidden_calls(const FortranImage& image, std::int32_t number);
+
 /// Does what FLUSH does, for a program that has libgfortran linked into it without that statement.
 /// Gives 0 or an errno, or nothing if the program lacks the means.
 std::optional<int> flush_by_hidden_calls(const FortranImage& image, const WrittenUnit& unit);

@@ -5,6 +5,7 @@
 
 void write_history(void);
 void write_within_line(void);
+void silence(void);
 
 // libgfortran's own OPEN takes two of its locks in both orders.
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
@@ -18,5 +19,6 @@ int main(int argc, char** argv) {
   if (lf_join(&job) != LF_OK) return 1;
   write_history();
   if (argc > 1) write_within_line();
+  if (argc > 2) silence();
   _Exit(lf_checkpoint(job, 1, NULL, 0) != LF_OK || lf_leave(job) != LF_OK);
 }

@@ -14,6 +14,14 @@ subroutine write_within_line() bind(c)
   write (10, "(a)", advance="no") "buffered"
 end subroutine
 
+subroutine silence() bind(c)
+  implicit none
+
+  open (6, file="chatter")
+  close (0)
+  print "(a)", "buffered"
+end subroutine
+
 subroutine await_command() bind(c)
   implicit none
   character(8) :: line

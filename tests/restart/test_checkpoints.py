@@ -747,6 +747,13 @@ class Fortran(C):
         self.assertEqual((self.folder / "history").read_text(), "buffered\n")
         self.assertEqual((self.folder / "line").read_text(), "buffered")
 
+    def test_a_static_library_without_an_inquire_may_close_a_standard_unit(self):
+        self.succeeds(self.launch("--max-restarts 1", BIN / "static_buffering_driver", "line",
+                                  "silence"))
+        self.assertEqual((self.folder / "chatter").read_text(), "buffered\n")
+        self.fails(self.launch("--max-restarts 1", BIN / "stripped_buffering_driver", "line",
+                               "silence"), "link with")
+
     def test_a_library_whose_records_differ_is_refused(self):
         def launch(fields):
             return self.launch("--max-restarts 1", SAVER,
