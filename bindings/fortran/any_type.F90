@@ -32,6 +32,7 @@ module landfall_any_type
     private
     type(c_array) :: place
     integer(c_int) :: form, doubt
+    type(c_ptr) :: run_time_type
   end type
 
   interface lf_array
@@ -142,6 +143,7 @@ contains
     bytes = view(variable)
     array%place = c_array(bytes%address, bytes%bytes)
     array%doubt = NO_DOUBT
+    array%run_time_type = c_null_ptr
     array%form = merge(OWNS_MEMORY, PLAIN, bytes%is_derived)
     if (bytes%unsized .or. .not. bytes%contiguous) array%form = SCATTERED
   end function

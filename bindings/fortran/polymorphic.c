@@ -4,6 +4,8 @@
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
 
 #include "mapped.h"
 
@@ -11,17 +13,19 @@
 enum { PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT, LOST_STRINGS };
 enum { NO_DOUBT, LIKE_COPY, RECORDS };
 
+struct run_time_type {
+  int32_t hash;
+  size_t bytes;
+  void *parent, *initial_value;
+  void (*copy)(const void* from, void* to); /* Those of a derived type. */
+  void* finalize; /* Also frees the allocatable components, at any depth. */
+};
+
 struct variable {
   void* data;
   size_t bytes;
   int form, doubt;
-};
-
-struct run_time_type {
-  int32_t hash;
-  size_t bytes;
-  void *parent, *initial_value, *copy;
-  void* finalize; /* Also frees the allocatable components, at any depth. */
+  const struct run_time_type* type;
 };
 
 struct scalar {
@@ -57,9 +61,16 @@ static size_t descriptor_bytes(int rank) {
   return sizeof(struct array) + rank * sizeof(((struct array*)NULL)->dimensions[0]);
 }
 
+static bool has_parameters(const struct run_time_type* type) { return type->hash == 0; }
+
+/* In gfortran 16 a type with a length parameter has no initial value. */
+static bool is_derived(const struct run_time_type* type) {
+  return type->initial_value != NULL || has_parameters(type);
+}
+
 static int form_of(const struct run_time_type* type) {
   if (type->finalize != NULL) return OWNS_MEMORY;
-  return type->bytes >= descriptor_bytes(1) ? MAY_POINT : PLAIN;
+  return is_derived(type) ? MAY_POINT : PLAIN;
 }
 
 /* An address alone would prove nothing: a real beside an integer can look like one. */
@@ -86,12 +97,6 @@ static bool may_be_copy(const struct array* array) {
   return array->rank > 0;
 }
 
-/* An intrinsic type has a hash and no initial value. In gfortran 16 one with a length parameter has
-   neither. */
-static bool is_derived(const struct run_time_type* type) {
-  return type->initial_value != NULL || type->hash == 0;
-}
-
 static int doubt_of(const struct array* array, const struct run_time_type* type) {
   if (is_derived(type)) return RECORDS;
   return may_be_copy(array) ? LIKE_COPY : NO_DOUBT;
@@ -107,7 +112,7 @@ static struct variable of_array(const struct array* array) {
   if (array->category != CHARACTER &&
       lf_fortran_is_string_(&(struct scalar){array->data, type, 1}) &&
       array->dimensions[array->rank].letters > 1) {
-    return (struct variable){NULL, 0, LOST_STRINGS, NO_DOUBT};
+    return (struct variable){NULL, 0, LOST_STRINGS, NO_DOUBT, type};
   }
   /* gfortran 12 does not always set the span. */
   const ptrdiff_t span = array->span > 0 ? array->span : (ptrdiff_t)array->element_bytes;
@@ -119,18 +124,64 @@ static struct variable of_array(const struct array* array) {
     bytes *= extent > 0 ? extent : 0;
   }
   return (struct variable){array->data, bytes, dense || bytes == 0 ? form_of(type) : SCATTERED,
-                           doubt_of(array, type)};
+                           doubt_of(array, type), type};
 }
 
-/* Whether a component is the descriptor of an array that lies elsewhere. The type does not say so
-   of a pointer, or of any component of a parameterized type. */
+static bool has_address(const char* element, size_t bytes) {
+  const uintptr_t limit = (uintptr_t)1 << 56;
+  for (size_t at = 0; at + sizeof(uintptr_t) <= bytes; at += sizeof(uintptr_t)) {
+    uintptr_t word = 0;
+    memcpy(&word, element + at, sizeof word);
+    if (word >= (uintptr_t)getpagesize() && word < limit && word % sizeof word == 0 &&
+        is_mapped(word)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/* The compiler's own assignment gives each copy its own block for such a component, so two copies
+   differ in just those addresses. Those of any other value are equal. */
+static bool owns_memory(const char* element, const struct run_time_type* type) {
+  if (type->copy == NULL || !has_address(element, type->bytes)) return false;
+  const size_t words = (type->bytes + sizeof(void*) - 1) / sizeof(void*);
+  /* Another thread may be changing the variable. */
+  char* const original = malloc(type->bytes);
+  void** const first = calloc(words, sizeof(void*));
+  void** const second = calloc(words, sizeof(void*));
+  bool differ = false;
+  if (original != NULL && first != NULL && second != NULL) {
+    memcpy(original, element, type->bytes);
+    type->copy(original, first);
+    type->copy(original, second);
+    for (size_t i = 0; i < words; ++i) {
+      if (first[i] == second[i]) continue;
+      differ = true;
+      free(first[i]);
+      free(second[i]);
+    }
+  }
+  free(original);
+  free(first);
+  free(second);
+  return differ;
+}
+
+/* Whether a component lies elsewhere. The type does not say so of a pointer, or of any component of
+   a parameterized type. */
 bool lf_fortran_points_outside(const struct variable* variable) {
-  if (variable->form != MAY_POINT) return false;
+  if (variable->form != MAY_POINT || variable->data == NULL) return false;
   const size_t word = _Alignof(struct array);
   const char* bytes = variable->data;
   for (size_t at = -(uintptr_t)bytes % word; at + descriptor_bytes(1) <= variable->bytes;
        at += word) {
     if (is_descriptor((const struct array*)(bytes + at), variable->bytes - at)) return true;
+  }
+  /* Another type may have a parameterized component, whose strings show in every element. */
+  const struct run_time_type* type = variable->type;
+  for (size_t at = 0; at < variable->bytes; at += type->bytes) {
+    if (owns_memory(bytes + at, type)) return true;
+    if (!has_parameters(type)) break;
   }
   return false;
 }
@@ -147,7 +198,8 @@ int lf_fortran_is_component_(const struct array* array) {
 }
 
 struct variable lf_fortran_scalar_(const struct scalar* scalar) {
-  return (struct variable){scalar->data, scalar->type->bytes, form_of(scalar->type), NO_DOUBT};
+  return (struct variable){scalar->data, scalar->type->bytes, form_of(scalar->type), NO_DOUBT,
+                           scalar->type};
 }
 
 #define FOR_RANK(rank)                                                    \

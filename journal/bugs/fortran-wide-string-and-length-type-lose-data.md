@@ -1,8 +1,5 @@
 # Wide strings and parameterized types were saved and broadcast only in part
 
-**Open.** Only a string whose length is a type parameter remains. It is a bare address, like a pointer to a
-scalar. The expected failure is `known.fortran-wide-string-and-length-type-lose-data`.
-
 **Found by** an independent tester (a model), part: bindings.
 
 **How it showed** Of a UCS-4 string only the first character travelled. Of a type with a length parameter,
@@ -17,6 +14,15 @@ leaves the unit of the strides unset in such a type's array, so a broadcast of t
 that would overlap or leave the process's memory now count as dense. And a polymorphic array of an extended
 type was refused as not contiguous.
 
-**Cost** None.
+A string sized by a type parameter stayed open for long. It is a bare address, and was thought to be as hidden as a pointer
+to a scalar. But the run-time type holds the compiler's own assignment, which copies such a string to a new block, and a
+pointer or a number as it is. So a value that holds an address is assigned twice to scratch memory, and refused if the
+copies differ. That is exact. It also finds an allocatable scalar in a parameterized type, which was lost in the same way,
+and under gfortran 16 a parameterized component of another type, on which 12 and 15 crash as they compile.
 
-**Test** `fortran.strings`, `fortran.pointing_types`, `fortran.extended_types` and `fortran.forms_O0`.
+**Tried and failed** The hash of a parameterized type is 0, but so is that of one with only kind parameters, which is plain.
+
+**Cost** A system call for each word that could be an address, in the first element of a derived type or in all of a
+parameterized one. If one is an address, three copies of that element for a moment.
+
+**Test** `fortran.parameterized_types`, also by hand with gfortran 13 to 16. `fortran.strings`, `fortran.pointing_types`, `fortran.extended_types` and `fortran.forms_O0`.

@@ -1,7 +1,8 @@
 add_binding_program(fortran_api_test landfall_fortran check.f90 collectives.f90 memory.f90
                     any_type.f90 main.f90)
 foreach(case allocation even_collectives uneven_collectives sections allreduce plans teams one_sided
-             boxes any_type strings pointing_types extended_types any_strings copies misuse)
+             boxes any_type strings pointing_types parameterized_types extended_types any_strings
+             copies misuse)
   add_binding_test(fortran.${case} fortran_api_test ${case})
 endforeach()
 # A sanitizer's malloc keeps freed blocks back.

@@ -4,6 +4,7 @@ module test_any_type
   implicit none
   private
   public :: plain_types, owning_types, strings, pointing_types, extended_types, any_strings, copies
+  public :: parameterized_types
 
   type :: settings
     character(5) :: name = ""
@@ -42,6 +43,22 @@ module test_any_type
   type :: field(k)
     integer, kind :: k
     real(k), allocatable :: values(:)
+  end type
+
+  type :: label(n)
+    integer, len :: n
+    integer :: number
+    character(n) :: text
+  end type
+
+  type :: boxed(k)
+    integer, kind :: k
+    real(k), allocatable :: value
+  end type
+
+  type :: numbers(k)
+    integer, kind :: k
+    integer(k) :: like_address, like_length
   end type
 
   type, extends(settings) :: more_settings
@@ -248,6 +265,37 @@ contains
       if (me /= root) call check_error(stat, LF_MISMATCH, "")
       call check(one%n == me, "nothing has arrived")
     end subroutine
+  end subroutine
+
+  ! gfortran gives these no finalizer, and keeps a string or a scalar as a bare address.
+  subroutine parameterized_types()
+    use, intrinsic :: iso_c_binding, only: c_loc
+    type(label(5)), target :: sea
+    type(boxed(real64)), target, save :: box
+    type(numbers(int64)), target :: plain
+    integer :: step, stat
+
+    sea%number = me
+    sea%text = "North"
+    call lf_checkpoint(job, 1, [lf_array(sea)], stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "type parameter")
+    call lf_broadcast(world, sea, root, stat)
+    if (me == root) call check_error(stat, LF_INVALID_ARGUMENT, "type parameter")
+    if (me /= root) call check_error(stat, LF_MISMATCH, "")
+    call check(sea%number == me .and. sea%text == "North", "nothing has changed")
+
+    allocate (box%value, source=1.0_real64)
+    call lf_checkpoint(job, 1, [lf_array(box)], stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "component")
+    deallocate (box%value)
+
+    plain%like_address = transfer(c_loc(plain%like_length), plain%like_address)
+    plain%like_length = me
+    call lf_checkpoint(job, 1, [lf_array(plain)])
+    call lf_broadcast(world, plain, root)
+    call check(plain%like_length == root, "a type with a kind parameter")
+    call lf_restore(job, step, [lf_array(plain)])
+    call check(plain%like_length == me, "a restored one")
   end subroutine
 
   subroutine extended_types()

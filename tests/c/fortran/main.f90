@@ -42,6 +42,8 @@ program fortran_api_test
       call strings()
     case ("pointing_types")
       call pointing_types()
+    case ("parameterized_types")
+      call parameterized_types()
     case ("extended_types")
       call extended_types()
     case ("any_strings")
