@@ -1,6 +1,7 @@
 #include "checkpoint/registration.hpp"
 
 #include <fcntl.h>
+#include <link.h>
 #include <sodium.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -9,6 +10,7 @@
 #include <climits>
 #include <filesystem>
 #include <fstream>
+#include <span>
 
 #include "base/hash.hpp"
 #include "bootstrap/launcher_checkpoints.hpp"
@@ -38,13 +40,33 @@ std::string describe_file(const std::string& name) {
                                     status.stx_btime.tv_sec, status.stx_btime.tv_nsec))});
 }
 
+/// A copy of the program is the same, too. Its notes hold its build ID.
+std::string describe_program() {
+  std::error_code ignored;
+  const std::string file = describe_file(std::filesystem::read_symlink("/proc/self/exe", ignored));
+  std::uint64_t notes = 0;
+  const auto hash_notes = [](dl_phdr_info* program, std::size_t /*size*/, void* data) {
+    auto& hash = *static_cast<std::uint64_t*>(data);
+    for (const auto& segment : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
+      if (segment.p_type != PT_NOTE) continue;
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers.
+      const auto* start = reinterpret_cast<const char*>(program->dlpi_addr + segment.p_vaddr);
+      hash = hash_text({start, segment.p_memsz}, hash);
+    }
+    return 1;  // The program comes first.
+  };
+  ::dl_iterate_phdr(hash_notes, &notes);
+  return file.empty() ? "" : file + pack({std::to_string(notes)});
+}
+
 std::string describe_surroundings() {
   namespace fs = std::filesystem;
   std::error_code ignored;
   // A pipe has a new name in each attempt, and so has the nameless file of a here-document.
   const fs::path input = fs::read_symlink("/proc/thread-self/fd/0", ignored);
   return pack({describe_file(fs::current_path(ignored)),
-               fs::is_regular_file(input, ignored) ? describe_file(input) : ""});
+               fs::is_regular_file(input, ignored) ? describe_file(input) : "",
+               describe_program()});
 }
 
 }  // namespace

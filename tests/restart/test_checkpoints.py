@@ -198,6 +198,24 @@ class Ensembles(LaunchTest):
                 text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
                 self.assertEqual(text.count("step 1: a Job in another folder"), 2, text)
 
+    def run_program_from_path(self, second):
+        """The command line is the same in both attempts."""
+        for attempt, content in enumerate((Path(SAVER).read_bytes(), second)):
+            program = self.folder / str(attempt) / "model"
+            program.parent.mkdir()
+            program.write_bytes(content)
+            program.chmod(0o755)
+        script = "PATH=$PWD/$LANDFALL_RESTARTS; model restore save=1#0 raise=9@0#0"
+        return self.succeeds(self.launch("--max-restarts 1", "sh", "-c", script))
+
+    def test_the_member_after_a_skipped_one_is_known_by_its_program(self):
+        other = bytearray(Path(SAVER).read_bytes())
+        other[other.index(b"\3\0\0\0GNU\0") + 8] ^= 1  # Its build ID.
+        self.assertIn("or with another program", self.run_program_from_path(other))
+
+    def test_a_member_keeps_its_checkpoint_if_its_program_is_copied_anew(self):
+        self.assertIn("restored 1 whole", self.run_program_from_path(Path(SAVER).read_bytes()))
+
     def test_a_member_keeps_its_checkpoint_if_its_folder_or_input_is_renamed_or_made_anew(self):
         for number, change in enumerate(("mv $PWD $PWD.old", "mv input input~",
                                          "cp input new; mv new input; exec < input")):

@@ -234,7 +234,8 @@ void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& 
   // Only a rank that has stayed on its machine can tell, since paths may differ between machines.
   if (verdict.claim == Claim::granted && surroundings_[base_.id].contains(rank) &&
       surroundings_differ(surroundings_[base_.id][rank], request[3])) {
-    verdict = {Claim::refused, "a Job in another folder, or with another input file, made it"};
+    verdict = {Claim::refused,
+               "a Job in another folder, or with another program or input file, made it"};
   }
   if (verdict.claim != Claim::granted) {
     const std::string refusal =
