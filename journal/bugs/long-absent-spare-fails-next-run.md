@@ -7,12 +7,13 @@
 **Cause.** To the spare, new launchers after an end that it missed looked like nodes that have all lost their memory, and such
 a job must not begin afresh.
 
-**Fix.** A launcher that ends while another of its run is silent leaves its last status in its
-[note](late-machine-pairs-different-members.md). The next one of that session hands it to whoever is still in that run.
+**Fix.** A launcher that ends while another of its run is silent leaves its last status in a
+[note](late-machine-pairs-different-members.md). The next one of that machine, with the same user, token, address and node rank, hands it
+to whoever is still in that run.
+
+**First attempt.** The note was the session's, so a next run in new sessions still failed. It was feared that another session's launcher
+might be no successor. But the status names its run, and is true whoever passes it on.
 
 **Considered and not built.** Waiting `--startup-timeout` for every silent launcher would delay each job that has lost a machine.
 
-**Open.** A next run that starts in new sessions has no notes, and still fails without running. A note for the whole machine was not built:
-a launcher in a new session may be an operator's replacement for a lost one, and two sessions may share a token and an address.
-
-**Test.** `network.AbsentSpare`. What is left is `known.long-absent-spare-fails-next-run`.
+**Test.** `network.AbsentSpare`.

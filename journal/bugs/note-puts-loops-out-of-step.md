@@ -14,8 +14,7 @@ other had at that count. A job that has started resets the count on every machin
 **Considered and not built.** Counts alone would refuse a line that was mistyped once. Failing all launchers always would cost a loop with
 a late machine all its later runs.
 
-**Cost.** A loop whose sessions had different failed starts before it, and that then gets out of step, fails all later runs. So does
-one whose runs differ in nothing but such a seed, after a start that timed out on all machines: it looks just like a machine that is
-a run behind after a mistyped line.
+**Cost.** A loop whose sessions had different failed starts before it, and that then gets out of step, fails all later runs. See also
+[loops-that-count-alike-fail](loops-that-count-alike-fail.md).
 
 **Test.** `restart.runs.Sweeps`, `launch.Trail.*`.

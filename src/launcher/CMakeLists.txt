@@ -8,8 +8,8 @@ target_link_libraries(landfall_attempts PUBLIC landfall_bootstrap
                                           PRIVATE nlohmann_json::nlohmann_json)
 
 add_library(landfall_launcher STATIC
-  gather_service.cpp keeper.cpp launch.cpp outcome.cpp process_table.cpp spawn.cpp succession.cpp
-  supervisor.cpp trail.cpp
+  gather_service.cpp keeper.cpp launch.cpp marks.cpp note.cpp outcome.cpp process_table.cpp spawn.cpp
+  succession.cpp supervisor.cpp trail.cpp
   rendezvous/tls_connection.cpp rendezvous/endpoint.cpp rendezvous/event_loop.cpp rendezvous/guest.cpp
   rendezvous/host.cpp rendezvous/hub.cpp rendezvous/key_exchange.cpp rendezvous/tls.cpp
   restart/attempt_line.cpp restart/checkpoint_service.cpp restart/mesh.cpp restart/restarter.cpp

@@ -1,18 +1,18 @@
 #pragma once
 
-#include <filesystem>
 #include <set>
 #include <string>
 
 #include "launcher/launch.hpp"
+#include "launcher/note.hpp"
 #include "launcher/trail.hpp"
 
 namespace landfall {
 
-/// Hands a Trail from each launcher to the next of its session, in a note.
+/// Hands a Trail from each launcher to the next of its session, and its last words to the next of
+/// its machine.
 class Succession {
  public:
-  /// Leaves the note. It does without one if the temporary folder takes none.
   Succession(const Launch& launch, const std::string& token);
 
   /// For the other launchers.
@@ -20,17 +20,17 @@ class Succession {
   /// What an earlier launcher here could not tell all others of its run, or nothing.
   const std::string& last_words() const { return last_words_; }
   /// The job has started, with the launchers of these ids. Earlier runs no longer matter.
-  void note_start(const std::set<std::string>& companions,
-                  const std::string& last_words = "") const;
+  void note_start(const std::set<std::string>& companions) const;
+  /// A signal has ended this launcher.
+  void note_interrupt() const;
+  void leave_last_words(const std::string& words) const { last_words_note_.write(words); }
   /// No launcher is left over from the job.
-  void remove_note() const;
+  void remove_note() const { trail_note_.remove(); }
 
  private:
-  std::string read_note() const;
-  void write_note(const Trail& trail, const std::string& last_words) const;
-
-  std::filesystem::path note_;
-  std::string token_name_;
+  Note trail_note_;
+  /// They name their run, and are true whoever passes them on.
+  Note last_words_note_;
   Trail trail_;
   std::string last_words_;
 };

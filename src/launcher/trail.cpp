@@ -8,12 +8,8 @@
 namespace landfall {
 namespace {
 
-using Marks = Trail::Marks;
-
 /// Earlier runs are still counted.
 constexpr std::size_t kRunsWithMarks = 1000;
-
-std::string name_in(const std::string& mark) { return mark.substr(0, mark.find('=')); }
 
 /// The mark of that name, or nothing.
 std::string mark_named(const Marks& marks, const std::string& name) {
@@ -29,7 +25,8 @@ bool has_changed(const Marks& now, const std::string& earlier_mark) {
 /// Names what `trail` has changed since that run, and `marks` still has.
 std::string old_value_in(const Marks& marks, const Trail& trail, std::size_t run) {
   for (const std::string& mark : trail.runs[run].marks) {
-    if (marks.contains(mark) && has_changed(trail.runs.back().marks, mark)) return name_in(mark);
+    if (marks.contains(mark) && has_changed(trail.runs.back().marks, mark))
+      return subject_of(name_in(mark));
   }
   return "";
 }
@@ -63,6 +60,36 @@ struct Side {
       if (std::string name = old_value_in(marks(), other.trail, run); !name.empty()) return name;
     }
     return "";
+  }
+
+  /// Of the run at this count. An abridged trail leaves out what has not changed.
+  std::uint64_t level_at(std::size_t count, const std::string& name) const {
+    const std::string mark = mark_named(trail.runs[job + count].marks, name);
+    return level_of(mark.empty() ? mark_named(marks(), name) : mark);
+  }
+
+  /// For equal counts. Each value that has passed from `other` to this one has kept its distance
+  /// between the two in all runs, as `run + node` does. A run that was interrupted on one side
+  /// alone may have been a mistake that happened to fit.
+  bool keeps_pace_with(const Side& other) const {
+    std::set<std::string> passed;
+    for (std::size_t run = 1; run < count(); ++run) {
+      const Trail::Run& theirs = other.trail.runs[other.job + run];
+      if (theirs.was_interrupted != trail.runs[job + run].was_interrupted) return false;
+      for (const std::string& mark : theirs.marks) {
+        if (marks().contains(mark) && has_changed(other.marks(), mark))
+          passed.insert(name_in(mark));
+      }
+    }
+    for (const std::string& name : passed) {
+      const auto distance = [&](std::size_t run) {
+        return level_at(run, name) - other.level_at(run, name);
+      };
+      for (std::size_t run = 1; run < count(); ++run) {
+        if (distance(run) != distance(count())) return false;
+      }
+    }
+    return true;
   }
 
   const Trail& trail;
@@ -99,16 +126,17 @@ Trail Trail::abridged() const {
 std::string encode(const Trail& trail) {
   Fields fields{trail.is_second_try ? "again" : "", pack_set(trail.companions)};
   for (const Trail::Run& run : trail.runs)
-    fields.insert(fields.end(), {run.id, pack_set(run.marks)});
+    fields.insert(fields.end(), {run.id, pack_set(run.marks), run.was_interrupted ? "signal" : ""});
   return pack(fields);
 }
 
 Trail decode_trail(const std::string& bytes) try {
   const Fields fields = unpack(bytes);
-  if (fields.size() < 4) return {};
+  if (fields.size() < 5) return {};
   Trail trail{.runs = {}, .companions = unpack_set(fields[1]), .is_second_try = !fields[0].empty()};
-  for (std::size_t field = 2; field + 1 < fields.size(); field += 2)
-    trail.runs.push_back({fields[field], unpack_set(fields[field + 1])});
+  for (std::size_t field = 2; field + 2 < fields.size(); field += 3)
+    trail.runs.push_back(
+        {fields[field], unpack_set(fields[field + 1]), !fields[field + 2].empty()});
   return trail;
 } catch (const Error&) {
   return {};
@@ -122,6 +150,7 @@ RunOrder compare_trails(const Trail& own, const Trail& other) {
   const bool is_even = here.count() == there.count();
   if (is_even && here.shares_last_change_of(there) && there.shares_last_change_of(here))
     return order;
+  if (is_even && here.keeps_pace_with(there) && there.keeps_pace_with(here)) return order;
 
   const bool other_has_more = there.count() > here.count();
   const Side& first = other_has_more ? there : here;

@@ -293,14 +293,14 @@ class LastWords(ThreeHosts):
 
 
 class AbsentSpare(ThreeHosts):
-    def miss_the_end(self, ending):
+    def miss_the_end(self, ending, *wrapper):
         """Each machine runs one line twice. The first run's ranks end with this command."""
         rank = f"[ -e second ] && exit; echo ran; until [ -e go ]; do sleep 0.05; done; {ending}"
         self.nodes = [
             self.start(*host.inside, "sh", "-c", '"$@"; echo first: $?; touch second; "$@"; exit',
-                       "sh", LANDFALL, "run", "--nodes", 2, "--spare-nodes", 1, "--max-restarts", 1,
-                       "--node-rank", node, "--rendezvous", "10.0.0.2:7400", "--startup-timeout",
-                       "30s", "sh", "-c", rank,
+                       "sh", *wrapper, LANDFALL, "run", "--nodes", 2, "--spare-nodes", 1,
+                       "--max-restarts", 1, "--node-rank", node, "--rendezvous", "10.0.0.2:7400",
+                       "--startup-timeout", "30s", "sh", "-c", rank,
                        env={"LANDFALL_TOKEN": "open sesame", "TMPDIR": str(self.folder)})
             for node, host in enumerate(self.hosts)]
         for node in self.nodes[:2]:
@@ -315,6 +315,9 @@ class AbsentSpare(ThreeHosts):
 
     def test_learns_of_a_success_from_the_next_run(self):
         self.assertIn("first: 0", self.miss_the_end("true"))
+
+    def test_learns_of_it_from_a_run_in_new_sessions(self):
+        self.assertIn("first: 0", self.miss_the_end("true", "setsid", "--wait"))
 
     def test_learns_of_a_failure_from_the_next_run(self):
         self.assertIn("no restart is left", self.miss_the_end("false"))

@@ -261,6 +261,60 @@ class LateMachines(LoopTest):
             self.succeeds(job)
 
 
+class OwnValues(LoopTest):
+    """No two machines have the same line."""
+
+    def members(self, node, options, timeouts, member, between="true"):
+        return self.loop(node, "--nodes 2 " + options,
+                         f"m=0; for t in {timeouts}; do m=$((m + 1)); "
+                         f"export LANDFALL_STARTUP_TIMEOUT=$t; {member}; {between}; done")
+
+    def catch_up(self, late, options, member):
+        first = self.members(1 - late, options, "1 50", member)
+        first.await_text("job failed")
+        jobs = [first, self.members(late, options, "50 50", member)]
+        for job in jobs:
+            job.finish()
+        for job in jobs:
+            self.assertEqual(re.findall(r"member-(\d)", job.text), ["2"], job.text)
+
+    def test_an_argument_that_names_run_and_node_tells_a_late_machine(self):
+        self.catch_up(1, "", "run -- echo member-$m-00$MACHINE")
+
+    def test_so_does_a_variable_with_restarts(self):
+        self.catch_up(0, "--max-restarts 1", "export OUT=member-$m.$MACHINE; run -- printenv OUT")
+
+    def test_so_does_one_in_a_loop_whose_runs_have_their_own_temporary_folders(self):
+        self.catch_up(1, "", 'export TMPDIR=$(mktemp -d -p "$PWD"); run -- echo member-$m')
+
+    def test_loops_stay_in_step_after_starts_that_timed_out_on_all_machines(self):
+        for number, options in enumerate(("", "--max-restarts 1")):
+            jobs = []
+            for node in (0, 1):
+                jobs.append(self.members(node, options, "1 50 50",
+                                         "run -- echo seed=$((m + 7 + MACHINE))",
+                                         await_file(f"go{number}")))
+                jobs[-1].await_text("job failed")
+            self.touch(f"go{number}")
+            for job in jobs:
+                job.finish()
+            self.assertEqual([re.findall(r"seed=(\d+)", job.text) for job in jobs],
+                             [["9", "10"], ["10", "11"]], jobs[0].text)
+
+    def test_a_start_that_was_interrupted_on_one_machine_is_no_such_start(self):
+        first = self.loop(0, "--nodes 2", f"run -- echo 7; {await_file('go')}; run -- echo 8")
+        wait_for(lambda: self.processes("landfall-keeper"), "the first launcher")
+        os.kill(self.processes("landfall", machine=0)[0], signal.SIGINT)
+        first.await_text("job failed")
+        second = self.members(1, "", "1 50", "run -- echo $((m + 7))")
+        second.await_text("job failed")
+        self.touch("go")
+        for job in (first, second):
+            job.finish()
+        for job in (first, second):
+            self.assertIn("may belong to another run", job.text)
+
+
 class Sweeps(LoopTest):
     def test_over_two_variables_catch_up(self):
         def start(node, options, timeouts):

@@ -173,7 +173,7 @@ class Restarter {
 
   void note_end() const {
     if (agreement_.has_absentee()) {
-      succession_.note_start(companions_, encode(agreement_.status()));
+      succession_.leave_last_words(encode(agreement_.status()));
     } else if (agreement_.has_reached_all()) {
       succession_.remove_note();
     }
