@@ -21,9 +21,9 @@ struct Call {
   Blocks send;
   Blocks receive;
   int root = 0;
-  bool keeps_own_block = false;          ///< The root of a scatter gave MPI_IN_PLACE.
-  bool swaps_in_place = false;           ///< An all-to-all got MPI_IN_PLACE.
-  std::uint64_t small_calls_before = 0;  ///< That this rank has left to MPI on the communicator.
+  bool keeps_own_block = false;  ///< The root of a scatter gave MPI_IN_PLACE.
+  bool swaps_in_place = false;   ///< An all-to-all got MPI_IN_PLACE.
+  std::uint64_t history = 0;     ///< See SizeRule::mark.
   Tag tag = {};
 };
 

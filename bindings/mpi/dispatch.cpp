@@ -24,8 +24,7 @@ void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, bo
   }
   const Member member{shared->series.team.rank(), shared->series.team.size()};
   Call call = read(member);
-  call.small_calls_before = shared->small_calls;
-  call.tag = runtime.size_rule.tag_for(call);
+  runtime.size_rule.mark(call, *shared);
   sample.counts = member.rank == 0;
   if (runtime.options.report) sample.sent_bytes = bytes_sent(call, member.size);
 

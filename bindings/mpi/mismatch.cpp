@@ -25,14 +25,14 @@ std::optional<Exchange> Negotiation::next_step() {
   if (++steps_ == 1) return make_exchange(Pattern::alltoall, outgoing_, incoming_);
   if (steps_ > 2) return std::nullopt;
   own_ = {own_statement()};
-  own_[0].small_calls_before = call_.small_calls_before;
+  own_[0].history = call_.history;
   return make_exchange(Pattern::allgather, own_, all_);
 }
 
 Agreement Negotiation::result() const {
   const int members = static_cast<int>(all_.size());
   const Statement& first = all_.front();
-  if (std::ranges::count(all_, first.small_calls_before, &Statement::small_calls_before) != members)
+  if (std::ranges::count(all_, first.history, &Statement::history) != members)
     throw Failure(MPI_ERR_OTHER, kPartedWays);
   for (int rank = 1; rank < members; ++rank) {
     if (all_[rank].operation != first.operation) {

@@ -49,7 +49,7 @@ class Negotiation {
     std::uint64_t sent = 0;
     std::uint64_t room = 0;
     RoundsVote rounds = {};
-    std::uint64_t small_calls_before = 0;
+    std::uint64_t history = 0;
   };
 
   Statement own_statement() const;

@@ -47,8 +47,10 @@ bool SizeRule::applies_to(const Call& call) const {
 }
 
 // Of every kind: any call that succeeded would move the standing on, and so hide the parting.
-Tag SizeRule::tag_for(const Call& call) const {
-  return least_block_bytes_ != 0 ? Tag(std::to_string(call.small_calls_before)) : Tag();
+void SizeRule::mark(Call& call, const Communicator& communicator) const {
+  if (least_block_bytes_ == 0) return;
+  call.history = standing_of(communicator);
+  call.tag = Tag(std::to_string(call.history));
 }
 
 std::uint64_t* SizeRule::words() const {

@@ -22,8 +22,9 @@ class SizeRule {
   SizeRule(Job& job, std::uint64_t least_block_bytes);
   ~SizeRule() { stop_watching(); }
 
-  /// Keeps a call that only some members carry from matching the others' next one.
-  Tag tag_for(const Call& call) const;
+  /// Keeps a call that only some members carry from matching another of the rest. Its history and
+  /// tag stand for how many calls the rank has left, carried and made persistent before it.
+  void mark(Call& call, const Communicator& communicator) const;
 
   /// Whether the call goes to MPI. If so it is counted, and must be made.
   bool leaves(const Call& call, const std::shared_ptr<Communicator>& communicator);

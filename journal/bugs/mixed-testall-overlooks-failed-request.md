@@ -13,7 +13,9 @@
 **Fix.** In a mixed array every carried request is tested.
 
 **Tried and failed.** In thought only. Testing MPI's requests one by one would complete some while others are pending, which this
-call must not do. `MPI_Request_get_status` leaves them alone, but need not tell of an error.
+call must not do. `MPI_Request_get_status` leaves them alone, but was tried under Open MPI 4 and 5, and tells of no error.
+Both also overlook the failure without the preload, in the same program. So this is Open MPI's own behaviour, and its interface
+has no call that shows the error and leaves the request alone.
 
 **Cost.** Each such call takes time for all its carried requests.
 

@@ -242,6 +242,25 @@ TEST(LeftToMpi, BySomeMembersIsNotHiddenByCallsBeforeItsStart) {
   MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
+// All have left one call by the third, but rank 2 another than the rest.
+TEST(LeftToMpi, BySomeMembersIsNotMadeUpForByAPersistentCall) {
+  const bool is_odd_one = rank_in(MPI_COMM_WORLD) == 2;
+  const std::array<char, 3> mine = {1, 2, 3};
+  const std::array<int, 3> room = {is_odd_one ? 2048 : 1, is_odd_one ? 1 : 2048, 2048};
+  std::vector<std::vector<char>> receive(3, std::vector<char>(size_of(MPI_COMM_WORLD) * 2048));
+  std::array<MPI_Request, 3> requests{};
+  PERSISTENT(Allgather)
+  (mine.data(), 1, MPI_CHAR, receive[0].data(), room[0], MPI_CHAR, MPI_COMM_WORLD, MPI_INFO_NULL,
+   requests.data());
+  for (const int call : {1, 2}) {
+    MPI_Iallgather(&mine.at(call), 1, MPI_CHAR, receive[call].data(), room.at(call), MPI_CHAR,
+                   MPI_COMM_WORLD, &requests.at(call));
+  }
+  MPI_Wait(&requests.at(is_odd_one ? 2 : 1), MPI_STATUS_IGNORE);
+  ADD_FAILURE() << "the second call has met the third";
+  MPI_Abort(MPI_COMM_WORLD, 1);
+}
+
 TEST(LeftToMpi, ByOneInVainDoesNotCount) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   const std::vector<char> send(2048);
