@@ -11,9 +11,10 @@ endfunction()
 
 # The library that programs load. It depends on no MPI, and loads the backend for the program's.
 add_library(landfall_mpi SHARED
-  loader/elf_object.cpp loader/exports.cpp loader/libraries.cpp loader/missing_calls.cpp)
+  ${PROJECT_SOURCE_DIR}/src/base/elf_object.cpp
+  loader/exports.cpp loader/libraries.cpp loader/missing_calls.cpp)
 add_library(Landfall::mpi ALIAS landfall_mpi)
-target_include_directories(landfall_mpi PRIVATE ${PROJECT_SOURCE_DIR}/include)
+target_include_directories(landfall_mpi PRIVATE ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(landfall_mpi PRIVATE fmt::fmt ${CMAKE_DL_LIBS})
 export_only(landfall_mpi loader/exports.map)
 set_target_properties(landfall_mpi PROPERTIES

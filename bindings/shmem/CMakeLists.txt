@@ -1,5 +1,6 @@
 add_library(landfall_shmem SHARED
-  atomics.cpp collectives.cpp environment.cpp executable.cpp fork.cpp heap.cpp locks.cpp
+  advice.cpp atomics.cpp collectives.cpp environment.cpp executable.cpp fork.cpp heap.cpp
+  imports.cpp locks.cpp
   mappings.cpp ordering.cpp protections.cpp queries.cpp reductions.cpp rma.cpp runtime.cpp
   start_and_end.cpp statics.cpp stopped_threads.cpp streams.cpp teams.cpp threads.cpp waits.cpp)
 add_library(Landfall::shmem ALIAS landfall_shmem)

@@ -1,6 +1,9 @@
 #include "executable.hpp"
 
+#include <fcntl.h>
 #include <link.h>
+#include <sys/auxv.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -65,6 +68,11 @@ struct Executable {
       const Segment segment{reinterpret_cast<std::byte*>(program.dlpi_addr + header.p_vaddr),
                             header.p_memsz};
       if (header.p_type == PT_LOAD && (header.p_flags & PF_W) == 0) constants.push_back(segment);
+      if (header.p_type == PT_LOAD && (header.p_flags & PF_W) != 0 && header.p_filesz > 0) {
+        const std::size_t lead = header.p_vaddr % page_bytes();
+        initialized.push_back(
+            {{segment.start - lead, lead + header.p_filesz}, header.p_offset - lead});
+      }
       if (header.p_type == PT_LOAD) traits += std::to_string(header.p_vaddr + header.p_memsz);
       if (header.p_type == PT_NOTE) {
         traits += text_of(segment);
@@ -78,7 +86,13 @@ struct Executable {
     identity = std::hash<std::string>()(traits);
   }
 
+  struct FromFile {
+    Segment place;
+    std::size_t offset;
+  };
+
   std::vector<Segment> variables;
+  std::vector<FromFile> initialized;
   std::vector<Segment> constants;
   std::uint64_t identity = 0;  ///< From its build id, or else from its code and constants.
   std::vector<std::uint64_t> identity_by_pe;
@@ -95,6 +109,22 @@ Executable& executable() {
 std::size_t page_bytes() { return static_cast<std::size_t>(getpagesize()); }
 
 const std::vector<Segment>& variable_pages() { return executable().variables; }
+
+bool load_first_values(const Segment& pages) {
+  return std::ranges::all_of(executable().initialized, [&](const Executable::FromFile& from) {
+    const Segment part = from.place.between(pages.start, pages.start + pages.bytes);
+    if (part.bytes == 0) return true;
+    if (getauxval(AT_BASE) == 0)
+      return false;  // The loader was run by name, and is the file below.
+    const long file = syscall(SYS_openat, AT_FDCWD, "/proc/self/exe", O_RDONLY | O_CLOEXEC);
+    const std::size_t offset = from.offset + (part.start - from.place.start);
+    std::size_t done = 0;
+    for (long count = 1; count > 0 && done < part.bytes; done += std::max(count, 0L))
+      count = syscall(SYS_pread64, file, part.start + done, part.bytes - done, offset + done);
+    syscall(SYS_close, file);
+    return done == part.bytes;
+  });
+}
 
 bool is_constant(const void* address, std::size_t bytes) {
   return std::ranges::any_of(executable().constants,

@@ -1,5 +1,6 @@
 #include "runtime.hpp"
 
+#include <cxxabi.h>
 #include <linux/futex.h>
 #include <pthread.h>
 #include <sys/syscall.h>
@@ -21,6 +22,7 @@
 #include <utility>
 
 #include "base/watcher_thread.hpp"
+#include "imports.hpp"
 #include "streams.hpp"
 #include "threads.hpp"
 
@@ -125,11 +127,56 @@ int announce(const char* call, const std::exception& cause) {
   exit_without_handlers(status);
 }
 
+bool another_thread_exits() {
+  return ending == Ending::from_a_call && !is_ending_thread && ending_process == getpid();
+}
+
+/// A later thread must not cut the first one's exit handlers short. If those wait for it, their
+/// guard ends the process.
+void park_if_another_thread_exits() {
+  if (!another_thread_exits()) return;
+  parked_until = Clock::now() + kLongestParking;
+  // The guard takes only a futex without a timeout for a wait.
+  for (int zero = 0;;) syscall(SYS_futex, &zero, FUTEX_WAIT_PRIVATE, 0, nullptr, nullptr, 0);
+}
+
+/// Registers `handler` anew for the next thread before it parks. That also sends the first thread
+/// back to the head of glibc's list, of which this one may have freed a part.
+void park_in_handler_if_another_thread_exits(void (*handler)(int, void*)) {
+  if (!another_thread_exits()) return;
+  on_exit(handler, nullptr);
+  park_if_another_thread_exits();
+}
+
+/// Lies twice on top of the exit handlers. The first thread takes one, and runs the rest from here.
+/// __cxa_finalize leaves those of on_exit alone, so the other stays on top for a later thread.
+void run_remaining_handlers(int /*status*/, void* /*unused*/) {
+  park_in_handler_if_another_thread_exits(run_remaining_handlers);
+  abi::__cxa_finalize(nullptr);
+}
+
+[[noreturn]] void exit_unless_another_thread_does(int status) {
+  park_if_another_thread_exits();
+  reinterpret_cast<void (*)(int)>(definition_of("exit"))(status);
+  std::abort();
+}
+
+/// A later thread's exit() would take the next handler, and the first would not wait for that.
+void keep_handlers_for_this_thread() {
+  if (is_imported("on_exit")) {  // Its handlers would run last, after the destructors.
+    redirect("exit", reinterpret_cast<std::uintptr_t>(exit_unless_another_thread_does),
+             Callers::all_loaded);
+  } else {
+    for (int copy = 0; copy < 2; ++copy) on_exit(run_remaining_handlers, nullptr);
+  }
+}
+
 /// For the first thread that ends this PE.
 [[noreturn]] void exit_with_handlers_if_safe(int status) {
   static const int kStatus = status;
   if (!other_threads_are_idle()) skip_handlers(status, "other threads are busy");
   if (main_thread_exits && gettid() != getpid()) skip_handlers(status, "main has begun them");
+  keep_handlers_for_this_thread();
   // Destructors expect that main has ended its threads. That of a std::thread would abort, and that
   // of a condition variable wait for its sleepers.
   std::set_terminate([] { skip_handlers(kStatus, "one called std::terminate"); });
@@ -143,19 +190,6 @@ int announce(const char* call, const std::exception& cause) {
       },
       nullptr);
   std::exit(status);
-}
-
-bool another_thread_exits() {
-  return ending == Ending::from_a_call && !is_ending_thread && ending_process == getpid();
-}
-
-/// A later thread must not cut the first one's exit handlers short. If those wait for it, their
-/// guard ends the process.
-void park_if_another_thread_exits() {
-  if (!another_thread_exits()) return;
-  parked_until = Clock::now() + kLongestParking;
-  // The guard takes only a futex without a timeout for a wait.
-  for (int zero = 0;;) syscall(SYS_futex, &zero, FUTEX_WAIT_PRIVATE, 0, nullptr, nullptr, 0);
 }
 
 /// For later threads.
@@ -187,14 +221,8 @@ void watch() {
   }
 }
 
-/// The exit handler that stops a later thread's exit(). It registers itself anew for the next one.
-/// That also sends the first thread back to the head of glibc's list, of which this one has freed
-/// a part.
 void note_exit(int status, void* /*unused*/) {
-  if (another_thread_exits()) {
-    on_exit(note_exit, nullptr);
-    park_if_another_thread_exits();
-  }
+  park_in_handler_if_another_thread_exits(note_exit);
   exit_status = status;
 }
 

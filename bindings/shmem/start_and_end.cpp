@@ -1,6 +1,7 @@
 // The calls that start and end OpenSHMEM. They bring all other parts up, and nothing calls them.
 #include <atomic>
 
+#include "advice.hpp"
 #include "blocked_signals.hpp"
 #include "environment.hpp"
 #include "executable.hpp"
@@ -25,6 +26,7 @@ void start() {
   join({.default_bytes = wanted_heap_bytes(), .sparse_bytes = static_bytes()});
   if (job().rank() == 0) print_requested_information();
   compare_executables(job().world());
+  follow_advice();
   const BlockedSignals blocked;
   share_statics(threads);
   start_watcher();

@@ -86,6 +86,16 @@ class KeptFile {
     has_file ? read(to, from, position) : copy_onto_zeros(to, from);
   }
 
+  bool backs(const MappedPart& part) const { return exists() && part.shared_file == identity_; }
+
+  /// The first way outlasts the descriptor, and the second also takes protected and locked pages.
+  bool clear(const Segment& pages, std::size_t position) const {
+    return syscall(SYS_madvise, pages.start, pages.bytes, MADV_REMOVE) == 0 ||
+           (is_open() &&
+            syscall(SYS_fallocate, file_.descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                    file_.offset + position, pages.bytes) == 0);
+  }
+
  private:
   void read(std::byte* to, const Segment& from, std::size_t position) const {
     const int file = file_.descriptor;
@@ -115,6 +125,8 @@ struct Mapping {
 };
 
 constinit Mapping mapping;
+/// In a forked child, whose private pages do not come from the executable's file.
+bool is_snapshot = false;
 
 /// Not through libc, where ThreadSanitizer would take it for a store to every variable.
 bool map_over(const Segment& pages, const Allocation::File& file, std::size_t position) {
@@ -171,6 +183,7 @@ void forget_shared_variables() {
   mapping.file.forget();
   mapping.next.forget();
   mapping.moved_bytes = 0;
+  is_snapshot = true;
 }
 
 void copy_variables(std::byte* to, const Segment& from, std::size_t position) {
@@ -178,6 +191,24 @@ void copy_variables(std::byte* to, const Segment& from, std::size_t position) {
       std::clamp(mapping.moved_bytes, position, position + from.bytes) - position;
   mapping.next.copy(to, {from.start, moved}, position);
   mapping.file.copy(to + moved, {from.start + moved, from.bytes - moved}, position + moved);
+}
+
+bool reset_variables(const Segment& pages, std::size_t position) {
+  if (!variables_are_shared() && !is_snapshot) return true;
+  bool is_done = true;
+  bool has_seen = false;
+  const auto reset = [&](const MappedPart& part) {
+    const KeptFile& file = mapping.next.backs(part) ? mapping.next : mapping.file;
+    has_seen = true;
+    if (file.backs(part)) {
+      is_done = file.clear(part.pages, position + (part.pages.start - pages.start)) && is_done;
+    } else if (!is_snapshot || part.shared_file != 0) {
+      return;  // The program's own mapping.
+    }
+    is_done = load_first_values(part.pages) && is_done;
+  };
+  for_each_mapping(pages, std::cref(reset));
+  return is_done && has_seen;
 }
 
 void share_statics(OtherThreads& threads) {

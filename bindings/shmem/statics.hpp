@@ -25,6 +25,9 @@ void forget_shared_variables();
 /// Onto zeros. `from` begins `position` bytes into the variables. Skips their file's holes, which
 /// reading fills.
 void copy_variables(std::byte* to, const Segment& from, std::size_t position);
+/// Gives variables their first values back, after MADV_DONTNEED. `position` is as above. False if
+/// it could not. It takes no lock and allocates nothing, since an allocator may be the caller.
+bool reset_variables(const Segment& pages, std::size_t position);
 
 /// The heap's address for symmetric bytes, or null if they are not symmetric.
 void* find_symmetric(const volatile void* address, std::size_t bytes);

@@ -1,7 +1,7 @@
 # A second thread's `exit` cut the handlers of `shmem_global_exit` short
 
-**Open.** Only for the handlers that the second thread takes on its way: the first does not wait for those. The expected
-failure is `known.shmem-exit-from-other-thread-cuts-handlers-silently`.
+**Open.** Only in a program that uses `on_exit`, if the C library itself calls the second `exit`: for `err`, `error`, or a
+`main` that did not call `shmem_init`. The expected failure is `known.shmem-exit-from-other-thread-cuts-handlers-silently`.
 
 **Found by** an independent tester (a model), part: the fixes to Fortran and the clients.
 
@@ -14,11 +14,15 @@ returned in a program where another thread had called `shmem_init`. The process 
 thread read glibc's list from its head, and so avoids the double free that had spoilt this way before. If the first thread is
 past that handler, the library's destructor registers it.
 
-**Tried and failed.** In thought only. No handler can stay on top of the list, since the first thread would take it.
-Running the others with `__cxa_finalize` from such a one would put those of `on_exit` after the destructors. Replacing `exit`
-misses a return from `main`, and a library that is loaded late.
+That left the handlers which the second thread took on its way. Now the first thread puts two copies of one handler on top of
+the list. It takes one, and from there runs the others with `__cxa_finalize`, which leaves the second copy on top for a later
+thread. That call passes over the handlers of `on_exit`, which would then follow the destructors. So where anything that is loaded
+refers to `on_exit`, the references to `exit` are redirected instead.
 
-**Cost.** None.
+**Tried and failed.** In thought only. glibc cannot be asked which handlers it has, so those of `on_exit` cannot be run in their
+turn. Its own calls of `exit` cannot be redirected.
 
-**Test.** `shmem.a_second_exit_lets_exit_handlers_finish`, `shmem.a_second_exit_lets_earlier_exit_handlers_finish` and
-`shmem.a_main_that_did_not_init_lets_exit_handlers_finish`.
+**Cost.** An exit handler that joins a thread which calls `exit` ends the PE, with the message that the rest are skipped.
+
+**Test.** `shmem.a_second_exit_lets_exit_handlers_finish`, `shmem.a_second_exit_lets_earlier_exit_handlers_finish`,
+`shmem.a_main_that_did_not_init_lets_exit_handlers_finish` and the three `shmem.*_takes_no_handler*`.

@@ -44,6 +44,7 @@ foreach(name
     a_sleeper_on_a_static_wakes a_child_has_the_stores_of_fork_handlers statics_may_have_guard_pages
     statics_move_under_system_calls_and_blocked_signals a_child_stores_only_to_its_own_statics
     an_ended_writer_repeats_nothing a_fence_orders_own_puts_before_stores
+    dropped_statics_get_their_first_values
     reductions_ignore_the_rounding_mode overlapping_copies_to_oneself_read_first)
   shmem_case(${name} 0 "^")
 endforeach()
@@ -103,7 +104,8 @@ endforeach()
 shmem_alone(a_second_waiter_lets_slow_exit_handlers_finish 0 "an exit handler ran")
 foreach(name a_return_from_main_lets_exit_handlers_finish a_second_exit_lets_exit_handlers_finish
              a_second_exit_lets_earlier_exit_handlers_finish
-             a_main_that_did_not_init_lets_exit_handlers_finish)
+             a_main_that_did_not_init_lets_exit_handlers_finish a_second_exit_takes_no_handler
+             a_main_that_did_not_init_takes_no_handler)
   shmem_alone(${name} 7 "an exit handler ran")
 endforeach()
 shmem_alone(an_exit_handler_that_joins_a_second_waiter_ends 0 "are skipped")
@@ -148,6 +150,10 @@ target_link_libraries(shmem_openmp PRIVATE landfall_shmem -fopenmp)
 shmem_test(exit_handlers_run_beside_a_spinning_pool 0 "an exit handler saw 2 threads"
            env OMP_WAIT_POLICY=active $<TARGET_FILE:shmem_openmp>)
 set_tests_properties(shmem.exit_handlers_run_beside_a_spinning_pool PROPERTIES LABELS no-sanitizer)
+
+add_executable(shmem_on_exit on_exit.c)
+target_link_libraries(shmem_on_exit PRIVATE landfall_shmem Threads::Threads)
+shmem_test(a_second_exit_takes_no_handler_of_on_exit 7 "first second 7 third" $<TARGET_FILE:shmem_on_exit>)
 
 add_executable(shmem_loaded_late loaded_late.c)
 add_executable(shmem_locked_malloc locked_malloc.c)

@@ -2,6 +2,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -148,6 +149,48 @@ CASE(a_forked_child_has_its_own_statics) {
   EXPECT(waitpid(child, &status, 0) == child && status == 0 && big_static[0] == 0);
   shmem_barrier_all();
   EXPECT(shmem_g(&initialized, right) == right);
+}
+
+enum { kPart = 1 << 16 };
+static volatile char advised[3 * kPart] __attribute__((aligned(kPart)));
+static volatile char preset[kPart] __attribute__((aligned(kPart))) = {5};
+
+static void drop_own_pages(void) {
+  char* middle = (char*)advised + kPart;
+  advised[0] = advised[kPart] = advised[2 * kPart - 1] = advised[2 * kPart] = 1;
+  EXPECT(madvise(middle + 1, kPart, MADV_DONTNEED) == -1 && advised[2 * kPart - 1] == 1);
+  EXPECT(madvise(middle, kPart - 1, MADV_DONTNEED) == 0);
+  EXPECT(advised[0] && !advised[kPart] && !advised[2 * kPart - 1] && advised[2 * kPart]);
+  advised[kPart] = 1;
+  EXPECT(mprotect(middle, kPart, PROT_NONE) == 0);
+  EXPECT(syscall(SYS_madvise, middle, (size_t)kPart, MADV_DONTNEED) == 0);
+  EXPECT(mprotect(middle, kPart, PROT_READ | PROT_WRITE) == 0 && advised[kPart] == 0);
+  preset[0] = preset[1] = 1;
+  EXPECT(madvise((char*)preset, kPart, MADV_DONTNEED) == 0 && preset[0] == 5 && preset[1] == 0);
+}
+
+RAW_CASE(dropped_statics_get_their_first_values) {
+  drop_own_pages();
+  for (int round = 0; round < 2; round++) {
+    start();
+    shmem_p((char*)&advised[kPart + 1], 1, right);
+    shmem_barrier_all();
+    drop_own_pages();
+    shmem_barrier_all();
+    EXPECT(shmem_g((char*)&advised[kPart + 1], right) == 0 && shmem_g((char*)preset, right) == 5);
+    shmem_barrier_all();
+    shmem_p((char*)&advised[kPart], 9, right);
+    shmem_barrier_all();
+    const pid_t child = fork();
+    if (child == 0) {
+      drop_own_pages();
+      _exit(0);
+    }
+    int status = -1;
+    EXPECT(waitpid(child, &status, 0) == child && status == 0 && advised[kPart] == 9);
+    shmem_finalize();
+    drop_own_pages();
+  }
 }
 
 static size_t resident_bytes(char* start, size_t bytes) {

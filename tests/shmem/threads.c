@@ -513,6 +513,42 @@ RAW_CASE(a_second_exit_lets_earlier_exit_handlers_finish) {
   shmem_global_exit(7);
 }
 
+static pid_t first_thread;
+
+static void say_so_on_the_first_thread(void) {
+  EXPECT(gettid() == first_thread);
+  say_so();
+}
+
+static void let_the_second_thread_exit(void) {
+  first_thread = gettid();
+  EXPECT(write(handler_has_begun[1], "", 1) == 1);
+  usleep(300000);
+}
+
+static void end_with_two_handlers(void) {
+  EXPECT(atexit(say_so_on_the_first_thread) == 0 && atexit(let_the_second_thread_exit) == 0);
+  shmem_global_exit(7);
+}
+
+RAW_CASE(a_second_exit_takes_no_handler) {
+  start_beside_a_second_exit();
+  end_with_two_handlers();
+}
+
+static void* start_and_end_with_two_handlers(void* unused) {
+  start();
+  end_with_two_handlers();
+  return unused;
+}
+
+RAW_CASE(a_main_that_did_not_init_takes_no_handler) {
+  char byte = 0;
+  EXPECT(pipe(handler_has_begun) == 0);
+  start_thread(start_and_end_with_two_handlers);
+  EXPECT(read(handler_has_begun[0], &byte, 1) == 1);
+}
+
 static void* start_and_exit_with_7(void* unused) {
   start();
   EXPECT(atexit(let_main_return_and_say_so) == 0);

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/elf_object.hpp"
 #include "calls.hpp"
-#include "elf_object.hpp"
 
 namespace landfall::mpi {
 namespace {

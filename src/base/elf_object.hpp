@@ -9,7 +9,7 @@
 #include <span>
 #include <string_view>
 
-namespace landfall::mpi {
+namespace landfall {
 
 /// The program or one of its libraries, as loaded and relocated.
 class ElfObject {
@@ -49,6 +49,10 @@ class ElfObject {
     }
   }
 
+  /// Makes the object's references to the function `name` lead to `to`, where they lead to `from`
+  /// or are not bound yet.
+  void redirect(std::string_view name, std::uintptr_t from, std::uintptr_t to) const;
+
   /// Changes a word of the object, even a read-only one, unless the system forbids that.
   void overwrite(const std::uintptr_t& word, std::uintptr_t value) const;
 
@@ -63,4 +67,4 @@ class ElfObject {
   std::array<std::span<const Elf64_Rela>, 2> relocations_;  ///< Of data, and of calls.
 };
 
-}  // namespace landfall::mpi
+}  // namespace landfall

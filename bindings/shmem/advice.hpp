@@ -1,0 +1,9 @@
+// MADV_DONTNEED gives private pages their first contents back, but leaves shared ones as they are.
+#pragma once
+
+namespace landfall::shmem {
+
+/// From now on, that advice does to the static variables what it did before they moved.
+void follow_advice();
+
+}  // namespace landfall::shmem

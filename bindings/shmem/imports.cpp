@@ -1,0 +1,54 @@
+#include "imports.hpp"
+
+#include <dlfcn.h>
+
+#include "base/elf_object.hpp"
+
+namespace landfall::shmem {
+namespace {
+
+const char kInThisLibrary = 0;
+
+/// How many objects the loader has finished. It lists one before it has bound it.
+std::size_t count_bound_objects() {
+  std::size_t count = 0;
+  ElfObject::for_each([&](const ElfObject& /*object*/) { ++count; });
+  Dl_info unused{};
+  dladdr(&kInThisLibrary, &unused);  // Waits for another thread's dlopen.
+  return count;
+}
+
+}  // namespace
+
+// Not dlsym, which may give the executable's stub, and that would lead back to a replacement.
+std::uintptr_t definition_of(std::string_view name) {
+  std::uintptr_t first = 0;
+  ElfObject::for_each([&](const ElfObject& object) {
+    const ElfObject::Symbol* symbol = object.definition(name);
+    if (first == 0 && symbol != nullptr) first = object.address_of(*symbol);
+  });
+  return first;
+}
+
+bool is_imported(std::string_view name) {
+  bool found = false;
+  ElfObject::for_each([&](const ElfObject& object) {
+    if (object.contains(&kInThisLibrary) || object.definition("lf_join") != nullptr) return;
+    object.for_each_import([&](const std::uintptr_t& /*word*/, const char* import, bool /*weak*/) {
+      found = found || import == name;
+    });
+  });
+  return found;
+}
+
+void redirect(std::string_view name, std::uintptr_t replacement, Callers callers) {
+  const std::uintptr_t original = definition_of(name);
+  if (original == 0) return;
+  const std::size_t count = callers == Callers::executable ? 1 : count_bound_objects();
+  ElfObject::for_each([&, index = std::size_t{0}](const ElfObject& object) mutable {
+    if (index++ < count && !object.contains(&kInThisLibrary))
+      object.redirect(name, original, replacement);
+  });
+}
+
+}  // namespace landfall::shmem
