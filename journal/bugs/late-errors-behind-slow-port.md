@@ -10,7 +10,6 @@
 |---|---|---|
 | A port of about 1 Mbit/s or less | 6 to 15 s after the fault, which is more than 5 s and the longest queue | 1 in 200 of `slow_silence`, 1 of 2,000 of `slow_port_faults`, 1 in 10 of `hidden_vote` |
 | A path of 0.15 to 1.5 s | By the delay for each trip, where P4 adds it once: up to 21 s | A quarter of `long_path_in_time` |
-| A path that starts to drop large datagrams, behind a slow port | The search for its MTU takes up to half a minute, as so few datagrams are out. The job then goes on. | 4 of 2,000 of `links_in_overload` (510, 902, 1275, 1850) |
 
 **Cause**. One queue puts off the alarm, and the verdict then waits in a second, often of its own making. It used to
 give up at its deadline, and survivors then failed different steps (`slow-network-splits-survivors.md`). So that fix
@@ -24,6 +23,6 @@ from draining, so the verdict waited for the whole queue twice (`sim.queued_vote
 above as they were. A node without a step in doubt could give its
 ranks their error and stay to pass news on. That is not built.
 
-**Test**. `sim.slow_silence.agrees`, `sim.slow_port_faults.late_error`, `sim.queued_vote_lost_node.late_error`,
-`sim.long_path_in_time.late_error` and
-`sim.links_in_overload.slow_search_for_the_mtu` expect a bounded number of these, and fail on any other violation.
+**Test**. `sim.slow_silence.agrees`, `sim.slow_port_faults.late_error`, `sim.queued_vote_lost_node.late_error` and
+`sim.long_path_in_time.late_error` expect a bounded number of these, and fail on any other violation.
+A third case, the slow search for an MTU, is [fixed](endless-mtu-search-on-long-path.md).

@@ -26,14 +26,16 @@ class PathLimits {
   Limit last(int node, int job_mtu) const { return get(node, job_mtu, Time{}); }
 
   /// A guess holds for 250 ms, and four times as long each time that it is needed again at once.
-  /// It starts at 4 s if it `is_costly` to find out again.
-  void guess(int node, Limit limit, Time now, bool is_costly = false) {
+  /// It skips the times that are less than `least`.
+  void guess(int node, Limit limit, Time now, Duration least = {}) {
     const Entry last = entries_[node].load(std::memory_order_relaxed);
     const std::uint32_t tick = ticks_of(now);
     const bool recurs = tick < last.until + ticks_for(last.strikes) + ticks_for(1);
     int strikes = last.mtu != 0 && recurs ? last.strikes : -1;
     if (tick >= last.until) ++strikes;
-    set(node, limit, std::clamp(strikes, is_costly ? 2 : 0, kMostStrikes), now);
+    strikes = std::clamp(strikes, 0, kMostStrikes);
+    while (strikes < kMostStrikes && ticks_for(strikes) * kTick < least) ++strikes;
+    set(node, limit, strikes, now);
   }
   /// The kernel has named the MTU of the route.
   void learn(int node, int mtu, Time now) { set(node, {mtu, true}, kMostStrikes - 1, now); }

@@ -167,6 +167,41 @@ TEST_F(Starvation, AStreamOfSmallerPutsHidesNoBlackHole) {
   EXPECT_EQ(large.finished, 1);
 }
 
+TEST_F(Starvation, ABlackHoleOnALongPathIsFoundInAFewRoundTripsAndRemembered) {
+  for (End& end : ends_) end.delay = milliseconds(1000);
+  loses_ = [](const Outgoing& datagram) {
+    return datagram.size() + kIpAndUdpHeaders > kSmallestMtu;
+  };
+  const Flow& flow = keep(Opcode::write, 0, 1, 4000);
+  flow_for(milliseconds(9000));  // One round trip for credit, two that lose it, and one more.
+  EXPECT_EQ(flow.finished, 1);
+  EXPECT_GE(least_finished_in(milliseconds(13'000)), 6);
+}
+
+TEST_F(Starvation, AStreamOfSmallerPutsHidesNoBlackHoleOnALongPath) {
+  for (End& end : ends_) end.delay = milliseconds(1000);
+  loses_ = [](const Outgoing& datagram) {
+    return datagram.size() + kIpAndUdpHeaders > kSmallestMtu;
+  };
+  keep(Opcode::write, 0, 1, 300);
+  keep(Opcode::write, 0, 1, 4000);
+  EXPECT_GE(least_finished_in(milliseconds(22'000)), 1);
+}
+
+TEST_F(Starvation, ACutThatTakesAResendLeavesTheMtuAlone) {
+  int tries = 0;
+  loses_ = [&, mended = now_ + milliseconds(2000)](const Outgoing& datagram) {
+    const bool is_put = datagram.header.kind == Kind::put;
+    tries += is_put ? 1 : 0;
+    return now_ < mended && (is_put || tries > 1);
+  };
+  Flow& flow = keep(Opcode::write, 0, 1, 4000);
+  flow.goes_on = false;
+  flow_for(milliseconds(2500));
+  EXPECT_EQ(flow.finished, 1);
+  EXPECT_EQ(udp(0).egress().max_payload(1), max_payload(9000));
+}
+
 TEST_F(Starvation, RepliesLeaveSomeOfThePacersRateToPuts) {
   narrow_link();
   keep(Opcode::read, 1, 0, kLarge, 8);

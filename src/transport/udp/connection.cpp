@@ -300,7 +300,7 @@ Path::Probe Connection::take_probe() {
 
 void Connection::on_black_hole(const Outbox::Futility& futile) {
   socket_.egress.on_black_hole(peer(), largest_piece_, futile.pieces > futile.rounds + 1,
-                               path().round_trip());
+                               path().round_trip(), futile.wasted);
   outbox_.path().on_progress(socket_.now);  // The next try deserves a quick answer.
 }
 

@@ -28,8 +28,10 @@ class Egress {
 
   /// What new pieces for `peer` should be cut to. Larger ones travel in fragments.
   std::size_t max_payload(int peer) const { return landfall::max_payload(limit(peer).mtu); }
-  /// Data keeps vanishing on the way to `peer`, which does answer small probes.
-  void on_black_hole(int peer, std::size_t payload_bytes, bool were_many, Duration round_trip);
+  /// Data keeps vanishing on the way to `peer`, which does answer small probes. If that has
+  /// `wasted` any time to speak of, the search goes straight to its end.
+  void on_black_hole(int peer, std::size_t payload_bytes, bool were_many, Duration round_trip,
+                     Duration wasted);
   bool is_at_standstill() const { return node_.status.is_at_standstill.load(); }
   /// Whether `peer` must be spared most full probes.
   bool spares(int peer) const {

@@ -68,7 +68,7 @@ class Outbox {
     if (answered != kNever) path_.on_life(answered, now);
     read_bits(feedback.next / 64 * 64, bits, now, done);
     const bool is_whole = is_ack || (feedback.flags & Feedback::kHasGap) == 0;
-    if (is_whole && find_losses(echo)) pacer_.on_lost_resend();
+    if (is_whole && find_losses(echo, now)) pacer_.on_lost_resend();
     pacer_.on_outcomes(arrivals_, losses_, now);
     path_.set_held(travelling_ == 0 && !lost_.empty());
     return true;
@@ -112,6 +112,9 @@ class Outbox {
   struct Futility {
     int rounds = 0;
     int pieces = 0;
+    /// How long they took, if they are too slow to try one way of sending after another.
+    Duration wasted = {};
+    Time first_slow_loss = kNever;  ///< When that was found.
   };
 
   /// Once, if that is too much for chance, or the pacer leaves no time to find out.
@@ -121,8 +124,10 @@ class Outbox {
     return restart_search();
   }
 
-  /// Once, if one piece has been lost too often for chance, whatever else has arrived meanwhile.
+  /// Once, if one piece has been lost too often for chance, whatever else has arrived meanwhile, or
+  /// after two slow rounds in which nothing has.
   std::optional<Futility> take_hopeless() {
+    if (futile_.wasted != Duration{}) return restart_search();
     if (hopeless_ == 0) return std::nullopt;
     futile_ = {kHopelessLosses, kHopelessLosses * hopeless_};
     return restart_search();
@@ -131,6 +136,8 @@ class Outbox {
  private:
   /// Where a tenth is lost, one piece in a hundred million is lost so often.
   static constexpr int kHopelessLosses = 8;
+  /// With slower rounds, a guess about the path could expire before its own losses had judged it.
+  static constexpr Duration kSlowRound = std::chrono::milliseconds(400);
 
   struct Entry {
     Piece piece;
@@ -174,8 +181,17 @@ class Outbox {
     }
   }
 
+  /// One slow round alone may have been a cut or a pause.
+  void time_loss(const Entry& entry, Time now) {
+    const Duration round = now - entry.sent;
+    if (round < kSlowRound || entry.piece.payload().size() <= kSmallPayload) return;
+    if (entry.losses == kHopelessLosses || (entry.resent && entry.sent >= futile_.first_slow_loss))
+      futile_.wasted = round * std::max<int>(entry.losses, 2);
+    futile_.first_slow_loss = std::min(futile_.first_slow_loss, now);
+  }
+
   /// True if a resend was among them.
-  bool find_losses(Time echo) {
+  bool find_losses(Time echo, Time now) {
     Time suspect = kNever;
     bool is_again = false;
     for (std::size_t i = 0; i < entries_.size(); ++i) {
@@ -187,12 +203,13 @@ class Outbox {
         } else {
           pacer_.on_incomplete(entry.sent);
         }
+        hopeless_ += ++entry.losses == kHopelessLosses ? 1 : 0;
+        time_loss(entry, now);
         entry.sent = kNever;
         lost_.push(first_ + i);
         --travelling_;
         ++futile_.pieces;
         is_again |= entry.resent;
-        hopeless_ += ++entry.losses == kHopelessLosses ? 1 : 0;
       } else if (first_ + i < highest_arrived_ && !entry.resent) {
         suspect = std::min(suspect, entry.sent);
       } else if (!entry.resent) {
