@@ -168,8 +168,8 @@ void OneSided::reap() {
     std::byte* destination = std::exchange(opens_[index], {}).destination;
     if (destination != nullptr) {
       const bool is_word = request.opcode == Opcode::atomic;
-      std::memcpy(destination, queues_.data_of(request).data(),
-                  is_word ? request.operands.bytes : request.bytes);
+      word_safe_copy(destination, queues_.data_of(request).first(is_word ? request.operands.bytes
+                                                                         : request.bytes));
     }
     --targets_[request.target].open;
     --open_;

@@ -1,15 +1,14 @@
 #include "base/copy.hpp"
 
 #include <gtest/gtest.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <csignal>
 #include <numeric>
-#include <utility>
 #include <vector>
+
+#include "endpoints.hpp"
+#include "mailbox.hpp"
 
 namespace landfall::test {
 namespace {
@@ -29,36 +28,31 @@ TEST(WordSafeCopy, IsAMemmoveAtEverySizeAndAlignment) {
   }
 }
 
-std::span<std::byte> two_pages;
-std::size_t taken = 0;
-
-/// Stands for a target that clears what has come so far, in the middle of the copy.
-void take_and_go_on(int /*signal*/) {
-  mprotect(two_pages.data(), two_pages.size(), PROT_READ | PROT_WRITE);
-  for (std::byte& byte : two_pages) taken += std::exchange(byte, {}) != std::byte{} ? 1 : 0;
+TEST(WordSafeCopy, StoresEachByteOnce) {
+  const std::vector ones(Mailbox::kMostBytes, std::byte{1});
+  Mailbox::expect_each_byte_once(
+      [&](std::span<std::byte> box) { word_safe_copy(box.data(), Bytes(ones).first(box.size())); });
 }
 
-TEST(WordSafeCopy, StoresEachByteOnce) {
-#ifdef __SANITIZE_THREAD__
-  GTEST_SKIP() << "its handler touches what the copy does";
-#endif
-  const std::size_t page = getpagesize();
-  two_pages = {static_cast<std::byte*>(mmap(nullptr, 2 * page, PROT_READ | PROT_WRITE,
-                                            MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)),
-               2 * page};
-  const auto before = std::signal(SIGSEGV, take_and_go_on);
-  const std::vector ones(300, std::byte{1});
-  for (const std::size_t size : {3, 7, 12, 24, 40, 72, 136, 300}) {
-    for (std::size_t ahead = 1; ahead < size; ++ahead) {
-      std::ranges::fill(two_pages, std::byte{});
-      taken = 0;
-      mprotect(&two_pages[page], page, PROT_READ);
-      word_safe_copy(&two_pages[page - ahead], Bytes(ones).first(size));
-      EXPECT_EQ(taken + std::ranges::count(two_pages, std::byte{1}), size) << ahead << " ahead";
-    }
-  }
-  std::signal(SIGSEGV, before);
-  munmap(two_pages.data(), two_pages.size());
+TEST_F(Endpoints, AReplyStoresEachByteOnce) {
+  std::ranges::fill(ends_[1].fake.ranks[0].memory.first(Mailbox::kMostBytes), std::byte{1});
+  Mailbox::expect_each_byte_once([&](std::span<std::byte> box) {
+    udp(0).post({.id = {0, 0}, .opcode = Opcode::read, .node = 1, .local = box, .operands = {}});
+    while (udp(0).completions().empty()) run_for(std::chrono::milliseconds(1));
+    udp(0).completions().pop();
+  });
+}
+
+TEST(StagedGet, StoresEachByteOnce) {
+  FakeNode fake(0, 1);
+  Lane lane(fake.node, 0, fake.uplink);
+  OneSided& one_sided = fake.ranks[0].progress.one_sided();
+  std::ranges::fill(fake.ranks[1].memory.first(Mailbox::kMostBytes), std::byte{1});
+  Mailbox::expect_each_byte_once([&](std::span<std::byte> box) {
+    OneSided::Remote remote = one_sided.begin(1, 0);
+    ASSERT_TRUE(one_sided.get(remote, box));
+    for (; !one_sided.is_done(remote.serial); one_sided.reap()) fake.pass(lane);
+  });
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "transport/udp/connection.hpp"
 
+#include "base/copy.hpp"
+
 namespace landfall {
 
 Connection::Connection(int peer, SocketState& socket)
@@ -159,7 +161,7 @@ void Connection::receive_reply(const Datagram& reply) {
   const Address& address = reply.header.address;
   OpenAccess* access = &socket_.accesses[std::bit_cast<AccessId>(address.source)];
   const std::size_t bytes = reply.payload.size();
-  std::memcpy(&access->local[address.offset], reply.payload.data(), bytes);
+  word_safe_copy(&access->local[address.offset], reply.payload);
   awaited_ -= bytes;
   socket_.credit.on_reply(account_, bytes);
   count_delivered(bytes);
