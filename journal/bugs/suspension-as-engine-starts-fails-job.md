@@ -13,8 +13,8 @@ before its first deadline.
 **Left.** A suspension that begins inside a look-up of the name still counts, as a slow name server must.
 
 **Test.** `launch.rendezvous.Names`, for the name. The other two windows are milliseconds wide and have no test in the project. They were
-checked by stopping jobs at those moments: none of 10 failed for the launcher, and 1 of 40 for the engine, on a very busy machine. That one is
-unexplained. An engine that the signal missed would look the same.
+checked by stopping jobs at those moments: none of 10 failed for the launcher, and 1 of 40 for the engine, on a very busy machine. That one fits
+[an engine that the signal missed](engine-gives-up-on-suspended-ranks.md).
 
 A reviewer (a model) then showed that a suspension inside a look-up of the name still counted, 7 times of 7 with slowed look-ups. One look-up
 now counts for at most half the time.

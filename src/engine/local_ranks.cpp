@@ -18,13 +18,14 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
   ranks_ = segment.ranks();
   processes_.resize(ranks_.size());
 
+  const Fd starter = pidfd_of(config.starter);
   Duration patience = config.job.join_limit / 2;
   for (std::size_t arrived = 0;
-       arrived < processes_.size() && wait_readable_while_awake(listener, patience);) {
+       arrived < processes_.size() && await_input(listener, starter, patience);) {
     Fd connection(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (!connection && (errno == EMFILE || errno == ENFILE)) checked(-1, "accept a rank");
     if (!connection || !peer_is_same_user(connection)) continue;
-    wait_readable_while_awake(connection, patience);
+    await_input(connection, starter, patience);
     Parcel parcel = receive_parcel(connection, clock_now() + patience);
     const std::size_t local = std::strtoul(parcel.text.c_str(), nullptr, 10);
     if (parcel.fds.size() == 1) parcel.fds.push_back(peer_pidfd(connection));
@@ -49,6 +50,19 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
   if (missing.empty()) return;
   throw Error(Code::startup, fmt::format("{} never reached the engine of node {}",
                                          name_all("rank", missing), config.node));
+}
+
+/// The ranks may be suspended without their engine, so its own patience is not enough. It gives up
+/// only once a rank has done so too, or the one that started it has ended.
+bool LocalRanks::await_input(const Fd& source, const Fd& starter, Duration& patience) const {
+  if (wait_readable_while_awake(source, patience)) return true;
+  if (!starter) return false;
+  std::vector<pollfd> watched = {{source.get(), POLLIN, 0}, {starter.get(), POLLIN, 0}};
+  for (const Process& process : processes_) {
+    if (process.connection) watched.push_back({process.connection.get(), POLLRDHUP, 0});
+  }
+  checked(TEMP_FAILURE_RETRY(poll(watched.data(), watched.size(), -1)), "wait for the ranks");
+  return watched[0].revents != 0;
 }
 
 void LocalRanks::welcome(const Fd& segment_file, const JobMap& job) {

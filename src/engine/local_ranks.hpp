@@ -29,6 +29,8 @@ class LocalRanks {
     Fd memory_file;
   };
 
+  bool await_input(const Fd& source, const Fd& starter, Duration& patience) const;
+
   KillSwitch kill_switch_;
   std::vector<Process> processes_;
   std::deque<LazyMapping> private_areas_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sodium.h>
+#include <sys/socket.h>
 
 #include "base/clock.hpp"
 #include "base/patience.hpp"
@@ -53,9 +54,14 @@ Fd greet_engine(std::uint64_t listener, Place place, const Fd& memory, Time dead
   }
 }
 
-void connect(Attachment& attachment, std::uint64_t listener, Place place, Duration patience) {
+void connect(Attachment& attachment, std::uint64_t listener, Place place, Duration patience,
+             Duration patience_with_neighbours) {
   const Time deadline = clock_now() + patience;
   const Fd connection = greet_engine(listener, place, attachment.memory->file(), deadline);
+  Duration first = std::min(patience, patience_with_neighbours);
+  patience -= first;
+  if (!wait_readable_while_awake(connection, first)) shutdown(connection.get(), SHUT_WR);
+  patience += first;
   const auto receive = [&] {
     wait_readable_while_awake(connection, patience);
     Parcel parcel = receive_parcel(connection, clock_now() + patience);
@@ -119,7 +125,8 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequ
     // Closing the listener tells the node's other ranks that an engine has not started.
     if (auto starting = std::exchange(engine, std::nullopt))
       starting->spawn(place.node, nodes, rank_ports);
-    connect(attachment, nodes[place.node].listener, place, settings.startup_timeout);
+    connect(attachment, nodes[place.node].listener, place, settings.startup_timeout,
+            join_limit(settings, nodes) / 2);
     return std::string();
   });
   bootstrap.joined();

@@ -116,7 +116,17 @@ std::uint64_t staging_bytes(int cores, int ranks) {
   return ranks <= cores ? kStagingBuffers * kStagingBytes : cores * core_cache_bytes() / ranks;
 }
 
+Duration silence_of(const std::vector<Announcement>& nodes) {
+  return std::ranges::max(nodes, {}, &Announcement::silence).silence;
+}
+
 }  // namespace
+
+Duration join_limit(const Settings& settings, const std::vector<Announcement>& nodes) {
+  // Always longer than the silence limit: the lease knows start-up by the difference.
+  return std::max(silence_of(nodes) + std::chrono::seconds(1),
+                  std::min(kJoinLimit, settings.startup_timeout));
+}
 
 BoundSocket bind_rank_socket(const Settings& settings, const Topology& topology,
                              std::uint32_t address) {
@@ -177,10 +187,8 @@ void EngineStart::configure(EngineConfig& config, int node,
   job.heap_bytes = topology_.heap_bytes;
   job.socket_bytes = std::ranges::min(nodes, {}, &Announcement::socket_bytes).socket_bytes;
   job.crowding = topology_.crowding;
-  job.silence = std::ranges::max(nodes, {}, &Announcement::silence).silence;
-  // Always longer than the silence limit: the lease knows start-up by the difference.
-  job.join_limit = std::max(job.silence + std::chrono::seconds(1),
-                            std::min(kJoinLimit, settings_.startup_timeout));
+  job.silence = silence_of(nodes);
+  job.join_limit = join_limit(settings_, nodes);
   std::ranges::copy(topology_.places, job.places.begin());
   std::ranges::transform(nodes, config.addresses.begin(), &Announcement::address);
   const std::vector<Candidate> interfaces = list_interfaces();
@@ -191,6 +199,7 @@ void EngineStart::configure(EngineConfig& config, int node,
   config.node = node;
   config.name = announcement_.listener;
   config.local_ranks = topology_.local_ranks;
+  config.starter = getpid();
   config.network = settings_.network;
   config.seed = settings_.seed;
   config.offload = settings_.offload;

@@ -19,6 +19,8 @@ struct Announcement {
   Duration silence;
 };
 
+Duration join_limit(const Settings& settings, const std::vector<Announcement>& nodes);
+
 struct BoundSocket {
   Fd socket;
   std::uint16_t port = 0;  ///< In network byte order.

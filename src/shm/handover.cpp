@@ -36,8 +36,6 @@ std::optional<ucred> peer_of(const Fd& socket) {
   return peer;
 }
 
-Fd pidfd_of(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
-
 }  // namespace
 
 sockaddr_un local_address(std::uint64_t name) {
@@ -101,6 +99,8 @@ Parcel receive_parcel(const Fd& socket, Time deadline) {
   }
   return parcel;
 }
+
+Fd pidfd_of(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
 
 // Older valgrinds refuse the call with five lines of warning.
 Fd own_pidfd() { return is_under_valgrind() ? Fd() : pidfd_of(getpid()); }

@@ -14,7 +14,8 @@ namespace landfall {
 //   rank to engine: its local index as text; its memory, and its pidfd if it has one
 //   engine to rank: "ok"; the segment, its pidfd, and the eventfds of control and the rank's lane
 //                   then "ok" and the memories of all local ranks, in as many parcels as it takes
-// An engine that cannot start answers with the reason instead.
+// An engine that cannot start answers with the reason instead. A rank that has itself waited for
+// half the job's join_limit shuts its sending side, and so lets the engine give up on the others.
 
 /// The descriptors that an engine is started with. The lanes' sockets follow.
 enum EngineFd : int { kSegmentFd = 3, kListenerFd, kControlSocketFd, kFirstLaneSocketFd };
@@ -40,9 +41,11 @@ int send_parcel(const Fd& socket, const std::string& text, const std::vector<int
 /// Empty if the peer has gone, or sends nothing by the deadline.
 Parcel receive_parcel(const Fd& socket, Time deadline);
 
-/// Becomes readable when this process has ended. Empty under a valgrind before 3.20.
+/// Becomes readable when that process has ended. Empty if it has ended already.
+Fd pidfd_of(pid_t pid);
+/// The same for this process. Empty under a valgrind before 3.20.
 Fd own_pidfd();
-/// The same for the socket's peer. Empty if it has ended already.
+/// The same for the socket's peer.
 Fd peer_pidfd(const Fd& socket);
 
 }  // namespace landfall

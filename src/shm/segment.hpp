@@ -23,6 +23,7 @@ struct EngineConfig {
   int node;
   std::uint64_t name;  ///< Of the engine's listener, and unique on the machine.
   int local_ranks;
+  pid_t starter;  ///< The rank that starts the engine.
   NetworkProfile network;
   std::uint64_t seed;
   bool offload;

@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness import LANDFALL, STEPPER, LaunchTest, main, wait_for
+from harness import BIN, LANDFALL, STEPPER, LaunchTest, main, status_of, wait_for
 
 ERROR_DEADLINE = 5
 CHECKPOINT = 1  # What the stepper takes after its error.
@@ -90,6 +90,48 @@ class Suspension(LaunchTest):
         self.assertNotIn("checkpoint written", job.text)
         os.kill(self.processes("stepping_rank", rank=3)[0], signal.SIGKILL)
         self.fails(job, "rank 3")
+
+
+class EngineStart(LaunchTest):
+    ENGINES_PATIENCE = 10
+
+    def stopping(self, *moments):
+        """A command whose rank r stops at moments[r], if that is one."""
+        script = (f'set -- {" ".join(moments)}; shift "${{LANDFALL_RANK:-0}}"; '
+                  'STOP_AT_THE_ENGINE=$1 exec "$0" 1')
+        return ("env", f"LD_PRELOAD={BIN.parent / 'lib' / 'libstops_at_the_engine.so'}",
+                "sh", "-c", script, STEPPER)
+
+    def await_stopped(self, count):
+        def stopped():
+            return [pid for pid in self.processes("stepping_rank")
+                    if status_of(pid, "State") == "T"]
+        wait_for(lambda: len(stopped()) == count, "the ranks to stop")
+        return stopped()
+
+    def test_ranks_that_are_suspended_without_their_engines_resume(self):
+        job = self.launch("--nodes 2 --ranks-per-node 2",
+                          *self.stopping("before", "before", "after", "after"))
+        ranks = self.await_stopped(4)
+        time.sleep(self.ENGINES_PATIENCE + 2)
+        for pid in ranks:
+            os.kill(pid, signal.SIGCONT)
+        self.assertEqual(self.succeeds(job).count("done: "), 4)
+
+    def test_a_rank_that_stays_away_from_running_neighbours_is_named(self):
+        job = self.launch("--ranks-per-node 2", *self.stopping("never", "before"))
+        [rank] = self.await_stopped(1)
+        wait_for(lambda: self.processes("landfall-engine"), "the engine")
+        wait_for(lambda: not self.processes("landfall-engine"), "the engine to give up")
+        os.kill(rank, signal.SIGCONT)
+        self.assertNotEqual(job.finish(), 0)
+        self.assertIn("rank 1 never reached the engine", job.text)
+
+    def test_an_engine_does_not_outlive_a_rank_that_never_came(self):
+        job = self.start(*self.stopping("before"), env={"LANDFALL_STARTUP_TIMEOUT": "1s"})
+        self.await_stopped(1)
+        job.process.kill()
+        self.await_end_of_all()
 
 
 class Startup(LaunchTest):
