@@ -52,6 +52,13 @@ module landfall_exchange
       type(*), target :: array(..)
     end function
 
+    subroutine note_plan(plan, send, send_bytes, receive, receive_bytes) &
+      bind(c, name="lf_fortran_note_plan")
+      import
+      type(c_ptr), value :: plan, send, receive
+      integer(c_size_t), value :: send_bytes, receive_bytes
+    end subroutine
+
     subroutine copy_elements(array, first, element_bytes, packed, bytes, unpack) &
       bind(c, name="lf_fortran_copy")
       import
@@ -181,6 +188,10 @@ contains
 
     if (present(plan)) then
       status = c_plan_exchange(team%handle, description, plan%handle)
+      if (status == LF_OK) then
+        call note_plan(plan%handle, send%place%lowest, bytes_in_use(send, from), &
+          receive%place%lowest, bytes_in_use(receive, into))
+      end if
     else
       status = c_run(team%handle, description)
     end if
@@ -224,6 +235,19 @@ contains
         entries = c_loc(values)
       end if
     end function
+  end function
+
+  ! A program may free an array in which no block lies.
+  integer(c_size_t) function bytes_in_use(array, layout) result(bytes)
+    type(memory), intent(in) :: array
+    type(lf_layout), intent(in), optional :: layout
+    integer :: each
+
+    bytes = array%place%bytes
+    if (.not. present(layout)) return
+    if (.not. allocated(layout%counts)) return
+    each = max(layout%dimensions, 1)
+    if (all(any(reshape(layout%counts, [each, size(layout%counts) / each]) == 0, dim=1))) bytes = 0
   end function
 
   logical function has_strides(array)

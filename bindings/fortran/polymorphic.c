@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "lifetime.h"
 #include "mapped.h"
 
 /* As in any_type.F90. */
@@ -190,7 +191,9 @@ bool lf_fortran_points_outside(const struct variable* variable) {
 
 /* For an argument of assumed rank. There a variable counts from 1, though a function's result keeps
    its bounds. */
-int lf_fortran_is_copy_(const struct array* array) { return may_be_copy(array); }
+int lf_fortran_is_copy_(const struct array* array) {
+  return may_be_copy(array) && !lf_fortran_is_lasting(array->data);
+}
 
 /* Its elements are parts of larger ones. */
 int lf_fortran_is_component_(const struct array* array) {

@@ -14,9 +14,16 @@ status 0. The manual asks for variables, but nothing told the user.
 of that size. Neither can be true of a living variable. It catches a misuse as a rule, not for certain: `malloc`
 may choose another block.
 
-**Tried and failed** In thought only: `intent(inout)` keeps expressions from compiling, but also `intent(in)` arrays, which the
-manual allows. A pointer dummy might keep them out too, but with them every variable without `target`, which works today.
+**Why the rest stays** The compiler would have to keep an expression out, or the call would have to show it.
 
-**Cost** A system call and up to eight calls each of `malloc` and `free` for each array.
+| Means | Why it fails |
+|---|---|
+| The descriptor | In the tree dumps of gfortran 12, 14 and 15, that of `2 * u` equals a local array's in every field, and counts from 1. A scalar has only an address. |
+| A `pointer, intent(in)` dummy | It would take just what the manual allows. But gfortran 12, 14 and 16 give a `class(*)` pointer only `class(*)` arguments, and typed ones cannot cover a program's own types. |
+| `intent(inout)` | It also keeps out `intent(in)` arrays, which the manual allows, and which a procedure that only saves will have. A second procedure for those would be ambiguous, and would take expressions again. |
+| A `type(*)` dummy of assumed rank | Only temporaries count from 0 there. But it shows no allocatable component, so those would be lost in silence, and it tells nothing of a scalar. |
+| Keeping the value, or its checksum, in `lf_array` | A program may make its list once, and change the variables before each checkpoint. That looks the same as a place that the compiler has reused. |
+
+**Cost** A system call and up to 32 calls each of `malloc` and `free` for each array.
 
 **Test** `fortran.expressions`. `fortran.copies` has the healthy arrays.

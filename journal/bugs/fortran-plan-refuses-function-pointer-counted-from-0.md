@@ -1,6 +1,6 @@
 # A Fortran plan refuses a function's pointer to an array that counts from 0
 
-**Open.** For a dense array that counts from 0 in every dimension. Others are taken now.
+**Open.** For a dense array that counts from 0 in every dimension, and is local or from `allocate`. Others are taken now.
 
 **Found by** an independent tester (a model), part: the second batch of fixes to the clients.
 
@@ -9,7 +9,8 @@
 **Cause.** A lower bound of 0 is how a plan knows the compiler's copy of a component. gfortran 12 keeps the bounds of
 a function's pointer result. The refusal stays, since a plan on such a copy moves wrong data.
 
-**Fix, in part.** A copy is dense and counts from 0 in every dimension, so only such an array is refused.
+**Fix, in part.** A copy is dense and counts from 0 in every dimension, so only such an array is refused. A copy also lies on a
+stack or comes from `malloc`, so static variables and arrays from `lf_allocate` are taken.
 
 **Why the rest stays.** gfortran 12's tree dump shows the same call for `f()` and for `cells%salt`: a descriptor on the
 caller's stack, equal in every field, whose data is a block from `malloc`. They differ only after the return, when the caller
@@ -24,7 +25,8 @@ frees its copy. So a plan that takes the one takes the other, and later writes t
 None of them would let a plan take a component. The first two get the address of the first component for `cells%salt`,
 and [cannot tell](fortran-section-of-component-pointer-moves-other-component.md) a right section from a misplaced one.
 
-**Left to try.** An address in Landfall's heap, or of a static variable, is no copy either.
+To take the array, and [look at the plan's first use](fortran-plan-in-procedure-keeps-copy-of-component.md) whether it has been
+freed, would turn a certain refusal of `cells%salt` into a likely one, and the rest into wrong answers.
 
 **Test.** `fortran.forms_O0` and `fortran.forms_O2`. What is left is
 `known.fortran-plan-refuses-function-pointer-counted-from-0`, which is expected to fail.

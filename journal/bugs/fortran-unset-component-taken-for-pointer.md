@@ -18,6 +18,12 @@ one with eight integers.
 passed, and `fortran.pointing_types` failed. Counting addresses on the stack as well gained nothing. Looking at no
 value, and asking the caller instead, [was withdrawn](pointer-component-loses-its-data.md).
 
+**Why no fix is possible** Take a type with a pointer to an array, and one with integers in its place that are unset and hold
+that descriptor. The library gets the same bytes and the same run-time type, but for a hash of the name. The compiler's own
+assignment, which [shows the strings of a parameterized type](fortran-wide-string-and-length-type-lose-data.md), copies both as they
+are. So both are refused or neither. To save and restore what the descriptor points at would serve the first, but in the second
+would overwrite an array that the program never named.
+
 **Cost** Programs must set all of such a variable.
 
 **Test** The expected failure `known.fortran-unset-component-taken-for-pointer`.

@@ -24,6 +24,9 @@ in use, proved by walking its heap. It found the pointer. But in a healthy progr
 partly filled list of 100 reals it found two more, left there by earlier owners of that memory, and up to 20
 mapped addresses in a local one. It would also have missed pointers to variables and array elements.
 
+The compiler's own assignment [shows the strings of a parameterized type](fortran-wide-string-and-length-type-lose-data.md), but copies
+a pointer as it does a number. No dummy argument rejects a type for having a pointer, so the call cannot fail to compile either.
+
 **Tried and withdrawn** An argument `plain=.true.`, by which the caller said that a type has no pointer. Without it
 every derived type whose size is a multiple of a pointer's was refused. That caught pointers to scalars, but it also ended
 every healthy program that saves or broadcasts its settings as the manual says, and a false claim went unnoticed.

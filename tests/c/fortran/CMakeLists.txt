@@ -7,7 +7,8 @@ foreach(case allocation even_collectives uneven_collectives sections allreduce p
 endforeach()
 # A sanitizer's malloc keeps freed blocks back.
 add_binding_test(fortran.expressions fortran_api_test copies expressions)
-set_property(TEST fortran.expressions APPEND PROPERTY LABELS no-sanitizer)
+add_binding_test(fortran.plans_on_copies fortran_api_test plans copies)
+set_property(TEST fortran.expressions fortran.plans_on_copies APPEND PROPERTY LABELS no-sanitizer)
 
 # The code that gfortran makes for a call depends on how far it optimizes.
 foreach(level O0 O2)

@@ -236,6 +236,53 @@ contains
     call check_error(stat, LF_INVALID_ARGUMENT, "plan is null")
   end subroutine
 
+  ! gfortran gives `prepare` a copy of a component, which it frees afterwards.
+  subroutine plans_in_procedures()
+    type :: cell
+      real(real64) :: depth = 0, salt = 0
+    end type
+    type(cell), allocatable, target :: cells(:)
+    real(real64), allocatable, target :: send(:), receive(:), unused(:)
+    type(lf_plan) :: plan
+    integer :: stat
+
+    allocate (cells(ranks), send(ranks), receive(ranks), unused(1))
+    call prepare(send, receive)
+    send = from_to(me, peers)
+    call lf_plan_start(plan)
+    call lf_plan_wait(plan)
+    call lf_plan_free(plan)
+    call check(all(nint(receive) == from_to(peers, me)), "a plan on dummies")
+
+    call lf_plan_alltoallv(world, unused, lf_layout(0 * peers), receive, lf_layout(0 * peers), plan)
+    deallocate (unused)
+    call lf_plan_start(plan)
+    call lf_plan_wait(plan)
+    call lf_plan_free(plan)
+    if (command_argument_count() < 2) return
+
+    call prepare(cells%salt, receive)
+    call check_refused()
+    call prepare(send, cells%salt)
+    call check_refused()
+
+  contains
+
+    subroutine prepare(outgoing, incoming)
+      real(real64), target :: outgoing(:), incoming(:)
+
+      call lf_plan_alltoall(world, outgoing, incoming, plan)
+    end subroutine
+
+    subroutine check_refused()
+      call lf_plan_release(plan, stat)
+      call check_error(stat, LF_INVALID_ARGUMENT, "freed")
+      call lf_plan_start(plan, stat)
+      call check_error(stat, LF_INVALID_ARGUMENT, "freed")
+      call lf_plan_free(plan)
+    end subroutine
+  end subroutine
+
   subroutine teams()
     type(lf_team) :: part
     integer :: members(2)

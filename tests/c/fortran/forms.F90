@@ -198,12 +198,17 @@ contains
   ! gfortran keeps the bounds of these, so they count from 0 as its copies do.
   subroutine results_of_functions()
     type(lf_plan) :: plan
+    real(real64), pointer, contiguous :: heap(:)
     integer :: each
 
-    do each = 1, 2
+    call lf_allocate(job, heap, n)
+    do each = 1, 4
       if (each == 1) call lf_plan_alltoall(world, rows_from_zero(), reals(:n), plan)
       if (each == 2) call lf_plan_alltoall(world, strided_from_zero(), reals(:n), plan)
+      if (each == 3) call lf_plan_alltoall(world, dense_from_zero(plain), reals(:n), plan)
+      if (each == 4) call lf_plan_alltoall(world, dense_from_zero(heap), reals(:n), plan)
       plain = me + each
+      heap = me + each
       table(1, :) = me + each
       call lf_plan_start(plan)
       call lf_plan_wait(plan)
@@ -216,6 +221,13 @@ contains
     real(real64), pointer :: rows(:, :)
 
     rows(0:1, 1:ranks) => plain
+  end function
+
+  function dense_from_zero(array) result(row)
+    real(real64), target :: array(:)
+    real(real64), pointer :: row(:)
+
+    row(0:) => array
   end function
 
   function strided_from_zero() result(row)
