@@ -17,7 +17,7 @@ declared type, and shows no allocatable component. Having both dummies needs a s
 [that was withdrawn](pointer-component-loses-its-data.md).
 
 **Cost** From 14 on, a local array that counts from 0 has to be given as `u(:)`. From 15 on, an array of a derived type has to be
-given element by element. Tests that expect otherwise fail there. Nothing changes with 12 or 13.
+given element by element. That is [an open bug](newer-gfortran-refuses-documented-arrays.md). Nothing changes with 12 or 13.
 
 **Test** `fortran.forms_O0` and `fortran.forms_O2`, if `FC` is such a compiler. Their program failed without the fix under 16, and
 passes under 12 to 16. CI has only gfortran 12.

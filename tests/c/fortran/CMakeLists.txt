@@ -5,6 +5,11 @@ foreach(case allocation even_collectives uneven_collectives sections allreduce p
              copies misuse)
   add_binding_test(fortran.${case} fortran_api_test ${case})
 endforeach()
+# These save arrays of derived types: journal/bugs/newer-gfortran-refuses-documented-arrays.md.
+if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU AND CMAKE_Fortran_COMPILER_VERSION VERSION_GREATER_EQUAL 15)
+  set_tests_properties(fortran.any_type fortran.pointing_types fortran.extended_types fortran.misuse
+                       PROPERTIES WILL_FAIL ON)
+endif()
 # A sanitizer's malloc keeps freed blocks back.
 add_binding_test(fortran.expressions fortran_api_test copies expressions)
 add_binding_test(fortran.plans_on_copies fortran_api_test plans copies)
