@@ -19,5 +19,9 @@ the lock by a `READ` that fails: on the remains of an internal write that would 
 empties a unit's line buffer finds the unit by its number, and none checks for a stream. To take the unit's lock directly is a
 write to memory that `CLOSE` may have freed.
 
+More, in thought only. To know the lock of the tree would not help: `FLUSH` takes it itself, so it must be let go before the
+look-up, and the function behind `FLUSH` is hidden in the shared library. To catch the fault needs a handler for the whole
+process. To leave out units on pipes that have no buffer would hide a write to them that has failed.
+
 **Test** `restart.fortran_units.*` (`test_another_thread_may_write_files`). What is left is
 `known.checkpoint-crashes-beside-thread-that-writes-fortran-files`.
