@@ -8,6 +8,10 @@ with four none of 324.
 
 **Fix.** It stops after 24. That makes a miss vanishingly rare, not impossible: the tree's lock has no exported name.
 
+**Not built.** Ways that would be certain. To repeat a walk until no `OPEN` has come between never ends beside a busy thread, since a
+walk takes longer than an `OPEN`. To find the lock by watching the library's variables means writing to a guessed address, which is
+the greater risk. The library's own flush of all units holds the lock, but waits for every `READ` and drops a pipe's input.
+
 **Cost.** Twenty more walks in each checkpoint of a program with libgfortran under `--max-restarts`.
 
 **Test.** `restart.fortran_units.*`, `test_another_thread_may_open_and_close_units`.
