@@ -54,6 +54,8 @@ std::atomic<int> open_jobs = 0;
 std::atomic<int> jobs_left = 0;
 std::atomic<bool> has_failed = false;
 std::atomic<bool> is_at_fault = false;
+/// The launcher still has this rank in that barrier, and its answer would pass for the next.
+std::atomic<bool> has_timed_out = false;
 
 /// Sends a command, and returns the line that answers it.
 std::string ask(const std::string& command, Duration timeout) {
@@ -69,6 +71,7 @@ std::string ask(const std::string& command, Duration timeout) {
   std::string answer;
   while (!answer.ends_with('\n')) {
     if (!wait_while_awake(timeout, await_bytes)) {
+      has_timed_out = true;
       throw Error(Code::startup, fmt::format("start-up failed: some ranks did not join within {} "
                                              "(LANDFALL_STARTUP_TIMEOUT)",
                                              format_duration(timeout)));
@@ -183,6 +186,9 @@ class PmiBootstrap final : public Bootstrap {
   }
 
   std::string demand(const std::string& command) const {
+    if (has_timed_out) {
+      throw Error(Code::startup, "cannot join again under mpiexec once a start-up has timed out");
+    }
     std::string answer = ask(command, timeout_);
     if (const std::string code = field(answer, "rc"); code.empty() || code == "0") return answer;
     throw Error(Code::startup, fmt::format("the launcher refuses a PMI command: {}", answer));

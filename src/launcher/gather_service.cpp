@@ -140,10 +140,13 @@ void GatherService::expire() {
   }
 }
 
-void GatherService::close(const std::string& reason) {
+void GatherService::close(const std::string& reason, std::optional<int> culprit) {
   if (!closed_) {
     closed_ = reason;
-    rendezvous_.send({message::kClosed, reason});
+    culprit_ = culprit;
+    Fields fields{message::kClosed, reason};
+    if (culprit) fields.push_back(std::to_string(*culprit));
+    rendezvous_.send(fields);
   }
   fail_if_closed();
 }
@@ -152,6 +155,7 @@ void GatherService::fail_if_closed() {
   if (!closed_ || contributions_.empty()) return;
   const std::string text = "start-up failed: " + *closed_;
   board_.fail(text);
+  if (culprit_ && !outcome_.failed()) outcome_.blame(*culprit_);
   outcome_.note_error(text);
   deadline_ = kNever;
 }

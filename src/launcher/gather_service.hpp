@@ -37,7 +37,8 @@ class GatherService {
 
   void answer(std::string_view bytes);
   /// No gather can succeed any more. That is a failure only if one is under way, or begins later.
-  void close(const std::string& reason);
+  /// It then counts against `culprit`, the node where a rank has exited, if there is one.
+  void close(const std::string& reason, std::optional<int> culprit = {});
 
   /// The process that last asked as `rank`, which under a wrapper is not the launcher's child. 0 if
   /// there has been none.
@@ -65,6 +66,7 @@ class GatherService {
   std::map<int, std::string> contributions_;  ///< Of the gather under way.
   std::map<int, pid_t> joined_;
   std::optional<std::string> closed_;
+  std::optional<int> culprit_;
   Time deadline_ = kNever;
 };
 

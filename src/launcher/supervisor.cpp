@@ -132,6 +132,8 @@ void Supervisor::handle(const Fields& message) {
     gather_.answer(message[1]);
   } else if (is_message(message, message::kClosed, 1)) {
     gather_.close(message[1]);
+  } else if (is_message(message, message::kClosed, 2)) {
+    gather_.close(message[1], parse_count(message[2], 0, launch_.layout.nodes() - 1));
   } else if (is_message(message, message::kFailed, 1)) {
     outcome_.note_error(message[1]);
   }
@@ -207,7 +209,7 @@ void Supervisor::reap(Time now) {
     const Rank& rank = ended.mapped();
     if (!rank.told_to_end) outcome_.note_exit(rank.number, status);
     if (!rank.told_to_end && status == 0 && checkpoints_ != nullptr) checkpoints_->note_end();
-    gather_.close(outcome_.describe_exit(rank.number, status));
+    gather_.close(outcome_.describe_exit(rank.number, status), launch_.layout.node_of(rank.number));
     follow_orphan(rank);
   }
 }

@@ -54,6 +54,12 @@ void take_step(Bootstrap& bootstrap, std::string_view action, const std::string&
   const sigset_t signals = catchable_signals();
   if (action == "gather") {
     gather(std::stoi(value));
+  } else if (action == "try_gather") {
+    try {
+      gather(1);
+    } catch (const Error& error) {
+      say(bootstrap, error.what());
+    }
   } else if (action == "say") {
     say(bootstrap, value);
   } else if (action == "write") {

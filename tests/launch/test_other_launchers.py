@@ -109,6 +109,15 @@ class Mpich(JoinTest):
                 self.assertIn("started", job.text)
                 self.await_end_of_all()
 
+    def test_a_start_that_has_timed_out_cannot_be_tried_again(self):
+        # The others' second tries would open the first barrier without rank 1.
+        job = self.mpiexec(GATHER, "sleep=1h@1", "try_gather", "try_gather", "sleep=1h",
+                           LANDFALL_STARTUP_TIMEOUT="2s")
+        job.await_text("rank 0 of 3", 2)
+        job.process.terminate()
+        self.await_end_of_all()
+        self.assertIn("rank 0 of 3: cannot join again", job.text)
+
     def test_a_program_that_recovers_with_a_second_job_succeeds(self):
         self.succeeds(self.mpiexec(GATHER, "gather=1", "joined", "blame=0", "joined", "left"))
 

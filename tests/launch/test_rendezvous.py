@@ -5,6 +5,7 @@ import random
 import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
 
@@ -206,6 +207,29 @@ class Names(JoinTest):
         self.suspend_all()
         (self.folder / "hosts").write_text("127.0.0.1 head\n")
         self.succeeds(job)
+
+    def test_are_found_however_slow_the_look_up(self):
+        sandbox = ["unshare", "--map-root-user", "--net", "--mount"]
+        if subprocess.run([*sandbox, "true"], check=False).returncode != 0:
+            self.cannot_run("this user may not make network namespaces")
+        # The name server never answers, and only then is the file read.
+        (self.folder / "hosts").write_text("127.0.0.1 head\n")
+        (self.folder / "sources").write_text("hosts: dns files\n")
+        (self.folder / "servers").write_text("nameserver 127.0.0.1\n")
+        (self.folder / "with_deaf_server.py").write_text(
+            "import socket, subprocess, sys\n"
+            "server = socket.socket(type=socket.SOCK_DGRAM)\n"
+            "server.bind(('127.0.0.1', 53))\n"
+            "sys.exit(subprocess.call(sys.argv[1:]))\n")
+        self.succeeds(self.start(*sandbox, "sh", "-ec", f"""
+            mount --bind hosts /etc/hosts; mount --bind sources /etc/nsswitch.conf
+            [ ! -e /etc/resolv.conf ] || mount --bind servers /etc/resolv.conf
+            ip link set lo up
+            run="{LANDFALL} run --nodes 2 --startup-timeout 40s"
+            $run --node-rank 0 --rendezvous 127.0.0.1:7400 true &
+            {sys.executable} with_deaf_server.py $run --node-rank 1 --rendezvous head:7400 true
+            wait $!""", env={"LANDFALL_TOKEN": "t", "RES_OPTIONS": "timeout:6 attempts:1",
+                             "LOCALDOMAIN": "."}))
 
     def test_with_several_addresses_are_tried_in_turn(self):
         self.reach_the_host_behind(1)

@@ -493,6 +493,31 @@ class Troubles(RunTest):
             self.succeeds(job)
         self.assertRegex(jobs[0].text, "restart 2 .* launcher 2 replaces launcher 1")
 
+    def test_so_is_one_whose_ranks_exit_with_0_before_they_join(self):
+        for bad in (0, 1):
+            script = f"[ $LANDFALL_MACHINE = {bad} ] || {SAVER} barrier; true"
+            jobs = [self.node(node, self.TRIO, script) for node in range(3)]
+            for job in jobs:
+                job.finish()
+            self.assertRegex("".join(map(self.succeeds, jobs)),
+                             f"restart 2 .* launcher 2 replaces launcher {bad}")
+
+    def test_a_machine_that_stops_between_attempts_is_replaced_after_a_long_silence(self):
+        script = (f"{SAVER} save=1 raise=9@1#0 barrier && exit; "
+                  f"[ $LANDFALL_RANK = 0 ] && {await_file('go')}; echo failed; exit 1")
+        options = self.TRIO + " --silence 12s --startup-timeout 6s --grace 1m"
+        first, second, spare = (self.node(node, options, script) for node in range(3))
+        second.await_text("failed")
+        wait_for(lambda: len(self.processes(machine=1)) == 2, "the end of node 1's processes")
+        time.sleep(0.5)  # If it has not yet said that it is idle, the test is only easier.
+        self.signal_machine(1, signal.SIGSTOP)
+        self.touch("go")
+        for job in (first, spare):
+            job.finish()
+        self.signal_machine(1, signal.SIGKILL)
+        self.await_end_of_all()
+        self.assertIn("launcher 2 replaces launcher 1", self.succeeds(first))
+
     def test_a_program_that_is_slow_to_open_costs_no_restart(self):
         program = self.folder / "slow"
         program.write_text(f"#!/bin/sh\nexec {SAVER}\n")

@@ -103,8 +103,8 @@ void Hub::receive(int node, const Fields& fields, Time now) {
   if (!started_) return;
   if (is_message(fields, message::kPart, 1)) {
     add_part(node, fields[1], now);
-  } else if (is_message(fields, message::kClosed, 1)) {
-    close(fields[1]);
+  } else if (is_message(fields, message::kClosed, 1) || is_message(fields, message::kClosed, 2)) {
+    pass_on_closing(fields);
   } else if (is_message(fields, message::kFailed, 1)) {
     fail(fields[1]);
   } else if (is_message(fields, message::kBye, 0)) {
@@ -163,9 +163,11 @@ Time Hub::deadline() const {
   return earliest;
 }
 
-void Hub::close(const std::string& reason) {
+void Hub::close(const std::string& reason) { pass_on_closing({message::kClosed, reason}); }
+
+void Hub::pass_on_closing(const Fields& fields) {
   gather_deadline_ = kNever;
-  if (!std::exchange(closed_, true)) broadcasts_.push_back({message::kClosed, reason});
+  if (!std::exchange(closed_, true)) broadcasts_.push_back(fields);
 }
 
 void Hub::fail(const std::string& reason) {

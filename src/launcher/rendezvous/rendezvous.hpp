@@ -30,7 +30,8 @@ inline constexpr const char* kSucceeded = "succeeded";  ///< On every node. Gues
 /// The ticket. A guest that lost its connection begins the next with this, and node 0 echoes it.
 inline constexpr const char* kReturn = "return";
 // Both ways. Node 0 passes the first of each on to all.
-inline constexpr const char* kClosed = "closed";  ///< Why no gather can succeed any more.
+/// Why no gather can succeed any more. Then the node, if that is the exit of one of its ranks.
+inline constexpr const char* kClosed = "closed";
 inline constexpr const char* kFailed = "failed";  ///< Why the job failed, or was not joined.
 
 }  // namespace message

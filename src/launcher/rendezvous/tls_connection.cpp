@@ -13,6 +13,7 @@
 #include <asio/write.hpp>
 #include <climits>
 #include <deque>
+#include <functional>
 
 #include "base/clock.hpp"
 #include "base/limit_hint.hpp"
@@ -30,6 +31,8 @@ constexpr std::size_t kLargestMessage = std::size_t{1} << 30;
 constexpr std::size_t kSpareStrangers = 256;
 /// How long a call may go unanswered if the name has a further address: for two tries of TCP.
 constexpr std::chrono::milliseconds kTurnOfAnAddress(1200);
+/// How long a call waits for the name server, if that has answered before.
+constexpr std::chrono::milliseconds kTurnOfALookUp(250);
 
 /// Each side greets with this, a mark, and its share of the key. Launchers whose messages differ
 /// must differ here too. It is framed as a TLS record, so that 0.4.0 answers with an alert.
@@ -57,26 +60,22 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
   Socket(tcp::socket socket, asio::ssl::context& context, const TokenPoint& token)
       : token_(token),
         tls_(std::move(socket), context),
-        resolver_(tls_.get_executor()),
         turn_(tls_.get_executor()) {}
 
-  void call(const TcpEndpoint& target) {
-    resolver_.async_resolve(tcp::v4(), target.host(),
-                            std::to_string(ntohs(target.address.sin_port)),
-                            tcp::resolver::numeric_service,
-                            [self = shared_from_this()](const std::error_code& error,
-                                                        const tcp::resolver::results_type& found) {
-                              if (error) self->end(error);
-                              if (!self->ending.empty()) return;
-                              self->targets_.assign(found.begin(), found.end());
-                              self->dial(0);
-                            });
-  }
-
-  void call(const tcp::endpoint& target) {
-    targets_ = {target};
+  /// Only the first call counts.
+  void call(std::vector<tcp::endpoint> targets) {
+    if (has_called() || !ending.empty()) return;
+    targets_ = std::move(targets);
     dial(0);
   }
+
+  void call_after(Duration delay, std::vector<tcp::endpoint> targets) {
+    turn_.expires_after(delay);
+    turn_.async_wait([self = shared_from_this(), targets = std::move(targets)](
+                         const std::error_code&) { self->call(targets); });
+  }
+
+  bool has_called() const { return !targets_.empty(); }
 
   void shake_hands(asio::ssl::stream_base::handshake_type role, bool has_vacancy = false) {
     std::error_code ignored;
@@ -121,7 +120,6 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
     }
     std::error_code ignored;
     plain().close(ignored);
-    resolver_.cancel();
     turn_.cancel();
   }
 
@@ -252,7 +250,6 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
   ConnectionKey key_{};
   bool other_has_vacancy_ = false;
   asio::ssl::stream<tcp::socket> tls_;
-  tcp::resolver resolver_;
   asio::steady_timer turn_;
   std::vector<tcp::endpoint> targets_;
   int calls_ = 0;
@@ -349,7 +346,7 @@ std::optional<std::string> describe_stranger(TlsConnection::Fault fault,
 
 class Switchboard::State : public std::enable_shared_from_this<State> {
  public:
-  State(EventLoop& loop, std::string_view token) : point(token), acceptor(loop.context()) {}
+  State(EventLoop& loop, std::string_view token) : point(token), acceptor(loop.context()), resolver_(loop.context()) {}
 
   void accept() {
     acceptor.async_accept(
@@ -361,10 +358,23 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
         });
   }
 
-  TlsConnection call(const auto& target) {
-    const auto secured =
-        std::make_shared<TlsConnection::Socket>(tcp::socket(acceptor.get_executor()), tls, point);
-    secured->call(target);
+  TlsConnection call(const tcp::endpoint& target) {
+    const auto secured = make_socket();
+    secured->call({target});
+    return TlsConnection(secured);
+  }
+
+  /// A look-up may take longer than a call is given, so it goes on for the next.
+  TlsConnection call(const TcpEndpoint& target) {
+    const auto secured = make_socket();
+    awaits_name_ = secured;
+    if (!last_found_.empty()) secured->call_after(kTurnOfALookUp, last_found_);
+    if (!std::exchange(is_looking_up_, true)) {
+      resolver_.async_resolve(tcp::v4(), target.host(),
+                              std::to_string(ntohs(target.address.sin_port)),
+                              tcp::resolver::numeric_service,
+                              std::bind_front(&State::on_looked_up, shared_from_this()));
+    }
     return TlsConnection(secured);
   }
 
@@ -376,6 +386,20 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
   std::deque<TlsConnection> arrivals;
 
  private:
+  std::shared_ptr<TlsConnection::Socket> make_socket() {
+    return std::make_shared<TlsConnection::Socket>(tcp::socket(acceptor.get_executor()), tls, point);
+  }
+
+  void on_looked_up(const std::error_code& error, const tcp::resolver::results_type& found) {
+    is_looking_up_ = false;
+    // A name server that cannot be reached has not said that the name is gone.
+    if (error != asio::error::host_not_found_try_again)
+      last_found_.assign(found.begin(), found.end());
+    const auto secured = awaits_name_.lock();
+    if (!secured || secured->has_called()) return;
+    last_found_.empty() ? secured->end(error) : secured->call(last_found_);
+  }
+
   void greet(tcp::socket socket) {
     keep_from_ranks(socket);
     drop_strangers(most_strangers);
@@ -388,6 +412,11 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
     const auto oldest = std::ranges::find(arrivals, false, &TlsConnection::authenticated);
     if (arrivals.size() > keep && oldest != arrivals.end()) arrivals.erase(oldest);
   }
+
+  tcp::resolver resolver_;
+  bool is_looking_up_ = false;
+  std::weak_ptr<TlsConnection::Socket> awaits_name_;
+  std::vector<tcp::endpoint> last_found_;
 };
 
 Switchboard::Switchboard(EventLoop& loop, std::string_view token)

@@ -72,7 +72,8 @@ class Switchboard {
   ~Switchboard();
 
   TlsConnection call(const sockaddr_in& address);
-  /// Looks the host up afresh, without waiting.
+  /// Looks the host up afresh, without waiting. If that is slow, the last answer serves. Always for
+  /// the same endpoint, and one call at a time.
   TlsConnection call(const TcpEndpoint& endpoint);
 
   /// `node` is for the error. Of those who have not shown the token, the oldest are dropped.

@@ -294,12 +294,25 @@ void AttemptAgreement::end(LauncherPhase phase, const std::string& cause) {
 void AttemptAgreement::advance(Time now) {
   awake_ += std::min(now - std::exchange(last_advance_, now), kLongestGap);
   list_the_unheard();
+  if (awaits_silence_limit()) waiting_since_ = awake_;
   LauncherPhase before{};
   do {
     before = self_.phase;
     step();
   } while (self_.phase != before && self_.phase != LauncherPhase::idle);
   if (quitter_ && !may_yet_follow_quitter()) quitter_.reset();
+}
+
+/// A launcher that has stopped cannot be replaced before then, so that time is not for giving up.
+bool AttemptAgreement::awaits_silence_limit() const {
+  if (self_.run == 0 || self_.phase > LauncherPhase::accepted) return false;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    if (launcher != self_.launcher && is_present(launcher) &&
+        awake_ - peers_[launcher].heard_at >= kSettling) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// Those that seem busy may be the dead whom it gave up on, unless one has been heard since.

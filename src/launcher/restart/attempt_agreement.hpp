@@ -121,6 +121,7 @@ class AttemptAgreement {
   void end(LauncherPhase phase, const std::string& cause);
 
   void step();
+  bool awaits_silence_limit() const;
   bool may_yet_follow_quitter() const;
   void wait_as_idle();
   void refuse_in_doubt();
