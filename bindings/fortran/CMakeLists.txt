@@ -7,7 +7,7 @@ endif()
 add_library(landfall_fortran STATIC c_types.f90 c_api.f90 status.f90 job.f90 exchange.F90
                                     geometry.c join_mpi.f90 typed.F90 checkpoint.f90
                                     flush_units.f90 any_type.F90 polymorphic.c lifetime.c
-                                    planned_arrays.c landfall.f90)
+                                    planned_arrays.c stop.c landfall.f90)
 add_library(Landfall::fortran ALIAS landfall_fortran)
 set_target_properties(landfall_fortran PROPERTIES
   EXPORT_NAME fortran
@@ -21,5 +21,5 @@ target_compile_options(landfall_fortran PRIVATE ${LANDFALL_STRICT_FORTRAN})
 find_path(FORTRAN_BINDING_DIR ISO_Fortran_binding.h REQUIRED
           HINTS ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES} PATH_SUFFIXES include)
 set_source_files_properties(geometry.c PROPERTIES COMPILE_OPTIONS -idirafter${FORTRAN_BINDING_DIR})
-set_source_files_properties(lifetime.c PROPERTIES COMPILE_DEFINITIONS _GNU_SOURCE)
+set_source_files_properties(lifetime.c stop.c PROPERTIES COMPILE_DEFINITIONS _GNU_SOURCE)
 target_link_libraries(landfall_fortran PUBLIC landfall)

@@ -45,7 +45,12 @@ contains
   subroutine stop_with(name, error)
     character(*), intent(in) :: name
     type(lf_error), intent(in) :: error
+    interface
+      subroutine await_turn() bind(c, name="lf_fortran_await_turn_to_stop")
+      end subroutine
+    end interface
 
+    call await_turn()
     write (error_unit, "(a)") "landfall: " // name // ": " // error%message
     stop 1, quiet=.true.
   end subroutine

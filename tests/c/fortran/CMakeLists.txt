@@ -27,6 +27,13 @@ add_binding_test(fortran.stops_without_stat fortran_api_test no_stat)
 set_tests_properties(fortran.stops_without_stat PROPERTIES
   PASS_REGULAR_EXPRESSION "landfall: lf_broadcast: [^\n]*root" FAIL_REGULAR_EXPRESSION "went on")
 
+add_binding_program(fortran_two_stops "landfall_fortran;Threads::Threads" two_stops.c
+                    fail_without_stat.f90)
+target_compile_definitions(fortran_two_stops PRIVATE _GNU_SOURCE)
+add_test(NAME fortran.second_stop_waits COMMAND fortran_two_stops)
+set_tests_properties(fortran.second_stop_waits PROPERTIES TIMEOUT 50
+  PASS_REGULAR_EXPRESSION "landfall: lf_barrier: .*the handlers have finished")
+
 function(add_refusal_test name source call)
   add_test(NAME fortran.${name}
            COMMAND ${CMAKE_Fortran_COMPILER} -fsyntax-only ${CMAKE_CURRENT_SOURCE_DIR}/${source}
