@@ -59,9 +59,10 @@ void Control::receive(Bytes bytes, Duration waited) {
   const auto& [header, payload] = *datagram;
   const int sender = header.sender;
   if (header.kind == Kind::heartbeat || header.kind == Kind::alarm) {
-    queue_meter_.on_arrival(sender, header.stamp, header.number, header.wall_stamp, now_ - waited);
+    const Duration delay = queue_meter_.on_arrival(sender, header.stamp, header.number,
+                                                   header.wall_stamp, now_ - waited);
     heard_at_ = now_;
-    if (header.kind == Kind::alarm) return on_alarm(sender, payload);
+    if (header.kind == Kind::alarm) return on_alarm(sender, payload, delay);
     if (!lease_.on_heartbeat(sender, payload, waited)) return counts_.rejected.add();
     if (agreement_.raised()) agreement_.add_contact(sender);
     return;
@@ -111,13 +112,13 @@ void Control::on_decision(const VoteMessage& decision) {
   for (const int contact : contacts_) endpoint_.send(contact, message);
 }
 
-void Control::on_alarm(int sender, Bytes alarm) {
+void Control::on_alarm(int sender, Bytes alarm, Duration delay) {
   if (!agreement_.raised()) {
     const std::optional<Cause> cause = agreement_.cause_in(alarm);
     if (!cause) return counts_.rejected.add();
     raise(*cause);
   }
-  agreement_.receive(sender, alarm, now_);
+  agreement_.receive(sender, alarm, now_, delay);
 }
 
 bool Control::finish() {
@@ -185,13 +186,19 @@ bool Control::awaits_news() const {
   const Duration patience = node_.job.silence / (lease_.is_slow() ? 1 : 3) + 4 * lease_.queue();
   if (now_ - agreement_.changed_at() > patience) return false;
   // Until the others fall silent, a missing echo does not show that they have settled without us.
-  if (lease_.is_slow() && now_ - heard_at_ < kLongestGap && agreement_.awaits_echo()) return true;
+  if (lease_.is_slow() && now_ - heard_at_ < longest_gap() && agreement_.awaits_echo()) return true;
   // The floods themselves may have built a queue, and what matters may be at its end.
   const bool is_late = lease_.overload().has_late_arrivals();
   const Duration stalled =
       now_ - std::max(agreement_.progressed_at(), is_late ? agreement_.differed_at() : Time{});
-  if (!lease_.is_slow() || !agreement_.has_use_for_news()) return stalled < kLongestFloodGap;
-  return std::min(stalled, lease_.time_without_news()) < kLongestGap;
+  if (!lease_.is_slow()) return stalled < kLongestFloodGap + agreement_.lag();
+  if (!agreement_.has_use_for_news()) return stalled < kLongestFloodGap;
+  return std::min(stalled, lease_.time_without_news()) < longest_gap();
+}
+
+/// Over a distance the alarm comes too late to leave time for an engine that waits for a core.
+Duration Control::longest_gap() const {
+  return std::max(kLongestGap, lease_.is_distant() ? limits_.starvation : Duration{});
 }
 
 Duration Control::verdict_age() const {
@@ -206,7 +213,8 @@ int Control::alarm_mtu() const {
 }
 
 void Control::show_age() {
-  const Duration age = shown_age_ = verdict_age();
+  shown_age_ = verdict_age();
+  const Duration age = shown_age_ - (longest_gap() - kLongestGap);
   node_.status.beat.store({static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
                            static_cast<std::uint16_t>(lease_.stalest()),
                            static_cast<std::uint32_t>(std::clamp<std::int64_t>(
@@ -239,13 +247,15 @@ void Control::settle() {
   if (lease_.overload().is_distant() || (is_near_deadline_ && is_asking_slow))
     agreement_.volunteer(FailureAgreement::kManySteps);
   agreement_.spare_the_network(lease_.overload().long_queue() != Duration{});
-  const bool is_agreed = agreement_.poll(now_, [&](int node, Bytes alarm) {
+  const FailureAgreement::Send send = [&](int node, Bytes alarm) {
     post(Kind::alarm, {&node, 1}, alarm, alarm_mtu());
-  });
+  };
+  const bool is_agreed = agreement_.poll(now_, send);
   if (settled_at_ == kNever) {
     if (!agreement_.has_joined() || (!is_agreed && age < limits_.verdict)) return;
     settled_at_ = now_;
     ledger_.publish_verdict(agreement_.decisions());
+    agreement_.withdraw(send);
   }
   for (int lane = 0; lane < node_.job.lanes; ++lane) {
     if (node_.status.threads[lane].halted.load() != 0) continue;

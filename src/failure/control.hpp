@@ -36,11 +36,12 @@ class Control {
   bool on_leaving(int node, Bytes message);
   void read_logs();
   void on_decision(const VoteMessage& decision);
-  void on_alarm(int sender, Bytes alarm);
+  void on_alarm(int sender, Bytes alarm, Duration delay);
   void beat();
   void beat_urgently();
   void send_heartbeat(std::span<const int> nodes);
   bool awaits_news() const;
+  Duration longest_gap() const;
   Duration verdict_age() const;
   int alarm_mtu() const;
   void show_age();

@@ -67,7 +67,7 @@ std::optional<Cause> FailureAgreement::cause_in(Bytes alarm) const {
 
 void FailureAgreement::raise(const Cause& cause, const std::vector<int>& in_touch, Time now) {
   cause_ = cause;
-  next_flood_ = changed_at_ = now;
+  next_flood_ = progressed_at_ = changed_at_ = now;
   state_.members.set(self_);
   for (const int node : in_touch) state_.members.set(node);
   for (auto& [node, contact] : contacts_) contact.heard = now;
@@ -123,7 +123,7 @@ void FailureAgreement::learn(const VoteMessage& decision) {
 
 void FailureAgreement::on_change() {
   ++version_;
-  state_.holders.reset().set(self_, has_joined_);
+  state_.holders = Nodes(withdrawn_).set(self_, has_joined_);
   agreed_at_ = kNever;
   flood_soon();
 }
@@ -137,12 +137,14 @@ bool FailureAgreement::listens_to(int node, Time now) const {
   return !refuses_latecomers_ || now - contacts_.at(node).heard <= kLongestGap;
 }
 
-void FailureAgreement::receive(int sender, Bytes alarm, Time now) {
+void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay) {
   if (sender == self_ || sender < 0 || sender >= nodes_) return;
   contacts_[sender].has_spoken = true;
   overhear(state_.members.test(sender) ? of_members_ : of_others_, alarm);
   if (!listens_to(sender, now)) return;
   contacts_.at(sender).heard = now;
+  // A queue grows by little from one datagram to the next, where a stray may be late by anything.
+  lag_ = std::clamp(delay, lag_, lag_ + kBeatPeriod);
   const int version = version_;
   read(sender, alarm, now);
   if (contacts_.at(sender).newest.state.digest != state_.digest) differed_at_ = now;
@@ -175,7 +177,7 @@ const FailureAgreement::Hearsay& FailureAgreement::hearsay() const {
   return has_member ? of_members_ : of_others_;
 }
 
-void FailureAgreement::on_progress(std::uint64_t progress, Time now) {
+void FailureAgreement::on_progress(std::uint32_t progress, Time now) {
   if (progress <= progress_) return;
   progress_ = progress;
   progressed_at_ = changed_at_ = now;
@@ -198,8 +200,10 @@ void FailureAgreement::read(int sender, Bytes alarm, Time now) {
         if (has_moved && other->state.digest != state_.digest) progressed_at_ = now;
         from.newest = *other;
       }
+      lag_ = std::max<Duration>(lag_, std::chrono::milliseconds(other->lag_ms));
       on_progress(other->progress, now);
       on_state(other->state);
+      if (other->is_last != 0) state_.holders |= withdrawn_.set(sender);
     } else if (item == Item::question) {
       const std::optional<StepId> id = take<StepId>(alarm);
       if (!id) return;
@@ -242,25 +246,27 @@ bool FailureAgreement::poll(Time now, const Send& send) {
 void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& send) {
   const Summary& newest = contact.newest;
   const bool is_current = contact.version_sent == version_;
-  const bool is_answering = contact.serial - newest.echo < kMostUnanswered;
+  // Floods for a dead node would hold up the others' on a slow link, where nobody could see why.
+  const bool is_present = contact.has_spoken || state_.members.test(node);
+  const bool is_answering = contact.serial - newest.echo < (is_present ? kMostUnanswered : 1);
   const Duration gap = is_current && is_queued_ ? kQueuedFloodPeriod : kBeatPeriod;
-  if (!is_answering && now - contact.sent < gap) return;
+  // The first echo tells a contact behind a queue that it is not cut off.
+  const bool owes_first_echo = newest.serial != 0 && !std::exchange(contact.has_echo, true);
+  if (!is_answering && !owes_first_echo && now - contact.sent < gap) return;
   contact.sent = now;
   ++contact.serial;
 
-  std::vector<std::byte> message;
   if (newest.serial == 0) {
+    std::vector<std::byte> message;
     append(message, bytes_of(Item::cause));
     append(message, bytes_of(*cause_));
-    send(node, std::exchange(message, {}));
+    send(node, message);
   }
   const bool differs = newest.state.digest != state_.digest;
   const bool has_lost_some = is_current && newest.echo >= contact.steps_sent_with;
   const bool sends_all = has_lost_some || fates_.size() <= kFewSteps;
-  // Steps for a dead node would hold up the others' on a slow link, where nobody could see why.
-  // But one that only seems dead needs those in doubt, to follow the verdict: many once that
+  // A node that only seems dead needs the steps in doubt, to follow the verdict: many once that
   // stands.
-  const bool is_present = contact.has_spoken || state_.members.test(node);
   std::size_t turn = contact.serial;
   const auto is_due = [&](const Fate& fate) {
     // Nobody reports the loss of a volunteered step in time, so they are repeated, a few at once.
@@ -275,8 +281,24 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
     if (sends_all || !is_current) contact.steps_sent_with = contact.serial;
   }
   if (gets_steps) contact.version_sent = version_;
+  send_summary(node, contact, false, send);
+}
+
+void FailureAgreement::withdraw(const Send& send) {
+  for (auto& [node, contact] : contacts_) {
+    ++contact.serial;
+    send_summary(node, contact, true, send);
+  }
+}
+
+void FailureAgreement::send_summary(int node, const Contact& contact, bool is_last,
+                                    const Send& send) const {
+  const auto lag_ms = static_cast<std::uint16_t>(
+      std::min<std::int64_t>(lag_ / std::chrono::milliseconds(1), UINT16_MAX));
+  std::vector<std::byte> message;
   append(message, bytes_of(Item::summary));
-  append(message, bytes_of(Summary{state_, contact.serial, newest.serial, progress_}));
+  append(message, bytes_of(Summary{state_, contact.serial, contact.newest.serial, progress_, lag_ms,
+                                   is_last}));
   send(node, message);
 }
 

@@ -42,7 +42,8 @@ class FailureAgreement {
   // Call these after raise().
   /// Call once all of the node's decisions are remembered.
   void join(const std::vector<StepId>& undecided);
-  void receive(int sender, Bytes alarm, Time now);
+  /// It came in order after `delay`.
+  void receive(int sender, Bytes alarm, Time now, Duration delay = {});
   /// Floods go to `node` too, since the contacts may no longer lead there.
   void add_contact(int node) { contacts_.try_emplace(node); }
   /// Floods the newest decisions unasked, which saves whoever needs one the round trip of asking.
@@ -53,6 +54,8 @@ class FailureAgreement {
   void spare_the_network(bool is_queued) { is_queued_ = is_queued; }
   /// Floods when that is due. True once the verdict stands, and the others have had time to see so.
   bool poll(Time now, const Send& send);
+  /// This node has settled, so the others need not wait for it to hold their state.
+  void withdraw(const Send& send);
   Time deadline() const { return next_flood_; }
 
   bool raised() const { return cause_.has_value(); }
@@ -69,6 +72,8 @@ class FailureAgreement {
   Time changed_at() const { return changed_at_; }
   /// When a member with other steps was last heard.
   Time differed_at() const { return differed_at_; }
+  /// The longest that a flood has taken between any two members.
+  Duration lag() const { return lag_; }
   const Cause& cause() const { return *cause_; }
   std::vector<VoteMessage> decisions() const;
 
@@ -86,7 +91,9 @@ class FailureAgreement {
     State state;
     std::uint32_t serial;
     std::uint32_t echo;  ///< The newest serial from that contact.
-    std::uint64_t progress;
+    std::uint32_t progress;
+    std::uint16_t lag_ms;
+    std::uint16_t is_last;  ///< 1 if the sender has settled.
   };
 
   struct Fate {
@@ -103,6 +110,7 @@ class FailureAgreement {
 
   struct Contact {
     bool has_spoken = false;
+    bool has_echo = false;
     Time heard;
     Time sent;
     std::uint32_t serial = 0;
@@ -119,7 +127,7 @@ class FailureAgreement {
   static void overhear(Hearsay& hearsay, Bytes alarm);
   bool listens_to(int node, Time now) const;
   void read(int sender, Bytes alarm, Time now);
-  void on_progress(std::uint64_t progress, Time now);
+  void on_progress(std::uint32_t progress, Time now);
   void on_state(const State& other);
   void add(const StepId& id);
   void ask(const StepId& id);
@@ -127,6 +135,7 @@ class FailureAgreement {
   void on_change();
   void flood_soon();
   void flood(int node, Contact& contact, Time now, const Send& send);
+  void send_summary(int node, const Contact& contact, bool is_last, const Send& send) const;
   std::vector<std::vector<std::byte>> write_steps(const std::function<bool(const Fate&)>& is_due,
                                                   bool are_new);
 
@@ -147,6 +156,7 @@ class FailureAgreement {
   std::size_t asked_ = 0;        ///< Of the fates.
   std::size_t volunteered_ = 0;  ///< The most that volunteer() has been asked for.
   State state_;
+  Nodes withdrawn_;  ///< Contacts that count as holders of any state.
   int version_ = 0;
   bool has_joined_ = false;
   bool refuses_latecomers_ = false;
@@ -154,10 +164,11 @@ class FailureAgreement {
   bool is_left_out_ = false;  ///< All the others have agreed without this node.
   Time agreed_at_ = kNever;
   /// Counts on with each piece of news for any member, of which there are only so many.
-  std::uint64_t progress_ = 0;
+  std::uint32_t progress_ = 0;
   Time progressed_at_;
   Time changed_at_;
   Time differed_at_;
+  Duration lag_{};
   Time last_flood_;
   int resends_ = 0;
   Time next_flood_ = kNever;

@@ -9,14 +9,16 @@ namespace landfall {
 struct Limits {
   /// Divides first, or the longest silence would overflow.
   explicit Limits(Duration silence)
-      : harmless(silence / 60 * 40),
+      : starvation(silence / 60 * 20),
+        harmless(silence / 60 * 40),
         hearsay(silence / 60 * 66),
         last_news(silence / 60 * 84),
         lease(silence / 60 * 88),
         verdict(silence / 60 * 92),
         last_resort(silence / 60 * 95) {}
 
-  Duration harmless;  ///< 2 s: the verdict waits for a node that was heard this recently.
+  Duration starvation;  ///< 1 s: over a distance, a verdict outlasts such a stall of an engine.
+  Duration harmless;    ///< 2 s: the verdict waits for a node that was heard this recently.
   /// 3.3 s: any engine that is itself heard raises the alarm. The direct watcher knows the cause
   /// better, and goes first.
   Duration hearsay;

@@ -58,6 +58,8 @@ class NodeLease {
   bool shows_dead_link(const Vitals::Wait& wait, Duration limit) const;
   /// Since the halt: whether the verdict's trips take long.
   bool is_slow() const { return is_slow_; }
+  /// See Overload::is_distant. It stays after the halt.
+  bool is_distant() const { return is_distant_; }
   /// For how long nothing has come that another node sent before its halt. What that node decided
   /// follows right behind.
   Duration time_without_news() const { return clock_.now() - last_news_; }
@@ -113,6 +115,7 @@ class NodeLease {
   bool is_suspended_ = false;
   bool is_undecided_ = false;
   bool is_slow_ = false;
+  bool is_distant_ = false;
   bool is_long_ = false;  ///< See Overload::is_long. It stays after the halt.
 
   // Times are on the job's clock.

@@ -370,6 +370,7 @@ std::vector<int> FailureJudge::circles() const {
     const int node = node_of(rank);
     for (const Strike& strike : strikes_) {
       if (strike.fault.type == Type::drop_large && strike.fault.mtu >= kVerdictMtu) continue;
+      if (strike.fault.is_starvation) continue;
       if (touches(strike.fault, node) && strike.end() >= from && strike.time <= fates_[node].ended)
         circles[rank] = 1 + node;
     }

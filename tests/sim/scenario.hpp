@@ -68,6 +68,7 @@ struct Fault {
   bool is_punctual = false;    ///< It does not wait for a moment after that.
   bool with_the_last = false;  ///< It strikes together with the fault before it instead.
   bool only_lane = false;  ///< Of pause_engine: the first lane is stuck, and the other threads run.
+  bool is_starvation = false;  ///< Of a pause: P6 binds its node all the same.
 
   std::pair<int, int> link() const { return {rank, other}; }
   bool is_cut() const { return type >= Type::cut_node; }

@@ -395,7 +395,7 @@ void run_long_path_in_time(std::uint64_t /*seed*/, Dice& dice, const Player& pla
 }
 
 /// At the halt some survivors hold a decision that awaits its confirmation, and others have none.
-void run_long_confirmation(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+Scenario draw_long_confirmation(Dice& dice) {
   const int nodes = dice.chance(0.7) ? 3 : dice.between(4, 8);
   Scenario scenario = draw_job(dice, nodes, nodes);
   scenario.work = Scenario::Work::beside_stuck_bulk;
@@ -409,6 +409,24 @@ void run_long_confirmation(std::uint64_t /*seed*/, Dice& dice, const Player& pla
                       .rank = nodes - 1,
                       .armed_by = 2,
                       .moment = dice.below(100)}};
+  return scenario;
+}
+
+void run_long_confirmation(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_long_confirmation(dice));
+}
+
+/// A survivor's engine is kept off its core for a moment, about when the verdict is due.
+void run_starved_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_long_confirmation(dice);
+  if (dice.chance(0.5)) scenario.call_bytes = 256;
+  scenario.weather.delay = 200ms + dice.up_to(450ms);
+  scenario.faults.push_back({.type = Type::pause_engine,
+                             .rank = dice.between(0, scenario.ranks() - 2),
+                             .length = 200ms + dice.up_to(400ms),
+                             .after = 4s + dice.up_to(2s),
+                             .is_punctual = true,
+                             .is_starvation = true});
   play(scenario);
 }
 
@@ -832,6 +850,7 @@ std::span<const Suite> suites() {
       {"long_path", 5000, run_long_path},
       {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
       {"long_confirmation", 3000, run_long_confirmation},
+      {"starved_verdict", 3000, run_starved_verdict, kLate, 3},
       {"far_apart", 200, run_far_apart},
       {"lost_contacts", 1000, run_lost_contacts},
       {"slow_silence", 2000, run_slow_silence, kLate, 14},

@@ -23,9 +23,10 @@ class QueueMeter {
   }
 
   /// Call for each datagram whose `stamp` is its sender's clock in microseconds. `sender` is a node
-  /// or a rank, and `number` orders its datagrams of one stamp.
-  void on_arrival(std::size_t sender, std::uint32_t stamp, std::uint64_t number, WallStamp sent,
-                  Time arrived) {
+  /// or a rank, and `number` orders its datagrams of one stamp. Returns its delay, or zero for a
+  /// stray.
+  Duration on_arrival(std::size_t sender, std::uint32_t stamp, std::uint64_t number, WallStamp sent,
+                      Time arrived) {
     if (sender >= newest_.size()) newest_.resize(sender + 1);
     Newest& newest = newest_[sender];
     if (arrived - newest.arrived > kLongestComparable) newest = {};
@@ -34,7 +35,7 @@ class QueueMeter {
                                               : static_cast<std::int32_t>(stamp - newest.stamp) < 0;
     if (newest.is_known && is_old) {
       if (newest.stamp - stamp > kMostReordering) strays_ = std::min(strays_ + 1, kMostStrays);
-      return;
+      return {};
     }
     const Duration queueing = newest.time_queue(stamp, arrived);
     newest.stamp = stamp;
@@ -42,10 +43,12 @@ class QueueMeter {
     newest.is_known = true;
     const auto delay = static_cast<std::int16_t>(wall_stamp(status_, arrived) - sent) * kUnit;
     // Where a cut or a full socket has dropped their successors, some strays seem to be in order.
-    if (std::exchange(strays_, std::max(strays_ - 1, 0)) != 0 || delay < Counts::kLate) return;
+    if (std::exchange(strays_, std::max(strays_ - 1, 0)) != 0) return {};
+    if (delay < Counts::kLate) return delay;
     counts_.late_ms.add(delay.count());
     if (queueing > Counts::kLate / 2) counts_.queued.add();
     counts_.late.add();
+    return delay;
   }
 
  private:
