@@ -6,7 +6,7 @@
 
 **Cause.** Nothing caught it in the thread that works while no caller waits.
 
-**Fix.** The rank aborts the job with that reason, as it does within a step, so every rank gets an error. The thread keeps the
+**Fix.** The rank aborts the job with that reason, as it does within a call, so every rank gets an error. The thread keeps the
 rank's lock until the job is over, so that no caller goes on from half a pass.
 
 **Tried and failed.** That alone still crashed: both of the library's threads allocated a list of descriptors for each sleep.

@@ -101,55 +101,59 @@ Extent unused_extent(Session& session, Bytes bytes, const char* action) {
 
 Allocation Job::allocate_bytes(std::size_t count, std::size_t element_bytes,
                                std::size_t alignment) {
-  CompoundCall call(*world_.state_, kAllocating);
-  const std::uint64_t mine = bytes_for(count, element_bytes);
-  const Extent place = agree_on_place(call, *session_, agree_on_need(call, mine, alignment));
-  Memory& memory = session_->memory();
-  reserve(call, *session_, place);
-  memory.claim_in_heap(place);
-  Allocation allocation(session_, {memory.at(place), mine});
-  call.vote();  // Nobody may put to it before everybody has zeroed it.
-  return allocation;
+  return world_.state_->run_whole([&] {
+    CompoundCall call(*world_.state_, kAllocating);
+    const std::uint64_t mine = bytes_for(count, element_bytes);
+    const Extent place = agree_on_place(call, *session_, agree_on_need(call, mine, alignment));
+    Memory& memory = session_->memory();
+    reserve(call, *session_, place);
+    memory.claim_in_heap(place);
+    Allocation allocation(session_, {memory.at(place), mine});
+    call.vote();  // Nobody may put to it before everybody has zeroed it.
+    return allocation;
+  });
 }
 
 void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t element_bytes,
                            std::size_t alignment) {
   Arguments arguments = kAllocating;
   arguments.tag = Tag("resizing");
-  CompoundCall call(*world_.state_, arguments);
-  Memory& memory = session_->memory();
-  memory.locate_symmetric(block.bytes_.data(), block.bytes_.size(), "block");
-  const Extent old = unused_extent(*session_, block.bytes_, "resized");
-  const std::uint64_t mine = bytes_for(count, element_bytes);
-  const Need need = agree_on_need(call, mine, alignment);
-  if (largest(call, {old.offset, ~old.offset}) != Pair{old.offset, ~old.offset}) {
-    throw Error(Code::mismatch, "reallocate: the ranks name different blocks");
-  }
-
-  const Claim claim = memory.allocation_around(old).value();
-  memory.release(old.offset);
-  Extent place{old.offset, need.bytes};
-  try {
-    const std::uint64_t next_gap = memory.find_in_heap(need.bytes, need.alignment, old.offset);
-    if (largest(call, {next_gap})[0] != old.offset ||
-        !fits(old.offset, need.bytes, session_->job().heap_bytes)) {
-      place = agree_on_place(call, *session_, need);
+  world_.state_->run_whole([&] {
+    CompoundCall call(*world_.state_, arguments);
+    Memory& memory = session_->memory();
+    memory.locate_symmetric(block.bytes_.data(), block.bytes_.size(), "block");
+    const Extent old = unused_extent(*session_, block.bytes_, "resized");
+    const std::uint64_t mine = bytes_for(count, element_bytes);
+    const Need need = agree_on_need(call, mine, alignment);
+    if (largest(call, {old.offset, ~old.offset}) != Pair{old.offset, ~old.offset}) {
+      throw Error(Code::mismatch, "reallocate: the ranks name different blocks");
     }
-    reserve(call, *session_, place);
-  } catch (...) {
-    memory.restore_in_heap(claim);
-    throw;
-  }
-  memory.claim_in_heap(place, {old.offset, std::min(block.bytes_.size(), mine)});
-  block.bytes_ = {memory.at(place), mine};
-  try {
-    call.vote();  // Nobody may put to it before everybody has moved it.
-  } catch (const abi::__forced_unwind&) {
-    throw;  // The thread is cancelled.
-  } catch (...) {
-    // By a fault or a hook's exception the job is over, so nobody will. The block has changed, and
-    // the next call reports the error.
-  }
+
+    const Claim claim = memory.allocation_around(old).value();
+    memory.release(old.offset);
+    Extent place{old.offset, need.bytes};
+    try {
+      const std::uint64_t next_gap = memory.find_in_heap(need.bytes, need.alignment, old.offset);
+      if (largest(call, {next_gap})[0] != old.offset ||
+          !fits(old.offset, need.bytes, session_->job().heap_bytes)) {
+        place = agree_on_place(call, *session_, need);
+      }
+      reserve(call, *session_, place);
+    } catch (...) {
+      memory.restore_in_heap(claim);
+      throw;
+    }
+    memory.claim_in_heap(place, {old.offset, std::min(block.bytes_.size(), mine)});
+    block.bytes_ = {memory.at(place), mine};
+    try {
+      call.vote();  // Nobody may put to it before everybody has moved it.
+    } catch (const abi::__forced_unwind&) {
+      throw;  // The thread is cancelled.
+    } catch (...) {
+      // By a fault or a hook's exception the job is over, so nobody will. The block has changed,
+      // and the next call reports the error.
+    }
+  });
 }
 
 Allocation Job::allocate_private_bytes(std::size_t count, std::size_t element_bytes) {
@@ -170,7 +174,10 @@ Allocation::File Allocation::file() const {
 
 void Allocation::reset() {
   if (session_ && !session_->is_forked()) {
-    session_->memory().release(unused_extent(*session_, bytes_, "freed").offset);
+    Memory& memory = session_->memory();
+    // A resize that ran out of memory halfway has ended the job, and left the block unclaimed.
+    if (memory.allocation_around({*memory.offset_of(bytes_.data()), 1}))
+      memory.release(unused_extent(*session_, bytes_, "freed").offset);
   }
   bytes_ = {};
   session_.reset();

@@ -183,11 +183,13 @@ void Team::allreduce(std::span<std::byte> buffer, const Layout& layout, Scalar t
     throw Error(Code::invalid_argument, "allreduce: `values` is null");
   const Values values(*state_->session(), buffer, layout, size_of(type));
   const Arguments arguments{Operation::allreduce, 0, type, reduction, 0, values.size()};
-  if (values.size() <= kMaxVoteValues) return reduce_in_votes(*state_, values, arguments);
-  const std::size_t most =
-      is_one_node(*state_) ? kMostBytesEverywhereInANode : kMostBytesEverywhere;
-  if (values.size() <= most / size()) return reduce_everywhere(*state_, values, arguments);
-  reduce_in_slices(*state_, values, arguments);
+  state_->run_whole([&] {
+    if (values.size() <= kMaxVoteValues) return reduce_in_votes(*state_, values, arguments);
+    const std::size_t most =
+        is_one_node(*state_) ? kMostBytesEverywhereInANode : kMostBytesEverywhere;
+    if (values.size() <= most / size()) return reduce_everywhere(*state_, values, arguments);
+    reduce_in_slices(*state_, values, arguments);
+  });
 }
 
 }  // namespace landfall

@@ -37,15 +37,20 @@ Checkpoints& prepare(Job& job, Team::State& world, Operation call, const auto& a
 }  // namespace
 
 void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays) {
-  prepare(*this, *world_.state_, Operation::checkpoint, arrays).save(step, arrays);
+  Team::State& world = *world_.state_;
+  world.run_whole([&] { prepare(*this, world, Operation::checkpoint, arrays).save(step, arrays); });
 }
 
 PlainVector<std::size_t> Job::saved_sizes() {
-  return prepare(*this, *world_.state_, Operation::saved_sizes, Arrays()).saved_sizes();
+  Team::State& world = *world_.state_;
+  return world.run_whole(
+      [&] { return prepare(*this, world, Operation::saved_sizes, Arrays()).saved_sizes(); });
 }
 
 std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::byte>> arrays) {
-  return prepare(*this, *world_.state_, Operation::restore, arrays).restore(arrays);
+  Team::State& world = *world_.state_;
+  return world.run_whole(
+      [&] { return prepare(*this, world, Operation::restore, arrays).restore(arrays); });
 }
 
 }  // namespace landfall

@@ -77,18 +77,8 @@ class Plan::State {
     throw;
   }
 
-  bool test() {
-    return finish([&](Session::Call& call) { return request_->test(call); });
-  }
-
-  void wait() {
-    finish([&](Session::Call& call) {
-      const DeadlockDetector::Wait wait(*team_->detector(), call, DeadlockDetector::Kind::step,
-                                        operation_);
-      request_->wait(call, {}, [&] { wait.look(); });
-      return true;
-    });
-  }
+  bool test() { return finish(false); }
+  void wait() { finish(true); }
 
   /// Leaves the buffers to their owner, whatever happens.
   void retire() noexcept {
@@ -150,7 +140,7 @@ class Plan::State {
     steps_ = team_->next_step();
     Session::Call call(session_, operation_, steps_);
     request_.emplace(team_->start(turn, call, vote_, &schedule_));
-    call.poll();
+    request_->poll(call);
   }
 
   void open(Session::Call& call) {
@@ -170,14 +160,19 @@ class Plan::State {
     request.start(call);
   }
 
-  template <class Finish>
-  bool finish(Finish until_done) {
+  bool finish(bool waits) {
     Session::Call call(session_, operation_, steps_, Session::Call::Finishing{});
     // Asking again about a step that failed must not look like success.
     check_not_failed();
     if (!is_started()) return true;
+    std::optional<DeadlockDetector::Wait> wait;
+    if (waits) wait.emplace(*team_->detector(), call, DeadlockDetector::Kind::step, operation_);
     try {
-      if (!until_done(call)) return false;
+      if (waits) {
+        request_->wait(call, {}, [&] { wait->look(); });
+      } else if (!request_->test(call)) {
+        return false;
+      }
     } catch (const Error& error) {
       failure_ = error;
       request_.reset();
@@ -216,7 +211,9 @@ Plan::State& live(const std::unique_ptr<Plan::State>& state) {
 }  // namespace
 
 Plan Team::plan(const Exchange& exchange) const {
-  return Plan(std::make_unique<Plan::State>(state_, exchange, Plan::State::Use::repeatedly));
+  return state_->run_whole([&] {
+    return Plan(std::make_unique<Plan::State>(state_, exchange, Plan::State::Use::repeatedly));
+  });
 }
 
 Plan Team::start(const Exchange& exchange) const {

@@ -7,21 +7,11 @@
 namespace landfall {
 namespace {
 
-/// Runs `body`, which opens or moves a step. No such work can be undone halfway, and other members
-/// may wait for it, so a full heap ends the job.
-template <class Body>
-decltype(auto) aborting_without_heap(Session::Call& call, Body body) try {
-  return body();
-} catch (const std::bad_alloc&) {
-  call.abort("it ran out of memory within a step");
-  call.fail();
-}
-
 /// Runs `body`, and closes the step if that throws, which it does only once the job is over.
 template <class Body>
 bool closing_on_error(Session::Call& call, Step& step, Body body) {
   try {
-    return aborting_without_heap(call, body);
+    return call.aborting_without_heap(body);
   } catch (...) {
     call.steps().close(step);
     throw;
@@ -47,14 +37,14 @@ std::optional<int> leaving_member(const Session& session, const Membership& team
 
 Request::Request(Session& session, Session::Call& call, const Membership& team,
                  const VoteHeader& vote, const Schedule* schedule)
-    : session_(session), team_(team), step_(aborting_without_heap(call, [&]() -> Step& {
+    : session_(session), team_(team), step_(call.aborting_without_heap([&]() -> Step& {
         return call.steps().open(vote, schedule);
       })) {}
 
 void Request::start(Session::Call& call, Bytes values) {
   is_started_ = true;
-  aborting_without_heap(
-      call, [&] { call.steps().start(step_, values, call.one_sided().mark(), clock_now()); });
+  call.aborting_without_heap(
+      [&] { call.steps().start(step_, values, call.one_sided().mark(), clock_now()); });
 }
 
 bool Request::test(Session::Call& call) {
@@ -63,7 +53,7 @@ bool Request::test(Session::Call& call) {
     check_nobody_left(call);
     return false;
   });
-  if (decided) conclude(call, {});
+  if (decided) call.aborting_without_heap([&] { conclude(call, {}); });
   return decided;
 }
 
@@ -79,7 +69,11 @@ VoteHeader Request::wait(Session::Call& call, std::span<std::byte> values,
                });
     return true;
   });
-  return conclude(call, values);
+  return call.aborting_without_heap([&] { return conclude(call, values); });
+}
+
+void Request::poll(Session::Call& call) {
+  closing_on_error(call, step_, [&] { return call.poll(), true; });
 }
 
 void Request::withdraw(Session::Call& call) {

@@ -32,6 +32,8 @@ class Request {
       Session::Call& call, std::span<std::byte> values = {},
       const std::function<void()>& meanwhile = [] {});
 
+  /// Makes progress, and ends the request if that throws.
+  void poll(Session::Call& call);
   /// Ends a request that was never started.
   void withdraw(Session::Call& call);
 

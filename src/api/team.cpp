@@ -47,18 +47,20 @@ std::optional<Team> Team::split(int colour, int key) const {
   state_->session()->check_not_forked();
   // Now, since the others would have a team that lacks this rank.
   Workspace room(state_->session()->memory(), sizeof(Slot));
-  state_->exchange(make_exchange(Pattern::allgather, mine, wishes),
-                   Arguments{.operation = Operation::split});
-  if (colour < 0) return std::nullopt;
+  return state_->run_whole([&]() -> std::optional<Team> {
+    state_->exchange(make_exchange(Pattern::allgather, mine, wishes),
+                     Arguments{.operation = Operation::split});
+    if (colour < 0) return std::nullopt;
 
-  std::vector<int> members;
-  for (int member = 0; member < size(); ++member) {
-    if (wishes[member].colour == colour) members.push_back(member);
-  }
-  std::ranges::stable_sort(members, {}, [&](int member) { return wishes[member].key; });
-  for (int& member : members) member = world_rank(member);
-  return Team(std::make_shared<State>(state_->session(), state_->detector(),
-                                      state_->child_context(colour), members, std::move(room)));
+    std::vector<int> members;
+    for (int member = 0; member < size(); ++member) {
+      if (wishes[member].colour == colour) members.push_back(member);
+    }
+    std::ranges::stable_sort(members, {}, [&](int member) { return wishes[member].key; });
+    for (int& member : members) member = world_rank(member);
+    return Team(std::make_shared<State>(state_->session(), state_->detector(),
+                                        state_->child_context(colour), members, std::move(room)));
+  });
 }
 
 Team Team::subset(std::span<const int> members, std::uint64_t tag) const {

@@ -51,12 +51,11 @@ VoteHeader Team::State::step(const Turn& turn, const VoteHeader& vote, const Sch
                              std::span<std::byte> values) {
   const Operation operation = vote.arguments.operation;
   Session::Call call(*session_, to_string(operation), next_step());
-  Request request = start(turn, call, vote, schedule, values);
   using WaitKind = DeadlockDetector::Kind;
   const DeadlockDetector::Wait wait(
       *detector_, call, operation == Operation::leave ? WaitKind::leave : WaitKind::step,
       to_string(operation));
-  return request.wait(call, values, [&] { wait.look(); });
+  return start(turn, call, vote, schedule, values).wait(call, values, [&] { wait.look(); });
 }
 
 void Team::State::vote(const Arguments& arguments, std::span<std::byte> values) {

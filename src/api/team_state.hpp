@@ -47,6 +47,19 @@ class Team::State {
   /// `arguments` are what the ranks must agree on, if the exchange is part of another call.
   void exchange(const Exchange& exchange, std::optional<Arguments> arguments = std::nullopt);
 
+  /// Runs `body`, a call that goes on after one of the team's steps. The other members count on
+  /// the rest of it from then on, so a full heap ends the job.
+  template <class Body>
+  decltype(auto) run_whole(Body body) {
+    const std::uint64_t first = next_step();
+    try {
+      return body();
+    } catch (const std::bad_alloc&) {
+      if (next_step() == first) throw;
+      Session::Call(*session_, Session::Call::Finishing{}).abort_without_heap();
+    }
+  }
+
   std::uint64_t next_step() const { return steps_ + 1; }
   /// A context for what the last step made: a plan, or the team of one colour.
   std::uint64_t child_context(std::uint64_t colour = 0) const {

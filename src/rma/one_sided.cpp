@@ -50,7 +50,9 @@ OneSided::OneSided(const Node& node, int local, const NodeMemory& memory,
       queues_(*node.ranks[local].queues),
       targets_(node.job.ranks),
       requests_(kWorkRequests, node.job.nodes),
-      buffers_(kStagingBuffers, node.job.nodes) {}
+      buffers_(kStagingBuffers, node.job.nodes) {
+  opens_.reserve(kWorkRequests);  // A post must not fail halfway.
+}
 
 bool OneSided::load(int target, std::uint64_t offset, std::span<std::byte> destination) const {
   const Place place = node_.job.places[target];

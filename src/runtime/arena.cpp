@@ -96,19 +96,18 @@ void Arena::restore(const Claim& claim) {
 }
 
 Extent Arena::release(std::uint64_t offset) {
-  const Extent extent = taken_.extract(offset).mapped().extent;
+  const Extent extent = taken_.at(offset).extent;
   Gaps::Tree& gaps = gaps_->starts;
-  std::uint64_t start = offset;
   const std::uint64_t end = offset + round_up(extent.bytes, kCacheLine);
-  if (const auto before = gaps.find(start); before != gaps.end()) {
-    start = before->second;
-    gaps.erase(before);
-  }
+  const auto before = gaps.find(offset);
+  const std::uint64_t start = before != gaps.end() ? before->second : offset;
   if (const auto after = gaps.upper_bound(end); after->second == end) {
     gaps_->move_start(gaps.node_begin(), after->first, start);
   } else {
-    gaps.insert({end, start});
+    gaps.insert({end, start});  // First, since a full heap must leave the claim as it was.
   }
+  gaps.erase(offset);
+  taken_.erase(offset);
   return extent;
 }
 

@@ -20,12 +20,20 @@ constexpr std::uint64_t kMostRivals = 512;
 constexpr std::uint64_t kLeastBetweenLooks = 16 << 10;
 constexpr std::uint64_t kMostBetweenLooks = 16 << 20;
 
+/// Without a descriptor or memory to spare even the look fails, which must not pass for the job's
+/// end.
+std::uint64_t available_or_refuse(Code code) try {
+  return available_memory();
+} catch (const Error& error) {
+  throw Error(code, error.what());
+}
+
 /// How much of the `left` bytes of `extent` to take before the next look. Linux would sooner kill a
 /// process than refuse it memory.
 std::uint64_t look_at_memory(const Extent& extent, std::uint64_t left, Code code) {
   // For the rivals' last turns, and for the page tables.
   const std::uint64_t slack = kMostRivals * kLeastBetweenLooks + extent.bytes / 256;
-  const std::uint64_t spare = std::max(available_memory(), slack) - slack;
+  const std::uint64_t spare = std::max(available_or_refuse(code), slack) - slack;
   if (left > spare) {
     throw Error(code, fmt::format("cannot reserve {}: the machine has only {} MiB free",
                                   format_size(extent.bytes), (extent.bytes - left + spare) >> 20));

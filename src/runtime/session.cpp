@@ -109,7 +109,7 @@ Session::Call::Call(Session& session, const char* operation, std::uint64_t step,
 void Session::Call::rest(RankDriver::Waiter& waiter, Time now) {
   if (!session_.waiting_hook_) return waiter.rest(now, now + longest_sleep_);
   if (now < hook_due_) return waiter.rest(now, hook_due_);
-  const std::function<void()> hook = session_.waiting_hook_;
+  const std::function<void()> hook = aborting_without_heap([&] { return session_.waiting_hook_; });
   lock_.unlock();
   try {
     hook();
@@ -129,14 +129,29 @@ void Session::Call::abort(std::string_view reason) {
   await_end();
 }
 
+void Session::Call::abort_without_heap() {
+  session_.make_room_for_errors();
+  session_.driver_.raise_alarm("it ran out of memory within a call");
+  sleep_until_over();  // With the lock, so that no other thread goes on from half a pass.
+  fail();
+}
+
+void Session::make_room_for_errors() {
+  std::call_once(made_room_, [&] { room_for_errors_ = std::vector<std::byte>(); });
+}
+
 void Session::Call::await_end() {
-  Bell& bell = session_.driver_.bell();
   session_.driver_.hand_over();
   lock_.unlock();
+  sleep_until_over();
+  lock_.lock();
+}
+
+void Session::Call::sleep_until_over() const {
+  Bell& bell = session_.driver_.bell();
   for (std::uint32_t rings = bell.rings(); !session_.is_over(); rings = bell.rings()) {
     bell.wait(rings, kBeatPeriod);
   }
-  lock_.lock();
 }
 
 void Session::report(std::uint64_t step) {
@@ -158,6 +173,7 @@ void Session::report(std::uint64_t step) {
 void Session::check_not_failed(const char* operation, std::uint64_t step) {
   const std::optional<Cause> cause = progress_thread_.failure();
   if (!cause) return;
+  make_room_for_errors();
   report(step);
   const std::string where = step == 0 ? "" : fmt::format("{} step {} failed: ", operation, step);
   throw Error(cause->code, where + cause->message.data(), step, cause->rank, cause->node);

@@ -45,7 +45,19 @@ class Session {
 
     /// For a wait that may end without a bell.
     void sleep_lightly() { longest_sleep_ = kLookPeriod; }
-    void poll() const { session_.driver_.poll(); }
+    void poll() {
+      aborting_without_heap([&] { session_.driver_.poll(); });
+    }
+
+    /// Runs `body`, which cannot be undone halfway, or leaves work that uses the caller's memory.
+    /// So a full heap ends the job.
+    template <class Body>
+    std::invoke_result_t<Body&> aborting_without_heap(Body body) try {
+      return body();
+    } catch (const std::bad_alloc&) {
+      abort_without_heap();
+    }
+    [[noreturn]] void abort_without_heap();
 
     /// Makes progress, and tells whether `done` holds. Throws if it does not and the job is over.
     template <class Done>
@@ -64,7 +76,7 @@ class Session {
       for (Time look_due = now + kLookPeriod; !test(std::ref(done), waiter); now = clock_now()) {
         if (now >= look_due) {
           look_due = now + kLookPeriod;
-          meanwhile();
+          aborting_without_heap(std::ref(meanwhile));
         } else {
           rest(waiter, now);
         }
@@ -109,12 +121,13 @@ class Session {
     bool test(Done done, Poller& poller) {
       // The verdict on each step comes before the failure, so the failure is read first.
       const bool over = session_.is_over();
-      poller.poll();
+      aborting_without_heap([&] { poller.poll(); });
       if (done()) return true;
       if (over) fail();
       return false;
     }
     void rest(RankDriver::Waiter& waiter, Time now);
+    void sleep_until_over() const;
 
     Session& session_;
     const char* operation_;
@@ -163,6 +176,7 @@ class Session {
   Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings, const HeapRequest& heap);
 
   void report(std::uint64_t step);
+  void make_room_for_errors();
 
   int rank_;
   unsigned fork_count_;
@@ -177,6 +191,9 @@ class Session {
   std::function<void()> waiting_hook_;
   Duration time_in_hooks_{};
   std::atomic<bool> reported_ = false;
+  /// Freed when the job fails, so that a rank without memory can still make its Error.
+  std::vector<std::byte> room_for_errors_ = std::vector<std::byte>(16 << 10);
+  std::once_flag made_room_;
 
   ProgressThread progress_thread_;
 };

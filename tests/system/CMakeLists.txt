@@ -111,3 +111,11 @@ target_link_libraries(debug_containers_rank PRIVATE landfall)
 add_test(NAME system.debug_containers COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run
          --nodes 2 -- $<TARGET_FILE:debug_containers_rank>)
 set_tests_properties(system.debug_containers PROPERTIES LABELS system TIMEOUT 60)
+
+# A program of its own, since it replaces operator new.
+add_executable(full_heap_tests full_heap_test.cpp harness.cpp)
+target_link_libraries(full_heap_tests PRIVATE landfall landfall_settings GTest::gmock)
+# Most of its jobs fail, and their launcher must wait for the rest. It mostly sleeps.
+add_test(NAME system.FullHeap COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --nodes 2
+         --heap 8MiB --grace 400s -- $<TARGET_FILE:full_heap_tests>)
+set_tests_properties(system.FullHeap PROPERTIES LABELS "system;no-sanitizer" TIMEOUT 400)
