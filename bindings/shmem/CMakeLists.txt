@@ -1,6 +1,6 @@
 add_library(landfall_shmem SHARED
-  advice.cpp atomics.cpp collectives.cpp environment.cpp executable.cpp fork.cpp heap.cpp
-  imports.cpp locks.cpp
+  advice.cpp atomics.cpp collectives.cpp environment.cpp executable.cpp fork.cpp
+  fork_tracer.cpp heap.cpp imports.cpp locks.cpp
   mappings.cpp ordering.cpp protections.cpp queries.cpp reductions.cpp rma.cpp runtime.cpp
   start_and_end.cpp statics.cpp stopped_threads.cpp streams.cpp teams.cpp threads.cpp waits.cpp)
 add_library(Landfall::shmem ALIAS landfall_shmem)
@@ -9,8 +9,10 @@ target_include_directories(landfall_shmem PUBLIC $<BUILD_INTERFACE:${PROJECT_SOU
 target_link_libraries(landfall_shmem PRIVATE landfall landfall_base)
 # A call that <shmem.h> does not declare would be compiled and then hidden.
 target_compile_options(landfall_shmem PRIVATE -Wmissing-declarations)
-# Its checks read a variable that lies among the executable's, which a forked child lacks at first.
-set_source_files_properties(fork.cpp protections.cpp PROPERTIES COMPILE_OPTIONS -fno-sanitize=all)
+# A sanitizer reads a variable that lies among the executable's, which a forked child lacks at first.
+# So does a stack protector, in a thread whose stack is a static array.
+set_source_files_properties(fork.cpp fork_tracer.cpp protections.cpp
+                            PROPERTIES COMPILE_OPTIONS "-fno-sanitize=all;-fno-stack-protector")
 # nodelete: the handlers for exit and fork must outlive a dlclose.
 # initfirst: its fork handlers must be the oldest. So no other constructor may need a library.
 target_link_options(landfall_shmem PRIVATE LINKER:-z,nodelete LINKER:-z,initfirst

@@ -5,14 +5,19 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstdlib>
+#include <cstring>
 #include <span>
 #include <string_view>
 
+#include "fork_tracer.hpp"
+#include "mappings.hpp"
 #include "protections.hpp"
 #include "statics.hpp"
+#include "stopped_threads.hpp"
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming): glibc's name.
 extern "C" int __sigaction(int signal, const struct sigaction* action, struct sigaction* before);
@@ -26,21 +31,32 @@ namespace {
 struct Snapshot {
   Segment variables;
   void* copy = nullptr;
+  void* aside = nullptr;  ///< Where the variables lie while the copy stands in for them.
+};
+
+struct Move {
+  Segment pages;
+  std::byte* to = nullptr;
 };
 
 /// From just before a fork until just after it.
 struct Fork {
   std::array<Snapshot, 64> room;
   std::span<Snapshot> snapshots;
+  std::array<Move, 4096> room_for_moves;
+  std::span<Move> moves;
   Protections protections;
   long parent = 0;
   long thread = 0;
+  bool has_static_stack = false;
+  bool copies_stand_in = false;
   bool child_has_variables = false;
   sigset_t programs_mask{};
   struct sigaction programs_action {};
 };
 
 Fork current;
+bool has_oldest_handlers = false;
 
 void on_fault(int signal, siginfo_t* info, void* context);
 
@@ -51,21 +67,37 @@ void stop_catching_faults() {
   if (replaced.sa_sigaction != on_fault) __sigaction(SIGSEGV, &replaced, nullptr);
 }
 
+void move(const Segment& pages, void* to) {
+  if (syscall(SYS_mremap, pages.start, pages.bytes, pages.bytes, MREMAP_MAYMOVE | MREMAP_FIXED,
+              to) != -1)
+    return;
+  static constexpr std::string_view kText =
+      "landfall: no memory for a forked child's static variables\n";
+  syscall(SYS_write, STDERR_FILENO, kText.data(), kText.size());
+  if (current.copies_stand_in) syscall(SYS_kill, current.parent, SIGKILL);
+  syscall(SYS_exit_group, EXIT_FAILURE);
+}
+
+void put_copies_in_place() {
+  for (const auto& [variables, copy, aside] : current.snapshots)
+    move({static_cast<std::byte*>(copy), variables.bytes}, variables.start);
+  current.protections.restore();
+}
+
 /// At the child's first touch of a variable, or else in this library's fork handler.
 void give_child_its_variables() {
   if (current.child_has_variables) return;
   current.child_has_variables = true;
-  for (const auto& [variables, copy] : current.snapshots) {
-    if (syscall(SYS_mremap, copy, variables.bytes, variables.bytes, MREMAP_MAYMOVE | MREMAP_FIXED,
-                variables.start) == -1) {
-      static constexpr std::string_view kText =
-          "landfall: no memory for a forked child's static variables\n";
-      syscall(SYS_write, STDERR_FILENO, kText.data(), kText.size());
-      syscall(SYS_exit_group, EXIT_FAILURE);
-    }
-  }
-  current.protections.restore();
+  if (!current.copies_stand_in) put_copies_in_place();
   stop_catching_faults();
+}
+
+void take_snapshots() {
+  std::size_t position = 0;
+  for (const auto& [variables, copy, aside] : current.snapshots) {
+    if (copy != MAP_FAILED) copy_variables(static_cast<std::byte*>(copy), variables, position);
+    position += variables.bytes;
+  }
 }
 
 /// A fault of the program's own comes again, until its own handler is back.
@@ -80,6 +112,51 @@ void on_fault(int signal, siginfo_t* info, void* /*context*/) {
   if (info->si_code <= 0) raise(signal);
 }
 
+/// Finds each of the variables' mappings a place to wait. Older kernels move only one in a call.
+bool make_room_aside() {
+  std::size_t count = 0;
+  for (auto& [variables, copy, aside] : current.snapshots) {
+    aside = reinterpret_cast<void*>(syscall(SYS_mmap, nullptr, variables.bytes, PROT_NONE,
+                                            MAP_PRIVATE | MAP_ANONYMOUS, -1L, 0L));
+    if (copy == MAP_FAILED || aside == MAP_FAILED) return false;
+    const auto note = [&, first = variables.start, to = aside](const MappedPart& part) {
+      if (count++ >= current.room_for_moves.size()) return;
+      current.room_for_moves[count - 1] = {
+          part.pages, static_cast<std::byte*>(to) + (part.pages.start - first)};
+    };
+    if (!for_each_mapping(variables, std::cref(note)) || count > current.room_for_moves.size())
+      return false;
+  }
+  current.moves = std::span(current.room_for_moves).first(count);
+  return true;
+}
+
+/// Older handlers have run since the snapshots were taken. And a child whose stack is among the
+/// variables cannot wait for a fault, so the copies stand in for them during the call.
+bool at_the_fork() {
+  for (const auto& [variables, copy, aside] : current.snapshots) {
+    if (copy != MAP_FAILED && syscall(SYS_madvise, copy, variables.bytes, MADV_DONTNEED) != 0)
+      std::memset(copy, 0, variables.bytes);  // It is locked.
+  }
+  take_snapshots();
+  if (!current.has_static_stack || !stop_threads_beside(current.parent, current.thread) ||
+      !make_room_aside())
+    return false;
+  current.copies_stand_in = true;
+  for (const auto& [pages, to] : current.moves) move(pages, to);
+  put_copies_in_place();
+  return true;
+}
+
+void bring_back() {
+  for (const auto& [pages, to] : current.moves) move({to, pages.bytes}, pages.start);
+  for (auto& [variables, copy, aside] : current.snapshots) {
+    // Now, since other threads may soon map something where the pages were.
+    syscall(SYS_munmap, aside, variables.bytes);
+    copy = aside = MAP_FAILED;
+  }
+}
+
 void before_fork() {
   fork_mutex().lock();
   current.snapshots = {};
@@ -91,24 +168,27 @@ void before_fork() {
   current.parent = getpid();
   current.thread = gettid();
   current.child_has_variables = false;
+  current.copies_stand_in = false;
+  current.has_static_stack = std::ranges::any_of(variable_pages(), [](const Segment& variables) {
+    return variables.holds(__builtin_frame_address(0), 1);
+  });
   current.protections.note();
 
   std::size_t count = 0;
-  std::size_t position = 0;
   for (const Segment& variables : variable_pages()) {
     void* copy =
         mmap(nullptr, variables.bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (copy != MAP_FAILED) copy_variables(static_cast<std::byte*>(copy), variables, position);
     madvise(variables.start, variables.bytes, MADV_DONTFORK);
-    current.room.at(count++) = {variables, copy};
-    position += variables.bytes;
+    current.room.at(count++) = {variables, copy, MAP_FAILED};
   }
   current.snapshots = std::span(current.room).first(count);
+  take_snapshots();
 
   struct sigaction ours {};
   ours.sa_sigaction = on_fault;
   ours.sa_flags = SA_SIGINFO | SA_ONSTACK;
   __sigaction(SIGSEGV, &ours, &current.programs_action);
+  if (!has_oldest_handlers || current.has_static_stack) trace_fork({at_the_fork, bring_back});
 }
 
 /// Signals come back last, since their handlers may fork.
@@ -121,15 +201,18 @@ void end_fork() {
 }
 
 void in_parent() {
+  end_tracing_fork();
   if (!current.snapshots.empty()) stop_catching_faults();
-  for (const auto& [variables, copy] : current.snapshots) {
+  for (const auto& [variables, copy, aside] : current.snapshots) {
     madvise(variables.start, variables.bytes, MADV_DOFORK);
     munmap(copy, variables.bytes);
+    munmap(aside, variables.bytes);
   }
   end_fork();
 }
 
 void in_child() {
+  forget_fork_tracer();
   if (!current.snapshots.empty()) {
     give_child_its_variables();
     forget_shared_variables();
@@ -138,8 +221,11 @@ void in_child() {
 }
 
 /// The oldest handlers run nearest to the fork, so the snapshot has what all others store. The
-/// library is linked to be initialized first.
-[[gnu::constructor]] void prepare_for_fork() { pthread_atfork(before_fork, in_parent, in_child); }
+/// library is linked to be initialized first, even before the C library has set `environ`.
+[[gnu::constructor]] void prepare_for_fork() {
+  has_oldest_handlers = environ == nullptr;
+  pthread_atfork(before_fork, in_parent, in_child);
+}
 
 }  // namespace
 

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <charconv>
 #include <cstdint>
 
@@ -29,6 +30,11 @@ MappedPart parse(const Line& line) {
   for (int field = 0; field < 3; ++field) inode = std::find(inode, last - 1, ' ') + 1;
   if (rights[3] == 's') std::from_chars(inode, last, part.shared_file);
   return part;
+}
+
+bool has_installed_guard(const Segment& pages) {
+  constexpr int kPopulateRead = 22;
+  return syscall(SYS_madvise, pages.start, pages.bytes, kPopulateRead) != 0 && errno == EFAULT;
 }
 
 }  // namespace
@@ -60,6 +66,14 @@ bool for_each_mapping(const Segment& within, const std::function<void(const Mapp
   }
   syscall(SYS_close, file);
   return has_found && is_past;
+}
+
+void split_at_guards(const Segment& pages, const std::function<void(const Segment&, bool)>& take) {
+  const bool has_guard = has_installed_guard(pages);
+  const std::size_t half = pages.bytes / page_bytes() / 2 * page_bytes();
+  if (!has_guard || half == 0) return take(pages, has_guard);
+  split_at_guards({pages.start, half}, take);
+  split_at_guards({pages.start + half, pages.bytes - half}, take);
 }
 
 }  // namespace landfall::shmem

@@ -18,4 +18,11 @@ struct MappedPart {
 /// read, or not all of it. It allocates nothing, if `take` is a std::cref.
 bool for_each_mapping(const Segment& within, const std::function<void(const MappedPart&)>& take);
 
+/// MADV_GUARD_INSTALL, of Linux 6.13. The list does not show its pages.
+inline constexpr int kInstallGuard = 102;
+
+/// Calls `take` for runs of readable `pages`, with whether each is such a guard. It reads the
+/// others in, which would fill the holes of a shared file.
+void split_at_guards(const Segment& pages, const std::function<void(const Segment&, bool)>& take);
+
 }  // namespace landfall::shmem

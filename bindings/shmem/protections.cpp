@@ -11,7 +11,11 @@
 namespace landfall::shmem {
 
 void Protections::note() {
+  const auto take_guard = [&](const Segment& run, bool is_guard) {
+    if (is_guard) add({run, kInstalledGuard});
+  };
   const auto take = [&](const MappedPart& part) {
+    if (part.shared_file == 0) split_at_guards(part.pages, std::cref(take_guard));
     if (part.access != (PROT_READ | PROT_WRITE)) add({part.pages, part.access});
   };
   for (const Segment& variables : variable_pages()) for_each_mapping(variables, std::cref(take));
@@ -32,8 +36,13 @@ void Protections::add(const Protection& protection) {
 }
 
 void Protections::restore() const {
-  for (const auto& [pages, access] : std::span(all_, count_))
-    syscall(SYS_mprotect, pages.start, pages.bytes, access);
+  for (const auto& [pages, access] : std::span(all_, count_)) {
+    if (access == kInstalledGuard) {
+      syscall(SYS_madvise, pages.start, pages.bytes, kInstallGuard);
+    } else {
+      syscall(SYS_mprotect, pages.start, pages.bytes, access);
+    }
+  }
 }
 
 void Protections::forget() {

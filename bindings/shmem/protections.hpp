@@ -6,8 +6,8 @@
 
 namespace landfall::shmem {
 
-/// What the program has changed with mprotect among its variables, as for the guard page of a
-/// stack. Fork handlers use it, so it has no destructor and calls nothing that allocates.
+/// What the program has changed with mprotect or madvise among its variables, as for the guard page
+/// of a stack. Fork handlers use it, so it has no destructor and calls nothing that allocates.
 class Protections {
  public:
   /// Finds none without /proc or memory.
@@ -17,6 +17,8 @@ class Protections {
   void forget();
 
  private:
+  static constexpr int kInstalledGuard = -1;  ///< As an access.
+
   struct Protection {
     Segment pages;
     int access;

@@ -79,7 +79,10 @@ class KeptFile {
       if (has_file && shared_file == identity_) return read(to + offset, pages, position + offset);
       const bool is_guard = (access & PROT_READ) == 0;
       if (is_guard) mprotect(pages.start, pages.bytes, access | PROT_READ);
-      copy_onto_zeros(to + offset, pages);
+      const auto copy_run = [&](const Segment& run, bool is_installed_guard) {
+        if (!is_installed_guard) copy_onto_zeros(to + (run.start - from.start), run);
+      };
+      split_at_guards(pages, std::cref(copy_run));
       if (is_guard) mprotect(pages.start, pages.bytes, access);
     };
     if (for_each_mapping(from, std::cref(take))) return;

@@ -13,6 +13,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <chrono>
 #include <csignal>
 #include <cstdint>
@@ -25,9 +26,6 @@
 
 #include "fork.hpp"
 #include "landfall/error.hpp"
-
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming): glibc's name.
-extern "C" int __clone(int (*run)(void*), void* stack, int flags, void* argument, ...);
 
 namespace landfall::shmem {
 namespace {
@@ -50,7 +48,29 @@ long trace(int request, pid_t thread, void* result = nullptr) {
 /// therefore never completes, and no shell learns of it.
 class Stopper {
  public:
-  Stopper(Stop way, bool is_trial) : way_(way), is_trial_(is_trial) {}
+  Stopper(Stop way, bool is_trial, pid_t process = getpid(), pid_t caller = gettid())
+      : way_(way), is_trial_(is_trial), process_(process), caller_(caller) {
+    fmt::format_to(folder_.data(), "/proc/{}/task", process);
+    fmt::format_to(status_.data(), "{}/{}/status", folder_.data(), caller);
+  }
+
+  /// In the process that stops them.
+  State stop_threads() {
+    const int folder = static_cast<int>(
+        syscall(SYS_openat, AT_FDCWD, folder_.data(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (folder < 0) return State::denied;
+    State state = State::stopping;
+    const auto deadline = Clock::now() + kPatience;
+    // A thread may start another after the list was read, and stop before it is looked at.
+    for (int looks = 0; looks < 2; looks = state == State::stopped ? looks + 1 : 0) {
+      if (looks == 0 && Clock::now() > deadline) break;
+      state = stop_all(folder);
+      if (state == State::denied) break;
+      if (state == State::stopping) sched_yield();
+    }
+    syscall(SYS_close, folder);
+    return state;
+  }
 
   /// The threads go on when the process exits.
   State run(const std::function<void()>& work) {
@@ -73,7 +93,9 @@ class Stopper {
     auto& self = *static_cast<Stopper*>(stopper);
     // Nothing may be stopped that a filter would then keep from going on.
     if (self.way_ == Stop::by_signal && self.is_trial_ && !self.continue_all()) return 0;
-    self.state_ = self.stop_and_work();
+    const State state = self.stop_threads();
+    if (state == State::stopped) (*self.work_)();
+    self.state_ = state;
     if (self.has_stopped_) self.continue_all();
     return 0;
   }
@@ -94,7 +116,7 @@ class Stopper {
   std::uint64_t pending_for_process() const {
     static constexpr std::string_view kLabel = "\nShdPnd:\t";
     std::array<char, 32 << 10> text{};
-    const long file = syscall(SYS_openat, AT_FDCWD, status_.c_str(), O_RDONLY | O_CLOEXEC);
+    const long file = syscall(SYS_openat, AT_FDCWD, status_.data(), O_RDONLY | O_CLOEXEC);
     syscall(SYS_read, file, text.data(), text.size() - 1);
     syscall(SYS_close, file);
     const std::size_t at = std::string_view(text.data()).find(kLabel);
@@ -112,23 +134,6 @@ class Stopper {
     sigaddset(&wanted, SIGCONT);
     const timespec at_once{};
     sigtimedwait(&wanted, nullptr, &at_once);
-  }
-
-  State stop_and_work() {
-    const int folder = static_cast<int>(
-        syscall(SYS_openat, AT_FDCWD, folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (folder < 0) return State::denied;
-    State state = State::stopping;
-    const auto deadline = Clock::now() + kPatience;
-    // A thread may start another after the list was read, and stop before it is looked at.
-    for (int looks = 0; looks < 2; looks = state == State::stopped ? looks + 1 : 0) {
-      if (looks == 0 && Clock::now() > deadline) return state;
-      state = stop_all(folder);
-      if (state == State::denied) return state;
-      if (state == State::stopping) sched_yield();
-    }
-    (*work_)();
-    return state;
   }
 
   State stop_all(int folder) {
@@ -187,15 +192,17 @@ class Stopper {
 
   const Stop way_;
   const bool is_trial_;
-  const pid_t process_ = getpid();
-  const std::string folder_ = fmt::format("/proc/{}/task", process_);
-  const pid_t caller_ = gettid();
-  const std::string status_ = fmt::format("{}/{}/status", folder_, caller_);
+  const pid_t process_;
+  const pid_t caller_;
+  std::array<char, 32> folder_{};
+  std::array<char, 64> status_{};
   const std::function<void()>* work_ = nullptr;
   State state_ = State::denied;
   bool has_stopped_ = false;  ///< With a signal.
   bool has_continued_ = false;
 };
+
+std::atomic<bool> could_trace = false;
 
 /// Valgrind makes a fork of the stopper, whose answer is lost, as its work would be.
 bool is_allowed(Stop way) {
@@ -213,9 +220,11 @@ bool is_traced() {
 
 bool can_trace_threads() {
   // Under Yama a process must name its tracer, which replaces any leave that MPI has given to all.
-  return is_allowed(Stop::by_tracing) ||
-         (prctl(PR_SET_PTRACER, getpid()) == 0 && is_allowed(Stop::by_tracing));
+  return could_trace = is_allowed(Stop::by_tracing) ||
+                       (prctl(PR_SET_PTRACER, getpid()) == 0 && is_allowed(Stop::by_tracing));
 }
+
+bool could_trace_threads() { return could_trace; }
 
 bool can_signal_threads() {
   return getpid() != 1 && !is_traced() && is_allowed(Stop::none) && is_allowed(Stop::by_signal);
@@ -227,6 +236,13 @@ void with_threads_stopped(Stop way, const std::function<void()>& work) {
     state = Stopper(way, false).run(work);
     if (state == State::denied) throw Error(Code::startup, "cannot stop the other threads");
   }
+}
+
+bool stop_threads_beside(pid_t process, pid_t caller) {
+  Stopper stopper(Stop::by_tracing, false, process, caller);
+  State state = State::stopping;
+  while (state == State::stopping) state = stopper.stop_threads();
+  return state == State::stopped;
 }
 
 }  // namespace landfall::shmem

@@ -1,7 +1,7 @@
 # A forked child lacked what an older fork handler stored to the statics
 
-**Open.** Only for a handler that was registered before the library is loaded with `dlopen`. The expected failure is
-`known.shmem-child-misses-stores-of-fork-handler`.
+**Open.** Only for a handler that was registered before the library is loaded with `dlopen`, where `ptrace` cannot
+be used. The expected failure is `known.shmem-child-misses-stores-of-fork-handler`.
 
 **Found by** an independent tester (a model), part: clients.
 
@@ -14,9 +14,13 @@ in its `pthread_atfork` prepare handler. The child had the value from before.
 `.preinit_array`. It has no other constructor, and so needs no other library that early. Its handler now runs
 under the locks of all others: see [the hang that this would have widened](shmem-init-hangs-beside-fork.md).
 
-**Tried and failed** In thought only, for `dlopen`. glibc has no call that puts a handler first. If the child took the
+After a `dlopen` the handler starts a process that shares the PE's memory and follows the thread's system calls with `ptrace`.
+At the fork itself it takes the copy again.
+
+**Cost** After a `dlopen`, each fork takes a process and a second copy.
+
+**Tried and failed** In thought only, for `dlopen` without `ptrace`. glibc has no call that puts a handler first. If the child took the
 copy, it would race with the parent's older handlers, which also run before the library's could make the parent wait.
 With a private mapping for the time of the fork, other threads would miss the puts that land meanwhile.
 
-**Test** `shmem.a_child_has_the_stores_of_fork_handlers`. `shmem.loaded_late` now covers handlers that run in the
-child before it has its variables.
+**Test** `shmem.a_child_has_the_stores_of_fork_handlers`. `shmem.loaded_late` covers handlers that are older than the library.

@@ -62,15 +62,19 @@ foreach(name
     untraced_statics_move_under_a_thread_that_stores unstopped_statics_move_under_a_thread_that_stores
     statics_move_under_a_thread_that_forks untraced_statics_move_under_a_thread_that_forks
     unstopped_statics_move_under_a_thread_that_forks statics_move_where_ptrace_kills
+    a_thread_on_a_static_stack_forks
     untraced_statics_move_under_system_calls_and_blocked_signals)
   shmem_case(${name} 0 "^")
   set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
 endforeach()
 foreach(name nobody_sees_the_threads_stop a_suspension_during_the_move_holds
-             statics_may_be_mapped_anew statics_may_have_holes_and_outlast_all_descriptors)
+             statics_may_be_mapped_anew statics_may_have_holes_and_outlast_all_descriptors
+             statics_may_have_installed_guards)
   shmem_alone(${name} 0 "^")
   set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
 endforeach()
+set_tests_properties(shmem.statics_may_have_installed_guards PROPERTIES
+                     SKIP_REGULAR_EXPRESSION "exit status 77")
 
 set(cases many_pages_move_under_a_thread_that_stores exit_handlers_run_beside_an_idle_pool)
 set(patterns "^" "an exit handler ran")

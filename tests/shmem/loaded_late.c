@@ -1,26 +1,40 @@
-/* A fork handler that is older than the library stores to the child's variables alone.
- * The program's calls of madvise are followed too. */
+/* Fork handlers that are older than the library: a child has what they store before the fork, and
+ * neither process what they store in the other. The program's calls of madvise are followed too. */
 #include <dlfcn.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-static volatile int in_a_child;
+static volatile int in_a_child, is_forking, is_idle = 1;
 static volatile char array[1 << 16] __attribute__((aligned(1 << 16)));
+
+static void before_fork(void) {
+  is_idle = 0;
+  usleep(100);
+  is_forking = 1;
+}
+
+static void in_parent(void) {
+  is_forking = 0;
+  is_idle = 1;
+}
 
 static void in_child(void) { in_a_child = 1; }
 
 int main(int argc, char** argv) {
   void (*init)(void) = NULL;
-  if (argc != 2 || pthread_atfork(NULL, NULL, in_child) != 0) return 2;
+  if (argc != 2 || pthread_atfork(before_fork, in_parent, in_child) != 0) return 2;
   *(void**)&init = dlsym(dlopen(argv[1], RTLD_NOW), "shmem_init");
   if (init == NULL) return 2;
   init();
   array[0] = 1;
   if (madvise((char*)array, sizeof array, MADV_DONTNEED) != 0 || array[0] != 0) return 3;
-  if (fork() == 0) _exit(in_a_child ? 0 : 1);
-  int status = -1;
-  wait(&status);
-  return status == 0 && !in_a_child ? 0 : 1;
+  for (int round = 0; round < 20; round++) {
+    if (fork() == 0) _exit(in_a_child && is_forking && !is_idle ? 0 : 1);
+    int status = -1;
+    wait(&status);
+    if (status != 0 || in_a_child) return 1;
+  }
+  return waitpid(-1, NULL, __WALL | WNOHANG) == -1 ? 0 : 4;
 }

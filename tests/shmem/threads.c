@@ -296,6 +296,20 @@ RAW_CASE(statics_may_have_guard_pages) {
   EXPECT(waitpid(child, &status, 0) == child && status == 0);
 }
 
+RAW_CASE(statics_may_have_installed_guards) {
+  enum { kPart = 1 << 16, kInstall = 102, kRemove = 103 };
+  static char probe[kPart] __attribute__((aligned(kPart))) = {1};
+  char* guard = guarded + kPart;
+  /* Before Linux 6.15, pages of a file cannot have one. */
+  if (madvise(probe, kPart, kInstall) != 0) exit(77);
+  guard[-1] = guard[kPart] = 3;
+  EXPECT(madvise(guard, kPart, kInstall) == 0);
+  start_and_put(1);
+  EXPECT(!can_be_read(guard) && !can_be_read(guard + kPart - 1) && !can_be_read(probe));
+  fork_and_compare();
+  EXPECT(madvise(guard, kPart, kRemove) == 0 && *guard == 0 && guard[-1] + guard[kPart] == 6);
+}
+
 RAW_CASE(statics_may_be_mapped_anew) {
   enum { kPart = 1 << 16 };
   char* fresh = guarded + kPart;
@@ -340,6 +354,29 @@ RAW_CASE(statics_move_under_a_thread_that_forks) {
   finish(thread);
 }
 ALSO_UNTRACED(statics_move_under_a_thread_that_forks)
+
+static void* fork_and_put(void* unused) {
+  for (long round = 1; round <= 10; round++) {
+    fork_and_compare();
+    shmem_p(&word, round, right);
+    shmem_barrier_all();
+    EXPECT(word == round && !can_be_read(guarded));
+    shmem_barrier_all();
+  }
+  return unused;
+}
+
+CASE(a_thread_on_a_static_stack_forks) {
+  static char stack[1 << 20] __attribute__((aligned(1 << 16)));
+  const pthread_t counter = start_thread(count_in_a_static);
+  pthread_attr_t attributes;
+  pthread_t thread;
+  EXPECT(mprotect(guarded, 1, PROT_NONE) == 0 && pthread_attr_init(&attributes) == 0);
+  EXPECT(pthread_attr_setstack(&attributes, stack, sizeof stack) == 0);
+  EXPECT(pthread_create(&thread, &attributes, fork_and_put, NULL) == 0);
+  EXPECT(pthread_join(thread, NULL) == 0);
+  finish(counter);
+}
 
 /* A slow file that takes the bytes 0, 1, ... 250, 0, 1, ... and one writer at a time. */
 static ssize_t check_order(void* cookie, const char* bytes, size_t count) {
