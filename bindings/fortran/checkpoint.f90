@@ -56,7 +56,7 @@ contains
     if (status == LF_OK) status = lifetime_status(arrays)
     if (status == LF_OK) status = contents_status(arrays)
     if (status == LF_OK) then
-      call flush_units()
+      call link_flush()
       status = c_checkpoint(job%handle, step, places_of(arrays), size(arrays, kind=c_size_t))
     end if
     call conclude("lf_checkpoint", status, stat)

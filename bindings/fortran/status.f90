@@ -1,6 +1,5 @@
 ! Errors, in the manner of Fortran's own statements: through stat= if it is there, or else a stop.
 module landfall_status
-  use, intrinsic :: iso_fortran_env, only: error_unit
   use landfall_c_api
   implicit none
   private
@@ -46,12 +45,13 @@ contains
     character(*), intent(in) :: name
     type(lf_error), intent(in) :: error
     interface
-      subroutine await_turn() bind(c, name="lf_fortran_await_turn_to_stop")
+      subroutine prepare_stop(message) bind(c, name="lf_fortran_prepare_stop")
+        import
+        character(kind=c_char), intent(in) :: message(*)
       end subroutine
     end interface
 
-    call await_turn()
-    write (error_unit, "(a)") "landfall: " // name // ": " // error%message
+    call prepare_stop("landfall: " // name // ": " // error%message // c_null_char)
     stop 1, quiet=.true.
   end subroutine
 

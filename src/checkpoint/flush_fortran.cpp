@@ -239,6 +239,26 @@ bool needs_flush(const WrittenUnit& unit) {
   return unit.is_stream || (unit.has_buffer && unbuffered.find_first_of("yY1") != 0);
 }
 
+/// A function in the list of a WRITE may take the checkpoint.
+std::optional<std::string> flush_and_remove_held(std::vector<WrittenUnit>& units) {
+  std::optional<std::string> loss;
+  for (const WrittenUnit& held : units) {
+    if (!held.is_held) continue;
+    const int error = held.may_hold_more ? EDEADLK : unless_harmless(flush_held(held));
+    if (error != 0) {
+      loss = fmt::format("cannot flush Fortran's unit {} from within a statement on it: {}",
+                         held.number, std::generic_category().message(error));
+    }
+    // These go by their numbers, since the file may lead to the held unit.
+    for (WrittenUnit& other : units) {
+      other.may_hold_more |=
+          !other.is_held && other.device == held.device && other.inode == held.inode;
+    }
+  }
+  std::erase_if(units, [](const WrittenUnit& unit) { return unit.is_held; });
+  return loss;
+}
+
 std::optional<std::string> flush_units_of(void* handle, const FortranImage& image) {
   if (own_function(handle, image, "_gfortran_st_write") == nullptr) return std::nullopt;
   const Call inquire = own_function(handle, image, "_gfortran_st_inquire");
@@ -256,12 +276,12 @@ std::optional<std::string> flush_units_of(void* handle, const FortranImage& imag
         image, [&] { ask_if_open(kNoUnit); },
         [&](std::int32_t unit) { return ask_if_open(unit).value_or(true); });
   };
-  const auto units = look();
+  auto units = look();
   if (!units) {
     if (!ask_if_open(kNoUnit).has_value()) return kLacksCalls;
     return "cannot flush Fortran's units, since it does not know this version of libgfortran";
   }
-  std::optional<std::string> loss;
+  std::optional<std::string> loss = flush_and_remove_held(*units);
   const auto note = [&](const WrittenUnit& unit, int error) {
     if (error == 0 || loss) return;
     loss = fmt::format("cannot flush {}: {}", name_of(inquire, unit.number),

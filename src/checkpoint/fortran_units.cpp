@@ -11,6 +11,7 @@
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <cstring>
 #include <fstream>
 #include <map>
 #include <mutex>
@@ -214,6 +215,34 @@ std::vector<Extent> places_of_roots(const MemoryReader& memory, const FortranIma
   return places;
 }
 
+/// The unit's lock if this thread holds it, or 0. Its place depends on the version.
+Address own_lock(const MemoryReader& memory, const WrittenUnit& unit) {
+  constexpr std::size_t kLastPlace = 384;
+  std::array<std::byte, kLastPlace + sizeof(pthread_mutex_t)> record{};
+  if (!memory.copy(unit.address, record.data(), record.size())) return 0;
+  const pid_t self = ::gettid();
+  for (std::size_t at = sizeof(Unit); at <= kLastPlace; at += alignof(pthread_mutex_t)) {
+    pthread_mutex_t lock{};
+    std::memcpy(&lock.__data, &record[at], sizeof lock.__data);
+    if (lock.__data.__owner == self && lock.__data.__lock != 0 && lock.__data.__count == 0 &&
+        lock.__data.__nusers > 0) {
+      return unit.address + at;
+    }
+  }
+  return 0;
+}
+
+Address flush_method(const Unit& locked) {
+  constexpr int kFlushMethod = 6;
+  const Address methods = reinterpret_cast<const UnitStream*>(locked.stream)->methods;
+  return reinterpret_cast<const Address*>(methods)[kFlushMethod];
+}
+
+int flush_stream(const Unit& locked) {
+  const auto flush = reinterpret_cast<int (*)(UnitStream*)>(flush_method(locked));
+  return flush(reinterpret_cast<UnitStream*>(locked.stream));
+}
+
 /// The functions behind FLUSH, which only the program's symbol table names.
 struct HiddenCalls {
   static constexpr auto kFind = "_gfortrani_find_unit", kUnlock = "_gfortrani_unlock_unit",
@@ -277,7 +306,10 @@ std::optional<std::vector<WrittenUnit>> written_units(
   }
   std::vector<WrittenUnit> units;
   units.reserve(found.written.size());
-  for (const auto& [number, unit] : found.written) units.push_back(unit);
+  for (auto& [number, unit] : found.written) {
+    unit.is_held = own_lock(memory, unit) != 0;
+    units.push_back(unit);
+  }
   return units;
 }
 
@@ -288,18 +320,18 @@ bool was_last_read(const WrittenUnit& unit) {
 }
 
 void unlock_if_held(const WrittenUnit& unit) {
-  // The lock's place depends on the version. It is the one that names this thread.
-  constexpr Address kLastPlace = 384;
-  const MemoryReader memory;
-  for (Address at = unit.address + sizeof(Unit); at <= unit.address + kLastPlace;
-       at += alignof(pthread_mutex_t)) {
-    pthread_mutex_t lock{};
-    if (memory.copy(at, &lock, sizeof lock) && lock.__data.__owner == ::gettid() &&
-        lock.__data.__lock != 0 && lock.__data.__count == 0 && lock.__data.__nusers > 0) {
-      ::pthread_mutex_unlock(reinterpret_cast<pthread_mutex_t*>(at));
-      return;
-    }
+  if (const Address lock = own_lock(MemoryReader(), unit); lock != 0) {
+    ::pthread_mutex_unlock(reinterpret_cast<pthread_mutex_t*>(lock));
   }
+}
+
+int flush_held(const WrittenUnit& unit) {
+  // Each record of a pipe goes out at its end, and its start is not final before.
+  struct stat file {};
+  const bool is_regular = ::fstat(unit.descriptor, &file) == 0 && S_ISREG(file.st_mode);
+  if (!unit.has_buffer || (!unit.is_stream && !is_regular)) return 0;
+  const Unit& held = *reinterpret_cast<const Unit*>(unit.address);
+  return flush_stream(held) == 0 ? 0 : errno;
 }
 
 std::optional<bool> is_open_by_hidden_calls(const FortranImage& image, std::int32_t number) {
@@ -318,12 +350,8 @@ std::optional<int> flush_by_hidden_calls(const FortranImage& image, const Writte
   if (locked == nullptr) return 0;
   const ScopeExit unlocks([&] { calls.unlock(locked); });
   if (locked->stream == 0 || locked->mode != Unit::kWriting) return 0;
-  constexpr int kFlushMethod = 6;
-  auto* const stream = reinterpret_cast<UnitStream*>(locked->stream);
-  const Address method = reinterpret_cast<const Address*>(stream->methods)[kFlushMethod];
-  if (!HiddenCalls::has(method)) return std::nullopt;
-  const auto flush = reinterpret_cast<int (*)(UnitStream*)>(method);
-  return calls.flush_line(locked, Unit::kWriting) == 0 && flush(stream) == 0 ? 0 : errno;
+  if (!HiddenCalls::has(flush_method(*locked))) return std::nullopt;
+  return calls.flush_line(locked, Unit::kWriting) == 0 && flush_stream(*locked) == 0 ? 0 : errno;
 }
 
 }  // namespace landfall

@@ -29,6 +29,8 @@ struct WrittenUnit {
   /// It counts as written to, since a WRITE may be waiting its turn.
   bool is_asynchronous = false;
   bool may_be_read = false;
+  /// The calling thread is within a statement on it, so each call on it would hang.
+  bool is_held = false;
   /// Nonsense in the oldest versions of libgfortran.so.5.
   int descriptor = -1;
   std::uint64_t device = 0, inode = 0;
@@ -46,6 +48,10 @@ bool was_last_read(const WrittenUnit& unit);
 
 /// A FLUSH that meets the error of an asynchronous transfer leaves its unit locked.
 void unlock_if_held(const WrittenUnit& unit);
+
+/// Flushes what earlier statements left in a unit that `is_held`, unless it `may_hold_more`. Gives
+/// 0 or an errno.
+int flush_held(const WrittenUnit& unit);
 
 /// Answers as INQUIRE does, for a program that has libgfortran linked into it without that
 /// statement. Gives nothing if the program lacks the means.

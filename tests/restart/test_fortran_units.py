@@ -4,6 +4,7 @@ sharing and linking."""
 import itertools
 import os
 import select
+import struct
 import subprocess
 
 from harness import BIN, LaunchTest, main, wait_for
@@ -83,6 +84,18 @@ class Shared(LaunchTest):
         output = self.succeeds(self.start_case("too_large"))
         self.assertRegex(output, "from step 1: .*cannot flush large")
         self.assertIn("the unit is free", output)
+
+    def test_a_write_may_take_a_checkpoint_in_its_list(self):
+        pipe = self.pipe("records_pipe")
+        self.finish(self.start_case("within_writes"))
+        record = struct.pack("5i", 12, 1, 7, 2, 12)
+        self.assertEqual((self.folder / "records").read_bytes(), record)
+        self.assertEqual(pipe.read(100), record)
+        self.assertEqual((self.folder / "lines").read_text(), "buffered\ntwice\n")
+
+    def test_a_write_that_holds_back_earlier_output_fails_its_checkpoint(self):
+        self.assertRegex(self.succeeds(self.start_case("within_line")),
+                         "from step 1: .*cannot flush Fortran's unit 20 from within")
 
     def test_another_thread_may_open_and_close_units(self):
         self.finish(self.start_case("changes"))

@@ -181,6 +181,40 @@ contains
     call quick_exit(1)
   end subroutine
 
+  ! For the list of a WRITE, which holds its unit's lock. `last` ends the attempt there.
+  integer function saved(last)
+    logical, intent(in) :: last
+
+    call checkpoint()
+    if (last) call raise(9)
+    saved = 7
+  end function
+
+  subroutine save_within_writes()
+    integer :: unit, twin
+
+    write (0, *) saved(.false.)
+    print *, saved(.false.)
+    open (newunit=unit, file="records", form="unformatted")
+    write (unit) 1, saved(.false.), 2
+    close (unit)
+    open (newunit=unit, file="records_pipe", form="unformatted")
+    write (unit) 1, saved(.false.), 2
+    close (unit)
+    open (20, file="lines")
+    open (newunit=twin, file="lines")
+    write (twin, "(a)") "buffered"
+    write (20, "(a)") "buffered", "twice"
+    write (20, *) saved(.true.)
+  end subroutine
+
+  ! Only FLUSH could reach the start of the line.
+  subroutine save_within_line()
+    open (20, file="line", access="stream", form="formatted")
+    write (20, "(a)", advance="no") "buffered"
+    write (20, *) saved(.true.)
+  end subroutine
+
   subroutine start(routine)
     type(c_funptr), value :: routine
     integer(c_long) :: thread
@@ -251,6 +285,11 @@ program unit_forms
         open (0, file="errors")
         open (6, file="output")
         print "(a)", "buffered"
+      case ("within_writes")
+        call save_within_writes()
+      case ("within_line")
+        call checkpoint()
+        call save_within_line()
       case ("changes")
         call write_beside_changes()
     end select

@@ -24,7 +24,8 @@ foreach(level O0 O2)
 endforeach()
 
 add_binding_test(fortran.stops_without_stat fortran_api_test no_stat)
-set_tests_properties(fortran.stops_without_stat PROPERTIES
+add_binding_test(fortran.stops_within_write fortran_api_test no_stat_in_write)
+set_tests_properties(fortran.stops_without_stat fortran.stops_within_write PROPERTIES
   PASS_REGULAR_EXPRESSION "landfall: lf_broadcast: [^\n]*root" FAIL_REGULAR_EXPRESSION "went on")
 
 add_binding_program(fortran_two_stops "landfall_fortran;Threads::Threads" two_stops.c

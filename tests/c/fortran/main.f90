@@ -56,8 +56,18 @@ program fortran_api_test
     case ("no_stat")
       call lf_broadcast(world, me, ranks)
       print *, "went on"
+    case ("no_stat_in_write")
+      write (error_unit, *) failing()
+      print *, "went on"
     case default
       error stop "unknown case"
   end select
   call lf_leave(job)
+
+contains
+
+  integer function failing()
+    failing = 0
+    call lf_broadcast(world, failing, ranks)
+  end function
 end program
