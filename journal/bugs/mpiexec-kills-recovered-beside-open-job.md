@@ -11,6 +11,6 @@ failure in its destructor, which set the mark again.
 **Fix.** Leaving any job in good order clears the mark, as all ranks take part in it. Another rank's abort does not set it if a job
 was left since the aborted one was joined. The rank that aborts reports at once, so it alone knows which came first.
 
-**Left.** Any other failure that a rank first notices after the recovery still gives status 1. It cannot tell that from a new one.
+Other failures [followed](mpiexec-kills-recovered-after-late-notice.md).
 
 **Test.** `launch.other_launchers.Mpich`, `test_a_job_that_is_left_after_an_abort_is_a_recovery_beside_any_other`.

@@ -3,6 +3,7 @@
 
 #include "api/compound_call.hpp"
 #include "base/valgrind.hpp"
+#include "checkpoint/registration.hpp"
 #include "landfall/job.hpp"
 #include "settings/units.hpp"
 
@@ -75,6 +76,7 @@ void reserve(CompoundCall& call, Session& session, const Extent& place) {
     if (not_first == 0) return;
     const auto rank = static_cast<int>(~not_first);
     const int node = session.job().places[rank].node;
+    session.registration->note_shortage(rank);
     throw Error(Code::out_of_memory,
                 fmt::format("allocate: rank {} on node {} has too little free memory for {} more "
                             "bytes of heap; --heap (LANDFALL_HEAP) reserves it at start-up",

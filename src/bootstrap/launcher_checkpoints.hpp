@@ -41,6 +41,8 @@ inline constexpr const char* kJobFormsRequest = "job forms";
 inline constexpr const char* kJobJoinedRequest = "job joined";
 /// Fields: kind, rank, job.
 inline constexpr const char* kJobLeftRequest = "job left";
+/// Fields: kind, rank, the rank whose lack of memory has just failed a call on all.
+inline constexpr const char* kShortageRequest = "shortage";
 
 /// What rank 0 may have read of its input, in the launcher's terms. Other ranks are given zeroes.
 /// It goes with each checkpoint, since the launchers' own news of it may be lost.

@@ -12,11 +12,14 @@
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>
+#include <map>
+#include <mutex>
 #include <optional>
 #include <thread>
 
 #include "base/patience.hpp"
 #include "base/waiting.hpp"
+#include "bootstrap/attendant.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
@@ -137,13 +140,26 @@ std::string decode(std::string_view text) {
   return bytes.substr(0, count);
 }
 
-class PmiBootstrap final : public Bootstrap {
+/// The halts of the process's jobs, each with whether a job has been left in good order since.
+struct Halts {
+  std::mutex mutex;
+  std::map<const std::atomic<std::uint32_t>*, bool> is_over;
+};
+
+Halts& halts() {
+  static auto* const kHalts = new Halts;  // A static Job may outlive any other static.
+  return *kHalts;
+}
+
+class PmiBootstrap final : public Bootstrap, public Attendant {
  public:
   PmiBootstrap() {
     demand("init pmi_version=1 pmi_subversion=1");
     store_ = field(demand("get_my_kvsname"), "kvsname");
     ::fcntl(kSocket, F_SETFD, FD_CLOEXEC);  // The engine is no rank.
   }
+
+  ~PmiBootstrap() override { forget_halt(); }
 
   int rank() const override { return rank_; }
   int size() const override { return size_; }
@@ -159,6 +175,11 @@ class PmiBootstrap final : public Bootstrap {
     return all;
   }
 
+  void watch_halt(const std::atomic<std::uint32_t>& halt) override {
+    const std::scoped_lock lock(halts().mutex);
+    halts().is_over.emplace(halt_ = &halt, false);
+  }
+
   void joined() noexcept override {
     is_open_ = true;
     jobs_left_before_ = jobs_left.load();
@@ -169,18 +190,28 @@ class PmiBootstrap final : public Bootstrap {
     close();
     ++jobs_left;
     has_failed = false;  // Every rank has gone on since, so none is stuck.
+    const std::scoped_lock lock(halts().mutex);
+    for (auto& [halt, is_over] : halts().is_over) is_over = halt->load() != 0;
   }
   void report(const Error& error) noexcept override {
     // This may be old news. The rank that aborted knows whether they have all recovered since.
     const bool may_be_over = is_open_ && jobs_left != jobs_left_before_ &&
                              error.code() == Code::rank_aborted && error.rank() != rank_;
     close();
-    if (may_be_over) return;
+    if (forget_halt() || may_be_over) return;
     is_at_fault = error.rank() == rank_;
     has_failed = true;
   }
 
  private:
+  /// Returns whether the ranks have recovered from it.
+  bool forget_halt() {
+    if (halt_ == nullptr) return false;
+    const std::scoped_lock lock(halts().mutex);
+    const auto entry = halts().is_over.extract(halt_);
+    return entry && entry.mapped();
+  }
+
   void close() {
     if (is_open_.exchange(false)) --open_jobs;
   }
@@ -227,6 +258,7 @@ class PmiBootstrap final : public Bootstrap {
   int rank_ = number_from("PMI_RANK");
   int size_ = number_from("PMI_SIZE");
   std::string store_;
+  const std::atomic<std::uint32_t>* halt_ = nullptr;
   std::atomic<bool> is_open_ = false;
   std::atomic<int> jobs_left_before_ = 0;
 };

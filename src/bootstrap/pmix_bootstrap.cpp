@@ -1,16 +1,23 @@
 #include "bootstrap/pmix_bootstrap.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <cstdlib>
+#include <filesystem>
+#include <fstream>
 #include <future>
 #include <random>
 #include <set>
+#include <thread>
 #include <utility>
 
 #include "base/clock.hpp"
 #include "base/patience.hpp"
+#include "bootstrap/attendant.hpp"
 #include "bootstrap/fields.hpp"
 #include "bootstrap/pmix_library.hpp"
 #include "settings/settings.hpp"
@@ -21,6 +28,33 @@ namespace {
 
 /// How long to ask around, after the deadline, for who did join.
 constexpr Duration kRollCallTime = std::chrono::seconds(2);
+constexpr Duration kRollCallPause = std::chrono::milliseconds(10);
+constexpr std::string_view kFirstKey = "landfall";
+
+/// Open MPI's server ends no more fences once it has taken enough disconnections for crashes.
+bool fences_have_stalled = false;
+
+bool is_under_open_mpi() { return environment_value("OMPI_COMM_WORLD_SIZE").has_value(); }
+
+/// Open MPI 4's server can. That of version 5 deadlocks if ranks ask it for keys that come later.
+bool can_do_without_fences() { return environment_value("OMPI_MCA_orte_hnp_uri").has_value(); }
+
+/// The link in /proc to the program of the mpirun or daemon that has started this rank, or nothing.
+std::string find_open_mpi_daemon() {
+  const std::array daemons = {"orterun", "orted", "prte", "prted"};
+  for (std::string process = "self"; is_under_open_mpi();) {
+    std::ifstream status(fmt::format("/proc/{}/status", process));
+    std::string line;
+    while (std::getline(status, line) && !line.starts_with("PPid:\t")) continue;
+    if (!status) break;
+    process = line.substr(line.find('\t') + 1);
+    std::string link = fmt::format("/proc/{}/exe", process);
+    std::error_code ignored;
+    const std::string program = std::filesystem::read_symlink(link, ignored).filename();
+    if (std::ranges::count(daemons, program) != 0) return link;
+  }
+  return "";
+}
 
 enum class Search : std::uint8_t { cache, everywhere };
 
@@ -58,7 +92,7 @@ std::future<pmix_status_t> start_call(std::vector<pmix_proc_t> processes, const 
   return status;
 }
 
-class PmixBootstrap final : public Bootstrap {
+class PmixBootstrap final : public Bootstrap, public Attendant {
  public:
   int rank() const override { return rank_; }
   int size() const override { return size_; }
@@ -68,10 +102,10 @@ class PmixBootstrap final : public Bootstrap {
     if (size_ == 1) return {std::string(mine)};
     // PMIx caches all of a rank's keys at once, those of an earlier program in this task too. So
     // only the first key is fixed, and in each gather rank 0 draws the next.
-    static std::string next_key = "landfall";
+    static std::string next_key(kFirstKey);
     const std::string key = next_key;
     publish(key, pack({std::string(mine), fmt::format("landfall.{:x}", std::random_device()())}));
-    await_all(key);
+    fences_have_stalled ? poll_all(key) : await_all(key);
     std::vector<std::string> all(size_);
     bool all_published = false;
     for (int rank = 0; rank < size_; ++rank) {
@@ -91,6 +125,16 @@ class PmixBootstrap final : public Bootstrap {
   /// cut short a later fence, of this program or the next: no rank goes on before all have been
   /// here.
   void joined() noexcept override { pmix_.reset(); }
+
+  /// Nothing else ends the ranks of an mpirun that was killed, as they are not connected.
+  bool has_lost_launcher() const noexcept override {
+    char letter = 0;
+    const auto is_gone = [&](const char* link) {
+      return ::readlink(link, &letter, 1) < 0 && errno == ENOENT;
+    };
+    // The program may have changed its root.
+    return !daemon_.empty() && is_gone(daemon_.c_str()) && !is_gone("/proc/thread-self/exe");
+  }
 
  private:
   pmix_proc_t process(pmix_rank_t rank) const {
@@ -129,7 +173,7 @@ class PmixBootstrap final : public Bootstrap {
   /// Open MPI 4's server can take a disconnection for a crash, and from then on ends a wildcard's
   /// fence one rank short. Slurm's cannot fence a list of ranks across nodes.
   std::vector<pmix_proc_t> everybody() const {
-    if (!environment_value("OMPI_COMM_WORLD_SIZE")) return {process(PMIX_RANK_WILDCARD)};
+    if (!is_under_open_mpi()) return {process(PMIX_RANK_WILDCARD)};
     std::vector<pmix_proc_t> all(size_);
     for (int rank = 0; rank < size_; ++rank) all[rank] = process(rank);
     return all;
@@ -146,16 +190,32 @@ class PmixBootstrap final : public Bootstrap {
       return fence.wait_for(time) != std::future_status::timeout;
     };
     if (!wait_while_awake(timeout_, await_fence)) {
-      throw Error(
-          Code::startup,
-          fmt::format("start-up failed: {} did not join within {} (LANDFALL_STARTUP_TIMEOUT)",
-                      name(missing(key, kRollCallTime)), format_duration(timeout_)));
+      const std::vector<int> ranks = missing(key, kRollCallTime);
+      // Only the first key may be left from an earlier program. Any other shows that its rank came.
+      fences_have_stalled = ranks.empty() && key != kFirstKey && can_do_without_fences();
+      if (fences_have_stalled) return;
+      throw lateness(ranks);
     }
     if (const pmix_status_t status = fence.get(); status != PMIX_SUCCESS) {
       throw Error(Code::startup,
                   fmt::format("start-up failed: {} left without joining (PMIx: {})",
                               name(missing(key, kRollCallTime)), pmix_->error_string(status)));
     }
+  }
+
+  void poll_all(const std::string& key) const {
+    const Time deadline = clock_now() + timeout_;
+    for (;; std::this_thread::sleep_for(kRollCallPause)) {
+      const std::vector<int> ranks = missing(key, std::max(deadline - clock_now(), kRollCallTime));
+      if (ranks.empty()) return;
+      if (clock_now() >= deadline) throw lateness(ranks);
+    }
+  }
+
+  Error lateness(const std::vector<int>& ranks) const {
+    return {Code::startup,
+            fmt::format("start-up failed: {} did not join within {} (LANDFALL_STARTUP_TIMEOUT)",
+                        name(ranks), format_duration(timeout_))};
   }
 
   void require_all_published(const std::string& key) const {
@@ -202,6 +262,7 @@ class PmixBootstrap final : public Bootstrap {
   std::unique_ptr<PmixLibrary> pmix_ = std::make_unique<PmixLibrary>();
   int rank_ = static_cast<int>(pmix_->self.rank);
   int size_ = job_size();
+  std::string daemon_ = find_open_mpi_daemon();
 };
 
 }  // namespace

@@ -65,6 +65,7 @@ std::optional<HeldPiece> find_intact(const Offer& offer, int rank, const LongWor
 
 Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registration)
     : job_(job),
+      registration_(registration),
       holder_(job, registration),
       launched_as_(job.size()),
       rooms_{Room(memory), Room(memory)} {
@@ -378,6 +379,7 @@ bool Checkpoints::agree(std::optional<std::uint64_t> step, bool raise) {
     std::string_view(mine->what()).copy(text, first.size() - 2);
   }
   take_maxima(job_, first);
+  if (static_cast<Code>(first[0]) == Code::out_of_memory) registration_.note_shortage(rank);
   throw Error(static_cast<Code>(first[0]), fmt::format("{}: rank {} {}", call_, rank, text), 0,
               rank, job_.node_of(rank));
 }

@@ -66,6 +66,7 @@ class Checkpoints {
 
   Job& job_;
   LongWork::Check check_ = [this] { job_.check(); };
+  const Registration& registration_;
   Holder holder_;
   int keeper_ = -1;
   std::vector<int> wards_;                 ///< The ranks whose keeper this is.

@@ -102,6 +102,10 @@ void Registration::joined(const Shares& sums) {
 
 void Registration::left() const { tell(kJobLeftRequest, {job_}); }
 
+void Registration::note_shortage(int rank) const {
+  if (can_restart_ && has_all_ranks_) tell(kShortageRequest, {std::to_string(rank)});
+}
+
 int Registration::socket() const {
   if (!can_restart_) return -1;
   if (trouble_) throw Error(*trouble_);

@@ -21,6 +21,8 @@ class Registration {
   Shares shares() const;
   void joined(const Shares& sums);
   void left() const;
+  /// All ranks may now give up at once, and the launcher could not tell whose machine is at fault.
+  void note_shortage(int rank) const;
 
   /// -1 if the job cannot restart. Throws if it can, but the launcher is out of reach.
   int socket() const;

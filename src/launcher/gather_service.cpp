@@ -13,6 +13,12 @@
 #include "settings/units.hpp"
 
 namespace landfall {
+namespace {
+
+/// A program that gives up for lack of memory does so within this time.
+constexpr Duration kTimeToGiveUp = std::chrono::seconds(10);
+
+}  // namespace
 
 GatherService::GatherService(const Launch& launch, Duration timeout, Rendezvous& rendezvous,
                              Outcome& outcome, CheckpointService* checkpoints)
@@ -33,6 +39,7 @@ GatherService::GatherService(const Launch& launch, Duration timeout, Rendezvous&
 }
 
 void GatherService::advance(Time now) {
+  if (now >= suspects_until_) outcome_.suspect(-1);
   while (auto packet = receive_packet(socket_.get())) {
     try {
       handle(unpack(packet->bytes), packet->sender, std::move(packet->attached), now);
@@ -73,6 +80,11 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
       return text.empty() ? -1 : static_cast<int>(parse_count(text, 0, kMaxRanks));
     };
     outcome_.note_report(rank, request[4], number(request[2]), number(request[3]));
+  } else if (is_message(request, kShortageRequest, 2)) {
+    const JobLayout& layout = launch_.layout;
+    outcome_.suspect(
+        layout.node_of(static_cast<int>(parse_count(request[2], 0, layout.ranks() - 1))));
+    suspects_until_ = now + kTimeToGiveUp;
   } else if (follow_job(rank, request, sender)) {
     if (checkpoints_ != nullptr && !request[2].empty()) checkpoints_->serve(rank, request, {});
   } else if (checkpoints_ == nullptr || !checkpoints_->serve(rank, request, std::move(attached))) {

@@ -68,6 +68,7 @@ class GatherService {
   std::optional<std::string> closed_;
   std::optional<int> culprit_;
   Time deadline_ = kNever;
+  Time suspects_until_ = kNever;
 };
 
 }  // namespace landfall

@@ -64,7 +64,7 @@ void Outcome::note_report(int reporter, const std::string& message, int rank, in
 }
 
 void Outcome::blame(int node) {
-  if (blamed_node_ < 0) blamed_node_ = node;
+  if (blamed_node_ < 0) blamed_node_ = suspect_ >= 0 ? suspect_ : node;
 }
 
 void Outcome::note_error(const std::string& message) {

@@ -31,6 +31,8 @@ class Outcome {
   void note_bad_program() { exit_status_ = 2; }
   /// The first node to be blamed stays so.
   void blame(int node);
+  /// Until it is called with -1, this node is blamed in place of any other.
+  void suspect(int node) { suspect_ = node; }
   /// SIGINT or the like. It is a failure only if a rank then fails.
   void note_interrupt(int signal);
   /// The launcher had to end a rank.
@@ -67,6 +69,7 @@ class Outcome {
   int at_fault_ = -1;
   int interrupt_ = 0;
   int blamed_node_ = -1;
+  int suspect_ = -1;
   bool a_rank_was_interrupted_ = false;
   bool has_bad_exit_ = false;
   std::set<int> have_left_;

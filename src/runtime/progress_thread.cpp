@@ -18,9 +18,11 @@ constexpr Duration kEndLookPeriod = std::chrono::milliseconds(5);
 
 }  // namespace
 
-ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues, RankDriver& driver)
+ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues, RankDriver& driver,
+                               const Attendant* attendant)
     : attachment_(attachment),
       driver_(driver),
+      attendant_(attendant),
       watchdog_(attachment.segment->config().job, attachment.segment->config().node,
                 attachment.segment->status(), queues, clock_now()) {
   worker_ = start_quiet_thread([this] { work(); });
@@ -58,6 +60,8 @@ void ProgressThread::watch() {
   while (!is_over() && !stopping_) {
     const Time next_beat = watchdog_.beat(clock_now());
     exit_if_the_program_has_ended();
+    if (attendant_ != nullptr && attendant_->has_lost_launcher())
+      driver_.raise_alarm("the mpirun that started it is gone");
     if (is_over() || !wait_readable(attachment_.engine, next_beat)) continue;
     if (watchdog_.owes_obituary()) driver_.send_obituary();
     on_engine_gone();

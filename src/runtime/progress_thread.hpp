@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "bootstrap/attendant.hpp"
 #include "failure/watchdog.hpp"
 #include "runtime/rank_driver.hpp"
 
@@ -12,7 +13,9 @@ namespace landfall {
 /// program's memory, where a page fault may take any time.
 class ProgressThread {
  public:
-  ProgressThread(const Attachment& attachment, RankQueues& queues, RankDriver& driver);
+  /// `attendant` may be null.
+  ProgressThread(const Attachment& attachment, RankQueues& queues, RankDriver& driver,
+                 const Attendant* attendant);
   ProgressThread(const ProgressThread&) = delete;
   ProgressThread& operator=(const ProgressThread&) = delete;
   ~ProgressThread();
@@ -34,6 +37,7 @@ class ProgressThread {
 
   const Attachment& attachment_;
   RankDriver& driver_;
+  const Attendant* attendant_;
   Watchdog watchdog_;
   std::atomic<bool> stopping_ = false;
   std::thread worker_;

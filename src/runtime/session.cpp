@@ -62,7 +62,10 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
       bootstrap_(std::move(bootstrap)),
       queues_(attachment_.segment->queues(job().places[rank_].local)),
       driver_(attachment_, rank_),
-      progress_thread_(attachment_, queues_, driver_) {
+      progress_thread_(attachment_, queues_, driver_,
+                       dynamic_cast<const Attendant*>(bootstrap_.get())) {
+  if (auto* attendant = dynamic_cast<Attendant*>(bootstrap_.get()))
+    attendant->watch_halt(status().halt);
   memory().on_failure_to_view([this](const Error& error) { driver_.raise_alarm(error.what()); });
   memory().check_with([this] { check_not_failed(); });
 }

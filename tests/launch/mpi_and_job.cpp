@@ -3,6 +3,7 @@
 #include <mpi.h>
 
 #include <cstdio>
+#include <cstdlib>
 #include <memory>
 #include <string_view>
 
@@ -25,6 +26,8 @@ int main(int argc, char** argv) {
       MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &two);
       if (rank < 2) job = std::make_unique<landfall::Job>(landfall::join(two));
     }
+    if (step == "vanish") std::_Exit(landfall::detect_bootstrap() ? 0 : 1);
+    if (step.starts_with("sh=") && std::system(argv[index] + 3) != 0) return 1;
     if (step == "leave") job.reset();
     if (step == "swap") job.swap(other);
     if (step == "abort" && job && job->rank() == 1) job->abort("diverged");

@@ -2,10 +2,11 @@
 
 import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
-from harness import BIN, GATHER, STEPPER, LaunchTest, main
+from harness import BIN, GATHER, STEPPER, LaunchTest, main, wait_for
 from suspension import LATE_RANK, SHORT_TIMEOUT, JoinTest
 
 HERE = Path(__file__).resolve().parent
@@ -37,6 +38,22 @@ class OpenMpi(JoinTest):
                          env={**self.environment(), "LANDFALL_STARTUP_TIMEOUT": "10s"})
         job.finish()
         self.assertIn("done: 0 of 1", job.text)
+
+    def test_jobs_in_turn_go_on_after_the_server_has_counted_all_ranks_out(self):
+        if "OMPI_MCA_orte_hnp_uri" not in self.succeeds(self.mpirun("env")):
+            self.cannot_run("only Open MPI 4 can go on")
+        program = BIN / "mpi_and_job"
+        job = self.mpirun(program, "join", f"sh={program} vanish", "landfall",
+                          *["leave", "join"] * 3, "landfall", "leave",
+                          LANDFALL_STARTUP_TIMEOUT="10s")
+        self.assertEqual(self.succeeds(job).count(": sum 3\n"), 6, job.text)
+
+    def test_ranks_end_once_mpirun_is_killed(self):
+        job = self.mpirun("sh", "-c", f"{STEPPER} >> $LAUNCH_LOG 2>&1; true")
+        job.await_text("stepping", 3)
+        job.process.kill()
+        self.await_end_of_all()
+        self.assertEqual(job.text.count("checkpoint written"), 3, job.text)
 
     def test_mpi_may_start_and_end_before_or_after(self):
         for steps in ("init join mpi landfall leave finalize",
@@ -131,6 +148,21 @@ class Mpich(JoinTest):
         job = self.mpiexec(program, *"join swap join leave swap abort leave".split())
         self.assertNotEqual(job.finish(), 0, job.text)
         self.await_end_of_all()
+
+    def test_a_failure_that_is_noticed_late_counts_only_if_it_came_after_the_recovery(self):
+        program = self.build_mpi_and_job()
+        fault = "sh=echo waiting; until [ -e go ]; do sleep 0.05; done"
+        recovery = "swap join leave swap".split()
+        for steps, is_well in (([fault, *recovery], True), ([*recovery, fault], False)):
+            with self.subTest(steps):
+                job = self.mpiexec(program, "join", *steps, "leave")
+                job.await_text("waiting", 3)
+                os.kill(*self.processes("landfall-engine"), signal.SIGKILL)
+                wait_for(lambda: not self.processes("landfall-engine"), "the engine's end")
+                (self.folder / "go").touch()
+                self.assertEqual(job.finish() == 0, is_well, job.text)
+                self.await_end_of_all()
+                (self.folder / "go").unlink()
 
     def test_a_suspension_in_the_join_makes_nobody_late(self):
         self.succeeds(self.suspend_in_the_join(

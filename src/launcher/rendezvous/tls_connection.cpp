@@ -58,9 +58,7 @@ void keep_from_ranks(auto& socket) { ::fcntl(socket.native_handle(), F_SETFD, FD
 class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
  public:
   Socket(tcp::socket socket, asio::ssl::context& context, const TokenPoint& token)
-      : token_(token),
-        tls_(std::move(socket), context),
-        turn_(tls_.get_executor()) {}
+      : token_(token), tls_(std::move(socket), context), turn_(tls_.get_executor()) {}
 
   /// Only the first call counts.
   void call(std::vector<tcp::endpoint> targets) {
@@ -346,7 +344,8 @@ std::optional<std::string> describe_stranger(TlsConnection::Fault fault,
 
 class Switchboard::State : public std::enable_shared_from_this<State> {
  public:
-  State(EventLoop& loop, std::string_view token) : point(token), acceptor(loop.context()), resolver_(loop.context()) {}
+  State(EventLoop& loop, std::string_view token)
+      : point(token), acceptor(loop.context()), resolver_(loop.context()) {}
 
   void accept() {
     acceptor.async_accept(
@@ -387,7 +386,8 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
 
  private:
   std::shared_ptr<TlsConnection::Socket> make_socket() {
-    return std::make_shared<TlsConnection::Socket>(tcp::socket(acceptor.get_executor()), tls, point);
+    return std::make_shared<TlsConnection::Socket>(tcp::socket(acceptor.get_executor()), tls,
+                                                   point);
   }
 
   void on_looked_up(const std::error_code& error, const tcp::resolver::results_type& found) {

@@ -1,0 +1,16 @@
+# Once the rendezvous host is lost, a launcher that returns at a new address never meets the job
+
+**Found by** an independent tester (a model), part: the operator's tools.
+
+**How it showed.** A spare had replaced launcher 0. Then another machine was lost, and came back at a new address. The job failed with
+"no spare is left". 0.4.0 has it too.
+
+**Cause.** The newcomer knows only the rendezvous, where nobody listens, and the survivors know only its old address.
+
+**Open.** Neither side has any address of the other, so no call can be made. A broadcast would not leave the subnet, and a note on the
+lost machine's disk does not reach a new one. Starting launcher 0 again, wherever the rendezvous name points, brings both together.
+
+**Considered and not built.** A newcomer could try every launcher's port at the rendezvous name. That helps only once the name points to
+a survivor, where launcher 0 can be started just as well.
+
+**Test.** `known.moved-launcher-lost-after-host-0-is-gone`.
