@@ -455,18 +455,22 @@ template <Name name>
 int start_all(int count, MPI_Request* handles) {
   if (count <= 0 || handles == nullptr) return call_mpi<name>(count, handles);
   const std::span all(handles, count);
-  for (const MPI_Request& handle : all) {
-    const Request* request = carried_by(&handle);
-    if (request == nullptr) continue;
-    const auto check = [&] { request->check_startable(); };
-    if (const int status = status_of(name.text, request->communicator()->handle(), check))
-      return status;
-  }
-  // The carried ones go first: if the first of them fails, nothing has begun.
-  bool has_begun = false;
+  std::vector<Request*> carried;
   for (const MPI_Request& handle : all) {
     Request* request = carried_by(&handle);
     if (request == nullptr) continue;
+    const auto check = [&] {
+      request->check_startable();
+      carried.push_back(request);
+    };
+    if (const int status = status_of(name.text, request->communicator()->handle(), check))
+      return status;
+  }
+  // MPI leaves the order open. In one that all members share, few are in progress at a time.
+  std::ranges::sort(carried, {}, &Request::serial);
+  // The carried ones go first: if the first of them fails, nothing has begun.
+  bool has_begun = false;
+  for (Request* request : carried) {
     if (const int status = start_carried(name.text, *request, std::exchange(has_begun, true)))
       return status;
   }

@@ -26,6 +26,8 @@ class Request {
           const Sample& sample, bool persistent);
 
   bool is_persistent() const { return is_persistent_; }
+  /// Larger for one that was made later.
+  std::uint64_t serial() const { return serial_; }
   bool is_active() const { return active_; }
   const std::shared_ptr<Communicator>& communicator() const { return communicator_; }
 
@@ -47,6 +49,9 @@ class Request {
   Transfer::Need nudge() { return transfer_.nudge(); }
 
  private:
+  static inline std::atomic<std::uint64_t> made = 0;
+
+  std::uint64_t serial_ = ++made;
   Runtime& runtime_;
   std::shared_ptr<Communicator> communicator_;
   std::optional<Series> own_series_;  ///< Members may start persistent calls in any order.

@@ -50,6 +50,7 @@ class Steps {
 
   /// Whether any step may have to move or take blocks or votes.
   bool is_active() const { return !active_.empty() || parked_on_socket_ != 0; }
+  std::size_t active_count() const { return active_.size(); }
   bool needs_socket() const;
   bool has_lanes_at_work() const;
   Time deadline() const;

@@ -23,6 +23,11 @@ constexpr int kPromptReturnsInARow = 8;
 /// in a virtual machine saves 25 us a call. See journal/small-steps.md.
 constexpr Duration kSafetyNet = std::chrono::milliseconds(5);
 
+/// A pass visits every active step. With so many, one for each call would take quadratic time.
+constexpr std::size_t kCrowdOfSteps = 1024;
+/// In case the process was paused during a pass.
+constexpr Duration kLongestBreak = std::chrono::milliseconds(25);
+
 thread_local Spinner spinner;
 
 Node node_of(const Attachment& attachment) {
@@ -57,8 +62,15 @@ RankDriver::RankDriver(Attachment& attachment, int rank)
                  0,
                  config_.staging_bytes}) {}
 
+bool RankDriver::is_crowded() { return progress_.steps().active_count() >= kCrowdOfSteps; }
+
 bool RankDriver::poll(Time now, int own_waiters) {
   const bool worked = progress_.poll(now, socket_);
+  break_ends_ = {};
+  if (is_crowded()) {
+    const Time end = clock_now();
+    break_ends_ = end + std::min(end - now, kLongestBreak);
+  }
   // The pass may have ended another thread's wait.
   if (worked && waiters_.load() > own_waiters) node_.waker.wake_rank(bell_);
   return worked;
@@ -70,7 +82,7 @@ void RankDriver::poll() {
     prompt_returns_ =
         now - left_at < kPromptReturn ? std::min(prompt_returns_ + 1, kPromptReturnsInARow) : 0;
   }
-  poll(now, 0);
+  if (now >= break_ends_) poll(now, 0);
 }
 
 void RankDriver::sleep(Lock& lock, Poller who, std::uint32_t rings, Time until) {
@@ -147,7 +159,7 @@ void RankDriver::Waiter::rest(Time now, Time until) {
 
 void RankDriver::hand_over() {
   if (waiters_.load() != 0) return;
-  Time due = progress_.deadline();
+  Time due = is_crowded() ? std::max(break_ends_, clock_now()) : progress_.deadline();
   if (due == kNever && !progress_.is_active()) return;
   const Time now = clock_now();
   if (progress_.is_active()) left_at_ = now;
@@ -215,6 +227,7 @@ Time RankDriver::work(Lock& lock, Time until) {
   }
   if (!lock) return std::min(until, now + kHandOverDelay);
   if (timer_at_ <= now) timer_at_ = kNever;
+  if (now < break_ends_) return std::min(until, break_ends_);
   const std::uint32_t rings = bell_.doze();
   const ScopeExit rouses([&] { bell_.rouse(); });
   if (poll(now, 0)) return now;

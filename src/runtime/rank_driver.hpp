@@ -48,7 +48,7 @@ class RankDriver {
   Progress& progress() { return progress_; }
   Bell& bell() const { return bell_; }
 
-  /// One pass, by a caller that does not wait.
+  /// One pass, by a caller that does not wait. Among very many steps, it may leave that for later.
   void poll();
   /// Call at the end of each call. Has the progress thread woken for what is left to do.
   void hand_over();
@@ -69,6 +69,7 @@ class RankDriver {
  private:
   enum class Poller { nobody, caller, progress_thread };
 
+  bool is_crowded();
   bool poll(Time now, int own_waiters);
   void sleep(Lock& lock, Poller who, std::uint32_t rings, Time until);
   Time work(Lock& lock, Time until);
@@ -90,6 +91,7 @@ class RankDriver {
   std::atomic<Time> waiter_polled_at_{};
   std::atomic<Poller> poller_ = Poller::nobody;  ///< Who sleeps on the socket.
   Time timer_at_ = kNever;
+  Time break_ends_{};       ///< After a pass over a crowd, only a waiter makes another before this.
   Time left_at_ = kNever;   ///< When a caller last left a step unfinished.
   int prompt_returns_ = 0;  ///< How often in a row one has soon come back to it.
 };

@@ -42,7 +42,7 @@ function(add_c_tests library)
 
   set(all_carried "carried ([1-9][0-9]*) of \\1 MPI calls")
   foreach(suite Buffers Callbacks Communicators Errors Files Irregular ManyRequests Memory
-                Progress Requests Rounds Threads)
+                OppositeOrders Progress Requests Rounds Threads)
     add_mpi_test(${suite} succeeds ${all_carried} FILTER ${suite}.*)
   endforeach()
   # Otherwise any thread's first allocation may take the address space that a test has left.

@@ -287,6 +287,38 @@ TEST(ManyRequests, AreInProgressAcrossABlockingCall) {
   }
 }
 
+// Between rank 0 and `partner`. With a pass over all steps for each call, this takes minutes.
+void start_in_opposite_orders(int count, int partner, bool at_once) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  MPI_Comm pair = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank == 0 || rank == partner ? 0 : MPI_UNDEFINED, 0, &pair);
+  if (pair != MPI_COMM_NULL) {
+    std::vector<int> mine(count);
+    std::vector<std::array<int, 2>> both(count);
+    std::vector<MPI_Request> handles(count);
+    for (int i = 0; i < count; ++i) {
+      mine[i] = i + rank;
+      PERSISTENT(Allgather)
+      (&mine[i], 1, MPI_INT, &both[i], 1, MPI_INT, pair, MPI_INFO_NULL,
+       &handles[rank == 0 ? i : count - 1 - i]);
+    }
+    if (at_once) MPI_Startall(count, handles.data());
+    for (int i = 0; i < count && !at_once; ++i) MPI_Start(&handles[i]);
+    MPI_Waitall(count, handles.data(), MPI_STATUSES_IGNORE);
+    for (int i = 0; i < count; ++i) EXPECT_EQ(both[i], (std::array{i, i + partner}));
+    for (MPI_Request& handle : handles) MPI_Request_free(&handle);
+    MPI_Comm_free(&pair);
+  }
+  MPI_Request barrier = MPI_REQUEST_NULL;
+  MPI_Ibarrier(MPI_COMM_WORLD, &barrier);
+  for (int done = 0; done == 0; usleep(1000)) MPI_Test(&barrier, &done, MPI_STATUS_IGNORE);
+}
+
+TEST(OppositeOrders, OfManyStartsTakeNoMinutes) {
+  start_in_opposite_orders(20000, 3, false);  // On the same node.
+  start_in_opposite_orders(2000, 1, true);
+}
+
 // Otherwise completing them one by one takes quadratic time. The array's rest is unreadable here.
 TEST(ManyRequests, AreReadNoFurtherThanTheFirstThatHasEnded) {
   const std::size_t page = getpagesize();

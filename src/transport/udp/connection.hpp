@@ -145,7 +145,7 @@ class Connection {
   std::size_t send_train();
   std::size_t send_accesses();
   std::size_t send_blocks();
-  std::size_t send_blocks(BlockQueue& queue);
+  std::size_t send_blocks(BlockQueue& queue, bool is_first);
   void fill_train(BlockQueue& queue);
   void ask(BlockQueue& queue);
   bool may_reply() const;

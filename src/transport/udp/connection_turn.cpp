@@ -181,21 +181,22 @@ std::size_t Connection::send_accesses() {
 }
 
 std::size_t Connection::send_blocks() {
-  for (std::size_t left = block_queues_.size(); left > 0; --left) {
-    if (const std::size_t sent = send_blocks(*block_queues_.front())) return sent;
+  for (std::size_t tried = 0, all = block_queues_.size(); tried < all; ++tried) {
+    if (const std::size_t sent = send_blocks(*block_queues_.front(), tried == 0)) return sent;
   }
   return 0;
 }
 
 /// Moves `queue` from the front to the back.
-std::size_t Connection::send_blocks(BlockQueue& queue) {
+std::size_t Connection::send_blocks(BlockQueue& queue, bool is_first) {
   const std::uint64_t spent_before = spent_;
   const bool is_last_flight = socket_.is_last_flight() && may_reply();
   const bool passes_windows = is_last_flight || (queue.owes_reply() && may_reply());
   if ((passes_windows || windows_admit()) &&
       (queue.ready_cost() == 0 || has_credit_for_train(queue.ready_cost())))
     fill_train(queue);
-  announce();
+  // It may visit every queue, and one that sends nothing leaves the demand as it was.
+  if (is_first || !socket_.train.empty()) announce();
   if (block_queues_.pop()->has_work()) {
     block_queues_.push(&queue);
   } else {
