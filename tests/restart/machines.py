@@ -41,9 +41,10 @@ class MachinesTest(LaunchTest):
         with open("/etc/hosts", "w") as hosts:
             hosts.write("" if machine is None else f"10.20.30.{machine + 1} first\n")
 
-    def boot(self, machine, options, *command, **keywords):
+    def boot(self, machine, options, *command, place=None, **keywords):
         self.launchers[machine] = self.start(
-            "ip", "netns", "exec", self.name(machine), LANDFALL, "run", "--nodes", self.NODES,
+            "ip", "netns", "exec", self.name(machine if place is None else place), LANDFALL, "run",
+            "--nodes", self.NODES,
             "--spare-nodes", self.SPARES, "--node-rank", machine, "--rendezvous", "first:7400",
             *options.split(), "--", *command, **keywords,
             env={"LANDFALL_TOKEN": "open sesame", "LANDFALL_MACHINE": str(machine)})

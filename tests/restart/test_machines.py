@@ -1,5 +1,6 @@
 """Brinewave on five machines, one of them a spare, with a fault at a random moment."""
 
+import contextlib
 import os
 import random
 import re
@@ -322,6 +323,25 @@ class Inputs(MachinesTest):
 
 class Moves(MachinesTest):
     NODES, SPARES = 4, 0
+
+    def test_of_a_launcher_whose_old_self_is_only_paused_are_followed(self):
+        line = ("--max-restarts 1 --startup-timeout 30s", BIN / "saving_rank", "restore",
+                "save=1#0", "await_error#0")
+        for machine in range(4):
+            self.boot(machine, *line)
+        self.await_text("saved", 4)
+        paused = self.signal_all(1, signal.SIGSTOP)
+        old = self.launchers[1]
+        self.boot(1, *line, place=2)
+        for launcher in self.launchers.values():
+            launcher.finish()
+        for pid in paused:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        old.finish()
+        self.await_end_of_all()
+        for launcher in self.launchers.values():
+            self.assertIn("restored 1 whole", self.succeeds(launcher))
 
     def test_of_two_launchers_at_once_lead_both_to_the_survivors(self):
         def boot(machine):

@@ -138,6 +138,12 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
   // A machine that was reset never closed its old connection.
   if (has_rival && now < peer.heard_at + std::min(silence_, kLongestCall)) return false;
 
+  // The old launcher may only be paused, and its kernel would keep that connection well.
+  if (!peer.ticket.empty() && ticket != peer.ticket && peer.is_reached &&
+      peer.address != caller.connection.peer_address()) {
+    peer.outgoing.reset();
+    peer.is_reached = false;
+  }
   if (!peer.is_reached || peer.address != caller.connection.peer_address()) {
     peer.address = caller.connection.peer_address();
     if (!peer.outgoing) peer.next_call = now;

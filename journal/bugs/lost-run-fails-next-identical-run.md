@@ -1,0 +1,20 @@
+# A run that was given up made the next run of the same line fail
+
+**Found by** an independent tester (a model), part: the operator's tools.
+
+**How it showed.** Each machine tried one line until it succeeded. Two launchers were killed and came back at once, and the survivors
+gave up, as the checkpoint was lost. The next run failed with "too few launchers remember the job". 0.4.0 ran it.
+
+**Cause.** A launcher that has met a job under way accepts no first attempt, and only that job's success or failure lifted this.
+Giving up is neither.
+
+**Tried and failed.** Lifting it once the launcher has seen one of that run give up, and hears all others, none of which belongs to a run.
+The case then passed, but the simulator's seed 109 broke P8: nodes that had come back to a job began it afresh, and succeeded, with no
+error on their machines.
+
+**Considered and not built.** To leave with the survivors, as in 0.4.0, puts that machine's loop a run ahead of theirs. Runs that
+[differ only in a file](identical-runs-mix.md) would then mix in silence from there on, where now one run fails on all machines alike.
+
+**Open.** That one run fails, after `--startup-timeout`. The run after it works.
+
+**Test.** `known.lost-run-fails-next-identical-run`.
