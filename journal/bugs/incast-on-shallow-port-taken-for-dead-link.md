@@ -28,6 +28,6 @@ finished that could have raised it. A tenth of random loss kept it there too, fo
 long. A first version of the unit test allowed 2 s of silence, but probes only become frequent from then on.
 
 **Cost.** A paced socket sends a third more full probes. After 1.5 s in which only large datagrams vanish, what was out
-takes up to 2 s longer. [A port of 2 Mbit/s](incast-on-very-slow-port-taken-for-dead-link.md) still fails.
+takes up to 2 s longer. [A port of 2 Mbit/s](incast-on-very-slow-port-taken-for-dead-link.md) needed more.
 
-**Test.** `unit.ShortQueue.*` and `unit.Fragments.OfAThousandSendersInTurnAllAddUp`. `RATE=10mbit tests/known/bugs/incast-on-very-slow-port-taken-for-dead-link PREFIX` tries it on 40 real nodes, outside CI.
+**Test.** `unit.ShortQueue.*` and `unit.Fragments.OfAThousandSendersInTurnAllAddUp`.

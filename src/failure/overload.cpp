@@ -19,6 +19,8 @@ constexpr Duration kLongestLull = 5 * kBeatPeriod;
 constexpr Duration kLongestBurst = 4 * kBeatPeriod;
 /// By how much the delay of a new queue is ahead of what is believed of it.
 constexpr Duration kLongestHeadStart = Counts::kLate + kLongestBurst + kLongestLull;
+/// An overloaded job sends a full-size probe only this often.
+constexpr Duration kLongestOverrunLull = std::chrono::seconds(2);
 /// A decision that takes longer may miss a verdict that the lease has left only 0.2 s for.
 constexpr Duration kDistant = std::chrono::milliseconds(150);
 
@@ -94,12 +96,15 @@ Duration Overload::unproven_queue() const {
 
 bool Overload::look(const Vitals& vitals) {
   bool has_slow_reader = false;
+  bool is_overrun = false;
   bool has_queue = has_queued(control_, node_.status.threads[kControl].counts);
   Duration delay{};
   auto reader = readers_.begin();
   const auto look_at = [&](const Counts& counts, Time ran_at, Duration stuck) {
     has_slow_reader |= is_behind(*reader, counts, ran_at, stuck);
     has_queue |= has_queued(*reader, counts);
+    const std::uint64_t overruns = counts.overruns.get();
+    is_overrun |= std::exchange(reader->overruns, overruns) != overruns;
     delay = std::max(delay, take_delay(*reader++, counts));
   };
   for (int local = 0; local < std::ssize(node_.ranks); ++local)
@@ -113,6 +118,7 @@ bool Overload::look(const Vitals& vitals) {
   // Late heartbeats alone are not the job's load, and mere distance drops nothing.
   if (has_queue && delay != Duration{} && queue() != Duration{})
     news_.congested_until = wall() + kOverloadLasts;
+  if (is_overrun) on_overrun();
   if (has_slow_reader) behind_until_ = wall() + kOverloadLasts;
   news_.overloaded_until = std::max({news_.overloaded_until, news_.congested_until, behind_until_});
   if (!std::ranges::all_of(node_.ranks,
@@ -121,6 +127,15 @@ bool Overload::look(const Vitals& vitals) {
   // A few strays can make up a short queue too. But a new queue has had no time to grow so long.
   const bool is_credible = long_queue() != Duration{} || longest <= queue() + kLongestHeadStart;
   return longest != Duration{} && queue() != Duration{} && is_credible;
+}
+
+/// A short queue that overflows delays nothing, but seldom has room for a full-size probe. When a
+/// cut heals, its probes all come within a moment.
+void Overload::on_overrun() {
+  const Time now = clock_.local();
+  if (now - std::exchange(overrun_until_, now) > kLongestOverrunLull) overrun_since_ = now;
+  if (now - overrun_since_ < kLongestBurst) return;
+  news_.overloaded_until = std::max(news_.overloaded_until, wall() + kOverloadLasts);
 }
 
 bool Overload::has_queued(Reader& reader, const Counts& counts) {

@@ -10,7 +10,8 @@ namespace landfall {
 ///
 /// - Datagrams that keep arriving late, but in order, have been in a queue. Heartbeats wait there
 ///   too, so its delay is not silence.
-/// - While there is such a queue, or a rank or lane is far behind in reading its socket, a probe or
+/// - While there is such a queue, or a short one overflows, or a rank or lane is far behind in
+/// reading its socket, a probe or
 ///   its answer may wait or be dropped. The job is then overloaded, and a link is taken for dead
 ///   only after a longer test. A path that has always been long is no overload.
 class Overload {
@@ -70,6 +71,7 @@ class Overload {
     std::uint64_t late = 0;
     std::uint64_t late_ms = 0;
     std::uint64_t queued = 0;
+    std::uint64_t overruns = 0;
     Time read_at;
     Time drained_at;
     bool was_behind = false;
@@ -87,6 +89,7 @@ class Overload {
   static bool has_queued(Reader& reader, const Counts& counts);
   bool is_behind(Reader& reader, const Counts& counts, Time ran_at, Duration stuck) const;
   static Duration take_delay(Reader& reader, const Counts& counts);
+  void on_overrun();
   void on_late(Duration delay);
 
   const Node& node_;
@@ -95,6 +98,8 @@ class Overload {
   Reader control_;
   std::map<int, Way> ways_;
   Time behind_until_;  ///< On the wall clock.
+  Time overrun_since_;
+  Time overrun_until_;
   Time last_run_;  ///< The end of the last stretch of late datagrams that was more than one burst.
   News news_;
 };

@@ -12,4 +12,3 @@ foreach(script IN LISTS bugs)
   set_tests_properties(known.${name} PROPERTIES FIXTURES_REQUIRED known_prefix COST 400
                        LABELS "known;no-sanitizer" PROCESSORS 3 SKIP_RETURN_CODE 77 TIMEOUT 400)
 endforeach()
-set_property(TEST known.incast-on-very-slow-port-taken-for-dead-link PROPERTY PROCESSORS 16)  # It has 40 nodes.

@@ -96,6 +96,8 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   Socket& socket = is_rank ? *rank_sockets_[datagram.peer] : *sockets_[to][thread];
   Time arrival = *crossed + weather.delay;
   if (from == 0) arrival = pass_port(outward_, weather.slow_rate_out, arrival, datagram.size());
+  if (to == 0 && overflows_port(arrival, datagram.size()))
+    return stage_.record("  dropped at the port");
   if (to == 0) arrival = pass_port(inward_, weather.slow_rate_in, arrival, datagram.size());
   if (from != 0 || weather.slow_rate_out == 0) return deliver(socket, arrival, std::move(packet));
   outward_queue_.push({arrival, to, &socket, std::move(packet)});
@@ -129,6 +131,14 @@ std::optional<Time> Network::cross_uplink(int from, int to, std::size_t bytes) {
   if (busy_until > stage_.now() + weather.uplink_queue) return std::nullopt;
   const Duration on_wire((bytes + kIpAndUdpHeaders) * 8'000'000'000 / weather.uplink_rate);
   return busy_until = std::max(busy_until, stage_.now()) + on_wire;
+}
+
+bool Network::overflows_port(Time arrival, std::size_t bytes) const {
+  const Weather& weather = stage_.scenario.weather;
+  if (weather.room_in == 0 || inward_.busy_until <= arrival) return false;
+  const std::uint64_t queued =
+      (inward_.busy_until - arrival).count() * weather.slow_rate_in / 8'000'000'000;
+  return queued + bytes + kIpAndUdpHeaders > weather.room_in;
 }
 
 Time Network::pass_port(Port& port, std::uint64_t rate, Time arrival, std::size_t bytes) {

@@ -96,6 +96,7 @@ class Network final : Actor {
   const Fault* find_cut(int from, int to, std::size_t bytes, bool behind_port) const;
   void deliver(Socket& socket, Time arrival, Packet packet);
   std::optional<Time> cross_uplink(int from, int to, std::size_t bytes);
+  bool overflows_port(Time arrival, std::size_t bytes) const;
   Time pass_port(Port& port, std::uint64_t rate, Time arrival, std::size_t bytes);
   void damage(Packet& packet);
 

@@ -31,7 +31,8 @@ struct Weather {
   std::uint64_t slow_rate_in = 0;
   std::uint64_t slow_rate_out = 0;
   std::uint64_t fast_bytes = 0;
-  int path_mtu = 65535;  ///< Larger packets vanish without a word.
+  std::uint64_t room_in = 0;  ///< Bytes. If not 0, the inward queue does drop what exceeds them.
+  int path_mtu = 65535;       ///< Larger packets vanish without a word.
 };
 
 struct Fault {

@@ -283,6 +283,21 @@ void run_slow_port(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(draw_slow_port(dice, dice.one_of({2, 4, 8, 16}), 2 << 20));
 }
 
+/// Dozens of nodes send to one whose port slows down, and has room for two or three datagrams.
+void run_shallow_port(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(24, 40);
+  Scenario scenario = draw_slow_port(dice, nodes, 0);
+  scenario.mtu = 1500;
+  scenario.bulk_pattern = Pattern::gather;
+  scenario.forced_driver = Driver::lanes;
+  scenario.rounds = 1;
+  scenario.call_bytes = std::uint64_t{40 << 10} * nodes * scenario.ranks();
+  scenario.weather.slow_rate_in = std::uint64_t{1000} * dice.between(2000, 3000);
+  scenario.weather.room_in = dice.one_of({3000, 4500});
+  scenario.weather.fast_bytes = 256 << 10;
+  play(scenario);
+}
+
 /// A harmless fault keeps the late datagrams from whoever could tell that they are in a queue.
 void run_slow_port_pause(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_slow_port(dice, dice.between(2, 6), 1 << 20);
@@ -843,6 +858,7 @@ std::span<const Suite> suites() {
       {"dropped_plan", 2000, run_dropped_plan},
       {"black_hole", 3000, run_black_hole},
       {"uplink", 1000, run_uplink},
+      {"shallow_port", 200, run_shallow_port, kEnds, 2},
       {"slow_port", 500, run_slow_port},
       {"slow_port_faults", 2000, run_slow_port_faults, kLateOrWrong, 3},
       {"slow_port_pause", 2000, run_slow_port_pause},

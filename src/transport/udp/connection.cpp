@@ -23,6 +23,7 @@ void Connection::receive(const Datagram& datagram, const Arrival& arrival) {
   may_have_credit_ = true;
   if (header.kind == Kind::probe) {
     socket_.credit.on_demand(account_, header.address.offset);
+    if ((header.flags & kFullProbe) != 0) count_full_probe(header.address.source);
     inbox_.notice(header, arrival);
     answer_due_ = socket_.now;
   } else if (header.kind != Kind::ack) {
@@ -54,6 +55,14 @@ void Connection::receive_piece(const Datagram& piece, const Arrival& arrival) {
   for (; !held_.empty() && held_.begin()->first < inbox_.next(); held_.erase(held_.begin()))
     serve_piece(held_.begin()->second.view());
   schedule_ack(header);
+}
+
+/// A dead link never gets here, and one that was cut only once.
+void Connection::count_full_probe(std::uint32_t count) {
+  const auto missed = static_cast<std::int32_t>(count - peers_full_probes_ - 1);
+  if (missed < 0) return;
+  peers_full_probes_ = count;
+  if (missed >= kTellingProbeLosses) socket_.counts.overruns.add();
 }
 
 void Connection::serve_piece(const Datagram& piece) {
@@ -323,7 +332,7 @@ void Connection::send_probe(Path::Probe probe) {
                       {.kind = Kind::probe,
                        .flags = full ? std::uint8_t{kFullProbe} : std::uint8_t{},
                        .number = ++probes_,
-                       .address = {.offset = announced_},
+                       .address = {.offset = announced_, .source = full ? ++full_probes_ : 0},
                        .feedback = report()},
                       Bytes(kZeroes).first(full ? std::min(largest_piece_, kZeroes.size()) : 0));
 }

@@ -125,6 +125,7 @@ class Connection {
 
  private:
   void receive_piece(const Datagram& piece, const Arrival& arrival);
+  void count_full_probe(std::uint32_t count);
   void serve_piece(const Datagram& piece);
   void schedule_ack(const Header& header);
   bool peer_needs_credit() const;
@@ -182,6 +183,7 @@ class Connection {
 
   // Receiving.
   Inbox inbox_;
+  std::uint32_t peers_full_probes_ = 0;
   std::map<std::uint64_t, KeptDatagram> held_;  ///< Ordered pieces behind a gap.
   Credit::Account account_;
   std::uint64_t told_;            ///< The credit that the peer knows of, in total.
@@ -209,6 +211,7 @@ class Connection {
   std::size_t needless_pieces_ = 0;  ///< Those out with LinkNeed::at_standstill.
   std::size_t largest_piece_ = 0;    ///< What a full-size probe must match.
   std::uint64_t probes_ = 0;
+  std::uint32_t full_probes_ = 0;
   std::uint64_t awaited_ = 0;  ///< Bytes of replies. They count in the asker's windows.
   /// What must yet be delivered before the last train that the windows admitted has been.
   std::uint64_t undelivered_ = 0;

@@ -68,6 +68,8 @@ inline constexpr std::uint64_t kPeerFlight = 512 << 10;
 inline constexpr std::uint64_t kFewestPeersAtOnce = 4;
 /// A queue on every path from a socket is that of its own link, and holds up its acknowledgments.
 inline constexpr Duration kLongUplinkQueue = std::chrono::milliseconds(60);
+/// Where a tenth is lost by chance, so many full probes in a row are lost once in 10,000 times.
+inline constexpr int kTellingProbeLosses = 4;
 /// A longer queue on any path would delay the news of a failure.
 inline constexpr Duration kLongQueue = std::chrono::milliseconds(200);
 

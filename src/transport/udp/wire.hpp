@@ -19,7 +19,8 @@ enum class Kind : std::uint8_t {
   cancel,   ///< No more comes for this region. Its `offset` is credit that will stay unused.
   // Not numbered.
   ack,    ///< Has a bit for each number from the first missing one, rounded down to 64.
-  probe,  ///< Asks for an acknowledgment. Its `offset` is the whole demand.
+  probe,  ///< Asks for an acknowledgment. Its `offset` is the whole demand, and `source` counts the
+          ///< full ones.
   heartbeat,
   alarm,
   obituary,  ///< The engine of the sending node has died, or it leaves by the decision that
