@@ -137,6 +137,12 @@ plant(verdict_waits_for_nobody CAUGHT_AS P6 SUITES slow_verdict EDITS
 plant(verdict_ends_by_the_clock CAUGHT_AS P6 SUITES slow_silence EDITS
       failure/control.cpp "if (!agreement_.raised()) return false" "return false")
 
+plant(dead_link_goes_unnoticed CAUGHT_AS P4 SUITES faults EDITS
+      failure/diagnosis.cpp "!lease_.shows_dead_link(wait, limit_)" "true")
+
+plant(small_probe_proves_a_link CAUGHT_AS P4 SUITES narrow_link EDITS
+      transport/udp/path.cpp "(header.flags & kFullProbe) != 0" "true")
+
 # One-sided calls on a step's buffers, and packed copies.
 
 plant(blocks_pass_earlier_puts CAUGHT_AS "P[15]" SUITES entangled EDITS
