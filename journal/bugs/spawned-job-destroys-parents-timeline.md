@@ -12,7 +12,7 @@ such a file, which keeps those of jobs that were spawned earlier. Since a file m
 first looks for its job's id in all of them, and chooses under one lock on the first.
 
 **Cost.** The file must be readable too. A run that starts while a process of the last one still has the file open writes
-`t.job2.json`. By reading, a job that is spawned when its parent has already left all its jobs still replaces the first
-file, and so does any spawned job where the file system has no locks.
+`t.job2.json`. By reading, a spawned job still replaces the first file where the file system has no locks. One that is
+[spawned late](late-spawned-job-erases-timeline.md) did so anywhere.
 
 **Test.** `fit.timeline.Records` (`test_jobs_that_share_no_launcher_beside_one_that_lives`).

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <fstream>
 #include <limits>
@@ -182,6 +183,13 @@ void take_free(std::filesystem::path& path, const std::string& job_mark) {
   }
 }
 
+/// Until the program ends or claims again, since it may yet spawn a job that has another mark.
+void keep_in_use(const Fd& first) {
+  static std::atomic<int> kept = -1;
+  lock_byte(first.get(), F_OFD_SETLK, F_RDLCK, kWritingByte);
+  const Fd last(kept.exchange(fcntl(first.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1)));
+}
+
 /// Moves `path` on to the job's file, which counts as in use while the result is open.
 Fd claim(std::filesystem::path& path, std::uint64_t job_id) {
   // Jobs may form side by side, so ranks choose in turn.
@@ -191,6 +199,7 @@ Fd claim(std::filesystem::path& path, std::uint64_t job_id) {
       [descriptor = first.get()] { lock_byte(descriptor, F_OFD_SETLK, F_UNLCK, kChoosingByte); });
   const std::string job_mark = fmt::format(R"("job":"{:016x}")", job_id);
   if (!find_taken(path, job_mark)) take_free(path, job_mark);
+  keep_in_use(first);
   Fd file = open_timeline(path);
   lock_byte(file.get(), F_OFD_SETLK, F_RDLCK, kWritingByte);
   checked(fcntl(file.get(), F_SETFL, O_APPEND), writing(path));

@@ -4,6 +4,7 @@
 //   recorded_rank --together JOB JOB
 //
 // Each JOB is actions with commas between: a number of barriers, or one of the words below.
+// In place of one, --idle waits outside any job.
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -26,12 +27,22 @@ std::chrono::nanoseconds cpu_time() {
   return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
 }
 
+void await_go() {
+  while (!std::filesystem::exists("go")) std::this_thread::sleep_for(10ms);
+}
+
+void idle() {
+  std::puts("in no job");
+  std::fflush(stdout);
+  await_go();
+}
+
 void act(landfall::Job& job, const std::string& action) {
   if (action == "say") {
     fmt::print("rank {} is here\n", job.rank());
     std::fflush(stdout);
   } else if (action == "await") {
-    while (!std::filesystem::exists("go")) std::this_thread::sleep_for(10ms);
+    await_go();
   } else if (action == "spin") {
     // Stands in for the library's own spinning, which depends on the machine's cores.
     int looks = 0;
@@ -84,7 +95,9 @@ int main(int argc, char** argv) try {
   if (argc == 4 && std::string_view(argv[1]) == "--together") {
     run_together(argv[2], argv[3]);
   } else {
-    for (int index = 1; index < argc; ++index) run(landfall::Job(), argv[index]);
+    for (const std::string_view job : std::span(argv + 1, argc - 1)) {
+      job == "--idle" ? idle() : run(landfall::Job(), std::string(job));
+    }
   }
   return 0;
 } catch (const landfall::Error& error) {

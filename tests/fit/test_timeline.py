@@ -56,6 +56,18 @@ class Records(TimelineTest):
         self.assertEqual([len(self.barriers(f"steps{job}.json"))
                           for job in ("", ".job2", ".job3", ".job4")], [4, 5, 6, 7])
 
+    def test_a_job_that_starts_beside_a_program_that_has_left_its_own(self):
+        settings = {"LANDFALL_TIMELINE": "steps.json", "LANDFALL_HEAP": "1MiB"}
+        first = self.start(RANK, 3, 4, "--idle", env=settings)
+        first.await_text("in no job")
+        self.succeeds(self.start(RANK, 5, env=settings))
+        (self.folder / "go").touch()
+        self.succeeds(first)
+        self.assertEqual(len(self.barriers()), 3)
+        self.assertEqual([len(self.barriers(f"steps.job{job}.json")) for job in (2, 3)], [4, 5])
+        self.succeeds(self.start(RANK, 6, env=settings))
+        self.assertEqual(len(self.barriers()), 6)
+
     def test_nothing_after_a_restart_that_cannot_have_a_file(self):
         (self.folder / "steps.restart1.json").mkdir()
         job = self.launch(f"{OPTIONS} --max-restarts 1", "sh", "-c",
