@@ -57,16 +57,20 @@ std::uint64_t* SizeRule::words() const {
   return reinterpret_cast<std::uint64_t*>(left_.bytes().data());
 }
 
-/// A communicator has its own, so that calls on others cannot hide one that is pending.
+/// A communicator has its own, so that calls on others cannot hide one that is pending. That
+/// call may outlast the communicator, so places are taken in turn.
 std::size_t SizeRule::take_place(const std::shared_ptr<Communicator>& communicator) {
   const std::scoped_lock lock(mutex_);
-  const std::size_t place =
-      std::ranges::find_if(owners_, &std::weak_ptr<Communicator>::expired) - owners_.begin();
-  if (place == kPlaces) return kPlaces - 1;
-  if (place == owners_.size()) owners_.emplace_back();
-  owners_[place] = communicator;
-  std::atomic_ref(words()[0]).store(owners_.size());
-  return place;
+  for (std::size_t tried = 0; tried < kPlaces; ++tried) {
+    const std::size_t place = turn_ % kPlaces;
+    if (place == owners_.size()) owners_.emplace_back();
+    ++turn_;
+    if (!owners_[place].expired()) continue;
+    owners_[place] = communicator;
+    std::atomic_ref(words()[0]).store(owners_.size());
+    return place;
+  }
+  return kPlaces - 1;
 }
 
 void SizeRule::show(const std::shared_ptr<Communicator>& communicator) {

@@ -60,7 +60,8 @@ class SizeRule {
   std::uint64_t least_block_bytes_;
   Allocation left_;  ///< How many places are in use, and then each one's standing.
   std::vector<std::weak_ptr<Communicator>> owners_;  ///< By place.
-  Clock::time_point began_;                          ///< About the same moment on every rank.
+  std::size_t turn_ = 0;
+  Clock::time_point began_;  ///< About the same moment on every rank.
   std::mutex mutex_;
   std::list<Doubt> doubts_;
   bool is_stopped_ = false;

@@ -1,6 +1,6 @@
-# A call that LANDFALL_MPI_MIN_BLOCK splits can hang on a freed communicator, or beyond 511
+# A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 511 communicators
 
-**Open.** The expected failure is `known.min-block-hangs-on-many-communicators`.
+**Open.** Only once a rank has made small calls on over 511 communicators. The expected failure is `known.min-block-hangs-on-many-communicators`.
 
 **Found by** the project itself, in [the fix of a wider hang](min-block-hangs-after-other-small-calls.md).
 
@@ -10,6 +10,12 @@ of ending with the cause. So it does if that rank makes small calls on over 511 
 
 **Cause.** A rank shows what it has left in 511 places of its heap. A freed communicator gives its place up, and those beyond the
 last share it.
+
+**Fix.** Places are taken in turn, so that of a freed communicator lasts until all others have been used.
+
+**Cost.** In a program that makes and frees many communicators, a look of a rank that has waited half a second reads up to 511 words.
+
+**Test.** `LeftToMpi.BySomeMembersIsNotForgottenWithItsCommunicator`, under both MPIs.
 
 **Tried and failed.** In thought only. More places only move the limit, and each costs the waiting rank an atomic operation.
 Keeping a place until its request ends loses it for good where that end is unseen. If the waiting rank asked instead, the other

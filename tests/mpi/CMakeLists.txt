@@ -69,6 +69,7 @@ function(add_c_tests library)
                LeftToMpi.BySomeMembersWhoseCountsDifferMeetsNoLaterCall
                LeftToMpi.BySomeMembersIsNotHiddenByCallsBeforeItsStart
                LeftToMpi.BySomeMembersIsNotMadeUpForByAPersistentCall
+               LeftToMpi.BySomeMembersIsNotForgottenWithItsCommunicator
                LeftToMpi.BySomeMembersIsNotForgotten)
     add_mpi_test(${test} fails "^landfall: MPI_.*LANDFALL_MPI_MIN_BLOCK lies between"
                  FILTER ${test} ENVIRONMENT ${settings})
