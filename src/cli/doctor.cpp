@@ -7,11 +7,13 @@
 #include <netinet/in.h>
 #include <netinet/udp.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <fstream>
 
 #include "base/fd.hpp"
+#include "base/mapping.hpp"
 #include "settings/interface.hpp"
 #include "settings/memory.hpp"
 #include "settings/settings.hpp"
@@ -105,6 +107,14 @@ Finding check_device_offload(const Interface& interface) {
 Finding check_memory(const Settings& settings) {
   const std::uint64_t available = available_memory();
   Finding finding{"memory", fmt::format("{}MiB available", available >> 20)};
+  for (const auto& [limit, name] : {std::pair(soft_limit(RLIMIT_AS), "`ulimit -v`"),
+                                    std::pair(soft_limit(RLIMIT_FSIZE), "`ulimit -f`")}) {
+    if (limit >= settings.heap_bytes) continue;
+    finding.state += fmt::format(", but {} allows a rank only {}", name, format_size(limit));
+    finding.fix = fmt::format("lower --heap, or raise {}", name);
+    finding.fatal = true;
+    return finding;
+  }
   if (settings.heap_bytes != 0) {
     finding.state += fmt::format(", which holds {} heaps of {}", available / settings.heap_bytes,
                                  format_size(settings.heap_bytes));

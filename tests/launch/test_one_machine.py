@@ -103,6 +103,12 @@ class Commands(LaunchTest):
         self.assertEqual(doctor.finish(), 1)
         self.assertRegex(doctor.text, r"FAIL +memory.*\n +fix: lower --heap")
 
+    def test_doctor_fails_when_a_ulimit_holds_no_heap(self):
+        # A limit on addresses that is low enough would stop a sanitizer.
+        doctor = self.start("sh", "-c", f"ulimit -f 1000; exec {LANDFALL} doctor --heap 8MiB")
+        self.assertEqual(doctor.finish(), 1)
+        self.assertRegex(doctor.text, r"FAIL +memory.*\n +fix: lower --heap, or raise `ulimit -f`")
+
     def test_doctor_fails_on_a_network_that_carries_no_job(self):
         sandbox = ["unshare", "--map-root-user", "--net"]
         if subprocess.run([*sandbox, "true"], check=False).returncode != 0:
