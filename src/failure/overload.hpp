@@ -11,9 +11,9 @@ namespace landfall {
 /// - Datagrams that keep arriving late, but in order, have been in a queue. Heartbeats wait there
 ///   too, so its delay is not silence.
 /// - While there is such a queue, or a short one overflows, or a rank or lane is far behind in
-/// reading its socket, a probe or
-///   its answer may wait or be dropped. The job is then overloaded, and a link is taken for dead
-///   only after a longer test. A path that has always been long is no overload.
+///   reading its socket, a probe or its answer may wait or be dropped. The job is then overloaded,
+///   and a link is taken for dead only after a longer test. A path that has always been long is no
+///   overload.
 class Overload {
  public:
   /// What heartbeats spread. It is all dates, so none outlives its cause. They are on the job's
