@@ -29,7 +29,7 @@ class Endpoints : public testing::Test {
       fake.job.mtu = 9000;
       fake.job.socket_bytes = socket_bytes;
       udp.emplace(fake.node, fake.status.threads[0].counts, fake.uplink,
-                  UdpEndpoint::Config{index, 0, 0, &heaps});
+                  UdpEndpoint::Config{index, 0, 0, &heaps, [](int, Bytes) { return true; }});
       udp->begin(fake.now);
     }
 

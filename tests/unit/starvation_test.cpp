@@ -202,6 +202,16 @@ TEST_F(Starvation, ACutThatTakesAResendLeavesTheMtuAlone) {
   EXPECT_EQ(udp(0).egress().max_payload(1), max_payload(9000));
 }
 
+TEST_F(Starvation, ThousandsOfVotesDoNotKeepATinySocketFull) {
+  constexpr std::uint64_t kVotes = 2000;
+  constexpr std::size_t kRoom = 8;
+  loses_ = [&](const Outgoing& datagram) { return ends_[datagram.peer].socket.size() >= kRoom; };
+  for (std::uint64_t vote = 0; vote < kVotes; ++vote) udp(0).send(1, bytes_of(vote));
+  flow_for(milliseconds(3000));
+  EXPECT_EQ(ends_[1].fake.status.threads[0].counts.control_messages.get(), kVotes);
+  EXPECT_LT(ends_[0].fake.status.threads[0].counts.resent.get(), 3 * kVotes);
+}
+
 TEST_F(Starvation, RepliesLeaveSomeOfThePacersRateToPuts) {
   narrow_link();
   keep(Opcode::read, 1, 0, kLarge, 8);

@@ -91,16 +91,18 @@ class Outbox {
   void resend(Time now, Send send) {
     while (!lost_.empty()) {
       const bool is_missing = lost_.front() >= first_ && !entries_[lost_.front() - first_].arrived;
-      if (is_missing && !pacer_.admits(now)) return;
+      if (is_missing && !may_resend(entries_[lost_.front() - first_], now)) return;
       path_.set_held(false);
       if (is_missing) {
         Entry& entry = entries_[lost_.front() - first_];
+        entry.is_repeat = entry.resent && entry.piece.kind >= Kind::message;
         // Most losses are mended by one resend, which is not worth a copy.
         if (std::exchange(entry.resent, true)) entry.piece.freeze();
         path_.on_send(now);
         resent_bytes_ = send(lost_.front(), entry.piece, resent_bytes_);
         if (resent_bytes_ < entry.piece.payload().size()) continue;
         ++travelling_;
+        repeats_ += entry.is_repeat ? 1 : 0;
         entry.sent = now;
       }
       lost_.pop();
@@ -136,6 +138,9 @@ class Outbox {
  private:
   /// Where a tenth is lost, one piece in a hundred million is lost so often.
   static constexpr int kHopelessLosses = 8;
+  /// No window or pacer holds votes back. Thousands that were resent again and again would keep
+  /// their peer's socket full, and leave no room for an answer.
+  static constexpr std::size_t kMostRepeats = 4;
   /// With slower rounds, a guess about the path could expire before its own losses had judged it.
   static constexpr Duration kSlowRound = std::chrono::milliseconds(400);
 
@@ -144,6 +149,7 @@ class Outbox {
     Time sent;  ///< kNever while it waits in lost_.
     bool arrived = false;
     bool resent = false;
+    bool is_repeat = false;  ///< It needs no window, and has been resent before.
     std::uint8_t losses = 0;
 
     bool is_ordered() const { return (piece.flags & kOrdered) != 0; }
@@ -158,10 +164,20 @@ class Outbox {
     return std::exchange(futile_, {});
   }
 
+  bool may_resend(const Entry& entry, Time now) {
+    if (entry.resent && entry.piece.kind >= Kind::message && repeats_ >= kMostRepeats) return false;
+    return pacer_.admits(now);
+  }
+
+  void stop_travelling(const Entry& entry) {
+    --travelling_;
+    repeats_ -= entry.is_repeat ? 1 : 0;
+  }
+
   void on_arrival(Entry& entry) {
     if (std::exchange(entry.arrived, true)) return;
     arrivals_ += std::max<std::size_t>(divide_up(entry.piece.payload().size(), max_payload_), 1);
-    if (entry.sent != kNever) --travelling_;
+    if (entry.sent != kNever) stop_travelling(entry);
     // Small pieces pass where large ones vanish.
     if (entry.resent || entry.piece.payload().size() > kSmallPayload) futile_ = {};
   }
@@ -207,7 +223,7 @@ class Outbox {
         time_loss(entry, now);
         entry.sent = kNever;
         lost_.push(first_ + i);
-        --travelling_;
+        stop_travelling(entry);
         ++futile_.pieces;
         is_again |= entry.resent;
       } else if (first_ + i < highest_arrived_ && !entry.resent) {
@@ -227,6 +243,7 @@ class Outbox {
   Queue<std::uint64_t> lost_;
   std::size_t resent_bytes_ = 0;  ///< Of the first of those.
   std::size_t travelling_ = 0;    ///< Neither arrived nor known to be lost.
+  std::size_t repeats_ = 0;       ///< Of those.
   std::size_t arrivals_ = 0;      ///< That the current feedback shows,
   std::size_t losses_ = 0;        ///< and likewise.
   std::size_t max_payload_ = kTrainBytes;
