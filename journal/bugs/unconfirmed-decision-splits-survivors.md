@@ -22,5 +22,5 @@ be relayed. A second waited on fast networks too, and put an error at 5.18 s (`f
 **Cost.** On a slow network an error may come up to a round trip later. If nobody hears the node, it comes 0.35 s after the
 others' last word.
 
-**Test.** `sim.long_confirmation.*`: 12 of the suite's first 300 seeds split without the fix. The second cause has no test
-in CTest. With only the first mended, the tester's script split 5 of 30 jobs.
+**Test.** `sim.long_confirmation.*`: 12 of the suite's first 300 seeds split without the fix. `launch.silence.EngineEnd`
+shows that the last floods leave. With only the first mended, the tester's script split 5 of 30 jobs.

@@ -39,6 +39,8 @@ target_link_libraries(stepping_rank PRIVATE landfall fmt::fmt)
 add_library(watched_disk MODULE watched_disk.cpp)
 add_library(no_heap_after_fork MODULE no_heap_after_fork.cpp)
 add_library(stops_at_the_engine MODULE stops_at_the_engine.cpp)
+add_library(timed_alarms MODULE timed_alarms.cpp)
+target_link_libraries(timed_alarms PRIVATE landfall_transport)
 
 # Each class of a Python file is one test, so that they run side by side.
 function(add_launch_tests file)
@@ -57,7 +59,7 @@ add_launch_tests(rendezvous CLASSES Meeting Suspensions Outsiders Losses Endings
 add_launch_tests(rendezvous CLASSES Names LABELS no-sanitizer)
 add_launch_tests(whole_jobs CLASSES Starts Refusals EarlyReturn Faults)
 add_launch_tests(silence CLASSES Suspension DeadEngine)
-add_launch_tests(silence CLASSES StuckLane Containers Startup EngineStart LABELS no-sanitizer)
+add_launch_tests(silence CLASSES StuckLane Containers Startup EngineStart EngineEnd LABELS no-sanitizer)
 add_launch_tests(whole_jobs CLASSES Wrappers Limits LABELS no-sanitizer)
 if(TARGET example-checkpoint-restart)
   add_launch_tests(whole_jobs CLASSES Example LABELS no-sanitizer)

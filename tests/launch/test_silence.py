@@ -134,6 +134,19 @@ class EngineStart(LaunchTest):
         self.await_end_of_all()
 
 
+class EngineEnd(LaunchTest):
+    def test_an_engine_sends_the_floods_that_its_profile_still_delays(self):
+        preload = f"LD_PRELOAD={BIN.parent / 'lib' / 'libtimed_alarms.so'}"
+        job = self.launch("--nodes 3 --network delay=1s --offload off --silence 10s", "env",
+                          preload, STEPPER)
+        job.await_text("stepping", 3)
+        os.kill(self.processes("stepping_rank", rank=2)[0], signal.SIGKILL)
+        self.fails(job, "rank 2")
+        waits = [int(line) for line in (self.folder / "alarms").read_text().split()]
+        self.assertGreater(max(waits), 990_000)
+        self.assertLess(min(waits), 990_000)
+
+
 class Startup(LaunchTest):
     def test_an_engine_that_cannot_start_is_named_on_every_rank(self):
         # Enough address space for one heap, but not for the engine, which maps four.
