@@ -13,12 +13,12 @@
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): libc's are reserved.
 extern "C" [[gnu::visibility("default")]] int sendmmsg(int fd, mmsghdr* messages, unsigned count,
                                                        int flags) {
-  using namespace landfall;
   for (const mmsghdr& message : std::span(messages, count)) {
-    Header header;
+    landfall::Header header;
     std::memcpy(&header, message.msg_hdr.msg_iov[0].iov_base, sizeof header);
-    if (header.kind == Kind::alarm)
-      std::ofstream("alarms", std::ios::app) << stamp_of(clock_now()) - header.stamp << '\n';
+    if (header.kind == landfall::Kind::alarm)
+      std::ofstream("alarms", std::ios::app)
+          << landfall::stamp_of(landfall::clock_now()) - header.stamp << '\n';
   }
   return static_cast<int>(syscall(SYS_sendmmsg, fd, messages, count, flags));
 }
