@@ -1,6 +1,6 @@
 # A queue that nobody sees makes a slow node look cut off
 
-**Open.** The split of a step that runs beside the data is fixed. The rest stands.
+**Open.** The splits behind one slow way out are fixed. The rest stands.
 
 **Found by** the simulator (`slow_port_faults` on its real network, and `slow_port_pause`).
 
@@ -8,7 +8,7 @@
 
 | Promise | What happens | In the suite that aims at it |
 |---|---|---|
-| P6 | The slow node, which no fault touched, succeeds in a step that fails on another such node | 1 of 3,000 of `hidden_decision` |
+| P6 | The slow node, which no fault touched, succeeds in a step that fails on another such node | 1 of 4,000 of `hidden_queue_pause` before the deposits, and none of 7,000 since. See the proof below. |
 | P4 | The error names the wrong node | 7 of 1,000 of `hidden_queue_cut` |
 | P7 | A pause of 2 s ends the job | 5 of 2,000 of `hidden_queue_pause` |
 
@@ -29,34 +29,48 @@ nobody cannot know whether it is cut off itself, so no rule always names the rig
 That proof needs both ways hidden. With only one slow way out, the slow node hears the others' verdict, and can follow
 it if it has not yet shown its own decision.
 
-**Fixed in part**. A node that votes with over 8 KiB of other data on its way out says so in its vote. Every leader then
-holds the decision until a further vote confirms that all have it. Any verdict may commit a held decision. But an engine
-whose floods nobody echoes takes the steps that it hears from the others as they have them, so those in doubt now also
+**Fixed in part**. A leader deposits each decision with two other leaders, who log it, before it shows it. So the decision
+is ahead of any data that follows, and one of the two outlives a single fault. A node that votes with over 8 KiB of other data on
+its way out says so, and every leader then holds the decision until a further vote confirms that all have it. If the data set out only
+after the vote, its leader holds the decision until it has the deposits' receipts, or the data has left. Any verdict may commit a held decision. But an engine
+whose floods nobody echoes takes the steps that it hears from the others as they have them, so those in doubt also
 go to nodes that seem dead.
 
-| Splits | Before | A further vote beside data | In every step |
+| Splits | At first | A further vote beside data | And deposits |
 |---|---|---|---|
 | 1,000 of `hidden_vote` | 20 | 0 | 0 |
 | 1,000 of `hidden_vote_of_many` | 61 | 0 | 0 |
-| 3,000 of `hidden_decision` | not run | 1 | 0 |
+| 12,000 of `hidden_decision` | not run | 3 | 0 |
 
-In `hidden_decision` the victim's vote reaches only the slow node, which then begins a put to the victim. Only a further
-vote in every step prevents that. It was built and dropped: it doubles the messages and the trips of every barrier,
-broke the bound on a step's messages in 18 of 24 schedules of `tree`, and leaves the case of two slow ports. To have it,
-let `Leader::has_data_beside` return true past its first test.
+In `hidden_decision` the victim's vote reaches only the slow node, which then begins a put to the victim. The first fix, a
+further vote of all leaders if any had data beside its vote, could not see that coming. The same vote in every step was
+built twice and dropped. It doubles the trips of every barrier, and makes a step need each link once more after its vote has
+passed, which ends the jobs of `spent_vote`. Deposits need no trip and no link, unless there is data beside them.
+A draft let receipts replace the further vote. But a keeper that has gone on to compute answers only with its next beat.
+
+With deposits `slow_silence` had 18 late errors in 1,500, against 2, until engines stopped sending hundreds of decisions
+into a queue that had drained (`late-errors-behind-slow-port.md`). They also brought to light
+`two-nodes-follow-each-other.md`.
 
 A draft sent all steps in doubt to nodes that seem dead from the first flood on. That filled a slow port, and split 1 of
 1,000 verdicts of `slow_silence`. More than four now go only once the members agree.
 
-**Cost**. A step that overlaps another's blocks or one-sided traffic on any of its nodes takes one more vote. Each rank
-changes a counter of its node twice in a step that sends blocks to other nodes.
+**Cost**. In a team of three nodes or more, each node sends two more messages in every step. A step that overlaps another's
+blocks or one-sided traffic on any of its nodes takes one more vote. If that traffic began only after the votes and lasts,
+the step may take up to 0.1 s longer on that node. Each rank changes a counter of its node twice in a
+step that sends blocks to other nodes.
+
+**No regression.** A run on fresh seeds exceeded the campaign's allowances, which lie at about the mean. On the same seeds
+the code that set them and the code just before the deposits gave 529 and 535 late or wrong errors in 3,000 of `hidden_vote`,
+and both ended 14 jobs in 4,000 of `hidden_queue_pause`.
 
 **Tried**. `probes-fill-slow-port.md` removed the hidden queues that probes built, and
 `new-queue-taken-for-solitude.md` and `early-alarm-overtakes-new-queue.md` most of the jobs that a harmless pause ended.
-In the rest (such as 649, 880 and 1141) the lease itself runs out: each side sees one queue, and its word of that waits in the
+In the rest (such as 15, 72 and 1096) the lease itself runs out: each side sees one queue, and its word of that waits in the
 other. Adding the unproven queue to the lease might save them, but would break P4 after a burst of strays. It was not
 tried.
 
-**Test**. `sim.hidden_vote_of_many.slow_node_follows_the_verdict`, `sim.hidden_vote.agrees` and
-`sim.hidden_vote_of_many.agrees` allow no split. `sim.hidden_decision.split`, `sim.hidden_queue_cut.wrong_node`, `sim.queued_vote_lost_node.wrong_node` and
+**Test**. `sim.hidden_vote_of_many.slow_node_follows_the_verdict`, `sim.hidden_vote.agrees`,
+`sim.hidden_vote_of_many.agrees` and `sim.hidden_decision.deposit_is_ahead_of_the_data` allow no split.
+`sim.hidden_queue_cut.wrong_node`, `sim.queued_vote_lost_node.wrong_node` and
 `sim.hidden_queue_pause.job_ends*` expect the failures that are left.

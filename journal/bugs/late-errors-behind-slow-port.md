@@ -18,6 +18,7 @@ made late errors more frequent. A dead link is judged only after two round trips
 **Tried**. Engines send no decision back to whoever sent it, and no steps to a node that is out of touch. They send
 decisions unasked only while heartbeats are slow, or near the deadline once asking has taken 150 ms. Before that last
 condition, hundreds of decisions built a drained queue again (`sim.slow_silence.asks_once_the_queue_has_drained`).
+Heartbeats count as slow for 2 s after their queue has drained, so an engine now first gives all members 50 ms to echo a flood.
 `probes-fill-slow-port.md` removed another cause, and the error of 40 s. Behind a long queue an unanswered flood is repeated every 0.3 s, not 0.1: the repeats alone had kept a port of 200 kbit/s
 from draining, so the verdict waited for the whole queue twice (`sim.queued_vote.floods_let_the_queue_drain`). That left the counts
 above as they were. A node without a step in doubt could give its

@@ -3,21 +3,49 @@
 namespace landfall {
 namespace {
 
-constexpr Duration kFullLogPause = std::chrono::milliseconds(1);
+/// Nothing wakes a leader when its log has room again, or when other data has left.
+constexpr Duration kLookPeriod = std::chrono::milliseconds(1);
 /// A port that can carry the heartbeats passes this in less than a harmless time.
 constexpr std::int64_t kMostDataBeside = 8 << 10;
+
+Phase phase_of(const VoteMessage& message) { return message.header.phase; }
+
+/// Engines act on joining and leaving as soon as they are logged, and no call returns the others.
+bool is_returned(const Arguments& arguments) {
+  const Operation operation = arguments.operation;
+  return operation != Operation::join && operation != Operation::leave &&
+         operation != Operation::watch && arguments.planning != kFarewell;
+}
+
+/// Two nodes, since one may be the victim, over links that the vote needs anyway.
+std::vector<int> keepers_of(std::span<const Round> rounds) {
+  std::vector<int> keepers;
+  const auto add = [&](int position) {
+    if (keepers.size() < 2 && std::ranges::count(keepers, position) == 0)
+      keepers.push_back(position);
+  };
+  for (const Round& round : rounds) {
+    std::ranges::for_each(round.send_to, add);
+    for (int part = 0; part < round.parts; ++part) {
+      if (part != round.own_part) add(round.hear_from[part]);
+    }
+  }
+  return keepers;
+}
 
 }  // namespace
 
 bool Leader::advance(Time now) {
   if (!own_ && !neighbours_.all_reached(&Slot::entered, id_)) return false;
   if (!own_) sum_neighbours(now);
-  deadline_ = now + kFullLogPause;
+  deadline_ = now + kLookPeriod;
   if (!log_.has_room()) return false;
   if (confirmation_) return run_confirmation();
+  if (decision_ != nullptr) return show_once_deposited();
+  if (!has_deposit_ && !keep_deposit()) return false;
   if (run_commit_vote(now)) return true;
   const bool shown = run_entry_vote(now);
-  deadline_ = entry_ ? kNever : entry_due_;
+  if (awaited_receipts_ == 0) deadline_ = entry_ ? kNever : entry_due_;
   return shown;
 }
 
@@ -87,41 +115,74 @@ bool Leader::run_confirmation() {
   return true;
 }
 
+/// The log must have room again afterwards.
+bool Leader::keep_deposit() {
+  const auto deposit = std::ranges::find(inbox_, Phase::deposit, phase_of);
+  if (deposit == inbox_.end()) return true;
+  has_deposit_ = true;
+  return log_.note_unconfirmed(*deposit) && log_.has_room();
+}
+
 bool Leader::may_cast_last_vote() {
   if (neighbours_.team().nodes() == 1) return true;
-  own_->header.needs_confirmation = has_data_beside() ? 1 : 0;
+  own_->header.needs_confirmation =
+      is_returned(own_->header.arguments) && has_data_beside() ? 1 : 0;
   return log_.note_vote(id_, is_watch() || (own_->header.is_farewell() && !has_shown_entry_));
 }
 
 /// The step's own blocks have left the node by the time that anybody can decide it.
 bool Leader::has_data_beside() const {
-  const Arguments& arguments = own_->header.arguments;
-  const Operation operation = arguments.operation;
-  // Engines act on the first two as soon as they are logged, and no call returns the others.
-  if (operation == Operation::join || operation == Operation::leave ||
-      operation == Operation::watch || arguments.planning == kFarewell)
-    return false;
   return parts_.node.status.outflow.bytes() - own_outflow_ > kMostDataBeside;
 }
 
 bool Leader::count(Tally& tally) {
-  return tally.advance(inbox_, [&](int position, Bytes message) {
-    const Membership& team = neighbours_.team();
-    parts_.transport.send(team.members()[team.members_at(position).front()], message,
-                          is_watch() ? LinkNeed::at_standstill : LinkNeed::always);
-  });
+  return tally.advance(inbox_, [&](int position, Bytes message) { send(position, message); });
+}
+
+void Leader::send(int position, Bytes message) const {
+  const Membership& team = neighbours_.team();
+  parts_.transport.send(team.members()[team.members_at(position).front()], message,
+                        is_watch() ? LinkNeed::at_standstill : LinkNeed::always);
 }
 
 void Leader::decide(const VoteMessage& decision, Time ready_at) {
   decision_ = &decision;
   ready_at_ = ready_at;
-  if (decision.header.needs_confirmation == 0) return show();
-  if (!log_.note_unconfirmed(decision)) return;
+  if (decision.header.needs_confirmation != 0) return confirm();
+  // The only other node decides from this one's vote.
+  if (neighbours_.team().nodes() <= 2 || !is_returned(own_->header.arguments)) return show();
+  deposit();
+}
+
+void Leader::confirm() {
   VoteMessage vote{own_->header, {}};
   vote.header.phase = Phase::confirmation;
   vote.header.value_bytes = 0;
   confirmation_.emplace(neighbours_.team().rounds(), std::move(vote));
-  run_confirmation();
+  if (log_.note_unconfirmed(*decision_)) run_confirmation();
+}
+
+void Leader::deposit() {
+  const std::vector<int> keepers = keepers_of(neighbours_.team().rounds());
+  VoteMessage copy = *decision_;
+  copy.header.phase = Phase::deposit;
+  if (has_data_beside()) {
+    copy.header.needs_confirmation = 1;
+    awaited_receipts_ = std::ssize(keepers);
+    if (!log_.note_unconfirmed(*decision_)) return;
+  }
+  std::vector<std::byte> message;
+  copy.write(message);
+  for (const int position : keepers) send(position, message);
+  show_once_deposited();
+}
+
+/// A keeper that computes answers only with its next beat, so the data may be gone sooner.
+bool Leader::show_once_deposited() {
+  if (std::ranges::count(inbox_, Phase::receipt, phase_of) < awaited_receipts_ && has_data_beside())
+    return false;
+  show();
+  return true;
 }
 
 void Leader::show() {

@@ -9,9 +9,12 @@ namespace landfall {
 /// What a node's first member does for the others in one step: it sums their votes, meets the other
 /// nodes' leaders, and shows the results in its slot.
 ///
-/// A vote that leaves behind other data may wait in a queue that nobody sees, for so long that the
-/// others take its node for cut off. The decision is then shown only once a further vote has
+/// What leaves behind other data may wait in a queue that nobody sees, for so long that the others
+/// take its node for cut off. If a vote did, the decision is shown only once a further vote has
 /// confirmed that every node has it. Until then the node can still follow the others' verdict.
+///
+/// Any other decision is deposited with two leaders before it is shown, and so ahead of the data
+/// that follows. If data has come between the vote and the deposits, their receipts confirm it.
 class Leader {
  public:
   /// `inbox` gets the other leaders' messages.
@@ -35,11 +38,16 @@ class Leader {
   bool run_entry_vote(Time now);
   bool run_commit_vote(Time now);
   bool run_confirmation();
+  bool keep_deposit();
   bool is_watch() const { return own_->header.arguments.operation == Operation::watch; }
   bool may_cast_last_vote();
   bool has_data_beside() const;
   bool count(Tally& tally);
+  void send(int position, Bytes message) const;
   void decide(const VoteMessage& decision, Time ready_at);
+  void confirm();
+  void deposit();
+  bool show_once_deposited();
   void show();
 
   const StepParts& parts_;
@@ -59,7 +67,9 @@ class Leader {
   std::optional<Tally> confirmation_;
   const VoteMessage* decision_ = nullptr;  ///< The sum of the entry or the commit vote.
   Time ready_at_;
+  std::ptrdiff_t awaited_receipts_ = 0;
   bool has_shown_entry_ = false;
+  bool has_deposit_ = false;
 };
 
 }  // namespace landfall

@@ -111,10 +111,17 @@ void Steps::erase(std::uint64_t context) {
   forgotten_.add(context);
 }
 
-bool Steps::receive(Bytes message) {
+bool Steps::receive(int sender, Bytes message) {
   std::optional<VoteMessage> vote = VoteMessage::read(message);
   if (!vote) return false;
   const StepId id = vote->header.id;
+  // The leader logs the deposit in this pass, before the receipt leaves.
+  if (vote->header.phase == Phase::deposit && vote->header.needs_confirmation != 0) {
+    VoteHeader receipt;
+    receipt.id = id;
+    receipt.phase = Phase::receipt;
+    parts_.transport.send(sender, bytes_of(receipt), LinkNeed::always);
+  }
   if (!is_decided(id)) inboxes_[id].push_back(std::move(*vote));
   return true;
 }

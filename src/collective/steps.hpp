@@ -33,7 +33,7 @@ class Steps {
   void show_farewells() const;
 
   /// Takes another leader's message. False if it is malformed.
-  bool receive(Bytes message);
+  bool receive(int sender, Bytes message);
   /// Whether this rank has decided the step of a message that it has sent.
   bool has_decided(Bytes message) const;
   /// Whether a message that it has sent is a farewell, and no call is known to wait for that. The

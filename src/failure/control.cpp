@@ -16,6 +16,8 @@ constexpr Duration kNap = std::chrono::milliseconds(25);
 
 /// A member that takes part floods more often than this.
 constexpr Duration kLongestFloodGap = std::chrono::milliseconds(150);
+/// Members that answer so soon are behind no queue, whatever their heartbeats showed a moment ago.
+constexpr Duration kQuickEcho = std::chrono::milliseconds(50);
 
 /// Heartbeats and alarms must pass a path that drops large datagrams.
 /// Only the commit of the very largest reductions is larger, and travels in fragments.
@@ -244,7 +246,9 @@ void Control::settle() {
   if (is_near_deadline_) agreement_.volunteer(FailureAgreement::kFewSteps);
   // If the queue has drained, asking is quick, and all the decisions would only build it again.
   const bool is_asking_slow = lease_.is_slow() && now_ - raised_at_ >= kLongestFloodGap;
-  if (lease_.overload().is_distant() || (is_near_deadline_ && is_asking_slow))
+  const bool is_far = lease_.overload().is_distant() && now_ - raised_at_ >= kQuickEcho &&
+                      !agreement_.is_heard_by_all();
+  if (is_far || (is_near_deadline_ && is_asking_slow))
     agreement_.volunteer(FailureAgreement::kManySteps);
   agreement_.spare_the_network(lease_.overload().long_queue() != Duration{});
   const FailureAgreement::Send send = [&](int node, Bytes alarm) {

@@ -93,7 +93,10 @@ bool FailureAgreement::has_use_for_news() const {
 }
 
 bool FailureAgreement::awaits_echo() const {
+  const Hearsay& others = hearsay();
   return !is_heard() && std::ranges::any_of(own_doubts_, [&](const StepId& id) {
+    const auto heard = others.find(id);
+    if (heard != others.end() && heard->second) return false;  // It stands, echo or not.
     return relays_ || fates_.at(id).decision;
   });
 }
@@ -141,7 +144,7 @@ void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay
   if (sender == self_ || sender < 0 || sender >= nodes_) return;
   contacts_[sender].has_spoken = true;
   overhear(state_.members.test(sender) ? of_members_ : of_others_, alarm);
-  if (!listens_to(sender, now)) return;
+  if (!listens_to(sender, now)) return follow_others(now);
   contacts_.at(sender).heard = now;
   // A queue grows by little from one datagram to the next, where a stray may be late by anything.
   lag_ = std::clamp(delay, lag_, lag_ + kBeatPeriod);
@@ -163,6 +166,24 @@ void FailureAgreement::overhear(Hearsay& hearsay, Bytes alarm) {
       return;  // Steps travel by themselves.
     }
   }
+}
+
+/// Says which decisions this node takes from them, since they may be following it in turn.
+void FailureAgreement::follow_others(Time now) {
+  if (&hearsay() != &of_others_) return;
+  const int version = version_;
+  for (const StepId& id : own_doubts_) {
+    const auto heard = of_others_.find(id);
+    if (heard == of_others_.end()) continue;
+    if (const std::optional<VoteMessage>& decision = heard->second) learn(*decision);
+  }
+  if (version_ != version) on_progress(progress_ + 1, now);
+}
+
+bool FailureAgreement::is_heard_by_all() const {
+  return !relays_ && std::ranges::all_of(contacts_, [&](const auto& entry) {
+    return !state_.members.test(entry.first) || entry.second.newest.echo != 0;
+  });
 }
 
 bool FailureAgreement::is_heard() const {

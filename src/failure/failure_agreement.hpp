@@ -66,6 +66,8 @@ class FailureAgreement {
   /// Whether no flood has been echoed yet, though this node has a decision that is not confirmed,
   /// or lacks one that may have to be relayed.
   bool awaits_echo() const;
+  /// Whether every member has echoed a flood itself.
+  bool is_heard_by_all() const;
   /// When news last reached some member, or one was seen on its way to the same state.
   Time progressed_at() const { return progressed_at_; }
   /// The same, but only for news, of which there is only so much.
@@ -122,6 +124,7 @@ class FailureAgreement {
   /// The steps that other nodes have sent, with a decision if any of them had one.
   using Hearsay = std::map<StepId, std::optional<VoteMessage>>;
 
+  void follow_others(Time now);
   bool is_heard() const;
   const Hearsay& hearsay() const;
   static void overhear(Hearsay& hearsay, Bytes alarm);

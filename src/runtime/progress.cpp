@@ -17,7 +17,7 @@ Progress::Progress(const Node& node, int local, NodeMemory& memory, Config confi
       orders_(node, local),
       endpoint_(node, queues_.counts, config_.uplink,
                 {node.ranks[local].rank, kRankSocket, config_.first_number, nullptr,
-                 [this](int /*peer*/, Bytes message) { return steps_.receive(message); }}),
+                 [this](int peer, Bytes message) { return steps_.receive(peer, message); }}),
       steps_({node, local, memory, endpoint_, orders_, config_.streaming_bytes,
               [this](std::uint64_t mark) { return one_sided_.is_all_flushed(mark); },
               config_.log}) {}

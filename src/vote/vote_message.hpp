@@ -39,7 +39,7 @@ struct VoteMessage {
   /// Removes one from the front of `message`, if it is well formed.
   static std::optional<VoteMessage> read(Bytes& message) {
     const std::optional<VoteHeader> header = take<VoteHeader>(message);
-    if (!header || header->phase > Phase::confirmation || header->voter < 0) return std::nullopt;
+    if (!header || header->phase > Phase::receipt || header->voter < 0) return std::nullopt;
     if (header->value_bytes > std::min(kMaxVoteValues, message.size())) return std::nullopt;
     const Bytes values = message.first(header->value_bytes);
     message = message.subspan(values.size());

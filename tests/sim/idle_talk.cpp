@@ -2,13 +2,22 @@
 
 namespace landfall::sim {
 
+std::optional<VoteHeader> deposit_in(const Outgoing& message) {
+  Bytes payload = message.payload;
+  const std::optional<VoteHeader> header = take<VoteHeader>(payload);
+  if (!header || (message.header.flags & kFragment) != 0) return std::nullopt;
+  return header->phase == Phase::deposit ? header : std::nullopt;
+}
+
 bool IdleTalk::includes(const Outgoing& datagram) {
   const Header& header = datagram.header;
   Flow& out = flows_[{header.sender, datagram.peer}];
   Flow& in = flows_[{datagram.peer, header.sender}];
   in.first_missing = std::max(in.first_missing, header.feedback.next);
   if (header.kind == Kind::message) {
-    out.votes[header.number] = farewell_in(datagram);
+    const std::optional<VoteHeader> deposit = deposit_in(datagram);
+    if (!deposit || deposit->needs_confirmation != 0)
+      out.votes[header.number] = farewell_in(datagram);
   } else if (header.kind < Kind::ack) {
     out.has_had_data = true;
   }

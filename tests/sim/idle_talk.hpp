@@ -8,8 +8,11 @@
 
 namespace landfall::sim {
 
+std::optional<VoteHeader> deposit_in(const Outgoing& message);
+
 /// Tells from the wire alone which datagrams no call can need: those of two ranks that have traded
-/// only votes, all of which have arrived or are farewells to a plan that nobody has started.
+/// only votes, all of which have arrived or are farewells to a plan that nobody has started,
+/// and deposits whose receipt nobody awaits.
 class IdleTalk {
  public:
   /// Call for everything that a rank's socket sends.

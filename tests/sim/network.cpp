@@ -53,7 +53,8 @@ Network::Network(Stage& stage)
       stage_(stage),
       sockets_(stage.scenario.nodes),
       rank_sockets_(stage.scenario.ranks()),
-      tree_messages_(stage.scenario.nodes) {}
+      tree_messages_(stage.scenario.nodes),
+      deposits_(stage.scenario.nodes) {}
 
 void Network::send(int from, int thread, const Outgoing& datagram) {
   const Header& header = datagram.header;
@@ -65,7 +66,8 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   }
   const bool is_rank = thread == kRankSocket;
   const int to = is_rank ? stage_.scenario.node_of[datagram.peer] : datagram.peer;
-  if (is_rank && header.kind == Kind::message) ++tree_messages_[to];
+  if (is_rank && header.kind == Kind::message)
+    ++(deposit_in(datagram) ? deposits_[from] : tree_messages_[to]);
   if (thread != kControl && header.kind < Kind::ack) {
     longest_lull_ =
         std::max(longest_lull_, stage_.now() - std::exchange(last_piece_at_, stage_.now()));

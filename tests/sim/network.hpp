@@ -71,6 +71,8 @@ class Network final : Actor {
 
   /// The most votes that were sent to any one node, resends included.
   std::uint64_t most_tree_messages() const { return std::ranges::max(tree_messages_); }
+  /// The most that one node has sent. They do not count as tree messages.
+  std::uint64_t most_deposits() const { return std::ranges::max(deposits_); }
 
  private:
   struct Cut {
@@ -113,6 +115,7 @@ class Network final : Actor {
   Queue<Queued> outward_queue_;
   std::array<Time, 2> uplink_busy_until_;  ///< By the half that sends.
   std::vector<std::uint64_t> tree_messages_;
+  std::vector<std::uint64_t> deposits_;
 };
 
 }  // namespace landfall::sim

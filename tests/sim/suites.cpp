@@ -762,7 +762,8 @@ void run_calm(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
                   outcome.resent, outcome.datagrams, outcome.overflows, describe(scenario));
 }
 
-/// In each round of a step's two votes, a node hears from at most k - 1 others.
+/// In each round of a step's two votes, a node hears from at most k - 1 others. It then sends two
+/// deposits.
 void run_tree(std::uint64_t seed, Dice& dice, const Player& play) {
   const int nodes = 2 << seed % 8;
   Scenario scenario = draw_job(dice, 2 * nodes, nodes);
@@ -770,9 +771,12 @@ void run_tree(std::uint64_t seed, Dice& dice, const Player& play) {
   scenario.work = Scenario::Work::world_steps;
   scenario.rounds = 10;
   scenario.call_bytes = 4 << 10;
-  const std::uint64_t with_steps = play(scenario).most_tree_messages;
+  const Outcome with_steps = play(scenario);
   scenario.rounds = 0;
-  const std::uint64_t per_step = (with_steps - play(scenario).most_tree_messages) / 10;
+  const Outcome without = play(scenario);
+  if ((with_steps.most_deposits - without.most_deposits) / 10 > (nodes > 2 ? 2U : 0U))
+    throw Violation("a node deposits a decision more than twice");
+  const std::uint64_t per_step = (with_steps.most_tree_messages - without.most_tree_messages) / 10;
   std::uint64_t levels = 0;
   for (int reach = 1; reach < nodes; reach *= scenario.radix) ++levels;
   fmt::print("tree: {} nodes, radix {}: {} messages a step at the busiest engine\n", nodes,

@@ -87,6 +87,7 @@ class World final : Actor {
     outcome.engine_bytes = allocated - allocated_bytes();
     outcome.overflows = network_.overflows();
     outcome.most_tree_messages = network_.most_tree_messages();
+    outcome.most_deposits = network_.most_deposits();
     outcome.faults = judges_.failures.faults();
     outcome.failed = judges_.failures.has_errors();
     outcome.slowest_error = judges_.failures.slowest_error();

@@ -14,6 +14,7 @@ struct Outcome {
   std::uint64_t resent = 0;
   std::uint64_t overflows = 0;  ///< Datagrams that found their socket full.
   std::uint64_t most_tree_messages = 0;
+  std::uint64_t most_deposits = 0;
   std::uint64_t engine_bytes = 0;  ///< What all ranks, lanes and controls had allocated at the end.
   int faults = 0;                  ///< Those that struck before the job was over.
   bool failed = false;

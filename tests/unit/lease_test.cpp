@@ -382,6 +382,23 @@ TEST_F(Verdict, IsFollowedByANodeThatNobodyHears) {
   EXPECT_TRUE(unheard.decisions().empty());
 }
 
+TEST_F(Verdict, IsTheSameOnTwoNodesThatFollowEachOther) {
+  VoteMessage unconfirmed;
+  unconfirmed.header.id = kStep;
+  unconfirmed.header.is_last = 1;
+  for (int node = 0; node < 2; ++node) {
+    FailureAgreement& engine = engines_.emplace_back(fake_.job, node, 1024);
+    if (node == 0) engine.remember(unconfirmed, fake_.now);
+    engine.raise({Code::node_silent, -1, 2, {}}, {1}, fake_.now);
+    engine.join({kStep});
+  }
+  run(1s, 2);
+  for (const FailureAgreement& engine : engines_) {
+    EXPECT_EQ(engine.decisions().size(), 1);
+    EXPECT_FALSE(engine.awaits_echo());
+  }
+}
+
 TEST_F(Verdict, TakesNoNewsFromAMemberThatComesBackAtTheDeadline) {
   raise({0, 1, 2});
   run(1s, 2);

@@ -158,7 +158,7 @@ TEST_F(StepHandler, AVerdictVolunteersOnlySoManyDecisions) {
   fake_.pass(control_, {fake_.sealed(1, kControl, {.kind = Kind::heartbeat}, heartbeat)});
   fake_.status.ended_local = 1;
   std::size_t bytes = 0;
-  for (int pass = 0; pass < 3; ++pass, fake_.now += kBeatPeriod / 10) {
+  for (int pass = 0; pass < 8; ++pass, fake_.now += kBeatPeriod / 10) {
     for (const Sent& sent : of_kind(Kind::alarm, fake_.pass(control_)))
       bytes += sent.payload.size();
   }
