@@ -9,27 +9,26 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
 | [checkpoint-crashes-beside-thread-that-writes-fortran-files](checkpoint-crashes-beside-thread-that-writes-fortran-files.md) | A checkpoint crashed beside a thread that wrote Fortran files |
 | [checkpoint-waits-for-asynchronous-read-of-pipe](checkpoint-waits-for-asynchronous-read-of-pipe.md) | A checkpoint waits for an asynchronous Fortran READ of a pipe |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
-| [endless-mtu-search-on-long-path](endless-mtu-search-on-long-path.md) | On a path of a second, the search for a smaller MTU may not end |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
-| [floods-behind-slow-port-split-survivors](floods-behind-slow-port-split-survivors.md) | A verdict that begins near its deadline behind a slow port may split a step |
 | [fortran-checkpoint-saves-freed-expression](fortran-checkpoint-saves-freed-expression.md) | A Fortran checkpoint saved the freed value of an expression |
 | [fortran-plan-in-procedure-keeps-copy-of-component](fortran-plan-in-procedure-keeps-copy-of-component.md) | A Fortran plan keeps the copy that a program's own procedure got of a component |
 | [fortran-plan-refuses-function-pointer-counted-from-0](fortran-plan-refuses-function-pointer-counted-from-0.md) | A Fortran plan refuses a function's pointer to an array that counts from 0 |
 | [fortran-unset-component-taken-for-pointer](fortran-unset-component-taken-for-pointer.md) | A Fortran type with an unset part is refused as if it had a pointer |
-| [fortran-wide-string-and-length-type-lose-data](fortran-wide-string-and-length-type-lose-data.md) | Wide strings and parameterized types were saved and broadcast only in part |
 | [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [identical-runs-mix](identical-runs-mix.md) | Two runs with one token, address, command line and folder can mix |
-| [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue take a live link for dead |
+| [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
-| [long-absent-spare-fails-next-run](long-absent-spare-fails-next-run.md) | A spare that is away beyond the silence limit at a run's end fails an identical next run |
-| [many-persistent-requests-stall-startall](many-persistent-requests-stall-startall.md) | Thousands of persistent requests, started in differing order, stall for minutes |
-| [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang on a freed communicator, or beyond 511 |
+| [lost-run-fails-next-identical-run](lost-run-fails-next-identical-run.md) | A run that was given up made the next run of the same line fail |
+| [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 511 communicators |
 | [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
+| [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
+| [newer-gfortran-refuses-documented-arrays](newer-gfortran-refuses-documented-arrays.md) | From gfortran 14 on, a checkpoint refuses some arrays that the manual allowed |
 | [next-member-takes-checkpoint](next-member-takes-checkpoint.md) | An ensemble member restored the previous member's checkpoint |
 | [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
@@ -37,11 +36,9 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-child-misses-stores-of-fork-handler](shmem-child-misses-stores-of-fork-handler.md) | A forked child lacked what an older fork handler stored to the statics |
 | [shmem-exit-from-other-thread-cuts-handlers-silently](shmem-exit-from-other-thread-cuts-handlers-silently.md) | A second thread's `exit` cut the handlers of `shmem_global_exit` short |
 | [shmem-init-crashes-thread-that-masks-signals](shmem-init-crashes-thread-that-masks-signals.md) | A thread that blocked SIGSEGV at times died in `shmem_init` |
-| [shmem-madvise-does-not-clear-statics](shmem-madvise-does-not-clear-statics.md) | After `shmem_init`, `MADV_DONTNEED` does not clear a static array |
-| [shmem-other-guard-pages-fail-init-or-fork](shmem-other-guard-pages-fail-init-or-fork.md) | Other kinds of guard page in a static array failed `shmem_init`, or crashed `fork` |
-| [shmem-thread-on-static-stack-cannot-fork](shmem-thread-on-static-stack-cannot-fork.md) | After `shmem_init`, a thread whose stack is a static array cannot fork |
+| [shmem-madvise-does-not-clear-statics](shmem-madvise-does-not-clear-statics.md) | After `shmem_init`, `MADV_DONTNEED` did not clear a static array |
+| [shmem-thread-on-static-stack-cannot-fork](shmem-thread-on-static-stack-cannot-fork.md) | After `shmem_init`, a thread whose stack is a static array could not fork |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
-| [static-libgfortran-with-closed-unit-fails-checkpoint](static-libgfortran-with-closed-unit-fails-checkpoint.md) | With a static libgfortran, a closed unit 0 or 6 makes every checkpoint fail |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
@@ -77,6 +74,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [checkpoint-passes-for-another-call](checkpoint-passes-for-another-call.md) | A checkpoint on some ranks passed for another call on the others |
 | [checkpoint-shifts-fortran-input](checkpoint-shifts-fortran-input.md) | A checkpoint moved or dropped Fortran's input |
 | [checkpoint-trusts-other-libgfortran](checkpoint-trusts-other-libgfortran.md) | A libgfortran with other records would have lost output in silence |
+| [checkpoint-within-fortran-print-hangs](checkpoint-within-fortran-print-hangs.md) | A checkpoint in the list of a Fortran PRINT hung |
 | [chessboard-plans-delay-error](chessboard-plans-delay-error.md) | Comparing two interleaved plans held up the error of a crash |
 | [child-communicator-shares-parents-team](child-communicator-shares-parents-team.md) | A communicator could get its parent's team |
 | [child-that-closes-descriptors-false-deadlock](child-that-closes-descriptors-false-deadlock.md) | A child that closed its descriptors was missed by the deadlock detector |
@@ -88,6 +86,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [debug-containers-break-saved-sizes-and-bootstrap](debug-containers-break-saved-sizes-and-bootstrap.md) | With `-D_GLIBCXX_DEBUG`, `saved_sizes` said that there was no checkpoint |
 | [debugged-rank-holds-cut-off-launcher](debugged-rank-holds-cut-off-launcher.md) | A debugged or frozen rank on a machine that was cut off held its launcher |
 | [deferred-free-callback-gathers-from-wrong-team](deferred-free-callback-gathers-from-wrong-team.md) | A deferred callback of MPI_Comm_free ran on another communicator's team |
+| [doctor-ignores-ulimits](doctor-ignores-ulimits.md) | `doctor` found room for a heap that a ulimit ruled out |
 | [doctor-judges-only-the-outer-interface](doctor-judges-only-the-outer-interface.md) | `doctor` said FAIL where jobs on one machine ran |
 | [doctor-passes-unusable-network](doctor-passes-unusable-network.md) | `doctor` passed an MTU that no job can use, and gave no report without loopback |
 | [doubt-of-finished-node-ends-healthy-ranks](doubt-of-finished-node-ends-healthy-ranks.md) | A finished launcher's doubt ended ranks on other machines |
@@ -98,6 +97,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [early-return-beside-plan-loses-exit-status](early-return-beside-plan-loses-exit-status.md) | `return 5` with a plan in scope gave status 1 |
 | [early-return-loses-exit-status](early-return-loses-exit-status.md) | `return 5` on one rank gave status 1, and named another rank |
 | [early-session-communicator-is-carried](early-session-communicator-is-carried.md) | Communicators from a session that began before MPI_Init were carried at any thread level |
+| [endless-mtu-search-on-long-path](endless-mtu-search-on-long-path.md) | The search for a smaller MTU took half a minute behind a slow port, and did not end on a long path |
+| [engine-gives-up-on-suspended-ranks](engine-gives-up-on-suspended-ranks.md) | An engine that had just started gave up on ranks that were suspended without it |
 | [example-checkpoint-lost-in-power-cut](example-checkpoint-lost-in-power-cut.md) | The example's checkpoint on disk was empty after a power cut |
 | [example-checkpoint-needs-readable-parent](example-checkpoint-needs-readable-parent.md) | The checkpoint example failed below a folder that it could not list |
 | [exit-0-though-a-rank-failed](exit-0-though-a-rank-failed.md) | A launcher exited with 0 although a rank on another machine failed |
@@ -109,12 +110,14 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [finalize-in-destructor-crashes](finalize-in-destructor-crashes.md) | A carried call from a global's destructor used freed statics |
 | [finished-jobs-checkpoint-ends-next-job](finished-jobs-checkpoint-ends-next-job.md) | The loss of a skipped job's checkpoint ended the next job |
 | [finished-program-keeps-its-memory](finished-program-keeps-its-memory.md) | The launcher kept a finished program's whole heap |
+| [floods-behind-slow-port-split-survivors](floods-behind-slow-port-split-survivors.md) | A verdict that began near its deadline behind a slow port split a step |
 | [flush-waits-for-other-node](flush-waits-for-other-node.md) | A flush waited out another node's pause |
 | [fork-at-descriptor-limit-false-deadlock](fork-at-descriptor-limit-false-deadlock.md) | A child that was forked at the limit of descriptors was missed by the deadlock detector |
 | [forked-child-blocks-next-job](forked-child-blocks-next-job.md) | With `--port`, a forked child kept the next job from starting |
 | [forked-rank-hangs-in-allocator](forked-rank-hangs-in-allocator.md) | A rank could hang between the launcher's fork and its program |
 | [fortran-checkpoint-refuses-moved-class-star-array](fortran-checkpoint-refuses-moved-class-star-array.md) | A Fortran checkpoint took numbers in a `class(*)` array for strings |
 | [fortran-checkpoint-saves-dead-copy-with-newer-gfortran](fortran-checkpoint-saves-dead-copy-with-newer-gfortran.md) | With gfortran 14 or later, a checkpoint saved the compiler's dead copy of a component |
+| [fortran-failure-within-write-to-stderr-hangs](fortran-failure-within-write-to-stderr-hangs.md) | A Fortran rank hung if a call failed in the list of a WRITE to standard error |
 | [fortran-join-null-communicator-aborts](fortran-join-null-communicator-aborts.md) | `lf_join_mpi(MPI_COMM_NULL)` ended the MPI job although `stat` was given |
 | [fortran-plan-on-associate-name-does-not-compile](fortran-plan-on-associate-name-does-not-compile.md) | A Fortran plan on an associate name no longer compiled |
 | [fortran-plan-on-complex-component-has-wrong-strides](fortran-plan-on-complex-component-has-wrong-strides.md) | A Fortran plan or started put on a complex component sent other bytes |
@@ -124,9 +127,12 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-restore-of-one-name-through-pointer-hits-other-component](fortran-restore-of-one-name-through-pointer-hits-other-component.md) | A restore of one string through a pointer overwrote another component |
 | [fortran-scatter-in-place-on-component-loses-block](fortran-scatter-in-place-on-component-loses-block.md) | A Fortran scatter in place on a component kept the old value |
 | [fortran-section-of-component-pointer-moves-other-component](fortran-section-of-component-pointer-moves-other-component.md) | A section of a pointer to a component sent and overwrote another component |
+| [fortran-threads-that-fail-together-lose-output](fortran-threads-that-fail-together-lose-output.md) | Fortran threads that failed together lost the rank's output |
+| [fortran-wide-string-and-length-type-lose-data](fortran-wide-string-and-length-type-lose-data.md) | Wide strings and parameterized types were saved and broadcast only in part |
 | [french-locale-stops-start-up](french-locale-stops-start-up.md) | Under a French locale, joining failed with "cannot read /proc/meminfo" |
 | [full-rank-fails-checkpoint-alone](full-rank-fails-checkpoint-alone.md) | A rank without any memory failed a checkpoint alone |
 | [full-timeline-disk-fails-every-restart](full-timeline-disk-fails-every-restart.md) | A timeline that had filled its disk failed every restart |
+| [get-lands-twice](get-lands-twice.md) | A get stored some bytes twice, and so undid a later store |
 | [get-of-changing-memory-hangs](get-of-changing-memory-hangs.md) | A get of memory that kept changing never ended on a slow port |
 | [grandchild-loses-its-file](grandchild-loses-its-file.md) | The library's fork handler replaced a file of a rank's grandchild |
 | [grant-that-nothing-prompted](grant-that-nothing-prompted.md) | A rank found work for which nothing had woken it |
@@ -156,26 +162,35 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [last-thread-after-failure-aborts](last-thread-after-failure-aborts.md) | After a failure, a rank whose main thread had ended crashed or never exited |
 | [last-thread-exit-hangs-job](last-thread-exit-hangs-job.md) | A rank whose last own thread had ended was awaited for ever |
 | [late-machine-pairs-different-members](late-machine-pairs-different-members.md) | Launchers of different ensemble members form one job |
+| [late-spawned-job-erases-timeline](late-spawned-job-erases-timeline.md) | A job that was spawned after its parent had left its own erased the parent's timeline |
 | [later-job-refused-after-restart](later-job-refused-after-restart.md) | A job after the restored one was refused, if its like had come before |
+| [launcher-that-replaces-paused-one-is-never-called](launcher-that-replaces-paused-one-is-never-called.md) | A launcher that was started elsewhere for a paused machine was not called |
 | [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turned a plan's `mismatch` into an abort |
 | [library-thread-dies-without-memory](library-thread-dies-without-memory.md) | The library's thread crashed a rank that had no memory left |
 | [lone-checkpoint-passes-for-allreduce](lone-checkpoint-passes-for-allreduce.md) | A checkpoint on one rank passed for the others' `allreduce` |
+| [long-absent-spare-fails-next-run](long-absent-spare-fails-next-run.md) | A spare that is away beyond the silence limit at a run's end fails an identical next run |
 | [long-ensemble-ends-launcher](long-ensemble-ends-launcher.md) | A long ensemble ended the launcher |
 | [long-path-ends-healthy-job](long-path-ends-healthy-job.md) | Jobs without a fault ended on paths with seconds of delay |
 | [long-silence-hides-firewall](long-silence-hides-firewall.md) | With a long silence limit, a firewall at start-up was called a silent node |
+| [long-silence-restart-gives-up-beside-spare](long-silence-restart-gives-up-beside-spare.md) | With a raised `--silence`, a restart gave up although a spare was waiting |
 | [long-suspension-fills-backlog-and-ends-job](long-suspension-fills-backlog-and-ends-job.md) | A long suspension ends a job that may restart, if only some launchers are stopped |
 | [long-verdict-splits-survivors](long-verdict-splits-survivors.md) | With some 900 steps in doubt, survivors failed different ones |
 | [longest-silence-ends-job-at-once](longest-silence-ends-job-at-once.md) | A `--silence` above 26,970 hours ended a healthy job at once |
+| [loops-that-count-alike-fail](loops-that-count-alike-fail.md) | After one start that timed out everywhere, loops with `seed=run+node` failed all their runs |
 | [lost-contacts-split-survivors](lost-contacts-split-survivors.md) | A node that lost all its contacts was cut off from the other survivors |
 | [lost-decision-hangs-verdict](lost-decision-hangs-verdict.md) | The verdict never ended if a path passed its summaries but dropped a decision |
 | [lost-digest-lets-other-input-pass](lost-digest-lets-other-input-pass.md) | A spare's other input passed if node 0's last news was lost |
 | [lost-request-for-credit-never-repeated](lost-request-for-credit-never-repeated.md) | A lost request for credit was not repeated |
+| [machine-short-of-memory-is-not-replaced](machine-short-of-memory-is-not-replaced.md) | A machine that lacked memory for the checkpoint was not the one to be replaced |
+| [machine-whose-wrapper-exits-0-is-never-replaced](machine-whose-wrapper-exits-0-is-never-replaced.md) | A machine whose ranks exited with 0 before they joined was never replaced |
+| [many-persistent-requests-stall-startall](many-persistent-requests-stall-startall.md) | Thousands of persistent requests, started in differing order, stalled for minutes |
 | [many-started-plans-taken-for-pause](many-started-plans-taken-for-pause.md) | Thousands of started plans were taken for a paused rank |
 | [many-waiting-threads-get-error-late](many-waiting-threads-get-error-late.md) | With 1,500 steps open on a rank, the error took up to 15 s |
 | [min-block-hangs-after-other-small-calls](min-block-hangs-after-other-small-calls.md) | LANDFALL_MPI_MIN_BLOCK hung after many other small calls, and could cross two calls |
 | [min-block-hangs-persistent-request-after-other-calls](min-block-hangs-persistent-request-after-other-calls.md) | LANDFALL_MPI_MIN_BLOCK hung a split persistent request if other calls came before its start |
 | [min-block-hangs-ranks-whose-counts-differ](min-block-hangs-ranks-whose-counts-differ.md) | LANDFALL_MPI_MIN_BLOCK hung ranks that disagreed on the count |
 | [min-block-hangs-unequal-receives](min-block-hangs-unequal-receives.md) | LANDFALL_MPI_MIN_BLOCK between two receive sizes hung the job |
+| [min-block-pairs-different-calls](min-block-pairs-different-calls.md) | LANDFALL_MPI_MIN_BLOCK paired different calls after a split persistent one |
 | [missing-interpreter-gives-status-1](missing-interpreter-gives-status-1.md) | A script without its interpreter gave status 1, not 2 |
 | [mixed-versions-hang](mixed-versions-hang.md) | Ranks of two versions spun for ever, and blamed the firewall |
 | [mixed-waitall-overlooks-later-failed-request](mixed-waitall-overlooks-later-failed-request.md) | A mixed `MPI_Waitall` overlooked a failed request behind a pending one |
@@ -184,6 +199,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [mpiexec-hangs-on-rank-stuck-between-jobs](mpiexec-hangs-on-rank-stuck-between-jobs.md) | `mpiexec` never returned if a rank was stuck between two jobs |
 | [mpiexec-kills-exiting-survivors-unflushed](mpiexec-kills-exiting-survivors-unflushed.md) | Under `mpiexec`, survivors that were exiting lost their buffered files |
 | [mpiexec-kills-program-that-recovered](mpiexec-kills-program-that-recovered.md) | Under mpiexec, a program that had recovered with a second job was killed as it wrote its result |
+| [mpiexec-kills-recovered-after-late-notice](mpiexec-kills-recovered-after-late-notice.md) | Under mpiexec, a failure that a rank first noticed after a recovery gave status 1 |
 | [mpiexec-kills-recovered-beside-open-job](mpiexec-kills-recovered-beside-open-job.md) | Under mpiexec, a program that had recovered was still killed if it had two jobs at once |
 | [mpiexec-never-returns-after-failure](mpiexec-never-returns-after-failure.md) | Under MPICH's mpiexec, a failed job with a stuck rank never ended |
 | [new-queue-taken-for-solitude](new-queue-taken-for-solitude.md) | A pause of 2 s behind a slow port ended a job of two nodes |
@@ -199,6 +215,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [old-abi-bootstrap-crashes](old-abi-bootstrap-crashes.md) | A `Bootstrap` built with the old ABI of `std::string` corrupted the heap |
 | [old-program-fails-with-status-0](old-program-fails-with-status-0.md) | A failed job on an older library exited with 0 |
 | [one-rank-a-host-runs-as-jobs-of-one](one-rank-a-host-runs-as-jobs-of-one.md) | Under an unknown launcher with one rank a host, every rank ran alone |
+| [one-sided-call-without-memory-hangs-job](one-sided-call-without-memory-hangs-job.md) | A call that found no memory halfway hung the job, or wrote after it had thrown |
 | [only-the-caller-shows-both-layouts](only-the-caller-shows-both-layouts.md) | With restarts, only one launcher showed that the layouts differed |
 | [open-pipe-on-spare-hangs-restart](open-pipe-on-spare-hangs-restart.md) | A spare whose input stayed open hung the restart |
 | [orphan-status-113-ends-job](orphan-status-113-ends-job.md) | A rank's helper that exited with 113 ended a healthy job |
@@ -227,6 +244,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [queue-of-started-steps-false-deadlock](queue-of-started-steps-false-deadlock.md) | A wait behind a long queue of started steps was taken for a deadlock |
 | [rank-gives-up-before-put-off-verdict](rank-gives-up-before-put-off-verdict.md) | A rank gave up just before its node's verdict, and failed a step that others passed |
 | [ranks-outlive-killed-launcher](ranks-outlive-killed-launcher.md) | If its output was not read, a killed launcher left every process behind |
+| [ranks-outlive-killed-mpirun](ranks-outlive-killed-mpirun.md) | Ranks went on stepping after Open MPI's mpirun was killed |
 | [rate-limit-livelocks-puts](rate-limit-livelocks-puts.md) | Probes used up an emulated slow link |
 | [reallocate-fills-sparse-heap](reallocate-fills-sparse-heap.md) | Moving a sparse block gave pages to both of its places |
 | [rejecting-cut-loses-job](rejecting-cut-loses-job.md) | A long cut by a firewall that resets TCP lost the job |
@@ -242,6 +260,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [reset-while-waiting-for-late-node-fails-job](reset-while-waiting-for-late-node-fails-job.md) | A TCP reset while launchers wait for a late node fails the job |
 | [restart-skips-unflushed-output](restart-skips-unflushed-output.md) | A restart used a checkpoint before which the lost rank had not flushed |
 | [resubmission-after-sigterm-fails](resubmission-after-sigterm-fails.md) | The run after a cancelled one never started |
+| [retried-join-under-mpiexec-reads-other-round](retried-join-under-mpiexec-reads-other-round.md) | A second try of `Job()` under mpiexec read another round's answers |
 | [retried-subset-crosses-teams](retried-subset-crosses-teams.md) | After a repeated `subset`, collectives succeeded with another team's blocks |
 | [returned-launcher-never-meets-survivors](returned-launcher-never-meets-survivors.md) | A returned launcher never learnt where the survivors were |
 | [returned-launcher-says-finished-job-failed](returned-launcher-says-finished-job-failed.md) | A replaced launcher said that a finished job had failed |
@@ -270,6 +289,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-init-loses-stores-in-pid-namespace](shmem-init-loses-stores-in-pid-namespace.md) | `shmem_init` lost other threads' stores in a PID namespace with the outer `/proc` |
 | [shmem-init-loses-wakeups-on-statics](shmem-init-loses-wakeups-on-statics.md) | A thread that slept on a static during `shmem_init` never woke |
 | [shmem-init-without-ptrace-undoes-suspension](shmem-init-without-ptrace-undoes-suspension.md) | Without `ptrace`, `shmem_init` undid a suspension |
+| [shmem-other-guard-pages-fail-init-or-fork](shmem-other-guard-pages-fail-init-or-fork.md) | Other kinds of guard page in a static array failed `shmem_init`, or crashed `fork` |
 | [shmem-overlapping-static-corrupts](shmem-overlapping-static-corrupts.md) | An OpenSHMEM copy to oneself that shifted an array gave wrong words |
 | [shmem-products-and-scans-depend-on-rounding-mode](shmem-products-and-scans-depend-on-rounding-mode.md) | OpenSHMEM products and scans depended on one PE's rounding mode |
 | [shmem-put-lands-on-other-programs-variable](shmem-put-lands-on-other-programs-variable.md) | Two OpenSHMEM executables without a build id passed for one |
@@ -290,6 +310,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [skipped-member-passes-checkpoint-on](skipped-member-passes-checkpoint-on.md) | A member restored the checkpoint of a finished member that the script skipped |
 | [slow-exec-fails-attempt](slow-exec-fails-attempt.md) | A program that took 5 s to open failed the attempt |
 | [slow-hook-or-handler-ends-job](slow-hook-or-handler-ends-job.md) | A hook or signal handler of over 5 s ended a healthy job |
+| [slow-name-server-fails-start](slow-name-server-fails-start.md) | No job started while a look-up of the rendezvous's name took 5 s |
 | [slow-network-splits-survivors](slow-network-splits-survivors.md) | Survivors failed different steps behind a slow port or on a long path |
 | [slow-unwinding-shows-as-mismatch](slow-unwinding-shows-as-mismatch.md) | An exception that was slow to reach the `Job` showed as `mismatch` |
 | [small-mtu-path-dies-after-congestion](small-mtu-path-dies-after-congestion.md) | Congestion killed a route with a small MTU |
@@ -304,7 +325,9 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [spawned-job-destroys-parents-timeline](spawned-job-destroys-parents-timeline.md) | A job from MPI_Comm_spawn emptied its parent's timeline |
 | [started-calls-grow-memory-under-mpich-4](started-calls-grow-memory-under-mpich-4.md) | Started calls with a derived type leaked under MPICH 4.0 |
 | [started-step-on-stalled-disk-taken-for-pause](started-step-on-stalled-disk-taken-for-pause.md) | A started step on a mapped file was taken for a paused rank when the disk stalled |
+| [starved-engine-splits-survivors](starved-engine-splits-survivors.md) | On a long path, an engine that waited for a core split the survivors |
 | [static-libgfortran-loses-output](static-libgfortran-loses-output.md) | With a static libgfortran, a checkpoint left Fortran output unflushed |
+| [static-libgfortran-with-closed-unit-fails-checkpoint](static-libgfortran-with-closed-unit-fails-checkpoint.md) | With a static libgfortran, a closed unit 0 or 6 made every checkpoint fail |
 | [stopped-helper-ends-job-after-lost-rendezvous](stopped-helper-ends-job-after-lost-rendezvous.md) | After a lost rendezvous, a rank's stopped helper ended the job |
 | [stopped-rank-holds-launcher](stopped-rank-holds-launcher.md) | A launcher waited for ever if its only rank was stopped and its machine cut off |
 | [stopped-test-child-gets-hangup](stopped-test-child-gets-hangup.md) | A unit test's stopped child died of SIGHUP |
@@ -335,6 +358,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [timeline-thread-keeps-failed-rank-alive](timeline-thread-keeps-failed-rank-alive.md) | With `--timeline`, a survivor whose last thread had ended never exited |
 | [timelines-side-by-side-lost-in-rank-containers](timelines-side-by-side-lost-in-rank-containers.md) | With a container for each rank under MPICH, jobs side by side erased each other's timelines |
 | [two-jobs-pass-the-memory-check](two-jobs-pass-the-memory-check.md) | Two jobs that start together could both pass the check of free memory |
+| [two-nodes-follow-each-other](two-nodes-follow-each-other.md) | Two survivors each took the other's verdict |
 | [two-short-cuts-before-join-use-up-restart](two-short-cuts-before-join-use-up-restart.md) | Two short cuts before the ranks joined used up a restart |
 | [unconfirmed-decision-splits-survivors](unconfirmed-decision-splits-survivors.md) | A decision that awaited its confirmation split the survivors on a long path |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
@@ -347,6 +371,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [verdict-lost-under-address-limit](verdict-lost-under-address-limit.md) | Under `ulimit -v` the engine died as it wrote its verdict |
 | [verdict-on-dead-link-starts-afresh](verdict-on-dead-link-starts-afresh.md) | A cut during the verdict on a dead link put the error off to 7.7 s |
 | [very-late-strays-put-off-error](very-late-strays-put-off-error.md) | A few datagrams that strayed for over 30 s put off an error by 15 s |
+| [votes-of-many-plans-taken-for-dead-link](votes-of-many-plans-taken-for-dead-link.md) | The votes of many started plans kept a small socket full, and a live link was taken for dead |
 | [wait-until-sees-store-late](wait-until-sees-store-late.md) | `wait_until` saw another thread's store after 280 ms, not 100 |
 | [waitall-fails-beside-persistent-allreduce](waitall-fails-beside-persistent-allreduce.md) | MPI_Waitall failed beside a persistent collective of MPICH's |
 | [waitall-hides-fault](waitall-hides-fault.md) | MPI_Waitall and MPI_Testall hid a failed request behind one of MPI's |
