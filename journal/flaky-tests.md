@@ -8,6 +8,7 @@ repeated on 2 to 4 cores, several at once, also under ThreadSanitizer. The whole
 | `system.Endings`, a mismatch | About 1 in 80 on 2 cores | The verdict carried only commits, so an abort could overtake a mismatch. | The verdict carries every decision. |
 | `faults.py run throw` | 1 in 104 | An exception destroyed a plan before its `Job`, and the farewell reached the members first. | Such a farewell waits 1 s, or until the rank leaves. Waiting for the rank's next call would hang a program that catches the exception and then waits outside the library. |
 | `system.footprint.large` | 1.36% of a core, against 1% | A wake-up costs more under load. | It bounds wake-ups: an idle engine has 40 to 80 a second, and one that spins 3 ms after each has 545. |
+| `system.footprint.small` | 31 to 33 wake-ups against 30, in a fifth of runs under load | A second or two into a wait, the deadlock detector votes once. A leader may then spin for 3 ms, which the preload counts as 18 sleeps. | The 2 s begin after that vote. The bounds and the preload are the same. |
 | `faults.soak` | 4,096 KiB in 10 s on 2 cores, and both of two runs of 20 s | Private areas reach 1 MiB further at about step 1,100, and each process maps them in runs of 1 or 2 MiB when it first needs them. Two runs of 50 s grew no further. | It counts repeated mappings and each area's reach. A longer warm-up would only move the race. |
 | `system.Endings`, a freed buffer | 2 in about 12 under ThreadSanitizer | The abort came before another rank's `release`, which rightly failed. | The ranks meet first. |
 

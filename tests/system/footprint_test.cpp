@@ -77,7 +77,9 @@ struct Load {
 };
 
 Load measure_load(const fs::path& process) {
-  std::this_thread::sleep_for(milliseconds(500));  // The last step's timers run out.
+  // The last step's timers run out, and the deadlock detector casts its one vote. A leader may spin
+  // after that, which the preload would count as 18 wake-ups.
+  std::this_thread::sleep_for(milliseconds(2500));
   const Activity before(process);
   std::this_thread::sleep_for(milliseconds(2000));
   const Activity after(process);
