@@ -1,6 +1,7 @@
 """Programs under mpirun and Slurm."""
 
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -149,6 +150,13 @@ class Mpich(JoinTest):
         self.assertNotEqual(job.finish(), 0, job.text)
         self.await_end_of_all()
 
+    def kill_the_last_engine(self):
+        # That of a job that has been left ends a little later.
+        wait_for(lambda: len(self.processes("landfall-engine")) == 1, "one engine to be left")
+        with open(os.pidfd_open(*self.processes("landfall-engine"))) as engine:
+            signal.pidfd_send_signal(engine.fileno(), signal.SIGKILL)
+            wait_for(lambda: select.select([engine], [], [], 0)[0], "the end of all its threads")
+
     def test_a_failure_that_is_noticed_late_counts_only_if_it_came_after_the_recovery(self):
         program = self.build_mpi_and_job()
         fault = "sh=echo waiting; until [ -e go ]; do sleep 0.05; done"
@@ -157,8 +165,7 @@ class Mpich(JoinTest):
             with self.subTest(steps):
                 job = self.mpiexec(program, "join", *steps, "leave")
                 job.await_text("waiting", 3)
-                os.kill(*self.processes("landfall-engine"), signal.SIGKILL)
-                wait_for(lambda: not self.processes("landfall-engine"), "the engine's end")
+                self.kill_the_last_engine()
                 (self.folder / "go").touch()
                 self.assertEqual(job.finish() == 0, is_well, job.text)
                 self.await_end_of_all()

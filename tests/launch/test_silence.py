@@ -121,7 +121,10 @@ class EngineStart(LaunchTest):
     def test_a_rank_that_stays_away_from_running_neighbours_is_named(self):
         job = self.launch("--ranks-per-node 2", *self.stopping("never", "before"))
         [rank] = self.await_stopped(1)
-        wait_for(lambda: self.processes("landfall-engine"), "the engine")
+        # The engine forks first, and one look at /proc can miss both of its processes.
+        [keeper] = self.processes("landfall-keeper")
+        wait_for(lambda: any(status_of(pid, "PPid") == str(keeper)
+                             for pid in self.processes("landfall-engine")), "the engine")
         wait_for(lambda: not self.processes("landfall-engine"), "the engine to give up")
         os.kill(rank, signal.SIGCONT)
         self.assertNotEqual(job.finish(), 0)

@@ -40,12 +40,10 @@ add_simulation(memory 2 1)
 set_property(TEST sim.memory.1 sim.memory.2 APPEND PROPERTY LABELS no-sanitizer)
 add_simulation(overhead 1 3)
 # Expected to fail: journal/bugs/cold-start-overhead.md.
-add_replay(overhead known_cold_start_3 3)
-add_replay(overhead known_cold_start_27 27)
-set_tests_properties(sim.overhead.known_cold_start_3 sim.overhead.known_cold_start_27 PROPERTIES
-                     PASS_REGULAR_EXPRESSION "VIOLATION datagrams exceed the blocks' own by 1[0-2]\\.")
-set_property(TEST sim.overhead.1 sim.overhead.known_cold_start_3 sim.overhead.known_cold_start_27
-             APPEND PROPERTY LABELS no-sanitizer)
+set(excess "datagrams exceed the blocks' own by 1[0-2][.]")
+add_known_bug(overhead known_cold_start_3 3 1 1 "${excess}")
+add_known_bug(overhead known_cold_start_27 27 1 1 "${excess}")
+set_property(TEST sim.overhead.1 APPEND PROPERTY LABELS no-sanitizer)
 add_simulation(short_queue 1 48)
 add_replay(prompt smaller_standing_credit 200400029)
 add_replay(short_queue trades_are_no_stall 910023 910071)
