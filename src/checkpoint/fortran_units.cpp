@@ -185,19 +185,14 @@ std::map<Address, Address> writable_mappings() {
   return mappings;
 }
 
-/// The parts of `variables` around pointers to units. The tree's root has no exported name, but is
-/// one of them. A program with a static libgfortran may have gigabytes here, so it is searched
-/// once.
-std::vector<Extent> places_of_roots(const MemoryReader& memory, const FortranImage& image) {
-  static std::mutex mutex;
-  static std::map<std::pair<Address, Address>, std::vector<Extent>> known;
-  const std::scoped_lock lock(mutex);
-  std::vector<Extent>& places = known[{image.addresses.offset, image.addresses.bytes}];
-  if (!places.empty()) return places;
-
+/// Adds the parts of `variables` around pointers to units. The tree's root has no exported name,
+/// but is one of them. Says whether one has led to standard output or error.
+bool search_for_roots(const MemoryReader& memory, const FortranImage& image,
+                      std::vector<Extent>& places) {
   // The root may be changing just now. The cache of recent units, which is beside it, then counts.
   constexpr Address kMargin = 512;
   const std::map<Address, Address> mappings = writable_mappings();
+  Findings found;
   for (const Extent& variables : image.variables) {
     memory.each_pointer(variables, [&](Address place, Address word) {
       // Small integers look like addresses in a program that is not position-independent.
@@ -205,13 +200,26 @@ std::vector<Extent> places_of_roots(const MemoryReader& memory, const FortranIma
       const auto mapping = mappings.upper_bound(word);
       if (mapping == mappings.end() || word < mapping->second) return;
       std::set<Address> visited;
-      Findings found;
       if (!walk(memory, image, word, visited, found)) return;
       const Address start = std::max<Address>(place - kMargin, variables.offset);
       const Address end = std::min<Address>(place + kMargin, variables.offset + variables.bytes);
-      places.push_back({start, end - start});
+      if (std::ranges::count(places, start, &Extent::offset) == 0)
+        places.push_back({start, end - start});
     });
   }
+  return found.has_standard_output || !found.redirected.empty();
+}
+
+/// A program with a static libgfortran may have gigabytes to search, so the result is kept.
+std::vector<Extent> places_of_roots(const MemoryReader& memory, const FortranImage& image) {
+  static std::mutex mutex;
+  static std::map<std::pair<Address, Address>, std::vector<Extent>> known;
+  const std::scoped_lock lock(mutex);
+  std::vector<Extent>& places = known[{image.addresses.offset, image.addresses.bytes}];
+  if (!places.empty()) return places;
+  // The root and the cache may all name units that another thread is closing.
+  constexpr int kSearches = 24;
+  for (int i = 0; i < kSearches && !search_for_roots(memory, image, places); ++i) continue;
   return places;
 }
 

@@ -100,6 +100,10 @@ class Shared(LaunchTest):
     def test_another_thread_may_open_and_close_units(self):
         self.finish(self.start_case("changes"))
 
+    def test_another_thread_may_change_the_few_units_of_a_first_checkpoint(self):
+        for _ in range(40):
+            self.finish(self.start_case("early_changes"))
+
     def test_another_thread_may_write_files(self):
         self.finish(self.start_case("results"))
 

@@ -290,6 +290,8 @@ program unit_forms
       case ("within_line")
         call checkpoint()
         call save_within_line()
+      case ("early_changes")
+        call start(c_funloc(open_and_close))
       case ("changes")
         call write_beside_changes()
     end select
