@@ -21,5 +21,8 @@ target_compile_options(landfall_fortran PRIVATE ${LANDFALL_STRICT_FORTRAN})
 find_path(FORTRAN_BINDING_DIR ISO_Fortran_binding.h REQUIRED
           HINTS ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES} PATH_SUFFIXES include)
 set_source_files_properties(geometry.c PROPERTIES COMPILE_OPTIONS -idirafter${FORTRAN_BINDING_DIR})
+# Before 16, gfortran cannot pass on a type that has a parameterized component.
+set_source_files_properties(polymorphic.c PROPERTIES COMPILE_DEFINITIONS
+  NESTS_PARAMETERIZED_TYPES=$<VERSION_GREATER_EQUAL:${CMAKE_Fortran_COMPILER_VERSION},16>)
 set_source_files_properties(lifetime.c stop.c PROPERTIES COMPILE_DEFINITIONS _GNU_SOURCE)
 target_link_libraries(landfall_fortran PUBLIC landfall)

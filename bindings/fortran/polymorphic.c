@@ -128,31 +128,19 @@ static struct variable of_array(const struct array* array) {
                            doubt_of(array, type), type};
 }
 
-static bool has_address(const char* element, size_t bytes) {
-  const uintptr_t limit = (uintptr_t)1 << 56;
-  for (size_t at = 0; at + sizeof(uintptr_t) <= bytes; at += sizeof(uintptr_t)) {
-    uintptr_t word = 0;
-    memcpy(&word, element + at, sizeof word);
-    if (word >= (uintptr_t)getpagesize() && word < limit && word % sizeof word == 0 &&
-        is_mapped(word)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 /* The compiler's own assignment gives each copy its own block for such a component, so two copies
    differ in just those addresses. Those of any other value are equal. */
-static bool owns_memory(const char* element, const struct run_time_type* type) {
-  if (type->copy == NULL || !has_address(element, type->bytes)) return false;
+static bool owns_memory(const char* elements, size_t bytes, const struct run_time_type* type) {
+  if (type->copy == NULL || bytes == 0) return false;
   const size_t words = (type->bytes + sizeof(void*) - 1) / sizeof(void*);
   /* Another thread may be changing the variable. */
-  char* const original = malloc(type->bytes);
-  void** const first = calloc(words, sizeof(void*));
-  void** const second = calloc(words, sizeof(void*));
+  void** const original = calloc(3 * words, sizeof(void*));
+  if (original == NULL) return true; /* A refusal beats a guess. */
+  void** const first = original + words;
+  void** const second = first + words;
   bool differ = false;
-  if (original != NULL && first != NULL && second != NULL) {
-    memcpy(original, element, type->bytes);
+  for (size_t at = 0; at < bytes && !differ; at += type->bytes) {
+    memcpy(original, elements + at, type->bytes);
     type->copy(original, first);
     type->copy(original, second);
     for (size_t i = 0; i < words; ++i) {
@@ -163,8 +151,6 @@ static bool owns_memory(const char* element, const struct run_time_type* type) {
     }
   }
   free(original);
-  free(first);
-  free(second);
   return differ;
 }
 
@@ -178,13 +164,10 @@ bool lf_fortran_points_outside(const struct variable* variable) {
        at += word) {
     if (is_descriptor((const struct array*)(bytes + at), variable->bytes - at)) return true;
   }
-  /* Another type may have a parameterized component, whose strings show in every element. */
   const struct run_time_type* type = variable->type;
-  for (size_t at = 0; at < variable->bytes; at += type->bytes) {
-    if (owns_memory(bytes + at, type)) return true;
-    if (!has_parameters(type)) break;
-  }
-  return false;
+  if (has_parameters(type)) return owns_memory(bytes, variable->bytes, type);
+  /* The strings of a parameterized component show in every element. */
+  return NESTS_PARAMETERIZED_TYPES && variable->bytes > 0 && owns_memory(bytes, type->bytes, type);
 }
 
 /* NOLINTBEGIN(readability-identifier-naming) */

@@ -16,8 +16,21 @@ static void await_turn(void) {
   while (nanosleep(&left, &left) != 0) continue;
 }
 
+void* lf_fortran_flush_errors(void* unused);
+
+/* So that the message follows what the program has written there. Another thread does it, since
+   this one holds the unit's lock if the call is in a WRITE's list. */
+static void flush_errors(void) {
+  pthread_t flusher;
+  if (pthread_create(&flusher, NULL, lf_fortran_flush_errors, NULL) != 0) return;
+  struct timespec deadline;
+  clock_gettime(CLOCK_REALTIME, &deadline);
+  deadline.tv_sec += 1;
+  pthread_timedjoin_np(flusher, NULL, &deadline);
+}
+
 void lf_fortran_prepare_stop(const char* message) {
   await_turn();
-  /* Not through Fortran's unit, whose lock this thread holds if the call is in a WRITE's list. */
+  flush_errors();
   dprintf(STDERR_FILENO, "%s\n", message);
 }

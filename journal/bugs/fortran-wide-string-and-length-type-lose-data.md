@@ -16,13 +16,13 @@ type was refused as not contiguous.
 
 A string sized by a type parameter stayed open for long. It is a bare address, and was thought to be as hidden as a pointer
 to a scalar. But the run-time type holds the compiler's own assignment, which copies such a string to a new block, and a
-pointer or a number as it is. So a value that holds an address is assigned twice to scratch memory, and refused if the
+pointer or a number as it is. So a value of a parameterized type is assigned twice to scratch memory, and refused if the
 copies differ. That is exact. It also finds an allocatable scalar in a parameterized type, which was lost in the same way,
 and under gfortran 16 a parameterized component of another type, on which 12 and 15 crash as they compile.
 
 **Tried and failed** The hash of a parameterized type is 0, but so is that of one with only kind parameters, which is plain.
 
-**Cost** A system call for each word that could be an address, in the first element of a derived type or in all of a
-parameterized one. If one is an address, three copies of that element for a moment.
+**Cost** Three copies, for a moment, of each element of a parameterized type. From gfortran 16 on, also of the first element
+of any other derived type.
 
 **Test** `fortran.parameterized_types`, also by hand with gfortran 13 to 16. `fortran.strings`, `fortran.pointing_types`, `fortran.extended_types` and `fortran.forms_O0`.

@@ -28,6 +28,17 @@ add_binding_test(fortran.stops_within_write fortran_api_test no_stat_in_write)
 set_tests_properties(fortran.stops_without_stat fortran.stops_within_write PROPERTIES
   PASS_REGULAR_EXPRESSION "landfall: lf_broadcast: [^\n]*root" FAIL_REGULAR_EXPRESSION "went on")
 
+# libgfortran buffers standard error only if that is a file.
+add_test(NAME fortran.message_follows_output
+         COMMAND landfall_cli run --nodes 2 --ranks-per-node 3,2 -- sh -c
+                 [["$0" no_stat_after_write 2>errors.$LANDFALL_RANK; paste -sd/ errors.$LANDFALL_RANK]]
+                 $<TARGET_FILE:fortran_api_test>)
+set_tests_properties(fortran.message_follows_output PROPERTIES TIMEOUT 120 PROCESSORS 2
+  PASS_REGULAR_EXPRESSION "before the call/landfall: lf_broadcast: ")
+
+add_binding_test(fortran.large_record fortran_api_test large_record)
+set_property(TEST fortran.large_record APPEND PROPERTY LABELS no-sanitizer)
+
 add_binding_program(fortran_two_stops "landfall_fortran;Threads::Threads" two_stops.c
                     fail_without_stat.f90)
 target_compile_definitions(fortran_two_stops PRIVATE _GNU_SOURCE)

@@ -4,7 +4,7 @@ module test_any_type
   implicit none
   private
   public :: plain_types, owning_types, strings, pointing_types, extended_types, any_strings, copies
-  public :: parameterized_types
+  public :: parameterized_types, large_record
 
   type :: settings
     character(5) :: name = ""
@@ -296,6 +296,39 @@ contains
     call check(plain%like_length == root, "a type with a kind parameter")
     call lf_restore(job, step, [lf_array(plain)])
     call check(plain%like_length == me, "a restored one")
+  end subroutine
+
+  ! Numbers that look like addresses must cost no more than others. The time is the processor's.
+  subroutine large_record()
+    type :: mesh
+      integer(int64) :: offsets(2000000)
+    end type
+    type(mesh), allocatable, target :: state
+    real :: like_addresses, odd
+
+    allocate (state)
+    odd = least_time(1_int64)
+    like_addresses = least_time(0_int64)
+    call check(like_addresses < 2 * odd + 0.1, "a table of offsets is saved as fast as any")
+
+  contains
+
+    real function least_time(shift) result(least)
+      integer(int64), intent(in) :: shift
+      real :: before, after
+      integer :: i
+
+      do i = 1, size(state%offsets)
+        state%offsets(i) = 8_int64 * i + shift
+      end do
+      least = huge(least)
+      do i = 1, 3
+        call cpu_time(before)
+        call lf_checkpoint(job, i, [lf_array(state)])
+        call cpu_time(after)
+        least = min(least, after - before)
+      end do
+    end function
   end subroutine
 
   subroutine extended_types()

@@ -56,6 +56,11 @@ program fortran_api_test
     case ("no_stat")
       call lf_broadcast(world, me, ranks)
       print *, "went on"
+    case ("no_stat_after_write")
+      write (error_unit, *) "before the call"
+      call lf_broadcast(world, me, ranks)
+    case ("large_record")
+      call large_record()
     case ("no_stat_in_write")
       write (error_unit, *) failing()
       print *, "went on"
