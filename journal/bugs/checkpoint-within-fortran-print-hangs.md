@@ -12,6 +12,7 @@ so that a static libgfortran would have `FLUSH`.
 statement under way is left alone. The module names `FLUSH`, but no longer runs it.
 
 **Cost** Two system calls for each unit that was written to. That method cannot reach the queue of an asynchronous unit, or the
-line that an earlier `WRITE` began on a formatted stream. In a statement on such a unit the checkpoint fails, and says why.
+line that an earlier `WRITE` began on a formatted stream. In a statement on such a unit the checkpoint fails, and says why. So it does
+where it would [tear a record](checkpoint-within-unformatted-write-tears-record.md).
 
 **Test** `restart.fortran_units.*` (`test_a_write_may_take_a_checkpoint_in_its_list` and the next).

@@ -29,7 +29,7 @@ using Address = std::uintptr_t;
 /// The start of libgfortran's `gfc_unit`, which all versions of libgfortran.so.5 share.
 struct Unit {
   static constexpr std::uint32_t kWriting = 1;
-  static constexpr std::uint32_t kSequentialAccess = 0, kStreamAccess = 3;
+  static constexpr std::uint32_t kSequentialAccess = 0, kDirectAccess = 1, kStreamAccess = 3;
   static constexpr std::uint32_t kReadAction = 0, kWriteAction = 1;
   static constexpr std::uint32_t kFormatted = 0;
   static constexpr std::uint32_t kOldStatus = 1, kInternalStatus = 5;
@@ -337,8 +337,11 @@ int flush_held(const WrittenUnit& unit) {
   // Each record of a pipe goes out at its end, and its start is not final before.
   struct stat file {};
   const bool is_regular = ::fstat(unit.descriptor, &file) == 0 && S_ISREG(file.st_mode);
-  if (!unit.has_buffer || (!unit.is_stream && !is_regular)) return 0;
   const Unit& held = *reinterpret_cast<const Unit*>(unit.address);
+  // The file would end with the statement's first items, and the next attempt append to those.
+  if (is_regular && held.form != Unit::kFormatted && held.access != Unit::kDirectAccess)
+    return EDEADLK;
+  if (!unit.has_buffer || (!unit.is_stream && !is_regular)) return 0;
   return flush_stream(held) == 0 ? 0 : errno;
 }
 

@@ -89,13 +89,18 @@ class Shared(LaunchTest):
         pipe = self.pipe("records_pipe")
         self.finish(self.start_case("within_writes"))
         record = struct.pack("5i", 12, 1, 7, 2, 12)
-        self.assertEqual((self.folder / "records").read_bytes(), record)
+        self.assertEqual((self.folder / "records").read_bytes(), struct.pack("3i", 1, 7, 2))
         self.assertEqual(pipe.read(100), record)
         self.assertEqual((self.folder / "lines").read_text(), "buffered\ntwice\n")
 
     def test_a_write_that_holds_back_earlier_output_fails_its_checkpoint(self):
         self.assertRegex(self.succeeds(self.start_case("within_line")),
                          "from step 1: .*cannot flush Fortran's unit 20 from within")
+
+    def test_a_checkpoint_does_not_tear_an_unformatted_record(self):
+        for access in "sequential", "stream":
+            self.assertRegex(self.succeeds(self.start_case(access)),
+                             "from step 1: .*cannot flush Fortran's unit 20 from within")
 
     def test_another_thread_may_open_and_close_units(self):
         self.finish(self.start_case("changes"))

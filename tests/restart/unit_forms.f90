@@ -195,8 +195,8 @@ contains
 
     write (0, *) saved(.false.)
     print *, saved(.false.)
-    open (newunit=unit, file="records", form="unformatted")
-    write (unit) 1, saved(.false.), 2
+    open (newunit=unit, file="records", form="unformatted", access="direct", recl=12)
+    write (unit, rec=1) 1, saved(.false.), 2
     close (unit)
     open (newunit=unit, file="records_pipe", form="unformatted")
     write (unit) 1, saved(.false.), 2
@@ -213,6 +213,14 @@ contains
     open (20, file="line", access="stream", form="formatted")
     write (20, "(a)", advance="no") "buffered"
     write (20, *) saved(.true.)
+  end subroutine
+
+  ! A flush would end the file within a record, and the next attempt would append to that.
+  subroutine save_within_record(access)
+    character(*), intent(in) :: access
+
+    open (20, file="records", access=access, form="unformatted")
+    write (20) 1, saved(.true.)
   end subroutine
 
   subroutine start(routine)
@@ -287,6 +295,9 @@ program unit_forms
         print "(a)", "buffered"
       case ("within_writes")
         call save_within_writes()
+      case ("sequential", "stream")
+        call checkpoint()
+        call save_within_record(name)
       case ("within_line")
         call checkpoint()
         call save_within_line()
