@@ -8,7 +8,7 @@
 
 | Promise | What happens | In the suite that aims at it |
 |---|---|---|
-| P6 | The slow node, which no fault touched, succeeds in a step that fails on another such node | 1 of 4,000 of `hidden_queue_pause` before the deposits, and none of 7,000 since. See the proof below. |
+| P6 | The slow node, which no fault touched, succeeds in a step that fails on another such node | 1 of 4,000 of `hidden_queue_pause` before the deposits. No schedule that shows it is known now, but see the proof below. |
 | P4 | The error names the wrong node | 7 of 1,000 of `hidden_queue_cut` |
 | P7 | A pause of 2 s ends the job | 5 of 2,000 of `hidden_queue_pause` |
 

@@ -68,14 +68,18 @@ void start_process(const std::vector<int>& fds) {
   }
 }
 
+/// A verdict's floods come in bursts that no credit limits, and only after a fault take any memory.
+constexpr std::uint64_t kLeastControlBuffer = 4 << 20;
+
 /// Binds the job's port number `index` of this machine, or any free one.
-BoundSocket bind_socket(const Settings& settings, std::uint32_t host, int index) {
+BoundSocket bind_socket(const Settings& settings, std::uint32_t host, int index,
+                        std::uint64_t least_buffer = 0) {
   const int port = settings.port == 0 ? 0 : settings.port + index;
   if (port > 65535)
     throw Error(Code::startup, "the job's ports would pass 65535: lower LANDFALL_PORT");
   Fd fd(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "create a UDP socket"));
-  const int buffer =
-      static_cast<int>(std::min<std::uint64_t>(settings.socket_buffer_bytes, 1 << 29));
+  const int buffer = static_cast<int>(
+      std::clamp<std::uint64_t>(settings.socket_buffer_bytes, least_buffer, 1 << 29));
   for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
     checked(setsockopt(fd.get(), SOL_SOCKET, option, &buffer, sizeof buffer),
             "size a socket's buffer");
@@ -155,12 +159,13 @@ EngineStart::EngineStart(const Settings& settings, const Topology& topology)
 
   for (int i = 0; i <= topology.lanes; ++i) {
     BoundSocket bound =
-        bind_socket(settings, interface.address, topology.machine_index * (topology.lanes + 1) + i);
+        bind_socket(settings, interface.address, topology.machine_index * (topology.lanes + 1) + i,
+                    i == 0 ? kLeastControlBuffer : 0);
     announcement_.address.ports[i == 0 ? kControl : i - 1] = bound.port;
     sockets_.push_back(std::move(bound.socket));
   }
   announcement_.socket_bytes =
-      capacity_of(sockets_.front(), is_loopback(interface.address) && settings.offload);
+      capacity_of(sockets_.back(), is_loopback(interface.address) && settings.offload);
 }
 
 void EngineStart::spawn(int node, const std::vector<Announcement>& nodes,

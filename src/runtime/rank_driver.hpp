@@ -50,6 +50,8 @@ class RankDriver {
 
   /// One pass, by a caller that does not wait. Among very many steps, it may leave that for later.
   void poll();
+  /// The next poll() makes its pass.
+  void end_break() { break_ends_ = {}; }
   /// Call at the end of each call. Has the progress thread woken for what is left to do.
   void hand_over();
   /// Has the engine end the job.

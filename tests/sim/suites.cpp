@@ -828,8 +828,6 @@ std::span<const Suite> suites() {
   static constexpr Suite::Known kLate = {"had no error"};
   static constexpr Suite::Known kLateOrWrong = {kLate[0], "was given the wrong cause"};
   static constexpr Suite::Known kEnds = {"P7: rank"};
-  static constexpr Suite::Known kSplits = {kLateOrWrong[0], kLateOrWrong[1],
-                                           "(barrier) succeeded on rank 0"};
   static constexpr auto kSuites = std::to_array<Suite>({
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},
@@ -880,7 +878,7 @@ std::span<const Suite> suites() {
       {"queued_vote_lost_node", 2000, run_queued_vote_lost_node, kLateOrWrong, 10},
       {"hidden_vote", 500, run_hidden_vote, kLateOrWrong, 90, 20s},
       {"hidden_vote_of_many", 500, run_hidden_vote_of_many, kLateOrWrong, 225, 20s},
-      {"hidden_decision", 3000, run_hidden_decision, kSplits, 10},
+      {"hidden_decision", 3000, run_hidden_decision, kLateOrWrong, 10},
       {"queued_vote", 10'000, run_queued_vote},
       {"suspension", 2000, run_suspension},
       {"prompt", 2000, run_prompt},

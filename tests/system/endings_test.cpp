@@ -37,6 +37,30 @@ TEST(Endings, AnAbortReachesAllWithItsReasonRankAndStep) {
   EXPECT_TRUE(fails(Code::rank_aborted, "out of coffee", [&] { job.leave(); }));
 }
 
+/// Rank 0 succeeds and aborts, with its last vote still in the network's delay.
+TEST(CrowdedEnding, ATestSeesTheVerdictOnItsStep) {
+  constexpr int kCrowd = 4000;
+  for (int round = 0; round < 3; ++round) {
+    Job job(bootstrap());
+    Plan plan = job.world().plan({});
+    if (job.rank() == 0) {
+      plan.start();
+      plan.wait();
+      job.abort("it has succeeded here");
+      continue;
+    }
+    std::vector<Plan> crowd;
+    crowd.reserve(kCrowd);
+    const std::array members = {0, job.rank()};
+    for (int tag = 0; tag < kCrowd; ++tag)
+      crowd.push_back(job.world().subset(members, tag).start({}));
+    std::this_thread::sleep_for(milliseconds(50));
+    plan.start();
+    EXPECT_NO_THROW(while (!plan.test()){});
+    expect_abort(job, "it has succeeded here");
+  }
+}
+
 TEST(Endings, AnExceptionThatUnwindsTheJobAbortsIt) {
   try {
     Job job(bootstrap());

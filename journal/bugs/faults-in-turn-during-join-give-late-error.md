@@ -1,0 +1,10 @@
+# Faults in turn that begin during the join may give a late error
+
+**Open.** It has not been traced, and no fix has been tried.
+
+**Found by** the simulator: 1 of 4,000 fresh seeds of `in_turn` (1600000934).
+
+**How it shows.** One of 18 engines is paused for 2.4 s as the job joins, and its node is then cut off twice in turn. A
+survivor has its error after 7.9 s, not 5 (P4).
+
+**Test.** `sim.in_turn.late_error_in_the_join` expects the failure.
