@@ -15,7 +15,7 @@
 namespace landfall::mpi {
 namespace {
 
-constexpr std::size_t kPlaces = 511;  ///< With their count, they fill the least heap.
+constexpr std::size_t kPlaces = 255;  ///< Of two words. With their count, they fill the least heap.
 constexpr auto kFirstLook = std::chrono::milliseconds(500);
 /// Each look shows the job as alive, so they must become rare enough for a deadlock to be found.
 constexpr int kSilenceLimitsBetweenLooks = 8;
@@ -35,7 +35,7 @@ bool has_left_more(std::uint64_t other, std::uint64_t own) {
 SizeRule::SizeRule(Job& job, std::uint64_t least_block_bytes)
     : job_(job), least_block_bytes_(least_block_bytes) {
   if (least_block_bytes == 0) return;
-  left_ = job.allocate_bytes(1 + kPlaces, sizeof(std::uint64_t));
+  left_ = job.allocate_bytes(1 + 2 * kPlaces, sizeof(std::uint64_t));
   began_ = Clock::now();
   watcher_ = Progress::in_background(kWatcherThreadName, [this] { look_until_stopped(); });
 }
@@ -57,6 +57,11 @@ std::uint64_t* SizeRule::words() const {
   return reinterpret_cast<std::uint64_t*>(left_.bytes().data());
 }
 
+/// A standing has only half of it, which among so many places may be another call's by chance.
+std::uint64_t* SizeRule::whole_name(std::size_t place) const {
+  return words() + 1 + kPlaces + place;
+}
+
 /// A communicator has its own, so that calls on others cannot hide one that is pending. That
 /// call may outlast the communicator, so places are taken in turn.
 std::size_t SizeRule::take_place(const std::shared_ptr<Communicator>& communicator) {
@@ -74,7 +79,9 @@ std::size_t SizeRule::take_place(const std::shared_ptr<Communicator>& communicat
 }
 
 void SizeRule::show(const std::shared_ptr<Communicator>& communicator) {
-  std::atomic_ref(words()[1 + communicator->place.value_or(0)]).store(standing_of(*communicator));
+  const std::size_t place = communicator->place.value_or(0);
+  std::atomic_ref(*whole_name(place)).store(communicator->name_of_next_call());
+  std::atomic_ref(words()[1 + place]).store(standing_of(*communicator));
 }
 
 std::vector<std::uint64_t> SizeRule::shown_by(int rank) const {
@@ -108,8 +115,8 @@ std::shared_ptr<void> SizeRule::watch(const Call& call, const Communicator& comm
   const Clock::time_point now = Clock::now();
   std::unique_lock lock(mutex_);
   const auto doubt = doubts_.insert(
-      doubts_.end(), {standing_of(communicator), team.world_rank((team.rank() + 1) % team.size()),
-                      now, now + kFirstLook});
+      doubts_.end(), {standing_of(communicator), communicator.name_of_next_call(),
+                      team.world_rank((team.rank() + 1) % team.size()), now, now + kFirstLook});
   lock.unlock();
   return {nullptr, [this, doubt](void* /*nothing*/) {
             const std::scoped_lock erasing(mutex_);
@@ -134,8 +141,11 @@ void SizeRule::look_until_stopped() {
     std::map<int, std::vector<std::uint64_t>> shown;
     for (const Doubt& doubt : due) {
       if (!shown.contains(doubt.successor)) shown[doubt.successor] = shown_by(doubt.successor);
-      for (const std::uint64_t standing : shown[doubt.successor]) {
-        if (has_left_more(standing, doubt.standing)) return job_.abort(kPartedWays);
+      const std::vector<std::uint64_t>& standings = shown[doubt.successor];
+      for (std::size_t place = 0; place < standings.size(); ++place) {
+        if (has_left_more(standings[place], doubt.standing) &&
+            job_.atomic_fetch_add(whole_name(place), 0, doubt.successor) == doubt.name)
+          return job_.abort(kPartedWays);
       }
     }
     lock.lock();

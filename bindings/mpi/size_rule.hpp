@@ -44,6 +44,7 @@ class SizeRule {
   /// If members part ways, one that carries is followed by one that leaves.
   struct Doubt {
     std::uint64_t standing;
+    std::uint64_t name;
     int successor;  ///< In the world.
     Clock::time_point began;
     Clock::time_point due;
@@ -51,6 +52,7 @@ class SizeRule {
 
   bool applies_to(const Call& call) const;
   std::uint64_t* words() const;
+  std::uint64_t* whole_name(std::size_t place) const;
   std::size_t take_place(const std::shared_ptr<Communicator>& communicator);
   void show(const std::shared_ptr<Communicator>& communicator);
   std::vector<std::uint64_t> shown_by(int rank) const;
@@ -58,7 +60,7 @@ class SizeRule {
 
   Job& job_;
   std::uint64_t least_block_bytes_;
-  Allocation left_;  ///< How many places are in use, and then each one's standing.
+  Allocation left_;  ///< How many places are in use, each one's standing, and each whole name.
   std::vector<std::weak_ptr<Communicator>> owners_;  ///< By place.
   std::size_t turn_ = 0;
   Clock::time_point began_;  ///< About the same moment on every rank.

@@ -1,6 +1,6 @@
-# A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 511 communicators
+# A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 255 communicators
 
-**Open.** Only once a rank has made small calls on over 511 communicators. The expected failure is `known.min-block-hangs-on-many-communicators`.
+**Open.** Only once a rank has made small calls on over 255 communicators ([it was 511](min-block-freed-communicator-aborts-correct-job.md)). The expected failure is `known.min-block-hangs-on-many-communicators`.
 
 **Found by** the project itself, in [the fix of a wider hang](min-block-hangs-after-other-small-calls.md).
 
@@ -13,7 +13,7 @@ last share it.
 
 **Fix.** Places are taken in turn, so that of a freed communicator lasts until all others have been used.
 
-**Cost.** In a program that makes and frees many communicators, a look of a rank that has waited half a second reads up to 511 words.
+**Cost.** In a program that makes and frees many communicators, a look of a rank that has waited half a second reads up to 255 words.
 
 **Test.** `LeftToMpi.BySomeMembersIsNotForgottenWithItsCommunicator`, under both MPIs.
 

@@ -62,6 +62,11 @@ function(add_c_tests library)
                FILTER LeftToMpi.ByAllMembersOrNone ENVIRONMENT ${settings})
   add_mpi_test(LeftToMpi.ByNoneWhileOneIsLate succeeds "carried 1 of 3"
                FILTER LeftToMpi.ByNoneWhileOneIsLate ENVIRONMENT ${settings})
+  # MPICH's ranks spin, so its thousands of communicators would take long on few cores.
+  if(mpi STREQUAL "mpi")
+    add_mpi_test(LeftToMpi.ByNoneThoughHalfANameIsTheSame succeeds "PASSED.* 1 test"
+                 FILTER LeftToMpi.ByNoneThoughHalfANameIsTheSame ENVIRONMENT ${settings})
+  endif()
   add_mpi_test(LeftToMpi.ByOneInVainDoesNotCount succeeds "PASSED.* 1 test"
                FILTER LeftToMpi.ByOneInVainDoesNotCount ENVIRONMENT ${settings})
   foreach(test LeftToMpi.BySomeMembersEndsTheJob LeftToMpi.BySomeMembersMeetsNoLaterCall

@@ -229,6 +229,27 @@ TEST(LeftToMpi, BySomeMembersIsNotForgotten) {
   MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
+// With these counts, 32 bits of the last call's name equal those of a freed communicator's.
+TEST(LeftToMpi, ByNoneThoughHalfANameIsTheSame) {
+  std::vector<char> send(size_of(MPI_COMM_WORLD) * 2048);
+  std::vector<char> receive(send.size());
+  MPI_Comm copy = MPI_COMM_NULL;
+  for (int i = 1; i < 4065; ++i) {
+    MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+    if (i > 3800 && i < 3820)
+      MPI_Allgather(send.data(), 1, MPI_CHAR, receive.data(), 1, MPI_CHAR, copy);
+    MPI_Comm_free(&copy);
+  }
+  MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+  for (int i = 0; i <= 1172; ++i) {
+    if (i == 1172 && rank_in(copy) == 1)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1200));
+    ASSERT_EQ(MPI_Alltoall(send.data(), 2048, MPI_CHAR, receive.data(), 2048, MPI_CHAR, copy),
+              MPI_SUCCESS);
+  }
+  MPI_Comm_free(&copy);
+}
+
 TEST(LeftToMpi, BySomeMembersIsNotHiddenByCallsBeforeItsStart) {
   const char mine = 0;
   std::vector<char> receive(size_of(MPI_COMM_WORLD) * 2048);
