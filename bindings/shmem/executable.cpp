@@ -50,6 +50,13 @@ std::string_view text_of(const Segment& segment) {
   return {reinterpret_cast<const char*>(segment.start), segment.bytes};
 }
 
+/// Not memset: a sanitizer would object to the gaps between variables.
+[[gnu::no_sanitize("address", "thread")]] void clear_rest_of_page(volatile std::byte* at) {
+  for (const std::size_t page = page_bytes(); reinterpret_cast<std::uintptr_t>(at) % page != 0;
+       ++at)
+    *at = std::byte{0};
+}
+
 struct Executable {
   Executable() {
     dl_iterate_phdr(
@@ -116,14 +123,24 @@ bool load_first_values(const Segment& pages) {
     if (part.bytes == 0) return true;
     if (getauxval(AT_BASE) == 0)
       return false;  // The loader was run by name, and is the file below.
-    const long file = syscall(SYS_openat, AT_FDCWD, "/proc/self/exe", O_RDONLY | O_CLOEXEC);
+    const long file = syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/exe", O_RDONLY | O_CLOEXEC);
     const std::size_t offset = from.offset + (part.start - from.place.start);
     std::size_t done = 0;
     for (long count = 1; count > 0 && done < part.bytes; done += std::max(count, 0L))
       count = syscall(SYS_pread64, file, part.start + done, part.bytes - done, offset + done);
     syscall(SYS_close, file);
+    if (done == part.bytes) clear_rest_of_page(part.start + part.bytes);
     return done == part.bytes;
   });
+}
+
+Segment zeros_at_first(Segment pages) {
+  for (const Executable::FromFile& from : executable().initialized) {
+    if (!from.place.holds(pages.start, 1)) continue;
+    const std::size_t bytes = page_of(from.place.bytes - 1) + page_bytes();
+    pages = pages.between(from.place.start + bytes, pages.start + pages.bytes);
+  }
+  return pages;
 }
 
 bool is_constant(const void* address, std::size_t bytes) {

@@ -36,6 +36,8 @@ const std::vector<Segment>& variable_pages();
 /// Fills `pages` with what the executable's file has for them, if anything. False if it cannot be
 /// read. It allocates nothing.
 bool load_first_values(const Segment& pages);
+/// The last of `pages`, for which the file has nothing. All lie in one of variable_pages().
+Segment zeros_at_first(Segment pages);
 
 /// Whether the bytes are read-only as they come from the executable's file, and so the same in
 /// every process that runs it. Constants that the loader fills with addresses are not.

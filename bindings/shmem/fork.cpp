@@ -51,6 +51,8 @@ struct Fork {
   bool has_static_stack = false;
   bool copies_stand_in = false;
   bool child_has_variables = false;
+  bool has_put_off_signal_stack = false;
+  stack_t programs_signal_stack{};
   sigset_t programs_mask{};
   struct sigaction programs_action {};
 };
@@ -157,6 +159,20 @@ void bring_back() {
   }
 }
 
+/// In the child, the kernel could not write the frame of on_fault to a stack among the variables.
+void put_off_static_signal_stack() {
+  stack_t stack{};
+  syscall(SYS_sigaltstack, nullptr, &stack);
+  current.programs_signal_stack = stack;
+  auto* const first = static_cast<std::byte*>(stack.ss_sp);
+  const bool is_static = std::ranges::any_of(variable_pages(), [&](const Segment& variables) {
+    return variables.between(first, first + stack.ss_size).bytes > 0;
+  });
+  stack_t none{};
+  none.ss_flags = SS_DISABLE;
+  current.has_put_off_signal_stack = is_static && syscall(SYS_sigaltstack, &none, nullptr) == 0;
+}
+
 void before_fork() {
   fork_mutex().lock();
   current.snapshots = {};
@@ -184,6 +200,7 @@ void before_fork() {
   current.snapshots = std::span(current.room).first(count);
   take_snapshots();
 
+  put_off_static_signal_stack();
   struct sigaction ours {};
   ours.sa_sigaction = on_fault;
   ours.sa_flags = SA_SIGINFO | SA_ONSTACK;
@@ -195,6 +212,12 @@ void before_fork() {
 void end_fork() {
   const sigset_t mask = current.programs_mask;
   const bool has_blocked = !current.snapshots.empty();
+  if (has_blocked && current.has_put_off_signal_stack) {
+    stack_t now{};
+    syscall(SYS_sigaltstack, nullptr, &now);
+    // Unless an older fork handler has set another.
+    if (now.ss_size == 0) syscall(SYS_sigaltstack, &current.programs_signal_stack, nullptr);
+  }
   current.protections.forget();
   fork_mutex().unlock();
   if (has_blocked) pthread_sigmask(SIG_SETMASK, &mask, nullptr);
@@ -205,8 +228,8 @@ void in_parent() {
   if (!current.snapshots.empty()) stop_catching_faults();
   for (const auto& [variables, copy, aside] : current.snapshots) {
     madvise(variables.start, variables.bytes, MADV_DOFORK);
-    munmap(copy, variables.bytes);
-    munmap(aside, variables.bytes);
+    if (copy != MAP_FAILED) munmap(copy, variables.bytes);
+    if (aside != MAP_FAILED) munmap(aside, variables.bytes);
   }
   end_fork();
 }

@@ -1,5 +1,6 @@
 #include "fork_tracer.hpp"
 
+#include <fcntl.h>
 #include <linux/futex.h>
 #include <sched.h>
 #include <sys/prctl.h>
@@ -12,6 +13,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 
 #include "stopped_threads.hpp"
@@ -22,7 +24,8 @@ namespace {
 using Call = __ptrace_syscall_info;
 
 constexpr int kAtACall = SIGTRAP | 0x80;
-constexpr int kWillRestart = -513;  ///< The kernel's ERESTARTNOINTR.
+constexpr int kWillRestart = -513;                     ///< The kernel's ERESTARTNOINTR.
+constexpr std::uint64_t kSignalsOfGlibc = 3ULL << 31;  ///< 32 and 33, of pthread_cancel and setgid.
 
 /// The kernel sets kGone as the tracer ends.
 enum Phase : int { kGone, kStarting, kTracing };
@@ -93,15 +96,32 @@ int follow(void* /*unused*/) {
   tracer.phase = kTracing;
   syscall(SYS_futex, &tracer.phase, FUTEX_WAKE, 1, nullptr, nullptr, 0);
   if (!run_until(enters_fork) || !tracer.work.before()) return 0;
+  // A handler would store to pages that `after` drops. The caller cannot block glibc's own signals.
+  std::uint64_t mask = 0;
+  trace(PTRACE_GETSIGMASK, sizeof mask, reinterpret_cast<long>(&mask));
+  const std::uint64_t wider = mask | kSignalsOfGlibc;
+  trace(PTRACE_SETSIGMASK, sizeof wider, reinterpret_cast<long>(&wider));
   run_until(has_result);
   tracer.work.after();
+  trace(PTRACE_SETSIGMASK, sizeof mask, reinterpret_cast<long>(&mask));
   return 0;
+}
+
+/// After `unshare` or `setns`, a tracer would not find the thread, and its end may close the
+/// namespace.
+bool children_share_pid_namespace() {
+  const auto target = [](const char* link) {
+    std::array<char, 32> text{};
+    syscall(SYS_readlinkat, AT_FDCWD, link, text.data(), text.size());
+    return text;
+  };
+  return target("/proc/thread-self/ns/pid") == target("/proc/thread-self/ns/pid_for_children");
 }
 
 }  // namespace
 
 void trace_fork(const AtTheFork& work) {
-  if (!could_trace_threads()) return;
+  if (!could_trace_threads() || !children_share_pid_namespace()) return;
   tracer.work = work;
   tracer.thread = syscall(SYS_gettid);
   tracer.phase = kStarting;

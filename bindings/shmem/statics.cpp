@@ -204,7 +204,10 @@ bool reset_variables(const Segment& pages, std::size_t position) {
     const KeptFile& file = mapping.next.backs(part) ? mapping.next : mapping.file;
     has_seen = true;
     if (file.backs(part)) {
-      is_done = file.clear(part.pages, position + (part.pages.start - pages.start)) && is_done;
+      // The others are only written over, so that they never hold zeros, also if that fails.
+      const Segment zeros = zeros_at_first(part.pages);
+      if (zeros.bytes > 0)
+        is_done = file.clear(zeros, position + (zeros.start - pages.start)) && is_done;
     } else if (!is_snapshot || part.shared_file != 0) {
       return;  // The program's own mapping.
     }

@@ -34,6 +34,8 @@ using Clock = std::chrono::steady_clock;
 
 /// The job's own thread is stopped too, and must not miss its heartbeats for one in a slow read.
 constexpr auto kPatience = std::chrono::milliseconds(200);
+/// Nobody goes on between these. The forking thread holds malloc's locks, so few could.
+constexpr int kTriesAtAFork = 5;
 constexpr std::size_t kStackBytes = 256 << 10;
 
 /// The state of all threads is the last of these that any has.
@@ -241,7 +243,8 @@ void with_threads_stopped(Stop way, const std::function<void()>& work) {
 bool stop_threads_beside(pid_t process, pid_t caller) {
   Stopper stopper(Stop::by_tracing, false, process, caller);
   State state = State::stopping;
-  while (state == State::stopping) state = stopper.stop_threads();
+  for (int tries = 0; tries < kTriesAtAFork && state == State::stopping; ++tries)
+    state = stopper.stop_threads();
   return state == State::stopped;
 }
 

@@ -30,7 +30,7 @@ bool can_signal_threads();
 void with_threads_stopped(Stop way, const std::function<void()>& work);
 
 /// For a process that shares the memory of `process`, and has stopped its thread `caller`. Stops
-/// the others until this process exits, and returns whether it could.
+/// the others until this process exits, and returns whether it could within a second.
 bool stop_threads_beside(pid_t process, pid_t caller);
 
 }  // namespace landfall::shmem

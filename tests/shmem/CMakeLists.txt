@@ -168,6 +168,22 @@ shmem_test(loaded_late 0 "^" $<TARGET_FILE:shmem_loaded_late> $<TARGET_FILE:land
 shmem_test(locked_malloc 0 "^" $<TARGET_FILE:shmem_locked_malloc>)
 set_tests_properties(shmem.loaded_late shmem.locked_malloc PROPERTIES LABELS no-sanitizer)
 
+add_executable(shmem_dropped_table dropped_table.c)
+target_link_libraries(shmem_dropped_table PRIVATE landfall_shmem Threads::Threads)
+foreach(name is_protected is_read_meanwhile)
+  shmem_test(dropped_table_${name} 0 "^" $<TARGET_FILE:shmem_dropped_table> ${name})
+endforeach()
+
+add_executable(shmem_traced_fork traced_fork.c)
+target_compile_definitions(shmem_traced_fork PRIVATE _GNU_SOURCE)
+target_link_libraries(shmem_traced_fork PRIVATE ${CMAKE_DL_LIBS} Threads::Threads)
+add_dependencies(shmem_traced_fork landfall_shmem)
+foreach(name with_static_signal_stack into_pid_namespace beside_setgid beside_slow_call)
+  shmem_test(fork_${name} 0 "^" $<TARGET_FILE:shmem_traced_fork> $<TARGET_FILE:landfall_shmem> ${name})
+  set_tests_properties(shmem.fork_${name} PROPERTIES LABELS no-sanitizer
+                       SKIP_REGULAR_EXPRESSION "skipped: ")
+endforeach()
+
 add_executable(shmem_own_malloc own_malloc.c)
 add_executable(shmem_swapped_0 swapped.c)
 add_executable(shmem_swapped_1 swapped.c)
