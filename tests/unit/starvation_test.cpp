@@ -212,6 +212,18 @@ TEST_F(Starvation, ThousandsOfVotesDoNotKeepATinySocketFull) {
   EXPECT_LT(ends_[0].fake.status.threads[0].counts.resent.get(), 3 * kVotes);
 }
 
+TEST_F(Starvation, VotesThatWereLostTwiceSpeedUpOnAClearPath) {
+  constexpr std::uint64_t kVotes = 2000;
+  for (End& end : ends_) end.delay = milliseconds(25);
+  std::uint64_t sent = 0;
+  loses_ = [&](const Outgoing& datagram) {
+    return datagram.header.kind == Kind::message && ++sent <= 2 * kVotes;
+  };
+  for (std::uint64_t vote = 0; vote < kVotes; ++vote) udp(0).send(1, bytes_of(vote));
+  flow_for(milliseconds(3000));
+  EXPECT_EQ(ends_[1].fake.status.threads[0].counts.control_messages.get(), kVotes);
+}
+
 TEST_F(Starvation, RepliesLeaveSomeOfThePacersRateToPuts) {
   narrow_link();
   keep(Opcode::read, 1, 0, kLarge, 8);

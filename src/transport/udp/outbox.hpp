@@ -139,8 +139,8 @@ class Outbox {
   /// Where a tenth is lost, one piece in a hundred million is lost so often.
   static constexpr int kHopelessLosses = 8;
   /// No window or pacer holds votes back. Thousands that were resent again and again would keep
-  /// their peer's socket full, and leave no room for an answer.
-  static constexpr std::size_t kMostRepeats = 4;
+  /// their peer's socket full, and leave no room for an answer. So those have a window.
+  static constexpr std::size_t kLeastRepeatWindow = 4;
   /// With slower rounds, a guess about the path could expire before its own losses had judged it.
   static constexpr Duration kSlowRound = std::chrono::milliseconds(400);
 
@@ -165,7 +165,7 @@ class Outbox {
   }
 
   bool may_resend(const Entry& entry, Time now) {
-    if (entry.resent && entry.piece.kind >= Kind::message && repeats_ >= kMostRepeats) return false;
+    if (entry.resent && entry.piece.kind >= Kind::message && repeats_ >= repeat_window_) return false;
     return pacer_.admits(now);
   }
 
@@ -178,6 +178,7 @@ class Outbox {
     if (std::exchange(entry.arrived, true)) return;
     arrivals_ += std::max<std::size_t>(divide_up(entry.piece.payload().size(), max_payload_), 1);
     if (entry.sent != kNever) stop_travelling(entry);
+    if (entry.is_repeat) repeat_window_ = std::min(repeat_window_ + 1, kLeastRepeatWindow + entries_.size());
     // Small pieces pass where large ones vanish.
     if (entry.resent || entry.piece.payload().size() > kSmallPayload) futile_ = {};
   }
@@ -224,6 +225,7 @@ class Outbox {
         entry.sent = kNever;
         lost_.push(first_ + i);
         stop_travelling(entry);
+        if (entry.is_repeat) repeat_window_ = std::max(repeat_window_ * 7 / 8, kLeastRepeatWindow);
         ++futile_.pieces;
         is_again |= entry.resent;
       } else if (first_ + i < highest_arrived_ && !entry.resent) {
@@ -246,6 +248,7 @@ class Outbox {
   std::size_t repeats_ = 0;       ///< Of those.
   std::size_t arrivals_ = 0;      ///< That the current feedback shows,
   std::size_t losses_ = 0;        ///< and likewise.
+  std::size_t repeat_window_ = kLeastRepeatWindow;
   std::size_t max_payload_ = kTrainBytes;
   Futility futile_;
   int hopeless_ = 0;  ///< Pieces.
