@@ -159,7 +159,9 @@ void Session::Call::sleep_until_over() const {
 
 void Session::report(std::uint64_t step) {
   const std::optional<Cause> cause = progress_thread_.failure();
-  if (!cause || reported_.exchange(true)) return;
+  if (!cause) return;
+  make_room_for_errors();
+  if (reported_.exchange(true)) return;
   // A rank that left the job or a plan too soon is at fault, whoever noticed, and its exit status
   // is the job's.
   const std::string_view message = cause->message.data();
@@ -176,7 +178,6 @@ void Session::report(std::uint64_t step) {
 void Session::check_not_failed(const char* operation, std::uint64_t step) {
   const std::optional<Cause> cause = progress_thread_.failure();
   if (!cause) return;
-  make_room_for_errors();
   report(step);
   const std::string where = step == 0 ? "" : fmt::format("{} step {} failed: ", operation, step);
   throw Error(cause->code, where + cause->message.data(), step, cause->rank, cause->node);

@@ -102,6 +102,16 @@ TEST_F(FullHeap, InAPlan) {
   });
 }
 
+TEST_F(FullHeap, InAnAbort) {
+  Job job(bootstrap());
+  job.world().barrier();
+  if (job.rank() == 0) {
+    has_refused = true;  // So what it frees is room again.
+    attempt(job, [&] { job.abort("the model has no memory left"); });
+  }
+  EXPECT_TRUE(fails(Code::rank_aborted, "no memory left", [&] { job.world().barrier(); }));
+}
+
 TEST_F(FullHeap, InASplit) {
   sweep(4, [&](Job& job) {
     std::optional<Team> team;

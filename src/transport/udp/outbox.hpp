@@ -165,7 +165,8 @@ class Outbox {
   }
 
   bool may_resend(const Entry& entry, Time now) {
-    if (entry.resent && entry.piece.kind >= Kind::message && repeats_ >= repeat_window_) return false;
+    if (entry.resent && entry.piece.kind >= Kind::message && repeats_ >= repeat_window_)
+      return false;
     return pacer_.admits(now);
   }
 
@@ -178,7 +179,8 @@ class Outbox {
     if (std::exchange(entry.arrived, true)) return;
     arrivals_ += std::max<std::size_t>(divide_up(entry.piece.payload().size(), max_payload_), 1);
     if (entry.sent != kNever) stop_travelling(entry);
-    if (entry.is_repeat) repeat_window_ = std::min(repeat_window_ + 1, kLeastRepeatWindow + entries_.size());
+    if (entry.is_repeat)
+      repeat_window_ = std::min(repeat_window_ + 1, kLeastRepeatWindow + entries_.size());
     // Small pieces pass where large ones vanish.
     if (entry.resent || entry.piece.payload().size() > kSmallPayload) futile_ = {};
   }
