@@ -13,8 +13,11 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [checkpoint-crashes-beside-thread-that-writes-fortran-files](checkpoint-crashes-beside-thread-that-writes-fortran-files.md) | A checkpoint crashed beside a thread that wrote Fortran files |
 | [checkpoint-waits-for-asynchronous-read-of-pipe](checkpoint-waits-for-asynchronous-read-of-pipe.md) | A checkpoint waits for an asynchronous Fortran READ of a pipe |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
+| [failure-among-many-requests-comes-late](failure-among-many-requests-comes-late.md) | With many thousands of requests in progress, `MPI_Waitall` reports a fault after more than 5 s |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
+| [faults-in-turn-during-join-give-late-error](faults-in-turn-during-join-give-late-error.md) | Faults in turn that begin during the join may give a late error |
 | [fortran-checkpoint-saves-freed-expression](fortran-checkpoint-saves-freed-expression.md) | A Fortran checkpoint saved the freed value of an expression |
+| [fortran-imaginary-parts-crash-compiler](fortran-imaginary-parts-crash-compiler.md) | gfortran 12 crashes on `z%im` in a collective or plan |
 | [fortran-plan-in-procedure-keeps-copy-of-component](fortran-plan-in-procedure-keeps-copy-of-component.md) | A Fortran plan keeps the copy that a program's own procedure got of a component |
 | [fortran-plan-refuses-function-pointer-counted-from-0](fortran-plan-refuses-function-pointer-counted-from-0.md) | A Fortran plan refuses a function's pointer to an array that counts from 0 |
 | [fortran-unset-component-taken-for-pointer](fortran-unset-component-taken-for-pointer.md) | A Fortran type with an unset part is refused as if it had a pointer |
@@ -30,6 +33,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
 | [newer-gfortran-refuses-documented-arrays](newer-gfortran-refuses-documented-arrays.md) | From gfortran 14 on, a checkpoint refuses some arrays that the manual allowed |
 | [next-member-takes-checkpoint](next-member-takes-checkpoint.md) | An ensemble member restored the previous member's checkpoint |
+| [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
@@ -47,6 +51,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [abort-without-memory-terminates](abort-without-memory-terminates.md) | `Job::abort` on a rank without memory ended the process with SIGABRT |
 | [allreduce-bits-differ-between-nodes](allreduce-bits-differ-between-nodes.md) | Members got different bits from one sum |
 | [asan-hides-mpis-threads](asan-hides-mpis-threads.md) | Under AddressSanitizer, MPI's threads hid deadlocks and stalled a serialized wait |
 | [atomic-result-overwrites-next-allocation](atomic-result-overwrites-next-allocation.md) | The old value of a started atomic landed in the next allocation |
@@ -58,6 +63,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [c-last-error-freed-before-exit-handlers](c-last-error-freed-before-exit-handlers.md) | An exit handler read a freed message from `lf_last_error` |
 | [c-null-extents-refused-off-the-root](c-null-extents-refused-off-the-root.md) | `lf_run` refused null extents on a side that only the root uses |
 | [c-project-with-cxx-subproject-cannot-configure](c-project-with-cxx-subproject-cannot-configure.md) | `find_package` failed in a C project with a sub-project in C++ |
+| [capped-vote-resends-crawl-and-end-healthy-job](capped-vote-resends-crawl-and-end-healthy-job.md) | Votes that were lost twice were mended four to a round trip, and a healthy job ended |
 | [checkpoint-beside-restore-shifts-steps](checkpoint-beside-restore-shifts-steps.md) | After a checkpoint met a restore, ranks stayed one step apart |
 | [checkpoint-breaks-fortran-pipe-input-beside-write-end](checkpoint-breaks-fortran-pipe-input-beside-write-end.md) | A checkpoint broke a Fortran unit that reads a pipe, if the rank held its other end |
 | [checkpoint-changes-stale-byte-of-formatted-stream](checkpoint-changes-stale-byte-of-formatted-stream.md) | A checkpoint changed a stray byte in a formatted stream file |
@@ -75,6 +81,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [checkpoint-shifts-fortran-input](checkpoint-shifts-fortran-input.md) | A checkpoint moved or dropped Fortran's input |
 | [checkpoint-trusts-other-libgfortran](checkpoint-trusts-other-libgfortran.md) | A libgfortran with other records would have lost output in silence |
 | [checkpoint-within-fortran-print-hangs](checkpoint-within-fortran-print-hangs.md) | A checkpoint in the list of a Fortran PRINT hung |
+| [checkpoint-within-unformatted-write-tears-record](checkpoint-within-unformatted-write-tears-record.md) | A checkpoint in the list of an unformatted WRITE left a torn record |
 | [chessboard-plans-delay-error](chessboard-plans-delay-error.md) | Comparing two interleaved plans held up the error of a crash |
 | [child-communicator-shares-parents-team](child-communicator-shares-parents-team.md) | A communicator could get its parent's team |
 | [child-that-closes-descriptors-false-deadlock](child-that-closes-descriptors-false-deadlock.md) | A child that closed its descriptors was missed by the deadlock detector |
@@ -110,15 +117,19 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [finalize-in-destructor-crashes](finalize-in-destructor-crashes.md) | A carried call from a global's destructor used freed statics |
 | [finished-jobs-checkpoint-ends-next-job](finished-jobs-checkpoint-ends-next-job.md) | The loss of a skipped job's checkpoint ended the next job |
 | [finished-program-keeps-its-memory](finished-program-keeps-its-memory.md) | The launcher kept a finished program's whole heap |
+| [first-checkpoint-misses-root-of-fortran-units](first-checkpoint-misses-root-of-fortran-units.md) | A first checkpoint failed beside a thread that opens and closes Fortran units |
 | [floods-behind-slow-port-split-survivors](floods-behind-slow-port-split-survivors.md) | A verdict that began near its deadline behind a slow port split a step |
 | [flush-waits-for-other-node](flush-waits-for-other-node.md) | A flush waited out another node's pause |
 | [fork-at-descriptor-limit-false-deadlock](fork-at-descriptor-limit-false-deadlock.md) | A child that was forked at the limit of descriptors was missed by the deadlock detector |
 | [forked-child-blocks-next-job](forked-child-blocks-next-job.md) | With `--port`, a forked child kept the next job from starting |
 | [forked-rank-hangs-in-allocator](forked-rank-hangs-in-allocator.md) | A rank could hang between the launcher's fork and its program |
+| [fortran-checkpoint-of-integer-tables-is-slow-and-delays-error](fortran-checkpoint-of-integer-tables-is-slow-and-delays-error.md) | A Fortran checkpoint of a type with integer tables was up to 40 times slower, and put off the error |
 | [fortran-checkpoint-refuses-moved-class-star-array](fortran-checkpoint-refuses-moved-class-star-array.md) | A Fortran checkpoint took numbers in a `class(*)` array for strings |
 | [fortran-checkpoint-saves-dead-copy-with-newer-gfortran](fortran-checkpoint-saves-dead-copy-with-newer-gfortran.md) | With gfortran 14 or later, a checkpoint saved the compiler's dead copy of a component |
+| [fortran-failure-message-precedes-earlier-output](fortran-failure-message-precedes-earlier-output.md) | The message of a failed Fortran call stood before the rank's earlier lines |
 | [fortran-failure-within-write-to-stderr-hangs](fortran-failure-within-write-to-stderr-hangs.md) | A Fortran rank hung if a call failed in the list of a WRITE to standard error |
 | [fortran-join-null-communicator-aborts](fortran-join-null-communicator-aborts.md) | `lf_join_mpi(MPI_COMM_NULL)` ended the MPI job although `stat` was given |
+| [fortran-padded-type-alarms-valgrind](fortran-padded-type-alarms-valgrind.md) | Valgrind reported the padding of a small Fortran type |
 | [fortran-plan-on-associate-name-does-not-compile](fortran-plan-on-associate-name-does-not-compile.md) | A Fortran plan on an associate name no longer compiled |
 | [fortran-plan-on-complex-component-has-wrong-strides](fortran-plan-on-complex-component-has-wrong-strides.md) | A Fortran plan or started put on a complex component sent other bytes |
 | [fortran-plan-on-component-shifts-array](fortran-plan-on-component-shifts-array.md) | A Fortran plan on `cells%salt` moved the caller's array |
@@ -184,6 +195,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [machine-short-of-memory-is-not-replaced](machine-short-of-memory-is-not-replaced.md) | A machine that lacked memory for the checkpoint was not the one to be replaced |
 | [machine-whose-wrapper-exits-0-is-never-replaced](machine-whose-wrapper-exits-0-is-never-replaced.md) | A machine whose ranks exited with 0 before they joined was never replaced |
 | [many-persistent-requests-stall-startall](many-persistent-requests-stall-startall.md) | Thousands of persistent requests, started in differing order, stalled for minutes |
+| [many-plans-overflow-verdict-and-split-survivors](many-plans-overflow-verdict-and-split-survivors.md) | With thousands of plans in doubt, a step that the verdict committed failed on some ranks |
 | [many-started-plans-taken-for-pause](many-started-plans-taken-for-pause.md) | Thousands of started plans were taken for a paused rank |
 | [many-waiting-threads-get-error-late](many-waiting-threads-get-error-late.md) | With 1,500 steps open on a rank, the error took up to 15 s |
 | [min-block-hangs-after-other-small-calls](min-block-hangs-after-other-small-calls.md) | LANDFALL_MPI_MIN_BLOCK hung after many other small calls, and could cross two calls |
