@@ -10,4 +10,9 @@ neither, so the launcher would hang. Any bound on that wait is what `--grace` is
 **How it showed.** In `prepare && model`, a rank was killed while the model read its input, for longer than the grace. The job
 failed with all restarts left.
 
+**Why no sign decides it.** Take `prepare && model` and `model && convert`, each with a rank killed in the second command. Up to the end
+of the grace, the launcher sees the same in both: all ranks have left a job, one has died, and the others run. It must restart the
+first and must not restart the second. That a process has begun since, or has loaded the library, is true of a converter too. Only the
+next join differs, and a survivor that waits for the dead rank never comes to it.
+
 **Test.** `known.fault-between-jobs-is-not-restarted`.

@@ -12,4 +12,9 @@ so it stays doubled, as `timeout` doubles it too.
 
 **Cause.** The rank gets it directly, and again from the launcher, which passes on all but the terminal's SIGINT.
 
+**Designed and not built.** A witness with the keeper's name and command line would escape the objection above: whatever selects it by
+name selects the keeper too, which passes on what it gets itself. So a fix seems possible. But every launcher would be three processes,
+two of them alike, and would have to ask the witness, which may be stopped, before it passes a signal on. A rank that starts between the
+signal and that answer would lose it. `timeout` and `pkill` would still double it.
+
 **Test.** `known.group-signal-arrives-twice`.

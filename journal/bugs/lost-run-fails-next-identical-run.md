@@ -8,13 +8,18 @@ gave up, as the checkpoint was lost. The next run failed with "too few launchers
 **Cause.** A launcher that has met a job under way accepts no first attempt, and only that job's success or failure lifted this.
 Giving up is neither.
 
-**Tried and failed.** Lifting it once the launcher has seen one of that run give up, and hears all others, none of which belongs to a run.
-The case then passed, but the simulator's seed 109 broke P8: nodes that had come back to a job began it afresh, and succeeded, with no
-error on their machines.
+**Tried and failed.** Lifting it once the launcher has seen any of that run give up, and hears all others, none of which belongs to a
+run. The simulator's seed 109 broke P8: nodes that had come back to a job began it afresh, and succeeded, with no error on their
+machines.
 
 **Considered and not built.** To leave with the survivors, as in 0.4.0, puts that machine's loop a run ahead of theirs. Runs that
-[differ only in a file](identical-runs-mix.md) would then mix in silence from there on, where now one run fails on all machines alike.
+[differ only in a file](identical-runs-mix.md) would then mix in silence from there on.
 
-**Open.** That one run fails, after `--startup-timeout`. The run after it works.
+**Fix.** The same lifting, but only if the one that gave up is among the first N launchers, and no rank of the run has been heard
+running since. The first attempt needs that launcher's successor, so one of the new job's own machines has reported the loss and was
+started again all the same. The simulator is unchanged, and passes 80,000 schedules.
 
-**Test.** `known.lost-run-fails-next-identical-run`.
+**Open.** If only spares are left to give up, the next run still fails once, after `--startup-timeout`. That is the only error that the
+nodes' machines get for the lost job. To spare the spares' next launchers it, the nodes would have to leave early, as above.
+
+**Test.** `restart.runs.LostRuns`. What is left is `known.lost-run-fails-next-identical-run`.

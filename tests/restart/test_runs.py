@@ -206,6 +206,32 @@ class LoopTest(RunTest):
         return list(self.folder.glob("landfall-run-*"))
 
 
+class LostRuns(LoopTest):
+    """Launchers come back to a run that is then given up, and all others are started again."""
+
+    def test_are_a_new_job_once_a_node_has_reported_the_loss(self):
+        script = (f"[ -e again ] && exec {SAVER} restore; {SAVER} save=1 say=ready await_error; "
+                  f"{await_file('go')}; exit 1")
+        options = "--nodes 3 --max-restarts 1 --grace 1m --startup-timeout 30s"
+        survivor, *lost = (self.node(node, options, script) for node in range(3))
+        for job in (survivor, *lost):
+            job.await_text("ready")
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for node in (1, 2):
+                self.signal_machine(node, number)
+        for job in lost:
+            job.finish()
+        self.touch("again")
+        # They may find the loss certain before the survivor does, and then try again.
+        line = f"run -- sh -c '{script}'"
+        early = [self.loop(node, options, f"{line} || {line}") for node in (1, 2)]
+        time.sleep(1)  # If they miss the old run, they are only new launchers.
+        self.touch("go")
+        self.fails(survivor, "the checkpoint of step 1 is lost")
+        for job in (self.node(0, options, script), *early):
+            self.assertIn("restored nothing", self.succeeds(job))
+
+
 class LateMachines(LoopTest):
     def catch_up(self, late, options, member):
         """`member` runs `$rank` for member `$m`. The punctual machine gives up on the first."""

@@ -169,6 +169,12 @@ void AttemptAgreement::remember_run(const Status& peer) {
     if (self_.run == 0 && peer.run != 0) ended_run_ = peer.run;
     return;
   }
+  // A spare's error would not do: the job could then begin afresh with none on any of its nodes.
+  if (peer.phase == LauncherPhase::left && !peer.cause.empty() && peer.run != 0 &&
+      peer.launcher < rules_.places) {
+    given_up_run_ = peer.run;
+  }
+  if (peer.phase == LauncherPhase::running && peer.run == given_up_run_) given_up_run_ = 0;
   // These keep no job going, and this launcher may be early for the next one.
   if (peer.phase == LauncherPhase::left || peer.phase == LauncherPhase::done || peer.is_leaving)
     return;
@@ -176,6 +182,16 @@ void AttemptAgreement::remember_run(const Status& peer) {
     self_.heard_of_run = peer.run;
     has_news_ = true;
   }
+}
+
+/// Others may go on without a launcher that gives up, so the run is over only once none is in it.
+void AttemptAgreement::forget_given_up_run() {
+  if (given_up_run_ == 0 || given_up_run_ != self_.heard_of_run) return;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    if (!is_present(launcher) || status_of(launcher).run != 0) return;
+  }
+  self_.heard_of_run = 0;
+  has_news_ = true;
 }
 
 void AttemptAgreement::note_fate(const Status& status) {
@@ -349,6 +365,7 @@ void AttemptAgreement::wait_as_idle() {
   if (self_.is_leaving) return end(LauncherPhase::left, "");
   if (self_.run == 0 && !why_behind_.empty()) return end(LauncherPhase::left, why_behind_);
   catch_up();
+  forget_given_up_run();
   if (self_.run == 0 && self_.heard_of_run == 0 && !doubt_.empty()) return refuse_in_doubt();
   if (self_.history.ballot != 0 && self_.history.restarts >= rules_.max_restarts) {
     return end(LauncherPhase::failed, fmt::format("{}; no restart is left (--max-restarts {})",

@@ -114,6 +114,7 @@ class AttemptAgreement {
   bool turn_away(const Status& status, const RunOrder& order);
   void join_run(std::uint64_t run, const Commands& commands);
   void remember_run(const Status& peer);
+  void forget_given_up_run();
   void note_fate(const Status& status);
   void heed_ending(const Status& peer, bool knew_it);
   void enter(LauncherPhase phase);
@@ -151,6 +152,7 @@ class AttemptAgreement {
   std::vector<Peer> peers_;             ///< By launcher.
   std::uint32_t newest_ballot_ = 0;     ///< Of the attempts known to have started in this run.
   std::uint64_t ended_run_ = 0;         ///< An earlier run, whose end this launcher has overheard.
+  std::uint64_t given_up_run_ = 0;      ///< One of its own nodes has left it with an error.
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
