@@ -8,14 +8,12 @@
 **Cause.** One machine now had the value that the other had left, and [that was doubt](note-puts-loops-out-of-step.md). Only hashes were
 compared, so 1, 2 beside 2, 3 looked like a typing error and 2 beside 2, 3.
 
-**Fix.** A mark also has a level, a sum in which each number of the value has its own weight. Launchers that have begun equally many
-runs are in step if each value that has passed between them has kept its distance in all those runs, and no run was interrupted on one
-side alone.
+**Tried and failed.** Each mark got a level, a weighted sum of the value's numbers. Launchers that had begun equally many runs were in
+step if each value that had passed between them had kept its distance. The loops then ran. But an independent tester (a model), part:
+the launcher's fixes, let one machine skip member 1, with one timed-out start on each. Members 2 and 3 formed one job, with status 0.
+A mistaken start with the number before a loop's first did the same. The change was undone before any release.
 
-**Cost.** A mistaken start that times out, with just the value before the loop's first, now hides that its machine is a run behind.
+**Open.** Both cases give the launchers the same arguments in the same order, 1, 2 beside 2, 3, so no rule can run one and refuse the
+other. The same holds for names from a rotated list. The error is clear, and names `setsid`.
 
-**Left.** Values that pass between machines and are no whole numbers in equal steps, such as names from a rotated list, are still doubt
-after such a start: a, b beside b, c is what a typing error shows too, and there the job would be wrong. The error is clear, and
-names `setsid`.
-
-**Test.** `restart.runs.OwnValues`, `launch.Trail.TakesLoopsThatCountAlikeToBeInStep`.
+**Test.** `known.loops-that-count-alike-fail`. `restart.runs.OwnValues` has the skipped member.

@@ -114,7 +114,7 @@ int run_job(const Launch& launch) {
   if (!settings.interface.empty()) choose_interface(settings.interface, false);
   const std::optional<Meeting> meeting = take_meeting(launch, settings.startup_timeout);
   Spawner spawner(launch, settings);
-  const int exit_status = run_in_keeper([&](KeeperSignals& signals) {
+  return run_in_keeper([&](KeeperSignals& signals) {
     // Node 0 holds a connection to each other node. Ranks keep the limit of the user.
     raise_descriptor_limit();
     check_descriptors(launch);
@@ -128,8 +128,6 @@ int run_job(const Launch& launch) {
     if (status == 0) succession.remove_note();
     return status;
   });
-  if (exit_status == 128 + SIGINT || exit_status == 128 + SIGTERM) succession.note_interrupt();
-  return exit_status;
 }
 
 }  // namespace landfall

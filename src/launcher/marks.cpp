@@ -43,13 +43,7 @@ std::string blank_out(std::string value, std::string_view word) {
 }  // namespace
 
 std::string make_mark(std::string_view name, std::string_view value) {
-  const std::vector<std::string> parts = split_at_numbers(value);
-  std::uint64_t level = 0;
-  for (std::size_t index = 0; index < parts.size(); ++index) {
-    level +=
-        index % 2 == 0 ? hash_text(parts[index], index) : number_in(parts[index]) * scramble(index);
-  }
-  return fmt::format("{}={:x}:{:x}", name, hash_text(value), level);
+  return fmt::format("{}={:x}", name, hash_text(value));
 }
 
 void add_blanked_marks(Marks& marks, std::string_view name, std::string_view value,
@@ -79,9 +73,5 @@ bool is_blanked(const std::string& mark) { return mark.find(kBlank) != std::stri
 std::string name_in(const std::string& mark) { return mark.substr(0, mark.find('=')); }
 
 std::string subject_of(const std::string& name) { return name.substr(0, name.find(kBlank)); }
-
-std::uint64_t level_of(const std::string& mark) {
-  return std::strtoull(mark.substr(mark.rfind(':') + 1).c_str(), nullptr, 16);
-}
 
 }  // namespace landfall

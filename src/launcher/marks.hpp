@@ -1,13 +1,12 @@
 #pragma once
 
-#include <cstdint>
 #include <set>
 #include <string>
 #include <string_view>
 
 namespace landfall {
 
-/// Each is "name=hash:level", of something that may name a run.
+/// Each is "name=hash", of something that may name a run.
 using Marks = std::set<std::string>;
 
 std::string make_mark(std::string_view name, std::string_view value);
@@ -21,7 +20,5 @@ bool is_blanked(const std::string& mark);
 std::string name_in(const std::string& mark);
 /// The name as a user knows it.
 std::string subject_of(const std::string& name);
-/// Two values whose numbers grow by the same amounts keep the difference of their levels.
-std::uint64_t level_of(const std::string& mark);
 
 }  // namespace landfall

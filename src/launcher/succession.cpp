@@ -95,11 +95,4 @@ void Succession::note_start(const std::set<std::string>& companions) const {
   if (!last_words_.empty()) last_words_note_.remove();
 }
 
-void Succession::note_interrupt() const {
-  Trail trail = decode_trail(trail_note_.read());
-  if (trail.runs.back().id != trail_.runs.back().id) return;
-  trail.runs.back().was_interrupted = true;
-  trail_note_.write(encode(trail));
-}
-
 }  // namespace landfall

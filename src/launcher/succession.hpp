@@ -21,8 +21,6 @@ class Succession {
   const std::string& last_words() const { return last_words_; }
   /// The job has started, with the launchers of these ids. Earlier runs no longer matter.
   void note_start(const std::set<std::string>& companions) const;
-  /// A signal has ended this launcher.
-  void note_interrupt() const;
   void leave_last_words(const std::string& words) const { last_words_note_.write(words); }
   /// No launcher is left over from the job.
   void remove_note() const { trail_note_.remove(); }

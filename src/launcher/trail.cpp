@@ -62,36 +62,6 @@ struct Side {
     return "";
   }
 
-  /// Of the run at this count. An abridged trail leaves out what has not changed.
-  std::uint64_t level_at(std::size_t count, const std::string& name) const {
-    const std::string mark = mark_named(trail.runs[job + count].marks, name);
-    return level_of(mark.empty() ? mark_named(marks(), name) : mark);
-  }
-
-  /// For equal counts. Each value that has passed from `other` to this one has kept its distance
-  /// between the two in all runs, as `run + node` does. A run that was interrupted on one side
-  /// alone may have been a mistake that happened to fit.
-  bool keeps_pace_with(const Side& other) const {
-    std::set<std::string> passed;
-    for (std::size_t run = 1; run < count(); ++run) {
-      const Trail::Run& theirs = other.trail.runs[other.job + run];
-      if (theirs.was_interrupted != trail.runs[job + run].was_interrupted) return false;
-      for (const std::string& mark : theirs.marks) {
-        if (marks().contains(mark) && has_changed(other.marks(), mark))
-          passed.insert(name_in(mark));
-      }
-    }
-    for (const std::string& name : passed) {
-      const auto distance = [&](std::size_t run) {
-        return level_at(run, name) - other.level_at(run, name);
-      };
-      for (std::size_t run = 1; run < count(); ++run) {
-        if (distance(run) != distance(count())) return false;
-      }
-    }
-    return true;
-  }
-
   const Trail& trail;
   std::size_t job = 0;
 };
@@ -126,17 +96,16 @@ Trail Trail::abridged() const {
 std::string encode(const Trail& trail) {
   Fields fields{trail.is_second_try ? "again" : "", pack_set(trail.companions)};
   for (const Trail::Run& run : trail.runs)
-    fields.insert(fields.end(), {run.id, pack_set(run.marks), run.was_interrupted ? "signal" : ""});
+    fields.insert(fields.end(), {run.id, pack_set(run.marks)});
   return pack(fields);
 }
 
 Trail decode_trail(const std::string& bytes) try {
   const Fields fields = unpack(bytes);
-  if (fields.size() < 5) return {};
+  if (fields.size() < 4) return {};
   Trail trail{.runs = {}, .companions = unpack_set(fields[1]), .is_second_try = !fields[0].empty()};
-  for (std::size_t field = 2; field + 2 < fields.size(); field += 3)
-    trail.runs.push_back(
-        {fields[field], unpack_set(fields[field + 1]), !fields[field + 2].empty()});
+  for (std::size_t field = 2; field + 1 < fields.size(); field += 2)
+    trail.runs.push_back({fields[field], unpack_set(fields[field + 1])});
   return trail;
 } catch (const Error&) {
   return {};
@@ -150,7 +119,6 @@ RunOrder compare_trails(const Trail& own, const Trail& other) {
   const bool is_even = here.count() == there.count();
   if (is_even && here.shares_last_change_of(there) && there.shares_last_change_of(here))
     return order;
-  if (is_even && here.keeps_pace_with(there) && there.keeps_pace_with(here)) return order;
 
   const bool other_has_more = there.count() > here.count();
   const Side& first = other_has_more ? there : here;

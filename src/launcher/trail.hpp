@@ -14,7 +14,6 @@ struct Trail {
   struct Run {
     std::string id;  ///< Of its latest launcher.
     Marks marks;
-    bool was_interrupted = false;
   };
 
   /// The last job, if it is remembered, and then the runs that never started. A second try is no
@@ -37,8 +36,7 @@ Trail decode_trail(const std::string& bytes);
 /// between runs. So marks alone tell nothing. Nor does a count of runs, as an operator may have
 /// mistyped a line. A launcher is behind only if it has begun fewer runs than the other, and has
 /// the marks that the other had at that count. Any other mark that one has left and the other has
-/// is doubt, unless the counts are equal, and both have just made one change alike or have counted
-/// that value on by the same steps.
+/// is doubt, unless the counts are equal and both have just made one change alike.
 RunOrder compare_trails(const Trail& own, const Trail& other);
 
 }  // namespace landfall

@@ -69,10 +69,10 @@ Trail trail_with(const std::vector<std::string>& values, int node = 99, const ch
   return trail_of(host, launchers);
 }
 
-TEST(Trail, TakesLoopsThatCountAlikeToBeInStep) {
+TEST(Trail, IsInDoubtIfASkippedRunOrATypoCouldExplainTheValues) {
   const Trail one = trail_with({"s8", "s9", "s10"});
-  EXPECT_EQ(compare_trails(one, trail_with({"s9", "s10", "s11"})).place, Place::same);
-  EXPECT_EQ(compare_trails(trail_with({"s10", "s11", "s12"}), one).place, Place::same);
+  EXPECT_EQ(compare_trails(one, trail_with({"s9", "s10", "s11"})).place, Place::in_doubt);
+  EXPECT_EQ(compare_trails(trail_with({"s10", "s11", "s12"}), one).place, Place::in_doubt);
   for (const char* typo : {"s1", "x7", "s"}) {
     EXPECT_EQ(compare_trails(trail_with({typo, "s8", "s9"}), one).place, Place::in_doubt);
     EXPECT_EQ(compare_trails(one, trail_with({typo, "s8", "s9"})).place, Place::in_doubt);

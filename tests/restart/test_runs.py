@@ -313,21 +313,22 @@ class OwnValues(LoopTest):
     def test_so_does_one_in_a_loop_whose_runs_have_their_own_temporary_folders(self):
         self.catch_up(1, "", 'export TMPDIR=$(mktemp -d -p "$PWD"); run -- echo member-$m')
 
-    def test_loops_stay_in_step_after_starts_that_timed_out_on_all_machines(self):
+    def test_a_machine_that_has_skipped_a_member_mixes_none(self):
         for number, options in enumerate(("", "--max-restarts 1")):
             jobs = []
             for node in (0, 1):
-                jobs.append(self.members(node, options, "1 50 50",
-                                         "run -- echo seed=$((m + 7 + MACHINE))",
+                jobs.append(self.members(node, options, "1 50",
+                                         "run -- echo member-$((m + MACHINE))",
                                          await_file(f"go{number}")))
                 jobs[-1].await_text("job failed")
             self.touch(f"go{number}")
             for job in jobs:
                 job.finish()
-            self.assertEqual([re.findall(r"seed=(\d+)", job.text) for job in jobs],
-                             [["9", "10"], ["10", "11"]], jobs[0].text)
+            for job in jobs:
+                self.assertNotIn("member-", job.text)
+                self.assertIn("may belong to another run", job.text)
 
-    def test_a_start_that_was_interrupted_on_one_machine_is_no_such_start(self):
+    def test_a_start_that_was_interrupted_on_one_machine_mixes_none(self):
         first = self.loop(0, "--nodes 2", f"run -- echo 7; {await_file('go')}; run -- echo 8")
         wait_for(lambda: self.processes("landfall-keeper"), "the first launcher")
         os.kill(self.processes("landfall", machine=0)[0], signal.SIGINT)
