@@ -62,6 +62,8 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
   if (request.size() < 2) throw Error(Code::startup, "it names no rank");
   const auto rank =
       static_cast<int>(parse_count(request[1], launch_.first_rank(), launch_.end_rank() - 1));
+  // The program has got over its lack of memory.
+  if (request.front() == kConfirmedRequest) outcome_.suspect(-1);
   if (request.front() == kGatherRequest) {
     if (const std::string version = request.size() > 3 ? request[3] : "";
         version != own_version()) {

@@ -540,6 +540,15 @@ class Troubles(RunTest):
             self.assertRegex("".join(map(self.succeeds, jobs)),
                              "restart 2 .* launcher 2 replaces launcher 0")
 
+    def test_but_not_once_a_checkpoint_has_succeeded(self):
+        script = (f"[ $LANDFALL_RESTARTS = 2 ] && exec {SAVER} save=1; "
+                  f"{SAVER} save_huge save=1 barrier barrier raise=9@1 await_error")
+        jobs = [self.node(node, self.TRIO, script) for node in range(3)]
+        for job in jobs:
+            job.finish()
+        self.assertRegex("".join(map(self.succeeds, jobs)),
+                         "restart 2 .* launcher 2 replaces launcher 1")
+
     def test_a_machine_that_stops_between_attempts_is_replaced_after_a_long_silence(self):
         script = (f"{SAVER} save=1 raise=9@1#0 barrier && exit; "
                   f"[ $LANDFALL_RANK = 0 ] && {await_file('go')}; echo failed; exit 1")
