@@ -18,7 +18,7 @@ function(add_network_tests)
 endfunction()
 
 add_network_tests(CLASSES PathMtu Trains Addresses UnusedLink LostMachine LastWords
-                  AbsentSpare MissedStart LateNode)
+                  AbsentSpare StrandedLauncher MissedStart LateNode)
 add_network_tests(CLASSES SharedLink Crowd TimeSlices LostProbes StoppedLauncher DebuggedRank
                   LABELS no-sanitizer)
 # The others mostly wait, and use less than a core even under the thread sanitizer.

@@ -323,6 +323,24 @@ class AbsentSpare(ThreeHosts):
         self.assertIn("no restart is left", self.miss_the_end("false"))
 
 
+class StrandedLauncher(ThreeHosts):
+    def launch_at(self, node):
+        return self.start(*self.hosts[node].inside, LANDFALL, "run", "--nodes", 2, "--max-restarts",
+                          1, "--node-rank", node, "--rendezvous", "10.0.0.2:7400", "sh", "-c",
+                          "[ $LANDFALL_RESTARTS = 1 ] || exec sleep 600",
+                          env={"LANDFALL_TOKEN": "open sesame", "TMPDIR": str(self.folder)})
+
+    def test_hands_on_no_interrupt_that_nobody_has_heard(self):
+        first, stranded = (self.launch_at(node) for node in (0, 1))
+        wait_for(lambda: len(self.processes("sleep")) == 2, "the ranks")
+        with self.resets(self.hosts[1]):
+            wait_for(lambda: not self.processes("sleep"), "the silence limit")
+            stranded.process.send_signal(signal.SIGINT)
+            self.assertEqual(stranded.finish(), 130)
+        self.nodes = [first, self.launch_at(1)]
+        self.finish_job()
+
+
 class MissedStart(ThreeHosts):
     """Machine 2 has met node 0, and is then cut off until the others have begun their next run."""
 

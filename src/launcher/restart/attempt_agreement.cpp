@@ -102,6 +102,11 @@ bool AttemptAgreement::has_absentee() const {
   });
 }
 
+bool AttemptAgreement::is_stranded() const {
+  return std::ranges::all_of(peers_,
+                             [&](const Peer& peer) { return !peer.status || is_silent(peer); });
+}
+
 bool AttemptAgreement::has_reached_all() const {
   return std::ranges::count_if(peers_, [&](const Peer& peer) {
            return peer.status && peer.status->run == self_.run;

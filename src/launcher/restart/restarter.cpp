@@ -173,6 +173,9 @@ class Restarter {
 
   void note_end() const {
     if (agreement_.has_absentee()) {
+      // The others may be waiting for this machine, and its next launcher would end their job.
+      if (interrupt_ == SIGINT && phase() == LauncherPhase::failed && agreement_.is_stranded())
+        return;
       succession_.leave_last_words(encode(agreement_.status()));
     } else if (agreement_.has_reached_all()) {
       succession_.remove_note();
