@@ -39,7 +39,6 @@ A is the machine that has begun two runs, and B the one that has begun one.
 | In a variable of a killed launcher that names its machine too | It is started again with `LOG=log-$try-$node`. |
 | In anything, but each run has a new session, as under `ssh` | One script starts all machines for each run with `--seed $((run + node))`, and B was down for the first. A, a node lower, has then left just the line that B comes with. A note for the whole machine would also take away `setsid`, the way to say that a start is meant. |
 | In anything, but B tries its run a second time | Both starts failed. The user has changed something on A alone, and started both again. |
-| In a number, and A's first start was a mistake, just one step before its loop's first value, that timed out | [Loops that count alike](loops-that-count-alike-fail.md), and are in step. |
 | In anything, but neither `/tmp` nor `TMPDIR` keeps a note, as with a new container for each run | The first run ever. |
 
 A token or a port for each run is what names it, and keeps all of these apart.

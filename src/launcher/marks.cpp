@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cstdlib>
 #include <vector>
 
@@ -34,10 +35,36 @@ std::uint64_t number_in(const std::string& digits) {
   return std::strtoull(digits.c_str(), nullptr, 10);
 }
 
-std::string blank_out(std::string value, std::string_view word) {
-  for (std::size_t at = 0; !word.empty() && (at = value.find(word, at)) != std::string::npos; ++at)
-    value.replace(at, word.size(), 1, kBlank);
+/// With `whole_words`, `n1` is left within `run1`.
+std::string blank_out(std::string value, std::string_view word, bool whole_words) {
+  const auto adjoins = [&](std::size_t at) {
+    return at < value.size() && std::isalnum(static_cast<unsigned char>(value[at])) != 0;
+  };
+  for (std::size_t at = 0; !word.empty() && (at = value.find(word, at)) != std::string::npos;
+       ++at) {
+    if (!whole_words || !(adjoins(at - 1) || adjoins(at + word.size())))
+      value.replace(at, word.size(), 1, kBlank);
+  }
   return value;
+}
+
+/// `name` has its blank already.
+void add_without_rank(Marks& marks, const std::string& name, const std::string& value, int node) {
+  const std::vector<std::string> parts = split_at_numbers(value);
+  const auto add = [&](const std::vector<std::size_t>& blanks) {
+    std::vector<std::string> rest = parts;
+    for (const std::size_t index : blanks) rest[index] = kBlank;
+    marks.insert(make_mark(fmt::format("{}{}", name, fmt::join(blanks, ",")),
+                           fmt::to_string(fmt::join(rest, ""))));
+  };
+  std::vector<std::size_t> ranks;
+  for (std::size_t index = 1; index < parts.size(); index += 2) {
+    if (number_in(parts[index]) == static_cast<std::uint64_t>(node)) ranks.push_back(index);
+  }
+  if (ranks.empty() || ranks.size() > kMostBlanks) return;
+  add(ranks);
+  // The run's number may equal the node rank, too.
+  for (const std::size_t index : ranks) add({index});
 }
 
 }  // namespace
@@ -48,24 +75,14 @@ std::string make_mark(std::string_view name, std::string_view value) {
 
 void add_blanked_marks(Marks& marks, std::string_view name, std::string_view value,
                        std::string_view host, int node) {
-  const std::string hostless =
-      blank_out(blank_out(std::string(value), host), host.substr(0, host.find('.')));
-  const std::vector<std::string> parts = split_at_numbers(hostless);
-  const auto add = [&](const std::vector<std::size_t>& blanks) {
-    std::vector<std::string> rest = parts;
-    for (const std::size_t index : blanks) rest[index] = kBlank;
-    marks.insert(make_mark(fmt::format("{}{}{}", name, kBlank, fmt::join(blanks, ",")),
-                           fmt::to_string(fmt::join(rest, ""))));
-  };
-  if (hostless != value) add({});
-  std::vector<std::size_t> ranks;
-  for (std::size_t index = 1; index < parts.size(); index += 2) {
-    if (number_in(parts[index]) == static_cast<std::uint64_t>(node)) ranks.push_back(index);
+  for (const bool whole_words : {false, true}) {
+    const std::string hostless = blank_out(blank_out(std::string(value), host, whole_words),
+                                           host.substr(0, host.find('.')), whole_words);
+    if (whole_words && hostless == value) return;
+    const std::string blanked = fmt::format("{}{}{}", name, kBlank, whole_words ? "words" : "");
+    if (hostless != value) marks.insert(make_mark(blanked, hostless));
+    add_without_rank(marks, blanked, hostless, node);
   }
-  if (ranks.empty() || ranks.size() > kMostBlanks) return;
-  add(ranks);
-  // The run's number may equal the node rank, too.
-  for (const std::size_t index : ranks) add({index});
 }
 
 bool is_blanked(const std::string& mark) { return mark.find(kBlank) != std::string::npos; }

@@ -90,6 +90,8 @@ TEST(Trail, SeesThroughAMachinesOwnNames) {
   EXPECT_EQ(
       place(trail_with({"a@elm"}, 1, "elm.lan"), trail_with({"a@oak", "b@oak"}, 0, "oak.lan")),
       Place::ahead);
+  EXPECT_EQ(place(trail_with({"run1.n2"}, 1, "n2"), trail_with({"run1.n1", "run2.n1"}, 0, "n1")),
+            Place::ahead);
   // Corrected on one machine, whether it named another run or another node.
   EXPECT_EQ(place(trail_with({"2-1"}, 1), trail_with({"1-0", "2-0"}, 0)), Place::same);
   EXPECT_EQ(place(trail_with({"2-1"}, 1), trail_with({"2-5", "2-0"}, 0)), Place::same);
