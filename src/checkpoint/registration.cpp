@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <climits>
 #include <filesystem>
 #include <fstream>
@@ -40,23 +41,49 @@ std::string describe_file(const std::string& name) {
                                     status.stx_btime.tv_sec, status.stx_btime.tv_nsec))});
 }
 
-/// A copy of the program is the same, too. Its notes hold its build ID.
+/// From the file, since what is loaded has changed since.
+std::uint64_t hash_loaded_parts(std::span<const Elf64_Phdr> segments) {
+  std::ifstream file("/proc/thread-self/exe");
+  std::string piece(std::size_t{1} << 16, '\0');
+  std::uint64_t hash = 0;
+  for (const auto& segment : segments) {
+    if (segment.p_type != PT_LOAD) continue;
+    file.seekg(static_cast<std::streamoff>(segment.p_offset));
+    for (std::size_t done = 0; done < segment.p_filesz; done += piece.size()) {
+      const std::size_t bytes = std::min(piece.size(), segment.p_filesz - done);
+      file.read(piece.data(), static_cast<std::streamsize>(bytes));
+      hash = hash_text({piece.data(), bytes}, hash);
+    }
+  }
+  return hash;
+}
+
+/// Of the notes that hold its build ID, or else of all its code and data.
+std::uint64_t hash_program() {
+  dl_phdr_info program{};
+  const auto take_first = [](dl_phdr_info* object, std::size_t /*size*/, void* data) {
+    *static_cast<dl_phdr_info*>(data) = *object;
+    return 1;
+  };
+  ::dl_iterate_phdr(take_first, &program);
+  constexpr std::string_view kTypeAndOwnerOfBuildId("\3\0\0\0GNU\0", 8);
+  const std::span segments(program.dlpi_phdr, program.dlpi_phnum);
+  for (const auto& segment : segments) {
+    if (segment.p_type != PT_NOTE) continue;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers.
+    const auto* start = reinterpret_cast<const char*>(program.dlpi_addr + segment.p_vaddr);
+    const std::string_view notes(start, segment.p_memsz);
+    if (notes.find(kTypeAndOwnerOfBuildId) != std::string_view::npos) return hash_text(notes);
+  }
+  return hash_loaded_parts(segments);
+}
+
+/// A copy of the program is the same, too.
 std::string describe_program() {
+  static const std::uint64_t contents = hash_program();
   std::error_code ignored;
   const std::string file = describe_file(std::filesystem::read_symlink("/proc/self/exe", ignored));
-  std::uint64_t notes = 0;
-  const auto hash_notes = [](dl_phdr_info* program, std::size_t /*size*/, void* data) {
-    auto& hash = *static_cast<std::uint64_t*>(data);
-    for (const auto& segment : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
-      if (segment.p_type != PT_NOTE) continue;
-      // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers.
-      const auto* start = reinterpret_cast<const char*>(program->dlpi_addr + segment.p_vaddr);
-      hash = hash_text({start, segment.p_memsz}, hash);
-    }
-    return 1;  // The program comes first.
-  };
-  ::dl_iterate_phdr(hash_notes, &notes);
-  return file.empty() ? "" : file + pack({std::to_string(notes)});
+  return file.empty() ? "" : file + pack({std::to_string(contents)});
 }
 
 std::string describe_surroundings() {
@@ -85,7 +112,7 @@ Registration::Registration(const Bootstrap& bootstrap) {
   }
   has_all_ranks_ = bootstrap.size() == ranks_;
   command_ = hash_of(bootstrap.rank(), hash_own_command());
-  surroundings_ = describe_surroundings();
+  if (can_restart_) surroundings_ = describe_surroundings();
   tell(kJobFormsRequest, {has_all_ranks_ ? std::to_string(command_) : ""});
 }
 

@@ -198,9 +198,9 @@ class Ensembles(LaunchTest):
                 text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
                 self.assertEqual(text.count("step 1: a Job in another folder"), 2, text)
 
-    def run_program_from_path(self, second):
+    def run_program_from_path(self, second, first=None):
         """The command line is the same in both attempts."""
-        for attempt, content in enumerate((Path(SAVER).read_bytes(), second)):
+        for attempt, content in enumerate((first or Path(SAVER).read_bytes(), second)):
             program = self.folder / str(attempt) / "model"
             program.parent.mkdir()
             program.write_bytes(content)
@@ -212,6 +212,16 @@ class Ensembles(LaunchTest):
         other = bytearray(Path(SAVER).read_bytes())
         other[other.index(b"\3\0\0\0GNU\0") + 8] ^= 1  # Its build ID.
         self.assertIn("or with another program", self.run_program_from_path(other))
+
+    def run_without_build_ids(self, word):
+        first = Path(SAVER).read_bytes().replace(b"\3\0\0\0GNU\0", b"\0\0\0\0GNU\0")
+        return self.run_program_from_path(first.replace(b"resize_as_saved", word), first)
+
+    def test_so_is_one_whose_program_has_no_build_id(self):
+        self.assertIn("or with another program", self.run_without_build_ids(b"resize_as_SAVED"))
+
+    def test_a_copy_without_a_build_id_is_the_same_program(self):
+        self.assertIn("restored 1 whole", self.run_without_build_ids(b"resize_as_saved"))
 
     def test_a_member_keeps_its_checkpoint_if_its_program_is_copied_anew(self):
         self.assertIn("restored 1 whole", self.run_program_from_path(Path(SAVER).read_bytes()))
