@@ -64,7 +64,8 @@ foreach(case InAHook InASignalHandler ByAPageFault ByAComparison InTheBackground
   add_system_test(HeldUp.${case} HeldUp.${case}* "--nodes 2 --driver ranks" LABELS no-sanitizer)
   set_tests_properties(system.HeldUp.${case} PROPERTIES PROCESSORS 1)
 endforeach()
-add_system_test(CrowdedEnding CrowdedEnding.* "--nodes 2 --network delay=20ms")
+# The grace begins with the first of its aborts, and its later jobs must fit in.
+add_system_test(CrowdedEnding CrowdedEnding.* "--nodes 2 --network delay=20ms --grace 400s")
 add_system_test(Scarcity Scarcity.* "${two_by_two} --driver lanes")
 add_system_test(Limits Limits.* "${two_by_two}" LABELS no-sanitizer)
 add_system_test(Huge Huge.* "--nodes 2 --ranks-per-node 1" LABELS no-sanitizer)
