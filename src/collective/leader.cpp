@@ -45,7 +45,7 @@ bool Leader::advance(Time now) {
   if (!has_deposit_ && !keep_deposit()) return false;
   if (run_commit_vote(now)) return true;
   const bool shown = run_entry_vote(now);
-  if (awaited_receipts_ == 0) deadline_ = entry_ ? kNever : entry_due_;
+  if (decision_ == nullptr) deadline_ = entry_ ? kNever : entry_due_;
   return shown;
 }
 
@@ -170,11 +170,15 @@ void Leader::deposit() {
     copy.header.needs_confirmation = 1;
     awaited_receipts_ = std::ssize(keepers);
     if (!log_.note_unconfirmed(*decision_)) return;
+  } else {
+    is_logged_ = log_.note_decision(*decision_);
+    if (!is_logged_) return;
   }
   std::vector<std::byte> message;
   copy.write(message);
+  // They leave at the end of this pass. The next shows the decision, or a neighbour's data could
+  // pass them.
   for (const int position : keepers) send(position, message);
-  show_once_deposited();
 }
 
 /// A keeper that computes answers only with its next beat, so the data may be gone sooner.
@@ -186,7 +190,7 @@ bool Leader::show_once_deposited() {
 }
 
 void Leader::show() {
-  if (!log_.note_decision(*decision_)) return;
+  if (!is_logged_ && !log_.note_decision(*decision_)) return;
   show_decision(neighbours_.own(), *decision_, ready_at_);
   neighbours_.wake_all();
 }

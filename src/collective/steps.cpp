@@ -122,6 +122,8 @@ bool Steps::receive(int sender, Bytes message) {
     receipt.phase = Phase::receipt;
     parts_.transport.send(sender, bytes_of(receipt), LinkNeed::always);
   }
+  // These follow this leader's own vote, so a step without an inbox is over, however long ago.
+  if (vote->header.phase >= Phase::deposit && !inboxes_.contains(id)) return true;
   if (!is_decided(id)) inboxes_[id].push_back(std::move(*vote));
   return true;
 }

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include "fake_node.hpp"
 
@@ -201,6 +202,40 @@ TEST_F(StepHandler, AMismatchNamesTheDissenterAndWaitsForTheClosingVote) {
   }
   ASSERT_TRUE(is_decided());
   EXPECT_EQ(steps_[0]->decision().header.dissenter, 5);
+}
+
+TEST_F(StepHandler, ANeighbourSeesADecisionOnlyOnceItsDepositsHaveLeft) {
+  vote_locally(0, 1);
+  vote_locally(1, 1);
+  hand(1, 0, vote_of(1, 1));
+  Message payload;
+  vote_of(2, 1).write(payload);
+  Progress& leader = fake_.ranks[0].progress;
+  ASSERT_TRUE(leader.begin(fake_.now));
+  leader.receive(fake_.sealed_for_rank(4, 0, {.kind = Kind::message}, payload), {});
+  EXPECT_TRUE(leader.advance());
+  fake_.pass_rank(1);
+  EXPECT_NE(steps_[1]->state(), Step::State::decided);
+
+  const auto kind = [](const Outgoing& each) { return each.header.kind; };
+  EXPECT_EQ(std::ranges::count(leader.pending(), Kind::message, kind), 2);
+  leader.finish();
+  for (const int local : {0, 1}) fake_.pass_rank(local);
+  EXPECT_EQ(result(1), 4);
+}
+
+TEST_F(StepHandler, KeepsNoDepositForATeamThatIsLongGone) {
+  constexpr std::size_t kTeams = 1000;
+  VoteMessage deposit = vote_of(1, 1);
+  deposit.header.phase = Phase::deposit;
+  const std::size_t before = mallinfo2().uordblks;
+  for (std::size_t team = 0; team < kTeams; ++team) {
+    ++deposit.header.id.context;
+    Message message;
+    deposit.write(message);
+    ASSERT_TRUE(fake_.ranks[0].progress.steps().receive(2, message));
+  }
+  EXPECT_LT(mallinfo2().uordblks, before + kTeams * sizeof(VoteHeader));
 }
 
 TEST_F(StepHandler, AMismatchThatAnAlarmOvertakesComesWithTheVerdict) {
