@@ -22,13 +22,16 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-plan-refuses-function-pointer-counted-from-0](fortran-plan-refuses-function-pointer-counted-from-0.md) | A Fortran plan refuses a function's pointer to an array that counts from 0 |
 | [fortran-unset-component-taken-for-pointer](fortran-unset-component-taken-for-pointer.md) | A Fortran type with an unset part is refused as if it had a pointer |
 | [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
+| [handled-shortage-shields-bad-machine](handled-shortage-shields-bad-machine.md) | After a handled `out_of_memory`, a crash counted against the wrong machine |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [identical-runs-mix](identical-runs-mix.md) | Two runs with one token, address, command line and folder can mix |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
+| [launcher-0-that-replaces-paused-one-is-never-called](launcher-0-that-replaces-paused-one-is-never-called.md) | A launcher that replaces a paused rendezvous host is never called |
+| [loops-that-count-alike-fail](loops-that-count-alike-fail.md) | After one start that timed out everywhere, loops with `seed=run+node` failed all their runs |
 | [lost-run-fails-next-identical-run](lost-run-fails-next-identical-run.md) | A run that was given up made the next run of the same line fail |
-| [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 511 communicators |
+| [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 255 communicators |
 | [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
 | [newer-gfortran-refuses-documented-arrays](newer-gfortran-refuses-documented-arrays.md) | From gfortran 14 on, a checkpoint refuses some arrays that the manual allowed |
@@ -36,11 +39,16 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
+| [retried-join-under-mpirun-fails-with-false-causes](retried-join-under-mpirun-fails-with-false-causes.md) | A second try of `Job()` under mpirun or srun fails with false causes |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [shmem-child-misses-stores-of-fork-handler](shmem-child-misses-stores-of-fork-handler.md) | A forked child lacked what an older fork handler stored to the statics |
+| [shmem-child-on-static-stack-dies-beside-slow-call](shmem-child-on-static-stack-dies-beside-slow-call.md) | A child that is forked on a static stack dies if another thread is in a slow call |
 | [shmem-exit-from-other-thread-cuts-handlers-silently](shmem-exit-from-other-thread-cuts-handlers-silently.md) | A second thread's `exit` cut the handlers of `shmem_global_exit` short |
+| [shmem-global-exit-fails-under-tsan](shmem-global-exit-fails-under-tsan.md) | Under ThreadSanitizer, `shmem_global_exit(0)` ends with status 66 |
 | [shmem-init-crashes-thread-that-masks-signals](shmem-init-crashes-thread-that-masks-signals.md) | A thread that blocked SIGSEGV at times died in `shmem_init` |
+| [shmem-installed-guard-is-lost](shmem-installed-guard-is-lost.md) | A guard from `MADV_GUARD_INSTALL` is lost in a forked child and at a second `shmem_init` |
 | [shmem-madvise-does-not-clear-statics](shmem-madvise-does-not-clear-statics.md) | After `shmem_init`, `MADV_DONTNEED` did not clear a static array |
+| [shmem-madvise-zeroes-table-in-child](shmem-madvise-zeroes-table-in-child.md) | In a forked child, `MADV_DONTNEED` can zero initialized statics |
 | [shmem-thread-on-static-stack-cannot-fork](shmem-thread-on-static-stack-cannot-fork.md) | After `shmem_init`, a thread whose stack is a static array could not fork |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
@@ -156,6 +164,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [harmless-cuts-fail-leaving](harmless-cuts-fail-leaving.md) | Harmless cuts in a row failed `leave` on one node |
 | [helper-job-forfeits-checkpoint](helper-job-forfeits-checkpoint.md) | After a nested Job, the outer Job's checkpoints were refused |
 | [helper-process-taken-for-deadlock](helper-process-taken-for-deadlock.md) | A wait for another process was taken for a deadlock |
+| [host-name-within-run-name-mixes-runs](host-name-within-run-name-mixes-runs.md) | Runs named `run$r.$HOSTNAME` mixed on hosts `n1` and `n2` |
 | [inactive-request-slows-pending-send](inactive-request-slows-pending-send.md) | A wait for an inactive request made the MPI library forget a pending one |
 | [incast-on-shallow-port-taken-for-dead-link](incast-on-shallow-port-taken-for-dead-link.md) | Puts overran a slow port with a short queue, and a live link was taken for dead |
 | [input-differs-after-first-mib](input-differs-after-first-mib.md) | A spare's input was compared only in its first MiB |
@@ -172,6 +181,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [last-run-of-remote-command-mixes](last-run-of-remote-command-mixes.md) | The last run of a remote command ignored the note |
 | [last-thread-after-failure-aborts](last-thread-after-failure-aborts.md) | After a failure, a rank whose main thread had ended crashed or never exited |
 | [last-thread-exit-hangs-job](last-thread-exit-hangs-job.md) | A rank whose last own thread had ended was awaited for ever |
+| [late-deposits-for-destroyed-teams-leak](late-deposits-for-destroyed-teams-leak.md) | Deposits that came after their team was destroyed were kept for good |
 | [late-machine-pairs-different-members](late-machine-pairs-different-members.md) | Launchers of different ensemble members form one job |
 | [late-spawned-job-erases-timeline](late-spawned-job-erases-timeline.md) | A job that was spawned after its parent had left its own erased the parent's timeline |
 | [later-job-refused-after-restart](later-job-refused-after-restart.md) | A job after the restored one was refused, if its like had come before |
@@ -187,7 +197,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [long-suspension-fills-backlog-and-ends-job](long-suspension-fills-backlog-and-ends-job.md) | A long suspension ends a job that may restart, if only some launchers are stopped |
 | [long-verdict-splits-survivors](long-verdict-splits-survivors.md) | With some 900 steps in doubt, survivors failed different ones |
 | [longest-silence-ends-job-at-once](longest-silence-ends-job-at-once.md) | A `--silence` above 26,970 hours ended a healthy job at once |
-| [loops-that-count-alike-fail](loops-that-count-alike-fail.md) | After one start that timed out everywhere, loops with `seed=run+node` failed all their runs |
 | [lost-contacts-split-survivors](lost-contacts-split-survivors.md) | A node that lost all its contacts was cut off from the other survivors |
 | [lost-decision-hangs-verdict](lost-decision-hangs-verdict.md) | The verdict never ended if a path passed its summaries but dropped a decision |
 | [lost-digest-lets-other-input-pass](lost-digest-lets-other-input-pass.md) | A spare's other input passed if node 0's last news was lost |
@@ -198,6 +207,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [many-plans-overflow-verdict-and-split-survivors](many-plans-overflow-verdict-and-split-survivors.md) | With thousands of plans in doubt, a step that the verdict committed failed on some ranks |
 | [many-started-plans-taken-for-pause](many-started-plans-taken-for-pause.md) | Thousands of started plans were taken for a paused rank |
 | [many-waiting-threads-get-error-late](many-waiting-threads-get-error-late.md) | With 1,500 steps open on a rank, the error took up to 15 s |
+| [min-block-freed-communicator-aborts-correct-job](min-block-freed-communicator-aborts-correct-job.md) | Under LANDFALL_MPI_MIN_BLOCK, a long-freed communicator could end a correct job |
 | [min-block-hangs-after-other-small-calls](min-block-hangs-after-other-small-calls.md) | LANDFALL_MPI_MIN_BLOCK hung after many other small calls, and could cross two calls |
 | [min-block-hangs-persistent-request-after-other-calls](min-block-hangs-persistent-request-after-other-calls.md) | LANDFALL_MPI_MIN_BLOCK hung a split persistent request if other calls came before its start |
 | [min-block-hangs-ranks-whose-counts-differ](min-block-hangs-ranks-whose-counts-differ.md) | LANDFALL_MPI_MIN_BLOCK hung ranks that disagreed on the count |
@@ -214,6 +224,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [mpiexec-kills-recovered-after-late-notice](mpiexec-kills-recovered-after-late-notice.md) | Under mpiexec, a failure that a rank first noticed after a recovery gave status 1 |
 | [mpiexec-kills-recovered-beside-open-job](mpiexec-kills-recovered-beside-open-job.md) | Under mpiexec, a program that had recovered was still killed if it had two jobs at once |
 | [mpiexec-never-returns-after-failure](mpiexec-never-returns-after-failure.md) | Under MPICH's mpiexec, a failed job with a stuck rank never ended |
+| [neighbours-put-overtakes-deposit-and-splits-survivors](neighbours-put-overtakes-deposit-and-splits-survivors.md) | A neighbour's put overtook the deposit, and survivors differed on the step |
 | [new-queue-taken-for-solitude](new-queue-taken-for-solitude.md) | A pause of 2 s behind a slow port ended a job of two nodes |
 | [next-member-refused-after-finished-one](next-member-refused-after-finished-one.md) | The member after a finished one was refused in every attempt |
 | [next-members-launcher-joins-running-job](next-members-launcher-joins-running-job.md) | A launcher of another ensemble member was given a node |
@@ -252,6 +263,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [preload-breaks-calls-found-by-weak-symbol](preload-breaks-calls-found-by-weak-symbol.md) | Programs found MPI calls that only the preload had |
 | [private-memory-fails-beside-ucx](private-memory-fails-beside-ucx.md) | Larger private buffers could not be allocated in a program that loads UCX |
 | [probes-fill-slow-port](probes-fill-slow-port.md) | The library's own probes filled a slow port, and so put off errors and steps |
+| [program-without-build-id-takes-others-checkpoint](program-without-build-id-takes-others-checkpoint.md) | All programs without a build ID passed for one |
 | [put-stream-hides-black-hole](put-stream-hides-black-hole.md) | A stream of puts hid a path that drops large datagrams |
 | [queue-of-started-steps-false-deadlock](queue-of-started-steps-false-deadlock.md) | A wait behind a long queue of started steps was taken for a deadlock |
 | [rank-gives-up-before-put-off-verdict](rank-gives-up-before-put-off-verdict.md) | A rank gave up just before its node's verdict, and failed a step that others passed |
@@ -260,6 +272,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [rate-limit-livelocks-puts](rate-limit-livelocks-puts.md) | Probes used up an emulated slow link |
 | [reallocate-fills-sparse-heap](reallocate-fills-sparse-heap.md) | Moving a sparse block gave pages to both of its places |
 | [rejecting-cut-loses-job](rejecting-cut-loses-job.md) | A long cut by a firewall that resets TCP lost the job |
+| [relaunch-after-ctrl-c-on-cut-off-machine-ends-job](relaunch-after-ctrl-c-on-cut-off-machine-ends-job.md) | A cut-off machine's next launcher ended the job with its forerunner's Ctrl-C |
 | [relayed-alarm-taken-for-lost](relayed-alarm-taken-for-lost.md) | On a long path, an alarm that was being relayed was taken for lost |
 | [released-plan-loses-its-send-buffer](released-plan-loses-its-send-buffer.md) | `reset()` freed the send buffer of a released plan |
 | [renamed-input-file-loses-checkpoint](renamed-input-file-loses-checkpoint.md) | Renaming the input file or the run's folder lost the checkpoint at the next fault |
@@ -285,11 +298,16 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shared-file-drops-fortran-pipe-input](shared-file-drops-fortran-pipe-input.md) | A checkpoint dropped Fortran's piped input if a written file was open twice |
 | [shmem-abort-is-silent-under-mpiexec](shmem-abort-is-silent-under-mpiexec.md) | Under `mpiexec`, an abort by the library printed no cause |
 | [shmem-child-loses-guard-pages](shmem-child-loses-guard-pages.md) | A forked child's static arrays had no guard pages |
+| [shmem-child-with-static-signal-stack-dies](shmem-child-with-static-signal-stack-dies.md) | After a `dlopen`, a forked child died if the signal stack was a static array |
 | [shmem-deadlock-never-ends](shmem-deadlock-never-ends.md) | An OpenSHMEM deadlock was never found |
 | [shmem-exit-beside-openmp-pool-loses-output](shmem-exit-beside-openmp-pool-loses-output.md) | `shmem_global_exit` beside idle threads skipped the exit handlers |
 | [shmem-exit-destroys-statics-under-threads](shmem-exit-destroys-statics-under-threads.md) | A PE that had to exit destroyed its statics under its other threads |
 | [shmem-exit-leaves-hole-in-output](shmem-exit-leaves-hole-in-output.md) | A PE that was ended while it printed lost or repeated records |
+| [shmem-failed-madvise-zeroes-initialized-statics](shmem-failed-madvise-zeroes-initialized-statics.md) | A `MADV_DONTNEED` that failed had zeroed initialized statics |
 | [shmem-fence-lets-own-put-pass-store](shmem-fence-lets-own-put-pass-store.md) | A PE's put to itself landed after a store that followed a fence |
+| [shmem-fork-into-new-pid-namespace-fails](shmem-fork-into-new-pid-namespace-fails.md) | After a `dlopen`, a fork into a new PID namespace failed |
+| [shmem-fork-on-static-stack-beside-setgid-kills-pe](shmem-fork-on-static-stack-beside-setgid-kills-pe.md) | A fork on a static stack killed the PE if another thread called `setgid` |
+| [shmem-fork-on-static-stack-stops-heartbeats](shmem-fork-on-static-stack-stops-heartbeats.md) | A fork on a static stack stopped the heartbeats while another thread was in a slow call |
 | [shmem-forked-child-writes-parents-statics](shmem-forked-child-writes-parents-statics.md) | Just after `fork`, a child's stores reached its parent's variables |
 | [shmem-free-in-destructor-cuts-exit-short](shmem-free-in-destructor-cuts-exit-short.md) | `shmem_free` in a destructor after `shmem_global_exit` skipped the other destructors |
 | [shmem-global-exit-from-two-threads-fails-job](shmem-global-exit-from-two-threads-fails-job.md) | `shmem_global_exit(0)` from two threads failed the job |
@@ -301,6 +319,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-init-loses-stores-in-pid-namespace](shmem-init-loses-stores-in-pid-namespace.md) | `shmem_init` lost other threads' stores in a PID namespace with the outer `/proc` |
 | [shmem-init-loses-wakeups-on-statics](shmem-init-loses-wakeups-on-statics.md) | A thread that slept on a static during `shmem_init` never woke |
 | [shmem-init-without-ptrace-undoes-suspension](shmem-init-without-ptrace-undoes-suspension.md) | Without `ptrace`, `shmem_init` undid a suspension |
+| [shmem-madvise-shows-zeros-in-constant-table](shmem-madvise-shows-zeros-in-constant-table.md) | During a `MADV_DONTNEED`, an initialized table read as zeros |
 | [shmem-other-guard-pages-fail-init-or-fork](shmem-other-guard-pages-fail-init-or-fork.md) | Other kinds of guard page in a static array failed `shmem_init`, or crashed `fork` |
 | [shmem-overlapping-static-corrupts](shmem-overlapping-static-corrupts.md) | An OpenSHMEM copy to oneself that shifted an array gave wrong words |
 | [shmem-products-and-scans-depend-on-rounding-mode](shmem-products-and-scans-depend-on-rounding-mode.md) | OpenSHMEM products and scans depended on one PE's rounding mode |
