@@ -169,11 +169,8 @@ void Leader::deposit() {
   if (has_data_beside()) {
     copy.header.needs_confirmation = 1;
     awaited_receipts_ = std::ssize(keepers);
-    if (!log_.note_unconfirmed(*decision_)) return;
-  } else {
-    is_logged_ = log_.note_decision(*decision_);
-    if (!is_logged_) return;
   }
+  if (!log_.note_unconfirmed(*decision_)) return;
   std::vector<std::byte> message;
   copy.write(message);
   // They leave at the end of this pass. The next shows the decision, or a neighbour's data could
@@ -190,7 +187,7 @@ bool Leader::show_once_deposited() {
 }
 
 void Leader::show() {
-  if (!is_logged_ && !log_.note_decision(*decision_)) return;
+  if (!log_.note_decision(*decision_)) return;
   show_decision(neighbours_.own(), *decision_, ready_at_);
   neighbours_.wake_all();
 }

@@ -70,7 +70,6 @@ class Leader {
   std::ptrdiff_t awaited_receipts_ = 0;
   bool has_shown_entry_ = false;
   bool has_deposit_ = false;
-  bool is_logged_ = false;
 };
 
 }  // namespace landfall
