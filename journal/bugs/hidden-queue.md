@@ -66,7 +66,7 @@ and both ended 14 jobs in 4,000 of `hidden_queue_pause`.
 
 **Tried**. `probes-fill-slow-port.md` removed the hidden queues that probes built, and
 `new-queue-taken-for-solitude.md` and `early-alarm-overtakes-new-queue.md` most of the jobs that a harmless pause ended.
-In the rest (such as 15, 72 and 1096) the lease itself runs out: each side sees one queue, and its word of that waits in the
+In the rest (such as 649 and 658) the lease itself runs out: each side sees one queue, and its word of that waits in the
 other. Adding the unproven queue to the lease might save them, but would break P4 after a burst of strays. It was not
 tried.
 
