@@ -17,7 +17,8 @@ enum { NO_DOUBT, LIKE_COPY, RECORDS };
 struct run_time_type {
   int32_t hash;
   size_t bytes;
-  void *parent, *initial_value;
+  const struct run_time_type* parent;
+  void* initial_value;
   void (*copy)(const void* from, void* to); /* Those of a derived type. */
   void* finalize; /* Also frees the allocatable components, at any depth. */
 };
@@ -130,7 +131,8 @@ static struct variable of_array(const struct array* array) {
 
 /* The compiler's own assignment gives each copy its own block for such a component, so two copies
    differ in just those addresses. Those of any other value are equal. */
-static bool owns_memory(const char* elements, size_t bytes, const struct run_time_type* type) {
+static bool owns_memory(const char* elements, size_t bytes, size_t stride,
+                        const struct run_time_type* type) {
   if (type->copy == NULL || bytes == 0) return false;
   const size_t words = (type->bytes + sizeof(void*) - 1) / sizeof(void*);
   /* Another thread may be changing the variable. */
@@ -139,7 +141,7 @@ static bool owns_memory(const char* elements, size_t bytes, const struct run_tim
   void** const first = original + words;
   void** const second = first + words;
   bool differ = false;
-  for (size_t at = 0; at < bytes && !differ; at += type->bytes) {
+  for (size_t at = 0; at < bytes && !differ; at += stride) {
     memcpy(original, elements + at, type->bytes);
     type->copy(original, first);
     type->copy(original, second);
@@ -165,9 +167,13 @@ bool lf_fortran_points_outside(const struct variable* variable) {
     if (is_descriptor((const struct array*)(bytes + at), variable->bytes - at)) return true;
   }
   const struct run_time_type* type = variable->type;
-  if (has_parameters(type)) return owns_memory(bytes, variable->bytes, type);
+  /* An extension's assignment leaves out what it inherits, which lies at its start. */
+  for (const struct run_time_type* part = type; part != NULL; part = part->parent) {
+    if (has_parameters(part) && owns_memory(bytes, variable->bytes, type->bytes, part)) return true;
+  }
   /* The strings of a parameterized component show in every element. */
-  return NESTS_PARAMETERIZED_TYPES && variable->bytes > 0 && owns_memory(bytes, type->bytes, type);
+  return NESTS_PARAMETERIZED_TYPES && variable->bytes > 0 &&
+         owns_memory(bytes, type->bytes, type->bytes, type);
 }
 
 /* NOLINTBEGIN(readability-identifier-naming) */

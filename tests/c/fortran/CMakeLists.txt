@@ -39,6 +39,11 @@ set_tests_properties(fortran.message_follows_output PROPERTIES TIMEOUT 120 PROCE
 add_binding_test(fortran.large_record fortran_api_test large_record)
 set_property(TEST fortran.large_record APPEND PROPERTY LABELS no-sanitizer)
 
+add_binding_program(fortran_inherited_string landfall_fortran inherited_string.f90)
+add_binding_test(fortran.inherited_string fortran_inherited_string)
+# gfortran never frees that string.
+set_property(TEST fortran.inherited_string APPEND PROPERTY LABELS no-sanitizer)
+
 add_binding_program(fortran_two_stops "landfall_fortran;Threads::Threads" two_stops.c
                     fail_without_stat.f90)
 target_compile_definitions(fortran_two_stops PRIVATE _GNU_SOURCE)
