@@ -231,6 +231,30 @@ class LostRuns(LoopTest):
         for job in (self.node(0, options, script), *early):
             self.assertIn("restored nothing", self.succeeds(job))
 
+    def test_do_not_join_the_survivors_next_member(self):
+        script = (f"[ -e again ] && exec {SAVER} say=joined; {SAVER} save=1 say=ready await_error; "
+                  f"{await_file('go')}; exit 1")
+        options = "--nodes 3 --max-restarts 1 --grace 1m --startup-timeout 20s"
+        first, second = (f"run -- sh -c '{script}' member{member}" for member in (1, 2))
+        survivor = self.loop(0, options, f"{first}; {second}")
+        lost = [self.loop(node, options, first) for node in (1, 2)]
+        for job in (survivor, *lost):
+            job.await_text("ready")
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for node in (1, 2):
+                self.signal_machine(node, number)
+        for job in lost:
+            job.finish()
+        self.touch("again")
+        returned = [self.loop(node, options, first) for node in (1, 2)]
+        wait_for(lambda: all(self.processes("landfall-keeper", machine=node) for node in (1, 2))
+                 or any("job failed" in job.text for job in returned), "the new launchers")
+        time.sleep(PAUSE)  # Nothing shows that they have met the old run.
+        self.touch("go")
+        for job in (survivor, *returned):
+            self.assertNotEqual(job.finish(), 0, job.text)
+            self.assertNotIn("joined", job.text)
+
 
 class LateMachines(LoopTest):
     def catch_up(self, late, options, member):

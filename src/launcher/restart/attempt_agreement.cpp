@@ -146,6 +146,9 @@ bool AttemptAgreement::turn_away(const Status& status, const RunOrder& order) {
   std::string disorder =
       has_run && self_.run != 0 ? "" : describe_order(order.place, order.change, name);
   if (order.place == RunOrder::Place::ahead && self_.run == 0) why_behind_ = disorder;
+  // This one came back to a run that was given up, and the sender's loop has gone on from there.
+  if (given_up_run_ != 0 && self_.run == 0 && !has_run && order.other_has_moved_on)
+    why_behind_ = disorder = "the job was given up, and " + name + " has gone on to another run";
   if (order.place == RunOrder::Place::in_doubt && self_.run == 0 && !has_run)
     doubt_ = std::exchange(disorder, "");
   peer.estrangement =
