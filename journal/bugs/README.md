@@ -26,7 +26,9 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [identical-runs-mix](identical-runs-mix.md) | Two runs with one token, address, command line and folder can mix |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
+| [interrupt-of-last-node-is-hidden-from-absent-spare](interrupt-of-last-node-is-hidden-from-absent-spare.md) | Ctrl-C on the last node leaves no word for an absent spare, and the next run fails |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
+| [last-checkpoint-shields-machine-short-of-memory](last-checkpoint-shields-machine-short-of-memory.md) | A checkpoint between `out_of_memory` and giving up sends the spare to a healthy machine |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
 | [launcher-0-that-replaces-paused-one-is-never-called](launcher-0-that-replaces-paused-one-is-never-called.md) | A launcher that replaces a paused rendezvous host is never called |
 | [loops-that-count-alike-fail](loops-that-count-alike-fail.md) | After one start that timed out everywhere, loops with `seed=run+node` failed all their runs |
@@ -134,6 +136,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-checkpoint-of-integer-tables-is-slow-and-delays-error](fortran-checkpoint-of-integer-tables-is-slow-and-delays-error.md) | A Fortran checkpoint of a type with integer tables was up to 40 times slower, and put off the error |
 | [fortran-checkpoint-refuses-moved-class-star-array](fortran-checkpoint-refuses-moved-class-star-array.md) | A Fortran checkpoint took numbers in a `class(*)` array for strings |
 | [fortran-checkpoint-saves-dead-copy-with-newer-gfortran](fortran-checkpoint-saves-dead-copy-with-newer-gfortran.md) | With gfortran 14 or later, a checkpoint saved the compiler's dead copy of a component |
+| [fortran-extended-parameterized-type-loses-string](fortran-extended-parameterized-type-loses-string.md) | A type that extends a parameterized one lost its inherited string |
 | [fortran-failure-message-precedes-earlier-output](fortran-failure-message-precedes-earlier-output.md) | The message of a failed Fortran call stood before the rank's earlier lines |
 | [fortran-failure-within-write-to-stderr-hangs](fortran-failure-within-write-to-stderr-hangs.md) | A Fortran rank hung if a call failed in the list of a WRITE to standard error |
 | [fortran-join-null-communicator-aborts](fortran-join-null-communicator-aborts.md) | `lf_join_mpi(MPI_COMM_NULL)` ended the MPI job although `stat` was given |
@@ -271,6 +274,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [ranks-outlive-killed-mpirun](ranks-outlive-killed-mpirun.md) | Ranks went on stepping after Open MPI's mpirun was killed |
 | [rate-limit-livelocks-puts](rate-limit-livelocks-puts.md) | Probes used up an emulated slow link |
 | [reallocate-fills-sparse-heap](reallocate-fills-sparse-heap.md) | Moving a sparse block gave pages to both of its places |
+| [rebooted-machines-join-next-member-after-lost-run](rebooted-machines-join-next-member-after-lost-run.md) | After a lost run, rebooted machines ran member 1 in one job with the survivor's member 2 |
 | [rejecting-cut-loses-job](rejecting-cut-loses-job.md) | A long cut by a firewall that resets TCP lost the job |
 | [relaunch-after-ctrl-c-on-cut-off-machine-ends-job](relaunch-after-ctrl-c-on-cut-off-machine-ends-job.md) | A cut-off machine's next launcher ended the job with its forerunner's Ctrl-C |
 | [relayed-alarm-taken-for-lost](relayed-alarm-taken-for-lost.md) | On a long path, an alarm that was being relayed was taken for lost |
