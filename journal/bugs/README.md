@@ -98,6 +98,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [cold-start-waits-for-timer](cold-start-waits-for-timer.md) | At a cold start a sender waited for a timer to ask for credit |
 | [confirmed-checkpoints-never-held](confirmed-checkpoints-never-held.md) | Checkpoints were confirmed that no launcher held |
 | [connection-closed-at-start-message-fails-job](connection-closed-at-start-message-fails-job.md) | A connection that closed while node 0's `start` was on its way failed the job |
+| [crowd-of-plans-skips-verdict-and-splits-survivors](crowd-of-plans-skips-verdict-and-splits-survivors.md) | Among over 1,024 active steps, a call failed without reading the verdict |
 | [ctrl-c-misses-wrapped-ranks](ctrl-c-misses-wrapped-ranks.md) | Ctrl-C did not reach a rank in another process group |
 | [cut-off-spare-serves-next-run](cut-off-spare-serves-next-run.md) | A spare that was cut off as a run began stood in for a node of the next |
 | [debug-containers-break-saved-sizes-and-bootstrap](debug-containers-break-saved-sizes-and-bootstrap.md) | With `-D_GLIBCXX_DEBUG`, `saved_sizes` said that there was no checkpoint |
@@ -150,6 +151,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-scatter-in-place-on-component-loses-block](fortran-scatter-in-place-on-component-loses-block.md) | A Fortran scatter in place on a component kept the old value |
 | [fortran-section-of-component-pointer-moves-other-component](fortran-section-of-component-pointer-moves-other-component.md) | A section of a pointer to a component sent and overwrote another component |
 | [fortran-threads-that-fail-together-lose-output](fortran-threads-that-fail-together-lose-output.md) | Fortran threads that failed together lost the rank's output |
+| [fortran-upgrade-advice-for-component-plans-is-refused](fortran-upgrade-advice-for-component-plans-is-refused.md) | The changelog advised a Fortran plan that is refused |
 | [fortran-wide-string-and-length-type-lose-data](fortran-wide-string-and-length-type-lose-data.md) | Wide strings and parameterized types were saved and broadcast only in part |
 | [french-locale-stops-start-up](french-locale-stops-start-up.md) | Under a French locale, joining failed with "cannot read /proc/meminfo" |
 | [full-rank-fails-checkpoint-alone](full-rank-fails-checkpoint-alone.md) | A rank without any memory failed a checkpoint alone |
