@@ -15,4 +15,7 @@ GCC 12 and Clang 14. With another layout the threads count as the program's, as 
 statically, as Clang's is. GCC's exports no name of its own then, not even `__asan_init`. It is now also known as the file
 that replaces both `pthread_create` and `atoi`. ThreadSanitizer leaves the latter alone.
 
+**Cost.** A look at a thread takes a few more symbol look-ups, and under the sanitizer a read of the thread's argument. The
+library relies on that argument's layout.
+
 **Test.** `pending_send.serialized_under_asan`, under both MPIs, and `.serialized_under_static_asan`.

@@ -8,4 +8,6 @@
 
 **Fix.** That of [the shifted input](checkpoint-shifts-fortran-input.md).
 
+**Cost.** That of [reading the records of units](checkpoint-misses-unit-of-file-opened-twice.md).
+
 **Test.** `restart.checkpoints.Fortran`, `test_a_checkpoint_leaves_the_input_where_it_is`.

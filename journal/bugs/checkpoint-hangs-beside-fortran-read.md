@@ -12,5 +12,7 @@
 **Fix.** The checkpoint [reads from libgfortran](checkpoint-misses-unit-of-file-opened-twice.md) which units were last written to, and
 touches no other.
 
+**Cost.** That of [reading the records of units](checkpoint-misses-unit-of-file-opened-twice.md).
+
 **Test.** `restart.checkpoints.Fortran` (`test_a_thread_that_waits_for_input_holds_up_no_checkpoint`) and
 `restart.fortran_units.*` (`test_a_read_under_way_holds_up_no_checkpoint`).

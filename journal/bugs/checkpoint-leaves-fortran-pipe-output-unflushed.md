@@ -11,5 +11,7 @@ that was opened without an `action`, which by its descriptor looks like one that
 
 **Fix.** The checkpoint [reads from libgfortran](checkpoint-misses-unit-of-file-opened-twice.md) which units were last written to.
 
+**Cost.** That of [reading the records of units](checkpoint-misses-unit-of-file-opened-twice.md).
+
 **Test.** `restart.checkpoints.Fortran` (`test_binary_output_to_a_pipe_is_flushed`) and `restart.fortran_units.*`
 (`test_pipes_are_flushed`).

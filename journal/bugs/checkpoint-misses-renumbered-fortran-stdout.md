@@ -8,4 +8,6 @@
 
 **Fix** The checkpoint [reads from libgfortran](checkpoint-misses-unit-of-file-opened-twice.md) which units were last written to.
 
+**Cost** That of [reading the records of units](checkpoint-misses-unit-of-file-opened-twice.md).
+
 **Test** `restart.fortran_units.*` (`test_standard_output_is_flushed_under_another_number`).

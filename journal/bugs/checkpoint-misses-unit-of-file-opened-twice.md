@@ -20,7 +20,7 @@ in the process is served. If [the records look different](checkpoint-trusts-othe
 
 **Cost.** The library knows the first 124 bytes of libgfortran's record of a unit. The tests passed with libgfortran 12 and
 16, and those with a driver in C++ with 9. With a static libgfortran, the first checkpoint reads all of the program's static
-variables. The tree's lock is out of reach, so beside a thread that opens and closes units the tree is walked until four walks
+variables. The tree's lock is out of reach, so beside a thread that opens and closes units the tree is walked until 24 walks
 in a row show nothing new. A thread that turns from writing a unit to reading it, just between the walk and the flush, is
 waited for.
 

@@ -13,4 +13,6 @@ letters, three bytes came back, with status 0.
 **Tried and failed** Taking those whose unit of strides is the length of a string. That was right under gfortran 12, and
 restored wrong letters under 13 to 16.
 
+**Cost** An array of strings must be given as itself, not through `class(*)`.
+
 **Test** `fortran.any_strings`.

@@ -13,4 +13,6 @@ are flushed.
 
 **Since then** the checkpoint [reads from libgfortran](checkpoint-misses-unit-of-file-opened-twice.md) which units to flush.
 
+**Cost.** That of [reading the records of units](checkpoint-misses-unit-of-file-opened-twice.md).
+
 **Test.** `restart.checkpoints.Fortran`, `test_a_checkpoint_leaves_the_input_where_it_is`.

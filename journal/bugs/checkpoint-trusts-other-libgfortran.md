@@ -10,5 +10,8 @@
 unless units 0 and 6 are closed or are found on files of their own. The records are read through a pipe, so no layout makes that crash. A
 version that keeps the layout and changes a field's meaning would not be noticed.
 
+**Cost** With a libgfortran whose records differ, checkpoints under `--max-restarts` fail. The reading takes a pipe, and two
+system calls for each copy.
+
 **Test** `restart.checkpoints.Fortran` (`test_a_library_whose_records_differ_is_refused`) and `restart.fortran_units.*`
 (`test_both_standard_units_may_have_other_files`).

@@ -9,4 +9,6 @@
 
 **Fix.** Node 0 [knows it by its ticket](reset-while-waiting-for-late-node-fails-job.md), and sends the start again.
 
+**Cost.** That of [the ticket](reset-while-waiting-for-late-node-fails-job.md).
+
 **Test.** `network.LateNode`, `test_starts_the_job_as_the_start_draws_a_reset`.

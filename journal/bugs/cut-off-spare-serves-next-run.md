@@ -10,4 +10,7 @@ status 0. 0.4.0 has this too.
 **Fix.** The note stays unless every launcher was heard to be in the run. It [names them](paused-machine-joins-next-run.md), and launchers
 pass on the names that they know. One that learns that it is behind leaves at once, and can join nobody who knows less.
 
+**Cost.** A job that succeeds without having heard every launcher leaves its note behind. Launchers send each other the names
+that they know.
+
 **Test.** `network.MissedStart`.

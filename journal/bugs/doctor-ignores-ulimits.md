@@ -8,4 +8,6 @@
 
 **Fix.** A heap beyond either limit is a `FAIL` that names it.
 
+**Cost.** `doctor` exits with 1 for such a heap. Jobs are untouched.
+
 **Test.** `launch.one_machine.Commands`, `test_doctor_fails_when_a_ulimit_holds_no_heap`.

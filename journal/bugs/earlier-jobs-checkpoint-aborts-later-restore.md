@@ -9,4 +9,6 @@ attempt with "no intact copy is left".
 
 **Fix.** The model then comes after the job that made the last checkpoint, and gets none, as the manual says.
 
+**Cost.** Reading the change shows none.
+
 **Test.** `restart.checkpoints.Owners`, `test_a_job_gets_none_once_an_earlier_job_has_made_a_new_one`.

@@ -8,4 +8,6 @@
 
 **Fix.** That of [the failed job's port](failed-job-blocks-next-job.md).
 
-**Test.** `system.Startup.AForkedChildHoldsNoPort`.
+**Cost.** A little work in each fork, whose child gives up the rank's port.
+
+**Test.** `system.Startup` (`AForkedChildHoldsNoPort`).

@@ -9,4 +9,6 @@ have waited for ever, since the data of earlier grants was still to come.
 
 **Fix.** Only a pass that has received something changes the limit.
 
+**Cost.** A socket's limit follows the time and the node's other sockets only at its next arrival.
+
 **Test.** `sim.staggered.no_grant_unprompted`.

@@ -9,4 +9,6 @@ job gave another result, with status 0.
 
 **Fix.** The digest follows the file's offset, which rank 0 shares, whenever that passes what was checked.
 
+**Cost.** The launcher reads what was added a second time, as far as rank 0 has read it.
+
 **Test.** `restart.runs.Inputs`, `test_that_lacks_what_rank_0_has_read_of_a_grown_file_is_refused`.

@@ -10,4 +10,7 @@ took a node that had left for unheard, and passed that.
 **Fix**. An engine that leaves sends the decision with each heartbeat, and so with each answer to an unheard node.
 The judge no longer accepts a node's leaving as the cause of an error.
 
+**Cost**. While an engine leaves, one more datagram with each heartbeat. The protocol changes: an obituary may carry that
+decision.
+
 **Test**. `sim.cuts_at_leaving.1`.

@@ -8,4 +8,7 @@
 
 **Fix.** Values are also compared with the name left out only where no letter or digit adjoins it.
 
+**Cost.** A value that has the host's name as a word adds further hashes to the note, and to what launchers send as they
+meet.
+
 **Test.** `launch.Trail.SeesThroughAMachinesOwnNames`.

@@ -9,4 +9,6 @@ for the silence limit and 2 s, which is all of the 5 s.
 
 **Fix.** It waits for 1.5 silence limits. A cut of 2 s and the keep-alive that finds the reset after it take at most 4 s.
 
+**Cost.** A `Job` that is forming fails once its launchers have been apart for 4.5 s, not 5.
+
 **Test.** `launch.KilledLauncher`.

@@ -18,4 +18,6 @@ before, so a fresh seed may show the first form again.
 
 A first draft took a vote that was still in flight for a need that lasted, and faulted 2 of 2,000 of `dropped_plan`.
 
+**Cost.** None to the product. The judge accepts a later error in these two cases.
+
 **Test.** `sim.long_path.link_is_needed_later` and `sim.faults.second_link_cuts_off_the_alarm`.

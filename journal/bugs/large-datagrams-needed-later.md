@@ -10,4 +10,7 @@ on that link began at 1.65 s, and failed 3.53 s later.
 
 **Fix**. For this kind of fault the 5 s count from the first call that is stopped, as the guarantees say.
 
+**Cost**. None to the product. For this fault the checker accepts an error that is later by the time until a call needs the
+link.
+
 **Test**. `faults.checker` (`test_the_loss_of_large_datagrams_has_five_seconds_from_the_call_that_it_stops`).

@@ -8,4 +8,6 @@
 
 **Fix.** A leader reads the note and removes it.
 
+**Cost.** A session's leader looks for one more small file as it starts.
+
 **Test.** `restart.runs.LateMachines`, `test_are_known_to_a_launcher_that_has_replaced_its_shell`.

@@ -9,4 +9,6 @@ checkpoint was lost. 0.4.0 had it too.
 
 **Fix.** A call with a new ticket from a new address drops that connection.
 
+**Cost.** One new call to the launcher that has moved. Reading the change shows no other.
+
 **Test.** `restart.machines.Moves`, `test_of_a_launcher_whose_old_self_is_only_paused_are_followed`.

@@ -16,4 +16,7 @@ might be no successor. But the status names its run, and is true whoever passes 
 
 **Considered and not built.** Waiting `--startup-timeout` for every silent launcher would delay each job that has lost a machine.
 
+**Cost.** Such a launcher leaves a second small file, until a job starts from that machine. The launchers have one more kind
+of message.
+
 **Test.** `network.AbsentSpare`.

@@ -9,4 +9,6 @@ with `node_silent`, and without the advice to check the interface and firewall.
 
 **Fix.** That allowance is at least 1 s.
 
+**Cost.** With such settings, start-up waits 1 s longer for a node that it never hears.
+
 **Test.** `launch.silence.Startup`, `test_a_firewall_is_named_however_long_the_silence_limit_is`.

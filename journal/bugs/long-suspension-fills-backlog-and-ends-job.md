@@ -12,4 +12,6 @@ That fix stays, since it ends a hang and this costs a restart.
 **Fix.** A call that a silent launcher's machine has taken is kept, with keep-alives, as long as that machine answers.
 A guest without restarts called a stopped node 0 in the same way, and keeps its call too.
 
+**Cost.** Keep-alives on the call that is kept.
+
 **Test.** `network.StoppedLauncher`.

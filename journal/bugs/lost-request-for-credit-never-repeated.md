@@ -12,4 +12,6 @@ The first guess, a fair but slow share of a shrunken window, was wrong: counting
 
 **Fix.** A connection that has asked, and has neither a grant nor anything out, keeps waiting through such turns.
 
+**Cost.** A connection that waits for credit now sends the probes that were being put off.
+
 **Test.** `Starvation.ALostRequestForCreditIsRepeatedThoughTheWindowIsMostlyFull`.

@@ -8,4 +8,7 @@
 
 **Fix.** Each rank tells its launcher whose lack it was, for `allocate` too. A failure in the next 10 s counts against that rank's machine.
 
+**Cost.** Under `--max-restarts`, one message from each rank to its launcher for such an error. A failure with another cause
+may then be [blamed on the wrong machine](handled-shortage-shields-bad-machine.md).
+
 **Test.** `restart.runs.Troubles`, `test_so_is_one_that_lacks_the_memory_whoever_gives_up_first`.

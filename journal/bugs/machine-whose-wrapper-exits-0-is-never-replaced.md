@@ -9,4 +9,6 @@
 
 **Fix.** The message that closes the gathers names the node of the exit. A launcher whose attempt fails for that reason blames it.
 
+**Cost.** The launchers' `closed` message has one more field.
+
 **Test.** `restart.runs.Troubles`, `test_so_is_one_whose_ranks_exit_with_0_before_they_join`.

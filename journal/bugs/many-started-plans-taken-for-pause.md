@@ -11,4 +11,6 @@ bound for all of them together.
 **Fix**. The steps share 4 MiB for staging in a pass, and as much for copying. Those that miss their turn go first in the
 next.
 
+**Cost**. With over 4 MiB to copy, some steps wait for a later pass. That was not timed.
+
 **Test**. `unit.ManySteps.ShareOnePassOfCopying`.

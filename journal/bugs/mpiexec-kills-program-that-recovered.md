@@ -10,4 +10,6 @@ At its exit a rank with that mark ends the others.
 
 **Fix.** The report of a failure closes its job.
 
+**Cost.** Reading the change shows none.
+
 **Test.** `launch.other_launchers.Mpich`, `test_a_program_that_recovers_with_a_second_job_succeeds`.

@@ -9,4 +9,6 @@ ended them all, with status 1.
 
 **Fix.** As a rank leaves a job in good order, it notes which of its other jobs have already halted. Their reports mark no failure.
 
+**Cost.** Under `mpiexec`, a small record for each job, and a lock as a job joins, leaves or fails.
+
 **Test.** `launch.other_launchers.Mpich`, `test_a_failure_that_is_noticed_late_counts_only_if_it_came_after_the_recovery`.

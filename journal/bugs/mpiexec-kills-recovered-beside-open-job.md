@@ -13,4 +13,6 @@ was left since the aborted one was joined. The rank that aborts reports at once,
 
 Other failures [followed](mpiexec-kills-recovered-after-late-notice.md).
 
+**Cost.** Reading the change shows none.
+
 **Test.** `launch.other_launchers.Mpich`, `test_a_job_that_is_left_after_an_abort_is_a_recovery_beside_any_other`.

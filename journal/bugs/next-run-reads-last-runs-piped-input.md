@@ -9,4 +9,6 @@ first line.
 
 **Fix.** At an attempt's end it takes the part that rank 0 has read.
 
+**Cost.** At the end of an attempt, an `ioctl` and a read of at most 4 KiB.
+
 **Test.** `restart.checkpoints.Input`, `test_that_rank_0_has_read_is_gone_for_the_next_run`.

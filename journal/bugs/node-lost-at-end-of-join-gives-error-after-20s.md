@@ -10,4 +10,7 @@ after 20.4 s that its node was unreachable over UDP.
 **Fix**. A contact that has been heard gets only the silence limit. The allowance stays for an engine that has never been
 heard, and for a rank that has yet to give its first beat: it may still be in the gather.
 
+**Cost**. An engine that has been heard, and then stalls for the silence limit during the join, ends the job. It had up to 20
+s.
+
 **Test**. `unit.LeaseOfNode.AllowsForStartUpOnlyUntilAnEngineHasBeenHeard`.

@@ -10,4 +10,6 @@ waited for ever for the end that it had seen before.
 **Fix.** Where the input had ended, it ends again, so rank 0 gets just what it had. To fail the job would have hit
 programs that never read their input.
 
+**Cost.** What comes later on the spare's pipe or terminal never reaches rank 0.
+
 **Test.** `restart.runs.Inputs`, `test_that_stays_open_ends_where_it_had_ended`.

@@ -13,4 +13,6 @@ restarted. Its survivors were ended after 0.1 s, as if they had never joined.
 lets fail out of the exit status by its own `Bootstrap`, as the system tests do, and `shmem_global_exit(0)` leaves
 through the `Bootstrap` alone. So the two are counted apart.
 
+**Cost.** Under `landfall run`, each rank sends its launcher three messages for a `Job`, now also without restarts.
+
 **Test.** `restart.checkpoints.OwnBootstraps`.

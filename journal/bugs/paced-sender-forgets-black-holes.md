@@ -10,4 +10,6 @@ lives, so each turn began with a lost datagram, and the rate never rose.
 
 **Fix.** No limit of a path expires for a socket while its pacer holds it back.
 
+**Cost.** While a socket is paced, it keeps to small datagrams on a path that has been mended.
+
 **Test.** `sim.busy`, whose seed 230 hung.

@@ -10,4 +10,7 @@
 the engine raises its own, and counts its deadline from the first of them. A single such heartbeat is not enough: the
 alarm may only have been lost, and it names the cause better.
 
+**Cost.** An engine keeps one date for each node that says it has halted. The alarm that it raises itself names that node,
+and not the first cause.
+
 **Test.** `sim.tiny_link.1`.

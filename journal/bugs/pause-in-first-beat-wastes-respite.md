@@ -10,5 +10,7 @@ seeds had been put down to the time that being heard takes.
 
 **Fix**. Reaching the longest gap is enough.
 
+**Cost**. A few more urgent beats, after a gap of exactly that length.
+
 **Test**. `unit.LeaseOfNode.RankShowsItselfAtOnceAfterAPauseInItsFirstBeat`,
 `sim.short_respites.pause_in_the_first_beat`.

@@ -10,4 +10,6 @@ deadline, and killed the engine.
 
 **Fix**. Near the deadline an engine shows its ranks at once that the age has fallen.
 
+**Cost**. The ranks get their error only with the verdict that was put off, and so later than before.
+
 **Test**. `sim.in_turn.ranks_wait_for_a_verdict_that_is_put_off`.

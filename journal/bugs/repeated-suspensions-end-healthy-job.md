@@ -10,4 +10,6 @@ launchers that may restart had no keep-alives, so a stopped launcher sent nothin
 
 **Fix**. They have keep-alives, as the others do.
 
+**Cost**. A TCP keep-alive every 2 s on each such connection while it is idle.
+
 **Test**. `network.TimeSlices`.

@@ -16,5 +16,7 @@ order, 5 of 100 mixes still failed.
 **Not shown.** Replies that fill the outbox might starve puts and notices in the same way. Paths of 40 and 120
 ms with 32 MB of gets out did not show that, and nothing was changed for it.
 
+**Cost.** Under the pacer, replies give every other turn to the connection's own trains, and each pass draws a random number.
+
 **Test.** `Starvation.RepliesLeaveSomeOfThePacersRateToPuts` and
 `StarvationBySeed.EveryFlowGetsAShareOfANarrowLink`.

@@ -9,4 +9,6 @@
 
 **Fix.** It is [put off with the other deadlines](suspension-during-join-fails-job.md).
 
+**Cost.** A launcher that is paused alone reports a lost node later, by the length of its pause.
+
 **Test.** `launch.rendezvous.Suspensions`, `test_just_after_a_reset_lose_no_node`.

@@ -12,4 +12,7 @@ fails after `--startup-timeout`. If that launcher comes after the cut, 0.4.0 pas
 calls again. Its ticket now precedes the join. Node 0 knows it by that if only the guest's end was reset, and sends the
 start again if that was lost.
 
+**Cost.** A keep-alive every 2 s from each guest that waits for the start. The launchers' protocol changes, as the ticket
+comes first.
+
 **Test.** `network.LateNode`.

@@ -8,4 +8,6 @@
 
 **Fix.** After a timeout, the process's further joins through PMI are refused, with that reason.
 
+**Cost.** Under `mpiexec`, a process whose start-up has timed out cannot join through PMI again.
+
 **Test.** `launch.other_launchers.Mpich`, `test_a_start_that_has_timed_out_cannot_be_tried_again`.

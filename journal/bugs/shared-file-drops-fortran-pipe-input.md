@@ -13,5 +13,7 @@ without `FNUM` does not tell the latter, and still lost input.
 
 **Fix.** The checkpoint [reads from libgfortran](checkpoint-misses-unit-of-file-opened-twice.md) which units were last written to.
 
+**Cost.** That of [reading the records of units](checkpoint-misses-unit-of-file-opened-twice.md).
+
 **Test.** `restart.checkpoints.Fortran` (`test_a_pipe_keeps_its_input_if_units_have_the_same_file`) and
 `restart.fortran_units.Static` (`test_pipes_keep_their_input`).

@@ -8,4 +8,6 @@
 
 **Fix.** The forking thread does without such a signal stack until the fork is over.
 
+**Cost.** One more system call in each fork, and three more with such a stack. Meanwhile the thread has no signal stack.
+
 **Test.** `shmem.fork_with_static_signal_stack`.

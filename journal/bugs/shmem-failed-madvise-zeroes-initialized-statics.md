@@ -11,4 +11,6 @@ again.
 **Fix.** Pages that come from the executable are only written over, so a failure leaves them as they were. The file is opened
 through `/proc/thread-self`, which outlasts `main`. [A forked child](shmem-madvise-zeroes-table-in-child.md) still has the bug.
 
+**Cost.** Such pages keep their memory after `MADV_DONTNEED`.
+
 **Test.** `shmem.dropped_table_is_protected`.

@@ -9,4 +9,7 @@ variables, so its store to the thread's stack was lost.
 
 **Fix.** The tracer blocks glibc's two signals until the variables are back.
 
+**Cost.** Three more calls of `ptrace` in a traced fork. Another thread's `setgid` or `pthread_cancel` takes effect in the
+forking thread only after it.
+
 **Test.** `shmem.fork_beside_setgid`.

@@ -9,4 +9,7 @@
 **Fix.** It gives up after a second, and the PE goes on. [The child then
 dies](shmem-child-on-static-stack-dies-beside-slow-call.md), as it did before there was a tracer.
 
+**Cost.** That child, which lived if the other call ended in time. The threads that could be stopped stay so for up to a
+second.
+
 **Test.** `shmem.fork_beside_slow_call`.

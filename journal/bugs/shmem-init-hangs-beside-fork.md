@@ -10,4 +10,6 @@ had the allocator's lock already.
 **Fix** Forks are kept out only while one piece moves, which allocates nothing. A fork between two pieces copies each
 part from the file that it is mapped from.
 
+**Cost** During the move, a lock for each piece and, at a second `shmem_init`, one more descriptor.
+
 **Test** `shmem.locked_malloc`, and `shmem.*statics_move_under_a_thread_that_forks`.

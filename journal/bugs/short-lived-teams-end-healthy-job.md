@@ -9,4 +9,6 @@
 **Fix**. They are kept in order of age, so a beat looks only at the oldest. Teams within one node are not kept at all. A
 team across nodes still costs the engine one record for 36 s.
 
+**Cost**. Each record has a place in a list too.
+
 **Test**. `unit.ShortLivedTeams.DoNotSlowTheBeats`.

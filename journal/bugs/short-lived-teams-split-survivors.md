@@ -10,5 +10,8 @@ cores, steps succeeded on one survivor and failed on another, and the error took
 
 **Fix**. It sends at most the newest 512 unasked, and older ones when asked. It remembers nothing of a team within one node.
 
+**Cost**. On a slow network, a decision that is not among the newest 512 takes a round trip more. Each record has a place in
+a list too.
+
 **Test**. `unit.StepHandler.AVerdictVolunteersOnlySoManyDecisions` and
 `unit.ShortLivedTeams.WithinANodeLeaveNothingToRemember`.

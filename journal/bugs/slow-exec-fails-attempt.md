@@ -9,4 +9,6 @@ silent".
 
 **Fix.** It does not wait. Why a rank could not run the program is read when that rank is reaped.
 
+**Cost.** A program that cannot be run is reported only when its rank is reaped.
+
 **Test.** `restart.runs.Troubles`, `test_a_program_that_is_slow_to_open_costs_no_restart`.

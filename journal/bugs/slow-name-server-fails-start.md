@@ -9,4 +9,6 @@
 **Fix.** The look-up belongs to the `Switchboard`, and goes on for the next call. Once there has been an answer, a call waits only
 250 ms for a newer one, so a name server that fails later does not keep a guest from calling again.
 
+**Cost.** While the name server is slow, a call may go to the address that the name had before.
+
 **Test.** `launch.rendezvous.Names`, `test_are_found_however_slow_the_look_up`.

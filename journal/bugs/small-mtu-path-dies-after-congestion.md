@@ -9,4 +9,6 @@ them all, so the pacer crawled for good.
 
 **Fix.** `Egress` takes the smaller of 1,280 and the known MTU, both for sending and for a guess.
 
+**Cost.** Reading the change shows none.
+
 **Test.** `Egress.KeepsToASmallRouteAtACrawl`.

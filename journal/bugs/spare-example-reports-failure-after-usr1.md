@@ -8,4 +8,6 @@
 
 **Fix.** That shell traps the signals that the launcher passes on.
 
+**Cost.** None to the library. A script that was copied from the example needs the same `trap`.
+
 **Test.** `launch.other_launchers.Slurm`, `test_the_example_with_a_spare_outlives_a_signal_that_its_ranks_handle`.

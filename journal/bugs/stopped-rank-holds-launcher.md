@@ -7,10 +7,10 @@
 **Cause**. An engine whose ranks are all stopped and that hears nobody sees just what it would see if the job were
 suspended with the other engines, so it must wait. The launcher ignored its lost connection.
 
-**Fix**. The kernel of a suspended machine still answers TCP, and that of a lost one does not. Once a silence limit,
+**Fix**. The kernel of a suspended machine still answers TCP, and that of a lost one does not. Once a second,
 a launcher asks its connections when they were last acknowledged. If a rank is stopped and a machine of the job does
-not answer, four times in a row, the job fails. A bound in the engine would have ended long suspensions.
+not answer, for four silence limits on end, the job fails. A bound in the engine would have ended long suspensions.
 
-**Cost**. A suspended job ends if the launchers' network is down for about 15 s.
+**Cost**. A suspended job ends if the launchers' network is down for about 18 s.
 
 **Test**. `network.LostMachine`.

@@ -8,3 +8,5 @@ raises it. It did not show in 100 runs in the foreground.
 **Wrong guess.** That the child was stopped before it had begun to wait. That race was real too, and the test now waits for its sleep.
 
 **Fix.** The child ignores SIGHUP. The test's times and its assertion are the same, and the product is untouched.
+
+**Cost.** None to the product.

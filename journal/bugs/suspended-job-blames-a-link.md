@@ -10,5 +10,7 @@ stood still, so the wait seemed to reach back into the healthy time.
 
 **Fix**. A beat in which the job's clock stands still starts the count for every link again.
 
+**Cost**. The wait on a link that is really dead counts afresh after a suspension, so its error comes later.
+
 **Test**. `unit.LeaseOfNode.CountsNoWaitOfALaneThroughASuspension`. `sim.suspension` now also stops only some
 engines.

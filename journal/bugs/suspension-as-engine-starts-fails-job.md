@@ -12,6 +12,8 @@ before its first deadline.
 
 **Left.** A suspension that begins inside a look-up of the name still counts, as a slow name server must.
 
+**Cost.** These waits wake four times a second. With a slow name server, node 0 may give up later than `--startup-timeout`.
+
 **Test.** `launch.rendezvous.Names`, for the name. The other two windows are milliseconds wide and have no test in the project. They were
 checked by stopping jobs at those moments: none of 10 failed for the launcher, and 1 of 40 for the engine, on a very busy machine. That one fits
 [an engine that the signal missed](engine-gives-up-on-suspended-ranks.md).

@@ -9,4 +9,6 @@ again, and pointed the wrong way.
 
 **Fix.** [Counts](note-puts-loops-out-of-step.md) give the direction. Only a launcher that equals its forerunner in everything is a second try.
 
+**Cost.** That of [the counts](note-puts-loops-out-of-step.md).
+
 **Test.** `restart.runs.Sweeps`.

@@ -10,4 +10,6 @@ killed a launcher and did not wait for its keeper.
 That showed 27 tests. Those that lacked a wait got one, and the two network tests also demand that every launcher fails.
 No limit changed, and the product is untouched.
 
+**Cost.** None to the product. Those tests last until their launchers have ended.
+
 **Test.** `LaunchTest.tearDown` in `tests/launch/harness.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** The writer looks whether the program has ended: see [the crash of the same program](last-thread-after-failure-aborts.md).
 
+**Cost.** With a timeline, four more wake-ups a second.
+
 **Test.** `system.LastThread.ExitsWithATimeline`.

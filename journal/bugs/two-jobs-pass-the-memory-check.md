@@ -8,4 +8,6 @@
 rivals are. On real processes in a control group, one or both jobs are refused, and none is killed. The note in
 [linux-assumptions.md](../linux-assumptions.md) was out of date.
 
+**Cost.** None, as nothing was changed.
+
 **Test.** `fit.limits.RealControlGroup`, `test_so_are_jobs_that_start_together_and_fit_only_alone`.

@@ -13,4 +13,6 @@ it had no members, so it was unheard too. It got the slow node's first flood 22 
 will do. Neither waits for an echo over a step that both know to be decided. Without that, each waited for the other to
 fall silent.
 
+**Cost.** Such an engine sends further floods, and each decision that it takes counts as news, for which the verdict waits.
+
 **Test.** `unit.Verdict.IsTheSameOnTwoNodesThatFollowEachOther`.

@@ -12,4 +12,6 @@ exited with 0 only after `--startup-timeout`.
 **Left.** If the way stays cut for longer, the other still waits. It cannot tell that from a member that has yet to learn
 of the success.
 
+**Cost.** A launcher may exit up to 5 s later after a success.
+
 **Test.** `network.LastWords`.

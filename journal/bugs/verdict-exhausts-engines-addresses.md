@@ -8,4 +8,6 @@
 
 **Fix.** That of [the lost verdict](verdict-lost-under-address-limit.md).
 
+**Cost.** One `mmap` for each step of the verdict.
+
 **Test.** `fit.limits.AddressSpace`, `test_the_engine_needs_no_addresses_for_its_verdict`.

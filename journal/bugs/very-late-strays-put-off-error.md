@@ -9,4 +9,6 @@ and as a queue of 30 s.
 
 **Fix**. A stamp can have wrapped only if its sender has not been heard for half an hour.
 
+**Cost**. Reading the change shows none.
+
 **Test**. `unit.LeaseOfNode.TellsAVeryLateStrayFromAStampThatHasWrapped`.
