@@ -8,7 +8,10 @@ started there. The job failed with "launcher 0 did not come back". 0.4.0 has it 
 **Cause.** The connection to a paused launcher is dropped [when its successor calls](launcher-that-replaces-paused-one-is-never-called.md),
 and a new launcher 0 knows no address to call. The old one's kernel keeps the connection well, so nobody looks the name up again.
 
-**Open.** No fix was tried, for lack of time. The others could call the name while launcher 0 is silent, and change over if another
-address answers. Killing the old launcher, or cutting its machine off, lets them find the new one.
+**Fix.** While launcher 0 is silent and its machine holds their call, the others look the name up. Once it no longer points to that
+machine, they make a second call there, which only says who and where they are. The new launcher calls back, and is taken like any
+other successor. So the rule that refuses one of two rivals is unchanged, whenever the old one wakes.
 
-**Test.** `known.launcher-0-that-replaces-paused-one-is-never-called`.
+**Cost.** Two look-ups a second from each launcher, from 3 s into the silence of launcher 0.
+
+**Test.** `restart.machines.PausedHosts`.

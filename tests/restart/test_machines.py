@@ -367,5 +367,32 @@ class Moves(MachinesTest):
             self.assertIn("restored 1 whole", self.succeeds(launcher))
 
 
+class PausedHosts(MachinesTest):
+    NODES, SPARES = 3, 0
+    LINE = ("--max-restarts 1 --startup-timeout 15s", BIN / "saving_rank", "restore", "save=1#0",
+            "await_error#0", "await_file=go", "barrier")
+
+    def test_are_replaced_where_the_name_points_and_kept_out_when_they_wake(self):
+        for machine in range(3):
+            self.boot(machine, *self.LINE)
+        self.await_text("saved", 3)
+        paused = self.signal_all(0, signal.SIGSTOP)
+        old = self.launchers[0]
+        self.point_name_at(2)
+        self.boot(0, *self.LINE, place=2)
+        wait_for(lambda: self.text.count("restored 1") == 3 or "job failed" in self.text, "a start")
+        for pid in paused:
+            os.kill(pid, signal.SIGCONT)
+        time.sleep(2)
+        (self.folder / "go").touch()
+        for launcher in self.launchers.values():
+            launcher.finish()
+        old.process.terminate()
+        old.finish()
+        for launcher in self.launchers.values():
+            self.assertIn("restored 1 whole", self.succeeds(launcher))
+        self.assertNotIn("restored 1", old.text)
+
+
 if __name__ == "__main__":
     main_in_a_sandbox()

@@ -363,18 +363,23 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
     return TlsConnection(secured);
   }
 
-  /// A look-up may take longer than a call is given, so it goes on for the next.
   TlsConnection call(const TcpEndpoint& target) {
     const auto secured = make_socket();
     awaits_name_ = secured;
     if (!last_found_.empty()) secured->call_after(kTurnOfALookUp, last_found_);
+    look_up(target);
+    return TlsConnection(secured);
+  }
+
+  /// A look-up may take longer than a call is given, so it goes on for the next.
+  const std::vector<tcp::endpoint>& look_up(const TcpEndpoint& target) {
     if (!std::exchange(is_looking_up_, true)) {
       resolver_.async_resolve(tcp::v4(), target.host(),
                               std::to_string(ntohs(target.address.sin_port)),
                               tcp::resolver::numeric_service,
                               std::bind_front(&State::on_looked_up, shared_from_this()));
     }
-    return TlsConnection(secured);
+    return last_found_;
   }
 
   TokenPoint point;
@@ -429,6 +434,13 @@ TlsConnection Switchboard::call(const sockaddr_in& address) {
 }
 
 TlsConnection Switchboard::call(const TcpEndpoint& endpoint) { return state_->call(endpoint); }
+
+std::set<std::uint32_t> Switchboard::look_up(const TcpEndpoint& endpoint) {
+  std::set<std::uint32_t> addresses;
+  for (const tcp::endpoint& each : state_->look_up(endpoint))
+    addresses.insert(htonl(each.address().to_v4().to_uint()));
+  return addresses;
+}
 
 void Switchboard::listen(const TcpEndpoint& endpoint, int node, int expected_callers) {
   tcp::endpoint address = to_asio(endpoint.address);

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -54,7 +55,7 @@ class TlsConnection {
   Fault fault() const;
   /// Why the connection has ended. Empty while it lasts.
   const std::string& ending() const;
-  // These two are known once it is authenticated.
+  // These two are known once it is connected.
   std::uint32_t peer_address() const;
   /// This end's address in dotted form, or nothing if that is loopback.
   std::string route() const;
@@ -75,6 +76,8 @@ class Switchboard {
   /// Looks the host up afresh, without waiting. If that is slow, the last answer serves. Always for
   /// the same endpoint, and one call at a time.
   TlsConnection call(const TcpEndpoint& endpoint);
+  /// Begins a look-up of that endpoint, and gives the last one's answer.
+  std::set<std::uint32_t> look_up(const TcpEndpoint& endpoint);
 
   /// `node` is for the error. Of those who have not shown the token, the oldest are dropped.
   void listen(const TcpEndpoint& endpoint, int node, int expected_callers);

@@ -35,6 +35,8 @@ constexpr Duration kProbingPeriod = 200ms;
 constexpr Duration kHandshakeShare = 40ms;
 /// What a launcher sent before it ended has arrived by this long after its successor's call.
 constexpr Duration kStragglingTime = 1s;
+/// Every launcher asks the name server this often while launcher 0 is silent.
+constexpr Duration kLookUpPeriod = 500ms;
 
 sockaddr_in address_of(const TcpEndpoint& rendezvous, std::uint32_t host, int launcher) {
   sockaddr_in address = rendezvous.address;
@@ -66,6 +68,10 @@ std::uint64_t number_in(const Fields& call) try {
 
 }  // namespace
 
+bool Mesh::Peer::has_fallen_silent(Time now) const {
+  return heard_at != Time() && now > heard_at + kLongestCall;
+}
+
 Mesh::Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop)
     : party_(std::move(party)),
       meeting_(std::move(meeting)),
@@ -95,6 +101,7 @@ Mesh::News Mesh::advance(Time now) {
     keep_probing(launcher, now);
     keep_calling(launcher, now, news);
   }
+  follow_name(now);
   spread_addresses(now);
   return news;
 }
@@ -226,8 +233,8 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
       news.reached.push_back(launcher);
     }
     peer.next_call = std::max(peer.next_call, connection.dialed_at() + longest_call());
-    const bool has_fallen_silent = peer.heard_at != Time() && now > peer.heard_at + kLongestCall;
-    if (has_fallen_silent && connection.is_on_hold()) peer.next_call = now + longest_call();
+    if (peer.has_fallen_silent(now) && connection.is_on_hold())
+      peer.next_call = now + longest_call();
     if (connection.ending().empty() && (peer.is_reached || now < peer.next_call)) return;
 
     if (connection.fault() == TlsConnection::Fault::refused && peer.has_closed) {
@@ -281,6 +288,31 @@ void Mesh::keep_probing(int launcher, Time now) {
                             peer.probe->ending().empty() && !peer.probe->is_stalled();
   if (!is_under_way)
     peer.probe = switchboard_.call(address_of(meeting_.endpoint, peer.address, launcher));
+}
+
+/// A paused launcher 0 keeps its connection, and a successor knows no address to call. The scout
+/// only tells it this one's. Its call back then goes through admit(), which keeps out one of two
+/// rivals.
+void Mesh::follow_name(Time now) {
+  const Peer& peer = peers_[0];
+  const auto recall_scout = [&] {
+    if (scout_) scout_->abandon();
+    scout_.reset();
+  };
+  if (!peer.has_fallen_silent(now) || !peer.outgoing || !peer.outgoing->is_connected())
+    return recall_scout();
+  if (now < next_look_up_) return;
+  next_look_up_ = now + kLookUpPeriod;
+  const std::set<std::uint32_t> addresses = switchboard_.look_up(meeting_.endpoint);
+  if (addresses.empty() || addresses.contains(peer.outgoing->peer_address())) return recall_scout();
+  if (scout_ && scout_->ending().empty()) {
+    scout_->watch_while_idle(silence_);
+    const bool is_under_way = scout_->is_connected() ? addresses.contains(scout_->peer_address())
+                                                     : now < scout_->dialed_at() + longest_call();
+    if (is_under_way) return;
+  }
+  recall_scout();
+  introduce(scout_.emplace(switchboard_.call(meeting_.endpoint)));
 }
 
 void Mesh::introduce(TlsConnection& connection) {

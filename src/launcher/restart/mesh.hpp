@@ -66,6 +66,7 @@ class Mesh {
     bool has_closed = false;
 
     bool has_hung_up() const { return heard_at != Time() && !incoming; }
+    bool has_fallen_silent(Time now) const;
   };
   struct Caller {
     TlsConnection connection;
@@ -84,6 +85,7 @@ class Mesh {
   bool can_call(int launcher) const;
   void call(int launcher, Time now);
   void keep_probing(int launcher, Time now);
+  void follow_name(Time now);
   void introduce(TlsConnection& connection);
   Duration longest_call() const;
 
@@ -100,6 +102,8 @@ class Mesh {
   Time next_spreading_;
   bool may_be_ending_ = false;
   bool called_node_0_by_name_ = false;
+  std::optional<TlsConnection> scout_;  ///< A call to where the name of a silent launcher 0 leads.
+  Time next_look_up_;
   std::string disagreement_;
   std::string node_0_trouble_ = "no answer";
 };
