@@ -9,6 +9,6 @@ the job was over, and not that the verdict had committed its step.
 
 **Fix.** No pass is skipped once the job is over. It came with [the other split among many plans](many-plans-overflow-verdict-and-split-survivors.md).
 
-**Cost.** [Ending thousands of steps takes quadratic time](failure-among-many-requests-comes-late.md).
+**Cost.** Ending thousands of steps took quadratic time, which is [fixed](failure-among-many-requests-comes-late.md).
 
 **Test.** `system.CrowdedEnding`, which fails 7 runs in 10 without the fix.

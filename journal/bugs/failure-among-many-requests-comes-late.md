@@ -8,8 +8,16 @@ because its `MPI_Startall` [took minutes](many-persistent-requests-stall-startal
 **Cause** The job fails on time. `MPI_Waitall` then ends each request in turn, and each makes a pass that looks for the verdict on all
 steps that are left. A profile has most of the time in `Steps::settle`, `Steps::close` and `Connection::close`.
 
-**Open.** No fix was tried in code. A pass after the failure cannot simply be left out: that
-[splits survivors](many-plans-overflow-verdict-and-split-survivors.md). It would have to settle only the caller's own step. The earlier fix stays,
-since a stall of minutes without any fault was worse.
+**Fix** The first call that finds the job over still makes its pass, which reads the verdict on every step. Leaving that one out
+[splits survivors](many-plans-overflow-verdict-and-split-survivors.md). The verdict is final by then, so if 1,024 steps or more are left
+undecided, later passes no longer visit them. Closing a step needs no search any more: it knows its place in the list of steps with blocks,
+and a socket that has halted tidies no queues. The same 20,000 requests now end 0.6 s after the job has failed, where they took 13 s on
+the same busy machine.
 
-**Test** `known.failure-among-many-requests-comes-late`.
+**Tried** Only letting later passes keep their breaks left 4 s, since passes still took half of the time and each close searched three lists.
+
+**Cost** A rank whose job has failed keeps its socket's records of open steps until its last handle is gone. Each failed request still
+takes about 30 µs for its error.
+
+**Test** `system.LargeCrowd` holds the processor time for 20,000 failures under 1 s, where it was 12 s, and then asks for a step that the
+verdict has committed.

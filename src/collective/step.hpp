@@ -72,6 +72,8 @@ class Step {
   Time started_at() const { return started_at_; }
   StepReport report(Time now) const;
 
+  std::size_t place = 0;  ///< For its owner, which finds it among thousands without a search.
+
  private:
   const StepId& id() const { return vote_.header.id; }
   bool is_packed() const;

@@ -47,8 +47,9 @@ Step& Steps::open(const VoteHeader& vote, const Schedule* schedule) {
       context.undecided.emplace_back(parts_, context.neighbours, vote, schedule, inboxes_[vote.id]);
   if (context.undecided.size() == 1)
     (step.is_background() ? background_ : active_).push_back(&context);
-  if (schedule != nullptr)
-    with_blocks_.push_back({&step, schedule->reads().hull(), schedule->writes().hull()});
+  if (schedule == nullptr) return step;
+  step.place = with_blocks_.size();
+  with_blocks_.push_back({&step, schedule->reads().hull(), schedule->writes().hull()});
   return step;
 }
 
@@ -82,10 +83,16 @@ void Steps::close(Step& step) {
   LANDFALL_ASSERT(is_decided || step.state() == Step::State::released || parts_.node.has_halted());
   const std::uint64_t id = step.vote().id.context;
   Context& context = contexts_.at(id);
-  std::erase_if(with_blocks_, [&](const WithBlocks& each) { return each.step == &step; });
+  if (step.schedule() != nullptr) {
+    with_blocks_.back().step->place = step.place;
+    with_blocks_[step.place] = with_blocks_.back();
+    with_blocks_.pop_back();
+  }
   if (!is_decided) set_parked(context, false);
   std::list<Step>& steps = is_decided ? context.decided : context.undecided;
-  steps.erase(std::ranges::find(steps, &step, [](Step& each) { return &each; }));
+  const auto found = std::ranges::find(steps, &step, [](Step& each) { return &each; });
+  LANDFALL_ASSERT(found != steps.end());
+  steps.erase(found);
   if (is_decided || !context.undecided.empty()) return;
   std::erase(active_, &context);
   std::erase(background_, &context);

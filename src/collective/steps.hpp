@@ -43,6 +43,8 @@ class Steps {
   bool advance(Time now);
   bool copy();
   void settle();
+  /// Once the final verdict is settled: no pass visits the steps that it has left undecided.
+  void give_up() { active_.clear(); }
   /// Advances the steps that nobody waits for. Call several times a second.
   void tend(Time now);
   /// Takes back every Step::hold_while(). Returns whether there was any.
@@ -83,7 +85,7 @@ class Steps {
   struct WithBlocks {
     const Step* operator->() const { return step; }
 
-    const Step* step;
+    Step* step;
     Extent reads;
     Extent writes;
   };
@@ -104,7 +106,7 @@ class Steps {
   // Once a released step has opened its region, it is in neither until it starts, so that a pass
   // costs the same however many plans are released.
   std::size_t parked_on_socket_ = 0;
-  std::vector<WithBlocks> with_blocks_;
+  std::vector<WithBlocks> with_blocks_;  ///< In no order. Each step has its place.
   std::uint64_t decided_ = 0;
 };
 

@@ -27,6 +27,7 @@ bool Progress::begin(Time now) {
   one_sided_.reap();
   reads_socket_ = false;
   if (node_.has_halted()) {
+    endpoint_.retire();
     steps_.settle();
     has_halted_ = reads_socket_ = true;
     return false;

@@ -67,6 +67,8 @@ bool RankDriver::is_crowded() { return progress_.steps().active_count() >= kCrow
 bool RankDriver::poll(Time now, int own_waiters) {
   const bool worked = progress_.poll(now, socket_);
   break_ends_ = {};
+  // This pass has read the verdict, and each of these steps has yet to be failed by a call.
+  if (is_job_over_ && is_crowded()) progress_.steps().give_up();
   if (is_crowded()) {
     const Time end = clock_now();
     break_ends_ = end + std::min(end - now, kLongestBreak);

@@ -50,8 +50,11 @@ class RankDriver {
 
   /// One pass, by a caller that does not wait. Among very many steps, it may leave that for later.
   void poll();
-  /// The next poll() makes its pass.
-  void end_break() { break_ends_ = {}; }
+  /// Call before a poll() that follows the end of the job. The first such makes its pass, which
+  /// reads the verdict on all steps.
+  void on_job_over() {
+    if (!std::exchange(is_job_over_, true)) break_ends_ = {};
+  }
   /// Call at the end of each call. Has the progress thread woken for what is left to do.
   void hand_over();
   /// Has the engine end the job.
@@ -96,6 +99,7 @@ class RankDriver {
   Time break_ends_{};       ///< After a pass over a crowd, only a waiter makes another before this.
   Time left_at_ = kNever;   ///< When a caller last left a step unfinished.
   int prompt_returns_ = 0;  ///< How often in a row one has soon come back to it.
+  bool is_job_over_ = false;
 };
 
 }  // namespace landfall

@@ -121,7 +121,7 @@ class Session {
     bool test(Done done, Poller& poller) {
       // The verdict on each step comes before the failure, so the failure is read first.
       const bool over = session_.is_over();
-      if (over) session_.driver_.end_break();
+      if (over) session_.driver_.on_job_over();
       aborting_without_heap([&] { poller.poll(); });
       if (done()) return true;
       if (over) fail();

@@ -66,6 +66,8 @@ foreach(case InAHook InASignalHandler ByAPageFault ByAComparison InTheBackground
 endforeach()
 # The grace begins with the first of its aborts, and its later jobs must fit in.
 add_system_test(CrowdedEnding CrowdedEnding.* "--nodes 2 --network delay=20ms --grace 400s")
+add_system_test(LargeCrowd LargeCrowd.* "--nodes 2 --driver ranks --network delay=20ms --grace 400s"
+                LABELS no-sanitizer)
 add_system_test(Scarcity Scarcity.* "${two_by_two} --driver lanes")
 add_system_test(Limits Limits.* "${two_by_two}" LABELS no-sanitizer)
 add_system_test(Huge Huge.* "--nodes 2 --ranks-per-node 1" LABELS no-sanitizer)

@@ -1,3 +1,5 @@
+#include <ctime>
+
 #include "base/scope_exit.hpp"
 #include "harness.hpp"
 
@@ -59,6 +61,35 @@ TEST(CrowdedEnding, ATestSeesTheVerdictOnItsStep) {
     EXPECT_NO_THROW(while (!plan.test()){});
     expect_abort(job, "it has succeeded here");
   }
+}
+
+/// The error of the last step waits for all the others. The time is the processor's, which other
+/// programs do not stretch.
+TEST(LargeCrowd, FailsPromptlyAndKeepsTheVerdict) {
+  constexpr std::size_t kCrowd = 20'000;
+  Job job(bootstrap());
+  Plan committed = job.world().plan({});
+  if (job.rank() == 0) {
+    committed.start();
+    committed.wait();
+    job.abort("it has succeeded here");
+    return;
+  }
+  std::vector<std::byte> send(16);
+  std::vector<std::byte> receive(kCrowd * send.size());
+  std::vector<Plan> crowd;
+  const std::array members = {0, job.rank()};
+  for (std::size_t tag = 0; tag < kCrowd; ++tag) {
+    const std::span part = std::span(receive).subspan(tag * send.size(), send.size());
+    crowd.push_back(job.world().subset(members, tag).start({.send = send, .receive = part}));
+  }
+  committed.start();
+  expect_abort(job, "it has succeeded here");
+
+  const std::clock_t began = std::clock();
+  for (Plan& plan : crowd) ASSERT_TRUE(fails(Code::rank_aborted, "here", [&] { plan.wait(); }));
+  EXPECT_LT(std::clock() - began, CLOCKS_PER_SEC);
+  EXPECT_NO_THROW(committed.wait());
 }
 
 TEST(Endings, AnExceptionThatUnwindsTheJobAbortsIt) {

@@ -87,6 +87,7 @@ void UdpEndpoint::write(RegionId id, const Block& block) {
 }
 
 void UdpEndpoint::close(RegionId id, int target, Closing closing) {
+  if (is_retired_) return;
   StepTraffic& closed = steps_.at(id);
   closed.close(target, closing);
   --open_regions_;

@@ -46,6 +46,9 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   /// In place of all these, once the node has halted. The verdict waits for what is in a queue, and
   /// only the datagrams ahead of that show the queue.
   void measure(Bytes bytes, Time arrived);
+  /// Only measure() and close() will follow. So close() need not search thousands of steps for what
+  /// would still be sent.
+  void retire() { is_retired_ = true; }
   /// True if the pass found work, so that another should follow at once. In a `hurry`, no
   /// acknowledgment waits.
   bool finish(bool hurry = false);
@@ -105,6 +108,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   bool is_queued_ = false;
   bool has_received_ = false;
   bool has_worked_ = false;
+  bool is_retired_ = false;
 };
 
 }  // namespace landfall
