@@ -13,7 +13,7 @@ that fails each allocation of fifteen calls in turn found the same mistake elsew
 
 | Where | What happened | Now |
 |---|---|---|
-| After a step of `split`, `plan`, `allreduce`, `allocate` or a resize | The call threw with the others already past it. | The job ends. By reading, checkpoints needed the same. |
+| After a step of `split`, `plan`, `allreduce`, `allocate` or a resize | The call threw with the others already past it. | The job ends. So it does in a checkpoint or restore. |
 | The error itself | There was no memory for it, so the program got `std::bad_alloc`, or a destructor ended the process. | 16 KiB are set aside, and freed when the job fails. |
 | A resize or a free | The block lost its claim, and freeing it crashed. | A free that fails changes nothing, and a block without a claim can be freed. |
 | The look at the machine's free memory | Its failure had the code `startup`, in a job that went on. | It is `out_of_memory`. |
@@ -21,4 +21,4 @@ that fails each allocation of fifteen calls in turn found the same mistake elsew
 **Cost.** A rank that could have gone on, such as one that lacks only the memory for a timeline's event, ends the job. A call that has begun
 nothing still throws `std::bad_alloc`, since an `Error` needs memory.
 
-**Test.** `system.FullHeap` keeps the sweep for puts, gets, plans, `split` and a resize.
+**Test.** `system.FullHeap` keeps the sweep for puts, gets, plans, `split`, a resize and a checkpoint.

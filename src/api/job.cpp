@@ -61,18 +61,23 @@ Job::~Job() {
     if (session_->has_fixed_ports()) session_->await_engine_exit();
   });
   if (std::uncaught_exceptions() > exceptions_at_start_) {
-    abort(describe_unwinding("its Job"));
+    abort(describe_unwinding("its Job").data());
     return;
   }
   const bool knew = session_->has_reported();
+  const auto tell = [&](const char* why) {
+    std::fprintf(stderr, "landfall: rank %d: %s\n", rank(), why);  // log_line needs the heap.
+  };
   try {
     leave();
   } catch (const Error& error) {
-    if (!knew) log_line("rank {}: {}", rank(), error.what());
+    if (!knew) tell(error.what());
+  } catch (const std::bad_alloc&) {
+    abort("it ran out of memory while leaving");
   } catch (...) {
     // The hook has thrown, and so aborted the job.
     Session::Call(*session_, Session::Call::Finishing{}).report();
-    log_line("rank {}: the hook of while_waiting threw while it was leaving", rank());
+    tell("the hook of while_waiting threw while it was leaving");
   }
 }
 
@@ -110,7 +115,11 @@ void Job::abort(std::string_view reason) noexcept {
   if (session_->is_forked()) return;
   Session::Call call(*session_, Session::Call::Finishing{});
   call.abort(reason);
-  call.report();
+  try {
+    call.report();
+  } catch (const std::bad_alloc&) {
+    // Another thread has taken the room for errors. The other ranks report the reason.
+  }
 }
 
 int Job::rank() const noexcept { return session_->rank(); }

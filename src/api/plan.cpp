@@ -82,12 +82,12 @@ class Plan::State {
 
   /// Leaves the buffers to their owner, whatever happens.
   void retire() noexcept {
-    const auto abort = [&](const std::string& reason) {
+    const auto abort = [&](std::string_view reason) {
       Session::Call(session_, operation_, steps_, Session::Call::Finishing{}).abort(reason);
     };
     try {
       // The other ranks may never start this step.
-      if (is_started() && is_unwound()) abort(describe_unwinding("a started plan"));
+      if (is_started() && is_unwound()) abort(describe_unwinding("a started plan").data());
       if (is_started()) wait();
       Session::Call call(session_, operation_, steps_, Session::Call::Finishing{});
       if (request_) request_->withdraw(call);
@@ -96,7 +96,7 @@ class Plan::State {
       call.steps().forget(vote_.id.context);
     } catch (const std::exception& error) {
       // A destructor cannot report it, and the program would go on with the last step's blocks.
-      abort(std::string("the last step of a destroyed plan failed: ") + error.what());
+      abort(format_reason("the last step of a destroyed plan failed: {}", error.what()).data());
     } catch (...) {
       abort("the last step of a destroyed plan failed");
     }
@@ -164,6 +164,7 @@ class Plan::State {
     Session::Call call(session_, operation_, steps_, Session::Call::Finishing{});
     // Asking again about a step that failed must not look like success.
     check_not_failed();
+    if (was_cut_short_) call.fail();
     if (!is_started()) return true;
     std::optional<DeadlockDetector::Wait> wait;
     if (waits) wait.emplace(*team_->detector(), call, DeadlockDetector::Kind::step, operation_);
@@ -178,8 +179,7 @@ class Plan::State {
       request_.reset();
       throw;
     } catch (...) {
-      failure_.emplace(Code::rank_aborted, "the hook of while_waiting threw", steps_,
-                       session_.rank(), session_.node());
+      was_cut_short_ = true;
       request_.reset();
       throw;
     }
@@ -196,8 +196,9 @@ class Plan::State {
   Use use_;
   std::uint64_t steps_ = 0;
   std::optional<Request> request_;
-  std::optional<Error>
-      failure_;  ///< For good: the job is over, or a member has destroyed the plan.
+  /// For good: the job is over, or a member has destroyed the plan.
+  std::optional<Error> failure_;
+  bool was_cut_short_ = false;  ///< The job is over, and a hook threw or an Error found no memory.
   int exceptions_at_start_ = std::uncaught_exceptions();
 };
 

@@ -1,5 +1,7 @@
 #include "collective/slots.hpp"
 
+#include <bit>
+
 namespace landfall {
 
 std::atomic<std::uint64_t>& SlotTable::bucket_of(int local, std::uint64_t context) const {
@@ -37,6 +39,7 @@ Slot& SlotTable::acquire(std::uint64_t context, Workspace room) {
   Slot* slot = take_unused();
   if (slot == nullptr) {
     if (!room) room = Workspace(memory_, sizeof(Slot));
+    retired_.reserve(std::bit_ceil(++made_));  // A destructor retires it, and cannot fail.
     slot = new (room.data()) Slot{};
     slot->offset = room.keep();
   }

@@ -38,6 +38,7 @@ class SlotTable {
   const Node& node_;
   int local_;
   NodeMemory& memory_;
+  std::size_t made_ = 0;
   std::vector<Retired> retired_;
   std::vector<Slot*> unused_;
   std::size_t taken_since_sweep_ = 0;

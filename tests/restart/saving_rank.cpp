@@ -282,6 +282,12 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
   } else if (action == "limit_files") {
     const rlimit limit{std::stoul(value), std::stoul(value)};
     ::setrlimit(RLIMIT_FSIZE, &limit);
+  } else if (action == "use_up_descriptors") {
+    const rlimit limit{64, 64};
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+    while (::dup(STDOUT_FILENO) >= 0) continue;
+  } else if (action == "allocate") {
+    job.allocate_bytes(std::stoul(value));
   } else if (action == "fill") {
     state.fill_private_memory(std::stoi(value));
   } else if (action == "empty") {

@@ -13,12 +13,20 @@ namespace {
 thread_local long allocations_left = -1;  ///< Until the heap is full. Negative if it never is.
 thread_local std::size_t freed_since = 0;
 thread_local bool has_refused = false;
+thread_local bool is_contested = false;  ///< As if another thread took all that is freed.
+
+void fill_heap(bool contested) {
+  allocations_left = 0;
+  freed_since = 0;
+  has_refused = true;
+  is_contested = contested;
+}
 
 }  // namespace
 
 // Visible, or the library would keep the usual ones.
 [[gnu::visibility("default")]] void* operator new(std::size_t bytes) {
-  if (allocations_left == 0 && bytes > freed_since) {
+  if (allocations_left == 0 && (is_contested || bytes > freed_since)) {
     has_refused = true;
     throw std::bad_alloc();
   }
@@ -41,6 +49,8 @@ namespace {
 
 class FullHeap : public testing::Test {
  protected:
+  void TearDown() override { is_contested = false; }
+
   /// Runs `body` in one job after another, and grants the calls that it gives to attempt()
   /// `stride` more allocations each time, until they have all that they ask for.
   void sweep(int stride, const std::function<void(Job&)>& body) {
@@ -99,6 +109,67 @@ TEST_F(FullHeap, InAPlan) {
     attempt(job, [&] { plan.start(); });
     attempt(job, [&] { plan.wait(); });
     EXPECT_TRUE(holds_alltoall(job.world(), receive, 1));
+  });
+}
+
+TEST_F(FullHeap, WhileItsExceptionUnwinds) {
+  for (const std::string what : {"its Job", "a started plan"}) {
+    for (const bool contested : {false, true}) {
+      const auto run = [&] {
+        Job job(bootstrap());
+        std::optional<Plan> plan;
+        if (what != "its Job") plan = job.world().plan({});
+        if (job.rank() != 0) {
+          EXPECT_TRUE(fails(Code::rank_aborted, "unwound " + what, [&] { job.world().barrier(); }));
+          return;
+        }
+        if (plan) plan->start();
+        fill_heap(contested);
+        throw std::bad_alloc();
+      };
+      try {
+        run();
+      } catch (const std::bad_alloc&) {
+        allocations_left = -1;
+      }
+    }
+  }
+}
+
+TEST_F(FullHeap, AfterTheEnd) {
+  const ScopeExit makes_room([] { allocations_left = -1; });
+  Job job(bootstrap());
+  Plan plan = job.world().plan({});
+  if (job.rank() != 0) {
+    EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { job.world().barrier(); }));
+    return;
+  }
+  plan.start();
+  job.abort("enough");
+  fill_heap(true);
+  EXPECT_THROW(plan.wait(), std::bad_alloc);
+  allocations_left = -1;
+  EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { plan.wait(); }));
+  fill_heap(true);  // For the destructors.
+}
+
+TEST_F(FullHeap, InTheDestructorsOfTeams) {
+  TestJob job;
+  std::vector<Team> teams;
+  while (teams.size() < 9) teams.push_back(copy_of_world(job));
+  fill_heap(true);
+  teams.clear();
+  allocations_left = -1;
+  expect_working(copy_of_world(job));
+}
+
+TEST_F(FullHeap, InACheckpoint) {
+  sweep(53, [&](Job& job) {
+    Sizes state(8, 7);
+    attempt(job, [&] { job.checkpoint(1, state); });
+    std::ranges::fill(state, 0);
+    EXPECT_EQ(job.restore(state), 1);
+    EXPECT_EQ(state, Sizes(8, 7));
   });
 }
 
