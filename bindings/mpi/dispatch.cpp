@@ -63,8 +63,11 @@ int dispatch(Function function, MPI_Comm communicator, MPI_Request* request,
   status = leave_to_mpi();
   if (status != MPI_SUCCESS && sample.outcome == Outcome::too_small)
     runtime->size_rule.note_failure(status, runtime->teams.of(communicator));
-  if (function.form == Form::non_blocking && status == MPI_SUCCESS)
+  if (function.form == Form::non_blocking && status == MPI_SUCCESS) {
     runtime->progress.note_begun(*request);
+    if (sample.outcome == Outcome::too_small)
+      runtime->size_rule.note_begun(*request, *runtime->teams.of(communicator));
+  }
   runtime->record(sample);
   return status;
 }

@@ -32,6 +32,11 @@ void Progress::note_ended(std::span<const MPI_Request> requests) {
   request_count_ = requests_.size();
 }
 
+bool Progress::is_pending(MPI_Request request) {
+  const std::scoped_lock lock(mutex_);
+  return requests_.contains(request);
+}
+
 void Progress::probe() {
   if (is_background) return;
   int found = 0;

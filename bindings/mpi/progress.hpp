@@ -24,6 +24,7 @@ class Progress {
   // by their handles, since a program also completes inactive ones, and some whose start is unseen.
   void note_begun(MPI_Request request) noexcept;
   void note_ended(std::span<const MPI_Request> requests);
+  bool is_pending(MPI_Request request);
   void note_windows(int more) { windows_ += more; }
   bool has_requests() const { return request_count_.load(std::memory_order_relaxed) > 0; }
   /// If so, a rank polls both libraries instead of sleeping in Landfall.

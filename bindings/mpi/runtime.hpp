@@ -35,9 +35,9 @@ class Runtime {
   Job job;
   Teams teams{job, own_self};
   Scratch scratch{job};
-  SizeRule size_rule{job, options.least_block_bytes};
   Packer packer;
   Progress progress;
+  SizeRule size_rule{job, progress, options.least_block_bytes};
   Requests requests{own_self};
 
  private:

@@ -9,7 +9,6 @@
 #include "base/watcher_thread.hpp"
 #include "mismatch.hpp"
 #include "next_look.hpp"
-#include "progress.hpp"
 #include "settings/settings.hpp"
 
 namespace landfall::mpi {
@@ -32,8 +31,8 @@ bool has_left_more(std::uint64_t other, std::uint64_t own) {
 
 }  // namespace
 
-SizeRule::SizeRule(Job& job, std::uint64_t least_block_bytes)
-    : job_(job), least_block_bytes_(least_block_bytes) {
+SizeRule::SizeRule(Job& job, Progress& progress, std::uint64_t least_block_bytes)
+    : job_(job), progress_(progress), least_block_bytes_(least_block_bytes) {
   if (least_block_bytes == 0) return;
   left_ = job.allocate_bytes(1 + 2 * kPlaces, sizeof(std::uint64_t));
   began_ = Clock::now();
@@ -63,16 +62,18 @@ std::uint64_t* SizeRule::whole_name(std::size_t place) const {
 }
 
 /// A communicator has its own, so that calls on others cannot hide one that is pending. That
-/// call may outlast the communicator, so places are taken in turn.
+/// call may outlast the communicator, so places are taken in turn, and only a second round takes
+/// one whose request seems pending: its end may have been unseen.
 std::size_t SizeRule::take_place(const std::shared_ptr<Communicator>& communicator) {
   const std::scoped_lock lock(mutex_);
-  for (std::size_t tried = 0; tried < kPlaces; ++tried) {
+  for (std::size_t tried = 0; tried < 2 * kPlaces; ++tried) {
     const std::size_t place = turn_ % kPlaces;
-    if (place == owners_.size()) owners_.emplace_back();
+    if (place == places_.size()) places_.emplace_back();
     ++turn_;
-    if (!owners_[place].expired()) continue;
-    owners_[place] = communicator;
-    std::atomic_ref(words()[0]).store(owners_.size());
+    if (!places_[place].owner.expired()) continue;
+    if (tried < kPlaces && progress_.is_pending(places_[place].last_request)) continue;
+    places_[place] = {communicator};
+    std::atomic_ref(words()[0]).store(places_.size());
     return place;
   }
   return kPlaces - 1;
@@ -107,6 +108,11 @@ void SizeRule::note_failure(int status, const std::shared_ptr<Communicator>& com
   if (std::ranges::count(kRefusals, kind) == 0) return;
   --communicator->small_calls;
   show(communicator);
+}
+
+void SizeRule::note_begun(MPI_Request request, const Communicator& communicator) {
+  const std::scoped_lock lock(mutex_);
+  places_[communicator.place.value_or(0)].last_request = request;
 }
 
 std::shared_ptr<void> SizeRule::watch(const Call& call, const Communicator& communicator) {

@@ -9,6 +9,7 @@
 
 #include "call.hpp"
 #include "landfall/job.hpp"
+#include "progress.hpp"
 #include "teams.hpp"
 
 namespace landfall::mpi {
@@ -19,7 +20,7 @@ namespace landfall::mpi {
 class SizeRule {
  public:
   /// Collective.
-  SizeRule(Job& job, std::uint64_t least_block_bytes);
+  SizeRule(Job& job, Progress& progress, std::uint64_t least_block_bytes);
   ~SizeRule() { stop_watching(); }
 
   /// Keeps a call that only some members carry from matching another of the rest. Its history and
@@ -31,6 +32,8 @@ class SizeRule {
   /// For a call that was left, and gave `status`. One that MPI refused on this rank may be
   /// repeated.
   void note_failure(int status, const std::shared_ptr<Communicator>& communicator);
+  /// For a non-blocking call that was left. Its `request` may outlast the communicator.
+  void note_begun(MPI_Request request, const Communicator& communicator);
 
   /// For a call that is carried. While the result lives, the job ends if another member is seen to
   /// have left that call. Null if none can have.
@@ -50,6 +53,12 @@ class SizeRule {
     Clock::time_point due;
   };
 
+  struct Place {
+    std::weak_ptr<Communicator> owner;
+    /// A rank that has left one call more than another member cannot end its last.
+    MPI_Request last_request = MPI_REQUEST_NULL;
+  };
+
   bool applies_to(const Call& call) const;
   std::uint64_t* words() const;
   std::uint64_t* whole_name(std::size_t place) const;
@@ -59,9 +68,10 @@ class SizeRule {
   void look_until_stopped();
 
   Job& job_;
+  Progress& progress_;
   std::uint64_t least_block_bytes_;
   Allocation left_;  ///< How many places are in use, each one's standing, and each whole name.
-  std::vector<std::weak_ptr<Communicator>> owners_;  ///< By place.
+  std::vector<Place> places_;
   std::size_t turn_ = 0;
   Clock::time_point began_;  ///< About the same moment on every rank.
   std::mutex mutex_;

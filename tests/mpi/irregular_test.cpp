@@ -276,6 +276,12 @@ TEST(LeftToMpi, BySomeMembersIsNotForgottenWithItsCommunicator) {
   if (!carries) {
     MPI_Comm_free(&all);
     MPI_Allgather(&mine, 1, MPI_CHAR, &copy, 1, MPI_CHAR, MPI_COMM_SELF);
+    for (int i = 0; i < 600; ++i) {
+      MPI_Comm alone = MPI_COMM_NULL;
+      MPI_Comm_dup(MPI_COMM_SELF, &alone);
+      MPI_Allgather(&mine, 1, MPI_CHAR, &copy, 1, MPI_CHAR, alone);
+      MPI_Comm_free(&alone);
+    }
     MPI_Barrier(MPI_COMM_WORLD);
   }
   MPI_Wait(&request, MPI_STATUS_IGNORE);
