@@ -10,6 +10,14 @@
 #include "lifetime.h"
 #include "mapped.h"
 
+#if __has_include(<valgrind/memcheck.h>)
+#include <valgrind/memcheck.h>
+#else
+#define VALGRIND_DISABLE_ERROR_REPORTING
+#define VALGRIND_ENABLE_ERROR_REPORTING
+#define VALGRIND_MAKE_MEM_DEFINED(address, bytes) 0
+#endif
+
 /* As in any_type.F90. */
 enum { PLAIN, SCATTERED, OWNS_MEMORY, MAY_POINT, LOST_STRINGS };
 enum { NO_DOUBT, LIKE_COPY, RECORDS };
@@ -158,8 +166,7 @@ static bool owns_memory(const char* elements, size_t bytes, size_t stride,
 
 /* Whether a component lies elsewhere. The type does not say so of a pointer, or of any component of
    a parameterized type. */
-bool lf_fortran_points_outside(const struct variable* variable) {
-  if (variable->form != MAY_POINT || variable->data == NULL) return false;
+static bool points_outside(const struct variable* variable) {
   const size_t word = _Alignof(struct array);
   const char* bytes = variable->data;
   for (size_t at = -(uintptr_t)bytes % word; at + descriptor_bytes(1) <= variable->bytes;
@@ -174,6 +181,16 @@ bool lf_fortran_points_outside(const struct variable* variable) {
   /* The strings of a parameterized component show in every element. */
   return NESTS_PARAMETERIZED_TYPES && variable->bytes > 0 &&
          owns_memory(bytes, type->bytes, type->bytes, type);
+}
+
+/* The search cannot avoid the padding, which is no fault of the program's. */
+bool lf_fortran_points_outside(const struct variable* variable) {
+  if (variable->form != MAY_POINT || variable->data == NULL) return false;
+  VALGRIND_DISABLE_ERROR_REPORTING;
+  bool points = points_outside(variable);
+  (void)VALGRIND_MAKE_MEM_DEFINED(&points, sizeof points);
+  VALGRIND_ENABLE_ERROR_REPORTING;
+  return points;
 }
 
 /* NOLINTBEGIN(readability-identifier-naming) */

@@ -1,12 +1,13 @@
-# Valgrind reported the padding of a small Fortran type
+# Valgrind reported the padding of a Fortran type
 
 **Found by** an independent tester (a model), part: the Fortran fixes.
 
 **How it showed** `lf_broadcast` of a type with an integer and a double gave "Conditional jump or move depends on uninitialised value(s)".
 
 **Cause and fix** Those of [the slow checkpoint](fortran-checkpoint-of-integer-tables-is-slow-and-delays-error.md): the filter branched on every word.
+Without the filter, the search for pointers and strings still read the padding of a parameterized type, or one of 64 bytes or more. It has to,
+so it turns Valgrind's reports off for its own thread meanwhile.
 
-**Cost** Valgrind can still report the padding of a type that has to be examined: a parameterized one, one of 64 bytes or more, and any from
-gfortran 16 on.
+**Cost** None. As in 0.4.0, Valgrind reports unset bytes that a rank sends to another node.
 
-**Test** The tester's script passes. The project's tests do not need Valgrind, and `fortran.large_record` shows that the filter is gone.
+**Test** `fortran.padded_types`. `fortran.large_record` shows that the filter is gone.

@@ -44,6 +44,16 @@ add_binding_test(fortran.inherited_string fortran_inherited_string)
 # gfortran never frees that string.
 set_property(TEST fortran.inherited_string APPEND PROPERTY LABELS no-sanitizer)
 
+# On one node, since Valgrind reports any unset byte that goes to a socket.
+find_program(VALGRIND valgrind)
+if(VALGRIND)
+  add_binding_program(fortran_padded_types landfall_fortran padded_types.f90)
+  add_test(NAME fortran.padded_types
+           COMMAND landfall_cli run --ranks-per-node 2 --heap 8MiB --silence 1min --
+                   ${VALGRIND} -q --error-exitcode=9 --leak-check=no $<TARGET_FILE:fortran_padded_types>)
+  set_tests_properties(fortran.padded_types PROPERTIES TIMEOUT 120 PROCESSORS 2 LABELS no-sanitizer)
+endif()
+
 add_binding_program(fortran_two_stops "landfall_fortran;Threads::Threads" two_stops.c
                     fail_without_stat.f90)
 target_compile_definitions(fortran_two_stops PRIVATE _GNU_SOURCE)
