@@ -14,6 +14,8 @@ struct RunOrder {
   std::string other_id{};
   /// Since its last job, the other's session has changed something that this launcher has.
   bool other_has_moved_on = false;
+  /// This launcher's own session remembers a job, and has changed something since.
+  bool has_moved_on = false;
 };
 
 /// Why `other` and this launcher cannot form a job, or nothing.

@@ -115,7 +115,8 @@ RunOrder compare_trails(const Trail& own, const Trail& other) {
   const Side here(own, other);
   const Side there(other, own);
   RunOrder order{.other_id = other.runs.back().id,
-                 .other_has_moved_on = !old_value_in(here.marks(), other, 0).empty()};
+                 .other_has_moved_on = !old_value_in(here.marks(), other, 0).empty(),
+                 .has_moved_on = !old_value_in(own.runs.front().marks, own, 0).empty()};
   const bool is_even = here.count() == there.count();
   if (is_even && here.shares_last_change_of(there) && there.shares_last_change_of(here))
     return order;

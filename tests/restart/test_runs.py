@@ -256,6 +256,66 @@ class LostRuns(LoopTest):
             self.assertNotIn("joined", job.text)
 
 
+class Reboots(LoopTest):
+    """Machine 1 is lost, and begins its loop again while the others are still in the run."""
+
+    def reboot(self, lost, options, script):
+        lost.await_text("ready")
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            self.signal_machine(1, number)
+        lost.finish()
+        return self.loop(1, options, script)
+
+    def test_after_the_last_restart_join_no_later_member(self):
+        options = "--nodes 2 --max-restarts 1 --grace 1m --startup-timeout 5s"
+        script = (f"[ -e go ] && exec {SAVER} say=joined; [ $LANDFALL_RESTARTS = 0 ] && exit 1; "
+                  f"{SAVER} barrier say=ready await_error; {await_file('go')}; exit 1")
+        first, second = (f"run -- sh -c '{script}' member{member}" for member in (1, 2))
+        survivor = self.loop(0, options, f"{first}; {second}")
+        returned = self.reboot(self.loop(1, options, first), options, first)
+        wait_for(lambda: self.processes("landfall-keeper", machine=1), "the new launcher")
+        time.sleep(2)  # Nothing shows that it has met the old run.
+        self.touch("go")
+        for job in (survivor, returned):
+            self.assertNotEqual(job.finish(), 0, job.text)
+            self.assertNotIn("joined", job.text)
+
+    def test_in_a_later_member_join_none_after_it(self):
+        options = self.TRIO + " --startup-timeout 5s"
+        first, third = (f"run -- echo joined{member}" for member in (1, 3))
+        second = f"run -- {SAVER} save=1 barrier say=ready await_error#0 await_file=go"
+        others = [self.loop(node, options, f"{second}; {third}") for node in (0, 2)]
+        returned = self.reboot(self.loop(1, options, second), options, first)
+        returned.await_text("waiting for that to end")
+        others[1].await_text("ready")
+        self.touch("go")
+        for job in others:
+            self.assertNotEqual(job.finish(), 0, job.text)
+        returned.process.terminate()
+        self.signal_machine(1, signal.SIGTERM)
+        returned.finish()
+        self.await_end_of_all()
+        for job in (*others, returned):
+            self.assertNotIn("joined", job.text)
+
+    def test_are_not_suspected_of_a_launcher_that_is_only_early(self):
+        # With `run + node`, machine 0 comes with the line that machine 1 has yet to leave.
+        script = (f"[ -e early ] && exec {SAVER} say=joined; {SAVER} barrier raise=9@0 barrier; "
+                  f"[ $LANDFALL_RESTARTS$LANDFALL_RANK = 11 ] && {await_file('go')}; exit 1")
+        for numbers in (((1, 2), (2, 3)), ((1, 2), (1, 3))):
+            jobs = [self.loop(node, "--nodes 2 --max-restarts 1 --grace 1m --startup-timeout 20s",
+                              f"run -- sh -c '{script}' {first}; touch early; "
+                              f"run -- sh -c '{script}' {second}")
+                    for node, (first, second) in enumerate(numbers)]
+            jobs[0].await_text("no restart is left")
+            time.sleep(1)  # If it misses the old run, the test is only easier.
+            self.touch("go")
+            for job in jobs:
+                self.assertIn("joined", self.succeeds(job))
+            for name in ("early", "go"):
+                (self.folder / name).unlink()
+
+
 class LateMachines(LoopTest):
     def catch_up(self, late, options, member):
         """`member` runs `$rank` for member `$m`. The punctual machine gives up on the first."""

@@ -30,6 +30,10 @@ std::string describe_wait(const std::string& what, Duration wait) {
   return fmt::format("{} within {} (--startup-timeout)", what, format_duration(wait));
 }
 
+bool has_outcome(LauncherPhase phase) {
+  return phase == LauncherPhase::succeeded || phase == LauncherPhase::failed;
+}
+
 int place_in(const AttemptPlan& plan, int launcher) {
   const auto found = std::ranges::find(plan.members, launcher, &Member::launcher);
   return found == plan.members.end() ? -1 : static_cast<int>(found - plan.members.begin());
@@ -109,7 +113,7 @@ bool AttemptAgreement::is_stranded() const {
 
 bool AttemptAgreement::has_reached_all() const {
   return std::ranges::count_if(peers_, [&](const Peer& peer) {
-           return peer.status && peer.status->run == self_.run;
+           return peer.knows_outcome || (peer.status && peer.status->run == self_.run);
          }) == std::ssize(peers_) - 1;
 }
 
@@ -125,6 +129,7 @@ void AttemptAgreement::receive(Status status, const RunOrder& order) {
   peer.heard_at = awake_;
   peer.is_gone = false;
   const Status& news = peer.status.emplace(std::move(status));
+  peer.knows_outcome |= news.run != 0 && news.run == self_.run && has_outcome(news.phase);
   if (is_final(self_.phase)) return;
   remember_run(news);
   note_fate(news);
@@ -135,24 +140,38 @@ void AttemptAgreement::receive(Status status, const RunOrder& order) {
   heed_ending(news, knew_it);
 }
 
+bool AttemptAgreement::has_other_command(const Status& status) const {
+  if (self_.run != 0) return status.run == 0 && !self_.commands.contains(status.command);
+  if (status.run != 0) return !status.commands.contains(self_.command);
+  // It waits. To fail would only bring its loop's next run to the others' next.
+  return may_be_out_of_step_ && std::max(status.launcher, self_.launcher) < rules_.places &&
+         status.command != self_.command;
+}
+
 /// Returns whether the sender belongs to another run.
 bool AttemptAgreement::turn_away(const Status& status, const RunOrder& order) {
   Peer& peer = peers_[status.launcher];
   const bool has_run = status.run != 0;
-  const bool has_other_command = self_.run != 0
-                                     ? !has_run && !self_.commands.contains(status.command)
-                                     : has_run && !status.commands.contains(self_.command);
+  const bool is_stranger = has_other_command(status);
+  // One that is only early for the next run finds the others ending.
+  const bool is_live = has_run && status.phase <= LauncherPhase::running && !status.interrupted &&
+                       !status.is_leaving;
+  may_be_out_of_step_ |=
+      is_stranger && is_live && status.commands.size() == 1 && !order.has_moved_on;
   const std::string name = name_all("launcher", {status.launcher});
   std::string disorder =
       has_run && self_.run != 0 ? "" : describe_order(order.place, order.change, name);
   if (order.place == RunOrder::Place::ahead && self_.run == 0) why_behind_ = disorder;
-  // This one came back to a run that was given up, and the sender's loop has gone on from there.
-  if (given_up_run_ != 0 && self_.run == 0 && !has_run && order.other_has_moved_on)
-    why_behind_ = disorder = "the job was given up, and " + name + " has gone on to another run";
+  // This one came back to a run that is over, and the sender's loop has gone on from there.
+  const bool came_too_late = given_up_run_ != 0 || (ended_run_ != 0 && !order.has_moved_on);
+  if (came_too_late && self_.run == 0 && !has_run && order.other_has_moved_on) {
+    why_behind_ = disorder = fmt::format("the job {}, and {} has gone on to another run",
+                                         given_up_run_ != 0 ? "was given up" : "has ended", name);
+  }
   if (order.place == RunOrder::Place::in_doubt && self_.run == 0 && !has_run)
     doubt_ = std::exchange(disorder, "");
   peer.estrangement =
-      has_other_command
+      is_stranger
           ? name + " has another command line or working folder, and so belongs to another run"
           : disorder;
   const bool has_other_run =
@@ -172,7 +191,7 @@ void AttemptAgreement::join_run(std::uint64_t run, const Commands& commands) {
 }
 
 void AttemptAgreement::remember_run(const Status& peer) {
-  if (peer.phase == LauncherPhase::succeeded || peer.phase == LauncherPhase::failed) {
+  if (has_outcome(peer.phase)) {
     if (peer.run == self_.heard_of_run) self_.heard_of_run = 0;
     if (self_.run == 0 && peer.run != 0) ended_run_ = peer.run;
     return;
@@ -236,7 +255,7 @@ void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
     self_.interrupted = has_news_ = true;
     if (self_.phase == LauncherPhase::idle) self_.cause = peer.cause;
   }
-  if (peer.phase != LauncherPhase::succeeded && peer.phase != LauncherPhase::failed) return;
+  if (!has_outcome(peer.phase)) return;
   job_has_failed_ = peer.phase == LauncherPhase::failed;
   if (job_has_failed_ &&
       (self_.phase == LauncherPhase::running || self_.phase == LauncherPhase::ending)) {

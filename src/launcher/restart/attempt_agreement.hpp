@@ -99,6 +99,7 @@ class AttemptAgreement {
     std::optional<Status> status;
     Duration heard_at{};
     bool is_gone = false;
+    bool knows_outcome = false;  ///< Of this run. Its successor's status does not undo that.
     std::string estrangement;  ///< Why it belongs to another run, where a user should know.
     Fate fate = Fate::unknown;
   };
@@ -114,6 +115,7 @@ class AttemptAgreement {
   bool is_gone(const Member& member) const;
   bool is_silent(const Peer& peer) const;
   bool turn_away(const Status& status, const RunOrder& order);
+  bool has_other_command(const Status& status) const;
   void join_run(std::uint64_t run, const Commands& commands);
   void remember_run(const Status& peer);
   void forget_given_up_run();
@@ -158,6 +160,8 @@ class AttemptAgreement {
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
+  /// It came to a live run whose nodes all had one other command, and not from that run's session.
+  bool may_be_out_of_step_ = false;
   std::string why_behind_;
   std::string doubt_;  ///< Whether all that wait for the first attempt belong to one run.
   std::optional<Quitter> quitter_;
