@@ -7,11 +7,15 @@ a healthy one. 0.4.0 replaced the right one.
 
 **Cause.** [A shortage takes the blame](machine-short-of-memory-is-not-replaced.md) for any failure in the next 10 s.
 
-**Fix.** A confirmed checkpoint ends that.
+**Fix.** A confirmed checkpoint ends that. And the shortage takes the blame only if the first rank to end gave up, by an exit or an abort,
+or if a rank of the short machine ended before it knew of any failure. To other nodes every end is a death, so the first rank's own launcher
+says which it was. A crash, a hang or a lost node counts against its own machine again.
 
-**Open.** A crash within 10 s of a handled shortage, with no checkpoint between them, still counts against the machine that was short.
-A program may give up on a shortage by a signal too, as an uncaught exception does, and to other nodes any exit is a death. So the kind
-of end does not tell. The earlier fix stays, since one short machine then failed a job with no other fault.
+**Cost.** The launchers' status has one more field, so their greeting has a new number. A program that answers a shortage with SIGKILL or a
+segmentation fault, and only on another machine than the short one, has that other machine blamed, as in 0.4.0.
 
-**Test.** `restart.runs.Troubles`, `test_but_not_once_a_checkpoint_has_succeeded`. What is left is
+**Open.** If one rank exits or aborts for a reason of its own, within 10 s of a handled shortage and with no checkpoint between them, that still counts
+against the machine that was short. A rank that gives up on the shortage for all does just the same, so no rule can serve both.
+
+**Test.** `restart.runs.Shortages`, and `restart.runs.Troubles`, `test_but_not_once_a_checkpoint_has_succeeded`. What is left is
 `known.handled-shortage-shields-bad-machine`.

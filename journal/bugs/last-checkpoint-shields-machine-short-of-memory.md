@@ -7,6 +7,13 @@ first, and the job failed. 0.4.0 never replaced the right one.
 
 **Cause.** Any confirmed checkpoint [clears the suspicion](handled-shortage-shields-bad-machine.md).
 
-**Open.** No fix was tried. Keeping the suspicion for exits, and dropping it for signals and lost nodes, might serve both cases.
+**Fix.** Checkpoint or not, the shortage counts if a rank of the short machine has ended before any call told it of a failure. Every
+rank learns of a shortage, so a program that gives up on it ends there too, while the survivors of another machine's fault end on an error.
 
-**Test.** `known.last-checkpoint-shields-machine-short-of-memory`.
+**Considered and not built.** Keeping the suspicion for every exit. A program that always falls back to a smaller checkpoint would then
+shield a machine whose rank exits.
+
+**Cost.** None. If the first rank ends so soon that those of the short machine are still in the checkpoint, they get an error, and that attempt
+counts against the first.
+
+**Test.** `restart.runs.Shortages`, `test_count_if_all_ranks_give_up_after_a_last_checkpoint`.

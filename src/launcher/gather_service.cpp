@@ -39,7 +39,7 @@ GatherService::GatherService(const Launch& launch, Duration timeout, Rendezvous&
 }
 
 void GatherService::advance(Time now) {
-  if (now >= suspects_until_) outcome_.suspect(-1);
+  if (now >= suspects_until_ && !outcome_.failed()) outcome_.note_shortage(-1);
   while (auto packet = receive_packet(socket_.get())) {
     try {
       handle(unpack(packet->bytes), packet->sender, std::move(packet->attached), now);
@@ -62,8 +62,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
   if (request.size() < 2) throw Error(Code::startup, "it names no rank");
   const auto rank =
       static_cast<int>(parse_count(request[1], launch_.first_rank(), launch_.end_rank() - 1));
-  // The program has got over its lack of memory.
-  if (request.front() == kConfirmedRequest) outcome_.suspect(-1);
+  if (request.front() == kConfirmedRequest) outcome_.note_checkpoint();
   if (request.front() == kGatherRequest) {
     if (const std::string version = request.size() > 3 ? request[3] : "";
         version != own_version()) {
@@ -84,7 +83,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
     outcome_.note_report(rank, request[4], number(request[2]), number(request[3]));
   } else if (is_message(request, kShortageRequest, 2)) {
     const JobLayout& layout = launch_.layout;
-    outcome_.suspect(
+    outcome_.note_shortage(
         layout.node_of(static_cast<int>(parse_count(request[2], 0, layout.ranks() - 1))));
     suspects_until_ = now + kTimeToGiveUp;
   } else if (follow_job(rank, request, sender)) {

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <array>
 
 #include "launcher/keeper.hpp"
 #include "settings/units.hpp"
@@ -12,6 +13,12 @@ namespace landfall {
 namespace {
 
 constexpr int kSignalStatus = 128;
+
+/// No program chooses these as its way to give up. An uncaught exception ends in SIGABRT.
+bool is_crash(int code) {
+  const std::array signals = {SIGKILL, SIGSEGV, SIGBUS, SIGILL, SIGFPE};
+  return std::ranges::count(signals, code - kSignalStatus) != 0;
+}
 
 }  // namespace
 
@@ -33,14 +40,20 @@ void Outcome::note_leave(int rank, Witness witness) {
 
 void Outcome::note_exit(int rank, int status) {
   const auto [joins, leaves] = tally(rank, Witness::bootstrap);
-  if (!failed() && (status != 0 || joins > leaves)) blame(layout_.node_of(rank));
+  // A shell reports a signal as an exit status.
+  const int code = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalStatus + WTERMSIG(status);
+  const bool is_bad = status != 0 || joins > leaves;
+  if (!failed() && is_bad) blame(layout_.node_of(rank));
+  if (is_bad && !have_reported_.contains(rank)) {
+    has_given_up_ |= !is_crash(code);
+    // A Bootstrap of the program's own reports nothing.
+    if (joins > 0) ended_alone_.insert(layout_.node_of(rank));
+  }
   if (status == 0) {
     if (joins > leaves) note_error(layout_.name_rank(rank) + " exited without leaving the job");
     return;
   }
   has_bad_exit_ = true;
-  // A shell reports a signal as an exit status.
-  const int code = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalStatus + WTERMSIG(status);
   a_rank_was_interrupted_ |= code == kSignalStatus + SIGINT || code == kSignalStatus + SIGTERM;
   if (!failed()) {
     note_error(describe_exit(rank, status));
@@ -54,6 +67,8 @@ void Outcome::note_exit(int rank, int status) {
 
 void Outcome::note_report(int reporter, const std::string& message, int rank, int node) {
   have_left_.erase(reporter);
+  have_reported_.insert(reporter);
+  has_given_up_ |= rank == reporter;
   if (rank >= 0 && rank < layout_.ranks()) blame(layout_.node_of(rank));
   if (node >= 0 && node < layout_.nodes()) blame(node);
   // Also if another launcher's word of the failure came first.
@@ -64,7 +79,15 @@ void Outcome::note_report(int reporter, const std::string& message, int rank, in
 }
 
 void Outcome::blame(int node) {
-  if (blamed_node_ < 0) blamed_node_ = suspect_ >= 0 ? suspect_ : node;
+  if (blamed_node_ < 0) blamed_node_ = node;
+}
+
+/// Every rank learns of a shortage, so one that is fatal ends the short node's ranks too. Where
+/// they went on until a call failed, only the way in which the first rank ended can tell.
+int Outcome::short_node() const {
+  const bool is_cause =
+      ended_alone_.contains(shortage_.node) || (has_given_up_ && !shortage_.was_outlived);
+  return is_cause ? shortage_.node : -1;
 }
 
 void Outcome::note_error(const std::string& message) {

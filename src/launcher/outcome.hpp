@@ -31,8 +31,9 @@ class Outcome {
   void note_bad_program() { exit_status_ = 2; }
   /// The first node to be blamed stays so.
   void blame(int node);
-  /// Until it is called with -1, this node is blamed in place of any other.
-  void suspect(int node) { suspect_ = node; }
+  /// The ranks have been told that this node lacks memory. With -1, that is too long ago to matter.
+  void note_shortage(int node) { shortage_ = {node}; }
+  void note_checkpoint() { shortage_.was_outlived = true; }
   /// SIGINT or the like. It is a failure only if a rank then fails.
   void note_interrupt(int signal);
   /// The launcher had to end a rank.
@@ -45,6 +46,8 @@ class Outcome {
   bool has_bad_exit() const { return has_bad_exit_; }
   /// Where the failure seems to have begun, or -1.
   int blamed_node() const { return blamed_node_; }
+  /// The node whose lack of memory seems to have made the ranks here give up, or -1.
+  int short_node() const;
   bool is_in_a_job(int rank) const;
   bool failed() const { return !cause_.empty(); }
   const std::string& cause() const { return cause_; }
@@ -61,6 +64,11 @@ class Outcome {
     int leaves = 0;
   };
 
+  struct Shortage {
+    int node = -1;
+    bool was_outlived = false;  ///< A checkpoint has been confirmed since.
+  };
+
   Tally tally(int rank, Witness witness) const;
 
   const JobLayout& layout_;
@@ -69,7 +77,10 @@ class Outcome {
   int at_fault_ = -1;
   int interrupt_ = 0;
   int blamed_node_ = -1;
-  int suspect_ = -1;
+  Shortage shortage_;
+  std::set<int> have_reported_;
+  bool has_given_up_ = false;  ///< A rank exited or aborted before it knew of a failure.
+  std::set<int> ended_alone_;  ///< Nodes where a rank surely knew of none when it ended.
   bool a_rank_was_interrupted_ = false;
   bool has_bad_exit_ = false;
   std::set<int> have_left_;

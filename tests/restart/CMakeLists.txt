@@ -70,7 +70,7 @@ add_restart_tests(versions Versions)
 add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Inputs Moves
                   PausedHosts Firewalls)
 add_restart_tests(runs Endings Successors EarlySuccessors LateMachines LoopsOfRestarts Sweeps
-                  LostRuns Reboots OwnValues Beginnings Inputs Troubles)
+                  LostRuns Reboots OwnValues Beginnings Inputs Shortages Troubles)
 # The others mostly wait, and use less than a core even under the thread sanitizer.
 set_property(TEST restart.checkpoints.Spares restart.checkpoints.Memory restart.machines.Silences
              restart.machines.Losses PROPERTY PROCESSORS 2)

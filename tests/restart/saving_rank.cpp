@@ -304,6 +304,8 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     state.say(fmt::format("maximum {}", job.world().allreduce(mine, landfall::Reduction::max)));
   } else if (action == "barrier") {
     job.world().barrier();
+  } else if (action == "exit") {
+    std::_Exit(std::stoi(value));
   } else if (action == "raise") {
     std::raise(std::stoi(value));
   } else if (action == "raise_if_file") {

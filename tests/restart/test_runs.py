@@ -595,6 +595,31 @@ class Inputs(RunTest):
         self.assertTrue((self.folder / "got0").read_text() == self.TEXT)
 
 
+class Shortages(RunTest):
+    """Node 0 lacks the memory for a checkpoint, and rank 1 is the first to end."""
+
+    def replaced_after(self, steps):
+        script = f"[ $LANDFALL_RESTARTS = 2 ] && exec {SAVER} save=1; {SAVER} save_huge {steps}"
+        jobs = [self.node(node, self.TRIO, script) for node in range(3)]
+        for job in jobs:
+            job.finish()
+        self.assertIn("rank 0 needs", jobs[0].text)
+        text = "".join(map(self.succeeds, jobs))
+        return re.findall(r"restart 2 .* launcher 2 replaces launcher (\d)", text)
+
+    def test_that_were_handled_excuse_no_crash(self):
+        self.assertEqual(self.replaced_after("barrier raise=9@1 await_error"), ["1"])
+
+    def test_that_a_checkpoint_has_followed_excuse_no_exit_of_one_rank(self):
+        self.assertEqual(self.replaced_after("save=1 barrier exit=3@1 await_error"), ["1"])
+
+    def test_count_if_all_ranks_give_up_after_a_last_checkpoint(self):
+        self.assertEqual(self.replaced_after("save=1 sleep=1 exit=3@1 sleep=1 exit=3"), ["0"])
+
+    def test_count_if_all_ranks_crash(self):
+        self.assertEqual(self.replaced_after("sleep=1 raise=9@1 sleep=1 raise=9"), ["0"])
+
+
 class Troubles(RunTest):
     def test_a_machine_whose_ranks_hang_before_they_join_is_replaced(self):
         script = (f"[ $LANDFALL_MACHINE$LANDFALL_RESTARTS = 11 ] && exec sleep 600; "
@@ -614,7 +639,7 @@ class Troubles(RunTest):
                              f"restart 2 .* launcher 2 replaces launcher {bad}")
 
     def test_so_is_one_that_lacks_the_memory_whoever_gives_up_first(self):
-        for way in ("abort=full@1", "raise=9@1"):
+        for way in ("abort=full@1", "raise=6@1", "exit=3@1"):
             script = (f"[ $LANDFALL_RESTARTS = 2 ] && exec {SAVER} save=1; "
                       f"{SAVER} save_huge barrier {way} await_error")
             jobs = [self.node(node, self.TRIO, script) for node in range(3)]

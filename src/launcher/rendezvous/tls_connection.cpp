@@ -36,7 +36,7 @@ constexpr std::chrono::milliseconds kTurnOfALookUp(250);
 
 /// Each side greets with this, a mark, and its share of the key. Launchers whose messages differ
 /// must differ here too. It is framed as a TLS record, so that 0.4.0 answers with an alert.
-constexpr std::string_view kBanner("\x16\x03\x01\x00\x36landfall rendezvous 4", 26);
+constexpr std::string_view kBanner("\x16\x03\x01\x00\x36landfall rendezvous 5", 26);
 constexpr std::size_t kGreetingBytes = kBanner.size() + 1 + KeyExchange::kShareBytes;
 static_assert(kGreetingBytes == 5 + kBanner[4]);
 constexpr char kVacancyMark = '-';

@@ -307,6 +307,8 @@ void AttemptAgreement::note_reaped(Reaping reaping) {
   if (reaping.blamed_place >= 0) {
     history.blamed_launcher = plan_.members.at(reaping.blamed_place).launcher;
   }
+  if (reaping.short_place >= 0)
+    history.short_launcher = plan_.members.at(reaping.short_place).launcher;
   self_.holdings = std::move(reaping.holdings);
   enter(history.has_succeeded || history.ranks_have_left ? LauncherPhase::done
                                                          : LauncherPhase::idle);

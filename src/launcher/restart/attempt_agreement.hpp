@@ -24,6 +24,7 @@ struct Reaping {
   std::vector<Holding> holdings;
   std::string cause{};  ///< What has become known about a failure by now.
   int blamed_place = -1;
+  int short_place = -1;          ///< Its lack of memory made the ranks here give up.
   bool ranks_have_left = false;  ///< All of them left the job in good order.
 };
 
@@ -100,7 +101,7 @@ class AttemptAgreement {
     Duration heard_at{};
     bool is_gone = false;
     bool knows_outcome = false;  ///< Of this run. Its successor's status does not undo that.
-    std::string estrangement;  ///< Why it belongs to another run, where a user should know.
+    std::string estrangement;    ///< Why it belongs to another run, where a user should know.
     Fate fate = Fate::unknown;
   };
 

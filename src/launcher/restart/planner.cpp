@@ -140,9 +140,17 @@ Faults count_faults(const Launchers& idle) {
     const History& history = each->history;
     if (history.tag == latest.tag && history.blamed_launcher >= 0) ++votes[history.blamed_launcher];
   }
+  const int first =
+      votes.empty() ? -1 : std::ranges::max_element(votes, {}, &Faults::value_type::second)->first;
+  int culprit = first;
+  // To other nodes every end is a death. Only its own launcher knows that a rank gave up.
+  for (const Status* each : idle) {
+    const int short_one = each->history.tag == latest.tag ? each->history.short_launcher : -1;
+    if (short_one >= 0 && (each->launcher == first || each->launcher == short_one))
+      culprit = short_one;
+  }
   Faults faults = latest.faults;
-  if (!votes.empty())
-    ++faults[std::ranges::max_element(votes, {}, &Faults::value_type::second)->first];
+  if (culprit >= 0) ++faults[culprit];
   return faults;
 }
 

@@ -300,6 +300,7 @@ class Restarter {
                             .holdings = ledger.holdings(),
                             .cause = outcome.cause(),
                             .blamed_place = mesh_ ? outcome.blamed_node() : -1,
+                            .short_place = mesh_ ? outcome.short_node() : -1,
                             .ranks_have_left = outcome.all_ranks_have_left(ranks)});
     attempt_.reset();
   }

@@ -111,6 +111,7 @@ struct History {
   bool has_succeeded = false;    ///< The ranks here exited with 0, before any failure.
   bool ranks_have_left = false;  ///< As in Reaping.
   int blamed_launcher = -1;
+  int short_launcher = -1;  ///< Its lack of memory made the ranks here give up.
 };
 
 enum class LauncherPhase {
