@@ -1,6 +1,7 @@
 #include "mappings.hpp"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -36,6 +37,15 @@ bool has_installed_guard(const Segment& pages) {
   constexpr int kPopulateRead = 22;
   return syscall(SYS_madvise, pages.start, pages.bytes, kPopulateRead) != 0 && errno == EFAULT;
 }
+
+/// The kernel's pm_scan_arg and page_region, which older headers lack.
+struct PageScan {
+  std::uint64_t size, flags, start, end, walk_end, runs, run_count, most_pages;
+  std::uint64_t inverted_kinds, all_of_kinds, any_of_kinds, returned_kinds;
+};
+struct PageRun {
+  std::uint64_t start, end, kinds;
+};
 
 }  // namespace
 
@@ -74,6 +84,26 @@ void split_at_guards(const Segment& pages, const std::function<void(const Segmen
   if (!has_guard || half == 0) return take(pages, has_guard);
   split_at_guards({pages.start, half}, take);
   split_at_guards({pages.start + half, pages.bytes - half}, take);
+}
+
+void for_each_guard(const Segment& pages, const std::function<void(const Segment&)>& take) {
+  constexpr std::uint64_t kGuardKind = 1 << 8;
+  const long file =
+      syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC);
+  if (file < 0) return;
+  PageRun run{};
+  PageScan scan{};
+  scan.size = sizeof scan;
+  scan.start = reinterpret_cast<std::uintptr_t>(pages.start);
+  scan.end = scan.start + pages.bytes;
+  scan.runs = reinterpret_cast<std::uintptr_t>(&run);
+  scan.run_count = 1;
+  scan.all_of_kinds = scan.returned_kinds = kGuardKind;
+  while (scan.start < scan.end && syscall(SYS_ioctl, file, _IOWR('f', 16, PageScan), &scan) == 1) {
+    take({reinterpret_cast<std::byte*>(run.start), run.end - run.start});
+    scan.start = run.end;
+  }
+  syscall(SYS_close, file);
 }
 
 }  // namespace landfall::shmem

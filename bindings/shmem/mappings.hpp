@@ -25,4 +25,8 @@ inline constexpr int kInstallGuard = 102;
 /// others in, which would fill the holes of a shared file.
 void split_at_guards(const Segment& pages, const std::function<void(const Segment&, bool)>& take);
 
+/// Calls `take` for the runs of such guards among `pages`, and reads none in. It needs Linux 6.15,
+/// as do guards on the pages of a file.
+void for_each_guard(const Segment& pages, const std::function<void(const Segment&)>& take);
+
 }  // namespace landfall::shmem

@@ -11,11 +11,15 @@
 namespace landfall::shmem {
 
 void Protections::note() {
-  const auto take_guard = [&](const Segment& run, bool is_guard) {
+  const auto take_guard = [&](const Segment& run, bool is_guard = true) {
     if (is_guard) add({run, kInstalledGuard});
   };
   const auto take = [&](const MappedPart& part) {
-    if (part.shared_file == 0) split_at_guards(part.pages, std::cref(take_guard));
+    if (part.shared_file == 0) {
+      split_at_guards(part.pages, std::cref(take_guard));
+    } else {
+      for_each_guard(part.pages, std::cref(take_guard));
+    }
     if (part.access != (PROT_READ | PROT_WRITE)) add({part.pages, part.access});
   };
   for (const Segment& variables : variable_pages()) for_each_mapping(variables, std::cref(take));

@@ -11,6 +11,6 @@ the other threads. With one from `mprotect`, `fork` crashed once the program had
 The maps do not show a guard from `madvise`. `MADV_POPULATE_READ` fails on one, so halving finds it. It is skipped, and installed
 again after the move.
 
-**Cost.** A hole reads as zeros afterwards, and guards no longer. So does a guard from `madvise` after a second move, or in a child.
+**Cost.** A hole reads as zeros afterwards, and guards no longer. A guard from `madvise` [was lost later](shmem-installed-guard-is-lost.md).
 
 **Test.** `shmem.statics_may_have_holes_and_outlast_all_descriptors` and `shmem.statics_may_have_installed_guards`.

@@ -307,7 +307,16 @@ RAW_CASE(statics_may_have_installed_guards) {
   start_and_put(1);
   EXPECT(!can_be_read(guard) && !can_be_read(guard + kPart - 1) && !can_be_read(probe));
   fork_and_compare();
+  const pid_t child = fork();
+  if (child != 0) {
+    int status = -1;
+    EXPECT(waitpid(child, &status, 0) == child && status == 0);
+    shmem_finalize();
+    start_and_put(2);
+  }
+  EXPECT(!can_be_read(guard) && !can_be_read(guard + kPart - 1) && !can_be_read(probe));
   EXPECT(madvise(guard, kPart, kRemove) == 0 && *guard == 0 && guard[-1] + guard[kPart] == 6);
+  if (child == 0) _exit(0);
 }
 
 RAW_CASE(statics_may_be_mapped_anew) {
