@@ -219,6 +219,9 @@ void watch() {
     if (nap() && begin_ending(Ending::otherwise))
       exit_without_handlers(announce("between calls", error));
   }
+  // Nobody may be left to join it, and ThreadSanitizer fails a program with such an ended thread.
+  std::unique_lock lock(runtime->mutex);
+  runtime->wakes.wait(lock, [] { return !runtime->watching; });
 }
 
 void note_exit(int status, void* /*unused*/) {

@@ -1,11 +1,15 @@
-# Under ThreadSanitizer, `shmem_global_exit(0)` ends with status 66
-
-**Open.** The expected failure is `known.shmem-global-exit-fails-under-tsan`.
+# Under ThreadSanitizer, `shmem_global_exit(0)` ended with status 66
 
 **Found by** an independent tester (a model), part: the latest OpenSHMEM and MPI fixes.
 
-**How it showed.** The sanitizer reports the library's thread `landfall-watch` as leaked. 0.4.0 has this too.
+**How it showed.** The sanitizer reported the library's thread `landfall-watch` as leaked. 0.4.0 has this too.
 
-**Cause.** The thread returns once another has begun to end the PE, and only `shmem_finalize` joins it.
+**Cause.** Three threads have that name: OpenSHMEM's watcher, and the two of every rank. Each returned once the job had failed,
+and only leaving it or destroying it joined them.
 
-**Not tried,** for lack of time. Detaching it must not race with a `shmem_finalize` in another thread.
+**Fix.** The watcher sleeps until it is joined, or the process is gone. The other two must end, or they would keep a process alive
+whose own threads have ended. So they detach themselves, under a mutex, unless somebody has begun to stop them.
+
+**Cost.** None.
+
+**Test.** `shmem.global_exit_leaks_no_thread`.

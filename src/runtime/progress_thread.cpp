@@ -25,9 +25,9 @@ ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues,
       attendant_(attendant),
       watchdog_(attachment.segment->config().job, attachment.segment->config().node,
                 attachment.segment->status(), queues, clock_now()) {
-  worker_ = start_quiet_thread([this] { work(); });
+  start(worker_, &ProgressThread::work);
   try {
-    watcher_ = start_quiet_thread([this] { watch(); });
+    start(watcher_, &ProgressThread::watch);
   } catch (const Error&) {
     stop();
     throw;
@@ -36,8 +36,21 @@ ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues,
 
 ProgressThread::~ProgressThread() { stop(); }
 
+void ProgressThread::start(std::thread& thread, void (ProgressThread::*body)()) {
+  const std::scoped_lock starting(mutex_);
+  thread = start_quiet_thread([this, &thread, body] {
+    (this->*body)();
+    // After a failure the process may exit with no stop(), which ThreadSanitizer calls a leak.
+    const std::scoped_lock ending(mutex_);
+    if (!stopping_) thread.detach();
+  });
+}
+
 void ProgressThread::stop() {
-  stopping_ = true;
+  {
+    const std::scoped_lock lock(mutex_);
+    stopping_ = true;
+  }
   if (worker_.joinable()) driver_.interrupt();
   for (std::thread* thread : {&worker_, &watcher_}) {
     if (!thread->joinable()) continue;

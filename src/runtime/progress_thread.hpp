@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <thread>
 
 #include "bootstrap/attendant.hpp"
@@ -30,6 +31,7 @@ class ProgressThread {
   }
 
  private:
+  void start(std::thread& thread, void (ProgressThread::*body)());
   void work();
   void watch();
   void kill_engine();
@@ -39,6 +41,7 @@ class ProgressThread {
   RankDriver& driver_;
   const Attendant* attendant_;
   Watchdog watchdog_;
+  std::mutex mutex_;  ///< Guards the threads below, until stopping_ is set.
   std::atomic<bool> stopping_ = false;
   std::thread worker_;
   std::thread watcher_;

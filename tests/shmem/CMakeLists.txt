@@ -244,6 +244,11 @@ if(NOT LANDFALL_SANITIZE)
     shmem_test(${sanitizer}_sanitizer 0 "0 wrong"
                ${run} -- env -u TSAN_OPTIONS $<TARGET_FILE:${program}>)
   endforeach()
+  add_executable(shmem_slow_exit slow_exit.c)
+  target_compile_options(shmem_slow_exit PRIVATE -fsanitize=thread)
+  target_link_libraries(shmem_slow_exit PRIVATE landfall_shmem -fsanitize=thread)
+  shmem_test(global_exit_leaks_no_thread 0 "^"
+             ${two_nodes} -- env -u TSAN_OPTIONS $<TARGET_FILE:shmem_slow_exit>)
 endif()
 
 function(shmem_build name status pattern)
