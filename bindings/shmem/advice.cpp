@@ -2,10 +2,13 @@
 
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cerrno>
+#include <cstdarg>
 #include <cstdint>
 
 #include "executable.hpp"
@@ -21,19 +24,44 @@ using Madvise = int (*)(void*, std::size_t, int);
 using Syscall = long (*)(long, ...);
 std::atomic<Madvise> real_madvise = nullptr;
 std::atomic<Syscall> real_syscall = nullptr;
+std::atomic<bool> has_been_constructed = false;
+
+/// The kernel would zero a snapshot's initialized pages, which may not get their values back. So it
+/// only says what would have been wrong with those. `call` takes the others.
+int call_around_first_values(Madvise call, const Segment& all, int advice) {
+  std::byte* const end = all.start + all.bytes;
+  std::byte* next = all.start;
+  int error = 0;
+  const auto go_to = [&](std::byte* beyond, bool is_kept) {
+    if (next == beyond || (error != 0 && error != ENOMEM)) return;
+    const int refuse_locked = advice == MADV_DONTNEED ? MS_INVALIDATE : 0;
+    const long result = is_kept ? syscall(SYS_msync, next, beyond - next, MS_ASYNC | refuse_locked)
+                                : call(next, beyond - next, advice);
+    if (result != 0) error = errno == EBUSY ? EINVAL : errno;
+    next = beyond;
+  };
+  for (const Segment& variables : variable_pages()) {
+    const Segment pages = variables.between(all.start, end);
+    const std::size_t kept_bytes = pages.bytes - zeros_at_first(pages).bytes;
+    if (kept_bytes == 0) continue;
+    go_to(pages.start, false);
+    go_to(pages.start + kept_bytes, true);
+  }
+  go_to(end, false);
+  if (error != 0) errno = error;
+  return error != 0 ? -1 : 0;
+}
 
 /// Completes a call to which the kernel has answered `result`.
-int complete(int result, void* start, std::size_t bytes, int advice) {
+int complete(int result, const Segment& all) {
   // With ENOMEM it has only skipped what is not mapped.
-  if ((advice != MADV_DONTNEED && advice != kDontNeedLocked) || (result != 0 && errno != ENOMEM))
-    return result;
+  if (result != 0 && errno != ENOMEM) return result;
+  if (!variables_are_shared() && !variables_are_a_snapshot()) return result;
   const int error = errno;
-  auto* const first = static_cast<std::byte*>(start);
-  std::byte* const end = first + (bytes + page_bytes() - 1) / page_bytes() * page_bytes();
   bool is_done = true;
   std::size_t position = 0;
   for (const Segment& variables : variable_pages()) {
-    const Segment pages = variables.between(first, end);
+    const Segment pages = variables.between(all.start, all.start + all.bytes);
     if (pages.bytes > 0)
       is_done = reset_variables(pages, position + (pages.start - variables.start)) && is_done;
     position += variables.bytes;
@@ -42,25 +70,69 @@ int complete(int result, void* start, std::size_t bytes, int advice) {
   return is_done ? result : -1;
 }
 
-int advise(void* start, std::size_t bytes, int advice) {
-  return complete(real_madvise.load()(start, bytes, advice), start, bytes, advice);
+int advise_with(Madvise call, void* start, std::size_t bytes, int advice) {
+  const auto first = reinterpret_cast<std::uintptr_t>(start);
+  const Segment all{static_cast<std::byte*>(start),
+                    (bytes + page_bytes() - 1) / page_bytes() * page_bytes()};
+  const bool is_range = first % page_bytes() == 0 && first < first + all.bytes;
+  if (!is_range || (advice != MADV_DONTNEED && advice != kDontNeedLocked))
+    return call(start, bytes, advice);
+  return complete(variables_are_a_snapshot() ? call_around_first_values(call, all, advice)
+                                             : call(start, bytes, advice),
+                  all);
 }
 
-/// Like the C library's, it passes six words on, however many it got.
-long call_system(long number, long a, long b, long c, long d, long e, long f) {
-  if (number != SYS_madvise) return real_syscall.load()(number, a, b, c, d, e, f);
-  return complete(static_cast<int>(real_syscall.load()(number, a, b, c)),
-                  reinterpret_cast<void*>(a), b, static_cast<int>(c));
+int advise(void* start, std::size_t bytes, int advice) {
+  return advise_with(real_madvise, start, bytes, advice);
 }
+
+int advise_by_number(void* start, std::size_t bytes, int advice) {
+  return static_cast<int>(real_syscall.load()(SYS_madvise, start, bytes, advice));
+}
+
+/// Like the C library's, it passes six words on, however many it got. If they were parameters, the
+/// compiler could write the last one back, to what may be a variable of the caller's.
+long call_system(long number, ...) {
+  std::array<long, 6> words{};
+  std::va_list arguments;
+  va_start(arguments, number);
+  for (long& word : words) word = va_arg(arguments, long);
+  va_end(arguments);
+  const auto [a, b, c, d, e, f] = words;
+  if (number != SYS_madvise) return real_syscall.load()(number, a, b, c, d, e, f);
+  return advise_with(advise_by_number, reinterpret_cast<void*>(a), b, static_cast<int>(c));
+}
+
+void find_real_calls() {
+  real_madvise = reinterpret_cast<Madvise>(definition_of("madvise"));
+  real_syscall = reinterpret_cast<Syscall>(definition_of("syscall"));
+}
+
+void follow_advice_in(const void* code) {
+  find_real_calls();
+  redirect_in(code, "madvise", reinterpret_cast<std::uintptr_t>(advise));
+  redirect_in(code, "syscall", reinterpret_cast<std::uintptr_t>(call_system));
+}
+
+[[gnu::constructor]] void note_construction() { has_been_constructed = true; }
 
 }  // namespace
 
 void follow_advice() {
-  real_madvise = reinterpret_cast<Madvise>(definition_of("madvise"));
-  real_syscall = reinterpret_cast<Syscall>(definition_of("syscall"));
-  redirect("madvise", reinterpret_cast<std::uintptr_t>(advise), Callers::all_loaded);
-  // Libraries wait on futexes through it, and some start threads or patch code.
-  redirect("syscall", reinterpret_cast<std::uintptr_t>(call_system), Callers::executable);
+  find_real_calls();
+  redirect("madvise", reinterpret_cast<std::uintptr_t>(advise));
+  redirect("syscall", reinterpret_cast<std::uintptr_t>(call_system));
 }
 
 }  // namespace landfall::shmem
+
+// The start-up code of the program and of each library calls this, if anything defines it: after
+// the loader has bound the object, and before its constructors. This library's own call comes too
+// early for a sanitizer.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): glibc's name.
+extern "C" [[gnu::visibility("default")]] void __gmon_start__();
+void __gmon_start__() {
+  if (landfall::shmem::has_been_constructed)
+    landfall::shmem::follow_advice_in(__builtin_return_address(0));
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)

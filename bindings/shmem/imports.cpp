@@ -30,23 +30,42 @@ std::uintptr_t definition_of(std::string_view name) {
   return first;
 }
 
-bool is_imported(std::string_view name) {
+bool was_loaded_earlier(std::uintptr_t address) {
+  bool is_earlier = true;
+  bool found = false;
+  ElfObject::for_each([&](const ElfObject& object) {
+    is_earlier = is_earlier && !object.contains(&kInThisLibrary);
+    found = found || (is_earlier && object.contains(reinterpret_cast<const void*>(address)));
+  });
+  return found;
+}
+
+bool is_imported(std::string_view name, std::uintptr_t bound_to) {
   bool found = false;
   ElfObject::for_each([&](const ElfObject& object) {
     if (object.contains(&kInThisLibrary) || object.definition("lf_join") != nullptr) return;
-    object.for_each_import([&](const std::uintptr_t& /*word*/, const char* import, bool /*weak*/) {
-      found = found || import == name;
+    object.for_each_import([&](const std::uintptr_t& word, const char* import, bool /*weak*/) {
+      found = found || (import == name && (bound_to == 0 || word == bound_to));
     });
   });
   return found;
 }
 
-void redirect(std::string_view name, std::uintptr_t replacement, Callers callers) {
+void redirect(std::string_view name, std::uintptr_t replacement) {
   const std::uintptr_t original = definition_of(name);
   if (original == 0) return;
-  const std::size_t count = callers == Callers::executable ? 1 : count_bound_objects();
+  const std::size_t count = count_bound_objects();
   ElfObject::for_each([&, index = std::size_t{0}](const ElfObject& object) mutable {
     if (index++ < count && !object.contains(&kInThisLibrary))
+      object.redirect(name, original, replacement);
+  });
+}
+
+void redirect_in(const void* code, std::string_view name, std::uintptr_t replacement) {
+  const std::uintptr_t original = definition_of(name);
+  if (original == 0) return;
+  ElfObject::for_each([&](const ElfObject& object) {
+    if (object.contains(code) && !object.contains(&kInThisLibrary))
       object.redirect(name, original, replacement);
   });
 }

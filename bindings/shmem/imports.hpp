@@ -11,13 +11,17 @@ namespace landfall::shmem {
 /// Where the loader sends calls of the function `name`, or 0.
 std::uintptr_t definition_of(std::string_view name);
 
-/// Whether anything that is loaded, other than Landfall, may call `name`.
-bool is_imported(std::string_view name);
+/// Whether `address` lies in an object that comes before this library.
+bool was_loaded_earlier(std::uintptr_t address);
 
-enum class Callers : std::uint8_t { executable, all_loaded };
+/// Whether anything that is loaded, other than Landfall, may call `name`. With `bound_to`, only
+/// references that lead there count.
+bool is_imported(std::string_view name, std::uintptr_t bound_to = 0);
 
-/// Sends their calls of `name` to `replacement`, unless somebody else has done the like. This
-/// library's own stay as they are.
-void redirect(std::string_view name, std::uintptr_t replacement, Callers callers);
+/// Sends the calls of `name` in all that is loaded to `replacement`, unless somebody else has done
+/// the like. This library's own stay as they are.
+void redirect(std::string_view name, std::uintptr_t replacement);
+/// The same for the one object that holds `code`.
+void redirect_in(const void* code, std::string_view name, std::uintptr_t replacement);
 
 }  // namespace landfall::shmem

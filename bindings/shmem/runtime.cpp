@@ -1,6 +1,5 @@
 #include "runtime.hpp"
 
-#include <cxxabi.h>
 #include <linux/futex.h>
 #include <pthread.h>
 #include <sys/syscall.h>
@@ -23,6 +22,7 @@
 
 #include "base/watcher_thread.hpp"
 #include "imports.hpp"
+#include "on_exit.hpp"
 #include "streams.hpp"
 #include "threads.hpp"
 
@@ -144,15 +144,15 @@ void park_if_another_thread_exits() {
 /// back to the head of glibc's list, of which this one may have freed a part.
 void park_in_handler_if_another_thread_exits(void (*handler)(int, void*)) {
   if (!another_thread_exits()) return;
-  on_exit(handler, nullptr);
+  on_exit_only(handler);
   park_if_another_thread_exits();
 }
 
 /// Lies twice on top of the exit handlers. The first thread takes one, and runs the rest from here.
-/// __cxa_finalize leaves those of on_exit alone, so the other stays on top for a later thread.
-void run_remaining_handlers(int /*status*/, void* /*unused*/) {
+/// The other stays on top for a later thread.
+void run_remaining_handlers(int status, void* /*unused*/) {
   park_in_handler_if_another_thread_exits(run_remaining_handlers);
-  abi::__cxa_finalize(nullptr);
+  run_exit_handlers(status);
 }
 
 [[noreturn]] void exit_unless_another_thread_does(int status) {
@@ -163,11 +163,10 @@ void run_remaining_handlers(int /*status*/, void* /*unused*/) {
 
 /// A later thread's exit() would take the next handler, and the first would not wait for that.
 void keep_handlers_for_this_thread() {
-  if (is_imported("on_exit")) {  // Its handlers would run last, after the destructors.
-    redirect("exit", reinterpret_cast<std::uintptr_t>(exit_unless_another_thread_does),
-             Callers::all_loaded);
+  if (can_run_exit_handlers()) {
+    for (int copy = 0; copy < 2; ++copy) on_exit_only(run_remaining_handlers);
   } else {
-    for (int copy = 0; copy < 2; ++copy) on_exit(run_remaining_handlers, nullptr);
+    redirect("exit", reinterpret_cast<std::uintptr_t>(exit_unless_another_thread_does));
   }
 }
 
@@ -232,7 +231,7 @@ void note_exit(int status, void* /*unused*/) {
 /// Runs after the program's own exit handlers and destructors, which may still make calls.
 [[gnu::destructor]] void finalize_at_exit() {
   // The first thread is past note_exit. This one must finish the other libraries' destructors.
-  if (another_thread_exits()) on_exit(note_exit, nullptr);
+  if (another_thread_exits()) on_exit_only(note_exit);
   if (!is_member()) return;
   begin_ending(Ending::otherwise);
   if (exit_status != 0) return runtime->job.abort(fmt::format("exit status {}", exit_status));
@@ -251,7 +250,7 @@ struct MainThreadsExit {
 }  // namespace
 
 void join(const HeapRequest& heap) {
-  if (runtime == nullptr) on_exit(note_exit, nullptr);
+  if (runtime == nullptr) on_exit_only(note_exit);
   if (gettid() == getpid()) thread_local const MainThreadsExit kWatch;
   delete std::exchange(runtime, nullptr);
   runtime = new Runtime(heap);

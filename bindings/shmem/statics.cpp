@@ -181,6 +181,8 @@ std::size_t static_bytes() {
 
 bool variables_are_shared() { return mapping.file.exists() || mapping.next.exists(); }
 
+bool variables_are_a_snapshot() { return is_snapshot; }
+
 void forget_shared_variables() {
   statics().symmetric = false;
   mapping.file.forget();
@@ -197,7 +199,6 @@ void copy_variables(std::byte* to, const Segment& from, std::size_t position) {
 }
 
 bool reset_variables(const Segment& pages, std::size_t position) {
-  if (!variables_are_shared() && !is_snapshot) return true;
   bool is_done = true;
   bool has_seen = false;
   const auto reset = [&](const MappedPart& part) {

@@ -20,6 +20,9 @@ void unshare_statics();
 
 /// Whether they are mapped from the heap of this job or an earlier one.
 bool variables_are_shared();
+/// Whether they were copied into anonymous memory for this process or an ancestor, as it was
+/// forked.
+bool variables_are_a_snapshot();
 /// For a forked child, once it has its own.
 void forget_shared_variables();
 /// Onto zeros. `from` begins `position` bytes into the variables. Skips their file's holes, which

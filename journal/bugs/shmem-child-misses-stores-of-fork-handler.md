@@ -19,7 +19,12 @@ At the fork itself it takes the copy again.
 
 **Cost** After a `dlopen`, each fork takes a process and a second copy.
 
-**Tried and failed** In thought only, for `dlopen` without `ptrace`. glibc has no call that puts a handler first. If the child took the
+**Tried and failed** For `dlopen` without `ptrace`. After the last handler, `fork` takes glibc's lock on the list of streams. In a
+prototype a thread held that lock, and took the copy once the forking thread waited for it. That gave a plain handler's store to
+the child. But a handler that calls `fflush(NULL)` waits for the same lock, and its later stores were still missed. And one that
+takes a mutex whose owner calls `fopen` hung the process, which works today.
+
+In thought only: glibc has no call that puts a handler first. If the child took the
 copy, it would race with the parent's older handlers, which also run before the library's could make the parent wait.
 With a private mapping for the time of the fork, other threads would miss the puts that land meanwhile.
 

@@ -1,7 +1,7 @@
 # A second thread's `exit` cut the handlers of `shmem_global_exit` short
 
-**Open.** Only in a program that uses `on_exit`, if the C library itself calls the second `exit`: for `err`, `error`, or a
-`main` that did not call `shmem_init`. The expected failure is `known.shmem-exit-from-other-thread-cuts-handlers-silently`.
+**Open.** Only where calls of `on_exit` go past the library, as when it is loaded with `dlopen`, and if the C library itself calls
+the second `exit`: for `err`, `error`, or a `main` that did not call `shmem_init`. The expected failure is `known.shmem-exit-from-other-thread-cuts-handlers-silently`.
 
 **Found by** an independent tester (a model), part: the fixes to Fortran and the clients.
 
@@ -16,13 +16,15 @@ past that handler, the library's destructor registers it.
 
 That left the handlers which the second thread took on its way. Now the first thread puts two copies of one handler on top of
 the list. It takes one, and from there runs the others with `__cxa_finalize`, which leaves the second copy on top for a later
-thread. That call passes over the handlers of `on_exit`, which would then follow the destructors. So where anything that is loaded
-refers to `on_exit`, the references to `exit` are redirected instead.
+thread. That call passes over the handlers of `on_exit`, which would then follow the destructors. So the library exports an
+`on_exit` that gives each a twin from `__cxa_atexit`, which runs it in its turn. Where a reference to `on_exit` goes past the
+library, the references to `exit` are redirected instead.
 
-**Tried and failed.** In thought only. glibc cannot be asked which handlers it has, so those of `on_exit` cannot be run in their
-turn. Its own calls of `exit` cannot be redirected.
+**Tried and failed.** The twins, for a library that is loaded with `dlopen`: the program's handlers may be older than the library,
+and glibc cannot be asked which it has. Its own calls of `exit` cannot be redirected, short of patching its machine code.
 
 **Cost.** An exit handler that joins a thread which calls `exit` ends the PE, with the message that the rest are skipped.
+Each handler of `on_exit` takes a second entry and an allocation.
 
 **Test.** `shmem.a_second_exit_lets_exit_handlers_finish`, `shmem.a_second_exit_lets_earlier_exit_handlers_finish`,
-`shmem.a_main_that_did_not_init_lets_exit_handlers_finish` and the three `shmem.*_takes_no_handler*`.
+`shmem.a_main_that_did_not_init_lets_exit_handlers_finish` and `shmem.*_takes_no_handler*`.

@@ -9,7 +9,7 @@ was run by name.
 again.
 
 **Fix.** Pages that come from the executable are only written over, so a failure leaves them as they were. The file is opened
-through `/proc/thread-self`, which outlasts `main`. [A forked child](shmem-madvise-zeroes-table-in-child.md) still has the bug.
+through `/proc/thread-self`, which outlasts `main`. [A forked child](shmem-madvise-zeroes-table-in-child.md) needed a fix of its own.
 
 **Cost.** Such pages keep their memory after `MADV_DONTNEED`.
 

@@ -157,7 +157,11 @@ set_tests_properties(shmem.exit_handlers_run_beside_a_spinning_pool PROPERTIES L
 
 add_executable(shmem_on_exit on_exit.c)
 target_link_libraries(shmem_on_exit PRIVATE landfall_shmem Threads::Threads)
-shmem_test(a_second_exit_takes_no_handler_of_on_exit 7 "first second 7 third" $<TARGET_FILE:shmem_on_exit>)
+foreach(how exit errx return)
+  shmem_test(a_second_${how}_takes_no_handler_of_on_exit 7 "first second 7 third"
+             $<TARGET_FILE:shmem_on_exit> ${how})
+endforeach()
+shmem_test(on_exit_without_global_exit 7 "first second 7 third" $<TARGET_FILE:shmem_on_exit> no_global_exit)
 
 add_executable(shmem_loaded_late loaded_late.c)
 add_executable(shmem_locked_malloc locked_malloc.c)
@@ -172,7 +176,23 @@ add_executable(shmem_dropped_table dropped_table.c)
 target_link_libraries(shmem_dropped_table PRIVATE landfall_shmem Threads::Threads)
 foreach(name is_protected is_read_meanwhile)
   shmem_test(dropped_table_${name} 0 "^" $<TARGET_FILE:shmem_dropped_table> ${name})
+  shmem_test(dropped_table_${name}_in_a_child 0 "^" $<TARGET_FILE:shmem_dropped_table> ${name} child)
 endforeach()
+# ThreadSanitizer allows no thread in a child.
+set_tests_properties(shmem.dropped_table_is_read_meanwhile_in_a_child PROPERTIES LABELS no-sanitizer)
+
+add_library(shmem_dropper MODULE dropper.c)
+set_target_properties(shmem_dropper PROPERTIES C_VISIBILITY_PRESET default
+                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+add_executable(shmem_late_dropper late_dropper.c)
+target_link_libraries(shmem_late_dropper PRIVATE landfall_shmem ${CMAKE_DL_LIBS})
+add_dependencies(shmem_late_dropper shmem_dropper)
+shmem_test(a_later_library_drops_statics 0 "^" $<TARGET_FILE:shmem_late_dropper> $<TARGET_FILE:shmem_dropper>)
+
+add_executable(shmem_short_syscall short_syscall.c)
+target_link_libraries(shmem_short_syscall PRIVATE landfall_shmem Threads::Threads)
+shmem_test(a_short_syscall_loses_no_store 0 "^" $<TARGET_FILE:shmem_short_syscall>)
+set_tests_properties(shmem.a_short_syscall_loses_no_store PROPERTIES LABELS no-sanitizer)
 
 add_executable(shmem_traced_fork traced_fork.c)
 target_compile_definitions(shmem_traced_fork PRIVATE _GNU_SOURCE)

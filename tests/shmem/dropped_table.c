@@ -4,6 +4,7 @@
 #include <stdatomic.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 enum { kBytes = 1 << 16 };
@@ -38,8 +39,14 @@ static int is_protected(void) {
   return table[0] != 7;
 }
 
+/* With a second argument, it runs in a forked child. */
 int main(int argc, char** argv) {
-  if (argc != 2) return 2;
+  if (argc < 2) return 2;
   shmem_init();
+  if (argc > 2 && fork() != 0) {
+    int status = -1;
+    wait(&status);
+    return status != 0;
+  }
   return strcmp(argv[1], "is_protected") == 0 ? is_protected() : is_read_meanwhile();
 }

@@ -1,9 +1,11 @@
 /* Handlers of on_exit keep their place and get the status, and a second exit takes none. */
+#include <err.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <shmem.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 static sem_t has_begun;
@@ -22,19 +24,38 @@ static void second(int status, void* unused) {
 
 static void third(void) { puts("third"); }
 
-static void* exit_too(void* unused) {
-  (void)unused;
+static void register_handlers(void) {
+  if (atexit(third) != 0 || on_exit(second, NULL) != 0 || atexit(first) != 0) exit(2);
+}
+
+static void* exit_too(void* how) {
   sem_wait(&has_begun);
+  if (strcmp(how, "errx") == 0) errx(0, "the C library calls exit");
   exit(0);
 }
 
-int main(void) {
-  pthread_t thread;
+static void* end_job(void* unused) {
+  (void)unused;
   first_thread = pthread_self();
   shmem_init();
-  if (sem_init(&has_begun, 0, 0) != 0 || atexit(third) != 0 || on_exit(second, NULL) != 0 ||
-      atexit(first) != 0 || pthread_create(&thread, NULL, exit_too, NULL) != 0) {
-    return 2;
+  register_handlers();
+  shmem_global_exit(7);
+}
+
+int main(int argc, char** argv) {
+  pthread_t thread;
+  if (argc != 2 || sem_init(&has_begun, 0, 0) != 0) return 2;
+  if (strcmp(argv[1], "return") == 0) {
+    if (pthread_create(&thread, NULL, end_job, NULL) != 0) return 2;
+    sem_wait(&has_begun);
+    return 0;
   }
+  first_thread = pthread_self();
+  const int is_early = strcmp(argv[1], "errx") == 0;
+  if (is_early) register_handlers();
+  shmem_init();
+  if (!is_early) register_handlers();
+  if (strcmp(argv[1], "no_global_exit") == 0) return 7;
+  if (pthread_create(&thread, NULL, exit_too, argv[1]) != 0) return 2;
   shmem_global_exit(7);
 }
