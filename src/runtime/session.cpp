@@ -7,6 +7,7 @@
 #include "base/log.hpp"
 #include "base/waiting.hpp"
 #include "collective/mismatch.hpp"
+#include "runtime/thread_stacks.hpp"
 
 namespace landfall {
 namespace {
@@ -29,6 +30,7 @@ std::shared_ptr<Session> Session::start(std::unique_ptr<Bootstrap> bootstrap,
     // The engine inherits the one for stderr.
     const std::vector<Fd> plugs = plug_closed_streams();
     const Settings settings = settings_from_environment();
+    leave_room_in_thread_stacks();
     // A forked child has no progress thread to join, and may have copied a lock that was held.
     std::shared_ptr<Session> session(new Session(bootstrap, settings, heap), [](Session* ended) {
       if (!ended->is_forked()) delete ended;

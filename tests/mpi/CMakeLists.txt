@@ -99,6 +99,14 @@ function(add_c_tests library)
   target_link_libraries(${mpi}_linked_c PRIVATE Landfall::mpi ${library})
   add_mpi_test(linked.c succeeds "carried 1 of 1" $<TARGET_FILE:${mpi}_linked_c> NO_PRELOAD)
 
+  add_executable(${mpi}_thread_local_array thread_local_array.c
+                 ${PROJECT_SOURCE_DIR}/examples/mpi/transpose.c)
+  target_link_libraries(${mpi}_thread_local_array PRIVATE ${library})
+  # With these settings a thread of the library's reads a number, which takes a deep stack.
+  add_mpi_test(thread_local_array succeeds "carried 1 of 1"
+               prlimit --stack=2097152: $<TARGET_FILE:${mpi}_thread_local_array>
+               ENVIRONMENT LANDFALL_MPI_MIN_BLOCK=1 LANDFALL_SILENCE=30s)
+
   add_executable(${mpi}_pending_send pending_send.cpp)
   target_compile_definitions(${mpi}_pending_send PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(${mpi}_pending_send PRIVATE landfall ${library})
