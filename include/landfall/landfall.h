@@ -105,7 +105,7 @@ typedef struct lf_array {
   size_t bytes;
 } lf_array;
 
-/** Once it returns LF_OK on any rank, the arrays survive the loss of any one node. */
+/** Once it returns LF_OK on any rank, the arrays survive the loss of any one of several nodes. */
 LANDFALL_API lf_status lf_checkpoint(lf_job* job, uint64_t step, const lf_array* arrays,
                                      size_t count);
 /** Fills `step` and the arrays from the last checkpoint. If there has been none, or on an error,

@@ -26,7 +26,8 @@ class LANDFALL_API Plan {
   void start();
   /// True once the step is done, exactly as after wait(). Never blocks.
   bool test();
-  /// Returns when every block has landed on every member. Returns at once if no step is started.
+  /// Returns when every block has landed on every member, or is copied into place there before
+  /// that member's wait returns. Returns at once if no step is started.
   /// Once a step has failed, every call of the plan throws its error.
   void wait();
 

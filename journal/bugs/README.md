@@ -13,7 +13,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [checkpoint-crashes-beside-thread-that-writes-fortran-files](checkpoint-crashes-beside-thread-that-writes-fortran-files.md) | A checkpoint crashed beside a thread that wrote Fortran files |
 | [checkpoint-waits-for-asynchronous-read-of-pipe](checkpoint-waits-for-asynchronous-read-of-pipe.md) | A checkpoint waits for an asynchronous Fortran READ of a pipe |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
-| [failure-among-many-requests-comes-late](failure-among-many-requests-comes-late.md) | With many thousands of requests in progress, `MPI_Waitall` reports a fault after more than 5 s |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [faults-in-turn-during-join-give-late-error](faults-in-turn-during-join-give-late-error.md) | Faults in turn that begin during the join may give a late error |
 | [fortran-checkpoint-saves-freed-expression](fortran-checkpoint-saves-freed-expression.md) | A Fortran checkpoint saved the freed value of an expression |
@@ -22,15 +21,14 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-plan-refuses-function-pointer-counted-from-0](fortran-plan-refuses-function-pointer-counted-from-0.md) | A Fortran plan refuses a function's pointer to an array that counts from 0 |
 | [fortran-unset-component-taken-for-pointer](fortran-unset-component-taken-for-pointer.md) | A Fortran type with an unset part is refused as if it had a pointer |
 | [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
+| [half-closing-proxy-loses-failure](half-closing-proxy-loses-failure.md) | A proxy that closed only a joining launcher's side lost its failure |
 | [handled-shortage-shields-bad-machine](handled-shortage-shields-bad-machine.md) | After a handled `out_of_memory`, a crash counted against the wrong machine |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [identical-runs-mix](identical-runs-mix.md) | Two runs with one token, address, command line and folder can mix |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
 | [interrupt-of-last-node-is-hidden-from-absent-spare](interrupt-of-last-node-is-hidden-from-absent-spare.md) | Ctrl-C on the last node leaves no word for an absent spare, and the next run fails |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
-| [last-checkpoint-shields-machine-short-of-memory](last-checkpoint-shields-machine-short-of-memory.md) | A checkpoint between `out_of_memory` and giving up sends the spare to a healthy machine |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
-| [launcher-0-that-replaces-paused-one-is-never-called](launcher-0-that-replaces-paused-one-is-never-called.md) | A launcher that replaces a paused rendezvous host is never called |
 | [loops-that-count-alike-fail](loops-that-count-alike-fail.md) | After one start that timed out everywhere, loops with `seed=run+node` failed all their runs |
 | [lost-run-fails-next-identical-run](lost-run-fails-next-identical-run.md) | A run that was given up made the next run of the same line fail |
 | [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 255 communicators |
@@ -55,6 +53,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
+| [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
 
 ## Fixed
@@ -104,6 +103,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [debug-containers-break-saved-sizes-and-bootstrap](debug-containers-break-saved-sizes-and-bootstrap.md) | With `-D_GLIBCXX_DEBUG`, `saved_sizes` said that there was no checkpoint |
 | [debugged-rank-holds-cut-off-launcher](debugged-rank-holds-cut-off-launcher.md) | A debugged or frozen rank on a machine that was cut off held its launcher |
 | [deferred-free-callback-gathers-from-wrong-team](deferred-free-callback-gathers-from-wrong-team.md) | A deferred callback of MPI_Comm_free ran on another communicator's team |
+| [destructor-without-memory-ends-process](destructor-without-memory-ends-process.md) | With a full heap, the destructors of a job, plan or team ended the process |
 | [doctor-ignores-ulimits](doctor-ignores-ulimits.md) | `doctor` found room for a heap that a ulimit ruled out |
 | [doctor-judges-only-the-outer-interface](doctor-judges-only-the-outer-interface.md) | `doctor` said FAIL where jobs on one machine ran |
 | [doctor-passes-unusable-network](doctor-passes-unusable-network.md) | `doctor` passed an MTU that no job can use, and gave no report without loopback |
@@ -124,6 +124,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [failed-job-blocks-next-job](failed-job-blocks-next-job.md) | With `--port`, a failed job or a forked child kept the next job from starting |
 | [failed-reallocate-has-moved-the-block](failed-reallocate-has-moved-the-block.md) | `reallocate_bytes` threw after it had moved the block |
 | [failed-reallocate-kills-plans](failed-reallocate-kills-plans.md) | A failed `reallocate_bytes` made the block's plans unusable |
+| [failure-among-many-requests-comes-late](failure-among-many-requests-comes-late.md) | With many thousands of requests in progress, `MPI_Waitall` reports a fault after more than 5 s |
 | [fetchcontent-fails-without-cxx](fetchcontent-fails-without-cxx.md) | `FetchContent` failed in a C or Fortran project |
 | [finalize-in-destructor-crashes](finalize-in-destructor-crashes.md) | A carried call from a global's destructor used freed statics |
 | [finished-jobs-checkpoint-ends-next-job](finished-jobs-checkpoint-ends-next-job.md) | The loss of a skipped job's checkpoint ended the next job |
@@ -141,7 +142,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-failure-message-precedes-earlier-output](fortran-failure-message-precedes-earlier-output.md) | The message of a failed Fortran call stood before the rank's earlier lines |
 | [fortran-failure-within-write-to-stderr-hangs](fortran-failure-within-write-to-stderr-hangs.md) | A Fortran rank hung if a call failed in the list of a WRITE to standard error |
 | [fortran-join-null-communicator-aborts](fortran-join-null-communicator-aborts.md) | `lf_join_mpi(MPI_COMM_NULL)` ended the MPI job although `stat` was given |
-| [fortran-padded-type-alarms-valgrind](fortran-padded-type-alarms-valgrind.md) | Valgrind reported the padding of a small Fortran type |
+| [fortran-padded-type-alarms-valgrind](fortran-padded-type-alarms-valgrind.md) | Valgrind reported the padding of a Fortran type |
 | [fortran-plan-on-associate-name-does-not-compile](fortran-plan-on-associate-name-does-not-compile.md) | A Fortran plan on an associate name no longer compiled |
 | [fortran-plan-on-complex-component-has-wrong-strides](fortran-plan-on-complex-component-has-wrong-strides.md) | A Fortran plan or started put on a complex component sent other bytes |
 | [fortran-plan-on-component-shifts-array](fortran-plan-on-component-shifts-array.md) | A Fortran plan on `cells%salt` moved the caller's array |
@@ -164,7 +165,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [group-signal-misses-program-under-timeout](group-signal-misses-program-under-timeout.md) | SIGTERM for the group sometimes missed a program under `timeout` |
 | [grown-input-file-forbids-restart](grown-input-file-forbids-restart.md) | A line added to the launcher's input file ended the job at its next restart |
 | [grown-input-passes-on-spare](grown-input-passes-on-spare.md) | A spare passed without the lines that rank 0 had read from a growing file |
-| [half-closing-proxy-loses-failure](half-closing-proxy-loses-failure.md) | A proxy that closed only a joining launcher's side lost its failure |
 | [hanging-machine-never-replaced](hanging-machine-never-replaced.md) | A machine whose ranks hung before joining was never replaced |
 | [harmless-cuts-fail-leaving](harmless-cuts-fail-leaving.md) | Harmless cuts in a row failed `leave` on one node |
 | [helper-job-forfeits-checkpoint](helper-job-forfeits-checkpoint.md) | After a nested Job, the outer Job's checkpoints were refused |
@@ -183,6 +183,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [large-copies-delay-error](large-copies-delay-error.md) | A call that reserved gibibytes gave a crash's error only when it had reserved them all |
 | [large-datagrams-needed-later](large-datagrams-needed-later.md) | The checker took a timely error for a late one where only large datagrams were lost |
 | [large-private-allocation-ends-job](large-private-allocation-ends-job.md) | One thread's allocation of many gibibytes ended a healthy job |
+| [last-checkpoint-shields-machine-short-of-memory](last-checkpoint-shields-machine-short-of-memory.md) | A checkpoint between `out_of_memory` and giving up sends the spare to a healthy machine |
 | [last-run-of-remote-command-mixes](last-run-of-remote-command-mixes.md) | The last run of a remote command ignored the note |
 | [last-thread-after-failure-aborts](last-thread-after-failure-aborts.md) | After a failure, a rank whose main thread had ended crashed or never exited |
 | [last-thread-exit-hangs-job](last-thread-exit-hangs-job.md) | A rank whose last own thread had ended was awaited for ever |
@@ -190,6 +191,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [late-machine-pairs-different-members](late-machine-pairs-different-members.md) | Launchers of different ensemble members form one job |
 | [late-spawned-job-erases-timeline](late-spawned-job-erases-timeline.md) | A job that was spawned after its parent had left its own erased the parent's timeline |
 | [later-job-refused-after-restart](later-job-refused-after-restart.md) | A job after the restored one was refused, if its like had come before |
+| [launcher-0-that-replaces-paused-one-is-never-called](launcher-0-that-replaces-paused-one-is-never-called.md) | A launcher that replaces a paused rendezvous host is never called |
 | [launcher-that-replaces-paused-one-is-never-called](launcher-that-replaces-paused-one-is-never-called.md) | A launcher that was started elsewhere for a paused machine was not called |
 | [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turned a plan's `mismatch` into an abort |
 | [library-thread-dies-without-memory](library-thread-dies-without-memory.md) | The library's thread crashed a rank that had no memory left |
@@ -276,6 +278,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [ranks-outlive-killed-mpirun](ranks-outlive-killed-mpirun.md) | Ranks went on stepping after Open MPI's mpirun was killed |
 | [rate-limit-livelocks-puts](rate-limit-livelocks-puts.md) | Probes used up an emulated slow link |
 | [reallocate-fills-sparse-heap](reallocate-fills-sparse-heap.md) | Moving a sparse block gave pages to both of its places |
+| [rebooted-loop-joins-next-member](rebooted-loop-joins-next-member.md) | A machine that rebooted in member 2 ran member 1 in one job with the others' member 3 |
 | [rebooted-machines-join-next-member-after-lost-run](rebooted-machines-join-next-member-after-lost-run.md) | After a lost run, rebooted machines ran member 1 in one job with the survivor's member 2 |
 | [rejecting-cut-loses-job](rejecting-cut-loses-job.md) | A long cut by a firewall that resets TCP lost the job |
 | [relaunch-after-ctrl-c-on-cut-off-machine-ends-job](relaunch-after-ctrl-c-on-cut-off-machine-ends-job.md) | A cut-off machine's next launcher ended the job with its forerunner's Ctrl-C |
@@ -293,6 +296,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [resubmission-after-sigterm-fails](resubmission-after-sigterm-fails.md) | The run after a cancelled one never started |
 | [retried-join-under-mpiexec-reads-other-round](retried-join-under-mpiexec-reads-other-round.md) | A second try of `Job()` under mpiexec read another round's answers |
 | [retried-subset-crosses-teams](retried-subset-crosses-teams.md) | After a repeated `subset`, collectives succeeded with another team's blocks |
+| [returned-launcher-mixes-after-last-restart](returned-launcher-mixes-after-last-restart.md) | A launcher that came back to a run with no restart left joined the survivor's next member |
 | [returned-launcher-never-meets-survivors](returned-launcher-never-meets-survivors.md) | A returned launcher never learnt where the survivors were |
 | [returned-launcher-says-finished-job-failed](returned-launcher-says-finished-job-failed.md) | A replaced launcher said that a finished job had failed |
 | [same-piped-input-ends-job](same-piped-input-ends-job.md) | The same input from a slow pipe was called different |
@@ -398,7 +402,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [two-nodes-follow-each-other](two-nodes-follow-each-other.md) | Two survivors each took the other's verdict |
 | [two-short-cuts-before-join-use-up-restart](two-short-cuts-before-join-use-up-restart.md) | Two short cuts before the ranks joined used up a restart |
 | [unconfirmed-decision-splits-survivors](unconfirmed-decision-splits-survivors.md) | A decision that awaited its confirmation split the survivors on a long path |
-| [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
 | [unread-output-loses-restart](unread-output-loses-restart.md) | Output that nobody read cost a restart |
 | [unusable-interpreter-gives-status-1](unusable-interpreter-gives-status-1.md) | An interpreter that may not be executed gave status 1 |
 | [unused-dead-link-ends-job](unused-dead-link-ends-job.md) | A dead link that no call needed ended the job |

@@ -11,6 +11,8 @@ stayed open, and the proxy answered its probes.
 
 **Cost.** It exits up to 2 s later if node 0 is stopped or cut off.
 
-**Left.** A launcher that is killed behind such a proxy is not missed until the proxy closes the other side too.
+**Open.** A launcher that is killed behind such a proxy is not missed until the proxy closes the other side too. Node 0 sees what it
+would see of a paused launcher, whose ranks may still succeed. A time limit would fail that job, so none was added.
+The expected failure is `known.launcher-killed-behind-proxy-is-not-missed`.
 
 **Test.** `launch.rendezvous.Endings`, `test_its_failure_passes_a_proxy_that_closes_only_its_side`.

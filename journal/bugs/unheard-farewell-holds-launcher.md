@@ -9,8 +9,8 @@ exited with 0 only after `--startup-timeout`.
 
 **Fix.** It stays for up to 5 s while a launcher that it hears has not been reached.
 
-**Left.** If the way stays cut for longer, the other still waits. It cannot tell that from a member that has yet to learn
-of the success.
+**Open.** If the way stays cut for longer, the other still waits. It cannot tell that from a member that has yet to learn
+of the success. The expected failure is `known.unheard-farewell-holds-launcher`.
 
 **Cost.** A launcher may exit up to 5 s later after a success.
 
