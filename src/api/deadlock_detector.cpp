@@ -83,7 +83,7 @@ DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call, Snapshot
     if (clock_now() - wait->looked_at_ < 2 * kLongestGap) waiting.insert(wait->thread_);
   }
   const std::optional<std::string> parked_before =
-      std::exchange(last.parked, parked_threads(waiting));
+      std::exchange(last.parked, stuck_threads(waiting));
   const std::uint64_t deeds_before =
       std::exchange(last.deeds, call.one_sided().mark() + call.steps().decided());
   const Duration in_hooks = session_->time_in_hooks();

@@ -56,12 +56,14 @@ bool is_in_private_memory(std::uint64_t address) {
 
 struct SystemCall {
   long number = -1;
-  std::array<std::uint64_t, 4> arguments = {};
+  std::array<std::uint64_t, 6> arguments = {};
+  void* stack = nullptr;
 
   explicit SystemCall(pid_t thread) {
     std::ifstream file = open_about(thread, "syscall");
     file >> number >> std::hex;
     for (std::uint64_t& argument : arguments) file >> argument;
+    file >> stack;
     if (!file) number = -1;
   }
 
@@ -73,6 +75,8 @@ struct SystemCall {
     return number == SYS_futex && arguments[3] == 0 &&
            ((arguments[1] & FUTEX_PRIVATE_FLAG) != 0 || is_in_private_memory(arguments[0]));
   }
+
+  bool waits_for_the_program() const;
 
   bool waits_for_events() const {
 #ifdef SYS_poll
@@ -129,6 +133,14 @@ bool is_in_mpi(void* code) {
   const std::string file = library_of(code);
   return std::ranges::any_of(kPrefixes, [&](auto prefix) { return file.starts_with(prefix); }) &&
          is_code(code);
+}
+
+/// A call of PMIx's sleeps until its event loop brings another process's answer. Its return address
+/// follows the C library's frames, which take 31 words in glibc 2.36.
+bool SystemCall::waits_for_the_program() const {
+  return waits_for_another_thread() && std::ranges::none_of(words_at<40>(stack), [](void* word) {
+           return library_of(word).starts_with("libpmix") && is_code(word);
+         });
 }
 
 /// Its runtime may be part of the executable, and need not export a name of its own there. It is
@@ -198,6 +210,10 @@ std::optional<std::string> threads_in(bool (SystemCall::*is_in_wait)() const,
 
 std::optional<std::string> parked_threads(const std::set<pid_t>& waiting) {
   return threads_in(&SystemCall::waits_for_another_thread, waiting);
+}
+
+std::optional<std::string> stuck_threads(const std::set<pid_t>& waiting) {
+  return threads_in(&SystemCall::waits_for_the_program, waiting);
 }
 
 std::optional<std::string> sleeping_threads(const std::set<pid_t>& waiting) {

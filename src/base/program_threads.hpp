@@ -15,7 +15,10 @@ namespace landfall {
 /// stays the same for as long as none of them runs.
 std::optional<std::string> parked_threads(const std::set<pid_t>& waiting);
 
-/// The same, but a thread may sleep in any system call.
+/// The same, but also empty if a thread seems to await an answer of PMIx, as in MPI_Comm_accept.
+std::optional<std::string> stuck_threads(const std::set<pid_t>& waiting);
+
+/// As parked_threads, but a thread may sleep in any system call.
 std::optional<std::string> sleeping_threads(const std::set<pid_t>& waiting);
 
 /// Whether only the threads of libraries keep the process from exiting.

@@ -117,6 +117,14 @@ function(add_c_tests library)
   add_mpi_test(pending_send.serialized succeeds "^0 wrong" $<TARGET_FILE:${mpi}_pending_send>
                c serialized ${over_tcp})
 
+  # MPICH polls as it accepts.
+  if(mpi STREQUAL "mpi")
+    add_executable(mpi_late_client late_client.cpp)
+    target_compile_definitions(mpi_late_client PRIVATE OMPI_SKIP_MPICXX)
+    target_link_libraries(mpi_late_client PRIVATE landfall ${library})
+    add_mpi_test(late_client succeeds "^served" $<TARGET_FILE:mpi_late_client> NO_PRELOAD)
+  endif()
+
   # AddressSanitizer starts every thread, so it hides which ones are MPI's.
   set(runtimes asan)
   if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND library STREQUAL "MPI::MPI_C")
