@@ -80,6 +80,19 @@ class Endings(RunTest):
         self.assertRegex(jobs[2].text, "outcome is unknown.*may have finished the job")
         self.await_end_of_all()
 
+    def test_nor_does_one_that_holds_the_whole_checkpoint(self):
+        jobs = [self.node(node, self.TRIO + " --startup-timeout 5s", f"{SAVER} save=1 await_error")
+                for node in range(3)]
+        jobs[0].await_text("saved")
+        time.sleep(1)  # The spare must have seen the job run.
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for node in (1, 2):
+                self.signal_machine(node, number)
+        for job in jobs:
+            job.finish()
+        self.await_end_of_all()
+        self.assertRegex(jobs[0].text, "outcome is unknown.*no spare is left.*may have finished")
+
 
 class Successors(RunTest):
     def test_take_no_failure_from_the_run_before(self):

@@ -534,7 +534,7 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
   }
   if (awake_ - waiting_since_ >= rules_.patience) {
     return prospect.is_loss ? give_up_after_loss(prospect.obstacle)
-                            : give_up(describe_wait(prospect.obstacle, rules_.patience));
+                            : give_up_waiting(prospect.obstacle);
   }
   if (!lost_since_) return;
   // A loss is certain once every launcher is gone, or has been heard well after it first showed.
@@ -569,10 +569,24 @@ void AttemptAgreement::propose(AttemptPlan plan, const std::vector<const Status*
   self_.proposal = std::move(plan);
 }
 
-void AttemptAgreement::give_up_after_loss(const std::string& loss) {
+std::vector<int> AttemptAgreement::list_the_vanished() const {
   std::vector<int> vanished = self_.unheard;
   std::erase_if(vanished,
                 [&](int launcher) { return status_of(launcher).phase == LauncherPhase::left; });
+  return vanished;
+}
+
+void AttemptAgreement::give_up_waiting(const std::string& obstacle) {
+  const auto were_in_run = std::ranges::count_if(list_the_vanished(), [&](int launcher) {
+    return self_.run != 0 && status_of(launcher).run == self_.run;
+  });
+  self_.is_in_doubt = were_in_run >= rules_.places;
+  give_up(describe_wait(obstacle, rules_.patience) +
+          (self_.is_in_doubt ? "; the others may have finished the job without this one" : ""));
+}
+
+void AttemptAgreement::give_up_after_loss(const std::string& loss) {
+  const std::vector<int> vanished = list_the_vanished();
   if (std::ssize(vanished) < rules_.places) return give_up(loss);
   self_.is_in_doubt = true;
   give_up(name_all("launcher", vanished) +

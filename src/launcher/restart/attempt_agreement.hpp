@@ -140,6 +140,8 @@ class AttemptAgreement {
   Commands first_commands() const;
   void propose(AttemptPlan plan, const std::vector<const Status*>& idle);
   void give_up(std::string obstacle);
+  std::vector<int> list_the_vanished() const;
+  void give_up_waiting(const std::string& obstacle);
   void give_up_after_loss(const std::string& loss);
   void await_members();
   void record_start(AttemptPlan plan);
