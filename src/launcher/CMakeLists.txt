@@ -12,7 +12,7 @@ add_library(landfall_launcher STATIC
   succession.cpp supervisor.cpp trail.cpp
   rendezvous/tls_connection.cpp rendezvous/endpoint.cpp rendezvous/event_loop.cpp rendezvous/guest.cpp
   rendezvous/host.cpp rendezvous/hub.cpp rendezvous/key_exchange.cpp rendezvous/tls.cpp
-  restart/attempt_line.cpp restart/checkpoint_service.cpp restart/mesh.cpp restart/restarter.cpp
+  restart/attempt_line.cpp restart/checkpoint_service.cpp restart/mesh.cpp restart/restarter.cpp restart/search_party.cpp
   restart/standard_input.cpp)
 target_include_directories(landfall_launcher SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})
 target_link_libraries(landfall_launcher PUBLIC landfall_attempts

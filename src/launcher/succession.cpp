@@ -75,6 +75,8 @@ Succession::Succession(const Launch& launch, const std::string& token) {
         pack({name_machine(), launch.seat->rendezvous, std::to_string(launch.seat->node)});
     trail_note_ = Note(seat + std::to_string(::getsid(0)), token);
     last_words_note_ = Note(seat, token);
+    contacts_note_ =
+        Note(pack({launch.seat->rendezvous, std::to_string(launch.seat->node)}), token);
   }
   last_words_ = last_words_note_.read();
   Trail trail = decode_trail(trail_note_.read());

@@ -22,6 +22,10 @@ class Succession {
   /// The job has started, with the launchers of these ids. Earlier runs no longer matter.
   void note_start(const std::set<std::string>& companions) const;
   void leave_last_words(const std::string& words) const { last_words_note_.write(words); }
+  /// Where the last launcher of this node rank here found the others, even before a reboot.
+  std::string contacts() const { return contacts_note_.read(); }
+  void leave_contacts(const std::string& contacts) const { contacts_note_.write(contacts); }
+  void remove_contacts() const { contacts_note_.remove(); }
   /// No launcher is left over from the job.
   void remove_note() const { trail_note_.remove(); }
 
@@ -29,6 +33,7 @@ class Succession {
   Note trail_note_;
   /// They name their run, and are true whoever passes them on.
   Note last_words_note_;
+  Note contacts_note_;
   Trail trail_;
   std::string last_words_;
 };

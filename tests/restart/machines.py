@@ -15,6 +15,7 @@ def ip(line):
 
 class MachinesTest(LaunchTest):
     NODES, SPARES = 4, 1
+    PORT = 7400
     made = 0
 
     def setUp(self):
@@ -45,7 +46,8 @@ class MachinesTest(LaunchTest):
         self.launchers[machine] = self.start(
             "ip", "netns", "exec", self.name(machine if place is None else place), LANDFALL, "run",
             "--nodes", self.NODES,
-            "--spare-nodes", self.SPARES, "--node-rank", machine, "--rendezvous", "first:7400",
+            "--spare-nodes", self.SPARES, "--node-rank", machine,
+            "--rendezvous", f"first:{self.PORT}",
             *options.split(), "--", *command, **keywords,
             env={"LANDFALL_TOKEN": "open sesame", "LANDFALL_MACHINE": str(machine)})
 

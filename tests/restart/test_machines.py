@@ -367,6 +367,27 @@ class Moves(MachinesTest):
             self.assertIn("restored 1 whole", self.succeeds(launcher))
 
 
+class LostHosts(MachinesTest):
+    NODES, SPARES = 3, 1
+
+    def test_keep_no_machine_from_returning_at_a_new_address(self):
+        self.PORT = self.port  # It names the notes, and other tests share /tmp.
+        line = ("--max-restarts 2 --startup-timeout 20s", BIN / "saving_rank", "restore",
+                "save=1#0", "say=ready", "await_error#0", "await_error#1")
+        for machine in range(4):
+            self.boot(machine, *line)
+        for lost, times in ((0, 3), (1, 6)):
+            self.await_text("ready", times)
+            self.kill(lost)
+        ip(f"-n {self.name(1)} address flush dev wire")
+        ip(f"-n {self.name(1)} address add 10.20.30.9/24 dev wire")
+        self.boot(1, *line)
+        for launcher in self.launchers.values():
+            launcher.finish()
+        for launcher in self.launchers.values():
+            self.assertIn("restored 1 whole", self.succeeds(launcher))
+
+
 class PausedHosts(MachinesTest):
     NODES, SPARES = 3, 0
     LINE = ("--max-restarts 1 --startup-timeout 15s", BIN / "saving_rank", "restore", "save=1#0",

@@ -72,13 +72,16 @@ bool Mesh::Peer::has_fallen_silent(Time now) const {
   return heard_at != Time() && now > heard_at + kLongestCall;
 }
 
-Mesh::Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop)
+Mesh::Mesh(Party party, Meeting meeting, const std::string& contacts, Duration silence,
+           EventLoop& loop)
     : party_(std::move(party)),
       meeting_(std::move(meeting)),
       silence_(silence),
       loop_(loop),
       switchboard_(loop, meeting_.token),
-      peers_(party_.nodes) {
+      peers_(party_.nodes),
+      search_party_(contacts),
+      search_begins_at_(clock_now() + kLongestCall) {
   switchboard_.listen(listening_endpoint(meeting_.endpoint, party_.node), party_.node,
                       party_.nodes);
   if (party_.node != 0) peers_[0].address = meeting_.endpoint.address.sin_addr.s_addr;
@@ -102,6 +105,7 @@ Mesh::News Mesh::advance(Time now) {
     keep_calling(launcher, now, news);
   }
   follow_name(now);
+  search(now);
   spread_addresses(now);
   return news;
 }
@@ -121,6 +125,10 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
                 [](const Fields& fields) { return is_message(fields, message::kTicket, 2); });
   if (caller.unread.empty()) return !caller.connection.ending().empty();
   const Fields& join = caller.unread.front();
+  if (is_message(join, SearchParty::kQuestion, 1)) {
+    if (join[1] == ticket_) caller.connection.send(join);
+    return true;
+  }
   if (is_message(join, message::kJoin, 4) && join[2] != party_.layout) {
     // It may be early for the next run.
     if (has_vacancy()) return true;
@@ -159,6 +167,10 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
   if (ticket != peer.ticket)
     peer.order = compare_trails(party_.trail, decode_trail(caller.unread[1][3]));
   peer.ticket = ticket;
+  if (launcher != 0 && !is_loopback(peer.address)) {
+    contacts_[launcher] = {address_of(meeting_.endpoint, peer.address, launcher), ticket};
+    encoded_contacts_ = encode(contacts_);
+  }
   peer.call_number = number;
   peer.has_closed = false;
   caller.unread.erase(caller.unread.begin(), caller.unread.begin() + 2);
@@ -313,6 +325,17 @@ void Mesh::follow_name(Time now) {
   }
   recall_scout();
   introduce(scout_.emplace(switchboard_.call(meeting_.endpoint)));
+}
+
+/// Any launcher that calls this one brings the others' addresses.
+void Mesh::search(Time now) {
+  if (!search_party_ || now < search_begins_at_) return;
+  if (std::ranges::any_of(peers_, [](const Peer& peer) { return peer.heard_at != Time(); }))
+    return search_party_.reset();
+  for (const auto& [launcher, contact] :
+       search_party_->advance(switchboard_, longest_call(), now)) {
+    if (launcher < party_.nodes) peers_[launcher].address = contact.address.sin_addr.s_addr;
+  }
 }
 
 void Mesh::introduce(TlsConnection& connection) {

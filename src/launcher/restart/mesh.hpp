@@ -6,6 +6,7 @@
 
 #include "launcher/rendezvous/rendezvous.hpp"
 #include "launcher/rendezvous/tls_connection.hpp"
+#include "launcher/restart/search_party.hpp"
 #include "launcher/run_order.hpp"
 
 namespace landfall {
@@ -15,7 +16,8 @@ namespace landfall {
 /// Launcher I listens on the rendezvous port plus I. It sends on connections that it made, and
 /// reads those that others made. Each carries the addresses that the caller knows. Lost ones
 /// are made again, for as long as the launcher runs. Launcher 0 is also called by name, since it
-/// knows nobody if it returns at a new address.
+/// knows nobody if it returns at a new address. While it does not answer, another that returns so
+/// looks for those that its machine's last launcher knew.
 class Mesh {
  public:
   struct News {
@@ -25,8 +27,9 @@ class Mesh {
     std::string refusal;       ///< Why this launcher does not belong to the job.
   };
 
-  /// The party's nodes are the launchers, spares included.
-  Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop);
+  /// The party's nodes are the launchers, spares included. `contacts` are from an earlier launcher.
+  Mesh(Party party, Meeting meeting, const std::string& contacts, Duration silence,
+       EventLoop& loop);
 
   /// While the run may be ending, a caller that does not fit may be early for the next one.
   void set_may_be_ending(bool may_be_ending) { may_be_ending_ = may_be_ending; }
@@ -40,6 +43,8 @@ class Mesh {
   void finish();
 
   const RunOrder& order_of(int launcher) const { return peers_[launcher].order; }
+  /// Those on other machines that have called, encoded. Empty if there are none.
+  const std::string& contacts() const { return encoded_contacts_; }
   /// Whether its machine answers, even if the launcher is stopped.
   bool is_answered(int launcher) const;
   /// The address by which this machine reaches the others, or nothing if it is loopback.
@@ -86,6 +91,7 @@ class Mesh {
   void call(int launcher, Time now);
   void keep_probing(int launcher, Time now);
   void follow_name(Time now);
+  void search(Time now);
   void introduce(TlsConnection& connection);
   Duration longest_call() const;
 
@@ -104,6 +110,10 @@ class Mesh {
   bool called_node_0_by_name_ = false;
   std::optional<TlsConnection> scout_;  ///< A call to where the name of a silent launcher 0 leads.
   Time next_look_up_;
+  Contacts contacts_;
+  std::string encoded_contacts_;
+  std::optional<SearchParty> search_party_;
+  Time search_begins_at_;
   std::string disagreement_;
   std::string node_0_trouble_ = "no answer";
 };

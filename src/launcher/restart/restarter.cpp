@@ -92,7 +92,7 @@ class Restarter {
                               rules_.max_restarts, rules_.spares),
         .timeout = settings.startup_timeout,
         .trail = succession.trail()};
-    mesh_.emplace(party, *meeting, settings.silence, loop);
+    mesh_.emplace(party, *meeting, succession.contacts(), settings.silence, loop);
   }
 
   int run() {
@@ -146,6 +146,8 @@ class Restarter {
     if (attempt_) supervise(now);
     agreement_.advance(now);
     if (agreement_.status().run != 0) note_companions();
+    if (agreement_.status().run != 0 && mesh_ && mesh_->contacts() != noted_contacts_)
+      succession_.leave_contacts(noted_contacts_ = mesh_->contacts());
     if (mesh_) mesh_->set_may_be_ending(phase() != LauncherPhase::running);
     // Before the ranks start, which takes a while.
     if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_) {
@@ -172,6 +174,7 @@ class Restarter {
   }
 
   void note_end() const {
+    succession_.remove_contacts();
     if (agreement_.has_absentee()) {
       // The others may be waiting for this machine, and its next launcher would end their job.
       if (interrupt_ == SIGINT && phase() == LauncherPhase::failed && agreement_.is_stranded())
@@ -339,6 +342,7 @@ class Restarter {
   std::set<std::string> companions_;
   std::optional<std::size_t> noted_companions_;
   bool has_named_companions_ = false;
+  std::string noted_contacts_;
   int interrupt_ = 0;
   int last_status_ = 0;
 };
