@@ -34,6 +34,17 @@ constexpr std::string_view kFirstKey = "landfall";
 /// Open MPI's server ends no more fences once it has taken enough disconnections for crashes.
 bool fences_have_stalled = false;
 
+/// A fence that is given up stays open, and so do the values put for it. Either may pair up with
+/// those of another try.
+bool has_given_up_a_gather = false;
+constexpr std::string_view kOutOfStep =
+    "the ranks are out of step, since some have tried again after a failed start-up. Raise "
+    "LANDFALL_STARTUP_TIMEOUT, so that the first try succeeds";
+
+std::string or_out_of_step() {
+  return has_given_up_a_gather ? fmt::format(", or {}", kOutOfStep) : "";
+}
+
 bool is_under_open_mpi() { return environment_value("OMPI_COMM_WORLD_SIZE").has_value(); }
 
 /// Open MPI 4's server can. That of version 5 deadlocks if ranks ask it for keys that come later.
@@ -100,31 +111,21 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
   PlainVector<std::string> allgather(std::string_view mine) override {
     // A server that has taken one disconnection for a crash ends no fence of a lone rank.
     if (size_ == 1) return {std::string(mine)};
-    // PMIx caches all of a rank's keys at once, those of an earlier program in this task too. So
-    // only the first key is fixed, and in each gather rank 0 draws the next.
-    static std::string next_key(kFirstKey);
-    const std::string key = next_key;
-    publish(key, pack({std::string(mine), fmt::format("landfall.{:x}", std::random_device()())}));
-    fences_have_stalled ? poll_all(key) : await_all(key);
-    std::vector<std::string> all(size_);
-    bool all_published = false;
-    for (int rank = 0; rank < size_; ++rank) {
-      // A fence may match another library's, and PMIx_Get may wait for ever for a missing key.
-      Value value = get(rank, key.c_str(), PMIX_BYTE_OBJECT, Search::cache);
-      if (!value && !std::exchange(all_published, true)) require_all_published(key);
-      if (!value) value = get(rank, key.c_str(), PMIX_BYTE_OBJECT);
-      if (!value) throw Error(Code::startup, fmt::format("rank {} did not join", rank), 0, rank);
-      const Fields fields = unpack({value->data.bo.bytes, value->data.bo.size});
-      all[rank] = fields.at(0);
-      if (rank == 0) next_key = fields.at(1);
+    try {
+      return gather(mine);
+    } catch (const Error&) {
+      has_given_up_a_gather = true;
+      throw;
     }
-    return all;
   }
 
   /// Slurm kills the whole step when a connected rank dies. And only here does no disconnection
   /// cut short a later fence, of this program or the next: no rank goes on before all have been
   /// here.
-  void joined() noexcept override { pmix_.reset(); }
+  void joined() noexcept override {
+    pmix_.reset();
+    has_given_up_a_gather = false;
+  }
 
   /// Nothing else ends the ranks of an mpirun that was killed, as they are not connected.
   bool has_lost_launcher() const noexcept override {
@@ -137,6 +138,33 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
   }
 
  private:
+  std::vector<std::string> gather(std::string_view mine) {
+    // PMIx caches all of a rank's keys at once, those of an earlier program in this task too. So
+    // only the first key is fixed, and in each gather rank 0 draws the next.
+    static std::string next_key(kFirstKey);
+    const std::string key = next_key;
+    const std::string round = std::to_string(rounds_++);
+    publish(key, pack({std::string(mine), fmt::format("landfall.{:x}", std::random_device()()),
+                       round, has_given_up_a_gather ? "again" : ""}));
+    fences_have_stalled ? poll_all(key) : await_all(key);
+    std::vector<std::string> all(size_);
+    bool all_published = false;
+    for (int rank = 0; rank < size_; ++rank) {
+      // A fence may match another library's, and PMIx_Get may wait for ever for a missing key.
+      Value value = get(rank, key.c_str(), PMIX_BYTE_OBJECT, Search::cache);
+      if (!value && !std::exchange(all_published, true)) require_all_published(key);
+      if (!value) value = get(rank, key.c_str(), PMIX_BYTE_OBJECT);
+      if (!value) throw Error(Code::startup, fmt::format("rank {} did not join", rank), 0, rank);
+      const Fields fields = unpack({value->data.bo.bytes, value->data.bo.size});
+      // Another version has no round, and is refused by the caller.
+      if (fields.size() > 3 && fields[2] != round && (has_given_up_a_gather || !fields[3].empty()))
+        throw out_of_step();
+      all[rank] = fields.at(0);
+      if (rank == 0) next_key = fields.at(1);
+    }
+    return all;
+  }
+
   pmix_proc_t process(pmix_rank_t rank) const {
     pmix_proc_t other = pmix_->self;
     other.rank = rank;
@@ -198,8 +226,9 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
     }
     if (const pmix_status_t status = fence.get(); status != PMIX_SUCCESS) {
       throw Error(Code::startup,
-                  fmt::format("start-up failed: {} left without joining (PMIx: {})",
-                              name(missing(key, kRollCallTime)), pmix_->error_string(status)));
+                  fmt::format("start-up failed: {} left without joining (PMIx: {}){}",
+                              name(missing(key, kRollCallTime)), pmix_->error_string(status),
+                              or_out_of_step()));
     }
   }
 
@@ -212,18 +241,23 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
     }
   }
 
+  static Error out_of_step() {
+    return {Code::startup, fmt::format("start-up failed: {}", kOutOfStep)};
+  }
+
   Error lateness(const std::vector<int>& ranks) const {
     return {Code::startup,
-            fmt::format("start-up failed: {} did not join within {} (LANDFALL_STARTUP_TIMEOUT)",
-                        name(ranks), format_duration(timeout_))};
+            fmt::format("start-up failed: {} did not join within {} (LANDFALL_STARTUP_TIMEOUT){}",
+                        name(ranks), format_duration(timeout_), or_out_of_step())};
   }
 
   void require_all_published(const std::string& key) const {
     const std::vector<int> ranks = missing(key, timeout_);
     if (ranks.empty()) return;
+    if (has_given_up_a_gather) throw out_of_step();
     throw Error(Code::startup,
                 fmt::format("start-up failed: {} did not join. Do all ranks start Landfall and MPI "
-                            "in the same order?",
+                            "in the same order, and did none time out before this one came?",
                             name(ranks)),
                 0, ranks.front());
   }
@@ -262,6 +296,7 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
   std::unique_ptr<PmixLibrary> pmix_ = std::make_unique<PmixLibrary>();
   int rank_ = static_cast<int>(pmix_->self.rank);
   int size_ = job_size();
+  int rounds_ = 0;
   std::string daemon_ = find_open_mpi_daemon();
 };
 

@@ -82,6 +82,16 @@ class OpenMpi(JoinTest):
         self.succeeds(self.suspend_in_the_join(
             [self.mpirun(*LATE_RANK, LANDFALL_STARTUP_TIMEOUT=SHORT_TIMEOUT)])[0])
 
+    def test_a_second_try_that_fails_names_the_first(self):
+        job = self.mpirun(GATHER, "sleep=1h@1", "try_gather", "try_gather", "sleep=1h",
+                          LANDFALL_STARTUP_TIMEOUT="1s")
+        job.await_text("rank 0 of 3", 2)
+        job.process.terminate()
+        self.await_end_of_all()
+        first, second = (line for line in job.text.splitlines() if "rank 0 of 3" in line)
+        self.assertNotIn("tried again", first)
+        self.assertIn("tried again after a failed start-up", second)
+
     def test_ranks_in_the_fence_of_another_library_are_named(self):
         job = self.mpirun(GATHER, "gather=1", ":", "-np", 2, BIN / "pmix_stranger",
                           LANDFALL_STARTUP_TIMEOUT="6s")
