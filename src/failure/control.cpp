@@ -64,7 +64,7 @@ void Control::receive(Bytes bytes, Duration waited) {
     const Duration delay = queue_meter_.on_arrival(sender, header.stamp, header.number,
                                                    header.wall_stamp, now_ - waited);
     heard_at_ = now_;
-    if (header.kind == Kind::alarm) return on_alarm(sender, payload, delay);
+    if (header.kind == Kind::alarm) return on_alarm(sender, payload, delay, header.number);
     if (!lease_.on_heartbeat(sender, payload, waited)) return counts_.rejected.add();
     if (agreement_.raised()) agreement_.add_contact(sender);
     return;
@@ -114,13 +114,13 @@ void Control::on_decision(const VoteMessage& decision) {
   for (const int contact : contacts_) endpoint_.send(contact, message);
 }
 
-void Control::on_alarm(int sender, Bytes alarm, Duration delay) {
+void Control::on_alarm(int sender, Bytes alarm, Duration delay, std::uint64_t number) {
   if (!agreement_.raised()) {
     const std::optional<Cause> cause = agreement_.cause_in(alarm);
     if (!cause) return counts_.rejected.add();
     raise(*cause);
   }
-  agreement_.receive(sender, alarm, now_, delay);
+  agreement_.receive(sender, alarm, now_, delay, number);
 }
 
 bool Control::finish() {

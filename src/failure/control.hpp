@@ -36,7 +36,7 @@ class Control {
   bool on_leaving(int node, Bytes message);
   void read_logs();
   void on_decision(const VoteMessage& decision);
-  void on_alarm(int sender, Bytes alarm, Duration delay);
+  void on_alarm(int sender, Bytes alarm, Duration delay, std::uint64_t number);
   void beat();
   void beat_urgently();
   void send_heartbeat(std::span<const int> nodes);

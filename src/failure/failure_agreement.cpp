@@ -140,7 +140,8 @@ bool FailureAgreement::listens_to(int node, Time now) const {
   return !refuses_latecomers_ || now - contacts_.at(node).heard <= kLongestGap;
 }
 
-void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay) {
+void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay,
+                               std::uint64_t number) {
   if (sender == self_ || sender < 0 || sender >= nodes_) return;
   contacts_[sender].has_spoken = true;
   overhear(state_.members.test(sender) ? of_members_ : of_others_, alarm);
@@ -149,7 +150,7 @@ void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay
   // A queue grows by little from one datagram to the next, where a stray may be late by anything.
   lag_ = std::clamp(delay, lag_, lag_ + kBeatPeriod);
   const int version = version_;
-  read(sender, alarm, now);
+  read(sender, alarm, number, now);
   if (contacts_.at(sender).newest.state.digest != state_.digest) differed_at_ = now;
   if (version_ != version) on_progress(progress_ + 1, now);
 }
@@ -204,14 +205,14 @@ void FailureAgreement::on_progress(std::uint32_t progress, Time now) {
   progressed_at_ = changed_at_ = now;
 }
 
-void FailureAgreement::read(int sender, Bytes alarm, Time now) {
+void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time now) {
   Contact& from = contacts_.at(sender);
   while (const std::optional<Item> item = take<Item>(alarm)) {
     if (item == Item::cause) {
       if (!take<Cause>(alarm)) return;
     } else if (item == Item::news) {
-      // Even if it is known here, it has held up what follows it in a queue.
-      on_progress(progress_ + 1, now);
+      // Even if it is known here, it has held up what follows it in a queue. A late copy has not.
+      if (from.news.insert(number).second) on_progress(progress_ + 1, now);
     } else if (item == Item::summary) {
       const std::optional<Summary> other = take<Summary>(alarm);
       if (!other) return;

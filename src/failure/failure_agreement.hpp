@@ -4,6 +4,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <set>
 
 #include "shm/node_status.hpp"
 #include "vote/vote_message.hpp"
@@ -42,8 +43,8 @@ class FailureAgreement {
   // Call these after raise().
   /// Call once all of the node's decisions are remembered.
   void join(const std::vector<StepId>& undecided);
-  /// It came in order after `delay`.
-  void receive(int sender, Bytes alarm, Time now, Duration delay = {});
+  /// It came in order after `delay`. Only its copies share its `number`.
+  void receive(int sender, Bytes alarm, Time now, Duration delay = {}, std::uint64_t number = 0);
   /// Floods go to `node` too, since the contacts may no longer lead there.
   void add_contact(int node) { contacts_.try_emplace(node); }
   /// Floods the newest decisions unasked, which saves whoever needs one the round trip of asking.
@@ -119,6 +120,7 @@ class FailureAgreement {
     std::uint32_t steps_sent_with = 0;  ///< The serial of the last flood that had steps.
     int version_sent = 0;
     Summary newest{};
+    std::set<std::uint64_t> news;  ///< The numbers of its alarms that had any.
   };
 
   /// The steps that other nodes have sent, with a decision if any of them had one.
@@ -129,7 +131,7 @@ class FailureAgreement {
   const Hearsay& hearsay() const;
   static void overhear(Hearsay& hearsay, Bytes alarm);
   bool listens_to(int node, Time now) const;
-  void read(int sender, Bytes alarm, Time now);
+  void read(int sender, Bytes alarm, std::uint64_t number, Time now);
   void on_progress(std::uint32_t progress, Time now);
   void on_state(const State& other);
   void add(const StepId& id);

@@ -351,6 +351,22 @@ TEST_F(Verdict, NearItsDeadlineOutlastsLossesWithoutWaitingForARoundTrip) {
   EXPECT_EQ(engines_[2].decisions().size(), 1);
 }
 
+TEST_F(Verdict, IsNotPutOffByALateCopyOfNews) {
+  raise({0, 1, 2});
+  std::vector<std::vector<std::byte>> alarms;
+  engines_[1].poll(fake_.now, [&](int to, Bytes alarm) {
+    if (to == 0) alarms.emplace_back(alarm.begin(), alarm.end());
+  });
+  const auto deliver = [&](std::uint64_t number) {
+    fake_.now += 100ms;
+    for (const auto& alarm : alarms) engines_[0].receive(1, alarm, fake_.now, {}, number++);
+    return engines_[0].changed_at() == fake_.now;
+  };
+  EXPECT_TRUE(deliver(1));
+  EXPECT_FALSE(deliver(1));
+  EXPECT_TRUE(deliver(100)) << "news that is sent anew may have held up other news";
+}
+
 TEST_F(Verdict, IsNotCutShortByAMemberThatSettlesAlone) {
   raise({0, 1, 2});
   FailureAgreement alone(fake_.job, 1, 1024);
