@@ -17,7 +17,8 @@ Progress::Progress(const Node& node, int local, NodeMemory& memory, Config confi
       orders_(node, local),
       endpoint_(node, queues_.counts, config_.uplink,
                 {node.ranks[local].rank, kRankSocket, config_.first_number, nullptr,
-                 [this](int peer, Bytes message) { return steps_.receive(peer, message); }}),
+                 [this](int peer, Bytes message) { return steps_.receive(peer, message); },
+                 [this](int peer, Bytes message) { return is_spent(peer, message); }}),
       steps_({node, local, memory, endpoint_, orders_, config_.streaming_bytes,
               [this](std::uint64_t mark) { return one_sided_.is_all_flushed(mark); },
               config_.log}) {}
@@ -55,16 +56,16 @@ void Progress::tend() {
   next_tending_ = now_ + kTendingPeriod;
   steps_.tend(now_);
   PathSilence silence;
-  const auto is_spent = [&](int rank, Bytes message) {
-    if (steps_.is_unawaited_farewell(message)) return true;
-    // If both ends have decided a step, only the acknowledgment of its vote can be missing.
-    return node_.status.misses_no_vote[node_.job.places[rank].node].load(
-               std::memory_order_relaxed) &&
-           steps_.has_decided(message);
-  };
-  if (const Unanswered wait = endpoint_.longest_wait(is_spent); wait.since != Time{})
+  if (const Unanswered wait = endpoint_.longest_wait(); wait.since != Time{})
     silence.keep_longer(now_ - wait.since, wait.node);
   queues_.longest_silence.store(silence);
+}
+
+bool Progress::is_spent(int peer, Bytes message) const {
+  if (steps_.is_unawaited_farewell(message)) return true;
+  // If both ends have decided a step, only the acknowledgment of its vote can be missing.
+  return node_.status.misses_no_vote[node_.job.places[peer].node].load(std::memory_order_relaxed) &&
+         steps_.has_decided(message);
 }
 
 /// A neighbour whose call has failed may have reused its buffer before these were sealed.

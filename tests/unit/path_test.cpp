@@ -153,5 +153,16 @@ TEST(ProbeBudget, APausedNodeTakesOnlyOneTurn) {
   EXPECT_TRUE(budget.take_full(30, 3, kStart, next));
 }
 
+TEST(ProbeBudget, SpentWaitsHoldUpNoOther) {
+  ProbeBudget budget;
+  const Time next = kStart + milliseconds(250);
+  for (int peer = 10; peer < 20; ++peer) {
+    EXPECT_TRUE(budget.take_full(peer, 1, kStart, next));
+    EXPECT_FALSE(budget.take_full(20, 1, kStart, next));
+    EXPECT_FALSE(budget.take_full(20, 1, kStart, next, true));
+    EXPECT_TRUE(budget.take_full(peer, 1, kStart, next, true));
+  }
+}
+
 }  // namespace
 }  // namespace landfall::test

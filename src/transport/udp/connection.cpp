@@ -272,12 +272,13 @@ bool Connection::is_needed() const {
          socket_.egress.is_at_standstill();
 }
 
-bool Connection::has_only(const IsSpent& is_spent) const {
+bool Connection::is_spent() const {
+  if (!socket_.is_spent) return false;
   if (!accesses_.empty() || !block_queues_.empty() || socket_.egress.is_at_standstill())
     return false;
   const auto is_needless = [&](const Piece& piece) {
     return piece.kind == Kind::message &&
-           (piece.need != LinkNeed::always || is_spent(peer(), piece.payload()));
+           (piece.need != LinkNeed::always || socket_.is_spent(peer(), piece.payload()));
   };
   for (std::size_t i = 0; i < free_pieces_.size(); ++i) {
     if (!is_needless(free_pieces_[i])) return false;
@@ -299,8 +300,8 @@ Path::Probe Connection::take_probe() {
     } else if (socket_.egress.pacer().rate() != 0) {
       path.scatter_full_probe(now, socket_.egress.random().fraction());
     }
-    if (!is_needed() ||
-        !budget.take_full(peer(), socket_.egress.node_of(peer()), now, path.full_probe_at())) {
+    if (!is_needed() || !budget.take_full(peer(), socket_.egress.node_of(peer()), now,
+                                          path.full_probe_at(), is_spent())) {
       path.on_refused(now);
     } else if (!is_spared || budget.take_in_overload(now)) {
       return probe;

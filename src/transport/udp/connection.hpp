@@ -27,6 +27,9 @@ class PieceHandler {
   virtual void serve(Connection& from, const Datagram& piece) = 0;
 };
 
+/// Whether nothing depends any more on a message to a peer.
+using IsSpent = std::function<bool(int peer, Bytes message)>;
+
 /// What all the connections of one socket share.
 struct SocketState {
   Egress& egress;
@@ -39,6 +42,7 @@ struct SocketState {
   Duration block_ack_delay;
   Duration notice_delay;
   bool is_of_rank = false;
+  IsSpent is_spent{};  ///< May be empty.
 
   Time now = {};
   Duration usual_round_trip = {};
@@ -75,9 +79,6 @@ struct SocketState {
 /// connection.cpp has what arrives and the timers, and connection_turn.cpp what leaves.
 class Connection {
  public:
-  /// Whether nothing depends any more on a message to a peer.
-  using IsSpent = std::function<bool(int peer, Bytes message)>;
-
   Connection(int peer, SocketState& socket);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
@@ -119,8 +120,8 @@ class Connection {
   bool has_losses() const { return outbox_.has_losses(); }
   bool is_amid_piece() const { return outbox_.is_amid_piece(); }
   bool has_unacknowledged() const { return !outbox_.empty(); }
-  /// Whether it waits for nothing but the acknowledgments of such messages.
-  bool has_only(const IsSpent& is_spent) const;
+  /// Whether it waits for nothing but the acknowledgments of messages that are spent.
+  bool is_spent() const;
   Duration silence() const { return is_waiting_ ? path().silence(socket_.now) : Duration{}; }
 
  private:

@@ -20,15 +20,21 @@ class ProbeBudget {
 
   /// Full probes go to two peers at a time, on different nodes, so that a paused one hides no dead
   /// link. A peer keeps its turn until it answers, or misses its next probe, which is due at
-  /// `next`.
-  bool take_full(int peer, int node, Time now, Time next) {
+  /// `next`. A wait that `is_spent` ends no job, so it must not hold up one that would.
+  bool take_full(int peer, int node, Time now, Time next, bool is_spent = false) {
+    const auto is_taken = [&](const Turn& each) { return each.until > now; };
     auto* turn = std::ranges::find_if(
-        turns_, [&](const Turn& each) { return each.until > now && each.node == node; });
-    if (turn != turns_.end() && turn->peer != peer) return false;
-    if (turn == turns_.end())
-      turn = std::ranges::find_if(turns_, [&](const Turn& each) { return each.until <= now; });
-    if (turn == turns_.end()) return false;
-    *turn = {peer, node, next + kPeriod};
+        turns_, [&](const Turn& each) { return is_taken(each) && each.peer == peer; });
+    if (turn == turns_.end()) {
+      int rivals = 0;
+      for (const Turn& each : turns_) {
+        if (!is_taken(each) || (each.is_spent && !is_spent)) continue;
+        if (each.node == node || ++rivals == 2) return false;
+      }
+      turn = std::ranges::find_if_not(turns_, is_taken);
+      if (turn == turns_.end()) turn = std::ranges::find_if(turns_, &Turn::is_spent);
+    }
+    *turn = {peer, node, next + kPeriod, is_spent};
     return true;
   }
 
@@ -56,11 +62,13 @@ class ProbeBudget {
     int peer = -1;
     int node = -1;
     Time until;
+    bool is_spent = false;
   };
 
   Time paid_until_;
   Time next_in_overload_;
-  std::array<Turn, 2> turns_;
+  /// A spent wait keeps its turn if it can: its peer may yet say that it misses the vote.
+  std::array<Turn, 4> turns_;
 };
 
 }  // namespace landfall

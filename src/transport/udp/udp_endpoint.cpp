@@ -45,7 +45,8 @@ UdpEndpoint::UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink,
               .first_number = config_.first_number,
               .block_ack_delay = node.job.small_step(),
               .notice_delay = node.job.small_step() / 4,
-              .is_of_rank = config_.thread == kRankSocket},
+              .is_of_rank = config_.thread == kRankSocket,
+              .is_spent = config_.is_spent},
       transit_(node.job.socket_bytes) {}
 
 Connection& UdpEndpoint::connection(int peer) {
@@ -333,12 +334,12 @@ Time UdpEndpoint::deadline() const {
   return deadline;
 }
 
-Unanswered UdpEndpoint::longest_wait(const Connection::IsSpent& is_spent) const {
+Unanswered UdpEndpoint::longest_wait() const {
   Unanswered longest;
   for (std::size_t i = 0; i < connections_.size(); ++i) {
     const Duration silence =
         socket_.deadlines[i] == kNever ? Duration{} : connections_[i]->silence();
-    if (silence != Duration{} && !(is_spent && connections_[i]->has_only(is_spent)))
+    if (silence != Duration{} && !connections_[i]->is_spent())
       longest.keep_longer({socket_.now - silence, connections_[i]->peer()});
   }
   return longest;

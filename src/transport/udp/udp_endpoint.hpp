@@ -25,6 +25,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
     LocalHeaps* heaps = nullptr;     ///< Without them it serves no one-sided calls.
     /// Takes a peer's message. False if it is malformed.
     std::function<bool(int peer, Bytes message)> on_message = {};
+    IsSpent is_spent = {};
   };
 
   UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink, Config config);
@@ -60,7 +61,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   bool is_lossy() const { return socket_.is_lossy(); }
   bool has_regions() const { return open_regions_ != 0; }
   /// `node` is the peer here. A wait only for messages that are spent does not count.
-  Unanswered longest_wait(const Connection::IsSpent& is_spent = {}) const;
+  Unanswered longest_wait() const;
   /// The peers that have yet to acknowledge something.
   std::vector<int> awaited() const;
 
