@@ -12,6 +12,14 @@ repeated on 2 to 4 cores, several at once, also under ThreadSanitizer. The whole
 | `faults.soak` | 4,096 KiB in 10 s on 2 cores, and both of two runs of 20 s | Private areas reach 1 MiB further at about step 1,100, and each process maps them in runs of 1 or 2 MiB when it first needs them. Two runs of 50 s grew no further. | It counts repeated mappings and each area's reach. A longer warm-up would only move the race. |
 | `system.Endings`, a freed buffer | 2 in about 12 under ThreadSanitizer | The abort came before another rank's `release`, which rightly failed. | The ranks meet first. |
 
+`system.calls.uneven_nodes` failed once at a machine load of 85, with a healthy node "silent for 3s" near `leave`. The cause is not known. A node
+that really got no core fits the message. These were ruled out:
+
+- By reading: leaving has no deposit or receipt, and a wait for one gives another message. An engine that knows of the leaving raises no alarm. It
+  ends only once each contact has acknowledged that decision, or has had 3 s to.
+- In 200 jobs of that shape, a rank, an engine or both were stopped for 1.9 s, within 8 ms of the last barrier before `leave`. All succeeded.
+- The test itself passed once on one shared core at `nice -n 19`.
+
 The soak's cause may also be that of the 16×16 soak in [campaigns](campaigns.md), which was not repeated.
 
 Yields first counted as sleeps of 1 µs, and a planted spin passed: so short a sleep never leaves the core.

@@ -127,6 +127,7 @@ struct Scenario {
   std::uint64_t most_blocks = 1 << 14;  ///< In one call.
   Duration longest_think = 5ms;
   Duration join_limit = 3s;
+  bool is_mutual = false;     ///< The blocks of `beside_bulk` go both ways.
   bool waits_again = false;   ///< After a `late_barrier` node 0 waits in one without node 1.
   int plan_starter = -1;      ///< A rank that starts the `dropped_plan` instead.
   bool leaves_early = false;  ///< One rank leaves while the others make a call of the world.

@@ -293,7 +293,7 @@ class Writer {
     script_.teams[1] = {0, 2};
     script_.teams[2] = script_.teams[0];
     std::erase(script_.teams[2], 2);
-    Call bulk = full_exchange(Pattern::scatter);
+    Call bulk = full_exchange(scenario_.is_mutual ? Pattern::alltoall : Pattern::scatter);
     bulk.team = 1;
     bulk.id = next_step(1);
     const int index = add(bulk);

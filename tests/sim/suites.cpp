@@ -553,6 +553,17 @@ void run_hidden_decision(std::uint64_t /*seed*/, Dice& dice, const Player& play)
   play(scenario);
 }
 
+/// The slow node's way in is full too, so the others' verdict may not reach it in time.
+void run_hidden_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_hidden_vote(dice);
+  scenario.is_mutual = true;
+  scenario.call_bytes *= 3;
+  scenario.weather.slow_rate_in = std::uint64_t{1000} * dice.between(90, 115);
+  scenario.weather.slow_rate_out = std::uint64_t{1000} * dice.between(150, 190);
+  scenario.faults[0].moment = dice.between(30, 60);
+  play(scenario);
+}
+
 /// A link shrinks below what a job needs. It passes heartbeats, but no large decision in one piece.
 void run_narrow_link(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.between(2, 3);
@@ -827,6 +838,8 @@ std::span<const Suite> suites() {
   // See late-errors-behind-slow-port.md and hidden-queue.md in journal/bugs.
   static constexpr Suite::Known kLate = {"had no error"};
   static constexpr Suite::Known kLateOrWrong = {kLate[0], "was given the wrong cause"};
+  static constexpr Suite::Known kLateWrongOrSplit = {kLate[0], kLateOrWrong[1],
+                                                     "(barrier) succeeded on rank 0 but failed"};
   static constexpr Suite::Known kEnds = {"P7: rank"};
   static constexpr auto kSuites = std::to_array<Suite>({
       {"large", 24, run_large},
@@ -879,6 +892,7 @@ std::span<const Suite> suites() {
       {"hidden_vote", 500, run_hidden_vote, kLateOrWrong, 90, 20s},
       {"hidden_vote_of_many", 500, run_hidden_vote_of_many, kLateOrWrong, 225, 20s},
       {"hidden_decision", 3000, run_hidden_decision, kLateOrWrong, 10},
+      {"hidden_verdict", 500, run_hidden_verdict, kLateWrongOrSplit, 300},
       {"queued_vote", 10'000, run_queued_vote},
       {"suspension", 2000, run_suspension},
       {"prompt", 2000, run_prompt},

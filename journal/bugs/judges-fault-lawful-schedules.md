@@ -1,0 +1,23 @@
+# The simulator's judges fault some schedules that keep the promises
+
+**Open.** The judges were left as strict as they are. So the full campaign fails on a few seeds, and fresh ones may show these again.
+
+**Found by** the simulator, on fresh seeds and in its full campaign.
+
+| Seeds | The judge says | What the trace shows |
+|---|---|---|
+| `queued_vote_lost_node` 1400028123 | No call has returned for 40 s. | One step sends 0.5 MB through 152 kbit/s, beside the heartbeats. Nothing is resent, and it ends after 45 s. |
+| `links_in_overload` 1300001107 | The same. | Steps through 350 kbit/s take 60 and 74 s, and succeed. Heartbeats, probes and acknowledgments take two thirds of that port. |
+| `entangled` 1820009613, `entangled_faults` 15082, `staggered` 3148 | Nobody woke a rank for its work. | A leader looks every 1 ms whether the data beside its deposits has left. A beat ran its pass at most 0.4 ms before that deadline. `entangled` 1810009390 had a deadline 17 µs away on a6322b2. |
+| `long_path` 1300004072 | An error came 9.9 s after a link was needed. | The link first lost only probes, and that step succeeded. The next needed it 0.55 s after the last of them, so the judge took both for one need. From there the error took 7.4 s, which is [the known delay of a long path](late-errors-behind-slow-port.md). |
+| `long_path` 4419 | The same, with 17.3 s. | The first lost probes were for a vote that had arrived. No call returned meanwhile, so the judge took the job to be at rest, but its step needed the link only 7 s later. |
+| `long_confirmation` 1700000044, 551 and 2001 | Errors came after 5.01 to 5.08 s. | The paths have 116 to 144 ms of delay. P4 adds that, and the judge does so only from 150 ms on. |
+| `overlaps` 18654 | Leaving succeeded on one survivor and failed on another. | The others had left when a deaf node raised its alarm. The last survivor got no echo, and followed that node's verdict. P6 exempts the final `leave`, and the judge does not. |
+
+With the limit for a hang at 400 s, in a copy of the judge, the first two pass every check.
+
+**Tried.** Nothing in code. Each obvious remedy would also let a real bug pass: a longer limit a livelock, and a pending deadline a lost wake-up.
+
+**Test.** These expect the failures: `sim.queued_vote_lost_node.slow_step_taken_for_hang`, `sim.links_in_overload.slow_step_taken_for_hang`,
+`sim.entangled.beat_precedes_deadline`, `sim.long_path.link_taken_for_needed`, `sim.long_confirmation.delay_is_not_added` and
+`sim.overlaps.leaving_differs`.
