@@ -7,7 +7,7 @@
 | Seeds | The judge says | What the trace shows |
 |---|---|---|
 | `queued_vote_lost_node` 1400028123 | No call has returned for 40 s. | One step sends 0.5 MB through 152 kbit/s, beside the heartbeats. Nothing is resent, and it ends after 45 s. |
-| `links_in_overload` 1300001107 | The same. | Steps through 350 kbit/s take 60 and 74 s, and succeed. Heartbeats, probes and acknowledgments take two thirds of that port. |
+| `links_in_overload` 1300001107 | The same. | Steps through 350 kbit/s take 60 and 74 s, and succeed. Heartbeats, probes and acknowledgments take over two thirds of that port. |
 | `entangled` 1820009613, `entangled_faults` 15082, `staggered` 3148 | Nobody woke a rank for its work. | A leader looks every 1 ms whether the data beside its deposits has left. A beat ran its pass at most 0.4 ms before that deadline. `entangled` 1810009390 had a deadline 17 µs away on a6322b2. |
 | `long_path` 1300004072 | An error came 9.9 s after a link was needed. | The link first lost only probes, and that step succeeded. The next needed it 0.55 s after the last of them, so the judge took both for one need. From there the error took 7.4 s, which is [the known delay of a long path](late-errors-behind-slow-port.md). |
 | `long_path` 4419 | The same, with 17.3 s. | The first lost probes were for a vote that had arrived. No call returned meanwhile, so the judge took the job to be at rest, but its step needed the link only 7 s later. |
