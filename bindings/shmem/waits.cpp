@@ -1,4 +1,8 @@
 // Waits and tests on this PE's own words.
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <csignal>
 #include <cstdint>
 #include <random>
 #include <thread>
@@ -34,11 +38,43 @@ Compare comparison(int cmp) {
   return static_cast<Compare>(cmp);
 }
 
+bool is_caught(int signal) {
+  struct sigaction action {};
+  return sigaction(signal, nullptr, &action) == 0 && action.sa_handler != SIG_DFL &&
+         action.sa_handler != SIG_IGN;
+}
+
+/// Whether a timer or another process can start a handler, which may store to a word.
+bool catches_signals() {
+  for (int signal = SIGRTMIN; signal <= SIGRTMAX; ++signal) {
+    if (is_caught(signal)) return true;
+  }
+  return std::ranges::any_of(
+      std::array{SIGALRM, SIGUSR1, SIGUSR2, SIGINT, SIGTERM, SIGHUP, SIGIO, SIGCHLD}, is_caught);
+}
+
+/// A wait that a signal may end begins anew again and again, and so is never taken for a deadlock.
+template <class Condition>
+void await(const Condition& condition) {
+  using Clock = std::chrono::steady_clock;
+  constexpr auto kLookPeriod = std::chrono::milliseconds(10);
+  bool is_met = false;
+  Clock::time_point next_look = Clock::now() + kLookPeriod;
+  const auto ends = [&] {
+    is_met = is_met || condition();
+    if (is_met || Clock::now() < next_look) return is_met;
+    next_look = Clock::now() + kLookPeriod;
+    return catches_signals();
+  };
+  // NOLINTNEXTLINE(bugprone-infinite-loop): `ends` sets it.
+  while (!is_met) detail::WordWait::until(job(), std::cref(ends));
+}
+
 template <class Condition>
 bool meet(Mode mode, const Condition& condition) {
   if (condition()) return true;
   if (mode == Mode::wait) {
-    detail::WordWait::until(job(), condition);
+    await(condition);
     return true;
   }
   // Programs test in a loop. It must end with the job, and leave the engine a core.

@@ -115,6 +115,7 @@ endforeach()
 shmem_alone(an_exit_handler_that_joins_a_second_waiter_ends 0 "are skipped")
 shmem_alone(exit_handlers_of_main_are_not_cut_silently 0 "are skipped")
 shmem_case(finalize_strands_a_waiter 1 "PE .: shmem_finalize: .*rank 1 waits in wait_until")
+shmem_case(a_wait_for_a_signal_is_no_deadlock 0 "^")
 shmem_case(all_wait_for_each_other 1 "PE .: shmem_long_wait_until.*can never end")
 
 shmem_case(statics_beside_a_thread_that_blocks_faults 1 "shmem_long_p: dest is a static .*SIGSEGV")

@@ -233,6 +233,18 @@ CASE(all_wait_for_each_other) {
   shmem_wait_until_any(words, 2, NULL, SHMEM_CMP_NE, 0);
 }
 
+static void set_word(int signal) { __atomic_store_n(&word, signal, __ATOMIC_RELEASE); }
+
+/* One of the others waits for PE 0, and the rest have finalized. */
+CASE(a_wait_for_a_signal_is_no_deadlock) {
+  if (me == 0) {
+    signal(SIGALRM, set_word);
+    alarm(5);
+  }
+  if (me < 2) shmem_wait_until(&word, SHMEM_CMP_EQ, SIGALRM);
+  if (me == 0) shmem_atomic_set(&word, SIGALRM, 1);
+}
+
 #define DESTROYED_CONTEXT_CASE(name, call)   \
   CASE(destroyed_context_##name) {           \
     shmem_ctx_t context = SHMEM_CTX_INVALID; \
