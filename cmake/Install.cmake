@@ -63,11 +63,13 @@ if(LANDFALL_FORTRAN)
 endif()
 
 # find_package(Landfall). The shared libraries hide their dependencies, so this is all it needs.
-install(EXPORT Landfall NAMESPACE Landfall:: FILE LandfallConfig.cmake
+install(EXPORT Landfall NAMESPACE Landfall:: FILE LandfallTargets.cmake
         DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/Landfall)
 write_basic_package_version_file(${PROJECT_BINARY_DIR}/package/LandfallConfigVersion.cmake
                                  COMPATIBILITY SameMajorVersion)
-install(FILES ${PROJECT_BINARY_DIR}/package/LandfallConfigVersion.cmake
+configure_file(cmake/config.cmake.in package/LandfallConfig.cmake COPYONLY)
+install(FILES ${PROJECT_BINARY_DIR}/package/LandfallConfig.cmake
+              ${PROJECT_BINARY_DIR}/package/LandfallConfigVersion.cmake
         DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/Landfall)
 
 # pkg-config

@@ -128,6 +128,10 @@ test_package() {
   dpkg-deb --extract "${package[0]}" root
   use_prefix "$scratch/root/usr"
   with_preload "$scratch/root/usr"
+  # As on Debian, where CMake looks in /lib if /bin comes first in the PATH.
+  ln -s usr/lib root/lib
+  cmake -S consumer -B through-link -G Ninja --log-level=WARNING -DLANGUAGES=C \
+    -DCMAKE_PREFIX_PATH="$scratch/root"
 
   rm root/usr/lib/landfall/mpi-*.so
   [[ $(LD_PRELOAD=$scratch/root/usr/lib/liblandfall_mpi.so ./transpose 2>&1) == \
