@@ -6,6 +6,8 @@
 #include <fstream>
 #include <vector>
 
+#include "base/valgrind.hpp"
+
 namespace landfall {
 namespace {
 
@@ -29,7 +31,7 @@ std::vector<Entry> entries_of(std::istream& file, const ElfW(Shdr) & section) {
 
 std::multimap<std::string, std::uintptr_t> functions_of_program(
     std::initializer_list<std::string_view> names) {
-  std::ifstream file("/proc/thread-self/exe", std::ios::binary);
+  std::ifstream file(own_executable(), std::ios::binary);
   const auto header = entries_at<ElfW(Ehdr)>(file, 0, 1);
   if (header.empty()) return {};
   const auto sections = entries_at<ElfW(Shdr)>(file, header[0].e_shoff, header[0].e_shnum);

@@ -14,6 +14,7 @@
 #include <span>
 
 #include "base/hash.hpp"
+#include "base/valgrind.hpp"
 #include "bootstrap/launcher_checkpoints.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "settings/settings.hpp"
@@ -27,7 +28,7 @@ int number_from(const char* variable) {
 }
 
 std::uint64_t hash_own_command() {
-  std::ifstream file("/proc/thread-self/cmdline");
+  std::ifstream file(own_command_line());
   return hash_text(std::string(std::istreambuf_iterator<char>(file), {}));
 }
 
@@ -43,7 +44,7 @@ std::string describe_file(const std::string& name) {
 
 /// From the file, since what is loaded has changed since.
 std::uint64_t hash_loaded_parts(std::span<const Elf64_Phdr> segments) {
-  std::ifstream file("/proc/thread-self/exe");
+  std::ifstream file(own_executable());
   std::string piece(std::size_t{1} << 16, '\0');
   std::uint64_t hash = 0;
   for (const auto& segment : segments) {

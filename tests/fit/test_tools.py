@@ -43,6 +43,24 @@ class Debuggers(Tools):
         for program in ([RANK, "undefined"], [self.build(C_PROGRAM), 8192, 5]):
             self.succeeds(self.launch(LAYOUT, *valgrind, *program, preexec_fn=cap_private_memory))
 
+    def test_a_restart_under_valgrind_gets_its_checkpoint(self):
+        self.need("valgrind")
+        script = ('[ $LANDFALL_RESTARTS = 1 ] && set -- valgrind -q --leak-check=no "$@"; '
+                  'exec "$@" restore save=1#0 raise=9#0')
+        job = self.launch("--heap 8MiB --silence 1min --max-restarts 1", "sh", "-c", script, "sh",
+                          BIN / "saving_rank", preexec_fn=cap_private_memory)
+        self.assertIn("restored 1 whole", self.succeeds(job))
+
+    def test_a_checkpoint_under_valgrind_finds_a_static_libgfortran(self):
+        self.need("valgrind")
+        program = BIN / "static_buffering_driver"
+        if not program.exists():
+            self.skipTest("the build has no Fortran")
+        self.succeeds(self.launch("--heap 8MiB --silence 1min --max-restarts 1", "valgrind", "-q",
+                                  "--leak-check=no", program, "line",
+                                  preexec_fn=cap_private_memory))
+        self.assertEqual((self.folder / "line").read_text(), "buffered")
+
     def test_valgrinds_leak_check_touches_only_what_is_used(self):
         self.need("valgrind")
         job = self.start("valgrind", "-q", RANK, "exit", preexec_fn=cap_private_memory)
