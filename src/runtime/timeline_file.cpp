@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
+#include <csignal>
 #include <fstream>
 #include <limits>
 #include <mutex>
@@ -186,8 +187,13 @@ void take_free(std::filesystem::path& path, const std::string& job_mark) {
 /// Until the program ends or claims again, since it may yet spawn a job that has another mark.
 void keep_in_use(const Fd& first) {
   static std::atomic<int> kept = -1;
+  // Between jobs the program may have closed it, and opened a file of its own under that number. So
+  // it bears a mark that has no effect: a signal for events, which it does not ask for.
+  constexpr int kMark = SIGSTKFLT;
   lock_byte(first.get(), F_OFD_SETLK, F_RDLCK, kWritingByte);
-  const Fd last(kept.exchange(fcntl(first.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1)));
+  if (const int last = kept.exchange(-1); last >= 0 && fcntl(last, F_GETSIG) == kMark) close(last);
+  fcntl(first.get(), F_SETSIG, kMark);
+  kept = fcntl(first.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
 }
 
 /// Moves `path` on to the job's file, which counts as in use while the result is open.

@@ -4,9 +4,12 @@
 //   recorded_rank --together JOB JOB
 //
 // Each JOB is actions with commas between: a number of barriers, or one of the words below.
-// In place of one, --idle waits outside any job.
+// In place of one, --idle waits outside any job, and --reopen replaces all descriptors.
+// Then --write writes a line to each.
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <barrier>
 #include <cstdio>
@@ -35,6 +38,18 @@ void idle() {
   std::puts("in no job");
   std::fflush(stdout);
   await_go();
+}
+
+constexpr int kReopened = 40;
+
+void reopen() {
+  closefrom(STDERR_FILENO + 1);
+  for (int count = 0; count < kReopened; ++count)
+    open("output", O_WRONLY | O_CREAT | O_APPEND, 0600);
+}
+
+void write_lines() {
+  for (int count = 1; count <= kReopened; ++count) dprintf(STDERR_FILENO + count, "line\n");
 }
 
 void act(landfall::Job& job, const std::string& action) {
@@ -96,7 +111,13 @@ int main(int argc, char** argv) try {
     run_together(argv[2], argv[3]);
   } else {
     for (const std::string_view job : std::span(argv + 1, argc - 1)) {
-      job == "--idle" ? idle() : run(landfall::Job(), std::string(job));
+      if (job == "--reopen") {
+        reopen();
+      } else if (job == "--write") {
+        write_lines();
+      } else {
+        job == "--idle" ? idle() : run(landfall::Job(), std::string(job));
+      }
     }
   }
   return 0;

@@ -68,6 +68,12 @@ class Records(TimelineTest):
         self.succeeds(self.start(RANK, 6, env=settings))
         self.assertEqual(len(self.barriers()), 6)
 
+    def test_nothing_at_the_cost_of_a_file_that_was_opened_between_two_jobs(self):
+        self.succeeds(self.start(RANK, 3, "--reopen", 4, "--write", env={
+            "LANDFALL_TIMELINE": "steps.json", "LANDFALL_HEAP": "1MiB"}))
+        self.assertEqual((self.folder / "output").read_text(), "line\n" * 40)
+        self.assertEqual((len(self.barriers()), len(self.barriers("steps.job2.json"))), (3, 4))
+
     def test_nothing_after_a_restart_that_cannot_have_a_file(self):
         (self.folder / "steps.restart1.json").mkdir()
         job = self.launch(f"{OPTIONS} --max-restarts 1", "sh", "-c",
