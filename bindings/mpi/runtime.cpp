@@ -6,6 +6,8 @@
 #include <cstdio>
 #include <thread>
 
+#include "base/clock.hpp"
+#include "base/silence.hpp"
 #include "failure.hpp"
 #include "landfall/mpi.hpp"
 #include "settings/settings.hpp"
@@ -23,14 +25,14 @@ std::atomic<bool> running = false;
 /// A copy of MPI_COMM_WORLD. A rank without this library never asks for one, hence the deadline.
 MPI_Comm duplicate_world() {
   const std::chrono::duration<double> limit = settings_from_environment().startup_timeout;
-  const auto deadline = std::chrono::steady_clock::now() + limit;
+  Silence waited(clock_now());           // A suspension of the job does not count.
   static MPI_Comm copy = MPI_COMM_NULL;  // MPI may write it after the deadline.
   MPI_Request request = MPI_REQUEST_NULL;
   check(PMPI_Comm_idup(MPI_COMM_WORLD, &copy, &request));
   for (int done = 0;; std::this_thread::yield()) {
     check(PMPI_Test(&request, &done, MPI_STATUS_IGNORE));
     if (done != 0) return copy;
-    if (std::chrono::steady_clock::now() > deadline) {
+    if (waited.look(clock_now()) > limit) {
       throw Error(Code::startup, fmt::format("not every rank joined within {:g} s. Is "
                                              "liblandfall_mpi loaded on all of them?",
                                              limit.count()));

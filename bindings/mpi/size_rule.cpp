@@ -36,7 +36,9 @@ SizeRule::SizeRule(Job& job, Progress& progress, std::uint64_t least_block_bytes
   if (least_block_bytes == 0) return;
   left_ = job.allocate_bytes(1 + 2 * kPlaces, sizeof(std::uint64_t));
   began_ = Clock::now();
-  watcher_ = Progress::in_background(kWatcherThreadName, [this] { look_until_stopped(); });
+  // Here, since the program may call setenv as soon as MPI_Init has returned.
+  const Clock::duration gap = kSilenceLimitsBetweenLooks * settings_from_environment().silence;
+  watcher_ = Progress::in_background(kWatcherThreadName, [this, gap] { look_until_stopped(gap); });
 }
 
 // Only in these calls does every member have room for every block.
@@ -131,9 +133,7 @@ std::shared_ptr<void> SizeRule::watch(const Call& call, const Communicator& comm
 }
 
 // A get throws only once the job is over, and nothing is then left to watch.
-void SizeRule::look_until_stopped() {
-  const Clock::duration longest_gap =
-      kSilenceLimitsBetweenLooks * settings_from_environment().silence;
+void SizeRule::look_until_stopped(Clock::duration longest_gap) {
   std::unique_lock lock(mutex_);
   while (!stopped_.wait_for(lock, kFirstLook, [&] { return is_stopped_; })) {
     const Clock::time_point now = Clock::now();

@@ -65,7 +65,7 @@ class SizeRule {
   std::size_t take_place(const std::shared_ptr<Communicator>& communicator);
   void show(const std::shared_ptr<Communicator>& communicator);
   std::vector<std::uint64_t> shown_by(int rank) const;
-  void look_until_stopped();
+  void look_until_stopped(Clock::duration longest_gap);
 
   Job& job_;
   Progress& progress_;

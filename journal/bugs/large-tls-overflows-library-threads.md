@@ -11,4 +11,4 @@ under 0.4.0. An OpenSHMEM program lost its last output when another PE died.
 
 **Cost.** In such a process, the program's own threads of the default size get that much address space too.
 
-**Test.** `mpi.thread_local_array` and `mpich.thread_local_array`.
+**Test.** `mpi.around_init.stack` and `mpich.around_init.stack`.

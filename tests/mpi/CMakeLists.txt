@@ -99,13 +99,19 @@ function(add_c_tests library)
   target_link_libraries(${mpi}_linked_c PRIVATE Landfall::mpi ${library})
   add_mpi_test(linked.c succeeds "carried 1 of 1" $<TARGET_FILE:${mpi}_linked_c> NO_PRELOAD)
 
-  add_executable(${mpi}_thread_local_array thread_local_array.c
-                 ${PROJECT_SOURCE_DIR}/examples/mpi/transpose.c)
-  target_link_libraries(${mpi}_thread_local_array PRIVATE ${library})
-  # With these settings a thread of the library's reads a number, which takes a deep stack.
-  add_mpi_test(thread_local_array succeeds "carried 1 of 1"
-               prlimit --stack=2097152: $<TARGET_FILE:${mpi}_thread_local_array>
-               ENVIRONMENT LANDFALL_MPI_MIN_BLOCK=1 LANDFALL_SILENCE=30s)
+  add_executable(${mpi}_around_init around_init.c)
+  target_compile_definitions(${mpi}_around_init PRIVATE _GNU_SOURCE)
+  target_link_libraries(${mpi}_around_init PRIVATE ${library} Threads::Threads ${CMAKE_DL_LIBS})
+  set_target_properties(${mpi}_around_init PROPERTIES C_VISIBILITY_PRESET default ENABLE_EXPORTS ON)
+  set(around_init $<TARGET_FILE:${mpi}_around_init>)
+  add_mpi_test(around_init.stack succeeds "^finished" prlimit --stack=2097152: ${around_init}
+               ENVIRONMENT AROUND_INIT=stack)
+  add_mpi_test(around_init.setenv succeeds "^finished" ${around_init}
+               ENVIRONMENT LANDFALL_MPI_MIN_BLOCK=1k)
+  if(mpi STREQUAL "mpi")
+    add_mpi_test(around_init.suspension succeeds "^resumed" ${around_init}
+                 ENVIRONMENT AROUND_INIT=suspension LANDFALL_STARTUP_TIMEOUT=5)
+  endif()
 
   add_executable(${mpi}_pending_send pending_send.cpp)
   target_compile_definitions(${mpi}_pending_send PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
