@@ -293,6 +293,21 @@ class Reboots(LoopTest):
             self.assertNotEqual(job.finish(), 0, job.text)
             self.assertNotIn("joined", job.text)
 
+    def test_catch_up_with_a_loop_that_counts_its_tries(self):
+        options = "--nodes 2 --max-restarts 1 --grace 1m --startup-timeout 20s"
+        script = (f"[ -e go ] && exec {SAVER} say=try$TRY; [ $LANDFALL_RESTARTS = 0 ] && exit 1; "
+                  f"{SAVER} barrier say=ready await_error; {await_file('go')}; exit 1")
+        loop = f"for TRY in 1 2 3; do export TRY; run -- sh -c '{script}' && break; done"
+        survivor = self.loop(0, options, loop)
+        returned = self.reboot(self.loop(1, options, loop), options, loop)
+        wait_for(lambda: self.processes("landfall-keeper", machine=1), "the new launcher")
+        time.sleep(2)  # Nothing shows that it has met the old run.
+        self.touch("go")
+        for job in (survivor, returned):
+            job.finish()
+        for job in (survivor, returned):
+            self.assertEqual(re.findall(r": try(\d)", job.text), ["2"], job.text)
+
     def test_in_a_later_member_join_none_after_it(self):
         options = self.TRIO + " --startup-timeout 5s"
         first, third = (f"run -- echo joined{member}" for member in (1, 3))

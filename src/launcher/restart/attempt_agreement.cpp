@@ -137,7 +137,7 @@ void AttemptAgreement::receive(Status status, const RunOrder& order) {
     self_.input = std::max(self_.input, news.input);
     newest_ballot_ = std::max(newest_ballot_, news.history.ballot);
   }
-  heed_ending(news, knew_it);
+  heed_ending(news, knew_it, order);
 }
 
 bool AttemptAgreement::has_other_command(const Status& status) const {
@@ -168,6 +168,8 @@ bool AttemptAgreement::turn_away(const Status& status, const RunOrder& order) {
     why_behind_ = disorder = fmt::format("the job {}, and {} has gone on to another run",
                                          given_up_run_ != 0 ? "was given up" : "has ended", name);
   }
+  // If its own session has moved on too, a value may only have passed between them. Then all fail.
+  if (came_too_late && !why_behind_.empty() && !order.has_moved_on) self_.is_catching_up = true;
   if (order.place == RunOrder::Place::in_doubt && self_.run == 0 && !has_run)
     doubt_ = std::exchange(disorder, "");
   peer.estrangement =
@@ -240,14 +242,14 @@ void AttemptAgreement::note_fate(const Status& status) {
   }
 }
 
-void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
+void AttemptAgreement::heed_ending(const Status& peer, bool knew_it, const RunOrder& order) {
   // A launcher that has not seen the job run may belong to the next one.
   const bool is_our_run = peer.run == self_.run ? self_.run != 0 || knew_it
                                                 : peer.tag != 0 && peer.tag == self_.history.tag;
   if (!is_our_run) return;
   if (peer.phase == LauncherPhase::left && knew_it && self_.phase == LauncherPhase::idle &&
-      !peer.cause.empty()) {
-    quitter_ = Quitter{peer.cause, peer.is_in_doubt, awake_};
+      !peer.cause.empty() && !(peer.is_catching_up && order.has_moved_on)) {
+    quitter_ = Quitter{peer.cause, peer.is_in_doubt, peer.is_catching_up, awake_};
   }
   // One that has been replaced speaks only of an attempt that is past.
   if (peer.ballot < newest_ballot_) return;
@@ -530,6 +532,7 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
   // Its own reason would now name the launcher that has just left, too.
   if (!others_are_busy && quitter_) {
     self_.is_in_doubt = quitter_->is_in_doubt;
+    self_.is_catching_up = quitter_->is_catching_up;
     return end(LauncherPhase::left, quitter_->cause);
   }
   if (awake_ - waiting_since_ >= rules_.patience) {

@@ -109,6 +109,7 @@ class AttemptAgreement {
   struct Quitter {
     std::string cause;
     bool is_in_doubt = false;
+    bool is_catching_up = false;
     Duration heard_at{};
   };
 
@@ -121,7 +122,7 @@ class AttemptAgreement {
   void remember_run(const Status& peer);
   void forget_given_up_run();
   void note_fate(const Status& status);
-  void heed_ending(const Status& peer, bool knew_it);
+  void heed_ending(const Status& peer, bool knew_it, const RunOrder& order);
   void enter(LauncherPhase phase);
   void forget_prospects();
   void end(LauncherPhase phase, const std::string& cause);
