@@ -20,10 +20,15 @@ port=$((20000 + SLURM_JOB_ID % 10000))
 # srun fails if it loses any launcher, but the job has succeeded if any launcher says so.
 export SUCCEEDED=$PWD/landfall-$SLURM_JOB_ID.succeeded
 
+# Each node opens the input itself. srun stops copying it once a node that does not read is full.
+export JOB_INPUT_FILE=
+[[ -f /dev/stdin ]] && JOB_INPUT_FILE=$(readlink /proc/$$/fd/0) && exec < /dev/null
+
 # shellcheck disable=SC2016 # Each node's shell expands its own SLURM_NODEID.
 srun --mpi=none --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpu-bind=none \
   --no-kill --kill-on-bad-exit=0 --wait=0 \
   sh -c 'trap : INT TERM HUP USR1 USR2  # Slurm signals this shell too.
+    [ -z "$JOB_INPUT_FILE" ] || exec < "$JOB_INPUT_FILE"
     landfall run --node-rank "$SLURM_NODEID" "$@" && touch "$SUCCEEDED"' sh \
   --nodes $((SLURM_JOB_NUM_NODES - spares)) --spare-nodes "$spares" --max-restarts 3 \
   --ranks-per-node "$SLURM_NTASKS_PER_NODE" --rendezvous "$first_node:$port" -- "$@" ||

@@ -14,8 +14,13 @@ export LANDFALL_TOKEN
 first_node=$(scontrol show hostnames | head -n 1)
 port=$((20000 + SLURM_JOB_ID % 10000))
 
+# Each node opens the input itself. srun stops copying it once a node that does not read is full.
+export JOB_INPUT_FILE=
+[[ -f /dev/stdin ]] && JOB_INPUT_FILE=$(readlink /proc/$$/fd/0) && exec < /dev/null
+
 # shellcheck disable=SC2016 # Each node's shell expands its own SLURM_NODEID.
 srun --mpi=none --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpu-bind=none \
-  sh -c 'exec landfall run --node-rank "$SLURM_NODEID" "$@"' sh \
+  sh -c '[ -z "$JOB_INPUT_FILE" ] || exec < "$JOB_INPUT_FILE"
+    exec landfall run --node-rank "$SLURM_NODEID" "$@"' sh \
   --nodes "$SLURM_JOB_NUM_NODES" --ranks-per-node "$SLURM_NTASKS_PER_NODE" \
   --rendezvous "$first_node:$port" -- "$@"

@@ -291,6 +291,14 @@ class Slurm(LaunchTest):
             "scancel --signal=USR1 1; wait $!; status=$?; cat out; exit $status")
         self.assertEqual(text.count("signal 10"), 2, text)
 
+    def test_the_examples_pass_on_a_large_input(self):
+        (self.folder / "input").write_bytes(bytes(30_000_000))
+        (self.folder / "task").write_text(
+            '[ "$LANDFALL_RANK" = 0 ] && timeout 20 wc -c; exec stepping_rank 1')
+        text = self.in_slurm("; ".join(f"batch -N3 -i input {EXAMPLES}/{name}.sbatch sh task"
+                                       for name in ("without_pmix", "with_spare")))
+        self.assertEqual(text.count("30000000\n"), 2, text)
+
     def test_a_batch_script_needs_no_srun(self):
         text = self.in_slurm(
             "batch --wrap 'stepping_rank 1; landfall run --nodes 3 stepping_rank 1'")
