@@ -10,7 +10,7 @@ it, and failed with "interrupted by SIGINT". 0.4.0 restarted the job.
 **Fix.** A launcher that is interrupted while all others are silent leaves none. One that still hears another does, as SIGINT has then
 ended the job on its side of the cut.
 
-**Cost.** Ctrl-C on the last node that is left [leaves no word for an absent
-spare](interrupt-of-last-node-is-hidden-from-absent-spare.md), and the next run then fails.
+**Cost.** Ctrl-C on the last node that is left leaves no word for an absent spare, and the next run then fails, unless the other nodes are
+[known to be gone](interrupt-of-last-node-is-hidden-from-absent-spare.md).
 
 **Test.** `network.StrandedLauncher`.

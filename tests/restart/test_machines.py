@@ -297,6 +297,34 @@ class CutSpares(MachinesTest):
             self.fails(launcher, "no restart is left")
 
 
+class LastNodes(MachinesTest):
+    NODES, SPARES = 2, 1
+
+    def test_leave_word_of_an_interrupt_for_an_absent_spare(self):
+        line = ("--max-restarts 1 --startup-timeout 15s", "sh", "-c",
+                f"[ -e again ] && exec echo anew; {BIN / 'saving_rank'} save=1 await_error")
+        for machine in range(3):
+            self.boot(machine, *line)
+        self.await_text("saved", 2)
+        time.sleep(1)  # The spare must have seen the job run.
+        self.cut(2)
+        self.kill(1)
+        time.sleep(7)  # Both are silent by then.
+        self.launchers[0].process.send_signal(signal.SIGINT)
+        self.launchers[0].finish()
+        (self.folder / "again").touch()
+        for machine in (0, 1):
+            self.boot(machine, *line)
+        self.heal(2)
+        spare = self.launchers[2]
+        spare.finish()
+        self.boot(2, *line)
+        for launcher in self.launchers.values():
+            launcher.finish()
+        self.assertIn("interrupted", spare.text)
+        self.assertEqual(self.text.count("anew\n"), 2, self.text)
+
+
 class Inputs(MachinesTest):
     NODES, SPARES = 2, 1
 

@@ -107,8 +107,12 @@ bool AttemptAgreement::has_absentee() const {
 }
 
 bool AttemptAgreement::is_stranded() const {
-  return std::ranges::all_of(peers_,
-                             [&](const Peer& peer) { return !peer.status || is_silent(peer); });
+  // An attempt needs more launchers that remember the job than there are spares, and no launcher
+  // comes to remember it without one.
+  const auto others_left = std::ssize(peers_) - 1 - std::ranges::count_if(peers_, &Peer::is_gone);
+  return others_left > rules_.spares && std::ranges::all_of(peers_, [&](const Peer& peer) {
+           return !peer.status || is_silent(peer);
+         });
 }
 
 bool AttemptAgreement::has_reached_all() const {

@@ -81,7 +81,7 @@ class AttemptAgreement {
   bool is_over() const;
   /// Whether a launcher of this run has fallen silent without having heard of its end.
   bool has_absentee() const;
-  /// Whether all other launchers have fallen silent.
+  /// Whether all other launchers have fallen silent, and enough may be left to keep the job alive.
   bool is_stranded() const;
   /// Whether every launcher has been heard to be in this run.
   bool has_reached_all() const;
