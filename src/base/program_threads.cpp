@@ -1,14 +1,15 @@
 #include "base/program_threads.hpp"
 
-#include <dlfcn.h>
 #include <fmt/format.h>
 #include <link.h>
 #include <linux/futex.h>
+#include <pthread.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
@@ -88,10 +89,26 @@ struct SystemCall {
   }
 };
 
-/// The name of the file that holds the code at `address`.
+/// The name of the file that holds the code at `address`, or "" if that is no code. Not by dladdr,
+/// whose lock a thread holds for as long as it waits in a plugin's constructor or destructor.
 std::string library_of(void* address) {
-  Dl_info owner{};
-  return dladdr(address, &owner) == 0 ? "" : std::filesystem::path(owner.dli_fname).filename();
+  struct Search {
+    std::uintptr_t address;
+    std::array<char, 32> name;
+  } search{reinterpret_cast<std::uintptr_t>(address), {}};
+  const auto holds = [](dl_phdr_info* object, std::size_t /*size*/, void* data) {
+    Search& wanted = *static_cast<Search*>(data);
+    const std::uintptr_t place = wanted.address - object->dlpi_addr;
+    for (const auto& header : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      if ((header.p_flags & PF_X) == 0 || place - header.p_vaddr >= header.p_memsz) continue;
+      const std::string_view path = *object->dlpi_name != 0 ? object->dlpi_name : "the program";
+      path.substr(path.rfind('/') + 1).copy(wanted.name.data(), wanted.name.size() - 1);
+      return 1;
+    }
+    return 0;
+  };
+  if (address != nullptr) dl_iterate_phdr(holds, &search);
+  return search.name.data();
 }
 
 /// Not by a pointer, since a thread may end meanwhile. Zeros where nothing can be read.
@@ -115,31 +132,19 @@ std::array<void*, 128> descriptor_of(pid_t thread) {
   return words_at<128>(list);
 }
 
-bool is_code(void* address) {
-  const auto holds = [](dl_phdr_info* object, std::size_t /*size*/, void* wanted) {
-    const std::uintptr_t place = reinterpret_cast<std::uintptr_t>(wanted) - object->dlpi_addr;
-    for (const auto& header : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-      if ((header.p_flags & PF_X) != 0 && place - header.p_vaddr < header.p_memsz) return 1;
-    }
-    return 0;
-  };
-  return dl_iterate_phdr(holds, address) != 0;
-}
-
 /// Not its data: Open MPI's handles point there, and the program's threads hold them.
 bool is_in_mpi(void* code) {
   static constexpr auto kPrefixes = std::to_array<std::string_view>(
       {"libmpi", "libopen-", "mca_", "libpmi", "libucs", "libfabric", "libpsm"});
   const std::string file = library_of(code);
-  return std::ranges::any_of(kPrefixes, [&](auto prefix) { return file.starts_with(prefix); }) &&
-         is_code(code);
+  return std::ranges::any_of(kPrefixes, [&](auto prefix) { return file.starts_with(prefix); });
 }
 
 /// A call of PMIx's sleeps until its event loop brings another process's answer. Its return address
 /// follows the C library's frames, which take 31 words in glibc 2.36.
 bool SystemCall::waits_for_the_program() const {
   return waits_for_another_thread() && std::ranges::none_of(words_at<40>(stack), [](void* word) {
-           return library_of(word).starts_with("libpmix") && is_code(word);
+           return library_of(word).starts_with("libpmix");
          });
 }
 
@@ -147,11 +152,11 @@ bool SystemCall::waits_for_the_program() const {
 /// then known by two of the calls that it replaces.
 bool is_in_address_sanitizer(void* code) {
   const std::string file = library_of(code);
-  const auto supplies = [&](const char* call) {
-    return file == library_of(dlsym(RTLD_DEFAULT, call));
+  const auto supplies = [&](auto* call) {
+    return file == library_of(reinterpret_cast<void*>(call));
   };
   return file.starts_with("libasan") || (!file.empty() && !file.starts_with("libc.") &&
-                                         supplies("pthread_create") && supplies("atoi"));
+                                         supplies(&pthread_create) && supplies(&atoi));
 }
 
 /// AddressSanitizer starts every thread itself, and its argument holds the true start routine.

@@ -81,6 +81,14 @@ set_tests_properties(system.footprint.small system.footprint.large PROPERTIES RU
 # It uses up all descriptors, and the sanitizer needs a pipe to check a type.
 set_property(TEST system.Deadlock.NotWithAChild APPEND PROPERTY LABELS no-sanitizer)
 
+add_library(waiting_plugin MODULE waiting_plugin.cpp)
+add_dependencies(system_tests waiting_plugin)
+set_source_files_properties(deadlock_test.cpp PROPERTIES
+                            COMPILE_DEFINITIONS WAITING_PLUGIN="$<TARGET_FILE:waiting_plugin>")
+# A sanitizer's runtime may take that lock itself.
+add_system_test(Deadlock.NorAHang Deadlock.NorAHang* "--nodes 2" LABELS no-sanitizer)
+set_tests_properties(system.Deadlock.NorAHang PROPERTIES PROCESSORS 1)
+
 add_library(fickle_kernel MODULE fickle_kernel.cpp)
 add_system_test(calls.fickle_kernel Calls* "${two_by_two}" LABELS no-sanitizer)
 set_tests_properties(system.calls.fickle_kernel PROPERTIES

@@ -1,5 +1,7 @@
 // Ranks that wait for one that will never answer, and ranks that only seem to.
 
+#include <dlfcn.h>
+#include <fmt/format.h>
 #include <poll.h>
 #include <semaphore.h>
 #include <sys/mman.h>
@@ -143,6 +145,17 @@ TEST(Deadlock, NotBesideAWaitForAnotherProcess) {
   }
   listener.join();
   job.leave();
+}
+
+TEST(Deadlock, NorAHangBesideTheLoadersLock) {
+  sem_t loads;
+  sem_init(&loads, 0, 0);
+  const Setting address("SEMAPHORE", fmt::format("{}", fmt::ptr(&loads)));
+  TestJob job;
+  const std::jthread loader([] { EXPECT_NE(dlopen(WAITING_PLUGIN, RTLD_NOW), nullptr); });
+  if (job.rank() == 1) std::this_thread::sleep_for(seconds(2));
+  job.world().barrier();
+  sem_post(&loads);
 }
 
 TEST(Deadlock, NotBesideAWaiterThatIsInItsHook) {
