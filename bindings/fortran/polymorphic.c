@@ -201,9 +201,9 @@ int lf_fortran_is_copy_(const struct array* array) {
   return may_be_copy(array) && !lf_fortran_is_lasting(array->data);
 }
 
-/* Its elements are parts of larger ones. */
+/* Its elements are parts of larger ones, or its span was never set. */
 int lf_fortran_is_component_(const struct array* array) {
-  return array->rank > 0 && array->span > (ptrdiff_t)array->element_bytes;
+  return array->rank > 0 && (array->span < 0 || array->span > (ptrdiff_t)array->element_bytes);
 }
 
 struct variable lf_fortran_scalar_(const struct scalar* scalar) {

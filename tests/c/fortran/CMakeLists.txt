@@ -44,6 +44,11 @@ add_binding_test(fortran.inherited_string fortran_inherited_string)
 # gfortran never frees that string.
 set_property(TEST fortran.inherited_string APPEND PROPERTY LABELS no-sanitizer)
 
+add_binding_program(fortran_unset_span landfall_fortran unset_span.f90)
+add_binding_test(fortran.unset_span fortran_unset_span)
+# A sanitizer's malloc leaves no leftovers.
+set_property(TEST fortran.unset_span APPEND PROPERTY LABELS no-sanitizer)
+
 # On one node, since Valgrind reports any unset byte that goes to a socket.
 find_program(VALGRIND valgrind)
 if(VALGRIND)
