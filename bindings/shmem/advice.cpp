@@ -11,6 +11,7 @@
 #include <cstdarg>
 #include <cstdint>
 
+#include "base/load_hooks.hpp"
 #include "executable.hpp"
 #include "imports.hpp"
 #include "statics.hpp"
@@ -126,13 +127,14 @@ void follow_advice() {
 
 }  // namespace landfall::shmem
 
+void landfall_shmem_on_load(const void* code) {
+  // The first calls come too early for a sanitizer.
+  if (landfall::shmem::has_been_constructed) landfall::shmem::follow_advice_in(code);
+}
+
 // The start-up code of the program and of each library calls this, if anything defines it: after
-// the loader has bound the object, and before its constructors. This library's own call comes too
-// early for a sanitizer.
+// the loader has bound the object, and before its constructors.
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): glibc's name.
 extern "C" [[gnu::visibility("default")]] void __gmon_start__();
-void __gmon_start__() {
-  if (landfall::shmem::has_been_constructed)
-    landfall::shmem::follow_advice_in(__builtin_return_address(0));
-}
+void __gmon_start__() { landfall::run_load_hooks(__builtin_return_address(0)); }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)

@@ -171,6 +171,9 @@ function(add_c_tests library)
     target_link_libraries(${target} PRIVATE ${library} ${CMAKE_DL_LIBS})
   endforeach()
   add_mpi_test(found_calls.program succeeds "^0 wrong" $<TARGET_FILE:${mpi}_found_calls>)
+  add_mpi_test(found_calls.behind_shmem succeeds "^0 wrong" NO_PRELOAD
+               env LD_PRELOAD=$<TARGET_FILE:landfall_shmem>:$<TARGET_FILE:landfall_mpi>
+               $<TARGET_FILE:${mpi}_found_calls>)
   add_mpi_test(found_calls.plugin succeeds "^0 wrong" $<TARGET_FILE:mpi_plugin_host>
                $<TARGET_FILE:${mpi}_found_calls_plugin>)
 endfunction()

@@ -189,6 +189,12 @@ add_executable(shmem_late_dropper late_dropper.c)
 target_link_libraries(shmem_late_dropper PRIVATE landfall_shmem ${CMAKE_DL_LIBS})
 add_dependencies(shmem_late_dropper shmem_dropper)
 shmem_test(a_later_library_drops_statics 0 "^" $<TARGET_FILE:shmem_late_dropper> $<TARGET_FILE:shmem_dropper>)
+if(TARGET landfall_mpi)
+  shmem_test(a_later_library_drops_statics_under_the_preload 0 "^"
+             env LD_PRELOAD=$<TARGET_FILE:landfall_mpi>
+             $<TARGET_FILE:shmem_late_dropper> $<TARGET_FILE:shmem_dropper>)
+  set_tests_properties(shmem.a_later_library_drops_statics_under_the_preload PROPERTIES LABELS no-sanitizer)
+endif()
 
 add_executable(shmem_short_syscall short_syscall.c)
 target_link_libraries(shmem_short_syscall PRIVATE landfall_shmem Threads::Threads)
