@@ -82,7 +82,10 @@ contains
     type(lf_array), intent(in) :: arrays(:)
 
     status = LF_OK
-    if (any(arrays%form == SCATTERED)) status = rejected("an array is not contiguous")
+    if (any(arrays%form == SCATTERED)) then
+      status = rejected("an array is not contiguous, or is a parameterized type's and needs " // &
+        "bounds: sea%depth(1:n)")
+    end if
     if (any(arrays%form == LOST_STRINGS)) then
       status = rejected("gfortran does not tell where the strings of this class(*) array lie; " // &
         "give lf_array the array of strings itself")

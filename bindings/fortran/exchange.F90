@@ -38,19 +38,23 @@ module landfall_exchange
       type(*), target :: array(..)
     end function
 
-    subroutine find_geometry(array, found) bind(c, name="lf_fortran_geometry")
+    subroutine find_geometry(array, found, byte_strides) bind(c, name="lf_fortran_geometry")
       import
       type(*), target :: array(..)
       type(geometry), intent(out) :: found
+      integer(c_int64_t), intent(in), optional :: byte_strides(*)
     end subroutine
 
     logical function lf_fortran_is_copy(array)
       type(*), target :: array(..)
     end function
 
-    logical function lf_fortran_is_component(array)
+    subroutine lf_fortran_strides(array, byte_strides, is_component)
+      import
       type(*), target :: array(..)
-    end function
+      integer(c_int64_t), intent(out) :: byte_strides(*)
+      logical, intent(out) :: is_component
+    end subroutine
 
     subroutine note_plan(plan, send, send_bytes, receive, receive_bytes) &
       bind(c, name="lf_fortran_note_plan")
@@ -127,20 +131,24 @@ contains
     type(element) :: each
     type(geometry) :: place
     integer(c_size_t) :: count
+    integer(c_int64_t) :: byte_strides(15)
+    logical :: is_component
 
     each = element_of(array)
+#ifdef __GFORTRAN__
+    call lf_fortran_strides(array, byte_strides, is_component)
+    call find_geometry(array, place, byte_strides)
+#else
+    is_component = .false.
     call find_geometry(array, place)
+#endif
     ! gfortran 12 gives no SIZE of an array whose last bound is -1, and its IS_CONTIGUOUS is true of
     ! a pointer to a component.
     count = product(place%extents(:place%dimensions))
     view = memory(c_loc(array), count * each%bytes, each%bytes, each%tag, each%is_derived, &
       contiguous=.true., unsized=count == 0 .and. size(array, kind=c_size_t) < 0, place=place)
     view%contiguous = .not. has_strides(view)
-#ifdef __GFORTRAN__
-    if (count == 1 .or. .not. view%contiguous) then
-      view%may_be_misplaced = lf_fortran_is_component(array)
-    end if
-#endif
+    view%may_be_misplaced = is_component .and. (count == 1 .or. .not. view%contiguous)
   end function
 
   ! For a plan, which keeps the address.
@@ -357,7 +365,7 @@ contains
   integer(c_int) function misplaced() result(status)
     status = rejected("gfortran does not tell for certain where this component lies. Give a " // &
       "plan an array of its own, by its name and not as a function's result, and other calls " // &
-      "cells%salt itself, with no pointer")
+      "cells%salt itself, with no pointer. A parameterized type's needs bounds: sea%depth(1:n)")
   end function
 
   integer(c_int) function size_status(unknown) result(status)

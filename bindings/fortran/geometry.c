@@ -4,8 +4,6 @@
 #include <stdint.h>
 #include <string.h>
 
-#include "mapped.h"
-
 /* The type `geometry` of exchange.F90. The last dimension runs fastest, as in landfall.h. */
 struct geometry {
   char* lowest;
@@ -15,26 +13,13 @@ struct geometry {
   int64_t byte_strides[CFI_MAX_RANK + 1];
 };
 
-/* gfortran 12 never sets the unit of the strides in a component of a parameterized type. Such an
-   array is dense. It shows by elements that would overlap, or lie where there is no memory. */
-static bool has_possible_strides(const CFI_cdesc_t* array) {
-  if (array->rank == 0 || (size_t)array->dim[0].sm == array->elem_len) return true;
-  uintptr_t last = (uintptr_t)array->base_addr;
-  for (int i = 0; i < array->rank; ++i) {
-    const CFI_dim_t dimension = array->dim[i];
-    const size_t step = dimension.sm < 0 ? -(size_t)dimension.sm : (size_t)dimension.sm;
-    if (dimension.extent > 1 && step < array->elem_len) return false;
-    last += (size_t)(dimension.extent - 1) * dimension.sm;
-  }
-  return is_mapped(last);
-}
-
-void lf_fortran_geometry(const CFI_cdesc_t* array, struct geometry* out) {
+/* If `byte_strides` is not null, it overrules the descriptor's. */
+void lf_fortran_geometry(const CFI_cdesc_t* array, struct geometry* out,
+                         const int64_t* byte_strides) {
   *out = (struct geometry){array->base_addr, array->elem_len, array->rank, {0}, {0}};
-  const bool is_dense = !has_possible_strides(array);
   for (size_t i = out->dimensions; i-- > 0;) {
     CFI_dim_t dimension = array->dim[array->rank - 1 - i];
-    if (is_dense) dimension.sm = (CFI_index_t)out->bytes;
+    if (byte_strides != NULL) dimension.sm = byte_strides[array->rank - 1 - i];
     if (dimension.extent <= 0) { /* Empty, or of an assumed size. */
       *out = (struct geometry){array->base_addr, 0, array->rank, {0}, {0}};
       return;

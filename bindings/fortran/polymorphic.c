@@ -62,7 +62,7 @@ struct array {
   } dimensions[];
 };
 
-enum { INTEGER = 1, CHARACTER = 6, LAST_CATEGORY = 12, MAX_RANK = 15 };
+enum { INTEGER = 1, COMPLEX = 4, DERIVED = 5, CHARACTER = 6, LAST_CATEGORY = 12, MAX_RANK = 15 };
 
 /* NOLINTNEXTLINE(readability-identifier-naming) */
 bool lf_fortran_is_string_(const struct scalar* scalar);
@@ -112,6 +112,29 @@ static int doubt_of(const struct array* array, const struct run_time_type* type)
   return may_be_copy(array) ? LIKE_COPY : NO_DOUBT;
 }
 
+/* The unit of the strides. gfortran 12 never sets the span in a component of a parameterized type,
+   and a pointer to that copies what was there. A true span holds an element, and all that it
+   steps over is memory. */
+static ptrdiff_t span_of(const struct array* array) {
+  const ptrdiff_t element_bytes = (ptrdiff_t)array->element_bytes;
+  if (array->rank == 0) return element_bytes;
+  /* A BIND(C) procedure negates both the span and the stride of a reversed component. */
+  const bool is_negated = array->span < 0 && array->dimensions[0].stride < 0;
+  if (array->span < 0 && !is_negated) return element_bytes;
+  const size_t span = is_negated ? -(size_t)array->span : (size_t)array->span;
+  if (span <= array->element_bytes) return element_bytes;
+  size_t spans = 1;
+  for (int i = 0; i < array->rank; ++i) {
+    const ptrdiff_t steps = array->dimensions[i].upper - array->dimensions[i].lower;
+    if (steps > 0) spans += (size_t)steps * labs(array->dimensions[i].stride);
+  }
+  if (spans > SIZE_MAX / span) return element_bytes;
+  /* A misplaced section may start anywhere in the whole, so only half is sure on one side. */
+  const size_t half = (spans * span - 1) / 2;
+  const uintptr_t start = (uintptr_t)array->data;
+  return is_mapped(start + half) || is_mapped(start - half) ? array->span : element_bytes;
+}
+
 static struct variable of_array(const struct array* array) {
   const struct run_time_type* type = array->dimensions[array->rank].type;
   /* A section such as points%x comes with the descriptor of `points`, and a polymorphic array with
@@ -124,8 +147,10 @@ static struct variable of_array(const struct array* array) {
       array->dimensions[array->rank].letters > 1) {
     return (struct variable){NULL, 0, LOST_STRINGS, NO_DOUBT, type};
   }
-  /* gfortran 12 does not always set the span. */
-  const ptrdiff_t span = array->span > 0 ? array->span : (ptrdiff_t)array->element_bytes;
+  /* A class(*) array may give the size of an address as that of its elements. */
+  const bool has_parts = array->category == DERIVED || array->category == COMPLEX;
+  const ptrdiff_t span =
+      !has_parts && array->span == (ptrdiff_t)bytes ? array->span : span_of(array);
   /* Even one element of a pointer to a component may come with a wrong address. */
   bool dense = span == (ptrdiff_t)bytes;
   for (int i = 0; i < array->rank; ++i) {
@@ -201,9 +226,13 @@ int lf_fortran_is_copy_(const struct array* array) {
   return may_be_copy(array) && !lf_fortran_is_lasting(array->data);
 }
 
-/* Its elements are parts of larger ones, or its span was never set. */
-int lf_fortran_is_component_(const struct array* array) {
-  return array->rank > 0 && (array->span < 0 || array->span > (ptrdiff_t)array->element_bytes);
+/* `is_component` says that its elements are parts of larger ones. */
+void lf_fortran_strides_(const struct array* array, int64_t* byte_strides, int* is_component) {
+  const ptrdiff_t span = span_of(array);
+  for (int i = 0; i < array->rank; ++i) {
+    byte_strides[i] = (int64_t)((size_t)array->dimensions[i].stride * span);
+  }
+  *is_component = span != (ptrdiff_t)array->element_bytes;
 }
 
 struct variable lf_fortran_scalar_(const struct scalar* scalar) {

@@ -10,8 +10,8 @@ finalizer, by which types that own memory were known.
 
 **Fix** Wide strings count whole. A parameterized type with an array is refused by its descriptor, as [a
 pointer component](pointer-component-loses-its-data.md) is. The new tests showed two more faults. gfortran
-leaves the unit of the strides unset in such a type's array, so a broadcast of that array crashed: strides
-that would overlap or leave the process's memory now count as dense. And a polymorphic array of an extended
+leaves the unit of the strides unset in such a type's array, so a broadcast of that array crashed: such a unit
+is now ignored, which took [a second fix](fortran-parameterized-component-moves-wrong-elements.md). And a polymorphic array of an extended
 type was refused as not contiguous.
 
 A string sized by a type parameter stayed open for long. It is a bare address, and was thought to be as hidden as a pointer

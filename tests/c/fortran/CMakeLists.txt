@@ -21,6 +21,14 @@ foreach(level O0 O2)
   target_compile_options(fortran_forms_${level} PRIVATE -${level} -ffree-line-length-none)
   set_target_properties(fortran_forms_${level} PROPERTIES Fortran_MODULE_DIRECTORY forms_${level})
   add_binding_test(fortran.forms_${level} fortran_forms_${level})
+
+  add_binding_program(fortran_unset_span_${level} landfall_fortran check.f90 unset_span.f90)
+  target_compile_options(fortran_unset_span_${level} PRIVATE -${level})
+  set_target_properties(fortran_unset_span_${level} PROPERTIES
+                        Fortran_MODULE_DIRECTORY unset_span_${level})
+  add_binding_test(fortran.unset_span_${level} fortran_unset_span_${level})
+  # A sanitizer's malloc keeps freed blocks back.
+  set_property(TEST fortran.unset_span_${level} APPEND PROPERTY LABELS no-sanitizer)
 endforeach()
 
 add_binding_test(fortran.stops_without_stat fortran_api_test no_stat)
@@ -43,11 +51,6 @@ add_binding_program(fortran_inherited_string landfall_fortran inherited_string.f
 add_binding_test(fortran.inherited_string fortran_inherited_string)
 # gfortran never frees that string.
 set_property(TEST fortran.inherited_string APPEND PROPERTY LABELS no-sanitizer)
-
-add_binding_program(fortran_unset_span landfall_fortran unset_span.f90)
-add_binding_test(fortran.unset_span fortran_unset_span)
-# A sanitizer's malloc leaves no leftovers.
-set_property(TEST fortran.unset_span APPEND PROPERTY LABELS no-sanitizer)
 
 # On one node, since Valgrind reports any unset byte that goes to a socket.
 find_program(VALGRIND valgrind)
