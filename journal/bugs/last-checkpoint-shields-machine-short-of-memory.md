@@ -16,4 +16,8 @@ shield a machine whose rank exits.
 **Cost.** None. If the first rank ends so soon that those of the short machine are still in the checkpoint, they get an error, and that attempt
 counts against the first.
 
-**Test.** `restart.runs.Shortages`, `test_count_if_all_ranks_give_up_after_a_last_checkpoint`.
+**Open.** Another tester (a model) showed that it remains if the ranks give up by `abort`, or by an exception that unwinds their `Job`. The short
+machine's rank then reports the first rank's failure, just as a survivor does. The report would have to say that no call had failed. That was not tried, for lack of time.
+
+**Test.** `restart.runs.Shortages`, `test_count_if_all_ranks_give_up_after_a_last_checkpoint`. What is left is
+`known.last-checkpoint-shields-machine-short-of-memory`.

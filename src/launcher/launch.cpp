@@ -118,7 +118,8 @@ int run_job(const Launch& launch) {
     // Node 0 holds a connection to each other node. Ranks keep the limit of the user.
     raise_descriptor_limit();
     check_descriptors(launch);
-    EventLoop loop;
+    // Never destroyed, since that would wait for a look-up that no name server answers.
+    static EventLoop& loop = *new EventLoop;
     if (launch.restarts.max_restarts > 0) {
       return run_with_restarts(launch, settings, spawner, meeting, succession, loop, signals);
     }

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <utility>
@@ -74,14 +75,19 @@ Succession::Succession(const Launch& launch, const std::string& token) {
     const std::string seat =
         pack({name_machine(), launch.seat->rendezvous, std::to_string(launch.seat->node)});
     trail_note_ = Note(seat + std::to_string(::getsid(0)), token);
+    failure_note_ = Note(pack({seat, std::to_string(::getsid(0))}), token);
     last_words_note_ = Note(seat, token);
     contacts_note_ =
         Note(pack({launch.seat->rendezvous, std::to_string(launch.seat->node)}), token);
   }
   last_words_ = last_words_note_.read();
   Trail trail = decode_trail(trail_note_.read());
+  failed_run_ = std::strtoull(failure_note_.read().c_str(), nullptr, 10);
   // A session's leader has no successor in it. It has forerunners if a shell has become it.
-  if (::getsid(0) == ::getpid()) std::exchange(trail_note_, {}).remove();
+  if (::getsid(0) == ::getpid()) {
+    std::exchange(trail_note_, {}).remove();
+    std::exchange(failure_note_, {}).remove();
+  }
   trail.begin({draw_ticket(), marks_of(launch)});
   trail_note_.write(encode(trail));
   trail_ = trail.abridged();
@@ -94,7 +100,7 @@ void Succession::note_start(const std::set<std::string>& companions) const {
     return mark.starts_with(kVariable) && is_blanked(mark);
   });
   trail_note_.write(encode({.runs = {job}, .companions = companions}));
-  if (!last_words_.empty()) last_words_note_.remove();
+  failure_note_.remove();
 }
 
 }  // namespace landfall

@@ -22,6 +22,9 @@ class Succession {
   /// The job has started, with the launchers of these ids. Earlier runs no longer matter.
   void note_start(const std::set<std::string>& companions) const;
   void leave_last_words(const std::string& words) const { last_words_note_.write(words); }
+  /// The run that the last job of this session was, if it failed, or else 0.
+  std::uint64_t failed_run() const { return failed_run_; }
+  void note_failure(std::uint64_t run) const { failure_note_.write(std::to_string(run)); }
   /// Where the last launcher of this node rank here found the others, even before a reboot.
   std::string contacts() const { return contacts_note_.read(); }
   void leave_contacts(const std::string& contacts) const { contacts_note_.write(contacts); }
@@ -31,11 +34,14 @@ class Succession {
 
  private:
   Note trail_note_;
-  /// They name their run, and are true whoever passes them on.
+  Note failure_note_;
+  /// They name their run, and are true whoever passes them on. They stay, since a launcher that
+  /// has missed them may wake any number of runs later.
   Note last_words_note_;
   Note contacts_note_;
   Trail trail_;
   std::string last_words_;
+  std::uint64_t failed_run_ = 0;
 };
 
 }  // namespace landfall

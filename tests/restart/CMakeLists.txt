@@ -68,7 +68,7 @@ if(LANDFALL_FORTRAN)
 endif()
 add_restart_tests(versions Versions)
 add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Inputs Moves
-                  LastNodes LostHosts PausedHosts Firewalls)
+                  LastNodes LostHosts PausedHosts Sleepers MuteNameServers CutLoops Firewalls)
 add_restart_tests(runs Endings Successors EarlySuccessors LateMachines LoopsOfRestarts Sweeps
                   LostRuns Reboots OwnValues Beginnings Inputs Shortages Troubles)
 # The others mostly wait, and use less than a core even under the thread sanitizer.

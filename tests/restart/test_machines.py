@@ -1,6 +1,7 @@
 """Brinewave on five machines, one of them a spare, with a fault at a random moment."""
 
 import contextlib
+import fcntl
 import os
 import random
 import re
@@ -8,7 +9,7 @@ import signal
 import subprocess
 import time
 
-from harness import BIN, wait_for
+from harness import BIN, LANDFALL, wait_for
 from machines import MachinesTest, ip, main_in_a_sandbox
 
 HASHES = {}
@@ -441,6 +442,83 @@ class PausedHosts(MachinesTest):
         for launcher in self.launchers.values():
             self.assertIn("restored 1 whole", self.succeeds(launcher))
         self.assertNotIn("restored 1", old.text)
+
+
+class Sleepers(MachinesTest):
+    NODES, SPARES = 2, 0
+    LINE = ("--max-restarts 2 --startup-timeout 15s", "sh", "-c",
+            f"[ -e again ] && exec {BIN / 'saving_rank'} restore say=anew; "
+            f"{BIN / 'saving_rank'} save=1 await_error#0")
+
+    def test_that_were_succeeded_learn_of_the_end_from_a_later_run(self):
+        for machine in (0, 1):
+            self.boot(machine, *self.LINE)
+        self.await_text("saved", 2)
+        paused = self.signal_all(0, signal.SIGSTOP)
+        old = self.launchers[0]
+        self.point_name_at(1)
+        self.boot(0, *self.LINE, place=1)
+        for launcher in self.launchers.values():
+            self.succeeds(launcher)
+        (self.folder / "again").touch()
+        for machine in (0, 1):
+            self.boot(machine, *self.LINE, place=1)
+        for launcher in self.launchers.values():
+            self.succeeds(launcher)
+        self.boot(1, *self.LINE)
+        for pid in paused:
+            os.kill(pid, signal.SIGCONT)
+        self.assertNotIn("restored 1", self.succeeds(old))
+        self.boot(0, *self.LINE, place=1)
+        for launcher in self.launchers.values():
+            self.assertIn("restored nothing", self.succeeds(launcher))
+
+
+class MuteNameServers(MachinesTest):
+    NODES, SPARES = 2, 1
+
+    def test_hold_up_no_exit(self):
+        for machine in range(3):
+            self.boot(machine, "--max-restarts 1", BIN / "saving_rank", "save=1", "await_error#0",
+                      "sleep=1")
+        self.await_text("saved", 2)
+        # A lease holds up every look-up for 45 s.
+        self.addCleanup(signal.signal, signal.SIGIO, signal.signal(signal.SIGIO, signal.SIG_IGN))
+        with open("/etc/hosts") as lease:
+            fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            self.signal_all(0, signal.SIGSTOP)
+            wait_for(lambda: fcntl.fcntl(lease, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "a look-up")
+            for machine in (1, 2):
+                self.launchers[machine].process.wait(30)
+        self.kill(0)
+        for launcher in self.launchers.values():
+            self.succeeds(launcher)
+
+
+class CutLoops(MachinesTest):
+    NODES, SPARES = 2, 0
+
+    def test_stay_in_step_if_one_machine_misses_the_failure(self):
+        rank = ('[ $LANDFALL_RANK = 0 -a -e again -o -e go -a $LANDFALL_RESTARTS = 0 ] && '
+                'exec echo joined $RUN; [ $LANDFALL_RESTARTS = 0 ] && exit 1; '
+                f'{BIN / "saving_rank"} barrier say=ready await_file=go@1 await_error')
+        (self.folder / "rank").write_text(rank)
+        for machine in (0, 1):
+            run = (f"{LANDFALL} run --nodes 2 --max-restarts 1 --startup-timeout 15s --grace 1m "
+                   f"--node-rank {machine} --rendezvous first:{self.port} -- sh rank")
+            self.launchers[machine] = self.start(
+                "ip", "netns", "exec", self.name(machine), "sh", "-c",
+                f"for RUN in 1 2; do export RUN; {run} $((RUN + {machine})); touch again; done",
+                env={"LANDFALL_TOKEN": "open sesame"})
+        self.await_text("ready", 2)
+        self.cut(1)
+        self.await_text("no restart is left")
+        self.heal(1)
+        time.sleep(2)  # If it misses the old run, the test is only easier.
+        (self.folder / "go").touch()
+        for launcher in self.launchers.values():
+            launcher.finish()
+        self.assertEqual(self.text.count("joined 2"), 2, self.text)
 
 
 if __name__ == "__main__":

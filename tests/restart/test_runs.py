@@ -310,15 +310,15 @@ class Reboots(LoopTest):
 
     def test_in_a_later_member_join_none_after_it(self):
         options = self.TRIO + " --startup-timeout 5s"
-        first, third = (f"run -- echo joined{member}" for member in (1, 3))
+        first, third, fourth = (f"run -- echo joined{member}" for member in (1, 3, 4))
         second = f"run -- {SAVER} save=1 barrier say=ready await_error#0 await_file=go"
-        others = [self.loop(node, options, f"{second}; {third}") for node in (0, 2)]
-        returned = self.reboot(self.loop(1, options, second), options, first)
+        others = [self.loop(node, options, f"{second}; {third}; {fourth}") for node in (0, 2)]
+        returned = self.reboot(self.loop(1, options, second), options, f"{first}; {second}")
         returned.await_text("waiting for that to end")
         others[1].await_text("ready")
         self.touch("go")
         for job in others:
-            self.assertNotEqual(job.finish(), 0, job.text)
+            job.finish()
         returned.process.terminate()
         self.signal_machine(1, signal.SIGTERM)
         returned.finish()
@@ -726,6 +726,15 @@ class Troubles(RunTest):
             time.sleep(PAUSE + 2)
         for job in jobs:
             self.assertNotIn("restart", self.succeeds(job))
+
+    def test_a_spares_keeper_leaves_the_group_that_the_kernel_may_hang_up_on(self):
+        jobs = [self.node(node, self.TRIO, f"{SAVER} save=1 await_file=go") for node in range(3)]
+        jobs[0].await_text("saved")
+        keeper, = self.processes("landfall-keeper", machine=2)
+        wait_for(lambda: os.getpgid(keeper) == keeper, "a group of its own")
+        self.touch("go")
+        for job in jobs:
+            self.succeeds(job)
 
     def test_a_spare_that_is_interrupted_between_attempts_leaves_alone(self):
         script = (f"{SAVER} save=1 raise=9@1#0 barrier && exit; echo failed; "

@@ -122,8 +122,12 @@ bool AttemptAgreement::has_reached_all() const {
 }
 
 void AttemptAgreement::receive(Status status, const RunOrder& order) {
-  if (status.launcher == self_.launcher || turn_away(status, order)) return;
+  if (status.launcher == self_.launcher) return;
   Peer& peer = peers_[status.launcher];
+  has_lost_track_ |= peer.status && peer.status->incarnation != status.incarnation &&
+                     self_.run != 0 && peer.status->run == self_.run && !peer.is_gone &&
+                     !is_final(peer.status->phase);
+  if (turn_away(status, order)) return;
   const bool knew_it = peer.status && peer.status->incarnation == status.incarnation &&
                        !is_final(peer.status->phase);
   // It has run its first attempt since the two met, so it is not left over from an earlier run.
@@ -157,23 +161,26 @@ bool AttemptAgreement::turn_away(const Status& status, const RunOrder& order) {
   Peer& peer = peers_[status.launcher];
   const bool has_run = status.run != 0;
   const bool is_stranger = has_other_command(status);
+  const bool is_early =
+      order.has_moved_on ||
+      (failed_run_ != 0 && (status.run == failed_run_ || ended_run_ == failed_run_));
   // One that is only early for the next run finds the others ending.
   const bool is_live = has_run && status.phase <= LauncherPhase::running && !status.interrupted &&
                        !status.is_leaving;
-  may_be_out_of_step_ |=
-      is_stranger && is_live && status.commands.size() == 1 && !order.has_moved_on;
+  may_be_out_of_step_ |= is_stranger && is_live && status.commands.size() == 1 && !is_early;
   const std::string name = name_all("launcher", {status.launcher});
   std::string disorder =
       has_run && self_.run != 0 ? "" : describe_order(order.place, order.change, name);
   if (order.place == RunOrder::Place::ahead && self_.run == 0) why_behind_ = disorder;
   // This one came back to a run that is over, and the sender's loop has gone on from there.
-  const bool came_too_late = given_up_run_ != 0 || (ended_run_ != 0 && !order.has_moved_on);
+  const bool came_too_late = given_up_run_ != 0 || (ended_run_ != 0 && !is_early);
   if (came_too_late && self_.run == 0 && !has_run && order.other_has_moved_on) {
     why_behind_ = disorder = fmt::format("the job {}, and {} has gone on to another run",
                                          given_up_run_ != 0 ? "was given up" : "has ended", name);
   }
   // If its own session has moved on too, a value may only have passed between them. Then all fail.
-  if (came_too_late && !why_behind_.empty() && !order.has_moved_on) self_.is_catching_up = true;
+  if (came_too_late && !why_behind_.empty() && !is_early && failed_run_ == 0)
+    self_.is_catching_up = true;
   if (order.place == RunOrder::Place::in_doubt && self_.run == 0 && !has_run)
     doubt_ = std::exchange(disorder, "");
   peer.estrangement =
@@ -251,6 +258,8 @@ void AttemptAgreement::heed_ending(const Status& peer, bool knew_it, const RunOr
   const bool is_our_run = peer.run == self_.run ? self_.run != 0 || knew_it
                                                 : peer.tag != 0 && peer.tag == self_.history.tag;
   if (!is_our_run) return;
+  // A spare of the others' run is not turned away, and must not end this one's wait either.
+  if (self_.run == 0 && may_be_out_of_step_ && peer.command != self_.command) return;
   if (peer.phase == LauncherPhase::left && knew_it && self_.phase == LauncherPhase::idle &&
       !peer.cause.empty() && !(peer.is_catching_up && order.has_moved_on)) {
     quitter_ = Quitter{peer.cause, peer.is_in_doubt, peer.is_catching_up, awake_};

@@ -53,6 +53,8 @@ class AttemptAgreement {
 
   /// Statuses of one sender come in order, and were made after this launcher started.
   void receive(Status status, const RunOrder& order = {});
+  /// The last launcher of this session saw that run fail, so this one has not come back to it.
+  void note_failed_run(std::uint64_t run) { failed_run_ = run; }
   /// Its machine says that its process is no more.
   void note_gone(int launcher);
   /// The whole job is to end.
@@ -81,6 +83,8 @@ class AttemptAgreement {
   bool is_over() const;
   /// Whether a launcher of this run has fallen silent without having heard of its end.
   bool has_absentee() const;
+  /// Whether one has been succeeded though it may still be there, and so will not hear of the end.
+  bool has_lost_track() const { return has_lost_track_; }
   /// Whether all other launchers have fallen silent, and enough may be left to keep the job alive.
   bool is_stranded() const;
   /// Whether every launcher has been heard to be in this run.
@@ -161,6 +165,8 @@ class AttemptAgreement {
   std::uint32_t newest_ballot_ = 0;     ///< Of the attempts known to have started in this run.
   std::uint64_t ended_run_ = 0;         ///< An earlier run, whose end this launcher has overheard.
   std::uint64_t given_up_run_ = 0;      ///< One of its own nodes has left it with an error.
+  std::uint64_t failed_run_ = 0;
+  bool has_lost_track_ = false;
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;

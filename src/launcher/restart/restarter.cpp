@@ -1,6 +1,7 @@
 #include "launcher/restart/restarter.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <future>
 #include <random>
@@ -85,6 +86,7 @@ class Restarter {
         input_(settings.startup_timeout),
         checkpoints_(launch.layout, rules_.places, input_) {
     if (!meeting) return;
+    agreement_.note_failed_run(succession.failed_run());
     const Party party{
         .node = agreement_.status().launcher,
         .nodes = launchers(),
@@ -148,6 +150,9 @@ class Restarter {
     if (agreement_.status().run != 0) note_companions();
     if (agreement_.status().run != 0 && mesh_ && mesh_->contacts() != noted_contacts_)
       succession_.leave_contacts(noted_contacts_ = mesh_->contacts());
+    // As a node's keeper does. The kernel hangs up on a stopped group once its last rank is gone.
+    if (agreement_.status().run != 0 && phase() == LauncherPhase::idle && ::getpgrp() != ::getpid())
+      ::setpgid(0, 0);
     if (mesh_) mesh_->set_may_be_ending(phase() != LauncherPhase::running);
     // Before the ranks start, which takes a while.
     if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_) {
@@ -175,14 +180,13 @@ class Restarter {
 
   void note_end() const {
     succession_.remove_contacts();
-    if (agreement_.has_absentee()) {
-      // The others may be waiting for this machine, and its next launcher would end their job.
-      if (interrupt_ == SIGINT && phase() == LauncherPhase::failed && agreement_.is_stranded())
-        return;
+    const bool has_failed = phase() == LauncherPhase::failed;
+    if (has_failed) succession_.note_failure(agreement_.status().run);
+    if (!agreement_.has_absentee() && agreement_.has_reached_all()) succession_.remove_note();
+    // The others may be waiting for this machine, and its next launcher would end their job.
+    if (interrupt_ == SIGINT && has_failed && agreement_.is_stranded()) return;
+    if (agreement_.has_absentee() || agreement_.has_lost_track())
       succession_.leave_last_words(encode(agreement_.status()));
-    } else if (agreement_.has_reached_all()) {
-      succession_.remove_note();
-    }
   }
 
   void receive(Status status) {
