@@ -11,4 +11,4 @@
 **Cost.** Under `--max-restarts`, one message from each rank to its launcher for such an error. A failure with another cause
 may then be [blamed on the wrong machine](handled-shortage-shields-bad-machine.md).
 
-**Test.** `restart.runs.Troubles`, `test_so_is_one_that_lacks_the_memory_whoever_gives_up_first` and `..._for_an_allocation`.
+**Test.** `restart.runs.Troubles`, `test_so_is_one_that_lacks_the_memory_whoever_gives_up_first`, and `restart.runs.Allocations`.

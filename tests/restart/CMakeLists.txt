@@ -71,6 +71,9 @@ add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares
                   LastNodes LostHosts PausedHosts Sleepers MuteNameServers CutLoops Firewalls)
 add_restart_tests(runs Endings Successors EarlySuccessors LateMachines LoopsOfRestarts Sweeps
                   LostRuns Reboots OwnValues Beginnings Inputs Shortages Troubles)
+# It uses up all descriptors, and the sanitizer needs a pipe to check a type.
+add_restart_tests(runs Allocations)
+set_tests_properties(restart.runs.Allocations PROPERTIES LABELS no-sanitizer)
 # The others mostly wait, and use less than a core even under the thread sanitizer.
 set_property(TEST restart.checkpoints.Spares restart.checkpoints.Memory restart.machines.Silences
              restart.machines.Losses PROPERTY PROCESSORS 2)

@@ -686,17 +686,6 @@ class Troubles(RunTest):
         self.assertRegex("".join(map(self.succeeds, jobs)),
                          "restart 2 .* launcher 2 replaces launcher 1")
 
-    def test_so_is_one_that_lacks_the_memory_for_an_allocation(self):
-        # Without a descriptor a rank cannot look at the free memory, and counts on none.
-        script = (f"[ $LANDFALL_RESTARTS = 2 ] && exec {SAVER} save=1; {SAVER} "
-                  "use_up_descriptors@0 allocate=20000000 barrier abort=full@1 await_error")
-        jobs = [self.node(node, self.TRIO, script) for node in range(3)]
-        for job in jobs:
-            job.finish()
-        self.assertIn("rank 0 on node 0 has too little free memory", jobs[0].text)
-        self.assertRegex("".join(map(self.succeeds, jobs)),
-                         "restart 2 .* launcher 2 replaces launcher 0")
-
     def test_a_machine_that_stops_between_attempts_is_replaced_after_a_long_silence(self):
         script = (f"{SAVER} save=1 raise=9@1#0 barrier && exit; "
                   f"[ $LANDFALL_RANK = 0 ] && {await_file('go')}; echo failed; exit 1")
@@ -782,6 +771,19 @@ class Troubles(RunTest):
         time.sleep(PAUSE + 3)
         self.assertIn(b"restart 1 of 1", output.read())
         self.succeeds(second)
+
+
+class Allocations(RunTest):
+    def test_a_machine_that_lacks_the_memory_for_one_is_replaced(self):
+        # Without a descriptor a rank cannot look at the free memory, and counts on none.
+        script = (f"[ $LANDFALL_RESTARTS = 2 ] && exec {SAVER} save=1; {SAVER} "
+                  "use_up_descriptors@0 allocate=20000000 barrier abort=full@1 await_error")
+        jobs = [self.node(node, self.TRIO, script) for node in range(3)]
+        for job in jobs:
+            job.finish()
+        self.assertIn("rank 0 on node 0 has too little free memory", jobs[0].text)
+        self.assertRegex("".join(map(self.succeeds, jobs)),
+                         "restart 2 .* launcher 2 replaces launcher 0")
 
 
 if __name__ == "__main__":
