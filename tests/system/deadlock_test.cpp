@@ -151,8 +151,9 @@ TEST(Deadlock, NorAHangBesideTheLoadersLock) {
   sem_t loads;
   sem_init(&loads, 0, 0);
   const Setting address("SEMAPHORE", fmt::format("{}", fmt::ptr(&loads)));
-  TestJob job;
   const std::jthread loader([] { EXPECT_NE(dlopen(WAITING_PLUGIN, RTLD_NOW), nullptr); });
+  std::this_thread::sleep_for(milliseconds(200));  // Joining must not need that lock either.
+  TestJob job;
   if (job.rank() == 1) std::this_thread::sleep_for(seconds(2));
   job.world().barrier();
   sem_post(&loads);
