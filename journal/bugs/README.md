@@ -17,6 +17,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [faults-in-turn-during-join-give-late-error](faults-in-turn-during-join-give-late-error.md) | Faults in turn that begin during the join may give a late error |
 | [fortran-checkpoint-saves-freed-expression](fortran-checkpoint-saves-freed-expression.md) | A Fortran checkpoint saved the freed value of an expression |
 | [fortran-imaginary-parts-crash-compiler](fortran-imaginary-parts-crash-compiler.md) | gfortran 12 crashes on `z%im` in a collective or plan |
+| [fortran-parameterized-component-refused-by-leftover](fortran-parameterized-component-refused-by-leftover.md) | A parameterized type's array may be refused, by what its memory held before |
 | [fortran-plan-in-procedure-keeps-copy-of-component](fortran-plan-in-procedure-keeps-copy-of-component.md) | A Fortran plan keeps the copy that a program's own procedure got of a component |
 | [fortran-plan-refuses-function-pointer-counted-from-0](fortran-plan-refuses-function-pointer-counted-from-0.md) | A Fortran plan refuses a function's pointer to an array that counts from 0 |
 | [fortran-unset-component-taken-for-pointer](fortran-unset-component-taken-for-pointer.md) | A Fortran type with an unset part is refused as if it had a pointer |
@@ -26,8 +27,10 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [identical-runs-mix](identical-runs-mix.md) | Two runs with one token, address, command line and folder can mix |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
-| [interrupt-of-last-node-is-hidden-from-absent-spare](interrupt-of-last-node-is-hidden-from-absent-spare.md) | Ctrl-C on the last node leaves no word for an absent spare, and the next run fails |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
+| [judges-fault-lawful-schedules](judges-fault-lawful-schedules.md) | The simulator's judges fault some schedules that keep the promises |
+| [last-checkpoint-shields-machine-short-of-memory](last-checkpoint-shields-machine-short-of-memory.md) | A checkpoint between `out_of_memory` and giving up sends the spare to a healthy machine |
+| [last-node-blames-itself](last-node-blames-itself.md) | A node that has lost all the others in turn may blame itself |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
 | [loops-that-count-alike-fail](loops-that-count-alike-fail.md) | After one start that timed out everywhere, loops with `seed=run+node` failed all their runs |
 | [lost-run-fails-next-identical-run](lost-run-fails-next-identical-run.md) | A run that was given up made the next run of the same line fail |
@@ -39,22 +42,21 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
-| [retried-join-under-mpirun-fails-with-false-causes](retried-join-under-mpirun-fails-with-false-causes.md) | A second try of `Job()` under mpirun or srun fails with false causes |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [shmem-child-misses-stores-of-fork-handler](shmem-child-misses-stores-of-fork-handler.md) | A forked child lacked what an older fork handler stored to the statics |
 | [shmem-child-on-static-stack-dies-beside-slow-call](shmem-child-on-static-stack-dies-beside-slow-call.md) | A child that is forked on a static stack dies if another thread is in a slow call |
 | [shmem-exit-from-other-thread-cuts-handlers-silently](shmem-exit-from-other-thread-cuts-handlers-silently.md) | A second thread's `exit` cut the handlers of `shmem_global_exit` short |
-| [shmem-global-exit-fails-under-tsan](shmem-global-exit-fails-under-tsan.md) | Under ThreadSanitizer, `shmem_global_exit(0)` ends with status 66 |
 | [shmem-init-crashes-thread-that-masks-signals](shmem-init-crashes-thread-that-masks-signals.md) | A thread that blocked SIGSEGV at times died in `shmem_init` |
-| [shmem-installed-guard-is-lost](shmem-installed-guard-is-lost.md) | A guard from `MADV_GUARD_INSTALL` is lost in a forked child and at a second `shmem_init` |
 | [shmem-madvise-does-not-clear-statics](shmem-madvise-does-not-clear-statics.md) | After `shmem_init`, `MADV_DONTNEED` did not clear a static array |
-| [shmem-madvise-zeroes-table-in-child](shmem-madvise-zeroes-table-in-child.md) | In a forked child, `MADV_DONTNEED` can zero initialized statics |
+| [shmem-on-exit-through-a-library](shmem-on-exit-through-a-library.md) | A second thread can cut an exit handler short if `liblandfall_shmem` is linked only through another library |
+| [shmem-removed-guard-leaves-wrong-values](shmem-removed-guard-leaves-wrong-values.md) | After `MADV_GUARD_REMOVE` a static page holds wrong values |
 | [shmem-thread-on-static-stack-cannot-fork](shmem-thread-on-static-stack-cannot-fork.md) | After `shmem_init`, a thread whose stack is a static array could not fork |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
+| [wait-for-signal-taken-for-deadlock](wait-for-signal-taken-for-deadlock.md) | A `wait_until` on a word that a signal handler will set is taken for a deadlock |
 
 ## Fixed
 
@@ -94,12 +96,16 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [chessboard-plans-delay-error](chessboard-plans-delay-error.md) | Comparing two interleaved plans held up the error of a crash |
 | [child-communicator-shares-parents-team](child-communicator-shares-parents-team.md) | A communicator could get its parent's team |
 | [child-that-closes-descriptors-false-deadlock](child-that-closes-descriptors-false-deadlock.md) | A child that closed its descriptors was missed by the deadlock detector |
+| [cmake-package-breaks-through-lib-link](cmake-package-breaks-through-lib-link.md) | With the Debian package, `find_package` failed if `/bin` came first in the PATH |
 | [cold-start-waits-for-timer](cold-start-waits-for-timer.md) | At a cold start a sender waited for a timer to ask for credit |
+| [comm-accept-taken-for-deadlock](comm-accept-taken-for-deadlock.md) | A thread in `MPI_Comm_accept` was taken for an idle one, and the job for deadlocked |
 | [confirmed-checkpoints-never-held](confirmed-checkpoints-never-held.md) | Checkpoints were confirmed that no launcher held |
 | [connection-closed-at-start-message-fails-job](connection-closed-at-start-message-fails-job.md) | A connection that closed while node 0's `start` was on its way failed the job |
 | [crowd-of-plans-skips-verdict-and-splits-survivors](crowd-of-plans-skips-verdict-and-splits-survivors.md) | Among over 1,024 active steps, a call failed without reading the verdict |
 | [ctrl-c-misses-wrapped-ranks](ctrl-c-misses-wrapped-ranks.md) | Ctrl-C did not reach a rank in another process group |
+| [cut-makes-early-launcher-suspect](cut-makes-early-launcher-suspect.md) | After a cut had ended a run, the early launcher was taken for a rebooted one |
 | [cut-off-spare-serves-next-run](cut-off-spare-serves-next-run.md) | A spare that was cut off as a run began stood in for a node of the next |
+| [deadlock-check-hangs-on-loader-lock](deadlock-check-hangs-on-loader-lock.md) | A slow collective hung while another thread waited inside `dlopen` or `dlclose` |
 | [debug-containers-break-saved-sizes-and-bootstrap](debug-containers-break-saved-sizes-and-bootstrap.md) | With `-D_GLIBCXX_DEBUG`, `saved_sizes` said that there was no checkpoint |
 | [debugged-rank-holds-cut-off-launcher](debugged-rank-holds-cut-off-launcher.md) | A debugged or frozen rank on a machine that was cut off held its launcher |
 | [deferred-free-callback-gathers-from-wrong-team](deferred-free-callback-gathers-from-wrong-team.md) | A deferred callback of MPI_Comm_free ran on another communicator's team |
@@ -143,6 +149,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-failure-within-write-to-stderr-hangs](fortran-failure-within-write-to-stderr-hangs.md) | A Fortran rank hung if a call failed in the list of a WRITE to standard error |
 | [fortran-join-null-communicator-aborts](fortran-join-null-communicator-aborts.md) | `lf_join_mpi(MPI_COMM_NULL)` ended the MPI job although `stat` was given |
 | [fortran-padded-type-alarms-valgrind](fortran-padded-type-alarms-valgrind.md) | Valgrind reported the padding of a Fortran type |
+| [fortran-parameterized-component-moves-wrong-elements](fortran-parameterized-component-moves-wrong-elements.md) | A broadcast of a parameterized type's array moved other memory |
 | [fortran-plan-on-associate-name-does-not-compile](fortran-plan-on-associate-name-does-not-compile.md) | A Fortran plan on an associate name no longer compiled |
 | [fortran-plan-on-complex-component-has-wrong-strides](fortran-plan-on-complex-component-has-wrong-strides.md) | A Fortran plan or started put on a complex component sent other bytes |
 | [fortran-plan-on-component-shifts-array](fortran-plan-on-component-shifts-array.md) | A Fortran plan on `cells%salt` moved the caller's array |
@@ -173,9 +180,11 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [inactive-request-slows-pending-send](inactive-request-slows-pending-send.md) | A wait for an inactive request made the MPI library forget a pending one |
 | [incast-on-shallow-port-taken-for-dead-link](incast-on-shallow-port-taken-for-dead-link.md) | Puts overran a slow port with a short queue, and a live link was taken for dead |
 | [input-differs-after-first-mib](input-differs-after-first-mib.md) | A spare's input was compared only in its first MiB |
+| [interrupt-of-last-node-is-hidden-from-absent-spare](interrupt-of-last-node-is-hidden-from-absent-spare.md) | Ctrl-C on the last node leaves no word for an absent spare, and the next run fails |
 | [interrupted-spare-ends-job](interrupted-spare-ends-job.md) | SIGINT for a spare ended the job between attempts |
 | [job-of-more-ranks-erases-timeline](job-of-more-ranks-erases-timeline.md) | Under MPICH, a later job with more ranks erased the first one's timeline |
 | [join-fails-after-main-thread-ends](join-fails-after-main-thread-ends.md) | `Job()` failed once the main thread had ended |
+| [join-hangs-on-loader-lock](join-hangs-on-loader-lock.md) | Joining hung if a plugin's constructor waited for the thread that joined |
 | [joined-rank-stalls-mpich](joined-rank-stalls-mpich.md) | A joined rank that waited did not move MPICH |
 | [joining-ranks-learn-late-of-killed-launcher](joining-ranks-learn-late-of-killed-launcher.md) | Ranks that were joining learnt of a killed launcher after more than 5 s |
 | [judge-faults-two-lawful-dead-links](judge-faults-two-lawful-dead-links.md) | The simulator's judge faulted two dead links whose errors were in time |
@@ -183,10 +192,11 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [large-copies-delay-error](large-copies-delay-error.md) | A call that reserved gibibytes gave a crash's error only when it had reserved them all |
 | [large-datagrams-needed-later](large-datagrams-needed-later.md) | The checker took a timely error for a late one where only large datagrams were lost |
 | [large-private-allocation-ends-job](large-private-allocation-ends-job.md) | One thread's allocation of many gibibytes ended a healthy job |
-| [last-checkpoint-shields-machine-short-of-memory](last-checkpoint-shields-machine-short-of-memory.md) | A checkpoint between `out_of_memory` and giving up sends the spare to a healthy machine |
+| [large-tls-overflows-library-threads](large-tls-overflows-library-threads.md) | Large thread-local data overflowed the stacks of the library's threads |
 | [last-run-of-remote-command-mixes](last-run-of-remote-command-mixes.md) | The last run of a remote command ignored the note |
 | [last-thread-after-failure-aborts](last-thread-after-failure-aborts.md) | After a failure, a rank whose main thread had ended crashed or never exited |
 | [last-thread-exit-hangs-job](last-thread-exit-hangs-job.md) | A rank whose last own thread had ended was awaited for ever |
+| [late-copies-of-news-put-off-verdict](late-copies-of-news-put-off-verdict.md) | Late copies of an alarm put off the verdict |
 | [late-deposits-for-destroyed-teams-leak](late-deposits-for-destroyed-teams-leak.md) | Deposits that came after their team was destroyed were kept for good |
 | [late-machine-pairs-different-members](late-machine-pairs-different-members.md) | Launchers of different ensemble members form one job |
 | [late-spawned-job-erases-timeline](late-spawned-job-erases-timeline.md) | A job that was spawned after its parent had left its own erased the parent's timeline |
@@ -195,6 +205,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [launcher-that-replaces-paused-one-is-never-called](launcher-that-replaces-paused-one-is-never-called.md) | A launcher that was started elsewhere for a paused machine was not called |
 | [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turned a plan's `mismatch` into an abort |
 | [library-thread-dies-without-memory](library-thread-dies-without-memory.md) | The library's thread crashed a rank that had no memory left |
+| [load-hooks-hide-each-other](load-hooks-hide-each-other.md) | `liblandfall_mpi` and `liblandfall_shmem` hid each other's hook for new libraries |
 | [lone-checkpoint-passes-for-allreduce](lone-checkpoint-passes-for-allreduce.md) | A checkpoint on one rank passed for the others' `allreduce` |
 | [long-absent-spare-fails-next-run](long-absent-spare-fails-next-run.md) | A spare that is away beyond the silence limit at a run's end fails an identical next run |
 | [long-ensemble-ends-launcher](long-ensemble-ends-launcher.md) | A long ensemble ended the launcher |
@@ -204,6 +215,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [long-suspension-fills-backlog-and-ends-job](long-suspension-fills-backlog-and-ends-job.md) | A long suspension ends a job that may restart, if only some launchers are stopped |
 | [long-verdict-splits-survivors](long-verdict-splits-survivors.md) | With some 900 steps in doubt, survivors failed different ones |
 | [longest-silence-ends-job-at-once](longest-silence-ends-job-at-once.md) | A `--silence` above 26,970 hours ended a healthy job at once |
+| [look-up-holds-exit](look-up-holds-exit.md) | Launchers of a finished job waited for a dead name server |
 | [lost-contacts-split-survivors](lost-contacts-split-survivors.md) | A node that lost all its contacts was cut off from the other survivors |
 | [lost-decision-hangs-verdict](lost-decision-hangs-verdict.md) | The verdict never ended if a path passed its summaries but dropped a decision |
 | [lost-digest-lets-other-input-pass](lost-digest-lets-other-input-pass.md) | A spare's other input passed if node 0's last news was lost |
@@ -220,6 +232,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [min-block-hangs-ranks-whose-counts-differ](min-block-hangs-ranks-whose-counts-differ.md) | LANDFALL_MPI_MIN_BLOCK hung ranks that disagreed on the count |
 | [min-block-hangs-unequal-receives](min-block-hangs-unequal-receives.md) | LANDFALL_MPI_MIN_BLOCK between two receive sizes hung the job |
 | [min-block-pairs-different-calls](min-block-pairs-different-calls.md) | LANDFALL_MPI_MIN_BLOCK paired different calls after a split persistent one |
+| [min-block-races-with-setenv](min-block-races-with-setenv.md) | Under LANDFALL_MPI_MIN_BLOCK, a program that called `setenv` after `MPI_Init` crashed |
 | [missing-interpreter-gives-status-1](missing-interpreter-gives-status-1.md) | A script without its interpreter gave status 1, not 2 |
 | [mixed-versions-hang](mixed-versions-hang.md) | Ranks of two versions spun for ever, and blamed the firewall |
 | [mixed-waitall-overlooks-later-failed-request](mixed-waitall-overlooks-later-failed-request.md) | A mixed `MPI_Waitall` overlooked a failed request behind a pending one |
@@ -268,6 +281,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [plans-sharing-an-array-end-job](plans-sharing-an-array-end-job.md) | Two plans on the fields of one large array ended a healthy job |
 | [polling-gets-starve-incoming-puts](polling-gets-starve-incoming-puts.md) | Polling gets held up all puts to their node |
 | [preload-breaks-calls-found-by-weak-symbol](preload-breaks-calls-found-by-weak-symbol.md) | Programs found MPI calls that only the preload had |
+| [preload-counts-suspension](preload-counts-suspension.md) | Under the MPI preload, a suspension in `MPI_Init` counted against the start-up timeout |
 | [private-memory-fails-beside-ucx](private-memory-fails-beside-ucx.md) | Larger private buffers could not be allocated in a program that loads UCX |
 | [probes-fill-slow-port](probes-fill-slow-port.md) | The library's own probes filled a slow port, and so put off errors and steps |
 | [program-without-build-id-takes-others-checkpoint](program-without-build-id-takes-others-checkpoint.md) | All programs without a build ID passed for one |
@@ -287,6 +301,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [renamed-input-file-loses-checkpoint](renamed-input-file-loses-checkpoint.md) | Renaming the input file or the run's folder lost the checkpoint at the next fault |
 | [rendezvous-name-with-two-addresses](rendezvous-name-with-two-addresses.md) | Only the first address of the rendezvous name was used |
 | [repeated-suspensions-end-healthy-job](repeated-suspensions-end-healthy-job.md) | With `--max-restarts`, a job that was suspended four times in a row was ended as lost |
+| [replaced-launcher-revives-finished-run](replaced-launcher-revives-finished-run.md) | A launcher that woke after its successor had finished the run took the next run into the old checkpoint |
 | [replies-starve-paced-puts](replies-starve-paced-puts.md) | On an overloaded link, some calls never got their turn |
 | [resend-without-thread-fakes-success](resend-without-thread-fakes-success.md) | A request succeeded without data when no thread could start |
 | [reset-before-suspension-fails-forming-job](reset-before-suspension-fails-forming-job.md) | A reset between launchers just before a suspension failed a forming job on waking |
@@ -295,7 +310,9 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [restart-skips-unflushed-output](restart-skips-unflushed-output.md) | A restart used a checkpoint before which the lost rank had not flushed |
 | [resubmission-after-sigterm-fails](resubmission-after-sigterm-fails.md) | The run after a cancelled one never started |
 | [retried-join-under-mpiexec-reads-other-round](retried-join-under-mpiexec-reads-other-round.md) | A second try of `Job()` under mpiexec read another round's answers |
+| [retried-join-under-mpirun-fails-with-false-causes](retried-join-under-mpirun-fails-with-false-causes.md) | A second try of `Job()` under mpirun or srun fails with false causes |
 | [retried-subset-crosses-teams](retried-subset-crosses-teams.md) | After a repeated `subset`, collectives succeeded with another team's blocks |
+| [retry-loop-never-runs-again](retry-loop-never-runs-again.md) | After a lost run, a retry loop that exported its try number never formed a job again |
 | [returned-launcher-mixes-after-last-restart](returned-launcher-mixes-after-last-restart.md) | A launcher that came back to a run with no restart left joined the survivor's next member |
 | [returned-launcher-never-meets-survivors](returned-launcher-never-meets-survivors.md) | A returned launcher never learnt where the survivors were |
 | [returned-launcher-says-finished-job-failed](returned-launcher-says-finished-job-failed.md) | A replaced launcher said that a finished job had failed |
@@ -320,6 +337,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-fork-on-static-stack-stops-heartbeats](shmem-fork-on-static-stack-stops-heartbeats.md) | A fork on a static stack stopped the heartbeats while another thread was in a slow call |
 | [shmem-forked-child-writes-parents-statics](shmem-forked-child-writes-parents-statics.md) | Just after `fork`, a child's stores reached its parent's variables |
 | [shmem-free-in-destructor-cuts-exit-short](shmem-free-in-destructor-cuts-exit-short.md) | `shmem_free` in a destructor after `shmem_global_exit` skipped the other destructors |
+| [shmem-global-exit-fails-under-tsan](shmem-global-exit-fails-under-tsan.md) | Under ThreadSanitizer, `shmem_global_exit(0)` ended with status 66 |
 | [shmem-global-exit-from-two-threads-fails-job](shmem-global-exit-from-two-threads-fails-job.md) | `shmem_global_exit(0)` from two threads failed the job |
 | [shmem-global-exit-gives-9-under-mpiexec](shmem-global-exit-gives-9-under-mpiexec.md) | Under `mpiexec`, `shmem_global_exit(5)` gave status 9 |
 | [shmem-guard-page-in-static-array-crashes-fork](shmem-guard-page-in-static-array-crashes-fork.md) | A guard page in a static array crashed `fork`, or failed `shmem_init` |
@@ -329,7 +347,9 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-init-loses-stores-in-pid-namespace](shmem-init-loses-stores-in-pid-namespace.md) | `shmem_init` lost other threads' stores in a PID namespace with the outer `/proc` |
 | [shmem-init-loses-wakeups-on-statics](shmem-init-loses-wakeups-on-statics.md) | A thread that slept on a static during `shmem_init` never woke |
 | [shmem-init-without-ptrace-undoes-suspension](shmem-init-without-ptrace-undoes-suspension.md) | Without `ptrace`, `shmem_init` undid a suspension |
+| [shmem-installed-guard-is-lost](shmem-installed-guard-is-lost.md) | A guard from `MADV_GUARD_INSTALL` was lost in a forked child and at a second `shmem_init` |
 | [shmem-madvise-shows-zeros-in-constant-table](shmem-madvise-shows-zeros-in-constant-table.md) | During a `MADV_DONTNEED`, an initialized table read as zeros |
+| [shmem-madvise-zeroes-table-in-child](shmem-madvise-zeroes-table-in-child.md) | In a forked child, `MADV_DONTNEED` could zero initialized statics |
 | [shmem-other-guard-pages-fail-init-or-fork](shmem-other-guard-pages-fail-init-or-fork.md) | Other kinds of guard page in a static array failed `shmem_init`, or crashed `fork` |
 | [shmem-overlapping-static-corrupts](shmem-overlapping-static-corrupts.md) | An OpenSHMEM copy to oneself that shifted an array gave wrong words |
 | [shmem-products-and-scans-depend-on-rounding-mode](shmem-products-and-scans-depend-on-rounding-mode.md) | OpenSHMEM products and scans depended on one PE's rounding mode |
@@ -338,6 +358,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-quiet-accepts-destroyed-context](shmem-quiet-accepts-destroyed-context.md) | Quiet, fence and sessions took a destroyed context |
 | [shmem-remapped-static-array-gets-old-bytes](shmem-remapped-static-array-gets-old-bytes.md) | A static array that the program had mapped anew got its old bytes back |
 | [shmem-second-thread-cuts-exit-handler-silently](shmem-second-thread-cuts-exit-handler-silently.md) | A second caller of `shmem_global_exit` cut a slow exit handler short |
+| [shmem-short-syscall-loses-stores](shmem-short-syscall-loses-stores.md) | After `shmem_init`, a call of `syscall` could undo another thread's store |
+| [shmem-wait-for-signal-taken-for-deadlock](shmem-wait-for-signal-taken-for-deadlock.md) | An OpenSHMEM wait that a signal handler would end was taken for a deadlock |
 | [short-cut-at-agreement-uses-up-restart](short-cut-at-agreement-uses-up-restart.md) | A short cut while an attempt was agreed used up a restart |
 | [short-cut-before-join-uses-up-restart](short-cut-before-join-uses-up-restart.md) | A short cut before the ranks joined used up a restart |
 | [short-cut-reruns-finished-job](short-cut-reruns-finished-job.md) | A short cut made a finished job run again |
@@ -354,16 +376,19 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [slow-name-server-fails-start](slow-name-server-fails-start.md) | No job started while a look-up of the rendezvous's name took 5 s |
 | [slow-network-splits-survivors](slow-network-splits-survivors.md) | Survivors failed different steps behind a slow port or on a long path |
 | [slow-unwinding-shows-as-mismatch](slow-unwinding-shows-as-mismatch.md) | An exception that was slow to reach the `Job` showed as `mismatch` |
+| [slurm-spare-hangs-on-large-input](slurm-spare-hangs-on-large-input.md) | The Slurm examples hung on a large standard input |
 | [small-mtu-path-dies-after-congestion](small-mtu-path-dies-after-congestion.md) | Congestion killed a route with a small MTU |
 | [small-put-lands-twice](small-put-lands-twice.md) | A put stored some bytes twice, and so undid the target's later store |
 | [small-puts-starve-large-put](small-puts-starve-large-put.md) | Small puts to many nodes held up a large one |
 | [spare-example-reports-failure-after-usr1](spare-example-reports-failure-after-usr1.md) | `with_spare.sbatch` reported a finished job as failed after a SIGUSR1 |
 | [spare-misses-failure-and-stops-next-run](spare-misses-failure-and-stops-next-run.md) | A spare that missed a run's failure stopped the next run |
 | [spare-misses-unknown-outcome](spare-misses-unknown-outcome.md) | A spare missed that a run had ended with an unknown outcome |
+| [spare-releases-rebooted-loop](spare-releases-rebooted-loop.md) | A rebooted machine gave up with the spare, and its member 2 then joined the others' member 4 |
 | [spare-runs-on-longer-input](spare-runs-on-longer-input.md) | A spare's longer input was taken for the same |
 | [spares-short-cut-stops-next-run](spares-short-cut-stops-next-run.md) | A spare that missed the end of a run stopped the next one |
 | [sparse-heap-filled-on-reuse](sparse-heap-filled-on-reuse.md) | Allocating sparse bytes again touched all their pages |
 | [spawned-job-destroys-parents-timeline](spawned-job-destroys-parents-timeline.md) | A job from MPI_Comm_spawn emptied its parent's timeline |
+| [spent-vote-hides-dead-link](spent-vote-hides-dead-link.md) | A vote that nobody needed hid a dead link, and the job hung |
 | [started-calls-grow-memory-under-mpich-4](started-calls-grow-memory-under-mpich-4.md) | Started calls with a derived type leaked under MPICH 4.0 |
 | [started-step-on-stalled-disk-taken-for-pause](started-step-on-stalled-disk-taken-for-pause.md) | A started step on a mapped file was taken for a paused rank when the disk stalled |
 | [starved-engine-splits-survivors](starved-engine-splits-survivors.md) | On a long path, an engine that waited for a core split the survivors |
@@ -371,6 +396,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [static-libgfortran-with-closed-unit-fails-checkpoint](static-libgfortran-with-closed-unit-fails-checkpoint.md) | With a static libgfortran, a closed unit 0 or 6 made every checkpoint fail |
 | [stopped-helper-ends-job-after-lost-rendezvous](stopped-helper-ends-job-after-lost-rendezvous.md) | After a lost rendezvous, a rank's stopped helper ended the job |
 | [stopped-rank-holds-launcher](stopped-rank-holds-launcher.md) | A launcher waited for ever if its only rank was stopped and its machine cut off |
+| [stopped-spare-exits-129](stopped-spare-exits-129.md) | A paused spare left with SIGHUP, though nobody had sent that |
 | [stopped-test-child-gets-hangup](stopped-test-child-gets-hangup.md) | A unit test's stopped child died of SIGHUP |
 | [store-of-forked-child-false-deadlock](store-of-forked-child-false-deadlock.md) | A wait for a forked child's store was taken for a deadlock |
 | [summary-blames-clock-after-first-machine-crashes](summary-blames-clock-after-first-machine-crashes.md) | With an empty first file, `summary` took a clock's offset for a slow rank |
@@ -392,6 +418,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [throwing-hook-crashes-job-destructor](throwing-hook-crashes-job-destructor.md) | A hook that threw during `~Job` called `terminate` |
 | [throwing-hook-fails-moved-reallocate](throwing-hook-fails-moved-reallocate.md) | A hook's exception made `reallocate_bytes` throw after it had moved the block |
 | [timeline-at-file-limit-kills-job](timeline-at-file-limit-kills-job.md) | A timeline that reached `ulimit -f` killed the job |
+| [timeline-closes-programs-file](timeline-closes-programs-file.md) | A second job's timeline closed one of the program's files, and took its output |
 | [timeline-disk-stall-ends-job](timeline-disk-stall-ends-job.md) | A stall of the timeline's disk ended a healthy job |
 | [timeline-mixes-jobs-that-run-side-by-side](timeline-mixes-jobs-that-run-side-by-side.md) | Jobs that formed side by side shared one timeline |
 | [timeline-of-failed-job-lacks-steps](timeline-of-failed-job-lacks-steps.md) | The timeline of an interrupted job or a crashed rank lacked its steps |
@@ -399,6 +426,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [timeline-thread-keeps-failed-rank-alive](timeline-thread-keeps-failed-rank-alive.md) | With `--timeline`, a survivor whose last thread had ended never exited |
 | [timelines-side-by-side-lost-in-rank-containers](timelines-side-by-side-lost-in-rank-containers.md) | With a container for each rank under MPICH, jobs side by side erased each other's timelines |
 | [two-jobs-pass-the-memory-check](two-jobs-pass-the-memory-check.md) | Two jobs that start together could both pass the check of free memory |
+| [two-node-launcher-calls-finished-job-failed](two-node-launcher-calls-finished-job-failed.md) | In a job of two nodes, a replaced launcher still said that the finished job had failed |
 | [two-nodes-follow-each-other](two-nodes-follow-each-other.md) | Two survivors each took the other's verdict |
 | [two-short-cuts-before-join-use-up-restart](two-short-cuts-before-join-use-up-restart.md) | Two short cuts before the ranks joined used up a restart |
 | [unconfirmed-decision-splits-survivors](unconfirmed-decision-splits-survivors.md) | A decision that awaited its confirmation split the survivors on a long path |
@@ -406,6 +434,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [unusable-interpreter-gives-status-1](unusable-interpreter-gives-status-1.md) | An interpreter that may not be executed gave status 1 |
 | [unused-dead-link-ends-job](unused-dead-link-ends-job.md) | A dead link that no call needed ended the job |
 | [upgrade-in-place-loses-checkpoint](upgrade-in-place-loses-checkpoint.md) | After an upgrade in place, a restarted job began at step 0 |
+| [upgrade-leaves-fortran-bugs](upgrade-leaves-fortran-bugs.md) | The upgrade steps did not say that Fortran programs need a new build |
+| [valgrind-options-lose-checkpoint](valgrind-options-lose-checkpoint.md) | Under Valgrind, a restart was refused its checkpoint if Valgrind's options differed |
 | [varying-private-sizes-exhaust-addresses](varying-private-sizes-exhaust-addresses.md) | Buffers of varying sizes used up a rank's addresses |
 | [verdict-exhausts-engines-addresses](verdict-exhausts-engines-addresses.md) | Under `ulimit -v` a job without a fault failed at `leave` |
 | [verdict-lost-under-address-limit](verdict-lost-under-address-limit.md) | Under `ulimit -v` the engine died as it wrote its verdict |
