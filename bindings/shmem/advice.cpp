@@ -14,6 +14,8 @@
 #include "base/load_hooks.hpp"
 #include "executable.hpp"
 #include "imports.hpp"
+#include "mappings.hpp"
+#include "on_exit.hpp"
 #include "statics.hpp"
 
 namespace landfall::shmem {
@@ -53,6 +55,17 @@ int call_around_first_values(Madvise call, const Segment& all, int advice) {
   return error != 0 ? -1 : 0;
 }
 
+/// Calls `take` for the variables' pages among `all`, and their position as for reset_variables.
+template <class Take>
+void for_variables_in(const Segment& all, Take take) {
+  std::size_t position = 0;
+  for (const Segment& variables : variable_pages()) {
+    const Segment pages = variables.between(all.start, all.start + all.bytes);
+    if (pages.bytes > 0) take(pages, position + (pages.start - variables.start));
+    position += variables.bytes;
+  }
+}
+
 /// Completes a call to which the kernel has answered `result`.
 int complete(int result, const Segment& all) {
   // With ENOMEM it has only skipped what is not mapped.
@@ -60,15 +73,30 @@ int complete(int result, const Segment& all) {
   if (!variables_are_shared() && !variables_are_a_snapshot()) return result;
   const int error = errno;
   bool is_done = true;
-  std::size_t position = 0;
-  for (const Segment& variables : variable_pages()) {
-    const Segment pages = variables.between(all.start, all.start + all.bytes);
-    if (pages.bytes > 0)
-      is_done = reset_variables(pages, position + (pages.start - variables.start)) && is_done;
-    position += variables.bytes;
-  }
+  for_variables_in(all, [&](const Segment& pages, std::size_t position) {
+    is_done = reset_variables(pages, position) && is_done;
+  });
   errno = is_done ? error : EINVAL;
   return is_done ? result : -1;
+}
+
+/// A guard drops nothing from a shared mapping. That is done now, since a thread may store to the
+/// pages as soon as another removes the guard.
+void reset_under_new_guard(const Segment& pages, std::size_t position) {
+  const bool needs_access = zeros_at_first(pages).bytes < pages.bytes;
+  if (needs_access) syscall(SYS_madvise, pages.start, pages.bytes, kRemoveGuard);
+  reset_variables(pages, position);
+  if (needs_access) syscall(SYS_madvise, pages.start, pages.bytes, kInstallGuard);
+}
+
+/// A snapshot has no file behind its pages, so nothing can wait under a guard.
+void remove_guards_from_first_values(const Segment& pages, std::size_t position) {
+  const auto remove = [&](const Segment& guard) {
+    if (syscall(SYS_madvise, guard.start, guard.bytes, kRemoveGuard) == 0)
+      reset_variables(guard, position + (guard.start - pages.start));
+  };
+  const Segment initialized{pages.start, pages.bytes - zeros_at_first(pages).bytes};
+  if (initialized.bytes > 0) for_each_guard(initialized, std::cref(remove));
 }
 
 int advise_with(Madvise call, void* start, std::size_t bytes, int advice) {
@@ -76,6 +104,13 @@ int advise_with(Madvise call, void* start, std::size_t bytes, int advice) {
   const Segment all{static_cast<std::byte*>(start),
                     (bytes + page_bytes() - 1) / page_bytes() * page_bytes()};
   const bool is_range = first % page_bytes() == 0 && first < first + all.bytes;
+  if (is_range && advice == kInstallGuard && variables_are_shared()) {
+    const int result = call(start, bytes, advice);
+    if (result == 0) for_variables_in(all, reset_under_new_guard);
+    return result;
+  }
+  if (is_range && advice == kRemoveGuard && variables_are_a_snapshot() && !variables_are_shared())
+    for_variables_in(all, remove_guards_from_first_values);
   if (!is_range || (advice != MADV_DONTNEED && advice != kDontNeedLocked))
     return call(start, bytes, advice);
   return complete(variables_are_a_snapshot() ? call_around_first_values(call, all, advice)
@@ -127,14 +162,18 @@ void follow_advice() {
 
 }  // namespace landfall::shmem
 
-void landfall_shmem_on_load(const void* code) {
+void landfall_on_load(const void* code) {
   // The first calls come too early for a sanitizer.
-  if (landfall::shmem::has_been_constructed) landfall::shmem::follow_advice_in(code);
+  if (!landfall::shmem::has_been_constructed) return;
+  landfall::shmem::follow_advice_in(code);
+  landfall::shmem::follow_on_exit_in(code);
 }
 
 // The start-up code of the program and of each library calls this, if anything defines it: after
 // the loader has bound the object, and before its constructors.
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): glibc's name.
 extern "C" [[gnu::visibility("default")]] void __gmon_start__();
-void __gmon_start__() { landfall::run_load_hooks(__builtin_return_address(0)); }
+void __gmon_start__() {
+  if (landfall::shmem::has_been_constructed) landfall::run_load_hooks(__builtin_return_address(0));
+}
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)

@@ -30,6 +30,17 @@ std::uintptr_t definition_of(std::string_view name) {
   return first;
 }
 
+std::uintptr_t later_definition_of(std::string_view name) {
+  bool is_later = false;
+  std::uintptr_t first = 0;
+  ElfObject::for_each([&](const ElfObject& object) {
+    const ElfObject::Symbol* symbol = object.definition(name);
+    if (is_later && first == 0 && symbol != nullptr) first = object.address_of(*symbol);
+    is_later = is_later || object.contains(&kInThisLibrary);
+  });
+  return first;
+}
+
 bool was_loaded_earlier(std::uintptr_t address) {
   bool is_earlier = true;
   bool found = false;
@@ -40,12 +51,12 @@ bool was_loaded_earlier(std::uintptr_t address) {
   return found;
 }
 
-bool is_imported(std::string_view name, std::uintptr_t bound_to) {
+bool is_imported(std::string_view name, const std::function<bool(std::uintptr_t)>& counts) {
   bool found = false;
   ElfObject::for_each([&](const ElfObject& object) {
     if (object.contains(&kInThisLibrary) || object.definition("lf_join") != nullptr) return;
     object.for_each_import([&](const std::uintptr_t& word, const char* import, bool /*weak*/) {
-      found = found || (import == name && (bound_to == 0 || word == bound_to));
+      found = found || (import == name && counts(word));
     });
   });
   return found;

@@ -4,19 +4,22 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string_view>
 
 namespace landfall::shmem {
 
 /// Where the loader sends calls of the function `name`, or 0.
 std::uintptr_t definition_of(std::string_view name);
+/// The first definition in an object that comes after this library, or 0.
+std::uintptr_t later_definition_of(std::string_view name);
 
 /// Whether `address` lies in an object that comes before this library.
 bool was_loaded_earlier(std::uintptr_t address);
 
-/// Whether anything that is loaded, other than Landfall, may call `name`. With `bound_to`, only
-/// references that lead there count.
-bool is_imported(std::string_view name, std::uintptr_t bound_to = 0);
+/// Whether anything that is loaded, other than Landfall, has a reference to `name` that leads to an
+/// address which `counts`.
+bool is_imported(std::string_view name, const std::function<bool(std::uintptr_t)>& counts);
 
 /// Sends the calls of `name` in all that is loaded to `replacement`, unless somebody else has done
 /// the like. This library's own stay as they are.

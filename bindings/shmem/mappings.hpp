@@ -20,6 +20,7 @@ bool for_each_mapping(const Segment& within, const std::function<void(const Mapp
 
 /// MADV_GUARD_INSTALL, of Linux 6.13. The list does not show its pages.
 inline constexpr int kInstallGuard = 102;
+inline constexpr int kRemoveGuard = 103;
 
 /// Calls `take` for runs of readable `pages`, with whether each is such a guard. It reads the
 /// others in, which would fill the holes of a shared file.

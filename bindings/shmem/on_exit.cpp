@@ -1,8 +1,8 @@
 #include "on_exit.hpp"
 
 #include <cxxabi.h>
-#include <dlfcn.h>
 
+#include <atomic>
 #include <cstdint>
 #include <cstdlib>
 #include <optional>
@@ -36,10 +36,14 @@ void run_unless_twin_has(int status, void* entry) {
   if (function != nullptr) function(status, argument);
 }
 
+// Not dlsym, which would wait for another thread's dlopen.
 OnExit next_on_exit() {
-  void* const next = dlsym(RTLD_NEXT, "on_exit");
-  return next != nullptr ? reinterpret_cast<OnExit>(next)
-                         : reinterpret_cast<OnExit>(definition_of("on_exit"));
+  static std::atomic<std::uintptr_t> next = 0;
+  if (next == 0) {
+    const std::uintptr_t later = later_definition_of("on_exit");
+    next = later != 0 ? later : definition_of("on_exit");
+  }
+  return reinterpret_cast<OnExit>(next.load());
 }
 
 int add(ExitHandler function, void* argument) {
@@ -58,15 +62,20 @@ int add(ExitHandler function, void* argument) {
 
 }  // namespace
 
-void on_exit_only(ExitHandler handler) {
-  static const OnExit kOnExit = next_on_exit();
-  kOnExit(handler, nullptr);
+void follow_on_exit_in(const void* code) {
+  if (was_loaded_earlier(reinterpret_cast<std::uintptr_t>(next_on_exit())))
+    redirect_in(code, "on_exit", reinterpret_cast<std::uintptr_t>(add));
 }
+
+void on_exit_only(ExitHandler handler) { next_on_exit()(handler, nullptr); }
 
 bool can_run_exit_handlers() {
   const auto next = reinterpret_cast<std::uintptr_t>(next_on_exit());
+  const bool is_hidden = was_loaded_earlier(next);
   // Otherwise only a library that is loaded with RTLD_DEEPBIND goes past this one.
-  return was_loaded_earlier(next) ? !is_imported("on_exit") : !is_imported("on_exit", next);
+  return !is_imported("on_exit", [&](std::uintptr_t target) {
+    return is_hidden ? target != reinterpret_cast<std::uintptr_t>(add) : target == next;
+  });
 }
 
 void run_exit_handlers(int status) {

@@ -6,6 +6,9 @@ namespace landfall::shmem {
 
 using ExitHandler = void (*)(int status, void* argument);
 
+/// Sends the calls of the object that holds `code` here, even if the C library comes first.
+void follow_on_exit_in(const void* code);
+
 /// As on_exit, but run_exit_handlers() leaves it on the list.
 void on_exit_only(ExitHandler handler);
 

@@ -49,6 +49,12 @@ void Protections::restore() const {
   }
 }
 
+void Protections::load_guarded_first_values() const {
+  for (const auto& [pages, access] : std::span(all_, count_)) {
+    if (access == kInstalledGuard) load_first_values(pages);
+  }
+}
+
 void Protections::forget() {
   if (all_ != nullptr) syscall(SYS_munmap, all_, mapped_bytes_);
   *this = {};

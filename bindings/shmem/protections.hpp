@@ -14,6 +14,8 @@ class Protections {
   void note();
   /// For when the variables' pages have been replaced by writable ones.
   void restore() const;
+  /// For before restore(), where the new pages keep what lies under a guard from madvise.
+  void load_guarded_first_values() const;
   void forget();
 
  private:

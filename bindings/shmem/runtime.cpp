@@ -152,7 +152,11 @@ void park_in_handler_if_another_thread_exits(void (*handler)(int, void*)) {
 /// The other stays on top for a later thread.
 void run_remaining_handlers(int status, void* /*unused*/) {
   park_in_handler_if_another_thread_exits(run_remaining_handlers);
+  // A handler that calls exit takes the other. The next such call must bring its status here too.
+  thread_local bool is_running = false;
+  if (std::exchange(is_running, true)) on_exit_only(run_remaining_handlers);
   run_exit_handlers(status);
+  is_running = false;
 }
 
 [[noreturn]] void exit_unless_another_thread_does(int status) {

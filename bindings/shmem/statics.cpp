@@ -165,6 +165,7 @@ void move_into_heap(Statics& all, const OtherThreads& threads) {
       position += piece.bytes;
     }
   }
+  protections.load_guarded_first_values();
   protections.restore();
   no_fork.lock();
   mapping.file.forget();

@@ -57,7 +57,8 @@ bool catches_signals() {
 template <class Condition>
 void await(const Condition& condition) {
   using Clock = std::chrono::steady_clock;
-  constexpr auto kLookPeriod = std::chrono::milliseconds(10);
+  // Each new wait spins at first. The search for deadlocks needs 1.5 s or more of the same one.
+  constexpr auto kLookPeriod = std::chrono::seconds(1);
   bool is_met = false;
   Clock::time_point next_look = Clock::now() + kLookPeriod;
   const auto ends = [&] {

@@ -2,7 +2,8 @@
 
 **Open.** Only through an address from `dlsym`, or from assembly code. In a program that is built with `-pg` or loads the library
 with `dlopen`, also from a library that is loaded after `shmem_init`, or through an address that was copied before. The expected
-failure is `known.shmem-madvise-does-not-clear-statics`.
+failure is `known.shmem-madvise-does-not-clear-statics`. In the same cases, and where `MADV_DONTNEED` would fail, a page may lack its
+first values [after a guard](shmem-removed-guard-leaves-wrong-values.md).
 
 **Found by** an independent tester (a model), part: OpenSHMEM.
 

@@ -1,15 +1,15 @@
-# A second thread can cut an exit handler short if `liblandfall_shmem` is linked only through another library
+# A second thread cut an exit handler short if `liblandfall_shmem` was linked only through another library
 
-**Open.** It is one more form of [this bug](shmem-exit-from-other-thread-cuts-handlers-silently.md). 0.4.0 has it too.
+**Found by** an independent tester (a model), part: the latest OpenSHMEM fixes. It is one more form of
+[this bug](shmem-exit-from-other-thread-cuts-handlers-silently.md). 0.4.0 has it too.
 
-**Found by** an independent tester (a model), part: the latest OpenSHMEM fixes.
+**How it showed.** During `shmem_global_exit` a second thread called `errx`. A handler from `on_exit` was cut short, with status 0 and no word.
 
-**How it shows.** During `shmem_global_exit` a second thread calls `errx`. A handler from `on_exit` is cut short, with status 0 and no word.
+**Cause.** The C library then comes first in the loader's order, so `on_exit` was not the library's.
 
-**Cause.** The C library then comes first in the loader's order, so `on_exit` is not the library's, and its handlers cannot be run ahead of `exit`.
+**Fix.** The [hook for new objects](load-hooks-hide-each-other.md) redirects their references to `on_exit`, before any constructor
+can add a handler. A program with `-pg` has a hook of its own, and keeps the older bug.
 
-**Tried and failed.** No fix was built. Redirecting the import would miss the handlers that were added before `shmem_init`.
+**Cost.** In such a program, every object's relocations are read once more as it is loaded.
 
-**Cost.** None, since nothing has changed.
-
-**Test.** The expected failure `known.shmem-on-exit-through-a-library`.
+**Test.** `shmem.on_exit_through_a_library`.

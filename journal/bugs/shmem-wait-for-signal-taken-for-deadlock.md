@@ -7,10 +7,10 @@ ended with "can never end".
 
 **Cause.** Since [an earlier fix](shmem-deadlock-never-ends.md), every wait counts as one that only another PE or thread can end.
 
-**Fix.** Every 10 ms a wait asks whether the process catches a signal that a timer or another process would send. If so it begins
+**Fix.** Once a second a wait asks whether the process catches a signal that a timer or another process would send. If so it begins
 anew, so that the PE never seems to stand still.
 
 **Cost.** As in 0.4.0, a true deadlock is not found while a PE with such a handler is in a wait. A handler that a library has
-installed counts too. A long wait makes about 40 short system calls every 10 ms, and one that begins anew takes a few percent more of a core.
+installed counts too. A long wait makes about 40 short system calls a second.
 
 **Test.** `shmem.a_wait_for_a_signal_is_no_deadlock`.

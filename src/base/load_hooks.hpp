@@ -1,19 +1,20 @@
+// liblandfall_mpi and liblandfall_shmem both define gprof's hook __gmon_start__, and the loader
+// binds only the first. So each runs the work of both.
 #pragma once
 
-// liblandfall_mpi and liblandfall_shmem both define gprof's hook __gmon_start__, and the loader
-// binds only the first. So each calls these, which are null for a library that is not loaded.
+#include "base/elf_object.hpp"
 
-extern "C" {
-[[gnu::weak, gnu::visibility("default")]] void landfall_mpi_on_load();
-/// `code` lies in the object that has been loaded.
-[[gnu::weak, gnu::visibility("default")]] void landfall_shmem_on_load(const void* code);
-}
+/// A library's own work. `code` lies in the object that has been loaded.
+extern "C" [[gnu::visibility("default")]] void landfall_on_load(const void* code);
 
 namespace landfall {
 
+// Not by weak symbols, which would miss a library that comes later, with dlopen.
 inline void run_load_hooks(const void* code) {
-  if (landfall_mpi_on_load != nullptr) landfall_mpi_on_load();
-  if (landfall_shmem_on_load != nullptr) landfall_shmem_on_load(code);
+  ElfObject::for_each([&](const ElfObject& object) {
+    if (const ElfObject::Symbol* hook = object.definition("landfall_on_load"))
+      reinterpret_cast<decltype(&landfall_on_load)>(object.address_of(*hook))(code);
+  });
 }
 
 }  // namespace landfall

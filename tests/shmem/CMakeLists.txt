@@ -69,12 +69,13 @@ foreach(name
 endforeach()
 foreach(name nobody_sees_the_threads_stop a_suspension_during_the_move_holds
              statics_may_be_mapped_anew statics_may_have_holes_and_outlast_all_descriptors
-             statics_may_have_installed_guards)
+             statics_may_have_installed_guards a_removed_guard_leaves_first_values
+             a_wait_that_a_signal_may_end_sleeps)
   shmem_alone(${name} 0 "^")
   set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
 endforeach()
-set_tests_properties(shmem.statics_may_have_installed_guards PROPERTIES
-                     SKIP_REGULAR_EXPRESSION "exit status 77")
+set_tests_properties(shmem.statics_may_have_installed_guards shmem.a_removed_guard_leaves_first_values
+                     PROPERTIES SKIP_REGULAR_EXPRESSION "exit status 77")
 
 set(cases many_pages_move_under_a_thread_that_stores exit_handlers_run_beside_an_idle_pool)
 set(patterns "^" "an exit handler ran")
@@ -157,12 +158,25 @@ shmem_test(exit_handlers_run_beside_a_spinning_pool 0 "an exit handler saw 2 thr
 set_tests_properties(shmem.exit_handlers_run_beside_a_spinning_pool PROPERTIES LABELS no-sanitizer)
 
 add_executable(shmem_on_exit on_exit.c)
-target_link_libraries(shmem_on_exit PRIVATE landfall_shmem Threads::Threads)
+target_link_libraries(shmem_on_exit PRIVATE landfall_shmem Threads::Threads ${CMAKE_DL_LIBS})
 foreach(how exit errx return)
   shmem_test(a_second_${how}_takes_no_handler_of_on_exit 7 "first second 7 third"
              $<TARGET_FILE:shmem_on_exit> ${how})
 endforeach()
 shmem_test(on_exit_without_global_exit 7 "first second 7 third" $<TARGET_FILE:shmem_on_exit> no_global_exit)
+shmem_test(on_exit_gets_the_latest_status 7 "first second 7 third" $<TARGET_FILE:shmem_on_exit> nested)
+
+add_library(shmem_on_exit_while_loading MODULE on_exit_while_loading.c)
+add_library(shmem_on_exit_library SHARED on_exit.c)
+add_executable(shmem_through_a_library through_a_library.c)
+target_compile_definitions(shmem_on_exit_library PRIVATE main=main_of_library)
+target_link_libraries(shmem_on_exit_library PRIVATE landfall_shmem Threads::Threads ${CMAKE_DL_LIBS})
+target_link_libraries(shmem_through_a_library PRIVATE shmem_on_exit_library)
+set_target_properties(shmem_on_exit_while_loading shmem_on_exit_library PROPERTIES
+                      C_VISIBILITY_PRESET default LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+shmem_test(on_exit_needs_no_lock_of_the_loader 7 "loaded 7"
+           $<TARGET_FILE:shmem_on_exit> load $<TARGET_FILE:shmem_on_exit_while_loading>)
+shmem_test(on_exit_through_a_library 7 "first second 7 third" $<TARGET_FILE:shmem_through_a_library> errx)
 
 add_executable(shmem_loaded_late loaded_late.c)
 add_executable(shmem_locked_malloc locked_malloc.c)
@@ -250,7 +264,13 @@ endif()
 if(TARGET landfall_mpi)
   shmem_test(after_mpi_init_under_the_preload 0 "^" ${mpirun}
     env LD_PRELOAD=$<TARGET_FILE:landfall_mpi> $<TARGET_FILE:shmem_after_mpi>)
-  set_tests_properties(shmem.after_mpi_init_under_the_preload PROPERTIES LABELS no-sanitizer)
+  add_library(shmem_late_mpi MODULE late_mpi.c)
+  target_link_libraries(shmem_late_mpi PRIVATE -Wl,--no-as-needed landfall_mpi MPI::MPI_C)
+  set_target_properties(shmem_late_mpi PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  shmem_test(a_later_module_finds_no_missing_call 7 "the probe is right"
+             $<TARGET_FILE:shmem_on_exit> load $<TARGET_FILE:shmem_late_mpi>)
+  set_tests_properties(shmem.after_mpi_init_under_the_preload shmem.a_later_module_finds_no_missing_call
+                       PROPERTIES LABELS no-sanitizer)
 endif()
 shmem_test(valgrind 0 "64 x 64, 0 wrong" ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --nodes 2
   --silence 1min -- valgrind -q --leak-check=no --error-exitcode=1 $<TARGET_FILE:shmem_transpose>)

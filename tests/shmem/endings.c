@@ -4,6 +4,7 @@
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "cases.h"
@@ -243,6 +244,22 @@ CASE(a_wait_for_a_signal_is_no_deadlock) {
   }
   if (me < 2) shmem_wait_until(&word, SHMEM_CMP_EQ, SIGALRM);
   if (me == 0) shmem_atomic_set(&word, SIGALRM, 1);
+}
+
+static double seconds_used(void) {
+  struct timespec used;
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return (double)used.tv_sec + (double)used.tv_nsec / 1e9;
+}
+
+CASE(a_wait_that_a_signal_may_end_sleeps) {
+  signal(SIGALRM, set_word);
+  alarm(2);
+  const double before = seconds_used();
+  shmem_wait_until(&word, SHMEM_CMP_EQ, SIGALRM);
+  const double share = (seconds_used() - before) / 2;
+  printf("%.2f%% of a core\n", 100 * share);
+  EXPECT(share < 0.02); /* Under 1% on an idle machine. */
 }
 
 #define DESTROYED_CONTEXT_CASE(name, call)   \

@@ -319,6 +319,24 @@ RAW_CASE(statics_may_have_installed_guards) {
   if (child == 0) _exit(0);
 }
 
+RAW_CASE(a_removed_guard_leaves_first_values) {
+  enum { kPart = 1 << 16, kInstall = 102, kRemove = 103 };
+  static char table[3][kPart] __attribute__((aligned(kPart))) = {{1}, {2}, {3}};
+  table[0][0] = 7;
+  if (madvise(table[0], kPart, kInstall) != 0) exit(77);
+  start_and_put(1);
+  table[1][0] = table[2][0] = guarded[kPart] = 7;
+  EXPECT(madvise(table[1], kPart, kInstall) == 0 && madvise(guarded + kPart, kPart, kInstall) == 0);
+  EXPECT(!can_be_read(table[0]) && !can_be_read(table[1]) && !can_be_read(guarded + kPart));
+  const pid_t child = fork();
+  EXPECT(madvise(table, sizeof table, kRemove) == 0);
+  EXPECT(madvise(guarded + kPart, kPart, kRemove) == 0);
+  EXPECT(table[0][0] == 1 && table[1][0] == 2 && table[2][0] == 7 && guarded[kPart] == 0);
+  if (child == 0) _exit(0);
+  int status = -1;
+  EXPECT(waitpid(child, &status, 0) == child && status == 0);
+}
+
 RAW_CASE(statics_may_be_mapped_anew) {
   enum { kPart = 1 << 16 };
   char* fresh = guarded + kPart;

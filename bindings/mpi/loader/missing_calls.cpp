@@ -68,7 +68,7 @@ void withdraw_calls_that_mpi_lacks() {
 
 }  // namespace landfall::mpi
 
-void landfall_mpi_on_load() { landfall::mpi::withdraw_calls_that_mpi_lacks(); }
+void landfall_on_load(const void* /*code*/) { landfall::mpi::withdraw_calls_that_mpi_lacks(); }
 
 /// Every object's start-up code calls this hook of gprof's, after relocation and before its
 /// constructors. So a module that brings MPI with it, as mpi4py does, never sees the missing calls.
