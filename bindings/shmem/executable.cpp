@@ -12,6 +12,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/valgrind.hpp"
+
 namespace landfall::shmem {
 namespace {
 
@@ -123,7 +125,7 @@ bool load_first_values(const Segment& pages) {
     if (part.bytes == 0) return true;
     if (getauxval(AT_BASE) == 0)
       return false;  // The loader was run by name, and is the file below.
-    const long file = syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/exe", O_RDONLY | O_CLOEXEC);
+    const long file = syscall(SYS_openat, AT_FDCWD, own_executable(), O_RDONLY | O_CLOEXEC);
     const std::size_t offset = from.offset + (part.start - from.place.start);
     std::size_t done = 0;
     for (long count = 1; count > 0 && done < part.bytes; done += std::max(count, 0L))

@@ -274,11 +274,13 @@ if(TARGET landfall_mpi)
 endif()
 shmem_test(valgrind 0 "64 x 64, 0 wrong" ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --nodes 2
   --silence 1min -- valgrind -q --leak-check=no --error-exitcode=1 $<TARGET_FILE:shmem_transpose>)
+shmem_test(first_values_under_valgrind 0 "^"
+  valgrind -q --tool=none $<TARGET_FILE:shmem_cases> dropped_statics_get_their_first_values)
 shmem_test(core_holds_statics 0 "= 4242$" gdb -batch -ex "break shmem_finalize"
   -ex "run statics_for_a_core" -ex "gcore statics.core" -ex kill -ex "core statics.core"
   -ex "print initialized" -ex "shell rm statics.core" $<TARGET_FILE:shmem_cases>)
 set_tests_properties(shmem.after_mpi_init shmem.valgrind shmem.core_holds_statics
-                     PROPERTIES LABELS no-sanitizer)
+                     shmem.first_values_under_valgrind PROPERTIES LABELS no-sanitizer)
 
 # As users have it: their program is built with a sanitizer, and the library is not.
 if(NOT LANDFALL_SANITIZE)
