@@ -1,5 +1,6 @@
 """Programs under mpirun and Slurm."""
 
+import contextlib
 import os
 import select
 import shutil
@@ -86,7 +87,10 @@ class OpenMpi(JoinTest):
         job = self.mpirun(GATHER, "sleep=1h@1", "try_gather", "try_gather", "sleep=1h",
                           LANDFALL_STARTUP_TIMEOUT="1s")
         job.await_text("rank 0 of 3", 2)
-        job.process.terminate()
+        # With a fence left open, mpirun can hang in its own ending.
+        for pid in self.processes():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
         self.await_end_of_all()
         first, second = (line for line in job.text.splitlines() if "rank 0 of 3" in line)
         self.assertNotIn("tried again", first)
