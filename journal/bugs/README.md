@@ -48,8 +48,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-exit-from-other-thread-cuts-handlers-silently](shmem-exit-from-other-thread-cuts-handlers-silently.md) | A second thread's `exit` cut the handlers of `shmem_global_exit` short |
 | [shmem-init-crashes-thread-that-masks-signals](shmem-init-crashes-thread-that-masks-signals.md) | A thread that blocked SIGSEGV at times died in `shmem_init` |
 | [shmem-madvise-does-not-clear-statics](shmem-madvise-does-not-clear-statics.md) | After `shmem_init`, `MADV_DONTNEED` did not clear a static array |
-| [shmem-on-exit-through-a-library](shmem-on-exit-through-a-library.md) | A second thread can cut an exit handler short if `liblandfall_shmem` is linked only through another library |
-| [shmem-removed-guard-leaves-wrong-values](shmem-removed-guard-leaves-wrong-values.md) | After `MADV_GUARD_REMOVE` a static page holds wrong values |
 | [shmem-thread-on-static-stack-cannot-fork](shmem-thread-on-static-stack-cannot-fork.md) | After `shmem_init`, a thread whose stack is a static array could not fork |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
@@ -332,6 +330,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-exit-leaves-hole-in-output](shmem-exit-leaves-hole-in-output.md) | A PE that was ended while it printed lost or repeated records |
 | [shmem-failed-madvise-zeroes-initialized-statics](shmem-failed-madvise-zeroes-initialized-statics.md) | A `MADV_DONTNEED` that failed had zeroed initialized statics |
 | [shmem-fence-lets-own-put-pass-store](shmem-fence-lets-own-put-pass-store.md) | A PE's put to itself landed after a store that followed a fence |
+| [shmem-first-values-wrong-under-valgrind](shmem-first-values-wrong-under-valgrind.md) | Under Valgrind, `MADV_DONTNEED` did not give initialized statics their first values |
 | [shmem-fork-into-new-pid-namespace-fails](shmem-fork-into-new-pid-namespace-fails.md) | After a `dlopen`, a fork into a new PID namespace failed |
 | [shmem-fork-on-static-stack-beside-setgid-kills-pe](shmem-fork-on-static-stack-beside-setgid-kills-pe.md) | A fork on a static stack killed the PE if another thread called `setgid` |
 | [shmem-fork-on-static-stack-stops-heartbeats](shmem-fork-on-static-stack-stops-heartbeats.md) | A fork on a static stack stopped the heartbeats while another thread was in a slow call |
@@ -350,6 +349,9 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-installed-guard-is-lost](shmem-installed-guard-is-lost.md) | A guard from `MADV_GUARD_INSTALL` was lost in a forked child and at a second `shmem_init` |
 | [shmem-madvise-shows-zeros-in-constant-table](shmem-madvise-shows-zeros-in-constant-table.md) | During a `MADV_DONTNEED`, an initialized table read as zeros |
 | [shmem-madvise-zeroes-table-in-child](shmem-madvise-zeroes-table-in-child.md) | In a forked child, `MADV_DONTNEED` could zero initialized statics |
+| [shmem-nested-exit-gives-stale-status](shmem-nested-exit-gives-stale-status.md) | After two nested calls of `exit`, handlers of `on_exit` got an earlier status |
+| [shmem-on-exit-hangs-on-loader-lock](shmem-on-exit-hangs-on-loader-lock.md) | `on_exit` hung while another thread loaded a library |
+| [shmem-on-exit-through-a-library](shmem-on-exit-through-a-library.md) | A second thread cut an exit handler short if `liblandfall_shmem` was linked only through another library |
 | [shmem-other-guard-pages-fail-init-or-fork](shmem-other-guard-pages-fail-init-or-fork.md) | Other kinds of guard page in a static array failed `shmem_init`, or crashed `fork` |
 | [shmem-overlapping-static-corrupts](shmem-overlapping-static-corrupts.md) | An OpenSHMEM copy to oneself that shifted an array gave wrong words |
 | [shmem-products-and-scans-depend-on-rounding-mode](shmem-products-and-scans-depend-on-rounding-mode.md) | OpenSHMEM products and scans depended on one PE's rounding mode |
@@ -357,8 +359,10 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-put-to-self-needs-second-copy](shmem-put-to-self-needs-second-copy.md) | An OpenSHMEM put to oneself needed as much memory again |
 | [shmem-quiet-accepts-destroyed-context](shmem-quiet-accepts-destroyed-context.md) | Quiet, fence and sessions took a destroyed context |
 | [shmem-remapped-static-array-gets-old-bytes](shmem-remapped-static-array-gets-old-bytes.md) | A static array that the program had mapped anew got its old bytes back |
+| [shmem-removed-guard-leaves-wrong-values](shmem-removed-guard-leaves-wrong-values.md) | After `MADV_GUARD_REMOVE` a static page held wrong values |
 | [shmem-second-thread-cuts-exit-handler-silently](shmem-second-thread-cuts-exit-handler-silently.md) | A second caller of `shmem_global_exit` cut a slow exit handler short |
 | [shmem-short-syscall-loses-stores](shmem-short-syscall-loses-stores.md) | After `shmem_init`, a call of `syscall` could undo another thread's store |
+| [shmem-wait-beside-signal-handler-spins](shmem-wait-beside-signal-handler-spins.md) | A wait in a PE that catches a signal took 6% of a core |
 | [shmem-wait-for-signal-taken-for-deadlock](shmem-wait-for-signal-taken-for-deadlock.md) | An OpenSHMEM wait that a signal handler would end was taken for a deadlock |
 | [short-cut-at-agreement-uses-up-restart](short-cut-at-agreement-uses-up-restart.md) | A short cut while an attempt was agreed used up a restart |
 | [short-cut-before-join-uses-up-restart](short-cut-before-join-uses-up-restart.md) | A short cut before the ranks joined used up a restart |
