@@ -23,6 +23,13 @@ bool has_leaver(const VoteHeader& decision) {
          (decision.dissenter >= 0 && decision.dissent.operation == Operation::leave);
 }
 
+/// Whether a decision that `rank` has may take any time to get here. A leader on its way may live
+/// and not read its socket, which makes the job overloaded. Only then does a node spare itself.
+bool may_be_held_up(const Session& session, int rank) {
+  return session.job().places[rank].node != session.node() &&
+         session.status().is_spared[session.node()].load(std::memory_order_relaxed);
+}
+
 }  // namespace
 
 std::optional<int> leaving_member(const Session& session, const Membership& team,
@@ -124,7 +131,10 @@ void Request::check_nobody_left(Session::Call& call) {
   const bool may_be_committed = vote.is_last != 0 || step_.state() != Step::State::entered;
   const Duration silence = session_.job().silence;
   if (!since_leaving_) since_leaving_.emplace(clock_now());
-  if (since_leaving_->look(clock_now()) < (may_be_committed ? 4 * silence : silence / 4)) return;
+  const Duration waited = since_leaving_->look(clock_now());
+  if (may_be_committed && may_be_held_up(session_, *rank))
+    return since_leaving_->shorten_to(2 * silence);
+  if (waited < (may_be_committed ? 4 * silence : silence / 4)) return;
   call.abort(
       fmt::format("its {} waits for {}", to_string(vote.arguments.operation), name_leaver(*rank)));
 }

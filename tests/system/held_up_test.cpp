@@ -81,6 +81,36 @@ TEST(HeldUp, ByAPageFaultUnderTheRanksLock) {
   std::signal(SIGSEGV, SIG_DFL);
 }
 
+/// Rank 0 leads rank 1, and is held up once its vote has left. So only rank 2 gets to leave.
+TEST(HeldUp, AsALeaderWhileAMemberLeaves) {
+  static void* const kPage = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  TestJob job;
+  auto heap = job.allocate<char>(100);
+  const Team team = copy_of_world(job);
+  std::signal(SIGSEGV, [](int) { sleep(15), mprotect(kPage, 1, PROT_READ); });
+  std::jthread putter([&] {
+    std::this_thread::sleep_for(milliseconds(500));
+    if (job.rank() == 0) job.put_bytes(heap.data(), kPage, heap.size(), 2);
+  });
+  if (job.rank() == 2) sleep(1);
+  EXPECT_NO_THROW(team.barrier());
+  putter.join();
+  std::signal(SIGSEGV, SIG_DFL);
+  job.leave();
+}
+
+TEST(HeldUp, OnlyPutsOffTheErrorForALeaver) {
+  static void* const kPage = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  Job job(bootstrap());
+  auto heap = job.allocate<char>(100);
+  const Team team = copy_of_world(job);
+  std::signal(SIGSEGV, [](int) { dawdle(), mprotect(kPage, 1, PROT_READ); });
+  if (job.rank() == 0) job.put_bytes(heap.data(), kPage, heap.size(), 2);
+  std::signal(SIGSEGV, SIG_DFL);
+  EXPECT_TRUE(fails(Code::rank_aborted, "waits for rank 2, which is leaving",
+                    [&] { job.rank() == 2 ? job.leave() : team.barrier(); }));
+}
+
 TEST(HeldUp, InTheBackgroundByAPageFault) {
   static void* const kPage = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   static std::atomic<bool> has_faulted = false;
