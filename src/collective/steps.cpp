@@ -137,7 +137,8 @@ bool Steps::receive(int sender, Bytes message) {
 
 bool Steps::has_decided(Bytes message) const {
   const std::optional<VoteHeader> vote = take<VoteHeader>(message);
-  return vote && is_decided(vote->id);
+  // This rank has voted there, and a context lasts until its steps are decided.
+  return vote && (!contexts_.contains(vote->id.context) || is_decided(vote->id));
 }
 
 bool Steps::is_unawaited_farewell(Bytes message) const {

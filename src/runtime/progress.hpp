@@ -66,7 +66,7 @@ class Progress {
   static constexpr int kMostReads = 2;
 
   void tend();
-  bool is_spent(int peer, Bytes message) const;
+  Stake stake_of(int peer, Bytes message) const;
 
   const Node& node_;
   RankQueues& queues_;

@@ -159,8 +159,8 @@ TEST(ProbeBudget, SpentWaitsHoldUpNoOther) {
   for (int peer = 10; peer < 20; ++peer) {
     EXPECT_TRUE(budget.take_full(peer, 1, kStart, next));
     EXPECT_FALSE(budget.take_full(20, 1, kStart, next));
-    EXPECT_FALSE(budget.take_full(20, 1, kStart, next, true));
-    EXPECT_TRUE(budget.take_full(peer, 1, kStart, next, true));
+    EXPECT_FALSE(budget.take_full(20, 1, kStart, next, Stake::spent_vote));
+    EXPECT_TRUE(budget.take_full(peer, 1, kStart, next, Stake::spent_vote));
   }
 }
 

@@ -238,6 +238,52 @@ TEST_F(StepHandler, KeepsNoDepositForATeamThatIsLongGone) {
   EXPECT_LT(mallinfo2().uordblks, before + kTeams * sizeof(VoteHeader));
 }
 
+TEST_F(StepHandler, AVoteStaysDecidedHoweverManyTeamsFollow) {
+  Steps& steps = fake_.ranks[0].progress.steps();
+  vote_locally(1, 1);
+  const Message vote = vote_locally(0, 1).at(0).payload;
+  EXPECT_FALSE(steps.has_decided(vote));
+  for (const int node : {1, 2}) hand(node, 0, vote_of(node, 1));
+  fake_.pass_rank(0);
+  ASSERT_TRUE(is_decided());
+  steps.close(*steps_[0]);
+  steps.forget(kStep.context);
+  for (std::uint64_t team = 10; team < 1000; ++team) {
+    steps.add(team, fake_.ranks[0].world);
+    steps.forget(team);
+  }
+  EXPECT_TRUE(steps.has_decided(vote));
+}
+
+/// Node 1 acknowledges neither a farewell to its rank 3 nor a later vote to its rank 2.
+TEST_F(StepHandler, ALostVoteIsTimedFromTheStartBesideAFarewell) {
+  const auto run = [&](Duration duration) {
+    for (const Time end = fake_.now + duration; fake_.now < end; fake_.now += kBeatPeriod / 10)
+      fake_.pass_rank(0);
+  };
+  for (const int node : {1, 2}) fake_.status.misses_no_vote[node] = true;
+  Steps& steps = fake_.ranks[0].progress.steps();
+  VoteHeader farewell = vote_for(kSum);
+  farewell.id = {9, 1};
+  farewell.arguments.planning = kFarewell;
+  steps.add(farewell.id.context, std::make_shared<Membership>(fake_.job, 0, std::vector{0, 3}));
+  steps.open(farewell).start({}, 0, fake_.now);
+  run(std::chrono::seconds(1));
+
+  vote_locally(1, 1);
+  vote_locally(0, 1);
+  for (const int node : {1, 2}) hand(node, 0, vote_of(node, 1));
+  run(std::chrono::seconds(2));
+  ASSERT_TRUE(is_decided());
+  const std::atomic<PathSilence>& silence = fake_.ranks[0].queues->longest_silence;
+  EXPECT_EQ(silence.load().milliseconds, 0);
+
+  fake_.status.misses_no_vote[1] = false;
+  run(kBeatPeriod);
+  EXPECT_EQ(silence.load().peer, 2);
+  EXPECT_GT(silence.load().milliseconds, 1800);
+}
+
 TEST_F(StepHandler, AMismatchThatAnAlarmOvertakesComesWithTheVerdict) {
   const std::array votes = disagree();
   hand(1, 1, votes[0]);

@@ -272,18 +272,21 @@ bool Connection::is_needed() const {
          socket_.egress.is_at_standstill();
 }
 
-bool Connection::is_spent() const {
-  if (!socket_.is_spent) return false;
+Stake Connection::stake() const {
+  if (!socket_.stake_of) return Stake::needed;
   if (!accesses_.empty() || !block_queues_.empty() || socket_.egress.is_at_standstill())
-    return false;
+    return Stake::needed;
+  Stake highest = Stake::farewell;
   const auto is_needless = [&](const Piece& piece) {
-    return piece.kind == Kind::message &&
-           (piece.need != LinkNeed::always || socket_.is_spent(peer(), piece.payload()));
+    if (piece.kind != Kind::message) return false;
+    if (piece.need == LinkNeed::always)
+      highest = std::max(highest, socket_.stake_of(peer(), piece.payload()));
+    return highest != Stake::needed;
   };
   for (std::size_t i = 0; i < free_pieces_.size(); ++i) {
-    if (!is_needless(free_pieces_[i])) return false;
+    if (!is_needless(free_pieces_[i])) return Stake::needed;
   }
-  return outbox_.all_of(is_needless);
+  return outbox_.all_of(is_needless) ? highest : Stake::needed;
 }
 
 /// The probe that is due, as far as the socket's budget allows.
@@ -301,7 +304,7 @@ Path::Probe Connection::take_probe() {
       path.scatter_full_probe(now, socket_.egress.random().fraction());
     }
     if (!is_needed() || !budget.take_full(peer(), socket_.egress.node_of(peer()), now,
-                                          path.full_probe_at(), is_spent())) {
+                                          path.full_probe_at(), stake())) {
       path.on_refused(now);
     } else if (!is_spared || budget.take_in_overload(now)) {
       return probe;

@@ -27,8 +27,7 @@ class PieceHandler {
   virtual void serve(Connection& from, const Datagram& piece) = 0;
 };
 
-/// Whether nothing depends any more on a message to a peer.
-using IsSpent = std::function<bool(int peer, Bytes message)>;
+using StakeOf = std::function<Stake(int peer, Bytes message)>;
 
 /// What all the connections of one socket share.
 struct SocketState {
@@ -42,7 +41,7 @@ struct SocketState {
   Duration block_ack_delay;
   Duration notice_delay;
   bool is_of_rank = false;
-  IsSpent is_spent{};  ///< May be empty.
+  StakeOf stake_of{};  ///< May be empty.
 
   Time now = {};
   Duration usual_round_trip = {};
@@ -120,8 +119,8 @@ class Connection {
   bool has_losses() const { return outbox_.has_losses(); }
   bool is_amid_piece() const { return outbox_.is_amid_piece(); }
   bool has_unacknowledged() const { return !outbox_.empty(); }
-  /// Whether it waits for nothing but the acknowledgments of messages that are spent.
-  bool is_spent() const;
+  /// The highest of all that it waits for.
+  Stake stake() const;
   Duration silence() const { return is_waiting_ ? path().silence(socket_.now) : Duration{}; }
 
  private:

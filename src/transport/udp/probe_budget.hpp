@@ -7,6 +7,13 @@
 
 namespace landfall {
 
+/// What depends on an answer. Only a wait that is `needed` ends a job.
+enum class Stake {
+  farewell,    ///< Nothing, unless this rank learns that a call waits for it.
+  spent_vote,  ///< Nothing, unless the peer's node says that it has long missed a vote.
+  needed,
+};
+
 /// Bounds the probes of one socket, however many of its connections wait. A thousand that all
 /// probed would make the very silence that they look for. See journal/shared-links.md.
 class ProbeBudget {
@@ -20,21 +27,21 @@ class ProbeBudget {
 
   /// Full probes go to two peers at a time, on different nodes, so that a paused one hides no dead
   /// link. A peer keeps its turn until it answers, or misses its next probe, which is due at
-  /// `next`. A wait that `is_spent` ends no job, so it must not hold up one that would.
-  bool take_full(int peer, int node, Time now, Time next, bool is_spent = false) {
+  /// `next`. No wait holds up one with a higher stake, whose silence would not count meanwhile.
+  bool take_full(int peer, int node, Time now, Time next, Stake stake = Stake::needed) {
     const auto is_taken = [&](const Turn& each) { return each.until > now; };
     auto* turn = std::ranges::find_if(
         turns_, [&](const Turn& each) { return is_taken(each) && each.peer == peer; });
     if (turn == turns_.end()) {
       int rivals = 0;
       for (const Turn& each : turns_) {
-        if (!is_taken(each) || (each.is_spent && !is_spent)) continue;
+        if (!is_taken(each) || each.stake < stake) continue;
         if (each.node == node || ++rivals == 2) return false;
       }
       turn = std::ranges::find_if_not(turns_, is_taken);
-      if (turn == turns_.end()) turn = std::ranges::find_if(turns_, &Turn::is_spent);
+      if (turn == turns_.end()) turn = std::ranges::min_element(turns_, {}, &Turn::stake);
     }
-    *turn = {peer, node, next + kPeriod, is_spent};
+    *turn = {peer, node, next + kPeriod, stake};
     return true;
   }
 
@@ -62,7 +69,7 @@ class ProbeBudget {
     int peer = -1;
     int node = -1;
     Time until;
-    bool is_spent = false;
+    Stake stake = Stake::needed;
   };
 
   Time paid_until_;

@@ -46,7 +46,7 @@ UdpEndpoint::UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink,
               .block_ack_delay = node.job.small_step(),
               .notice_delay = node.job.small_step() / 4,
               .is_of_rank = config_.thread == kRankSocket,
-              .is_spent = config_.is_spent},
+              .stake_of = config_.stake_of},
       transit_(node.job.socket_bytes) {}
 
 Connection& UdpEndpoint::connection(int peer) {
@@ -339,7 +339,7 @@ Unanswered UdpEndpoint::longest_wait() const {
   for (std::size_t i = 0; i < connections_.size(); ++i) {
     const Duration silence =
         socket_.deadlines[i] == kNever ? Duration{} : connections_[i]->silence();
-    if (silence != Duration{} && !connections_[i]->is_spent())
+    if (silence != Duration{} && connections_[i]->stake() == Stake::needed)
       longest.keep_longer({socket_.now - silence, connections_[i]->peer()});
   }
   return longest;

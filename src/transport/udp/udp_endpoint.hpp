@@ -25,7 +25,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
     LocalHeaps* heaps = nullptr;     ///< Without them it serves no one-sided calls.
     /// Takes a peer's message. False if it is malformed.
     std::function<bool(int peer, Bytes message)> on_message = {};
-    IsSpent is_spent = {};
+    StakeOf stake_of = {};
   };
 
   UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink, Config config);
