@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "collective/leader.hpp"
 #include "collective/transfer.hpp"
 
@@ -72,7 +74,9 @@ class Step {
   Time started_at() const { return started_at_; }
   StepReport report(Time now) const;
 
-  std::size_t place = 0;  ///< For its owner, which finds it among thousands without a search.
+  // For its owner, which finds it among thousands without a search.
+  std::size_t place = 0;
+  std::list<Step>::iterator position;
 
  private:
   const StepId& id() const { return vote_.header.id; }

@@ -45,6 +45,7 @@ Step& Steps::open(const VoteHeader& vote, const Schedule* schedule) {
   LANDFALL_ASSERT(vote.id.step > context.last_decided);
   Step& step =
       context.undecided.emplace_back(parts_, context.neighbours, vote, schedule, inboxes_[vote.id]);
+  step.position = std::prev(context.undecided.end());
   if (context.undecided.size() == 1)
     (step.is_background() ? background_ : active_).push_back(&context);
   if (schedule == nullptr) return step;
@@ -89,10 +90,7 @@ void Steps::close(Step& step) {
     with_blocks_.pop_back();
   }
   if (!is_decided) set_parked(context, false);
-  std::list<Step>& steps = is_decided ? context.decided : context.undecided;
-  const auto found = std::ranges::find(steps, &step, [](Step& each) { return &each; });
-  LANDFALL_ASSERT(found != steps.end());
-  steps.erase(found);
+  (is_decided ? context.decided : context.undecided).erase(step.position);
   if (is_decided || !context.undecided.empty()) return;
   std::erase(active_, &context);
   std::erase(background_, &context);

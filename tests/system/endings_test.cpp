@@ -92,6 +92,20 @@ TEST(LargeCrowd, FailsPromptlyAndKeepsTheVerdict) {
   EXPECT_NO_THROW(committed.wait());
 }
 
+TEST(LargeCrowd, OfOneTeamFailsPromptlyNewestFirst) {
+  Job job(bootstrap());
+  std::vector<Plan> queue;
+  while (job.rank() == 1 && queue.size() < 30'000) queue.push_back(job.world().start({}));
+  if (job.rank() == 0) return expect_abort(job, "enough");
+  job.abort("enough");
+  expect_abort(job, "enough");
+
+  const std::clock_t began = std::clock();
+  for (; !queue.empty(); queue.pop_back())
+    ASSERT_TRUE(fails(Code::rank_aborted, "enough", [&] { queue.back().wait(); }));
+  EXPECT_LT(std::clock() - began, 3 * CLOCKS_PER_SEC);
+}
+
 TEST(Endings, AnExceptionThatUnwindsTheJobAbortsIt) {
   try {
     Job job(bootstrap());
