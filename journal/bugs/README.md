@@ -13,6 +13,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [checkpoint-crashes-beside-thread-that-writes-fortran-files](checkpoint-crashes-beside-thread-that-writes-fortran-files.md) | A checkpoint crashed beside a thread that wrote Fortran files |
 | [checkpoint-waits-for-asynchronous-read-of-pipe](checkpoint-waits-for-asynchronous-read-of-pipe.md) | A checkpoint waits for an asynchronous Fortran READ of a pipe |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
+| [each-failed-request-delays-the-error](each-failed-request-delays-the-error.md) | With over about 50,000 requests, `MPI_Waitall` reports a fault late |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [faults-in-turn-during-join-give-late-error](faults-in-turn-during-join-give-late-error.md) | Faults in turn that begin during the join may give a late error |
 | [fortran-checkpoint-saves-freed-expression](fortran-checkpoint-saves-freed-expression.md) | A Fortran checkpoint saved the freed value of an expression |
@@ -129,6 +130,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [failed-reallocate-has-moved-the-block](failed-reallocate-has-moved-the-block.md) | `reallocate_bytes` threw after it had moved the block |
 | [failed-reallocate-kills-plans](failed-reallocate-kills-plans.md) | A failed `reallocate_bytes` made the block's plans unusable |
 | [failure-among-many-requests-comes-late](failure-among-many-requests-comes-late.md) | With many thousands of requests in progress, `MPI_Waitall` reports a fault after more than 5 s |
+| [farewell-makes-dead-link-error-late](farewell-makes-dead-link-error-late.md) | A dropped plan's farewell put off the error for a dead link |
 | [fetchcontent-fails-without-cxx](fetchcontent-fails-without-cxx.md) | `FetchContent` failed in a C or Fortran project |
 | [finalize-in-destructor-crashes](finalize-in-destructor-crashes.md) | A carried call from a global's destructor used freed statics |
 | [finished-jobs-checkpoint-ends-next-job](finished-jobs-checkpoint-ends-next-job.md) | The loss of a skipped job's checkpoint ended the next job |
@@ -136,6 +138,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [first-checkpoint-misses-root-of-fortran-units](first-checkpoint-misses-root-of-fortran-units.md) | A first checkpoint failed beside a thread that opens and closes Fortran units |
 | [floods-behind-slow-port-split-survivors](floods-behind-slow-port-split-survivors.md) | A verdict that began near its deadline behind a slow port split a step |
 | [flush-waits-for-other-node](flush-waits-for-other-node.md) | A flush waited out another node's pause |
+| [forgotten-team-makes-spent-vote-needed](forgotten-team-makes-spent-vote-needed.md) | A dead link that no call needed ended the job, after 256 other teams |
 | [fork-at-descriptor-limit-false-deadlock](fork-at-descriptor-limit-false-deadlock.md) | A child that was forked at the limit of descriptors was missed by the deadlock detector |
 | [forked-child-blocks-next-job](forked-child-blocks-next-job.md) | With `--port`, a forked child kept the next job from starting |
 | [forked-rank-hangs-in-allocator](forked-rank-hangs-in-allocator.md) | A rank could hang between the launcher's fork and its program |
@@ -201,6 +204,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [later-job-refused-after-restart](later-job-refused-after-restart.md) | A job after the restored one was refused, if its like had come before |
 | [launcher-0-that-replaces-paused-one-is-never-called](launcher-0-that-replaces-paused-one-is-never-called.md) | A launcher that replaces a paused rendezvous host is never called |
 | [launcher-that-replaces-paused-one-is-never-called](launcher-that-replaces-paused-one-is-never-called.md) | A launcher that was started elsewhere for a paused machine was not called |
+| [leaver-ends-job-behind-slow-leader](leaver-ends-job-behind-slow-leader.md) | A member that left rightly ended the job, if another's leader was slow |
 | [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turned a plan's `mismatch` into an abort |
 | [library-thread-dies-without-memory](library-thread-dies-without-memory.md) | The library's thread crashed a rank that had no memory left |
 | [load-hooks-hide-each-other](load-hooks-hide-each-other.md) | `liblandfall_mpi` and `liblandfall_shmem` hid each other's hook for new libraries |
