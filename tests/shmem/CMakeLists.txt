@@ -76,6 +76,8 @@ foreach(name nobody_sees_the_threads_stop a_suspension_during_the_move_holds
 endforeach()
 set_tests_properties(shmem.statics_may_have_installed_guards shmem.a_removed_guard_leaves_first_values
                      PROPERTIES SKIP_REGULAR_EXPRESSION "exit status 77")
+# The manual's 1% of a core is for a machine that is otherwise idle.
+set_tests_properties(shmem.a_wait_that_a_signal_may_end_sleeps PROPERTIES RUN_SERIAL ON)
 
 set(cases many_pages_move_under_a_thread_that_stores exit_handlers_run_beside_an_idle_pool)
 set(patterns "^" "an exit handler ran")

@@ -259,7 +259,7 @@ CASE(a_wait_that_a_signal_may_end_sleeps) {
   shmem_wait_until(&word, SHMEM_CMP_EQ, SIGALRM);
   const double share = (seconds_used() - before) / 2;
   printf("%.2f%% of a core\n", 100 * share);
-  EXPECT(share < 0.02); /* Under 1% on an idle machine. */
+  EXPECT(share < 0.01);
 }
 
 #define DESTROYED_CONTEXT_CASE(name, call)   \

@@ -72,6 +72,8 @@ endforeach()
 add_system_test(CrowdedEnding CrowdedEnding.* "--nodes 2 --network delay=20ms --grace 400s")
 add_system_test(LargeCrowd LargeCrowd.* "--nodes 2 --driver ranks --network delay=20ms --grace 400s"
                 LABELS no-sanitizer)
+# Its processor time can double on a busy machine.
+set_tests_properties(system.LargeCrowd PROPERTIES RUN_SERIAL ON)
 add_system_test(Scarcity Scarcity.* "${two_by_two} --driver lanes")
 add_system_test(Limits Limits.* "${two_by_two}" LABELS no-sanitizer)
 add_system_test(Huge Huge.* "--nodes 2 --ranks-per-node 1" LABELS no-sanitizer)

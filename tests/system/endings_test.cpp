@@ -63,8 +63,7 @@ TEST(CrowdedEnding, ATestSeesTheVerdictOnItsStep) {
   }
 }
 
-/// The error of the last step waits for all the others. The time is the processor's, which other
-/// programs do not stretch.
+/// The error of the last step waits for all the others. The time is the processor's.
 TEST(LargeCrowd, FailsPromptlyAndKeepsTheVerdict) {
   constexpr std::size_t kCrowd = 20'000;
   Job job(bootstrap());
