@@ -7,9 +7,11 @@
 **Cause.** CMake found the package through the link `/lib`, and took `/` for its prefix. It guards against that only in a
 build whose prefix is `/usr`, and the package is built with another.
 
-**Fix.** The package's configuration follows a link that leads into `usr/lib`, and reads the targets from there. To follow every link
-would break a prefix whose `lib` lies on another disk.
+**Fix.** The package's configuration follows a link from `lib` to the `usr/lib` beside it, and reads the targets from there.
+
+**Tried and failed.** Following every link that leads into a `usr/lib`. An independent tester (a model) showed that this broke a prefix whose
+`lib` lies on another disk.
 
 **Cost.** One more installed file.
 
-**Test.** `install.package`.
+**Test.** `install.package`, and `install.moved_prefix` for the other disk.

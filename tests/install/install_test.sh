@@ -144,6 +144,13 @@ test_moved_prefix() {
   use_prefix "$scratch/second"
   beside_cxx_subproject "$scratch/second"
 
+  # A link that leads out of the prefix must not be followed.
+  mkdir -p linked disk/usr
+  cp -a second/lib disk/usr/
+  ln -s ../disk/usr/lib ../second/{bin,include} linked/
+  cmake -S consumer -B linked-lib -G Ninja --log-level=WARNING -DLANGUAGES=C \
+    -DCMAKE_PREFIX_PATH="$scratch/linked"
+
   # The programs must have used this prefix's engine, and no other.
   find second -name landfall-engine -delete
   local output
