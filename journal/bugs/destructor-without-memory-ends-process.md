@@ -16,6 +16,6 @@ asks the job for the cause. `abort` returns even if it cannot tell the launcher.
 
 **What is left.** Closing an unfinished step with blocks for other nodes takes memory. After the job's end the
 [16 KiB for errors](one-sided-call-without-memory-hangs-job.md) serve that. A program that fills the heap again before it waits for such a
-plan still gets `SIGABRT`.
+plan may still get `SIGABRT`. No test shows that: in 15 programs that tried it, with 2 to 40 nodes and both drivers, the wait threw.
 
 **Test.** `system.FullHeap`: `WhileItsExceptionUnwinds`, `AfterTheEnd` and `InTheDestructorsOfTeams`.
