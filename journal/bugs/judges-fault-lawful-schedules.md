@@ -11,7 +11,7 @@
 | `entangled` 1820009613, `entangled_faults` 15082, `staggered` 3148 | Nobody woke a rank for its work. | A leader looks every 1 ms whether the data beside its deposits has left. A beat ran its pass at most 0.4 ms before that deadline. `entangled` 1810009390 had a deadline 17 µs away on a6322b2. |
 | `long_path` 1300004072 | An error came 9.9 s after a link was needed. | The link first lost only probes, and that step succeeded. The next needed it 0.55 s after the last of them, so the judge took both for one need. From there the error took 7.4 s, which is [the known delay of a long path](late-errors-behind-slow-port.md). |
 | `long_path` 4419 | The same, with 17.3 s. | The first lost probes were for a vote that had arrived. No call returned meanwhile, so the judge took the job to be at rest, but its step needed the link only 7 s later. |
-| `long_confirmation` 1700000044, 551 and 2001 | Errors came after 5.01 to 5.08 s. | The paths have 116 to 144 ms of delay. P4 adds that, and the judge does so only from 150 ms on. |
+| `long_confirmation` 551 and 2001 | Errors came after 5.05 and 5.11 s. | The paths have 116 and 144 ms of delay. P4 adds that, and the judge does so only from 150 ms on. |
 | `overlaps` 18654 | Leaving succeeded on one survivor and failed on another. | The others had left when a deaf node raised its alarm. The last survivor got no echo, and followed that node's verdict. P6 exempts the final `leave`, and the judge does not. |
 
 With the limit for a hang at 400 s, in a copy of the judge, the first two pass every check.

@@ -101,7 +101,7 @@ void Control::read_logs() {
 }
 
 void Control::on_decision(const VoteMessage& decision) {
-  agreement_.remember(decision, lease_.clock().now());
+  agreement_.remember(decision, vote_time_);
   if (!decision.commits()) return;
   const Operation operation = decision.header.arguments.operation;
   if (operation == Operation::join) lease_.end_start_up();
@@ -155,9 +155,16 @@ void Control::beat() {
   show_age();
   // Engines that beat in step would lose the same heartbeats in a shared queue each time.
   next_beat_ = now_ + kBeatPeriod * static_cast<int>(100 + jitter_.next() % 11) / 100;
-  if (agreement_.raised()) return;
-  // A vote takes at most ten rounds, and each gives up after the silence limit.
-  agreement_.forget_older_than(lease_.clock().now() - 12 * (node_.job.silence + lease_.queue()));
+  if (!agreement_.raised()) forget_old_decisions();
+}
+
+/// A vote takes at most ten rounds, and each gives up after the silence limit. But a rank that does
+/// not read its socket is waited for without end, so that time does not count.
+void Control::forget_old_decisions() {
+  const Time now = lease_.clock().now();
+  const Duration passed = now - std::exchange(last_beat_, now);
+  if (!lease_.may_hold_up_a_vote()) vote_time_ += passed;
+  agreement_.forget_older_than(vote_time_ - 12 * (node_.job.silence + lease_.queue()));
 }
 
 /// Asks one contact after another, which at most doubles the heartbeats of a large job.
@@ -189,6 +196,9 @@ bool Control::awaits_news() const {
   if (now_ - agreement_.changed_at() > patience) return false;
   // Until the others fall silent, a missing echo does not show that they have settled without us.
   if (lease_.is_slow() && now_ - heard_at_ < longest_gap() && agreement_.awaits_echo()) return true;
+  // Under loss the alarm may come only with the lease, which leaves less than a round trip.
+  const bool was_heard = lease_.age(node_.index) < limits_.harmless;
+  if (was_heard && !agreement_.is_heard() && now_ - raised_at_ < kLongestGap) return true;
   // The floods themselves may have built a queue, and what matters may be at its end.
   const bool is_late = lease_.overload().has_late_arrivals();
   const Duration stalled =

@@ -39,6 +39,7 @@ class Control {
   void on_alarm(int sender, Bytes alarm, Duration delay, std::uint64_t number);
   void beat();
   void beat_urgently();
+  void forget_old_decisions();
   void send_heartbeat(std::span<const int> nodes);
   bool awaits_news() const;
   Duration longest_gap() const;
@@ -66,6 +67,8 @@ class Control {
   Time next_beat_;
   Time next_urgent_beat_;
   std::size_t urgent_beats_ = 0;
+  Time last_beat_;  ///< On the job's clock.
+  Time vote_time_;  ///< The same, less the time in which a vote may have been held up.
   bool is_near_deadline_ = false;
   Duration shown_age_{};
   Time raised_at_;

@@ -20,13 +20,15 @@ constexpr Duration kShortestFloodGap = std::chrono::milliseconds(3);
 constexpr Duration kLinger = 10 * kFloodPeriod;
 /// A contact that is further behind gets one flood a beat.
 constexpr std::uint32_t kMostUnanswered = 8;
+/// Under loss that would leave gaps which look like the end of a member. So many fill a round trip.
+constexpr std::uint32_t kMostUnansweredUnderLoss = 40;
 /// More repeats would keep a long queue from draining, and the answer that ends the verdict must
 /// pass it too.
 constexpr Duration kQueuedFloodPeriod = 3 * kBeatPeriod;
 
 /// An alarm is a run of these, each followed by what it names. Steps that are sent for the first
 /// time follow `news`.
-enum class Item : std::uint8_t { cause, summary, question, decision, news };
+enum class Item : std::uint8_t { cause, summary, question, decision, news, receipt };
 
 }  // namespace
 
@@ -135,9 +137,12 @@ void FailureAgreement::flood_soon() {
   next_flood_ = std::min(next_flood_, last_flood_ + kShortestFloodGap);
 }
 
-bool FailureAgreement::listens_to(int node, Time now) const {
+bool FailureAgreement::listens_to(int node, Time now, Duration delay) const {
   if (!state_.members.test(node)) return false;
-  return !refuses_latecomers_ || now - contacts_.at(node).heard <= kLongestGap;
+  const Contact& contact = contacts_.at(node);
+  // Its first word may have had to wait for this node's alarm.
+  const Duration trip = contact.newest.serial == 0 ? std::min(2 * delay, kLongestGap) : Duration{};
+  return !refuses_latecomers_ || now - contact.heard <= kLongestGap + trip;
 }
 
 void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay,
@@ -145,7 +150,7 @@ void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay
   if (sender == self_ || sender < 0 || sender >= nodes_) return;
   contacts_[sender].has_spoken = true;
   overhear(state_.members.test(sender) ? of_members_ : of_others_, alarm);
-  if (!listens_to(sender, now)) return follow_others(now);
+  if (!listens_to(sender, now, delay)) return follow_others(now);
   contacts_.at(sender).heard = now;
   // A queue grows by little from one datagram to the next, where a stray may be late by anything.
   lag_ = std::clamp(delay, lag_, lag_ + kBeatPeriod);
@@ -220,6 +225,7 @@ void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time 
         const bool has_moved =
             other->echo > from.newest.echo || other->state.digest != from.newest.state.digest;
         if (has_moved && other->state.digest != state_.digest) progressed_at_ = now;
+        from.is_lossy |= other->serial > from.newest.serial + 1 || other->is_lossy != 0;
         from.newest = *other;
       }
       lag_ = std::max<Duration>(lag_, std::chrono::milliseconds(other->lag_ms));
@@ -230,12 +236,18 @@ void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time 
       const std::optional<StepId> id = take<StepId>(alarm);
       if (!id) return;
       ask(*id);
+    } else if (item == Item::receipt) {
+      const std::optional<StepId> id = take<StepId>(alarm);
+      if (!id) return;
+      const auto fate = fates_.find(*id);
+      if (fate != fates_.end() && fate->second.decision) fate->second.told_by.set(sender);
     } else {
       const std::optional<VoteMessage> decision = VoteMessage::read(alarm);
       if (!decision || decision->header.is_last == 0) return;
       add(decision->header.id);
       learn(*decision);
       fates_.at(decision->header.id).told_by.set(sender);
+      from.receipts.insert(decision->header.id);
     }
   }
 }
@@ -270,7 +282,8 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
   const bool is_current = contact.version_sent == version_;
   // Floods for a dead node would hold up the others' on a slow link, where nobody could see why.
   const bool is_present = contact.has_spoken || state_.members.test(node);
-  const bool is_answering = contact.serial - newest.echo < (is_present ? kMostUnanswered : 1);
+  const std::uint32_t window = repairs(contact) ? kMostUnansweredUnderLoss : kMostUnanswered;
+  const bool is_answering = contact.serial - newest.echo < (is_present ? window : 1);
   const Duration gap = is_current && is_queued_ ? kQueuedFloodPeriod : kBeatPeriod;
   // The first echo tells a contact behind a queue that it is not cut off.
   const bool owes_first_echo = newest.serial != 0 && !std::exchange(contact.has_echo, true);
@@ -290,9 +303,9 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
   // A node that only seems dead needs the steps in doubt, to follow the verdict: many once that
   // stands.
   std::size_t turn = contact.serial;
+  const std::size_t period = differs ? floods_per_repeat(node, contact) : 0;
   const auto is_due = [&](const Fate& fate) {
-    // Nobody reports the loss of a volunteered step in time, so they are repeated, a few at once.
-    const bool has_turn = volunteered_ != 0 && ++turn % divide_up(fates_.size(), kFewSteps) == 0;
+    const bool has_turn = period != 0 && ++turn % period == 0;
     if (fate.told_by.test(node) || !(is_present || fate.is_asked)) return false;
     return sends_all || fate.version > contact.version_sent || has_turn ||
            (fate.is_asked && asked_ <= kFewSteps);
@@ -303,7 +316,40 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
     if (sends_all || !is_current) contact.steps_sent_with = contact.serial;
   }
   if (gets_steps) contact.version_sent = version_;
+  if (repairs(contact)) {
+    if (differs) send_receipts(node, contact, send);
+    contact.receipts.clear();
+  }
   send_summary(node, contact, false, send);
+}
+
+/// Whether to make up for losses with more datagrams. They would only lengthen a queue.
+bool FailureAgreement::repairs(const Contact& contact) const {
+  return contact.is_lossy && !is_queued_ && lag_ < kLongestGap;
+}
+
+/// Nobody reports the loss of a volunteered step in time, and under loss one try in a round trip is
+/// too few. So steps are repeated in turn, a few datagrams at once. Zero if they are not.
+std::size_t FailureAgreement::floods_per_repeat(int node, const Contact& contact) const {
+  if (!repairs(contact)) return volunteered_ == 0 ? 0 : divide_up(fates_.size(), kFewSteps);
+  std::size_t bytes = 0;
+  for (const auto& [id, fate] : fates_) {
+    if (fate.told_by.test(node)) continue;
+    bytes += fate.decision ? sizeof(VoteHeader) + fate.decision->values.size() : sizeof id;
+  }
+  return divide_up(bytes, kFewSteps * most_bytes_);
+}
+
+/// They leave the repeats to the decisions that are still missing.
+void FailureAgreement::send_receipts(int node, const Contact& contact, const Send& send) const {
+  std::vector<std::byte> message;
+  for (const StepId& id : contact.receipts) {
+    if (message.size() + sizeof(Item) + sizeof id > most_bytes_)
+      send(node, std::exchange(message, {}));
+    append(message, bytes_of(Item::receipt));
+    append(message, bytes_of(id));
+  }
+  if (!message.empty()) send(node, message);
 }
 
 void FailureAgreement::withdraw(const Send& send) {
@@ -320,7 +366,7 @@ void FailureAgreement::send_summary(int node, const Contact& contact, bool is_la
   std::vector<std::byte> message;
   append(message, bytes_of(Item::summary));
   append(message, bytes_of(Summary{state_, contact.serial, contact.newest.serial, progress_, lag_ms,
-                                   is_last}));
+                                   is_last, contact.is_lossy}));
   send(node, message);
 }
 

@@ -67,6 +67,8 @@ class FailureAgreement {
   /// Whether no flood has been echoed yet, though this node has a decision that is not confirmed,
   /// or lacks one that may have to be relayed.
   bool awaits_echo() const;
+  /// Whether some flood has been echoed.
+  bool is_heard() const;
   /// Whether every member has echoed a flood itself.
   bool is_heard_by_all() const;
   /// When news last reached some member, or one was seen on its way to the same state.
@@ -96,14 +98,15 @@ class FailureAgreement {
     std::uint32_t echo;  ///< The newest serial from that contact.
     std::uint32_t progress;
     std::uint16_t lag_ms;
-    std::uint16_t is_last;  ///< 1 if the sender has settled.
+    std::uint8_t is_last;   ///< 1 if the sender has settled.
+    std::uint8_t is_lossy;  ///< See Contact.
   };
 
   struct Fate {
     std::optional<VoteMessage> decision;
     int version = 0;  ///< That of the state which first had it so.
     bool is_asked = false;
-    Nodes told_by{};  ///< The contacts that have sent the decision, and so need no copy.
+    Nodes told_by{};  ///< The contacts that have sent the decision or its receipt.
   };
 
   struct Memory {
@@ -114,6 +117,7 @@ class FailureAgreement {
   struct Contact {
     bool has_spoken = false;
     bool has_echo = false;
+    bool is_lossy = false;  ///< Either end has missed a flood of the other.
     Time heard;
     Time sent;
     std::uint32_t serial = 0;
@@ -121,16 +125,16 @@ class FailureAgreement {
     int version_sent = 0;
     Summary newest{};
     std::set<std::uint64_t> news;  ///< The numbers of its alarms that had any.
+    std::set<StepId> receipts;     ///< For its decisions since the last flood.
   };
 
   /// The steps that other nodes have sent, with a decision if any of them had one.
   using Hearsay = std::map<StepId, std::optional<VoteMessage>>;
 
   void follow_others(Time now);
-  bool is_heard() const;
   const Hearsay& hearsay() const;
   static void overhear(Hearsay& hearsay, Bytes alarm);
-  bool listens_to(int node, Time now) const;
+  bool listens_to(int node, Time now, Duration delay) const;
   void read(int sender, Bytes alarm, std::uint64_t number, Time now);
   void on_progress(std::uint32_t progress, Time now);
   void on_state(const State& other);
@@ -140,6 +144,9 @@ class FailureAgreement {
   void on_change();
   void flood_soon();
   void flood(int node, Contact& contact, Time now, const Send& send);
+  bool repairs(const Contact& contact) const;
+  std::size_t floods_per_repeat(int node, const Contact& contact) const;
+  void send_receipts(int node, const Contact& contact, const Send& send) const;
   void send_summary(int node, const Contact& contact, bool is_last, const Send& send) const;
   std::vector<std::vector<std::byte>> write_steps(const std::function<bool(const Fate&)>& is_due,
                                                   bool are_new);

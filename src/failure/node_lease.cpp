@@ -251,6 +251,12 @@ bool NodeLease::is_unheard() const {
   return !is_suspended_ && age(node_.index) > kLongestLoss;
 }
 
+bool NodeLease::may_hold_up_a_vote() const {
+  std::uint8_t marks = 0;
+  for (const std::uint8_t of_node : marks_) marks |= of_node;
+  return marks == (Heartbeat::kBehind | Heartbeat::kUndecided);
+}
+
 bool NodeLease::misses_a_contact() const {
   return !is_suspended_ && std::ranges::any_of(circle_.contacts(), [&](int contact) {
     return age(contact) > kUsualAge;

@@ -384,6 +384,20 @@ void run_slow_silence(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+/// A node falls silent amid 200 steps, on a path that loses many of the verdict's datagrams.
+void run_lossy_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.chance(0.8) ? 3 : dice.between(4, 8);
+  Scenario scenario = draw_job(dice, nodes, nodes);
+  scenario.work = Scenario::Work::crowd;
+  scenario.rounds = 1;
+  scenario.weather.delay = 40ms + dice.up_to(100ms);
+  scenario.weather.loss = dice.one_of({0.1, 0.2, 0.3, 0.4});
+  scenario.faults = {draw_fault(dice, scenario, Type::crash_node)};
+  scenario.faults[0].armed_by = 1;
+  scenario.faults[0].moment = 200 + dice.below(1000);
+  play(scenario);
+}
+
 /// Every datagram takes up to 1.5 s, so there is no time for the verdict's round trips.
 Scenario draw_long_path(Dice& dice) {
   const int nodes = dice.chance(0.2) ? dice.between(7, 16) : dice.between(3, 6);
@@ -835,7 +849,8 @@ void run_memory(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 }  // namespace
 
 std::span<const Suite> suites() {
-  // See late-errors-behind-slow-port.md and hidden-queue.md in journal/bugs.
+  // See late-errors-behind-slow-port.md, lossy-verdict-is-late.md and hidden-queue.md in
+  // journal/bugs.
   static constexpr Suite::Known kLate = {"had no error"};
   static constexpr Suite::Known kLateOrWrong = {kLate[0], "was given the wrong cause"};
   static constexpr Suite::Known kLateWrongOrSplit = {kLate[0], kLateOrWrong[1],
@@ -878,6 +893,7 @@ std::span<const Suite> suites() {
       {"slow_port_faults", 2000, run_slow_port_faults, kLateOrWrong, 3},
       {"slow_port_pause", 2000, run_slow_port_pause},
       {"slow_verdict", 2000, run_slow_verdict},
+      {"lossy_verdict", 2000, run_lossy_verdict, kLate, 80, 6s},
       {"long_path", 5000, run_long_path},
       {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
       {"long_confirmation", 3000, run_long_confirmation},

@@ -61,6 +61,82 @@ TEST_F(LongVerdict, DoesNotSlowThePassesOfStepsThatFailed) {
   EXPECT_LT(cpu_time_of_passes(), 10 * before + CLOCKS_PER_SEC / 20);
 }
 
+/// Node 0 of three decides a step, and the job runs on for ten minutes.
+class OldDecision : public testing::Test {
+ protected:
+  static constexpr StepId kStep{1, 7};
+
+  /// Whether node 1 can still learn it, if the heartbeats of nodes 1 and 2 have had these marks.
+  bool is_remembered(std::array<std::uint8_t, 2> marks) {
+    VoteMessage decision{vote_for({}), {}};
+    decision.header.id = kStep;
+    decision.header.is_last = 1;
+    const Slot slot{};
+    VoteLogWriter log(fake_.node, 0, slot);
+    log.note_vote(kStep, false);
+    log.note_decision(decision);
+    for (int left = 6000; left > 0; --left) beat(marks);
+    EXPECT_FALSE(fake_.node.has_halted());
+
+    FailureAgreement asker(fake_.job, 1, 1024);
+    asker.raise({Code::rank_died, 4, 2, {}}, {0, 1}, fake_.now);
+    asker.join({kStep});
+    for (int left = 20; left > 0; --left, fake_.now += std::chrono::milliseconds(10)) {
+      std::vector<Message> alarms;
+      asker.poll(fake_.now, [&](int to, Bytes alarm) {
+        if (to == 0) alarms.push_back(seal(1, Kind::alarm, alarm));
+      });
+      for (const Sent& alarm : of_kind(Kind::alarm, fake_.pass(control_, alarms))) {
+        if (alarm.peer == 1) asker.receive(0, alarm.payload, fake_.now);
+      }
+    }
+    EXPECT_TRUE(asker.is_heard());
+    return !asker.decisions().empty();
+  }
+
+ private:
+  void beat(std::array<std::uint8_t, 2> marks) {
+    fake_.now += kBeatPeriod;
+    fake_.beat();
+    fake_.status.threads[0].ran_at = fake_.now;
+    const Time now{fake_.now - started_};
+    std::vector<Message> heartbeats;
+    for (const int node : {1, 2}) {
+      std::vector<Heartbeat::Entry> table(3, Heartbeat::kUnknownAge);
+      table[0] = 0;
+      const Heartbeat::Head head{{now, now}, now, {}, 0, 1, 0, marks[node - 1]};
+      heartbeats.push_back(seal(node, Kind::heartbeat, Heartbeat::write(head, table, 1024)[0]));
+    }
+    fake_.pass(control_, heartbeats);
+  }
+  Message seal(int from, Kind kind, Bytes payload) {
+    const auto stamp = QueueMeter::wall_stamp(fake_.status, fake_.now);
+    return fake_.sealed(from, kControl, {.kind = kind, .number = ++number_, .wall_stamp = stamp},
+                        payload);
+  }
+
+  FakeNode fake_{0, 3};
+  Time started_ = fake_.now;
+  Control control_{fake_.node, fake_.uplink, fake_.now};
+  std::uint64_t number_ = 0;
+};
+
+TEST_F(OldDecision, IsKeptForALeaderThatDoesNotRead) {
+  EXPECT_TRUE(is_remembered({Heartbeat::kUndecided | Heartbeat::kBehind, 0}));
+}
+
+TEST_F(OldDecision, IsKeptForALeaderThatWaitsForOneThatDoesNotRead) {
+  EXPECT_TRUE(is_remembered({Heartbeat::kUndecided, Heartbeat::kBehind}));
+}
+
+TEST_F(OldDecision, IsNotKeptForALeaderThatOnlyWaitsForALateRank) {
+  EXPECT_FALSE(is_remembered({Heartbeat::kUndecided, 0}));
+}
+
+TEST_F(OldDecision, IsNotKeptForANodeThatIsOnlyBusy) {
+  EXPECT_FALSE(is_remembered({Heartbeat::kBehind, 0}));
+}
+
 TEST(ShortLivedTeams, WithinANodeLeaveNothingToRemember) {
   FakeNode fake(0, 1);
   for (FakeNode::Rank& rank : fake.ranks) rank.open({7, 1}, Arguments{}).start({}, 0, fake.now);
