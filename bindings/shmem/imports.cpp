@@ -30,15 +30,22 @@ std::uintptr_t definition_of(std::string_view name) {
   return first;
 }
 
-std::uintptr_t later_definition_of(std::string_view name) {
-  bool is_later = false;
-  std::uintptr_t first = 0;
+std::uintptr_t c_library_definition_of(std::string_view name) {
+  std::uintptr_t found = 0;
   ElfObject::for_each([&](const ElfObject& object) {
     const ElfObject::Symbol* symbol = object.definition(name);
-    if (is_later && first == 0 && symbol != nullptr) first = object.address_of(*symbol);
-    is_later = is_later || object.contains(&kInThisLibrary);
+    if (symbol != nullptr && object.definition("gnu_get_libc_version") != nullptr)
+      found = object.address_of(*symbol);
   });
-  return first;
+  return found;
+}
+
+bool is_defined_by_executable(std::string_view name) {
+  bool found = false;
+  ElfObject::for_each([&, index = 0](const ElfObject& object) mutable {
+    if (index++ == 0) found = object.definition(name) != nullptr;
+  });
+  return found;
 }
 
 bool was_loaded_earlier(std::uintptr_t address) {

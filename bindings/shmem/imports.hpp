@@ -11,8 +11,9 @@ namespace landfall::shmem {
 
 /// Where the loader sends calls of the function `name`, or 0.
 std::uintptr_t definition_of(std::string_view name);
-/// The first definition in an object that comes after this library, or 0.
-std::uintptr_t later_definition_of(std::string_view name);
+/// The C library's own function `name`, or 0.
+std::uintptr_t c_library_definition_of(std::string_view name);
+bool is_defined_by_executable(std::string_view name);
 
 /// Whether `address` lies in an object that comes before this library.
 bool was_loaded_earlier(std::uintptr_t address);

@@ -36,14 +36,11 @@ void run_unless_twin_has(int status, void* entry) {
   if (function != nullptr) function(status, argument);
 }
 
-// Not dlsym, which would wait for another thread's dlopen.
-OnExit next_on_exit() {
-  static std::atomic<std::uintptr_t> next = 0;
-  if (next == 0) {
-    const std::uintptr_t later = later_definition_of("on_exit");
-    next = later != 0 ? later : definition_of("on_exit");
-  }
-  return reinterpret_cast<OnExit>(next.load());
+// Not dlsym, which would wait for another thread's dlopen. And ISO C leaves the name to programs.
+OnExit real_on_exit() {
+  static std::atomic<std::uintptr_t> real = 0;
+  if (real == 0) real = c_library_definition_of("on_exit");
+  return reinterpret_cast<OnExit>(real.load());
 }
 
 int add(ExitHandler function, void* argument) {
@@ -51,7 +48,7 @@ int add(ExitHandler function, void* argument) {
   auto* const entry = static_cast<Handler*>(std::malloc(sizeof(Handler)));
   if (entry == nullptr) return -1;
   *entry = {function, argument};
-  if (next_on_exit()(run_unless_twin_has, entry) != 0) {
+  if (real_on_exit()(run_unless_twin_has, entry) != 0) {
     std::free(entry);
     return -1;
   }
@@ -63,18 +60,20 @@ int add(ExitHandler function, void* argument) {
 }  // namespace
 
 void follow_on_exit_in(const void* code) {
-  if (was_loaded_earlier(reinterpret_cast<std::uintptr_t>(next_on_exit())))
+  if (definition_of("on_exit") == reinterpret_cast<std::uintptr_t>(real_on_exit()))
     redirect_in(code, "on_exit", reinterpret_cast<std::uintptr_t>(add));
 }
 
-void on_exit_only(ExitHandler handler) { next_on_exit()(handler, nullptr); }
+void on_exit_only(ExitHandler handler) { real_on_exit()(handler, nullptr); }
 
 bool can_run_exit_handlers() {
-  const auto next = reinterpret_cast<std::uintptr_t>(next_on_exit());
-  const bool is_hidden = was_loaded_earlier(next);
+  const auto real = reinterpret_cast<std::uintptr_t>(real_on_exit());
+  const bool is_hidden = was_loaded_earlier(real);
+  // As with a static ThreadSanitizer. No import shows whether the program calls that one.
+  if (is_hidden && is_defined_by_executable("on_exit")) return false;
   // Otherwise only a library that is loaded with RTLD_DEEPBIND goes past this one.
   return !is_imported("on_exit", [&](std::uintptr_t target) {
-    return is_hidden ? target != reinterpret_cast<std::uintptr_t>(add) : target == next;
+    return is_hidden ? target != reinterpret_cast<std::uintptr_t>(add) : target == real;
   });
 }
 

@@ -8,7 +8,8 @@
 **Cause.** The C library then comes first in the loader's order, so `on_exit` was not the library's.
 
 **Fix.** The [hook for new objects](load-hooks-hide-each-other.md) redirects their references to `on_exit`, before any constructor
-can add a handler. A program with `-pg` has a hook of its own, and keeps the older bug.
+can add a handler. A program with `-pg` has a hook of its own, and keeps the older bug. So does
+[one with ThreadSanitizer](shmem-static-tsan-on-exit-runs-late.md).
 
 **Cost.** In such a program, every object's relocations are read once more as it is loaded.
 

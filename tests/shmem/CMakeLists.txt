@@ -179,6 +179,16 @@ set_target_properties(shmem_on_exit_while_loading shmem_on_exit_library PROPERTI
 shmem_test(on_exit_needs_no_lock_of_the_loader 7 "loaded 7"
            $<TARGET_FILE:shmem_on_exit> load $<TARGET_FILE:shmem_on_exit_while_loading>)
 shmem_test(on_exit_through_a_library 7 "first second 7 third" $<TARGET_FILE:shmem_through_a_library> errx)
+# ThreadSanitizer has an on_exit of its own.
+set_tests_properties(shmem.on_exit_through_a_library PROPERTIES LABELS no-tsan)
+
+add_library(shmem_ending_library SHARED ending_library.c)
+add_executable(shmem_own_on_exit own_on_exit.c)
+target_link_libraries(shmem_ending_library PRIVATE landfall_shmem)
+target_link_libraries(shmem_own_on_exit PRIVATE shmem_ending_library)
+set_target_properties(shmem_ending_library shmem_own_on_exit PROPERTIES
+                      C_VISIBILITY_PRESET default LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+shmem_test(a_program_may_name_a_function_on_exit 7 "^" $<TARGET_FILE:shmem_own_on_exit>)
 
 add_executable(shmem_loaded_late loaded_late.c)
 add_executable(shmem_locked_malloc locked_malloc.c)
@@ -300,6 +310,10 @@ if(NOT LANDFALL_SANITIZE)
   target_link_libraries(shmem_slow_exit PRIVATE landfall_shmem -fsanitize=thread)
   shmem_test(global_exit_leaks_no_thread 0 "^"
              ${two_nodes} -- env -u TSAN_OPTIONS $<TARGET_FILE:shmem_slow_exit>)
+  add_executable(shmem_static_sanitizer static_sanitizer.c)
+  target_link_libraries(shmem_static_sanitizer PRIVATE shmem_ending_library -fsanitize=thread
+                        $<$<C_COMPILER_ID:GNU>:-static-libtsan>)
+  shmem_test(on_exit_of_a_static_sanitizer 7 "saved 7" $<TARGET_FILE:shmem_static_sanitizer>)
 endif()
 
 function(shmem_build name status pattern)
