@@ -16,7 +16,8 @@ set_source_files_properties(advice.cpp fork.cpp fork_tracer.cpp protections.cpp
                             PROPERTIES COMPILE_OPTIONS "-fno-sanitize=all;-fno-stack-protector")
 # nodelete: the handlers for exit and fork must outlive a dlclose.
 # initfirst: its fork handlers must be the oldest. So no other constructor may need a library.
-target_link_options(landfall_shmem PRIVATE LINKER:-z,nodelete LINKER:-z,initfirst
+# init: names nothing, so _init is not run. It would call __gmon_start__ before a sanitizer has started.
+target_link_options(landfall_shmem PRIVATE LINKER:-z,nodelete LINKER:-z,initfirst LINKER:-init,landfall_none
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(landfall_shmem PROPERTIES
   EXPORT_NAME shmem VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}

@@ -314,6 +314,10 @@ if(NOT LANDFALL_SANITIZE)
   target_link_libraries(shmem_static_sanitizer PRIVATE shmem_ending_library -fsanitize=thread
                         $<$<C_COMPILER_ID:GNU>:-static-libtsan>)
   shmem_test(on_exit_of_a_static_sanitizer 7 "saved 7" $<TARGET_FILE:shmem_static_sanitizer>)
+  if(TARGET landfall_mpi)
+    shmem_test(a_static_sanitizer_under_the_preload 7 "saved 7"
+               env LD_PRELOAD=$<TARGET_FILE:landfall_mpi> $<TARGET_FILE:shmem_static_sanitizer>)
+  endif()
 endif()
 
 function(shmem_build name status pattern)
