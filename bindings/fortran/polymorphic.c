@@ -226,13 +226,17 @@ int lf_fortran_is_copy_(const struct array* array) {
   return may_be_copy(array) && !lf_fortran_is_lasting(array->data);
 }
 
-/* `is_component` says that its elements are parts of larger ones. */
+/* `is_component` says that its elements are parts of larger ones, or that it has lost a stride: for
+   a BIND(C) procedure gfortran multiplies the strides by the span, even by an unset one of 0. */
 void lf_fortran_strides_(const struct array* array, int64_t* byte_strides, int* is_component) {
   const ptrdiff_t span = span_of(array);
+  *is_component = span != (ptrdiff_t)array->element_bytes;
   for (int i = 0; i < array->rank; ++i) {
     byte_strides[i] = (int64_t)((size_t)array->dimensions[i].stride * span);
+    if (byte_strides[i] == 0 && array->dimensions[i].upper > array->dimensions[i].lower) {
+      *is_component = true;
+    }
   }
-  *is_component = span != (ptrdiff_t)array->element_bytes;
 }
 
 struct variable lf_fortran_scalar_(const struct scalar* scalar) {

@@ -15,7 +15,8 @@ and a pointer copies it. The library believed any span whose last element was ma
 
 **Fix** One function, `span_of`, judges the span for every call. One below the size of an element, or one that reaches beyond
 the mapped memory on both sides of the array, cannot be true. The element's size then takes its place, and the strides stay.
-Any other span that exceeds an element is refused, so no leftover moves a wrong element.
+Any other span that exceeds an element is refused, so no leftover span moves a wrong element.
+[A `bind(c)` procedure hides it in the strides](fortran-bind-c-wrapper-repeats-first-element.md).
 
 **Tried and failed** Taking every negative span for a leftover. In a `bind(c)` procedure gfortran 12 gives a reversed component a
 negative span and a negative stride, if its size does not divide the cell's. That pair is refused. If the procedure reverses the

@@ -23,7 +23,8 @@ foreach(level O0 O2)
   add_binding_test(fortran.forms_${level} fortran_forms_${level})
 
   add_binding_program(fortran_unset_span_${level} landfall_fortran check.f90 unset_span.f90)
-  target_compile_options(fortran_unset_span_${level} PRIVATE -${level})
+  # gfortran warns of the span that it has left unset.
+  target_compile_options(fortran_unset_span_${level} PRIVATE -${level} -Wno-maybe-uninitialized)
   set_target_properties(fortran_unset_span_${level} PROPERTIES
                         Fortran_MODULE_DIRECTORY unset_span_${level})
   add_binding_test(fortran.unset_span_${level} fortran_unset_span_${level})

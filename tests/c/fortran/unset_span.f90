@@ -111,6 +111,17 @@ contains
     call lf_free(job, heap)
   end subroutine
 
+  ! gfortran multiplies the leftover into the strides of such a procedure.
+  subroutine gather_in_bind_c(depth) bind(c)
+    use, intrinsic :: iso_c_binding, only: c_double
+    real(c_double) :: depth(:)
+    real(c_double) :: gathered(size(depth), ranks)
+    integer :: stat
+
+    call lf_allgather(world, depth, gathered, stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "where this component lies")
+  end subroutine
+
   ! Here a negative span is no leftover.
   subroutine reduce_in_bind_c(waves) bind(c)
     use, intrinsic :: iso_c_binding, only: c_double_complex
@@ -140,6 +151,7 @@ program unset_span
   call refuse_component(8_int64)
   call refuse_reversed_pointer()
   call refuse_negated_span()
+  call refuse_lost_stride(0_int64)
   call lf_leave(job)
 
 contains
@@ -170,6 +182,17 @@ contains
     allocate (cells(100000))
     heat => cells%heat
     call reduce_backwards(heat)
+  end subroutine
+
+  subroutine refuse_lost_stride(leftover)
+    integer(int64), intent(in) :: leftover
+    type(column(:)), allocatable, target :: sea
+
+    call leave_behind(leftover)
+    allocate (column(4) :: sea)
+    sea%depth(1:4) = steps
+    call gather_in_bind_c(sea%depth)
+    deallocate (sea)
   end subroutine
 
   subroutine refuse_negated_span()
