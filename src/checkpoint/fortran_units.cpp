@@ -19,6 +19,7 @@
 
 #include "base/fd.hpp"
 #include "base/scope_exit.hpp"
+#include "base/valgrind.hpp"
 #include "checkpoint/program_symbols.hpp"
 
 namespace landfall {
@@ -95,9 +96,11 @@ class MemoryReader {
 
   /// At most PIPE_BUF bytes.
   bool copy(Address from, void* to, std::size_t bytes) const {
-    // A sanitizer's write() would object to the address.
-    return ::syscall(SYS_write, in_.get(), from, bytes) > 0 &&
-           ::read(out_.get(), to, bytes) == static_cast<ssize_t>(bytes);
+    // Valgrind, and a sanitizer's write(), would object to the address.
+    VALGRIND_DISABLE_ERROR_REPORTING;
+    const bool is_written = ::syscall(SYS_write, in_.get(), from, bytes) > 0;
+    VALGRIND_ENABLE_ERROR_REPORTING;
+    return is_written && ::read(out_.get(), to, bytes) == static_cast<ssize_t>(bytes);
   }
 
   /// Calls `visit(place, word)` for each word that could be a result of malloc.

@@ -60,7 +60,12 @@ if(VALGRIND)
   add_test(NAME fortran.padded_types
            COMMAND landfall_cli run --ranks-per-node 2 --heap 8MiB --silence 1min --
                    ${VALGRIND} -q --error-exitcode=9 --leak-check=no $<TARGET_FILE:fortran_padded_types>)
-  set_tests_properties(fortran.padded_types PROPERTIES TIMEOUT 120 PROCESSORS 2 LABELS no-sanitizer)
+  # Only with restarts does a checkpoint search for the units.
+  add_test(NAME fortran.search_for_units
+           COMMAND landfall_cli run --ranks-per-node 2 --heap 8MiB --silence 1min --max-restarts 1 --
+                   ${VALGRIND} -q --error-exitcode=9 --leak-check=no $<TARGET_FILE:fortran_padded_types>)
+  set_tests_properties(fortran.padded_types fortran.search_for_units PROPERTIES
+                       TIMEOUT 120 PROCESSORS 2 LABELS no-sanitizer)
 endif()
 
 add_binding_program(fortran_two_stops "landfall_fortran;Threads::Threads" two_stops.c
