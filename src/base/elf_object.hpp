@@ -30,6 +30,7 @@ class ElfObject {
   }
 
   bool contains(const void* address) const;
+  bool has_gnu_hash_table() const { return hashes_ != nullptr; }
   /// Null if the object does not export `name`, or has no GNU hash table.
   const Symbol* definition(std::string_view name) const;
   std::uintptr_t address_of(const Symbol& symbol) const { return base_ + symbol.st_value; }

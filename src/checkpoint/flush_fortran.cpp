@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/elf_object.hpp"
 #include "base/fd.hpp"
 #include "base/scope_exit.hpp"
 #include "checkpoint/fortran_units.hpp"
@@ -75,10 +76,35 @@ struct Statement {
   std::array<void*, 32> rest{};
 };
 
+/// An object's own functions. It holds a libgfortran if it has `write`.
+struct Calls {
+  explicit Calls(const std::function<Call(const char*)>& find)
+      : write(find("_gfortran_st_write")),
+        inquire(find("_gfortran_st_inquire")),
+        flush(find("_gfortran_st_flush")) {}
+
+  Call write, inquire, flush;
+};
+
 struct LoadedObject {
   std::string path;  ///< Empty for the program.
   FortranImage image;
+  /// Nothing if only the loader can find them, or keep them from being unloaded. Its lock is
+  /// avoided, since a plugin's constructor holds it, and may wait for this thread.
+  std::optional<Calls> calls;
 };
+
+std::optional<Calls> lasting_calls_of(const dl_phdr_info& info) {
+  const ElfObject object(info);
+  if (!object.has_gnu_hash_table()) return std::nullopt;
+  const Calls calls([&](const char* name) {
+    const ElfObject::Symbol* symbol = object.definition(name);
+    return symbol != nullptr ? reinterpret_cast<Call>(object.address_of(*symbol)) : nullptr;
+  });
+  // The loader keeps the object that this library's own reference is bound to.
+  const bool stays = *info.dlpi_name == 0 || calls.write == _gfortran_st_write;
+  return calls.write == nullptr || stays ? std::optional(calls) : std::nullopt;
+}
 
 std::vector<LoadedObject> loaded_objects() {
   std::vector<LoadedObject> objects;
@@ -91,7 +117,8 @@ std::vector<LoadedObject> loaded_objects() {
       image.addresses.bytes = start + segment.p_memsz - image.addresses.offset;
       image.variables.push_back({start + segment.p_filesz, segment.p_memsz - segment.p_filesz});
     }
-    static_cast<std::vector<LoadedObject>*>(list)->push_back({info->dlpi_name, image});
+    static_cast<std::vector<LoadedObject>*>(list)->push_back(
+        {info->dlpi_name, image, lasting_calls_of(*info)});
     return 0;
   };
   ::dl_iterate_phdr(add, &objects);
@@ -259,10 +286,10 @@ std::optional<std::string> flush_and_remove_held(std::vector<WrittenUnit>& units
   return loss;
 }
 
-std::optional<std::string> flush_units_of(void* handle, const FortranImage& image) {
-  if (own_function(handle, image, "_gfortran_st_write") == nullptr) return std::nullopt;
-  const Call inquire = own_function(handle, image, "_gfortran_st_inquire");
-  const Call flush = own_function(handle, image, "_gfortran_st_flush");
+std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage& image) {
+  if (calls.write == nullptr) return std::nullopt;
+  const Call inquire = calls.inquire;
+  const Call flush = calls.flush;
 
   const auto ask_if_open = [&](std::int32_t unit) {
     return inquire != nullptr ? is_open(inquire, unit) : is_open_by_hidden_calls(image, unit);
@@ -314,15 +341,22 @@ std::optional<std::string> flush_units_of(void* handle, const FortranImage& imag
   return loss;
 }
 
+std::optional<std::string> flush_units_of(const LoadedObject& object) {
+  if (object.calls) return flush_units_of(*object.calls, object.image);
+  const std::string& path = object.path;
+  void* handle = ::dlopen(path.empty() ? nullptr : path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
+  if (handle == nullptr) return std::nullopt;
+  const ScopeExit closes([&] { ::dlclose(handle); });
+  const Calls calls([&](const char* name) { return own_function(handle, object.image, name); });
+  return flush_units_of(calls, object.image);
+}
+
 }  // namespace
 
 std::optional<std::string> flush_fortran() try {
   std::optional<std::string> first_loss;
-  for (const auto& [path, image] : loaded_objects()) {
-    void* handle = ::dlopen(path.empty() ? nullptr : path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
-    if (handle == nullptr) continue;
-    const ScopeExit closes([&] { ::dlclose(handle); });
-    const std::optional<std::string> loss = flush_units_of(handle, image);
+  for (const LoadedObject& object : loaded_objects()) {
+    const std::optional<std::string> loss = flush_units_of(object);
     if (!first_loss) first_loss = loss;
   }
   ::dlerror();  // NOLINT(concurrency-mt-unsafe): each thread has its own, which this clears.

@@ -48,6 +48,22 @@ if(LANDFALL_FORTRAN)
   list(APPEND languages Fortran)
 endif()
 
+add_executable(load_plugin load_plugin.c)
+function(add_constructor_test name)
+  add_library(${name} MODULE checkpoint_in_constructor.c ${ARGN})
+  target_link_libraries(${name} PRIVATE landfall Threads::Threads)
+  set_target_properties(${name} PROPERTIES Fortran_MODULE_DIRECTORY ${name}.modules)
+  add_test(NAME restart.${name}
+           COMMAND landfall_cli run --ranks-per-node 2 --max-restarts 1 --
+                   $<TARGET_FILE:load_plugin> $<TARGET_FILE:${name}>)
+  # A sanitizer's runtime may take the loader's lock itself.
+  set_tests_properties(restart.${name} PROPERTIES TIMEOUT 60 LABELS no-sanitizer)
+endfunction()
+add_constructor_test(checkpoint_in_constructor)
+if(LANDFALL_FORTRAN)
+  add_constructor_test(checkpoint_in_fortran_constructor buffering_model.f90)
+endif()
+
 # Each class of a Python file is one test, so that they run side by side.
 function(add_restart_tests file)
   foreach(class IN LISTS ARGN)
