@@ -20,9 +20,10 @@ port=$((20000 + SLURM_JOB_ID % 10000))
 # srun fails if it loses any launcher, but the job has succeeded if any launcher says so.
 export SUCCEEDED=$PWD/landfall-$SLURM_JOB_ID.succeeded
 
-# Each node opens the input itself. srun stops copying it once a node that does not read is full.
-export JOB_INPUT_FILE=
-[[ -f /dev/stdin ]] && JOB_INPUT_FILE=$(readlink /proc/$$/fd/0) && exec < /dev/null
+# Each node opens a large input itself. srun stops copying it once a node that does not read is full.
+JOB_INPUT_FILE=$(find "$(readlink /proc/$$/fd/0)" -maxdepth 0 -type f -size +100k 2> /dev/null)
+export JOB_INPUT_FILE
+[[ $JOB_INPUT_FILE ]] && exec < /dev/null
 
 # shellcheck disable=SC2016 # Each node's shell expands its own SLURM_NODEID.
 srun --mpi=none --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpu-bind=none \

@@ -14,9 +14,10 @@ export LANDFALL_TOKEN
 first_node=$(scontrol show hostnames | head -n 1)
 port=$((20000 + SLURM_JOB_ID % 10000))
 
-# Each node opens the input itself. srun stops copying it once a node that does not read is full.
-export JOB_INPUT_FILE=
-[[ -f /dev/stdin ]] && JOB_INPUT_FILE=$(readlink /proc/$$/fd/0) && exec < /dev/null
+# Each node opens a large input itself. srun stops copying it once a node that does not read is full.
+JOB_INPUT_FILE=$(find "$(readlink /proc/$$/fd/0)" -maxdepth 0 -type f -size +100k 2> /dev/null)
+export JOB_INPUT_FILE
+[[ $JOB_INPUT_FILE ]] && exec < /dev/null
 
 # shellcheck disable=SC2016 # Each node's shell expands its own SLURM_NODEID.
 srun --mpi=none --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpu-bind=none \

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Not changed.** By reading, `PmixBootstrap::poll_all` has such a deadline too. It runs only after Open MPI 4's server has stalled, and was not shown to fail.
+The wait under PMIx had [the same mistake](pmix-poll-counts-suspension.md).
 
 **Test.** `mpi.around_init.suspension`.

@@ -6,10 +6,13 @@
 
 **Cause.** srun copies its input to all tasks, and stops once the buffers of one are full. Only one task reads.
 
-**Fix.** If the input is a file, the two examples with `landfall run` have each node open it. `job.sbatch` has no launcher, and leaves the input to srun.
+**Fix.** If the input is a named file of more than 100 KiB, each task opens it. Any other is left to srun.
 
-**Tried and failed.** `srun --input=FILE`, which srun reads and copies in the same way.
+**Tried and failed.** `srun --input=FILE`, which srun reads and copies in the same way. Opening every file, which broke a here-document
+under `salloc`, as a tester found: bash has removed its name.
 
-**Cost.** Every node must see that file, as the first already had to.
+**Considered and not built.** `srun --input=0` in `job.sbatch` would take the input from programs whose other ranks read it too.
 
-**Test.** `launch.other_launchers.Slurm`, `test_the_examples_pass_on_a_large_input`.
+**Cost.** Every node must see that file. A large pipe, or a large file without a name, still meets srun's limit.
+
+**Test.** `launch.other_launchers.Slurm`, the three tests with `input` in their names.

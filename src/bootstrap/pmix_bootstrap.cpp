@@ -17,6 +17,7 @@
 
 #include "base/clock.hpp"
 #include "base/patience.hpp"
+#include "base/silence.hpp"
 #include "bootstrap/attendant.hpp"
 #include "bootstrap/fields.hpp"
 #include "bootstrap/pmix_library.hpp"
@@ -233,11 +234,11 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
   }
 
   void poll_all(const std::string& key) const {
-    const Time deadline = clock_now() + timeout_;
-    for (;; std::this_thread::sleep_for(kRollCallPause)) {
-      const std::vector<int> ranks = missing(key, std::max(deadline - clock_now(), kRollCallTime));
+    for (Silence waited(clock_now());; std::this_thread::sleep_for(kRollCallPause)) {
+      const Duration limit = std::max(timeout_, waited.look(clock_now()) + kRollCallTime);
+      const std::vector<int> ranks = missing(key, limit, waited);
       if (ranks.empty()) return;
-      if (clock_now() >= deadline) throw lateness(ranks);
+      if (waited.look(clock_now()) >= timeout_) throw lateness(ranks);
     }
   }
 
@@ -262,8 +263,14 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
                 0, ranks.front());
   }
 
-  /// The ranks whose `key` does not turn up in time.
   std::vector<int> missing(const std::string& key, Duration patience) const {
+    Silence waited(clock_now());
+    return missing(key, patience, waited);
+  }
+
+  /// The ranks whose `key` does not turn up before `waited`, which leaves out a suspension of the
+  /// job, reaches `limit`.
+  std::vector<int> missing(const std::string& key, Duration limit, Silence& waited) const {
     std::vector<std::future<pmix_status_t>> answers;
     answers.reserve(size_);
     for (int rank = 0; rank < size_; ++rank) {
@@ -274,11 +281,13 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
         return pmix_->get_nb(call->processes.data(), call->key.c_str(), nullptr, 0, done, call);
       }));
     }
-    const Time deadline = clock_now() + patience;
     std::vector<int> ranks;
     for (int rank = 0; rank < size_; ++rank) {
-      const bool answered = answers[rank].wait_until(deadline) == std::future_status::ready;
-      if (!answered || answers[rank].get() != PMIX_SUCCESS) ranks.push_back(rank);
+      const auto is_answered = [&](Duration time) {
+        return answers[rank].wait_for(time) == std::future_status::ready;
+      };
+      while (waited.look(clock_now()) < limit && !is_answered(kRollCallPause)) continue;
+      if (!is_answered({}) || answers[rank].get() != PMIX_SUCCESS) ranks.push_back(rank);
     }
     return ranks;
   }

@@ -45,9 +45,12 @@ class OpenMpi(JoinTest):
         if "OMPI_MCA_orte_hnp_uri" not in self.succeeds(self.mpirun("env")):
             self.cannot_run("only Open MPI 4 can go on")
         program = BIN / "mpi_and_job"
+        late = "echo ready; until [ $OMPI_COMM_WORLD_RANK != 1 -o -e go ]; do sleep 0.05; done"
         job = self.mpirun(program, "join", f"sh={program} vanish", "landfall",
                           *["leave", "join"] * 3, "landfall", "leave",
-                          LANDFALL_STARTUP_TIMEOUT="10s")
+                          f"sh={late}", "join", "leave", LANDFALL_STARTUP_TIMEOUT="10s")
+        # The ranks now do without fences. That wait must not count a suspension either.
+        self.suspend_in_the_join([job], timeout=10)
         self.assertEqual(self.succeeds(job).count(": sum 3\n"), 6, job.text)
 
     def test_ranks_end_once_mpirun_is_killed(self):
@@ -302,6 +305,21 @@ class Slurm(LaunchTest):
         text = self.in_slurm("; ".join(f"batch -N3 -i input {EXAMPLES}/{name}.sbatch sh task"
                                        for name in ("without_pmix", "with_spare")))
         self.assertEqual(text.count("30000000\n"), 2, text)
+
+    def test_the_example_with_pmix_gives_a_large_input_to_any_rank_that_reads(self):
+        (self.folder / "input").write_bytes(bytes(30_000_000))
+        (self.folder / "task").write_text(
+            '[ $((SLURM_PROCID % 3)) = 0 ] && timeout 20 wc -c; exec stepping_rank 1')
+        text = self.in_slurm(f"batch -i input {EXAMPLES}/job.sbatch sh task")
+        self.assertEqual((text.count("30000000\n"), text.count("of 4 on")), (2, 4), text)
+
+    def test_the_examples_pass_on_an_input_that_has_no_name(self):
+        (self.folder / "input").write_bytes(bytes(110_000))
+        text = self.in_slurm("; ".join(
+            f"cp input gone; {{ rm gone; salloc -N3 --ntasks-per-node=1 "
+            f"bash {EXAMPLES}/{name}.sbatch wc -c; }} < gone"
+            for name in ("job", "without_pmix", "with_spare")))
+        self.assertEqual(text.count("110000\n"), 3 + 1 + 1, text)
 
     def test_a_batch_script_needs_no_srun(self):
         text = self.in_slurm(
