@@ -9,8 +9,8 @@ went on. From then on every job mixed two members, with status 0. In 0.4.0 the r
 
 **Fix.** A launcher that has seen its run given up leaves with an error if a peer has gone on from its values.
 
-**Cost.** At first the survivor's next run failed with it, [and so did all later ones](retry-loop-never-runs-again.md).
-Now it waits. Machines that return only after the survivor has left
+**Cost.** The survivor's next run fails with it, [and so may all later ones](retry-loop-never-runs-again.md).
+0.4.0 ran those. Machines that return only after the survivor has left
 [can still mix](identical-runs-mix.md).
 
 **Test.** `restart.runs.LostRuns`: `test_do_not_join_the_survivors_next_member`.

@@ -10,6 +10,6 @@ launcher, from step 9 of the finished run. The result was wrong, with status 0. 
 **Fix.** It leaves them if a launcher was succeeded without being known to be gone. And last words stay when the next job starts, since the
 sleeper may wake any number of runs later.
 
-**Cost.** That note stays until later words replace it. A sleeper that wakes just as the next run's launcher of its node rank calls can have that one refused.
+**Cost.** That note stays. A sleeper that wakes just as the next run's launcher of its node rank calls can have that one refused.
 
 **Test.** `restart.machines.Sleepers`.

@@ -1,16 +1,15 @@
-# After a lost run, a retry loop that exported its try number never formed a job again
+# After a lost run, a retry loop that exports its try number never forms a job again
 
 **Found by** an independent tester (a model), part: the operator's tools.
 
 **How it showed.** Two of three machines rebooted, and came back at try 1. The survivor gave up and went on to try 2. That failed, and so did
-every later try, with "may belong to another run". 0.4.0 succeeded at the second.
+every later try, with "may belong to another run". The same happens if the survivor is a spare. 0.4.0 succeeded at the second.
 
-**Cause.** The survivor's next launcher [failed along with the returned ones](rebooted-machines-join-next-member-after-lost-run.md), so the
-counts stayed one apart.
+**Cause.** The survivor's next launcher [fails along with the returned ones](rebooted-machines-join-next-member-after-lost-run.md), so the
+counts stay one apart.
 
-**Fix.** A returned launcher says that it leaves only to catch up, and one whose session has moved on waits for its successor. All still fail
-if the returned launcher's own session has moved on from a job, since a value may then have passed between the machines.
+**Tried and failed.** The survivor waited for the returned machines' next try. That [gave a wrong result](catching-up-joins-another-member.md), and was undone.
 
-**Cost.** If the returned machine does not try again, the survivor's next run fails only after `--startup-timeout`.
+**Open.** To launchers, a member's number that the reboot has reset looks like any variable that differs by machine.
 
-**Test.** `restart.runs.Reboots`, `test_catch_up_with_a_loop_that_counts_its_tries`.
+**Test.** `known.retry-loop-never-runs-again`.

@@ -12,7 +12,7 @@ not if it had failed or succeeded.
 too, and with `run + node` it has the other's old value. So it is exempt if its own session has moved on from a job, and the other's note
 is removed once all launchers were heard to know the outcome, even if their successors have called since.
 
-**Cost.** None, since [the survivor waits](retry-loop-never-runs-again.md) for the other loop to catch up.
+**Cost.** The survivor's next run [fails with it](retry-loop-never-runs-again.md), where 0.4.0 ran it.
 
 **Test.** `restart.runs.Reboots`: `test_after_the_last_restart_join_no_later_member`, and
 `test_are_not_suspected_of_a_launcher_that_is_only_early` for the healthy loop.

@@ -21,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kVariable = "value of ";
+constexpr std::size_t kRunsWithLastWords = 16;
 
 /// A shell changes these by itself, and a setting may be put right for one machine.
 bool is_incidental(std::string_view variable) {
@@ -76,11 +77,11 @@ Succession::Succession(const Launch& launch, const std::string& token) {
         pack({name_machine(), launch.seat->rendezvous, std::to_string(launch.seat->node)});
     trail_note_ = Note(seat + std::to_string(::getsid(0)), token);
     failure_note_ = Note(pack({seat, std::to_string(::getsid(0))}), token);
-    last_words_note_ = Note(seat, token);
+    last_words_note_ = Note(pack({seat, "last words"}), token);
     contacts_note_ =
         Note(pack({launch.seat->rendezvous, std::to_string(launch.seat->node)}), token);
   }
-  last_words_ = last_words_note_.read();
+  last_words_ = unpack(last_words_note_.read());
   Trail trail = decode_trail(trail_note_.read());
   failed_run_ = std::strtoull(failure_note_.read().c_str(), nullptr, 10);
   // A session's leader has no successor in it. It has forerunners if a shell has become it.
@@ -91,6 +92,13 @@ Succession::Succession(const Launch& launch, const std::string& token) {
   trail.begin({draw_ticket(), marks_of(launch)});
   trail_note_.write(encode(trail));
   trail_ = trail.abridged();
+}
+
+void Succession::leave_last_words(const std::string& words) const {
+  Fields all = last_words_;
+  if (all.size() >= kRunsWithLastWords) all.erase(all.begin());
+  all.push_back(words);
+  last_words_note_.write(pack(all));
 }
 
 void Succession::note_start(const std::set<std::string>& companions) const {

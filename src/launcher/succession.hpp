@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "bootstrap/fields.hpp"
 #include "launcher/launch.hpp"
 #include "launcher/note.hpp"
 #include "launcher/trail.hpp"
@@ -17,11 +18,11 @@ class Succession {
 
   /// For the other launchers.
   const Trail& trail() const { return trail_; }
-  /// What an earlier launcher here could not tell all others of its run, or nothing.
-  const std::string& last_words() const { return last_words_; }
+  /// What earlier launchers here could not tell all others of their runs.
+  const Fields& last_words() const { return last_words_; }
   /// The job has started, with the launchers of these ids. Earlier runs no longer matter.
   void note_start(const std::set<std::string>& companions) const;
-  void leave_last_words(const std::string& words) const { last_words_note_.write(words); }
+  void leave_last_words(const std::string& words) const;
   /// The run that the last job of this session was, if it failed, or else 0.
   std::uint64_t failed_run() const { return failed_run_; }
   void note_failure(std::uint64_t run) const { failure_note_.write(std::to_string(run)); }
@@ -40,7 +41,7 @@ class Succession {
   Note last_words_note_;
   Note contacts_note_;
   Trail trail_;
-  std::string last_words_;
+  Fields last_words_;
   std::uint64_t failed_run_ = 0;
 };
 

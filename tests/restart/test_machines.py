@@ -474,6 +474,35 @@ class Sleepers(MachinesTest):
             self.assertIn("restored nothing", self.succeeds(launcher))
 
 
+class ForgottenSleepers(MachinesTest):
+    NODES, SPARES = 2, 0
+    LINE = ("--max-restarts 2 --startup-timeout 15s", "sh", "-c",
+            f"[ -e again ] && exec {BIN / 'saving_rank'} restore say=anew; "
+            f"{BIN / 'saving_rank'} restore save=1 say=ready await_error#0 await_error#1")
+
+    def test_learn_of_the_end_though_the_witness_of_their_succession_is_lost(self):
+        for machine in (0, 1):
+            self.boot(machine, *self.LINE)
+        self.await_text("ready", 2)
+        paused = self.signal_all(0, signal.SIGSTOP)
+        old = self.launchers[0]
+        self.point_name_at(1)
+        self.boot(0, *self.LINE, place=1)
+        self.await_text("ready", 4)
+        self.kill(1)
+        self.boot(1, *self.LINE)
+        for launcher in self.launchers.values():
+            self.succeeds(launcher)
+        (self.folder / "again").touch()
+        self.boot(1, *self.LINE)
+        for pid in paused:
+            os.kill(pid, signal.SIGCONT)
+        self.assertNotIn("anew", self.succeeds(old))
+        self.boot(0, *self.LINE, place=1)
+        for launcher in self.launchers.values():
+            self.assertIn("restored nothing", self.succeeds(launcher))
+
+
 class MuteNameServers(MachinesTest):
     NODES, SPARES = 2, 1
 

@@ -293,20 +293,21 @@ class Reboots(LoopTest):
             self.assertNotEqual(job.finish(), 0, job.text)
             self.assertNotIn("joined", job.text)
 
-    def test_catch_up_with_a_loop_that_counts_its_tries(self):
-        options = "--nodes 2 --max-restarts 1 --grace 1m --startup-timeout 20s"
-        script = (f"[ -e go ] && exec {SAVER} say=try$TRY; [ $LANDFALL_RESTARTS = 0 ] && exit 1; "
+    def test_join_no_other_member_at_the_same_try(self):
+        options = "--nodes 2 --max-restarts 1 --grace 1m --startup-timeout 5s"
+        script = (f"[ -e go ] && exec {SAVER} say=joined; [ $LANDFALL_RESTARTS = 0 ] && exit 1; "
                   f"{SAVER} barrier say=ready await_error; {await_file('go')}; exit 1")
         loop = f"for TRY in 1 2 3; do export TRY; run -- sh -c '{script}' && break; done"
-        survivor = self.loop(0, options, loop)
-        returned = self.reboot(self.loop(1, options, loop), options, loop)
+        first, second = (f"export SEED={seed}; {loop}" for seed in (1, 2))
+        survivor = self.loop(0, options, second)
+        returned = self.reboot(self.loop(1, options, second), options, first)
         wait_for(lambda: self.processes("landfall-keeper", machine=1), "the new launcher")
         time.sleep(2)  # Nothing shows that it has met the old run.
         self.touch("go")
         for job in (survivor, returned):
             job.finish()
         for job in (survivor, returned):
-            self.assertEqual(re.findall(r": try(\d)", job.text), ["2"], job.text)
+            self.assertNotIn("joined", job.text)
 
     def test_in_a_later_member_join_none_after_it(self):
         options = self.TRIO + " --startup-timeout 5s"
@@ -342,6 +343,43 @@ class Reboots(LoopTest):
                 self.assertIn("joined", self.succeeds(job))
             for name in ("early", "go"):
                 (self.folder / name).unlink()
+
+
+class Leftovers(RunTest):
+    """Launchers 0 and 1 are killed. Their successors have new sessions, and differ."""
+
+    def start_beside_launcher_2(self, options):
+        old = [self.node(node, options, f"{SAVER} barrier say=ready await_error")
+               for node in range(3)]
+        old[0].await_text("ready")
+        time.sleep(1)  # For a spare to see the attempt run.
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for node in (0, 1):
+                self.signal_machine(node, number)
+        for job in old[:2]:
+            job.finish()
+        wait_for(lambda: not self.processes("saving_rank") + self.processes("landfall-engine"),
+                 "the end of the attempt")
+        jobs = [self.node(node, options + " --startup-timeout 3s", f"echo joined {node}")
+                for node in (0, 1)]
+        for job in jobs:
+            job.await_text("waiting for that to end")
+        return old[2], jobs
+
+    def test_a_spare_that_is_left_holds_up_no_later_run(self):
+        spare, jobs = self.start_beside_launcher_2(self.TRIO)
+        spare.process.terminate()
+        spare.finish()
+        for job in (*jobs, self.node(2, self.TRIO, "echo joined 2")):
+            self.succeeds(job)
+
+    def test_launchers_that_suspect_each_other_do_not_wait_for_ever(self):
+        survivor, jobs = self.start_beside_launcher_2("--nodes 3 --max-restarts 1")
+        survivor.process.terminate()
+        survivor.finish()
+        for job in jobs:
+            self.assertNotEqual(job.finish(), 0, job.text)
+            self.assertIn("has another command line", job.text.splitlines()[-1])
 
 
 class LateMachines(LoopTest):

@@ -124,10 +124,13 @@ bool AttemptAgreement::has_reached_all() const {
 void AttemptAgreement::receive(Status status, const RunOrder& order) {
   if (status.launcher == self_.launcher) return;
   Peer& peer = peers_[status.launcher];
-  has_lost_track_ |= peer.status && peer.status->incarnation != status.incarnation &&
-                     self_.run != 0 && peer.status->run == self_.run && !peer.is_gone &&
-                     !is_final(peer.status->phase);
+  self_.has_lost_track |= peer.status && peer.status->incarnation != status.incarnation &&
+                          self_.run != 0 && peer.status->run == self_.run && !peer.is_gone &&
+                          !is_final(peer.status->phase);
   if (turn_away(status, order)) return;
+  // The witness may be lost before the end.
+  if (status.run == self_.run || status.run == plan_.run)
+    self_.has_lost_track |= status.has_lost_track;
   const bool knew_it = peer.status && peer.status->incarnation == status.incarnation &&
                        !is_final(peer.status->phase);
   // It has run its first attempt since the two met, so it is not left over from an earlier run.
@@ -145,7 +148,7 @@ void AttemptAgreement::receive(Status status, const RunOrder& order) {
     self_.input = std::max(self_.input, news.input);
     newest_ballot_ = std::max(newest_ballot_, news.history.ballot);
   }
-  heed_ending(news, knew_it, order);
+  heed_ending(news, knew_it);
 }
 
 bool AttemptAgreement::has_other_command(const Status& status) const {
@@ -164,8 +167,9 @@ bool AttemptAgreement::turn_away(const Status& status, const RunOrder& order) {
   const bool is_early =
       order.has_moved_on ||
       (failed_run_ != 0 && (status.run == failed_run_ || ended_run_ == failed_run_));
-  // One that is only early for the next run finds the others ending.
-  const bool is_live = has_run && status.phase <= LauncherPhase::running && !status.interrupted &&
+  // One that is only early for the next run finds the others ending. A spare may outlast them all.
+  const bool is_live = has_run && status.history.ballot != 0 &&
+                       status.phase <= LauncherPhase::running && !status.interrupted &&
                        !status.is_leaving;
   may_be_out_of_step_ |= is_stranger && is_live && status.commands.size() == 1 && !is_early;
   const std::string name = name_all("launcher", {status.launcher});
@@ -178,9 +182,6 @@ bool AttemptAgreement::turn_away(const Status& status, const RunOrder& order) {
     why_behind_ = disorder = fmt::format("the job {}, and {} has gone on to another run",
                                          given_up_run_ != 0 ? "was given up" : "has ended", name);
   }
-  // If its own session has moved on too, a value may only have passed between them. Then all fail.
-  if (came_too_late && !why_behind_.empty() && !is_early && failed_run_ == 0)
-    self_.is_catching_up = true;
   if (order.place == RunOrder::Place::in_doubt && self_.run == 0 && !has_run)
     doubt_ = std::exchange(disorder, "");
   peer.estrangement =
@@ -193,6 +194,9 @@ bool AttemptAgreement::turn_away(const Status& status, const RunOrder& order) {
   peer.is_gone = true;
   if (self_.run != 0) return true;
   peer.status.reset();
+  // Two that turn each other away would keep each other waiting.
+  if (is_stranger && !has_run && std::ranges::count(status.unheard, self_.launcher) != 0)
+    return true;
   // To give up would put a loop of runs on this machine ahead of those on the others.
   waiting_since_ = awake_;
   return true;
@@ -253,7 +257,7 @@ void AttemptAgreement::note_fate(const Status& status) {
   }
 }
 
-void AttemptAgreement::heed_ending(const Status& peer, bool knew_it, const RunOrder& order) {
+void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
   // A launcher that has not seen the job run may belong to the next one.
   const bool is_our_run = peer.run == self_.run ? self_.run != 0 || knew_it
                                                 : peer.tag != 0 && peer.tag == self_.history.tag;
@@ -261,8 +265,8 @@ void AttemptAgreement::heed_ending(const Status& peer, bool knew_it, const RunOr
   // A spare of the others' run is not turned away, and must not end this one's wait either.
   if (self_.run == 0 && may_be_out_of_step_ && peer.command != self_.command) return;
   if (peer.phase == LauncherPhase::left && knew_it && self_.phase == LauncherPhase::idle &&
-      !peer.cause.empty() && !(peer.is_catching_up && order.has_moved_on)) {
-    quitter_ = Quitter{peer.cause, peer.is_in_doubt, peer.is_catching_up, awake_};
+      !peer.cause.empty()) {
+    quitter_ = Quitter{peer.cause, peer.is_in_doubt, awake_};
   }
   // One that has been replaced speaks only of an attempt that is past.
   if (peer.ballot < newest_ballot_) return;
@@ -545,7 +549,6 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
   // Its own reason would now name the launcher that has just left, too.
   if (!others_are_busy && quitter_) {
     self_.is_in_doubt = quitter_->is_in_doubt;
-    self_.is_catching_up = quitter_->is_catching_up;
     return end(LauncherPhase::left, quitter_->cause);
   }
   if (awake_ - waiting_since_ >= rules_.patience) {

@@ -84,7 +84,7 @@ class AttemptAgreement {
   /// Whether a launcher of this run has fallen silent without having heard of its end.
   bool has_absentee() const;
   /// Whether one has been succeeded though it may still be there, and so will not hear of the end.
-  bool has_lost_track() const { return has_lost_track_; }
+  bool has_lost_track() const { return self_.has_lost_track; }
   /// Whether all other launchers have fallen silent, and enough may be left to keep the job alive.
   bool is_stranded() const;
   /// Whether every launcher has been heard to be in this run.
@@ -113,7 +113,6 @@ class AttemptAgreement {
   struct Quitter {
     std::string cause;
     bool is_in_doubt = false;
-    bool is_catching_up = false;
     Duration heard_at{};
   };
 
@@ -126,7 +125,7 @@ class AttemptAgreement {
   void remember_run(const Status& peer);
   void forget_given_up_run();
   void note_fate(const Status& status);
-  void heed_ending(const Status& peer, bool knew_it, const RunOrder& order);
+  void heed_ending(const Status& peer, bool knew_it);
   void enter(LauncherPhase phase);
   void forget_prospects();
   void end(LauncherPhase phase, const std::string& cause);
@@ -166,7 +165,6 @@ class AttemptAgreement {
   std::uint64_t ended_run_ = 0;         ///< An earlier run, whose end this launcher has overheard.
   std::uint64_t given_up_run_ = 0;      ///< One of its own nodes has left it with an error.
   std::uint64_t failed_run_ = 0;
-  bool has_lost_track_ = false;
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;

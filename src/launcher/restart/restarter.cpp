@@ -240,8 +240,9 @@ class Restarter {
         log_in_background(stranger + "; waiting for that to end");
     }
     for (const int launcher : news.reached) {
-      if (!succession_.last_words().empty() && agreement_.status().ballot == 0)
-        mesh_->send(launcher, {kLastWordsMessage, succession_.last_words()});
+      for (const std::string& words : succession_.last_words()) {
+        if (agreement_.status().ballot == 0) mesh_->send(launcher, {kLastWordsMessage, words});
+      }
       mesh_->send(launcher, {kStatusMessage, encode(agreement_.status())});
       if (attempt_) attempt_->line.repeat_for(launcher);
     }

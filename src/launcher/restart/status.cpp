@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored
                                    has_succeeded, ranks_have_left, blamed_launcher, short_launcher)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, command, commands, phase,
                                    ballot, tag, caught_up, heard_of_run, interrupted, is_leaving,
-                                   is_in_doubt, is_catching_up, history, input, holdings, unheard,
+                                   is_in_doubt, has_lost_track, history, input, holdings, unheard,
                                    cause)
 
 namespace {

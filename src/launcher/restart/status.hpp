@@ -147,8 +147,8 @@ struct Status {
   bool interrupted = false;  ///< A signal has ruled out further attempts.
   bool is_leaving = false;   ///< Its machine is going away.
   bool is_in_doubt = false;  ///< It has left a job that may have succeeded.
-  /// It leaves only so that its machine's loop catches up with those that have gone on.
-  bool is_catching_up = false;
+  /// Some launcher was succeeded though it may still be there.
+  bool has_lost_track = false;
   History history;
   InputDigest input;  ///< The longest that it has heard of.
   std::vector<Holding> holdings;
