@@ -11,11 +11,14 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 |---|---|
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
 | [checkpoint-crashes-beside-thread-that-writes-fortran-files](checkpoint-crashes-beside-thread-that-writes-fortran-files.md) | A checkpoint crashed beside a thread that wrote Fortran files |
+| [checkpoint-of-late-fortran-hangs-on-loader-lock](checkpoint-of-late-fortran-hangs-on-loader-lock.md) | A checkpoint still needs the loader's lock for a libgfortran that was loaded late |
 | [checkpoint-waits-for-asynchronous-read-of-pipe](checkpoint-waits-for-asynchronous-read-of-pipe.md) | A checkpoint waits for an asynchronous Fortran READ of a pipe |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
 | [each-failed-request-delays-the-error](each-failed-request-delays-the-error.md) | With over about 50,000 requests, `MPI_Waitall` reports a fault late |
+| [early-launcher-in-new-session-is-suspected](early-launcher-in-new-session-is-suspected.md) | A launcher that comes early in a new session joins no run whose nodes have commands of their own |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [faults-in-turn-during-join-give-late-error](faults-in-turn-during-join-give-late-error.md) | Faults in turn that begin during the join may give a late error |
+| [fortran-broadcast-of-real-parts-overwrites-imaginary](fortran-broadcast-of-real-parts-overwrites-imaginary.md) | A broadcast of a pointer dummy that was given `z%re` overwrites `z%im` |
 | [fortran-checkpoint-saves-freed-expression](fortran-checkpoint-saves-freed-expression.md) | A Fortran checkpoint saved the freed value of an expression |
 | [fortran-imaginary-parts-crash-compiler](fortran-imaginary-parts-crash-compiler.md) | gfortran 12 crashes on `z%im` in a collective or plan |
 | [fortran-parameterized-component-refused-by-leftover](fortran-parameterized-component-refused-by-leftover.md) | A parameterized type's array may be refused, by what its memory held before |
@@ -34,6 +37,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [last-node-blames-itself](last-node-blames-itself.md) | A node that has lost all the others in turn may blame itself |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
 | [loops-that-count-alike-fail](loops-that-count-alike-fail.md) | After one start that timed out everywhere, loops with `seed=run+node` failed all their runs |
+| [lossy-verdict-is-late](lossy-verdict-is-late.md) | On a lossy path the error is late if dozens of small reductions are open |
 | [lost-run-fails-next-identical-run](lost-run-fails-next-identical-run.md) | A run that was given up made the next run of the same line fail |
 | [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 255 communicators |
 | [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
@@ -43,6 +47,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
+| [retry-loop-never-runs-again](retry-loop-never-runs-again.md) | After a lost run, a retry loop that exports its try number never forms a job again |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [shmem-child-misses-stores-of-fork-handler](shmem-child-misses-stores-of-fork-handler.md) | A forked child lacked what an older fork handler stored to the statics |
 | [shmem-child-on-static-stack-dies-beside-slow-call](shmem-child-on-static-stack-dies-beside-slow-call.md) | A child that is forked on a static stack dies if another thread is in a slow call |
@@ -52,6 +57,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-thread-on-static-stack-cannot-fork](shmem-thread-on-static-stack-cannot-fork.md) | After `shmem_init`, a thread whose stack is a static array could not fork |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
+| [twin-launchers-run-on-both-sides-of-cut](twin-launchers-run-on-both-sides-of-cut.md) | If a launcher that is only cut off is started again, both sides of a cut can run the job |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
@@ -74,11 +80,13 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [c-null-extents-refused-off-the-root](c-null-extents-refused-off-the-root.md) | `lf_run` refused null extents on a side that only the root uses |
 | [c-project-with-cxx-subproject-cannot-configure](c-project-with-cxx-subproject-cannot-configure.md) | `find_package` failed in a C project with a sub-project in C++ |
 | [capped-vote-resends-crawl-and-end-healthy-job](capped-vote-resends-crawl-and-end-healthy-job.md) | Votes that were lost twice were mended four to a round trip, and a healthy job ended |
+| [catching-up-joins-another-member](catching-up-joins-another-member.md) | Rebooted machines caught up by one try, and ran member 1 in one job with the survivor's member 2 |
 | [checkpoint-beside-restore-shifts-steps](checkpoint-beside-restore-shifts-steps.md) | After a checkpoint met a restore, ranks stayed one step apart |
 | [checkpoint-breaks-fortran-pipe-input-beside-write-end](checkpoint-breaks-fortran-pipe-input-beside-write-end.md) | A checkpoint broke a Fortran unit that reads a pipe, if the rank held its other end |
 | [checkpoint-changes-stale-byte-of-formatted-stream](checkpoint-changes-stale-byte-of-formatted-stream.md) | A checkpoint changed a stray byte in a formatted stream file |
 | [checkpoint-drops-fortran-pipe-input](checkpoint-drops-fortran-pipe-input.md) | A checkpoint dropped Fortran input that was read ahead from a pipe |
 | [checkpoint-hangs-beside-fortran-read](checkpoint-hangs-beside-fortran-read.md) | A checkpoint hung while another thread waited in a Fortran READ |
+| [checkpoint-hangs-on-loader-lock](checkpoint-hangs-on-loader-lock.md) | A checkpoint hung while a plugin's constructor waited for it |
 | [checkpoint-hides-full-disk](checkpoint-hides-full-disk.md) | A checkpoint swallowed a failed flush |
 | [checkpoint-leaves-fortran-pipe-output-unflushed](checkpoint-leaves-fortran-pipe-output-unflushed.md) | A checkpoint did not flush binary Fortran output to a pipe |
 | [checkpoint-leaves-fortran-terminal-output-unflushed](checkpoint-leaves-fortran-terminal-output-unflushed.md) | A checkpoint did not flush binary Fortran output to a terminal |
@@ -138,10 +146,13 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [first-checkpoint-misses-root-of-fortran-units](first-checkpoint-misses-root-of-fortran-units.md) | A first checkpoint failed beside a thread that opens and closes Fortran units |
 | [floods-behind-slow-port-split-survivors](floods-behind-slow-port-split-survivors.md) | A verdict that began near its deadline behind a slow port split a step |
 | [flush-waits-for-other-node](flush-waits-for-other-node.md) | A flush waited out another node's pause |
+| [forgotten-decision-splits-survivors](forgotten-decision-splits-survivors.md) | An engine forgot a decision that another node was still waiting for |
 | [forgotten-team-makes-spent-vote-needed](forgotten-team-makes-spent-vote-needed.md) | A dead link that no call needed ended the job, after 256 other teams |
 | [fork-at-descriptor-limit-false-deadlock](fork-at-descriptor-limit-false-deadlock.md) | A child that was forked at the limit of descriptors was missed by the deadlock detector |
 | [forked-child-blocks-next-job](forked-child-blocks-next-job.md) | With `--port`, a forked child kept the next job from starting |
 | [forked-rank-hangs-in-allocator](forked-rank-hangs-in-allocator.md) | A rank could hang between the launcher's fork and its program |
+| [fortran-bind-c-wrapper-repeats-first-element](fortran-bind-c-wrapper-repeats-first-element.md) | A parameterized type's array was sent as its first element repeated |
+| [fortran-checkpoint-alarms-valgrind](fortran-checkpoint-alarms-valgrind.md) | Valgrind reported errors in the checkpoints of a faultless Fortran program |
 | [fortran-checkpoint-of-integer-tables-is-slow-and-delays-error](fortran-checkpoint-of-integer-tables-is-slow-and-delays-error.md) | A Fortran checkpoint of a type with integer tables was up to 40 times slower, and put off the error |
 | [fortran-checkpoint-refuses-moved-class-star-array](fortran-checkpoint-refuses-moved-class-star-array.md) | A Fortran checkpoint took numbers in a `class(*)` array for strings |
 | [fortran-checkpoint-saves-dead-copy-with-newer-gfortran](fortran-checkpoint-saves-dead-copy-with-newer-gfortran.md) | With gfortran 14 or later, a checkpoint saved the compiler's dead copy of a component |
@@ -218,6 +229,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [long-verdict-splits-survivors](long-verdict-splits-survivors.md) | With some 900 steps in doubt, survivors failed different ones |
 | [longest-silence-ends-job-at-once](longest-silence-ends-job-at-once.md) | A `--silence` above 26,970 hours ended a healthy job at once |
 | [look-up-holds-exit](look-up-holds-exit.md) | Launchers of a finished job waited for a dead name server |
+| [lossy-verdict-splits-survivors](lossy-verdict-splits-survivors.md) | Under heavy loss the verdict ended before all decisions had got through |
 | [lost-contacts-split-survivors](lost-contacts-split-survivors.md) | A node that lost all its contacts was cut off from the other survivors |
 | [lost-decision-hangs-verdict](lost-decision-hangs-verdict.md) | The verdict never ended if a path passed its summaries but dropped a decision |
 | [lost-digest-lets-other-input-pass](lost-digest-lets-other-input-pass.md) | A spare's other input passed if node 0's last news was lost |
@@ -281,6 +293,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [pending-receive-hides-deadlock](pending-receive-hides-deadlock.md) | A deadlock was not found beside a pending request, or in MPI_Waitany |
 | [plan-destructor-hangs-forked-child](plan-destructor-hangs-forked-child.md) | `~Plan` in a forked child waited for a copied mutex |
 | [plans-sharing-an-array-end-job](plans-sharing-an-array-end-job.md) | Two plans on the fields of one large array ended a healthy job |
+| [pmix-poll-counts-suspension](pmix-poll-counts-suspension.md) | Once Open MPI 4's server had stalled, a suspension counted against the start-up timeout |
 | [polling-gets-starve-incoming-puts](polling-gets-starve-incoming-puts.md) | Polling gets held up all puts to their node |
 | [preload-breaks-calls-found-by-weak-symbol](preload-breaks-calls-found-by-weak-symbol.md) | Programs found MPI calls that only the preload had |
 | [preload-counts-suspension](preload-counts-suspension.md) | Under the MPI preload, a suspension in `MPI_Init` counted against the start-up timeout |
@@ -314,13 +327,13 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [retried-join-under-mpiexec-reads-other-round](retried-join-under-mpiexec-reads-other-round.md) | A second try of `Job()` under mpiexec read another round's answers |
 | [retried-join-under-mpirun-fails-with-false-causes](retried-join-under-mpirun-fails-with-false-causes.md) | A second try of `Job()` under mpirun or srun fails with false causes |
 | [retried-subset-crosses-teams](retried-subset-crosses-teams.md) | After a repeated `subset`, collectives succeeded with another team's blocks |
-| [retry-loop-never-runs-again](retry-loop-never-runs-again.md) | After a lost run, a retry loop that exported its try number never formed a job again |
 | [returned-launcher-mixes-after-last-restart](returned-launcher-mixes-after-last-restart.md) | A launcher that came back to a run with no restart left joined the survivor's next member |
 | [returned-launcher-never-meets-survivors](returned-launcher-never-meets-survivors.md) | A returned launcher never learnt where the survivors were |
 | [returned-launcher-says-finished-job-failed](returned-launcher-says-finished-job-failed.md) | A replaced launcher said that a finished job had failed |
 | [same-piped-input-ends-job](same-piped-input-ends-job.md) | The same input from a slow pipe was called different |
 | [second-failed-receive-crashes-mixed-testall](second-failed-receive-crashes-mixed-testall.md) | Under Open MPI 4, a second failed receive crashed a mixed MPI_Testall |
 | [second-failure-crashes-finalize](second-failure-crashes-finalize.md) | A second failure crashed MPI_Finalize under MPICH 5 |
+| [second-fault-forgets-replaced-launcher](second-fault-forgets-replaced-launcher.md) | After a second fault, a replaced launcher that woke still took the next run into the old checkpoint |
 | [second-job-erases-timeline](second-job-erases-timeline.md) | A second job erased the first one's timeline |
 | [second-mapping-gives-stale-blocks](second-mapping-gives-stale-blocks.md) | A collective on a second mapping of the heap sent old data |
 | [session-request-fakes-success](session-request-fakes-success.md) | A request on a session's communicator did nothing after MPI_Finalize |
@@ -344,6 +357,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-global-exit-from-two-threads-fails-job](shmem-global-exit-from-two-threads-fails-job.md) | `shmem_global_exit(0)` from two threads failed the job |
 | [shmem-global-exit-gives-9-under-mpiexec](shmem-global-exit-gives-9-under-mpiexec.md) | Under `mpiexec`, `shmem_global_exit(5)` gave status 9 |
 | [shmem-guard-page-in-static-array-crashes-fork](shmem-guard-page-in-static-array-crashes-fork.md) | A guard page in a static array crashed `fork`, or failed `shmem_init` |
+| [shmem-init-calls-programs-on-exit](shmem-init-calls-programs-on-exit.md) | `shmem_init` called the program's own function named `on_exit` |
 | [shmem-init-hangs-beside-fork](shmem-init-hangs-beside-fork.md) | `shmem_init` hung beside a thread that forked, if the allocator had fork handlers |
 | [shmem-init-hangs-where-ptrace-kills](shmem-init-hangs-where-ptrace-kills.md) | `shmem_init` hung where a filter kills the callers of `ptrace` |
 | [shmem-init-loses-own-threads-malloc](shmem-init-loses-own-threads-malloc.md) | `shmem_init` lost the stores of the library's own thread to the program's allocator |
@@ -353,6 +367,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-installed-guard-is-lost](shmem-installed-guard-is-lost.md) | A guard from `MADV_GUARD_INSTALL` was lost in a forked child and at a second `shmem_init` |
 | [shmem-madvise-shows-zeros-in-constant-table](shmem-madvise-shows-zeros-in-constant-table.md) | During a `MADV_DONTNEED`, an initialized table read as zeros |
 | [shmem-madvise-zeroes-table-in-child](shmem-madvise-zeroes-table-in-child.md) | In a forked child, `MADV_DONTNEED` could zero initialized statics |
+| [shmem-mpi-hook-crashes-static-tsan](shmem-mpi-hook-crashes-static-tsan.md) | With both libraries and a static ThreadSanitizer, a program died before `main` |
 | [shmem-nested-exit-gives-stale-status](shmem-nested-exit-gives-stale-status.md) | After two nested calls of `exit`, handlers of `on_exit` got an earlier status |
 | [shmem-on-exit-hangs-on-loader-lock](shmem-on-exit-hangs-on-loader-lock.md) | `on_exit` hung while another thread loaded a library |
 | [shmem-on-exit-through-a-library](shmem-on-exit-through-a-library.md) | A second thread cut an exit handler short if `liblandfall_shmem` was linked only through another library |
@@ -366,6 +381,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-removed-guard-leaves-wrong-values](shmem-removed-guard-leaves-wrong-values.md) | After `MADV_GUARD_REMOVE` a static page held wrong values |
 | [shmem-second-thread-cuts-exit-handler-silently](shmem-second-thread-cuts-exit-handler-silently.md) | A second caller of `shmem_global_exit` cut a slow exit handler short |
 | [shmem-short-syscall-loses-stores](shmem-short-syscall-loses-stores.md) | After `shmem_init`, a call of `syscall` could undo another thread's store |
+| [shmem-static-tsan-on-exit-runs-late](shmem-static-tsan-on-exit-runs-late.md) | With a static ThreadSanitizer, handlers of `on_exit` ran after the destructors |
 | [shmem-wait-beside-signal-handler-spins](shmem-wait-beside-signal-handler-spins.md) | A wait in a PE that catches a signal took 6% of a core |
 | [shmem-wait-for-signal-taken-for-deadlock](shmem-wait-for-signal-taken-for-deadlock.md) | An OpenSHMEM wait that a signal handler would end was taken for a deadlock |
 | [short-cut-at-agreement-uses-up-restart](short-cut-at-agreement-uses-up-restart.md) | A short cut while an attempt was agreed used up a restart |
@@ -453,6 +469,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [wait-until-sees-store-late](wait-until-sees-store-late.md) | `wait_until` saw another thread's store after 280 ms, not 100 |
 | [waitall-fails-beside-persistent-allreduce](waitall-fails-beside-persistent-allreduce.md) | MPI_Waitall failed beside a persistent collective of MPICH's |
 | [waitall-hides-fault](waitall-hides-fault.md) | MPI_Waitall and MPI_Testall hid a failed request behind one of MPI's |
+| [wary-launchers-wait-for-ever](wary-launchers-wait-for-ever.md) | Two launchers that had each seen an earlier run waited for each other for ever |
 | [woken-node-ends-restart-with-success](woken-node-ends-restart-with-success.md) | A woken launcher ended a running restart with status 0 |
 | [wrapped-rank-killed-in-its-grace](wrapped-rank-killed-in-its-grace.md) | A program inside a wrapper was killed 3 s into its grace |
 | [wrapper-that-exits-0-loses-grace-with-status-0](wrapper-that-exits-0-loses-grace-with-status-0.md) | A wrapper that exited with 0 had its program killed, with status 0 |
