@@ -15,7 +15,8 @@
 export LANDFALL_HEAP=${LANDFALL_HEAP:-256MiB}
 
 # Each rank opens a large input itself. srun stops copying it once a rank that does not read is full.
-input=$(find "$(readlink /proc/$$/fd/0)" -maxdepth 0 -type f -size +100k 2> /dev/null)
+input=$(find "$(readlink /proc/$$/fd/0)" -maxdepth 0 -type f -size +100k \
+  -exec srun --mpi=none --input=none test -r {} \; -print 2> /dev/null)
 if [[ $input ]]; then
   # shellcheck disable=SC2016 # Each rank's shell expands these.
   set -- sh -c 'exec "$@" < "$0"' "$input" "$@"

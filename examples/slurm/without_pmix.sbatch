@@ -15,7 +15,8 @@ first_node=$(scontrol show hostnames | head -n 1)
 port=$((20000 + SLURM_JOB_ID % 10000))
 
 # Each node opens a large input itself. srun stops copying it once a node that does not read is full.
-JOB_INPUT_FILE=$(find "$(readlink /proc/$$/fd/0)" -maxdepth 0 -type f -size +100k 2> /dev/null)
+JOB_INPUT_FILE=$(find "$(readlink /proc/$$/fd/0)" -maxdepth 0 -type f -size +100k \
+  -exec srun --mpi=none --input=none test -r {} \; -print 2> /dev/null)
 export JOB_INPUT_FILE
 [[ $JOB_INPUT_FILE ]] && exec < /dev/null
 

@@ -321,6 +321,15 @@ class Slurm(LaunchTest):
             for name in ("job", "without_pmix", "with_spare")))
         self.assertEqual(text.count("110000\n"), 3 + 1 + 1, text)
 
+    def test_the_examples_pass_on_an_input_that_other_nodes_do_not_see(self):
+        (self.folder / "submit").write_text(f"""
+            mkdir own; mount -t tmpfs own own; head -c 110000 /dev/zero > own/input
+            for name in job without_pmix with_spare; do
+              salloc -N3 --ntasks-per-node=1 bash {EXAMPLES}/$name.sbatch wc -c < own/input
+            done""")
+        text = self.in_slurm("unshare --mount sh submit")
+        self.assertEqual(text.count("110000\n"), 3 + 1 + 1, text)
+
     def test_a_batch_script_needs_no_srun(self):
         text = self.in_slurm(
             "batch --wrap 'stepping_rank 1; landfall run --nodes 3 stepping_rank 1'")
