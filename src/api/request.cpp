@@ -24,10 +24,10 @@ bool has_leaver(const VoteHeader& decision) {
 }
 
 /// Whether a decision that `rank` has may take any time to get here. A leader on its way may live
-/// and not read its socket, which makes the job overloaded. Only then does a node spare itself.
+/// and not read its socket.
 bool may_be_held_up(const Session& session, int rank) {
   return session.job().places[rank].node != session.node() &&
-         session.status().is_spared[session.node()].load(std::memory_order_relaxed);
+         session.status().has_slow_reader.load(std::memory_order_relaxed);
 }
 
 }  // namespace

@@ -121,6 +121,7 @@ void NodeLease::beat(bool is_undecided) {
   if (overload_.is_overloaded()) last_overload_ = clock_.now();
   if (overload_.is_congested()) on_news();
   test_links();
+  node_.status.has_slow_reader.store(has_slow_reader(), std::memory_order_relaxed);
   node_.status.is_at_standstill.store(overload_.is_at_standstill());
   circle_.review(clock_.now() - kLongestLoss - queue() - allowance_);
   const Duration echo_delay =
@@ -249,6 +250,11 @@ bool NodeLease::is_unheard() const {
   if (victim_heard_ || allowance_ != Duration{} || queue() != Duration{}) return false;
   if (node_.job.nodes != 1 && !vitals_.is_hearing()) return vitals_.doubt() == doubt();
   return !is_suspended_ && age(node_.index) > kLongestLoss;
+}
+
+bool NodeLease::has_slow_reader() const {
+  const auto is_behind = [](std::uint8_t marks) { return (marks & Heartbeat::kBehind) != 0; };
+  return overload_.is_behind() || std::ranges::any_of(marks_, is_behind);
 }
 
 bool NodeLease::may_hold_up_a_vote() const {

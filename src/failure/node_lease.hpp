@@ -97,6 +97,7 @@ class NodeLease {
   Time began(const Vitals::Wait& wait) const;
   void on_news() { last_news_ = clock_.now(); }
   void test_links();
+  bool has_slow_reader() const;
   bool is_silent(int node) const;
   void renew_proof(int node, Time date, std::uint8_t marks);
   void merge_table(const Heartbeat& heartbeat);

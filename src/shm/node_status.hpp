@@ -127,6 +127,8 @@ struct NodeStatus {
   std::array<std::atomic<bool>, kMaxNodes> is_spared;
   /// By node: it has no step that has long been waiting for its decision.
   std::array<std::atomic<bool>, kMaxNodes> misses_no_vote;
+  /// A rank or lane of some node lives, but does not keep up with its socket.
+  std::atomic<bool> has_slow_reader;
   /// Every rank of the job is stuck, so the deadlock detector's vote is needed.
   std::atomic<bool> is_at_standstill;
   Leavers leavers;

@@ -68,6 +68,9 @@ foreach(case AsALeader OnlyPutsOff)
   add_system_test(HeldUp.${case} HeldUp.${case}* "--ranks-per-node 2,1" LABELS no-sanitizer)
   set_tests_properties(system.HeldUp.${case} PROPERTIES PROCESSORS 1)
 endforeach()
+add_system_test(LeavingAmidJitter LeavingAmidJitter.* "--nodes 5 --network delay=300ms,jitter=400ms"
+                LABELS no-sanitizer)
+set_tests_properties(system.LeavingAmidJitter PROPERTIES PROCESSORS 1)
 # The grace begins with the first of its aborts, and its later jobs must fit in.
 add_system_test(CrowdedEnding CrowdedEnding.* "--nodes 2 --network delay=20ms --grace 400s")
 add_system_test(LargeCrowd LargeCrowd.* "--nodes 2 --driver ranks --network delay=20ms --grace 400s"

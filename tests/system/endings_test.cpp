@@ -296,6 +296,18 @@ void expect_no_hang(Job& job, const std::function<void()>& call) {
                     [&] { job.rank() == 1 ? job.leave() : call(); }));
 }
 
+/// The path's jitter passes for congestion, as long as the others talk.
+TEST(LeavingAmidJitter, EndsABarrierOfAnotherTeam) {
+  Job job(bootstrap());
+  expect_no_hang(job, [&] {
+    if (job.rank() == 0) return job.world().subset(std::array{0, 1}).barrier();
+    const Team rest = job.world().subset(std::array{2, 3, 4});
+    Sizes send(rest.size());
+    Sizes receive(rest.size());
+    for (int round = 0; round < 60; ++round) rest.alltoall(send, receive);
+  });
+}
+
 TEST(Leaving, EndsAnExchangeOfAnotherTeam) {
   Job job(bootstrap());
   expect_no_hang(job, [&] { expect_working(copy_of_world(job)); });
