@@ -7,10 +7,12 @@ launchers neither started nor timed out. 0.4.0 did not hang.
 
 **Cause.** Each [took itself for a rebooted machine](rebooted-loop-joins-next-member.md) and turned the other away, which restarts the timeout.
 
-**Fix.** A spare that has been in no attempt does not show that a run is under way. And the timeout is not restarted for a launcher that
-turns this one away in turn.
+**Fix.** The timeout is not restarted for a launcher that turns this one away in turn.
 
-**Cost.** A rebooted machine that hears only such a spare is not suspected. If a node of the old run was still there,
-[the run fails](early-launcher-in-new-session-is-suspected.md) at the timeout.
+**Tried and failed.** Not counting a spare that has been in no attempt as a sign of a run under way. The next run then started, but that
+[gave a wrong result](idle-spare-lets-rebooted-loop-mix.md), and was undone.
+
+**Cost.** If any launcher of the old run was still there, even an unused spare,
+[the new run fails](early-launcher-in-new-session-is-suspected.md) at the timeout.
 
 **Test.** `restart.runs.Leftovers`.

@@ -87,7 +87,8 @@ add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares
                   LastNodes LostHosts PausedHosts Sleepers ForgottenSleepers MuteNameServers CutLoops
                   Firewalls)
 add_restart_tests(runs Endings Successors EarlySuccessors LateMachines LoopsOfRestarts Sweeps
-                  LostRuns Reboots Leftovers OwnValues Beginnings Inputs Shortages Troubles)
+                  LostRuns Reboots RebootsBesideSpares Leftovers OwnValues Beginnings Inputs
+                  Shortages Troubles)
 # It uses up all descriptors, and the sanitizer needs a pipe to check a type.
 add_restart_tests(runs Allocations)
 set_tests_properties(restart.runs.Allocations PROPERTIES LABELS no-sanitizer)

@@ -345,6 +345,32 @@ class Reboots(LoopTest):
                 (self.folder / name).unlink()
 
 
+class RebootsBesideSpares(LoopTest):
+    def test_join_no_later_member_though_only_the_spare_is_left_of_the_run(self):
+        options = self.TRIO + " --startup-timeout 5s"
+        first, third = (f"run -- echo joined{member}" for member in (1, 3))
+        second = f"run -- {SAVER} save=1 barrier say=ready await_error"
+        node, lost, spare = (self.loop(each, options, f"{second}; {third}") for each in range(3))
+        lost.await_text("ready")
+        time.sleep(1)  # For the spare to see the attempt run.
+        # Machine 1 reboots. Machine 0 loses only its launcher, and its loop goes on.
+        launchers = self.processes("landfall", machine=0)
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            self.signal_machine(1, number)
+            for pid in launchers:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, number)
+        lost.finish()
+        returned = self.loop(1, options, first)
+        returned.await_text("waiting for that to end")
+        for job in (node, spare):
+            self.assertNotEqual(job.finish(), 0, job.text)
+        self.signal_machine(1, signal.SIGTERM)
+        self.await_end_of_all()
+        for job in (node, spare, returned):
+            self.assertNotIn("joined", job.text)
+
+
 class Leftovers(RunTest):
     """Launchers 0 and 1 are killed. Their successors have new sessions, and differ."""
 
@@ -366,20 +392,20 @@ class Leftovers(RunTest):
             job.await_text("waiting for that to end")
         return old[2], jobs
 
-    def test_a_spare_that_is_left_holds_up_no_later_run(self):
-        spare, jobs = self.start_beside_launcher_2(self.TRIO)
-        spare.process.terminate()
-        spare.finish()
-        for job in (*jobs, self.node(2, self.TRIO, "echo joined 2")):
-            self.succeeds(job)
-
-    def test_launchers_that_suspect_each_other_do_not_wait_for_ever(self):
-        survivor, jobs = self.start_beside_launcher_2("--nodes 3 --max-restarts 1")
+    def fail_once_it_has_gone(self, options):
+        survivor, jobs = self.start_beside_launcher_2(options)
         survivor.process.terminate()
         survivor.finish()
         for job in jobs:
             self.assertNotEqual(job.finish(), 0, job.text)
             self.assertIn("has another command line", job.text.splitlines()[-1])
+            self.assertNotIn("joined", job.text)
+
+    def test_launchers_that_met_only_a_spare_do_not_wait_for_ever(self):
+        self.fail_once_it_has_gone(self.TRIO)
+
+    def test_launchers_that_suspect_each_other_do_not_wait_for_ever(self):
+        self.fail_once_it_has_gone("--nodes 3 --max-restarts 1")
 
 
 class LateMachines(LoopTest):

@@ -167,9 +167,9 @@ bool AttemptAgreement::turn_away(const Status& status, const RunOrder& order) {
   const bool is_early =
       order.has_moved_on ||
       (failed_run_ != 0 && (status.run == failed_run_ || ended_run_ == failed_run_));
-  // One that is only early for the next run finds the others ending. A spare may outlast them all.
-  const bool is_live = has_run && status.history.ballot != 0 &&
-                       status.phase <= LauncherPhase::running && !status.interrupted &&
+  // One that is only early for the next run finds the others ending. An unused spare counts too:
+  // it may be all that a rebooted machine hears of the run.
+  const bool is_live = has_run && status.phase <= LauncherPhase::running && !status.interrupted &&
                        !status.is_leaving;
   may_be_out_of_step_ |= is_stranger && is_live && status.commands.size() == 1 && !is_early;
   const std::string name = name_all("launcher", {status.launcher});
