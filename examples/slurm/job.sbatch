@@ -14,14 +14,6 @@
 
 export LANDFALL_HEAP=${LANDFALL_HEAP:-256MiB}
 
-# Each rank opens a large input itself. srun stops copying it once a rank that does not read is full.
-input=$(find "$(readlink /proc/$$/fd/0)" -maxdepth 0 -type f -size +100k \
-  -exec srun --mpi=none --input=none test -r {} \; -print 2> /dev/null)
-if [[ $input ]]; then
-  # shellcheck disable=SC2016 # Each rank's shell expands these.
-  set -- sh -c 'exec "$@" < "$0"' "$input" "$@"
-  exec < /dev/null
-fi
-
 # With --kill-on-bad-exit=0, survivors of a failure have time to handle their error.
-srun --mpi=pmix --cpu-bind=none --kill-on-bad-exit=0 "$@"
+# With --input=0, only rank 0 gets the input. srun stops copying once a rank that does not read is full.
+srun --input=0 --mpi=pmix --cpu-bind=none --kill-on-bad-exit=0 "$@"

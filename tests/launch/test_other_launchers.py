@@ -306,12 +306,19 @@ class Slurm(LaunchTest):
                                        for name in ("without_pmix", "with_spare")))
         self.assertEqual(text.count("30000000\n"), 2, text)
 
-    def test_the_example_with_pmix_gives_a_large_input_to_any_rank_that_reads(self):
+    def test_the_example_with_pmix_gives_a_large_input_to_rank_0(self):
         (self.folder / "input").write_bytes(bytes(30_000_000))
+        # srun finds a program in the working folder, and a shell does not.
         (self.folder / "task").write_text(
-            '[ $((SLURM_PROCID % 3)) = 0 ] && timeout 20 wc -c; exec stepping_rank 1')
-        text = self.in_slurm(f"batch -i input {EXAMPLES}/job.sbatch sh task")
-        self.assertEqual((text.count("30000000\n"), text.count("of 4 on")), (2, 4), text)
+            '#!/bin/sh\n[ $SLURM_PROCID = 0 ] && timeout 20 wc -c; exec stepping_rank 1')
+        (self.folder / "task").chmod(0o755)
+        text = self.in_slurm(f"batch -i input {EXAMPLES}/job.sbatch task")
+        self.assertEqual((text.count("30000000\n"), text.count("of 4 on")), (1, 4), text)
+
+    def test_the_example_with_pmix_gives_the_input_to_all_ranks_on_request(self):
+        (self.folder / "input").write_bytes(bytes(110_000))
+        text = self.in_slurm(f"batch -i input {EXAMPLES}/job.sbatch --input=all wc -c")
+        self.assertEqual(text.count("110000\n"), 4, text)
 
     def test_the_examples_pass_on_an_input_that_has_no_name(self):
         (self.folder / "input").write_bytes(bytes(110_000))
@@ -319,7 +326,7 @@ class Slurm(LaunchTest):
             f"cp input gone; {{ rm gone; salloc -N3 --ntasks-per-node=1 "
             f"bash {EXAMPLES}/{name}.sbatch wc -c; }} < gone"
             for name in ("job", "without_pmix", "with_spare")))
-        self.assertEqual(text.count("110000\n"), 3 + 1 + 1, text)
+        self.assertEqual(text.count("110000\n"), 3, text)
 
     def test_the_examples_pass_on_an_input_that_other_nodes_do_not_see(self):
         (self.folder / "submit").write_text(f"""
@@ -328,7 +335,7 @@ class Slurm(LaunchTest):
               salloc -N3 --ntasks-per-node=1 bash {EXAMPLES}/$name.sbatch wc -c < own/input
             done""")
         text = self.in_slurm("unshare --mount sh submit")
-        self.assertEqual(text.count("110000\n"), 3 + 1 + 1, text)
+        self.assertEqual(text.count("110000\n"), 3, text)
 
     def test_a_batch_script_needs_no_srun(self):
         text = self.in_slurm(
