@@ -7,7 +7,7 @@ endif()
 add_library(landfall_fortran STATIC c_types.f90 c_api.f90 status.f90 job.f90 exchange.F90
                                     geometry.c join_mpi.f90 typed.F90 checkpoint.f90
                                     flush_units.f90 any_type.F90 polymorphic.c lifetime.c
-                                    planned_arrays.c stop.c landfall.f90)
+                                    offer_calls.c planned_arrays.c stop.c landfall.f90)
 add_library(Landfall::fortran ALIAS landfall_fortran)
 set_target_properties(landfall_fortran PROPERTIES
   EXPORT_NAME fortran

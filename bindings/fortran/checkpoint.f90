@@ -3,7 +3,6 @@ module landfall_checkpoint
   use landfall_c_api
   use landfall_status
   use landfall_job
-  use landfall_flush_units
   use landfall_any_type
   implicit none
   private
@@ -18,6 +17,9 @@ module landfall_checkpoint
   end interface
 
   interface
+    subroutine offer_calls() bind(c, name="lf_fortran_offer_calls")
+    end subroutine
+
     integer(c_int) function c_checkpoint(job, step, arrays, count) bind(c, name="lf_checkpoint")
       import
       type(c_ptr), value :: job
@@ -56,7 +58,7 @@ contains
     if (status == LF_OK) status = lifetime_status(arrays)
     if (status == LF_OK) status = contents_status(arrays)
     if (status == LF_OK) then
-      call link_flush()
+      call offer_calls()
       status = c_checkpoint(job%handle, step, places_of(arrays), size(arrays, kind=c_size_t))
     end if
     call conclude("lf_checkpoint", status, stat)

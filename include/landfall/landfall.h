@@ -116,6 +116,9 @@ LANDFALL_API lf_status lf_restore(lf_job* job, uint64_t* step, const lf_array* a
  * It fills at most `room` entries, and leaves the others as they are. `count`, which may be null,
  * gets the number of saved arrays, or 0 if there has been no checkpoint. */
 LANDFALL_API lf_status lf_saved_sizes(lf_job* job, size_t* bytes, size_t room, size_t* count);
+/* Only for the Fortran module, which shows this thread's next checkpoint its libgfortran. */
+LANDFALL_API void lf_offer_fortran_calls(void (*write)(void*), void (*inquire)(void*),
+                                         void (*flush)(void*));
 
 /* ---- Teams ---- */
 

@@ -13,33 +13,27 @@
 #include <span>
 #include <system_error>
 #include <thread>
+#include <utility>
 
 #include "base/clock.hpp"
 #include "base/elf_object.hpp"
 #include "base/fd.hpp"
 #include "base/scope_exit.hpp"
 #include "checkpoint/fortran_units.hpp"
+#include "checkpoint/program_symbols.hpp"
 #include "landfall/error.hpp"
+#include "landfall/landfall.h"
 #include "settings/settings.hpp"
 
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): libgfortran's names.
-extern "C" {
-[[gnu::weak]] void _gfortran_st_inquire(void*);
-[[gnu::weak]] void _gfortran_st_flush(void*);
-[[gnu::weak]] void _gfortran_st_write(void*);
-[[gnu::weak]] void _gfortran_st_wait_async(void*);
-}
-// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+// A program that has libgfortran linked into it exports what this library names, and a plugin with
+// a shared libgfortran then calls that. So name only this obsolete function, which does nothing.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming): libgfortran's name.
+extern "C" [[gnu::weak]] void _gfortran_st_wait(void*);
 
 namespace landfall {
 namespace {
 
 using Call = void (*)(void*);
-
-/// These references make a program that has libgfortran linked into it export the names. The last
-/// keeps the calls of `flush_by_hidden_calls` in one that is linked with --gc-sections.
-[[gnu::used, gnu::retain]] const std::array<Call, 4> kExported{
-    _gfortran_st_inquire, _gfortran_st_flush, _gfortran_st_write, _gfortran_st_wait_async};
 
 /// What gfortran passes for INQUIRE, of which FLUSH takes the start. Compiled programs hold this
 /// layout, so it lasts as long as libgfortran.so.5.
@@ -76,15 +70,21 @@ struct Statement {
   std::array<void*, 32> rest{};
 };
 
-/// An object's own functions. It holds a libgfortran if it has `write`.
+/// An object's own functions. It holds a libgfortran if it has `mark`.
 struct Calls {
+  Calls() = default;
   explicit Calls(const std::function<Call(const char*)>& find)
-      : write(find("_gfortran_st_write")),
-        inquire(find("_gfortran_st_inquire")),
-        flush(find("_gfortran_st_flush")) {}
+      : mark(find("_gfortran_st_wait")), inquire(find(kInquire)), flush(find(kFlush)) {
+    if (mark == nullptr) mark = find("_gfortran_st_write");
+  }
 
-  Call write, inquire, flush;
+  static constexpr auto kInquire = "_gfortran_st_inquire", kFlush = "_gfortran_st_flush";
+
+  Call mark = nullptr, inquire = nullptr, flush = nullptr;
 };
+
+/// For this thread's next flush only, since the caller may be unloaded after it.
+thread_local Calls offered_calls;
 
 struct LoadedObject {
   std::string path;  ///< Empty for the program.
@@ -102,8 +102,8 @@ std::optional<Calls> lasting_calls_of(const dl_phdr_info& info) {
     return symbol != nullptr ? reinterpret_cast<Call>(object.address_of(*symbol)) : nullptr;
   });
   // The loader keeps the object that this library's own reference is bound to.
-  const bool stays = *info.dlpi_name == 0 || calls.write == _gfortran_st_write;
-  return calls.write == nullptr || stays ? std::optional(calls) : std::nullopt;
+  const bool stays = *info.dlpi_name == 0 || calls.mark == _gfortran_st_wait;
+  return calls.mark == nullptr || stays ? std::optional(calls) : std::nullopt;
 }
 
 std::vector<LoadedObject> loaded_objects() {
@@ -125,11 +125,26 @@ std::vector<LoadedObject> loaded_objects() {
   return objects;
 }
 
+bool is_within(const FortranImage& image, Call function) {
+  return overlap({reinterpret_cast<std::uintptr_t>(function), 1}, image.addresses);
+}
+
+/// Adds those that the program has, but does not export.
+Calls with_unexported(Calls calls, const FortranImage& image) {
+  if (calls.mark == nullptr || (calls.inquire != nullptr && calls.flush != nullptr)) return calls;
+  static const auto kFunctions = functions_of_program({Calls::kInquire, Calls::kFlush});
+  for (const auto& [name, address] : kFunctions) {
+    const auto function = reinterpret_cast<Call>(address);
+    if (!is_within(image, function)) continue;
+    (name == Calls::kInquire ? calls.inquire : calls.flush) = function;
+  }
+  return calls;
+}
+
 /// The object's own function, and not that of a library which it needs.
 Call own_function(void* handle, const FortranImage& image, const char* name) {
-  void* function = ::dlsym(handle, name);
-  const bool is_own = overlap({reinterpret_cast<std::uintptr_t>(function), 1}, image.addresses);
-  return is_own ? reinterpret_cast<Call>(function) : nullptr;
+  const auto function = reinterpret_cast<Call>(::dlsym(handle, name));
+  return is_within(image, function) ? function : nullptr;
 }
 
 bool is_open(Call inquire, std::int32_t unit) {
@@ -287,7 +302,7 @@ std::optional<std::string> flush_and_remove_held(std::vector<WrittenUnit>& units
 }
 
 std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage& image) {
-  if (calls.write == nullptr) return std::nullopt;
+  if (calls.mark == nullptr) return std::nullopt;
   const Call inquire = calls.inquire;
   const Call flush = calls.flush;
 
@@ -296,7 +311,7 @@ std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage
   };
   constexpr auto kLacksCalls =
       "cannot flush the units of a static libgfortran: link with "
-      "-Wl,-u,_gfortran_st_inquire,-u,_gfortran_st_flush";
+      "-Wl,-u,_gfortran_st_inquire,-u,_gfortran_st_flush, and -rdynamic if it is stripped";
   constexpr std::int32_t kNoUnit = -5;  // The search for it takes only the lock of the tree.
   const auto look = [&] {
     return written_units(
@@ -341,22 +356,28 @@ std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage
   return loss;
 }
 
-std::optional<std::string> flush_units_of(const LoadedObject& object) {
-  if (object.calls) return flush_units_of(*object.calls, object.image);
+std::optional<std::string> flush_units_of(const LoadedObject& object, const Calls& offered) {
+  const FortranImage& image = object.image;
+  if (is_within(image, offered.mark) && is_within(image, offered.inquire) &&
+      is_within(image, offered.flush)) {
+    return flush_units_of(offered, image);
+  }
+  if (object.calls) return flush_units_of(with_unexported(*object.calls, image), image);
   const std::string& path = object.path;
   void* handle = ::dlopen(path.empty() ? nullptr : path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
   if (handle == nullptr) return std::nullopt;
   const ScopeExit closes([&] { ::dlclose(handle); });
-  const Calls calls([&](const char* name) { return own_function(handle, object.image, name); });
-  return flush_units_of(calls, object.image);
+  const Calls calls([&](const char* name) { return own_function(handle, image, name); });
+  return flush_units_of(with_unexported(calls, image), image);
 }
 
 }  // namespace
 
 std::optional<std::string> flush_fortran() try {
+  const Calls offered = std::exchange(offered_calls, {});
   std::optional<std::string> first_loss;
   for (const LoadedObject& object : loaded_objects()) {
-    const std::optional<std::string> loss = flush_units_of(object);
+    const std::optional<std::string> loss = flush_units_of(object, offered);
     if (!first_loss) first_loss = loss;
   }
   ::dlerror();  // NOLINT(concurrency-mt-unsafe): each thread has its own, which this clears.
@@ -366,3 +387,9 @@ std::optional<std::string> flush_fortran() try {
 }
 
 }  // namespace landfall
+
+void lf_offer_fortran_calls(void (*write)(void*), void (*inquire)(void*), void (*flush)(void*)) {
+  landfall::offered_calls.mark = write;
+  landfall::offered_calls.inquire = inquire;
+  landfall::offered_calls.flush = flush;
+}

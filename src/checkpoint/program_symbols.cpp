@@ -49,6 +49,7 @@ std::multimap<std::string, std::uintptr_t> functions_of_program(
   std::multimap<std::string, std::uintptr_t> functions;
   for (const ElfW(Sym) & symbol : entries_of<ElfW(Sym)>(file, *table)) {
     if (ELF64_ST_TYPE(symbol.st_info) != STT_FUNC || symbol.st_name >= text.size()) continue;
+    if (symbol.st_shndx == SHN_UNDEF) continue;
     const std::string_view name = &text[symbol.st_name];
     if (std::ranges::find(names, name) != names.end()) {
       functions.emplace(name, base + symbol.st_value);

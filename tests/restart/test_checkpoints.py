@@ -770,6 +770,15 @@ class Fortran(C):
         job = self.launch("--max-restarts 1", BIN / "static_buffering_rank")
         self.assertEqual(self.succeeds(job).count("buffered"), 1)
 
+    def test_units_of_a_hidden_and_stripped_library_are_flushed(self):
+        job = self.launch("--max-restarts 1", BIN / "hidden_buffering_rank")
+        self.assertEqual(self.succeeds(job).count("buffered"), 1)
+
+    def test_a_plugin_keeps_its_own_library_beside_a_static_one(self):
+        self.succeeds(self.launch("--max-restarts 1", BIN / "plugin_host",
+                                  BIN / "libwriting_plugin.so"))
+        self.assertEqual((self.folder / "diagnosis").read_text(), "written\n")
+
     def test_a_static_library_without_a_flush_is_flushed(self):
         self.succeeds(self.launch("--max-restarts 1", BIN / "static_buffering_driver", "line"))
         self.assertEqual((self.folder / "history").read_text(), "buffered\n")
