@@ -2,7 +2,7 @@
 
 **Open.** Only if the checkpoint is taken from C or C++, or from Fortran code that uses another libgfortran than the hidden one.
 
-**Found by** an independent tester (a model), part: recent fixes. In 0.4.0 a checkpoint from Fortran did not have it.
+**Found by** an independent tester (a model). In 0.4.0 a checkpoint from Fortran did not have it.
 
 **How it showed.** A program had `-static-libgfortran`, and `--exclude-libs,ALL` or a version script with `local: *`. After a
 restart its file had 4 of 10 lines, with status 0.

@@ -1,6 +1,6 @@
 # A program with a static libgfortran crashed in a Fortran plugin's I/O, or lost its output
 
-**Found by** an independent tester (a model), part: recent fixes. 0.4.0 did not have it.
+**Found by** an independent tester (a model). 0.4.0 did not have it.
 
 **How it showed.** The plugin, which used the shared libgfortran, aborted in an internal `write`. Lines for a file that it had
 opened went to `fort.20`, with status 0.
