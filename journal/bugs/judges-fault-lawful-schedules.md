@@ -12,6 +12,7 @@
 | `long_path` 1300004072 | An error came 9.9 s after a link was needed. | The link first lost only probes, and that step succeeded. The next needed it 0.55 s after the last of them, so the judge took both for one need. From there the error took 7.4 s, which is [the known delay of a long path](late-errors-behind-slow-port.md). |
 | `long_path` 4419 | The same, with 17.3 s. | The first lost probes were for a vote that had arrived. No call returned meanwhile, so the judge took the job to be at rest, but its step needed the link only 7 s later. |
 | `long_confirmation` 551 and 2001 | Errors came after 5.05 and 5.11 s. | The paths have 116 and 144 ms of delay. P4 adds that, and the judge does so only from 150 ms on. |
+| `memory` 2000000000, and 4 more of 18 fresh seeds | The engines grow by over 8 bytes a step. | The growth ends. They hold 348, 408, 415 and 427 kB after 1,400, 8,600, 17,000 and 35,000 steps, and two other seeds go alike. What fills up was not traced. |
 | `overlaps` 18654 | Leaving succeeded on one survivor and failed on another. | The others had left when a deaf node raised its alarm. The last survivor got no echo, and followed that node's verdict. P6 exempts the final `leave`, and the judge does not. |
 
 With the limit for a hang at 400 s, in a copy of the judge, the first two pass every check.
@@ -19,5 +20,5 @@ With the limit for a hang at 400 s, in a copy of the judge, the first two pass e
 **Tried.** Nothing in code. Each obvious remedy would also let a real bug pass: a longer limit a livelock, and a pending deadline a lost wake-up.
 
 **Test.** These expect the failures: `sim.queued_vote_lost_node.slow_step_taken_for_hang`, `sim.links_in_overload.slow_step_taken_for_hang`,
-`sim.entangled.beat_precedes_deadline`, `sim.long_path.link_taken_for_needed`, `sim.long_confirmation.delay_is_not_added` and
+`sim.entangled.beat_precedes_deadline`, `sim.memory.queues_still_fill`, `sim.long_path.link_taken_for_needed`, `sim.long_confirmation.delay_is_not_added` and
 `sim.overlaps.leaving_differs`.

@@ -173,3 +173,5 @@ add_known_bug(long_path link_taken_for_needed 1300004072 1 1 "P4: rank [0-9]+ ha
 add_known_bug(long_confirmation delay_is_not_added 551 1 1 "P4: rank [0-9]+ had no error 5[.]0")
 add_known_bug(entangled beat_precedes_deadline 1820009613 1 1 "P7: nobody woke")
 add_known_bug(overlaps leaving_differs 18654 1 1 "P6: call 10 .leave. succeeded")
+add_known_bug(memory queues_still_fill 2000000003 1 1 "memory: the engines hold 3[0-9]{5} bytes .* but [34][0-9]{5} ")
+set_property(TEST sim.memory.queues_still_fill APPEND PROPERTY LABELS no-sanitizer)
