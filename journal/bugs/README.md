@@ -14,6 +14,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [checkpoint-of-late-fortran-hangs-on-loader-lock](checkpoint-of-late-fortran-hangs-on-loader-lock.md) | A checkpoint still needs the loader's lock for a libgfortran that was loaded late |
 | [checkpoint-waits-for-asynchronous-read-of-pipe](checkpoint-waits-for-asynchronous-read-of-pipe.md) | A checkpoint waits for an asynchronous Fortran READ of a pipe |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
+| [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can take 7 s |
 | [each-failed-request-delays-the-error](each-failed-request-delays-the-error.md) | With over about 50,000 requests, `MPI_Waitall` reports a fault late |
 | [early-launcher-in-new-session-is-suspected](early-launcher-in-new-session-is-suspected.md) | A launcher that comes early in a new session joins no run whose nodes have commands of their own |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
