@@ -278,6 +278,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [node-lost-at-end-of-join-gives-error-after-20s](node-lost-at-end-of-join-gives-error-after-20s.md) | A node that was lost as the job joined gave its error after 20 s, and blamed the firewall |
 | [note-puts-loops-out-of-step](note-puts-loops-out-of-step.md) | The note put loops that were in step out of step |
 | [old-abi-bootstrap-crashes](old-abi-bootstrap-crashes.md) | A `Bootstrap` built with the old ABI of `std::string` corrupted the heap |
+| [old-binary-loses-fortran-flush](old-binary-loses-fortran-flush.md) | A C program that was linked with 0.4.0 and a static libgfortran lost output that 0.4.0 flushed |
 | [old-program-fails-with-status-0](old-program-fails-with-status-0.md) | A failed job on an older library exited with 0 |
 | [one-rank-a-host-runs-as-jobs-of-one](one-rank-a-host-runs-as-jobs-of-one.md) | Under an unknown launcher with one rank a host, every rank ran alone |
 | [one-sided-call-without-memory-hangs-job](one-sided-call-without-memory-hangs-job.md) | A call that found no memory halfway hung the job, or wrote after it had thrown |

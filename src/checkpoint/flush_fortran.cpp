@@ -76,6 +76,7 @@ struct Calls {
   explicit Calls(const std::function<Call(const char*)>& find)
       : mark(find("_gfortran_st_wait")), inquire(find(kInquire)), flush(find(kFlush)) {
     if (mark == nullptr) mark = find("_gfortran_st_write");
+    if (mark == nullptr) mark = find("_gfortran_flush_i4");  // Linking with 0.4.0 exported this.
   }
 
   static constexpr auto kInquire = "_gfortran_st_inquire", kFlush = "_gfortran_st_flush";

@@ -781,6 +781,10 @@ class Fortran(C):
                                   BIN / "libwriting_plugin.so", env={"TSAN_OPTIONS": options}))
         self.assertEqual((self.folder / "diagnosis").read_text(), "written\n")
 
+    def test_a_static_library_that_was_linked_with_0_4_0_is_flushed(self):
+        self.succeeds(self.launch("--max-restarts 1", BIN / "old_buffering_driver", "line"))
+        self.assertEqual((self.folder / "history").read_text(), "buffered\n")
+
     def test_a_static_library_without_a_flush_is_flushed(self):
         self.succeeds(self.launch("--max-restarts 1", BIN / "static_buffering_driver", "line"))
         self.assertEqual((self.folder / "history").read_text(), "buffered\n")
