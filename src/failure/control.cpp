@@ -66,6 +66,7 @@ void Control::receive(Bytes bytes, Duration waited) {
     heard_at_ = now_;
     if (header.kind == Kind::alarm) return on_alarm(sender, payload, delay, header.number);
     if (!lease_.on_heartbeat(sender, payload, waited)) return counts_.rejected.add();
+    if (lease_.overload().is_near(sender)) agreement_.note_near(sender);
     if (agreement_.raised()) agreement_.add_contact(sender);
     return;
   }

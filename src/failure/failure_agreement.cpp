@@ -225,7 +225,10 @@ void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time 
         const bool has_moved =
             other->echo > from.newest.echo || other->state.digest != from.newest.state.digest;
         if (has_moved && other->state.digest != state_.digest) progressed_at_ = now;
-        from.is_lossy |= other->serial > from.newest.serial + 1 || other->is_lossy != 0;
+        // A shallow queue shows as nothing but loss, which repairs would add to. Only one end may
+        // see a distance, since the clock of the other can lag by as much.
+        const bool has_missed = other->serial > from.newest.serial + 1 && !near_.test(sender);
+        from.is_lossy |= has_missed || other->is_lossy != 0;
         from.newest = *other;
       }
       lag_ = std::max<Duration>(lag_, std::chrono::milliseconds(other->lag_ms));

@@ -37,6 +37,9 @@ class FailureAgreement {
   void remember(const VoteMessage& decision, Time now);
   void forget_older_than(Time time);
 
+  /// The path from `node` is short, so whatever delays its floods is a queue.
+  void note_near(int node) { near_.set(node); }
+
   std::optional<Cause> cause_in(Bytes alarm) const;
   void raise(const Cause& cause, const std::vector<int>& in_touch, Time now);
 
@@ -117,7 +120,7 @@ class FailureAgreement {
   struct Contact {
     bool has_spoken = false;
     bool has_echo = false;
-    bool is_lossy = false;  ///< Either end has missed a flood of the other.
+    bool is_lossy = false;  ///< Either end has missed a flood of the other, over a distance.
     Time heard;
     Time sent;
     std::uint32_t serial = 0;
@@ -155,7 +158,8 @@ class FailureAgreement {
   int self_;
   std::size_t most_bytes_;
   std::map<int, Contact> contacts_;
-  bool relays_;                 ///< Not all nodes are each other's contacts.
+  bool relays_;  ///< Not all nodes are each other's contacts.
+  Nodes near_;
   std::list<Memory> memories_;  ///< The newest first.
   /// By context: nobody is two steps behind.
   std::map<std::uint64_t, std::list<Memory>::iterator> last_decisions_;

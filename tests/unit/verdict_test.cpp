@@ -137,6 +137,47 @@ TEST_F(OldDecision, IsNotKeptForANodeThatIsOnlyBusy) {
   EXPECT_FALSE(is_remembered({Heartbeat::kBehind, 0}));
 }
 
+/// How many alarms node 0 sends in 0.6 s to a node whose heartbeats took `delay`, and of whose
+/// floods only the first and the third arrive.
+std::size_t alarms_after_a_loss(Duration delay) {
+  FakeNode fake(0, 3);
+  Control control(fake.node, fake.uplink, fake.now);
+  std::uint64_t number = 0;
+  const auto seal = [&](int from, Kind kind, Bytes payload) {
+    const auto stamp = QueueMeter::wall_stamp(fake.status, fake.now - delay);
+    return fake.sealed(from, kControl, {.kind = kind, .number = ++number, .wall_stamp = stamp},
+                       payload);
+  };
+  const Time started = fake.now;
+  for (int left = 10; left > 0; --left) {
+    fake.now += kBeatPeriod;
+    fake.beat();
+    const Time sent{fake.now - started - delay};
+    const Time wall = fake.now + fake.status.wall_offset.load() - delay;
+    const std::vector<Heartbeat::Entry> table(3, 0);
+    const Heartbeat::Head head{{sent, wall}, sent, {}, 0, 1, 0, 0};
+    fake.pass(control, {seal(1, Kind::heartbeat, Heartbeat::write(head, table, 1024)[0])});
+  }
+
+  FailureAgreement other(fake.job, 1, 1024);
+  other.raise({Code::rank_died, 4, 2, {}}, {0, 1}, fake.now);
+  std::size_t count = 0;
+  for (int flood = 1; flood <= 20; ++flood, fake.now += std::chrono::milliseconds(30)) {
+    std::vector<Message> alarms;
+    other.poll(fake.now, [&](int to, Bytes alarm) {
+      if (to == 0 && (flood == 1 || flood == 3)) alarms.push_back(seal(1, Kind::alarm, alarm));
+    });
+    for (const Sent& alarm : of_kind(Kind::alarm, fake.pass(control, alarms)))
+      count += alarm.peer == 1 ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(LossyVerdict, AddsFloodsOnlyOverADistance) {
+  EXPECT_LE(alarms_after_a_loss(std::chrono::milliseconds(1)), 12U);
+  EXPECT_GE(alarms_after_a_loss(std::chrono::milliseconds(60)), 19U);
+}
+
 TEST(ShortLivedTeams, WithinANodeLeaveNothingToRemember) {
   FakeNode fake(0, 1);
   for (FakeNode::Rank& rank : fake.ranks) rank.open({7, 1}, Arguments{}).start({}, 0, fake.now);
