@@ -19,6 +19,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [early-launcher-in-new-session-is-suspected](early-launcher-in-new-session-is-suspected.md) | A launcher that comes early in a new session joins no run whose nodes have commands of their own |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [faults-in-turn-during-join-give-late-error](faults-in-turn-during-join-give-late-error.md) | Faults in turn that begin during the join may give a late error |
+| [first-echo-makes-error-late](first-echo-makes-error-late.md) | The wait for a first echo can put an error just past 5 s |
 | [fortran-broadcast-of-real-parts-overwrites-imaginary](fortran-broadcast-of-real-parts-overwrites-imaginary.md) | A broadcast of a pointer dummy that was given `z%re` overwrites `z%im` |
 | [fortran-checkpoint-saves-freed-expression](fortran-checkpoint-saves-freed-expression.md) | A Fortran checkpoint saved the freed value of an expression |
 | [fortran-imaginary-parts-crash-compiler](fortran-imaginary-parts-crash-compiler.md) | gfortran 12 crashes on `z%im` in a collective or plan |
@@ -52,6 +53,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
+| [repairs-overflow-shallow-port](repairs-overflow-shallow-port.md) | The verdict's repairs overflowed a slow port with a shallow queue |
 | [retry-loop-never-runs-again](retry-loop-never-runs-again.md) | After a lost run, a retry loop that exports its try number never forms a job again |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [shmem-child-misses-stores-of-fork-handler](shmem-child-misses-stores-of-fork-handler.md) | A forked child lacked what an older fork handler stored to the statics |

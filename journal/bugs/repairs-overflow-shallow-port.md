@@ -15,6 +15,7 @@ a round trip, and asking again is quick. One end's word is enough, since a clock
 ([late-errors-behind-slow-port](late-errors-behind-slow-port.md)). A path that becomes long later gets no repairs.
 
 **Open.** A path that is both long and shallow still gets them. With 40 ms of delay added, survivors differed in one team in 2 of 12
-jobs, and in none of 12 before the repairs.
+jobs, and in none of 12 before the repairs. They stay, since without them 6 of 16 jobs split under heavy loss. With 60 teams or more, such a port
+split survivors before the repairs too.
 
-**Test.** `unit.LossyVerdict.AddsFloodsOnlyOverADistance`.
+**Test.** `unit.LossyVerdict.AddsFloodsOnlyOverADistance`. What is left is `known.repairs-overflow-shallow-port`.
