@@ -9,4 +9,5 @@ its error after 5.07 to 5.13 s (P4), and in none of 60 before that fix.
 
 **Open.** No fix was tried. The wait stays, since survivors differ without it.
 
-**Test.** The expected failure is `known.first-echo-makes-error-late`.
+**Test.** The expected failure is `known.first-echo-makes-error-late`. It is often skipped: with the repairs off on a short path, 72 jobs
+on a quieter machine took at most 5.00 s.
