@@ -10,6 +10,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | 0.2.0 | `6d22acf` |
 | 0.3.0 | `a94df96` |
 | 0.4.0 | `f7e08b6` |
+| 0.4.1 | `9e31a9b` |
 
 [`bugs/`](bugs/README.md) has an entry for each bug since 0.4.0.
 
