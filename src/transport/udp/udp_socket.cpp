@@ -1,5 +1,6 @@
 #include "transport/udp/udp_socket.hpp"
 
+#include <linux/errqueue.h>
 #include <netinet/udp.h>
 #include <poll.h>
 
@@ -15,8 +16,12 @@ constexpr std::size_t kInlets = 4;
 /// A full send buffer drains in far less, unless the link is down.
 constexpr int kSendWaitMs = 5;
 
-/// Linux takes no less from ICMP.
+/// The least that we take from a route or from ICMP. Linux's own default is the same.
 constexpr int kLeastRouteMtu = 552;
+
+/// A queued error comes with its sender's address, and with a timestamp.
+constexpr std::size_t kErrorControlBytes =
+    CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in)) + CMSG_SPACE(sizeof(timespec));
 
 constexpr std::size_t kUsefulPerPadding = 5;
 constexpr std::array<std::byte, kTrainBytes / kUsefulPerPadding> kPadding = {};
@@ -98,6 +103,8 @@ UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread, PathLimi
     checked(setsockopt(fd(), level, option, &value, sizeof value), action);
   };
   set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO, "forbid IP fragments");
+  // Newer kernels record no path MTU under 1,280, so only the ICMP message tells of one.
+  set(IPPROTO_IP, IP_RECVERR, 1, "ask for ICMP errors");
   set(SOL_UDP, UDP_GRO, config.offload ? 1 : 0, "set UDP_GRO");
   if (thread != kControl) set(SOL_SOCKET, SO_TIMESTAMPNS, 1, "set SO_TIMESTAMPNS");
 }
@@ -157,16 +164,41 @@ void UdpSocket::send_messages() {
   // A partial send hides its error, so each round starts with the message that failed.
   for (std::size_t done = 0; done < messages_.size();) {
     const int sent = sendmmsg(fd(), &messages_[done], messages_.size() - done, MSG_DONTWAIT);
-    if (sent > 0) {
-      done += sent;
-    } else if (errno == EAGAIN) {
+    const int error = errno;
+    if (sent > 0) done += sent;
+    // The ICMP error for an earlier datagram fails this one, though it may go to another peer.
+    if (done == messages_.size() || read_icmp_errors() || sent > 0 || error == EINTR) continue;
+    if (error == EAGAIN) {
       pollfd writable{fd(), POLLOUT, 0};
       if (poll(&writable, 1, kSendWaitMs) == 0) return;
-    } else if (errno != EINTR) {
+    } else {
       // Other errors are passing states of the network.
-      if (errno == EMSGSIZE || errno == EINVAL || errno == EIO) on_refusal(trains_[done]);
+      if (error == EMSGSIZE || error == EINVAL || error == EIO) on_refusal(trains_[done]);
       ++done;
     }
+  }
+}
+
+bool UdpSocket::read_icmp_errors() {
+  bool found = false;
+  for (;;) {
+    sockaddr_in target{};
+    alignas(cmsghdr) std::array<char, kErrorControlBytes> control;
+    msghdr message{&target, sizeof target, nullptr, 0, control.data(), control.size(), 0};
+    if (recvmsg(fd(), &message, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return found;
+    const auto error = control_value<sock_extended_err>(message, IPPROTO_IP, IP_RECVERR);
+    if (!error || error->ee_origin != SO_EE_ORIGIN_ICMP) continue;
+    found = true;
+    if (error->ee_errno == EMSGSIZE) on_too_large(target.sin_addr.s_addr, error->ee_info);
+  }
+}
+
+void UdpSocket::on_too_large(std::uint32_t ip, int path_mtu) {
+  const Time now = clock_now();
+  const int mtu = std::max(path_mtu, kLeastRouteMtu);
+  for (int node = 0; node < config_.job.nodes; ++node) {
+    if (config_.addresses[node].ip == ip && mtu < paths_.get(node, config_.job.mtu, now).mtu)
+      paths_.learn(node, mtu, now);
   }
 }
 
@@ -193,7 +225,10 @@ std::span<const UdpSocket::Received> UdpSocket::receive() {
     arrivals_[i].msg_hdr = {nullptr, 0, &inlet.part, 1, inlet.control.data(), inlet.control.size(),
                             0};
   }
-  const int count = recvmmsg(fd(), arrivals_.data(), kInlets, MSG_DONTWAIT, nullptr);
+  int count = 0;
+  do {
+    count = recvmmsg(fd(), arrivals_.data(), kInlets, MSG_DONTWAIT, nullptr);
+  } while (count < 0 && errno != EAGAIN && read_icmp_errors());
   may_have_more_ = count == kInlets;
   counts_.reads.add();
   if (!may_have_more_) counts_.drains.add();

@@ -51,6 +51,10 @@ class UdpSocket {
 
   void add_train(std::span<const Outgoing> datagrams);
   void send_messages();
+  /// Empties the queue of errors, and says whether it held any from ICMP. This must follow every
+  /// call that fails, since poll() does not sleep while one is queued.
+  bool read_icmp_errors();
+  void on_too_large(std::uint32_t ip, int path_mtu);
   void on_refusal(const Train& train);
 
   Fd socket_;
