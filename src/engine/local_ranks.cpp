@@ -28,15 +28,21 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
     await_input(connection, starter, patience);
     Parcel parcel = receive_parcel(connection, clock_now() + patience);
     const std::size_t local = std::strtoul(parcel.text.c_str(), nullptr, 10);
+    ProcessMemory ordinary;
+    if (parcel.text.ends_with(kWithProcessMemory) && !parcel.fds.empty()) {
+      ordinary = ProcessMemory(std::move(parcel.fds.back()));
+      parcel.fds.pop_back();
+    }
     if (parcel.fds.size() == 1) parcel.fds.push_back(peer_pidfd(connection));
     if (parcel.fds.size() != 2 || !parcel.fds[1] || local >= processes_.size() ||
         processes_[local].connection)
       continue;
     processes_[local] = {std::move(connection), std::move(parcel.fds[1]),
                          Mapping(parcel.fds[0], in_file({0, config.job.heap_bytes})),
-                         std::move(parcel.fds[0])};
+                         std::move(parcel.fds[0]), std::move(ordinary)};
     processes_[local].memory.allow_races();
     ranks_[local].memory = processes_[local].memory.bytes();
+    ranks_[local].ordinary_memory = &processes_[local].ordinary_memory;
     const Fd& file = processes_[local].memory_file;
     ranks_[local].private_area = &private_areas_.emplace_back(
         file, private_area(file, config.job.heap_bytes), LazyMapping::Role::engine);

@@ -27,6 +27,7 @@ class LocalRanks {
     Fd pidfd;
     Mapping memory;
     Fd memory_file;
+    ProcessMemory ordinary_memory;
   };
 
   bool await_input(const Fd& source, const Fd& starter, Duration& patience) const;

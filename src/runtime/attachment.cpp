@@ -37,19 +37,23 @@ std::vector<std::string> on_all_ranks(Bootstrap& bootstrap, const Topology& topo
   return all;
 }
 
-/// Hands the engine this rank's memory and pidfd. Returns the connection.
-Fd greet_engine(std::uint64_t listener, Place place, const Fd& memory, Time deadline) {
+/// Hands the engine this rank's descriptors. Returns the connection.
+Fd greet_engine(Attachment& attachment, std::uint64_t listener, Place place, Time deadline) {
   const Fd self = own_pidfd();
-  std::vector<int> fds = {memory.get()};
+  std::vector<int> fds = {attachment.memory->file().get()};
   if (self) fds.push_back(self.get());
+  // The rank does not keep it, or a forked child could write to its parent.
+  const Fd ordinary = ProcessMemory::open_own();
+  attachment.process_memory_error = ordinary ? 0 : errno;
+  if (ordinary) fds.push_back(ordinary.get());
+  const std::string text = std::to_string(place.local) + (ordinary ? kWithProcessMemory : "");
   for (;;) {
     // The engine serves one connection at a time, so one that must wait makes way for the others.
     Fd connection = connect_locally(listener);
     if (!peer_is_same_user(connection)) {
       throw Error(Code::startup, "the engine belongs to another user");
     }
-    const int error =
-        send_parcel(connection, std::to_string(place.local), fds, clock_now() + kTurn);
+    const int error = send_parcel(connection, text, fds, clock_now() + kTurn);
     if (error != ETOOMANYREFS || clock_now() > deadline) return connection;
   }
 }
@@ -57,7 +61,7 @@ Fd greet_engine(std::uint64_t listener, Place place, const Fd& memory, Time dead
 void connect(Attachment& attachment, std::uint64_t listener, Place place, Duration patience,
              Duration patience_with_neighbours) {
   const Time deadline = clock_now() + patience;
-  const Fd connection = greet_engine(listener, place, attachment.memory->file(), deadline);
+  const Fd connection = greet_engine(attachment, listener, place, deadline);
   Duration first = std::min(patience, patience_with_neighbours);
   patience -= first;
   if (!wait_readable_while_awake(connection, first)) shutdown(connection.get(), SHUT_WR);

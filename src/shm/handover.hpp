@@ -11,11 +11,14 @@
 namespace landfall {
 
 // How a rank and its engine swap descriptors at start-up, over a local socket.
-//   rank to engine: its local index as text; its memory, and its pidfd if it has one
+//   rank to engine: its local index as text; its memory, and its pidfd if it has one. If the text
+//                   ends in kWithProcessMemory, a descriptor for a ProcessMemory comes last.
 //   engine to rank: "ok"; the segment, its pidfd, and the eventfds of control and the rank's lane
 //                   then "ok" and the memories of all local ranks, in as many parcels as it takes
 // An engine that cannot start answers with the reason instead. A rank that has itself waited for
 // half the job's join_limit shuts its sending side, and so lets the engine give up on the others.
+
+inline constexpr const char* kWithProcessMemory = " mem";
 
 /// The descriptors that an engine is started with. The lanes' sockets follow.
 enum EngineFd : int { kSegmentFd = 3, kListenerFd, kControlSocketFd, kFirstLaneSocketFd };

@@ -4,6 +4,7 @@
 
 #include "shm/lazy_mapping.hpp"
 #include "shm/node_status.hpp"
+#include "shm/process_memory.hpp"
 
 namespace landfall {
 
@@ -23,8 +24,9 @@ class Waker {
 struct LocalRank {
   int rank = 0;
   RankQueues* queues = nullptr;
-  std::span<std::byte> memory;  ///< Its heap. Only in the engine, like the next.
+  std::span<std::byte> memory;  ///< Its heap. Only in the engine, like the next two.
   const LazyMapping* private_area = nullptr;
+  const ProcessMemory* ordinary_memory = nullptr;
 
   /// Any part of its memory. Throws if that cannot be mapped.
   std::span<std::byte> at(const Extent& extent) const {
