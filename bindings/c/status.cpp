@@ -4,6 +4,8 @@
 #include <cstring>
 #include <new>
 
+#include "base/verdict_words.hpp"
+
 namespace {
 
 using landfall::Code;
@@ -40,6 +42,11 @@ lf_status landfall::c::record_exception() noexcept {
 }
 
 const lf_error* lf_last_error() { return &last_error; }
+
+int lf_is_agreed(const lf_error* error) {
+  if (error == nullptr || error->message == nullptr) return 0;
+  return landfall::says_agreed(static_cast<Code>(error->status), error->message) ? 1 : 0;
+}
 
 const char* lf_status_name(lf_status status) {
   if (status == LF_OK) return "ok";

@@ -14,6 +14,11 @@ module landfall_c_api
       import
     end function
 
+    pure integer(c_int) function c_is_agreed(error) bind(c, name="lf_is_agreed")
+      import
+      type(c_error), intent(in) :: error
+    end function
+
     integer(c_int) function c_fail(status, message) bind(c, name="lf_fail")
       import
       integer(c_int), value :: status

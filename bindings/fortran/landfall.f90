@@ -6,7 +6,7 @@ module landfall
     LF_OUT_OF_MEMORY, LF_STARTUP, LF_RANK_DIED, LF_RANK_SILENT, LF_RANK_ABORTED, LF_ENGINE_LOST, &
     LF_NODE_SILENT, LF_INTERNAL, LF_SUM, LF_MIN, LF_MAX, LF_SIGNAL_SET, LF_SIGNAL_ADD, LF_EQUAL, &
     LF_NOT_EQUAL, LF_GREATER, LF_AT_LEAST, LF_LESS, LF_AT_MOST, lf_transfer
-  use landfall_status, only: lf_error, lf_last_error
+  use landfall_status, only: lf_error, lf_last_error, lf_is_agreed
   use landfall_job
   use landfall_exchange, only: lf_layout
   use landfall_any_type, only: lf_array, lf_broadcast

@@ -3,7 +3,7 @@ module landfall_status
   use landfall_c_api
   implicit none
   private
-  public :: lf_error, lf_last_error, conclude, rejected
+  public :: lf_error, lf_last_error, lf_is_agreed, conclude, rejected
 
   type :: lf_error
     integer :: status = LF_OK
@@ -27,6 +27,16 @@ contains
     error%step = last%step
     allocate (character(size(text)) :: error%message)
     error%message = transfer(text, error%message)
+  end function
+
+  ! Whether the error ended the job with a verdict that a majority of its nodes agreed on.
+  pure logical function lf_is_agreed(error)
+    type(lf_error), intent(in) :: error
+    character(:, c_char), allocatable, target :: text
+
+    text = c_null_char
+    if (allocated(error%message)) text = error%message // c_null_char
+    lf_is_agreed = c_is_agreed(c_error(error%status, error%rank, error%node, error%step, c_loc(text))) /= 0
   end function
 
   subroutine conclude(name, status, stat)

@@ -64,6 +64,10 @@ class LANDFALL_API Error : public std::runtime_error {
   /// The node at fault, or -1.
   int node() const noexcept { return node_; }
   bool ends_job() const noexcept { return code_ >= Code::startup; }
+  /// Whether the job has failed with a verdict that a majority of its nodes agreed on. Each step
+  /// has then ended alike on all ranks for which this is true, on any network. Otherwise the step
+  /// that failed here may have succeeded elsewhere, or the one before it may have failed there.
+  bool is_agreed() const noexcept;
 
  private:
   Code code_;

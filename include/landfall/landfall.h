@@ -46,6 +46,9 @@ typedef struct lf_error {
 
 /** This thread's latest failure. It stays as it is until the thread's next failure. */
 LANDFALL_API const lf_error* lf_last_error(void);
+/** 1 if `error` ended the job with a verdict that a majority of its nodes agreed on, and else 0.
+ * Each step has ended alike on all ranks that get 1, on any network. */
+LANDFALL_API int lf_is_agreed(const lf_error* error);
 /** Such as "rank_died". */
 LANDFALL_API const char* lf_status_name(lf_status status);
 /** Records a failure for lf_last_error and returns `status`. For callbacks and bindings. Keeps up

@@ -1,6 +1,10 @@
 #include "landfall/error.hpp"
 
+#include "base/verdict_words.hpp"
+
 namespace landfall {
+
+bool Error::is_agreed() const noexcept { return says_agreed(code_, what()); }
 
 const char* to_string(Code code) noexcept {
   switch (code) {

@@ -11,6 +11,7 @@
 
 #include "base/fd.hpp"
 #include "base/hash.hpp"
+#include "base/verdict_words.hpp"
 #include "settings/settings.hpp"
 
 namespace landfall {
@@ -24,9 +25,10 @@ constexpr std::size_t kCompared = 200;
 std::mutex reported_mutex;
 std::string reported;
 
-/// What is left of a message without the step that it struck and the rank's own figures.
+/// What is left of a message without the step that it struck, the rank's own figures and its node's
+/// verdict.
 std::string gist(std::string_view message) {
-  std::string words(message);
+  std::string words(without_verdict(message));
   std::erase_if(words, [](char letter) { return letter >= '0' && letter <= '9'; });
   constexpr std::string_view kStep = " step  failed: ";
   const std::size_t step = words.find(kStep);

@@ -265,11 +265,12 @@ void Control::settle() {
   const FailureAgreement::Send send = [&](int node, Bytes alarm) {
     post(Kind::alarm, {&node, 1}, alarm, alarm_mtu());
   };
-  const bool is_agreed = agreement_.poll(now_, send);
+  const bool stands = agreement_.poll(now_, send);
   if (settled_at_ == kNever) {
-    if (!agreement_.has_joined() || (!is_agreed && age < limits_.verdict)) return;
+    if (!agreement_.has_joined() || (!stands && age < limits_.verdict)) return;
     settled_at_ = now_;
     ledger_.publish_verdict(agreement_.decisions());
+    node_.status.is_agreed.store(agreement_.is_agreed());
     agreement_.withdraw(send);
   }
   for (int lane = 0; lane < node_.job.lanes; ++lane) {

@@ -54,8 +54,11 @@ void FailureAgreement::remember(const VoteMessage& decision, Time now) {
 }
 
 void FailureAgreement::forget_older_than(Time time) {
-  for (; !memories_.empty() && memories_.back().when < time; memories_.pop_back())
-    last_decisions_.erase(memories_.back().decision.header.id.context);
+  for (; !memories_.empty() && memories_.back().when < time; memories_.pop_back()) {
+    const StepId& id = memories_.back().decision.header.id;
+    forgotten_.add(id);
+    last_decisions_.erase(id.context);
+  }
 }
 
 std::optional<Cause> FailureAgreement::cause_in(Bytes alarm) const {
@@ -129,7 +132,8 @@ void FailureAgreement::learn(const VoteMessage& decision) {
 void FailureAgreement::on_change() {
   ++version_;
   state_.holders = Nodes(withdrawn_).set(self_, has_joined_);
-  agreed_at_ = kNever;
+  state_.witnesses = Nodes().set(self_, has_joined_ && !has_settled_);
+  stands_since_ = kNever;
   flood_soon();
 }
 
@@ -156,7 +160,7 @@ void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay
   lag_ = std::clamp(delay, lag_, lag_ + kBeatPeriod);
   const int version = version_;
   read(sender, alarm, number, now);
-  if (contacts_.at(sender).newest.state.digest != state_.digest) differed_at_ = now;
+  if (contacts_.at(sender).digest != state_.digest) differed_at_ = now;
   if (version_ != version) on_progress(progress_ + 1, now);
 }
 
@@ -220,20 +224,21 @@ void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time 
       if (from.news.insert(number).second) on_progress(progress_ + 1, now);
     } else if (item == Item::summary) {
       const std::optional<Summary> other = take<Summary>(alarm);
-      if (!other) return;
+      const std::optional<VerdictState> state = VerdictState::read(alarm, kMaxNodes);
+      if (!other || !state) return;
       if (other->serial > from.newest.serial) {
-        const bool has_moved =
-            other->echo > from.newest.echo || other->state.digest != from.newest.state.digest;
-        if (has_moved && other->state.digest != state_.digest) progressed_at_ = now;
+        const bool has_moved = other->echo > from.newest.echo || state->digest != from.digest;
+        if (has_moved && state->digest != state_.digest) progressed_at_ = now;
         // A shallow queue shows as nothing but loss, which repairs would add to. Only one end may
         // see a distance, since the clock of the other can lag by as much.
         const bool has_missed = other->serial > from.newest.serial + 1 && !near_.test(sender);
         from.is_lossy |= has_missed || other->is_lossy != 0;
         from.newest = *other;
+        from.digest = state->digest;
       }
       lag_ = std::max<Duration>(lag_, std::chrono::milliseconds(other->lag_ms));
       on_progress(other->progress, now);
-      on_state(other->state);
+      on_state(*state);
       if (other->is_last != 0) state_.holders |= withdrawn_.set(sender);
     } else if (item == Item::question) {
       const std::optional<StepId> id = take<StepId>(alarm);
@@ -255,7 +260,7 @@ void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time 
   }
 }
 
-void FailureAgreement::on_state(const State& other) {
+void FailureAgreement::on_state(const VerdictState& other) {
   is_left_out_ |=
       other.holders == other.members && (state_.members & ~other.members) == Nodes().set(self_);
   if ((other.members & ~state_.members).any()) {
@@ -265,6 +270,7 @@ void FailureAgreement::on_state(const State& other) {
   if (other.digest != state_.digest || other.members != state_.members) return;
   if ((other.holders & ~state_.holders).any()) flood_soon();
   state_.holders |= other.holders;
+  state_.witnesses |= other.witnesses;
 }
 
 bool FailureAgreement::poll(Time now, const Send& send) {
@@ -274,8 +280,8 @@ bool FailureAgreement::poll(Time now, const Send& send) {
     next_flood_ = now + (refuses_latecomers_ ? kLastFloodPeriod : kFloodPeriod);
   }
   if (state_.holders != state_.members && !is_left_out_) return false;
-  agreed_at_ = std::min(agreed_at_, now);
-  return contacts_.empty() || now - agreed_at_ >= kLinger;
+  stands_since_ = std::min(stands_since_, now);
+  return contacts_.empty() || now - stands_since_ >= kLinger;
 }
 
 /// Many steps are sent once, and again only after a loss. Otherwise the floods would fill a slow
@@ -300,7 +306,7 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
     append(message, bytes_of(*cause_));
     send(node, message);
   }
-  const bool differs = newest.state.digest != state_.digest;
+  const bool differs = contact.digest != state_.digest;
   const bool has_lost_some = is_current && newest.echo >= contact.steps_sent_with;
   const bool sends_all = has_lost_some || fates_.size() <= kFewSteps;
   // A node that only seems dead needs the steps in doubt, to follow the verdict: many once that
@@ -356,6 +362,7 @@ void FailureAgreement::send_receipts(int node, const Contact& contact, const Sen
 }
 
 void FailureAgreement::withdraw(const Send& send) {
+  has_settled_ = true;
   for (auto& [node, contact] : contacts_) {
     ++contact.serial;
     send_summary(node, contact, true, send);
@@ -368,8 +375,9 @@ void FailureAgreement::send_summary(int node, const Contact& contact, bool is_la
       std::min<std::int64_t>(lag_ / std::chrono::milliseconds(1), UINT16_MAX));
   std::vector<std::byte> message;
   append(message, bytes_of(Item::summary));
-  append(message, bytes_of(Summary{state_, contact.serial, contact.newest.serial, progress_, lag_ms,
+  append(message, bytes_of(Summary{contact.serial, contact.newest.serial, progress_, lag_ms,
                                    is_last, contact.is_lossy}));
+  state_.write(message, kMaxNodes);
   send(node, message);
 }
 
@@ -413,6 +421,16 @@ std::vector<VoteMessage> FailureAgreement::decisions() const {
     if (decision) decisions.push_back(*decision);
   }
   return decisions;
+}
+
+bool FailureAgreement::is_agreed() const {
+  const bool is_majority = 2 * static_cast<int>(state_.members.count()) > nodes_;
+  const bool follows_hearsay = nodes_ != 1 && !is_heard();
+  // This node's ranks may have succeeded in a step that it now takes for undecided.
+  const bool has_forgotten = std::ranges::any_of(fates_, [&](const auto& entry) {
+    return !entry.second.decision && forgotten_.may_include(entry.first);
+  });
+  return state_.witnesses == state_.members && is_majority && !follows_hearsay && !has_forgotten;
 }
 
 }  // namespace landfall

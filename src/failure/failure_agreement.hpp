@@ -1,11 +1,12 @@
 #pragma once
 
-#include <bitset>
 #include <functional>
 #include <list>
 #include <map>
 #include <set>
 
+#include "failure/forgotten_steps.hpp"
+#include "failure/verdict_state.hpp"
 #include "shm/node_status.hpp"
 #include "vote/vote_message.hpp"
 
@@ -84,19 +85,13 @@ class FailureAgreement {
   Duration lag() const { return lag_; }
   const Cause& cause() const { return *cause_; }
   std::vector<VoteMessage> decisions() const;
+  /// Call with decisions(), before withdraw(). Nodes for which it is true give every step the same
+  /// outcome, on any network. journal/agreed-verdict.md has the proof.
+  bool is_agreed() const;
 
  private:
-  using Nodes = std::bitset<kMaxNodes>;
-
-  struct State {
-    std::uint64_t digest = 0;  ///< Of the steps, and of which are known to be decided.
-    Nodes members;
-    Nodes holders;  ///< The members that have held this very state.
-  };
-
-  /// Follows the steps in each flood to a contact.
+  /// Follows the steps in each flood to a contact, with the sender's VerdictState.
   struct Summary {
-    State state;
     std::uint32_t serial;
     std::uint32_t echo;  ///< The newest serial from that contact.
     std::uint32_t progress;
@@ -127,6 +122,7 @@ class FailureAgreement {
     std::uint32_t steps_sent_with = 0;  ///< The serial of the last flood that had steps.
     int version_sent = 0;
     Summary newest{};
+    std::uint64_t digest = 0;      ///< Of the state that came with `newest`.
     std::set<std::uint64_t> news;  ///< The numbers of its alarms that had any.
     std::set<StepId> receipts;     ///< For its decisions since the last flood.
   };
@@ -140,7 +136,7 @@ class FailureAgreement {
   bool listens_to(int node, Time now, Duration delay) const;
   void read(int sender, Bytes alarm, std::uint64_t number, Time now);
   void on_progress(std::uint32_t progress, Time now);
-  void on_state(const State& other);
+  void on_state(const VerdictState& other);
   void add(const StepId& id);
   void ask(const StepId& id);
   void learn(const VoteMessage& decision);
@@ -163,6 +159,7 @@ class FailureAgreement {
   std::list<Memory> memories_;  ///< The newest first.
   /// By context: nobody is two steps behind.
   std::map<std::uint64_t, std::list<Memory>::iterator> last_decisions_;
+  ForgottenSteps forgotten_;
 
   std::optional<Cause> cause_;
   std::map<StepId, Fate> fates_;
@@ -171,14 +168,15 @@ class FailureAgreement {
   Hearsay of_others_;
   std::size_t asked_ = 0;        ///< Of the fates.
   std::size_t volunteered_ = 0;  ///< The most that volunteer() has been asked for.
-  State state_;
+  VerdictState state_;
   Nodes withdrawn_;  ///< Contacts that count as holders of any state.
   int version_ = 0;
   bool has_joined_ = false;
+  bool has_settled_ = false;
   bool refuses_latecomers_ = false;
   bool is_queued_ = false;
   bool is_left_out_ = false;  ///< All the others have agreed without this node.
-  Time agreed_at_ = kNever;
+  Time stands_since_ = kNever;
   /// Counts on with each piece of news for any member, of which there are only so many.
   std::uint32_t progress_ = 0;
   Time progressed_at_;

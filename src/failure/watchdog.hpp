@@ -31,6 +31,10 @@ class Watchdog {
   /// Why the job is over, if it has failed. NodeStatus::halt is set by then, and nothing more
   /// lands.
   std::optional<Cause> failure() const;
+  /// Whether the verdict behind that failure was agreed. Ranks that gave up have no verdict.
+  bool is_agreed() const {
+    return status_.ending.load() == NodeStatus::Ending::failed && status_.is_agreed.load();
+  }
 
  private:
   std::optional<Cause> find_cause() const;

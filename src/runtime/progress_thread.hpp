@@ -25,6 +25,7 @@ class ProgressThread {
 
   /// Why the job is over, if it is. Once it is, nothing more lands.
   std::optional<Cause> failure() const { return watchdog_.failure(); }
+  bool is_agreed() const { return watchdog_.is_agreed(); }
   bool is_over() {
     if (watchdog_.must_kill_engine()) kill_engine();
     return watchdog_.is_over();

@@ -5,6 +5,7 @@
 
 #include "base/closed_streams.hpp"
 #include "base/log.hpp"
+#include "base/verdict_words.hpp"
 #include "base/waiting.hpp"
 #include "collective/mismatch.hpp"
 #include "runtime/thread_stacks.hpp"
@@ -136,6 +137,7 @@ void Session::Call::abort(std::string_view reason) {
 
 void Session::Call::abort_without_heap() {
   session_.make_room_for_errors();
+  session_.has_ignored_verdict_ = true;
   session_.driver_.raise_alarm("it ran out of memory within a call");
   sleep_until_over();  // With the lock, so that no other thread goes on from half a pass.
   fail();
@@ -182,7 +184,10 @@ void Session::check_not_failed(const char* operation, std::uint64_t step) {
   if (!cause) return;
   report(step);
   const std::string where = step == 0 ? "" : fmt::format("{} step {} failed: ", operation, step);
-  throw Error(cause->code, where + cause->message.data(), step, cause->rank, cause->node);
+  const bool is_agreed = progress_thread_.is_agreed() && !has_ignored_verdict_;
+  throw Error(cause->code,
+              fmt::format("{}{}{}", where, cause->message.data(), is_agreed ? kAgreed : kNotAgreed),
+              step, cause->rank, cause->node);
 }
 
 void Session::Call::fail() const {

@@ -192,6 +192,8 @@ class Session {
   std::function<void()> waiting_hook_;
   Duration time_in_hooks_{};
   std::atomic<bool> reported_ = false;
+  /// A call has failed without asking for the verdict on its step, which may have succeeded.
+  std::atomic<bool> has_ignored_verdict_ = false;
   /// Freed when the job fails, so that a rank without memory can still make its Error.
   std::vector<std::byte> room_for_errors_ = std::vector<std::byte>(16 << 10);
   std::once_flag made_room_;

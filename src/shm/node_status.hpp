@@ -116,6 +116,7 @@ struct NodeStatus {
   std::atomic<std::uint32_t> halt;
   std::atomic<std::uint32_t> ended_local;  ///< 1 + the first local rank whose process ended, or 0.
   Cause cause;                             ///< Valid once `ending` is failed.
+  std::atomic<bool> is_agreed;             ///< Valid with `cause`. See FailureAgreement::is_agreed.
   FirstCause first_cause;  ///< For ranks whose engine does not live to set `ending`.
   /// A lane has not halted, or a rank has given up, so the engine must die before ranks report.
   std::atomic<std::uint32_t> engine_must_die;

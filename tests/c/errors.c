@@ -91,7 +91,10 @@ void test_abort(lf_job* job) {
   if (lf_rank(job) == 3) lf_abort(job, "the sea froze");
   FAILS(lf_barrier(lf_world(job)), LF_RANK_ABORTED, "the sea froze");
   CHECK(lf_last_error()->rank == 3 && lf_last_error()->node == 1);
-  FAILS(lf_check(job), LF_RANK_ABORTED, "the sea froze");
+  CHECK(lf_is_agreed(lf_last_error()));
+  FAILS(lf_check(job), LF_RANK_ABORTED, "the sea froze (verdict agreed)");
+  lf_fail(LF_MISMATCH, lf_last_error()->message);
+  CHECK(!lf_is_agreed(lf_last_error()) && !lf_is_agreed(NULL));
 }
 
 static lf_status refuse(void* reason, const void* mine, void* all, const int* bytes,

@@ -60,6 +60,7 @@ class Story:
             if code == "node_silent":
                 message = f"node {node} has been silent to node {rank.node}"
             self.event(rank, "error", code=code, step=4, rank=culprit, node=node, message=message)
+            self.error(rank.rank)["agreed"] = False
             self.call(rank, "put", 7, 7.001, CODES[code])
             self.call(rank, "shutdown", 8, 8.1)
             self.event(rank, "end")
@@ -615,6 +616,16 @@ class Agreement(Case):
         self.expect(story.fail(story.ranks[:4], "node_silent", node=2))
         story.succeed_instead(0)
         story.succeed_instead(1)
+        self.expect(story, "P6")
+
+    def test_nodes_that_say_agreed_have_no_excuse(self):
+        story = cut_off()
+        story.succeed_instead(4)
+        story.succeed_instead(5)
+        for rank in range(4):
+            story.error(rank)["agreed"] = True
+        self.expect(story)
+        story.error(4)["agreed"] = True
         self.expect(story, "P6")
 
     def test_step_numbers_differ(self):

@@ -22,6 +22,8 @@ struct Totals {
   std::uint64_t resent;
   std::uint64_t faults;
   std::uint64_t failed_jobs;
+  std::int64_t agreed;
+  std::int64_t not_agreed;
   Duration slowest_error;
   double cpu_seconds;
 
@@ -32,13 +34,16 @@ struct Totals {
     resent += other.resent;
     faults += other.faults;
     failed_jobs += other.failed_jobs;
+    agreed += other.agreed;
+    not_agreed += other.not_agreed;
     slowest_error = std::max(slowest_error, other.slowest_error);
     cpu_seconds += other.cpu_seconds;
   }
 
   void print(std::string_view name) const {
-    fmt::print("{:<10}{:>10}{:>10}{:>12}{:>10}{:>8}{:>12}{:>13.2f} s{:>8.0f} s\n", name, schedules,
-               steps, datagrams, resent, faults, failed_jobs, slowest_error / 1.0s, cpu_seconds);
+    fmt::print("{:<10}{:>10}{:>10}{:>12}{:>10}{:>8}{:>12}{:>10}{:>12}{:>13.2f} s{:>8.0f} s\n", name,
+               schedules, steps, datagrams, resent, faults, failed_jobs, agreed, not_agreed,
+               slowest_error / 1.0s, cpu_seconds);
   }
 };
 
@@ -134,7 +139,8 @@ class Runner {
       Outcome outcome = simulate(scenario, campaign_.traced);
       report(trial).totals.add({1, outcome.steps, outcome.datagrams, outcome.resent,
                                 static_cast<std::uint64_t>(outcome.faults),
-                                outcome.failed ? 1U : 0U, outcome.slowest_error, 0});
+                                outcome.failed ? 1U : 0U, outcome.agreed, outcome.not_agreed,
+                                outcome.slowest_error, 0});
       if (outcome.violation.empty()) return outcome;
       throw Violation("{}\n  in: {}", outcome.violation, describe(scenario));
     });
@@ -156,8 +162,9 @@ class Runner {
       by_suite[campaign_.trials[trial].suite].add(report(trial).totals);
       all.add(report(trial).totals);
     }
-    fmt::print("{:<10}{:>10}{:>10}{:>12}{:>10}{:>8}{:>12}{:>15}{:>10}\n", "suite", "schedules",
-               "steps", "datagrams", "resent", "faults", "failed jobs", "slowest error", "CPU");
+    fmt::print("{:<10}{:>10}{:>10}{:>12}{:>10}{:>8}{:>12}{:>10}{:>12}{:>15}{:>10}\n", "suite",
+               "schedules", "steps", "datagrams", "resent", "faults", "failed jobs", "agreed",
+               "not agreed", "slowest error", "CPU");
     for (const auto& [suite, totals] : by_suite) totals.print(suite->name);
     all.print("all");
     fmt::print("{} violations\n", shared().violations.load());

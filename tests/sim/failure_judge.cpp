@@ -1,6 +1,7 @@
 #include "failure_judge.hpp"
 
 #include <bit>
+#include <numeric>
 
 namespace landfall::sim {
 namespace {
@@ -67,13 +68,13 @@ void FailureJudge::on_return(int rank, Instruction::Type type, Time began, bool 
   if (!strikes_.empty()) returns_.push_back({rank, type, began, stage_.now(), job_is_over});
 }
 
-void FailureJudge::on_error(int rank, const Cause& cause) {
-  stage_.trace(fmt::format("rank {} fails: {}", rank, cause.message.data()));
+void FailureJudge::on_error(int rank, const Cause& cause, bool is_agreed) {
+  stage_.trace(fmt::format("rank {} fails: {}; agreed: {}", rank, cause.message.data(), is_agreed));
   if (strikes_.empty() || stage_.scenario.must_succeed)
     throw Violation("P7: rank {} failed: {}", rank, cause.message.data());
   if (frozen_.contains(rank)) return;
   frozen_[rank] = hash_heap(rank);
-  errors_.push_back({rank, cause, stage_.now()});
+  errors_.push_back({rank, cause, is_agreed, stage_.now()});
 }
 
 void FailureJudge::check_progress() const {
@@ -376,6 +377,22 @@ std::vector<int> FailureJudge::circles() const {
     }
   }
   return circles;
+}
+
+std::vector<int> FailureJudge::agreed_circle() const {
+  std::vector<int> circles(stage_.scenario.ranks());
+  std::iota(circles.begin(), circles.end(), 1);
+  for (const Failure& failure : errors_) {
+    if (failure.is_agreed) circles[failure.rank] = 0;
+  }
+  return circles;
+}
+
+int FailureJudge::untouched_errors(bool is_agreed) const {
+  const std::vector<int> circle_of = circles();
+  return static_cast<int>(std::ranges::count_if(errors_, [&](const Failure& failure) {
+    return circle_of[failure.rank] == 0 && failure.is_agreed == is_agreed;
+  }));
 }
 
 std::size_t FailureJudge::hash_heap(int rank) const {

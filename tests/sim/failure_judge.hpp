@@ -24,7 +24,7 @@ class FailureJudge {
   void on_engine_gone(int node);
   /// A rank has come to the end of an instruction that it began at `began`.
   void on_return(int rank, Instruction::Type type, Time began, bool job_is_over);
-  void on_error(int rank, const Cause& cause);
+  void on_error(int rank, const Cause& cause, bool is_agreed);
   /// Throws if some rank has waited for longer than anything explains.
   void check_progress() const;
   [[noreturn]] void report_hang() const;
@@ -32,6 +32,11 @@ class FailureJudge {
 
   /// By rank. P6 binds the ranks of one circle: a node that a fault touched has its own.
   std::vector<int> circles() const;
+  /// By rank. All whose errors say that the verdict was agreed form one circle, whatever faults
+  /// touched them and however slow the network. Each other rank has its own.
+  std::vector<int> agreed_circle() const;
+  /// How many ranks of nodes that no fault touched had an error whose verdict was agreed, or not.
+  int untouched_errors(bool is_agreed) const;
   /// Whether a fault of its engine or its links, or the lack of any other, may keep alarms from
   /// `node`.
   bool may_miss_alarm(int node) const;
@@ -54,6 +59,7 @@ class FailureJudge {
   struct Failure {
     int rank;
     Cause cause;
+    bool is_agreed;
     Time time;
   };
 

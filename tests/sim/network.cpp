@@ -53,6 +53,8 @@ Network::Network(Stage& stage)
       stage_(stage),
       sockets_(stage.scenario.nodes),
       rank_sockets_(stage.scenario.ranks()),
+      ways_out_(stage.scenario.nodes),
+      ways_in_(stage.scenario.nodes),
       tree_messages_(stage.scenario.nodes),
       deposits_(stage.scenario.nodes) {}
 
@@ -90,13 +92,15 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
     return stage_.record("  too large");
   const std::optional<Time> crossed = cross_uplink(from, to, datagram.size());
   if (!crossed) return stage_.record("  dropped at the uplink");
+  const std::optional<Time> passed = pass_shallow_ports(from, to, *crossed, datagram.size());
+  if (!passed) return stage_.record("  dropped at a shallow port");
   Packet packet;
   packet.reserve(datagram.size());
   for (const Bytes part : {bytes_of(header), datagram.payload}) {
     packet.insert(packet.end(), part.begin(), part.end());
   }
   Socket& socket = is_rank ? *rank_sockets_[datagram.peer] : *sockets_[to][thread];
-  Time arrival = *crossed + weather.delay;
+  Time arrival = *passed + weather.delay;
   if (from == 0) arrival = pass_port(outward_, weather.slow_rate_out, arrival, datagram.size());
   if (to == 0 && overflows_port(arrival, datagram.size()))
     return stage_.record("  dropped at the port");
@@ -133,6 +137,21 @@ std::optional<Time> Network::cross_uplink(int from, int to, std::size_t bytes) {
   if (busy_until > stage_.now() + weather.uplink_queue) return std::nullopt;
   const Duration on_wire((bytes + kIpAndUdpHeaders) * 8'000'000'000 / weather.uplink_rate);
   return busy_until = std::max(busy_until, stage_.now()) + on_wire;
+}
+
+/// When the datagram is past the ports of both its nodes, unless it finds a queue full.
+std::optional<Time> Network::pass_shallow_ports(int from, int to, Time time, std::size_t bytes) {
+  const Weather& weather = stage_.scenario.weather;
+  if (weather.port_rate == 0 || from == to) return time;
+  const auto time_of = [&](std::uint64_t count) {
+    return Duration(count * 8'000'000'000 / weather.port_rate);
+  };
+  const Duration on_wire = time_of(bytes + kIpAndUdpHeaders);
+  for (Time* busy_until : {&ways_out_[from], &ways_in_[to]}) {
+    if (*busy_until + on_wire > time + time_of(weather.port_room)) return std::nullopt;
+    *busy_until = std::max(*busy_until, time) + on_wire;
+  }
+  return std::max(ways_out_[from], ways_in_[to]);
 }
 
 bool Network::overflows_port(Time arrival, std::size_t bytes) const {

@@ -98,6 +98,7 @@ class Network final : Actor {
   const Fault* find_cut(int from, int to, std::size_t bytes, bool behind_port) const;
   void deliver(Socket& socket, Time arrival, Packet packet);
   std::optional<Time> cross_uplink(int from, int to, std::size_t bytes);
+  std::optional<Time> pass_shallow_ports(int from, int to, Time time, std::size_t bytes);
   bool overflows_port(Time arrival, std::size_t bytes) const;
   Time pass_port(Port& port, std::uint64_t rate, Time arrival, std::size_t bytes);
   void damage(Packet& packet);
@@ -114,6 +115,8 @@ class Network final : Actor {
   Port outward_;
   Queue<Queued> outward_queue_;
   std::array<Time, 2> uplink_busy_until_;  ///< By the half that sends.
+  std::vector<Time> ways_out_;             ///< By node: until when its shallow port is busy.
+  std::vector<Time> ways_in_;
   std::vector<std::uint64_t> tree_messages_;
   std::vector<std::uint64_t> deposits_;
 };

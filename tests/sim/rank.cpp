@@ -177,7 +177,7 @@ void Rank::fail(const Instruction& instruction) {
     throw Violation("P5: the engine of rank {} has left without it", rank_);
   }
   if (status.halt.load() == 0) throw Violation("P4: rank {} fails before its node halts", rank_);
-  judges_.failures.on_error(rank_, watchdog_.failure().value());
+  judges_.failures.on_error(rank_, watchdog_.failure().value(), watchdog_.is_agreed());
   if (instruction.type != Type::wait && instruction.type != Type::poll) return;
   const Request request = std::move(requests_.extract(instruction.subject).mapped());
   steps_.close(*request.step);

@@ -154,6 +154,10 @@ std::string describe(const Scenario& scenario) {
     text += fmt::format("; a slow port of {} bit/s in and {} out", weather.slow_rate_in,
                         weather.slow_rate_out);
   }
+  if (weather.port_rate != 0) {
+    text += fmt::format("; ports of {} bit/s that queue {} bytes; {} open sums", weather.port_rate,
+                        weather.port_room, scenario.open_sums);
+  }
   for (const Fault& fault : scenario.faults) {
     text += fmt::format("; {} (node {})", describe(fault), scenario.node_of[fault.rank]);
   }

@@ -32,7 +32,10 @@ struct Weather {
   std::uint64_t slow_rate_out = 0;
   std::uint64_t fast_bytes = 0;
   std::uint64_t room_in = 0;  ///< Bytes. If not 0, the inward queue does drop what exceeds them.
-  int path_mtu = 65535;       ///< Larger packets vanish without a word.
+  /// Bits a second, each way, of every node's port. 0: no limit.
+  std::uint64_t port_rate = 0;
+  std::uint64_t port_room = 0;  ///< The bytes that such a port queues. It drops the rest.
+  int path_mtu = 65535;         ///< Larger packets vanish without a word.
 };
 
 struct Fault {
@@ -108,6 +111,7 @@ struct Scenario {
     mixed,
     entangled,
     crowd,
+    sums_of_a_pair,
     one_of_each_phase,
     world_steps,
     long_haul,
@@ -123,6 +127,7 @@ struct Scenario {
   Work work = Work::mixed;
   Pattern bulk_pattern = Pattern::alltoall;  ///< Of the full-size steps of `bulk`, whose root is 0.
   int rounds = 6;
+  int open_sums = 0;                    ///< How many steps `sums_of_a_pair` keeps open.
   std::uint64_t call_bytes = 1 << 16;   ///< About the most that all ranks move in one call.
   std::uint64_t most_blocks = 1 << 14;  ///< In one call.
   Duration longest_think = 5ms;

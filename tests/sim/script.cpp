@@ -68,6 +68,8 @@ class Writer {
         return block_on(full_exchange(Pattern::broadcast));
       case Scenario::Work::crowd:
         return run_crowd(200);
+      case Scenario::Work::sums_of_a_pair:
+        return sum_in_a_pair();
       case Scenario::Work::entangled:
         if (dice_.chance(0.1)) return run_crowd(dice_.scale(std::min(200, 1500 / ranks_)));
         if (dice_.chance(0.1)) return run_queue();
@@ -286,6 +288,29 @@ class Writer {
       emit(rank, Type::wait, index);
       emit(rank, Type::forget, index);
     }
+  }
+
+  /// Ranks 0 and 1 keep many sums of 1 KiB open, for longer than a silence takes to be found.
+  void sum_in_a_pair() {
+    script_.teams[1] = {0, 1};
+    std::vector<int> open;
+    const auto finish = [&](int index) {
+      for (const int rank : script_.teams[1]) {
+        emit(rank, Type::wait, index);
+        emit(rank, Type::forget, index);
+      }
+    };
+    for (int left = 600; left > 0; --left) {
+      Call call = vote(1, Operation::allreduce);
+      call.arguments.bytes = kMaxVoteValues;
+      call.id = {dice_.next(), scenario_.first_step};
+      open.push_back(add(call));
+      for (const int rank : members(call)) emit(rank, Type::open, open.back());
+      if (std::ssize(open) < scenario_.open_sums) continue;
+      finish(open.front());
+      open.erase(open.begin());
+    }
+    std::ranges::for_each(open, finish);
   }
 
   /// Rank 0 sends rank 2 a large block, and meanwhile meets the other ranks in a barrier.

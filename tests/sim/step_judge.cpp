@@ -181,7 +181,7 @@ void StepJudge::check_areas(int rank, const char* promise) const {
   }
 }
 
-void StepJudge::check_agreement(const std::vector<int>& circles) const {
+void StepJudge::check_agreement(const std::vector<int>& circles, const char* promise) const {
   for (int call = 0; call < std::ssize(records_); ++call) {
     const std::vector<Attendance>& members = records_[call].members;
     std::map<int, int> losers;  // By circle.
@@ -194,7 +194,7 @@ void StepJudge::check_agreement(const std::vector<int>& circles) const {
       const Result result = members[member].result;
       if (result == Result::failure || result == Result::pending || !losers.contains(circles[rank]))
         continue;
-      throw Violation("P6: {} {} on rank {} but failed on rank {}", name(call),
+      throw Violation("{}: {} {} on rank {} but failed on rank {}", promise, name(call),
                       result == Result::success ? "succeeded" : "was a mismatch", rank,
                       losers[circles[rank]]);
     }

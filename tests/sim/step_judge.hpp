@@ -31,7 +31,7 @@ class StepJudge {
   /// Nothing may have changed outside the rank's open regions.
   void check_areas(int rank, const char* promise) const;
   /// Ranks of one circle must agree on which steps succeeded.
-  void check_agreement(const std::vector<int>& circles) const;
+  void check_agreement(const std::vector<int>& circles, const char* promise) const;
   std::uint64_t successes() const { return successes_; }
   /// Of the results of all reductions.
   std::uint64_t digest() const;

@@ -111,6 +111,21 @@ void run_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+/// One lasting fault leaves a majority of the nodes, which must all say that the verdict was
+/// agreed.
+void run_single_fault(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(3, 16);
+  Scenario scenario = draw_job(dice, nodes * dice.between(1, 2), nodes);
+  scenario.weather.loss = dice.one_of({0.0, 0.01});
+  scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
+  scenario.faults[0].length = Fault::kForever;
+  scenario.faults[0].armed_by = std::max(scenario.faults[0].armed_by, 1);
+  const Outcome outcome = play(scenario);
+  if (outcome.not_agreed == 0) return;
+  throw Violation("{} survivors say that the verdict was not agreed: {}", outcome.not_agreed,
+                  describe(scenario));
+}
+
 Scenario draw_entangled(Dice& dice) {
   Scenario scenario = draw_small_job(dice);
   if (dice.chance(0.8)) draw_weather(dice, scenario);
@@ -395,6 +410,20 @@ void run_lossy_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   scenario.faults = {draw_fault(dice, scenario, Type::crash_node)};
   scenario.faults[0].armed_by = 1;
   scenario.faults[0].moment = 200 + dice.below(1000);
+  play(scenario);
+}
+
+/// A node falls silent while two others reduce, and every port is slow and queues only a few kB.
+void run_shallow_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(3, 8);
+  Scenario scenario = draw_job(dice, nodes, nodes);
+  scenario.work = Scenario::Work::sums_of_a_pair;
+  scenario.rounds = 1;
+  scenario.open_sums = dice.one_of({16, 16, 60});
+  scenario.weather.delay = dice.one_of({1ms, 40ms, 40ms, 100ms});
+  scenario.weather.port_rate = 1'000'000;
+  scenario.weather.port_room = dice.one_of({4000, 6000, 12'000});
+  scenario.faults = {{.type = Type::crash_node, .rank = nodes - 1, .armed_by = 1}};
   play(scenario);
 }
 
@@ -873,6 +902,7 @@ std::span<const Suite> suites() {
       {"lossy_cut", 5000, run_lossy_cut},
       {"slow", 10'000, run_slow},
       {"faults", 40'000, run_faults},
+      {"single_fault", 10'000, run_single_fault},
       {"overlaps", 40'000, run_overlaps},
       {"in_turn", 20'000, run_in_turn},
       {"short_respites", 20'000, run_short_respites},
@@ -894,6 +924,7 @@ std::span<const Suite> suites() {
       {"slow_port_pause", 2000, run_slow_port_pause},
       {"slow_verdict", 2000, run_slow_verdict},
       {"lossy_verdict", 2000, run_lossy_verdict, kLate, 80, 6s},
+      {"shallow_verdict", 1000, run_shallow_verdict, kLate, 1000},
       {"long_path", 5000, run_long_path},
       {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
       {"long_confirmation", 3000, run_long_confirmation},

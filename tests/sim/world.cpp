@@ -90,6 +90,8 @@ class World final : Actor {
     outcome.most_deposits = network_.most_deposits();
     outcome.faults = judges_.failures.faults();
     outcome.failed = judges_.failures.has_errors();
+    outcome.agreed = judges_.failures.untouched_errors(true);
+    outcome.not_agreed = judges_.failures.untouched_errors(false);
     outcome.slowest_error = judges_.failures.slowest_error();
     outcome.length = ended_at_.time_since_epoch();
     outcome.longest_queue = stage_.longest_queue(Time{}, kNever);
@@ -140,7 +142,8 @@ class World final : Actor {
 
   void judge_the_end() {
     // A late error must not hide a wrong answer.
-    judges_.steps.check_agreement(judges_.failures.circles());
+    judges_.steps.check_agreement(judges_.failures.agreed_circle(), "P6 among agreed nodes");
+    judges_.steps.check_agreement(judges_.failures.circles(), "P6");
     judges_.failures.on_end();
     judges_.letters.on_end(judges_.failures.is_harmless());
     for (int rank = 0; rank < job_.ranks; ++rank) judges_.steps.check_areas(rank, "P2");

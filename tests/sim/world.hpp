@@ -18,6 +18,8 @@ struct Outcome {
   std::uint64_t engine_bytes = 0;  ///< What all ranks, lanes and controls had allocated at the end.
   int faults = 0;                  ///< Those that struck before the job was over.
   bool failed = false;
+  int agreed = 0;  ///< Ranks of nodes that no fault touched, whose errors say so.
+  int not_agreed = 0;
   Duration slowest_error{};
   Duration length{};
   Duration longest_lull{};   ///< See Network.

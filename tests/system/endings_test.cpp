@@ -238,7 +238,7 @@ TEST(Endings, AnErrorThatWasHandledIsNotBlamedForALaterException) {
   } catch (const std::logic_error&) {
     EXPECT_EQ(bootstrap()->rank(), 1);
   } catch (const Error& error) {
-    EXPECT_THAT(error.what(), testing::EndsWith("an exception unwound its Job"));
+    EXPECT_THAT(error.what(), testing::EndsWith("an exception unwound its Job (verdict agreed)"));
   }
 }
 

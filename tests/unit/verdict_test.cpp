@@ -137,6 +137,113 @@ TEST_F(OldDecision, IsNotKeptForANodeThatIsOnlyBusy) {
   EXPECT_FALSE(is_remembered({Heartbeat::kBehind, 0}));
 }
 
+/// Three engines, whose alarms arrive only where a test says.
+class AgreedVerdict : public testing::Test {
+ protected:
+  static constexpr StepId kStep{1, 7};
+  using Links = std::set<std::pair<int, int>>;
+
+  AgreedVerdict() {
+    for (int node = 0; node < 3; ++node) engines_.emplace_back(fake_.job, node, 1024);
+  }
+
+  void decide(int node) {
+    VoteMessage decision{vote_for({}), {}};
+    decision.header.id = kStep;
+    decision.header.is_last = 1;
+    engines_[node].remember(decision, fake_.now);
+  }
+  void halt(int node, const std::vector<int>& in_touch, const std::vector<StepId>& doubts) {
+    engines_[node].raise({Code::rank_died, 0, 0, {}}, in_touch, fake_.now);
+    engines_[node].join(doubts);
+  }
+  /// Returns the senders whose verdict stands after a second.
+  std::set<int> run(const Links& links) {
+    std::set<int> standing;
+    for (int left = 100; left > 0; --left, fake_.now += std::chrono::milliseconds(10)) {
+      standing.clear();
+      for (int from = 0; from < std::ssize(engines_); ++from) {
+        if (engines_[from].raised() && engines_[from].poll(fake_.now, sender(from, links)))
+          standing.insert(from);
+      }
+    }
+    return standing;
+  }
+  FailureAgreement::Send sender(int from, const Links& links) {
+    return [=, this](int to, Bytes alarm) {
+      if (links.contains({from, to})) engines_[to].receive(from, alarm, fake_.now);
+    };
+  }
+  bool commits(int node) const { return !engines_[node].decisions().empty(); }
+
+  FakeNode fake_{0, 3};
+  std::vector<FailureAgreement> engines_;
+};
+
+TEST_F(AgreedVerdict, NeedsAMajorityThatHeldOneState) {
+  decide(0);
+  halt(0, {1}, {});
+  halt(1, {0}, {kStep});
+  halt(2, {}, {kStep});
+  run({});
+  EXPECT_FALSE(engines_[0].is_agreed() || engines_[1].is_agreed());
+  EXPECT_EQ(run({{0, 1}, {1, 0}}).size(), 3);
+  EXPECT_TRUE(engines_[0].is_agreed() && engines_[1].is_agreed() && commits(1));
+  EXPECT_FALSE(engines_[2].is_agreed() || commits(2));
+}
+
+TEST_F(AgreedVerdict, DoesNotCountAnEngineThatSettledAloneForTwoMajorities) {
+  decide(0);
+  halt(0, {1}, {});
+  halt(1, {}, {});
+  halt(2, {1}, {kStep});
+  engines_[1].withdraw(sender(1, {{1, 0}, {1, 2}}));
+  EXPECT_EQ(run({}).size(), 3);
+  EXPECT_FALSE(commits(2)) << "the step has succeeded on node 0";
+  EXPECT_FALSE(engines_[0].is_agreed() || engines_[2].is_agreed());
+}
+
+/// Node 1 shows node 0 that the step is undecided, and then takes the decision from node 2.
+TEST_F(AgreedVerdict, DoesNotCountAStateThatAMemberHeldOnlyAfterItSettled) {
+  decide(2);
+  halt(0, {1}, {kStep});
+  halt(1, {0}, {kStep});
+  halt(2, {}, {kStep});
+  run({{1, 0}});
+  ASSERT_FALSE(commits(0));
+  engines_[0].withdraw(sender(0, {}));
+  run({{2, 1}});
+  EXPECT_TRUE(run({{0, 1}, {1, 0}}).contains(1) && commits(1));
+  EXPECT_FALSE(engines_[1].is_agreed());
+}
+
+TEST_F(AgreedVerdict, IsNotClaimedByANodeThatHasForgottenItsDecision) {
+  decide(0);
+  engines_[0].forget_older_than(fake_.now + std::chrono::minutes(1));
+  halt(0, {1}, {});
+  halt(1, {0}, {kStep});
+  run({{0, 1}, {1, 0}});
+  EXPECT_TRUE(engines_[1].is_agreed() && !commits(1));
+  EXPECT_FALSE(engines_[0].is_agreed());
+}
+
+TEST(VerdictState, KeepsItsSetsApartOnTheWire) {
+  for (const int nodes : {3, 5, kMaxNodes}) {
+    VerdictState state{7, {}, {}, {}};
+    state.members.set(0).set(1).set(nodes - 1);
+    state.holders.set(1).set(nodes - 1);
+    state.witnesses.set(nodes - 1);
+    Message message;
+    state.write(message, nodes);
+    Bytes rest = Bytes(message).first(message.size() - 1);
+    EXPECT_FALSE(VerdictState::read(rest, nodes));
+    rest = message;
+    const VerdictState copy = VerdictState::read(rest, nodes).value();
+    EXPECT_TRUE(rest.empty() && copy.digest == 7 && copy.members == state.members &&
+                copy.holders == state.holders && copy.witnesses == state.witnesses);
+  }
+}
+
 /// How many alarms node 0 sends in 0.6 s to a node whose heartbeats took `delay`, and of whose
 /// floods only the first and the third arrive.
 std::size_t alarms_after_a_loss(Duration delay) {

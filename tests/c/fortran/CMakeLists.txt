@@ -99,3 +99,7 @@ add_mpirun_test(fortran.example.with_mpi fortran_with_mpi)
 
 add_binding_program(fortran_left_out "landfall_fortran;MPI::MPI_Fortran" left_out.f90)
 add_mpirun_test(fortran.null_communicator fortran_left_out)
+
+add_binding_program(fortran_agreed landfall_fortran agreed.f90)
+add_binding_test(fortran.agreed fortran_agreed)
+set_tests_properties(fortran.agreed PROPERTIES PASS_REGULAR_EXPRESSION "${all_passed}")

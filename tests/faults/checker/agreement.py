@@ -102,6 +102,17 @@ def same_verdict(run: Run) -> Iterator[Violation]:
                 break
 
 
+def agreed_verdict(run: Run) -> Iterator[Violation]:
+    """Ranks whose errors say "agreed" never differ, whatever touched them, and on `leave` too."""
+    agreed = {rank.rank for rank in run.ranks if rank.agreed}
+    for step in run.steps.values():
+        losers, winners = agreed & step.failures().keys(), agreed & step.decisions().keys()
+        if losers and winners:
+            call = step.outcome[min(winners)]
+            text = f"{call} was decided on rank {min(winners)}, but failed on {min(losers)}"
+            yield Violation("P6", f"{text}, and both say that their verdict was agreed")
+
+
 def same_step_number(run: Run) -> Iterator[Violation]:
     """Errors from one call give one number. Only circles may differ, in a call of several steps."""
     numbers: dict[object, int] = {}

@@ -56,6 +56,11 @@ class Rank:
         return next((call for call in self.calls if call.failed), None)
 
     @property
+    def agreed(self) -> bool:
+        """Whether an error said that its verdict was agreed."""
+        return any(error["agreed"] for error in self.events_of("error"))
+
+    @property
     def wrapped(self) -> bool:
         """Whether the oldest calls were overwritten."""
         return bool(self.calls) and self.calls[0].serial > 1

@@ -22,6 +22,7 @@ RULES = (
     agreement.all_alive,
     agreement.all_landed,
     agreement.same_verdict,
+    agreement.agreed_verdict,
     agreement.same_step_number,
 )
 
@@ -34,6 +35,8 @@ class Summary:
     compared_bytes: int
     slowest_error: float | None  # Seconds after the fault.
     split_steps: int  # That succeeded on some ranks and failed on others.
+    warned: int  # Survivors that had an error.
+    agreed: int  # Those of them whose verdict was agreed.
 
     def __str__(self) -> str:
         text = (
@@ -43,6 +46,7 @@ class Summary:
         if self.slowest_error is None:
             return text + "no error"
         split = f", split verdict on {self.split_steps} steps" if self.split_steps else ""
+        text += f"{self.agreed} of {self.warned} survivors agreed, "
         return text + f"slowest error after {self.slowest_error:.2f} s{split}"
 
 
@@ -65,6 +69,8 @@ def summarize(run: Run) -> Summary:
         compared_bytes=sum(call.compared_bytes for rank in run.ranks for call in rank.calls),
         slowest_error=max((failure.error_delay(run, rank) for rank in warned), default=None),
         split_steps=sum(1 for step in committed if step.failures()),
+        warned=len(warned),
+        agreed=sum(rank.agreed for rank in warned),
     )
 
 

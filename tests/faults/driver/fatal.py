@@ -21,7 +21,13 @@ WAKE_TIMES = {"at_limit": (2.8, 3.2), "while_settling": (3.2, 4.0), "late": (5.0
 def process_fault(kind: str, trial: Trial) -> None:
     trial.start()
     trial.hit(kind, trial.node)
-    trial.finish()
+    run = trial.finish()
+    # An engine that is lost gives no verdict, and one that is alone in a job of two no majority.
+    is_lost = not kind.endswith("_rank")
+    for rank in run.ranks:
+        if rank.first_failure and run.survives(rank):
+            wanted = not is_lost or (rank.node != trial.node and trial.setup.nodes > 2)
+            trial.demand(rank.agreed == wanted, "P6", f"{rank} says agreed={rank.agreed}")
 
 
 def fault_in_threads(trial: Trial) -> None:

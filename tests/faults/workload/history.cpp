@@ -133,6 +133,7 @@ void History::describe(const landfall::Error& error) {
                   {"step", error.step()},
                   {"rank", error.rank()},
                   {"node", error.node()},
+                  {"agreed", error.is_agreed()},
                   {"message", error.what()}});
 }
 

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "shm/vote_header.hpp"
+
+namespace landfall {
+
+/// A Bloom filter of the steps whose decisions an engine no longer keeps. It never misses one.
+/// With 100,000 steps in it, it takes about one other step in a hundred for forgotten.
+class ForgottenSteps {
+ public:
+  void add(const StepId& id) {
+    for (int hash = 0; hash < kHashes; ++hash) bits_[bit_of(id, hash)] = true;
+  }
+  bool may_include(const StepId& id) const {
+    for (int hash = 0; hash < kHashes; ++hash) {
+      if (!bits_[bit_of(id, hash)]) return false;
+    }
+    return true;
+  }
+
+ private:
+  static constexpr std::size_t kBits = 1 << 20;
+  static constexpr int kHashes = 4;
+
+  static std::size_t bit_of(const StepId& id, int hash) {
+    return hash_of(id.context, id.step, hash) % kBits;
+  }
+
+  std::vector<bool> bits_ = std::vector<bool>(kBits);
+};
+
+}  // namespace landfall
