@@ -70,6 +70,7 @@ void add_restart_options(CLI::App& app, RestartPolicy& policy) {
 
 void add_setting_options(CLI::App& app, const std::vector<std::string_view>& names) {
   for (const SettingSpec& spec : setting_specs()) {
+    // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): it loses a std::function in CLI11.
     if (spec.option == nullptr) continue;
     if (names.empty() || std::ranges::count(names, spec.option) > 0) add_setting_option(app, spec);
   }

@@ -23,7 +23,7 @@ class Starvation : public Endpoints {
     for (End& end : ends_) end.delay = milliseconds(1);
   }
 
-  Flow& keep(Opcode opcode, int from, int to, std::uint64_t bytes, int at_once = 1) {
+  Flow& keep(Opcode opcode, int from, int to, std::uint64_t bytes, std::uint16_t at_once = 1) {
     Flow& flow = flows_.emplace_back(Flow{from,
                                           {.id = {static_cast<std::uint16_t>(flows_.size()), 0},
                                            .opcode = opcode,
