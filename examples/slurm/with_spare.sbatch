@@ -15,6 +15,8 @@
 spares=${SPARE_NODES:-1}
 LANDFALL_TOKEN=$(head -c 24 /dev/urandom | base64)
 export LANDFALL_TOKEN
+# A launcher that a further srun starts with this id joins the job as a spare.
+export LANDFALL_RUN_ID=slurm-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 first_node=$(scontrol show hostnames | head -n 1)
 port=$((20000 + SLURM_JOB_ID % 10000))
 # srun fails if it loses any launcher, but the job has succeeded if any launcher says so.

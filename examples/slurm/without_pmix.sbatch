@@ -20,6 +20,7 @@ JOB_INPUT_FILE=$(find "$(readlink /proc/$$/fd/0)" -maxdepth 0 -type f -size +100
 export JOB_INPUT_FILE
 [[ $JOB_INPUT_FILE ]] && exec < /dev/null
 
+# With `exec` the launcher is the task itself, and takes its run id from the job step.
 # shellcheck disable=SC2016 # Each node's shell expands its own SLURM_NODEID.
 srun --mpi=none --ntasks="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --cpu-bind=none \
   sh -c '[ -z "$JOB_INPUT_FILE" ] || exec < "$JOB_INPUT_FILE"

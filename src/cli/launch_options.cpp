@@ -1,10 +1,13 @@
 #include "cli/launch_options.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <cstdlib>
 
+#include "landfall/error.hpp"
 #include "settings/checked_option.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
@@ -24,6 +27,33 @@ void add_setting_option(CLI::App& app, const SettingSpec& spec) {
       ->type_name(spec.value_name)
       ->take_last()
       ->group("Settings");
+}
+
+std::string quote_for_shell(const std::string& word) {
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 ||
+           std::string_view("%+,-./:=@_").find(letter) != std::string_view::npos;
+  };
+  if (!word.empty() && std::ranges::all_of(word, is_plain)) return word;
+  std::string quoted = "'";
+  for (const char letter : word) quoted += letter == '\'' ? R"('\'')" : std::string(1, letter);
+  return quoted + "'";
+}
+
+RunId choose_run_id(const LaunchOptions& options) {
+  if (options.run_id) return *options.run_id;
+  if (const auto id = run_id_from_environment()) return *id;
+  std::vector<std::string> line;
+  std::ranges::transform(options.words, std::back_inserter(line), quote_for_shell);
+  line.insert(line.begin() + 2, "--run-id myrun.1");
+  throw Error(Code::invalid_argument,
+              fmt::format("--node-rank needs --run-id or {}{}. Give all machines the same id, and "
+                          "raise its number for each new run: {}",
+                          kRunIdVariable,
+                          environment_value("SLURM_STEP_ID")
+                              ? ", unless srun starts the launcher itself or through `exec`"
+                              : "",
+                          fmt::join(line, " ")));
 }
 
 }  // namespace
@@ -48,6 +78,14 @@ void add_launch_options(CLI::App& app, LaunchOptions& options) {
                                     "Where node 0 listens for the others. Needs LANDFALL_TOKEN");
   node_rank->type_name("I")->take_last()->group(group)->needs(rendezvous);
   rendezvous->type_name("HOST:PORT")->take_last()->group(group)->needs(node_rank);
+  add_checked(
+      app, "--run-id",
+      "Names this run. Only launchers with equal ids meet, and a lower COUNT gives way to a "
+      "higher [LANDFALL_RUN_ID]",
+      [&](const std::string& text) { options.run_id = parse_run_id(text); })
+      ->type_name("NAME[.COUNT]")
+      ->take_last()
+      ->group(group);
   add_setting_options(app);
 }
 
@@ -78,7 +116,8 @@ void add_setting_options(CLI::App& app, const std::vector<std::string_view>& nam
 
 Launch make_launch(const LaunchOptions& options, std::vector<std::string> command) {
   std::optional<Seat> seat;
-  if (options.node_rank) seat = Seat{*options.node_rank, options.rendezvous};
+  if (options.node_rank)
+    seat = Seat{*options.node_rank, options.rendezvous, choose_run_id(options)};
   return {JobLayout(options.nodes, options.ranks_per_node), seat, std::move(command),
           options.restarts};
 }

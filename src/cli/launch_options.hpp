@@ -18,6 +18,8 @@ struct LaunchOptions {
   std::string ranks_per_node = "1";
   std::optional<int> node_rank;
   std::string rendezvous;
+  std::optional<RunId> run_id;
+  std::vector<std::string> words;  ///< The whole command line, for an error that corrects it.
   RestartPolicy restarts;
 };
 

@@ -33,10 +33,11 @@ constexpr const char* kRunExamples = R"(Examples:
   Uneven nodes on a bad network:
     landfall run --ranks-per-node 7,7,3 --network congested -- ./model
   On each of 64 machines, with the same secret in LANDFALL_TOKEN and I from 0 to 63:
-    landfall run --nodes 64 --ranks-per-node 16 --node-rank $I --rendezvous host0:7400 -- ./model
+    landfall run --nodes 64 --ranks-per-node 16 --run-id forecast.1 \
+      --node-rank $I --rendezvous host0:7400 -- ./model
   The same on 66 machines, to outlive the loss of two:
     landfall run --nodes 64 --ranks-per-node 16 --spare-nodes 2 --max-restarts 3 \
-      --node-rank $I --rendezvous host0:7400 -- ./model)";
+      --run-id forecast.2 --node-rank $I --rendezvous host0:7400 -- ./model)";
 
 constexpr const char* kBenchExamples = R"(Examples:
   landfall bench alltoall --nodes 4 --ranks-per-node 8 --block 64KiB
@@ -83,6 +84,7 @@ int dispatch(int argc, char** argv) {
   app.set_version_flag("--version", "landfall " LANDFALL_VERSION);
   app.footer(kExamples)->require_subcommand(0, 1);
   LaunchOptions options;
+  options.words.assign(argv, argv + argc);
 
   CLI::App* run =
       app.add_subcommand("run", "Start a program's ranks: run [OPTIONS] -- PROGRAM [ARGS]");

@@ -3,16 +3,17 @@ find_path(ASIO_INCLUDE_DIR asio.hpp REQUIRED)
 
 # The part that owns no socket, process or clock, which the simulator runs too.
 add_library(landfall_attempts STATIC
-  layout.cpp restart/job_register.cpp restart/ledger.cpp restart/attempt_agreement.cpp restart/planner.cpp restart/status.cpp)
+  layout.cpp run_id.cpp
+  restart/job_register.cpp restart/ledger.cpp restart/attempt_agreement.cpp restart/planner.cpp restart/status.cpp)
 target_link_libraries(landfall_attempts PUBLIC landfall_bootstrap
                                           PRIVATE nlohmann_json::nlohmann_json)
 
 add_library(landfall_launcher STATIC
-  gather_service.cpp keeper.cpp launch.cpp marks.cpp note.cpp outcome.cpp process_table.cpp spawn.cpp
-  succession.cpp supervisor.cpp trail.cpp
+  gather_service.cpp keeper.cpp launch.cpp outcome.cpp process_table.cpp spawn.cpp
+  supervisor.cpp
   rendezvous/tls_connection.cpp rendezvous/endpoint.cpp rendezvous/event_loop.cpp rendezvous/guest.cpp
   rendezvous/host.cpp rendezvous/hub.cpp rendezvous/key_exchange.cpp rendezvous/tls.cpp
-  restart/attempt_line.cpp restart/checkpoint_service.cpp restart/mesh.cpp restart/restarter.cpp restart/search_party.cpp
+  restart/attempt_line.cpp restart/checkpoint_service.cpp restart/mesh.cpp restart/restarter.cpp
   restart/standard_input.cpp)
 target_include_directories(landfall_launcher SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})
 target_link_libraries(landfall_launcher PUBLIC landfall_attempts

@@ -5,20 +5,17 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
-#include <filesystem>
 #include <utility>
 
 #include "base/clock.hpp"
 #include "base/closed_streams.hpp"
 #include "base/descriptor_limit.hpp"
-#include "base/hash.hpp"
 #include "base/mapping.hpp"
 #include "launcher/keeper.hpp"
 #include "launcher/rendezvous/guest.hpp"
 #include "launcher/rendezvous/host.hpp"
 #include "launcher/restart/restarter.hpp"
 #include "launcher/spawn.hpp"
-#include "launcher/succession.hpp"
 #include "launcher/supervisor.hpp"
 #include "settings/interface.hpp"
 #include "settings/settings.hpp"
@@ -57,7 +54,7 @@ std::optional<Meeting> take_meeting(const Launch& launch, Duration timeout) {
   }
   Meeting meeting{resolve_endpoint(launch.seat->rendezvous,
                                    launch.seat->node == 0 ? std::optional(timeout) : std::nullopt),
-                  *token};
+                  *token, launch.seat->run};
   const int launchers = launch.layout.nodes() + launch.restarts.spare_nodes;
   if (launch.restarts.max_restarts > 0 &&
       ntohs(meeting.endpoint.address.sin_port) + launchers - 1 > UINT16_MAX) {
@@ -84,32 +81,21 @@ void check_descriptors(const Launch& launch) {
 
 std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
                                             const std::optional<Meeting>& meeting,
-                                            const Settings& settings, const Succession& succession,
-                                            EventLoop& loop) {
+                                            const Settings& settings, EventLoop& loop) {
   const Party party{.node = meeting ? launch.seat->node : 0,
                     .nodes = meeting ? launch.layout.nodes() : 1,
                     .layout = launch.layout.describe(),
                     .timeout = settings.startup_timeout,
-                    .silence = settings.silence,
-                    .command = std::to_string(hash_command(launch)),
-                    .trail = succession.trail(),
-                    .note_start = [&](const auto& guests) { succession.note_start(guests); }};
+                    .silence = settings.silence};
   if (party.node == 0) return std::make_unique<Host>(party, meeting, loop);
   return std::make_unique<Guest>(party, *meeting, loop);
 }
 
 }  // namespace
 
-std::uint64_t hash_command(const Launch& launch) {
-  std::error_code ignored;  // A folder that has been removed has no name.
-  return hash_text(pack(launch.command),
-                   hash_text(std::filesystem::current_path(ignored).native()));
-}
-
 int run_job(const Launch& launch) {
   const std::vector<Fd> plugs = plug_closed_streams();
   check_nodes(launch);
-  const Succession succession(launch, environment_value(kTokenVariable).value_or(""));
   const Settings settings = settings_from_environment();
   if (!settings.interface.empty()) choose_interface(settings.interface, false);
   const std::optional<Meeting> meeting = take_meeting(launch, settings.startup_timeout);
@@ -121,13 +107,11 @@ int run_job(const Launch& launch) {
     // Never destroyed, since that would wait for a look-up that no name server answers.
     static EventLoop& loop = *new EventLoop;
     if (launch.restarts.max_restarts > 0) {
-      return run_with_restarts(launch, settings, spawner, meeting, succession, loop, signals);
+      return run_with_restarts(launch, settings, spawner, meeting, loop, signals);
     }
     const Time since = clock_now();
-    const auto rendezvous = open_rendezvous(launch, meeting, settings, succession, loop);
-    const int status = Supervisor(launch, settings, spawner, *rendezvous).run(loop, signals, since);
-    if (status == 0) succession.remove_note();
-    return status;
+    const auto rendezvous = open_rendezvous(launch, meeting, settings, loop);
+    return Supervisor(launch, settings, spawner, *rendezvous).run(loop, signals, since);
   });
 }
 

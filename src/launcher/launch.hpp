@@ -1,11 +1,11 @@
 #pragma once
 
-#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "launcher/layout.hpp"
+#include "launcher/run_id.hpp"
 
 namespace landfall {
 
@@ -15,6 +15,7 @@ inline constexpr const char* kTokenVariable = "LANDFALL_TOKEN";
 struct Seat {
   int node = 0;
   std::string rendezvous;  ///< "host:port"
+  RunId run;
 };
 
 struct RestartPolicy {
@@ -36,8 +37,5 @@ struct Launch {
 /// Runs the job with the settings in the environment, and returns the launcher's exit status.
 /// Throws Error for bad input, before any process has been started.
 int run_job(const Launch& launch);
-
-/// Of the command line and the working folder, by which runs in turn are told apart.
-std::uint64_t hash_command(const Launch& launch);
 
 }  // namespace landfall

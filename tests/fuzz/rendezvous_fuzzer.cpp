@@ -20,7 +20,7 @@ void require(bool condition) {
 void as_statuses(std::string_view input) try {
   using namespace std::chrono_literals;
   Time now;
-  AttemptAgreement agreement({3, 1, 2, 3s, 60s}, 0, 1, 0, now);
+  AttemptAgreement agreement({3, 1, 2, 3s, 60s}, 0, 1, {"run"}, now);
   for (const std::string& field : unpack(input)) {
     if (auto status = decode_status(field, 3, 4)) {
       require(decode_status(encode(*status), 3, 4).has_value());
@@ -30,6 +30,13 @@ void as_statuses(std::string_view input) try {
   }
 } catch (const Error& error) {
   require(error.code() == Code::startup);
+}
+
+void as_badge(std::string_view input) try {
+  const Badge badge = decode_badge(std::string(input));
+  require(!badge.run.precedes(badge.run) && decode_badge(encode(badge)).run == badge.run);
+} catch (const Error& error) {
+  require(error.code() == Code::startup || error.code() == Code::invalid_argument);
 }
 
 void as_packed_fields(std::string_view input) {
@@ -74,6 +81,7 @@ void as_members(std::string_view input) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string_view input(reinterpret_cast<const char*>(data), size);
   landfall::as_statuses(input);
+  landfall::as_badge(input);
   landfall::as_packed_fields(input);
   landfall::as_members(input);
   return 0;

@@ -33,8 +33,8 @@ std::string packed_status(int launcher) {
 }  // namespace
 
 int main() {
-  const std::vector<std::string> lines{"1join|1|L|20s|C\n",
-                                       "2join|2|L|1min|C\n",
+  const std::vector<std::string> lines{"1join|1|L|20s\n",
+                                       "2join|2|L|1min\n",
                                        "0part|a\n",
                                        "1part|\n",
                                        "2part|ccc\n",

@@ -2,7 +2,7 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 find_package(rapidcheck REQUIRED)
 
 add_executable(launch_unit_tests tls_connection_test.cpp rendezvous_test.cpp settings_test.cpp
-                                 trail_test.cpp)
+                                 run_id_test.cpp)
 target_link_libraries(launch_unit_tests PRIVATE landfall_launcher GTest::gmock_main rapidcheck)
 gtest_discover_tests(launch_unit_tests TEST_PREFIX launch. DISCOVERY_MODE PRE_TEST
                      PROPERTIES TIMEOUT 60)

@@ -144,7 +144,8 @@ class LaunchTest(unittest.TestCase):
         inherited = {key: value for key, value in os.environ.items()
                      if not key.startswith(("LANDFALL_", "SLURM_", "PMI"))}
         log = self.folder / f"log{len(self.started)}"
-        environment = {**inherited, "LAUNCH_TEST": self.mark, "LAUNCH_LOG": str(log), **(env or {})}
+        environment = {**inherited, "LAUNCH_TEST": self.mark, "LAUNCH_LOG": str(log),
+                       "LANDFALL_RUN_ID": "test", **(env or {})}
         self.started.append(Started(command, log, env=environment, cwd=self.folder, **options))
         return self.started[-1]
 

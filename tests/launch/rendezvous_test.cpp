@@ -42,7 +42,7 @@ TEST(Layout, HasOneDescriptionForEqualLayouts) {
 class HubTest : public testing::Test {
  protected:
   Hub::Admission join(const char* node, const char* time_left = "60s") {
-    return hub_.admit({message::kJoin, node, "three", time_left, "model"}, now_);
+    return hub_.admit({message::kJoin, node, "three", time_left}, now_);
   }
   void start() {
     join("1");

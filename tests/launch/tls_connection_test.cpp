@@ -80,8 +80,8 @@ class ConnectionTest : public testing::Test {
   }
 
   EventLoop loop_;
-  Switchboard host_{loop_, "the token"};
-  Switchboard guest_{loop_, "the token"};
+  Switchboard host_{loop_, "the token", {{"run.2"}}};
+  Switchboard guest_{loop_, "the token", {{"run.2"}}};
   TcpEndpoint host_address_ = listen_somewhere([&](const auto& at) { host_.listen(at, 0, 1); });
   Fd relay_{::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0)};
   TcpEndpoint relay_address_ = listen_somewhere([&](const TcpEndpoint& at) {
@@ -113,13 +113,31 @@ TEST_F(ConnectionTest, ShowsNeitherTokenNorMessage) {
 }
 
 TEST_F(ConnectionTest, TellsACallerOfAWrongTokenAndAdmitsNothing) {
-  Switchboard stranger(loop_, "another token");
+  Switchboard stranger(loop_, "another token", {{"run.2"}});
   TlsConnection connection = stranger.call(host_address_.address);
   connection.send({"join"});
   run_until([&] { return !connection.ending().empty(); });
   EXPECT_EQ(connection.fault(), TlsConnection::Fault::wrong_token);
   EXPECT_FALSE(connection.authenticated());
   EXPECT_THAT(callers_, IsEmpty());
+}
+
+TEST_F(ConnectionTest, TellsBothSidesOfAnotherRunAndAdmitsNothing) {
+  Switchboard outsider(loop_, "the token", {{"run.1"}, 5, Badge::Stage::open});
+  TlsConnection connection = outsider.call(host_address_.address);
+  connection.send({"join"});
+  std::vector<Badge> turned_away;
+  run_until([&] {
+    if (turned_away.empty()) turned_away = host_.take_outsiders();
+    return !connection.ending().empty() && !turned_away.empty();
+  });
+  EXPECT_EQ(connection.fault(), TlsConnection::Fault::other_run);
+  EXPECT_FALSE(connection.authenticated());
+  EXPECT_THAT(callers_, IsEmpty());
+  EXPECT_EQ(turned_away.at(0).run.text, "run.1");
+  EXPECT_EQ(turned_away.at(0).launcher, 5);
+  EXPECT_EQ(turned_away.at(0).stage, Badge::Stage::open);
+  EXPECT_EQ(outsider.take_outsiders().at(0).run.text, "run.2");
 }
 
 TEST_F(ConnectionTest, EndsInsteadOfDeliveringAChangedMessage) {
@@ -159,7 +177,7 @@ TEST_F(ConnectionTest, ARecordingDoesNotTellTheRightGuessFromAWrongOne) {
   TlsConnection connection = guest_.call(relay_address_.address);
   run_until([&] { return !callers_.empty(); });
   const auto answer_of_own_listener = [&](const char* guess) {
-    Switchboard listener(loop_, guess);
+    Switchboard listener(loop_, guess, {{"run.2"}});
     host_address_ = listen_somewhere([&](const auto& at) { listener.listen(at, 0, 1); });
     const Fd replay = connect_to_host();
     give(replay, recorded_);
@@ -181,10 +199,10 @@ void expect_a_gather_to_fail_in_time(int victim) {
   Party party{.nodes = 2, .layout = "two", .timeout = 60s, .silence = 3s};
   std::array<std::unique_ptr<Rendezvous>, 2> launchers;
   const TcpEndpoint address = listen_somewhere([&](const TcpEndpoint& endpoint) {
-    launchers[0] = std::make_unique<Host>(party, Meeting{endpoint, "token"}, loop);
+    launchers[0] = std::make_unique<Host>(party, Meeting{endpoint, "token", {"run"}}, loop);
   });
   party.node = 1;
-  launchers[1] = std::make_unique<Guest>(party, Meeting{address, "token"}, loop);
+  launchers[1] = std::make_unique<Guest>(party, Meeting{address, "token", {"run"}}, loop);
   const Time now = clock_now();
   while (launchers[1]->advance(now).empty()) {
     loop.wait({}, clock_now() + 1ms);

@@ -92,11 +92,11 @@ if(LANDFALL_FORTRAN)
 endif()
 add_restart_tests(versions Versions)
 add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Inputs Moves
-                  LastNodes LostHosts PausedHosts Sleepers ForgottenSleepers MuteNameServers CutLoops
+                  LastNodes PausedHosts Sleepers MuteNameServers CutLoops
                   Firewalls)
-add_restart_tests(runs Endings Successors EarlySuccessors LateMachines LoopsOfRestarts Sweeps
-                  LostRuns Reboots RebootsBesideSpares Leftovers OwnValues Beginnings Inputs
-                  Shortages Troubles)
+add_restart_tests(run_ids Sources Outsiders Loops LostLaunchers Reboots)
+add_restart_tests(runs Endings Successors EarlySuccessors LostRuns Beginnings Inputs Shortages
+                  Troubles)
 # It uses up all descriptors, and the sanitizer needs a pipe to check a type.
 add_restart_tests(runs Allocations)
 set_tests_properties(restart.runs.Allocations PROPERTIES LABELS no-sanitizer)

@@ -301,7 +301,7 @@ class CutSpares(MachinesTest):
 class LastNodes(MachinesTest):
     NODES, SPARES = 2, 1
 
-    def test_leave_word_of_an_interrupt_for_an_absent_spare(self):
+    def test_that_were_interrupted_go_on_with_a_spare_that_was_absent(self):
         line = ("--max-restarts 1 --startup-timeout 15s", "sh", "-c",
                 f"[ -e again ] && exec echo anew; {BIN / 'saving_rank'} save=1 await_error")
         for machine in range(3):
@@ -315,14 +315,14 @@ class LastNodes(MachinesTest):
         self.launchers[0].finish()
         (self.folder / "again").touch()
         for machine in (0, 1):
-            self.boot(machine, *line)
+            self.boot(machine, line[0] + " --run-id next", *line[1:])
         self.heal(2)
         spare = self.launchers[2]
         spare.finish()
-        self.boot(2, *line)
+        self.boot(2, line[0] + " --run-id next", *line[1:])
         for launcher in self.launchers.values():
             launcher.finish()
-        self.assertIn("interrupted", spare.text)
+        self.assertRegex(spare.text, "outcome is unknown.*is in run next")
         self.assertEqual(self.text.count("anew\n"), 2, self.text)
 
 
@@ -396,27 +396,6 @@ class Moves(MachinesTest):
             self.assertIn("restored 1 whole", self.succeeds(launcher))
 
 
-class LostHosts(MachinesTest):
-    NODES, SPARES = 3, 1
-
-    def test_keep_no_machine_from_returning_at_a_new_address(self):
-        self.PORT = self.port  # It names the notes, and other tests share /tmp.
-        line = ("--max-restarts 2 --startup-timeout 20s", BIN / "saving_rank", "restore",
-                "save=1#0", "say=ready", "await_error#0", "await_error#1")
-        for machine in range(4):
-            self.boot(machine, *line)
-        for lost, times in ((0, 3), (1, 6)):
-            self.await_text("ready", times)
-            self.kill(lost)
-        ip(f"-n {self.name(1)} address flush dev wire")
-        ip(f"-n {self.name(1)} address add 10.20.30.9/24 dev wire")
-        self.boot(1, *line)
-        for launcher in self.launchers.values():
-            launcher.finish()
-        for launcher in self.launchers.values():
-            self.assertIn("restored 1 whole", self.succeeds(launcher))
-
-
 class PausedHosts(MachinesTest):
     NODES, SPARES = 3, 0
     LINE = ("--max-restarts 1 --startup-timeout 15s", BIN / "saving_rank", "restore", "save=1#0",
@@ -445,60 +424,31 @@ class PausedHosts(MachinesTest):
 
 
 class Sleepers(MachinesTest):
-    NODES, SPARES = 2, 0
-    LINE = ("--max-restarts 2 --startup-timeout 15s", "sh", "-c",
-            f"[ -e again ] && exec {BIN / 'saving_rank'} restore say=anew; "
-            f"{BIN / 'saving_rank'} save=1 await_error#0")
+    """Launcher 0 is paused and succeeded, and wakes when its run is long over."""
 
-    def test_that_were_succeeded_learn_of_the_end_from_a_later_run(self):
+    NODES, SPARES = 2, 0
+
+    def boot_run(self, machine, count, *steps, **keywords):
+        self.boot(machine, f"--max-restarts 2 --startup-timeout 8s --run-id sleep.{count}",
+                  BIN / "saving_rank", "restore", *steps, **keywords)
+
+    def test_join_no_later_run_and_do_not_fail_it(self):
+        steps = ("save=1", "await_error#0")
         for machine in (0, 1):
-            self.boot(machine, *self.LINE)
+            self.boot_run(machine, 1, *steps)
         self.await_text("saved", 2)
         paused = self.signal_all(0, signal.SIGSTOP)
         old = self.launchers[0]
         self.point_name_at(1)
-        self.boot(0, *self.LINE, place=1)
+        self.boot_run(0, 1, *steps, place=1)
         for launcher in self.launchers.values():
             self.succeeds(launcher)
-        (self.folder / "again").touch()
-        for machine in (0, 1):
-            self.boot(machine, *self.LINE, place=1)
-        for launcher in self.launchers.values():
-            self.succeeds(launcher)
-        self.boot(1, *self.LINE)
+        self.boot_run(1, 2, "say=anew")
         for pid in paused:
             os.kill(pid, signal.SIGCONT)
-        self.assertNotIn("restored 1", self.succeeds(old))
-        self.boot(0, *self.LINE, place=1)
-        for launcher in self.launchers.values():
-            self.assertIn("restored nothing", self.succeeds(launcher))
-
-
-class ForgottenSleepers(MachinesTest):
-    NODES, SPARES = 2, 0
-    LINE = ("--max-restarts 2 --startup-timeout 15s", "sh", "-c",
-            f"[ -e again ] && exec {BIN / 'saving_rank'} restore say=anew; "
-            f"{BIN / 'saving_rank'} restore save=1 say=ready await_error#0 await_error#1")
-
-    def test_learn_of_the_end_though_the_witness_of_their_succession_is_lost(self):
-        for machine in (0, 1):
-            self.boot(machine, *self.LINE)
-        self.await_text("ready", 2)
-        paused = self.signal_all(0, signal.SIGSTOP)
-        old = self.launchers[0]
-        self.point_name_at(1)
-        self.boot(0, *self.LINE, place=1)
-        self.await_text("ready", 4)
-        self.kill(1)
-        self.boot(1, *self.LINE)
-        for launcher in self.launchers.values():
-            self.succeeds(launcher)
-        (self.folder / "again").touch()
-        self.boot(1, *self.LINE)
-        for pid in paused:
-            os.kill(pid, signal.SIGCONT)
-        self.assertNotIn("anew", self.succeeds(old))
-        self.boot(0, *self.LINE, place=1)
+        self.fails(old, "launcher 1 has gone on to run sleep.2")
+        self.assertNotRegex(old.text, "restored 1|anew")
+        self.boot_run(0, 2, "say=anew", place=1)
         for launcher in self.launchers.values():
             self.assertIn("restored nothing", self.succeeds(launcher))
 
@@ -534,7 +484,8 @@ class CutLoops(MachinesTest):
         (self.folder / "rank").write_text(rank)
         for machine in (0, 1):
             run = (f"{LANDFALL} run --nodes 2 --max-restarts 1 --startup-timeout 15s --grace 1m "
-                   f"--node-rank {machine} --rendezvous first:{self.port} -- sh rank")
+                   f"--node-rank {machine} --rendezvous first:{self.port} --run-id loop.$RUN "
+                   "-- sh rank")
             self.launchers[machine] = self.start(
                 "ip", "netns", "exec", self.name(machine), "sh", "-c",
                 f"for RUN in 1 2; do export RUN; {run} $((RUN + {machine})); touch again; done",

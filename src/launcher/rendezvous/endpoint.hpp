@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/time.hpp"
+#include "launcher/run_id.hpp"
 
 namespace landfall {
 
@@ -23,6 +24,7 @@ struct TcpEndpoint {
 struct Meeting {
   TcpEndpoint endpoint;
   std::string token;
+  RunId run;
 };
 
 /// A host's name may appear late, as a pod's does. Its own launcher needs the address to listen,

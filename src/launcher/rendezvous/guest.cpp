@@ -24,7 +24,7 @@ Guest::Guest(Party party, Meeting meeting, EventLoop& loop)
     : party_(std::move(party)),
       meeting_(std::move(meeting)),
       loop_(loop),
-      switchboard_(loop, meeting_.token),
+      switchboard_(loop, meeting_.token, {meeting_.run, party_.node}),
       join_deadline_(clock_now() + party_.timeout),
       ticket_(draw_ticket()) {}
 
@@ -57,9 +57,16 @@ std::vector<Fields> Guest::advance(Time now) {
       doubt_at_ = missed_at_ = kNever;
     }
     if (!starts) continue;
-    if (!std::exchange(started_, true)) party_.note_start({});
+    started_ = true;
+    switchboard_.show_stage(Badge::Stage::closed);
     // Without a route of its own this launcher is on node 0's machine, and shares its route.
     if (std::string route = connection_->route(); !route.empty()) fields[1] = route;
+  }
+  for (const Badge& outsider : switchboard_.take_outsiders()) {
+    if (started_) continue;
+    if (outsider.has_begun()) join_deadline_ = now + party_.timeout;
+    if (outsider.has_overtaken(meeting_.run))
+      messages.push_back({message::kFailed, describe_outsider(outsider, meeting_.run)});
   }
   if (const auto reason = obstacle(now)) messages.push_back({message::kFailed, *reason});
   if (connection_ && !connection_->ending().empty()) {
@@ -90,15 +97,15 @@ void Guest::call(Time now) {
     for (const Fields& fields : last_words_) connection_->send(fields);
     return;
   }
-  connection_->send({message::kTicket, ticket_, encode(party_.trail)});
+  connection_->send({message::kTicket, ticket_});
   connection_->send({message::kJoin, std::to_string(party_.node), party_.layout,
-                     format_duration(std::max<Duration>(join_deadline_ - now, 0s)),
-                     party_.command});
+                     format_duration(std::max<Duration>(join_deadline_ - now, 0s))});
 }
 
 void Guest::hang_up(const std::string& reason, Time now) {
   last_ending_ = reason;
-  is_refused_ = connection_->fault() == TlsConnection::Fault::refused;
+  is_refused_ = connection_->fault() == TlsConnection::Fault::refused ||
+                connection_->fault() == TlsConnection::Fault::other_run;
   connection_.reset();
   next_call_ = now + pause_;
   pause_ = std::min(pause_ * 2, kLongestPause);

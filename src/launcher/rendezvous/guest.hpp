@@ -51,7 +51,7 @@ class Guest final : public Rendezvous {
   bool has_said_bye_ = false;
   bool has_succeeded_ = false;
   bool has_heard_failure_ = false;
-  bool is_refused_ = false;  ///< Nobody listened to the last call.
+  bool is_refused_ = false;  ///< Nobody of this run listened to the last call.
   Time doubt_at_ = kNever;
 };
 

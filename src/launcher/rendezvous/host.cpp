@@ -10,8 +10,10 @@ namespace landfall {
 
 Host::Host(const Party& party, const std::optional<Meeting>& meeting, EventLoop& loop)
     : party_(party), hub_(party, clock_now()), loop_(loop) {
+  if (!meeting) return;
+  run_ = meeting->run;
   // It listens on while the job runs, to tell a restarted node why it cannot join.
-  if (meeting) switchboard_.emplace(loop, meeting->token).listen(meeting->endpoint, 0, party.nodes);
+  switchboard_.emplace(loop, meeting->token, Badge{run_}).listen(meeting->endpoint, 0, party.nodes);
 }
 
 Time Host::deadline() const {
@@ -28,7 +30,11 @@ std::vector<Fields> Host::advance(Time now) {
       callers_.push_back({std::move(caller)});
   }
   callers_.remove_if([&](Caller& caller) { return !serve(caller, now); });
-  if (switchboard_) switchboard_->show_vacancy(hub_.has_vacancy());
+  if (switchboard_) {
+    for (const Badge& outsider : switchboard_->take_outsiders()) hub_.note_outsider(outsider, run_);
+    switchboard_->show_vacancy(hub_.has_vacancy());
+    if (hub_.has_started()) switchboard_->show_stage(Badge::Stage::closed);
+  }
   for (const auto& [node, due] : absent_) {
     if (now >= due && hub_.is_gathering()) hub_.lose(node, losses_.at(node));
   }
@@ -47,9 +53,8 @@ void Host::excuse(Duration pause) {
 bool Host::serve(Caller& caller, Time now) {
   if (caller.is_replaced) return false;
   for (const Fields& fields : caller.connection.take_messages()) {
-    if (!caller.node && is_message(fields, message::kTicket, 2)) {
+    if (!caller.node && is_message(fields, message::kTicket, 1)) {
       caller.ticket = fields[1];
-      caller.order = compare_trails(party_.trail, decode_trail(fields[2]));
     } else if (caller.node && is_message(fields, message::kSucceeded, 0)) {
       informed_.insert(*caller.node);
     } else if (caller.node) {
@@ -89,7 +94,7 @@ bool Host::admit(Caller& caller, const Fields& join, Time now) {
   for (Caller& old : callers_) {
     if (old.node && !old.is_replaced && old.ticket == caller.ticket) forget(old);
   }
-  const Hub::Admission admission = hub_.admit(join, now, caller.order);
+  const Hub::Admission admission = hub_.admit(join, now);
   caller.node = admission.node;
   if (caller.node) tickets_[caller.ticket] = *caller.node;
   if (caller.node && route_.empty()) route_ = caller.connection.route();
@@ -148,10 +153,7 @@ void Host::send(const Fields& fields) {
 
 void Host::broadcast() {
   for (Fields& fields : hub_.take_broadcasts()) {
-    if (is_message(fields, message::kStart, 1)) {
-      fields[1] = route_;
-      party_.note_start(hub_.guest_ids());
-    }
+    if (is_message(fields, message::kStart, 1)) fields[1] = route_;
     if (fields.front() == message::kFailed || fields.front() == message::kSucceeded)
       verdict_ = fields;
     if (fields.front() == message::kClosed) closing_ = fields;

@@ -29,7 +29,6 @@ class Host final : public Rendezvous {
     std::optional<int> node{};  ///< Once it has been admitted.
     bool is_replaced = false;   ///< By a newer call of its node.
     std::string ticket{};
-    RunOrder order{};
   };
 
   /// Returns whether to keep the connection.
@@ -43,6 +42,7 @@ class Host final : public Rendezvous {
   void broadcast();
 
   Party party_;
+  RunId run_;
   Hub hub_;
   EventLoop& loop_;
   std::optional<Switchboard> switchboard_;

@@ -16,13 +16,12 @@ struct Join {
   int node;
   std::string layout;
   Duration time_left;
-  std::string command;
 };
 
 std::optional<Join> read_join(const Fields& fields) try {
-  if (!is_message(fields, message::kJoin, 4)) return std::nullopt;
+  if (!is_message(fields, message::kJoin, 3)) return std::nullopt;
   return Join{static_cast<int>(parse_count(fields[1], 1, kMaxNodes)), fields[2],
-              parse_duration(fields[3]), fields[4]};
+              parse_duration(fields[3])};
 } catch (const Error&) {
   return std::nullopt;
 }
@@ -41,31 +40,19 @@ Hub::Hub(Party party, Time now) : party_(std::move(party)), members_{{0, now + p
   start_if_complete();
 }
 
-Hub::Admission Hub::admit(const Fields& join_message, Time now, const RunOrder& order) {
+Hub::Admission Hub::admit(const Fields& join_message, Time now) {
   const auto join = read_join(join_message);
   if (!join) return {{}, "node 0 did not understand this launcher"};
   // A node whose launcher has finished may be early for the next job at this address.
   if (finished_.contains(join->node) || (failed_ && !started_)) return {};
   // So may the successor of one that was lost, unless it is the same again.
-  if (lost_.contains(join->node) &&
-      (order.other_has_moved_on || join->command != commands_[join->node] ||
-       join->layout != party_.layout)) {
-    return {};
-  }
+  if (lost_.contains(join->node) && join->layout != party_.layout) return {};
   if (started_) {
     return {{},
             fmt::format("the job at this rendezvous is already running, and node {} cannot "
                         "join it late or again",
                         join->node)};
   }
-  // The one that is behind fails, so that its machine's loop catches up with the other.
-  const RunOrder::Place ahead = RunOrder::Place::ahead;
-  if (order.place == ahead && !members_.contains(join->node)) {
-    fail(describe_order(ahead, order.change, name_all("node", {join->node})));
-    return {};
-  }
-  if (order.place == RunOrder::Place::behind)
-    return {{}, describe_order(ahead, order.change, "node 0")};
   if (join->layout != party_.layout || join->node >= party_.nodes) {
     const std::string reason =
         fmt::format("the launchers disagree on the layout: node {} has {}, but node 0 has {}",
@@ -76,27 +63,22 @@ Hub::Admission Hub::admit(const Fields& join_message, Time now, const RunOrder& 
   if (!members_.emplace(join->node, now + join->time_left).second) {
     return {{}, fmt::format("another launcher has already joined with --node-rank {}", join->node)};
   }
-  commands_[join->node] = join->command;
-  orders_[join->node] = order;
   start_if_complete();
   return {join->node, {}};
 }
 
 void Hub::start_if_complete() {
   if (std::ssize(members_) < party_.nodes) return;
-  // Only now, or a machine that is still to come would be a run behind the others.
-  for (const auto& [node, order] : orders_) {
-    if (order.place != RunOrder::Place::same)
-      return fail(describe_order(order.place, order.change, name_all("node", {node})));
-  }
   started_ = true;
   broadcasts_.push_back({message::kStart, ""});
 }
 
-std::set<std::string> Hub::guest_ids() const {
-  std::set<std::string> ids;
-  for (const auto& [node, order] : orders_) ids.insert(order.other_id);
-  return ids;
+void Hub::note_outsider(const Badge& outsider, const RunId& own) {
+  if (!forming() || outsider.launcher >= party_.nodes || members_.contains(outsider.launcher))
+    return;
+  outsider_ = describe_outsider(outsider, own);
+  // That node will not come, and the loops of the other machines must catch up with its loop.
+  if (outsider.has_overtaken(own)) fail(outsider_);
 }
 
 void Hub::receive(int node, const Fields& fields, Time now) {
@@ -144,7 +126,8 @@ std::string Hub::name_missing(const auto& present) const {
 void Hub::check_deadline(Time now) {
   if (now < deadline()) return;
   if (forming()) {
-    fail(describe_lateness(name_missing(members_) + " did not join", party_.timeout));
+    fail(describe_lateness(name_missing(members_) + " did not join", party_.timeout) +
+         (outsider_.empty() ? "" : "; " + outsider_));
   } else {
     close(describe_lateness("the ranks of " + name_missing(parts_) + " did not join",
                             party_.timeout));

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "launcher/rendezvous/rendezvous.hpp"
-#include "launcher/run_order.hpp"
+#include "launcher/run_id.hpp"
 
 namespace landfall {
 
@@ -23,8 +23,10 @@ class Hub {
   /// For launchers that have met already.
   explicit Hub(Party party) : party_(std::move(party)), started_(true) {}
 
-  /// `join` is the first message of a guest that knows the token.
-  Admission admit(const Fields& join, Time now, const RunOrder& order = {});
+  /// `join` is the first message of a guest of this run.
+  Admission admit(const Fields& join, Time now);
+  /// A launcher that does not belong to `own` has called.
+  void note_outsider(const Badge& outsider, const RunId& own);
   void receive(int node, const Fields& fields, Time now);
   /// Its connection has broken since the start, and it may call again.
   void miss(int node) { lost_.insert(node); }
@@ -39,7 +41,6 @@ class Hub {
   bool has_finished(int node) const { return finished_.contains(node); }
   bool has_vacancy() const { return !lost_.empty() || !finished_.empty(); }
   bool has_succeeded() const { return !failed_ && std::ssize(finished_) == party_.nodes; }
-  std::set<std::string> guest_ids() const;
   Time deadline() const;
   /// Messages for every member, node 0 included.
   std::vector<Fields> take_broadcasts();
@@ -56,8 +57,7 @@ class Hub {
 
   Party party_;
   std::map<int, Time> members_;  ///< With the time until which each waits for the start.
-  std::map<int, std::string> commands_;
-  std::map<int, RunOrder> orders_;
+  std::string outsider_;         ///< Describes the last one, for the error at the deadline.
   std::set<int> finished_;
   std::set<int> lost_;  ///< Since the start.
   std::map<int, std::string> parts_;

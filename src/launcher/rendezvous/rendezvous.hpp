@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <random>
 #include <string>
@@ -9,7 +8,6 @@
 
 #include "base/time.hpp"
 #include "bootstrap/fields.hpp"
-#include "launcher/trail.hpp"
 
 namespace landfall {
 
@@ -17,11 +15,11 @@ namespace landfall {
 namespace message {
 
 // To node 0.
-/// Node, layout, time left to the sender's deadline, command.
+/// Node, layout, time left to the sender's deadline.
 inline constexpr const char* kJoin = "join";
 inline constexpr const char* kPart = "part";  ///< The packed bytes of the node's ranks.
 inline constexpr const char* kBye = "bye";    ///< The node's ranks are gone. Follows any `failed`.
-/// A random word, by which a guest is known again, and its trail. Precedes `join`.
+/// A random word, by which a guest is known again. Precedes `join`.
 inline constexpr const char* kTicket = "ticket";
 // From node 0.
 inline constexpr const char* kStart = "start";    ///< The address that reached the rendezvous.
@@ -63,10 +61,6 @@ struct Party {
   std::string layout;
   Duration timeout{};
   Duration silence{};
-  std::string command{};  ///< A name for its command line and folder.
-  Trail trail{};
-  /// Called as a job without restarts starts. Node 0 passes the ids in its guests' trails.
-  std::function<void(const std::set<std::string>&)> note_start = [](const auto& /*guests*/) {};
 
   /// How long another launcher's machine may answer nothing before the connection counts as lost.
   Duration longest_silence() const { return silence + timeout; }

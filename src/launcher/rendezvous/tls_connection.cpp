@@ -17,6 +17,7 @@
 
 #include "base/clock.hpp"
 #include "base/limit_hint.hpp"
+#include "base/log.hpp"
 #include "landfall/error.hpp"
 #include "launcher/rendezvous/tls.hpp"
 #include "settings/interface.hpp"
@@ -36,7 +37,7 @@ constexpr std::chrono::milliseconds kTurnOfALookUp(250);
 
 /// Each side greets with this, a mark, and its share of the key. Launchers whose messages differ
 /// must differ here too. It is framed as a TLS record, so that 0.4.0 answers with an alert.
-constexpr std::string_view kBanner("\x16\x03\x01\x00\x36landfall rendezvous 5", 26);
+constexpr std::string_view kBanner("\x16\x03\x01\x00\x36landfall rendezvous 6", 26);
 constexpr std::size_t kGreetingBytes = kBanner.size() + 1 + KeyExchange::kShareBytes;
 static_assert(kGreetingBytes == 5 + kBanner[4]);
 constexpr char kVacancyMark = '-';
@@ -52,13 +53,34 @@ tcp::endpoint to_asio(const sockaddr_in& address) {
 /// Asio leaves its sockets open across exec, where ranks would inherit them.
 void keep_from_ranks(auto& socket) { ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC); }
 
+/// Decides who is let in. All connections of a launcher share one.
+struct Gate {
+  Gate(std::string_view token, Badge badge) : point(token), own(std::move(badge)) {}
+
+  bool admits(const Badge& other) {
+    if (other.run == own.run) return true;
+    outsiders.push_back(other);
+    // A mistyped id would otherwise show only at the deadline.
+    if (!own.has_begun() && !other.has_overtaken(own.run) && !std::exchange(has_warned, true)) {
+      log_without_waiting(format_log_line("{}; waiting for the launchers of this one",
+                                          describe_outsider(other, own.run)));
+    }
+    return false;
+  }
+
+  TokenPoint point;
+  Badge own;
+  std::vector<Badge> outsiders;
+  bool has_warned = false;
+};
+
 }  // namespace
 
 /// Pending operations share it with its TlsConnection.
 class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
  public:
-  Socket(tcp::socket socket, asio::ssl::context& context, const TokenPoint& token)
-      : token_(token), tls_(std::move(socket), context), turn_(tls_.get_executor()) {}
+  Socket(tcp::socket socket, asio::ssl::context& context, std::shared_ptr<Gate> gate)
+      : gate_(std::move(gate)), tls_(std::move(socket), context), turn_(tls_.get_executor()) {}
 
   /// Only the first call counts.
   void call(std::vector<tcp::endpoint> targets) {
@@ -81,7 +103,7 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
     own_end = plain().local_endpoint(ignored).address().to_v4();
     other_end = plain().remote_endpoint(ignored).address().to_v4();
     greeting_ = fmt::format("{}{}{}", kBanner, has_vacancy ? kVacancyMark : ' ',
-                            exchange_.emplace(token_).share());
+                            exchange_.emplace(gate_->point).share());
     asio::async_write(plain(), asio::buffer(greeting_),
                       then([this, role] { read_greeting(role); }));
   }
@@ -204,11 +226,26 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
     }
     other_has_vacancy_ = reading_[kBanner.size()] == kVacancyMark;
     set_tls_key(tls_.native_handle(), key_ = *key);
-    tls_.async_handshake(role, then([this] {
-                           authenticated = true;
-                           read_message();
-                           write_queued();
-                         }));
+    tls_.async_handshake(role, then([this] { show_badge(); }));
+  }
+
+  /// Each side writes before it reads, so that the one that is turned away learns why.
+  void show_badge() {
+    writing_ = pack({encode(gate_->own)});
+    asio::async_write(tls_, asio::buffer(writing_), then([this] {
+                        writing_.clear();
+                        read_message();
+                      }));
+  }
+
+  void check_badge(const Badge& other) {
+    if (gate_->admits(other)) {
+      authenticated = true;
+      return write_queued();
+    }
+    end(asio::error::operation_aborted);
+    fault = Fault::other_run;
+    ending = describe_outsider(other, gate_->own.run);
   }
 
   void read(std::size_t bytes, std::function<void()> next) {
@@ -221,11 +258,12 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
     read(kLengthBytes, [this] {
       read(read_length(reading_), [this] {
         try {
-          messages.push_back(unpack(reading_));
+          authenticated ? messages.push_back(unpack(reading_))
+                        : check_badge(decode_badge(reading_));
         } catch (const Error&) {
           return end(std::make_error_code(std::errc::bad_message));
         }
-        read_message();
+        if (ending.empty()) read_message();
       });
     });
   }
@@ -242,7 +280,7 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
                       });
   }
 
-  TokenPoint token_;
+  std::shared_ptr<Gate> gate_;
   std::optional<KeyExchange> exchange_;
   std::string greeting_;
   ConnectionKey key_{};
@@ -344,8 +382,10 @@ std::optional<std::string> describe_stranger(TlsConnection::Fault fault,
 
 class Switchboard::State : public std::enable_shared_from_this<State> {
  public:
-  State(EventLoop& loop, std::string_view token)
-      : point(token), acceptor(loop.context()), resolver_(loop.context()) {}
+  State(EventLoop& loop, std::string_view token, Badge own)
+      : gate(std::make_shared<Gate>(token, std::move(own))),
+        acceptor(loop.context()),
+        resolver_(loop.context()) {}
 
   void accept() {
     acceptor.async_accept(
@@ -382,7 +422,7 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
     return last_found_;
   }
 
-  TokenPoint point;
+  std::shared_ptr<Gate> gate;
   asio::ssl::context tls = make_tls_context();
   bool has_vacancy = false;
   tcp::acceptor acceptor;
@@ -391,8 +431,7 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
 
  private:
   std::shared_ptr<TlsConnection::Socket> make_socket() {
-    return std::make_shared<TlsConnection::Socket>(tcp::socket(acceptor.get_executor()), tls,
-                                                   point);
+    return std::make_shared<TlsConnection::Socket>(tcp::socket(acceptor.get_executor()), tls, gate);
   }
 
   void on_looked_up(const std::error_code& error, const tcp::resolver::results_type& found) {
@@ -408,7 +447,7 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
   void greet(tcp::socket socket) {
     keep_from_ranks(socket);
     drop_strangers(most_strangers);
-    const auto secured = std::make_shared<TlsConnection::Socket>(std::move(socket), tls, point);
+    const auto secured = std::make_shared<TlsConnection::Socket>(std::move(socket), tls, gate);
     secured->shake_hands(asio::ssl::stream_base::server, has_vacancy);
     arrivals.emplace_back(secured);
   }
@@ -424,8 +463,8 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
   std::vector<tcp::endpoint> last_found_;
 };
 
-Switchboard::Switchboard(EventLoop& loop, std::string_view token)
-    : state_(std::make_shared<State>(loop, token)) {}
+Switchboard::Switchboard(EventLoop& loop, std::string_view token, Badge own)
+    : state_(std::make_shared<State>(loop, token, std::move(own))) {}
 
 Switchboard::~Switchboard() { stop_listening(); }
 
@@ -461,6 +500,12 @@ void Switchboard::listen(const TcpEndpoint& endpoint, int node, int expected_cal
 }
 
 void Switchboard::show_vacancy(bool has_vacancy) { state_->has_vacancy = has_vacancy; }
+
+void Switchboard::show_stage(Badge::Stage stage) { state_->gate->own.stage = stage; }
+
+std::vector<Badge> Switchboard::take_outsiders() {
+  return std::exchange(state_->gate->outsiders, {});
+}
 
 void Switchboard::stop_listening() {
   std::error_code ignored;

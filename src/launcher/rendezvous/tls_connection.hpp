@@ -15,11 +15,12 @@
 
 namespace landfall {
 
-/// Messages to and from another holder of the token, over TLS. No call but drain() waits.
+/// Messages to and from another launcher with the same token and run id, over TLS. No call but
+/// drain() waits.
 class TlsConnection {
  public:
   class Socket;
-  enum class Fault { none, refused, hung_up, not_landfall, wrong_token, other };
+  enum class Fault { none, refused, hung_up, not_landfall, wrong_token, other_run, other };
 
   explicit TlsConnection(std::shared_ptr<Socket> secured);
   TlsConnection(TlsConnection&&) noexcept = default;
@@ -50,7 +51,7 @@ class TlsConnection {
   bool is_connected() const;
   /// Whether TCP is sending again what has gone unacknowledged, and so backs off.
   bool is_stalled() const;
-  /// Whether the other side has shown that it knows the token.
+  /// Whether the other side has shown that it knows the token, and has this run id.
   bool authenticated() const;
   Fault fault() const;
   /// Why the connection has ended. Empty while it lasts.
@@ -67,7 +68,7 @@ class TlsConnection {
 /// Makes the connections of one launcher, and must outlive them.
 class Switchboard {
  public:
-  Switchboard(EventLoop& loop, std::string_view token);
+  Switchboard(EventLoop& loop, std::string_view token, Badge own);
   Switchboard(const Switchboard&) = delete;
   Switchboard& operator=(const Switchboard&) = delete;
   ~Switchboard();
@@ -84,9 +85,12 @@ class Switchboard {
   /// A launcher of this run has gone. A caller with another token may then be its machine's next
   /// one, and is told to try again: to fail would put that machine's loop ahead of the others.
   void show_vacancy(bool has_vacancy);
+  void show_stage(Badge::Stage stage);
   void stop_listening();
-  /// The callers who have shown the token since the last time.
+  /// The callers who have been authenticated since the last time.
   std::vector<TlsConnection> take_callers();
+  /// The launchers of other runs that were turned away since the last time, whichever side called.
+  std::vector<Badge> take_outsiders();
 
  private:
   class State;

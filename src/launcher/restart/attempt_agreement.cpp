@@ -42,11 +42,13 @@ int place_in(const AttemptPlan& plan, int launcher) {
 }  // namespace
 
 AttemptAgreement::AttemptAgreement(const AttemptRules& rules, int launcher,
-                                   std::uint64_t incarnation, std::uint64_t command, Time now)
-    : rules_(rules), peers_(rules.places + rules.spares), last_advance_(now) {
+                                   std::uint64_t incarnation, RunId run_id, Time now)
+    : rules_(rules),
+      run_id_(std::move(run_id)),
+      peers_(rules.places + rules.spares),
+      last_advance_(now) {
   self_.launcher = launcher;
   self_.incarnation = incarnation;
-  self_.command = command;
 }
 
 bool AttemptAgreement::is_present(int launcher) const {
@@ -99,48 +101,25 @@ bool AttemptAgreement::is_over() const {
          std::ranges::none_of(peers_, may_be_told);
 }
 
-bool AttemptAgreement::has_absentee() const {
-  return std::ranges::any_of(peers_, [&](const Peer& peer) {
-    return is_silent(peer) && peer.status->run == self_.run && !is_final(peer.status->phase) &&
-           !peer.is_gone;
-  });
+Badge::Stage AttemptAgreement::stage() const {
+  if (self_.run == 0) return Badge::Stage::forming;
+  return self_.phase < LauncherPhase::done && may_restart() ? Badge::Stage::open
+                                                            : Badge::Stage::closed;
 }
 
-bool AttemptAgreement::is_stranded() const {
-  // An attempt needs more launchers that remember the job than there are spares, and no launcher
-  // comes to remember it without one.
-  const auto others_left = std::ssize(peers_) - 1 - std::ranges::count_if(peers_, &Peer::is_gone);
-  return others_left > rules_.spares && std::ranges::all_of(peers_, [&](const Peer& peer) {
-           return !peer.status || is_silent(peer);
-         });
-}
-
-bool AttemptAgreement::has_reached_all() const {
-  return std::ranges::count_if(peers_, [&](const Peer& peer) {
-           return peer.knows_outcome || (peer.status && peer.status->run == self_.run);
-         }) == std::ssize(peers_) - 1;
-}
-
-void AttemptAgreement::receive(Status status, const RunOrder& order) {
-  if (status.launcher == self_.launcher) return;
+void AttemptAgreement::receive(Status status) {
+  if (status.launcher == self_.launcher || turn_away(status)) return;
   Peer& peer = peers_[status.launcher];
-  self_.has_lost_track |= peer.status && peer.status->incarnation != status.incarnation &&
-                          self_.run != 0 && peer.status->run == self_.run && !peer.is_gone &&
-                          !is_final(peer.status->phase);
-  if (turn_away(status, order)) return;
-  // The witness may be lost before the end.
-  if (status.run == self_.run || status.run == plan_.run)
-    self_.has_lost_track |= status.has_lost_track;
   const bool knew_it = peer.status && peer.status->incarnation == status.incarnation &&
                        !is_final(peer.status->phase);
   // It has run its first attempt since the two met, so it is not left over from an earlier run.
   if (self_.run == 0 && knew_it && peer.status->run == 0 && status.history.ballot != 0) {
-    join_run(status.run, status.commands);
+    join_run(status.run);
   }
   peer.heard_at = awake_;
   peer.is_gone = false;
+  peer.outsider.reset();
   const Status& news = peer.status.emplace(std::move(status));
-  peer.knows_outcome |= news.run != 0 && news.run == self_.run && has_outcome(news.phase);
   if (is_final(self_.phase)) return;
   remember_run(news);
   note_fate(news);
@@ -151,60 +130,59 @@ void AttemptAgreement::receive(Status status, const RunOrder& order) {
   heed_ending(news, knew_it);
 }
 
-bool AttemptAgreement::has_other_command(const Status& status) const {
-  if (self_.run != 0) return status.run == 0 && !self_.commands.contains(status.command);
-  if (status.run != 0) return !status.commands.contains(self_.command);
-  // It waits. To fail would only bring its loop's next run to the others' next.
-  return may_be_out_of_step_ && std::max(status.launcher, self_.launcher) < rules_.places &&
-         status.command != self_.command;
-}
-
-/// Returns whether the sender belongs to another run.
-bool AttemptAgreement::turn_away(const Status& status, const RunOrder& order) {
+/// Returns whether the sender is in another run with the same id.
+bool AttemptAgreement::turn_away(const Status& status) {
+  if (status.run == 0 || (self_.run != 0 ? status.run == self_.run : status.run != ended_run_))
+    return false;
   Peer& peer = peers_[status.launcher];
-  const bool has_run = status.run != 0;
-  const bool is_stranger = has_other_command(status);
-  const bool is_early =
-      order.has_moved_on ||
-      (failed_run_ != 0 && (status.run == failed_run_ || ended_run_ == failed_run_));
-  // One that is only early for the next run finds the others ending. An unused spare counts too:
-  // it may be all that a rebooted machine hears of the run.
-  const bool is_live = has_run && status.phase <= LauncherPhase::running && !status.interrupted &&
-                       !status.is_leaving;
-  may_be_out_of_step_ |= is_stranger && is_live && status.commands.size() == 1 && !is_early;
-  const std::string name = name_all("launcher", {status.launcher});
-  std::string disorder =
-      has_run && self_.run != 0 ? "" : describe_order(order.place, order.change, name);
-  if (order.place == RunOrder::Place::ahead && self_.run == 0) why_behind_ = disorder;
-  // This one came back to a run that is over, and the sender's loop has gone on from there.
-  const bool came_too_late = given_up_run_ != 0 || (ended_run_ != 0 && !is_early);
-  if (came_too_late && self_.run == 0 && !has_run && order.other_has_moved_on) {
-    why_behind_ = disorder = fmt::format("the job {}, and {} has gone on to another run",
-                                         given_up_run_ != 0 ? "was given up" : "has ended", name);
-  }
-  if (order.place == RunOrder::Place::in_doubt && self_.run == 0 && !has_run)
-    doubt_ = std::exchange(disorder, "");
-  peer.estrangement =
-      is_stranger
-          ? name + " has another command line or working folder, and so belongs to another run"
-          : disorder;
-  const bool has_other_run =
-      has_run && (self_.run != 0 ? status.run != self_.run : status.run == ended_run_);
-  if (peer.estrangement.empty() && !has_other_run) return false;
   peer.is_gone = true;
   if (self_.run != 0) return true;
   peer.status.reset();
-  // Two that turn each other away would keep each other waiting.
-  if (is_stranger && !has_run && std::ranges::count(status.unheard, self_.launcher) != 0)
-    return true;
   // To give up would put a loop of runs on this machine ahead of those on the others.
   waiting_since_ = awake_;
   return true;
 }
 
-void AttemptAgreement::join_run(std::uint64_t run, const Commands& commands) {
+void AttemptAgreement::note_outsider(const Badge& outsider) {
+  if (outsider.launcher >= std::ssize(peers_)) return;
+  peers_[outsider.launcher].outsider = outsider;
+  peers_[outsider.launcher].outsider_heard_at = awake_;
+  if (self_.run == 0 && outsider.has_begun()) waiting_since_ = awake_;
+}
+
+/// The launcher of another run that is heard in place of that one, or null.
+const Badge* AttemptAgreement::outsider_at(int launcher) const {
+  const Peer& peer = peers_[launcher];
+  const bool is_heard = peer.outsider && awake_ - peer.outsider_heard_at < rules_.silence;
+  return is_heard && !is_present(launcher) ? &*peer.outsider : nullptr;
+}
+
+/// A launcher that has gone on to a later run, so that this one can never begin, or null. A run
+/// that is under way may still need this launcher, so its members get time to be heard.
+const Badge* AttemptAgreement::overtaker() const {
+  if (self_.run != 0) return nullptr;
+  const Badge* found = nullptr;
+  bool hears_all = true;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    const Status& status = status_of(launcher);
+    if (is_present(launcher) && (status.run != 0 || status.phase != LauncherPhase::idle))
+      return nullptr;
+    const Badge* outsider = outsider_at(launcher);
+    if (outsider != nullptr && outsider->has_overtaken(run_id_)) found = outsider;
+    hears_all &= is_present(launcher) || outsider != nullptr;
+  }
+  return hears_all || awake_ >= kSettling ? found : nullptr;
+}
+
+/// Whether a whole job's launchers have given way to another run, which may be waiting for this
+/// machine. Too few are left for an attempt.
+bool AttemptAgreement::is_left_over() const {
+  const auto has_given_way = [](const Peer& peer) { return peer.is_gone && peer.outsider; };
+  return self_.run != 0 && std::ranges::count_if(peers_, has_given_way) >= rules_.places;
+}
+
+void AttemptAgreement::join_run(std::uint64_t run) {
   has_news_ |= std::exchange(self_.run, run) != run;
-  self_.commands = commands;
 }
 
 void AttemptAgreement::remember_run(const Status& peer) {
@@ -262,8 +240,6 @@ void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
   const bool is_our_run = peer.run == self_.run ? self_.run != 0 || knew_it
                                                 : peer.tag != 0 && peer.tag == self_.history.tag;
   if (!is_our_run) return;
-  // A spare of the others' run is not turned away, and must not end this one's wait either.
-  if (self_.run == 0 && may_be_out_of_step_ && peer.command != self_.command) return;
   if (peer.phase == LauncherPhase::left && knew_it && self_.phase == LauncherPhase::idle &&
       !peer.cause.empty()) {
     quitter_ = Quitter{peer.cause, peer.is_in_doubt, awake_};
@@ -411,10 +387,10 @@ void AttemptAgreement::list_the_unheard() {
 
 void AttemptAgreement::wait_as_idle() {
   if (self_.is_leaving) return end(LauncherPhase::left, "");
-  if (self_.run == 0 && !why_behind_.empty()) return end(LauncherPhase::left, why_behind_);
+  if (const Badge* later = overtaker())
+    return end(LauncherPhase::left, describe_outsider(*later, run_id_));
   catch_up();
   forget_given_up_run();
-  if (self_.run == 0 && self_.heard_of_run == 0 && !doubt_.empty()) return refuse_in_doubt();
   if (self_.history.ballot != 0 && self_.history.restarts >= rules_.max_restarts) {
     return end(LauncherPhase::failed, fmt::format("{}; no restart is left (--max-restarts {})",
                                                   self_.cause, rules_.max_restarts));
@@ -443,16 +419,6 @@ void AttemptAgreement::wait_as_idle() {
   }
 }
 
-/// Once all hear each other, so that all follow, and no machine's loop gets ahead.
-void AttemptAgreement::refuse_in_doubt() {
-  const bool all_have_met =
-      self_.unheard.empty() && std::ranges::all_of(peers_, [](const Peer& peer) {
-        return !peer.status || peer.status->unheard.empty();
-      });
-  if (all_have_met || quitter_ || awake_ - waiting_since_ >= rules_.patience)
-    end(LauncherPhase::left, doubt_);
-}
-
 void AttemptAgreement::catch_up() {
   int running = 0;
   const Status* member = nullptr;
@@ -469,7 +435,7 @@ void AttemptAgreement::catch_up() {
   }
   // All ran it after this launcher started, so a former self was in no later attempt.
   if (running < rules_.places) return;
-  if (member != nullptr) join_run(member->run, member->commands);
+  if (member != nullptr) join_run(member->run);
   self_.cause.clear();
   has_news_ |= !std::exchange(self_.caught_up, true);
 }
@@ -551,6 +517,10 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
     self_.is_in_doubt = quitter_->is_in_doubt;
     return end(LauncherPhase::left, quitter_->cause);
   }
+  if (is_left_over()) {
+    self_.is_in_doubt = true;
+    return give_up("the others may have finished the job without this one");
+  }
   if (awake_ - waiting_since_ >= rules_.patience) {
     return prospect.is_loss ? give_up_after_loss(prospect.obstacle)
                             : give_up_waiting(prospect.obstacle);
@@ -565,21 +535,10 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
   give_up_after_loss(prospect.obstacle);
 }
 
-Commands AttemptAgreement::first_commands() const {
-  Commands commands;
-  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
-    // If all nodes have one command, a spare with another was meant for another run.
-    if (launcher >= rules_.places && commands.size() == 1) break;
-    commands.insert(status_of(launcher).command);
-  }
-  return commands;
-}
-
 void AttemptAgreement::propose(AttemptPlan plan, const std::vector<const Status*>& idle) {
   plan.tag = hash_of(self_.incarnation, plan.ballot);
   const Status* veteran = std::ranges::max(idle, {}, &Status::run);
   plan.run = veteran->run != 0 ? veteran->run : plan.tag;
-  plan.commands = veteran->run != 0 ? veteran->commands : first_commands();
   const Status* witness = std::ranges::max(idle, {}, [&](const Status* each) {
     return std::tuple(!each->cause.empty(), each->history.ballot, each == &self_);
   });
@@ -612,15 +571,10 @@ void AttemptAgreement::give_up_after_loss(const std::string& loss) {
           " are gone with the checkpoint, and may have finished the job without this one");
 }
 
-std::string AttemptAgreement::describe_stranger() const {
-  const auto stranger =
-      std::ranges::find_if(peers_, [](const Peer& peer) { return !peer.estrangement.empty(); });
-  return stranger == peers_.end() ? "" : stranger->estrangement;
-}
-
 void AttemptAgreement::give_up(std::string obstacle) {
-  if (const std::string stranger = describe_stranger(); !stranger.empty())
-    obstacle += "; " + stranger;
+  const auto replaced =
+      std::ranges::find_if(peers_, [](const Peer& peer) { return peer.outsider.has_value(); });
+  if (replaced != peers_.end()) obstacle += "; " + describe_outsider(*replaced->outsider, run_id_);
   end(LauncherPhase::left, self_.cause.empty()
                                ? obstacle
                                : fmt::format("{}; cannot restart: {}", self_.cause, obstacle));
@@ -653,7 +607,7 @@ void AttemptAgreement::record_start(AttemptPlan plan) {
   std::erase_if(abandoned_, [&](const AttemptPlan& each) { return each.ballot <= plan.ballot; });
   self_.history = {plan.ballot, plan.tag,   plan.restarts, place_in(plan, self_.launcher),
                    plan.base,   plan.faults};
-  join_run(plan.run, plan.commands);
+  join_run(plan.run);
   newest_ballot_ = std::max(newest_ballot_, plan.ballot);
   note_input(plan.input);
   self_.caught_up = has_news_ = true;

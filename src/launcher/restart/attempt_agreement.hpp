@@ -6,7 +6,7 @@
 
 #include "base/time.hpp"
 #include "launcher/restart/planner.hpp"
-#include "launcher/run_order.hpp"
+#include "launcher/run_id.hpp"
 
 namespace landfall {
 
@@ -48,13 +48,13 @@ enum class RankProgress {
 /// take_announcement() to every launcher that it can reach.
 class AttemptAgreement {
  public:
-  AttemptAgreement(const AttemptRules& rules, int launcher, std::uint64_t incarnation,
-                   std::uint64_t command, Time now);
+  AttemptAgreement(const AttemptRules& rules, int launcher, std::uint64_t incarnation, RunId run_id,
+                   Time now);
 
   /// Statuses of one sender come in order, and were made after this launcher started.
-  void receive(Status status, const RunOrder& order = {});
-  /// The last launcher of this session saw that run fail, so this one has not come back to it.
-  void note_failed_run(std::uint64_t run) { failed_run_ = run; }
+  void receive(Status status);
+  /// A launcher with another run id has been turned away.
+  void note_outsider(const Badge& outsider);
   /// Its machine says that its process is no more.
   void note_gone(int launcher);
   /// The whole job is to end.
@@ -81,20 +81,10 @@ class AttemptAgreement {
   bool may_restart() const;
   /// Whether the launcher may exit. It stays until the others know how the job has ended.
   bool is_over() const;
-  /// Whether a launcher of this run has fallen silent without having heard of its end.
-  bool has_absentee() const;
-  /// Whether one has been succeeded though it may still be there, and so will not hear of the end.
-  bool has_lost_track() const { return self_.has_lost_track; }
-  /// Whether all other launchers have fallen silent, and enough may be left to keep the job alive.
-  bool is_stranded() const;
-  /// Whether every launcher has been heard to be in this run.
-  bool has_reached_all() const;
-  /// Whether another machine has gone on to a later run.
-  bool is_behind() const { return !why_behind_.empty(); }
+  /// What launchers with other run ids are told of this run.
+  Badge::Stage stage() const;
   /// Whether it is heard, and not turned away.
   bool is_present(int launcher) const;
-  /// Names a launcher that is turned away for its command or its order, or is empty.
-  std::string describe_stranger() const;
 
  private:
   /// What has become of a member's ranks in the current attempt.
@@ -104,8 +94,8 @@ class AttemptAgreement {
     std::optional<Status> status;
     Duration heard_at{};
     bool is_gone = false;
-    bool knows_outcome = false;  ///< Of this run. Its successor's status does not undo that.
-    std::string estrangement;    ///< Why it belongs to another run, where a user should know.
+    std::optional<Badge> outsider;  ///< The last with its number, if none of this run has followed.
+    Duration outsider_heard_at{};
     Fate fate = Fate::unknown;
   };
 
@@ -119,9 +109,8 @@ class AttemptAgreement {
   const Status& status_of(int launcher) const;
   bool is_gone(const Member& member) const;
   bool is_silent(const Peer& peer) const;
-  bool turn_away(const Status& status, const RunOrder& order);
-  bool has_other_command(const Status& status) const;
-  void join_run(std::uint64_t run, const Commands& commands);
+  bool turn_away(const Status& status);
+  void join_run(std::uint64_t run);
   void remember_run(const Status& peer);
   void forget_given_up_run();
   void note_fate(const Status& status);
@@ -134,14 +123,15 @@ class AttemptAgreement {
   bool awaits_silence_limit() const;
   bool may_yet_follow_quitter() const;
   void wait_as_idle();
-  void refuse_in_doubt();
+  const Badge* outsider_at(int launcher) const;
+  const Badge* overtaker() const;
+  bool is_left_over() const;
   bool accept_a_proposal();
   void accept(const AttemptPlan& plan);
   void catch_up();
   void try_to_plan(const std::vector<const Status*>& idle, bool others_are_busy);
   std::vector<int> unmet_spares() const;
   void wait_or_give_up(const Prospect& prospect, bool others_are_busy);
-  Commands first_commands() const;
   void propose(AttemptPlan plan, const std::vector<const Status*>& idle);
   void give_up(std::string obstacle);
   std::vector<int> list_the_vanished() const;
@@ -156,6 +146,7 @@ class AttemptAgreement {
   Duration heartbeat_period() const;
 
   AttemptRules rules_;
+  RunId run_id_;
   Status self_;
   AttemptPlan plan_;
   std::vector<AttemptPlan> abandoned_;  ///< Accepted since the last start, and given up.
@@ -164,14 +155,9 @@ class AttemptAgreement {
   std::uint32_t newest_ballot_ = 0;     ///< Of the attempts known to have started in this run.
   std::uint64_t ended_run_ = 0;         ///< An earlier run, whose end this launcher has overheard.
   std::uint64_t given_up_run_ = 0;      ///< One of its own nodes has left it with an error.
-  std::uint64_t failed_run_ = 0;
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
-  /// It came to a live run whose nodes all had one other command, and not from that run's session.
-  bool may_be_out_of_step_ = false;
-  std::string why_behind_;
-  std::string doubt_;  ///< Whether all that wait for the first attempt belong to one run.
   std::optional<Quitter> quitter_;
 
   // Times count only while this launcher runs, so that its own pause makes nobody absent.

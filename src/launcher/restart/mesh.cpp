@@ -16,7 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Follows the join. Fields: the caller's ticket, the number of its call, and its trail.
+/// Follows the join. Fields: the caller's ticket, and the number of its call.
 constexpr const char* kCall = "call";
 /// Fields: the address of each launcher, or nothing.
 constexpr const char* kDirectory = "directory";
@@ -54,14 +54,14 @@ TcpEndpoint listening_endpoint(const TcpEndpoint& rendezvous, int launcher) {
 }
 
 int launcher_in(const Fields& join, int launchers) try {
-  if (!is_message(join, message::kJoin, 4)) return -1;
+  if (!is_message(join, message::kJoin, 3)) return -1;
   return static_cast<int>(parse_count(join[1], 0, launchers - 1));
 } catch (const Error&) {
   return -1;
 }
 
 std::uint64_t number_in(const Fields& call) try {
-  return is_message(call, kCall, 3) ? parse_count(call[2], 1, INT64_MAX) : 0;
+  return is_message(call, kCall, 2) ? parse_count(call[2], 1, INT64_MAX) : 0;
 } catch (const Error&) {
   return 0;
 }
@@ -72,16 +72,13 @@ bool Mesh::Peer::has_fallen_silent(Time now) const {
   return heard_at != Time() && now > heard_at + kLongestCall;
 }
 
-Mesh::Mesh(Party party, Meeting meeting, const std::string& contacts, Duration silence,
-           EventLoop& loop)
+Mesh::Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop)
     : party_(std::move(party)),
       meeting_(std::move(meeting)),
       silence_(silence),
       loop_(loop),
-      switchboard_(loop, meeting_.token),
-      peers_(party_.nodes),
-      search_party_(contacts),
-      search_begins_at_(clock_now() + kLongestCall) {
+      switchboard_(loop, meeting_.token, {meeting_.run, party_.node}),
+      peers_(party_.nodes) {
   switchboard_.listen(listening_endpoint(meeting_.endpoint, party_.node), party_.node,
                       party_.nodes);
   if (party_.node != 0) peers_[0].address = meeting_.endpoint.address.sin_addr.s_addr;
@@ -105,8 +102,8 @@ Mesh::News Mesh::advance(Time now) {
     keep_calling(launcher, now, news);
   }
   follow_name(now);
-  search(now);
   spread_addresses(now);
+  news.outsiders = switchboard_.take_outsiders();
   return news;
 }
 
@@ -122,14 +119,10 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
   std::ranges::move(caller.connection.take_messages(), std::back_inserter(caller.unread));
   // A launcher without restarts begins so. Its join tells how its options differ.
   std::erase_if(caller.unread,
-                [](const Fields& fields) { return is_message(fields, message::kTicket, 2); });
+                [](const Fields& fields) { return is_message(fields, message::kTicket, 1); });
   if (caller.unread.empty()) return !caller.connection.ending().empty();
   const Fields& join = caller.unread.front();
-  if (is_message(join, SearchParty::kQuestion, 1)) {
-    if (join[1] == ticket_) caller.connection.send(join);
-    return true;
-  }
-  if (is_message(join, message::kJoin, 4) && join[2] != party_.layout) {
+  if (is_message(join, message::kJoin, 3) && join[2] != party_.layout) {
     // It may be early for the next run.
     if (has_vacancy()) return true;
     disagreement_ =
@@ -164,13 +157,7 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
     if (!peer.outgoing) peer.next_call = now;
   }
   peer.incoming = std::move(caller.connection);
-  if (ticket != peer.ticket)
-    peer.order = compare_trails(party_.trail, decode_trail(caller.unread[1][3]));
   peer.ticket = ticket;
-  if (launcher != 0 && !is_loopback(peer.address)) {
-    contacts_[launcher] = {address_of(meeting_.endpoint, peer.address, launcher), ticket};
-    encoded_contacts_ = encode(contacts_);
-  }
   peer.call_number = number;
   peer.has_closed = false;
   caller.unread.erase(caller.unread.begin(), caller.unread.begin() + 2);
@@ -249,11 +236,17 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
       peer.next_call = now + longest_call();
     if (connection.ending().empty() && (peer.is_reached || now < peer.next_call)) return;
 
-    if (connection.fault() == TlsConnection::Fault::refused && peer.has_closed) {
+    const bool has_lost_its_port = connection.fault() == TlsConnection::Fault::other_run &&
+                                   connection.peer_address() == peer.address;
+    if (has_lost_its_port ||
+        (connection.fault() == TlsConnection::Fault::refused && peer.has_closed)) {
       news.gone.push_back(launcher);
     }
     if (launcher == 0 && !node_0_trouble_.empty() && !connection.ending().empty()) {
-      node_0_trouble_ = connection.ending();
+      // The agreement names a launcher of another run.
+      node_0_trouble_ = connection.fault() == TlsConnection::Fault::other_run
+                            ? "another run is there"
+                            : connection.ending();
       news.refusal = describe_stranger(connection.fault(), meeting_.endpoint).value_or("");
     }
     peer.was_answered = connection.is_answered();
@@ -327,21 +320,10 @@ void Mesh::follow_name(Time now) {
   introduce(scout_.emplace(switchboard_.call(meeting_.endpoint)));
 }
 
-/// Any launcher that calls this one brings the others' addresses.
-void Mesh::search(Time now) {
-  if (!search_party_ || now < search_begins_at_) return;
-  if (std::ranges::any_of(peers_, [](const Peer& peer) { return peer.heard_at != Time(); }))
-    return search_party_.reset();
-  for (const auto& [launcher, contact] :
-       search_party_->advance(switchboard_, longest_call(), now)) {
-    if (launcher < party_.nodes) peers_[launcher].address = contact.address.sin_addr.s_addr;
-  }
-}
-
 void Mesh::introduce(TlsConnection& connection) {
   connection.send({message::kJoin, std::to_string(party_.node), party_.layout,
-                   format_duration(party_.timeout), party_.command});
-  connection.send({kCall, ticket_, std::to_string(++calls_), encode(party_.trail)});
+                   format_duration(party_.timeout)});
+  connection.send({kCall, ticket_, std::to_string(++calls_)});
   connection.send(directory());
 }
 

@@ -6,8 +6,6 @@
 
 #include "launcher/rendezvous/rendezvous.hpp"
 #include "launcher/rendezvous/tls_connection.hpp"
-#include "launcher/restart/search_party.hpp"
-#include "launcher/run_order.hpp"
 
 namespace landfall {
 
@@ -16,23 +14,23 @@ namespace landfall {
 /// Launcher I listens on the rendezvous port plus I. It sends on connections that it made, and
 /// reads those that others made. Each carries the addresses that the caller knows. Lost ones
 /// are made again, for as long as the launcher runs. Launcher 0 is also called by name, since it
-/// knows nobody if it returns at a new address. While it does not answer, another that returns so
-/// looks for those that its machine's last launcher knew.
+/// knows nobody if it returns at a new address.
 class Mesh {
  public:
   struct News {
     std::vector<std::pair<int, Fields>> messages;  ///< With their senders.
     std::vector<int> reached;  ///< They may have missed what was sent until now.
-    std::vector<int> gone;     ///< They have hung up, and their machines refuse the call.
-    std::string refusal;       ///< Why this launcher does not belong to the job.
+    std::vector<int> gone;     ///< Their machines refuse the call, or another run has their port.
+    std::vector<Badge> outsiders;  ///< Launchers with another run id, which were turned away.
+    std::string refusal;           ///< Why this launcher does not belong to the job.
   };
 
-  /// The party's nodes are the launchers, spares included. `contacts` are from an earlier launcher.
-  Mesh(Party party, Meeting meeting, const std::string& contacts, Duration silence,
-       EventLoop& loop);
+  /// The party's nodes are the launchers, spares included.
+  Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop);
 
   /// While the run may be ending, a caller that does not fit may be early for the next one.
   void set_may_be_ending(bool may_be_ending) { may_be_ending_ = may_be_ending; }
+  void show_stage(Badge::Stage stage) { switchboard_.show_stage(stage); }
   News advance(Time now);
   Time deadline() const;
   /// Dropped unless that launcher is connected.
@@ -42,9 +40,6 @@ class Mesh {
   /// Gives what is still unsent a moment to go out, and hangs up.
   void finish();
 
-  const RunOrder& order_of(int launcher) const { return peers_[launcher].order; }
-  /// Those on other machines that have called, encoded. Empty if there are none.
-  const std::string& contacts() const { return encoded_contacts_; }
   /// Whether its machine answers, even if the launcher is stopped.
   bool is_answered(int launcher) const;
   /// The address by which this machine reaches the others, or nothing if it is loopback.
@@ -65,7 +60,6 @@ class Mesh {
     std::optional<TlsConnection> incoming;
     Time heard_at;
     std::string ticket;  ///< Of the process that made `incoming`.
-    RunOrder order;
     std::uint64_t call_number = 0;
     /// Its last connection was closed. A reset or a refusal alone may come from a firewall.
     bool has_closed = false;
@@ -91,7 +85,6 @@ class Mesh {
   void call(int launcher, Time now);
   void keep_probing(int launcher, Time now);
   void follow_name(Time now);
-  void search(Time now);
   void introduce(TlsConnection& connection);
   Duration longest_call() const;
 
@@ -110,10 +103,6 @@ class Mesh {
   bool called_node_0_by_name_ = false;
   std::optional<TlsConnection> scout_;  ///< A call to where the name of a silent launcher 0 leads.
   Time next_look_up_;
-  Contacts contacts_;
-  std::string encoded_contacts_;
-  std::optional<SearchParty> search_party_;
-  Time search_begins_at_;
   std::string disagreement_;
   std::string node_0_trouble_ = "no answer";
 };

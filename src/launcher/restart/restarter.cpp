@@ -21,10 +21,6 @@ using namespace std::chrono_literals;
 
 /// Fields: an encoded Status.
 constexpr const char* kStatusMessage = "status";
-/// Fields: the last Status of the launcher before this one on its machine.
-constexpr const char* kLastWordsMessage = "last words";
-/// Fields: the ids of the launchers that the sender has met in its run.
-constexpr const char* kCompanionsMessage = "companions";
 /// While other threads free memory, check the input or print.
 constexpr Duration kWorkPoll = 2ms;
 /// A machine that shuts down signals all its processes within this time, in any order.
@@ -72,36 +68,31 @@ Launch at_place(Launch launch, int place) {
 class Restarter {
  public:
   Restarter(const Launch& launch, const Settings& settings, const Spawner& spawner,
-            const std::optional<Meeting>& meeting, const Succession& succession, EventLoop& loop,
-            KeeperSignals& signals)
+            const std::optional<Meeting>& meeting, EventLoop& loop, KeeperSignals& signals)
       : launch_(launch),
         settings_(settings),
         spawner_(spawner),
-        succession_(succession),
         loop_(loop),
         signals_(signals),
         rules_(rules_for(launch, settings)),
         agreement_(rules_, launch.seat ? launch.seat->node : 0, draw_incarnation(),
-                   hash_command(launch), clock_now()),
+                   launch.seat ? launch.seat->run : RunId{}, clock_now()),
         input_(settings.startup_timeout),
         checkpoints_(launch.layout, rules_.places, input_) {
     if (!meeting) return;
-    agreement_.note_failed_run(succession.failed_run());
     const Party party{
         .node = agreement_.status().launcher,
         .nodes = launchers(),
         .layout = fmt::format("{} --max-restarts {} --spare-nodes {}", launch.layout.describe(),
                               rules_.max_restarts, rules_.spares),
-        .timeout = settings.startup_timeout,
-        .trail = succession.trail()};
-    mesh_.emplace(party, *meeting, succession.contacts(), settings.silence, loop);
+        .timeout = settings.startup_timeout};
+    mesh_.emplace(party, *meeting, settings.silence, loop);
   }
 
   int run() {
     for (advance(clock_now()); !agreement_.is_over(); advance(clock_now())) wait();
     if (mesh_ && phase() == LauncherPhase::succeeded) take_leave();
     if (mesh_) mesh_->finish();
-    if (phase() != LauncherPhase::left && agreement_.status().run != 0) note_end();
     return conclude();
   }
 
@@ -147,13 +138,11 @@ class Restarter {
     if (mesh_) handle(mesh_->advance(now), now);
     if (attempt_) supervise(now);
     agreement_.advance(now);
-    if (agreement_.status().run != 0) note_companions();
-    if (agreement_.status().run != 0 && mesh_ && mesh_->contacts() != noted_contacts_)
-      succession_.leave_contacts(noted_contacts_ = mesh_->contacts());
     // As a node's keeper does. The kernel hangs up on a stopped group once its last rank is gone.
     if (agreement_.status().run != 0 && phase() == LauncherPhase::idle && ::getpgrp() != ::getpid())
       ::setpgid(0, 0);
     if (mesh_) mesh_->set_may_be_ending(phase() != LauncherPhase::running);
+    if (mesh_) mesh_->show_stage(agreement_.stage());
     // Before the ranks start, which takes a while.
     if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_) {
       const Fields fields{kStatusMessage, encode(*status)};
@@ -165,38 +154,6 @@ class Restarter {
       attempt_->supervisor.fail(agreement_.status().cause);
       if (agreement_.may_restart()) attempt_->supervisor.expect_restart(now);
     }
-  }
-
-  /// A spare may have met only one node before the job began, and all must know it again.
-  void note_companions() {
-    if (!mesh_ || std::exchange(noted_companions_, companions_.size()) == companions_.size())
-      return;
-    succession_.note_start(companions_);
-    if (std::exchange(has_named_companions_, true)) return;
-    Fields fields{kCompanionsMessage};
-    fields.insert(fields.end(), companions_.begin(), companions_.end());
-    for (int launcher = 0; launcher < launchers(); ++launcher) mesh_->send(launcher, fields);
-  }
-
-  void note_end() const {
-    succession_.remove_contacts();
-    const bool has_failed = phase() == LauncherPhase::failed;
-    if (has_failed) succession_.note_failure(agreement_.status().run);
-    if (!agreement_.has_absentee() && agreement_.has_reached_all()) succession_.remove_note();
-    // The others may be waiting for this machine, and its next launcher would end their job.
-    if (interrupt_ == SIGINT && has_failed && agreement_.is_stranded()) return;
-    if (agreement_.has_absentee() || agreement_.has_lost_track())
-      succession_.leave_last_words(encode(agreement_.status()));
-  }
-
-  void receive(Status status) {
-    const int launcher = status.launcher;
-    const std::uint64_t run = agreement_.status().run;
-    // A newcomer may be early for the next run.
-    const bool may_be_companion = run == 0 || status.run == run;
-    agreement_.receive(std::move(status), mesh_->order_of(launcher));
-    if (may_be_companion && agreement_.is_present(launcher))
-      companions_.insert(mesh_->order_of(launcher).other_id);
   }
 
   void handle_signal(const ReceivedSignal& signal, Time now) {
@@ -220,29 +177,15 @@ class Restarter {
     for (const auto& [launcher, fields] : news.messages) {
       if (is_message(fields, kStatusMessage, 1)) {
         auto status = decode_status(fields[1], rules_.places, launchers());
-        if (status && status->launcher == launcher) receive(std::move(*status));
-      } else if (!fields.empty() && fields.front() == kCompanionsMessage) {
-        if (agreement_.is_present(launcher)) companions_.insert(fields.begin() + 1, fields.end());
-      } else if (is_message(fields, kLastWordsMessage, 1)) {
-        auto status = decode_status(fields[1], rules_.places, launchers());
-        if (status && status->launcher == launcher && status->run == agreement_.status().run)
-          agreement_.receive(std::move(*status));
+        if (status && status->launcher == launcher) agreement_.receive(std::move(*status));
       } else if (fields.size() > 3 && fields.front() == AttemptLine::kEnvelope) {
         // Other members may have started a moment sooner.
         if (attempt_) attempt_->line.deliver(launcher, fields, now);
         if (phase() == LauncherPhase::accepted) early_.emplace_back(launcher, fields);
       }
     }
-    if (agreement_.status().run == 0 && !has_named_stranger_) {
-      const std::string stranger = agreement_.describe_stranger();
-      has_named_stranger_ = !stranger.empty();
-      if (has_named_stranger_ && !agreement_.is_behind())
-        log_in_background(stranger + "; waiting for that to end");
-    }
+    for (const Badge& outsider : news.outsiders) agreement_.note_outsider(outsider);
     for (const int launcher : news.reached) {
-      for (const std::string& words : succession_.last_words()) {
-        if (agreement_.status().ballot == 0) mesh_->send(launcher, {kLastWordsMessage, words});
-      }
       mesh_->send(launcher, {kStatusMessage, encode(agreement_.status())});
       if (attempt_) attempt_->line.repeat_for(launcher);
     }
@@ -333,7 +276,6 @@ class Restarter {
   const Launch& launch_;
   const Settings& settings_;
   const Spawner& spawner_;
-  const Succession& succession_;
   EventLoop& loop_;
   KeeperSignals& signals_;
   AttemptRules rules_;
@@ -343,11 +285,6 @@ class Restarter {
   std::optional<Mesh> mesh_;
   std::optional<Attempt> attempt_;
   std::vector<std::pair<int, Fields>> early_;
-  bool has_named_stranger_ = false;
-  std::set<std::string> companions_;
-  std::optional<std::size_t> noted_companions_;
-  bool has_named_companions_ = false;
-  std::string noted_contacts_;
   int interrupt_ = 0;
   int last_status_ = 0;
 };
@@ -355,9 +292,9 @@ class Restarter {
 }  // namespace
 
 int run_with_restarts(const Launch& launch, const Settings& settings, const Spawner& spawner,
-                      const std::optional<Meeting>& meeting, const Succession& succession,
-                      EventLoop& loop, KeeperSignals& signals) {
-  return Restarter(launch, settings, spawner, meeting, succession, loop, signals).run();
+                      const std::optional<Meeting>& meeting, EventLoop& loop,
+                      KeeperSignals& signals) {
+  return Restarter(launch, settings, spawner, meeting, loop, signals).run();
 }
 
 }  // namespace landfall

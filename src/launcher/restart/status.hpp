@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -80,14 +79,9 @@ struct Member {
 /// By launcher, how many attempts failed on its machine.
 using Faults = std::map<int, int>;
 
-/// Hashes of a launcher's command line and working folder. A launcher that returns has one of those
-/// that the run began with, and any other belongs to another run.
-using Commands = std::set<std::uint64_t>;
-
 /// A proposed attempt.
 struct AttemptPlan {
-  std::uint64_t run = 0;  ///< Tells this job from the next one at the same address.
-  Commands commands;
+  std::uint64_t run = 0;  ///< Tells this job from a later one that reuses its run id.
   std::uint32_t ballot = 0;
   std::uint64_t tag = 0;  ///< Rival plans may share a ballot, but not this.
   int restarts = 0;
@@ -133,8 +127,6 @@ struct Status {
   int launcher = 0;
   std::uint64_t incarnation = 0;  ///< Drawn when the launcher starts.
   std::uint64_t run = 0;          ///< 0 until it has seen the job run.
-  std::uint64_t command = 0;
-  Commands commands;  ///< Of its run.
   LauncherPhase phase = LauncherPhase::idle;
   // Of the last plan that it accepted. The ballot also says which attempt its ending is about.
   std::uint32_t ballot = 0;
@@ -147,8 +139,6 @@ struct Status {
   bool interrupted = false;  ///< A signal has ruled out further attempts.
   bool is_leaving = false;   ///< Its machine is going away.
   bool is_in_doubt = false;  ///< It has left a job that may have succeeded.
-  /// Some launcher was succeeded though it may still be there.
-  bool has_lost_track = false;
   History history;
   InputDigest input;  ///< The longest that it has heard of.
   std::vector<Holding> holdings;

@@ -87,6 +87,7 @@ class Job:
         for name, value in ({"seed": setup.seed} | setup.workload).items():
             command += [f"--{name}", str(value)]
         environment = os.environ | setup.environment | {"LANDFALL_TOKEN": self.token}
+        environment["LANDFALL_RUN_ID"] = f"faults-{setup.seed}"
         environment["LANDFALL_DRIVER"] = setup.driver
         if setup.driver == "rule":
             del environment["LANDFALL_DRIVER"]

@@ -22,6 +22,7 @@ constexpr Duration kSilence = 3s;
 struct Message {
   Time due;
   std::shared_ptr<const Status> status;  ///< Null: the sender's machine refuses calls.
+  landfall::Badge badge;
 };
 
 /// One direction of a TCP connection.
@@ -60,6 +61,7 @@ class World {
         outage_dice_(~seed),
         traces_(traces),
         must_succeed_(seed % 2 == 0),
+        reuses_id_(seed % 4 != 3),
         layout_(std::nullopt, draw_layout(dice_)),
         rules_{layout_.nodes(), dice_.below(std::min(layout_.nodes(), 3)),
                must_succeed_ || dice_.chance(0.8) ? 1000 : 1 + dice_.below(3), kSilence,
@@ -115,13 +117,20 @@ class World {
     });
   }
 
+  landfall::RunId run_id(const Machine& machine) const {
+    return {reuses_id_ ? "run" : fmt::format("run.{}", machine.run)};
+  }
+
   void send(int from, const std::shared_ptr<const Status>& status) {
+    const Machine& sender = machines_[from];
+    landfall::Badge badge{run_id(sender), from};
+    if (sender.launcher) badge.stage = sender.launcher->agreement.stage();
     for (int to = 0; to < count_; ++to) {
       Link& line = link(from, to);
       // TCP carries over a short cut what was sent into it.
       if (to == from || !machines_[to].launcher || line.cut_until > now_ + kSilence) continue;
       const Duration delay = dice_.up_to(dice_.chance(slow_share_) ? 800ms : 5ms);
-      line.queue.push_back({std::max(now_, line.cut_until) + delay, status});
+      line.queue.push_back({std::max(now_, line.cut_until) + delay, status, badge});
     }
   }
 
@@ -130,12 +139,10 @@ class World {
     if (now_ >= machine.boots_at) {
       trace("{} boots", index);
       machine.boots_at = kNever;
-      // Only its command tells the next run from a launcher that returns to an unfinished job.
-      const std::uint64_t command = must_succeed_ ? 0 : machine.run;
       const std::uint64_t incarnation = dice_.next();
       runs_[incarnation] = machine.run;
       machine.launcher = std::make_unique<Launcher>(
-          Launcher{{rules_, index, incarnation, command, now_}, {layout_, rules_.places}});
+          Launcher{{rules_, index, incarnation, run_id(machine), now_}, {layout_, rules_.places}});
     }
     if (!machine.launcher || now_ < machine.paused_until) return;
     Launcher& launcher = *machine.launcher;
@@ -145,6 +152,12 @@ class World {
       auto& queue = link(from, index).queue;
       for (; !queue.empty() && queue.front().due <= now_; queue.pop_front()) {
         const auto& status = queue.front().status;
+        machine.has_input = true;
+        if (status && queue.front().badge.run != run_id(machine)) {
+          agreement.note_gone(from);
+          agreement.note_outsider(queue.front().badge);
+          continue;
+        }
         status ? agreement.receive(*status) : agreement.note_gone(from);
         if (status && !is_final(status->phase) && status->phase != LauncherPhase::done &&
             veterans_.contains(status->incarnation) && runs_[status->incarnation] == machine.run) {
@@ -154,7 +167,6 @@ class World {
             (status->phase == LauncherPhase::succeeded || status->phase == LauncherPhase::failed)) {
           informed_.erase(agreement.status().incarnation);
         }
-        machine.has_input = true;
       }
     }
     if (launcher.program != nullptr) run_ranks(machine);
@@ -176,11 +188,10 @@ class World {
     Judge& judge = judges_[machine.run];
     const Status& status = launcher.agreement.status();
     if (status.run != 0) {
-      const bool is_mixed =
-          std::ranges::any_of(status.commands, [&](auto each) { return each != status.command; });
-      // A launcher that never saw its run begin cannot be told from one of the next.
+      // Under one id, a launcher that never saw its run begin cannot be told from one of the next.
       const int named = run_names_.try_emplace(status.run, newest_run_in(launcher)).first->second;
-      if (named < machine.run && !is_mixed)
+      // Only its id tells the next run from a launcher that returns to an unfinished job.
+      if (named < machine.run && (must_succeed_ || !reuses_id_))
         throw Violation("runs: a launcher took an earlier run for its own");
       is_new_job_ |= named != machine.run;
       if (is_new_job_) return;
@@ -409,6 +420,7 @@ class World {
   Dice outage_dice_;  ///< Its own, so that other schedules stay as they are.
   bool traces_;
   bool must_succeed_;
+  bool reuses_id_;  ///< Both runs have one id. Only a finished run is then kept apart.
   landfall::JobLayout layout_;
   landfall::AttemptRules rules_;
   int count_;
