@@ -33,9 +33,9 @@ struct HeldPiece {
 };
 
 // Whatever its Bootstrap, each Job says when it comes and goes. `job` is a number that its ranks
-// have drawn. It is empty, as is the first hash, unless the Job has all the launcher's ranks.
+// have drawn. It is empty unless the Job has all the launcher's ranks.
 
-/// Fields: kind, rank, a hash of the rank's command line.
+/// Fields: kind, rank.
 inline constexpr const char* kJobFormsRequest = "job forms";
 /// Fields: kind, rank, job, a hash of all ranks' command lines.
 inline constexpr const char* kJobJoinedRequest = "job joined";
@@ -48,6 +48,9 @@ inline constexpr const char* kShortageRequest = "shortage";
 /// It goes with each checkpoint, since the launchers' own news of it may be lost.
 using InputMark = std::array<std::uint64_t, 2>;
 
+/// Fields: kind, rank, job, its name. Before a Job's first checkpoint. A socket is attached, for
+/// kHeldAnswer, or for kRefusalAnswer if another Job has the name.
+inline constexpr const char* kClaimRequest = "claim";
 /// Fields: kind, rank. A socket is attached, for the highest sequence that has been stored and an
 /// InputMark.
 inline constexpr const char* kNewestRequest = "newest";
@@ -59,7 +62,7 @@ inline constexpr const char* kStoredRequest = "stored";
 /// Fields: kind, rank, job, sequence. Every rank has stored it, so earlier checkpoints may be
 /// overwritten.
 inline constexpr const char* kConfirmedRequest = "confirmed";
-/// Fields: kind, rank, job or nothing, the rank's surroundings. A socket is attached, on
+/// Fields: kind, rank, job or nothing, its name, the rank's surroundings. A socket is attached, on
 /// which the launcher answers with one of the last three below.
 inline constexpr const char* kFetchRequest = "fetch";
 

@@ -89,6 +89,7 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   Room& room = spare();
   // First, since a restart may use a piece as soon as its keeper has it.
   holder_.flush();
+  attempt([&] { holder_.claim(); });
   catch_up();
   if (agree(step, !room.is_laid_out || room.own.bytes().size() != own.bytes)) {
     room.is_laid_out = false;

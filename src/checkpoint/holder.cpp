@@ -7,6 +7,7 @@
 #include <climits>
 #include <thread>
 
+#include "base/hash.hpp"
 #include "base/limit_hint.hpp"
 #include "base/waiting.hpp"
 #include "checkpoint/flush_output.hpp"
@@ -21,7 +22,17 @@ Holder::Holder(Job& job, const Registration& registration)
     : job_(job),
       registration_(registration),
       silence_(settings_from_environment().silence),
-      socket_(registration.socket()) {}
+      socket_(registration.socket()) {
+  const std::uint64_t mine = hash_text(registration.name());
+  // The largest of a value and of its complement give its range.
+  std::array range{mine, ~mine};
+  job.world().allreduce(range, Reduction::max);
+  if (range[0] == ~range[1]) return;
+  throw Error(Code::mismatch,
+              fmt::format("the ranks disagree on the job's name, which is '{}' here: give all the "
+                          "same LANDFALL_JOB",
+                          registration.name()));
+}
 
 std::optional<int> Holder::ranks() const {
   if (socket_ < 0) return std::nullopt;
@@ -82,6 +93,14 @@ void Holder::flush() const {
   if (const auto loss = flush_output()) give_up("its checkpoint " + *loss);
 }
 
+void Holder::claim() {
+  if (socket_ < 0 || has_claimed_) return;
+  const Fields answer =
+      unpack(receive(ask(kClaimRequest, {registration_.job(), registration_.name()})).bytes);
+  if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));
+  has_claimed_ = true;
+}
+
 AttemptProgress Holder::progress() const {
   if (socket_ < 0) return {};
   const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
@@ -106,7 +125,8 @@ void Holder::confirm(std::uint64_t sequence) const {
 
 std::optional<Offer> Holder::fetch() const {
   if (socket_ < 0) return std::nullopt;
-  const Fd answers = ask(kFetchRequest, {registration_.job(), registration_.surroundings()});
+  const Fd answers =
+      ask(kFetchRequest, {registration_.job(), registration_.name(), registration_.surroundings()});
   const Fields answer = unpack(receive(answers).bytes);
   if (answer.at(0) == kNothingAnswer) return std::nullopt;
   if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));

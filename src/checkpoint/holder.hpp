@@ -28,6 +28,7 @@ struct AttemptProgress {
 /// none, and the calls do nothing.
 class Holder {
  public:
+  /// Collective. Throws Error(Code::mismatch) unless all ranks give the Job the same name.
   Holder(Job& job, const Registration& registration);
 
   /// How many ranks the launcher's checkpoints have, if there is a launcher.
@@ -35,12 +36,14 @@ class Holder {
 
   /// Flushes the program's output, and ends the job if any is lost.
   void flush() const;
+  /// Before each checkpoint. Throws Error(Code::mismatch) if another Job has this one's name.
+  void claim();
   AttemptProgress progress() const;
   /// Returns once the launcher holds the pieces.
   void store(const AttemptProgress& progress, std::uint64_t step,
              const std::vector<HeldPiece>& pieces) const;
   void confirm(std::uint64_t sequence) const;
-  /// What an earlier attempt left. Throws Error(Code::mismatch) if that is another Job's.
+  /// What an earlier attempt left. Throws Error(Code::mismatch) if this Job may not have it.
   std::optional<Offer> fetch() const;
 
  private:
@@ -57,6 +60,7 @@ class Holder {
   const Registration& registration_;
   Duration silence_;
   int socket_;
+  bool has_claimed_ = false;
 };
 
 }  // namespace landfall

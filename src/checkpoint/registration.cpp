@@ -87,14 +87,17 @@ std::string describe_program() {
   return file.empty() ? "" : file + pack({std::to_string(contents)});
 }
 
-std::string describe_surroundings() {
-  namespace fs = std::filesystem;
+std::string describe_folder() {
+  std::error_code ignored;
+  return describe_file(std::filesystem::current_path(ignored));
+}
+
+std::string describe_input() {
   std::error_code ignored;
   // A pipe has a new name in each attempt, and so has the nameless file of a here-document.
-  const fs::path input = fs::read_symlink("/proc/thread-self/fd/0", ignored);
-  return pack({describe_file(fs::current_path(ignored)),
-               fs::is_regular_file(input, ignored) ? describe_file(input) : "",
-               describe_program()});
+  const std::filesystem::path input =
+      std::filesystem::read_symlink("/proc/thread-self/fd/0", ignored);
+  return std::filesystem::is_regular_file(input, ignored) ? describe_file(input) : "";
 }
 
 }  // namespace
@@ -113,8 +116,16 @@ Registration::Registration(const Bootstrap& bootstrap) {
   }
   has_all_ranks_ = bootstrap.size() == ranks_;
   command_ = hash_of(bootstrap.rank(), hash_own_command());
-  if (can_restart_) surroundings_ = describe_surroundings();
-  tell(kJobFormsRequest, {has_all_ranks_ ? std::to_string(command_) : ""});
+  if (can_restart_) {
+    program_ = describe_program();
+    folder_ = describe_folder();
+    input_ = describe_input();
+  }
+  tell(kJobFormsRequest, {});
+}
+
+std::string Registration::surroundings() const {
+  return name_.empty() ? pack({program_, folder_, input_}) : pack({program_, "", ""});
 }
 
 Registration::Shares Registration::shares() const {
@@ -124,6 +135,7 @@ Registration::Shares Registration::shares() const {
 }
 
 void Registration::joined(const Shares& sums) {
+  name_ = settings_from_environment().job;
   if (has_all_ranks_) job_ = std::to_string(sums[1]);
   tell(kJobJoinedRequest, {job_, std::to_string(sums[0])});
 }

@@ -12,7 +12,7 @@ namespace landfall {
 /// whose checkpoint it holds. That is apart from the Bootstrap, which may be the program's own.
 class Registration {
  public:
-  /// Summed over the ranks: a name for their command lines, and a number for this Job alone.
+  /// Summed over the ranks: a hash of their command lines, and a number for this Job alone.
   using Shares = std::array<std::uint64_t, 2>;
 
   /// Before the Job forms.
@@ -31,8 +31,11 @@ class Registration {
   int ranks() const { return ranks_; }
   /// Empty if the Job has other ranks than the launcher.
   const std::string& job() const { return job_; }
-  /// What members of an ensemble often differ in, packed: the folder, and any input file.
-  const std::string& surroundings() const { return surroundings_; }
+  /// What the Job's checkpoints belong to. Empty unless the user has given one.
+  const std::string& name() const { return name_; }
+  /// What a restore must have in common with the checkpoint, packed: the program, and without a
+  /// name also the folder and any input file.
+  std::string surroundings() const;
 
   static std::string pack_request(const char* kind, Fields arguments);
 
@@ -47,7 +50,10 @@ class Registration {
   bool has_all_ranks_ = false;
   std::uint64_t command_ = 0;
   std::string job_;
-  std::string surroundings_;
+  std::string name_;
+  std::string program_;
+  std::string folder_;
+  std::string input_;
 };
 
 }  // namespace landfall

@@ -4,7 +4,7 @@ find_path(ASIO_INCLUDE_DIR asio.hpp REQUIRED)
 # The part that owns no socket, process or clock, which the simulator runs too.
 add_library(landfall_attempts STATIC
   layout.cpp run_id.cpp
-  restart/job_register.cpp restart/ledger.cpp restart/attempt_agreement.cpp restart/planner.cpp restart/status.cpp)
+  restart/ledger.cpp restart/ownership.cpp restart/attempt_agreement.cpp restart/planner.cpp restart/status.cpp)
 target_link_libraries(landfall_attempts PUBLIC landfall_bootstrap
                                           PRIVATE nlohmann_json::nlohmann_json)
 

@@ -87,7 +87,8 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
         layout.node_of(static_cast<int>(parse_count(request[2], 0, layout.ranks() - 1))));
     suspects_until_ = now + kTimeToGiveUp;
   } else if (follow_job(rank, request, sender)) {
-    if (checkpoints_ != nullptr && !request[2].empty()) checkpoints_->serve(rank, request, {});
+    const bool has_all_ranks = request.size() > 2 && !request[2].empty();
+    if (checkpoints_ != nullptr && has_all_ranks) checkpoints_->serve(rank, request, {});
   } else if (checkpoints_ == nullptr || !checkpoints_->serve(rank, request, std::move(attached))) {
     throw Error(Code::startup,
                 fmt::format("it is unknown to version {} of Landfall", own_version()));
@@ -95,7 +96,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
 }
 
 bool GatherService::follow_job(int rank, const Fields& request, pid_t sender) {
-  if (is_message(request, kJobFormsRequest, 2)) {
+  if (is_message(request, kJobFormsRequest, 1)) {
     if (!outcome_.is_in_a_job(rank)) joined_[rank] = sender;  // Not a helper's process.
     outcome_.note_gather(rank);
   } else if (is_message(request, kJobJoinedRequest, 3)) {

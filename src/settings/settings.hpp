@@ -32,6 +32,7 @@ struct Settings {
   bool offload = false;                   ///< OFFLOAD
   std::uint64_t socket_buffer_bytes = 0;  ///< SOCKET_BUFFER: what to ask for.
   std::string timeline;                   ///< TIMELINE: a file's path.
+  std::string job;                        ///< JOB: the name that its checkpoints belong to.
   Duration grace{};                       ///< GRACE: only `landfall run` uses it.
   int restarts = 0;                       ///< RESTARTS
   int node = -1;  ///< NODE: ranks of one machine share an engine only if this is equal.
@@ -53,6 +54,9 @@ struct SettingSpec {
 };
 
 std::span<const SettingSpec> setting_specs();
+
+/// Gives `text`, if it can name a job, and so a file. Throws Error(Code::invalid_argument) if not.
+std::string parse_job_name(std::string_view text);
 
 /// A variable's value, or nothing if it is unset or empty.
 std::optional<std::string> environment_value(const char* variable);

@@ -83,8 +83,8 @@ function(add_restart_tests file)
   endforeach()
 endfunction()
 
-add_restart_tests(checkpoints Calls Ensembles Owners OwnBootstraps Input Output Limits Spares
-                  Meeting ${languages})
+add_restart_tests(checkpoints Calls OwnBootstraps Input Output Limits Spares Meeting ${languages})
+add_restart_tests(names Ensembles Misuse Unnamed Owners)
 add_restart_tests(checkpoints Memory)
 set_tests_properties(restart.checkpoints.Memory PROPERTIES LABELS no-sanitizer)
 if(LANDFALL_FORTRAN)

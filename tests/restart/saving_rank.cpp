@@ -252,6 +252,8 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
                const std::string& value) {
   if (action == "save") {
     state.save(std::stoi(value));
+  } else if (action == "save_if_file") {
+    if (std::filesystem::exists(value)) state.save(1);
   } else if (action == "save_rank") {
     state.save(job.rank());
   } else if (action == "save_huge") {
@@ -292,7 +294,8 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     state.fill_private_memory(std::stoi(value));
   } else if (action == "empty") {
     state.empty_private_memory();
-  } else if (action == "helper") {
+  } else if (action == "helper" || action == "named_helper") {
+    if (action == "named_helper") ::setenv("LANDFALL_JOB", (action + value).c_str(), 1);
     landfall::Job helper;
     if (!value.empty()) State(helper).save(std::stoi(value));
   } else if (action == "meet_old_rank") {
@@ -332,6 +335,7 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
 int main(int argc, char** argv) try {
   landfall::Job job(choose_bootstrap());
   State state(job);
+  bool exits_on_error = false;
   for (int index = 1; index < argc; ++index) {
     std::string step = argv[index];
     const std::string attempt = take_suffix(step, '#');
@@ -339,11 +343,19 @@ int main(int argc, char** argv) try {
     const std::string value = take_suffix(step, '=');
     if (!rank.empty() && rank != std::to_string(job.rank())) continue;
     if (!attempt.empty() && attempt != variable("LANDFALL_RESTARTS")) continue;
+    if (step == "exit_on_error") {
+      exits_on_error = true;
+      continue;
+    }
     try {
       take_step(job, state, step, value);
     } catch (const landfall::Error& error) {
       state.say(fmt::format("{}: {}", to_string(error.code()), error.what()));
       if (error.ends_job()) return 1;
+      if (exits_on_error) {
+        job.world().barrier();  // All ranks print their error first.
+        std::_Exit(1);
+      }
     }
   }
   return 0;

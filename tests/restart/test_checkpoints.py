@@ -113,177 +113,6 @@ class Calls(LaunchTest):
         self.fails(job, "the checkpoint of step 5 is lost: no intact copy is left for rank 1")
         self.assertNotIn("restored", job.text)
 
-    def test_a_later_job_neither_gets_nor_passes_on_an_earlier_ones_checkpoint(self):
-        script = f"{SAVER} restore save=1#0; {SAVER} restore save=2#0 barrier raise=9@0#0"
-        text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
-        self.assertEqual([text.count(what) for what in (
-            "restored nothing", "checkpoint of step 2: a later Job made it",
-            "restored 2 whole")], [4, 2, 2], text)
-
-
-class Ensembles(LaunchTest):
-    def run_members(self, steps):
-        """Runs members 1 to 3 in turn, and after a restart skips those that had finished."""
-        script = ("for m in 1 2 3; do [ -e $m.$LANDFALL_RANK ] && continue; "
-                  f"{SAVER} {steps} barrier || exit; touch $m.$LANDFALL_RANK; done")
-        return self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
-
-    def test_a_member_without_a_checkpoint_gets_none(self):
-        text = self.run_members("restore $([ $m = 3 ] && echo raise=9@1#0) save=$m")
-        self.assertIn("restart 1 of 1", text)
-        self.assertNotRegex(text, "whole|mismatch")
-
-    def test_a_member_gets_its_own_checkpoint(self):
-        text = self.run_members("restore save=$m barrier $([ $m = 2 ] && echo raise=9@1#0)")
-        self.assertEqual(re.findall("restored . whole|mismatch", text), ["restored 2 whole"] * 2)
-
-    def test_a_member_with_the_same_command_line_gets_an_error(self):
-        script = (f"set -- {SAVER} restore raise_if_file=first@1#0 save=1#0; "
-                  '[ $LANDFALL_RESTARTS = 0 ] && "$@" && touch first; "$@"')
-        text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
-        self.assertEqual(text.count("step 1: its Job has finished"), 2, text)
-
-    def test_a_refused_checkpoint_does_not_pass_to_the_next_member_of_that_command_line(self):
-        script = ("mkdir -p 1 2 3; touch 2/bad; for m in 1 2 3; do "
-                  '[ $m$LANDFALL_RESTARTS = 11 ] || (cd $m; "$@"); done')
-        job = self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script, "sh", SAVER, "restore",
-                          "save=1#0", "barrier", "raise_if_file=bad@1#0", "barrier")
-        text = self.succeeds(job)
-        self.assertEqual(text.count("mismatch"), 4, text)
-        self.assertNotIn("whole", text)
-
-    def test_another_program_neither_gets_an_unfinished_checkpoint_nor_begins_in_silence(self):
-        script = f"{SAVER} restore save=1$LANDFALL_RESTARTS#0 barrier raise=9@1#0"
-        text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
-        self.assertEqual(text.count("step 10: a program with another command line"), 2, text)
-
-    def run_models_and_plots(self, skip, plot):
-        """The members differ only in what their files hold."""
-        script = (f'once() {{ d=$1.$LANDFALL_RANK; shift; {skip} "$@" && touch $d; }}; '
-                  f"for m in 1 2; do once model$m {SAVER} restore save=1#0 && "
-                  f"once plot$m {plot} || exit; done")
-        return self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
-
-    def test_the_member_after_an_interrupted_plot_does_not_get_the_last_ones_checkpoint(self):
-        text = self.run_models_and_plots("[ -e $d ] && return;",
-                                         f"{SAVER} barrier raise=9@1#0 barrier")
-        self.assertEqual(text.count("step 1: its Job has finished"), 2, text)
-        self.assertNotIn("whole", text)
-
-    def test_nor_does_a_model_that_is_run_again_before_its_plot(self):
-        text = self.run_models_and_plots("", f"{SAVER} barrier raise=9@1#0 barrier")
-        self.assertEqual(text.count("step 1: its Job has finished"), 2, text)
-        self.assertNotIn("whole", text)
-
-    def test_nor_does_it_if_the_plot_is_skipped_with_its_model(self):
-        text = self.run_models_and_plots("[ $LANDFALL_RESTARTS$m = 11 ] && return;",
-                                         f"{SAVER} barrier raise=9@1#0 barrier")
-        self.assertEqual(text.count("step 1: its Job has finished"), 2, text)
-        self.assertNotIn("whole", text)
-
-    def test_a_fault_between_two_members_leaves_the_second_without_the_firsts_checkpoint(self):
-        for second, answer in (("", "step 1: its Job has finished"), ("say", "restored nothing")):
-            with self.subTest(answer):
-                script = (f"set -- {SAVER} restore save=1#0; "
-                          '[ $LANDFALL_RESTARTS = 0 ] && "$@" > /dev/null && '
-                          f'[ $LANDFALL_RANK = 1 ] && exit 1; "$@" {second}')
-                text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
-                self.assertEqual(text.count(answer), 2, text)
-
-    def test_the_member_after_a_skipped_one_is_known_by_its_folder_or_input(self):
-        for change in ("mkdir -p $m; cd $m", "touch input$m; exec < input$m"):
-            with self.subTest(change):
-                script = (f"m=$LANDFALL_RESTARTS; {change}; "
-                          f"{SAVER} restore save=1#0 barrier raise=9@1#0 barrier")
-                text = self.succeeds(self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script))
-                self.assertEqual(text.count("step 1: a Job in another folder"), 2, text)
-
-    def run_program_from_path(self, second, first=None):
-        """The command line is the same in both attempts."""
-        for attempt, content in enumerate((first or Path(SAVER).read_bytes(), second)):
-            program = self.folder / str(attempt) / "model"
-            program.parent.mkdir()
-            program.write_bytes(content)
-            program.chmod(0o755)
-        script = "PATH=$PWD/$LANDFALL_RESTARTS; model restore save=1#0 raise=9@0#0"
-        return self.succeeds(self.launch("--max-restarts 1", "sh", "-c", script))
-
-    def test_the_member_after_a_skipped_one_is_known_by_its_program(self):
-        other = bytearray(Path(SAVER).read_bytes())
-        other[other.index(b"\3\0\0\0GNU\0") + 8] ^= 1  # Its build ID.
-        self.assertIn("or with another program", self.run_program_from_path(other))
-
-    def run_without_build_ids(self, word):
-        first = Path(SAVER).read_bytes().replace(b"\3\0\0\0GNU\0", b"\0\0\0\0GNU\0")
-        return self.run_program_from_path(first.replace(b"resize_as_saved", word), first)
-
-    def test_so_is_one_whose_program_has_no_build_id(self):
-        self.assertIn("or with another program", self.run_without_build_ids(b"resize_as_SAVED"))
-
-    def test_a_copy_without_a_build_id_is_the_same_program(self):
-        self.assertIn("restored 1 whole", self.run_without_build_ids(b"resize_as_saved"))
-
-    def test_a_member_keeps_its_checkpoint_if_its_program_is_copied_anew(self):
-        self.assertIn("restored 1 whole", self.run_program_from_path(Path(SAVER).read_bytes()))
-
-    def test_a_member_keeps_its_checkpoint_if_its_folder_or_input_is_renamed_or_made_anew(self):
-        for number, change in enumerate(("mv $PWD $PWD.old", "mv input input~",
-                                         "cp input new; mv new input; exec < input")):
-            with self.subTest(change):
-                folder = self.folder / f"run{number}"
-                folder.mkdir()
-                (folder / "input").touch()
-                script = (f"[ $LANDFALL_RESTARTS = 1 ] && {{ {change}; }}; "
-                          f"{SAVER} restore save=1#0 raise=9@0#0")
-                job = self.start("sh", "-c", f'cd {folder}; exec "$@" < input', "sh", LANDFALL,
-                                 "run", "--max-restarts", 1, "sh", "-c", script)
-                self.assertIn("restored 1 whole", self.succeeds(job))
-
-
-class Owners(LaunchTest):
-    def run_script(self, script, **keywords):
-        job = self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script, **keywords)
-        return re.findall(r"restored [\w ]+|mismatch", self.succeeds(job))
-
-    def test_a_job_with_its_own_bootstrap_gets_its_own_checkpoint(self):
-        script = (f"[ $LANDFALL_RESTARTS = 0 ] && {SAVER} save=1 save=2 save=3; "
-                  f"{SAVER} restore#1 save=7#0 barrier raise=9@1#0 barrier")
-        self.assertEqual(self.run_script(script, env={"OWN_BOOTSTRAP": "1"}),
-                         ["restored 7 whole"] * 2)
-
-    def test_a_job_keeps_its_checkpoint_after_a_helper_job(self):
-        for helper in ("helper", "helper=3"):
-            with self.subTest(helper):
-                script = f"{SAVER} restore#1 {helper}#0 save=7#0 barrier raise=9@1#0 barrier"
-                self.assertEqual(self.run_script(script), ["restored 7 whole"] * 2)
-
-    def test_a_job_after_the_restored_one_gets_none_though_its_like_came_before(self):
-        tidy = f"{SAVER} restore#1"
-        script = (f"[ $LANDFALL_RESTARTS = 0 ] && {tidy}; "
-                  f"{SAVER} restore#1 save=7#0 barrier raise=9@1#0 barrier && {tidy}")
-        self.assertEqual(self.run_script(script),
-                         ["restored 7 whole"] * 2 + ["restored nothing"] * 2)
-
-    def test_a_job_that_finishes_without_restoring_does_not_pass_its_checkpoint_on(self):
-        script = (f"set -- {SAVER} restore#2 save=1#0 barrier raise=9@1#0 raise_if_file=first@1#1 "
-                  'barrier; [ -e first ] || { "$@" && touch first || exit; }; "$@"')
-        job = self.launch("--nodes 2 --max-restarts 2", "sh", "-c", script)
-        self.assertEqual(self.succeeds(job).count("step 1: its Job has finished"), 2, job.text)
-
-    def test_a_job_gets_none_once_an_earlier_job_has_made_a_new_one(self):
-        script = f"{SAVER} save=1 && {SAVER} restore#1 save=7#0 barrier raise=9@1#0 barrier"
-        self.assertEqual(self.run_script(script), ["restored nothing"] * 2)
-
-    def test_a_job_does_not_get_its_helpers_checkpoint(self):
-        script = f"{SAVER} restore#1 helper=3#0 barrier raise=9@1#0 barrier"
-        self.assertEqual(self.run_script(script), ["mismatch"] * 2)
-
-    def test_the_last_job_gets_its_checkpoint_if_another_rank_has_reached_the_scripts_end(self):
-        # A further Job of rank 1 keeps the launcher from taking the run for finished.
-        script = (f"{SAVER} restore#1 save=7#0 || exit; "
-                  f"[ $LANDFALL_RANK$LANDFALL_RESTARTS != 10 ] || {SAVER} say=further")
-        self.assertEqual(self.run_script(script), ["restored 7 whole"] * 2)
-
 
 class OwnBootstraps(LaunchTest):
     def test_a_job_that_has_left_is_not_run_again(self):
@@ -371,9 +200,9 @@ class Memory(LaunchTest):
         self.assertEqual(self.succeeds(job).count("restored 1 whole"), 2, job.text)
 
     def test_the_launcher_does_not_grow_with_the_number_of_jobs(self):
-        members = ["helper=1"] * 6
+        members = [f"named_helper={number}" for number in range(18)]
         job = self.launch("--ranks-per-node 4 --heap 1MiB --lanes 1 --max-restarts 1", SAVER,
-                          *members, "say=early", "await_file=go", *members, *members, "say=late",
+                          *members[:6], "say=early", "await_file=go", *members[6:], "say=late",
                           "await_file=end")
 
         def count_stacks(text):
@@ -385,7 +214,7 @@ class Memory(LaunchTest):
         (self.folder / "go").touch()
         late = count_stacks("late")
         (self.folder / "end").touch()
-        self.succeeds(job)
+        self.assertEqual(self.succeeds(job).count("saved"), 4 * len(members))
         self.assertLess(late - early, 24)
 
 

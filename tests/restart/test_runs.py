@@ -409,7 +409,7 @@ class Troubles(RunTest):
             self.succeeds(job)
 
     def test_the_checkpoint_of_a_job_that_is_skipped_may_be_lost(self):
-        script = (f"[ $LANDFALL_RESTARTS = 0 ] && {SAVER} save=7; "
+        script = (f"[ $LANDFALL_RESTARTS = 0 ] && LANDFALL_JOB=first {SAVER} save=7; "
                   f"{SAVER} restore say=model await_error#0 await_error#1")
 
         def start(node):

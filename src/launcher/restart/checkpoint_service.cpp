@@ -83,8 +83,7 @@ void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& lau
   ballot_ = plan.ballot;
   restarts_ = plan.restarts;
   base_ = plan.base;
-  base_is_replaced_ = false;
-  jobs_ = JobRegister(plan.base);
+  ownership_ = Ownership(plan.base);
   newest_ = 0;
   ledger_.begin_attempt(launch.seat ? launch.seat->node : 0, plan.base);
 }
@@ -149,25 +148,27 @@ bool CheckpointService::is_freeing() {
 }
 
 void CheckpointService::note_end() {
-  if (ledger_.stored().id != base_.id) ledger_.sequel().has_ended = true;
+  if (ledger_.stored().id != base_.id) ledger_.stored().sequel.has_ended = true;
 }
 
 bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
-  const CheckpointId last = ledger_.stored().id;
+  Checkpoint& last = ledger_.stored();
   // The kernel drops a descriptor that the receiver has no room for.
   const auto require_attached = [&] {
     if (attached) return;
     throw CannotHold(fmt::format("the launcher cannot hold the checkpoint of {}{}",
                                  launch_->layout.name_rank(rank), limit_hint(EMFILE)));
   };
-  if (is_message(request, kJobFormsRequest, 2)) {
-    jobs_.note_forming(rank, number_in(request[2]), last, ledger_.sequel());
-  } else if (is_message(request, kJobJoinedRequest, 3)) {
-    jobs_.note_join(number_in(request[2]), number_in(request[3]), last, ledger_.sequel());
+  if (is_message(request, kJobJoinedRequest, 3)) {
+    ownership_.note_join(number_in(request[2]), number_in(request[3]), last);
   } else if (is_message(request, kJobLeftRequest, 2)) {
-    const bool was_running = !ledger_.sequel().has_left;
-    jobs_.note_leave(number_in(request[2]), last, ledger_.sequel());
-    if (was_running && ledger_.sequel().has_left) watch_files(last);
+    const bool was_running = !last.sequel.has_left;
+    ownership_.note_leave(number_in(request[2]), last);
+    if (was_running && last.sequel.has_left) watch_files(last.id);
+  } else if (is_message(request, kClaimRequest, 3)) {
+    require_attached();
+    const auto refusal = ownership_.claim(number_in(request[2]), request[3], last);
+    send_packet(attached.get(), refusal ? pack({kRefusalAnswer, *refusal}) : pack({kHeldAnswer}));
   } else if (is_message(request, kNewestRequest, 1)) {
     require_attached();
     const InputMark input = mark_of(rank == 0 ? input_.state().digest : InputDigest{});
@@ -187,8 +188,8 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     const CheckpointId id{ballot_, number_in(request[3]), number_in(request[2])};
     surroundings_.erase(surroundings_.begin(), surroundings_.lower_bound(id));
     discard(ledger_.confirm(id));
-    base_is_replaced_ = true;
-  } else if (is_message(request, kFetchRequest, 3)) {
+    ownership_.note_confirmation();
+  } else if (is_message(request, kFetchRequest, 4)) {
     require_attached();
     answer_fetch(rank, request, attached);
   } else {
@@ -205,7 +206,7 @@ void CheckpointService::store(int rank, const Fields& request) {
       throw Error(Code::startup, "its checkpoint names no rank of the job");
     }
   }
-  ledger_.store(rank, {id, number_in(request[4]), jobs_.name_of(id.job)}, std::move(deposit));
+  ledger_.store(rank, ownership_.describe(id, number_in(request[4])), std::move(deposit));
   surroundings_[id][rank] = request[5];
   stored_input_ =
       std::max(stored_input_, digest_in({number_in(request[6]), number_in(request[7])}));
@@ -222,26 +223,24 @@ std::shared_ptr<const Fd> CheckpointService::share(Fd file) {
   return shared;
 }
 
-void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& socket) {
-  using Claim = JobRegister::Claim;
-  JobRegister::Verdict verdict;
-  if (!request[2].empty()) {
-    verdict = jobs_.judge(number_in(request[2]));
-  } else if (base_.exists()) {
-    verdict = {Claim::refused, "it is in a job of other ranks than the checkpoint has"};
+Ownership::Verdict CheckpointService::judge_fetch(int rank, const Fields& request) {
+  if (request[2].empty()) {
+    if (!base_.exists()) return {};
+    return {.refusal = fmt::format("cannot have the checkpoint of step {}: it is in a job of other "
+                                   "ranks than the checkpoint has",
+                                   base_.step)};
   }
-  if (verdict.claim == Claim::granted && base_is_replaced_) verdict = {Claim::none};
   // Only a rank that has stayed on its machine can tell, since paths may differ between machines.
-  if (verdict.claim == Claim::granted && surroundings_[base_.id].contains(rank) &&
-      surroundings_differ(surroundings_[base_.id][rank], request[3])) {
-    verdict = {Claim::refused,
-               "a Job in another folder, or with another program or input file, made it"};
-  }
-  if (verdict.claim != Claim::granted) {
-    const std::string refusal =
-        fmt::format("cannot have the checkpoint of step {}: {}", base_.step, verdict.reason);
-    send_packet(socket.get(), verdict.claim == Claim::none ? pack({kNothingAnswer})
-                                                           : pack({kRefusalAnswer, refusal}));
+  const std::map<int, std::string>& saved = surroundings_[base_.id];
+  return ownership_.judge(number_in(request[2]), request[3],
+                          saved.contains(rank) && surroundings_differ(saved.at(rank), request[4]),
+                          ledger_.stored());
+}
+
+void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& socket) {
+  if (const auto [is_granted, refusal] = judge_fetch(rank, request); !is_granted) {
+    send_packet(socket.get(),
+                refusal.empty() ? pack({kNothingAnswer}) : pack({kRefusalAnswer, refusal}));
     return;
   }
   // On a node that has kept its place, each rank gets what it stored itself.

@@ -11,8 +11,8 @@
 #include "base/time.hpp"
 #include "bootstrap/fields.hpp"
 #include "launcher/launch.hpp"
-#include "launcher/restart/job_register.hpp"
 #include "launcher/restart/ledger.hpp"
+#include "launcher/restart/ownership.hpp"
 #include "launcher/restart/standard_input.hpp"
 
 namespace landfall {
@@ -56,6 +56,7 @@ class CheckpointService {
   void watch_files(const CheckpointId& id);
   void store(int rank, const Fields& request);
   std::shared_ptr<const Fd> share(Fd file);
+  Ownership::Verdict judge_fetch(int rank, const Fields& request);
   void answer_fetch(int rank, const Fields& request, const Fd& socket);
   void discard(std::vector<Deposit> deposits);
 
@@ -66,8 +67,7 @@ class CheckpointService {
   std::uint32_t ballot_ = 0;
   int restarts_ = 0;
   Checkpoint base_;
-  bool base_is_replaced_ = false;  ///< By one that this attempt has confirmed.
-  JobRegister jobs_;
+  Ownership ownership_;
   std::uint64_t newest_ = 0;  ///< The highest sequence that a rank has stored in this attempt.
   /// Of the ranks that stored each checkpoint here, by rank.
   std::map<CheckpointId, std::map<int, std::string>> surroundings_;

@@ -27,8 +27,7 @@ class Ledger {
 
   /// The newest checkpoint that all of the current attempt's ranks stored, or else its base.
   const Checkpoint& stored() const { return stored_; }
-  /// Of that checkpoint.
-  Sequel& sequel() { return stored_.sequel; }
+  Checkpoint& stored() { return stored_; }
   std::vector<Holding> holdings() const;
   /// By the rank that made them.
   std::map<int, Deposit> deposits_of(const CheckpointId& id) const;

@@ -59,8 +59,8 @@ std::vector<int> unmarked(int count, const std::function<void(std::vector<bool>&
 
 std::vector<int> lost_places(const Launchers& holders, const Checkpoint& base, int places) {
   if (!base.exists()) return {};
-  // No Job can have it any more, so no restore has renewed its copies.
-  if (base.sequel.is_ambiguous) return {};
+  // A script skips a finished Job, so no restore renews its copies. One that asks gets an error.
+  if (base.sequel.is_passed) return {};
   return unmarked(places, [&](std::vector<bool>& held) {
     for (const Status* each : holders) {
       const Holding* holding = holding_of(*each, base);

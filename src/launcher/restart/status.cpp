@@ -6,9 +6,9 @@
 namespace landfall {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointId, ballot, sequence, job)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobName, command, counts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sequel, has_left, has_ended, is_ambiguous)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, sequel)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Owner, name, command, turn)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sequel, has_left, has_ended, is_passed, is_shared)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, names, sequel)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, id, own_place, places)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, has_ended, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)

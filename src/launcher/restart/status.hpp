@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,31 +23,36 @@ struct CheckpointId {
   auto operator<=>(const CheckpointId&) const = default;
 };
 
-/// Tells a Job from the others that the command forms in turn. Its number among them would not do,
-/// since a script may skip those that are finished.
-struct JobName {
+/// The Job that made a checkpoint.
+struct Owner {
+  std::string name{};
   std::uint64_t command = 0;  ///< A hash of its ranks' command lines.
-  /// How many Jobs each command had formed in the attempt, this one included.
-  std::map<std::uint64_t, std::uint32_t> counts;
+  std::uint32_t turn = 0;     ///< Among the attempt's Jobs with those command lines, from 1.
+
+  bool is_like(const Owner& other) const { return command == other.command && turn == other.turn; }
 };
 
 /// What a launcher has seen since a checkpoint was made. Each member only grows.
 struct Sequel {
-  bool has_left = false;      ///< The checkpoint's Job has finished.
-  bool has_ended = false;     ///< A rank's command has succeeded, so no Job was still to come.
-  bool is_ambiguous = false;  ///< A later Job could pass for the checkpoint's own.
+  bool has_left = false;   ///< The checkpoint's Job has finished.
+  bool has_ended = false;  ///< A rank's command has succeeded, so no Job was still to come.
+  bool is_passed = false;  ///< Another Job has joined since the checkpoint's own finished.
+  bool is_shared = false;  ///< A second Job has asked for its name, so none may restore it.
 
   void merge(const Sequel& other) {
     has_left |= other.has_left;
     has_ended |= other.has_ended;
-    is_ambiguous |= other.is_ambiguous;
+    is_passed |= other.is_passed;
+    is_shared |= other.is_shared;
   }
 };
 
 struct Checkpoint {
   CheckpointId id;
   std::uint64_t step = 0;
-  JobName owner{};
+  Owner owner{};
+  /// Hashes of all names that have had a checkpoint in the run, this one's included.
+  std::set<std::uint64_t> names{};
   Sequel sequel{};
 
   bool exists() const { return id.ballot != 0; }

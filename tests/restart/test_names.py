@@ -1,0 +1,266 @@
+"""Whose checkpoint it is, when a script or a program forms several jobs."""
+
+import re
+from pathlib import Path
+
+from harness import BIN, LANDFALL, LaunchTest, main
+
+SAVER = str(BIN / "saving_rank")
+KILL = "barrier raise=9@1#0 barrier"
+ADVICE = "LANDFALL_JOB=member$i ./model"
+
+
+class ScriptTest(LaunchTest):
+    def launch_script(self, script, options="--nodes 2 --max-restarts 1", **keywords):
+        return self.launch(options, "sh", "-c", script, **keywords)
+
+    def run_script(self, script, **keywords):
+        return self.succeeds(self.launch_script(script, **keywords))
+
+    def assert_answers(self, text, *expected):
+        """Both ranks give each, in this order."""
+        for rank in (0, 1):
+            found = re.findall(f"(?m)^rank {rank}: ((?:restored|mismatch).*)", text)
+            self.assertEqual(len(found), len(expected), text)
+            for answer, wanted in zip(found, expected):
+                self.assertIn(wanted, answer, text)
+
+    def run_program_from_path(self, second, first=None, options=""):
+        """The command line is the same in both attempts."""
+        for attempt, content in enumerate((first or Path(SAVER).read_bytes(), second)):
+            program = self.folder / str(attempt) / "model"
+            program.parent.mkdir()
+            program.write_bytes(content)
+            program.chmod(0o755)
+        return self.run_script("PATH=$PWD/$LANDFALL_RESTARTS; model restore save=1#0 raise=9@0#0",
+                               options=f"--max-restarts 1 {options}")
+
+    def other_program(self):
+        other = bytearray(Path(SAVER).read_bytes())
+        other[other.index(b"\3\0\0\0GNU\0") + 8] ^= 1  # Its build ID.
+        return other
+
+
+def members(command, skip="[ -e done$m.$LANDFALL_RANK ]"):
+    """Runs members 1 to 3 in turn. By default it skips those that have finished."""
+    return (f"for m in 1 2 3; do {skip} && continue; {command} || exit; "
+            "touch done$m.$LANDFALL_RANK; done")
+
+
+class Ensembles(ScriptTest):
+    """Members with names."""
+
+    def test_a_member_without_a_checkpoint_gets_none(self):
+        text = self.run_script(members(
+            f"LANDFALL_JOB=m$m {SAVER} restore $([ $m = 3 ] && echo {KILL}) save=$m"))
+        self.assertIn("restart 1 of 1", text)
+        self.assertNotRegex(text, "whole|mismatch")
+
+    def test_a_member_gets_its_own_checkpoint_whatever_its_bootstrap(self):
+        for own in ("", "1"):
+            with self.subTest(own):
+                text = self.run_script(f"mkdir -p run{own}; cd run{own}; " + members(
+                    f"LANDFALL_JOB=m$m {SAVER} restore save=$m $([ $m = 2 ] && echo {KILL})"),
+                    env={"OWN_BOOTSTRAP": own})
+                self.assert_answers(text, "nothing", "nothing", "2 whole", "nothing")
+
+    def test_the_member_after_a_skipped_interrupted_one_gets_none(self):
+        # The members differ in nothing but their names.
+        skip = "{ [ -e began$m.$LANDFALL_RANK ] || ! touch began$m.$LANDFALL_RANK; }"
+        text = self.run_script(members(f"LANDFALL_JOB=m$m {SAVER} restore save=1 {KILL}", skip))
+        self.assertIn("restart 1 of 1 from step 1", text)
+        self.assertCountEqual([path.name for path in self.folder.glob("done*.0")],
+                              ["done2.0", "done3.0"])
+        self.assert_answers(text, "nothing", "nothing", "nothing")
+
+    def test_a_fault_before_a_member_joins_leaves_it_without_a_checkpoint(self):
+        text = self.run_script(members(
+            "{ [ $m$LANDFALL_RANK$LANDFALL_RESTARTS != 210 ] && "
+            f"LANDFALL_JOB=m$m {SAVER} restore save=1; }}"))
+        self.assertIn("restart 1 of 1", text)
+        self.assert_answers(text, "nothing", "nothing", "nothing")
+
+    def test_after_a_fault_in_a_plot_its_model_gets_its_checkpoint_and_the_next_none(self):
+        for number, (skip, answers) in enumerate((("false", ["1 whole"]),
+                                                  ("[ $m$LANDFALL_RESTARTS = 11 ]", []))):
+            with self.subTest(skip):
+                text = self.run_script(f"mkdir -p {number}; cd {number}; " + members(
+                    f"LANDFALL_JOB=m$m {SAVER} restore save=1 && {SAVER} {KILL}", skip))
+                self.assert_answers(text, "nothing", *answers, "nothing", "nothing")
+
+    def test_a_checkpoint_that_was_replaced_is_an_error_in_every_later_attempt(self):
+        script = (f"LANDFALL_JOB=a {SAVER} restore save=1#0; "
+                  f"LANDFALL_JOB=b {SAVER} restore save=2 {KILL} raise=9@1#1 barrier")
+        text = self.run_script(script, options="--nodes 2 --max-restarts 2")
+        replaced = "of job 'a': that of job 'b' has replaced it"
+        self.assert_answers(text, "nothing", "nothing", replaced, "2 whole", replaced, "2 whole")
+
+    def test_so_is_one_that_was_replaced_since_the_restart(self):
+        script = (f"LANDFALL_JOB=a {SAVER} save=1; "
+                  f"LANDFALL_JOB=b {SAVER} restore#1 save=7#0 {KILL}")
+        self.assert_answers(self.run_script(script), "of job 'b': that of job 'a' has replaced it")
+
+    def test_a_name_keeps_its_checkpoint_with_other_arguments_folder_and_input(self):
+        script = ("m=$LANDFALL_RESTARTS; mkdir -p $m; cd $m; touch input; "
+                  f"{SAVER} say=$m restore#1 save=7#0 {KILL} < input")
+        text = self.run_script(script, options="--nodes 2 --max-restarts 1 --job sea")
+        self.assert_answers(text, "7 whole")
+
+    def test_but_not_with_another_program(self):
+        self.assertIn("another program made it",
+                      self.run_program_from_path(self.other_program(), options="--job sea"))
+
+    def test_a_job_with_a_name_and_one_without_are_apart(self):
+        for first, second in (("a", ""), ("", "a")):
+            with self.subTest(first):
+                script = (f"[ $LANDFALL_RESTARTS = 0 ] && name={first} || name={second}; "
+                          f"LANDFALL_JOB=$name {SAVER} restore#1 save=7#0 {KILL}")
+                self.assert_answers(self.run_script(script), "nothing")
+
+
+class Misuse(ScriptTest):
+    def test_an_ensemble_without_names_or_with_one_fails_without_any_fault(self):
+        # After the restart that the error causes, member 2 is the first to ask.
+        for name, cause in (("", "without a name"), ("sea", "as 'sea'")):
+            with self.subTest(cause):
+                job = self.launch_script(
+                    f"mkdir -p run{name}; cd run{name}; " +
+                    members(f"LANDFALL_JOB={name} {SAVER} exit_on_error restore save=1"))
+                self.fails(job, "exited with status 1")
+                self.assertRegex(job.text, f"second job that checkpoints {cause}.*"
+                                 + re.escape(ADVICE))
+                self.assertIn("step 1: two jobs have checkpointed under one name", job.text)
+                self.assertEqual(job.text.count("saved"), 2, job.text)
+                self.assertNotIn("whole", job.text)
+
+    def test_the_second_job_fails_on_all_ranks_of_all_launchers_and_replaces_nothing(self):
+        script = f"{SAVER} restore#1 save=6#0 helper=3#0 save=7#0 {KILL}"
+        jobs = [self.launch_node(node, "--nodes 2 --max-restarts 1", "sh", "-c", script)
+                for node in range(2)]
+        self.assert_answers("".join(self.succeeds(job) for job in jobs), "second job", "7 whole")
+
+    def test_jobs_that_cannot_restart_need_no_names(self):
+        text = self.run_script(members(f"{SAVER} restore save=$m"), options="--nodes 2")
+        self.assert_answers(text, "nothing", "nothing", "nothing")
+
+    def test_ranks_that_disagree_on_the_name_are_refused(self):
+        text = self.run_script(f"LANDFALL_JOB=r$LANDFALL_RANK {SAVER} restore save=1")
+        self.assert_answers(text, *["disagree on the job's name"] * 2)
+
+    def test_a_name_must_fit_a_file(self):
+        for name in ("a/b", "..", ".a", "-a", "_a", "a b", "\u00e9", "a" * 65):
+            with self.subTest(name):
+                cause = "is not a name of 1 to 64 letters"
+                self.fails(self.start(LANDFALL, "run", f"--job={name}", "true"), cause, status=2)
+                job = self.start(SAVER, env={"LANDFALL_JOB": name})
+                self.assertEqual(job.finish(), 1)
+                self.assertRegex(job.text, f"LANDFALL_JOB: .*{cause}")
+
+
+class Unnamed(ScriptTest):
+    """The first member's fault comes before a second could show that names are missing."""
+
+    def test_a_member_after_a_skipped_one_is_known_by_its_arguments_folder_or_input(self):
+        for number, (change, cause) in enumerate((
+                ("set say=$m", "another command line"), ("mkdir -p $m; cd $m", "another folder"),
+                ("touch input$m; exec < input$m", "input file"))):
+            with self.subTest(change):
+                job = self.launch_script(f"mkdir -p run{number}; cd run{number}; " + members(
+                    f'({change}; {SAVER} "$@" exit_on_error restore save=1 {KILL})',
+                    "[ $m$LANDFALL_RESTARTS = 11 ]"))
+                self.fails(job, "exited with status 1")
+                self.assert_answers(job.text, "nothing", cause)
+                self.assertIn(ADVICE, job.text)
+
+    def test_or_by_its_program(self):
+        self.assertIn("or with another program", self.run_program_from_path(self.other_program()))
+
+    def run_without_build_ids(self, word):
+        first = Path(SAVER).read_bytes().replace(b"\3\0\0\0GNU\0", b"\0\0\0\0GNU\0")
+        return self.run_program_from_path(first.replace(b"resize_as_saved", word), first)
+
+    def test_even_if_that_has_no_build_id(self):
+        self.assertIn("or with another program", self.run_without_build_ids(b"resize_as_SAVED"))
+
+    def test_a_copy_without_a_build_id_is_the_same_program(self):
+        self.assertIn("restored 1 whole", self.run_without_build_ids(b"resize_as_saved"))
+
+    def test_a_job_keeps_its_checkpoint_if_its_program_is_copied_anew(self):
+        self.assertIn("restored 1 whole", self.run_program_from_path(Path(SAVER).read_bytes()))
+
+    def test_a_job_keeps_its_checkpoint_if_its_folder_or_input_is_renamed_or_made_anew(self):
+        for number, change in enumerate(("mv $PWD $PWD.old", "mv input input~",
+                                         "cp input new; mv new input; exec < input")):
+            with self.subTest(change):
+                folder = self.folder / f"run{number}"
+                folder.mkdir()
+                (folder / "input").touch()
+                script = (f"[ $LANDFALL_RESTARTS = 1 ] && {{ {change}; }}; "
+                          f"{SAVER} restore save=1#0 raise=9@0#0")
+                job = self.start("sh", "-c", f'cd {folder}; exec "$@" < input', "sh", LANDFALL,
+                                 "run", "--max-restarts", 1, "sh", "-c", script)
+                self.assertIn("restored 1 whole", self.succeeds(job))
+
+    def test_a_finished_member_passes_nothing_on_wherever_the_fault_comes(self):
+        for where, fault in (("before the next", "[ $LANDFALL_RANK = 1 ] && exit 1"),
+                             ("in a plot", f"{{ {SAVER} {KILL} || exit; }}"),
+                             ("in the next", "touch first")):
+            with self.subTest(where):
+                script = (f"set -- {SAVER} restore#1 raise_if_file=first@1#0 barrier save=1#0; "
+                          f'[ $LANDFALL_RESTARTS = 0 ] && "$@" && {fault}; "$@"')
+                self.assert_answers(self.run_script(script), "step 1: its job has finished")
+
+    def test_nor_does_one_that_finishes_without_restoring(self):
+        script = (f"set -- {SAVER} restore#2 save=1#0 barrier raise=9@1#0 raise_if_file=first@1#1 "
+                  'barrier; [ -e first ] || { "$@" && touch first || exit; }; "$@"')
+        self.assert_answers(self.run_script(script, options="--nodes 2 --max-restarts 2"),
+                            "step 1: its job has finished")
+
+    def test_a_refused_checkpoint_does_not_pass_to_the_next_member(self):
+        # Member 1 ends before its first checkpoint, so member 3 comes in member 2's turn.
+        script = (f"set -- {SAVER} restore#1 save_if_file=two#0 barrier raise_if_file=two@1#0 "
+                  "barrier; for m in 1 2 3; do "
+                  '[ $m = 2 ] && touch two; [ $m$LANDFALL_RESTARTS = 11 ] || "$@" || exit; done')
+        self.assert_answers(self.run_script(script), *["the same command line may have"] * 2)
+
+
+class Owners(ScriptTest):
+    """A single job that checkpoints needs no name, whatever other jobs come and go."""
+
+    def test_a_job_keeps_its_checkpoint_after_a_helper_job(self):
+        for helper in ("helper", "named_helper=3"):
+            with self.subTest(helper):
+                script = f"{SAVER} restore#1 {helper}#0 save=7#0 {KILL}"
+                self.assert_answers(self.run_script(script), "7 whole")
+
+    def test_a_job_does_not_get_its_helpers_checkpoint(self):
+        for helper, answer in (("helper", "mismatch"), ("named_helper", "nothing")):
+            with self.subTest(helper):
+                self.assert_answers(self.run_script(f"{SAVER} restore#1 {helper}=3#0 {KILL}"),
+                                    answer)
+
+    def test_a_job_after_the_restored_one_gets_none_though_its_like_came_before(self):
+        tidy = f"{SAVER} restore#1"
+        script = (f"[ $LANDFALL_RESTARTS = 0 ] && {tidy}; "
+                  f"{SAVER} restore#1 save=7#0 {KILL} && {tidy}")
+        self.assert_answers(self.run_script(script), "7 whole", "nothing")
+
+    def test_a_job_before_it_is_refused_and_takes_nothing_away(self):
+        script = f"{SAVER} restore#1; {SAVER} restore#1 save=7#0 {KILL}"
+        self.assert_answers(self.run_script(script), "another command line", "7 whole")
+
+    def test_the_last_job_gets_its_checkpoint_if_another_rank_has_reached_the_scripts_end(self):
+        # A further Job of rank 1 keeps the launcher from taking the run for finished.
+        script = (f"{SAVER} restore#1 save=7#0 || exit; "
+                  f"[ $LANDFALL_RANK$LANDFALL_RESTARTS != 10 ] || {SAVER} say=further")
+        self.assert_answers(self.run_script(script), "7 whole")
+
+    def test_but_the_job_that_followed_it_does_not(self):
+        script = (f"set -- {SAVER} restore#1 save_if_file=first#0; touch first; "
+                  '[ $LANDFALL_RESTARTS = 0 ] && "$@"; rm -f first; "$@" || exit; '
+                  f"[ $LANDFALL_RANK$LANDFALL_RESTARTS != 10 ] || {SAVER} say=further")
+        self.assert_answers(self.run_script(script), "its job has finished")
+
+
+if __name__ == "__main__":
+    main()
