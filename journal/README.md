@@ -64,7 +64,8 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [silence](silence.md) | Silence counts from end to end, by a detector's rules. | By lease |
 | [deadlock](deadlock.md) | A job in which everybody waits is ended. | |
 | [restart](restart.md) | Launchers hold the checkpoints, and agree on each attempt. | |
-| [same-run](same-run.md) | A restarted run gets its own input, output and checkpoint. | |
+| [same-run](same-run.md) | A restarted run gets its own input, output and checkpoint. | Whose checkpoint, by job-names |
+| [job-names](job-names.md) | A checkpoint belongs to a named job. | |
 | [rendezvous](rendezvous.md) | How launchers meet, and leave nothing behind. | |
 
 ## Interfaces and tools

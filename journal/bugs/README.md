@@ -49,7 +49,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
 | [newer-gfortran-refuses-documented-arrays](newer-gfortran-refuses-documented-arrays.md) | From gfortran 14 on, a checkpoint refuses some arrays that the manual allowed |
-| [next-member-takes-checkpoint](next-member-takes-checkpoint.md) | An ensemble member restored the previous member's checkpoint |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
@@ -271,6 +270,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [neighbours-put-overtakes-deposit-and-splits-survivors](neighbours-put-overtakes-deposit-and-splits-survivors.md) | A neighbour's put overtook the deposit, and survivors differed on the step |
 | [new-queue-taken-for-solitude](new-queue-taken-for-solitude.md) | A pause of 2 s behind a slow port ended a job of two nodes |
 | [next-member-refused-after-finished-one](next-member-refused-after-finished-one.md) | The member after a finished one was refused in every attempt |
+| [next-member-takes-checkpoint](next-member-takes-checkpoint.md) | An ensemble member restored the previous member's checkpoint |
 | [next-members-launcher-joins-running-job](next-members-launcher-joins-running-job.md) | A launcher of another ensemble member was given a node |
 | [next-run-gets-finished-runs-checkpoint](next-run-gets-finished-runs-checkpoint.md) | The next run got a finished run's checkpoint |
 | [next-run-pairs-different-members](next-run-pairs-different-members.md) | Ranks of two runs formed one job after a failed run |

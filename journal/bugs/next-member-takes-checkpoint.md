@@ -25,8 +25,8 @@ later attempt, without a restore or a checkpoint, still passed it on.
 **A later fix** The program counts like the folder and the input file. It is another if its path, its file and its build ID
 all differ, as when members of one name are found through `PATH` or a link.
 
-**Open.** A script that skips the very Job that was interrupted, and then runs one with the same command lines, program,
-folder and input file, passes the checkpoint on. See `known.skipped-interrupted-member-passes-checkpoint-on`.
+**Open in 0.4.1.** A script that skips the very Job that was interrupted, and then runs one with the same command lines, program,
+folder and input file, passes the checkpoint on.
 
 **Why no fix is possible** The launcher has three answers: the checkpoint, none, or an error. The next member must not get the
 first. The interrupted Job, run again, must get just that: none would break P8, and an error ends a job that could have been
@@ -56,7 +56,7 @@ then the member has written its result. Only the user knows which Jobs are one, 
 **Cost** `mismatch` for a program that changes its folder, input file or executable between attempts, and for a finished
 Job that is run again after a fault between two Jobs.
 
-**Test** `restart.checkpoints.Ensembles`:
-`test_the_member_after_an_interrupted_plot_does_not_get_the_last_ones_checkpoint`,
-`test_a_fault_between_two_members_leaves_the_second_without_the_firsts_checkpoint`,
-`test_the_member_after_a_skipped_one_is_known_by_its_folder_or_input` and `..._by_its_program`.
+**Closed** by [names](../job-names.md). A checkpoint belongs to a named job, and an ensemble without names fails at its second member. What
+is left is a stated misuse, which that entry shows to be impossible to detect.
+
+**Test** `restart.names`, above all `Ensembles.test_the_member_after_a_skipped_interrupted_one_gets_none` and `Unnamed`.

@@ -1,0 +1,67 @@
+# A checkpoint belongs to a named job
+
+A script may form several jobs, and skip some after a restart. The launcher must then answer each restore with the checkpoint,
+with none, or with an error. Version 0.4.1 inferred the answer from command lines and their order. It took
+[one fix](bugs/next-member-takes-checkpoint.md) [after another](bugs/skipped-member-passes-checkpoint-on.md), and still gave a
+member the checkpoint of the interrupted one before it, if both differed only in a variable or in a file's contents. Such an
+ensemble ran well without faults, so nothing warned its author.
+
+## Options
+
+Only the chosen one was built. Each other row names what the option would answer wrongly, and `restart.names` has those scripts.
+
+| Option | Verdict |
+|---|---|
+| Infer more: the environment, a here-document | Each [has a working script](bugs/next-member-takes-checkpoint.md) that it would refuse. |
+| Every job that checkpoints must have a name | Sound, but it breaks every released program with one job, which is nearly all of them. |
+| The name alone, and no name is a name like any other | The smallest. But an unnamed member 1 finishes, a fault comes before member 2 checkpoints, and member 2 gets member 1's state. 0.4.1 refused that. |
+| The name decides. For no name, what the launcher sees must also be equal. | Chosen. |
+| The same comparison for named jobs | A job whose argument is `log.$LANDFALL_RESTARTS` would be refused with no way out, though the user has said which job it is. Only the program is still compared. |
+
+The comparison covers the command lines, the job's turn among those with the same ones, the program, the folder and the input
+file, and whether the checkpoint's job had finished. 0.4.1 used the first two to conclude that a job came later, and could start
+afresh. Now a difference gives only `mismatch`, whose remedy is a name. So most of `checkpoint/registration.cpp`, which reads
+those facts, has stayed. Without it an unnamed member with its own folder, input file or program would get the state of a skipped one,
+which 0.4.1 refused.
+
+## A second job under one name
+
+That is an error, with or without a fault, so an ensemble that lacks names fails at its second member.
+
+My first plan stopped there, and was wrong. The error makes the rank exit, and the launcher restarts the job. The script skips
+member 1, and member 2 is now the first with that name: it would restore member 1's last checkpoint, and exit with 0. The check
+would have caused the fault that it is there to prevent. So the error also marks the checkpoint, and no job can have it.
+`test_an_ensemble_without_names_or_with_one_fails_without_any_fault` holds that.
+
+An unnamed job that calls `restore` and never checkpoints gets none, as before, so a model and its tools need no names while nothing
+fails. A second job with a name is refused at its restore, since it may expect the first one's state.
+
+## What no rule can prevent
+
+Two jobs have one name, or none and the same command line, program, folder and input file. The first is interrupted before the
+second has asked for anything, and the script then skips it.
+
+```sh
+for m in 1 2; do [ -e began$m ] && continue; touch began$m; MEMBER=$m ./model; done   # S
+LOG=log.$LANDFALL_RESTARTS ./model                                                    # T
+```
+
+In both scripts the first attempt has one process, which checkpoints and is killed. In both, the second attempt has one process
+that differs from it in one variable, asks for a restore, and runs to its end. T must get the checkpoint, since it is a plain
+script with one job. S must not. All that the library can observe is the same, at the restore and afterwards, so any rule answers
+both alike. The variable may as well be a file's contents, or nothing at all. Only refusing T, which is the second option above,
+would close it.
+
+With a third member, S fails there, since two jobs then checkpoint in one attempt. And S fails on every run in which its first
+member is not interrupted. The manual states the misuse.
+
+## The name
+
+It has 1 to 64 letters, digits, `.`, `_` or `-`, and begins with a letter or digit. So it can be part of a file's name with room for a
+suffix, is never `..`, hidden or taken for an option, and needs no quotes. `Job::set_name` is for a program that forms its members in
+a loop, since Fortran has no standard way to set a variable.
+
+Each checkpoint carries a hash of every name that has had one in the run, 8 bytes each. That tells a name whose checkpoint was
+replaced, which gets `mismatch`, from one that never had any. A collision can only refuse.
+
+It costs one allreduce of 16 bytes and one request to the launcher, once for each job that checkpoints.
