@@ -267,7 +267,7 @@ class Slurm(LaunchTest):
         if os.geteuid() != 0 or probe.returncode != 0:
             self.cannot_run("a private Slurm needs root and namespaces")
         batch = 'batch() { sbatch --wait --output=out -N2 --ntasks-per-node=2 "$@"; cat out; }\n'
-        env = {"PATH": f"{BIN}:{os.environ['PATH']}"}
+        env = {"PATH": f"{BIN}:{os.environ['PATH']}", "LANDFALL_RUN_ID": ""}
         return self.succeeds(self.start(HERE / "with_slurm.sh", "bash", "-c", batch + script,
                                         env=env))
 
@@ -336,6 +336,24 @@ class Slurm(LaunchTest):
             done""")
         text = self.in_slurm("unshare --mount sh submit")
         self.assertEqual(text.count("110000\n"), 3, text)
+
+    LAUNCHER = "env LANDFALL_TOKEN=t landfall run --nodes 2 --rendezvous one:7400 --node-rank"
+
+    def test_a_step_names_the_run_of_its_tasks_but_not_of_their_children(self):
+        line = f"{self.LAUNCHER} $SLURM_NODEID stepping_rank 1"
+        text = self.in_slurm(f"srun -N2 sh -c 'exec {line}' && "
+                             f"! srun -N2 sh -c 'for run in 1 2; do {line}; done'")
+        self.assertEqual((text.count("of 2 on 2"), text.count("needs --run-id")), (2, 4), text)
+
+    def test_a_spare_from_a_second_step_joins_once_both_have_one_id(self):
+        line = f"{self.LAUNCHER} $((SLURM_PROCID + FIRST)) --spare-nodes 1 --max-restarts 1"
+        (self.folder / "job").write_text(f"""#!/bin/sh
+            step() {{ srun --overlap -N$1 sh -c 'exec {line} --startup-timeout $T echo ran'; }}
+            both() {{ FIRST=0 T=$1 step 2 & FIRST=2 T=$1 step 1; wait; }}
+            both 5s; echo named; export LANDFALL_RUN_ID=job-$SLURM_JOB_ID; both 1m""")
+        apart, named = self.in_slurm("sbatch --wait --output=out -N3 job; cat out").split("named")
+        self.assertRegex(apart, r"is in run slurm-1-0-\d, and this is run slurm-1-0-\d")
+        self.assertEqual((apart.count("ran\n"), named), (0, "\nran\nran\n"))
 
     def test_a_batch_script_needs_no_srun(self):
         text = self.in_slurm(

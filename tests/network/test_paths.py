@@ -293,15 +293,16 @@ class LastWords(ThreeHosts):
 
 
 class AbsentSpare(ThreeHosts):
-    def miss_the_end(self, ending, *wrapper):
+    def miss_the_end(self, ending):
         """Each machine runs one line twice. The first run's ranks end with this command."""
         rank = f"[ -e second ] && exit; echo ran; until [ -e go ]; do sleep 0.05; done; {ending}"
+        script = '"$@"; echo first: $?; touch second; LANDFALL_RUN_ID=second "$@"; exit'
         self.nodes = [
-            self.start(*host.inside, "sh", "-c", '"$@"; echo first: $?; touch second; "$@"; exit',
-                       "sh", *wrapper, LANDFALL, "run", "--nodes", 2, "--spare-nodes", 1,
+            self.start(*host.inside, "sh", "-c", script,
+                       "sh", LANDFALL, "run", "--nodes", 2, "--spare-nodes", 1,
                        "--max-restarts", 1, "--node-rank", node, "--rendezvous", "10.0.0.2:7400",
                        "--startup-timeout", "30s", "sh", "-c", rank,
-                       env={"LANDFALL_TOKEN": "open sesame", "TMPDIR": str(self.folder)})
+                       env={"LANDFALL_TOKEN": "open sesame"})
             for node, host in enumerate(self.hosts)]
         for node in self.nodes[:2]:
             node.await_text("ran")
@@ -311,16 +312,13 @@ class AbsentSpare(ThreeHosts):
             for node in self.nodes[:2]:
                 node.await_text("first:")
         self.finish_job()
-        return self.nodes[2].text
+        self.assertRegex(self.nodes[2].text, "outcome is unknown.*is in run second.*\nfirst: 1")
 
-    def test_learns_of_a_success_from_the_next_run(self):
-        self.assertIn("first: 0", self.miss_the_end("true"))
+    def test_at_a_success_gives_way_to_the_next_run(self):
+        self.miss_the_end("true")
 
-    def test_learns_of_it_from_a_run_in_new_sessions(self):
-        self.assertIn("first: 0", self.miss_the_end("true", "setsid", "--wait"))
-
-    def test_learns_of_a_failure_from_the_next_run(self):
-        self.assertIn("no restart is left", self.miss_the_end("false"))
+    def test_at_a_failure_does_so_too(self):
+        self.miss_the_end("false")
 
 
 class StrandedLauncher(ThreeHosts):
@@ -328,7 +326,7 @@ class StrandedLauncher(ThreeHosts):
         return self.start(*self.hosts[node].inside, LANDFALL, "run", "--nodes", 2, "--max-restarts",
                           1, "--node-rank", node, "--rendezvous", "10.0.0.2:7400", "sh", "-c",
                           "[ $LANDFALL_RESTARTS = 1 ] || exec sleep 600",
-                          env={"LANDFALL_TOKEN": "open sesame", "TMPDIR": str(self.folder)})
+                          env={"LANDFALL_TOKEN": "open sesame"})
 
     def test_hands_on_no_interrupt_that_nobody_has_heard(self):
         first, stranded = (self.launch_at(node) for node in (0, 1))
@@ -345,16 +343,16 @@ class MissedStart(ThreeHosts):
     """Machine 2 has met node 0, and is then cut off until the others have begun their next run."""
 
     def loop(self, node, options, rank):
-        script = 'for RUN in 1 2; do export RUN; "$@"; status=$?; echo ended; done; exit $status'
+        script = ('for RUN in 1 2; do export RUN LANDFALL_RUN_ID=loop.$RUN; "$@"; status=$?; '
+                  'echo ended; done; exit $status')
         return self.start(*self.hosts[node].inside, "sh", "-c", script, "sh", LANDFALL, "run",
                           *options.split(), "--node-rank", node, "--rendezvous", "10.0.0.2:7400",
                           "sh", "-c", f"echo member $RUN; {rank}",
-                          env={"LANDFALL_TOKEN": "open sesame", "TMPDIR": str(self.folder),
-                               **{f"PADDING{number}": "" for number in range(500)}})
+                          env={"LANDFALL_TOKEN": "open sesame"})
 
     def miss_the_start(self, options, rank, sign_of_meeting):
         self.nodes = [self.loop(node, options, rank) for node in (0, 2)]
-        wait_for(lambda: re.search(sign_of_meeting, self.hosts[0].run("ss -Hti")), "their meeting")
+        wait_for(lambda: re.search(sign_of_meeting, self.hosts[0].run("ss -Htio")), "the meeting")
         self.router.run("nft 'table ip cut { chain c { type filter hook forward priority 0;"
                         " ip saddr 10.2.0.2 drop; ip daddr 10.2.0.2 drop; }; }'")
         self.nodes.append(self.loop(1, options, rank))
@@ -366,12 +364,12 @@ class MissedStart(ThreeHosts):
         wait_for(lambda: not self.hosts[0].run("ss -Htn dst 10.2.0.2"), "the resets")
         self.router.run("nft delete table ip cut")
         self.finish_job()
-        self.assertIn("has gone on to a later run, with another value of RUN", self.nodes[1].text)
+        self.assertIn("has gone on to run loop.2", self.nodes[1].text)
         self.assertNotIn("member 1", self.nodes[1].text)
 
     def test_keeps_a_node_from_the_next_run(self):
-        # Only the join, which names the padding, is this long.
-        self.miss_the_start("--nodes 3", "[ $RUN = 2 ]", r"bytes_received:\d{5}")
+        # Node 0 begins to probe once it has admitted the guest.
+        self.miss_the_start("--nodes 3", "[ $RUN = 2 ]", "keepalive")
 
     def test_keeps_a_spare_from_the_next_run(self):
         self.miss_the_start("--nodes 2 --spare-nodes 1 --max-restarts 1", "true",
