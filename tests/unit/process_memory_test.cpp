@@ -30,7 +30,7 @@ TEST(ProcessMemory, ACopyThatStopsShortNamesTheFirstBadAddress) {
   auto* start = static_cast<std::byte*>(
       mmap(nullptr, 3 * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   ASSERT_EQ(munmap(start + page, page), 0);
-  const std::uint64_t hole = reinterpret_cast<std::uintptr_t>(start + page);
+  const auto hole = reinterpret_cast<std::uintptr_t>(start + page);
   for (const auto& fault : {memory.write(hole - 8, bytes), memory.read(hole - 8, bytes)}) {
     const ProcessMemory::Fault found = fault.value_or(ProcessMemory::Fault{});
     EXPECT_EQ(found.address, hole);
@@ -42,7 +42,9 @@ TEST(ProcessMemory, ACopyThatStopsShortNamesTheFirstBadAddress) {
 TEST(ProcessMemory, AProcessThatHasEndedIsGone) {
   static long word = 1;
   const pid_t child = fork();
-  while (child == 0) pause();
+  if (child == 0) {
+    for (;;) pause();
+  }
   const std::string path = "/proc/" + std::to_string(child) + "/mem";
   const ProcessMemory memory(Fd(open(path.c_str(), O_RDWR)));
   const std::uint64_t address = extent_of(bytes_of(word)).offset;
