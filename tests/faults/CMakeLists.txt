@@ -22,7 +22,8 @@ function(add_fault_test name)
   add_test(NAME faults.${name}
            COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/faults.py ${ARGN}
                    --programs $<TARGET_FILE_DIR:fault-workload>)
-  set_tests_properties(faults.${name} PROPERTIES TIMEOUT 400 PROCESSORS 4 SKIP_RETURN_CODE 77
+  # Most of a scenario is a wait, and it uses about one core.
+  set_tests_properties(faults.${name} PROPERTIES TIMEOUT 400 PROCESSORS 2 SKIP_RETURN_CODE 77
                                                  LABELS faults)
 endfunction()
 
@@ -38,6 +39,8 @@ foreach(scenario IN LISTS scenarios)
   add_fault_test(${scenario} run ${scenario} --seed ${seed})
   if(scenario MATCHES "^slow_receiver")
     list(APPEND costly faults.${scenario})
+  elseif(scenario MATCHES "threads|^(crowd|load_|resume_)")
+    set_property(TEST faults.${scenario} PROPERTY PROCESSORS 4)
   endif()
 endforeach()
 # The rendezvous host is killed and a node's only rank is stopped, which once hung its launcher.

@@ -24,7 +24,7 @@ function(add_mpi_test name outcome pattern)
   add_test(NAME ${mpi}.${name}
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/expect ${outcome} ${pattern} ${launcher} -n 6
             ${CMAKE_CURRENT_SOURCE_DIR}/as-rank ${preload} ${command})
-  set_tests_properties(${mpi}.${name} PROPERTIES TIMEOUT 120 PROCESSORS 6 LABELS no-sanitizer
+  set_tests_properties(${mpi}.${name} PROPERTIES TIMEOUT 120 PROCESSORS 4 LABELS no-sanitizer
                        ENVIRONMENT "${environment};${arg_ENVIRONMENT}")
 endfunction()
 

@@ -49,6 +49,8 @@ foreach(suite AlignedWords AnotherUser Insight Leaving Startup Strays Waiting)
   add_system_test(${suite} ${suite}.* "${two_by_two}")
 endforeach()
 # These mostly sleep, so they run side by side.
+set_property(TEST system.calls.hostile.lanes system.calls.hostile.ranks system.Endings.lanes
+             system.Endings.ranks system.Leaving system.Waiting PROPERTY PROCESSORS 2)
 foreach(case ALeaverEnds ALeaverStrands RanksThatAll TeamsAndPlans NotWhileOne NotWhileAnother
              NotWhileAThread NotWhileConditions NotBesideAThread NotBesideAWaitFor
              NotBesideAWaiter NotWhileAHook NotUntilAForked NotWithAChild)
@@ -79,6 +81,8 @@ add_system_test(LargeCrowd LargeCrowd.* "--nodes 2 --driver ranks --network dela
 set_tests_properties(system.LargeCrowd PROPERTIES RUN_SERIAL ON)
 add_system_test(Scarcity Scarcity.* "${two_by_two} --driver lanes")
 add_system_test(Limits Limits.* "${two_by_two}" LABELS no-sanitizer)
+# It counts page faults, which grow when a rank is late.
+set_tests_properties(system.Limits PROPERTIES RUN_SERIAL ON)
 add_system_test(Huge Huge.* "--nodes 2 --ranks-per-node 1" LABELS no-sanitizer)
 add_system_test(ManyRanks ManyRanks.* "--nodes 4 --ranks-per-node 16" LABELS no-sanitizer)
 add_system_test(footprint.small Footprint.* "${two_by_two}" LABELS no-sanitizer)
