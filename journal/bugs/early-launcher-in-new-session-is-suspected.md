@@ -13,3 +13,5 @@ It is enough that an unused spare of the old run still waits.
 **Open.** To let it in would bring back that wrong result, which is worse than this error. Starting that launcher again ends it.
 
 **Test.** `known.early-launcher-in-new-session-is-suspected`.
+
+**Closed in 0.5.0.** The early launcher has the next run's [id](../run-ids.md), waits, and joins that run. The test is `restart.run_ids.Outsiders`.

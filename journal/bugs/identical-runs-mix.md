@@ -44,3 +44,6 @@ A is the machine that has begun two runs, and B the one that has begun one.
 A token or a port for each run is what names it, and keeps all of these apart.
 
 **Test.** `restart.runs.LoopsOfRestarts`, `restart.runs.OwnValues`, `launch.Trail.*`. What is left is `known.identical-runs-mix`.
+
+**Closed in 0.5.0.** Each run now has [an id](../run-ids.md), and only equal ids meet. Nothing else is compared, so all nine forms are kept apart alike.
+The test is `restart.run_ids.LostLaunchers`, whose runs have one command line, folder and session.

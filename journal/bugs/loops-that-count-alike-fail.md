@@ -17,3 +17,5 @@ A mistaken start with the number before a loop's first did the same. The change 
 other. The same holds for names from a rotated list. The error is clear, and names `setsid`.
 
 **Test.** `known.loops-that-count-alike-fail`. `restart.runs.OwnValues` has the skipped member.
+
+**Closed in 0.5.0.** Launchers compare [run ids](../run-ids.md), and no arguments. The test is `restart.run_ids.Loops`.

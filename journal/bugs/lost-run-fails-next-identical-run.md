@@ -23,3 +23,5 @@ started again all the same. The simulator is unchanged, and passes 80,000 schedu
 nodes' machines get for the lost job. To spare the spares' next launchers it, the nodes would have to leave early, as above.
 
 **Test.** `restart.runs.LostRuns`. What is left is `known.lost-run-fails-next-identical-run`.
+
+**Closed in 0.5.0.** The next try has another [run id](../run-ids.md), so its launchers never hear of the lost run. The test is `restart.run_ids.Reboots`.

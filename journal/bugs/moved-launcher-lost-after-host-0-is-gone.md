@@ -21,3 +21,5 @@ name points, brings both together.
 a survivor, where launcher 0 can be started just as well.
 
 **Test.** `restart.machines.LostHosts`. What is left is `known.moved-launcher-lost-after-host-0-is-gone`.
+
+**Since 0.5.0** launchers [leave no notes](../run-ids.md), so the fix above and `restart.machines.LostHosts` are gone. Every launcher at a new address needs launcher 0.

@@ -13,3 +13,5 @@ counts stay one apart.
 **Open.** To launchers, a member's number that the reboot has reset looks like any variable that differs by machine.
 
 **Test.** `known.retry-loop-never-runs-again`.
+
+**Closed in 0.5.0.** With the try's number as the count of the [run id](../run-ids.md), the rebooted machines catch up. The test is `restart.run_ids.Reboots`.
