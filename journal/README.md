@@ -66,6 +66,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [restart](restart.md) | Launchers hold the checkpoints, and agree on each attempt. | |
 | [same-run](same-run.md) | A restarted run gets its own input, output and checkpoint. | Whose checkpoint, by job-names |
 | [job-names](job-names.md) | A checkpoint belongs to a named job. | |
+| [run-ids](run-ids.md) | The operator names each run, and launchers infer nothing. | |
 | [rendezvous](rendezvous.md) | How launchers meet, and leave nothing behind. | |
 
 ## Interfaces and tools
