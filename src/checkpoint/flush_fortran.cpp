@@ -1,34 +1,23 @@
 #include "checkpoint/flush_fortran.hpp"
 
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <link.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
 #include <climits>
-#include <span>
 #include <system_error>
 #include <thread>
 #include <utility>
 
 #include "base/clock.hpp"
-#include "base/elf_object.hpp"
 #include "base/fd.hpp"
-#include "base/scope_exit.hpp"
 #include "checkpoint/fortran_units.hpp"
-#include "checkpoint/program_symbols.hpp"
+#include "checkpoint/null_fault.hpp"
 #include "landfall/error.hpp"
 #include "landfall/landfall.h"
-#include "settings/settings.hpp"
-
-// A program that has libgfortran linked into it exports what this library names, and a plugin with
-// a shared libgfortran then calls that. So name only this obsolete function, which does nothing.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming): libgfortran's name.
-extern "C" [[gnu::weak]] void _gfortran_st_wait(void*);
 
 namespace landfall {
 namespace {
@@ -70,82 +59,21 @@ struct Statement {
   std::array<void*, 32> rest{};
 };
 
-/// An object's own functions. It holds a libgfortran if it has `mark`.
+/// Null where a static libgfortran lacks the statement, or has no symbol for it.
 struct Calls {
-  Calls() = default;
-  explicit Calls(const std::function<Call(const char*)>& find)
-      : mark(find("_gfortran_st_wait")), inquire(find(kInquire)), flush(find(kFlush)) {
-    if (mark == nullptr) mark = find("_gfortran_st_write");
-    if (mark == nullptr) mark = find("_gfortran_flush_i4");  // Linking with 0.4.0 exported this.
-  }
-
-  static constexpr auto kInquire = "_gfortran_st_inquire", kFlush = "_gfortran_st_flush";
-
-  Call mark = nullptr, inquire = nullptr, flush = nullptr;
+  Call inquire = nullptr, flush = nullptr;
 };
 
 /// For this thread's next flush only, since the caller may be unloaded after it.
 thread_local Calls offered_calls;
 
-struct LoadedObject {
-  std::string path;  ///< Empty for the program.
-  FortranImage image;
-  /// Nothing if only the loader can find them, or keep them from being unloaded. Its lock is
-  /// avoided, since a plugin's constructor holds it, and may wait for this thread.
-  std::optional<Calls> calls;
-};
-
-std::optional<Calls> lasting_calls_of(const dl_phdr_info& info) {
-  const ElfObject object(info);
-  if (!object.has_gnu_hash_table()) return std::nullopt;
-  const Calls calls([&](const char* name) {
-    const ElfObject::Symbol* symbol = object.definition(name);
-    return symbol != nullptr ? reinterpret_cast<Call>(object.address_of(*symbol)) : nullptr;
-  });
-  // The loader keeps the object that this library's own reference is bound to.
-  const bool stays = *info.dlpi_name == 0 || calls.mark == _gfortran_st_wait;
-  return calls.mark == nullptr || stays ? std::optional(calls) : std::nullopt;
-}
-
-std::vector<LoadedObject> loaded_objects() {
-  std::vector<LoadedObject> objects;
-  const auto add = [](dl_phdr_info* info, std::size_t, void* list) {
-    FortranImage image;
-    for (const auto& segment : std::span(info->dlpi_phdr, info->dlpi_phnum)) {
-      if (segment.p_type != PT_LOAD) continue;
-      const std::uint64_t start = info->dlpi_addr + segment.p_vaddr;
-      if (image.addresses.bytes == 0) image.addresses.offset = start;
-      image.addresses.bytes = start + segment.p_memsz - image.addresses.offset;
-      image.variables.push_back({start + segment.p_filesz, segment.p_memsz - segment.p_filesz});
-    }
-    static_cast<std::vector<LoadedObject>*>(list)->push_back(
-        {info->dlpi_name, image, lasting_calls_of(*info)});
-    return 0;
+Calls calls_of(const FortranImage& image, const Calls& offered) {
+  const auto is_own = [&](Call function) {
+    return overlap({reinterpret_cast<std::uintptr_t>(function), 1}, image.addresses);
   };
-  ::dl_iterate_phdr(add, &objects);
-  return objects;
-}
-
-bool is_within(const FortranImage& image, Call function) {
-  return overlap({reinterpret_cast<std::uintptr_t>(function), 1}, image.addresses);
-}
-
-/// Adds those that the program has, but does not export.
-Calls with_unexported(Calls calls, const FortranImage& image) {
-  if (calls.mark == nullptr || (calls.inquire != nullptr && calls.flush != nullptr)) return calls;
-  static const auto kFunctions = functions_of_program({Calls::kInquire, Calls::kFlush});
-  for (const auto& [name, address] : kFunctions) {
-    const auto function = reinterpret_cast<Call>(address);
-    if (!is_within(image, function)) continue;
-    (name == Calls::kInquire ? calls.inquire : calls.flush) = function;
-  }
-  return calls;
-}
-
-/// The object's own function, and not that of a library which it needs.
-Call own_function(void* handle, const FortranImage& image, const char* name) {
-  const auto function = reinterpret_cast<Call>(::dlsym(handle, name));
-  return is_within(image, function) ? function : nullptr;
+  if (is_own(offered.inquire) && is_own(offered.flush)) return offered;
+  return {reinterpret_cast<Call>(image.function(FortranImage::kInquire)),
+          reinterpret_cast<Call>(image.function(FortranImage::kFlush))};
 }
 
 bool is_open(Call inquire, std::int32_t unit) {
@@ -183,10 +111,18 @@ int error_of(Call flushing, Statement& statement) {
   return unless_harmless(errno);
 }
 
-int flush_by_number(Call flush, const WrittenUnit& unit) {
+int flush_by_number(const FortranImage& image, Call flush, const WrittenUnit& unit) {
   std::int32_t status = 0;
   Statement statement{.flags = Statement::kHasIostat, .unit = unit.number, .iostat = &status};
-  const int error = error_of(flush, statement);
+  int error = 0;
+  const auto run = [&] { error = error_of(flush, statement); };
+  if (unit.number >= 0) {
+    run();
+  } else if (faults_on_null(run)) {
+    // Another thread has closed the NEWUNIT, which flushed it, and then used its number for an
+    // internal WRITE. That leaves a unit without a stream, which FLUSH locks but does not check.
+    return unlock_internal_unit(image, unit.number) ? 0 : EFAULT;
+  }
   constexpr std::int32_t kBadOption = 5002, kBadUnit = 5005;  // Either means that it is closed.
   if ((statement.flags & Statement::kOutcome) == 0 || !unit.is_asynchronous ||
       status == kBadOption || std::abs(status) == kBadUnit) {
@@ -230,45 +166,60 @@ class FileOfUnit {
   bool is_found_ = false, is_regular_ = false;
 };
 
-/// Another thread may close a NEWUNIT just now, and its next internal WRITE then takes the number,
-/// on which FLUSH crashes. To ask for the size of the unit's file flushes too, and needs no number.
-/// Gives nothing if that has not reached the unit, which may have been closed.
-std::optional<int> flush_by_file(Call inquire, Call flush, const WrittenUnit& unit) {
+/// To ask for the size of a NEWUNIT's file flushes too. It needs no number, and so no signal
+/// handler. Gives nothing if that has not reached the unit, which may have been closed.
+std::optional<int> flush_by_file(const FortranImage& image, const Calls& calls,
+                                 const WrittenUnit& unit) {
   const FileOfUnit file(unit);
   if (!file.is_found()) return std::nullopt;
-  if (unit.may_hold_more || !file.is_regular()) return flush_by_number(flush, unit);
+  if (unit.may_hold_more || !file.is_regular()) return flush_by_number(image, calls.flush, unit);
   std::int32_t status = 0;
   std::int32_t number = 0;
   std::int64_t size = 0;
   Statement inquiry = file.inquiry(status, number);
   inquiry.more_flags = Statement::kHasSize;
   inquiry.size = &size;
-  const int error = error_of(inquire, inquiry);
+  const int error = error_of(calls.inquire, inquiry);
   constexpr std::int32_t kNotOpen = -1;
   if (number == kNotOpen) return 0;
   return number == unit.number || error != 0 ? std::optional(error) : std::nullopt;
 }
 
-/// Whether the last of an asynchronous unit's transfers is a READ. A FLUSH would take its error,
-/// such as the end of the file, from the program's WAIT. INQUIRE does not.
-bool ends_with_read(Call inquire, const WrittenUnit& unit) {
-  if (!unit.is_asynchronous || !unit.may_be_read || inquire == nullptr) return false;
-  const FileOfUnit file(unit);
-  // Another thread may keep the unit busy for ever. FLUSH holds that one off.
-  const Time deadline = clock_now() + std::chrono::seconds(1);
-  while (file.is_regular() && clock_now() < deadline) {
-    std::int32_t status = 0;
-    std::int32_t number = 0;
-    std::int32_t pending = 0;
-    Statement inquiry = file.inquiry(status, number);
-    inquiry.more_flags = Statement::kHasPending;
-    inquiry.pending = &pending;
-    inquire(&inquiry);
-    if (number != unit.number) return false;
-    if (pending == 0) return was_last_read(unit);
-    std::this_thread::sleep_for(std::chrono::microseconds(100));
+bool has_pending_transfer(Call inquire, const WrittenUnit& unit) {
+  std::int32_t status = 0;
+  std::int32_t pending = 0;
+  Statement inquiry{.flags = Statement::kHasIostat | Statement::kHasMoreFlags,
+                    .unit = unit.number,
+                    .iostat = &status,
+                    .more_flags = Statement::kHasPending,
+                    .pending = &pending};
+  // INQUIRE does not check for a unit that has been closed meanwhile. It then holds no lock.
+  return !faults_on_null([&] { inquire(&inquiry); }) && pending != 0;
+}
+
+enum class LastTransfer { write, read, read_without_input };
+
+/// FLUSH waits for all transfers of an asynchronous unit. If the last is a READ, FLUSH would take
+/// its error, such as the end of the file, from the program's WAIT. Nothing shows whether a WRITE
+/// is queued behind a READ that still waits.
+LastTransfer await_transfers(Call inquire, const WrittenUnit& unit) {
+  using namespace std::chrono_literals;
+  if (!unit.is_asynchronous || !unit.may_be_read || inquire == nullptr) return LastTransfer::write;
+  const bool may_lack_input = !FileOfUnit(unit).is_regular();
+  // Counting the naps leaves out this rank's own pauses.
+  constexpr Duration kNap = 500us, kPatienceWithOthers = 1s, kPatienceForInput = 2s;
+  for (Duration waited{}; waited < kPatienceForInput; waited += kNap) {
+    // INQUIRE would wait for a READ that is not asynchronous.
+    const bool is_busy =
+        (may_lack_input && is_in_statement(unit)) || has_pending_transfer(inquire, unit);
+    const bool is_reading = was_last_read(unit);
+    if (!is_busy) return is_reading ? LastTransfer::read : LastTransfer::write;
+    // Another thread may keep the unit busy for ever. FLUSH holds that one off.
+    if (waited >= kPatienceWithOthers && !(may_lack_input && is_reading))
+      return LastTransfer::write;
+    std::this_thread::sleep_for(kNap);
   }
-  return false;
+  return LastTransfer::read_without_input;
 }
 
 bool is_among(const WrittenUnit& unit, const std::vector<WrittenUnit>& units) {
@@ -278,8 +229,9 @@ bool is_among(const WrittenUnit& unit, const std::vector<WrittenUnit>& units) {
 }
 
 bool needs_flush(const WrittenUnit& unit) {
-  const std::string unbuffered = environment_value("GFORTRAN_UNBUFFERED_ALL").value_or("");
-  return unit.is_stream || (unit.has_buffer && unbuffered.find_first_of("yY1") != 0);
+  // The oldest versions keep the file and the count of dirty bytes elsewhere.
+  return unit.may_hold_more ||
+         (unit.has_buffer && (unit.is_buffer_dirty || !FileOfUnit(unit).is_found()));
 }
 
 /// A function in the list of a WRITE may take the checkpoint.
@@ -303,16 +255,19 @@ std::optional<std::string> flush_and_remove_held(std::vector<WrittenUnit>& units
 }
 
 std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage& image) {
-  if (calls.mark == nullptr) return std::nullopt;
   const Call inquire = calls.inquire;
   const Call flush = calls.flush;
 
   const auto ask_if_open = [&](std::int32_t unit) {
     return inquire != nullptr ? is_open(inquire, unit) : is_open_by_hidden_calls(image, unit);
   };
-  constexpr auto kLacksCalls =
-      "cannot flush the units of a static libgfortran: link with "
-      "-Wl,-u,_gfortran_st_inquire,-u,_gfortran_st_flush, and -rdynamic if it is stripped";
+  const auto lacks_calls = [&] {
+    return fmt::format(
+        "cannot flush the units of the static libgfortran in {}: flush them before the checkpoint, "
+        "or link with -Wl,-u,_gfortran_st_inquire,-u,_gfortran_st_flush, and either export those "
+        "or do not strip it",
+        image.path.empty() ? "the program" : image.path);
+  };
   constexpr std::int32_t kNoUnit = -5;  // The search for it takes only the lock of the tree.
   const auto look = [&] {
     return written_units(
@@ -321,7 +276,7 @@ std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage
   };
   auto units = look();
   if (!units) {
-    if (!ask_if_open(kNoUnit).has_value()) return kLacksCalls;
+    if (!ask_if_open(kNoUnit).has_value()) return lacks_calls();
     return "cannot flush Fortran's units, since it does not know this version of libgfortran";
   }
   std::optional<std::string> loss = flush_and_remove_held(*units);
@@ -334,42 +289,33 @@ std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage
     for (const WrittenUnit& unit : *units) {
       if (!needs_flush(unit)) continue;
       const std::optional<int> error = flush_by_hidden_calls(image, unit);
-      if (!error) return kLacksCalls;
+      if (!error) return lacks_calls();
       note(unit, unless_harmless(*error));
     }
     return loss;
   }
   std::vector<WrittenUnit> missed;
-  for (WrittenUnit unit : *units) {
-    const bool was_read = ends_with_read(inquire, unit);
-    if (was_read) unit.may_hold_more = false;
-    const std::optional<int> error = !was_read && (unit.number >= 0 || inquire == nullptr)
-                                         ? flush_by_number(flush, unit)
-                                         : flush_by_file(inquire, flush, unit);
+  for (const WrittenUnit& unit : *units) {
+    const LastTransfer last = await_transfers(inquire, unit);
+    if (last == LastTransfer::read_without_input) {
+      return fmt::format(
+          "cannot flush Fortran's unit {}, which is asynchronous and waits for input: open it with "
+          "action=\"read\", or WAIT for it before the checkpoint",
+          unit.number);
+    }
+    if (last == LastTransfer::read) continue;
+    const std::optional<int> error = unit.number >= 0 || inquire == nullptr
+                                         ? flush_by_number(image, flush, unit)
+                                         : flush_by_file(image, calls, unit);
     error ? note(unit, *error) : missed.push_back(unit);
   }
   if (missed.empty()) return loss;
   // Those that outlast any CLOSE under way have a file that leads to another unit.
   for (const WrittenUnit& unit : missed) is_open(inquire, unit.number);
   for (const WrittenUnit& unit : look().value_or(missed)) {
-    if (is_among(unit, missed)) note(unit, flush_by_number(flush, unit));
+    if (is_among(unit, missed)) note(unit, flush_by_number(image, flush, unit));
   }
   return loss;
-}
-
-std::optional<std::string> flush_units_of(const LoadedObject& object, const Calls& offered) {
-  const FortranImage& image = object.image;
-  if (is_within(image, offered.mark) && is_within(image, offered.inquire) &&
-      is_within(image, offered.flush)) {
-    return flush_units_of(offered, image);
-  }
-  if (object.calls) return flush_units_of(with_unexported(*object.calls, image), image);
-  const std::string& path = object.path;
-  void* handle = ::dlopen(path.empty() ? nullptr : path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
-  if (handle == nullptr) return std::nullopt;
-  const ScopeExit closes([&] { ::dlclose(handle); });
-  const Calls calls([&](const char* name) { return own_function(handle, image, name); });
-  return flush_units_of(with_unexported(calls, image), image);
 }
 
 }  // namespace
@@ -377,11 +323,11 @@ std::optional<std::string> flush_units_of(const LoadedObject& object, const Call
 std::optional<std::string> flush_fortran() try {
   const Calls offered = std::exchange(offered_calls, {});
   std::optional<std::string> first_loss;
-  for (const LoadedObject& object : loaded_objects()) {
-    const std::optional<std::string> loss = flush_units_of(object, offered);
+  for_each_fortran_image([&](const FortranImage& image, bool is_ready) {
+    if (!is_ready && !has_open_unit(image)) return;
+    const std::optional<std::string> loss = flush_units_of(calls_of(image, offered), image);
     if (!first_loss) first_loss = loss;
-  }
-  ::dlerror();  // NOLINT(concurrency-mt-unsafe): each thread has its own, which this clears.
+  });
   return first_loss;
 } catch (const Error& error) {
   return error.what();
@@ -389,8 +335,6 @@ std::optional<std::string> flush_fortran() try {
 
 }  // namespace landfall
 
-void lf_offer_fortran_calls(void (*write)(void*), void (*inquire)(void*), void (*flush)(void*)) {
-  landfall::offered_calls.mark = write;
-  landfall::offered_calls.inquire = inquire;
-  landfall::offered_calls.flush = flush;
+void lf_offer_fortran_calls(void (*)(void*), void (*inquire)(void*), void (*flush)(void*)) {
+  landfall::offered_calls = {inquire, flush};
 }

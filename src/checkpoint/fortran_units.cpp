@@ -11,16 +11,17 @@
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <csignal>
 #include <cstring>
 #include <fstream>
 #include <map>
 #include <mutex>
 #include <set>
 
+#include "base/clock.hpp"
 #include "base/fd.hpp"
 #include "base/scope_exit.hpp"
 #include "base/valgrind.hpp"
-#include "checkpoint/program_symbols.hpp"
 
 namespace landfall {
 namespace {
@@ -126,6 +127,7 @@ constexpr std::array<std::int32_t, 2> kErrorAndOutputUnits{0, 6};
 
 struct Findings {
   std::map<std::int32_t, WrittenUnit> written;
+  std::map<std::int32_t, Address> internal;
   bool has_standard_output = false;
   /// Those of `kErrorAndOutputUnits` that the program has given other files.
   std::set<std::int32_t> redirected;
@@ -135,7 +137,7 @@ struct Findings {
 /// unit. That is known by its stream, whose methods are the library's.
 bool walk(const MemoryReader& memory, const FortranImage& image, Address root,
           std::set<Address>& visited, Findings& found) {
-  bool has_open_unit = false;
+  bool is_any_open = false;
   for (std::vector<Address> ahead{root}; !ahead.empty();) {
     const Address address = ahead.back();
     ahead.pop_back();
@@ -147,12 +149,13 @@ bool walk(const MemoryReader& memory, const FortranImage& image, Address root,
     visited.insert(address);
     ahead.insert(ahead.end(), {unit.left, unit.right});
     // FLUSH crashes on the unit of an internal READ or WRITE, which stays in the tree.
+    if (unit.stream == 0) found.internal[unit.number] = address;
     UnitStream stream{};
     if (unit.status == Unit::kInternalStatus || !memory.copy(unit.stream, &stream, sizeof stream) ||
         !overlap({stream.methods, 1}, image.addresses)) {
       continue;
     }
-    has_open_unit = true;
+    is_any_open = true;
     found.has_standard_output |= is_standard_output(unit);
     if (std::ranges::count(kErrorAndOutputUnits, unit.number) > 0 && is_on_own_file(stream)) {
       found.redirected.insert(unit.number);
@@ -165,6 +168,7 @@ bool walk(const MemoryReader& memory, const FortranImage& image, Address root,
         .number = unit.number,
         .priority = unit.priority,
         .has_buffer = stream.buffer != 0,
+        .is_buffer_dirty = stream.dirty != 0,
         .is_stream = is_stream,
         .may_hold_more = (is_stream && unit.is_within_line != 0) || is_asynchronous,
         .is_asynchronous = is_asynchronous,
@@ -173,7 +177,7 @@ bool walk(const MemoryReader& memory, const FortranImage& image, Address root,
         .device = stream.device,
         .inode = stream.inode};
   }
-  return has_open_unit;
+  return is_any_open;
 }
 
 /// From their ends to their starts.
@@ -226,21 +230,48 @@ std::vector<Extent> places_of_roots(const MemoryReader& memory, const FortranIma
   return places;
 }
 
-/// The unit's lock if this thread holds it, or 0. Its place depends on the version.
-Address own_lock(const MemoryReader& memory, const WrittenUnit& unit) {
+/// Another thread's OPEN or CLOSE turns the tree, which can hide a branch from one walk. Beside
+/// a thread that does nothing else, each further walk makes a miss about seven times rarer.
+constexpr int kWalksWithoutNews = 24;
+
+/// Walks the tree once. Says whether it has an open unit.
+bool walk_tree(const MemoryReader& memory, const FortranImage& image,
+               const std::vector<Extent>& places, Findings& found) {
+  bool is_any_open = false;
+  std::set<Address> visited;
+  for (const Extent& place : places) {
+    memory.each_pointer(place, [&](Address, Address word) {
+      is_any_open |= walk(memory, image, word, visited, found);
+    });
+  }
+  return is_any_open;
+}
+
+constexpr pid_t kAnyThread = 0;
+
+/// The lock of the record at `unit` if `thread` holds it, or 0. Its place depends on the version.
+Address lock_held_by(const MemoryReader& memory, Address unit, pid_t thread) {
   constexpr std::size_t kLastPlace = 384;
   std::array<std::byte, kLastPlace + sizeof(pthread_mutex_t)> record{};
-  if (!memory.copy(unit.address, record.data(), record.size())) return 0;
-  const pid_t self = ::gettid();
+  if (!memory.copy(unit, record.data(), record.size())) return 0;
+  const auto is_wanted = [&](pid_t owner) {
+    return thread != kAnyThread ? owner == thread
+                                : owner > 0 && ::tgkill(::getpid(), owner, 0) == 0;
+  };
   for (std::size_t at = sizeof(Unit); at <= kLastPlace; at += alignof(pthread_mutex_t)) {
     pthread_mutex_t lock{};
     std::memcpy(&lock.__data, &record[at], sizeof lock.__data);
-    if (lock.__data.__owner == self && lock.__data.__lock != 0 && lock.__data.__count == 0 &&
-        lock.__data.__nusers > 0) {
-      return unit.address + at;
+    if (lock.__data.__lock != 0 && lock.__data.__count == 0 && lock.__data.__nusers > 0 &&
+        is_wanted(lock.__data.__owner)) {
+      return unit + at;
     }
   }
   return 0;
+}
+
+bool unlock_own(const MemoryReader& memory, Address unit) {
+  const Address lock = lock_held_by(memory, unit, ::gettid());
+  return lock != 0 && ::pthread_mutex_unlock(reinterpret_cast<pthread_mutex_t*>(lock)) == 0;
 }
 
 Address flush_method(const Unit& locked) {
@@ -254,32 +285,13 @@ int flush_stream(const Unit& locked) {
   return flush(reinterpret_cast<UnitStream*>(locked.stream));
 }
 
-/// The functions behind FLUSH, which only the program's symbol table names.
+/// The functions behind FLUSH, which libgfortran does not export.
 struct HiddenCalls {
-  static constexpr auto kFind = "_gfortrani_find_unit", kUnlock = "_gfortrani_unlock_unit",
-                        kFlushLine = "_gfortrani_fbuf_flush";
-
-  static const auto& functions() {
-    static const auto kFunctions =
-        functions_of_program({kFind, kUnlock, kFlushLine, "buf_flush", "raw_flush"});
-    return kFunctions;
-  }
-
-  static bool has(Address function) {
-    return std::ranges::any_of(functions(),
-                               [&](const auto& known) { return known.second == function; });
-  }
-
-  static Address address_of(const FortranImage& image, const char* name) {
-    const auto found = functions().find(name);
-    const bool is_own = found != functions().end() && overlap({found->second, 1}, image.addresses);
-    return is_own ? found->second : 0;
-  }
-
   explicit HiddenCalls(const FortranImage& image)
-      : find(reinterpret_cast<decltype(find)>(address_of(image, kFind))),
-        unlock(reinterpret_cast<decltype(unlock)>(address_of(image, kUnlock))),
-        flush_line(reinterpret_cast<decltype(flush_line)>(address_of(image, kFlushLine))) {}
+      : find(reinterpret_cast<decltype(find)>(image.function(FortranImage::kFindUnit))),
+        unlock(reinterpret_cast<decltype(unlock)>(image.function(FortranImage::kUnlockUnit))),
+        flush_line(
+            reinterpret_cast<decltype(flush_line)>(image.function(FortranImage::kFlushLine))) {}
 
   bool are_found() const { return find != nullptr && unlock != nullptr && flush_line != nullptr; }
 
@@ -296,17 +308,10 @@ std::optional<std::vector<WrittenUnit>> written_units(
   const MemoryReader memory;
   const std::vector<Extent> places = places_of_roots(memory, image);
   Findings found;
-  // Another thread's OPEN or CLOSE turns the tree, which can hide a branch from one walk. Beside
-  // a thread that does nothing else, each further walk makes a miss about seven times rarer.
-  constexpr int kWalksWithoutNews = 24;
   for (int quiet = 0; quiet < kWalksWithoutNews;) {
     await_changes();
     const std::size_t before = found.written.size();
-    std::set<Address> visited;
-    for (const Extent& place : places) {
-      memory.each_pointer(
-          place, [&](Address, Address word) { walk(memory, image, word, visited, found); });
-    }
+    walk_tree(memory, image, places, found);
     quiet = found.written.size() == before ? quiet + 1 : 0;
   }
   const auto is_unexplained = [&](std::int32_t number) {
@@ -318,10 +323,20 @@ std::optional<std::vector<WrittenUnit>> written_units(
   std::vector<WrittenUnit> units;
   units.reserve(found.written.size());
   for (auto& [number, unit] : found.written) {
-    unit.is_held = own_lock(memory, unit) != 0;
+    unit.is_held = lock_held_by(memory, unit.address, ::gettid()) != 0;
     units.push_back(unit);
   }
   return units;
+}
+
+bool has_open_unit(const FortranImage& image) {
+  const MemoryReader memory;
+  const std::vector<Extent> places = places_of_roots(memory, image);
+  Findings found;
+  for (int walks = 0; walks < kWalksWithoutNews; ++walks) {
+    if (walk_tree(memory, image, places, found)) return true;
+  }
+  return false;
 }
 
 bool was_last_read(const WrittenUnit& unit) {
@@ -330,10 +345,23 @@ bool was_last_read(const WrittenUnit& unit) {
          now.priority == unit.priority && now.mode != Unit::kWriting;
 }
 
-void unlock_if_held(const WrittenUnit& unit) {
-  if (const Address lock = own_lock(MemoryReader(), unit); lock != 0) {
-    ::pthread_mutex_unlock(reinterpret_cast<pthread_mutex_t*>(lock));
-  }
+bool is_in_statement(const WrittenUnit& unit) {
+  return lock_held_by(MemoryReader(), unit.address, kAnyThread) != 0;
+}
+
+void unlock_if_held(const WrittenUnit& unit) { unlock_own(MemoryReader(), unit.address); }
+
+bool unlock_internal_unit(const FortranImage& image, std::int32_t number) {
+  const MemoryReader memory;
+  const std::vector<Extent> places = places_of_roots(memory, image);
+  // A thread may be descheduled while it turns the tree.
+  const Time deadline = clock_now() + std::chrono::seconds(10);
+  do {
+    Findings found;
+    walk_tree(memory, image, places, found);
+    if (unlock_own(memory, found.internal[number])) return true;
+  } while (clock_now() < deadline);
+  return false;
 }
 
 int flush_held(const WrittenUnit& unit) {
@@ -364,7 +392,8 @@ std::optional<int> flush_by_hidden_calls(const FortranImage& image, const Writte
   if (locked == nullptr) return 0;
   const ScopeExit unlocks([&] { calls.unlock(locked); });
   if (locked->stream == 0 || locked->mode != Unit::kWriting) return 0;
-  if (!HiddenCalls::has(flush_method(*locked))) return std::nullopt;
+  const auto is_method = [&](const auto& known) { return known.second == flush_method(*locked); };
+  if (std::ranges::none_of(image.functions, is_method)) return std::nullopt;
   return calls.flush_line(locked, Unit::kWriting) == 0 && flush_stream(*locked) == 0 ? 0 : errno;
 }
 

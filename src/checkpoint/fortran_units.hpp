@@ -5,15 +5,9 @@
 #include <optional>
 #include <vector>
 
-#include "base/extent.hpp"
+#include "checkpoint/fortran_images.hpp"
 
 namespace landfall {
-
-/// The program or shared library that holds a copy of libgfortran.
-struct FortranImage {
-  Extent addresses;
-  std::vector<Extent> variables;  ///< Those that start as zero.
-};
 
 /// A unit that was last written to. No other holds output, since a READ flushes first.
 struct WrittenUnit {
@@ -22,7 +16,7 @@ struct WrittenUnit {
   /// Random, and so tells it from a later unit with that number.
   std::uint32_t priority = 0;
   bool has_buffer = false;
-  /// Stream access keeps output back even under GFORTRAN_UNBUFFERED_ALL.
+  bool is_buffer_dirty = false;
   bool is_stream = false;
   /// Some of its output may not have reached that buffer yet.
   bool may_hold_more = false;
@@ -43,22 +37,32 @@ std::optional<std::vector<WrittenUnit>> written_units(
     const FortranImage& image, const std::function<void()>& await_changes,
     const std::function<bool(std::int32_t)>& may_be_open);
 
-/// For an asynchronous unit with nothing pending.
+/// It has none before its constructor and after its destructor.
+bool has_open_unit(const FortranImage& image);
+
+/// Whether the latest transfer that has begun on the unit is a READ.
 bool was_last_read(const WrittenUnit& unit);
+
+/// Whether any thread is within a statement on the unit.
+bool is_in_statement(const WrittenUnit& unit);
 
 /// A FLUSH that meets the error of an asynchronous transfer leaves its unit locked.
 void unlock_if_held(const WrittenUnit& unit);
+
+/// Unlocks what an internal READ or WRITE has left under `number`, after this thread's FLUSH has
+/// faulted on it. Says whether it has found that record.
+bool unlock_internal_unit(const FortranImage& image, std::int32_t number);
 
 /// Flushes what earlier statements left in a unit that `is_held`, unless it `may_hold_more`. Gives
 /// 0 or an errno.
 int flush_held(const WrittenUnit& unit);
 
-/// Answers as INQUIRE does, for a program that has libgfortran linked into it without that
-/// statement. Gives nothing if the program lacks the means.
+/// Answers as INQUIRE does, for an object that has libgfortran linked into it without that
+/// statement. Gives nothing if the object lacks the means.
 std::optional<bool> is_open_by_hidden_calls(const FortranImage& image, std::int32_t number);
 
-/// Does what FLUSH does, for a program that has libgfortran linked into it without that statement.
-/// Gives 0 or an errno, or nothing if the program lacks the means.
+/// Does what FLUSH does, for an object that has libgfortran linked into it without that statement.
+/// Gives 0 or an errno, or nothing if the object lacks the means.
 std::optional<int> flush_by_hidden_calls(const FortranImage& image, const WrittenUnit& unit);
 
 }  // namespace landfall

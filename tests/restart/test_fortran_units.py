@@ -112,9 +112,66 @@ class Shared(LaunchTest):
     def test_another_thread_may_write_files(self):
         self.finish(self.start_case("results"))
 
+    def test_another_thread_may_close_a_newunit_and_use_its_number(self):
+        self.finish(self.start_case("closing"))
+        self.assertEqual((self.folder / "line").read_text(), "buffered\n")
+
+    def test_an_asynchronous_read_holds_up_no_checkpoint_if_its_unit_only_reads(self):
+        self.pipe("commands")
+        self.assertRegex(self.succeeds(self.start_case("read")), "from step 2: .*SIGKILL")
+
+    def test_an_asynchronous_read_that_may_hide_a_write_ends_the_attempt(self):
+        self.pipe("commands")
+        self.assertRegex(self.succeeds(self.start_case("readwrite")),
+                         'from step 1: .*unit 9, .* waits for input: open it with action="read"')
+
+    def test_an_asynchronous_pipe_keeps_its_input(self):
+        self.pipe("commands").write(b"ab")
+        self.assertRegex(self.succeeds(self.start_case("readwrite")), "from step 2: .*SIGKILL")
+
 
 class Static(Shared):
     PROGRAM = BIN / "static_unit_forms"
+
+
+class Hidden(LaunchTest):
+    """A static libgfortran that exports nothing, under a driver in C."""
+
+    def run_driver(self, name, *arguments):
+        return self.launch("--max-restarts 1", BIN / f"{name}_driver", *arguments)
+
+    def test_it_is_flushed(self):
+        self.succeeds(self.run_driver("hidden"))
+        self.assertEqual((self.folder / "series").read_text(), "buffered\n")
+
+    def test_stripped_it_fails_a_checkpoint_that_would_lose_output(self):
+        self.fails(self.run_driver("nameless"), "cannot flush", "static libgfortran in the program")
+
+    def test_stripped_it_fails_none_without_output(self):
+        self.succeeds(self.run_driver("nameless", "quiet"))
+
+    def test_stripped_it_may_be_flushed_by_the_program(self):
+        self.succeeds(self.run_driver("nameless", "flush"))
+        self.assertEqual((self.folder / "series").read_text(), "buffered\n")
+
+
+class Late(LaunchTest):
+    """A libgfortran that is loaded after the library."""
+
+    def run_host(self, *libraries):
+        job = self.launch("--max-restarts 1", BIN / "late_fortran_host",
+                          *(BIN / f"lib{name}.so" for name in libraries))
+        self.assertNotIn("restart 1", self.succeeds(job))
+
+    def test_a_constructor_may_wait_for_the_checkpoint(self):
+        for model in "buffering_model", "model_without_gnu_hash":
+            with self.subTest(model):
+                (self.folder / "line").write_text("")
+                self.run_host(model, "checkpoint_in_constructor")
+                self.assertEqual((self.folder / "line").read_text(), "buffered")
+
+    def test_another_thread_may_load_and_unload_it(self):
+        self.run_host("buffering_model")
 
 
 if __name__ == "__main__":

@@ -13,6 +13,15 @@ module unit_cases
       import
       integer(c_int), value :: status
     end subroutine
+    integer(c_int) function c_access(path, mode) bind(c, name="access")
+      import
+      character(kind=c_char), intent(in) :: path(*)
+      integer(c_int), value :: mode
+    end function
+    subroutine usleep(microseconds) bind(c)
+      import
+      integer(c_int), value :: microseconds
+    end subroutine
     subroutine pthread_create(thread, attributes, start, argument) bind(c)
       import
       integer(c_long), intent(out) :: thread
@@ -27,6 +36,7 @@ module unit_cases
   type(lf_job) :: job
   real, target :: state = 0
   integer :: last_number = 10
+  integer :: closed_unit, held_unit
 
 contains
 
@@ -150,6 +160,69 @@ contains
       end do
       close (unit)
     end do
+  end subroutine
+
+  ! The checkpoint has listed both units, and waits for the held one. The file comes back on the
+  ! same descriptor, so that the checkpoint takes the closed unit for open.
+  integer function unit_is_closed() result(nothing)
+    character(20) :: text
+
+    open (31, file="holding")
+    call usleep(1000000)
+    close (closed_unit)
+    write (text, "(a)") "results"
+    open (30, file="line", action="read")
+    nothing = 0
+  end function
+
+  subroutine close_while_holding() bind(c)
+    character(20) :: text
+
+    write (held_unit, *) unit_is_closed()
+    call usleep(500000)
+    write (text, "(a)") "results"
+    open (32, file="number_is_free")
+    call usleep(huge(1))
+  end subroutine
+
+  subroutine await_file(name)
+    character(*), intent(in) :: name
+
+    do
+      if (c_access(name // c_null_char, 0) == 0) exit
+      call usleep(1000)
+    end do
+  end subroutine
+
+  ! A flush by number then meets the remains of an internal WRITE.
+  subroutine save_beside_close()
+    closed_unit = opened("line", STREAM, FORMATTED, 2, 3)
+    held_unit = opened("held", STREAM, FORMATTED, 2, 3)
+    call write_word(closed_unit, STREAM, FORMATTED)
+    call write_word(held_unit, STREAM, FORMATTED)
+    call start(c_funloc(close_while_holding))
+    call await_file("holding")
+    call checkpoint()
+    call await_file("number_is_free")
+  end subroutine
+
+  ! The pipe holds "ab", or nothing.
+  subroutine read_asynchronously(action)
+    character(*), intent(in) :: action
+    character, asynchronous, save :: letters(2) = " "
+    integer :: stat
+
+    call checkpoint()
+    open (9, file="commands", access="stream", asynchronous="yes", action=action)
+    read (9, asynchronous="yes") letters(1)
+    call lf_checkpoint(job, 2, [lf_array(state)], stat)
+    if (stat /= LF_OK) call quick_exit(1)
+    if (action == "readwrite") then
+      wait (9)
+      read (9) letters(2)
+      if (any(letters /= ["a", "b"])) error stop "the checkpoint has dropped input"
+    end if
+    call raise(9)
   end subroutine
 
   ! The error of an asynchronous READ is for the program's WAIT.
@@ -284,6 +357,10 @@ program unit_forms
         do step = 1, 500
           call checkpoint()
         end do
+      case ("closing")
+        call save_beside_close()
+      case ("read", "readwrite")
+        call read_asynchronously(trim(name))
       case ("past_end")
         call read_past_end()
       case ("too_large")

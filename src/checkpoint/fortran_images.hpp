@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/extent.hpp"
+
+namespace landfall {
+
+/// The program or shared library that holds a copy of libgfortran.
+struct FortranImage {
+  static constexpr std::string_view kInquire = "_gfortran_st_inquire";
+  static constexpr std::string_view kFlush = "_gfortran_st_flush";
+  // FLUSH is made of these, which a static libgfortran has even without that statement.
+  static constexpr std::string_view kFindUnit = "_gfortrani_find_unit";
+  static constexpr std::string_view kUnlockUnit = "_gfortrani_unlock_unit";
+  static constexpr std::string_view kFlushLine = "_gfortrani_fbuf_flush";
+  static constexpr std::string_view kFlushBuffered = "buf_flush", kFlushUnbuffered = "raw_flush";
+
+  /// 0 if the image lacks it, or a symbol for it.
+  std::uintptr_t function(std::string_view name) const {
+    const auto found = functions.find(std::string(name));
+    return found != functions.end() ? found->second : 0;
+  }
+
+  std::string path;  ///< Empty for the program.
+  Extent addresses;
+  std::vector<Extent> variables;  ///< Those that start as zero.
+  std::multimap<std::string, std::uintptr_t> functions;
+};
+
+/// Finds each copy, also one without any symbol, and keeps it loaded during its visit. Unless it
+/// `is_ready`, another thread may be loading or unloading it.
+void for_each_fortran_image(const std::function<void(const FortranImage&, bool is_ready)>& visit);
+
+}  // namespace landfall
