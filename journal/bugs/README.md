@@ -59,7 +59,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [short-slices-end-lossy-job](short-slices-end-lossy-job.md) | A job that runs in slices of 0.1 s on a lossy network may be ended |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
-| [twin-launchers-run-on-both-sides-of-cut](twin-launchers-run-on-both-sides-of-cut.md) | If a launcher that is only cut off is started again, both sides of a cut can run the job |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
@@ -461,6 +460,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [timeline-of-next-container-run-is-stale](timeline-of-next-container-run-is-stale.md) | Under MPICH in a container, a new run left the old run's timeline in place |
 | [timeline-thread-keeps-failed-rank-alive](timeline-thread-keeps-failed-rank-alive.md) | With `--timeline`, a survivor whose last thread had ended never exited |
 | [timelines-side-by-side-lost-in-rank-containers](timelines-side-by-side-lost-in-rank-containers.md) | With a container for each rank under MPICH, jobs side by side erased each other's timelines |
+| [twin-launchers-run-on-both-sides-of-cut](twin-launchers-run-on-both-sides-of-cut.md) | If a launcher that is only cut off is started again, both sides of a cut could run the job |
 | [two-jobs-pass-the-memory-check](two-jobs-pass-the-memory-check.md) | Two jobs that start together could both pass the check of free memory |
 | [two-node-launcher-calls-finished-job-failed](two-node-launcher-calls-finished-job-failed.md) | In a job of two nodes, a replaced launcher still said that the finished job had failed |
 | [two-nodes-follow-each-other](two-nodes-follow-each-other.md) | Two survivors each took the other's verdict |

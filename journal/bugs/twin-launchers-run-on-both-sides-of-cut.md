@@ -7,10 +7,13 @@ side of the cut. Each side restarted from the same checkpoint, and all four laun
 
 **Cause.** Any two sets of N out of N + K node ranks overlap, but here the rank that they share has two launchers.
 
-**Open.** No rule among the launchers covers every form. If a job of two nodes is cut in half, and the missing launcher is started again on each
+**Why it stayed open.** No rule among the launchers covers every form. If a job of two nodes is cut in half, and the missing launcher is started again on each
 side, each side sees exactly what it sees in the documented recovery of a lost machine.
 
 **Considered and not built.** For the form above, which needs K = N - 1, node 0 could ignore a launcher whose successor it has met. But the old
 one would hold that rank's connection and keep the successor out, and a job whose successor has really died could no longer use it.
 
-**Test.** `known.twin-launchers-run-on-both-sides-of-cut`.
+**Fixed** in 0.5.0. Processes vote, not node ranks, and a restart needs a majority of the [votes](../votes.md). Of two nodes that are cut in half,
+only the side with the old launcher 1 goes on, unless the operator vouches for the other.
+
+**Test.** `restart.twins`, `restart.simulator.twins` and `restart.model_of_votes`.

@@ -56,10 +56,13 @@ class LauncherBootstrap final : public Bootstrap {
     constexpr std::size_t kLongestMessage = 2000;
     constexpr int kTries = 10;
     constexpr int kMillisecondsBetween = 50;
-    const std::string request = pack({kReportRequest, std::to_string(rank_),
-                                      error.rank() < 0 ? "" : std::to_string(error.rank()),
-                                      error.node() < 0 ? "" : std::to_string(error.node()),
-                                      std::string(error.what()).substr(0, kLongestMessage)});
+    const bool is_unheard = error.rank() < 0 && error.node() >= 0 &&
+                            (error.code() == Code::startup || error.code() == Code::node_silent);
+    const std::string request =
+        pack({kReportRequest, std::to_string(rank_),
+              error.rank() < 0 ? "" : std::to_string(error.rank()),
+              error.node() < 0 ? "" : std::to_string(error.node()),
+              std::string(error.what()).substr(0, kLongestMessage), is_unheard ? "unheard" : ""});
     // A launcher that is stopped or swamped must not hold up this rank's error.
     for (int tries = 0; tries < kTries; ++tries) {
       const auto sent =

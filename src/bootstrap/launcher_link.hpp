@@ -25,7 +25,8 @@ inline constexpr const char* kGatherRequest = "gather";
 inline constexpr const char* kJoinedRequest = "joined";
 /// Fields: kind, rank.
 inline constexpr const char* kLeftRequest = "left";
-/// Fields: kind, rank, the rank at fault or nothing, the node at fault or nothing, message.
+/// Fields: kind, rank, the rank at fault or nothing, the node at fault or nothing, message,
+/// and whether the error is that the node was not heard.
 inline constexpr const char* kReportRequest = "report";
 inline constexpr std::size_t kLargestRequest = std::size_t{64} * 1024;
 

@@ -104,6 +104,10 @@ void add_restart_options(CLI::App& app, RestartPolicy& policy) {
   add("--spare-nodes", "K",
       "Further launchers, with the next node ranks, that wait to replace a lost one (default: 0)",
       policy.spare_nodes, kMaxNodes - 1);
+  app.add_flag("--predecessor-is-dead", policy.predecessor_is_dead,
+               "Vouch that every launcher of this run that was started again is dead, and not just "
+               "cut off or paused. If one is not, the job may run twice")
+      ->group("Restarts");
 }
 
 void add_setting_options(CLI::App& app, const std::vector<std::string_view>& names) {

@@ -4,7 +4,9 @@ find_path(ASIO_INCLUDE_DIR asio.hpp REQUIRED)
 # The part that owns no socket, process or clock, which the simulator runs too.
 add_library(landfall_attempts STATIC
   layout.cpp run_id.cpp
-  restart/ledger.cpp restart/ownership.cpp restart/attempt_agreement.cpp restart/planner.cpp restart/status.cpp)
+  restart/ledger.cpp restart/ownership.cpp
+  restart/agreement_planning.cpp restart/agreement_running.cpp restart/agreement_runs.cpp
+  restart/attempt_agreement.cpp restart/planner.cpp restart/roll.cpp restart/status.cpp)
 target_link_libraries(landfall_attempts PUBLIC landfall_bootstrap
                                           PRIVATE nlohmann_json::nlohmann_json)
 
@@ -14,7 +16,7 @@ add_library(landfall_launcher STATIC
   rendezvous/tls_connection.cpp rendezvous/endpoint.cpp rendezvous/event_loop.cpp rendezvous/guest.cpp
   rendezvous/host.cpp rendezvous/hub.cpp rendezvous/key_exchange.cpp rendezvous/tls.cpp
   restart/attempt_line.cpp restart/checkpoint_service.cpp restart/mesh.cpp restart/restarter.cpp
-  restart/standard_input.cpp)
+  restart/data_probe.cpp restart/standard_input.cpp restart/vote_record.cpp)
 target_include_directories(landfall_launcher SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})
 target_link_libraries(landfall_launcher PUBLIC landfall_attempts
                                         PRIVATE OpenSSL::SSL PkgConfig::ISAL PkgConfig::SODIUM)

@@ -76,11 +76,12 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
     outcome_.note_join(rank, Outcome::Witness::bootstrap);
   } else if (is_message(request, kLeftRequest, 1)) {
     outcome_.note_leave(rank, Outcome::Witness::bootstrap);
-  } else if (is_message(request, kReportRequest, 4)) {
+  } else if (is_message(request, kReportRequest, 5)) {
     const auto number = [](const std::string& text) {
       return text.empty() ? -1 : static_cast<int>(parse_count(text, 0, kMaxRanks));
     };
     outcome_.note_report(rank, request[4], number(request[2]), number(request[3]));
+    if (!request[5].empty()) outcome_.note_unheard_node();
   } else if (is_message(request, kShortageRequest, 2)) {
     const JobLayout& layout = launch_.layout;
     outcome_.note_shortage(

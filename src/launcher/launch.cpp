@@ -29,6 +29,10 @@ void check_nodes(const Launch& launch) {
   if (spares > 0 && launch.restarts.max_restarts == 0) {
     throw Error(Code::invalid_argument, "--spare-nodes needs --max-restarts of 1 or more");
   }
+  if (launch.restarts.predecessor_is_dead && (!launch.seat || launch.restarts.max_restarts == 0)) {
+    throw Error(Code::invalid_argument,
+                "--predecessor-is-dead needs --node-rank, and --max-restarts of 1 or more");
+  }
   if (spares >= nodes) {
     throw Error(Code::invalid_argument,
                 fmt::format("--spare-nodes is {}, but must be less than the {} of --nodes, or both "

@@ -21,6 +21,7 @@ struct Seat {
 struct RestartPolicy {
   int max_restarts = 0;
   int spare_nodes = 0;
+  bool predecessor_is_dead = false;
 };
 
 struct Launch {

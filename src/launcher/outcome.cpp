@@ -33,6 +33,12 @@ bool Outcome::is_in_a_job(int rank) const {
   return std::max(one.joins, other.joins) > std::max(one.leaves, other.leaves);
 }
 
+bool Outcome::has_joined_a_job() const {
+  return std::ranges::any_of(tallies_, [](const auto& entry) {
+    return entry.first.second == Witness::job && entry.second.joins > 0;
+  });
+}
+
 void Outcome::note_leave(int rank, Witness witness) {
   ++tallies_[{rank, witness}].leaves;
   if (!is_in_a_job(rank)) have_left_.insert(rank);

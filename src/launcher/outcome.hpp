@@ -27,6 +27,8 @@ class Outcome {
   void note_error(const std::string& message);
   /// An error from `reporter`. The rank and the node at fault are -1 if it names none.
   void note_report(int reporter, const std::string& message, int rank, int node);
+  /// A rank's error was that some node went unheard.
+  void note_unheard_node() { has_unheard_node_ = true; }
   /// The failure is that the program cannot be run, which is bad input.
   void note_bad_program() { exit_status_ = 2; }
   /// The first node to be blamed stays so.
@@ -48,6 +50,9 @@ class Outcome {
   int blamed_node() const { return blamed_node_; }
   /// The node whose lack of memory seems to have made the ranks here give up, or -1.
   int short_node() const;
+  bool has_unheard_node() const { return has_unheard_node_; }
+  /// Whether any rank here ever has.
+  bool has_joined_a_job() const;
   bool is_in_a_job(int rank) const;
   bool failed() const { return !cause_.empty(); }
   const std::string& cause() const { return cause_; }
@@ -83,6 +88,7 @@ class Outcome {
   std::set<int> ended_alone_;  ///< Nodes where a rank surely knew of none when it ended.
   bool a_rank_was_interrupted_ = false;
   bool has_bad_exit_ = false;
+  bool has_unheard_node_ = false;
   std::set<int> have_left_;
   std::map<std::pair<int, Witness>, Tally> tallies_;  ///< By rank.
   std::vector<int> stragglers_;

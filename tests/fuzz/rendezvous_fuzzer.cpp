@@ -20,7 +20,7 @@ void require(bool condition) {
 void as_statuses(std::string_view input) try {
   using namespace std::chrono_literals;
   Time now;
-  AttemptAgreement agreement({3, 1, 2, 3s, 60s}, 0, 1, {"run"}, now);
+  AttemptAgreement agreement({3, 1, 2, 3s, 60s}, {0, 1}, {"run"}, now);
   for (const std::string& field : unpack(input)) {
     if (auto status = decode_status(field, 3, 4)) {
       require(decode_status(encode(*status), 3, 4).has_value());

@@ -25,6 +25,7 @@ std::string packed_status(int launcher) {
     plan.tag = 9;
     plan.restarts = 1;
     plan.members = {{0, 1, 0}, {1, 0, 0}, {2, 0, 0}};
+    plan.roll = landfall::first_roll({{0, 1}, {1, 2}, {2, 3}});
     plan.news.push_back('x');
   }
   return landfall::pack({landfall::encode(status)});

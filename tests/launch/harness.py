@@ -140,6 +140,12 @@ class LaunchTest(unittest.TestCase):
         return [pid for pid in pids if wanted.items() <= environment_of(pid).items()
                 and name in (None, status_of(pid, "Name"))]
 
+    def vote_records(self):
+        """The files in which this test's live launchers keep their votes."""
+        files = (link.resolve() for pid in self.processes("landfall-keeper")
+                 for link in Path(f"/proc/{pid}/fd").iterdir())
+        return [file for file in files if file.name.startswith("landfall-vote-")]
+
     def start(self, *command, env=None, **options):
         inherited = {key: value for key, value in os.environ.items()
                      if not key.startswith(("LANDFALL_", "SLURM_", "PMI"))}

@@ -119,4 +119,9 @@ set_tests_properties(restart.runs.Allocations PROPERTIES LABELS no-sanitizer)
 set_property(TEST restart.checkpoints.Spares restart.checkpoints.Memory restart.machines.Silences
              restart.machines.Losses PROPERTY PROCESSORS 2)
 set_property(TEST restart.machines.Crashes PROPERTY PROCESSORS 3)
+add_restart_tests(twins Spares Halves Successors Heirs InTurn)
+add_restart_tests(data_network Cables Switches Pairs ClosedPorts DeadNetworks)
+add_test(NAME restart.model_of_votes
+         COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/model_of_votes.py)
+set_tests_properties(restart.model_of_votes PROPERTIES LABELS "sim;no-sanitizer" TIMEOUT 300)
 add_subdirectory(sim)

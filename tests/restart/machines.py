@@ -15,6 +15,7 @@ def ip(line):
 
 class MachinesTest(LaunchTest):
     NODES, SPARES = 4, 1
+    IDLE = 0  # Further machines, on which no launcher runs at first.
     PORT = 7400
     made = 0
 
@@ -26,7 +27,7 @@ class MachinesTest(LaunchTest):
         self.point_name_at(0)
         for bridge in (self.bridge, self.bridge + "b"):
             ip(f"link add {bridge} up type bridge")
-        for machine in range(self.NODES + self.SPARES):
+        for machine in range(self.NODES + self.SPARES + self.IDLE):
             name = self.name(machine)
             ip(f"netns add {name}")
             ip(f"link add {name} up master {self.bridge} type veth peer name wire netns {name}")
@@ -104,7 +105,8 @@ def main_in_a_sandbox():
         os.environ["PATH"] += ":/usr/sbin:/sbin"  # For nft, which only root has on its path.
         os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc",
                               "--kill-child", sys.executable, "-B", *sys.argv])
-    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
+    for folder in ("/run", "/dev/shm"):
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", folder], check=True)
     for name, text in (("hosts", ""), ("nsswitch.conf", "hosts: files\n")):
         with open(f"/run/{name}", "w") as own:
             own.write(text)

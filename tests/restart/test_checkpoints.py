@@ -533,9 +533,12 @@ class Meeting(LaunchTest):
                                     f"{patience}", SAVER, "restore", "save=1", "await_error")
         first, second, spare = (start(node, "5s") for node in range(3))
         first.await_text("saved")
+        records = self.vote_records()
         self.kill_launcher(first)
         spare.await_text("saved")
         self.kill_launcher(second)
+        for record in records:
+            record.unlink(missing_ok=True)  # As a reboot does.
         returned = [start(node, "10s") for node in (0, 1)]
         self.fails(spare, "too few launchers remember the job")
         for job in returned:

@@ -20,6 +20,7 @@ void EventLoop::wait(std::initializer_list<int> fds, Time deadline) {
   std::vector<asio::posix::stream_descriptor> watched;
   watched.reserve(fds.size());
   for (const int fd : fds) {
+    if (fd < 0) continue;
     watched.emplace_back(*context_, fd)
         .async_wait(asio::posix::descriptor_base::wait_read, [](const std::error_code&) {});
   }

@@ -20,6 +20,7 @@ class EventLoop {
   ~EventLoop();
 
   /// Returns when one of `fds` is readable, a connection has news, or the deadline has come.
+  /// Negative ones are ignored.
   void wait(std::initializer_list<int> fds, Time deadline);
 
   asio::io_context& context() { return *context_; }

@@ -26,6 +26,16 @@ struct Reaping {
   int blamed_place = -1;
   int short_place = -1;          ///< Its lack of memory made the ranks here give up.
   bool ranks_have_left = false;  ///< All of them left the job in good order.
+  bool have_joined = true;       ///< Any of them has joined a Job.
+  bool saw_silence = false;      ///< Their error was that some node went unheard.
+};
+
+/// Who a launcher is, as it starts.
+struct Credentials {
+  int launcher = 0;
+  std::uint64_t incarnation = 0;
+  Vote inherited{};      ///< From a predecessor that is proved dead.
+  bool vouches = false;  ///< As in Status.
 };
 
 /// How far the ranks on this machine are.
@@ -44,11 +54,13 @@ enum class RankProgress {
 /// An attempt has succeeded if all its members have. Another may follow only once a member is known
 /// to have failed before its ranks left, so no launcher restarts what another takes for finished.
 ///
-/// The owner passes on what has happened, calls advance(), acts on status().phase, and sends
-/// take_announcement() to every launcher that it can reach.
+/// The owner passes on what has happened, calls advance(), acts on status().phase, records
+/// status().vote, and then sends take_announcement() to every launcher that it can reach.
+///
+/// The agreement_*.cpp files hold the methods for runs, for planning, and for a running attempt.
 class AttemptAgreement {
  public:
-  AttemptAgreement(const AttemptRules& rules, int launcher, std::uint64_t incarnation, RunId run_id,
+  AttemptAgreement(const AttemptRules& rules, const Credentials& credentials, RunId run_id,
                    Time now);
 
   /// Statuses of one sender come in order, and were made after this launcher started.
@@ -61,6 +73,8 @@ class AttemptAgreement {
   void note_interrupt(const std::string& cause);
   /// This machine is going away. The launcher leaves once its ranks are gone, and the others go on.
   void note_shutdown();
+  /// As in Status.
+  void note_data_network(std::uint32_t address, std::uint16_t port, std::vector<int> unreachable);
 
   // About the attempt here, while the phase is `running` or `ending`.
   void note_progress(RankProgress progress) { progress_ = progress; }
@@ -85,8 +99,21 @@ class AttemptAgreement {
   Badge::Stage stage() const;
   /// Whether it is heard, and not turned away.
   bool is_present(int launcher) const;
+  /// The last that was heard, or an empty one.
+  const Status& status_of(int launcher) const;
+  /// Whether all members of the running attempt know who votes on the next. Until then, the loss of
+  /// one may leave too few votes, so the ranks wait.
+  bool has_settled_votes() const;
+  /// As in Prospect, once the obstacle has lasted for a while.
+  std::string advice() const;
 
  private:
+  /// Time for a launcher that is alive to be heard as it now is.
+  static constexpr Duration kSettling = std::chrono::seconds(3);
+  /// A shorter cut can reach the silence limit, with a heartbeat's period and the new call after
+  /// it.
+  static constexpr Duration kCallingAgain = std::chrono::seconds(2);
+
   /// What has become of a member's ranks in the current attempt.
   enum class Fate { unknown, succeeded, failed_after_leaving, broken };
 
@@ -106,11 +133,11 @@ class AttemptAgreement {
     Duration heard_at{};
   };
 
-  const Status& status_of(int launcher) const;
   bool is_gone(const Member& member) const;
   bool is_silent(const Peer& peer) const;
   bool turn_away(const Status& status);
-  void join_run(std::uint64_t run);
+  void join_run(std::uint64_t run, const Roll& roll);
+  void vote_in(std::uint64_t run);
   void remember_run(const Status& peer);
   void forget_given_up_run();
   void note_fate(const Status& status);
@@ -123,6 +150,7 @@ class AttemptAgreement {
   bool awaits_silence_limit() const;
   bool may_yet_follow_quitter() const;
   void wait_as_idle();
+  bool may_yet_be_excused();
   const Badge* outsider_at(int launcher) const;
   const Badge* overtaker() const;
   bool is_left_over() const;
@@ -140,6 +168,8 @@ class AttemptAgreement {
   void await_members();
   void record_start(AttemptPlan plan);
   void watch_attempt();
+  bool have_all_members_the_roll() const;
+  void keep_roll();
   void await_outcome();
   std::string trouble_with(int place) const;
   void list_the_unheard();
@@ -158,7 +188,9 @@ class AttemptAgreement {
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
+  bool saw_silence_ = false;  ///< As in Reaping.
   std::optional<Quitter> quitter_;
+  std::string advice_;
 
   // Times count only while this launcher runs, so that its own pause makes nobody absent.
   Time last_advance_;
@@ -167,6 +199,8 @@ class AttemptAgreement {
   Duration waiting_since_{};  ///< For an attempt to start, or for news of its end.
   std::optional<Duration> plannable_since_;
   std::optional<Duration> lost_since_;
+  Duration advised_since_{};
+  std::optional<Duration> unreachable_since_;  ///< The ranks here have formed no Job since.
   Duration announced_at_{};
   std::vector<int> announced_unheard_;
 };

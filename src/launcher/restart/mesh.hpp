@@ -40,6 +40,7 @@ class Mesh {
   /// Gives what is still unsent a moment to go out, and hangs up.
   void finish();
 
+  std::uint32_t host_of(int launcher) const { return peers_[launcher].address; }
   /// Whether its machine answers, even if the launcher is stopped.
   bool is_answered(int launcher) const;
   /// The address by which this machine reaches the others, or nothing if it is loopback.

@@ -70,17 +70,20 @@ std::vector<int> lost_places(const Launchers& holders, const Checkpoint& base, i
   });
 }
 
-/// Drops those with the most dead links, and among equals the last, until all hear each other.
+/// Drops those with the most dead links, and among equals the last, until all hear each other and
+/// reach each other on the data network.
 void drop_the_unconnected(Launchers& candidates, int launchers) {
   for (;;) {
     std::vector<int> dead_links(launchers, -1);
     for (const Status* each : candidates) dead_links[each->launcher] = 0;
     for (const Status* each : candidates) {
-      for (const int other : each->unheard) {
-        if (dead_links[other] < 0) continue;
+      const auto count = [&](int other) {
+        if (dead_links[other] < 0) return;
         ++dead_links[other];
         ++dead_links[each->launcher];
-      }
+      };
+      std::ranges::for_each(each->unheard, count);
+      std::ranges::for_each(each->unreachable, count);
     }
     const int most = std::ranges::max(dead_links);
     if (most <= 0) return;
@@ -131,6 +134,92 @@ Prospect obstacle(std::string text, bool is_loss = false) {
   return {std::nullopt, std::move(text), is_loss};
 }
 
+/// Names the launcher that reaches the fewest others on the data network, or is empty.
+std::string describe_data_network(const Launchers& idle) {
+  const Status* worst =
+      std::ranges::max(idle, {}, [](const Status* each) { return each->unreachable.size(); });
+  if (worst->unreachable.empty()) return "";
+  return fmt::format("launcher {} did not reach {} over UDP on the data network", worst->launcher,
+                     name_all("launcher", worst->unreachable));
+}
+
+/// What the idle launchers know together of the votes.
+class Poll {
+ public:
+  explicit Poll(const Launchers& idle)
+      : run_(std::ranges::max(idle, {}, &Status::run)->run),
+        roll_(std::ranges::max(idle, {},
+                               [&](const Status* each) {
+                                 return std::pair(each->run == run_, each->roll.version());
+                               })
+                  ->roll),
+        known_ballot_(latest_history(idle).ballot) {}
+
+  std::uint64_t run() const { return run_; }
+  const Roll& roll() const { return roll_; }
+
+  /// A vote does not count if an earlier holder ran an attempt that none here knows of, since that
+  /// may have confirmed a later checkpoint.
+  bool counts(const Status& status) const {
+    return is_on(roll_, status.launcher, status.vote_in(run_)) &&
+           (status.vote.run != run_ || status.vote.started <= known_ballot_);
+  }
+
+  /// Why these launchers may not run an attempt, if they may not.
+  std::optional<Prospect> objection(const Launchers& members, int spares) const {
+    const std::vector<int> missing = missing_votes(roll_, cast(members, false));
+    if (run_ != 0 && missing.empty()) return std::nullopt;
+    // Without votes only a count can show that one was in the last attempt, which left out
+    // `spares` launchers.
+    if (run_ == 0 || std::ranges::count_if(members, &Status::caught_up) <= spares) {
+      return obstacle(
+          "too few launchers remember the job to tell its last checkpoint, and no other came back");
+    }
+    if (missing_votes(roll_, cast(members, true)).empty()) return std::nullopt;
+    std::vector<int> successors;
+    for (const Status* each : members) {
+      if (std::ranges::binary_search(missing, each->launcher) && !each->vouches)
+        successors.push_back(each->launcher);
+    }
+    if (successors.empty()) return obstacle(name_all("launcher", missing) + " did not come back");
+    std::ranges::sort(successors);
+    const std::string name = name_all("launcher", successors);
+    Prospect prospect = obstacle(fmt::format(
+        "the job may be running behind a cut with the earlier {0}, and no {0} came with "
+        "--predecessor-is-dead",
+        name));
+    prospect.advice = fmt::format(
+        "the job may be running behind a cut with the earlier {0}. If that is dead, interrupt the "
+        "new {0} and start it again with --predecessor-is-dead",
+        name);
+    return prospect;
+  }
+
+ private:
+  Voters cast(const Launchers& members, bool trusts_operator) const {
+    Voters votes;
+    for (const Status* each : members) {
+      if (trusts_operator && each->vouches) {
+        votes[each->launcher] = kAnyVote;
+      } else if (counts(*each)) {
+        votes[each->launcher] = each->vote_in(run_);
+      }
+    }
+    return votes;
+  }
+
+  std::uint64_t run_;
+  const Roll& roll_;
+  std::uint32_t known_ballot_;
+};
+
+bool was_excused(const Launchers& idle) {
+  const std::uint64_t tag = latest_history(idle).tag;
+  return std::ranges::any_of(idle, [&](const Status* each) {
+    return each->history.tag == tag && each->history.is_excused;
+  });
+}
+
 /// The last attempt counts against the launcher that most of its members blame. A node with a dead
 /// network card blames others, so its own word would not do.
 Faults count_faults(const Launchers& idle) {
@@ -150,7 +239,7 @@ Faults count_faults(const Launchers& idle) {
       culprit = short_one;
   }
   Faults faults = latest.faults;
-  if (culprit >= 0) ++faults[culprit];
+  if (culprit >= 0) faults[culprit] += was_excused(idle) ? kFaultsOfABadMachine : 1;
   return faults;
 }
 
@@ -167,15 +256,16 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   }
 
   // Only the job's own nodes may begin it, or a spare and a rebooted node could begin it again.
-  const bool is_first = std::ranges::none_of(
-      idle, [](const Status* each) { return each->caught_up || each->heard_of_run != 0; });
+  const Poll poll(idle);
+  const bool is_first = poll.run() == 0 && std::ranges::none_of(idle, &Status::heard_of_run);
   Launchers chosen = idle;
   if (is_first) std::erase_if(chosen, [&](const Status* each) { return each->launcher >= places; });
   std::erase_if(chosen, [&](const Status* each) {
     return faults.contains(each->launcher) && faults.at(each->launcher) >= too_many;
   });
   std::ranges::stable_sort(chosen, std::greater(), [&](const Status* each) {
-    return std::tuple(holding_of(*each, base) != nullptr, each->history.ballot, each->caught_up);
+    return std::tuple(holding_of(*each, base) != nullptr, poll.counts(*each), each->history.ballot,
+                      each->caught_up);
   });
   drop_the_unconnected(chosen, places + spares);
   const auto missing = [&] {
@@ -183,24 +273,34 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
       for (const Status* each : chosen) present[each->launcher] = true;
     });
   };
-  if (std::ssize(chosen) < places) {
+  const bool has_enough = std::ssize(chosen) >= places;
+  if (has_enough) chosen.resize(places);
+  const bool has_checkpoint = lost_places(chosen, base, places).empty();
+  if (const std::string trouble = describe_data_network(idle);
+      !trouble.empty() && !(has_enough && has_checkpoint)) {
+    return {std::nullopt, trouble, false, trouble + ". Check the cables, switches and firewalls"};
+  }
+  if (!has_enough) {
     return obstacle(is_first ? name_all("node", missing()) + " did not join"
                              : "no spare is left, and " + name_all("launcher", missing()) +
                                    " did not come back");
   }
-  chosen.resize(places);
-  if (!lost_places(chosen, base, places).empty()) {
+  if (!has_checkpoint)
     return obstacle("the launchers that hold the checkpoint did not reach each other");
-  }
-  // The last attempt left out `spares` launchers, so one more than that includes a member of it.
-  if (!is_first && std::ranges::count_if(chosen, &Status::caught_up) <= spares) {
-    return obstacle(
-        "too few launchers remember the job to tell its last checkpoint, and no other came back");
-  }
+  if (auto objection = is_first ? std::nullopt : poll.objection(chosen, spares)) return *objection;
 
   AttemptPlan plan;
-  for (const Status* each : idle) plan.ballot = std::max(plan.ballot, each->ballot + 1);
-  plan.restarts = latest.ballot == 0 ? 0 : latest.restarts + 1;
+  plan.run = poll.run();
+  for (const Status* each : idle) {
+    const std::uint32_t inherited = each->vote.run == plan.run ? each->vote.accepted : 0;
+    plan.ballot = std::max({plan.ballot, each->ballot + 1, inherited + 1});
+  }
+  plan.is_first = is_first;
+  plan.is_retry = was_excused(idle);
+  plan.restarts = is_first ? 0 : latest.restarts + (plan.is_retry ? 0 : 1);
+  Voters founders;
+  for (const Status* each : chosen) founders[each->launcher] = each->incarnation;
+  plan.roll = is_first ? first_roll(founders) : poll.roll();
   plan.base = base;
   plan.faults = faults;
   plan.input = std::ranges::max(idle, {}, &Status::input)->input;

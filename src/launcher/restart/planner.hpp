@@ -9,10 +9,13 @@ namespace landfall {
 
 /// What a set of idle launchers can do.
 struct Prospect {
-  /// Without its run, tag or cause. Its news say only who replaces whom.
+  /// Without its tag or cause, and a first plan without its run. Its news say only who replaces
+  /// whom.
   std::optional<AttemptPlan> plan;
   std::string obstacle;  ///< Why there is no plan.
   bool is_loss = false;  ///< The obstacle is that pieces of the checkpoint are missing.
+  /// What the operator can do about the obstacle while the launchers wait, if they may not know.
+  std::string advice{};
 };
 
 /// Chooses the checkpoint to restore, and a launcher for each place. `idle` is sorted by launcher,

@@ -8,11 +8,15 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/format.hpp"
 #include "base/log.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/attempt_line.hpp"
+#include "launcher/restart/data_probe.hpp"
 #include "launcher/restart/standard_input.hpp"
+#include "launcher/restart/vote_record.hpp"
 #include "launcher/supervisor.hpp"
+#include "settings/interface.hpp"
 
 namespace landfall {
 namespace {
@@ -65,6 +69,20 @@ Launch at_place(Launch launch, int place) {
   return launch;
 }
 
+std::optional<VoteRecord> open_record(const Launch& launch, const std::optional<Meeting>& meeting) {
+  if (!meeting || !launch.seat) return std::nullopt;
+  return std::make_optional<VoteRecord>(ntohs(meeting->endpoint.address.sin_port),
+                                        launch.seat->node);
+}
+
+std::string describe_restart(const AttemptPlan& plan, int max_restarts) {
+  const std::string base =
+      plan.base.exists() ? fmt::format("step {}", plan.base.step) : "the beginning";
+  if (plan.is_retry)
+    return fmt::format("trying again from {}, which uses no restart: {}", base, plan.news);
+  return fmt::format("restart {} of {} from {}: {}", plan.restarts, max_restarts, base, plan.news);
+}
+
 class Restarter {
  public:
   Restarter(const Launch& launch, const Settings& settings, const Spawner& spawner,
@@ -75,7 +93,12 @@ class Restarter {
         loop_(loop),
         signals_(signals),
         rules_(rules_for(launch, settings)),
-        agreement_(rules_, launch.seat ? launch.seat->node : 0, draw_incarnation(),
+        record_(open_record(launch, meeting)),
+        agreement_(rules_,
+                   {.launcher = launch.seat ? launch.seat->node : 0,
+                    .incarnation = draw_incarnation(),
+                    .inherited = record_ ? record_->vote() : Vote{},
+                    .vouches = launch.restarts.predecessor_is_dead},
                    launch.seat ? launch.seat->run : RunId{}, clock_now()),
         input_(settings.startup_timeout),
         checkpoints_(launch.layout, rules_.places, input_) {
@@ -87,11 +110,19 @@ class Restarter {
                               rules_.max_restarts, rules_.spares),
         .timeout = settings.startup_timeout};
     mesh_.emplace(party, *meeting, settings.silence, loop);
+    const TcpEndpoint& host = meeting->endpoint;
+    probe_.emplace(agreement_.status().incarnation, launchers(), settings.interface,
+                   settings.interface.empty() && !host.listen_everywhere &&
+                       is_loopback(host.address.sin_addr.s_addr));
   }
 
   int run() {
     for (advance(clock_now()); !agreement_.is_over(); advance(clock_now())) wait();
     if (mesh_ && phase() == LauncherPhase::succeeded) take_leave();
+    // A launcher that has only left may have a successor in the same run.
+    if (record_ && phase() != LauncherPhase::left && agreement_.status().run != 0)
+      record_->remove();
+    record_.reset();  // Before the port is free for that one.
     if (mesh_) mesh_->finish();
     return conclude();
   }
@@ -106,7 +137,7 @@ class Restarter {
     Launch launch;
     AttemptLine line;
     Supervisor supervisor;
-    bool holds_start = false;  ///< For the input's check and the line about the restart.
+    bool holds_start = false;  ///< For the votes, the input's check and the line about the restart.
     std::future<void> line_is_written;
     bool is_reaped = false;
     Time cancels_at = kNever;  ///< A rank was interrupted, but not this launcher so far.
@@ -116,12 +147,14 @@ class Restarter {
   int launchers() const { return rules_.places + rules_.spares; }
 
   void wait() {
-    Time deadline = std::min(agreement_.deadline(), mesh_ ? mesh_->deadline() : kNever);
-    if (!attempt_) return loop_.wait({signals_.fd()}, deadline);
+    Time deadline = agreement_.deadline();
+    if (mesh_) deadline = std::min({deadline, mesh_->deadline(), probe_->deadline()});
+    const int probe_fd = probe_ ? probe_->fd() : -1;
+    if (!attempt_) return loop_.wait({signals_.fd(), probe_fd}, deadline);
     if (attempt_->is_reaped || attempt_->holds_start)
       deadline = std::min(deadline, clock_now() + kWorkPoll);
     if (!attempt_->is_reaped) deadline = std::min(deadline, attempt_->supervisor.deadline());
-    loop_.wait({signals_.fd(), attempt_->supervisor.fd()}, deadline);
+    loop_.wait({signals_.fd(), probe_fd, attempt_->supervisor.fd()}, deadline);
   }
 
   /// A member that has not heard this one's last word would wait for it.
@@ -136,8 +169,11 @@ class Restarter {
   void advance(Time now) {
     while (const auto signal = signals_.next()) handle_signal(*signal, now);
     if (mesh_) handle(mesh_->advance(now), now);
+    if (probe_) probe_data_network(now);
     if (attempt_) supervise(now);
     agreement_.advance(now);
+    if (record_) record_->write(agreement_.status().vote);
+    give_advice();
     // As a node's keeper does. The kernel hangs up on a stopped group once its last rank is gone.
     if (agreement_.status().run != 0 && phase() == LauncherPhase::idle && ::getpgrp() != ::getpid())
       ::setpgid(0, 0);
@@ -154,6 +190,33 @@ class Restarter {
       attempt_->supervisor.fail(agreement_.status().cause);
       if (agreement_.may_restart()) attempt_->supervisor.expect_restart(now);
     }
+  }
+
+  void probe_data_network(Time now) {
+    const Status& own = agreement_.status();
+    for (int launcher = 0; launcher < launchers(); ++launcher) {
+      const Status& peer = agreement_.status_of(launcher);
+      const bool is_asked = launcher != own.launcher && agreement_.is_present(launcher);
+      probe_->aim(launcher, {is_asked ? peer.incarnation : 0,
+                             peer.data_address != 0 ? peer.data_address : mesh_->host_of(launcher),
+                             peer.data_port});
+    }
+    probe_->advance(now, phase() == LauncherPhase::idle || phase() == LauncherPhase::ending);
+    agreement_.note_data_network(probe_->own().address, probe_->own().port, probe_->unreachable());
+  }
+
+  /// The next plan must know whether the data network is what has failed.
+  bool awaits_probe() const {
+    return probe_ && phase() == LauncherPhase::ending && interrupt_ == 0 &&
+           !probe_->is_conclusive();
+  }
+
+  /// Once for each wait. At its end the checkpoint is gone, and the advice would come too late.
+  void give_advice() {
+    const std::string advice = agreement_.advice();
+    if (std::exchange(has_advised_, !advice.empty()) || advice.empty()) return;
+    log_in_background(fmt::format("cannot restart yet, and waits up to {} (--startup-timeout): {}",
+                                  format_duration(rules_.patience), advice));
   }
 
   void handle_signal(const ReceivedSignal& signal, Time now) {
@@ -195,12 +258,8 @@ class Restarter {
     const AttemptPlan& plan = agreement_.plan();
     const int place = agreement_.status().history.place;
     attempt_.emplace(*this, plan, place);
-    if (plan.restarts > 0 && place == 0) {
-      attempt_->line_is_written = log_in_background(
-          fmt::format("restart {} of {} from {}: {}", plan.restarts, rules_.max_restarts,
-                      plan.base.exists() ? fmt::format("step {}", plan.base.step) : "the beginning",
-                      plan.news));
-    }
+    if (!plan.is_first && place == 0)
+      attempt_->line_is_written = log_in_background(describe_restart(plan, rules_.max_restarts));
     checkpoints_.begin_attempt(plan, attempt_->launch);
     if (place == 0) {
       attempt_->supervisor.set_input(input_.begin_attempt(agreement_.status().input));
@@ -220,7 +279,8 @@ class Restarter {
       if (!agreement_.status().interrupted) agreement_.note_interrupt(input.trouble);
     } else if (input.is_checked) {
       agreement_.note_input(input.digest);
-      if (std::exchange(attempt_->holds_start, false)) attempt_->line.start();
+      if (agreement_.has_settled_votes() && std::exchange(attempt_->holds_start, false))
+        attempt_->line.start();
     }
   }
 
@@ -242,7 +302,7 @@ class Restarter {
     if (!supervisor.is_over()) return;
 
     if (!std::exchange(attempt_->is_reaped, true)) checkpoints_.end_attempt();
-    if (checkpoints_.is_freeing() || may_cancel) return;
+    if (checkpoints_.is_freeing() || may_cancel || awaits_probe()) return;
     input_.end_attempt();
     last_status_ = outcome.exit_status();
     agreement_.note_input(checkpoints_.stored_input());
@@ -252,7 +312,9 @@ class Restarter {
                             .cause = outcome.cause(),
                             .blamed_place = mesh_ ? outcome.blamed_node() : -1,
                             .short_place = mesh_ ? outcome.short_node() : -1,
-                            .ranks_have_left = outcome.all_ranks_have_left(ranks)});
+                            .ranks_have_left = outcome.all_ranks_have_left(ranks),
+                            .have_joined = outcome.has_joined_a_job(),
+                            .saw_silence = mesh_ && outcome.has_unheard_node()});
     attempt_.reset();
   }
 
@@ -279,12 +341,15 @@ class Restarter {
   EventLoop& loop_;
   KeeperSignals& signals_;
   AttemptRules rules_;
+  std::optional<VoteRecord> record_;
   AttemptAgreement agreement_;
   StandardInput input_;
   CheckpointService checkpoints_;
   std::optional<Mesh> mesh_;
+  std::optional<DataProbe> probe_;  ///< Whenever there is a mesh.
   std::optional<Attempt> attempt_;
   std::vector<std::pair<int, Fields>> early_;
+  bool has_advised_ = false;
   int interrupt_ = 0;
   int last_status_ = 0;
 };

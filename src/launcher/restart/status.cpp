@@ -11,14 +11,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sequel, has_left, has_ended, is_passed, is_sh
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, names, sequel)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, id, own_place, places)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, has_ended, hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Electorate, voters, needed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roll, ballot, change, electorates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, restarts, members, base, input,
-                                   faults, news)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, is_first, is_retry, restarts,
+                                   members, roll, base, input, faults, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored, faults,
-                                   has_succeeded, ranks_have_left, blamed_launcher, short_launcher)
+                                   has_succeeded, ranks_have_left, blamed_launcher, short_launcher,
+                                   is_excused)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, ballot, tag,
                                    caught_up, heard_of_run, interrupted, is_leaving, is_in_doubt,
-                                   history, input, holdings, unheard, cause)
+                                   vote, roll, vouches, history, input, holdings, unheard,
+                                   unreachable, data_address, data_port, cause)
 
 namespace {
 
@@ -30,15 +35,23 @@ bool fits_job(const Status& status, int places, int launchers) {
   };
   if (status.proposal &&
       (std::ssize(status.proposal->members) != places ||
+       status.proposal->roll.electorates.empty() ||
        !std::ranges::all_of(status.proposal->members, is_launcher, &Member::launcher))) {
     return false;
   }
   return is_launcher(status.launcher) && std::ranges::all_of(status.unheard, is_launcher) &&
+         (status.run == 0 || !status.roll.electorates.empty()) &&
+         std::ranges::all_of(status.unreachable, is_launcher) &&
          (status.history.ballot == 0 || is_place(status.history.place)) &&
          std::ranges::all_of(status.holdings, is_holding);
 }
 
 }  // namespace
+
+int place_in(const AttemptPlan& plan, int launcher) {
+  const auto found = std::ranges::find(plan.members, launcher, &Member::launcher);
+  return found == plan.members.end() ? -1 : static_cast<int>(found - plan.members.begin());
+}
 
 std::string encode(const Status& status) {
   nlohmann::json tree = status;

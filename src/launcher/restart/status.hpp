@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "launcher/restart/roll.hpp"
+
 // What the launchers of a job that may restart tell each other. A launcher is known by its
 // --node-rank. A place is one of the job's nodes, which any launcher may run.
 
@@ -90,13 +92,19 @@ struct AttemptPlan {
   std::uint64_t run = 0;  ///< Tells this job from a later one that reuses its run id.
   std::uint32_t ballot = 0;
   std::uint64_t tag = 0;  ///< Rival plans may share a ballot, but not this.
+  bool is_first = false;
+  bool is_retry = false;  ///< It follows an attempt that is excused.
   int restarts = 0;
   std::vector<Member> members;  ///< By place.
-  Checkpoint base;              ///< What the ranks restore.
+  Roll roll;
+  Checkpoint base;  ///< What the ranks restore.
   InputDigest input;
   Faults faults;     ///< Of the attempts before it.
   std::string news;  ///< The cause of the restart, and who replaces whom.
 };
+
+/// The place of that launcher in the plan, or -1.
+int place_in(const AttemptPlan& plan, int launcher);
 
 /// The last attempt that a launcher knows all members, itself included, to have accepted.
 struct History {
@@ -112,6 +120,8 @@ struct History {
   bool ranks_have_left = false;  ///< As in Reaping.
   int blamed_launcher = -1;
   int short_launcher = -1;  ///< Its lack of memory made the ranks here give up.
+  /// The ranks here could not reach the others to form a Job, so the next attempt is no restart.
+  bool is_excused = false;
 };
 
 enum class LauncherPhase {
@@ -145,12 +155,25 @@ struct Status {
   bool interrupted = false;  ///< A signal has ruled out further attempts.
   bool is_leaving = false;   ///< Its machine is going away.
   bool is_in_doubt = false;  ///< It has left a job that may have succeeded.
+  Vote vote;
+  Roll roll;             ///< The newest that it has heard of.
+  bool vouches = false;  ///< The operator has said that its predecessor is dead.
   History history;
   InputDigest input;  ///< The longest that it has heard of.
   std::vector<Holding> holdings;
   std::vector<int> unheard;  ///< The launchers that it does not hear.
-  std::string cause;         ///< Of the last attempt's failure, or of the end.
+  /// Those that it hears, but does not reach on the data network. Only between attempts.
+  std::vector<int> unreachable;
+  // Where it answers a DataProbe.
+  std::uint32_t data_address = 0;
+  std::uint16_t data_port = 0;
+  std::string cause;  ///< Of the last attempt's failure, or of the end.
   std::optional<AttemptPlan> proposal;
+
+  /// The id of its vote in that run, even if it has yet to join it.
+  std::uint64_t vote_in(std::uint64_t some_run) const {
+    return vote.run == some_run ? vote.id : incarnation;
+  }
 };
 
 std::string encode(const Status& status);

@@ -1,12 +1,17 @@
 find_package(CLI11 REQUIRED)
 
-add_library(restart_simulator OBJECT judge.cpp main.cpp program.cpp world.cpp)
+add_library(restart_simulator OBJECT faults.cpp judge.cpp main.cpp program.cpp world.cpp)
 target_link_libraries(restart_simulator PUBLIC landfall_attempts CLI11::CLI11)
 
 add_executable(simulate-restarts)
 target_link_libraries(simulate-restarts PRIVATE restart_simulator)
 add_test(NAME restart.simulator COMMAND simulate-restarts --count $<IF:$<CONFIG:Sanitize>,300,5000>)
-set_tests_properties(restart.simulator PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
+add_test(NAME restart.simulator.twins
+         COMMAND simulate-restarts --theme twins --count $<IF:$<CONFIG:Sanitize>,200,3000>)
+add_test(NAME restart.simulator.data
+         COMMAND simulate-restarts --theme data --count $<IF:$<CONFIG:Sanitize>,20,400>)
+set_tests_properties(restart.simulator restart.simulator.twins restart.simulator.data PROPERTIES
+                     LABELS "sim;no-tsan" TIMEOUT 300)
 
 # Checks the simulator, as tests/planted does: the bug goes into a copy of one file, whose symbols
 # take the place of the original's.
@@ -22,36 +27,50 @@ function(plant_in_launcher name caught_as file find replace)
                         RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_compile_options(planted_${name} PRIVATE -Wno-unused -Wno-unused-parameter)
   target_link_libraries(planted_${name} PRIVATE restart_simulator)
-  add_test(NAME restart.planted.${name} COMMAND planted_${name} --count 50000)
+  add_test(NAME restart.planted.${name} COMMAND planted_${name} --count 50000 ${ARGN})
   set_tests_properties(restart.planted.${name} PROPERTIES
     PASS_REGULAR_EXPRESSION "VIOLATION (${caught_as})" LABELS "sim;no-sanitizer" TIMEOUT 300)
 endfunction()
 
 plant_in_launcher(no_quorum_of_memory "P8: (began|restored)" planner.cpp
                   "&Status::caught_up) <= spares" "&Status::caught_up) < 0")
+plant_in_launcher(node_ranks_vote "P8: two attempts" planner.cpp
+                  "trusts_operator && each->vouches" "trusts_operator" --theme twins)
+plant_in_launcher(half_of_the_votes_are_enough "P8: (two attempts|restored)" roll.cpp
+                  "candidates.size() / 2 + 1" "candidates.size() / 2" --theme twins)
+plant_in_launcher(old_voters_are_dropped_at_once "P8: (two attempts|restored)" roll.cpp
+                  "std::erase(next.electorates, aim)" "next.electorates.clear()" --theme twins)
+plant_in_launcher(heirs_forget_their_attempts "P8: (began|restored)" planner.cpp
+                  "status.vote.started <= known_ballot_" "true" --theme twins)
+plant_in_launcher(votes_never_move "P8: a job that could" roll.cpp
+                  "each.standing == Candidacy::Standing::absent && " "")
+plant_in_launcher(data_network_is_ignored "P8: a job that could" planner.cpp
+                  "std::ranges::for_each(each->unreachable, count)" "" --theme data)
+plant_in_launcher(unformed_attempts_count "P8: a job that could" agreement_running.cpp
+                  "reaping.have_joined || !reaping.saw_silence" "true" --theme data)
 plant_in_launcher(spares_may_begin "P8: began afresh" planner.cpp
                   "each->launcher >= places" "false")
-plant_in_launcher(a_met_job_is_forgotten "P8: began afresh" attempt_agreement.cpp
+plant_in_launcher(a_met_job_is_forgotten "P8: began afresh" agreement_runs.cpp
                   "self_.heard_of_run = peer.run" "self_.heard_of_run = 0")
 plant_in_launcher(newest_counts_as_confirmed "P8: a job that could" planner.cpp
                   "history.stored.id < base.id" "history.stored.id > base.id")
 plant_in_launcher(lost_pieces_go_unnoticed "P8: .* not whole" planner.cpp
                   "if (!base.exists()) return {}" "if (true) return {}")
-plant_in_launcher(reboot_counts_as_caught_up "P8: (began|restored)" attempt_agreement.cpp
+plant_in_launcher(reboot_counts_as_caught_up "P8: (began|restored)" agreement_runs.cpp
                   "running < rules_.places" "false")
-plant_in_launcher(stale_plans_are_accepted P8 attempt_agreement.cpp
+plant_in_launcher(stale_plans_are_accepted P8 agreement_planning.cpp
                   "seen.incarnation != self_.incarnation || seen.ballot != self_.ballot"
                   "plan->tag == self_.tag")
 plant_in_launcher(stored_counts_as_confirmed "P8: a job that could" ledger.cpp
                   "stored_ = checkpoint" "confirm((stored_ = checkpoint).id)")
-plant_in_launcher(one_node_decides_success outcome attempt_agreement.cpp
+plant_in_launcher(one_node_decides_success outcome agreement_running.cpp
                   "fate = Fate::succeeded" "for (Peer& each : peers_) each.fate = Fate::succeeded")
-plant_in_launcher(silence_restarts_a_finished_job "finished|runs" attempt_agreement.cpp
+plant_in_launcher(silence_restarts_a_finished_job "finished|runs" agreement_running.cpp
                   "emplace(fate, place)"
                   "emplace(is_present(member.launcher) || fate != Fate::unknown ? fate : Fate::broken, place)")
-plant_in_launcher(any_failure_is_obeyed runs attempt_agreement.cpp
+plant_in_launcher(any_failure_is_obeyed runs agreement_runs.cpp
                   "if (!is_our_run)" "if (!is_our_run && !(knew_it && peer.phase == LauncherPhase::failed))")
-plant_in_launcher(one_restart_too_many limit attempt_agreement.cpp
+plant_in_launcher(one_restart_too_many limit agreement_planning.cpp
                   "restarts >= rules_.max_restarts" "restarts > rules_.max_restarts")
-plant_in_launcher(paused_spares_are_not_awaited "P8: began afresh" attempt_agreement.cpp
+plant_in_launcher(paused_spares_are_not_awaited "P8: began afresh" agreement_planning.cpp
                   "is_first && !unmet_spares().empty()" "false")

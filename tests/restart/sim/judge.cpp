@@ -11,6 +11,10 @@ int Judge::on_join() {
   return ++newest_attempt_;
 }
 
+void Judge::on_attempts_alive(int count) {
+  if (count > 1) throw Violation("P8: two attempts ran at once");
+}
+
 void Judge::require_newest(int attempt) const {
   if (attempt != newest_attempt_) throw Violation("P8: two attempts ran side by side");
 }

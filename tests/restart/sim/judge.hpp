@@ -25,6 +25,8 @@ class Judge {
 
   /// All ranks of an attempt have met. Returns its number.
   int on_join();
+  /// How many attempts have live ranks on all their nodes at this moment.
+  static void on_attempts_alive(int count);
   State on_checkpoint_call(int attempt);
   /// From now on the checkpoint or restore call may return success on any rank.
   void on_confirmed(int attempt, State state);

@@ -12,6 +12,11 @@ int main(int argc, char** argv) {
   std::uint64_t first = 0;
   std::uint64_t count = 1;
   bool traces = false;
+  using restart_sim::Theme;
+  const std::map<std::string, Theme> themes{
+      {"general", Theme::general}, {"twins", Theme::twins}, {"data", Theme::data}};
+  std::string theme = "general";
+  app.add_option("--theme", theme, "Which faults strike")->check(CLI::IsMember(themes));
   app.add_option("--seed", first, "The first schedule");
   app.add_option("--count", count, "How many schedules");
   app.add_flag("--trace", traces, "Print every fault and change of phase");
@@ -22,12 +27,13 @@ int main(int argc, char** argv) {
   long attempts = 0;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     try {
-      const restart_sim::Result result = restart_sim::run_schedule(seed, traces);
+      const restart_sim::Result result = restart_sim::World(themes.at(theme), seed, traces).run();
       successes += result.succeeded ? 1 : 0;
       faults += result.faults;
       attempts += result.attempts;
     } catch (const restart_sim::Violation& violation) {
-      fmt::print("VIOLATION {} (replay with --seed {} --trace)\n", violation.what(), seed);
+      fmt::print("VIOLATION {} (replay with --theme {} --seed {} --trace)\n", violation.what(),
+                 theme, seed);
       return 1;
     }
   }

@@ -1,9 +1,62 @@
 #pragma once
 
-#include <cstdint>
-#include <string>
+#include <fmt/format.h>
+
+#include <deque>
+#include <functional>
+
+#include "launcher/restart/attempt_agreement.hpp"
+#include "program.hpp"
 
 namespace restart_sim {
+
+using landfall::kNever;
+using landfall::LauncherPhase;
+using landfall::Status;
+
+inline constexpr Duration kSilence = std::chrono::seconds(3);
+inline constexpr int kTwins = 3;
+
+struct Message {
+  Time due;
+  std::shared_ptr<const Status> status;  ///< Null: the sender's machine refuses calls.
+  landfall::Badge badge;
+};
+
+/// One direction of a TCP connection.
+struct Link {
+  std::deque<Message> queue;
+  Time cut_until;
+  Time data_cut_until;  ///< Of the ranks' network alone.
+};
+
+/// Of the machines with one node rank, the one that a launcher's mesh has let in.
+struct Partner {
+  int machine = -1;
+  Time heard_at;
+};
+
+struct Launcher {
+  landfall::AttemptAgreement agreement;
+  landfall::Ledger ledger;
+  std::map<int, Partner> partners{};  ///< By node rank.
+  bool may_start_ranks = false;       ///< As node 0.
+  Program* program = nullptr;         ///< While its ranks run here.
+  Time stuck_since = kNever;
+  Time reaped_at = kNever;
+  Time works_until = kNever;  ///< After the ranks have left.
+};
+
+struct Machine {
+  int rank = 0;
+  landfall::Vote record{};  ///< It outlives a launcher, but not a reboot.
+  bool vouches = false;
+  std::unique_ptr<Launcher> launcher;
+  Time paused_until;
+  Time boots_at = kNever;
+  bool has_input = false;
+  int run = 0;  ///< Which of the runs in turn its launcher belongs to.
+};
 
 struct Result {
   bool succeeded = false;
@@ -11,12 +64,101 @@ struct Result {
   int attempts = 0;
 };
 
+enum class Theme {
+  general,
+  /// Launchers are also started again while the old ones live. Every launcher must end.
+  twins,
+  /// Only the data network fails, and the job must succeed with one restart for each fault.
+  data,
+};
+
 /// Runs the launchers of one job, with faults drawn from `seed`. Throws Violation. In some
 /// schedules each machine starts a second run as soon as its launcher has exited.
 ///
-/// With an even seed a machine loses its memory only once the last loss has been made good, and
-/// the job must succeed unless one does after the ranks have left. With an odd seed anything may
-/// happen, and every launcher must end.
-Result run_schedule(std::uint64_t seed, bool traces);
+/// In the general theme, with an even seed a machine loses its memory only once the last loss has
+/// been made good, and the job must succeed unless one does after the ranks have left. With an odd
+/// seed anything may happen, and every launcher must end.
+class World {
+ public:
+  World(Theme theme, std::uint64_t seed, bool traces);
+  Result run();
+
+ private:
+  template <class... Values>
+  void trace(fmt::format_string<Values...> text, Values&&... values) const {
+    if (!traces_) return;
+    fmt::print("{:8} ms  {}\n", now_.time_since_epoch() / std::chrono::milliseconds(1),
+               fmt::format(text, std::forward<Values>(values)...));
+  }
+
+  Link& link(int from, int to) { return links_[from * count_ + to]; }
+  /// The program outlasts all faults but the last, which may hit its end.
+  std::uint64_t last_step() const { return faults_left_ > 1 ? UINT64_MAX : 3; }
+
+  bool can_communicate(const Program& program);
+  landfall::RunId run_id(const Machine& machine) const;
+  void send(int from, const std::shared_ptr<const Status>& status);
+  void run_machine(int index);
+  void probe(int index);
+  void act_on_phase(int index, LauncherPhase before);
+  int newest_run_in(const Launcher& launcher);
+  void run_ranks(Machine& machine);
+  static void fail_ranks(Machine& machine, const std::string& cause);
+  void lose_memory(int index, bool is_noticed);
+
+  // In faults.cpp.
+  /// Whether the last loss has been made good, and the next would leave enough who remember.
+  bool may_lose_memory();
+  /// Faults that come by chance almost never line up so: all of the job's own nodes reboot at once,
+  /// while the spares that have taken over are paused.
+  bool strike_outage();
+  /// Starts a second launcher for a node rank, or parts all machines in two for a while.
+  void strike_with_twins();
+  /// Once the job runs again: a switch, a cable or one pair fails. If launchers can probe, a cable
+  /// or a pair may stay dead where a spare can make up for it.
+  void strike_data_network();
+  void strike();
+  /// The launcher gets SIGTERM, reaps its ranks at once, and has its last word.
+  void announce_shutdown(int index);
+  void cut(Time until, const std::function<bool(int, int)>& is_hit);
+
+  Theme theme_;
+  Dice dice_;
+  Dice outage_dice_;  ///< Its own, so that other schedules stay as they are.
+  Dice vote_dice_;
+  bool traces_;
+  bool must_succeed_;
+  bool reuses_id_;   ///< Both runs have one id. Only a finished run is then kept apart.
+  bool has_probes_;  ///< No firewall keeps the launchers from probing the data network.
+  landfall::JobLayout layout_;
+  landfall::AttemptRules rules_;
+  int count_;
+  std::vector<Machine> machines_;
+  std::vector<Link> links_;
+  std::vector<Judge> judges_;               ///< By run.
+  std::map<std::uint64_t, int> runs_;       ///< By incarnation.
+  std::map<std::uint64_t, int> run_names_;  ///< By what the launchers call them.
+  std::set<int> started_runs_;
+  Contents contents_;
+  std::map<std::uint64_t, Program> programs_;  ///< By their plan's tag.
+  std::set<std::uint64_t> veterans_;           ///< The incarnations whose ranks have joined a job.
+  std::set<std::uint64_t> informed_;  ///< Those that have heard a veteran, and of no ending.
+  std::set<std::uint64_t> accepted_informed_;  ///< And have accepted a plan since.
+  /// Twins that have heard their run end, and so may begin another whatever else they hear.
+  std::set<std::uint64_t> told_of_an_end_;
+  int faults_left_;
+  int dead_cables_ = 0;
+  Duration mean_gap_;
+  double slow_share_;
+  Duration work_;  ///< The most that ranks take after leaving.
+  Time now_;
+  Time next_fault_;
+  Time calm_from_;
+  Time whole_since_ = kNever;
+  bool is_new_job_ = false;
+  bool has_lost_results_ = false;  ///< A member lost its memory after the ranks had left.
+  bool ended_by_a_loss_ = false;   ///< A launcher ended for that, and for no other cause.
+  Result result_;
+};
 
 }  // namespace restart_sim

@@ -1,0 +1,38 @@
+# When only the ranks' network fails
+
+Launchers talk by TCP, often on a management network. Engines talk by UDP, on the one that `--interface` names. When only the second
+failed, the launchers saw nothing wrong, and ran the job again on the same machines. An independent tester (a model) found three forms:
+
+| Fault | Before | Now |
+|---|---|---|
+| The data switch is down for 50 s, with two restarts allowed | Each attempt waited 20 s and used a restart. The job ended with every copy alive. | One restart |
+| Two data cables are pulled in turn, with two spares and three restarts | The first cost 24.5 s and two restarts. The second ended the job beside a free spare. | 4.4 s and one restart each |
+| One pair of nodes loses UDP | Three restarts were used in 46 s. | One restart with a spare. Without one, the launchers wait. |
+
+The times are from single runs of four nodes in network namespaces, on a busy machine. Pulling both cables of a machine cost 3.7 and 3.9 s.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Replace the machine that the ranks blame at once | Of two nodes, each blames the other. After a switch's outage the blame is arbitrary. A dead pair may let the job form, and fail each time at the first all-to-all. |
+| Only stop counting attempts that do not form | Each still takes 20 s, and starts the program. It does not help the pair. |
+| Launchers probe the data network, and believe every silence | A firewall may pass only the ports of `--port`, and a rank's wrapper may choose another interface. A healthy job could then never restart. |
+| They probe all the time | N² datagrams a second during the job, for what matters only after a failure. |
+| They probe between attempts, and believe the silence of one that answered before | Chosen, with the first two for where the probe knows nothing. |
+
+The planner already left out launchers that do not hear each other, and waited if too few remained. A dead link on the data network is
+one more input to that. A launcher says that it is idle only once its probe has ended, so a plan never rests on half a result, and no
+further round of messages is needed. The probe ends with the last echo, or after 20 tries in a second.
+
+## Attempts that do not form
+
+The probe knows nothing behind such a firewall, or of a cable that was dead from the start. If ranks then report that a node went
+unheard before any of them had joined, the attempt is **excused**: the next has the same number of restarts, and the blamed machine
+gives way at once. A rank that exits or hangs before it joins still uses a restart, since that may be the program's fault.
+
+Excuses last for `--startup-timeout` from the first. Later attempts count again, so a network that never returns ends the job, and never
+sooner than it did.
+
+My first version let each launcher decide alone. With datagrams lost one way, the mute node heard all the others and joined, so its launcher
+found no restart left and ended the job. A launcher whose ranks saw silence and stored nothing now waits for the others' word.

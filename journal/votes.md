@@ -1,0 +1,93 @@
+# Votes: why twin launchers cannot both run
+
+Any two sets of N out of N + K node ranks overlap, and that was the whole argument that two attempts never run at once. It
+fails once a launcher is started again while the old one is only cut off or paused: the rank that the sides share then has two
+processes. [The bug](bugs/twin-launchers-run-on-both-sides-of-cut.md) showed on real ones, with status 0 on both sides.
+
+A launcher that is started again is also a documented way to recover, at the same address or another, any number of times. So
+the aim was a rule that is always safe, and refuses as few of those recoveries as it can.
+
+## The options
+
+`tests/restart/model_of_votes.py` searches every state of a small model, for each way to place the twins. The cells count the
+placements in which two attempts run at once, or one is planned without news of the last that ran.
+
+| Nodes + spares, twins, attempts, deaths | Node ranks, as before | The latest attempt's voters | Two steps, without waiting | Heirs always count | Chosen | Its states |
+|---|---|---|---|---|---|---|
+| 2 + 0, 2, 3, 1 | 3 of 3 | 3 | 3 | 3 | 0 | 782,196 |
+| 2 + 1, 1, 3, 1 | 3 of 3 | 3 | 3 | 3 | 0 | 647,346 |
+| 2 + 1, 2, 3, 0 | 6 of 6 | 6 | 6 | 0 | 0 | 1,305,000 |
+| 3 + 0, 2, 2, 1 | 3 of 6 | 0 | 0 | 3 | 0 | 102,408 |
+| 3 + 1, 2, 2, 0 | 6 of 10 | 3 | 3 | 0 | 0 | 670,540 |
+| 3 + 2, 1, 2, 0 | 5 of 5 | 3 | 3 | 0 | 0 | 70,390 |
+
+Searches with three attempts at three nodes, or with three twins, were stopped before they ended.
+
+| Option | Verdict |
+|---|---|
+| A majority of the voters that the latest attempt chose | Unsafe. Some members learn of the new voters and others do not, and each group can find a majority. |
+| A majority of the first attempt's launchers, for good | Safe, and the first plan. But those only die out: three nodes outlive one launcher that moves, however long the run, and two nodes none. Not built. |
+| Leases, so that a launcher that is cut off gives up its vote by the clock | Needs a bound on pauses and on drift, which nothing else here does. Not built. |
+| A lock outside the job | A service that users would have to run. Not built. |
+| Voters that change in two steps, as in Raft's joint consensus | Chosen. |
+
+## The rule
+
+A **vote** belongs to a process. The **roll** lists the votes that count, and a plan's members must hold a majority of the newest
+roll that its author has heard of. While an attempt runs, the launcher of node 0 moves the votes to those that are there now:
+
+1. It publishes a roll that needs a majority of the old voters and one of the new.
+2. Once every member shows that roll from within the attempt, it publishes one of the new voters alone.
+
+The first step only asks for more, so anybody may adopt it at any time. The second is safe since a plan that still satisfies the old
+voters shares a vote with this attempt. That vote's holder has the first step, and so the plan needs the new voters too. By
+induction each plan shares a vote with the last attempt that ran, which has therefore ended, and whose checkpoint the plan knows.
+That also replaces the old rule that K + 1 members must remember the job.
+
+Ranks start only once all members have the second step. Otherwise a checkpoint could be confirmed, and then be stranded by a single
+loss. It costs four messages in a row, and only in an attempt whose voters change.
+
+**The first roll** needs all members of the first plan. A majority would not do: one member may give up on that plan and accept a
+rival first plan with twins, while the others have started it.
+
+**The number of voters is odd.** Of an even number, an absent launcher has no vote, or else a spare, or else the lowest node. Any N
+launchers that were known are then still a majority, and four nodes without a spare outlive the loss of the machine that has
+the first two. My first idea was a tie-break, but a change of its holder needs the same two steps, and leaving one out is the same thing.
+A launcher that is only absent keeps its vote, or a spare could not help after a short cut.
+
+Nothing needs every launcher to vote. `elect` could pick five, if a plan's members include three of them.
+
+## What proves a launcher dead
+
+| Evidence | Proves |
+|---|---|
+| Silence, a reset or a refusal | Nothing. A cut or a firewall gives the same. |
+| The same address, host name or machine id, with a new boot id | Nothing. A reboot looks so, and so does a copy of a machine that still runs. |
+| The same boot and network namespace, and the port is free | That it is dead, but not what it did before it died. |
+| The lock on a record that it kept on this kernel | Both. Chosen. |
+
+I first took death to be enough. It keeps two attempts from running at once, but not a checkpoint from being lost. Let node 0 of two
+be paused and replaced, and let the job confirm more checkpoints. Then launcher 1 dies and is started again, and the old launcher 0
+wakes. The two have every vote, and restore the old checkpoint. That is the column "Heirs always count".
+
+So the record holds the last attempt that the vote was in, and an inherited vote counts only beside a launcher that knows of that attempt.
+It is 24 bytes of shared memory, written before any other launcher hears of the change. It needs no `fsync`, since a reboot ends it.
+
+## Where no rule is safe
+
+Cut a job of two nodes in half, and start the missing launcher again on each side. Each side sees exactly what it would see had the
+other machine been lost. At most one of the two recoveries can therefore be allowed, and the roll allows that of launcher 0. The same holds
+wherever the voters that are left are no majority: the others may be running behind a cut, with twins of these.
+
+Only the operator can know better. `--predecessor-is-dead` lets a launcher cast its node rank's vote, and the old rule of K + 1 then
+guards the checkpoint. Launchers name the option after 3 s of waiting, since at `--startup-timeout` the checkpoint goes with them.
+
+Two cases stay outside any rule. If all of the job's nodes are started again, and hear of no run that goes on, they cannot be told from a new
+job. And a copy of a running machine's memory copies the process, vote and all.
+
+## What the simulator found
+
+`--theme twins` starts up to three further launchers, and parts the machines at random. Its judge counts the attempts whose ranks are all alive.
+In seed 3895 a launcher that had long been replaced gave up, and two twins took that for the end of the run, though they then heard
+a node that was still in it. Such a node now cancels the news. Three other alarms were twins of all nodes that had heard the run
+end, which the judge of this theme now takes for a new job. After that, seeds 0 to 89,999 showed no violation in 425,000 faults.

@@ -1,0 +1,286 @@
+// Between attempts: proposing and accepting a plan, or giving up.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/format.hpp"
+#include "base/hash.hpp"
+#include "launcher/restart/attempt_agreement.hpp"
+
+namespace landfall {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Each member of a plan leaves the one before it this long to propose it.
+constexpr Duration kTurn = 300ms;
+/// The last words of a launcher may come this long after another has told of its end.
+constexpr Duration kStraggling = 1s;
+
+std::string describe_wait(const std::string& what, Duration wait) {
+  return fmt::format("{} within {} (--startup-timeout)", what, format_duration(wait));
+}
+
+}  // namespace
+
+std::string AttemptAgreement::advice() const {
+  return awake_ - advised_since_ >= kSettling ? advice_ : "";
+}
+
+/// A launcher that has stopped cannot be replaced before then, so that time is not for giving up.
+bool AttemptAgreement::awaits_silence_limit() const {
+  if (self_.run == 0 || self_.phase > LauncherPhase::accepted) return false;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    if (launcher != self_.launcher && is_present(launcher) &&
+        awake_ - peers_[launcher].heard_at >= kSettling) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// Those that seem busy may be the dead whom it gave up on, unless one has been heard since.
+bool AttemptAgreement::may_yet_follow_quitter() const {
+  std::optional<Duration> last_heard;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    if (is_present(launcher) && status_of(launcher).phase != LauncherPhase::idle)
+      last_heard = std::max(last_heard.value_or(0s), peers_[launcher].heard_at);
+  }
+  return self_.phase == LauncherPhase::idle && last_heard &&
+         *last_heard < quitter_->heard_at + kStraggling;
+}
+
+void AttemptAgreement::wait_as_idle() {
+  if (self_.is_leaving) return end(LauncherPhase::left, "");
+  if (const Badge* later = overtaker())
+    return end(LauncherPhase::left, describe_outsider(*later, run_id_));
+  catch_up();
+  forget_given_up_run();
+  if (self_.history.ballot != 0 && self_.history.restarts >= rules_.max_restarts &&
+      !self_.history.is_excused) {
+    if (may_yet_be_excused()) return;
+    return end(LauncherPhase::failed, fmt::format("{}; no restart is left (--max-restarts {})",
+                                                  self_.cause, rules_.max_restarts));
+  }
+  std::vector<const Status*> idle;
+  bool others_are_busy = false;
+  bool job_runs = false;
+  bool others_are_ending = false;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    if (!is_present(launcher)) continue;
+    const Status& status = status_of(launcher);
+    if (status.phase == LauncherPhase::idle) idle.push_back(&status);
+    others_are_busy |= status.phase != LauncherPhase::idle;
+    job_runs |= status.phase == LauncherPhase::running || status.phase == LauncherPhase::done;
+    others_are_ending |= status.phase == LauncherPhase::ending;
+  }
+  if (job_runs || others_are_ending) waiting_since_ = awake_;
+  if (self_.interrupted || job_has_failed_) {
+    // A spare has nothing to say about how the last attempt ends.
+    if (!self_.cause.empty() || !others_are_busy) {
+      end(LauncherPhase::failed, self_.cause.empty() ? "the job was interrupted" : self_.cause);
+    }
+  } else if (!accept_a_proposal()) {
+    // Ranks in their grace period still write to the files that their successors would open.
+    others_are_ending ? forget_prospects() : try_to_plan(idle, others_are_busy);
+  }
+}
+
+/// Where datagrams are lost one way, the ranks here may have joined a Job that the others never
+/// did.
+bool AttemptAgreement::may_yet_be_excused() {
+  History& own = self_.history;
+  if (!saw_silence_ || own.stored.id.ballot == own.ballot || self_.interrupted || job_has_failed_)
+    return false;
+  bool others_have_ranks = false;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    const Status& peer = status_of(launcher);
+    if (peer.history.tag != own.tag) continue;
+    own.is_excused |= peer.history.is_excused;
+    others_have_ranks |= is_present(launcher) && (peer.phase == LauncherPhase::running ||
+                                                  peer.phase == LauncherPhase::ending);
+  }
+  own.is_excused |= newest_ballot_ > own.ballot;
+  return own.is_excused || others_have_ranks;
+}
+
+bool AttemptAgreement::accept_a_proposal() {
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    const std::optional<AttemptPlan>& plan = status_of(launcher).proposal;
+    const int place = plan && is_present(launcher) ? place_in(*plan, self_.launcher) : -1;
+    if (!plan || place < 0) continue;
+    const Member& seen = plan->members[place];
+    if (seen.incarnation != self_.incarnation || seen.ballot != self_.ballot) continue;
+    if (plan->is_first && self_.heard_of_run != 0) continue;
+    if (plan->run == ended_run_ || (self_.run != 0 && plan->run != self_.run)) continue;
+    accept(*plan);
+    return true;
+  }
+  return false;
+}
+
+void AttemptAgreement::accept(const AttemptPlan& plan) {
+  plan_ = plan;
+  self_.ballot = plan.ballot;
+  self_.tag = plan.tag;
+  vote_in(plan.run);
+  for (Peer& peer : peers_) peer.fate = Fate::unknown;
+  enter(LauncherPhase::accepted);
+}
+
+void AttemptAgreement::try_to_plan(const std::vector<const Status*>& idle, bool others_are_busy) {
+  Prospect prospect = plan_attempt(idle, rules_.places, rules_.spares, last_members_);
+  const bool is_first = prospect.plan && prospect.plan->is_first;
+  if (is_first && !unmet_spares().empty()) {
+    prospect = {std::nullopt, name_all("spare launcher", unmet_spares()) + " did not join"};
+  }
+  if (advice_.empty()) advised_since_ = awake_;
+  advice_ = others_are_busy ? "" : prospect.advice;
+  if (!prospect.is_loss || others_are_busy) {
+    lost_since_.reset();
+  } else if (!lost_since_) {
+    lost_since_ = awake_;
+  }
+  if (!prospect.plan) return wait_or_give_up(prospect, others_are_busy);
+  if (awake_ - waiting_since_ >= rules_.patience + 4 * kSettling) {
+    return give_up(describe_wait("the launchers did not agree", rules_.patience));
+  }
+
+  AttemptPlan& plan = *prospect.plan;
+  if (!plannable_since_) plannable_since_ = awake_;
+  // Those about to be idle are better members than spares. And a spare should have met the others
+  // before they begin, to know that the run is its own.
+  const bool waits =
+      others_are_busy || (is_first && std::ranges::any_of(idle, [](const Status* each) {
+                            return !each->unheard.empty();
+                          }));
+  // Members of the last attempt go first, since they know whom the plan replaces.
+  const auto seniority = [&](int launcher) {
+    return std::pair(status_of(launcher).history.ballot, -launcher);
+  };
+  const auto turn = std::ranges::count_if(plan.members, [&](const Member& member) {
+    return seniority(member.launcher) > seniority(self_.launcher);
+  });
+  const Duration hold = (waits ? kSettling : 0s) + turn * kTurn;
+  if (place_in(plan, self_.launcher) >= 0 && awake_ >= *plannable_since_ + hold) {
+    propose(std::move(plan), idle);
+  }
+}
+
+/// Any of them may be all that is left of a job under way, which must not begin again.
+std::vector<int> AttemptAgreement::unmet_spares() const {
+  std::vector<int> unmet;
+  for (int launcher = rules_.places; launcher < std::ssize(peers_); ++launcher) {
+    const Status& status = status_of(launcher);
+    if (status.incarnation == 0 || status.run != 0) unmet.push_back(launcher);
+  }
+  return unmet;
+}
+
+void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are_busy) {
+  plannable_since_.reset();
+  // Its own reason would now name the launcher that has just left, too.
+  if (!others_are_busy && quitter_) {
+    self_.is_in_doubt = quitter_->is_in_doubt;
+    return end(LauncherPhase::left, quitter_->cause);
+  }
+  if (is_left_over()) {
+    self_.is_in_doubt = true;
+    return give_up("the others may have finished the job without this one");
+  }
+  if (awake_ - waiting_since_ >= rules_.patience) {
+    return prospect.is_loss ? give_up_after_loss(prospect.obstacle)
+                            : give_up_waiting(prospect.obstacle);
+  }
+  if (!lost_since_) return;
+  // A loss is certain once every launcher is gone, or has been heard well after it first showed.
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    const Peer& peer = peers_[launcher];
+    if (launcher == self_.launcher || peer.is_gone) continue;
+    if (!is_present(launcher) || peer.heard_at < *lost_since_ + kSettling) return;
+  }
+  give_up_after_loss(prospect.obstacle);
+}
+
+void AttemptAgreement::propose(AttemptPlan plan, const std::vector<const Status*>& idle) {
+  plan.tag = hash_of(self_.incarnation, plan.ballot);
+  if (plan.is_first) plan.run = plan.tag;
+  const Status* witness = std::ranges::max(idle, {}, [&](const Status* each) {
+    return std::tuple(!each->cause.empty(), each->history.ballot, each == &self_);
+  });
+  plan.news.insert(0, witness->cause);
+  accept(plan);
+  self_.proposal = std::move(plan);
+}
+
+std::vector<int> AttemptAgreement::list_the_vanished() const {
+  std::vector<int> vanished = self_.unheard;
+  std::erase_if(vanished,
+                [&](int launcher) { return status_of(launcher).phase == LauncherPhase::left; });
+  return vanished;
+}
+
+void AttemptAgreement::give_up_waiting(const std::string& obstacle) {
+  const auto were_in_run = std::ranges::count_if(list_the_vanished(), [&](int launcher) {
+    return self_.run != 0 && status_of(launcher).run == self_.run;
+  });
+  self_.is_in_doubt = were_in_run >= rules_.places;
+  give_up(describe_wait(obstacle, rules_.patience) +
+          (self_.is_in_doubt ? "; the others may have finished the job without this one" : ""));
+}
+
+void AttemptAgreement::give_up_after_loss(const std::string& loss) {
+  const std::vector<int> vanished = list_the_vanished();
+  if (std::ssize(vanished) < rules_.places) return give_up(loss);
+  self_.is_in_doubt = true;
+  give_up(name_all("launcher", vanished) +
+          " are gone with the checkpoint, and may have finished the job without this one");
+}
+
+void AttemptAgreement::give_up(std::string obstacle) {
+  const auto replaced =
+      std::ranges::find_if(peers_, [](const Peer& peer) { return peer.outsider.has_value(); });
+  if (replaced != peers_.end()) obstacle += "; " + describe_outsider(*replaced->outsider, run_id_);
+  end(LauncherPhase::left, self_.cause.empty()
+                               ? obstacle
+                               : fmt::format("{}; cannot restart: {}", self_.cause, obstacle));
+}
+
+void AttemptAgreement::await_members() {
+  int agreed = 0;
+  bool is_refused = awake_ - phase_since_ >= rules_.silence + kCallingAgain || self_.interrupted;
+  for (const Member& member : plan_.members) {
+    const Status& status = status_of(member.launcher);
+    if (status.tag == plan_.tag &&
+        (status.phase != LauncherPhase::idle || status.history.tag == plan_.tag)) {
+      ++agreed;
+    } else {
+      is_refused |=
+          is_gone(member) || is_silent(peers_[member.launcher]) || status.ballot > member.ballot;
+    }
+  }
+  if (agreed == rules_.places) {
+    record_start(plan_);
+    self_.cause.clear();
+    enter(LauncherPhase::running);
+  } else if (is_refused) {
+    abandoned_.push_back(plan_);
+    enter(LauncherPhase::idle);
+  }
+}
+
+void AttemptAgreement::record_start(AttemptPlan plan) {
+  std::erase_if(abandoned_, [&](const AttemptPlan& each) { return each.ballot <= plan.ballot; });
+  self_.history = {plan.ballot, plan.tag,   plan.restarts, place_in(plan, self_.launcher),
+                   plan.base,   plan.faults};
+  join_run(plan.run, plan.roll);
+  newest_ballot_ = std::max(newest_ballot_, plan.ballot);
+  note_input(plan.input);
+  self_.caught_up = has_news_ = true;
+  if (self_.cause.empty()) self_.cause = "the attempt could not be started on every node";
+  last_members_ = std::move(plan.members);
+}
+
+}  // namespace landfall

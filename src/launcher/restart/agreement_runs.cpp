@@ -1,0 +1,172 @@
+// Which run a launcher belongs to, and whose endings it heeds.
+
+#include <algorithm>
+#include <utility>
+
+#include "launcher/restart/attempt_agreement.hpp"
+
+namespace landfall {
+namespace {
+
+bool has_outcome(LauncherPhase phase) {
+  return phase == LauncherPhase::succeeded || phase == LauncherPhase::failed;
+}
+
+}  // namespace
+
+Badge::Stage AttemptAgreement::stage() const {
+  if (self_.run == 0) return Badge::Stage::forming;
+  return self_.phase < LauncherPhase::done && may_restart() ? Badge::Stage::open
+                                                            : Badge::Stage::closed;
+}
+
+/// Returns whether the sender is in another run with the same id.
+bool AttemptAgreement::turn_away(const Status& status) {
+  if (status.run == 0 || (self_.run != 0 ? status.run == self_.run : status.run != ended_run_))
+    return false;
+  Peer& peer = peers_[status.launcher];
+  peer.is_gone = true;
+  if (self_.run != 0) return true;
+  peer.status.reset();
+  // To give up would put a loop of runs on this machine ahead of those on the others.
+  waiting_since_ = awake_;
+  return true;
+}
+
+void AttemptAgreement::note_outsider(const Badge& outsider) {
+  if (outsider.launcher >= std::ssize(peers_)) return;
+  peers_[outsider.launcher].outsider = outsider;
+  peers_[outsider.launcher].outsider_heard_at = awake_;
+  if (self_.run == 0 && outsider.has_begun()) waiting_since_ = awake_;
+}
+
+/// The launcher of another run that is heard in place of that one, or null.
+const Badge* AttemptAgreement::outsider_at(int launcher) const {
+  const Peer& peer = peers_[launcher];
+  const bool is_heard = peer.outsider && awake_ - peer.outsider_heard_at < rules_.silence;
+  return is_heard && !is_present(launcher) ? &*peer.outsider : nullptr;
+}
+
+/// A launcher that has gone on to a later run, so that this one can never begin, or null. A run
+/// that is under way may still need this launcher, so its members get time to be heard.
+const Badge* AttemptAgreement::overtaker() const {
+  if (self_.run != 0) return nullptr;
+  const Badge* found = nullptr;
+  bool hears_all = true;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    const Status& status = status_of(launcher);
+    if (is_present(launcher) && (status.run != 0 || status.phase != LauncherPhase::idle))
+      return nullptr;
+    const Badge* outsider = outsider_at(launcher);
+    if (outsider != nullptr && outsider->has_overtaken(run_id_)) found = outsider;
+    hears_all &= is_present(launcher) || outsider != nullptr;
+  }
+  return hears_all || awake_ >= kSettling ? found : nullptr;
+}
+
+/// Whether a whole job's launchers have given way to another run, which may be waiting for this
+/// machine. Too few are left for an attempt.
+bool AttemptAgreement::is_left_over() const {
+  const auto has_given_way = [](const Peer& peer) { return peer.is_gone && peer.outsider; };
+  return self_.run != 0 && std::ranges::count_if(peers_, has_given_way) >= rules_.places;
+}
+
+void AttemptAgreement::join_run(std::uint64_t run, const Roll& roll) {
+  if (std::exchange(self_.run, run) != run || roll.version() > self_.roll.version()) {
+    self_.roll = roll;
+    has_news_ = true;
+  }
+  vote_in(run);
+  // The operator's word was about the predecessor, and must not count against a later successor.
+  const bool is_enrolled = is_on(self_.roll, self_.launcher, self_.vote.id) ||
+                           (self_.history.ballot != 0 && self_.history.ballot == self_.roll.ballot);
+  if (self_.caught_up && is_enrolled && self_.roll.electorates.size() == 1) self_.vouches = false;
+}
+
+void AttemptAgreement::vote_in(std::uint64_t run) {
+  if (self_.vote.run != run) self_.vote = {run, self_.incarnation};
+  self_.vote.accepted = std::max(self_.vote.accepted, self_.ballot);
+  self_.vote.started = std::max(self_.vote.started, self_.history.ballot);
+}
+
+void AttemptAgreement::remember_run(const Status& peer) {
+  if (has_outcome(peer.phase)) {
+    if (peer.run == self_.heard_of_run) self_.heard_of_run = 0;
+    if (self_.run == 0 && peer.run != 0) ended_run_ = peer.run;
+    return;
+  }
+  // A spare's error would not do: the job could then begin afresh with none on any of its nodes.
+  if (peer.phase == LauncherPhase::left && !peer.cause.empty() && peer.run != 0 &&
+      peer.launcher < rules_.places) {
+    given_up_run_ = peer.run;
+  }
+  // The one that gave up may have been replaced long ago.
+  const bool goes_on =
+      peer.launcher < rules_.places ? !is_final(peer.phase) : peer.phase == LauncherPhase::running;
+  if (goes_on && peer.run == given_up_run_) given_up_run_ = 0;
+  // These keep no job going, and this launcher may be early for the next one.
+  if (peer.phase == LauncherPhase::left || peer.phase == LauncherPhase::done || peer.is_leaving)
+    return;
+  if (peer.caught_up && self_.heard_of_run == 0) {
+    self_.heard_of_run = peer.run;
+    has_news_ = true;
+  }
+}
+
+/// Others may go on without a launcher that gives up, so the run is over only once none is in it.
+void AttemptAgreement::forget_given_up_run() {
+  if (given_up_run_ == 0 || given_up_run_ != self_.heard_of_run) return;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    if (!is_present(launcher) || status_of(launcher).run != 0) return;
+  }
+  self_.heard_of_run = 0;
+  has_news_ = true;
+}
+
+void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
+  // A launcher that has not seen the job run may belong to the next one.
+  const bool is_our_run = peer.run == self_.run ? self_.run != 0 || knew_it
+                                                : peer.tag != 0 && peer.tag == self_.history.tag;
+  if (!is_our_run) return;
+  if (peer.phase == LauncherPhase::left && knew_it && self_.phase == LauncherPhase::idle &&
+      !peer.cause.empty()) {
+    quitter_ = Quitter{peer.cause, peer.is_in_doubt, awake_};
+  }
+  // One that has been replaced speaks only of an attempt that is past.
+  if (peer.ballot < newest_ballot_) return;
+  if (self_.run != 0 && peer.interrupted && !self_.interrupted) {
+    self_.interrupted = has_news_ = true;
+    if (self_.phase == LauncherPhase::idle) self_.cause = peer.cause;
+  }
+  if (!has_outcome(peer.phase)) return;
+  job_has_failed_ = peer.phase == LauncherPhase::failed;
+  if (job_has_failed_ &&
+      (self_.phase == LauncherPhase::running || self_.phase == LauncherPhase::ending)) {
+    return note_failure(peer.cause);
+  }
+  self_.ballot = std::max(self_.ballot, peer.ballot);
+  end(peer.phase, peer.cause);
+}
+
+void AttemptAgreement::catch_up() {
+  int running = 0;
+  const Status* member = nullptr;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    const Status& peer = status_of(launcher);
+    // This launcher gave up on a plan, but another heard all its members accept it.
+    const auto started = std::ranges::find(abandoned_, peer.history.tag, &AttemptPlan::tag);
+    if (started != abandoned_.end()) record_start(*started);
+    const bool is_well = peer.phase == LauncherPhase::running ||
+                         (peer.phase == LauncherPhase::done && peer.history.has_succeeded);
+    if (!is_well || !is_present(launcher)) continue;
+    running = member != nullptr && member->tag == peer.tag ? running + 1 : 1;
+    member = &peer;
+  }
+  // All ran it after this launcher started, so a former self was in no later attempt.
+  if (running < rules_.places) return;
+  if (member != nullptr) join_run(member->run, member->roll);
+  self_.cause.clear();
+  has_news_ |= !std::exchange(self_.caught_up, true);
+}
+
+}  // namespace landfall

@@ -1,0 +1,135 @@
+#include "launcher/restart/data_probe.hpp"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "settings/interface.hpp"
+
+namespace landfall {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kQuestionPeriod = 1s;
+constexpr Duration kRetryPeriod = 50ms;
+/// They take a second. A path that loses 30% each way fails them all about once in a million times.
+constexpr int kTries = 20;
+/// So that no sender can keep the launcher to itself.
+constexpr int kMostDatagramsPerTurn = 4096;
+
+/// Incarnations are random, and travel otherwise only over TLS, so a stranger gets no answer.
+struct Datagram {
+  std::uint64_t asker = 0;
+  std::uint64_t answerer = 0;
+  std::uint64_t launcher = 0;  ///< The answerer's.
+};
+
+void send_to(const Fd& socket, const Datagram& datagram, const sockaddr_in& address) {
+  ::sendto(socket.get(), &datagram, sizeof datagram, 0, reinterpret_cast<const sockaddr*>(&address),
+           sizeof address);
+}
+
+}  // namespace
+
+DataProbe::DataProbe(std::uint64_t incarnation, int launchers, std::string interface, bool is_local)
+    : interface_(std::move(interface)),
+      socket_(checked(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                      "open a socket")),
+      peers_(launchers) {
+  sockaddr_in address{AF_INET, 0, {htonl(is_local ? INADDR_LOOPBACK : INADDR_ANY)}, {}};
+  socklen_t size = sizeof address;
+  checked(::bind(fd(), reinterpret_cast<sockaddr*>(&address), size), "bind a UDP port");
+  checked(::getsockname(fd(), reinterpret_cast<sockaddr*>(&address), &size), "bind a UDP port");
+  own_ = {incarnation, 0, address.sin_port};
+  find_own_address();
+}
+
+void DataProbe::find_own_address() try {
+  if (!interface_.empty()) own_.address = choose_interface(interface_, false).address;
+} catch (const Error&) {
+  // The interface is down, which the others find at its last address.
+}
+
+void DataProbe::aim(int launcher, const Target& target) {
+  Peer& peer = peers_[launcher];
+  peer.is_present = target.incarnation != 0;
+  if (!peer.is_present) return;
+  if (target.incarnation != peer.target.incarnation)
+    peer = {.target = target, .is_present = true, .next_question = {}};
+  peer.target = target;
+}
+
+bool DataProbe::is_asked(const Peer& peer) const {
+  return peer.is_present && (is_needed_ || !peer.has_answered);
+}
+
+void DataProbe::advance(Time now, bool is_needed) {
+  receive(now);
+  if (std::exchange(is_needed_, is_needed) != is_needed) {
+    for (Peer& peer : peers_) {
+      peer.unanswered = 0;
+      peer.next_question = now;
+    }
+  }
+  if (is_needed && now >= next_look_) {
+    next_look_ = now + kQuestionPeriod;
+    find_own_address();
+  }
+  for (std::size_t launcher = 0; launcher < peers_.size(); ++launcher) {
+    Peer& peer = peers_[launcher];
+    if (!is_asked(peer) || now < peer.next_question) continue;
+    send_to(socket_, {own_.incarnation, peer.target.incarnation, launcher},
+            {AF_INET, peer.target.port, {peer.target.address}, {}});
+    peer.unanswered = std::min(peer.unanswered + 1, kTries + 1);
+    const bool may_be_filtered = !peer.has_answered && peer.unanswered > kTries;
+    peer.next_question = now + (may_be_filtered ? kQuestionPeriod : kRetryPeriod);
+  }
+}
+
+void DataProbe::receive(Time now) {
+  for (int count = 0; count < kMostDatagramsPerTurn; ++count) {
+    Datagram datagram;
+    sockaddr_in sender{};
+    socklen_t size = sizeof sender;
+    const auto bytes = ::recvfrom(fd(), &datagram, sizeof datagram, MSG_TRUNC,
+                                  reinterpret_cast<sockaddr*>(&sender), &size);
+    if (bytes < 0) return;
+    if (bytes != sizeof datagram) continue;
+    if (datagram.asker == own_.incarnation) {
+      if (datagram.launcher >= peers_.size()) continue;
+      Peer& peer = peers_[datagram.launcher];
+      if (datagram.answerer != peer.target.incarnation) continue;
+      peer.has_answered = true;
+      peer.unanswered = 0;
+      peer.next_question = now + kQuestionPeriod;
+    } else if (datagram.answerer == own_.incarnation) {
+      send_to(socket_, datagram, sender);
+    }
+  }
+}
+
+Time DataProbe::deadline() const {
+  Time earliest = kNever;
+  for (const Peer& peer : peers_) {
+    if (is_asked(peer)) earliest = std::min(earliest, peer.next_question);
+  }
+  return earliest;
+}
+
+bool DataProbe::is_conclusive() const {
+  return is_needed_ && std::ranges::none_of(peers_, [](const Peer& peer) {
+           return peer.is_overdue() && peer.unanswered <= kTries;
+         });
+}
+
+std::vector<int> DataProbe::unreachable() const {
+  std::vector<int> launchers;
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    const Peer& peer = peers_[launcher];
+    if (peer.is_overdue() && peer.unanswered > kTries) launchers.push_back(launcher);
+  }
+  return launchers;
+}
+
+}  // namespace landfall

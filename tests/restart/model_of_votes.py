@@ -1,0 +1,147 @@
+"""Searches every state of a small model of the launchers' votes (src/launcher/restart/roll.hpp).
+
+A plan is safe if the newest attempt before it has lost a member to it, and if it knows of the
+newest attempt that ran on all members. Any launcher may be slow or cut off at any time, so the
+model has no network. All members accept a plan in one step, since one that only some have accepted
+changes nothing but ballots.
+
+    model_of_votes.py NODES SPARES TWINS ATTEMPTS DEATHS [RULE]
+"""
+
+import itertools
+import sys
+from typing import NamedTuple
+
+RULES = {
+    "roll": "the product's",
+    "ranks": "any launchers of different node ranks, of which more remember than there are spares",
+    "latest": "a majority of the voters that the latest known attempt chose, in one step",
+    "hasty": "the old voters are dropped before all members have the new ones",
+    "forgetful": "an inherited vote counts whatever its holders took part in",
+}
+
+
+class Launcher(NamedTuple):
+    rank: int
+    vote: int
+    roll: tuple = ((0, 0), ())  # Its version, and its electorates.
+    accepted: int = 0  # The plan that it is in.
+    history: int = 0  # The last plan that it started.
+    started: int = 0  # The same, for all holders of its vote.
+
+
+def electorates(launchers, members):
+    """Any choice of a launcher for each other rank, less any one if the number is even."""
+    choices = {launchers[index].rank: [index] for index in members}
+    for index, each in enumerate(launchers):
+        if not any(launchers[member].rank == each.rank for member in members):
+            choices.setdefault(each.rank, []).append(index)
+    for choice in itertools.product(*choices.values()):
+        votes = sorted(launchers[index].vote for index in choice)
+        yield from itertools.combinations(votes, len(votes) - 1 + len(votes) % 2)
+
+
+def has_enough(rule, members, spares):
+    if rule == "ranks":
+        return sum(bool(each.roll[1]) for each in members) > spares
+    known = max(each.history for each in members)
+    cast = {each.vote for each in members if each.started <= known or rule == "forgetful"}
+    _, roll = max(each.roll for each in members)
+    return bool(roll) and all(2 * len(cast.intersection(voters)) > len(voters) for voters in roll)
+
+
+def changed(launchers, indices, **fields):
+    return tuple(each._replace(**fields) if index in indices else each
+                 for index, each in enumerate(launchers))
+
+
+def amendments(rule, launchers, ballot, members):
+    """One change of voters in each attempt."""
+    (maker, change), roll = launchers[members[0]].roll
+    if maker < ballot:
+        for aim in electorates(launchers, members):
+            yield (ballot, 1), (aim,) if rule == "latest" else (*(e for e in roll if e != aim), aim)
+    elif maker == ballot and change == 1 and len(roll) > 1:
+        if rule == "hasty" or all(
+                launchers[index].accepted == launchers[index].history == ballot and
+                launchers[index].roll[0] == (ballot, 1) for index in members):
+            yield (ballot, 2), roll[-1:]
+
+
+def successors(rule, state, nodes, spares, most_plans):
+    launchers, plans, ran, deaths = state
+    for ballot, (members, roll) in enumerate(plans, 1):
+        running = [i for i in members if launchers[i].accepted == launchers[i].history == ballot]
+        if len(running) == nodes and ran < ballot:
+            yield launchers, plans, ballot, deaths
+        for index in members:
+            each = launchers[index]
+            if each.accepted == ballot and each.history < ballot:
+                yield (changed(launchers, [index], history=ballot, started=ballot,
+                               roll=max(each.roll, roll)), plans, ran, deaths)
+        if members[0] not in running:
+            continue
+        kept = launchers[members[0]].roll
+        for index, each in enumerate(launchers):
+            if each.roll < kept:
+                yield changed(launchers, [index], roll=kept), plans, ran, deaths
+        for amended in amendments(rule, launchers, ballot, members):
+            yield changed(launchers, members[:1], roll=amended), plans, ran, deaths
+    for index, each in enumerate(launchers if deaths else ()):
+        heir = Launcher(each.rank, each.vote, started=each.started)
+        yield (*launchers[:index], heir, *launchers[index + 1:]), plans, ran, deaths - 1
+    for members in itertools.combinations(range(len(launchers)), nodes):
+        chosen = [launchers[index] for index in members]
+        if len({each.rank for each in chosen}) < nodes or not has_enough(rule, chosen, spares):
+            continue
+        for ballot, (others, _) in enumerate(plans, 1):
+            if all(launchers[i].accepted == ballot and i not in members for i in others):
+                raise AssertionError(f"{members} run beside {others}")
+        if max(each.history for each in chosen) < ran:
+            raise AssertionError(f"{members} have not heard of attempt {ran}")
+        if len(plans) == most_plans:
+            continue
+        for first in range(nodes):
+            plan = members[first:] + members[:first], max(each.roll for each in chosen)
+            yield changed(launchers, members, accepted=len(plans) + 1), (*plans, plan), ran, deaths
+
+
+def search(nodes, spares, twins, attempts, deaths, rule="roll"):
+    """Begins once the first attempt runs. Returns the number of states, and of unsafe placements
+    of the twins."""
+    count = nodes + spares
+    states = unsafe = 0
+    for ranks in itertools.combinations_with_replacement(range(count), twins):
+        founders = tuple(range(1 - count % 2, count))
+        roll = (1, 2), (founders,)
+        launchers = tuple(
+            Launcher(rank, index, roll, *[int(index < nodes)] * 3) if index < count
+            else Launcher(rank, index) for index, rank in enumerate((*range(count), *ranks)))
+        pending = [(launchers, ((tuple(range(nodes)), roll),), 1, deaths)]
+        seen = set(pending)
+        try:
+            while pending:
+                for state in successors(rule, pending.pop(), nodes, spares, attempts):
+                    if state not in seen:
+                        seen.add(state)
+                        pending.append(state)
+        except AssertionError:
+            unsafe += 1
+        states += len(seen)
+    return states, unsafe
+
+
+def check():
+    """The rule is safe, and the search finds fault with each of the others."""
+    for size in ((2, 0, 1, 3, 1), (2, 1, 1, 2, 1)):
+        results = {rule: search(*size, rule) for rule in RULES}
+        print(size, results)
+        assert results["roll"][1] == 0
+        yield from (rule for rule, (_, unsafe) in results.items() if unsafe)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) == 1:
+        assert set(check()) == set(RULES) - {"roll"}
+    else:
+        print("%d states, %d unsafe placements" % search(*map(int, sys.argv[1:6]), *sys.argv[6:]))

@@ -1,0 +1,149 @@
+"""Launchers that are started again, while the old ones are dead, paused or behind a cut."""
+
+import contextlib
+import os
+import signal
+import time
+
+from harness import BIN, wait_for
+from machines import MachinesTest, main_in_a_sandbox
+
+
+class TwinsTest(MachinesTest):
+    OPTIONS = "--max-restarts 5 --startup-timeout 15s"
+    STEPS = ("restore", "save=1#0", "say=ready", "await_error#0")
+
+    def boot_at(self, place, rank, options=""):
+        self.boot(rank, f"{self.OPTIONS} {options}", BIN / "saving_rank", *self.STEPS, place=place)
+        return self.launchers[rank]
+
+    def start_job(self):
+        for rank in range(self.NODES + self.SPARES):
+            self.boot_at(rank, rank)
+        self.await_text("ready", self.NODES)
+        return list(self.launchers.values())
+
+    def end_all(self):
+        for started in self.started:
+            started.process.kill()
+        self.await_end_of_all()
+
+    def all_restore(self):
+        for launcher in self.launchers.values():
+            launcher.finish()
+        for launcher in self.launchers.values():
+            self.assertIn("restored 1 whole", self.succeeds(launcher))
+
+
+class Spares(TwinsTest):
+    NODES, SPARES, IDLE = 2, 1, 1
+
+    def test_that_was_started_again_leaves_only_one_side_of_a_cut_running(self):
+        first, second, old_spare = self.start_job()
+        self.cut(2)
+        new_spare = self.boot_at(3, 2)
+        time.sleep(8)
+        self.cut(0)
+        for launcher in self.started:
+            launcher.finish()
+        self.assertEqual(self.text.count("restart 1 of"), 1, self.text)
+        for launcher in (second, new_spare):
+            self.assertIn("restored 1 whole", self.succeeds(launcher))
+        for launcher in (first, old_spare):
+            self.assertNotEqual(launcher.finish(), 0)
+            self.assertNotIn("restored 1", launcher.text)
+
+    def test_go_on_with_a_node_whose_vote_is_inherited(self):
+        self.STEPS += ("await_error#1",)
+        self.start_job()
+        self.kill(0)
+        self.await_text("ready", 4)
+        self.kill(1)
+        self.boot_at(0, 0)
+        self.all_restore()
+
+
+class Halves(TwinsTest):
+    NODES, SPARES, IDLE = 2, 0, 2
+
+    def test_do_not_both_run_once_each_has_been_made_whole(self):
+        first, second = self.start_job()
+        self.cut(1, 2)
+        new_second = self.boot_at(3, 1)
+        wait_for(lambda: "landfall:" in new_second.text or "ready" in new_second.text, "a word")
+        self.point_name_at(2)
+        new_first = self.boot_at(2, 0)
+        for launcher in self.started:
+            launcher.finish()
+        self.assertEqual(self.text.count("restart 1 of"), 1, self.text)
+        for launcher in (new_first, second):
+            self.assertIn("restored 1 whole", self.succeeds(launcher))
+        for launcher in (first, new_second):
+            self.fails(launcher, "--startup-timeout")
+            self.assertRegex(launcher.text, "behind a cut .* launcher 1.*--predecessor-is-dead")
+
+
+class Successors(TwinsTest):
+    NODES, SPARES, IDLE = 2, 0, 1
+
+    def test_on_the_same_machine_inherit_the_vote(self):
+        self.start_job()
+        self.kill(1)
+        self.boot_at(1, 1)
+        self.all_restore()
+
+    def test_elsewhere_say_in_time_that_they_need_the_operators_word(self):
+        self.start_job()
+        self.destroy(1)
+        successor = self.boot_at(2, 1)
+        successor.await_text("start it again with --predecessor-is-dead")
+        successor.process.send_signal(signal.SIGINT)
+        successor.finish()
+        self.boot_at(2, 1, "--predecessor-is-dead")
+        self.all_restore()
+
+    def test_need_a_job_that_restarts_for_that_word(self):
+        self.boot(1, "--predecessor-is-dead", "true")
+        self.fails(self.launchers[1], "--predecessor-is-dead needs", status=2)
+
+
+class Heirs(TwinsTest):
+    NODES, SPARES, IDLE = 2, 0, 1
+    STEPS = ("restore", "save=1#0", "save=2#1", "say=ready", "await_error")
+
+    def test_do_not_help_a_sleeper_to_go_back_past_a_confirmed_checkpoint(self):
+        sleeper, _ = self.start_job()
+        paused = self.signal_all(0, signal.SIGSTOP)
+        self.point_name_at(2)
+        self.boot_at(2, 0)
+        self.await_text("ready", 4)
+        self.kill_launcher(self.launchers[0])
+        self.kill_launcher(self.launchers[1])
+        self.point_name_at(0)
+        heir = self.boot_at(1, 1)
+        for pid in paused:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+        wait_for(lambda: "restored" in heir.text or sleeper.process.poll() is not None, "an end")
+        self.end_all()
+        self.assertNotIn("restored", heir.text)
+        self.fails(sleeper, "cannot restart")
+
+
+class InTurn(TwinsTest):
+    NODES, SPARES, IDLE = 3, 0, 3
+    STEPS = (*TwinsTest.STEPS, "await_error#1", "await_error#2")
+
+    def test_all_launchers_may_move_to_other_machines(self):
+        self.start_job()
+        for done, rank in enumerate((2, 1, 0), 1):
+            self.await_text("ready", 3 * done)
+            self.destroy(rank)
+            if rank == 0:
+                self.point_name_at(3)
+            self.boot_at(3 + rank, rank)
+        self.all_restore()
+
+
+if __name__ == "__main__":
+    main_in_a_sandbox()
