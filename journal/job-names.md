@@ -16,7 +16,7 @@ Only the chosen one was built. Each other row names what the option would answer
 | Every job that checkpoints must have a name | Sound, but it breaks every released program with one job, which is nearly all of them. |
 | The name alone, and no name is a name like any other | The smallest. But an unnamed member 1 finishes, a fault comes before member 2 checkpoints, and member 2 gets member 1's state. 0.4.1 refused that. |
 | The name decides. For no name, what the launcher sees must also be equal. | Chosen. |
-| The same comparison for named jobs | A job whose argument is `log.$LANDFALL_RESTARTS` would be refused with no way out, though the user has said which job it is. Only the program is still compared. |
+| The same comparison for named jobs | A job whose argument is `log.$LANDFALL_RESTARTS` would be refused with no way out, though the user has said which job it is. While it is unfinished, only the program is compared. |
 
 The comparison covers the command lines, the job's turn among those with the same ones, the program, the folder and the input
 file, and whether the checkpoint's job had finished. 0.4.1 used the first two to conclude that a job came later, and could start
@@ -32,6 +32,19 @@ My first plan stopped there, and was wrong. The error makes the rank exit, and t
 member 1, and member 2 is now the first with that name: it would restore member 1's last checkpoint, and exit with 0. The check
 would have caused the fault that it is there to prevent. So the error also marks the checkpoint, and no job can have it.
 `test_an_ensemble_without_names_or_with_one_fails_without_any_fault` holds that.
+
+My second wrong guess was that a name should always be enough. I ran five members that differ in one variable, under a script that
+skips the finished ones, with each rank killed at a random moment in one of five starts:
+
+| Names | Runs | Ended with 0 | Runs in which a member had a wrong result |
+|---|---|---|---|
+| One each | 25 | 25, after 19 restarts | 0 |
+| None | 25 | 0 | 0 |
+| One for all, as `--job` gives a script | 25 | 0 | 3 |
+
+A script skips finished members far more often than interrupted ones, so one name for all was worse than none. Now a named job that had finished
+must be equal in its command lines, folder and input file too. That does not help these five, which are equal. To refuse a finished job's
+checkpoint always, as without a name, would help them, but a named model that is run again after a fault in its plot must get it.
 
 An unnamed job that calls `restore` and never checkpoints gets none, as before, so a model and its tools need no names while nothing
 fails. A second job with a name is refused at its restore, since it may expect the first one's state.

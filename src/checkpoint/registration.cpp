@@ -116,16 +116,8 @@ Registration::Registration(const Bootstrap& bootstrap) {
   }
   has_all_ranks_ = bootstrap.size() == ranks_;
   command_ = hash_of(bootstrap.rank(), hash_own_command());
-  if (can_restart_) {
-    program_ = describe_program();
-    folder_ = describe_folder();
-    input_ = describe_input();
-  }
+  if (can_restart_) surroundings_ = pack({describe_program(), describe_folder(), describe_input()});
   tell(kJobFormsRequest, {});
-}
-
-std::string Registration::surroundings() const {
-  return name_.empty() ? pack({program_, folder_, input_}) : pack({program_, "", ""});
 }
 
 Registration::Shares Registration::shares() const {

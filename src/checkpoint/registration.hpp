@@ -33,9 +33,8 @@ class Registration {
   const std::string& job() const { return job_; }
   /// What the Job's checkpoints belong to. Empty unless the user has given one.
   const std::string& name() const { return name_; }
-  /// What a restore must have in common with the checkpoint, packed: the program, and without a
-  /// name also the folder and any input file.
-  std::string surroundings() const;
+  /// What members of an ensemble often differ in, packed: the program, the folder, any input file.
+  const std::string& surroundings() const { return surroundings_; }
 
   static std::string pack_request(const char* kind, Fields arguments);
 
@@ -51,9 +50,7 @@ class Registration {
   std::uint64_t command_ = 0;
   std::string job_;
   std::string name_;
-  std::string program_;
-  std::string folder_;
-  std::string input_;
+  std::string surroundings_;
 };
 
 }  // namespace landfall

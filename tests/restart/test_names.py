@@ -133,6 +133,15 @@ class Misuse(ScriptTest):
                 self.assertEqual(job.text.count("saved"), 2, job.text)
                 self.assertNotIn("whole", job.text)
 
+    def test_a_finished_member_passes_nothing_to_one_of_its_name_that_differs(self):
+        for change, cause in (("set say=$m", "another command line"),
+                              ("mkdir -p $m; cd $m", "another folder"),
+                              ("touch input$m; exec < input$m", "input file")):
+            with self.subTest(change):
+                script = (f'm=$LANDFALL_RESTARTS; {change}; {SAVER} "$@" restore#1 save=1#0 && '
+                          f"{SAVER} {KILL}")
+                self.assert_answers(self.run_script(script, env={"LANDFALL_JOB": "sea"}), cause)
+
     def test_the_second_job_fails_on_all_ranks_of_all_launchers_and_replaces_nothing(self):
         script = f"{SAVER} restore#1 save=6#0 helper=3#0 save=7#0 {KILL}"
         jobs = [self.launch_node(node, "--nodes 2 --max-restarts 1", "sh", "-c", script)
@@ -173,14 +182,14 @@ class Unnamed(ScriptTest):
                 self.assertIn(ADVICE, job.text)
 
     def test_or_by_its_program(self):
-        self.assertIn("or with another program", self.run_program_from_path(self.other_program()))
+        self.assertIn("another program made it", self.run_program_from_path(self.other_program()))
 
     def run_without_build_ids(self, word):
         first = Path(SAVER).read_bytes().replace(b"\3\0\0\0GNU\0", b"\0\0\0\0GNU\0")
         return self.run_program_from_path(first.replace(b"resize_as_saved", word), first)
 
     def test_even_if_that_has_no_build_id(self):
-        self.assertIn("or with another program", self.run_without_build_ids(b"resize_as_SAVED"))
+        self.assertIn("another program made it", self.run_without_build_ids(b"resize_as_SAVED"))
 
     def test_a_copy_without_a_build_id_is_the_same_program(self):
         self.assertIn("restored 1 whole", self.run_without_build_ids(b"resize_as_saved"))

@@ -69,11 +69,15 @@ InputMark mark_of(const InputDigest& input) {
 InputDigest digest_in(const InputMark& mark) { return {mark[0] / 2, mark[0] % 2 == 1, mark[1]}; }
 
 /// A file is the same if it has kept its name or its identity. An empty field tells nothing.
-bool surroundings_differ(const std::string& then, const std::string& now) {
-  return !std::ranges::equal(unpack(then), unpack(now), [](const auto& one, const auto& other) {
-    return one.empty() || other.empty() ||
-           !std::ranges::equal(unpack(one), unpack(other), std::not_equal_to());
-  });
+bool files_differ(const std::string& then, const std::string& now) {
+  return !then.empty() && !now.empty() &&
+         std::ranges::equal(unpack(then), unpack(now), std::not_equal_to());
+}
+
+Ownership::Differences compare_surroundings(const Fields& then, const Fields& now) {
+  if (then.size() != 3 || now.size() != 3) return {};
+  return {files_differ(then[0], now[0]),
+          files_differ(then[1], now[1]) || files_differ(then[2], now[2])};
 }
 
 }  // namespace
@@ -231,10 +235,9 @@ Ownership::Verdict CheckpointService::judge_fetch(int rank, const Fields& reques
                                    base_.step)};
   }
   // Only a rank that has stayed on its machine can tell, since paths may differ between machines.
-  const std::map<int, std::string>& saved = surroundings_[base_.id];
-  return ownership_.judge(number_in(request[2]), request[3],
-                          saved.contains(rank) && surroundings_differ(saved.at(rank), request[4]),
-                          ledger_.stored());
+  const auto differences =
+      compare_surroundings(unpack(surroundings_[base_.id][rank]), unpack(request[4]));
+  return ownership_.judge(number_in(request[2]), request[3], differences, ledger_.stored());
 }
 
 void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& socket) {

@@ -47,7 +47,7 @@ std::optional<std::string> Ownership::claim(std::uint64_t job, const std::string
 }
 
 Ownership::Verdict Ownership::judge(std::uint64_t job, const std::string& name,
-                                    bool surroundings_differ, Checkpoint& last) {
+                                    Differences differences, Checkpoint& last) {
   if (holders_.contains(name) && holders_.at(name) != job) {
     // An unnamed Job that only restores needs no name. If it checkpoints, it is refused then.
     return {.refusal = name.empty() ? "" : claim(job, name, last).value_or("")};
@@ -59,7 +59,7 @@ Ownership::Verdict Ownership::judge(std::uint64_t job, const std::string& name,
                 "the jobs that have finished",
                 name_job(name), name_job((base_is_replaced_ ? last : base_).owner.name))};
   }
-  if (const char* doubt = find_doubt(job, surroundings_differ)) {
+  if (const char* doubt = find_doubt(job, differences)) {
     refused_.try_emplace(find(job).command, job);
     return {.refusal = fmt::format("cannot have the checkpoint of step {}: {}. {}", base_.step,
                                    doubt, kAdvice)};
@@ -68,17 +68,17 @@ Ownership::Verdict Ownership::judge(std::uint64_t job, const std::string& name,
   return {.is_granted = true};
 }
 
-const char* Ownership::find_doubt(std::uint64_t job, bool surroundings_differ) const {
+const char* Ownership::find_doubt(std::uint64_t job, Differences differences) const {
   const Owner& asker = find(job);
   const Sequel& sequel = base_.sequel;
   if (sequel.is_shared) return "two jobs have checkpointed under one name, or none";
-  if (!base_.owner.name.empty()) {
-    return surroundings_differ ? "another program made it under this name" : nullptr;
-  }
+  if (differences.in_program) return "another program made it";
+  const bool is_named = !base_.owner.name.empty();
+  // A script skips finished Jobs, so one that shares a name by mistake would be the first to ask.
+  if (is_named && !sequel.has_left) return nullptr;
   if (asker.command != base_.owner.command) return "a job with another command line made it";
-  if (surroundings_differ) {
-    return "a job in another folder, or with another program or input file, made it";
-  }
+  if (differences.in_folder_or_input) return "a job with another folder or input file made it";
+  if (is_named) return nullptr;
   // If an earlier Job was skipped, the one that was refused may have been the owner.
   const auto refused = refused_.find(asker.command);
   if (!asker.is_like(base_.owner) || (refused != refused_.end() && refused->second != job)) {

@@ -25,6 +25,12 @@ class Ownership {
     std::string refusal{};
   };
 
+  /// Between the rank that asks for a restore, and the one that saved on its machine.
+  struct Differences {
+    bool in_program = false;
+    bool in_folder_or_input = false;
+  };
+
   explicit Ownership(Checkpoint base = {});
 
   /// `command` is a hash of the ranks' command lines.
@@ -35,8 +41,8 @@ class Ownership {
 
   /// Before a Job's first checkpoint. Gives a refusal if another Job has the name.
   std::optional<std::string> claim(std::uint64_t job, const std::string& name, Checkpoint& last);
-  /// For a restore. `surroundings_differ` compares the asking rank's with those that it saved in.
-  Verdict judge(std::uint64_t job, const std::string& name, bool surroundings_differ,
+  /// For a restore.
+  Verdict judge(std::uint64_t job, const std::string& name, Differences differences,
                 Checkpoint& last);
   /// For a Job whose claim or restore was granted.
   Checkpoint describe(const CheckpointId& id, std::uint64_t step) const;
@@ -44,7 +50,7 @@ class Ownership {
  private:
   const Owner& find(std::uint64_t job) const;
   /// Why `job` may not be the one that made the base, though it has that name.
-  const char* find_doubt(std::uint64_t job, bool surroundings_differ) const;
+  const char* find_doubt(std::uint64_t job, Differences differences) const;
 
   Checkpoint base_;
   bool base_is_replaced_ = false;
