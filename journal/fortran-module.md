@@ -37,6 +37,8 @@ The cost of the layer is below the noise between runs: see `docs/c-and-fortran.m
 
 ## Variables of any type
 
+[Typed arguments](fortran-arguments.md) have replaced this design.
+
 `lf_array` took `type(*)`, and saved the descriptor of an allocatable component in place of its data.
 `lf_broadcast` took numbers only. Both must take plain derived types and refuse the others, and Fortran
 has no inquiry for that.

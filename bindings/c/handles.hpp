@@ -34,11 +34,19 @@ class Registry {
     return node ? std::move(node.mapped()) : nullptr;
   }
 
+  /// Applies `test` to the last object at or below `address`. False if there is none.
+  template <class Test>
+  bool test_nearest(const void* address, Test test) const {
+    const std::scoped_lock lock(mutex_);
+    const auto above = objects_.upper_bound(address);
+    return above != objects_.begin() && test(*std::prev(above)->second);
+  }
+
   /// Only for when no other thread uses the job.
   void clear() { objects_.clear(); }
 
  private:
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::map<const void*, std::unique_ptr<T>> objects_;
 };
 

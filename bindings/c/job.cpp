@@ -84,6 +84,17 @@ bool lf_is_symmetric(const lf_job* job, const void* address, size_t bytes) {
   return value_or(false, [&] { return unwrap(job).is_symmetric(address, bytes); });
 }
 
+bool lf_is_allocated(const lf_job* job, const void* address, size_t bytes) {
+  const auto holds = [&](const landfall::Allocation& allocation) {
+    const std::span whole = allocation.bytes();
+    const std::uintptr_t offset =
+        reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(whole.data());
+    return offset <= whole.size() && bytes <= whole.size() - offset;
+  };
+  return value_or(false,
+                  [&] { return required(job, "job").allocations.test_nearest(address, holds); });
+}
+
 lf_status lf_get_counters(const lf_job* job, lf_counters* counters) {
   return guarded([&] {
     const landfall::Counters now = unwrap(job).counters();

@@ -33,6 +33,10 @@ lf_status lf_team_free(lf_team* team) {
   return lf_fail(LF_INVALID_ARGUMENT, "team is the world, which only lf_leave frees");
 }
 
+lf_job* lf_team_job(const lf_team* team) {
+  return value_or<lf_job*>(nullptr, [&] { return required(team, "team").owner; });
+}
+
 int lf_team_rank(const lf_team* team) {
   return value_or(-1, [&] { return unwrap(team).rank(); });
 }

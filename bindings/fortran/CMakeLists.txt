@@ -4,10 +4,9 @@ endif()
 
 # Static, so that only programs that join through MPI pull in the object that calls MPI, and so
 # that C programs pay nothing for finding it in `pkg-config --libs landfall`.
-add_library(landfall_fortran STATIC c_types.f90 c_api.f90 status.f90 job.f90 exchange.F90
-                                    geometry.c join_mpi.f90 typed.F90 checkpoint.f90
-                                    flush_units.f90 any_type.F90 polymorphic.c lifetime.c
-                                    offer_calls.c planned_arrays.c stop.c landfall.f90)
+add_library(landfall_fortran STATIC c_types.f90 c_api.f90 status.f90 job.f90 memory.F90 geometry.c
+                                    descriptor.c exchange.f90 join_mpi.f90 typed.F90 checkpoint.f90
+                                    flush_units.f90 offer_calls.c stop.c landfall.f90)
 add_library(Landfall::fortran ALIAS landfall_fortran)
 set_target_properties(landfall_fortran PROPERTIES
   EXPORT_NAME fortran
@@ -21,8 +20,5 @@ target_compile_options(landfall_fortran PRIVATE ${LANDFALL_STRICT_FORTRAN})
 find_path(FORTRAN_BINDING_DIR ISO_Fortran_binding.h REQUIRED
           HINTS ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES} PATH_SUFFIXES include)
 set_source_files_properties(geometry.c PROPERTIES COMPILE_OPTIONS -idirafter${FORTRAN_BINDING_DIR})
-# Before 16, gfortran cannot pass on a type that has a parameterized component.
-set_source_files_properties(polymorphic.c PROPERTIES COMPILE_DEFINITIONS
-  NESTS_PARAMETERIZED_TYPES=$<VERSION_GREATER_EQUAL:${CMAKE_Fortran_COMPILER_VERSION},16>)
-set_source_files_properties(lifetime.c stop.c PROPERTIES COMPILE_DEFINITIONS _GNU_SOURCE)
+set_source_files_properties(stop.c PROPERTIES COMPILE_DEFINITIONS _GNU_SOURCE)
 target_link_libraries(landfall_fortran PUBLIC landfall)

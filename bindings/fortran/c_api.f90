@@ -228,6 +228,17 @@ module landfall_c_api
       type(c_ptr), value :: handle, address
     end function
 
+    type(c_ptr) function c_team_job(team) bind(c, name="lf_team_job")
+      import
+      type(c_ptr), value :: team
+    end function
+
+    logical(c_bool) function c_is_allocated(job, address, bytes) bind(c, name="lf_is_allocated")
+      import
+      type(c_ptr), value :: job, address
+      integer(c_size_t), value :: bytes
+    end function
+
     type(c_ptr) function c_allocate(job, count, element_bytes) bind(c, name="lf_allocate")
       import
       type(c_ptr), value :: job

@@ -3,10 +3,24 @@ module landfall_checkpoint
   use landfall_c_api
   use landfall_status
   use landfall_job
-  use landfall_any_type
+  use landfall_memory
   implicit none
   private
-  public :: lf_checkpoint, lf_restore, lf_saved_sizes
+  public :: lf_array, array_of, lf_checkpoint, lf_restore, lf_saved_sizes
+
+  type, bind(c) :: c_array
+    type(c_ptr) :: data
+    integer(c_size_t) :: bytes
+  end type
+
+  ! Where a variable lies. It has no `stat`, so the call that takes it reports its flaw.
+  type :: lf_array
+    private
+    ! If no function lf_array takes an argument, gfortran's error names this component.
+    logical :: give_a_target_variable_of_intrinsic_type_or_lf_bytes = .true.
+    type(c_array) :: place
+    integer :: flaw
+  end type
 
   interface lf_checkpoint
     module procedure checkpoint_64, checkpoint_32
@@ -47,6 +61,35 @@ module landfall_checkpoint
 
 contains
 
+  type(lf_array) function array_of(variable) result(array)
+    type(memory), intent(in) :: variable
+
+    array%place = c_array(variable%address, variable%bytes)
+    array%flaw = variable%flaw
+    if (array%flaw == SOUND .and. .not. variable%contiguous) array%flaw = STRIDED
+  end function
+
+  function places_of(arrays) result(places)
+    type(lf_array), intent(in) :: arrays(:)
+    type(c_array) :: places(size(arrays))
+
+    places = arrays%place
+  end function
+
+  integer(c_int) function array_status(arrays) result(status)
+    type(lf_array), intent(in) :: arrays(:)
+    character(20) :: name
+    integer :: i
+
+    status = LF_OK
+    do i = 1, size(arrays)
+      if (arrays(i)%flaw == SOUND) cycle
+      write (name, "(a, i0)") "array ", i
+      status = flaw_status(arrays(i)%flaw, trim(name))
+      return
+    end do
+  end function
+
   subroutine checkpoint_64(job, step, arrays, stat)
     type(lf_job), intent(in) :: job
     integer(c_int64_t), intent(in) :: step
@@ -55,8 +98,6 @@ contains
     integer(c_int) :: status
 
     status = array_status(arrays)
-    if (status == LF_OK) status = lifetime_status(arrays)
-    if (status == LF_OK) status = contents_status(arrays)
     if (status == LF_OK) then
       call offer_calls()
       status = c_checkpoint(job%handle, step, places_of(arrays), size(arrays, kind=c_size_t))
@@ -73,11 +114,12 @@ contains
     call checkpoint_64(job, int(step, c_int64_t), arrays, stat)
   end subroutine
 
-  ! Leaves `step` and the arrays as they are if there is nothing to restore.
+  ! Leaves `step` and the arrays as they are if there is nothing to restore. Without TARGET,
+  ! gfortran may assume that the call changes nothing that `arrays` points to.
   subroutine restore_64(job, step, arrays, restored, stat)
     type(lf_job), intent(in) :: job
     integer(c_int64_t), intent(inout) :: step
-    type(lf_array), intent(in) :: arrays(:)
+    type(lf_array), intent(in), target :: arrays(:)
     logical, intent(out), optional :: restored
     integer, intent(out), optional :: stat
     integer(c_int) :: status
@@ -85,7 +127,6 @@ contains
 
     found = .false.
     status = array_status(arrays)
-    if (status == LF_OK) status = lifetime_status(arrays)
     if (status == LF_OK) then
       status = c_restore(job%handle, step, places_of(arrays), size(arrays, kind=c_size_t), found)
     end if
@@ -96,7 +137,7 @@ contains
   subroutine restore_32(job, step, arrays, restored, stat)
     type(lf_job), intent(in) :: job
     integer(c_int32_t), intent(inout) :: step
-    type(lf_array), intent(in) :: arrays(:)
+    type(lf_array), intent(in), target :: arrays(:)
     logical, intent(out), optional :: restored
     integer, intent(out), optional :: stat
     integer(c_int64_t) :: wide

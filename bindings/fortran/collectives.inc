@@ -5,8 +5,8 @@
 
 subroutine run_alltoall(team, send, receive, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target :: send(..)
-  ELEMENT, intent(inout), target :: receive(..)
+  INPUT(send)
+  OUTPUT(receive)
   integer, intent(out), optional :: stat
 
   call conclude("lf_alltoall", &
@@ -15,8 +15,8 @@ end subroutine
 
 subroutine run_alltoallv(team, send, from, receive, into, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target :: send(..)
-  ELEMENT, intent(inout), target :: receive(..)
+  INPUT(send)
+  OUTPUT(receive)
   type(lf_layout), intent(in) :: from, into
   integer, intent(out), optional :: stat
 
@@ -26,8 +26,8 @@ end subroutine
 
 subroutine run_allgather(team, send, receive, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target :: send(..)
-  ELEMENT, intent(inout), target :: receive(..)
+  INPUT(send)
+  OUTPUT(receive)
   integer, intent(out), optional :: stat
 
   call conclude("lf_allgather", &
@@ -36,8 +36,8 @@ end subroutine
 
 subroutine run_allgatherv(team, send, receive, into, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target :: send(..)
-  ELEMENT, intent(inout), target :: receive(..)
+  INPUT(send)
+  OUTPUT(receive)
   type(lf_layout), intent(in) :: into
   integer, intent(out), optional :: stat
 
@@ -47,8 +47,8 @@ end subroutine
 
 subroutine run_scatter(team, send, receive, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target :: send(..)
-  ELEMENT, intent(inout), target :: receive(..)
+  INPUT(send)
+  OUTPUT(receive)
   integer, intent(in) :: root
   integer, intent(out), optional :: stat
 
@@ -58,8 +58,8 @@ end subroutine
 
 subroutine run_scatterv(team, send, from, receive, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target :: send(..)
-  ELEMENT, intent(inout), target :: receive(..)
+  INPUT(send)
+  OUTPUT(receive)
   type(lf_layout), intent(in) :: from
   integer, intent(in) :: root
   integer, intent(out), optional :: stat
@@ -70,8 +70,8 @@ end subroutine
 
 subroutine run_gather(team, send, receive, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target :: send(..)
-  ELEMENT, intent(inout), target :: receive(..)
+  INPUT(send)
+  OUTPUT(receive)
   integer, intent(in) :: root
   integer, intent(out), optional :: stat
 
@@ -81,8 +81,8 @@ end subroutine
 
 subroutine run_gatherv(team, send, receive, into, root, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(in), target :: send(..)
-  ELEMENT, intent(inout), target :: receive(..)
+  INPUT(send)
+  OUTPUT(receive)
   type(lf_layout), intent(in) :: into
   integer, intent(in) :: root
   integer, intent(out), optional :: stat
@@ -91,49 +91,41 @@ subroutine run_gatherv(team, send, receive, into, root, stat)
     exchange(team, GATHERV, view(send), view(receive), root, into=into), stat)
 end subroutine
 
-subroutine run_allreduce(team, values, reduction, stat)
-  type(lf_team), intent(in) :: team
-  ELEMENT, intent(inout), target :: values(..)
-  integer, intent(in) :: reduction
-  integer, intent(out), optional :: stat
-
-  call conclude("lf_allreduce", allreduce(team, view(values), PARTS, SCALAR, reduction), stat)
-end subroutine
-
-! A plan keeps its arrays' addresses, so it refuses the temporary copy that gfortran makes of
-! cells%salt. With BIND(C), gfortran 12 would move the caller's `cells` instead, and a POINTER dummy
-! does not take every associate name. INTENT(INOUT) keeps expressions out, also as `send`.
+! OUTPUT keeps expressions out of a plan, also as `send`.
 
 subroutine plan_alltoall(team, send, receive, plan, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(inout), target, asynchronous :: send(..)
-  ELEMENT, intent(inout), target, asynchronous :: receive(..)
+  OUTPUT(send)
+  OUTPUT(receive)
+  asynchronous :: send, receive
   type(lf_plan), intent(out) :: plan
   integer, intent(out), optional :: stat
 
   call conclude("lf_plan_alltoall", &
-    exchange(team, ALLTOALL, kept(send), kept(receive), plan=plan), stat)
+    exchange(team, ALLTOALL, view(send), view(receive), plan=plan), stat)
 end subroutine
 
 subroutine plan_alltoallv(team, send, from, receive, into, plan, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(inout), target, asynchronous :: send(..)
-  ELEMENT, intent(inout), target, asynchronous :: receive(..)
+  OUTPUT(send)
+  OUTPUT(receive)
   type(lf_layout), intent(in) :: from, into
+  asynchronous :: send, receive
   type(lf_plan), intent(out) :: plan
   integer, intent(out), optional :: stat
 
   call conclude("lf_plan_alltoallv", &
-    exchange(team, ALLTOALLV, kept(send), kept(receive), from=from, into=into, plan=plan), stat)
+    exchange(team, ALLTOALLV, view(send), view(receive), from=from, into=into, plan=plan), stat)
 end subroutine
 
 subroutine plan_allgather(team, send, receive, plan, stat)
   type(lf_team), intent(in) :: team
-  ELEMENT, intent(inout), target, asynchronous :: send(..)
-  ELEMENT, intent(inout), target, asynchronous :: receive(..)
+  OUTPUT(send)
+  OUTPUT(receive)
+  asynchronous :: send, receive
   type(lf_plan), intent(out) :: plan
   integer, intent(out), optional :: stat
 
   call conclude("lf_plan_allgather", &
-    exchange(team, ALLGATHER, kept(send), kept(receive), plan=plan), stat)
+    exchange(team, ALLGATHER, view(send), view(receive), plan=plan), stat)
 end subroutine

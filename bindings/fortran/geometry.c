@@ -4,7 +4,7 @@
 #include <stdint.h>
 #include <string.h>
 
-/* The type `geometry` of exchange.F90. The last dimension runs fastest, as in landfall.h. */
+/* The type `geometry` of memory.F90. The last dimension runs fastest, as in landfall.h. */
 struct geometry {
   char* lowest;
   size_t bytes;
@@ -14,9 +14,9 @@ struct geometry {
 };
 
 /* If `byte_strides` is not null, it overrules the descriptor's. */
-void lf_fortran_geometry(const CFI_cdesc_t* array, struct geometry* out,
+void lf_fortran_geometry(const CFI_cdesc_t* array, size_t element_bytes, struct geometry* out,
                          const int64_t* byte_strides) {
-  *out = (struct geometry){array->base_addr, array->elem_len, array->rank, {0}, {0}};
+  *out = (struct geometry){array->base_addr, element_bytes, array->rank, {0}, {0}};
   for (size_t i = out->dimensions; i-- > 0;) {
     CFI_dim_t dimension = array->dim[array->rank - 1 - i];
     if (byte_strides != NULL) dimension.sm = byte_strides[array->rank - 1 - i];
@@ -43,28 +43,4 @@ void lf_fortran_copy(const struct geometry* array, char* first, size_t element_b
     }
     memcpy(unpack ? element : packed + done, unpack ? packed + done : element, element_bytes);
   }
-}
-
-/* The type `element` of exchange.F90. */
-struct element {
-  size_t bytes;
-  const char* tag;
-  bool is_derived;
-};
-
-/* As tag_of names them in C++. Other types are compared by their size alone. */
-static const char* tag_of(CFI_type_t type) {
-  if (type == CFI_type_int8_t) return "i8";
-  if (type == CFI_type_int16_t) return "i16";
-  if (type == CFI_type_int32_t) return "i32";
-  if (type == CFI_type_int64_t) return "i64";
-  if (type == CFI_type_float) return "f32";
-  if (type == CFI_type_double) return "f64";
-  if (type == CFI_type_float_Complex) return "complex f32";
-  if (type == CFI_type_double_Complex) return "complex f64";
-  return "";
-}
-
-struct element lf_fortran_element(const CFI_cdesc_t* array) {
-  return (struct element){array->elem_len, tag_of(array->type), array->type == CFI_type_struct};
 }

@@ -30,18 +30,6 @@ module landfall_job
     module procedure job_size, team_size
   end interface
 
-  interface
-    logical(c_bool) function has_freed_array(plan) bind(c, name="lf_fortran_has_freed_array")
-      import
-      type(c_ptr), value :: plan
-    end function
-
-    subroutine forget_plan(plan) bind(c, name="lf_fortran_forget_plan")
-      import
-      type(c_ptr), value :: plan
-    end subroutine
-  end interface
-
 contains
 
   subroutine lf_join(job, stat)
@@ -182,34 +170,18 @@ contains
     call conclude("lf_barrier", c_barrier(team%handle), stat)
   end subroutine
 
-  integer(c_int) function arrays_status(plan) result(status)
-    type(lf_plan), intent(in) :: plan
-
-    status = LF_OK
-    if (has_freed_array(plan%handle)) then
-      status = rejected("an array of the plan has been freed. It may be the copy of cells%salt " // &
-        "that gfortran gave to the procedure that made the plan")
-    end if
-  end function
-
   subroutine lf_plan_release(plan, stat)
     type(lf_plan), intent(in) :: plan
     integer, intent(out), optional :: stat
-    integer(c_int) :: status
 
-    status = arrays_status(plan)
-    if (status == LF_OK) status = c_plan_release(plan%handle)
-    call conclude("lf_plan_release", status, stat)
+    call conclude("lf_plan_release", c_plan_release(plan%handle), stat)
   end subroutine
 
   subroutine lf_plan_start(plan, stat)
     type(lf_plan), intent(in) :: plan
     integer, intent(out), optional :: stat
-    integer(c_int) :: status
 
-    status = arrays_status(plan)
-    if (status == LF_OK) status = c_plan_start(plan%handle)
-    call conclude("lf_plan_start", status, stat)
+    call conclude("lf_plan_start", c_plan_start(plan%handle), stat)
   end subroutine
 
   subroutine lf_plan_wait(plan, stat)
@@ -233,7 +205,6 @@ contains
     type(lf_plan), intent(inout) :: plan
     integer, intent(out), optional :: stat
 
-    call forget_plan(plan%handle)
     call conclude("lf_plan_free", c_plan_free(plan%handle), stat)
     plan%handle = c_null_ptr
   end subroutine

@@ -9,8 +9,8 @@ module landfall
   use landfall_status, only: lf_error, lf_last_error, lf_is_agreed
   use landfall_job
   use landfall_exchange, only: lf_layout
-  use landfall_any_type, only: lf_array, lf_broadcast
-  use landfall_checkpoint
+  use landfall_memory, only: lf_bytes
+  use landfall_checkpoint, only: lf_array, lf_checkpoint, lf_restore, lf_saved_sizes
   use landfall_join_mpi
   use landfall_i8
   use landfall_i16
@@ -20,6 +20,18 @@ module landfall
   use landfall_f64
   use landfall_c32
   use landfall_c64
+  use landfall_bytes
+  use landfall_logical_8
+  use landfall_logical_16
+  use landfall_logical_32
+  use landfall_logical_64
+  use landfall_string
+  use landfall_wide_string
+  use landfall_i128
+  use landfall_f80
+  use landfall_c80
+  use landfall_f128
+  use landfall_c128
   use landfall_word_32
   use landfall_word_64
   implicit none

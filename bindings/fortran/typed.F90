@@ -5,6 +5,7 @@ module landfall_i8
 #define ELEMENT integer(c_int8_t)
 #define SCALAR LF_I8
 #define PARTS 1
+#define TAG "i8"
 #include "typed.inc"
 end module
 
@@ -12,6 +13,7 @@ module landfall_i16
 #define ELEMENT integer(c_int16_t)
 #define SCALAR LF_I16
 #define PARTS 1
+#define TAG "i16"
 #include "typed.inc"
 end module
 
@@ -19,6 +21,7 @@ module landfall_i32
 #define ELEMENT integer(c_int32_t)
 #define SCALAR LF_I32
 #define PARTS 1
+#define TAG "i32"
 #include "typed.inc"
 end module
 
@@ -26,6 +29,7 @@ module landfall_i64
 #define ELEMENT integer(c_int64_t)
 #define SCALAR LF_I64
 #define PARTS 1
+#define TAG "i64"
 #include "typed.inc"
 end module
 
@@ -33,6 +37,7 @@ module landfall_f32
 #define ELEMENT real(c_float)
 #define SCALAR LF_F32
 #define PARTS 1
+#define TAG "f32"
 #include "typed.inc"
 end module
 
@@ -40,6 +45,7 @@ module landfall_f64
 #define ELEMENT real(c_double)
 #define SCALAR LF_F64
 #define PARTS 1
+#define TAG "f64"
 #include "typed.inc"
 end module
 
@@ -47,6 +53,7 @@ module landfall_c32
 #define ELEMENT complex(c_float_complex)
 #define SCALAR LF_F32
 #define PARTS 2
+#define TAG "complex f32"
 #include "typed.inc"
 end module
 
@@ -54,7 +61,82 @@ module landfall_c64
 #define ELEMENT complex(c_double_complex)
 #define SCALAR LF_F64
 #define PARTS 2
+#define TAG "complex f64"
 #include "typed.inc"
+end module
+
+module landfall_bytes
+#define ELEMENT type(lf_bytes)
+#define BYTES
+#include "typed.inc"
+end module
+
+module landfall_logical_8
+#define ELEMENT logical(1)
+#include "typed.inc"
+end module
+
+module landfall_logical_16
+#define ELEMENT logical(2)
+#include "typed.inc"
+end module
+
+module landfall_logical_32
+#define ELEMENT logical(4)
+#include "typed.inc"
+end module
+
+module landfall_logical_64
+#define ELEMENT logical(8)
+#include "typed.inc"
+end module
+
+module landfall_string
+#define ELEMENT character(*)
+#include "typed.inc"
+end module
+
+! The kinds that not every compiler or processor has.
+module landfall_wide_string
+#ifdef __GFORTRAN__
+#define ELEMENT character(*, 4)
+#include "typed.inc"
+#endif
+end module
+
+module landfall_i128
+#ifdef __GFC_INT_16__
+#define ELEMENT integer(16)
+#include "typed.inc"
+#endif
+end module
+
+module landfall_f80
+#ifdef __GFC_REAL_10__
+#define ELEMENT real(10)
+#include "typed.inc"
+#endif
+end module
+
+module landfall_c80
+#ifdef __GFC_REAL_10__
+#define ELEMENT complex(10)
+#include "typed.inc"
+#endif
+end module
+
+module landfall_f128
+#ifdef __GFC_REAL_16__
+#define ELEMENT real(16)
+#include "typed.inc"
+#endif
+end module
+
+module landfall_c128
+#ifdef __GFC_REAL_16__
+#define ELEMENT complex(16)
+#include "typed.inc"
+#endif
 end module
 
 module landfall_word_32

@@ -99,6 +99,8 @@ LANDFALL_API void* lf_allocate_private(lf_job* job, size_t count, size_t element
 /** Waits for no other rank. Null is allowed. */
 LANDFALL_API lf_status lf_free(lf_job* job, void* memory);
 LANDFALL_API bool lf_is_symmetric(const lf_job* job, const void* address, size_t bytes);
+/** Whether the bytes lie in one live allocation of these calls, symmetric or private. */
+LANDFALL_API bool lf_is_allocated(const lf_job* job, const void* address, size_t bytes);
 
 /* ---- Checkpoints. Both calls are collective over the world. ---- */
 
@@ -126,6 +128,8 @@ LANDFALL_API void lf_offer_fortran_calls(void (*write)(void*), void (*inquire)(v
 /* ---- Teams ---- */
 
 LANDFALL_API lf_team* lf_world(lf_job* job);
+/** Null for a bad argument. */
+LANDFALL_API lf_job* lf_team_job(const lf_team* team);
 /** Collective. A rank that gives a negative colour gets a null team. */
 LANDFALL_API lf_status lf_team_split(lf_team* team, int colour, int key, lf_team** part);
 /** The team of `members`, given as ranks of `team` in their new order. Only they call, and none

@@ -7,7 +7,7 @@ The status was 0, and the receivers also got the root's imaginary parts. 0.4.0 h
 
 **Cause** gfortran 12 describes that dummy as the complex array. `lf_broadcast` takes `type(*)`, and so has only the descriptor to go by.
 
-**Open.** The compiler's tree dump shows the same descriptor, field for field, for this call and for a broadcast of `z`.
+**Open in 0.4.1.** The compiler's tree dump shows the same descriptor, field for field, for this call and for a broadcast of `z`.
 
 **Tried and failed**
 
@@ -16,3 +16,5 @@ The status was 0, and the receivers also got the root's imaginary parts. 0.4.0 h
 - In thought only: a procedure for each intrinsic type and rank, and none for `type(*)`. Programs that pass on a `type(*)` dummy would no longer compile.
 
 **Test** `known.fortran-broadcast-of-real-parts-overwrites-imaginary`.
+
+**Closed** in 0.5.0 by [typed arguments](../fortran-arguments.md). The declared type gives the size of an element, and a descriptor with another is refused. `fortran.forms_O0` and `fortran.forms_O2` test it.

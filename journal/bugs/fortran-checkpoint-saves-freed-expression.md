@@ -1,6 +1,6 @@
 # A Fortran checkpoint saved the freed value of an expression
 
-**Open.** A scalar or a small array of constant size lies on the stack, where it cannot be told from a local variable. The expected
+**Open in 0.4.1.** A scalar or a small array of constant size lies on the stack, where it cannot be told from a local variable. The expected
 failure is `known.fortran-checkpoint-saves-freed-expression`.
 
 **Found by** a model that read the Fortran module.
@@ -27,3 +27,5 @@ may choose another block.
 **Cost** A system call and up to 32 calls each of `malloc` and `free` for each array.
 
 **Test** `fortran.expressions`. `fortran.copies` has the healthy arrays.
+
+**Closed** in 0.5.0 by [typed arguments](../fortran-arguments.md). `lf_array` has a pointer dummy, so an expression does not compile, but for [one that gfortran fails to reject](fortran-kept-array-outlives-copy.md). `fortran.forms_O0` and `fortran.forms_O2` test it.

@@ -1,6 +1,6 @@
 # A parameterized type's array may be refused, by what its memory held before
 
-**Open.** Nothing is changed by the refused call. `sea%depth(1:n)` always works, since gfortran describes that anew.
+**Open.** Nothing is changed by the refused call. A `target` dummy that is given `sea%depth` always works, since gfortran describes that anew.
 
 **Found by** an independent tester (a model), part: applications.
 
@@ -21,6 +21,9 @@ field. The first needs consecutive numbers, the second every third. A wrong gues
 | Reading the size of the block from `malloc`'s header | A component need not start a block. The word before it is then the program's, and may hold any size. |
 | Ignoring a span that is no multiple of the alignment | Under `-fpack-derived` such a span is true. It would not help with 16, or with strings. |
 
-**Cost** Programs must give both bounds.
+**Since 0.5.0**, with [typed arguments](../fortran-arguments.md), every span but the size of an element is refused. With gfortran 12 that strikes `lf_array` and pointers,
+and with 14 and 15 every call, also on `sea%depth(1:n)`. That entry shows the unset span without Landfall.
+
+**Cost** Programs must pass the array through a procedure.
 
 **Test** The expected failure `known.fortran-parameterized-component-refused-by-leftover`.

@@ -1,6 +1,6 @@
 # A Fortran plan keeps the copy that a program's own procedure got of a component
 
-**Open.** For a copy on the stack, which gfortran makes of a small array of constant size. One from `malloc` is refused as a rule.
+**Open in 0.4.1.** For a copy on the stack, which gfortran makes of a small array of constant size. One from `malloc` is refused as a rule.
 
 **Found by** a model that read gfortran's source for another fix.
 
@@ -24,3 +24,5 @@ the values that it had: so does a healthy array that the program has not changed
 `prepare`, so the plan cannot use that instead. And to refuse every dummy would end all programs that plan in a procedure.
 
 **Test** `fortran.plans_on_copies`, and `fortran.plans` for the healthy forms. What is left is `known.fortran-plan-in-procedure-keeps-copy-of-component`, which is expected to fail.
+
+**Closed** in 0.5.0 by [typed arguments](../fortran-arguments.md). A plan takes only memory from `lf_allocate`, or `lf_bytes`, so every copy is refused as the plan is made. `fortran.plans_on_copies` tests it.

@@ -1,6 +1,6 @@
 # A Fortran plan refuses a function's pointer to an array that counts from 0
 
-**Open.** For a dense array that counts from 0 in every dimension, and is local or from `allocate`. Others are taken now.
+**Open in 0.4.1.** For a dense array that counts from 0 in every dimension, and is local or from `allocate`. Others are taken now.
 
 **Found by** an independent tester (a model), part: the second batch of fixes to the clients.
 
@@ -30,3 +30,5 @@ freed, would turn a certain refusal of `cells%salt` into a likely one, and the r
 
 **Test.** `fortran.forms_O0` and `fortran.forms_O2`. What is left is
 `known.fortran-plan-refuses-function-pointer-counted-from-0`, which is expected to fail.
+
+**Closed** in 0.5.0 by [typed arguments](../fortran-arguments.md). Bounds no longer count. A plan takes every form of an array from `lf_allocate`, and no other. `fortran.forms_O0` and `fortran.forms_O2` test it.

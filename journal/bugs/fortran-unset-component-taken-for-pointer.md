@@ -1,6 +1,6 @@
 # A Fortran type with an unset part is refused as if it had a pointer
 
-**Open.** [The refusal of pointer components](pointer-component-loses-its-data.md) causes it. That stays, since
+**Open in 0.4.1.** [The refusal of pointer components](pointer-component-loses-its-data.md) causes it. That stays, since
 lost data is worse than an error that names its remedy.
 
 **Found by** a model that worked on that fix, with a sweep over healthy programs.
@@ -27,3 +27,5 @@ would overwrite an array that the program never named.
 **Cost** Programs must set all of such a variable.
 
 **Test** The expected failure `known.fortran-unset-component-taken-for-pointer`.
+
+**Closed** in 0.5.0 by [typed arguments](../fortran-arguments.md). Nothing looks at the contents of a variable. `fortran.padded_types` shows that under Valgrind.

@@ -1,6 +1,6 @@
 # From gfortran 14 on, a checkpoint refuses some arrays that the manual allowed
 
-**Open.** [The refusal of dead copies](fortran-checkpoint-saves-dead-copy-with-newer-gfortran.md) causes it. That stays, since a
+**Open in 0.4.1.** [The refusal of dead copies](fortran-checkpoint-saves-dead-copy-with-newer-gfortran.md) causes it. That stays, since a
 wrong checkpoint is worse than an error that names its remedy.
 
 **Found by** the model that made that fix.
@@ -23,3 +23,5 @@ Only the caller's own descriptor has the distance, and its address is not passed
 
 **Test** The expected failure `known.newer-gfortran-refuses-documented-arrays`, which CI skips, since it has only gfortran 12. By hand it
 failed as expected with 14, 15 and 16. From 15 on, four `fortran.*` tests that save such arrays are expected to fail too.
+
+**Closed** in 0.5.0 by [typed arguments](../fortran-arguments.md). A pointer dummy gets no copy of a component, so no array is suspected of being one. Derived types are saved as bytes. `fortran.forms_O0` and `fortran.forms_O2`, and `fortran.bytes`, pass with gfortran 12, 14 and 15.

@@ -1,6 +1,6 @@
 # A pointer component was saved and broadcast as its address
 
-**Open.** Pointers to arrays are refused now, but pointers to scalars still travel as addresses. No exact test
+**Open in 0.4.1.** Pointers to arrays are refused now, but pointers to scalars still travel as addresses. No exact test
 can exist for those: gfortran 12 compiles a checkpoint of a type with `integer, pointer :: p => null()`, and
 one of a type with `integer(8) :: p = 0`, to the same object file, byte for byte, at -O0 and -O2.
 The integer may hold any value, so whatever refuses the one program refuses the other, which the manual allows. The expected failure is
@@ -35,3 +35,5 @@ every healthy program that saves or broadcasts its settings as the manual says, 
 holds a stale descriptor is [refused too](fortran-unset-component-taken-for-pointer.md).
 
 **Test** `fortran.pointing_types`.
+
+**Closed** in 0.5.0 by [typed arguments](../fortran-arguments.md). Derived types go through `lf_bytes`, and `c_sizeof` does not compile for one with a pointer. `fortran.pointer_in_bytes_does_not_compile` tests it.

@@ -20,11 +20,14 @@ void test_identity(lf_job* job) {
   CHECK(aligned != NULL && own != NULL && empty != NULL);
   CHECK((uintptr_t)aligned % (1 << 16) == 0 && aligned[99] == 0);
   CHECK(lf_is_symmetric(job, aligned, 100) && !lf_is_symmetric(job, own, 100));
+  CHECK(lf_is_allocated(job, aligned, 100) && lf_is_allocated(job, (char*)own + 1, 99));
+  CHECK(!lf_is_allocated(job, (char*)own + 1, 100) && !lf_is_allocated(job, &job, 1));
+  CHECK(lf_team_job(lf_world(job)) == job && lf_team_job(NULL) == NULL);
   OK(lf_free(job, aligned));
   OK(lf_free(job, own));
   OK(lf_free(job, empty));
   OK(lf_free(job, NULL));
-  CHECK(!lf_is_symmetric(job, aligned, 100));
+  CHECK(!lf_is_symmetric(job, aligned, 100) && !lf_is_allocated(job, aligned, 100));
 }
 
 void test_even_collectives(lf_job* job) {

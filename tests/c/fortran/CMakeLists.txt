@@ -1,36 +1,24 @@
 add_binding_program(fortran_api_test landfall_fortran check.f90 collectives.f90 memory.f90
-                    any_type.f90 main.f90)
+                    other_types.f90 main.f90)
 foreach(case allocation even_collectives uneven_collectives sections allreduce plans teams one_sided
-             boxes any_type strings pointing_types parameterized_types extended_types any_strings
-             copies misuse)
+             boxes intrinsic_types strings bytes plans_on_copies misuse)
   add_binding_test(fortran.${case} fortran_api_test ${case})
 endforeach()
-# These save arrays of derived types: journal/bugs/newer-gfortran-refuses-documented-arrays.md.
-if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU AND CMAKE_Fortran_COMPILER_VERSION VERSION_GREATER_EQUAL 15)
-  set_tests_properties(fortran.any_type fortran.pointing_types fortran.extended_types fortran.misuse
-                       PROPERTIES WILL_FAIL ON)
-endif()
-# A sanitizer's malloc keeps freed blocks back.
-add_binding_test(fortran.expressions fortran_api_test copies expressions)
-add_binding_test(fortran.plans_on_copies fortran_api_test plans copies)
-set_property(TEST fortran.expressions fortran.plans_on_copies APPEND PROPERTY LABELS no-sanitizer)
 
 # The code that gfortran makes for a call depends on how far it optimizes.
-foreach(level O0 O2)
-  add_binding_program(fortran_forms_${level} landfall_fortran check.f90 forms.F90)
-  target_compile_options(fortran_forms_${level} PRIVATE -${level} -ffree-line-length-none)
-  set_target_properties(fortran_forms_${level} PROPERTIES Fortran_MODULE_DIRECTORY forms_${level})
-  add_binding_test(fortran.forms_${level} fortran_forms_${level})
-
-  add_binding_program(fortran_unset_span_${level} landfall_fortran check.f90 unset_span.f90)
-  # gfortran warns of the span that it has left unset.
-  target_compile_options(fortran_unset_span_${level} PRIVATE -${level} -Wno-maybe-uninitialized)
-  set_target_properties(fortran_unset_span_${level} PROPERTIES
-                        Fortran_MODULE_DIRECTORY unset_span_${level})
-  add_binding_test(fortran.unset_span_${level} fortran_unset_span_${level})
-  # A sanitizer's malloc keeps freed blocks back.
-  set_property(TEST fortran.unset_span_${level} APPEND PROPERTY LABELS no-sanitizer)
-endforeach()
+if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
+  find_package(Python3 REQUIRED COMPONENTS Interpreter)
+  foreach(level O0 O2)
+    add_test(NAME fortran.forms_${level}
+             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/forms/test_forms.py
+                     --compiler ${CMAKE_Fortran_COMPILER} --level ${level}
+                     --modules $<TARGET_PROPERTY:landfall_fortran,Fortran_MODULE_DIRECTORY>
+                     --libraries $<TARGET_FILE:landfall_fortran> $<TARGET_FILE:landfall>
+                     --launcher $<TARGET_FILE:landfall_cli>)
+    set_tests_properties(fortran.forms_${level} PROPERTIES
+                         TIMEOUT 600 PROCESSORS 2 COST 60 LABELS no-sanitizer)
+  endforeach()
+endif()
 
 add_binding_test(fortran.stops_without_stat fortran_api_test no_stat)
 add_binding_test(fortran.stops_within_write fortran_api_test no_stat_in_write)
@@ -44,14 +32,6 @@ add_test(NAME fortran.message_follows_output
                  $<TARGET_FILE:fortran_api_test>)
 set_tests_properties(fortran.message_follows_output PROPERTIES TIMEOUT 120 PROCESSORS 2
   PASS_REGULAR_EXPRESSION "before the call/landfall: lf_broadcast: ")
-
-add_binding_test(fortran.large_record fortran_api_test large_record)
-set_property(TEST fortran.large_record APPEND PROPERTY LABELS no-sanitizer)
-
-add_binding_program(fortran_inherited_string landfall_fortran inherited_string.f90)
-add_binding_test(fortran.inherited_string fortran_inherited_string)
-# gfortran never frees that string.
-set_property(TEST fortran.inherited_string APPEND PROPERTY LABELS no-sanitizer)
 
 # On one node, since Valgrind reports any unset byte that goes to a socket.
 find_program(VALGRIND valgrind)
@@ -83,7 +63,9 @@ function(add_refusal_test name source call)
     PASS_REGULAR_EXPRESSION "no specific subroutine for the generic .${call}")
 endfunction()
 add_refusal_test(mixed_types_do_not_compile mixed_types.f90 lf_alltoall)
-add_refusal_test(assumed_size_does_not_compile assumed_size.f90 lf_broadcast)
+add_refusal_test(pointer_in_bytes_does_not_compile pointer_in_bytes.f90 lf_broadcast)
+set_tests_properties(fortran.pointer_in_bytes_does_not_compile PROPERTIES
+                     PASS_REGULAR_EXPRESSION "c_sizeof. intrinsic at .1. must be an interoperable")
 add_refusal_test(planned_expressions_do_not_compile planned_expression.f90
                  "lf_plan_alltoall.*lf_plan_alltoallv.*lf_plan_allgather")
 add_refusal_test(vector_subscripts_do_not_compile vector_subscripts.f90

@@ -91,10 +91,11 @@ contains
     type(cell), target :: cells(ranks)
     complex(real64), pointer :: waves(:)
     real(real64), pointer :: depths(:)
-    integer, target :: grid(3, ranks)
+    integer, pointer, contiguous :: grid(:, :)
     type(lf_plan) :: plan
     integer :: step, stat
 
+    call lf_allocate(job, grid, [3, ranks], symmetric=.false.)
     grid = -1
     associate (first => grid(1, :), last => grid(3, ranks:1:-1))
       first = from_to(me, peers)
@@ -120,10 +121,10 @@ contains
     call lf_scatter(world, cells%depth, cells(me + 1)%depth, root)
     call check(nint(cells(me + 1)%depth) == from_to(root, me), "a scatter in place on a component")
     call lf_plan_alltoall(world, cells%depth, cells%depth, plan, stat)
-    call check_error(stat, LF_INVALID_ARGUMENT, "where this component lies")
+    call check_error(stat, LF_INVALID_ARGUMENT, "not from lf_allocate")
     depths => cells%depth
     call lf_plan_allgather(world, depths(2:2), depths, plan, stat)
-    call check_error(stat, LF_INVALID_ARGUMENT, "where this component lies")
+    call check(stat == LF_INVALID_ARGUMENT, "a plan on a pointer to a component is refused")
   end subroutine
 
   ! A section of a symmetric array is not copied before earlier puts, or after the call's end.
@@ -236,50 +237,41 @@ contains
     call check_error(stat, LF_INVALID_ARGUMENT, "plan is null")
   end subroutine
 
-  ! gfortran gives `prepare` a copy of a component, which it frees afterwards.
+  ! gfortran gives `prepare` a copy of a component, on the stack or from malloc.
   subroutine plans_in_procedures()
     type :: cell
       real(real64) :: depth = 0, salt = 0
     end type
+    type(cell), target :: fixed(ranks)
     type(cell), allocatable, target :: cells(:)
-    real(real64), allocatable, target :: send(:), receive(:), unused(:)
+    real(real64), pointer, contiguous :: send(:), receive(:)
     type(lf_plan) :: plan
     integer :: stat
 
-    allocate (cells(ranks), send(ranks), receive(ranks), unused(1))
+    allocate (cells(ranks))
+    call lf_allocate(job, send, ranks, symmetric=.false.)
+    call lf_allocate(job, receive, ranks)
     call prepare(send, receive)
+    call check(stat == LF_OK, "a plan on dummies is made")
     send = from_to(me, peers)
     call lf_plan_start(plan)
     call lf_plan_wait(plan)
     call lf_plan_free(plan)
     call check(all(nint(receive) == from_to(peers, me)), "a plan on dummies")
 
-    call lf_plan_alltoallv(world, unused, lf_layout(0 * peers), receive, lf_layout(0 * peers), plan)
-    deallocate (unused)
-    call lf_plan_start(plan)
-    call lf_plan_wait(plan)
-    call lf_plan_free(plan)
-    if (command_argument_count() < 2) return
-
+    call prepare(fixed%salt, receive)
+    call check_error(stat, LF_INVALID_ARGUMENT, "send is not from lf_allocate")
     call prepare(cells%salt, receive)
-    call check_refused()
+    call check_error(stat, LF_INVALID_ARGUMENT, "send is not from lf_allocate")
     call prepare(send, cells%salt)
-    call check_refused()
+    call check_error(stat, LF_INVALID_ARGUMENT, "receive is not from lf_allocate")
 
   contains
 
     subroutine prepare(outgoing, incoming)
       real(real64), target :: outgoing(:), incoming(:)
 
-      call lf_plan_alltoall(world, outgoing, incoming, plan)
-    end subroutine
-
-    subroutine check_refused()
-      call lf_plan_release(plan, stat)
-      call check_error(stat, LF_INVALID_ARGUMENT, "freed")
-      call lf_plan_start(plan, stat)
-      call check_error(stat, LF_INVALID_ARGUMENT, "freed")
-      call lf_plan_free(plan)
+      call lf_plan_alltoall(world, outgoing, incoming, plan, stat)
     end subroutine
   end subroutine
 

@@ -3,7 +3,7 @@ program fortran_api_test
   use test_support
   use test_collectives
   use test_memory
-  use test_any_type
+  use test_other_types
   implicit none
   character(32) :: name
 
@@ -31,26 +31,20 @@ program fortran_api_test
       call reductions()
     case ("plans")
       call plans()
+    case ("plans_on_copies")
       call plans_in_procedures()
     case ("teams")
       call teams()
     case ("one_sided")
       call one_sided()
-    case ("any_type")
-      call plain_types()
-      call owning_types()
+    case ("intrinsic_types")
+      call intrinsic_types()
     case ("strings")
       call strings()
-    case ("pointing_types")
-      call pointing_types()
-    case ("parameterized_types")
-      call parameterized_types()
-    case ("extended_types")
-      call extended_types()
-    case ("any_strings")
-      call any_strings()
-    case ("copies")
-      call copies()
+    case ("bytes")
+      call derived_types()
+      call plans_on_bytes()
+      call bad_bytes()
     case ("misuse")
       call misuse()
     case ("no_stat")
@@ -59,8 +53,6 @@ program fortran_api_test
     case ("no_stat_after_write")
       write (error_unit, *) "before the call"
       call lf_broadcast(world, me, ranks)
-    case ("large_record")
-      call large_record()
     case ("no_stat_in_write")
       write (error_unit, *) failing()
       print *, "went on"
