@@ -11,28 +11,11 @@
 
 namespace landfall {
 
-namespace detail {
-
-template <class T>
-constexpr bool is_address() {
-  using Value = std::remove_cv_t<T>;
-  if constexpr (std::is_pointer_v<Value> || std::ranges::enable_borrowed_range<Value>) {
-    return true;
-  } else if constexpr (std::ranges::range<Value>) {
-    using Element = std::remove_cv_t<std::ranges::range_value_t<Value>>;
-    if constexpr (!std::same_as<Element, Value>) return is_address<Element>();
-  }
-  return false;
-}
-
-}  // namespace detail
-
 /// What a checkpoint takes: contiguous elements, or one value such as a number or a plain struct.
-/// Neither may be a pointer or a span, since only its address would be saved.
+/// Neither may be or hold a pointer, since only its address would be saved.
 template <class T>
-concept Saveable = (Elements<T> && !detail::is_address<std::ranges::range_value_t<T>>()) ||
-                   (std::is_trivially_copyable_v<T> && !std::is_pointer_v<T> &&
-                    !std::ranges::range<T>);
+concept Saveable = Elements<T> ||
+    (std::is_trivially_copyable_v<T> && !std::ranges::range<T> && PointerFree<T>);
 
 /// What a restore fills. A temporary must be a view of elements that outlive it.
 template <class T>
@@ -227,6 +210,9 @@ class LANDFALL_API Job {
     checkpoint_bytes(step, std::array<std::span<const std::byte>, sizeof...(A)>{
                                std::as_bytes(detail::span_of(arrays))...});
   }
+  // The compiler quotes this line, but would not say which part of Saveable has failed.
+  template <class... A>
+  void checkpoint(std::uint64_t, const A&...) = delete;  // It holds a pointer, or is not plain.
   void checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays);
 
   /// Collective over the world. Fills the arrays from the last checkpoint, and returns its step.
@@ -236,6 +222,8 @@ class LANDFALL_API Job {
     return restore_bytes(std::array<std::span<std::byte>, sizeof...(A)>{
         std::as_writable_bytes(detail::span_of(arrays))...});
   }
+  template <class... A>
+  std::optional<std::uint64_t> restore(A&&...) = delete;  // It holds a pointer, or is temporary.
   std::optional<std::uint64_t> restore_bytes(std::span<const std::span<std::byte>> arrays);
   /// Collective over the world. The bytes of each array that this rank saved in the checkpoint that
   /// restore() would take. Empty if there has been none.

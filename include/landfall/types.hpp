@@ -8,12 +8,16 @@
 #include <span>
 #include <type_traits>
 
+#include "landfall/pointer_free.hpp"
+
 namespace landfall {
 
-/// Contiguous elements that can be copied as bytes: a Buffer, span, vector or array.
+/// Contiguous elements that can be copied as bytes: a Buffer, span, vector or array. They hold
+/// no pointer. To send addresses on purpose, pass std::as_bytes of them.
 template <class R>
 concept Elements = std::ranges::contiguous_range<R> && std::ranges::sized_range<R> &&
-    std::is_trivially_copyable_v<std::ranges::range_value_t<R>>;
+    std::is_trivially_copyable_v<std::ranges::range_value_t<R>> &&
+    PointerFree<std::ranges::range_value_t<R>>;
 
 /// Elements that outlive the call: not a temporary container.
 template <class R>
@@ -43,6 +47,9 @@ enum class Atomic : std::uint8_t { add, swap, bit_and, bit_or, bit_xor, compare_
 
 /// Names a started put or get to its job's test() and wait(). `TransferId{}` is one that is done.
 enum class TransferId : std::uint64_t {};
+
+/// Names a hook that runs before each checkpoint.
+enum class HookId : std::uint64_t {};
 
 template <Number T>
 constexpr Scalar scalar_of() {

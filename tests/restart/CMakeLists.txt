@@ -1,11 +1,20 @@
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 find_package(rapidcheck REQUIRED)
 
-add_executable(restart_unit_tests keepers_test.cpp saveable_test.cpp
+add_executable(restart_unit_tests keepers_test.cpp pointer_free_test.cpp saveable_test.cpp
                                   ${PROJECT_SOURCE_DIR}/src/checkpoint/keepers.cpp)
 target_link_libraries(restart_unit_tests PRIVATE landfall_base GTest::gmock_main rapidcheck)
 gtest_discover_tests(restart_unit_tests TEST_PREFIX restart. DISCOVERY_MODE PRE_TEST
                      PROPERTIES TIMEOUT 60)
+
+foreach(call IN ITEMS "job.checkpoint(1,field)" "job.restore(fields)" "job.world().broadcast(fields,0)")
+  string(REGEX REPLACE ".*\\.([a-z]+)\\(.*" "restart.pointer_in_struct.\\1" name ${call})
+  add_test(NAME ${name}
+           COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -DCALL=${call}
+                   -I${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR}/pointer_in_struct.cpp)
+  set_tests_properties(${name} PROPERTIES LABELS no-sanitizer TIMEOUT 120
+                       PASS_REGULAR_EXPRESSION "It holds a pointer")
+endforeach()
 
 add_executable(saving_rank saving_rank.cpp)
 target_link_libraries(saving_rank PRIVATE landfall fmt::fmt)

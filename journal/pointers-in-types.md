@@ -1,0 +1,30 @@
+# Pointers in C++ types
+
+## The problem
+
+`struct Field { int count; double* values; }` is trivially copyable. A checkpoint saved its address and a broadcast sent it, with no
+error. Only pointers and spans as the elements of a checkpoint were refused. C++20 cannot list a type's members, and a false refusal of
+plain data is worse than a miss, since the program is right.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Whether `std::bit_cast` is a constant expression | It sees private members, but fails for a union too, and so for `optional<double>`. In thought only. |
+| Structured bindings | An anonymous union, or members in both a base and the class, is a hard error. In thought only. |
+| Initialize from a list of probes that convert to anything | Arrays are flattened, so a pointer behind `double u[1000][1000]` is out of reach. With lists of up to 200 for every type, the test file took 21 s to compile. |
+| **Skip members with `{}`, and then probe one** | It passes arrays of any size. No pack expands to `{}`, so macros write 64 positions. |
+
+The lists of probes remain for aggregates with more members, or with one that has no default, such as a `reference_wrapper`. The test
+file then takes 4.4 s, for some 400 types and GoogleTest.
+
+A member is refused only if a probe for any type initializes it, and a probe for plain types does not. So whatever confuses both counts as plain.
+
+## Wrong guesses
+
+- A deleted conversion was to stop the plain probe. Clang 14 then tries the nested aggregate's first member, and missed a pointer in its
+  second. A private conversion stops both compilers.
+- With a `const` conversion, `variant<int, int*>` took the probe as an `int`. The refusing one now binds an rvalue.
+- The probes had no bodies, which Clang demands for `optional` of a local type.
+
+The tests pass with GCC 12 and 15, and Clang 14.

@@ -1,0 +1,145 @@
+#include "landfall/pointer_free.hpp"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <bitset>
+#include <chrono>
+#include <complex>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace landfall {
+namespace {
+
+// NOLINTBEGIN(modernize-avoid-c-arrays,google-explicit-constructor)
+struct Empty {};
+struct Particle {
+  double place[3];
+  int kind = 1;
+};
+template <class Member>
+struct First {
+  Member member;
+  int rest;
+};
+template <class Member>
+struct Last {
+  Empty empty;
+  std::complex<double> phase;
+  std::optional<int> seed;
+  Particle particle;
+  Member member;
+};
+template <class Member>
+struct AfterArray {
+  Particle field[1000][1000];
+  std::array<float, 100'000> row;
+  Member member;
+};
+template <class Member>
+struct Derived : First<Member> {
+  int more;
+};
+template <class Member>
+struct InArray {
+  int count;
+  First<Member> cells[2][2];
+};
+
+/// How many of the ways to hold a `Member` are refused.
+template <class... Ways>
+constexpr int kRefused = (int{!PointerFree<Ways>} + ...);
+template <class Member>
+constexpr int kRefusedWays =
+    kRefused<Member, First<Member>, Last<Member>, AfterArray<Member>, Derived<Member>,
+             InArray<Member>, First<Last<Member>>, std::array<Member, 3>, Member[2],
+             std::optional<First<Member>>, std::pair<int, Member>>;
+constexpr int kWays = 11;
+
+template <class... Member>
+void expect_refused(int ways) {
+  EXPECT_EQ(std::vector<int>{kRefusedWays<Member>...}, std::vector<int>(sizeof...(Member), ways));
+}
+
+TEST(PointerFree, FindsAPointerWhereverAnAggregateHoldsIt) {
+  expect_refused<double*, const char*, void* const, void (*)(), void (Empty::*)(),
+                 std::span<double>, std::string_view, std::optional<int*>, std::variant<int, int*>,
+                 std::vector<int>::iterator>(kWays);
+}
+
+TEST(PointerFree, FindsMembersThatHaveNoDefault) {
+  expect_refused<std::reference_wrapper<int>, std::span<int, 3>>(kWays);
+  EXPECT_FALSE(PointerFree<First<int&>>);
+  EXPECT_FALSE(PointerFree<Last<int&>>);
+}
+
+template <class Member>
+struct Wide {
+  int a0, a1, a2, a3, a4, a5, a6, a7, a8, a9, b0, b1, b2, b3, b4, b5, b6, b7, b8, b9, c0, c1, c2,
+      c3;
+  int d0, d1, d2, d3, d4, d5, d6, d7, d8, d9, e0, e1, e2, e3, e4, e5, e6, e7, e8, e9, f0, f1, f2,
+      f3;
+  int g0, g1, g2, g3, g4, g5, g6, g7, g8, g9, h0, h1, h2, h3, h4, h5, h6, h7, h8, h9, i0, i1, i2,
+      i3;
+  Member member;
+};
+
+TEST(PointerFree, LooksAtMoreThan64Members) {
+  EXPECT_FALSE(PointerFree<Wide<int*>>);
+  EXPECT_TRUE(PointerFree<Wide<int>>);
+}
+
+struct Bits {
+  unsigned low : 3, : 2, high : 9;
+  union {
+    int whole;
+    float real;
+  };
+  volatile int flag;
+  const int limit;
+};
+/// It takes a pointer, but keeps none.
+class Name {
+ public:
+  Name() = default;
+  Name(const char* text) : letters_{*text} {}
+
+ private:
+  [[maybe_unused]] char letters_[8] = {};
+};
+struct Greedy {
+  template <class T>
+  Greedy(T /*unused*/) {}
+};
+struct Metres {
+  explicit Metres(double length) : value(length) {}
+  double value;
+};
+struct MoveOnly {
+  MoveOnly() = default;
+  MoveOnly(MoveOnly&&) = default;
+};
+struct CopyOnly {
+  CopyOnly() = default;
+  CopyOnly(const CopyOnly&) = default;
+  CopyOnly(CopyOnly&&) = delete;
+};
+enum class Colour { red };
+using Vector = float __attribute__((vector_size(16)));
+// NOLINTEND(modernize-avoid-c-arrays,google-explicit-constructor)
+
+TEST(PointerFree, RefusesNoPlainData) {
+  expect_refused<bool, std::uintptr_t, long double, Colour, Empty, Particle, Bits, Name,
+                 std::optional<Name>, Greedy, Metres, MoveOnly, CopyOnly, Vector, int Particle::*,
+                 std::complex<float>, std::bitset<70>, std::chrono::seconds,
+                 std::chrono::system_clock::time_point, std::optional<bool>,
+                 std::variant<int, Name>, std::array<int, 0>>(0);
+#ifndef __clang__  // Before 16, it cannot compile the views of libstdc++.
+  expect_refused<std::ranges::iota_view<int, int>>(0);
+#endif
+}
+
+}  // namespace
+}  // namespace landfall
