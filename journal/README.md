@@ -67,12 +67,14 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [same-run](same-run.md) | A restarted run gets its own input, output and checkpoint. | Whose checkpoint, by job-names |
 | [job-names](job-names.md) | A checkpoint belongs to a named job. | |
 | [run-ids](run-ids.md) | The operator names each run, and launchers infer nothing. | |
+| [output-at-checkpoints](output-at-checkpoints.md) | A checkpoint goes on reading libgfortran's records, and hooks flush the rest. | |
 | [rendezvous](rendezvous.md) | How launchers meet, and leave nothing behind. | |
 
 ## Interfaces and tools
 
 | Entry | Decision | Replaced |
 |---|---|---|
+| [pointers-in-types](pointers-in-types.md) | C++ types in which a pointer shows do not compile. | |
 | [mpi-preload](mpi-preload.md) | How the collectives of unmodified MPI programs are carried. | |
 | [fortran-module](fortran-module.md) | The shape of the module, and how it tells types. | |
 | [openshmem-statics](openshmem-statics.md) | Static variables move next to the heap. | |

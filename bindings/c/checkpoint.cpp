@@ -1,6 +1,8 @@
 // Checkpoints.
 
 #include <algorithm>
+#include <stdexcept>
+#include <string>
 #include <vector>
 
 #include "handles.hpp"
@@ -45,4 +47,20 @@ lf_status lf_saved_sizes(lf_job* job, size_t* bytes, size_t room, size_t* count)
     std::copy_n(sizes.begin(), std::min(room, sizes.size()), bytes);
     if (count != nullptr) *count = sizes.size();
   });
+}
+
+lf_status lf_before_checkpoint(lf_job* job, int (*hook)(void* context), void* context,
+                               uint64_t* id) {
+  return guarded([&] {
+    required(hook, "hook");
+    const landfall::HookId added = unwrap(job).before_checkpoint([=] {
+      if (const int result = hook(context); result != 0)
+        throw std::runtime_error("it returned " + std::to_string(result));
+    });
+    if (id != nullptr) *id = static_cast<uint64_t>(added);
+  });
+}
+
+lf_status lf_remove_hook(lf_job* job, uint64_t id) {
+  return guarded([&] { unwrap(job).remove_hook(landfall::HookId{id}); });
 }

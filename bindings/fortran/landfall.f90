@@ -11,6 +11,7 @@ module landfall
   use landfall_exchange, only: lf_layout
   use landfall_memory, only: lf_bytes
   use landfall_checkpoint, only: lf_array, lf_checkpoint, lf_restore, lf_saved_sizes
+  use landfall_checkpoint_hooks
   use landfall_join_mpi
   use landfall_i8
   use landfall_i16

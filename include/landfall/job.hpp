@@ -215,6 +215,13 @@ class LANDFALL_API Job {
   void checkpoint(std::uint64_t, const A&...) = delete;  // It holds a pointer, or is not plain.
   void checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays);
 
+  /// Each checkpoint first runs the hooks, on its own thread and in the order of their adding. They
+  /// flush what the library cannot know, such as an ofstream or a NetCDF file. One that throws
+  /// aborts the job, and no rank gets that checkpoint. A hook may make any call but a checkpoint.
+  HookId before_checkpoint(std::function<void()> hook);
+  /// The hook is not started again.
+  void remove_hook(HookId hook);
+
   /// Collective over the world. Fills the arrays from the last checkpoint, and returns its step.
   /// If there has been none, or on an error, the arrays stay as they are.
   template <Restorable... A>

@@ -121,6 +121,14 @@ LANDFALL_API lf_status lf_restore(lf_job* job, uint64_t* step, const lf_array* a
  * It fills at most `room` entries, and leaves the others as they are. `count`, which may be null,
  * gets the number of saved arrays, or 0 if there has been no checkpoint. */
 LANDFALL_API lf_status lf_saved_sizes(lf_job* job, size_t* bytes, size_t room, size_t* count);
+/** Each checkpoint first runs the hooks, on its own thread and in the order of their adding. They
+ * flush what the library cannot know, such as a NetCDF file. One that returns anything but 0 aborts
+ * the job, and no rank gets that checkpoint. A hook may make any call but lf_checkpoint. `id` may
+ * be null. */
+LANDFALL_API lf_status lf_before_checkpoint(lf_job* job, int (*hook)(void* context), void* context,
+                                            uint64_t* id);
+/** The hook is not started again. */
+LANDFALL_API lf_status lf_remove_hook(lf_job* job, uint64_t id);
 /* Only for the Fortran module, which shows this thread's next checkpoint its libgfortran. */
 LANDFALL_API void lf_offer_fortran_calls(void (*write)(void*), void (*inquire)(void*),
                                          void (*flush)(void*));

@@ -1,8 +1,5 @@
 # A checkpoint crashed beside a thread that wrote Fortran files
 
-**Open.** Only for a `NEWUNIT` that another thread closes during the flush, and that is on a pipe, shares its file, is asynchronous, or
-is a formatted stream within a line. These are still flushed by number.
-
 **Found by** a model that put [the new flush](checkpoint-misses-unit-of-file-opened-twice.md) under stress. The one before had it too.
 
 **How it showed** One thread made file names by internal writes, and opened, wrote and closed the files. Within 3,000 checkpoints
@@ -23,5 +20,7 @@ More, in thought only. To know the lock of the tree would not help: `FLUSH` take
 look-up, and the function behind `FLUSH` is hidden in the shared library. To catch the fault needs a handler for the whole
 process. To leave out units on pipes that have no buffer would hide a write to them that has failed.
 
-**Test** `restart.fortran_units.*` (`test_another_thread_may_write_files`). What is left is
-`known.checkpoint-crashes-beside-thread-that-writes-fortran-files`.
+**Test** `restart.fortran_units.*` (`test_another_thread_may_write_files`).
+
+**Closed** for the units that are still flushed by number: those on a pipe, with a shared file, asynchronous, or within a line. The checkpoint
+[catches the fault](../output-at-checkpoints.md) after all, and unlocks the record. The test is `test_another_thread_may_close_a_newunit_and_use_its_number`.

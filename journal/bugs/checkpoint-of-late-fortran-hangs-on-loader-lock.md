@@ -9,9 +9,10 @@ that calls `lf_checkpoint`.
 libgfortran that is neither in the program nor the one that Landfall was bound to as it loaded. It also asks the loader about an object
 that has no GNU hash table.
 
-**Open.** Only a checkpoint that a constructor or destructor awaits from another thread hangs.
-
 **Tried and failed** In thought only. Without the hold, a `dlclose` beside the checkpoint would crash it. A flush from within
 `dl_iterate_phdr` would keep the library mapped, but not keep its destructor from freeing the units.
 
-**Test** `known.checkpoint-of-late-fortran-hangs-on-loader-lock`.
+**Test** `restart.fortran_units.Late`.
+
+**Closed.** [A thread of its own](../output-at-checkpoints.md) asks the loader for the hold. If the loader stands still for a second, the flush goes on
+without it. An object without a GNU hash table no longer needs the loader.

@@ -1,7 +1,5 @@
 # A checkpoint waits for an asynchronous Fortran READ of a pipe
 
-**Open.** Only if the unit may also be written. With `action="read"` it is left alone.
-
 **Found by** an independent tester (a model), part: Fortran fixes.
 
 **How it showed** A program began an asynchronous `READ` of a named pipe. Its checkpoint did not return until the input came.
@@ -11,4 +9,7 @@
 **Tried and failed** In thought only: leaving out a unit that is busy reading. That would lose a queued `WRITE` in silence. No call
 tells what the queue holds, and its private layout differs between versions.
 
-**Test** The expected failure `known.checkpoint-waits-for-asynchronous-read-of-pipe`.
+**Test** `restart.fortran_units.*`: `test_an_asynchronous_read_that_may_hide_a_write_ends_the_attempt` and its two neighbours.
+
+**Closed** with an error, since [the queue cannot be read](../output-at-checkpoints.md). After 2 s without input the attempt ends, and the message says to open the unit with
+`action="read"`. If the input has come, the unit is left alone. Before, its `FLUSH` dropped what it had read ahead.

@@ -1,7 +1,5 @@
 # A checkpoint skipped a static libgfortran whose symbols were hidden
 
-**Open.** Only if the checkpoint is taken from C or C++, or from Fortran code that uses another libgfortran than the hidden one.
-
 **Found by** an independent tester (a model). In 0.4.0 a checkpoint from Fortran did not have it.
 
 **How it showed.** A program had `-static-libgfortran`, and `--exclude-libs,ALL` or a version script with `local: *`. After a
@@ -17,5 +15,7 @@ time and memory, and a stripped object has none.
 
 **Cost.** One more exported function.
 
-**Test.** `restart.checkpoints.Fortran`: `test_units_of_a_hidden_and_stripped_library_are_flushed`. What is left is
-`known.hidden-libgfortran-loses-output`.
+**Test.** `restart.checkpoints.Fortran`: `test_units_of_a_hidden_and_stripped_library_are_flushed`.
+
+**Closed** for checkpoints from C and C++ too. A hidden runtime is [known by a text in its code](../output-at-checkpoints.md), and flushed through its
+table of symbols. If it is stripped and holds output, the checkpoint fails. The test is `restart.fortran_units.Hidden`.

@@ -34,9 +34,47 @@ Checkpoints& prepare(Job& job, Team::State& world, Operation call, const auto& a
   return *session.checkpoints;
 }
 
+/// Before the checkpoint's first step, so that no rank can confirm it, and a hook may make steps of
+/// its own. A failure ends the job, since the buffer may be gone, and only a restart writes it
+/// again.
+void run_hooks(Job& job, Session& session) {
+  job.check();
+  CheckpointHooks::Run hooks(session.checkpoint_hooks);
+  const auto give_up = [&](std::string_view why) {
+    if (session.is_over()) return;  // A hook in C may even have freed the Job.
+    job.abort(fmt::format("its hook before a checkpoint failed: {}", why));
+  };
+  while (const auto hook = hooks.next()) {
+    try {
+      (*hook)();
+    } catch (const std::exception& error) {
+      give_up(error.what());
+    } catch (...) {
+      // pthread_exit unwinds without a C++ exception, and must go on.
+      const bool ends_thread = std::current_exception() == nullptr;
+      give_up(ends_thread ? "its thread was ended" : "what it threw is no std::exception");
+      if (ends_thread) throw;
+    }
+    const Session::Call throws_if_over(session);
+  }
+}
+
 }  // namespace
 
+HookId Job::before_checkpoint(std::function<void()> hook) {
+  check();
+  if (!hook) throw Error(Code::invalid_argument, "before_checkpoint: `hook` is null");
+  return session_->checkpoint_hooks.add(std::move(hook));
+}
+
+void Job::remove_hook(HookId hook) {
+  session_->check_not_forked();
+  if (!session_->checkpoint_hooks.remove(hook))
+    throw Error(Code::invalid_argument, "remove_hook: the job has no such hook");
+}
+
 void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays) {
+  run_hooks(*this, *std::shared_ptr(session_));
   Team::State& world = *world_.state_;
   world.run_whole([&] { prepare(*this, world, Operation::checkpoint, arrays).save(step, arrays); });
 }

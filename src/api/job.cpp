@@ -56,6 +56,7 @@ Job::Job(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap)
 Job::~Job() {
   if (session_->is_forked()) return;
   const ScopeExit frees([&] {
+    session_->checkpoint_hooks.clear();  // A hook may own a buffer, and so the session.
     Session::Call(*session_, Session::Call::Finishing{}).release_port();
     // After a failure the engine stays a while, to pass on the verdict.
     if (session_->has_fixed_ports()) session_->await_engine_exit();

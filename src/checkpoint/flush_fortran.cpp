@@ -197,6 +197,10 @@ bool has_pending_transfer(Call inquire, const WrittenUnit& unit) {
   return !faults_on_null([&] { inquire(&inquiry); }) && pending != 0;
 }
 
+bool may_wait_for_input(const WrittenUnit& unit) {
+  return unit.is_asynchronous && unit.may_be_read && !FileOfUnit(unit).is_regular();
+}
+
 enum class LastTransfer { write, read, read_without_input };
 
 /// FLUSH waits for all transfers of an asynchronous unit. If the last is a READ, FLUSH would take
@@ -205,7 +209,7 @@ enum class LastTransfer { write, read, read_without_input };
 LastTransfer await_transfers(Call inquire, const WrittenUnit& unit) {
   using namespace std::chrono_literals;
   if (!unit.is_asynchronous || !unit.may_be_read || inquire == nullptr) return LastTransfer::write;
-  const bool may_lack_input = !FileOfUnit(unit).is_regular();
+  const bool may_lack_input = may_wait_for_input(unit);
   // Counting the naps leaves out this rank's own pauses.
   constexpr Duration kNap = 500us, kPatienceWithOthers = 1s, kPatienceForInput = 2s;
   for (Duration waited{}; waited < kPatienceForInput; waited += kNap) {
@@ -296,6 +300,7 @@ std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage
   }
   std::vector<WrittenUnit> missed;
   for (const WrittenUnit& unit : *units) {
+    if (inquire == nullptr && may_wait_for_input(unit)) return lacks_calls();
     const LastTransfer last = await_transfers(inquire, unit);
     if (last == LastTransfer::read_without_input) {
       return fmt::format(

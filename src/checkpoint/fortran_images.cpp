@@ -210,6 +210,7 @@ class Hold {
 }  // namespace
 
 void for_each_fortran_image(const std::function<void(const FortranImage&, bool)>& visit) {
+  // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): it misreads std::promise.
   for (const FortranImage& found : current_images()) {
     if (stays_loaded(found)) {
       visit(found, true);

@@ -4,6 +4,7 @@
 
 #include "base/clock.hpp"
 #include "base/scope_exit.hpp"
+#include "runtime/checkpoint_hooks.hpp"
 #include "runtime/progress_thread.hpp"
 #include "runtime/timeline.hpp"
 
@@ -172,6 +173,7 @@ class Session {
 
   std::shared_ptr<Registration> registration;
   std::shared_ptr<Checkpoints> checkpoints;  ///< Made by the first call that needs it.
+  CheckpointHooks checkpoint_hooks;
 
  private:
   Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings, const HeapRequest& heap);

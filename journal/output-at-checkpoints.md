@@ -1,0 +1,83 @@
+# Output at a checkpoint
+
+## The problem
+
+A restart does not repeat the steps before its checkpoint, so a checkpoint flushes all Fortran units, whichever language calls it.
+To find them it reads libgfortran's private records. Four bugs were open there: a hidden runtime lost output in silence, a flush
+could crash, and two could hang. Nothing flushed NetCDF, HDF5 or an `ofstream`.
+
+## Public means
+
+Commit `5a15ee7` has the program. Each of 14 cases writes, flushes by the means, and is killed. It ran with gfortran 12, 14 and 15, each
+shared, static, and hidden and stripped. The shared library of 14 and 15 was version 16.
+
+| Means | Cases passed | Loses output of | Crashes on |
+|---|--:|---|---|
+| `call flush()`, which is `_gfortran_flush_i4(NULL)` | 2 | Every `NEWUNIT`, and a formatted stream within a line | |
+| `INQUIRE(FILE=, SIZE=)` on each of `/proc/self/fd` | 6 | A stream within a line, a shared file, an asynchronous unit | |
+| `INQUIRE(FILE=, NUMBER=)` on each, then `FLUSH` | 10 | A file that other units have open too | |
+| `FLUSH` of 0 to 9,999 and of 4,097 `NEWUNIT` numbers | 8 | Larger numbers | The number of a past internal write |
+| The first and third, with or without the second | 10 | A `NEWUNIT` whose file others have open too | |
+| The first, third and fourth | 10 | | The number of a past internal write |
+
+All nine builds gave these, but that version 16 does not crash, and so passes one more in the fourth and the last row.
+
+**Every means fails the same three cases**, although it skips units that only read. It drops what a pipe's unit has read ahead, hangs
+beside a `READ` under way, and hangs in the list of a `WRITE`. No call tells whether a unit was last read or written, and each waits
+for the unit's lock. The manual promises all three. A C driver also has no entry point to call in a hidden runtime.
+
+A list of units from the program would pass every case, but programs that give none would lose output in silence. So the records stay.
+
+## A hidden runtime
+
+It exports nothing, and if it is stripped it has no symbols at all. Its code for the tree of units still holds the text of an error,
+in each of the six libraries that were tried. Only objects that import `newlocale` or `freelocale` are searched for that text, since
+the same code makes a locale. The result is kept until an object is loaded or unloaded.
+
+The functions then come from the object's file. Without them the checkpoint fails, but only if a unit's count of dirty bytes says that
+output is waiting. So a stripped library that never writes costs nothing, and one that a hook has flushed passes.
+
+Not chosen: to call the stream's own method without any symbol. That needs the unit's lock, which lies in memory that another thread's
+`CLOSE` may have freed. The lock of the tree would prevent that, but nothing says where it is.
+
+No archive of libgfortran at hand could be linked into a shared library. That form was tried only with a mock.
+
+## The crash
+
+`FLUSH` finds its unit by number. If another thread has closed that `NEWUNIT` and made an internal write, the number leads to a
+record without a stream, and `FLUSH` follows a null pointer. Nothing else empties a stream's unfinished line.
+
+| Option | Outcome |
+|---|---|
+| Check just before | It narrows the window. The old code did so, and the new test still crashes it. |
+| Hold the lock by an open `WRITE` | On such a record that opens the file `fort.-10`. |
+| Flush in a child that shares the memory and has its own handlers | Valgrind makes a copy of such a child, which would write twice. In thought only. |
+| **A handler for SIGSEGV around that one call** | It takes only a null fault of the calling thread, and passes on any other. The record is then unlocked. |
+
+The unit was closed, so its output is safe. A `NEWUNIT` on a regular file of its own is still flushed by its file, so most programs never
+get the handler.
+
+## The loader's lock
+
+A library that was loaded late must be held during its flush. `dlopen`, `dlsym` and `__cxa_thread_atexit` all take the lock that a
+constructor holds. So a thread of its own asks. If no object is loaded or unloaded for a second and that thread has no answer, the
+flush runs within `dl_iterate_phdr`, which keeps the library mapped. Later checkpoints do not wait while that thread is unanswered.
+
+A constructor that waits for the checkpoint also keeps every `dlclose` out. One race is left: the loader may only have been slow, and
+unload that very library in the moment of the flush.
+
+## An asynchronous read
+
+A `WRITE` may be queued behind a `READ` that waits for input. `INQUIRE(PENDING=)` says only that something is. The private queue does not
+help either: its thread frees each entry as it goes, so the head dangles while it waits. The tail would show the last statement, but not a
+`WRITE` between two `READ`s. To skip the unit could thus lose output in silence, and to wait could hang. So the checkpoint waits 2 s, and
+then fails with the remedy.
+
+## Hooks
+
+| Question | Choice | Why |
+|---|---|---|
+| One hook or several | Several, each with an id | If a second replaced the first, two libraries in one program would lose output in silence. |
+| When | Before the checkpoint's first vote | No rank can confirm a checkpoint that one has not entered. A hook is then ordinary code, and may make the collectives of a parallel file. |
+| After a failure | The job is aborted | The buffer may be gone, so a later checkpoint would confirm a hole. A failed flush does the same. |
+| Under which launcher | Any | A program should not behave differently in its tests. |
