@@ -19,13 +19,9 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [faults-in-turn-during-join-give-late-error](faults-in-turn-during-join-give-late-error.md) | Faults in turn that begin during the join may give a late error |
 | [first-echo-makes-error-late](first-echo-makes-error-late.md) | The wait for a first echo can put an error just past 5 s |
-| [fortran-broadcast-of-real-parts-overwrites-imaginary](fortran-broadcast-of-real-parts-overwrites-imaginary.md) | A broadcast of a pointer dummy that was given `z%re` overwrites `z%im` |
-| [fortran-checkpoint-saves-freed-expression](fortran-checkpoint-saves-freed-expression.md) | A Fortran checkpoint saved the freed value of an expression |
 | [fortran-imaginary-parts-crash-compiler](fortran-imaginary-parts-crash-compiler.md) | gfortran 12 crashes on `z%im` in a collective or plan |
+| [fortran-kept-array-outlives-copy](fortran-kept-array-outlives-copy.md) | An `lf_array` is stale where gfortran leaves a pointer stale |
 | [fortran-parameterized-component-refused-by-leftover](fortran-parameterized-component-refused-by-leftover.md) | A parameterized type's array may be refused, by what its memory held before |
-| [fortran-plan-in-procedure-keeps-copy-of-component](fortran-plan-in-procedure-keeps-copy-of-component.md) | A Fortran plan keeps the copy that a program's own procedure got of a component |
-| [fortran-plan-refuses-function-pointer-counted-from-0](fortran-plan-refuses-function-pointer-counted-from-0.md) | A Fortran plan refuses a function's pointer to an array that counts from 0 |
-| [fortran-unset-component-taken-for-pointer](fortran-unset-component-taken-for-pointer.md) | A Fortran type with an unset part is refused as if it had a pointer |
 | [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
 | [half-closing-proxy-loses-failure](half-closing-proxy-loses-failure.md) | A proxy that closed only a joining launcher's side lost its failure |
 | [handled-shortage-shields-bad-machine](handled-shortage-shields-bad-machine.md) | After a handled `out_of_memory`, a crash counted against the wrong machine |
@@ -44,9 +40,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 255 communicators |
 | [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
-| [newer-gfortran-refuses-documented-arrays](newer-gfortran-refuses-documented-arrays.md) | From gfortran 14 on, a checkpoint refuses some arrays that the manual allowed |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
-| [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
 | [repairs-overflow-shallow-port](repairs-overflow-shallow-port.md) | The verdict's repairs overflowed a slow port with a shallow queue |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
@@ -154,25 +148,30 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [forked-child-blocks-next-job](forked-child-blocks-next-job.md) | With `--port`, a forked child kept the next job from starting |
 | [forked-rank-hangs-in-allocator](forked-rank-hangs-in-allocator.md) | A rank could hang between the launcher's fork and its program |
 | [fortran-bind-c-wrapper-repeats-first-element](fortran-bind-c-wrapper-repeats-first-element.md) | A parameterized type's array was sent as its first element repeated |
+| [fortran-broadcast-of-real-parts-overwrites-imaginary](fortran-broadcast-of-real-parts-overwrites-imaginary.md) | A broadcast of a pointer dummy that was given `z%re` overwrites `z%im` |
 | [fortran-checkpoint-alarms-valgrind](fortran-checkpoint-alarms-valgrind.md) | Valgrind reported errors in the checkpoints of a faultless Fortran program |
 | [fortran-checkpoint-of-integer-tables-is-slow-and-delays-error](fortran-checkpoint-of-integer-tables-is-slow-and-delays-error.md) | A Fortran checkpoint of a type with integer tables was up to 40 times slower, and put off the error |
 | [fortran-checkpoint-refuses-moved-class-star-array](fortran-checkpoint-refuses-moved-class-star-array.md) | A Fortran checkpoint took numbers in a `class(*)` array for strings |
 | [fortran-checkpoint-saves-dead-copy-with-newer-gfortran](fortran-checkpoint-saves-dead-copy-with-newer-gfortran.md) | With gfortran 14 or later, a checkpoint saved the compiler's dead copy of a component |
+| [fortran-checkpoint-saves-freed-expression](fortran-checkpoint-saves-freed-expression.md) | A Fortran checkpoint saved the freed value of an expression |
 | [fortran-extended-parameterized-type-loses-string](fortran-extended-parameterized-type-loses-string.md) | A type that extends a parameterized one lost its inherited string |
 | [fortran-failure-message-precedes-earlier-output](fortran-failure-message-precedes-earlier-output.md) | The message of a failed Fortran call stood before the rank's earlier lines |
 | [fortran-failure-within-write-to-stderr-hangs](fortran-failure-within-write-to-stderr-hangs.md) | A Fortran rank hung if a call failed in the list of a WRITE to standard error |
 | [fortran-join-null-communicator-aborts](fortran-join-null-communicator-aborts.md) | `lf_join_mpi(MPI_COMM_NULL)` ended the MPI job although `stat` was given |
 | [fortran-padded-type-alarms-valgrind](fortran-padded-type-alarms-valgrind.md) | Valgrind reported the padding of a Fortran type |
 | [fortran-parameterized-component-moves-wrong-elements](fortran-parameterized-component-moves-wrong-elements.md) | A broadcast of a parameterized type's array moved other memory |
+| [fortran-plan-in-procedure-keeps-copy-of-component](fortran-plan-in-procedure-keeps-copy-of-component.md) | A Fortran plan keeps the copy that a program's own procedure got of a component |
 | [fortran-plan-on-associate-name-does-not-compile](fortran-plan-on-associate-name-does-not-compile.md) | A Fortran plan on an associate name no longer compiled |
 | [fortran-plan-on-complex-component-has-wrong-strides](fortran-plan-on-complex-component-has-wrong-strides.md) | A Fortran plan or started put on a complex component sent other bytes |
 | [fortran-plan-on-component-shifts-array](fortran-plan-on-component-shifts-array.md) | A Fortran plan on `cells%salt` moved the caller's array |
 | [fortran-plan-on-function-result-sends-freed-memory](fortran-plan-on-function-result-sends-freed-memory.md) | A Fortran plan on a function's allocatable result sent freed memory |
+| [fortran-plan-refuses-function-pointer-counted-from-0](fortran-plan-refuses-function-pointer-counted-from-0.md) | A Fortran plan refuses a function's pointer to an array that counts from 0 |
 | [fortran-put-of-component-pointer-sends-neighbours](fortran-put-of-component-pointer-sends-neighbours.md) | Fortran puts and gets through a pointer to a component moved its neighbours |
 | [fortran-restore-of-one-name-through-pointer-hits-other-component](fortran-restore-of-one-name-through-pointer-hits-other-component.md) | A restore of one string through a pointer overwrote another component |
 | [fortran-scatter-in-place-on-component-loses-block](fortran-scatter-in-place-on-component-loses-block.md) | A Fortran scatter in place on a component kept the old value |
 | [fortran-section-of-component-pointer-moves-other-component](fortran-section-of-component-pointer-moves-other-component.md) | A section of a pointer to a component sent and overwrote another component |
 | [fortran-threads-that-fail-together-lose-output](fortran-threads-that-fail-together-lose-output.md) | Fortran threads that failed together lost the rank's output |
+| [fortran-unset-component-taken-for-pointer](fortran-unset-component-taken-for-pointer.md) | A Fortran type with an unset part is refused as if it had a pointer |
 | [fortran-upgrade-advice-for-component-plans-is-refused](fortran-upgrade-advice-for-component-plans-is-refused.md) | The changelog advised a Fortran plan that is refused |
 | [fortran-wide-string-and-length-type-lose-data](fortran-wide-string-and-length-type-lose-data.md) | Wide strings and parameterized types were saved and broadcast only in part |
 | [french-locale-stops-start-up](french-locale-stops-start-up.md) | Under a French locale, joining failed with "cannot read /proc/meminfo" |
@@ -267,6 +266,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [mpiexec-never-returns-after-failure](mpiexec-never-returns-after-failure.md) | Under MPICH's mpiexec, a failed job with a stuck rank never ended |
 | [neighbours-put-overtakes-deposit-and-splits-survivors](neighbours-put-overtakes-deposit-and-splits-survivors.md) | A neighbour's put overtook the deposit, and survivors differed on the step |
 | [new-queue-taken-for-solitude](new-queue-taken-for-solitude.md) | A pause of 2 s behind a slow port ended a job of two nodes |
+| [newer-gfortran-refuses-documented-arrays](newer-gfortran-refuses-documented-arrays.md) | From gfortran 14 on, a checkpoint refuses some arrays that the manual allowed |
 | [next-member-refused-after-finished-one](next-member-refused-after-finished-one.md) | The member after a finished one was refused in every attempt |
 | [next-member-takes-checkpoint](next-member-takes-checkpoint.md) | An ensemble member restored the previous member's checkpoint |
 | [next-members-launcher-joins-running-job](next-members-launcher-joins-running-job.md) | A launcher of another ensemble member was given a node |
@@ -303,6 +303,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [plan-destructor-hangs-forked-child](plan-destructor-hangs-forked-child.md) | `~Plan` in a forked child waited for a copied mutex |
 | [plans-sharing-an-array-end-job](plans-sharing-an-array-end-job.md) | Two plans on the fields of one large array ended a healthy job |
 | [pmix-poll-counts-suspension](pmix-poll-counts-suspension.md) | Once Open MPI 4's server had stalled, a suspension counted against the start-up timeout |
+| [pointer-component-loses-its-data](pointer-component-loses-its-data.md) | A pointer component was saved and broadcast as its address |
 | [polling-gets-starve-incoming-puts](polling-gets-starve-incoming-puts.md) | Polling gets held up all puts to their node |
 | [preload-breaks-calls-found-by-weak-symbol](preload-breaks-calls-found-by-weak-symbol.md) | Programs found MPI calls that only the preload had |
 | [preload-counts-suspension](preload-counts-suspension.md) | Under the MPI preload, a suspension in `MPI_Init` counted against the start-up timeout |
