@@ -83,6 +83,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [slow-rank](slow-rank.md) | A slow rank is named by its CPU time too. | |
 | [simulator](simulator.md) | The product's protocol code runs in virtual time. | |
 | [history-checker](history-checker.md) | What real runs record, so that they can be judged. | |
+| [review-of-three-judges](review-of-three-judges.md) | Whether three loosened judges are right. | |
 | [flaky-tests](flaky-tests.md) | What made tests fail now and then, and whether the product or the test was wrong. | |
 
 ## Measurements

@@ -55,6 +55,10 @@ lf_status lf_leave(lf_job* job) {
   });
 }
 
+lf_status lf_set_name(lf_job* job, const char* name) {
+  return guarded([&] { landfall::c::unwrap(job).set_name(&required(name, "name")); });
+}
+
 void lf_abort(lf_job* job, const char* reason) {
   if (job != nullptr) job->job.abort(reason != nullptr ? reason : "no reason given");
 }

@@ -36,6 +36,12 @@ module landfall_c_api
       type(c_ptr), intent(out) :: job
     end function
 
+    integer(c_int) function c_set_name(job, name) bind(c, name="lf_set_name")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+
     subroutine c_abort(job, reason) bind(c, name="lf_abort")
       import
       type(c_ptr), value :: job

@@ -5,7 +5,7 @@ module landfall_job
   implicit none
   private
   public :: lf_job, lf_join, lf_leave, lf_abort, lf_check, lf_get_counters, lf_get_last_step
-  public :: lf_rank, lf_size, lf_node, lf_nodes, lf_node_of, lf_while_waiting
+  public :: lf_rank, lf_size, lf_node, lf_nodes, lf_node_of, lf_while_waiting, lf_set_name
   public :: lf_team, lf_world, lf_world_rank, lf_team_split, lf_team_subset, lf_team_free, lf_barrier
   public :: lf_plan, lf_plan_release, lf_plan_start, lf_plan_test, lf_plan_wait, lf_plan_free
   public :: lf_fence, lf_fence_all, lf_flush, lf_flush_all, lf_transfer_test, lf_transfer_wait
@@ -45,6 +45,14 @@ contains
 
     call conclude("lf_leave", c_leave(job%handle), stat)
     job%handle = c_null_ptr
+  end subroutine
+
+  subroutine lf_set_name(job, name, stat)
+    type(lf_job), intent(in) :: job
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: stat
+
+    call conclude("lf_set_name", c_set_name(job%handle, trim(name) // c_null_char), stat)
   end subroutine
 
   subroutine lf_abort(job, reason)

@@ -202,6 +202,12 @@ class LANDFALL_API Job {
     return seen;
   }
 
+  /// Names the job in place of LANDFALL_JOB. Its checkpoints belong to that name, and each Job of a
+  /// run that checkpoints needs its own. All ranks give the same, before they checkpoint or
+  /// restore. A name is 1 to 64 letters, digits, '.', '_' or '-', and begins with a letter or
+  /// digit.
+  void set_name(std::string_view name);
+
   /// Collective over the world. Saves the arrays, which may be any memory and differ by rank, on
   /// this node and on another, if the job has one. Once it returns on any rank, they survive the
   /// loss of any one node.

@@ -73,6 +73,9 @@ LANDFALL_API lf_status lf_join(lf_job** job);
 LANDFALL_API lf_status lf_join_with(const lf_bootstrap* bootstrap, lf_job** job);
 /** Collective. Even if it fails, it frees the job with its remaining plans, teams and memory. */
 LANDFALL_API lf_status lf_leave(lf_job* job);
+/** Names the job in place of LANDFALL_JOB, before its first checkpoint or restore. Its checkpoints
+ * belong to that name, which all ranks give alike. */
+LANDFALL_API lf_status lf_set_name(lf_job* job, const char* name);
 /** Makes every rank's calls fail with LF_RANK_ABORTED and `reason`. It returns. */
 LANDFALL_API void lf_abort(lf_job* job, const char* reason);
 /** The error that ended the job, if one has. For loops that poll without other calls. */

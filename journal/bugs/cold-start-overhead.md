@@ -16,3 +16,4 @@ grants](../blocks-are-puts.md#long-paths-and-slow-ports), saved under half a poi
 notice, seed 27 would still be near 11%, so that was not built.
 
 **Test.** `sim.overhead.known_cold_start_3` and `_27` are expected to fail. Seeds 0 to 2 must pass.
+Seed 1 does so only because [deposits are not counted](../review-of-three-judges.md#deposits).

@@ -3,6 +3,7 @@
 #include "api/team_state.hpp"
 #include "checkpoint/checkpoints.hpp"
 #include "runtime/session.hpp"
+#include "settings/settings.hpp"
 
 namespace landfall {
 namespace {
@@ -71,6 +72,15 @@ void Job::remove_hook(HookId hook) {
   session_->check_not_forked();
   if (!session_->checkpoint_hooks.remove(hook))
     throw Error(Code::invalid_argument, "remove_hook: the job has no such hook");
+}
+
+void Job::set_name(std::string_view name) {
+  const Session::Call call(*session_);
+  if (session_->checkpoints) {
+    throw Error(Code::invalid_argument,
+                "set_name must come before the first checkpoint, restore or saved_sizes");
+  }
+  session_->registration->set_name(parse_job_name(name));
 }
 
 void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays) {

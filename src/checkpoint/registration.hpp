@@ -33,6 +33,7 @@ class Registration {
   const std::string& job() const { return job_; }
   /// What the Job's checkpoints belong to. Empty unless the user has given one.
   const std::string& name() const { return name_; }
+  void set_name(std::string name) { name_ = std::move(name); }
   /// What members of an ensemble often differ in, packed: the program, the folder, any input file.
   const std::string& surroundings() const { return surroundings_; }
 

@@ -100,6 +100,17 @@ if(LANDFALL_FORTRAN)
   add_constructor_test(checkpoint_in_fortran_constructor buffering_model.f90)
 endif()
 
+function(add_naming_test name source library)
+  add_executable(${name} ${source})
+  target_link_libraries(${name} PRIVATE ${library})
+  add_test(NAME restart.${name} COMMAND landfall_cli run --nodes 2 --max-restarts 1 -- $<TARGET_FILE:${name}>)
+  set_tests_properties(restart.${name} PROPERTIES TIMEOUT 60)
+endfunction()
+add_naming_test(c_named_members named_members.c landfall)
+if(LANDFALL_FORTRAN)
+  add_naming_test(fortran_named_members named_members.f90 landfall_fortran)
+endif()
+
 # Each class of a Python file is one test, so that they run side by side.
 function(add_restart_tests file)
   foreach(class IN LISTS ARGN)

@@ -294,9 +294,11 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     state.fill_private_memory(std::stoi(value));
   } else if (action == "empty") {
     state.empty_private_memory();
+  } else if (action == "name") {
+    job.set_name(value);
   } else if (action == "helper" || action == "named_helper") {
-    if (action == "named_helper") ::setenv("LANDFALL_JOB", (action + value).c_str(), 1);
     landfall::Job helper;
+    if (action == "named_helper") helper.set_name(action + value);
     if (!value.empty()) State(helper).save(std::stoi(value));
   } else if (action == "meet_old_rank") {
     const landfall::Job mixed(std::make_unique<OldPeer>());

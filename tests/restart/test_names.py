@@ -153,8 +153,9 @@ class Misuse(ScriptTest):
         self.assert_answers(text, "nothing", "nothing", "nothing")
 
     def test_ranks_that_disagree_on_the_name_are_refused(self):
-        text = self.run_script(f"LANDFALL_JOB=r$LANDFALL_RANK {SAVER} restore save=1")
+        text = self.run_script(f"LANDFALL_JOB=r$LANDFALL_RANK {SAVER} restore save=1 name=a save=2")
         self.assert_answers(text, *["disagree on the job's name"] * 2)
+        self.assertEqual(re.findall("saved .", text), ["saved 2"] * 2)
 
     def test_a_name_must_fit_a_file(self):
         for name in ("a/b", "..", ".a", "-a", "_a", "a b", "\u00e9", "a" * 65):
@@ -164,6 +165,15 @@ class Misuse(ScriptTest):
                 job = self.start(SAVER, env={"LANDFALL_JOB": name})
                 self.assertEqual(job.finish(), 1)
                 self.assertRegex(job.text, f"LANDFALL_JOB: .*{cause}")
+                self.assertRegex(self.succeeds(self.start(SAVER, f"name={name}")),
+                                 f"invalid_argument: .*{cause}")
+        text = self.succeeds(self.start(SAVER, "name=" + "0aZ._-".ljust(64, "9"), "save=1"))
+        self.assertEqual(re.findall("rank 0: (.*)", text), ["saved 1"])
+
+    def test_a_name_cannot_change_once_it_is_in_use(self):
+        text = self.succeeds(self.start(SAVER, "name=a", "name=b", "restore", "name=c"))
+        self.assertEqual(re.findall("invalid_argument.* before the first", text),
+                         ["invalid_argument: set_name must come before the first"])
 
 
 class Unnamed(ScriptTest):
