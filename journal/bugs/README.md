@@ -10,9 +10,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | Entry | Bug |
 |---|---|
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
-| [checkpoint-crashes-beside-thread-that-writes-fortran-files](checkpoint-crashes-beside-thread-that-writes-fortran-files.md) | A checkpoint crashed beside a thread that wrote Fortran files |
-| [checkpoint-of-late-fortran-hangs-on-loader-lock](checkpoint-of-late-fortran-hangs-on-loader-lock.md) | A checkpoint still needs the loader's lock for a libgfortran that was loaded late |
-| [checkpoint-waits-for-asynchronous-read-of-pipe](checkpoint-waits-for-asynchronous-read-of-pipe.md) | A checkpoint waits for an asynchronous Fortran READ of a pipe |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
 | [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can take 7 s |
 | [each-failed-request-delays-the-error](each-failed-request-delays-the-error.md) | With over about 50,000 requests, `MPI_Waitall` reports a fault late |
@@ -25,7 +22,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
 | [half-closing-proxy-loses-failure](half-closing-proxy-loses-failure.md) | A proxy that closed only a joining launcher's side lost its failure |
 | [handled-shortage-shields-bad-machine](handled-shortage-shields-bad-machine.md) | After a handled `out_of_memory`, a crash counted against the wrong machine |
-| [hidden-libgfortran-loses-output](hidden-libgfortran-loses-output.md) | A checkpoint skipped a static libgfortran whose symbols were hidden |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [idle-engine-takes-over-one-percent](idle-engine-takes-over-one-percent.md) | Where wake-ups are costly, an idle engine with eight lanes takes just over 1% of a core |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
@@ -79,6 +75,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [checkpoint-beside-restore-shifts-steps](checkpoint-beside-restore-shifts-steps.md) | After a checkpoint met a restore, ranks stayed one step apart |
 | [checkpoint-breaks-fortran-pipe-input-beside-write-end](checkpoint-breaks-fortran-pipe-input-beside-write-end.md) | A checkpoint broke a Fortran unit that reads a pipe, if the rank held its other end |
 | [checkpoint-changes-stale-byte-of-formatted-stream](checkpoint-changes-stale-byte-of-formatted-stream.md) | A checkpoint changed a stray byte in a formatted stream file |
+| [checkpoint-crashes-beside-thread-that-writes-fortran-files](checkpoint-crashes-beside-thread-that-writes-fortran-files.md) | A checkpoint crashed beside a thread that wrote Fortran files |
 | [checkpoint-drops-fortran-pipe-input](checkpoint-drops-fortran-pipe-input.md) | A checkpoint dropped Fortran input that was read ahead from a pipe |
 | [checkpoint-hangs-beside-fortran-read](checkpoint-hangs-beside-fortran-read.md) | A checkpoint hung while another thread waited in a Fortran READ |
 | [checkpoint-hangs-on-loader-lock](checkpoint-hangs-on-loader-lock.md) | A checkpoint hung while a plugin's constructor waited for it |
@@ -88,11 +85,13 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [checkpoint-misses-renumbered-fortran-stdout](checkpoint-misses-renumbered-fortran-stdout.md) | A checkpoint did not flush Fortran's standard output under another number |
 | [checkpoint-misses-unit-beside-changing-units](checkpoint-misses-unit-beside-changing-units.md) | A checkpoint could miss a Fortran unit while another thread opened and closed others |
 | [checkpoint-misses-unit-of-file-opened-twice](checkpoint-misses-unit-of-file-opened-twice.md) | A checkpoint missed a NEWUNIT whose file was open on another unit too |
+| [checkpoint-of-late-fortran-hangs-on-loader-lock](checkpoint-of-late-fortran-hangs-on-loader-lock.md) | A checkpoint needed the loader's lock for a libgfortran that was loaded late |
 | [checkpoint-of-spans-saves-addresses](checkpoint-of-spans-saves-addresses.md) | A checkpoint of spans or pointers saved their addresses |
 | [checkpoint-of-strings-through-class-star-saves-one-byte-each](checkpoint-of-strings-through-class-star-saves-one-byte-each.md) | A checkpoint saved one byte of each string that came through a class(*) array |
 | [checkpoint-passes-for-another-call](checkpoint-passes-for-another-call.md) | A checkpoint on some ranks passed for another call on the others |
 | [checkpoint-shifts-fortran-input](checkpoint-shifts-fortran-input.md) | A checkpoint moved or dropped Fortran's input |
 | [checkpoint-trusts-other-libgfortran](checkpoint-trusts-other-libgfortran.md) | A libgfortran with other records would have lost output in silence |
+| [checkpoint-waits-for-asynchronous-read-of-pipe](checkpoint-waits-for-asynchronous-read-of-pipe.md) | A checkpoint waited for an asynchronous Fortran READ of a pipe |
 | [checkpoint-within-fortran-print-hangs](checkpoint-within-fortran-print-hangs.md) | A checkpoint in the list of a Fortran PRINT hung |
 | [checkpoint-within-unformatted-write-tears-record](checkpoint-within-unformatted-write-tears-record.md) | A checkpoint in the list of an unformatted WRITE left a torn record |
 | [chessboard-plans-delay-error](chessboard-plans-delay-error.md) | Comparing two interleaved plans held up the error of a crash |
@@ -189,6 +188,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [harmless-cuts-fail-leaving](harmless-cuts-fail-leaving.md) | Harmless cuts in a row failed `leave` on one node |
 | [helper-job-forfeits-checkpoint](helper-job-forfeits-checkpoint.md) | After a nested Job, the outer Job's checkpoints were refused |
 | [helper-process-taken-for-deadlock](helper-process-taken-for-deadlock.md) | A wait for another process was taken for a deadlock |
+| [hidden-libgfortran-loses-output](hidden-libgfortran-loses-output.md) | A checkpoint skipped a static libgfortran whose symbols were hidden |
 | [host-name-within-run-name-mixes-runs](host-name-within-run-name-mixes-runs.md) | Runs named `run$r.$HOSTNAME` mixed on hosts `n1` and `n2` |
 | [identical-runs-mix](identical-runs-mix.md) | Two runs with one token, address, command line and folder can mix |
 | [idle-spare-lets-rebooted-loop-mix](idle-spare-lets-rebooted-loop-mix.md) | A rebooted machine that heard only the spare ran member 1 in one job with the others' member 3 |
