@@ -97,10 +97,10 @@ class Sources(IdTest):
 class Outsiders(IdTest):
     def test_wait_and_name_both_ids(self):
         for options in BOTH_KINDS:
-            jobs = [self.node(node, f"{options} --run-id {name} --startup-timeout 3s", "echo ran")
-                    for node, name in enumerate(("red.1", "blue.2"))]
+            jobs = [self.node(node, f"{options} --run-id {name} --startup-timeout {3 + node}s",
+                              "echo ran") for node, name in enumerate(("red.1", "blue.2"))]
             for job in jobs:
-                self.fails(job, "red.1", "blue.2", "within 3s")
+                self.fails(job, "red.1", "blue.2", "(--startup-timeout)")
                 self.assertEqual(job.text.count(WAITING), 1, job.text)
                 self.assertNotIn("ran\n", job.text)
 
@@ -172,10 +172,15 @@ class Loops(IdTest):
         self.assertEqual([self.runs_of(job) for job in old], [[1]] * 2)
 
     def test_values_may_pass_between_machines_after_a_failed_start(self):
-        jobs = [self.loop(node, "--nodes 2",
-                          f"run 1 --nodes 3 --startup-timeout 1s -- echo {1 + node}; "
-                          f"for m in 2 3; do run $m {self.RANK} $((m + {node})); done")
-                for node in (0, 1)]
+        def start(node):
+            rank = f"{self.RANK} $((m + {node}))"
+            return self.loop(node, "--nodes 2", f"m=1; run 1 --startup-timeout 1s {rank}; "
+                             f"{await_file('go')}; for m in 2 3; do run $m {rank}; done")
+        jobs = []
+        for node in (0, 1):
+            jobs.append(start(node))
+            jobs[-1].await_text("job failed")
+        self.touch("go")
         self.assertEqual([self.runs_of(job) for job in jobs], [[2, 3]] * 2)
 
 
@@ -257,7 +262,7 @@ class Reboots(IdTest):
     def retry(self, options, launchers, lost):
         """The machines `lost` reboot in the first try, and begin to count again."""
         rank = f"[ -e again ] && exec {SAVER} restore; {SAVER} save=1 say=ready await_error"
-        tries = f"for try in 1 2 3; do run $try -- sh -c '{rank}' && break; done"
+        tries = f"export TRY; for TRY in 1 2 3; do run $TRY -- sh -c '{rank}' && break; done"
         jobs = [self.loop(node, options, tries) for node in range(launchers)]
         for node in lost:
             jobs[node].await_text("ready")

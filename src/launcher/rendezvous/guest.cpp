@@ -65,8 +65,8 @@ std::vector<Fields> Guest::advance(Time now) {
   for (const Badge& outsider : switchboard_.take_outsiders()) {
     if (started_) continue;
     if (outsider.has_begun()) join_deadline_ = now + party_.timeout;
-    if (outsider.has_overtaken(meeting_.run))
-      messages.push_back({message::kFailed, describe_outsider(outsider, meeting_.run)});
+    outsider_ = describe_outsider(outsider, meeting_.run);
+    if (outsider.has_overtaken(meeting_.run)) messages.push_back({message::kFailed, outsider_});
   }
   if (const auto reason = obstacle(now)) messages.push_back({message::kFailed, *reason});
   if (connection_ && !connection_->ending().empty()) {
@@ -120,8 +120,9 @@ std::optional<std::string> Guest::obstacle(Time now) const {
   }
   if (now < give_up_time()) return std::nullopt;
   const std::string what = fmt::format("cannot reach node 0 at {}", place);
-  return fmt::format("{}: {}", describe_lateness(what, party_.timeout),
-                     reached_host() ? "it stopped answering" : last_ending_);
+  std::string cause = reached_host() ? "it stopped answering" : last_ending_;
+  if (!outsider_.empty() && cause != outsider_) cause += "; earlier, " + outsider_;
+  return fmt::format("{}: {}", describe_lateness(what, party_.timeout), cause);
 }
 
 void Guest::send(const Fields& fields) {

@@ -41,6 +41,8 @@ class Guest final : public Rendezvous {
   Time next_call_;
   Duration pause_ = std::chrono::milliseconds(10);
   std::string last_ending_ = "no answer";
+  std::string
+      outsider_;  ///< Describes the last node 0 of another run, which may have exited since.
   bool started_ = false;
   std::string ticket_;
   std::vector<Fields> last_words_;  ///< Each new connection repeats them.
