@@ -248,6 +248,13 @@ std::string take_suffix(std::string& text, char mark) {
   return suffix;
 }
 
+/// A second Job within the first. It checkpoints `step`, unless that is empty.
+void run_helper(const std::string& name, const std::string& step) {
+  landfall::Job helper;
+  if (!name.empty()) helper.set_name(name);
+  if (!step.empty()) State(helper).save(std::stoi(step));
+}
+
 void take_step(landfall::Job& job, State& state, const std::string& action,
                const std::string& value) {
   if (action == "save") {
@@ -297,9 +304,7 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
   } else if (action == "name") {
     job.set_name(value);
   } else if (action == "helper" || action == "named_helper") {
-    landfall::Job helper;
-    if (action == "named_helper") helper.set_name(action + value);
-    if (!value.empty()) State(helper).save(std::stoi(value));
+    run_helper(action == "named_helper" ? action + value : "", value);
   } else if (action == "meet_old_rank") {
     const landfall::Job mixed(std::make_unique<OldPeer>());
   } else if (action == "leave") {
