@@ -78,7 +78,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [mpi-preload](mpi-preload.md) | How the collectives of unmodified MPI programs are carried. | |
 | [fortran-module](fortran-module.md) | The shape of the module. | |
 | [fortran-arguments](fortran-arguments.md) | Typed arguments, and plans only on memory that lasts. | The search for pointers and copies |
-| [openshmem-statics](openshmem-statics.md) | Static variables move next to the heap. | |
+| [openshmem-statics](openshmem-statics.md) | Static variables stay where they are, and the engine reaches them through `/proc/self/mem`. | |
 | [standards-assumptions](standards-assumptions.md) | What the bindings assume about MPI, OpenSHMEM and PMIx. | |
 | [slow-rank](slow-rank.md) | A slow rank is named by its CPU time too. | |
 | [simulator](simulator.md) | The product's protocol code runs in virtual time. | |

@@ -61,7 +61,7 @@ std::future<void> Progress::in_background(const char* name, std::function<void()
   sigset_t all{};
   sigset_t before{};
   sigfillset(&all);
-  sigdelset(&all, SIGSEGV);  // shmem_init holds other threads in its handler while statics move.
+  sigdelset(&all, SIGSEGV);  // Blocked, it would kill without running any handler.
   pthread_sigmask(SIG_SETMASK, &all, &before);
   const ScopeExit unblocks([&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
   return std::async(std::launch::async, [name, body = std::move(work)] {

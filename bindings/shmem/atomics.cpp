@@ -3,8 +3,7 @@
 #include <cstdint>
 #include <type_traits>
 
-#include "executable.hpp"
-#include "statics.hpp"
+#include "symmetric.hpp"
 #include "teams.hpp"
 
 namespace landfall::shmem {

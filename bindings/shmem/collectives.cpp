@@ -6,7 +6,6 @@
 #include <span>
 #include <vector>
 
-#include "statics.hpp"
 #include "strides.hpp"
 #include "teams.hpp"
 
@@ -25,10 +24,10 @@ struct Blocks {
     return checked_product(checked_product(count, element_bytes), blocks);
   }
   std::span<const std::byte> send(std::size_t blocks) const {
-    return in_heap_if_symmetric(std::span(static_cast<const std::byte*>(source), bytes(blocks)));
+    return {static_cast<const std::byte*>(source), bytes(blocks)};
   }
   std::span<std::byte> receive(std::size_t blocks) const {
-    return in_heap_if_symmetric(std::span(static_cast<std::byte*>(dest), bytes(blocks)));
+    return {static_cast<std::byte*>(dest), bytes(blocks)};
   }
 };
 
@@ -63,8 +62,8 @@ int alltoalls(const Members& members, const Blocks& data, std::ptrdiff_t dst, st
     const std::span source(static_cast<const std::byte*>(data.source), from.extent());
     const std::span dest(static_cast<std::byte*>(data.dest), into.extent());
     team.run({.pattern = Pattern::alltoall,
-              .send = in_heap_if_symmetric(source),
-              .receive = in_heap_if_symmetric(dest),
+              .send = source,
+              .receive = dest,
               .send_layout = {.extents = extents, .byte_strides = source_step},
               .receive_layout = {.extents = extents, .byte_strides = dest_step},
               .element_bytes = data.element_bytes,
@@ -108,7 +107,7 @@ int collect(const Members& members, const Blocks& data) {
                             std::reduce(sizes.begin(), sizes.end()));
     team.run({.pattern = Pattern::allgatherv,
               .send = data.send(1),
-              .receive = in_heap_if_symmetric(receive),
+              .receive = receive,
               .receive_layout = {sizes},
               .tag = data.type});
   });

@@ -1,9 +1,8 @@
 #include <cstring>
 
-#include "executable.hpp"
 #include "runtime.hpp"
 #include "shmem.h"
-#include "statics.hpp"
+#include "symmetric.hpp"
 
 using namespace landfall::shmem;  // NOLINT(google-build-using-namespace): C calls are global
 
@@ -30,8 +29,7 @@ int shmem_pe_accessible(int pe) {
 int shmem_addr_accessible(const void* addr, int pe) {
   return guarded(__func__, [&] {
     if (pe < 0 || pe >= job().size()) return 0;
-    if (job().is_symmetric(addr, 1)) return 1;
-    return is_constant(addr, 1) || find_symmetric(addr, 1) != nullptr ? shmem_pe_accessible(pe) : 0;
+    return is_symmetric(addr, 1, pe) || is_same_constant(addr, 1, pe) ? 1 : 0;
   });
 }
 

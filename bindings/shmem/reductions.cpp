@@ -12,7 +12,6 @@
 
 #include "base/float_mode.hpp"
 #include "base/sliced_reduction.hpp"
-#include "statics.hpp"
 #include "teams.hpp"
 
 namespace landfall::shmem {
@@ -104,9 +103,8 @@ std::size_t bytes_of(const Arrays& arrays, std::size_t element_bytes) {
 void combine_in_slices(const Team& team, const Arrays& arrays, std::size_t element_bytes,
                        CombineRows combine, Outcome outcome, Tag tag) {
   const std::size_t bytes = bytes_of(arrays, element_bytes);
-  const auto source =
-      in_heap_if_symmetric(std::span(static_cast<const std::byte*>(arrays.source), bytes));
-  const auto dest = in_heap_if_symmetric(std::span(static_cast<std::byte*>(arrays.dest), bytes));
+  const std::span source(static_cast<const std::byte*>(arrays.source), bytes);
+  const std::span dest(static_cast<std::byte*>(arrays.dest), bytes);
   const auto members = static_cast<std::size_t>(team.size());
   const SlicedReduction sliced(arrays.count, element_bytes, kLeastSliceBytes, team.rank(),
                                team.size());

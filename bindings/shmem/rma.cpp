@@ -3,9 +3,8 @@
 #include <cstring>
 #include <vector>
 
-#include "executable.hpp"
-#include "statics.hpp"
 #include "strides.hpp"
+#include "symmetric.hpp"
 #include "teams.hpp"
 
 namespace landfall::shmem {
@@ -34,22 +33,14 @@ struct Spacing {
   std::size_t blocks;
 };
 
-/// Lets the library use a static variable in place, and see that it overlaps the other end.
-template <class Void>
-Void* local(Void* address, std::size_t bytes) {
-  void* found = find_symmetric(address, bytes);
-  return found != nullptr ? found : address;
-}
-
 void put(const Target& target, const Transfer& data, Mode mode = Mode::blocking) {
   guarded(target.call, [&] {
     const std::size_t bytes = data.bytes();
     if (bytes == 0) return;
     const int rank = target.world_rank();
     void* dest = symmetric("dest", data.dest, bytes, rank);
-    const void* source = local(data.source, bytes);
-    if (mode == Mode::blocking) return job().put_bytes(dest, source, bytes, rank);
-    job().start_put_bytes(dest, source, bytes, rank);
+    if (mode == Mode::blocking) return job().put_bytes(dest, data.source, bytes, rank);
+    job().start_put_bytes(dest, data.source, bytes, rank);
   });
 }
 
@@ -63,9 +54,8 @@ void get(const Target& target, const Transfer& data, Mode mode = Mode::blocking)
       return;
     }
     const void* source = symmetric("source", data.source, bytes, rank);
-    void* dest = local(data.dest, bytes);
-    if (mode == Mode::blocking) return job().get_bytes(dest, source, bytes, rank);
-    job().start_get_bytes(dest, source, bytes, rank);
+    if (mode == Mode::blocking) return job().get_bytes(data.dest, source, bytes, rank);
+    job().start_get_bytes(data.dest, source, bytes, rank);
   });
 }
 
@@ -88,11 +78,10 @@ void put_signal(const Target& target, const Transfer& data, std::uint64_t* signa
     const std::size_t bytes = data.bytes();
     void* dest = bytes > 0 ? symmetric("dest", data.dest, bytes, rank) : word;
     const Signal how = operation == SHMEM_SIGNAL_ADD ? Signal::add : Signal::set;
-    const void* source = local(data.source, bytes);
     if (mode == Mode::blocking) {
-      return job().put_signal_bytes(dest, source, bytes, word, value, rank, how);
+      return job().put_signal_bytes(dest, data.source, bytes, word, value, rank, how);
     }
-    job().start_put_signal_bytes(dest, source, bytes, word, value, rank, how);
+    job().start_put_signal_bytes(dest, data.source, bytes, word, value, rank, how);
   });
 }
 

@@ -1,8 +1,8 @@
 #include "runtime.hpp"
 
-#include <linux/futex.h>
+#include <dlfcn.h>
+#include <gnu/lib-names.h>
 #include <pthread.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -20,21 +20,17 @@
 #include <thread>
 #include <utility>
 
+#include "base/program_threads.hpp"
 #include "base/watcher_thread.hpp"
-#include "imports.hpp"
-#include "on_exit.hpp"
 #include "streams.hpp"
-#include "threads.hpp"
 
 namespace landfall::shmem {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 constexpr std::string_view kGlobalExit = "shmem_global_exit with status ";
 constexpr auto kWatchPeriod = std::chrono::milliseconds(250);
-/// Exit handlers that poll for a parked thread look like slow ones, and must not hang the job.
-constexpr auto kLongestParking = std::chrono::minutes(1);
+/// An exit handler that joins a parked thread must not hang the job.
+constexpr auto kLongestParking = std::chrono::seconds(60);
 
 /// The status of the shmem_global_exit that caused this error, if one did.
 std::optional<int> global_exit_status(const Error& error) {
@@ -84,7 +80,7 @@ std::atomic<Ending> ending = Ending::not_yet;
 thread_local bool is_ending_thread = false;
 std::atomic<bool> main_thread_exits = false;
 std::atomic<pid_t> ending_process = 0;
-std::atomic<Clock::time_point> parked_until = Clock::time_point::max();
+std::atomic<int> ending_status = EXIT_FAILURE;
 std::atomic<bool> announced = false;
 int exit_status = 0;
 
@@ -120,10 +116,9 @@ int announce(const char* call, const std::exception& cause) {
   std::quick_exit(status);
 }
 
+/// Nothing else would tell the user that output may be missing.
 [[noreturn]] void skip_handlers(int status, const char* why) {
-  // Nothing else would tell the user that output may be missing.
-  if (status == 0)
-    dprintf(STDERR_FILENO, "landfall: exit handlers and destructors are skipped: %s\n", why);
+  dprintf(STDERR_FILENO, "landfall: exit handlers and destructors are skipped: %s\n", why);
   exit_without_handlers(status);
 }
 
@@ -131,68 +126,21 @@ bool another_thread_exits() {
   return ending == Ending::from_a_call && !is_ending_thread && ending_process == getpid();
 }
 
-/// A later thread must not cut the first one's exit handlers short. If those wait for it, their
-/// guard ends the process.
-void park_if_another_thread_exits() {
-  if (!another_thread_exits()) return;
-  parked_until = Clock::now() + kLongestParking;
-  // The guard takes only a futex without a timeout for a wait.
-  for (int zero = 0;;) syscall(SYS_futex, &zero, FUTEX_WAIT_PRIVATE, 0, nullptr, nullptr, 0);
-}
-
-/// Registers `handler` anew for the next thread before it parks. That also sends the first thread
-/// back to the head of glibc's list, of which this one may have freed a part.
-void park_in_handler_if_another_thread_exits(void (*handler)(int, void*)) {
-  if (!another_thread_exits()) return;
-  on_exit_only(handler);
-  park_if_another_thread_exits();
-}
-
-/// Lies twice on top of the exit handlers. The first thread takes one, and runs the rest from here.
-/// The other stays on top for a later thread.
-void run_remaining_handlers(int status, void* /*unused*/) {
-  park_in_handler_if_another_thread_exits(run_remaining_handlers);
-  // A handler that calls exit takes the other. The next such call must bring its status here too.
-  thread_local bool is_running = false;
-  if (std::exchange(is_running, true)) on_exit_only(run_remaining_handlers);
-  run_exit_handlers(status);
-  is_running = false;
-}
-
-[[noreturn]] void exit_unless_another_thread_does(int status) {
-  park_if_another_thread_exits();
-  reinterpret_cast<void (*)(int)>(definition_of("exit"))(status);
-  std::abort();
-}
-
-/// A later thread's exit() would take the next handler, and the first would not wait for that.
-void keep_handlers_for_this_thread() {
-  if (can_run_exit_handlers()) {
-    for (int copy = 0; copy < 2; ++copy) on_exit_only(run_remaining_handlers);
-  } else {
-    redirect("exit", reinterpret_cast<std::uintptr_t>(exit_unless_another_thread_does));
-  }
-}
-
 /// For the first thread that ends this PE.
-[[noreturn]] void exit_with_handlers_if_safe(int status) {
-  static const int kStatus = status;
-  if (!other_threads_are_idle()) skip_handlers(status, "other threads are busy");
+[[noreturn]] void exit_with_handlers(int status) {
   if (main_thread_exits && gettid() != getpid()) skip_handlers(status, "main has begun them");
-  keep_handlers_for_this_thread();
-  // Destructors expect that main has ended its threads. That of a std::thread would abort, and that
-  // of a condition variable wait for its sleepers.
-  std::set_terminate([] { skip_handlers(kStatus, "one called std::terminate"); });
-  pthread_t guard{};  // Not a std::thread, which throws if there is no room for it.
-  pthread_create(
-      &guard, nullptr,
-      [](void* /*unused*/) -> void* {
-        const bool is_stuck = await_deadlock([] { return Clock::now() < parked_until.load(); });
-        skip_handlers(kStatus, is_stuck ? "one waits for ever"
-                                        : "a second thread has waited a minute for them");
-      },
-      nullptr);
   std::exit(status);
+}
+
+/// For an end that the program has not asked for here. Its destructors would pull memory from under
+/// its other threads.
+[[noreturn]] void exit_with_handlers_if_alone(int status) {
+  // This ends the threads of an idle OpenMP pool.
+  constexpr int kSoftPause = 1;
+  if (void* pause = dlsym(RTLD_DEFAULT, "omp_pause_resource_all"))
+    reinterpret_cast<int (*)(int)>(pause)(kSoftPause);
+  if (!is_only_program_thread()) skip_handlers(status, "this PE has other threads");
+  exit_with_handlers(status);
 }
 
 /// For later threads.
@@ -227,15 +175,21 @@ void watch() {
   runtime->wakes.wait(lock, [] { return !runtime->watching; });
 }
 
-void note_exit(int status, void* /*unused*/) {
-  park_in_handler_if_another_thread_exits(note_exit);
-  exit_status = status;
+/// Only a handler of on_exit learns the status. ISO C leaves that name to programs, so this takes
+/// the C library's own.
+void note_status_at_exit() {
+  using OnExit = int (*)(void (*)(int, void*), void*);
+  void* function = dlsym(dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD), "on_exit");
+  reinterpret_cast<OnExit>(function)([](int status, void*) { exit_status = status; }, nullptr);
 }
 
 /// Runs after the program's own exit handlers and destructors, which may still make calls.
 [[gnu::destructor]] void finalize_at_exit() {
-  // The first thread is past note_exit. This one must finish the other libraries' destructors.
-  if (another_thread_exits()) on_exit_only(note_exit);
+  if (another_thread_exits()) {
+    dprintf(STDERR_FILENO,
+            "landfall: two threads have called exit, so destructors may be skipped\n");
+    park_if_another_thread_exits();
+  }
   if (!is_member()) return;
   begin_ending(Ending::otherwise);
   if (exit_status != 0) return runtime->job.abort(fmt::format("exit status {}", exit_status));
@@ -254,7 +208,7 @@ struct MainThreadsExit {
 }  // namespace
 
 void join(const HeapRequest& heap) {
-  if (runtime == nullptr) on_exit_only(note_exit);
+  if (runtime == nullptr) note_status_at_exit();
   if (gettid() == getpid()) thread_local const MainThreadsExit kWatch;
   delete std::exchange(runtime, nullptr);
   runtime = new Runtime(heap);
@@ -277,9 +231,22 @@ void leave() {
 void exit_everywhere(int status) {
   const bool member = is_member();
   if (!begin_ending(Ending::from_a_call)) exit_after_the_first(status);
+  ending_status = status;
   if (member) runtime->job.abort(fmt::format("{}{}", kGlobalExit, status));
   flush_and_await_others(member ? status : 0);
-  exit_with_handlers_if_safe(status);
+  exit_with_handlers(status);
+}
+
+void park_if_another_thread_exits() {
+  if (!another_thread_exits()) return;
+  std::optional<std::string> before;
+  for (auto left = kLongestParking; left.count() > 0; --left) {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    const std::optional<std::string> now = parked_threads({gettid()});
+    if (std::exchange(before, now) == now && now)
+      skip_handlers(ending_status, "one waits for ever");
+  }
+  skip_handlers(ending_status, "a second thread has waited a minute for them");
 }
 
 bool is_initialized() noexcept { return initialized; }
@@ -300,9 +267,10 @@ Job& job() {
 void stop(const char* call, const std::exception& cause) noexcept {
   const bool first = begin_ending(Ending::from_a_call);
   const int status = announce(call, cause);
+  if (first) ending_status = status;
   const auto* error = dynamic_cast<const Error*>(&cause);
   flush_and_await_others(error != nullptr ? global_exit_status(*error).value_or(0) : 0);
-  if (first) exit_with_handlers_if_safe(status);
+  if (first) exit_with_handlers_if_alone(status);
   exit_after_the_first(status);
 }
 

@@ -16,6 +16,8 @@ void start_watcher();
 /// Collective.
 void leave();
 [[noreturn]] void exit_everywhere(int status);
+/// Never returns while another thread runs the exit handlers, so that those are not cut short.
+void park_if_another_thread_exits();
 
 /// Between join() and leave().
 bool is_initialized() noexcept;

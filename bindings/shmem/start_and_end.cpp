@@ -1,14 +1,12 @@
 // The calls that start and end OpenSHMEM. They bring all other parts up, and nothing calls them.
 #include <atomic>
 
-#include "advice.hpp"
 #include "blocked_signals.hpp"
 #include "environment.hpp"
-#include "executable.hpp"
 #include "heap.hpp"
 #include "runtime.hpp"
 #include "shmem.h"
-#include "statics.hpp"
+#include "symmetric.hpp"
 #include "teams.hpp"
 
 namespace landfall::shmem {
@@ -20,15 +18,11 @@ void start() {
   // Not in shmem_finalize, since programs read their blocks after it.
   forget_teams();
   forget_blocks();
-  unshare_statics();
 
-  OtherThreads threads;
-  join({.default_bytes = wanted_heap_bytes(), .sparse_bytes = static_bytes()});
+  join({.default_bytes = wanted_heap_bytes()});
   if (job().rank() == 0) print_requested_information();
-  compare_executables(job().world());
-  follow_advice();
+  expose_variables();
   const BlockedSignals blocked;
-  share_statics(threads);
   start_watcher();
 }
 
@@ -57,7 +51,8 @@ void start_pes(int /*npes*/) {
 }
 
 void shmem_finalize() {
-  if (!is_member()) return;  // Programs register this call with atexit.
+  park_if_another_thread_exits();  // Or main would go on to a second exit.
+  if (!is_member()) return;        // Programs register this call with atexit.
   guarded(__func__, [] {
     if (nested_inits == 0) return leave();
     job().world().barrier();

@@ -28,6 +28,7 @@ constexpr auto kPatience = std::chrono::seconds(5);
 bool flush_all_that_are_free(bool keep) {
   bool all = true;
   for (FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) {
+    if (stream->_lock == nullptr) continue;  // That of a dprintf under way, which flushes itself.
     if (ftrylockfile(stream) != 0) {
       all = all && __fwriting(stream) == 0;
       continue;

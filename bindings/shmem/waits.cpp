@@ -9,18 +9,7 @@
 
 #include "runtime.hpp"
 #include "shmem.h"
-#include "statics.hpp"
-
-namespace landfall::detail {
-
-/// The condition reads only words of the heap, so a deadlock in it can be found.
-struct WordWait {
-  static void until(Job& job, const std::function<bool()>& condition) {
-    job.watch(condition, true);
-  }
-};
-
-}  // namespace landfall::detail
+#include "symmetric.hpp"
 
 namespace landfall::shmem {
 namespace {
@@ -68,7 +57,7 @@ void await(const Condition& condition) {
     return catches_signals();
   };
   // NOLINTNEXTLINE(bugprone-infinite-loop): `ends` sets it.
-  while (!is_met) detail::WordWait::until(job(), std::cref(ends));
+  while (!is_met) detail::Exposure::wait_until(job(), std::cref(ends));
 }
 
 template <class Condition>
@@ -154,8 +143,8 @@ class WaitSet {
     return index == count_;
   }
   bool is_met(std::size_t index) const {
-    return !is_excluded(index) && holds<T>(__atomic_load_n(words_ + index, __ATOMIC_ACQUIRE),
-                                           compare_, values_ != nullptr ? values_[index] : value_);
+    return !is_excluded(index) && holds<T>(load_word(words_ + index), compare_,
+                                           values_ != nullptr ? values_[index] : value_);
   }
 
   const char* call_;
@@ -220,12 +209,10 @@ void shmem_wait_until(volatile long* ivar, int cmp, long cmp_value) {
 }
 
 uint64_t shmem_signal_fetch(const uint64_t* sig_addr) {
-  return guarded(__func__,
-                 [&] { return __atomic_load_n(signal_word(sig_addr), __ATOMIC_ACQUIRE); });
+  return guarded(__func__, [&] { return load_word(signal_word(sig_addr)); });
 }
 
 uint64_t shmem_signal_wait_until(uint64_t* sig_addr, int cmp, uint64_t cmp_value) {
-  return guarded(__func__, [&] {
-    return job().wait_until(signal_word(sig_addr), comparison(cmp), cmp_value);
-  });
+  return guarded(__func__,
+                 [&] { return await_word(signal_word(sig_addr), comparison(cmp), cmp_value); });
 }

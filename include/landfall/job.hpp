@@ -25,7 +25,7 @@ concept Restorable = Saveable<std::remove_cvref_t<T>> &&
 
 namespace detail {
 
-struct WordWait;
+struct Exposure;
 
 template <class T>
 auto span_of(T& saveable) {
@@ -252,10 +252,12 @@ class LANDFALL_API Job {
   StepReport last_step() const;
 
  private:
-  friend struct detail::WordWait;
+  friend struct detail::Exposure;
 
   void check_word(const void* word, std::size_t bytes) const;
   void watch(const std::function<bool()>& condition, bool is_one_word);
+  int expose(std::span<const std::span<std::byte>> ranges);
+  std::uint64_t load_word(const void* word, std::size_t bytes) const;
 
   Team world_;
   std::shared_ptr<Session> session_;

@@ -40,12 +40,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
 | [repairs-overflow-shallow-port](repairs-overflow-shallow-port.md) | The verdict's repairs overflowed a slow port with a shallow queue |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
-| [shmem-child-misses-stores-of-fork-handler](shmem-child-misses-stores-of-fork-handler.md) | A forked child lacked what an older fork handler stored to the statics |
-| [shmem-child-on-static-stack-dies-beside-slow-call](shmem-child-on-static-stack-dies-beside-slow-call.md) | A child that is forked on a static stack dies if another thread is in a slow call |
-| [shmem-exit-from-other-thread-cuts-handlers-silently](shmem-exit-from-other-thread-cuts-handlers-silently.md) | A second thread's `exit` cut the handlers of `shmem_global_exit` short |
-| [shmem-init-crashes-thread-that-masks-signals](shmem-init-crashes-thread-that-masks-signals.md) | A thread that blocked SIGSEGV at times died in `shmem_init` |
-| [shmem-madvise-does-not-clear-statics](shmem-madvise-does-not-clear-statics.md) | After `shmem_init`, `MADV_DONTNEED` did not clear a static array |
-| [shmem-thread-on-static-stack-cannot-fork](shmem-thread-on-static-stack-cannot-fork.md) | After `shmem_init`, a thread whose stack is a static array could not fork |
 | [short-slices-end-lossy-job](short-slices-end-lossy-job.md) | A job that runs in slices of 0.1 s on a lossy network may be ended |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
@@ -351,10 +345,13 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shared-file-drops-fortran-pipe-input](shared-file-drops-fortran-pipe-input.md) | A checkpoint dropped Fortran's piped input if a written file was open twice |
 | [shmem-abort-is-silent-under-mpiexec](shmem-abort-is-silent-under-mpiexec.md) | Under `mpiexec`, an abort by the library printed no cause |
 | [shmem-child-loses-guard-pages](shmem-child-loses-guard-pages.md) | A forked child's static arrays had no guard pages |
+| [shmem-child-misses-stores-of-fork-handler](shmem-child-misses-stores-of-fork-handler.md) | A forked child lacked what an older fork handler stored to the statics |
+| [shmem-child-on-static-stack-dies-beside-slow-call](shmem-child-on-static-stack-dies-beside-slow-call.md) | A child that was forked on a static stack died if another thread was in a slow call |
 | [shmem-child-with-static-signal-stack-dies](shmem-child-with-static-signal-stack-dies.md) | After a `dlopen`, a forked child died if the signal stack was a static array |
 | [shmem-deadlock-never-ends](shmem-deadlock-never-ends.md) | An OpenSHMEM deadlock was never found |
 | [shmem-exit-beside-openmp-pool-loses-output](shmem-exit-beside-openmp-pool-loses-output.md) | `shmem_global_exit` beside idle threads skipped the exit handlers |
 | [shmem-exit-destroys-statics-under-threads](shmem-exit-destroys-statics-under-threads.md) | A PE that had to exit destroyed its statics under its other threads |
+| [shmem-exit-from-other-thread-cuts-handlers-silently](shmem-exit-from-other-thread-cuts-handlers-silently.md) | A second thread's `exit` cut the handlers of `shmem_global_exit` short |
 | [shmem-exit-leaves-hole-in-output](shmem-exit-leaves-hole-in-output.md) | A PE that was ended while it printed lost or repeated records |
 | [shmem-failed-madvise-zeroes-initialized-statics](shmem-failed-madvise-zeroes-initialized-statics.md) | A `MADV_DONTNEED` that failed had zeroed initialized statics |
 | [shmem-fence-lets-own-put-pass-store](shmem-fence-lets-own-put-pass-store.md) | A PE's put to itself landed after a store that followed a fence |
@@ -369,6 +366,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-global-exit-gives-9-under-mpiexec](shmem-global-exit-gives-9-under-mpiexec.md) | Under `mpiexec`, `shmem_global_exit(5)` gave status 9 |
 | [shmem-guard-page-in-static-array-crashes-fork](shmem-guard-page-in-static-array-crashes-fork.md) | A guard page in a static array crashed `fork`, or failed `shmem_init` |
 | [shmem-init-calls-programs-on-exit](shmem-init-calls-programs-on-exit.md) | `shmem_init` called the program's own function named `on_exit` |
+| [shmem-init-crashes-thread-that-masks-signals](shmem-init-crashes-thread-that-masks-signals.md) | A thread that blocked SIGSEGV at times died in `shmem_init` |
 | [shmem-init-hangs-beside-fork](shmem-init-hangs-beside-fork.md) | `shmem_init` hung beside a thread that forked, if the allocator had fork handlers |
 | [shmem-init-hangs-where-ptrace-kills](shmem-init-hangs-where-ptrace-kills.md) | `shmem_init` hung where a filter kills the callers of `ptrace` |
 | [shmem-init-loses-own-threads-malloc](shmem-init-loses-own-threads-malloc.md) | `shmem_init` lost the stores of the library's own thread to the program's allocator |
@@ -376,6 +374,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-init-loses-wakeups-on-statics](shmem-init-loses-wakeups-on-statics.md) | A thread that slept on a static during `shmem_init` never woke |
 | [shmem-init-without-ptrace-undoes-suspension](shmem-init-without-ptrace-undoes-suspension.md) | Without `ptrace`, `shmem_init` undid a suspension |
 | [shmem-installed-guard-is-lost](shmem-installed-guard-is-lost.md) | A guard from `MADV_GUARD_INSTALL` was lost in a forked child and at a second `shmem_init` |
+| [shmem-madvise-does-not-clear-statics](shmem-madvise-does-not-clear-statics.md) | After `shmem_init`, `MADV_DONTNEED` did not clear a static array |
 | [shmem-madvise-shows-zeros-in-constant-table](shmem-madvise-shows-zeros-in-constant-table.md) | During a `MADV_DONTNEED`, an initialized table read as zeros |
 | [shmem-madvise-zeroes-table-in-child](shmem-madvise-zeroes-table-in-child.md) | In a forked child, `MADV_DONTNEED` could zero initialized statics |
 | [shmem-mpi-hook-crashes-static-tsan](shmem-mpi-hook-crashes-static-tsan.md) | With both libraries and a static ThreadSanitizer, a program died before `main` |
@@ -393,6 +392,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-second-thread-cuts-exit-handler-silently](shmem-second-thread-cuts-exit-handler-silently.md) | A second caller of `shmem_global_exit` cut a slow exit handler short |
 | [shmem-short-syscall-loses-stores](shmem-short-syscall-loses-stores.md) | After `shmem_init`, a call of `syscall` could undo another thread's store |
 | [shmem-static-tsan-on-exit-runs-late](shmem-static-tsan-on-exit-runs-late.md) | With a static ThreadSanitizer, handlers of `on_exit` ran after the destructors |
+| [shmem-thread-on-static-stack-cannot-fork](shmem-thread-on-static-stack-cannot-fork.md) | After `shmem_init`, a thread whose stack is a static array could not fork |
 | [shmem-wait-beside-signal-handler-spins](shmem-wait-beside-signal-handler-spins.md) | A wait in a PE that catches a signal took 6% of a core |
 | [shmem-wait-for-signal-taken-for-deadlock](shmem-wait-for-signal-taken-for-deadlock.md) | An OpenSHMEM wait that a signal handler would end was taken for a deadlock |
 | [short-cut-at-agreement-uses-up-restart](short-cut-at-agreement-uses-up-restart.md) | A short cut while an attempt was agreed used up a restart |

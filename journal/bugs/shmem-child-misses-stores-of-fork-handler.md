@@ -1,7 +1,7 @@
 # A forked child lacked what an older fork handler stored to the statics
 
-**Open.** Only for a handler that was registered before the library is loaded with `dlopen`, where `ptrace` cannot
-be used. The expected failure is `known.shmem-child-misses-stores-of-fork-handler`.
+**Until 0.5.0:** Only for a handler that was registered before the library is loaded with `dlopen`, where `ptrace` cannot
+be used.
 
 **Found by** an independent tester (a model), part: clients.
 
@@ -29,3 +29,5 @@ copy, it would race with the parent's older handlers, which also run before the 
 With a private mapping for the time of the fork, other threads would miss the puts that land meanwhile.
 
 **Test** `shmem.a_child_has_the_stores_of_fork_handlers`. `shmem.loaded_late` covers handlers that are older than the library.
+
+**Closed.** The variables now [stay where they are](../openshmem-statics.md), so the code that caused this is gone. `shmem.loaded_late` now forbids `ptrace`.

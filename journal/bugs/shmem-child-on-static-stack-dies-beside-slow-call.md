@@ -1,6 +1,6 @@
 # A child that is forked on a static stack dies if another thread is in a slow call
 
-**Open.** The expected failure is `known.shmem-child-on-static-stack-dies-beside-slow-call`.
+**Until 0.5.0:**
 
 **Found by** an independent tester (a model), part: the latest OpenSHMEM and MPI fixes.
 
@@ -12,3 +12,5 @@ longer](shmem-fork-on-static-stack-stops-heartbeats.md).
 
 **Tried and failed.** In thought only. Letting the others go between tries can hang, since the forking thread holds malloc's
 locks. Forking beside the slow call would lose what that writes to a variable.
+
+**Closed.** The variables now [stay where they are](../openshmem-statics.md), so the code that caused this is gone. A fork stops no thread. The test is `shmem.a_thread_on_a_static_stack_forks`.

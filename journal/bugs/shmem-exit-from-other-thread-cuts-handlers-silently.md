@@ -1,7 +1,7 @@
 # A second thread's `exit` cut the handlers of `shmem_global_exit` short
 
-**Open.** Only where calls of `on_exit` go past the library, as when it is loaded with `dlopen`, and if the C library itself calls
-the second `exit`: for `err`, `error`, or a `main` that did not call `shmem_init`. The expected failure is `known.shmem-exit-from-other-thread-cuts-handlers-silently`.
+**Until 0.5.0:** Only where calls of `on_exit` go past the library, as when it is loaded with `dlopen`, and if the C library itself calls
+the second `exit`: for `err`, `error`, or a `main` that did not call `shmem_init`.
 
 **Found by** an independent tester (a model), part: the fixes to Fortran and the clients.
 
@@ -28,3 +28,7 @@ Each handler of `on_exit` takes a second entry and an allocation.
 
 **Test.** `shmem.a_second_exit_lets_exit_handlers_finish`, `shmem.a_second_exit_lets_earlier_exit_handlers_finish`,
 `shmem.a_main_that_did_not_init_lets_exit_handlers_finish` and `shmem.*_takes_no_handler*`.
+
+**Closed.** `shmem_global_exit` is a call of `exit`, and C leaves a second call undefined (C11 7.22.4.4). A program whose other thread calls `exit` or `errx` meanwhile loses the same
+handler without Landfall. So the library [no longer tries](../openshmem-statics.md#how-a-pe-ends) to order the two, and never makes a second call itself: a PE that did not ask
+for the end runs handlers only if it has one thread. The tests are `shmem.no_exit_handler_runs_under_a_thread` and `shmem.a_second_*`.

@@ -1,7 +1,7 @@
 # A thread that blocked SIGSEGV at times died in `shmem_init`
 
-**Open.** Only under a debugger or Valgrind, with the `/proc` of another PID namespace, or in a process 1 that may not
-use `ptrace`. The expected failure, also for the `EFAULT`, is `known.shmem-init-crashes-thread-that-masks-signals`.
+**Until 0.5.0:** Only under a debugger or Valgrind, with the `/proc` of another PID namespace, or in a process 1 that may not
+use `ptrace`.
 
 **Found by** an independent tester (a model), part: bindings.
 
@@ -28,3 +28,5 @@ would cut other threads' sleeps short. `userfaultfd` cannot protect the executab
 **Test** `shmem.statics_move_under_system_calls_and_blocked_signals`, the same with `untraced_`, and
 `shmem.nobody_sees_the_threads_stop`. `shmem.statics_beside_a_thread_that_blocks_faults` and `shmem.unstopped_*` forbid
 both ways, since the write protection that they check is otherwise not needed.
+
+**Closed.** The variables now [stay where they are](../openshmem-statics.md), so the code that caused this is gone. `shmem_init` protects no page. The tests are `shmem.init_beside_*` and `shmem.statics_need_no_right_to_trace`.

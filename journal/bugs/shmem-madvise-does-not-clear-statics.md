@@ -1,8 +1,7 @@
 # After `shmem_init`, `MADV_DONTNEED` did not clear a static array
 
-**Open.** Only through an address from `dlsym`, or from assembly code. In a program that is built with `-pg` or loads the library
-with `dlopen`, also from a library that is loaded after `shmem_init`, or through an address that was copied before. The expected
-failure is `known.shmem-madvise-does-not-clear-statics`. In the same cases, and where `MADV_DONTNEED` would fail, a page may lack its
+**Until 0.5.0:** Only through an address from `dlsym`, or from assembly code. In a program that is built with `-pg` or loads the library
+with `dlopen`, also from a library that is loaded after `shmem_init`, or through an address that was copied before. In the same cases, and where `MADV_DONTNEED` would fail, a page may lack its
 first values [after a guard](shmem-removed-guard-leaves-wrong-values.md).
 
 **Found by** an independent tester (a model), part: OpenSHMEM.
@@ -34,3 +33,5 @@ are cleared. `mlock` would make the call fail, but only within the limit on lock
 and every `syscall` passes through one more function.
 
 **Test.** `shmem.dropped_statics_get_their_first_values`, `shmem.a_later_library_drops_statics` and `shmem.loaded_late`.
+
+**Closed.** The variables now [stay where they are](../openshmem-statics.md), so the code that caused this is gone. The test is `shmem.madvise_by_any_route_clears_statics`.

@@ -1,6 +1,6 @@
 # After `shmem_init`, a thread whose stack is a static array could not fork
 
-**Open.** Only where `ptrace` cannot be used. The expected failure is `known.shmem-thread-on-static-stack-cannot-fork`.
+**Until 0.5.0:** Only where `ptrace` cannot be used.
 
 **Found by** an independent tester (a model), part: OpenSHMEM.
 
@@ -19,3 +19,5 @@ killed, the tracer waited for a main thread whose end the kernel held back. It n
 **Tried and failed.** In thought only, without `ptrace`. An alternate stack for the handler is not enough, since the copy is made before the fork,
 and lacks the frames of the call itself. Leaving the stack shared would let both processes run on it. Making it private for the
 fork would lose the wake-up of a thread that joins this one, whose futex lies in it.
+
+**Closed.** The variables now [stay where they are](../openshmem-statics.md), so the code that caused this is gone. `shmem.a_thread_on_a_static_stack_forks` now forbids `ptrace`.

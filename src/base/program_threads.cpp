@@ -14,6 +14,7 @@
 #include <filesystem>
 #include <fstream>
 #include <span>
+#include <sstream>
 #include <string_view>
 
 #include "base/watcher_thread.hpp"
@@ -67,8 +68,6 @@ struct SystemCall {
     file >> stack;
     if (!file) number = -1;
   }
-
-  bool waits() const { return number >= 0; }
 
   /// As in a join, on a condition variable, or in an idle pool of OpenMP. In shared memory another
   /// process may end the wait.
@@ -182,6 +181,18 @@ bool is_watcher(pid_t thread) {
   return name == kWatcherThreadName;
 }
 
+/// Linux still lists a thread for a moment after pthread_join has returned.
+bool is_ending(pid_t thread) {
+  constexpr unsigned long kExiting = 4;  // PF_EXITING, in the ninth field.
+  std::string line;
+  if (!std::getline(open_about(thread, "stat"), line, '\0'))
+    return errno == ENOENT || errno == ESRCH;
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string flags;
+  for (int field = 3; field <= 9; ++field) fields >> flags;
+  return (std::strtoul(flags.c_str(), nullptr, 10) & kExiting) != 0;
+}
+
 std::string context_switches(pid_t thread) {
   std::ifstream file = open_about(thread, "status");
   std::string counts;
@@ -221,8 +232,15 @@ std::optional<std::string> stuck_threads(const std::set<pid_t>& waiting) {
   return threads_in(&SystemCall::waits_for_the_program, waiting);
 }
 
-std::optional<std::string> sleeping_threads(const std::set<pid_t>& waiting) {
-  return threads_in(&SystemCall::waits, waiting);
+bool is_only_program_thread() {
+  // The number in /proc, which may belong to an outer PID namespace.
+  std::error_code no_proc;
+  const auto self = std::filesystem::read_symlink("/proc/thread-self", no_proc);
+  if (no_proc) return false;
+  return std::ranges::all_of(all_threads(), [&](pid_t thread) {
+    return std::to_string(thread) == self.filename() || is_watcher(thread) || is_ending(thread) ||
+           (thread != getpid() && (is_of_thread_sanitizer(thread) || was_started_by_mpi(thread)));
+  });
 }
 
 bool all_program_threads_have_ended() {

@@ -18,8 +18,8 @@ std::optional<std::string> parked_threads(const std::set<pid_t>& waiting);
 /// The same, but also empty if a thread seems to await an answer of PMIx, as in MPI_Comm_accept.
 std::optional<std::string> stuck_threads(const std::set<pid_t>& waiting);
 
-/// As parked_threads, but a thread may sleep in any system call.
-std::optional<std::string> sleeping_threads(const std::set<pid_t>& waiting);
+/// Whether the caller is the program's only thread, beside those of this library and of MPI.
+bool is_only_program_thread();
 
 /// Whether only the threads of libraries keep the process from exiting.
 bool all_program_threads_have_ended();

@@ -36,7 +36,7 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
                                     std::optional<std::uint64_t> buffer) {
     const Extent hull = side.callers_hull();
     if (buffer) return *buffer + hull.offset < heap_bytes;
-    return hull.bytes != 0 && memory.may_be_second_address(array.subspan(hull.offset, hull.bytes));
+    return hull.bytes != 0 && memory.may_be_reached(array.subspan(hull.offset, hull.bytes));
   };
   const bool reads_heap = may_be_symmetric(shape_.send, source_of(exchange), send);
   const bool writes_heap = may_be_symmetric(shape_.receive, exchange.receive, receive);

@@ -21,12 +21,14 @@ Lane::Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t firs
       origin_(node, index, shm_, udp_),
       orders_(node, index, udp_) {}
 
+void Lane::halt() {
+  halted_ = true;
+  status_.halted.store(1);
+  node_.waker.wake_thread(kControl);
+}
+
 void Lane::begin(Time now) {
-  if (!halted_ && node_.status.halt.load() != 0) {
-    halted_ = true;
-    status_.halted.store(1);
-    node_.waker.wake_thread(kControl);
-  }
+  if (!halted_ && node_.status.halt.load() != 0) halt();
   now_ = now;
   if (halted_) return;
   status_.ran_at.store(now, std::memory_order_relaxed);
@@ -56,6 +58,11 @@ bool Lane::finish() {
     status_.longest_wait.set(udp_.longest_wait());
   }
   const bool has_copied = shm_.progress(is_busy ? kCopyBytesPerBusyPass : kCopyBytesPerPass);
+  if (landing_.has_failed()) {
+    egress().clear();  // It would confirm the access that has failed.
+    halt();
+    return false;
+  }
   report();
   return has_orders_ || has_requests || is_busy || has_copied;
 }

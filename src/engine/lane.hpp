@@ -33,6 +33,7 @@ class Lane {
   bool halted() const { return halted_; }
 
  private:
+  void halt();
   void report();
 
   const Node& node_;

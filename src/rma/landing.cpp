@@ -1,6 +1,7 @@
 #include "rma/landing.hpp"
 
 #include "base/copy.hpp"
+#include "rma/ordinary_memory.hpp"
 
 namespace landfall {
 namespace {
@@ -19,34 +20,75 @@ std::uint64_t run_atomic(std::byte* address, const Operands& operands) {
   return old;
 }
 
+std::uint64_t run_atomic(std::byte* address, const Operands& operands) {
+  return operands.bytes == 4 ? run_atomic<std::uint32_t>(address, operands)
+                             : run_atomic<std::uint64_t>(address, operands);
+}
+
 }  // namespace
 
 bool Landing::contains(int target, std::uint64_t offset, std::uint64_t bytes) const {
-  return target < std::ssize(node_.ranks) && fits(offset, bytes, node_.job.heap_bytes);
+  return target < std::ssize(node_.ranks) && (fits(offset, bytes, node_.job.heap_bytes) ||
+                                              exposed_of(target).contains({offset, bytes}));
 }
 
 void Landing::write(int target, std::uint64_t offset, Bytes bytes, bool is_bulk) {
-  std::byte* address = begin_write(target, offset);
+  if (has_failed_) return;
+  note_write(target);
+  if (ExposedMemory::names(offset)) {
+    const std::scoped_lock lock(exposed_of(target).lane_mutex());
+    return write_exposed(target, offset, bytes);
+  }
+  std::byte* address = &node_.ranks[target].memory[offset];
   // Keeps it behind what it was fenced from.
   std::atomic_thread_fence(std::memory_order_release);
   if (!is_bulk) return word_safe_copy(address, bytes);
   copy_bytes(address, bytes, true);
 }
 
-Bytes Landing::read(int target, std::uint64_t offset, std::uint64_t bytes) const {
-  return node_.ranks[target].memory.subspan(offset, bytes);
+void Landing::read(int target, std::uint64_t offset, std::span<std::byte> into) {
+  if (!ExposedMemory::names(offset))
+    return word_safe_copy(into.data(), view(target, offset, into.size()));
+  const std::scoped_lock lock(exposed_of(target).lane_mutex());
+  read_exposed(target, offset, into);
+}
+
+Bytes Landing::view(int target, std::uint64_t offset, std::uint64_t bytes) const {
+  return ExposedMemory::names(offset) ? Bytes() : node_.ranks[target].memory.subspan(offset, bytes);
 }
 
 std::uint64_t Landing::atomic(int target, std::uint64_t offset, const Operands& operands) {
-  std::byte* address = begin_write(target, offset);
-  return operands.bytes == 4 ? run_atomic<std::uint32_t>(address, operands)
-                             : run_atomic<std::uint64_t>(address, operands);
+  if (has_failed_) return 0;
+  note_write(target);
+  if (!ExposedMemory::names(offset))
+    return run_atomic(&node_.ranks[target].memory[offset], operands);
+  const std::scoped_lock lock(exposed_of(target).lane_mutex());
+  std::uint64_t copy = 0;
+  const std::span word(reinterpret_cast<std::byte*>(&copy), operands.bytes);
+  read_exposed(target, offset, word);
+  const std::uint64_t before = copy;
+  const std::uint64_t old = run_atomic(word.data(), operands);
+  // A plain fetch must not undo a store that the owner makes meanwhile.
+  if (copy != before && !has_failed_) write_exposed(target, offset, word);
+  return old;
 }
 
-std::byte* Landing::begin_write(int target, std::uint64_t offset) {
+void Landing::note_write(int target) {
   if (!is_written_[target]) written_.push_back(target);
   is_written_[target] = true;
-  return &node_.ranks[target].memory[offset];
+}
+
+void Landing::read_exposed(int target, std::uint64_t offset, std::span<std::byte> into) {
+  const std::uint64_t address = exposed_of(target).address_of(offset);
+  has_failed_ |= !read_ordinary(node_, target, address, into);
+}
+
+void Landing::write_exposed(int target, std::uint64_t offset, Bytes bytes) {
+  ExposedMemory& exposed = exposed_of(target);
+  const std::uint64_t address = exposed.address_of(offset);
+  exposed.begin_write({address, bytes.size()});
+  has_failed_ |= !write_ordinary(node_, target, address, bytes);
+  exposed.end_write();
 }
 
 void Landing::wake_watchers() {

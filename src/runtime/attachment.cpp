@@ -38,13 +38,13 @@ std::vector<std::string> on_all_ranks(Bootstrap& bootstrap, const Topology& topo
 }
 
 /// Hands the engine this rank's descriptors. Returns the connection.
-Fd greet_engine(Attachment& attachment, std::uint64_t listener, Place place, Time deadline) {
+Fd greet_engine(std::uint64_t listener, Place place, Memory& memory, Time deadline) {
   const Fd self = own_pidfd();
-  std::vector<int> fds = {attachment.memory->file().get()};
+  std::vector<int> fds = {memory.file().get()};
   if (self) fds.push_back(self.get());
   // The rank does not keep it, or a forked child could write to its parent.
   const Fd ordinary = ProcessMemory::open_own();
-  attachment.process_memory_error = ordinary ? 0 : errno;
+  if (!ordinary) memory.set_process_memory_error(errno);
   if (ordinary) fds.push_back(ordinary.get());
   const std::string text = std::to_string(place.local) + (ordinary ? kWithProcessMemory : "");
   for (;;) {
@@ -61,7 +61,7 @@ Fd greet_engine(Attachment& attachment, std::uint64_t listener, Place place, Tim
 void connect(Attachment& attachment, std::uint64_t listener, Place place, Duration patience,
              Duration patience_with_neighbours) {
   const Time deadline = clock_now() + patience;
-  const Fd connection = greet_engine(attachment, listener, place, deadline);
+  const Fd connection = greet_engine(listener, place, *attachment.memory, deadline);
   Duration first = std::min(patience, patience_with_neighbours);
   patience -= first;
   if (!wait_readable_while_awake(connection, first)) shutdown(connection.get(), SHUT_WR);

@@ -21,7 +21,6 @@ struct Attachment {
   Fd engine;  ///< A pidfd.
   Fd kill_switch;
   HomeCore home;
-  int process_memory_error = 0;  ///< Why the engine cannot reach this rank's ordinary memory, or 0.
 };
 
 /// Collective. Reserves the heap, starts one engine for each node, and connects this rank to its

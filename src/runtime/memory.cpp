@@ -110,6 +110,11 @@ bool Memory::may_be_second_address(Bytes range) const {
          (range.size() < kWorthAsking || shows_a_heap(extent_of(range)));
 }
 
+bool Memory::may_be_reached(Bytes range) const {
+  return (exposed_ != nullptr && exposed_->overlaps(extent_of(range))) ||
+         may_be_second_address(range);
+}
+
 std::byte* Memory::at(const Extent& extent) const {
   if (extent.offset < private_area_.offset) return heap_start() + extent.offset;
   return private_mapping_.at({extent.offset, std::max<std::uint64_t>(extent.bytes, 1)}).data();
@@ -251,14 +256,21 @@ std::optional<std::uint64_t> Memory::locate(Bytes range, const char* argument) c
                           range.size()));
 }
 
-bool Memory::is_symmetric(const void* address, std::size_t bytes) const {
+std::optional<std::uint64_t> Memory::symmetric_offset(const void* address,
+                                                      std::size_t bytes) const {
   const std::uint64_t offset = offset_in_heap(address);
-  return offset <= heap_bytes_ && allocation_around({offset, bytes});
+  if (offset <= heap_bytes_ && allocation_around({offset, bytes})) return offset;
+  if (exposed_ == nullptr) return std::nullopt;
+  return exposed_->offset_of({reinterpret_cast<std::uintptr_t>(address), bytes});
+}
+
+bool Memory::is_symmetric(const void* address, std::size_t bytes) const {
+  return symmetric_offset(address, bytes).has_value();
 }
 
 std::uint64_t Memory::locate_symmetric(const void* address, std::size_t bytes,
                                        const char* argument) const {
-  if (is_symmetric(address, bytes)) return offset_in_heap(address);
+  if (const std::optional<std::uint64_t> offset = symmetric_offset(address, bytes)) return *offset;
   throw Error(Code::invalid_argument,
               fmt::format("`{}` ({} bytes at {}) is not inside one buffer of the symmetric heap, "
                           "which spans {} to {}",

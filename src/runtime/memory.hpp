@@ -8,6 +8,7 @@
 #include "base/time.hpp"
 #include "runtime/arena.hpp"
 #include "runtime/backing.hpp"
+#include "shm/exposed_memory.hpp"
 #include "shm/lazy_mapping.hpp"
 #include "shm/node_memory.hpp"
 
@@ -34,6 +35,12 @@ class Memory final : public NodeMemory {
     return file_;
   }
   bool may_be_second_address(Bytes range) const override;
+  /// The errno that keeps the engine from reaching this rank's ordinary memory, or 0.
+  int process_memory_error() const { return process_memory_error_; }
+  void set_process_memory_error(int error) { process_memory_error_ = error; }
+  /// Its ranges are symmetric too.
+  void set_exposed(const ExposedMemory& exposed) { exposed_ = &exposed; }
+  bool may_be_reached(Bytes range) const override;
   /// Whether a forked child lives that can still store here.
   bool is_shared_with_a_child() const;
   /// Makes the calling child count as one. It needs a free descriptor for a moment.
@@ -58,7 +65,7 @@ class Memory final : public NodeMemory {
   std::optional<Claim> allocation_around(const Extent& extent) const;
   /// Empty for other memory. Throws if the range is here but in no single live allocation.
   std::optional<std::uint64_t> locate(Bytes range, const char* argument) const override;
-  /// Throws unless the range is in a live symmetric allocation.
+  /// Throws unless the range is in a live symmetric allocation, or is exposed.
   std::uint64_t locate_symmetric(const void* address, std::size_t bytes,
                                  const char* argument) const;
   bool is_symmetric(const void* address, std::size_t bytes) const;
@@ -81,6 +88,7 @@ class Memory final : public NodeMemory {
     LazyMapping privates;
   };
 
+  std::optional<std::uint64_t> symmetric_offset(const void* address, std::size_t bytes) const;
   void zero_in_heap(const Extent& extent);
   void move_in_heap(const Extent& contents, std::uint64_t to);
   std::byte* heap_start() const { return heap_mapping_.bytes().data(); }
@@ -94,6 +102,8 @@ class Memory final : public NodeMemory {
   int local_;
   Fd file_;
   std::atomic<bool> is_lent_ = false;
+  int process_memory_error_ = 0;
+  const ExposedMemory* exposed_ = nullptr;
   std::string path_;  ///< Of file_. A forked child may not be able to format it.
   Extent private_area_;
   Mapping heap_mapping_;

@@ -21,6 +21,7 @@ constexpr Duration kEndLookPeriod = std::chrono::milliseconds(5);
 ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues, RankDriver& driver,
                                const Attendant* attendant)
     : attachment_(attachment),
+      queues_(queues),
       driver_(driver),
       attendant_(attendant),
       watchdog_(attachment.segment->config().job, attachment.segment->config().node,
@@ -83,7 +84,10 @@ void ProgressThread::watch() {
 
 void ProgressThread::kill_engine() {
   KillSwitch::pull(attachment_.kill_switch);
-  wait_readable(attachment_.engine, clock_now() + kDying);
+  // A lane that is inside a system call still finishes its copy, whenever it next runs.
+  while (!wait_readable(attachment_.engine, clock_now() + kDying) &&
+         queues_.writing_lanes.load() != 0)
+    continue;
   on_engine_gone();
 }
 

@@ -39,6 +39,7 @@ class ProgressThread {
   void on_engine_gone();
 
   const Attachment& attachment_;
+  const RankQueues& queues_;
   RankDriver& driver_;
   const Attendant* attendant_;
   Watchdog watchdog_;

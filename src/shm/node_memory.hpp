@@ -23,6 +23,8 @@ class NodeMemory {
   virtual std::optional<std::uint64_t> locate(Bytes range, const char* argument) const = 0;
   /// Whether what seems ordinary memory may be the heap, which the program has mapped again.
   virtual bool may_be_second_address(Bytes /*range*/) const { return false; }
+  /// Whether other ranks' one-sided calls may reach any of what seems ordinary memory.
+  virtual bool may_be_reached(Bytes range) const { return may_be_second_address(range); }
 
   /// Part of a local rank's memory, or nothing if it has no such part. It stays readable.
   virtual Bytes view(int local, const Extent& extent) const = 0;

@@ -5,6 +5,7 @@
 #include "shm/block_orders.hpp"
 #include "shm/completion_queue.hpp"
 #include "shm/counts.hpp"
+#include "shm/exposed_memory.hpp"
 #include "shm/job_map.hpp"
 #include "shm/ring.hpp"
 
@@ -69,6 +70,10 @@ struct RankQueues {
   /// The offset of the first Slot for each remainder of a context, or 0.
   std::array<std::atomic<std::uint64_t>, kSlotBuckets> slot_buckets;
 
+  /// The lanes that are writing to its ordinary memory. SIGKILL does not stop such a write.
+  alignas(kCacheLine) std::atomic<std::uint32_t> writing_lanes;
+  std::atomic<bool> has_memory_fault;
+  ExposedMemory exposed;
   BlockOrderRing block_orders;
   Ring<std::uint16_t, kWorkRequests> commands;
   CompletionQueue<kWorkRequests> completions;

@@ -39,7 +39,9 @@ class LocalHeaps {
   /// The answer does not change with time.
   virtual bool contains(int target, std::uint64_t offset, std::uint64_t bytes) const = 0;
   virtual void write(int target, std::uint64_t offset, Bytes bytes, bool is_bulk) = 0;
-  virtual Bytes read(int target, std::uint64_t offset, std::uint64_t bytes) const = 0;
+  virtual void read(int target, std::uint64_t offset, std::span<std::byte> into) = 0;
+  /// The bytes where they lie, or nothing if only read() reaches them.
+  virtual Bytes view(int target, std::uint64_t offset, std::uint64_t bytes) const = 0;
   /// Returns the old value.
   virtual std::uint64_t atomic(int target, std::uint64_t offset, const Operands& operands) = 0;
 };

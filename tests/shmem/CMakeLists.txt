@@ -1,10 +1,10 @@
 find_package(MPI REQUIRED COMPONENTS C)
 
 add_executable(shmem_cases collectives.c endings.c landing.c main.c memory.c one_sided.c
-                           threads.c waiting.c)
+                           statics.c threads.c waiting.c)
 add_executable(shmem_other_cases main.c memory.c)
 add_executable(shmem_transpose ${PROJECT_SOURCE_DIR}/examples/shmem/transpose.c)
-target_link_libraries(shmem_cases PRIVATE landfall_shmem Threads::Threads m)
+target_link_libraries(shmem_cases PRIVATE landfall_shmem Threads::Threads m ${CMAKE_DL_LIBS})
 target_compile_definitions(shmem_cases PRIVATE _GNU_SOURCE
                            OTHER_EXECUTABLE="$<TARGET_FILE:shmem_other_cases>")
 add_dependencies(shmem_cases shmem_other_cases)
@@ -39,47 +39,46 @@ foreach(name
     long_strided_get deprecated_atomics a_cleared_flag_stays_clear threads_call_at_once
     waits_of_every_type empty_and_fair_wait_sets collectives_of_every_type reductions_of_every_type
     empty_collectives every_active_set nested_init no_finalize calls_from_earlier_exit_handlers
-    statics_move_under_a_thread_that_stores statics_cost_only_what_is_touched
+    init_beside_a_thread_that_stores statics_cost_only_what_is_touched
     landing_in_statics landing_in_place_in_statics landing_in_blocks in_place_on_one_pe
     a_sleeper_on_a_static_wakes a_child_has_the_stores_of_fork_handlers statics_may_have_guard_pages
-    statics_move_under_system_calls_and_blocked_signals a_child_stores_only_to_its_own_statics
+    init_beside_system_calls_and_blocked_signals a_child_stores_only_to_its_own_statics
     an_ended_writer_repeats_nothing a_fence_orders_own_puts_before_stores
     dropped_statics_get_their_first_values
-    reductions_ignore_the_rounding_mode overlapping_copies_to_oneself_read_first)
+    reductions_ignore_the_rounding_mode overlapping_copies_to_oneself_read_first
+    madvise_by_any_route_clears_statics a_put_never_reaches_a_forked_child a_fetch_undoes_no_store
+    a_pe_ends_beside_a_dprintf no_call_sees_a_torn_word statics_outlast_the_thread_of_init)
   shmem_case(${name} 0 "^")
 endforeach()
 
 foreach(name
     realloc_keeps_puts_in_flight puts_and_gets_of_every_type fences_and_quiets_order_puts
     signals_add_up locks_exclude_and_complete_puts long_reductions_in_place
-    uneven_strided_and_in_place_moves strided_teams ragged_grid_of_teams)
+    uneven_strided_and_in_place_moves strided_teams ragged_grid_of_teams
+    a_fence_orders_statics_and_blocks)
   shmem_case(${name} 0 "^" --network hostile)
 endforeach()
 
+shmem_test(atomics_on_statics_exclude_each_other 0 "^"
+           env LANDFALL_LANES=3 ${run} -- $<TARGET_FILE:shmem_cases> atomics_on_statics_exclude_each_other)
+foreach(name near_put_into far_put_into near_get_from far_get_from)
+  shmem_case(${name}_a_hole 1 "PE [15]: .* cannot (write to|read) its memory at 0x.*0000: Bad address")
+endforeach()
+shmem_case(put_to_a_relocated_constant 1 "shmem_putmem: dest .* is not symmetric")
+shmem_case(statics_of_an_undumpable_pe 1 "PE 0: shmem_long_p: .* PE 1 could not open .*dumpable")
+
 # LeakSanitizer needs ptrace, and AddressSanitizer does not lock its state for a fork.
-foreach(name
-    untraced_a_sleeper_on_a_static_wakes unstopped_a_sleeper_on_a_static_wakes
-    untraced_statics_move_under_a_thread_that_stores unstopped_statics_move_under_a_thread_that_stores
-    statics_move_under_a_thread_that_forks untraced_statics_move_under_a_thread_that_forks
-    unstopped_statics_move_under_a_thread_that_forks statics_move_where_ptrace_kills
-    a_thread_on_a_static_stack_forks
-    untraced_statics_move_under_system_calls_and_blocked_signals)
+foreach(name init_beside_a_thread_that_forks statics_need_no_right_to_trace
+             a_thread_on_a_static_stack_forks)
   shmem_case(${name} 0 "^")
   set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
 endforeach()
-foreach(name nobody_sees_the_threads_stop a_suspension_during_the_move_holds
-             statics_may_be_mapped_anew statics_may_have_holes_and_outlast_all_descriptors
-             statics_may_have_installed_guards a_removed_guard_leaves_first_values
-             a_wait_that_a_signal_may_end_sleeps)
-  shmem_alone(${name} 0 "^")
-  set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
-endforeach()
-set_tests_properties(shmem.statics_may_have_installed_guards shmem.a_removed_guard_leaves_first_values
-                     PROPERTIES SKIP_REGULAR_EXPRESSION "exit status 77")
+shmem_alone(a_wait_that_a_signal_may_end_sleeps 0 "^")
 # The manual's 1% of a core is for a machine that is otherwise idle.
-set_tests_properties(shmem.a_wait_that_a_signal_may_end_sleeps PROPERTIES RUN_SERIAL ON)
+set_tests_properties(shmem.a_wait_that_a_signal_may_end_sleeps PROPERTIES RUN_SERIAL ON
+                     LABELS no-sanitizer)
 
-set(cases many_pages_move_under_a_thread_that_stores exit_handlers_run_beside_an_idle_pool)
+set(cases init_beside_a_thread_that_stores the_caller_runs_exit_handlers_beside_a_thread)
 set(patterns "^" "an exit handler ran")
 foreach(name pattern IN ZIP_LISTS cases patterns)
   shmem_test(in_pid_namespace.${name} 0 "${pattern}"
@@ -101,30 +100,22 @@ shmem_test(exit_handlers_may_release 0 "an exit handler ran"
            $<TARGET_FILE:shmem_cases> exit_handlers_may_release)
 shmem_test(exit_handlers_cannot_communicate 0 "are skipped: one has made a call"
            $<TARGET_FILE:shmem_cases> exit_handlers_cannot_communicate)
-shmem_test(skipped_exit_handlers_are_named 0 "are skipped: other threads are busy"
-           $<TARGET_FILE:shmem_cases> no_exit_handler_runs_under_a_thread)
-foreach(name exit_handlers_run_beside_an_idle_pool exit_handlers_run_beside_a_long_sleep
-             exit_handlers_run_beside_a_sleeper_on_a_static a_stuck_exit_handler_ends
+shmem_test(skipped_exit_handlers_are_named 0 "are skipped: this PE has other threads"
+           ${run} -- $<TARGET_FILE:shmem_cases> no_exit_handler_runs_under_a_thread)
+foreach(name the_caller_runs_exit_handlers_beside_a_thread a_pe_without_threads_runs_exit_handlers
              a_second_waiter_lets_exit_handlers_finish)
   shmem_case(${name} 0 "an exit handler ran")
 endforeach()
 shmem_alone(a_second_waiter_lets_slow_exit_handlers_finish 0 "an exit handler ran")
-foreach(name a_return_from_main_lets_exit_handlers_finish a_second_exit_lets_exit_handlers_finish
-             a_second_exit_lets_earlier_exit_handlers_finish
-             a_main_that_did_not_init_lets_exit_handlers_finish a_second_exit_takes_no_handler
-             a_main_that_did_not_init_takes_no_handler)
-  shmem_alone(${name} 7 "an exit handler ran")
-endforeach()
+shmem_alone(a_return_from_main_lets_exit_handlers_finish 7 "an exit handler ran")
+shmem_alone(a_second_exit_lets_exit_handlers_finish 7 "an exit handler ran")
 shmem_alone(an_exit_handler_that_joins_a_second_waiter_ends 0 "are skipped")
 shmem_alone(exit_handlers_of_main_are_not_cut_silently 0 "are skipped")
 shmem_case(finalize_strands_a_waiter 1 "PE .: shmem_finalize: .*rank 1 waits in wait_until")
 shmem_case(a_wait_for_a_signal_is_no_deadlock 0 "^")
 shmem_case(all_wait_for_each_other 1 "PE .: shmem_long_wait_until.*can never end")
 
-shmem_case(statics_beside_a_thread_that_blocks_faults 1 "shmem_long_p: dest is a static .*SIGSEGV")
 shmem_case(a_fault_reaches_the_programs_handler 9 "^")
-shmem_case(untraced_a_fault_reaches_the_programs_handler 9 "^")
-shmem_case(unstopped_a_fault_reaches_the_programs_handler 9 "^")
 foreach(call quiet pe_quiet fence session_start session_stop)
   shmem_case(destroyed_context_${call} 1 "shmem_ctx_${call}: the context is invalid or was destroyed")
 endforeach()
@@ -156,31 +147,13 @@ add_executable(shmem_openmp openmp.c)
 target_compile_options(shmem_openmp PRIVATE -fopenmp)
 target_link_libraries(shmem_openmp PRIVATE landfall_shmem -fopenmp)
 shmem_test(exit_handlers_run_beside_a_spinning_pool 0 "an exit handler saw 2 threads"
-           env OMP_WAIT_POLICY=active $<TARGET_FILE:shmem_openmp>)
+           ${run} -- env OMP_WAIT_POLICY=active $<TARGET_FILE:shmem_openmp>)
 set_tests_properties(shmem.exit_handlers_run_beside_a_spinning_pool PROPERTIES LABELS no-sanitizer)
 
 add_executable(shmem_on_exit on_exit.c)
 target_link_libraries(shmem_on_exit PRIVATE landfall_shmem Threads::Threads ${CMAKE_DL_LIBS})
-foreach(how exit errx return)
-  shmem_test(a_second_${how}_takes_no_handler_of_on_exit 7 "first second 7 third"
-             $<TARGET_FILE:shmem_on_exit> ${how})
-endforeach()
 shmem_test(on_exit_without_global_exit 7 "first second 7 third" $<TARGET_FILE:shmem_on_exit> no_global_exit)
 shmem_test(on_exit_gets_the_latest_status 7 "first second 7 third" $<TARGET_FILE:shmem_on_exit> nested)
-
-add_library(shmem_on_exit_while_loading MODULE on_exit_while_loading.c)
-add_library(shmem_on_exit_library SHARED on_exit.c)
-add_executable(shmem_through_a_library through_a_library.c)
-target_compile_definitions(shmem_on_exit_library PRIVATE main=main_of_library)
-target_link_libraries(shmem_on_exit_library PRIVATE landfall_shmem Threads::Threads ${CMAKE_DL_LIBS})
-target_link_libraries(shmem_through_a_library PRIVATE shmem_on_exit_library)
-set_target_properties(shmem_on_exit_while_loading shmem_on_exit_library PROPERTIES
-                      C_VISIBILITY_PRESET default LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-shmem_test(on_exit_needs_no_lock_of_the_loader 7 "loaded 7"
-           $<TARGET_FILE:shmem_on_exit> load $<TARGET_FILE:shmem_on_exit_while_loading>)
-shmem_test(on_exit_through_a_library 7 "first second 7 third" $<TARGET_FILE:shmem_through_a_library> errx)
-# ThreadSanitizer has an on_exit of its own.
-set_tests_properties(shmem.on_exit_through_a_library PROPERTIES LABELS no-tsan)
 
 add_library(shmem_ending_library SHARED ending_library.c)
 add_executable(shmem_own_on_exit own_on_exit.c)
@@ -191,51 +164,10 @@ set_target_properties(shmem_ending_library shmem_own_on_exit PROPERTIES
 shmem_test(a_program_may_name_a_function_on_exit 7 "^" $<TARGET_FILE:shmem_own_on_exit>)
 
 add_executable(shmem_loaded_late loaded_late.c)
-add_executable(shmem_locked_malloc locked_malloc.c)
 target_link_libraries(shmem_loaded_late PRIVATE ${CMAKE_DL_LIBS})
-target_link_libraries(shmem_locked_malloc PRIVATE landfall_shmem Threads::Threads)
 add_dependencies(shmem_loaded_late landfall_shmem)
 shmem_test(loaded_late 0 "^" $<TARGET_FILE:shmem_loaded_late> $<TARGET_FILE:landfall_shmem>)
-shmem_test(locked_malloc 0 "^" $<TARGET_FILE:shmem_locked_malloc>)
-set_tests_properties(shmem.loaded_late shmem.locked_malloc PROPERTIES LABELS no-sanitizer)
-
-add_executable(shmem_dropped_table dropped_table.c)
-target_link_libraries(shmem_dropped_table PRIVATE landfall_shmem Threads::Threads)
-foreach(name is_protected is_read_meanwhile)
-  shmem_test(dropped_table_${name} 0 "^" $<TARGET_FILE:shmem_dropped_table> ${name})
-  shmem_test(dropped_table_${name}_in_a_child 0 "^" $<TARGET_FILE:shmem_dropped_table> ${name} child)
-endforeach()
-# ThreadSanitizer allows no thread in a child.
-set_tests_properties(shmem.dropped_table_is_read_meanwhile_in_a_child PROPERTIES LABELS no-sanitizer)
-
-add_library(shmem_dropper MODULE dropper.c)
-set_target_properties(shmem_dropper PROPERTIES C_VISIBILITY_PRESET default
-                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-add_executable(shmem_late_dropper late_dropper.c)
-target_link_libraries(shmem_late_dropper PRIVATE landfall_shmem ${CMAKE_DL_LIBS})
-add_dependencies(shmem_late_dropper shmem_dropper)
-shmem_test(a_later_library_drops_statics 0 "^" $<TARGET_FILE:shmem_late_dropper> $<TARGET_FILE:shmem_dropper>)
-if(TARGET landfall_mpi)
-  shmem_test(a_later_library_drops_statics_under_the_preload 0 "^"
-             env LD_PRELOAD=$<TARGET_FILE:landfall_mpi>
-             $<TARGET_FILE:shmem_late_dropper> $<TARGET_FILE:shmem_dropper>)
-  set_tests_properties(shmem.a_later_library_drops_statics_under_the_preload PROPERTIES LABELS no-sanitizer)
-endif()
-
-add_executable(shmem_short_syscall short_syscall.c)
-target_link_libraries(shmem_short_syscall PRIVATE landfall_shmem Threads::Threads)
-shmem_test(a_short_syscall_loses_no_store 0 "^" $<TARGET_FILE:shmem_short_syscall>)
-set_tests_properties(shmem.a_short_syscall_loses_no_store PROPERTIES LABELS no-sanitizer)
-
-add_executable(shmem_traced_fork traced_fork.c)
-target_compile_definitions(shmem_traced_fork PRIVATE _GNU_SOURCE)
-target_link_libraries(shmem_traced_fork PRIVATE ${CMAKE_DL_LIBS} Threads::Threads)
-add_dependencies(shmem_traced_fork landfall_shmem)
-foreach(name with_static_signal_stack into_pid_namespace beside_setgid beside_slow_call)
-  shmem_test(fork_${name} 0 "^" $<TARGET_FILE:shmem_traced_fork> $<TARGET_FILE:landfall_shmem> ${name})
-  set_tests_properties(shmem.fork_${name} PROPERTIES LABELS no-sanitizer
-                       SKIP_REGULAR_EXPRESSION "skipped: ")
-endforeach()
+set_tests_properties(shmem.loaded_late PROPERTIES LABELS no-sanitizer)
 
 add_executable(shmem_own_malloc own_malloc.c)
 add_executable(shmem_swapped_0 swapped.c)

@@ -1,4 +1,4 @@
-/* The job ends between two parallel loops, while the pool spins. */
+/* Another PE ends the job between two parallel loops, while the pool spins. */
 #include <shmem.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -9,8 +9,10 @@ static void report(void) { printf("an exit handler saw %d threads\n", threads); 
 
 int main(void) {
   shmem_init();
-  if (atexit(report) != 0) return 2;
+  if (shmem_my_pe() == 1 && atexit(report) != 0) return 2;
 #pragma omp parallel num_threads(2) reduction(+ : threads)
   threads += 1;
-  shmem_global_exit(0);
+  shmem_barrier_all();
+  if (shmem_my_pe() == 0) shmem_global_exit(0);
+  shmem_barrier_all();
 }

@@ -1,4 +1,4 @@
-/* The allocator's state is among the variables that move, and the job's own thread allocates. */
+/* The allocator's state is among the static variables, and the job's own thread allocates. */
 #include <shmem.h>
 #include <stdlib.h>
 #include <string.h>

@@ -52,13 +52,11 @@ static void answer_with(unsigned call, unsigned action) {
   EXPECT(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
 }
 
-/* As in a strict container. */
-static void deny_tracing(void) { answer_with(SYS_ptrace, SECCOMP_RET_ERRNO | EPERM); }
-
-/* As under a debugger. */
-static void deny_stopping(void) {
-  deny_tracing();
-  answer_with(SYS_tgkill, SECCOMP_RET_ERRNO | EPERM);
+/* As under systemd's SystemCallFilter. */
+static void forbid_tracing(void) {
+  answer_with(SYS_ptrace, SECCOMP_RET_KILL_PROCESS);
+  answer_with(SYS_process_vm_readv, SECCOMP_RET_KILL_PROCESS);
+  answer_with(SYS_process_vm_writev, SECCOMP_RET_KILL_PROCESS);
 }
 
 static void block_all_signals(void) {
@@ -66,16 +64,6 @@ static void block_all_signals(void) {
   sigfillset(&all);
   EXPECT(pthread_sigmask(SIG_BLOCK, &all, NULL) == 0);
 }
-
-#define ALSO_UNTRACED(name)    \
-  RAW_CASE(untraced_##name) {  \
-    deny_tracing();            \
-    name();                    \
-  }                            \
-  RAW_CASE(unstopped_##name) { \
-    deny_stopping();           \
-    name();                    \
-  }
 
 /* With the shared kind of futex, as std::latch does. */
 static void* sleep_on_a_static(void* unused) {
@@ -90,7 +78,6 @@ RAW_CASE(a_sleeper_on_a_static_wakes) {
   alarm(20);
   finish(thread);
 }
-ALSO_UNTRACED(a_sleeper_on_a_static_wakes)
 
 static volatile long counted;
 
@@ -99,31 +86,15 @@ static void* count_in_a_static(void* unused) {
   return unused;
 }
 
-RAW_CASE(statics_move_under_a_thread_that_stores) {
+RAW_CASE(init_beside_a_thread_that_stores) {
   const pthread_t thread = start_thread(count_in_a_static);
   start_and_put(3);
   finish(thread);
 }
-ALSO_UNTRACED(statics_move_under_a_thread_that_stores)
 
-static void* count_on_many_pages(void* unused) {
-  static volatile long pages[1024][512];
-  for (long count = 1; !is_done(); count++) {
-    for (int page = 0; page < 1024; page++) EXPECT(++pages[page][0] == count);
-  }
-  return unused;
-}
-
-RAW_CASE(many_pages_move_under_a_thread_that_stores) {
-  const pthread_t thread = start_thread(count_on_many_pages);
-  start_and_put(3);
-  finish(thread);
-}
-
-/* As under systemd's SystemCallFilter. */
-RAW_CASE(statics_move_where_ptrace_kills) {
-  answer_with(SYS_ptrace, SECCOMP_RET_KILL_PROCESS);
-  statics_move_under_a_thread_that_stores();
+RAW_CASE(statics_need_no_right_to_trace) {
+  forbid_tracing();
+  init_beside_a_thread_that_stores();
 }
 
 static void* read_into_a_static(void* unused) {
@@ -141,79 +112,11 @@ static void* sleep_for_ever(void* unused) {
   return unused;
 }
 
-RAW_CASE(statics_move_under_system_calls_and_blocked_signals) {
+RAW_CASE(init_beside_system_calls_and_blocked_signals) {
   const pthread_t thread = start_thread(read_into_a_static);
   start_thread(sleep_for_ever);
   start_and_put(3);
   finish(thread);
-}
-ALSO_UNTRACED(statics_move_under_system_calls_and_blocked_signals)
-
-static void on_continue(int signal) { _exit(signal); }
-
-/* A shell would put the program into the background. */
-RAW_CASE(nobody_sees_the_threads_stop) {
-  const pid_t child = fork();
-  if (child == 0) {
-    EXPECT(signal(SIGCONT, on_continue) != SIG_ERR);
-    untraced_statics_move_under_system_calls_and_blocked_signals();
-    _exit(0);
-  }
-  int status = -1;
-  EXPECT(waitpid(child, &status, WUNTRACED) == child);
-  if (WIFSTOPPED(status)) kill(child, SIGKILL);
-  EXPECT(status == 0);
-}
-
-static int signal_during_move;
-static pid_t moving_pe;
-static volatile sig_atomic_t caught;
-
-/* The process that has stopped the threads calls it, and is the PE's child. */
-/* NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name) */
-__attribute__((visibility("default"), no_sanitize("address", "thread"))) int mprotect(void* start,
-                                                                                      size_t bytes,
-                                                                                      int access) {
-  if (signal_during_move != 0 && getppid() == moving_pe) kill(moving_pe, signal_during_move);
-  return (int)syscall(SYS_mprotect, start, bytes, access);
-}
-
-static void catch_it(int signal) { caught = signal; }
-
-RAW_CASE(a_suspension_during_the_move_holds) {
-  const pid_t child = fork();
-  if (child == 0) {
-    deny_tracing();
-    start_thread(count_in_a_static);
-    moving_pe = getpid();
-    signal_during_move = SIGSTOP;
-    start_and_put(1);
-    EXPECT(signal(SIGTSTP, catch_it) != SIG_ERR);
-    signal_during_move = SIGTSTP;
-    start_and_put(1);
-    alarm(20);
-    while (!caught) usleep(1000);
-    _exit(0);
-  }
-  int status = -1;
-  int stops = 0;
-  for (; waitpid(child, &status, WUNTRACED) == child && WIFSTOPPED(status); stops++)
-    EXPECT(kill(child, SIGCONT) == 0);
-  EXPECT(status == 0 && stops > 0);
-}
-
-/* Reductions still take statics. A put stops the program. */
-RAW_CASE(statics_beside_a_thread_that_blocks_faults) {
-  deny_stopping();
-  block_all_signals();
-  start_thread(sleep_for_ever);
-  word = 42;
-  start();
-  shmem_sum_reduce(SHMEM_TEAM_WORLD, &word, &word, 1);
-  EXPECT(word == 42L * pes && !shmem_addr_accessible(&word, right));
-  EXPECT(shmem_malloc(1 << 20) != NULL);
-  shmem_p(&word, 1, right);
-  shmem_finalize();
 }
 
 static void on_fault(int signal) { _exit(signal == SIGSEGV ? 9 : 1); }
@@ -226,7 +129,6 @@ RAW_CASE(a_fault_reaches_the_programs_handler) {
   if (me == 0) *(volatile char*)mmap(NULL, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) = 1;
   shmem_finalize();
 }
-ALSO_UNTRACED(a_fault_reaches_the_programs_handler)
 
 static volatile sig_atomic_t wants_handler, by_handler, by_signal;
 
@@ -296,91 +198,16 @@ RAW_CASE(statics_may_have_guard_pages) {
   EXPECT(waitpid(child, &status, 0) == child && status == 0);
 }
 
-RAW_CASE(statics_may_have_installed_guards) {
-  enum { kPart = 1 << 16, kInstall = 102, kRemove = 103 };
-  static char probe[kPart] __attribute__((aligned(kPart))) = {1};
-  char* guard = guarded + kPart;
-  /* Before Linux 6.15, pages of a file cannot have one. */
-  if (madvise(probe, kPart, kInstall) != 0) exit(77);
-  guard[-1] = guard[kPart] = 3;
-  EXPECT(madvise(guard, kPart, kInstall) == 0);
-  start_and_put(1);
-  EXPECT(!can_be_read(guard) && !can_be_read(guard + kPart - 1) && !can_be_read(probe));
-  fork_and_compare();
-  const pid_t child = fork();
-  if (child != 0) {
-    int status = -1;
-    EXPECT(waitpid(child, &status, 0) == child && status == 0);
-    shmem_finalize();
-    start_and_put(2);
-  }
-  EXPECT(!can_be_read(guard) && !can_be_read(guard + kPart - 1) && !can_be_read(probe));
-  EXPECT(madvise(guard, kPart, kRemove) == 0 && *guard == 0 && guard[-1] + guard[kPart] == 6);
-  if (child == 0) _exit(0);
-}
-
-RAW_CASE(a_removed_guard_leaves_first_values) {
-  enum { kPart = 1 << 16, kInstall = 102, kRemove = 103 };
-  static char table[3][kPart] __attribute__((aligned(kPart))) = {{1}, {2}, {3}};
-  table[0][0] = 7;
-  if (madvise(table[0], kPart, kInstall) != 0) exit(77);
-  start_and_put(1);
-  table[1][0] = table[2][0] = guarded[kPart] = 7;
-  EXPECT(madvise(table[1], kPart, kInstall) == 0 && madvise(guarded + kPart, kPart, kInstall) == 0);
-  EXPECT(!can_be_read(table[0]) && !can_be_read(table[1]) && !can_be_read(guarded + kPart));
-  const pid_t child = fork();
-  EXPECT(madvise(table, sizeof table, kRemove) == 0);
-  EXPECT(madvise(guarded + kPart, kPart, kRemove) == 0);
-  EXPECT(table[0][0] == 1 && table[1][0] == 2 && table[2][0] == 7 && guarded[kPart] == 0);
-  if (child == 0) _exit(0);
-  int status = -1;
-  EXPECT(waitpid(child, &status, 0) == child && status == 0);
-}
-
-RAW_CASE(statics_may_be_mapped_anew) {
-  enum { kPart = 1 << 16 };
-  char* fresh = guarded + kPart;
-  start();
-  *guarded = *fresh = 1;
-  EXPECT(mmap(fresh, kPart, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1,
-              0) == fresh);
-  fresh[kPart - 1] = 2;
-  const pid_t child = fork();
-  if (child != 0) {
-    int status = -1;
-    EXPECT(waitpid(child, &status, 0) == child && status == 0);
-    shmem_finalize();
-    start_and_put(1);
-  }
-  EXPECT(*guarded == 1 && *fresh == 0 && fresh[kPart - 1] == 2);
-  if (child == 0) _exit(0);
-}
-
-RAW_CASE(statics_may_have_holes_and_outlast_all_descriptors) {
-  char* late = guarded + (2 << 16);
-  *late = 4;
-  EXPECT(munmap(guarded, 1 << 16) == 0 && mprotect(late, 1, PROT_NONE) == 0);
-  start_and_put(1);
-  closefrom(3);
-  const pid_t child = fork();
-  EXPECT(!can_be_read(late) && mprotect(late, 1, PROT_READ) == 0 && *late == 4);
-  if (child == 0) _exit(0);
-  int status = -1;
-  EXPECT(waitpid(child, &status, 0) == child && status == 0);
-  _exit(0);
-}
-
 static void* fork_until_done(void* unused) {
   while (!is_done()) fork_and_compare();
   return unused;
 }
 
-RAW_CASE(statics_move_under_a_thread_that_forks) {
+RAW_CASE(init_beside_a_thread_that_forks) {
   const pthread_t thread = start_thread(fork_until_done);
   start_and_put(3);
   finish(thread);
 }
-ALSO_UNTRACED(statics_move_under_a_thread_that_forks)
 
 static void* fork_and_put(void* unused) {
   for (long round = 1; round <= 10; round++) {
@@ -393,7 +220,9 @@ static void* fork_and_put(void* unused) {
   return unused;
 }
 
-CASE(a_thread_on_a_static_stack_forks) {
+RAW_CASE(a_thread_on_a_static_stack_forks) {
+  forbid_tracing();
+  start();
   static char stack[1 << 20] __attribute__((aligned(1 << 16)));
   const pthread_t counter = start_thread(count_in_a_static);
   pthread_attr_t attributes;
@@ -403,6 +232,7 @@ CASE(a_thread_on_a_static_stack_forks) {
   EXPECT(pthread_create(&thread, &attributes, fork_and_put, NULL) == 0);
   EXPECT(pthread_join(thread, NULL) == 0);
   finish(counter);
+  shmem_finalize();
 }
 
 /* A slow file that takes the bytes 0, 1, ... 250, 0, 1, ... and one writer at a time. */
@@ -430,44 +260,45 @@ static void* compute(void* unused) {
   return unused;
 }
 
+/* Only PE 0, which ends the job, may run its handler beside a second thread. */
 static void end_while_waiting(void* (*body)(void*), void (*handler)(void)) {
   start_thread(body);
   if (me == 1) printf("output of a waiting PE\n");
-  EXPECT(atexit(handler) == 0);
+  EXPECT(atexit(me == 0 ? handler : abort) == 0);
   shmem_barrier_all();
   if (me == 0) shmem_global_exit(0);
   shmem_wait_until(&word, SHMEM_CMP_NE, 0);
 }
 
-CASE(no_exit_handler_runs_under_a_thread) { end_while_waiting(compute, abort); }
+static void do_nothing(void) {}
 
-static void* sleep_on_the_stack(void* unused) {
-  for (int zero = 0;;) syscall(SYS_futex, &zero, FUTEX_WAIT_PRIVATE, 0, NULL, NULL, 0);
+CASE(no_exit_handler_runs_under_a_thread) { end_while_waiting(compute, do_nothing); }
+
+CASE(the_caller_runs_exit_handlers_beside_a_thread) { end_while_waiting(compute, say_so); }
+
+static void* print_into_a_pipe(void* unused) {
+  int ends[2];
+  EXPECT(pipe(ends) == 0);
+  for (;;) dprintf(ends[1], "%9999d", 1);
   return unused;
 }
 
-CASE(exit_handlers_run_beside_an_idle_pool) { end_while_waiting(sleep_on_the_stack, say_so); }
-
-CASE(exit_handlers_run_beside_a_long_sleep) { end_while_waiting(sleep_for_ever, say_so); }
-
-/* As the destructor of a global pool does. */
-static void wake_the_sleeper(void) {
-  __atomic_store_n(&done, 1, __ATOMIC_RELAXED);
-  syscall(SYS_futex, &done, FUTEX_WAKE, 1, NULL, NULL, 0);
-  say_so();
+/* glibc lists a stream without a lock for as long as dprintf waits. */
+CASE(a_pe_ends_beside_a_dprintf) {
+  if (me != 0) start_thread(print_into_a_pipe);
+  usleep(100000);
+  end_while_waiting(compute, do_nothing);
 }
 
-CASE(exit_handlers_run_beside_a_sleeper_on_a_static) {
-  end_while_waiting(sleep_on_a_static, wake_the_sleeper);
-}
+static void* return_at_once(void* unused) { return unused; }
 
-/* As the destructor of a condition variable does, while a thread sleeps on it. */
-static void never_return(void) {
-  say_so();
-  sleep_on_the_stack(NULL);
+/* Linux may still list the thread that has just been joined. */
+CASE(a_pe_without_threads_runs_exit_handlers) {
+  if (me == 1) EXPECT(atexit(say_so) == 0);
+  shmem_barrier_all();
+  if (me == 0) shmem_global_exit(0);
+  for (;; shmem_fence()) EXPECT(pthread_join(start_thread(return_at_once), NULL) == 0);
 }
-
-CASE(a_stuck_exit_handler_ends) { end_while_waiting(sleep_on_a_static, never_return); }
 
 static void* wait_for_the_word(void* unused) {
   shmem_wait_until(&word, SHMEM_CMP_NE, 0);
@@ -569,59 +400,4 @@ RAW_CASE(a_second_exit_lets_exit_handlers_finish) {
   start_beside_a_second_exit();
   EXPECT(atexit(let_main_return_and_say_so) == 0);
   shmem_global_exit(7);
-}
-
-RAW_CASE(a_second_exit_lets_earlier_exit_handlers_finish) {
-  EXPECT(atexit(let_main_return_and_say_so) == 0);
-  start_beside_a_second_exit();
-  shmem_global_exit(7);
-}
-
-static pid_t first_thread;
-
-static void say_so_on_the_first_thread(void) {
-  EXPECT(gettid() == first_thread);
-  say_so();
-}
-
-static void let_the_second_thread_exit(void) {
-  first_thread = gettid();
-  EXPECT(write(handler_has_begun[1], "", 1) == 1);
-  usleep(300000);
-}
-
-static void end_with_two_handlers(void) {
-  EXPECT(atexit(say_so_on_the_first_thread) == 0 && atexit(let_the_second_thread_exit) == 0);
-  shmem_global_exit(7);
-}
-
-RAW_CASE(a_second_exit_takes_no_handler) {
-  start_beside_a_second_exit();
-  end_with_two_handlers();
-}
-
-static void* start_and_end_with_two_handlers(void* unused) {
-  start();
-  end_with_two_handlers();
-  return unused;
-}
-
-RAW_CASE(a_main_that_did_not_init_takes_no_handler) {
-  char byte = 0;
-  EXPECT(pipe(handler_has_begun) == 0);
-  start_thread(start_and_end_with_two_handlers);
-  EXPECT(read(handler_has_begun[0], &byte, 1) == 1);
-}
-
-static void* start_and_exit_with_7(void* unused) {
-  start();
-  EXPECT(atexit(let_main_return_and_say_so) == 0);
-  return exit_with_7(unused);
-}
-
-RAW_CASE(a_main_that_did_not_init_lets_exit_handlers_finish) {
-  char byte = 0;
-  EXPECT(pipe(handler_has_begun) == 0);
-  start_thread(start_and_exit_with_7);
-  EXPECT(read(handler_has_begun[0], &byte, 1) == 1);
 }

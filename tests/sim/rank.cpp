@@ -16,6 +16,7 @@ Rank::Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job
       network_(network),
       rank_(rank),
       queues_(*engine.node().ranks[job.places[rank].local].queues),
+      heaps_(heaps),
       memory_(heaps.whole(rank)),
       node_memory_(job, heaps, rank),
       progress_(std::in_place, engine.node(), job.places[rank].local, node_memory_,
@@ -35,6 +36,7 @@ Rank::Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job
       program_(script.programs[rank_]) {
   network.bind_rank(rank, socket_);
   queues_.caller_bell.doze();
+  queues_.exposed.expose(std::array{extent_of(memory_.first(script.heap_bytes))});
   for (const Letter& letter : script.letters) {
     if (letter.source == rank_) buffer_.resize(std::max(buffer_.size(), letter.body_bytes));
   }

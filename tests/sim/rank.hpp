@@ -94,6 +94,7 @@ class Rank {
 
   // In rank_letters.cpp.
   bool attempt_letter(const Instruction& instruction);
+  std::uint64_t route(int letter, std::uint64_t offset) const;
   bool put(int letter, std::uint64_t count);
   bool signal(int letter, std::uint64_t mark);
   bool get(int letter, std::uint64_t count);
@@ -112,6 +113,7 @@ class Rank {
   Network& network_;
   int rank_;
   RankQueues& queues_;
+  const Heaps& heaps_;
   std::span<std::byte> memory_;
   Memory node_memory_;
   std::optional<Progress> progress_;

@@ -27,6 +27,13 @@ std::uint64_t result_of(const Operands& request, std::uint64_t word) {
 
 }  // namespace
 
+/// Each heap is exposed too. A quarter of the places are named that way, and reached by address.
+std::uint64_t Rank::route(int letter, std::uint64_t offset) const {
+  if (hash_of(letter, offset, stage_.scenario.script_seed, 3) % 4 != 0) return offset;
+  const Bytes heap = heaps_.whole(script_.letters[letter].target);
+  return ExposedMemory::kFirstOffset + extent_of(heap).offset % 4096 + offset;
+}
+
 bool Rank::attempt_letter(const Instruction& instruction) {
   const int index = instruction.subject;
   const Letter& letter = script_.letters[index];
@@ -35,7 +42,7 @@ bool Rank::attempt_letter(const Instruction& instruction) {
       return put(index, instruction.value);
     case Type::put_marker: {
       markers_[index] = instruction.value;
-      OneSided::Remote remote = one_sided_.begin(letter.target, letter.offset);
+      OneSided::Remote remote = one_sided_.begin(letter.target, route(index, letter.offset));
       Bytes marker = bytes_of(instruction.value);
       return one_sided_.put(remote, marker);
     }
@@ -92,13 +99,14 @@ bool Rank::put(int letter, std::uint64_t count) {
   const bool is_in_place = hash_of(letter, count, stage_.scenario.script_seed, 1) % 2 == 0;
   if (is_in_place && open_puts_.contains(letter)) return false;
   const std::span source = (is_in_place ? local_area(letter, 0) : buffer_).first(extent.bytes);
+  const std::uint64_t start = route(letter, written.body() + extent.offset);
   if (!attempt_.remote) {
-    attempt_.remote = one_sided_.begin(written.target, written.body() + extent.offset);
+    attempt_.remote = one_sided_.begin(written.target, start);
     std::ranges::copy(script_.stroke_contents(letter, count - 1), source.begin());
   }
   OneSided::Remote& remote = *attempt_.remote;
   for (;;) {
-    const std::uint64_t done = remote.offset - written.body() - extent.offset;
+    const std::uint64_t done = remote.offset - start;
     if (done == extent.bytes) break;
     Bytes part = source.subspan(done, std::min(piece - done % piece, extent.bytes - done));
     if (is_in_place) {
@@ -123,7 +131,8 @@ bool Rank::signal(int letter, std::uint64_t mark) {
   const bool adds = letter % 2 == 0;
   const Operands request{adds ? mark - markers_[letter] : mark, 0, sizeof mark,
                          adds ? Atomic::add : Atomic::swap};
-  if (!one_sided_.atomic(one_sided_.begin(written.target, written.offset), request, true))
+  if (!one_sided_.atomic(one_sided_.begin(written.target, route(letter, written.offset)), request,
+                         true))
     return false;
   markers_[letter] = mark;
   return true;
@@ -139,13 +148,14 @@ bool Rank::get(int letter, std::uint64_t count) {
 bool Rank::start_get(int letter, std::uint64_t count) {
   const Letter& read = script_.letters[letter];
   const std::span area = local_area(letter, 1);
+  const std::uint64_t start = route(letter, read.body());
   if (!attempt_.remote) {
     if (open_gets_.contains(letter)) return false;
     if (one_sided_.load(read.target, read.body(), area)) {
       judges_.letters.on_got(letter, count, area);
       return true;
     }
-    attempt_.remote = one_sided_.begin(read.target, read.body());
+    attempt_.remote = one_sided_.begin(read.target, start);
     const bool is_staged = hash_of(letter, count, stage_.scenario.script_seed, 2) % 2 == 0;
     open_gets_[letter] = {attempt_.remote->serial, count,
                           std::vector<std::byte>(is_staged ? area.size() : 0)};
@@ -156,7 +166,7 @@ bool Rank::start_get(int letter, std::uint64_t count) {
     const Extent local{static_cast<std::uint64_t>(area.data() - memory_.data()), area.size()};
     return open.is_posted = one_sided_.post_in_place(Opcode::read, remote, local);
   }
-  std::span rest = std::span(open.staged).subspan(remote.offset - read.body());
+  std::span rest = std::span(open.staged).subspan(remote.offset - start);
   return open.is_posted = one_sided_.get(remote, rest);
 }
 
@@ -176,7 +186,7 @@ bool Rank::run_atomics(int letter, std::uint64_t count) {
 
   for (std::uint64_t& posted = attempt_.posted; posted < requests.size(); ++posted) {
     const auto& [offset, request] = requests[posted];
-    const OneSided::Remote remote = one_sided_.begin(written.target, offset);
+    const OneSided::Remote remote = one_sided_.begin(written.target, route(letter, offset));
     fetched_[posted] = 0;
     if (!one_sided_.atomic(remote, request, false, &fetched_[posted])) return false;
     attempt_.atomics[posted] = remote.serial;

@@ -103,7 +103,11 @@ class World final : Actor {
   double seconds() const { return stage_.now().time_since_epoch() / 1.0s; }
   LocalRank local_rank(int rank) const {
     // Workspaces lie anywhere.
-    return {rank, &queues_.as<RankQueues>()[rank], {heaps_.of(rank), SIZE_MAX - 1}};
+    return {rank,
+            &queues_.as<RankQueues>()[rank],
+            {heaps_.of(rank), SIZE_MAX - 1},
+            nullptr,
+            &own_memory_};
   }
 
   void add_engine(int node) {
@@ -222,6 +226,7 @@ class World final : Actor {
   Pages queues_;
   Pages memory_;
   Heaps heaps_;
+  ProcessMemory own_memory_{ProcessMemory::open_own()};
   Judges judges_;
   Network network_;
   std::deque<Engine> engines_;

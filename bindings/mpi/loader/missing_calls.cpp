@@ -6,7 +6,6 @@
 #include <atomic>
 
 #include "base/elf_object.hpp"
-#include "base/load_hooks.hpp"
 #include "calls.hpp"
 
 namespace landfall::mpi {
@@ -68,11 +67,7 @@ void withdraw_calls_that_mpi_lacks() {
 
 }  // namespace landfall::mpi
 
-void landfall_on_load(const void* /*code*/) { landfall::mpi::withdraw_calls_that_mpi_lacks(); }
-
 /// Every object's start-up code calls this hook of gprof's, after relocation and before its
 /// constructors. So a module that brings MPI with it, as mpi4py does, never sees the missing calls.
 // NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
-extern "C" LANDFALL_API void __gmon_start__() {
-  landfall::run_load_hooks(__builtin_return_address(0));
-}
+extern "C" LANDFALL_API void __gmon_start__() { landfall::mpi::withdraw_calls_that_mpi_lacks(); }

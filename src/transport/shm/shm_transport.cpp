@@ -29,7 +29,7 @@ void ShmTransport::carry_out(const OpenAccess& access, std::span<std::byte> part
   if (access.opcode == Opcode::write) {
     heaps_.write(access.target, offset, part, access.is_bulk);
   } else if (access.opcode == Opcode::read) {
-    word_safe_copy(part.data(), heaps_.read(access.target, offset, part.size()));
+    heaps_.read(access.target, offset, part);
   } else {
     word_safe_copy(part.data(), bytes_of(heaps_.atomic(access.target, offset, access.operands)));
   }

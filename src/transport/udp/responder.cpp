@@ -33,12 +33,17 @@ void serve_request(const Datagram& request, LocalHeaps& heaps, Connection& from,
     if (operands.fetches != 0) from.send_reply(reply);
     return;
   }
-  const Bytes all = heaps.read(target, offset, operands.bytes);
+  const Bytes in_place = heaps.view(target, offset, operands.bytes);
+  std::vector<std::byte> copy(in_place.empty() ? operands.bytes : 0);
+  if (!copy.empty()) heaps.read(target, offset, copy);
+  const Bytes all = copy.empty() ? in_place : copy;
   const std::uint64_t size = piece_size(all.size(), max_payload);
   for (std::uint64_t at = 0; at < all.size(); at += size) {
-    reply.address.offset = operands.operand + at;
-    reply.data = all.subspan(at, std::min(size, all.size() - at));
-    from.send_reply(reply);
+    Piece part = reply;
+    part.address.offset = operands.operand + at;
+    part.data = all.subspan(at, std::min(size, all.size() - at));
+    if (!copy.empty()) part.freeze();
+    from.send_reply(std::move(part));
   }
 }
 

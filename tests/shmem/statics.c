@@ -1,0 +1,187 @@
+/* Static variables, which the engine reaches where the loader has put them. */
+#include <dirent.h>
+#include <dlfcn.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/fsuid.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "cases.h"
+
+enum { kPart = 1 << 16 };
+static char parts[3][kPart] __attribute__((aligned(kPart)));
+static long word;
+
+CASE(madvise_by_any_route_clears_statics) {
+  int (*drop)(void*, size_t, int) = NULL;
+  *(void**)&drop = dlsym(dlopen("libc.so.6", RTLD_NOW), "madvise");
+  shmem_p(parts[1], 1, right);
+  shmem_barrier_all();
+  EXPECT(parts[1][0] == 1 && drop(parts[1], kPart, MADV_DONTNEED) == 0);
+  EXPECT(*(volatile char*)parts[1] == 0);
+  shmem_barrier_all();
+  EXPECT(shmem_g(parts[1], right) == 0);
+}
+
+static int holds_a_memory_descriptor(void) {
+  DIR* folder = opendir("/proc/self/fd");
+  int found = 0;
+  for (struct dirent* entry = NULL; (entry = readdir(folder)) != NULL;) {
+    char path[64] = "";
+    const ssize_t size = readlinkat(dirfd(folder), entry->d_name, path, sizeof path - 1);
+    found |= size > 4 && strcmp(path + size - 4, "/mem") == 0;
+  }
+  closedir(folder);
+  return found;
+}
+
+/* The two share the page until the put copies it. */
+CASE(a_put_never_reaches_a_forked_child) {
+  int ends[2];
+  char byte = 0;
+  word = 1;
+  EXPECT(pipe(ends) == 0);
+  const pid_t child = fork();
+  if (child == 0) _exit(read(ends[0], &byte, 1) != 1 || word != 1 || holds_a_memory_descriptor());
+  shmem_barrier_all();
+  shmem_p(&word, 2, right);
+  shmem_barrier_all();
+  int status = -1;
+  EXPECT(word == 2 && write(ends[1], &byte, 1) == 1);
+  EXPECT(waitpid(child, &status, 0) == child && status == 0);
+}
+
+/* The halves of one word share no atomic, and neither may undo the other's. */
+CASE(atomics_on_statics_exclude_each_other) {
+  enum { kRounds = 3000 };
+  static long total;
+  static int halves[2] __attribute__((aligned(8)));
+  for (int i = 0; i < kRounds; i++) {
+    shmem_atomic_inc(&total, 0);
+    shmem_atomic_add(&halves[i % 2], 1, 0);
+  }
+  shmem_barrier_all();
+  if (me != 0) return;
+  EXPECT(total == (long)kRounds * pes);
+  EXPECT(halves[0] == kRounds / 2 * pes && halves[1] == halves[0]);
+}
+
+/* Without a lock of the program's, a fetch must not write back what it has read. */
+CASE(a_fetch_undoes_no_store) {
+  static long done;
+  for (long count = 1; me == 0 && !shmem_test(&done, SHMEM_CMP_EQ, pes - 1); count++) {
+    __atomic_store_n(&word, count, __ATOMIC_RELAXED);
+    for (int i = 0; i < 1000; i++) EXPECT(__atomic_load_n(&word, __ATOMIC_RELAXED) == count);
+  }
+  if (me == 0) return;
+  for (int i = 0; i < 200; i++) shmem_atomic_fetch(&word, 0);
+  shmem_atomic_inc(&done, 0);
+}
+
+/* Every word is all zeros or all ones. A word in the middle of the puts is tested and got. */
+CASE(no_call_sees_a_torn_word) {
+  enum { kWords = 600, kRounds = 300 };
+  static long words[kWords], done;
+  long values[kWords];
+  for (int round = 0; me != 0 && round < kRounds; round++) {
+    memset(values, round % 2 == 0 ? 0xff : 0, sizeof values);
+    shmem_put(words, values, kWords, 0);
+    const long got = shmem_g(&words[round], 0);
+    EXPECT(got == 0 || got == -1);
+  }
+  if (me != 0) shmem_atomic_inc(&done, 0);
+  while (me == 0 && !shmem_test(&done, SHMEM_CMP_EQ, pes - 1)) {
+    EXPECT(shmem_test_any(words, kWords, NULL, SHMEM_CMP_GT, 0) == SIZE_MAX);
+    EXPECT(shmem_test_any(words, kWords, NULL, SHMEM_CMP_LT, -1) == SIZE_MAX);
+  }
+}
+
+static void pass_data_and_flag(long* data, long* flag) {
+  enum { kWords = 3000 };
+  long values[kWords];
+  for (long round = 1; round <= 10; round++) {
+    for (int i = 0; i < kWords; i++) values[i] = round;
+    shmem_put(data, values, kWords, right);
+    shmem_fence();
+    shmem_p(flag, round, right);
+    shmem_wait_until(flag, SHMEM_CMP_EQ, round);
+    for (int i = 0; i < kWords; i++) EXPECT(data[i] == round);
+    shmem_barrier_all();
+  }
+}
+
+CASE(a_fence_orders_statics_and_blocks) {
+  long* block = shmem_calloc(1, kPart);
+  pass_data_and_flag((long*)parts[0], block);
+  pass_data_and_flag(block, &word);
+}
+
+/* The target returns nowhere but in its error, and the origin never learns of a success. */
+static void reach_into_a_hole(int target, int is_get) {
+  char bytes[128] = {0};
+  if (me == target) EXPECT(munmap(parts[1], kPart) == 0);
+  shmem_barrier_all();
+  if (me == 0 && is_get) shmem_getmem(bytes, parts[1] - 64, sizeof bytes, target);
+  if (me == 0 && !is_get) {
+    shmem_putmem(parts[1] - 64, bytes, sizeof bytes, target);
+    shmem_fence();
+    shmem_p(&word, 1, target);
+    shmem_quiet();
+  }
+  if (me != 0) shmem_wait_until(&word, SHMEM_CMP_NE, 0);
+  abort();
+}
+
+CASE(near_put_into_a_hole) { reach_into_a_hole(1, 0); }
+CASE(far_put_into_a_hole) { reach_into_a_hole(5, 0); }
+CASE(near_get_from_a_hole) { reach_into_a_hole(1, 1); }
+CASE(far_get_from_a_hole) { reach_into_a_hole(5, 1); }
+
+/* The loader fills it in, and then makes its page read-only. */
+static long* const kAddress __attribute__((section(".data.rel.ro"))) = &word;
+
+CASE(put_to_a_relocated_constant) {
+  EXPECT(!shmem_addr_accessible(&kAddress, right));
+  shmem_putmem((void*)&kAddress, &word, sizeof word, right);
+}
+
+/* PE 1 is not dumpable. Root could open the file all the same. */
+RAW_CASE(statics_of_an_undumpable_pe) {
+  const char* rank = getenv("LANDFALL_RANK");
+  if (rank != NULL && strcmp(rank, "1") == 0) {
+    EXPECT(prctl(PR_SET_DUMPABLE, 0) == 0);
+    if (geteuid() == 0) setfsuid(65534);
+  }
+  start();
+  long* block = shmem_malloc(sizeof(long));
+  word = 1;
+  shmem_sum_reduce(SHMEM_TEAM_WORLD, &word, &word, 1);
+  EXPECT(word == pes && !shmem_addr_accessible(&word, 1) && shmem_addr_accessible(&word, 2));
+  shmem_barrier_all();
+  shmem_p(block, me, right);
+  if (me == 1) shmem_p(&word, -1, 2);
+  shmem_barrier_all();
+  EXPECT(*block == left && word == (me == 2 ? -1 : pes));
+  shmem_barrier_all();
+  if (me == 0) shmem_p(&word, 1, 1);
+  shmem_finalize();
+}
+
+/* The thread that has opened the descriptor is gone when it is used. */
+static void* only_start(void* unused) {
+  start();
+  return unused;
+}
+
+RAW_CASE(statics_outlast_the_thread_of_init) {
+  pthread_t thread;
+  EXPECT(pthread_create(&thread, NULL, only_start, NULL) == 0 && pthread_join(thread, NULL) == 0);
+  shmem_p(&word, me, right);
+  shmem_finalize();
+  EXPECT(word == left);
+}
