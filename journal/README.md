@@ -63,7 +63,9 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [lease](lease.md) | A lease holds the 5 s, and the verdict waits for slow nodes. | |
 | [silence](silence.md) | Silence counts from end to end, by a detector's rules. | By lease |
 | [deadlock](deadlock.md) | A job in which everybody waits is ended. | |
-| [restart](restart.md) | Launchers hold the checkpoints, and agree on each attempt. | |
+| [restart](restart.md) | Launchers hold the checkpoints, and agree on each attempt. | Its rule that K + 1 must remember, by [votes](votes.md) |
+| [votes](votes.md) | Processes vote on a restart, and votes move in two steps, so twin launchers never both run. | |
+| [data-network](data-network.md) | Launchers probe the ranks' network between attempts, and plan around dead links. | |
 | [same-run](same-run.md) | A restarted run gets its own input, output and checkpoint. | Whose checkpoint, by job-names |
 | [job-names](job-names.md) | A checkpoint belongs to a named job. | |
 | [run-ids](run-ids.md) | The operator names each run, and launchers infer nothing. | |

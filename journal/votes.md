@@ -55,6 +55,9 @@ launchers that were known are then still a majority, and four nodes without a sp
 the first two. My first idea was a tie-break, but a change of its holder needs the same two steps, and leaving one out is the same thing.
 A launcher that is only absent keeps its vote, or a spare could not help after a short cut.
 
+Every status carries the roll. With 66 launchers on one machine, a keeper used 0.9 to 1.2% of a core while the job ran, against 0.7 to 0.9% before, in three
+runs each. They started in 7.3 to 12.6 s, against 5.5 to 8.2 s, but under a load of 70 to 130 from other work, and with the probe of the data network too.
+
 Nothing needs every launcher to vote. `elect` could pick five, if a plan's members include three of them.
 
 ## What proves a launcher dead
