@@ -87,6 +87,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [history-checker](history-checker.md) | What real runs record, so that they can be judged. | |
 | [review-of-three-judges](review-of-three-judges.md) | Whether three loosened judges are right. | |
 | [flaky-tests](flaky-tests.md) | What made tests fail now and then, and whether the product or the test was wrong. | |
+| [ci-time](ci-time.md) | Where the time of CI went, and which of its work may overlap. | |
 
 ## Measurements
 
