@@ -47,7 +47,7 @@ Tests are in tests/shmem.
 
 | Assumed | The specification says | Now | Test |
 |---|---|---|---|
-| A program starts once | It may initialize again after its last `shmem_finalize`, which destroys teams and contexts (`shmem_init`, `shmem_finalize`) | A new job, to which the static variables move | init_after_finalize, team_of_an_earlier_init |
+| A program starts once | It may initialize again after its last `shmem_finalize`, which destroys teams and contexts (`shmem_init`, `shmem_finalize`) | A new job, which reaches the same static variables | init_after_finalize, team_of_an_earlier_init |
 | Only writable variables are symmetric | All global and static ones outside shared objects are (Memory Model) | A get of a constant reads the caller's own copy | constants_can_be_read |
 | All PEs run one executable | Otherwise only the heap is symmetric, and the queries say so (`shmem_pe_accessible`, `shmem_addr_accessible`) | PEs compare build ids at start-up | two_executables |
 | An alignment that cannot be met is misuse | The call returns a null pointer (`shmem_align`) | It does | too_large_an_alignment_gives_null |

@@ -65,20 +65,6 @@ const ElfObject::Symbol* ElfObject::definition(std::string_view name) const {
   return nullptr;
 }
 
-void ElfObject::redirect(std::string_view name, std::uintptr_t from, std::uintptr_t to) const {
-  for (const auto& table : relocations_) {
-    const bool is_of_calls = &table == &relocations_.back();
-    for (const Elf64_Rela& relocation : table) {
-      if (ELF64_R_SYM(relocation.r_info) == STN_UNDEF) continue;
-      const Symbol& symbol = symbols_[ELF64_R_SYM(relocation.r_info)];
-      if (symbol.st_shndx != SHN_UNDEF || names_ + symbol.st_name != name) continue;
-      const auto& word = *reinterpret_cast<const std::uintptr_t*>(base_ + relocation.r_offset);
-      if (word == from || (is_of_calls && contains(reinterpret_cast<const void*>(word))))
-        overwrite(word, to);
-    }
-  }
-}
-
 void ElfObject::overwrite(const std::uintptr_t& word, std::uintptr_t value) const {
   const std::uintptr_t page = page_of(reinterpret_cast<std::uintptr_t>(&word));
   const Elf64_Word flags = segment_around(&word, PT_LOAD)->p_flags;

@@ -30,7 +30,6 @@ class ElfObject {
   }
 
   bool contains(const void* address) const;
-  bool has_gnu_hash_table() const { return hashes_ != nullptr; }
   /// Null if the object does not export `name`, or has no GNU hash table.
   const Symbol* definition(std::string_view name) const;
   std::uintptr_t address_of(const Symbol& symbol) const { return base_ + symbol.st_value; }
@@ -49,10 +48,6 @@ class ElfObject {
       }
     }
   }
-
-  /// Makes the object's references to the function `name` lead to `to`, where they lead to `from`
-  /// or are not bound yet.
-  void redirect(std::string_view name, std::uintptr_t from, std::uintptr_t to) const;
 
   /// Changes a word of the object, even a read-only one, unless the system forbids that.
   void overwrite(const std::uintptr_t& word, std::uintptr_t value) const;

@@ -64,6 +64,7 @@ shmem_test(atomics_on_statics_exclude_each_other 0 "^"
 foreach(name near_put_into far_put_into near_get_from far_get_from)
   shmem_case(${name}_a_hole 1 "PE [15]: .* cannot (write to|read) its memory at 0x.*0000: Bad address")
 endforeach()
+shmem_case(puts_to_a_pe_that_dies failure "PE 5: .*rank 1 on node 0 died")
 shmem_case(put_to_a_relocated_constant 1 "shmem_putmem: dest .* is not symmetric")
 shmem_case(statics_of_an_undumpable_pe 1 "PE 0: shmem_long_p: .* PE 1 could not open .*dumpable")
 

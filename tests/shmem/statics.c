@@ -2,6 +2,7 @@
 #include <dirent.h>
 #include <dlfcn.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -141,6 +142,13 @@ CASE(near_put_into_a_hole) { reach_into_a_hole(1, 0); }
 CASE(far_put_into_a_hole) { reach_into_a_hole(5, 0); }
 CASE(near_get_from_a_hole) { reach_into_a_hole(1, 1); }
 CASE(far_get_from_a_hole) { reach_into_a_hole(5, 1); }
+
+/* The engine finds the memory gone before it hears of the death. */
+CASE(puts_to_a_pe_that_dies) {
+  while (me != 1) shmem_putmem(parts[0], parts[1], kPart, 1);
+  usleep(100000);
+  raise(SIGKILL);
+}
 
 /* The loader fills it in, and then makes its page read-only. */
 static long* const kAddress __attribute__((section(".data.rel.ro"))) = &word;
