@@ -92,5 +92,6 @@ job. And a copy of a running machine's memory copies the process, vote and all.
 
 `--theme twins` starts up to three further launchers, and parts the machines at random. Its judge counts the attempts whose ranks are all alive.
 In seed 3895 a launcher that had long been replaced gave up, and two twins took that for the end of the run, though they then heard
-a node that was still in it. Such a node now cancels the news. Three other alarms were twins of all nodes that had heard the run
-end, which the judge of this theme now takes for a new job. After that, seeds 0 to 89,999 showed no violation in 425,000 faults.
+a node that was still in it. Such a node now cancels the news. Five other alarms were twins of all nodes that had heard the run
+end or had never heard of it, which the judge of this theme now takes for a new job. One was the simulator's own: it credited a
+machine's last message to the next twin there. After that, seeds 0 to 199,999 showed no violation in 940,000 faults.

@@ -123,7 +123,7 @@ void World::run_machine(int index) {
     auto& queue = link(from, index).queue;
     for (; !queue.empty() && queue.front().due <= now_; queue.pop_front()) {
       const auto& status = queue.front().status;
-      const int rank = machines_[from].rank;
+      const int rank = queue.front().badge.launcher;  // The machine may have another by now.
       Partner& partner = launcher.partners[rank];
       if (partner.machine != from && partner.machine >= 0 &&
           (!status || now_ < partner.heard_at + kSilence)) {
@@ -225,7 +225,13 @@ void World::act_on_phase(int index, LauncherPhase before) {
     return veterans_.contains(incarnation) && runs_[incarnation] == machine.run;
   };
   // With twins the old job may live on behind a cut, where nothing can tell the new one of it.
-  is_new_job_ = plan.is_first && std::ranges::any_of(veterans_, is_veteran) &&
+  // That job may even be one whose ranks have yet to join.
+  const bool is_all_twins = theme_ == Theme::twins && !programs_.empty() &&
+                            std::ranges::none_of(plan.members, [&](const auto& member) {
+                              return planned_.contains(member.incarnation);
+                            });
+  for (const auto& member : plan.members) planned_.insert(member.incarnation);
+  is_new_job_ = plan.is_first && (is_all_twins || std::ranges::any_of(veterans_, is_veteran)) &&
                 std::ranges::all_of(plan.members,
                                     [&](const auto& member) {
                                       return member.launcher < rules_.places &&

@@ -144,6 +144,7 @@ class World {
   std::set<std::uint64_t> veterans_;           ///< The incarnations whose ranks have joined a job.
   std::set<std::uint64_t> informed_;  ///< Those that have heard a veteran, and of no ending.
   std::set<std::uint64_t> accepted_informed_;  ///< And have accepted a plan since.
+  std::set<std::uint64_t> planned_;            ///< The members of all plans that any has started.
   /// Twins that have heard their run end, and so may begin another whatever else they hear.
   std::set<std::uint64_t> told_of_an_end_;
   int faults_left_;
