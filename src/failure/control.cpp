@@ -269,6 +269,8 @@ void Control::settle() {
   if (settled_at_ == kNever) {
     if (!agreement_.has_joined() || (!stands && age < limits_.verdict)) return;
     settled_at_ = now_;
+    if (getenv("DBG")) { auto ms = [&](Time t) { return (int)((now_ - t) / std::chrono::milliseconds(1)); };
+      printf("node %d stands %d agreed %d raised %d stalled %d changed %d differed %d heard %d slow %d doubts %d decisions %d lag %d; ", node_.index, stands, agreement_.is_agreed(), ms(raised_at_), ms(agreement_.progressed_at()), ms(agreement_.changed_at()), ms(agreement_.differed_at()), ms(heard_at_), lease_.is_slow(), (int)ledger_.undecided().size(), (int)agreement_.decisions().size(), (int)(agreement_.lag()/std::chrono::milliseconds(1))); agreement_.dbg(now_); }
     ledger_.publish_verdict(agreement_.decisions());
     node_.status.is_agreed.store(agreement_.is_agreed());
     agreement_.withdraw(send);

@@ -9,6 +9,7 @@
 #include "base/silence.hpp"
 #include "failure/contacts.hpp"
 
+#define X(n) ([] { static const int vv = getenv(n) ? atoi(getenv(n)) : 0; return vv; }())
 namespace landfall {
 namespace {
 
@@ -124,7 +125,7 @@ void FailureAgreement::add(const StepId& id) {
 void FailureAgreement::learn(const VoteMessage& decision) {
   Fate& fate = fates_.at(decision.header.id);
   if (fate.decision) return;
-  fate = {decision, version_ + 1, fate.is_asked};
+  fate = {decision, version_ + 1, fate.is_asked, {}, fate.asked_by};
   state_.digest += hash_of(decision.header.id.context, decision.header.id.step, 1);
   on_change();
 }
@@ -224,7 +225,7 @@ void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time 
       if (from.news.insert(number).second) on_progress(progress_ + 1, now);
     } else if (item == Item::summary) {
       const std::optional<Summary> other = take<Summary>(alarm);
-      const std::optional<VerdictState> state = VerdictState::read(alarm, kMaxNodes);
+      const std::optional<VerdictState> state = VerdictState::read(alarm, X("A") ? nodes_ : kMaxNodes);
       if (!other || !state) return;
       if (other->serial > from.newest.serial) {
         const bool has_moved = other->echo > from.newest.echo || state->digest != from.digest;
@@ -244,6 +245,7 @@ void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time 
       const std::optional<StepId> id = take<StepId>(alarm);
       if (!id) return;
       ask(*id);
+      fates_.at(*id).asked_by.set(sender);
     } else if (item == Item::receipt) {
       const std::optional<StepId> id = take<StepId>(alarm);
       if (!id) return;
@@ -276,6 +278,14 @@ void FailureAgreement::on_state(const VerdictState& other) {
 bool FailureAgreement::poll(Time now, const Send& send) {
   if (now >= next_flood_) {
     for (auto& [node, contact] : contacts_) flood(node, contact, now, send);
+    for (int pass = 0; pass < 2; ++pass) {
+      auto& v = late_[pass];
+      if (!v.empty()) std::rotate(v.begin(), v.begin() + hash_of(++resends_) % v.size(), v.end());
+      if (X("S")) for (std::size_t i = v.size(); i > 1; --i) std::swap(v[i-1], v[hash_of(++resends_) % i]);
+    }
+    int left = X("G") ? X("G") : 1 << 30;
+    if (X("R")) { budget_ = std::min<double>(budget_ + X("R") * ((now - last_flood_) / std::chrono::duration<double>(1)), 4); left = budget_; }
+    for (auto& v : late_) { for (auto& [node, m] : v) if (left-- > 0) { send(node, m); budget_ -= 1; } v.clear(); }
     last_flood_ = now;
     next_flood_ = now + (refuses_latecomers_ ? kLastFloodPeriod : kFloodPeriod);
   }
@@ -321,6 +331,14 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
   };
   const bool gets_steps = is_present || asked_ <= kFewSteps || state_.holders == state_.members;
   if (differs && gets_steps) {
+    if (X("C") && (X("C") == 2 || repairs(contact))) {
+      const std::size_t t = turn;
+      for (int pass = 0; pass < 2; ++pass) {
+        turn = t;
+        if (pass == 1 && X("D") == 2) continue;
+        for (const auto& steps : write_steps([&](const Fate& f) { return is_due(f) && (pass == 0) == (!X("D") || !f.decision || f.asked_by.test(node)); }, !is_current)) late_[pass].push_back({node, steps});
+      }
+    } else
     for (const auto& steps : write_steps(is_due, !is_current)) send(node, steps);
     if (sends_all || !is_current) contact.steps_sent_with = contact.serial;
   }
@@ -334,7 +352,7 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
 
 /// Whether to make up for losses with more datagrams. They would only lengthen a queue.
 bool FailureAgreement::repairs(const Contact& contact) const {
-  return contact.is_lossy && !is_queued_ && lag_ < kLongestGap;
+  return !X("B") && contact.is_lossy && !is_queued_ && lag_ < kLongestGap;
 }
 
 /// Nobody reports the loss of a volunteered step in time, and under loss one try in a round trip is
@@ -377,7 +395,7 @@ void FailureAgreement::send_summary(int node, const Contact& contact, bool is_la
   append(message, bytes_of(Item::summary));
   append(message, bytes_of(Summary{contact.serial, contact.newest.serial, progress_, lag_ms,
                                    is_last, contact.is_lossy}));
-  state_.write(message, kMaxNodes);
+  state_.write(message, X("A") ? nodes_ : kMaxNodes);
   send(node, message);
 }
 

@@ -88,6 +88,7 @@ class FailureAgreement {
   /// Call with decisions(), before withdraw(). Nodes for which it is true give every step the same
   /// outcome, on any network. journal/agreed-verdict.md has the proof.
   bool is_agreed() const;
+  void dbg(Time now) const { printf("members %d fates %d contacts", (int)state_.members.count(), (int)fates_.size()); for (auto& [n, c] : contacts_) if (state_.members[n]) printf(" %d:%d%s", n, (int)((now - c.heard) / std::chrono::milliseconds(1)), c.is_lossy ? "L" : ""); puts(""); }
 
  private:
   /// Follows the steps in each flood to a contact, with the sender's VerdictState.
@@ -105,6 +106,7 @@ class FailureAgreement {
     int version = 0;  ///< That of the state which first had it so.
     bool is_asked = false;
     Nodes told_by{};  ///< The contacts that have sent the decision or its receipt.
+    Nodes asked_by{};
   };
 
   struct Memory {
@@ -185,6 +187,8 @@ class FailureAgreement {
   Duration lag_{};
   Time last_flood_;
   int resends_ = 0;
+  double budget_ = 0;
+  std::array<std::vector<std::pair<int, std::vector<std::byte>>>, 2> late_;
   Time next_flood_ = kNever;
 };
 
