@@ -29,7 +29,7 @@ constexpr Duration kQueuedFloodPeriod = 3 * kBeatPeriod;
 
 /// An alarm is a run of these, each followed by what it names. Steps that are sent for the first
 /// time follow `news`.
-enum class Item : std::uint8_t { cause, summary, question, decision, news, receipt };
+enum class Item : std::uint8_t { cause, summary, question, decision, news, receipt, doubt };
 
 }  // namespace
 
@@ -82,7 +82,7 @@ void FailureAgreement::raise(const Cause& cause, const std::vector<int>& in_touc
 void FailureAgreement::join(const std::vector<StepId>& undecided) {
   has_joined_ = true;
   own_doubts_ = undecided;
-  for (const StepId& id : undecided) ask(id);
+  for (const StepId& id : undecided) { ask(id); fates_.at(id).asked_by.set(self_); }
   on_change();
 }
 
@@ -147,7 +147,7 @@ bool FailureAgreement::listens_to(int node, Time now, Duration delay) const {
   const Contact& contact = contacts_.at(node);
   // Its first word may have had to wait for this node's alarm.
   const Duration trip = contact.newest.serial == 0 ? std::min(2 * delay, kLongestGap) : Duration{};
-  return !refuses_latecomers_ || now - contact.heard <= kLongestGap + trip;
+  return X("J") || !refuses_latecomers_ || now - contact.heard <= kLongestGap + trip;
 }
 
 void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay,
@@ -167,7 +167,7 @@ void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay
 
 void FailureAgreement::overhear(Hearsay& hearsay, Bytes alarm) {
   while (const std::optional<Item> item = take<Item>(alarm)) {
-    if (item == Item::question) {
+    if (item == Item::question || item == Item::doubt) {
       if (const std::optional<StepId> id = take<StepId>(alarm)) hearsay.try_emplace(*id);
     } else if (item == Item::decision) {
       const std::optional<VoteMessage> decision = VoteMessage::read(alarm);
@@ -232,7 +232,7 @@ void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time 
         if (has_moved && state->digest != state_.digest) progressed_at_ = now;
         // A shallow queue shows as nothing but loss, which repairs would add to. Only one end may
         // see a distance, since the clock of the other can lag by as much.
-        const bool has_missed = other->serial > from.newest.serial + 1 && !near_.test(sender);
+        const bool has_missed = other->serial > from.newest.serial + 1 && (X("N") || !near_.test(sender));
         from.is_lossy |= has_missed || other->is_lossy != 0;
         from.newest = *other;
         from.digest = state->digest;
@@ -241,11 +241,11 @@ void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time 
       on_progress(other->progress, now);
       on_state(*state);
       if (other->is_last != 0) state_.holders |= withdrawn_.set(sender);
-    } else if (item == Item::question) {
+    } else if (item == Item::question || item == Item::doubt) {
       const std::optional<StepId> id = take<StepId>(alarm);
       if (!id) return;
       ask(*id);
-      fates_.at(*id).asked_by.set(sender);
+      if (item == Item::doubt) fates_.at(*id).asked_by.set(sender);
     } else if (item == Item::receipt) {
       const std::optional<StepId> id = take<StepId>(alarm);
       if (!id) return;
@@ -278,16 +278,33 @@ void FailureAgreement::on_state(const VerdictState& other) {
 bool FailureAgreement::poll(Time now, const Send& send) {
   if (now >= next_flood_) {
     for (auto& [node, contact] : contacts_) flood(node, contact, now, send);
-    for (int pass = 0; pass < 2; ++pass) {
-      auto& v = late_[pass];
-      if (!v.empty()) std::rotate(v.begin(), v.begin() + hash_of(++resends_) % v.size(), v.end());
-      if (X("S")) for (std::size_t i = v.size(); i > 1; --i) std::swap(v[i-1], v[hash_of(++resends_) % i]);
+    if (X("R")) {
+      budget_ = std::min<double>(budget_ + X("R") * ((now - last_flood_) / std::chrono::duration<double>(1)), 4);
+      for (int tries = 0; budget_ > 0 && tries < std::ssize(contacts_); ) {
+        auto it = contacts_.upper_bound(last_repaired_); if (it == contacts_.end()) it = contacts_.begin();
+        auto& [node, c] = *it; last_repaired_ = node; ++tries;
+        if (!repairs(c) || c.digest == state_.digest || withdrawn_[node]) continue;
+        std::vector<std::byte> m;
+        for (int pass = X("Q") ? 0 : 1; pass < 2 && m.empty(); ++pass) {
+        if (pass == 1 && X("Q") == 2 && (budget_ < 2)) break;
+        auto f = fates_.upper_bound(c.cursor);
+        for (std::size_t n = 0; n < fates_.size(); ++n, ++f) {
+          if (f == fates_.end()) f = fates_.begin();
+          const Fate& fate = f->second;
+          if (fate.told_by[node]) continue;
+          if (pass == 0 && !(fate.decision && fate.asked_by[node])) continue;
+          std::vector<std::byte> item;
+          append(item, bytes_of(fate.decision ? Item::decision : fate.asked_by[self_] ? Item::doubt : Item::question));
+          if (fate.decision) fate.decision->write(item); else append(item, bytes_of(f->first));
+          if (!m.empty() && m.size() + item.size() > most_bytes_) break;
+          append(m, item); c.cursor = f->first;
+        }}
+        if (m.empty()) continue;
+        send(node, m); budget_ -= (m.size() + 124) / 1280.0; tries = 0;
+      }
     }
-    int left = X("G") ? X("G") : 1 << 30;
-    if (X("R")) { budget_ = std::min<double>(budget_ + X("R") * ((now - last_flood_) / std::chrono::duration<double>(1)), 4); left = budget_; }
-    for (auto& v : late_) { for (auto& [node, m] : v) if (left-- > 0) { send(node, m); budget_ -= 1; } v.clear(); }
     last_flood_ = now;
-    next_flood_ = now + (refuses_latecomers_ ? kLastFloodPeriod : kFloodPeriod);
+    next_flood_ = now + (refuses_latecomers_ && !X("P") ? kLastFloodPeriod : kFloodPeriod);
   }
   if (state_.holders != state_.members && !is_left_out_) return false;
   stands_since_ = std::min(stands_since_, now);
@@ -298,10 +315,11 @@ bool FailureAgreement::poll(Time now, const Send& send) {
 /// link.
 void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& send) {
   const Summary& newest = contact.newest;
+  if (X("Y") && repairs(contact) && now - contact.sent < std::chrono::milliseconds(X("Y"))) return;
   const bool is_current = contact.version_sent == version_;
   // Floods for a dead node would hold up the others' on a slow link, where nobody could see why.
   const bool is_present = contact.has_spoken || state_.members.test(node);
-  const std::uint32_t window = repairs(contact) ? kMostUnansweredUnderLoss : kMostUnanswered;
+  const std::uint32_t window = repairs(contact) ? X("W") ? X("W") : kMostUnansweredUnderLoss : kMostUnanswered;
   const bool is_answering = contact.serial - newest.echo < (is_present ? window : 1);
   const Duration gap = is_current && is_queued_ ? kQueuedFloodPeriod : kBeatPeriod;
   // The first echo tells a contact behind a queue that it is not cut off.
@@ -318,27 +336,21 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
   }
   const bool differs = contact.digest != state_.digest;
   const bool has_lost_some = is_current && newest.echo >= contact.steps_sent_with;
-  const bool sends_all = has_lost_some || fates_.size() <= kFewSteps;
+  const bool sends_all = (has_lost_some && !(X("L") && repairs(contact))) || fates_.size() <= kFewSteps;
   // A node that only seems dead needs the steps in doubt, to follow the verdict: many once that
   // stands.
   std::size_t turn = contact.serial;
   const std::size_t period = differs ? floods_per_repeat(node, contact) : 0;
   const auto is_due = [&](const Fate& fate) {
-    const bool has_turn = period != 0 && ++turn % period == 0;
+    const bool needs = !fate.decision ? (X("H") < 2 || fate.asked_by[self_]) : fate.asked_by[node];
+    const bool has_turn = period != 0 && (!X("H") || !repairs(contact) || needs) && (!X("T") || !fate.told_by[node]) && ++turn % period == 0;
+    if (X("K") && fate.decision && !needs && contact.is_lossy && fates_.size() > kFewSteps && !has_turn) return false;
     if (fate.told_by.test(node) || !(is_present || fate.is_asked)) return false;
     return sends_all || fate.version > contact.version_sent || has_turn ||
            (fate.is_asked && asked_ <= kFewSteps);
   };
   const bool gets_steps = is_present || asked_ <= kFewSteps || state_.holders == state_.members;
   if (differs && gets_steps) {
-    if (X("C") && (X("C") == 2 || repairs(contact))) {
-      const std::size_t t = turn;
-      for (int pass = 0; pass < 2; ++pass) {
-        turn = t;
-        if (pass == 1 && X("D") == 2) continue;
-        for (const auto& steps : write_steps([&](const Fate& f) { return is_due(f) && (pass == 0) == (!X("D") || !f.decision || f.asked_by.test(node)); }, !is_current)) late_[pass].push_back({node, steps});
-      }
-    } else
     for (const auto& steps : write_steps(is_due, !is_current)) send(node, steps);
     if (sends_all || !is_current) contact.steps_sent_with = contact.serial;
   }
@@ -359,12 +371,14 @@ bool FailureAgreement::repairs(const Contact& contact) const {
 /// too few. So steps are repeated in turn, a few datagrams at once. Zero if they are not.
 std::size_t FailureAgreement::floods_per_repeat(int node, const Contact& contact) const {
   if (!repairs(contact)) return volunteered_ == 0 ? 0 : divide_up(fates_.size(), kFewSteps);
+  if (X("R")) return 0;
   std::size_t bytes = 0;
   for (const auto& [id, fate] : fates_) {
     if (fate.told_by.test(node)) continue;
+    if (X("H") && fate.decision && !fate.asked_by[node]) continue;
     bytes += fate.decision ? sizeof(VoteHeader) + fate.decision->values.size() : sizeof id;
   }
-  return divide_up(bytes, kFewSteps * most_bytes_);
+  return divide_up(bytes, (X("G") ? X("G") : kFewSteps) * most_bytes_);
 }
 
 /// They leave the repeats to the decisions that are still missing.
@@ -405,7 +419,7 @@ std::vector<std::vector<std::byte>> FailureAgreement::write_steps(
   for (const auto& [id, fate] : fates_) {
     if (!is_due(fate)) continue;
     std::vector<std::byte> item;
-    append(item, bytes_of(fate.decision ? Item::decision : Item::question));
+    append(item, bytes_of(fate.decision ? Item::decision : fate.asked_by[self_] ? Item::doubt : Item::question));
     if (fate.decision) {
       fate.decision->write(item);
     } else {

@@ -124,6 +124,7 @@ class FailureAgreement {
     std::uint32_t steps_sent_with = 0;  ///< The serial of the last flood that had steps.
     int version_sent = 0;
     Summary newest{};
+    StepId cursor;
     std::uint64_t digest = 0;      ///< Of the state that came with `newest`.
     std::set<std::uint64_t> news;  ///< The numbers of its alarms that had any.
     std::set<StepId> receipts;     ///< For its decisions since the last flood.
@@ -187,6 +188,7 @@ class FailureAgreement {
   Duration lag_{};
   Time last_flood_;
   int resends_ = 0;
+  int last_repaired_ = 0;
   double budget_ = 0;
   std::array<std::vector<std::pair<int, std::vector<std::byte>>>, 2> late_;
   Time next_flood_ = kNever;
