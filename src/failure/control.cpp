@@ -22,8 +22,6 @@ constexpr Duration kQuickEcho = std::chrono::milliseconds(50);
 /// Heartbeats and alarms must pass a path that drops large datagrams.
 /// Only the commit of the very largest reductions is larger, and travels in fragments.
 constexpr std::size_t kLargestPayload = max_payload(kSmallestMtu);
-/// Just enough for an alarm's summary. So where members hear each other, their steps get through.
-constexpr int kLastResortMtu = 408;
 
 }  // namespace
 
@@ -66,7 +64,6 @@ void Control::receive(Bytes bytes, Duration waited) {
     heard_at_ = now_;
     if (header.kind == Kind::alarm) return on_alarm(sender, payload, delay, header.number);
     if (!lease_.on_heartbeat(sender, payload, waited)) return counts_.rejected.add();
-    if (lease_.overload().is_near(sender)) agreement_.note_near(sender);
     if (agreement_.raised()) agreement_.add_contact(sender);
     return;
   }
@@ -219,11 +216,11 @@ Duration Control::verdict_age() const {
 }
 
 /// The fault may be a path that drops all but small datagrams. Fragments are lost more easily, so
-/// a verdict that drags on tries them and whole datagrams in turn.
+/// a verdict that brings no news tries them and whole datagrams in turn.
 int Control::alarm_mtu() const {
   const Duration turn = kLongestFloodGap + 2 * lease_.queue();
-  static const bool f = getenv("F"); if (f) return kSmallestMtu;
-  return (now_ - raised_at_) / turn % 2 == 0 ? kSmallestMtu : kLastResortMtu;
+  return (now_ - agreement_.changed_at()) / turn % 2 == 0 ? kSmallestMtu
+                                                          : FailureAgreement::kLastResortMtu;
 }
 
 void Control::show_age() {
@@ -270,8 +267,6 @@ void Control::settle() {
   if (settled_at_ == kNever) {
     if (!agreement_.has_joined() || (!stands && age < limits_.verdict)) return;
     settled_at_ = now_;
-    if (getenv("DBG")) { auto ms = [&](Time t) { return (int)((now_ - t) / std::chrono::milliseconds(1)); };
-      printf("node %d stands %d agreed %d raised %d stalled %d changed %d differed %d heard %d slow %d doubts %d decisions %d lag %d; ", node_.index, stands, agreement_.is_agreed(), ms(raised_at_), ms(agreement_.progressed_at()), ms(agreement_.changed_at()), ms(agreement_.differed_at()), ms(heard_at_), lease_.is_slow(), (int)ledger_.undecided().size(), (int)agreement_.decisions().size(), (int)(agreement_.lag()/std::chrono::milliseconds(1))); agreement_.dbg(now_); }
     ledger_.publish_verdict(agreement_.decisions());
     node_.status.is_agreed.store(agreement_.is_agreed());
     agreement_.withdraw(send);

@@ -8,8 +8,8 @@
 #include "base/hash.hpp"
 #include "base/silence.hpp"
 #include "failure/contacts.hpp"
+#include "transport/udp/wire.hpp"
 
-#define X(n) ([] { static const int vv = getenv(n) ? atoi(getenv(n)) : 0; return vv; }())
 namespace landfall {
 namespace {
 
@@ -26,10 +26,31 @@ constexpr std::uint32_t kMostUnansweredUnderLoss = 40;
 /// More repeats would keep a long queue from draining, and the answer that ends the verdict must
 /// pass it too.
 constexpr Duration kQueuedFloodPeriod = 3 * kBeatPeriod;
+/// A slow port with a short queue drops what exceeds its rate, so unpaced repairs would cause the
+/// loss that they answer. Slower ones make errors late at 40% loss: journal/agreed-verdict.md.
+constexpr Duration kRepairTimePerByte = std::chrono::microseconds(3);
+constexpr std::size_t kHeaderBytes = kIpAndUdpHeaders + sizeof(Header);
 
 /// An alarm is a run of these, each followed by what it names. Steps that are sent for the first
 /// time follow `news`.
-enum class Item : std::uint8_t { cause, summary, question, decision, news, receipt, doubt };
+enum class Item : std::uint8_t { cause, summary, question, decision, news, receipt };
+
+std::vector<std::byte> write_step(const StepId& id, const std::optional<VoteMessage>& decision) {
+  std::vector<std::byte> item;
+  append(item, bytes_of(decision ? Item::decision : Item::question));
+  if (decision) {
+    decision->write(item);
+  } else {
+    append(item, bytes_of(id));
+  }
+  return item;
+}
+
+/// Goes round a map or set that is not empty.
+auto next_after(auto& map, const auto& key) {
+  const auto next = map.upper_bound(key);
+  return next != map.end() ? next : map.begin();
+}
 
 }  // namespace
 
@@ -82,7 +103,7 @@ void FailureAgreement::raise(const Cause& cause, const std::vector<int>& in_touc
 void FailureAgreement::join(const std::vector<StepId>& undecided) {
   has_joined_ = true;
   own_doubts_ = undecided;
-  for (const StepId& id : undecided) { ask(id); fates_.at(id).asked_by.set(self_); }
+  for (const StepId& id : undecided) ask(id);
   on_change();
 }
 
@@ -125,7 +146,7 @@ void FailureAgreement::add(const StepId& id) {
 void FailureAgreement::learn(const VoteMessage& decision) {
   Fate& fate = fates_.at(decision.header.id);
   if (fate.decision) return;
-  fate = {decision, version_ + 1, fate.is_asked, {}, fate.asked_by};
+  fate = {decision, version_ + 1, fate.is_asked};
   state_.digest += hash_of(decision.header.id.context, decision.header.id.step, 1);
   on_change();
 }
@@ -147,7 +168,7 @@ bool FailureAgreement::listens_to(int node, Time now, Duration delay) const {
   const Contact& contact = contacts_.at(node);
   // Its first word may have had to wait for this node's alarm.
   const Duration trip = contact.newest.serial == 0 ? std::min(2 * delay, kLongestGap) : Duration{};
-  return X("J") || !refuses_latecomers_ || now - contact.heard <= kLongestGap + trip;
+  return !refuses_latecomers_ || now - contact.heard <= kLongestGap + trip;
 }
 
 void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay,
@@ -167,7 +188,7 @@ void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay
 
 void FailureAgreement::overhear(Hearsay& hearsay, Bytes alarm) {
   while (const std::optional<Item> item = take<Item>(alarm)) {
-    if (item == Item::question || item == Item::doubt) {
+    if (item == Item::question) {
       if (const std::optional<StepId> id = take<StepId>(alarm)) hearsay.try_emplace(*id);
     } else if (item == Item::decision) {
       const std::optional<VoteMessage> decision = VoteMessage::read(alarm);
@@ -215,6 +236,12 @@ void FailureAgreement::on_progress(std::uint32_t progress, Time now) {
   progressed_at_ = changed_at_ = now;
 }
 
+void FailureAgreement::on_motion(std::uint32_t motion, Time now) {
+  if (motion <= motion_) return;
+  motion_ = motion;
+  progressed_at_ = now;
+}
+
 void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time now) {
   Contact& from = contacts_.at(sender);
   while (const std::optional<Item> item = take<Item>(alarm)) {
@@ -225,27 +252,26 @@ void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time 
       if (from.news.insert(number).second) on_progress(progress_ + 1, now);
     } else if (item == Item::summary) {
       const std::optional<Summary> other = take<Summary>(alarm);
-      const std::optional<VerdictState> state = VerdictState::read(alarm, X("A") ? nodes_ : kMaxNodes);
+      const std::optional<VerdictState> state = VerdictState::read(alarm, nodes_);
       if (!other || !state) return;
       if (other->serial > from.newest.serial) {
         const bool has_moved = other->echo > from.newest.echo || state->digest != from.digest;
-        if (has_moved && state->digest != state_.digest) progressed_at_ = now;
-        // A shallow queue shows as nothing but loss, which repairs would add to. Only one end may
-        // see a distance, since the clock of the other can lag by as much.
-        const bool has_missed = other->serial > from.newest.serial + 1 && (X("N") || !near_.test(sender));
-        from.is_lossy |= has_missed || other->is_lossy != 0;
+        if (has_moved && state->digest != state_.digest) on_motion(motion_ + 1, now);
+        from.is_lossy |= other->serial > from.newest.serial + 1 || other->is_lossy != 0;
         from.newest = *other;
         from.digest = state->digest;
       }
       lag_ = std::max<Duration>(lag_, std::chrono::milliseconds(other->lag_ms));
       on_progress(other->progress, now);
+      on_motion(other->motion, now);
       on_state(*state);
       if (other->is_last != 0) state_.holders |= withdrawn_.set(sender);
-    } else if (item == Item::question || item == Item::doubt) {
+      return;  // Only padding follows.
+    } else if (item == Item::question) {
       const std::optional<StepId> id = take<StepId>(alarm);
       if (!id) return;
       ask(*id);
-      if (item == Item::doubt) fates_.at(*id).asked_by.set(sender);
+      if (fates_.at(*id).decision) from.wanted.insert(*id);
     } else if (item == Item::receipt) {
       const std::optional<StepId> id = take<StepId>(alarm);
       if (!id) return;
@@ -278,33 +304,12 @@ void FailureAgreement::on_state(const VerdictState& other) {
 bool FailureAgreement::poll(Time now, const Send& send) {
   if (now >= next_flood_) {
     for (auto& [node, contact] : contacts_) flood(node, contact, now, send);
-    if (X("R")) {
-      budget_ = std::min<double>(budget_ + X("R") * ((now - last_flood_) / std::chrono::duration<double>(1)), 4);
-      for (int tries = 0; budget_ > 0 && tries < std::ssize(contacts_); ) {
-        auto it = contacts_.upper_bound(last_repaired_); if (it == contacts_.end()) it = contacts_.begin();
-        auto& [node, c] = *it; last_repaired_ = node; ++tries;
-        if (!repairs(c) || c.digest == state_.digest || withdrawn_[node]) continue;
-        std::vector<std::byte> m;
-        for (int pass = X("Q") ? 0 : 1; pass < 2 && m.empty(); ++pass) {
-        if (pass == 1 && X("Q") == 2 && (budget_ < 2)) break;
-        auto f = fates_.upper_bound(c.cursor);
-        for (std::size_t n = 0; n < fates_.size(); ++n, ++f) {
-          if (f == fates_.end()) f = fates_.begin();
-          const Fate& fate = f->second;
-          if (fate.told_by[node]) continue;
-          if (pass == 0 && !(fate.decision && fate.asked_by[node])) continue;
-          std::vector<std::byte> item;
-          append(item, bytes_of(fate.decision ? Item::decision : fate.asked_by[self_] ? Item::doubt : Item::question));
-          if (fate.decision) fate.decision->write(item); else append(item, bytes_of(f->first));
-          if (!m.empty() && m.size() + item.size() > most_bytes_) break;
-          append(m, item); c.cursor = f->first;
-        }}
-        if (m.empty()) continue;
-        send(node, m); budget_ -= (m.size() + 124) / 1280.0; tries = 0;
-      }
-    }
+    repair(now, send);
     last_flood_ = now;
-    next_flood_ = now + (refuses_latecomers_ && !X("P") ? kLastFloodPeriod : kFloodPeriod);
+    // Under loss, faster summaries alone could fill a slow port.
+    const bool is_paced =
+        std::ranges::any_of(contacts_, [&](const auto& entry) { return repairs(entry.second); });
+    next_flood_ = now + (refuses_latecomers_ && !is_paced ? kLastFloodPeriod : kFloodPeriod);
   }
   if (state_.holders != state_.members && !is_left_out_) return false;
   stands_since_ = std::min(stands_since_, now);
@@ -315,11 +320,10 @@ bool FailureAgreement::poll(Time now, const Send& send) {
 /// link.
 void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& send) {
   const Summary& newest = contact.newest;
-  if (X("Y") && repairs(contact) && now - contact.sent < std::chrono::milliseconds(X("Y"))) return;
   const bool is_current = contact.version_sent == version_;
   // Floods for a dead node would hold up the others' on a slow link, where nobody could see why.
   const bool is_present = contact.has_spoken || state_.members.test(node);
-  const std::uint32_t window = repairs(contact) ? X("W") ? X("W") : kMostUnansweredUnderLoss : kMostUnanswered;
+  const std::uint32_t window = repairs(contact) ? kMostUnansweredUnderLoss : kMostUnanswered;
   const bool is_answering = contact.serial - newest.echo < (is_present ? window : 1);
   const Duration gap = is_current && is_queued_ ? kQueuedFloodPeriod : kBeatPeriod;
   // The first echo tells a contact behind a queue that it is not cut off.
@@ -336,15 +340,15 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
   }
   const bool differs = contact.digest != state_.digest;
   const bool has_lost_some = is_current && newest.echo >= contact.steps_sent_with;
-  const bool sends_all = (has_lost_some && !(X("L") && repairs(contact))) || fates_.size() <= kFewSteps;
+  const bool sends_all = has_lost_some || fates_.size() <= kFewSteps;
   // A node that only seems dead needs the steps in doubt, to follow the verdict: many once that
   // stands.
   std::size_t turn = contact.serial;
-  const std::size_t period = differs ? floods_per_repeat(node, contact) : 0;
+  // Nobody reports the loss of a volunteered step in time, so a few go with each flood in turn.
+  const std::size_t period =
+      volunteered_ == 0 || repairs(contact) ? 0 : divide_up(fates_.size(), kFewSteps);
   const auto is_due = [&](const Fate& fate) {
-    const bool needs = !fate.decision ? (X("H") < 2 || fate.asked_by[self_]) : fate.asked_by[node];
-    const bool has_turn = period != 0 && (!X("H") || !repairs(contact) || needs) && (!X("T") || !fate.told_by[node]) && ++turn % period == 0;
-    if (X("K") && fate.decision && !needs && contact.is_lossy && fates_.size() > kFewSteps && !has_turn) return false;
+    const bool has_turn = period != 0 && ++turn % period == 0;
     if (fate.told_by.test(node) || !(is_present || fate.is_asked)) return false;
     return sends_all || fate.version > contact.version_sent || has_turn ||
            (fate.is_asked && asked_ <= kFewSteps);
@@ -364,21 +368,46 @@ void FailureAgreement::flood(int node, Contact& contact, Time now, const Send& s
 
 /// Whether to make up for losses with more datagrams. They would only lengthen a queue.
 bool FailureAgreement::repairs(const Contact& contact) const {
-  return !X("B") && contact.is_lossy && !is_queued_ && lag_ < kLongestGap;
+  return contact.is_lossy && !is_queued_ && lag_ < kLongestGap;
 }
 
-/// Nobody reports the loss of a volunteered step in time, and under loss one try in a round trip is
-/// too few. So steps are repeated in turn, a few datagrams at once. Zero if they are not.
-std::size_t FailureAgreement::floods_per_repeat(int node, const Contact& contact) const {
-  if (!repairs(contact)) return volunteered_ == 0 ? 0 : divide_up(fates_.size(), kFewSteps);
-  if (X("R")) return 0;
-  std::size_t bytes = 0;
-  for (const auto& [id, fate] : fates_) {
-    if (fate.told_by.test(node)) continue;
-    if (X("H") && fate.decision && !fate.asked_by[node]) continue;
-    bytes += fate.decision ? sizeof(VoteHeader) + fate.decision->values.size() : sizeof id;
+/// Under loss, one try in a round trip is too few. So the contacts that lack steps get them again,
+/// a datagram for each in turn, at one pace for all.
+void FailureAgreement::repair(Time now, const Send& send) {
+  next_repair_ = std::max(next_repair_, now - kFloodPeriod);
+  for (std::size_t passed = 0; next_repair_ < now && passed++ < contacts_.size();) {
+    auto& [node, contact] = *next_after(contacts_, last_repaired_);
+    last_repaired_ = node;
+    if (!repairs(contact) || contact.digest == state_.digest || withdrawn_.test(node)) continue;
+    const std::vector<std::byte> steps = write_repeats(node, contact);
+    if (steps.empty()) continue;
+    send(node, steps);
+    next_repair_ += (kHeaderBytes + steps.size()) * kRepairTimePerByte;
+    passed = 0;
   }
-  return divide_up(bytes, (X("G") ? X("G") : kFewSteps) * most_bytes_);
+}
+
+/// One datagram of the decisions that `node` has asked for, or else of any steps that it may lack.
+std::vector<std::byte> FailureAgreement::write_repeats(int node, Contact& contact) const {
+  std::vector<std::byte> message;
+  const auto take_in = [&](const StepId& id) {
+    const Fate& fate = fates_.at(id);
+    if (fate.told_by.test(node)) return true;
+    const std::vector<std::byte> item = write_step(id, fate.decision);
+    if (!message.empty() && message.size() + item.size() > most_bytes_) return false;
+    return append(message, item), true;
+  };
+  while (!contact.wanted.empty()) {
+    const auto next = next_after(contact.wanted, contact.last_wanted);
+    if (!take_in(*next)) break;
+    contact.last_wanted = contact.wanted.extract(next).value();
+  }
+  for (std::size_t left = message.empty() ? fates_.size() : 0; left > 0; --left) {
+    const StepId& next = next_after(fates_, contact.last_repeated)->first;
+    if (!take_in(next)) break;
+    contact.last_repeated = next;
+  }
+  return message;
 }
 
 /// They leave the repeats to the decisions that are still missing.
@@ -407,9 +436,12 @@ void FailureAgreement::send_summary(int node, const Contact& contact, bool is_la
       std::min<std::int64_t>(lag_ / std::chrono::milliseconds(1), UINT16_MAX));
   std::vector<std::byte> message;
   append(message, bytes_of(Item::summary));
-  append(message, bytes_of(Summary{contact.serial, contact.newest.serial, progress_, lag_ms,
-                                   is_last, contact.is_lossy}));
-  state_.write(message, X("A") ? nodes_ : kMaxNodes);
+  append(message, bytes_of(Summary{contact.serial, contact.newest.serial, progress_, motion_,
+                                   lag_ms, is_last, contact.is_lossy}));
+  state_.write(message, nodes_);
+  // An echo must show that the path takes the fragments of steps.
+  if (contact.newest.echo == 0)
+    message.resize(std::max(message.size(), kLastResortMtu - kHeaderBytes));
   send(node, message);
 }
 
@@ -418,13 +450,7 @@ std::vector<std::vector<std::byte>> FailureAgreement::write_steps(
   std::vector<std::vector<std::byte>> messages;
   for (const auto& [id, fate] : fates_) {
     if (!is_due(fate)) continue;
-    std::vector<std::byte> item;
-    append(item, bytes_of(fate.decision ? Item::decision : fate.asked_by[self_] ? Item::doubt : Item::question));
-    if (fate.decision) {
-      fate.decision->write(item);
-    } else {
-      append(item, bytes_of(id));
-    }
+    const std::vector<std::byte> item = write_step(id, fate.decision);
     if (messages.empty() || messages.back().size() + item.size() > most_bytes_) {
       messages.emplace_back();
       if (are_new) append(messages.back(), bytes_of(Item::news));

@@ -32,14 +32,14 @@ class FailureAgreement {
   /// Short-lived teams leave any number of decisions, among which those that matter would be lost.
   static constexpr std::size_t kManySteps = 512;
 
+  /// Just enough for the summary of 1,024 nodes. Steps can be cut to it.
+  static constexpr int kLastResortMtu = 408;
+
   FailureAgreement(const JobMap& job, int self, std::size_t most_bytes);
 
   /// Keeps a decision for as long as another engine could still be waiting for it.
   void remember(const VoteMessage& decision, Time now);
   void forget_older_than(Time time);
-
-  /// The path from `node` is short, so whatever delays its floods is a queue.
-  void note_near(int node) { near_.set(node); }
 
   std::optional<Cause> cause_in(Bytes alarm) const;
   void raise(const Cause& cause, const std::vector<int>& in_touch, Time now);
@@ -88,7 +88,6 @@ class FailureAgreement {
   /// Call with decisions(), before withdraw(). Nodes for which it is true give every step the same
   /// outcome, on any network. journal/agreed-verdict.md has the proof.
   bool is_agreed() const;
-  void dbg(Time now) const { printf("members %d fates %d contacts", (int)state_.members.count(), (int)fates_.size()); for (auto& [n, c] : contacts_) if (state_.members[n]) printf(" %d:%d%s", n, (int)((now - c.heard) / std::chrono::milliseconds(1)), c.is_lossy ? "L" : ""); puts(""); }
 
  private:
   /// Follows the steps in each flood to a contact, with the sender's VerdictState.
@@ -96,6 +95,7 @@ class FailureAgreement {
     std::uint32_t serial;
     std::uint32_t echo;  ///< The newest serial from that contact.
     std::uint32_t progress;
+    std::uint32_t motion;
     std::uint16_t lag_ms;
     std::uint8_t is_last;   ///< 1 if the sender has settled.
     std::uint8_t is_lossy;  ///< See Contact.
@@ -106,7 +106,6 @@ class FailureAgreement {
     int version = 0;  ///< That of the state which first had it so.
     bool is_asked = false;
     Nodes told_by{};  ///< The contacts that have sent the decision or its receipt.
-    Nodes asked_by{};
   };
 
   struct Memory {
@@ -117,14 +116,16 @@ class FailureAgreement {
   struct Contact {
     bool has_spoken = false;
     bool has_echo = false;
-    bool is_lossy = false;  ///< Either end has missed a flood of the other, over a distance.
+    bool is_lossy = false;  ///< Either end has missed a flood of the other.
     Time heard;
     Time sent;
     std::uint32_t serial = 0;
     std::uint32_t steps_sent_with = 0;  ///< The serial of the last flood that had steps.
     int version_sent = 0;
+    StepId last_repeated;
+    StepId last_wanted;
+    std::set<StepId> wanted;  ///< Decided steps that it has asked about since their last repair.
     Summary newest{};
-    StepId cursor;
     std::uint64_t digest = 0;      ///< Of the state that came with `newest`.
     std::set<std::uint64_t> news;  ///< The numbers of its alarms that had any.
     std::set<StepId> receipts;     ///< For its decisions since the last flood.
@@ -139,6 +140,7 @@ class FailureAgreement {
   bool listens_to(int node, Time now, Duration delay) const;
   void read(int sender, Bytes alarm, std::uint64_t number, Time now);
   void on_progress(std::uint32_t progress, Time now);
+  void on_motion(std::uint32_t motion, Time now);
   void on_state(const VerdictState& other);
   void add(const StepId& id);
   void ask(const StepId& id);
@@ -147,7 +149,8 @@ class FailureAgreement {
   void flood_soon();
   void flood(int node, Contact& contact, Time now, const Send& send);
   bool repairs(const Contact& contact) const;
-  std::size_t floods_per_repeat(int node, const Contact& contact) const;
+  void repair(Time now, const Send& send);
+  std::vector<std::byte> write_repeats(int node, Contact& contact) const;
   void send_receipts(int node, const Contact& contact, const Send& send) const;
   void send_summary(int node, const Contact& contact, bool is_last, const Send& send) const;
   std::vector<std::vector<std::byte>> write_steps(const std::function<bool(const Fate&)>& is_due,
@@ -157,8 +160,7 @@ class FailureAgreement {
   int self_;
   std::size_t most_bytes_;
   std::map<int, Contact> contacts_;
-  bool relays_;  ///< Not all nodes are each other's contacts.
-  Nodes near_;
+  bool relays_;                 ///< Not all nodes are each other's contacts.
   std::list<Memory> memories_;  ///< The newest first.
   /// By context: nobody is two steps behind.
   std::map<std::uint64_t, std::list<Memory>::iterator> last_decisions_;
@@ -182,16 +184,17 @@ class FailureAgreement {
   Time stands_since_ = kNever;
   /// Counts on with each piece of news for any member, of which there are only so many.
   std::uint32_t progress_ = 0;
+  /// Counts on whenever a member is seen on its way to the same state, so that all wait for it.
+  std::uint32_t motion_ = 0;
   Time progressed_at_;
   Time changed_at_;
   Time differed_at_;
   Duration lag_{};
   Time last_flood_;
   int resends_ = 0;
-  int last_repaired_ = 0;
-  double budget_ = 0;
-  std::array<std::vector<std::pair<int, std::vector<std::byte>>>, 2> late_;
   Time next_flood_ = kNever;
+  Time next_repair_;
+  int last_repaired_ = 0;  ///< A contact.
 };
 
 }  // namespace landfall

@@ -23,8 +23,6 @@ constexpr Duration kLongestHeadStart = Counts::kLate + kLongestBurst + kLongestL
 constexpr Duration kLongestOverrunLull = std::chrono::seconds(2);
 /// A decision that takes longer may miss a verdict that the lease has left only 0.2 s for.
 constexpr Duration kDistant = std::chrono::milliseconds(150);
-/// On a shorter path a verdict's usual floods fill a round trip, and asking again is quick.
-constexpr Duration kNear = std::chrono::milliseconds(30);
 
 }  // namespace
 
@@ -54,7 +52,6 @@ bool Overload::on_heartbeat(int node, Time sent, Duration delay, bool sender_hea
   Way& way = ways_[node];
   if (sent <= way.newest_sent) return false;
   way.newest_sent = sent;
-  way.is_near = delay < kNear;
   const Time now = clock_.now();
   if (now - std::exchange(way.last_arrival, now) > kLongestLull || delay < kDistant)
     way.slow_since = now;
@@ -63,11 +60,6 @@ bool Overload::on_heartbeat(int node, Time sent, Duration delay, bool sender_hea
   if (delay >= Counts::kLate) way.late_until = now + kLongestLull;
   if (sender_hears_late && hears_late()) news_.long_until = news_.distant_until + kLongestLull;
   return true;
-}
-
-bool Overload::is_near(int node) const {
-  const auto way = ways_.find(node);
-  return way != ways_.end() && way->second.is_near;
 }
 
 bool Overload::hears_late() const {

@@ -57,8 +57,6 @@ class Overload {
   bool is_congested() const { return wall() < news_.congested_until; }
   bool is_distant() const { return clock_.now() < news_.distant_until; }
   bool is_long() const { return clock_.now() < news_.long_until; }
-  /// Whether the newest heartbeat of `node` came quickly.
-  bool is_near(int node) const;
   /// Whether the heartbeats of several contacts keep coming late.
   bool hears_late() const;
   bool is_at_standstill() const { return clock_.now() > news_.working_until + queue(); }
@@ -85,7 +83,6 @@ class Overload {
     Time last_arrival;
     Time slow_since;
     Time late_until;
-    bool is_near = false;
   };
 
   Time wall() const { return clock_.reading().wall; }

@@ -882,8 +882,8 @@ std::span<const Suite> suites() {
   // journal/bugs.
   static constexpr Suite::Known kLate = {"had no error"};
   static constexpr Suite::Known kLateOrWrong = {kLate[0], "was given the wrong cause"};
-  static constexpr Suite::Known kLateWrongOrSplit = {kLate[0], kLateOrWrong[1],
-                                                     "(barrier) succeeded on rank 0 but failed"};
+  static constexpr Suite::Known kLateWrongOrSplit = {
+      kLate[0], kLateOrWrong[1], "P6: call 2 (barrier) succeeded on rank 0 but failed"};
   static constexpr Suite::Known kEnds = {"P7: rank"};
   static constexpr auto kSuites = std::to_array<Suite>({
       {"large", 24, run_large},
@@ -924,7 +924,7 @@ std::span<const Suite> suites() {
       {"slow_port_pause", 2000, run_slow_port_pause},
       {"slow_verdict", 2000, run_slow_verdict},
       {"lossy_verdict", 2000, run_lossy_verdict, kLate, 80, 6s},
-      {"shallow_verdict", 1000, run_shallow_verdict, kLate, 1000},
+      {"shallow_verdict", 1000, run_shallow_verdict, kLate, 700, 45s},
       {"long_path", 5000, run_long_path},
       {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
       {"long_confirmation", 3000, run_long_confirmation},

@@ -244,45 +244,38 @@ TEST(VerdictState, KeepsItsSetsApartOnTheWire) {
   }
 }
 
-/// How many alarms node 0 sends in 0.6 s to a node whose heartbeats took `delay`, and of whose
-/// floods only the first and the third arrive.
-std::size_t alarms_after_a_loss(Duration delay) {
-  FakeNode fake(0, 3);
-  Control control(fake.node, fake.uplink, fake.now);
-  std::uint64_t number = 0;
-  const auto seal = [&](int from, Kind kind, Bytes payload) {
-    const auto stamp = QueueMeter::wall_stamp(fake.status, fake.now - delay);
-    return fake.sealed(from, kControl, {.kind = kind, .number = ++number, .wall_stamp = stamp},
-                       payload);
-  };
-  const Time started = fake.now;
-  for (int left = 10; left > 0; --left) {
-    fake.now += kBeatPeriod;
-    fake.beat();
-    const Time sent{fake.now - started - delay};
-    const Time wall = fake.now + fake.status.wall_offset.load() - delay;
-    const std::vector<Heartbeat::Entry> table(3, 0);
-    const Heartbeat::Head head{{sent, wall}, sent, {}, 0, 1, 0, 0};
-    fake.pass(control, {seal(1, Kind::heartbeat, Heartbeat::write(head, table, 1024)[0])});
+/// Node 0 has 60 large decisions. Its contacts ask for them, get none, and lose every other flood.
+TEST(LossyVerdict, RepairsAtOnePaceForAllContacts) {
+  FakeNode fake(0, 8);
+  std::vector<FailureAgreement> engines;
+  std::vector<StepId> steps;
+  for (std::uint64_t context = 1; context <= 60; ++context) steps.push_back({context, 1});
+  for (int node = 0; node < 8; ++node) {
+    FailureAgreement& engine = engines.emplace_back(fake.job, node, 1024);
+    engine.raise({Code::rank_died, 0, 0, {}}, {0, 1, 2, 3, 4, 5, 6, 7}, fake.now);
+    engine.join(steps);
+  }
+  for (const StepId& id : steps) {
+    VoteMessage decision{{}, Message(kMaxVoteValues)};
+    decision.header.id = id;
+    engines[0].remember(decision, fake.now);
   }
 
-  FailureAgreement other(fake.job, 1, 1024);
-  other.raise({Code::rank_died, 4, 2, {}}, {0, 1}, fake.now);
-  std::size_t count = 0;
-  for (int flood = 1; flood <= 20; ++flood, fake.now += std::chrono::milliseconds(30)) {
-    std::vector<Message> alarms;
-    other.poll(fake.now, [&](int to, Bytes alarm) {
-      if (to == 0 && (flood == 1 || flood == 3)) alarms.push_back(seal(1, Kind::alarm, alarm));
-    });
-    for (const Sent& alarm : of_kind(Kind::alarm, fake.pass(control, alarms)))
-      count += alarm.peer == 1 ? 1 : 0;
+  std::map<int, std::size_t> bytes;  // By contact, in the last second.
+  for (int tick = 0; tick < 200; ++tick, fake.now += std::chrono::milliseconds(10)) {
+    if (tick == 100) bytes.clear();
+    engines[0].poll(fake.now, [&](int to, Bytes alarm) { bytes[to] += alarm.size(); });
+    for (int node = 1; node < 8; ++node) {
+      engines[node].poll(fake.now, [&](int to, Bytes alarm) {
+        if (to == 0 && tick % 2 == 0) engines[0].receive(node, alarm, fake.now);
+      });
+    }
   }
-  return count;
-}
-
-TEST(LossyVerdict, AddsFloodsOnlyOverADistance) {
-  EXPECT_LE(alarms_after_a_loss(std::chrono::milliseconds(1)), 12U);
-  EXPECT_GE(alarms_after_a_loss(std::chrono::milliseconds(60)), 19U);
+  ASSERT_EQ(bytes.size(), 5);
+  for (const auto& [contact, sent] : bytes) {
+    EXPECT_GT(sent, 50'000) << contact;
+    EXPECT_LT(sent, 80'000) << contact;
+  }
 }
 
 TEST(ShortLivedTeams, WithinANodeLeaveNothingToRemember) {
