@@ -70,6 +70,7 @@ class Runner {
     std::atomic<std::size_t> next;
     std::atomic<std::uint64_t> violations;
     std::array<std::atomic<std::uint64_t>, 64> known;  ///< By suite.
+    std::array<std::atomic<std::uint64_t>, 64> splits;
   };
 
   struct Report {
@@ -123,8 +124,11 @@ class Runner {
     if (is_in(kLate) && std::stod(std::string(what.substr(what.find(kLate) + kLate.size()))) >=
                             suite.latest_known / 1.0s)
       return false;
-    return campaign_.expects_known && has_known_bugs_ && std::ranges::any_of(suite.known, is_in) &&
-           ++shared().known.at(&suite - suites().data()) <= suite.most_known;
+    if (!campaign_.expects_known || !has_known_bugs_) return false;
+    const std::size_t index = &suite - suites().data();
+    if (std::ranges::any_of(suite.known, is_in))
+      return ++shared().known.at(index) <= suite.most_known;
+    return what.starts_with("P6: ") && ++shared().splits.at(index) <= suite.most_splits;
   }
 
   void run_trial(std::size_t trial) {

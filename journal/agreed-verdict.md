@@ -1,0 +1,129 @@
+# A verdict that a majority has agreed binds on any network
+
+**The problem.** P6 binds only nodes that no fault touched, and a [hidden queue](bugs/hidden-queue.md) breaks it even for those. A rank
+could not tell whether it held. In simulations, nodes whose members had all held one state and were over half of the job never
+differed. That was evidence, and no proof.
+
+**The decision.** Each error says whether its verdict was agreed, by the rule below. P6 and its judge stay as they were.
+
+## The rule
+
+An engine's *state* is a set of members and a set of steps, each marked as decided or not. It only grows. A *witness* of a state is an
+engine that had exactly that state at some moment after it had read its logs, and before it settled. A node's verdict is **agreed** if, as it settles:
+
+1. every member of its state is a witness of that state;
+2. those members are over half of the job's nodes;
+3. it publishes that state's decisions, and not what it has overheard;
+4. it has not forgotten the decision of a step that the state has as undecided.
+
+## The proof
+
+Let A and B be agreed, with the states a and b. Datagrams may be lost, copied, reordered and late by any time, and any process
+may pause or die at any moment. No clock is used. It assumes only that datagrams are not forged, and that two
+different sets of steps have different 64-bit digests.
+
+**They have the same members.** By 1 and 2, some engine C is a witness of both. Its state only grows, so one set of members contains the
+other: say that of b contains M, that of a. Suppose that some engine of M ever has a member outside M, and take the first such event.
+That engine is a witness of a, so its members are exactly M at some time, which must be before. So they are M just before the event.
+An engine adds members only from the summary of a member. That summary was sent earlier, by an engine of M, and so names nobody outside M. Hence no
+engine of M ever has more members than M, C included.
+
+**They have the same state.** Each is its own member, and so a member of the other. So B is a witness of a: it had a before it settled,
+and b contains a. Likewise a contains b. Rival states are thus excluded even if a member takes news from an outsider or volunteers more steps.
+
+**They give each step the same outcome.** Let a step succeed on A, or report a mismatch. A decision sums the last votes of all its nodes,
+so B has logged its vote, if it takes part. If B has logged the decision too, its ranks get it. Otherwise B asks about the step when it
+reads its logs, so the step is in b, which is a. Now A's ranks got the decision in one of two ways:
+
+- From A's verdict. By 3, a has it.
+- From their leader. A leader logs before it shows, and the engine halts before it reads, so A remembered the decision. A later step
+  of that team or plan cannot have replaced it, since that needs B's next vote. So a has it, unless it was forgotten by age, which 4 excludes.
+
+By 3, B then publishes it. A step within one node has one decision, in its leader's slot.
+
+## What the simpler rule missed
+
+The rule of the simulations was "all members held one state, they are a majority, and this node was heard". It has three counter-examples.
+Each is a test in `unit.AgreedVerdict`. Random schedules had shown none of them.
+
+| Counter-example | Mended by |
+|---|---|
+| An engine that has settled counts as a holder of any state, so that nobody waits for it. Of three nodes, C is deaf and settles alone. A and B hear C but not each other. Each has the members itself and C, which is a majority, and C has held neither state. | Witnesses are kept apart from holders. Two bits a node carry all three sets. |
+| A member shows A a state, hears no member, and then takes a decision from an outsider. A settles, and the others count it as a holder of the larger state. | The same, and an engine is no witness once it has settled. |
+| Decisions are forgotten after 12 silence limits. Pauses in turn can hide a dead link for longer, so B may still be in doubt then. | A Bloom filter of 128 KiB holds the forgotten steps. A node that may have forgotten an open step says "not agreed". |
+
+Keeping every decision would grow without bound in a program that makes teams in a loop. Dating the doubts would bring the clocks into the proof.
+
+## What a rank can know
+
+- **A success carries no flag.** It returns before there is a verdict, and holding it back only moves the last message. The next error
+  covers it, since the proof is about every step.
+- **Without a verdict there is no agreement.** Ranks that give up, or whose engine dies, say "not agreed". So does a rank whose call
+  ran out of memory, since that call fails whatever became of its step.
+- **A node that is not agreed is promised nothing new**, even if it was a member of an agreed verdict: it may not have heard the last word.
+- **The flag is the end of the message.** `Error` and `lf_error` cannot grow. A derived class would lose the flag in a copy, and a query on the job
+  would not work once `lf_leave` has freed it.
+- **Half is not enough**, so the survivor of two nodes is never agreed. Letting node 0 break the tie is safe, but was left out to keep one rule.
+
+## The shares
+
+Ranks whose errors said "agreed", among those on nodes that no fault touched:
+
+SHARES
+
+## A hidden queue must split some step
+
+No protocol keeps P4, P5, P6 and P7 together if a queue may hold all that a node sends and gets for longer than the deadline.
+
+Take a run without a fault in which a step of A and B succeeds on both, by P7. Let m1 to mn be all that passes between A and the
+rest of the job until then, in the order of arrival. In run Rk only m1 to mk arrive. All else waits in the queue of A's port,
+behind data for a third node that is then lost, so that nothing late arrives to show the queue.
+
+1. In Rk, A sees what it would see if it were cut off, and B what it would see if A had crashed. So by P4 both end the call within 5 s.
+2. A slow network is no fault. So by P6 both end it alike.
+3. Rk and Rk-1 differ only in the arrival of mk. Nothing crosses after it, so the side that sent it sees the same in both, and ends the call alike in both.
+4. So the outcome is the same from Rn down to R0, and it is success. But in R0, A sees what it would see if B had never entered, which breaks P5.
+
+So in some Rk the step splits. This is the two generals' problem. More rounds only change k, and a longer deadline only asks for a longer queue.
+The argument does not show that every split of `hidden_verdict` is forced, only that some remain. A's side of such a run has
+no majority, or B's has none, so one of the two errors says "not agreed".
+
+## Repairs on a shallow port
+
+The splits of [repairs-overflow-shallow-port](bugs/repairs-overflow-shallow-port.md) are not of that kind: the verdict's own datagrams caused the loss.
+The new suite `shallow_verdict` has 3 to 8 nodes, ports of 1 Mbit/s that queue 4 to 12 kB, and 16 or 60 open sums of 1 KiB. Near its deadline an engine
+sent five contacts 5 kB each every 10 ms, which is 20 times such a port. Its summaries alone were 1.6 times the port.
+
+| Change | Splits in `shallow_verdict` | Late errors in `lossy_verdict` |
+|---|--:|--:|
+| None | 40% | 2.7% |
+| No repairs | 14% | not run |
+| Summaries of two bits a node, in place of 256 bytes | 40% | 2.7% |
+| Both | 9% | not run |
+| *All that follow have the small summaries.* | | |
+| Summaries leave before any repair | 49% | 3% |
+| That, and a budget of 100 datagrams a second for all steps to lossy contacts, first sends included | 13% | 54% |
+| No fragments | 37% | 0.3% |
+| *All that follow have no fragments either.* | | |
+| Latecomers are never refused | 36% | 0.3% |
+| Repairs only for nodes that are themselves in doubt | 33% | 31% |
+| A flood every 30 ms, not 10 | 12% | 3.3% |
+| One pace of 100 datagrams a second for all repairs | 13% | 3.3% |
+| Both | 0.7% | 3.7% |
+| Both, at 70 a second, and on short paths too | 0 of 300 | 7% |
+
+The first seven rows with figures have 600 seeds or 300, and the rest 300. The experiments are in EXPERIMENTS.
+
+Two guesses were wrong. Priority for the summaries does not help, since the receiver's port overflows too. And the pace need not be
+below the port's rate: 1, 1.6, 2 and 4 Mbit/s all split at most 2 of 1,200, while 7.3, 3.4, 3.0 and 1.0% of `lossy_verdict` were late. The pace
+is 2.7 Mbit/s, which makes fewer errors late than before.
+
+What was built:
+
+- All repairs of an engine share that pace, and floods keep to 30 ms while it repairs. The guess at whether a path is short is deleted.
+- Steps are cut into fragments only while no news comes. Summaries are padded until the first echo, which thus still proves that fragments pass.
+  Without that, 77 of 1,000 errors of `tiny_link` were late.
+- A repair first takes the decisions that the contact still asks for. And a summary tells all members that some member is catching up, where only
+  its contacts knew. In 3,000 schedules, 2 split with neither and 2 with the first alone. In 6,000, 3 split with the second alone and none with both.
+
+RESULTS
