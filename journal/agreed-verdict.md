@@ -48,7 +48,7 @@ Each is a test in `unit.AgreedVerdict`. Random schedules had shown none of them.
 
 | Counter-example | Mended by |
 |---|---|
-| An engine that has settled counts as a holder of any state, so that nobody waits for it. Of three nodes, C is deaf and settles alone. A and B hear C but not each other. Each has the members itself and C, which is a majority, and C has held neither state. | Witnesses are kept apart from holders. Two bits a node carry all three sets. |
+| An engine that has settled counts as a holder of any state, so that nobody waits for it. Of five nodes, C is deaf and settles alone. Two pairs hear C but not each other. Each pair has a majority with C, which has held neither state. | Witnesses are kept apart from holders. Two bits a node carry all three sets. |
 | A member shows A a state, hears no member, and then takes a decision from an outsider. A settles, and the others count it as a holder of the larger state. | The same, and an engine is no witness once it has settled. |
 | Decisions are forgotten after 12 silence limits. Pauses in turn can hide a dead link for longer, so B may still be in doubt then. | A Bloom filter of 128 KiB holds the forgotten steps. A node that may have forgotten an open step says "not agreed". |
 

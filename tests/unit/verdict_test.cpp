@@ -137,16 +137,23 @@ TEST_F(OldDecision, IsNotKeptForANodeThatIsOnlyBusy) {
   EXPECT_FALSE(is_remembered({Heartbeat::kBehind, 0}));
 }
 
-/// Three engines, whose alarms arrive only where a test says.
+/// Five engines, whose alarms arrive only where a test says.
 class AgreedVerdict : public testing::Test {
  protected:
   static constexpr StepId kStep{1, 7};
   using Links = std::set<std::pair<int, int>>;
 
   AgreedVerdict() {
-    for (int node = 0; node < 3; ++node) engines_.emplace_back(fake_.job, node, 1024);
+    for (int node = 0; node < 5; ++node) engines_.emplace_back(fake_.job, node, 1024);
   }
 
+  static Links among(const std::vector<int>& nodes) {
+    Links links;
+    for (const int from : nodes) {
+      for (const int to : nodes) links.emplace(from, to);
+    }
+    return links;
+  }
   void decide(int node) {
     VoteMessage decision{vote_for({}), {}};
     decision.header.id = kStep;
@@ -176,53 +183,54 @@ class AgreedVerdict : public testing::Test {
   }
   bool commits(int node) const { return !engines_[node].decisions().empty(); }
 
-  FakeNode fake_{0, 3};
+  FakeNode fake_{0, 5};
   std::vector<FailureAgreement> engines_;
 };
 
 TEST_F(AgreedVerdict, NeedsAMajorityThatHeldOneState) {
   decide(0);
-  halt(0, {1}, {});
-  halt(1, {0}, {kStep});
-  halt(2, {}, {kStep});
-  run({});
+  for (const int node : {0, 1, 2}) halt(node, {0, 1, 2}, {kStep});
+  for (const int node : {3, 4}) halt(node, {3, 4}, {kStep});
+  run(among({0, 1}));
   EXPECT_FALSE(engines_[0].is_agreed() || engines_[1].is_agreed());
-  EXPECT_EQ(run({{0, 1}, {1, 0}}).size(), 3);
-  EXPECT_TRUE(engines_[0].is_agreed() && engines_[1].is_agreed() && commits(1));
-  EXPECT_FALSE(engines_[2].is_agreed() || commits(2));
+  EXPECT_EQ(run(among({0, 1, 2, 3, 4})).size(), 5);
+  for (int node = 0; node < 5; ++node) {
+    EXPECT_EQ(engines_[node].is_agreed(), node < 3) << node;
+    EXPECT_EQ(commits(node), node < 3) << node;
+  }
 }
 
+/// Node 2 is deaf. Two pairs that do not hear each other both have it as their third member.
 TEST_F(AgreedVerdict, DoesNotCountAnEngineThatSettledAloneForTwoMajorities) {
   decide(0);
-  halt(0, {1}, {});
-  halt(1, {}, {});
-  halt(2, {1}, {kStep});
-  engines_[1].withdraw(sender(1, {{1, 0}, {1, 2}}));
-  EXPECT_EQ(run({}).size(), 3);
-  EXPECT_FALSE(commits(2)) << "the step has succeeded on node 0";
-  EXPECT_FALSE(engines_[0].is_agreed() || engines_[2].is_agreed());
+  for (const int node : {0, 1}) halt(node, {0, 1, 2}, {});
+  halt(2, {}, {});
+  for (const int node : {3, 4}) halt(node, {2, 3, 4}, {kStep});
+  engines_[2].withdraw(sender(2, among({0, 1, 2, 3, 4})));
+  EXPECT_EQ(run({{0, 1}, {1, 0}, {3, 4}, {4, 3}}).size(), 5);
+  EXPECT_FALSE(commits(3)) << "the step has succeeded on node 0";
+  EXPECT_FALSE(engines_[0].is_agreed() || engines_[3].is_agreed());
 }
 
-/// Node 1 shows node 0 that the step is undecided, and then takes the decision from node 2.
+/// Node 2 shows node 0 that the step is undecided, and then takes the decision from an outsider.
 TEST_F(AgreedVerdict, DoesNotCountAStateThatAMemberHeldOnlyAfterItSettled) {
-  decide(2);
-  halt(0, {1}, {kStep});
-  halt(1, {0}, {kStep});
-  halt(2, {}, {kStep});
-  run({{1, 0}});
-  ASSERT_FALSE(commits(0));
+  decide(3);
+  for (const int node : {0, 1, 2}) halt(node, {0, 1, 2}, {kStep});
+  halt(3, {}, {kStep});
+  run({{0, 1}, {1, 0}, {2, 0}});
+  ASSERT_TRUE(engines_[0].is_agreed() && !commits(0));
   engines_[0].withdraw(sender(0, {}));
-  run({{2, 1}});
-  EXPECT_TRUE(run({{0, 1}, {1, 0}}).contains(1) && commits(1));
+  run({{3, 2}});
+  EXPECT_TRUE(run(among({0, 1, 2})).contains(1) && commits(1));
   EXPECT_FALSE(engines_[1].is_agreed());
 }
 
 TEST_F(AgreedVerdict, IsNotClaimedByANodeThatHasForgottenItsDecision) {
   decide(0);
   engines_[0].forget_older_than(fake_.now + std::chrono::minutes(1));
-  halt(0, {1}, {});
-  halt(1, {0}, {kStep});
-  run({{0, 1}, {1, 0}});
+  halt(0, {0, 1, 2}, {});
+  for (const int node : {1, 2}) halt(node, {0, 1, 2}, {kStep});
+  run(among({0, 1, 2}));
   EXPECT_TRUE(engines_[1].is_agreed() && !commits(1));
   EXPECT_FALSE(engines_[0].is_agreed());
 }
