@@ -190,8 +190,9 @@ void Control::send_heartbeat(std::span<const int> nodes) {
 bool Control::awaits_news() const {
   if (!agreement_.raised()) return false;
   // A member that answers, but learns nothing in several round trips, is not getting the steps.
-  const Duration patience = node_.job.silence / (lease_.is_slow() ? 1 : 3) + 4 * lease_.queue();
-  if (now_ - agreement_.changed_at() > patience) return false;
+  const Duration silence = node_.job.silence;
+  const Duration patience = lease_.is_slow() ? silence : agreement_.stretched(silence / 3);
+  if (now_ - agreement_.changed_at() > patience + 4 * lease_.queue()) return false;
   // Until the others fall silent, a missing echo does not show that they have settled without us.
   if (lease_.is_slow() && now_ - heard_at_ < longest_gap() && agreement_.awaits_echo()) return true;
   // Under loss the alarm may come only with the lease, which leaves less than a round trip.
@@ -201,8 +202,9 @@ bool Control::awaits_news() const {
   const bool is_late = lease_.overload().has_late_arrivals();
   const Duration stalled =
       now_ - std::max(agreement_.progressed_at(), is_late ? agreement_.differed_at() : Time{});
-  if (!lease_.is_slow()) return stalled < kLongestFloodGap + agreement_.lag();
-  if (!agreement_.has_use_for_news()) return stalled < kLongestFloodGap;
+  const Duration flood_gap = agreement_.stretched(kLongestFloodGap);
+  if (!lease_.is_slow()) return stalled < flood_gap + agreement_.lag();
+  if (!agreement_.has_use_for_news()) return stalled < flood_gap;
   return std::min(stalled, lease_.time_without_news()) < longest_gap();
 }
 

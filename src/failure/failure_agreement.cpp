@@ -46,6 +46,13 @@ std::vector<std::byte> write_step(const StepId& id, const std::optional<VoteMess
   return item;
 }
 
+/// Random loss is mostly repaired within 1.5 s. A verdict that takes longer floods less and less
+/// often, down to once a beat, since its small datagrams could keep decisions out of a slow port.
+Duration backoff_after(Duration age) {
+  return std::clamp<Duration>((age - std::chrono::milliseconds(1500)) / 16, {},
+                              kBeatPeriod - kFloodPeriod);
+}
+
 /// Goes round a map or set that is not empty.
 auto next_after(auto& map, const auto& key) {
   const auto next = map.upper_bound(key);
@@ -94,7 +101,7 @@ std::optional<Cause> FailureAgreement::cause_in(Bytes alarm) const {
 
 void FailureAgreement::raise(const Cause& cause, const std::vector<int>& in_touch, Time now) {
   cause_ = cause;
-  next_flood_ = progressed_at_ = changed_at_ = now;
+  raised_at_ = next_flood_ = progressed_at_ = changed_at_ = now;
   state_.members.set(self_);
   for (const int node : in_touch) state_.members.set(node);
   for (auto& [node, contact] : contacts_) contact.heard = now;
@@ -160,7 +167,7 @@ void FailureAgreement::on_change() {
 }
 
 void FailureAgreement::flood_soon() {
-  next_flood_ = std::min(next_flood_, last_flood_ + kShortestFloodGap);
+  next_flood_ = std::min(next_flood_, last_flood_ + kShortestFloodGap + backoff_);
 }
 
 bool FailureAgreement::listens_to(int node, Time now, Duration delay) const {
@@ -309,11 +316,17 @@ bool FailureAgreement::poll(Time now, const Send& send) {
     // Under loss, faster summaries alone could fill a slow port.
     const bool is_paced =
         std::ranges::any_of(contacts_, [&](const auto& entry) { return repairs(entry.second); });
-    next_flood_ = now + (refuses_latecomers_ && !is_paced ? kLastFloodPeriod : kFloodPeriod);
+    backoff_ = is_paced ? backoff_after(now - raised_at_) : Duration{};
+    next_flood_ =
+        now + backoff_ + (refuses_latecomers_ && !is_paced ? kLastFloodPeriod : kFloodPeriod);
   }
   if (state_.holders != state_.members && !is_left_out_) return false;
   stands_since_ = std::min(stands_since_, now);
   return contacts_.empty() || now - stands_since_ >= kLinger;
+}
+
+Duration FailureAgreement::stretched(Duration wait) const {
+  return wait + wait / kFloodPeriod * backoff_;
 }
 
 /// Many steps are sent once, and again only after a loss. Otherwise the floods would fill a slow

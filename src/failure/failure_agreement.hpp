@@ -83,6 +83,8 @@ class FailureAgreement {
   Time differed_at() const { return differed_at_; }
   /// The longest that a flood has taken between any two members.
   Duration lag() const { return lag_; }
+  /// `wait`, grown in proportion to the floods' period under lasting loss.
+  Duration stretched(Duration wait) const;
   const Cause& cause() const { return *cause_; }
   std::vector<VoteMessage> decisions() const;
   /// Call with decisions(), before withdraw(). Nodes for which it is true give every step the same
@@ -194,6 +196,8 @@ class FailureAgreement {
   int resends_ = 0;
   Time next_flood_ = kNever;
   Time next_repair_;
+  Time raised_at_;
+  Duration backoff_{};
   int last_repaired_ = 0;  ///< A contact.
 };
 

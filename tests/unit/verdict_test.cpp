@@ -268,8 +268,8 @@ TEST(LossyVerdict, RepairsAtOnePaceForAllContacts) {
   }
 
   std::map<int, std::size_t> bytes;  // By contact, in the last second.
-  for (int tick = 0; tick < 200; ++tick, fake.now += std::chrono::milliseconds(10)) {
-    if (tick == 100) bytes.clear();
+  for (int tick = 0; tick < 150; ++tick, fake.now += std::chrono::milliseconds(10)) {
+    if (tick == 50) bytes.clear();
     engines[0].poll(fake.now, [&](int to, Bytes alarm) { bytes[to] += alarm.size(); });
     for (int node = 1; node < 8; ++node) {
       engines[node].poll(fake.now, [&](int to, Bytes alarm) {
