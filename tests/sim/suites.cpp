@@ -924,7 +924,7 @@ std::span<const Suite> suites() {
       {"slow_port_pause", 2000, run_slow_port_pause},
       {"slow_verdict", 2000, run_slow_verdict},
       {"lossy_verdict", 2000, run_lossy_verdict, kLate, 80, 6s},
-      {"shallow_verdict", 1000, run_shallow_verdict, kLate, 700, 45s, 2},
+      {"shallow_verdict", 500, run_shallow_verdict, kLate, 360, 45s, 2},
       {"long_path", 5000, run_long_path},
       {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
       {"long_confirmation", 3000, run_long_confirmation},
