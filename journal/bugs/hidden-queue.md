@@ -26,6 +26,9 @@ message. Repeat that for each earlier message: both succeed with no message at a
 which breaks P5. This is the two generals' problem, and more rounds only move the moment. Likewise a node that hears
 nobody cannot know whether it is cut off itself, so no rule always names the right one.
 
+[agreed-verdict](../agreed-verdict.md#a-hidden-queue-must-split-some-step) has that argument in full. One side of such a split now says that its
+verdict was not agreed.
+
 That proof needs both ways hidden. With only one slow way out, the slow node hears the others' verdict, and can follow
 it if it has not yet shown its own decision.
 

@@ -15,8 +15,8 @@
 | Loss can put the alarm off until the lease runs out, 0.2 s before the deadline. | An engine that was itself heard waits 0.35 s for its first echo. |
 | A member whose first answer took over 0.35 s was ignored as a latecomer. | It is allowed the round trip as well. |
 
-The first two fixes are off behind a long queue, and once a flood has taken 0.35 s, where more datagrams could add to a queue. They are also
-[off on a short path](repairs-overflow-shallow-port.md).
+The first two fixes are off behind a long queue, and once a flood has taken 0.35 s, where more datagrams could add to a queue. They have since been
+[paced](repairs-overflow-shallow-port.md).
 
 | Splits | Before | After |
 |---|---|---|
