@@ -11,11 +11,12 @@ namespace landfall {
 class ForgottenSteps {
  public:
   void add(const StepId& id) {
+    bits_.resize(kBits);
     for (int hash = 0; hash < kHashes; ++hash) bits_[bit_of(id, hash)] = true;
   }
   bool may_include(const StepId& id) const {
     for (int hash = 0; hash < kHashes; ++hash) {
-      if (!bits_[bit_of(id, hash)]) return false;
+      if (bits_.empty() || !bits_[bit_of(id, hash)]) return false;
     }
     return true;
   }
@@ -28,7 +29,7 @@ class ForgottenSteps {
     return hash_of(id.context, id.step, hash) % kBits;
   }
 
-  std::vector<bool> bits_ = std::vector<bool>(kBits);
+  std::vector<bool> bits_;  ///< Empty until the first step.
 };
 
 }  // namespace landfall
