@@ -101,7 +101,7 @@ std::optional<Cause> FailureAgreement::cause_in(Bytes alarm) const {
 
 void FailureAgreement::raise(const Cause& cause, const std::vector<int>& in_touch, Time now) {
   cause_ = cause;
-  raised_at_ = next_flood_ = progressed_at_ = changed_at_ = now;
+  busy_since_ = next_flood_ = progressed_at_ = changed_at_ = now;
   state_.members.set(self_);
   for (const int node : in_touch) state_.members.set(node);
   for (auto& [node, contact] : contacts_) contact.heard = now;
@@ -316,7 +316,9 @@ bool FailureAgreement::poll(Time now, const Send& send) {
     // Under loss, faster summaries alone could fill a slow port.
     const bool is_paced =
         std::ranges::any_of(contacts_, [&](const auto& entry) { return repairs(entry.second); });
-    backoff_ = is_paced ? backoff_after(now - raised_at_) : Duration{};
+    // Members that only wait for a dead one send no steps, and so fill no port.
+    if (now - progressed_at_ > stretched(kLongestGap)) busy_since_ = now;
+    backoff_ = is_paced ? backoff_after(now - busy_since_) : Duration{};
     next_flood_ =
         now + backoff_ + (refuses_latecomers_ && !is_paced ? kLastFloodPeriod : kFloodPeriod);
   }

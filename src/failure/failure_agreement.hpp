@@ -196,7 +196,7 @@ class FailureAgreement {
   int resends_ = 0;
   Time next_flood_ = kNever;
   Time next_repair_;
-  Time raised_at_;
+  Time busy_since_;  ///< There has been progress ever since.
   Duration backoff_{};
   int last_repaired_ = 0;  ///< A contact.
 };
