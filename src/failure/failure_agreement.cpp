@@ -28,7 +28,7 @@ constexpr std::uint32_t kMostUnansweredUnderLoss = 40;
 constexpr Duration kQueuedFloodPeriod = 3 * kBeatPeriod;
 /// A slow port with a short queue drops what exceeds its rate, so unpaced repairs would cause the
 /// loss that they answer. Slower ones make errors late at 40% loss: journal/agreed-verdict.md.
-constexpr Duration kRepairTimePerByte = std::chrono::microseconds(3);
+constexpr Duration kRepairTimePerByte = std::chrono::microseconds(2);
 constexpr std::size_t kHeaderBytes = kIpAndUdpHeaders + sizeof(Header);
 
 /// An alarm is a run of these, each followed by what it names. Steps that are sent for the first
@@ -311,7 +311,6 @@ void FailureAgreement::on_state(const VerdictState& other) {
 bool FailureAgreement::poll(Time now, const Send& send) {
   if (now >= next_flood_) {
     for (auto& [node, contact] : contacts_) flood(node, contact, now, send);
-    repair(now, send);
     last_flood_ = now;
     // Under loss, faster summaries alone could fill a slow port.
     const bool is_paced =
@@ -322,13 +321,14 @@ bool FailureAgreement::poll(Time now, const Send& send) {
     next_flood_ =
         now + backoff_ + (refuses_latecomers_ && !is_paced ? kLastFloodPeriod : kFloodPeriod);
   }
+  repair(now, send);
   if (state_.holders != state_.members && !is_left_out_) return false;
   stands_since_ = std::min(stands_since_, now);
   return contacts_.empty() || now - stands_since_ >= kLinger;
 }
 
 Duration FailureAgreement::stretched(Duration wait) const {
-  return wait + wait / kFloodPeriod * backoff_;
+  return std::chrono::round<Duration>(wait * (1 + 1.0 * backoff_ / kFloodPeriod));
 }
 
 /// Many steps are sent once, and again only after a loss. Otherwise the floods would fill a slow
@@ -389,17 +389,18 @@ bool FailureAgreement::repairs(const Contact& contact) const {
 /// Under loss, one try in a round trip is too few. So the contacts that lack steps get them again,
 /// a datagram for each in turn, at one pace for all.
 void FailureAgreement::repair(Time now, const Send& send) {
-  next_repair_ = std::max(next_repair_, now - kFloodPeriod);
-  for (std::size_t passed = 0; next_repair_ < now && passed++ < contacts_.size();) {
+  next_repair_ = std::max(next_repair_, now - kShortestFloodGap);
+  for (std::size_t passed = 0; next_repair_ <= now && passed++ < contacts_.size();) {
     auto& [node, contact] = *next_after(contacts_, last_repaired_);
     last_repaired_ = node;
     if (!repairs(contact) || contact.digest == state_.digest || withdrawn_.test(node)) continue;
     const std::vector<std::byte> steps = write_repeats(node, contact);
     if (steps.empty()) continue;
     send(node, steps);
-    next_repair_ += (kHeaderBytes + steps.size()) * kRepairTimePerByte;
+    next_repair_ += stretched((kHeaderBytes + steps.size()) * kRepairTimePerByte);
     passed = 0;
   }
+  repair_due_ = next_repair_ > now ? next_repair_ : kNever;
 }
 
 /// One datagram of the decisions that `node` has asked for, or else of any steps that it may lack.
