@@ -311,9 +311,11 @@ void FailureAgreement::on_state(const VerdictState& other) {
 bool FailureAgreement::poll(Time now, const Send& send) {
   if (now >= next_flood_) {
     for (auto& [node, contact] : contacts_) flood(node, contact, now, send);
+    repair(now, send);
     last_flood_ = now;
-    // Under loss, faster summaries alone could fill a slow port.
+    // Under loss, faster floods would leave a slow port no time to drain before the summaries.
     const bool is_paced =
+        stands_since_ == kNever &&
         std::ranges::any_of(contacts_, [&](const auto& entry) { return repairs(entry.second); });
     // Members that only wait for a dead one send no steps, and so fill no port.
     if (now - progressed_at_ > stretched(kLongestGap)) busy_since_ = now;
@@ -321,14 +323,13 @@ bool FailureAgreement::poll(Time now, const Send& send) {
     next_flood_ =
         now + backoff_ + (refuses_latecomers_ && !is_paced ? kLastFloodPeriod : kFloodPeriod);
   }
-  repair(now, send);
   if (state_.holders != state_.members && !is_left_out_) return false;
   stands_since_ = std::min(stands_since_, now);
   return contacts_.empty() || now - stands_since_ >= kLinger;
 }
 
 Duration FailureAgreement::stretched(Duration wait) const {
-  return std::chrono::round<Duration>(wait * (1 + 1.0 * backoff_ / kFloodPeriod));
+  return wait + wait / kFloodPeriod * backoff_;
 }
 
 /// Many steps are sent once, and again only after a loss. Otherwise the floods would fill a slow
@@ -389,18 +390,17 @@ bool FailureAgreement::repairs(const Contact& contact) const {
 /// Under loss, one try in a round trip is too few. So the contacts that lack steps get them again,
 /// a datagram for each in turn, at one pace for all.
 void FailureAgreement::repair(Time now, const Send& send) {
-  next_repair_ = std::max(next_repair_, now - kShortestFloodGap);
-  for (std::size_t passed = 0; next_repair_ <= now && passed++ < contacts_.size();) {
+  next_repair_ = std::max(next_repair_, now - kFloodPeriod);
+  for (std::size_t passed = 0; next_repair_ < now && passed++ < contacts_.size();) {
     auto& [node, contact] = *next_after(contacts_, last_repaired_);
     last_repaired_ = node;
     if (!repairs(contact) || contact.digest == state_.digest || withdrawn_.test(node)) continue;
     const std::vector<std::byte> steps = write_repeats(node, contact);
     if (steps.empty()) continue;
     send(node, steps);
-    next_repair_ += stretched((kHeaderBytes + steps.size()) * kRepairTimePerByte);
+    next_repair_ += (kHeaderBytes + steps.size()) * kRepairTimePerByte;
     passed = 0;
   }
-  repair_due_ = next_repair_ > now ? next_repair_ : kNever;
 }
 
 /// One datagram of the decisions that `node` has asked for, or else of any steps that it may lack.

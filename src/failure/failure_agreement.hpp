@@ -61,7 +61,7 @@ class FailureAgreement {
   bool poll(Time now, const Send& send);
   /// This node has settled, so the others need not wait for it to hold their state.
   void withdraw(const Send& send);
-  Time deadline() const { return std::min(next_flood_, repair_due_); }
+  Time deadline() const { return next_flood_; }
 
   bool raised() const { return cause_.has_value(); }
   bool has_joined() const { return has_joined_; }
@@ -195,8 +195,7 @@ class FailureAgreement {
   Time last_flood_;
   int resends_ = 0;
   Time next_flood_ = kNever;
-  Time next_repair_;  ///< At the earliest.
-  Time repair_due_ = kNever;
+  Time next_repair_;
   Time busy_since_;  ///< There has been progress ever since.
   Duration backoff_{};
   int last_repaired_ = 0;  ///< A contact.
