@@ -19,6 +19,8 @@ constexpr Duration kLastFloodPeriod = std::chrono::milliseconds(10);
 constexpr Duration kShortestFloodGap = std::chrono::milliseconds(3);
 /// A contact that misses all floods of this time has the same verdict, but only at its deadline.
 constexpr Duration kLinger = 10 * kFloodPeriod;
+/// Near the deadline twice as many floods take less time.
+constexpr Duration kLastLinger = 20 * kLastFloodPeriod;
 /// A contact that is further behind gets one flood a beat.
 constexpr std::uint32_t kMostUnanswered = 8;
 /// Under loss that would leave gaps which look like the end of a member. So many fill a round trip.
@@ -325,7 +327,7 @@ bool FailureAgreement::poll(Time now, const Send& send) {
   }
   if (state_.holders != state_.members && !is_left_out_) return false;
   stands_since_ = std::min(stands_since_, now);
-  return contacts_.empty() || now - stands_since_ >= kLinger;
+  return contacts_.empty() || now - stands_since_ >= (refuses_latecomers_ ? kLastLinger : kLinger);
 }
 
 Duration FailureAgreement::stretched(Duration wait) const {
