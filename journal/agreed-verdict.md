@@ -65,12 +65,6 @@ Keeping every decision would grow without bound in a program that makes teams in
   would not work once `lf_leave` has freed it.
 - **Half is not enough**, so the survivor of two nodes is never agreed. Letting node 0 break the tie is safe, but was left out to keep one rule.
 
-## The shares
-
-Ranks whose errors said "agreed", among those on nodes that no fault touched:
-
-SHARES
-
 ## A hidden queue must split some step
 
 No protocol keeps P4, P5, P6 and P7 together if a queue may hold all that a node sends and gets for longer than the deadline.
@@ -112,11 +106,11 @@ sent five contacts 5 kB each every 10 ms, which is 20 times such a port. Its sum
 | Both | 0.7% | 3.7% |
 | Both, at 70 a second, and on short paths too | 0 of 300 | 7% |
 
-The first seven rows with figures have 600 seeds or 300, and the rest 300. The experiments are in EXPERIMENTS.
+Rows with fragments have 600 seeds, and the others 300.
 
-Two guesses were wrong. Priority for the summaries does not help, since the receiver's port overflows too. And the pace need not be
+Two guesses were wrong. Priority for the summaries does not help by itself. And the pace need not be
 below the port's rate: 1, 1.6, 2 and 4 Mbit/s all split at most 2 of 1,200, while 7.3, 3.4, 3.0 and 1.0% of `lossy_verdict` were late. The pace
-is 2.7 Mbit/s, which makes fewer errors late than before.
+is 4 Mbit/s. What matters is that the port has drained when the next summaries come: the same repairs, spread evenly between the floods, split 18%.
 
 What was built:
 
@@ -125,5 +119,7 @@ What was built:
   Without that, 77 of 1,000 errors of `tiny_link` were late.
 - A repair first takes the decisions that the contact still asks for. And a summary tells all members that some member is catching up, where only
   its contacts knew. In 3,000 schedules, 2 split with neither and 2 with the first alone. In 6,000, 3 split with the second alone and none with both.
-
-RESULTS
+- After 1.5 s of progress under loss, the floods back off to one a beat, and the waits grow in proportion. Without that, real jobs on ports of 400 kbit/s split in 13 of 13
+  that ended, and with 0.4.1 in only 1 of 9. There, the members without doubts had lost each other's summaries and given up, which freed the ports. Now they stayed, and
+  their small datagrams left no room for a decision. A first draft backed off by the verdict's age alone, and so made errors late where members only waited for a dead one (`lost_contacts`).
+- Near the deadline, a verdict that stands floods for 0.2 s more, not 0.3. The pace had cost up to 20 ms, which `sim.lossy_verdict.first_echo_is_awaited` showed.
