@@ -279,8 +279,8 @@ TEST(LossyVerdict, RepairsAtOnePaceForAllContacts) {
   }
   ASSERT_EQ(bytes.size(), 5);
   for (const auto& [contact, sent] : bytes) {
-    EXPECT_GT(sent, 50'000) << contact;
-    EXPECT_LT(sent, 80'000) << contact;
+    EXPECT_GT(sent, 80'000) << contact;
+    EXPECT_LT(sent, 110'000) << contact;
   }
 }
 
