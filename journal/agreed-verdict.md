@@ -65,6 +65,21 @@ Keeping every decision would grow without bound in a program that makes teams in
   would not work once `lf_leave` has freed it.
 - **Half is not enough**, so the survivor of two nodes is never agreed. Letting node 0 break the tie is safe, but was left out to keep one rule.
 
+## The campaign
+
+On fresh seeds, no two agreed nodes differed in 112,800 schedules of 29 suites. The shares count the ranks of nodes that no fault touched.
+
+| Suite | Schedules | Splits that break P6 | Errors that say "agreed" |
+|---|--:|--:|--:|
+| `single_fault` | 5,000 | 0 | all 53,641 |
+| `faults`, with second faults and jobs of two nodes | 20,000 | 0 | 90% |
+| `overlaps` | 20,000 | 0 | 89% |
+| `in_turn` | 10,000 | 0 | 76% |
+| `lossy_verdict` | 10,000 | 0 | 99% |
+| `shallow_verdict` | 10,000 | 3 | 99% |
+| `long_path`, which leaves little time for a round trip | 2,000 | 0 | 65% |
+| `hidden_verdict` | 1,000 | 88 | 41% |
+
 ## A hidden queue must split some step
 
 No protocol keeps P4, P5, P6 and P7 together if a queue may hold all that a node sends and gets for longer than the deadline.
@@ -106,11 +121,11 @@ sent five contacts 5 kB each every 10 ms, which is 20 times such a port. Its sum
 | Both | 0.7% | 3.7% |
 | Both, at 70 a second, and on short paths too | 0 of 300 | 7% |
 
-Rows with fragments have 600 seeds, and the others 300.
+Rows with fragments have 600 seeds, and the others 300. The experiments are the commits `3092abb` and `210fb33`.
 
 Two guesses were wrong. Priority for the summaries does not help by itself. And the pace need not be
 below the port's rate: 1, 1.6, 2 and 4 Mbit/s all split at most 2 of 1,200, while 7.3, 3.4, 3.0 and 1.0% of `lossy_verdict` were late. The pace
-is 4 Mbit/s. What matters is that the port has drained when the next summaries come: the same repairs, spread evenly between the floods, split 18%.
+is 4 Mbit/s. What matters is that the port has drained when the next summaries come: the same repairs, spread evenly between the floods (`55eaf82`), split 18%.
 
 What was built:
 
@@ -120,6 +135,29 @@ What was built:
 - A repair first takes the decisions that the contact still asks for. And a summary tells all members that some member is catching up, where only
   its contacts knew. In 3,000 schedules, 2 split with neither and 2 with the first alone. In 6,000, 3 split with the second alone and none with both.
 - After 1.5 s of progress under loss, the floods back off to one a beat, and the waits grow in proportion. Without that, real jobs on ports of 400 kbit/s split in 13 of 13
-  that ended, and with 0.4.1 in only 1 of 9. There, the members without doubts had lost each other's summaries and given up, which freed the ports. Now they stayed, and
+  that ended, and with 0.4.1 in 5 of 18. There, the members without doubts had lost each other's summaries and given up, which freed the ports. Now they stayed, and
   their small datagrams left no room for a decision. A first draft backed off by the verdict's age alone, and so made errors late where members only waited for a dead one (`lost_contacts`).
 - Near the deadline, a verdict that stands floods for 0.2 s more, not 0.3. The pace had cost up to 20 ms, which `sim.lossy_verdict.first_echo_is_awaited` showed.
+
+### Results
+
+| Ports, in `shallow_verdict` | Splits before | Now |
+|---|--:|--:|
+| 1 Mbit/s | 242 of 600 | 3 of 10,000 |
+| 400 kbit/s | 178 of 240 | 4 of 240 |
+
+Real jobs had 8 nodes in network namespaces, on a busy machine. Two nodes reduced 1 KiB in many teams, and another was stopped. The script is
+`tests/known/bugs/repairs-overflow-shallow-port` at `9e31a9b`, with other arguments. The ports had 40 ms of delay.
+
+| Network | Teams | 0.4.1: splits, and errors after | Now |
+|---|--:|---|---|
+| 1 Mbit/s, 6 kB | 16 | 3 of 17, 5.6 to 14 s | 0 of 24, 5.3 to 6.0 s |
+| 1 Mbit/s, 6 kB | 60 | 4 of 6, 5 to 33 s | 0 of 9, 7.6 to 8.1 s |
+| 400 kbit/s, 4 kB | 60 | 5 of 18, 5 to 43 s | 0 of 5, 30 to 39 s. A sixth had no error after 50 s. |
+| 200 kbit/s, 4 kB | 60 | 6 of 6, 12 to 24 s | 6 of 6, 14 to 28 s. Both sides said "not agreed". |
+| No limit, 100 ms, 40% loss | 100 | 0 of 9, 5.1 to 5.3 s | 0 of 12, 5.2 to 7.0 s |
+
+The last row is the cost: five contacts now share one pace. Late errors in `lossy_verdict`, which mostly has three nodes, fell from 2.8% to 0.6%.
+
+What is left is not shown to be forced. Every member still gets every decision in doubt, with its values. Sending the values only to the nodes that need them would cut
+that to a fifth at 8 nodes, but needs routes around dead links, and was not built.

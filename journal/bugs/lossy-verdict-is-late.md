@@ -18,4 +18,6 @@ decision of 1 KiB travels in fragments, half of the time in four, and is lost wi
 **Tried.** The repeats and receipts of [lossy-verdict-splits-survivors](lossy-verdict-splits-survivors.md) gave the figures above.
 Still more repeats were not tried: on a slow link they would cause the loss that they answer.
 
+Since the repairs are [paced](../agreed-verdict.md#results), 0.6% of `lossy_verdict` are late, but a real job of 8 nodes takes up to 7 s at 40% loss.
+
 **Test.** `sim.lossy_verdict.agrees` expects a bounded number of errors within 6 s, and fails on any other violation.
