@@ -185,11 +185,8 @@ void note_status_at_exit() {
 
 /// Runs after the program's own exit handlers and destructors, which may still make calls.
 [[gnu::destructor]] void finalize_at_exit() {
-  if (another_thread_exits()) {
-    dprintf(STDERR_FILENO,
-            "landfall: two threads have called exit, so destructors may be skipped\n");
-    park_if_another_thread_exits();
-  }
+  // This thread cannot wait for the first, since it may have freed a part of glibc's list.
+  if (another_thread_exits()) skip_handlers(ending_status, "two threads have called exit");
   if (!is_member()) return;
   begin_ending(Ending::otherwise);
   if (exit_status != 0) return runtime->job.abort(fmt::format("exit status {}", exit_status));

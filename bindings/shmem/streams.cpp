@@ -25,7 +25,8 @@ namespace {
 constexpr auto kPatience = std::chrono::seconds(5);
 
 /// A thread in fgets may keep its lock for ever, and has nothing to flush.
-bool flush_all_that_are_free(bool keep) {
+/// ThreadSanitizer does not see the lock of the list.
+[[gnu::no_sanitize("thread")]] bool flush_all_that_are_free(bool keep) {
   bool all = true;
   for (FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) {
     if (stream->_lock == nullptr) continue;  // That of a dprintf under way, which flushes itself.

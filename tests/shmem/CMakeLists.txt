@@ -109,7 +109,7 @@ foreach(name the_caller_runs_exit_handlers_beside_a_thread a_pe_without_threads_
 endforeach()
 shmem_alone(a_second_waiter_lets_slow_exit_handlers_finish 0 "an exit handler ran")
 shmem_alone(a_return_from_main_lets_exit_handlers_finish 7 "an exit handler ran")
-shmem_alone(a_second_exit_lets_exit_handlers_finish 7 "an exit handler ran")
+shmem_alone(a_second_exit_is_named 7 "are skipped: two threads have called exit")
 shmem_alone(an_exit_handler_that_joins_a_second_waiter_ends 0 "are skipped")
 shmem_alone(exit_handlers_of_main_are_not_cut_silently 0 "are skipped")
 shmem_case(finalize_strands_a_waiter 1 "PE .: shmem_finalize: .*rank 1 waits in wait_until")

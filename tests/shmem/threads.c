@@ -396,8 +396,13 @@ static void start_beside_a_second_exit(void) {
   start();
 }
 
-RAW_CASE(a_second_exit_lets_exit_handlers_finish) {
+static void let_the_second_thread_exit(void) {
+  EXPECT(write(handler_has_begun[1], "", 1) == 1);
+  pause();
+}
+
+RAW_CASE(a_second_exit_is_named) {
   start_beside_a_second_exit();
-  EXPECT(atexit(let_main_return_and_say_so) == 0);
+  EXPECT(atexit(let_the_second_thread_exit) == 0);
   shmem_global_exit(7);
 }
