@@ -34,9 +34,10 @@ Message draw_payload(FuzzedDataProvider& input) {
           .pause = {date(), date(), draw<std::int64_t>(input, 7)}};
       append(payload, bytes_of(head));
     } else if (what == 3) {
-      Message summary = draw_bytes(input, 9);
+      constexpr std::size_t kSummaryBytes = 29;  // With the state of four nodes.
+      Message summary = draw_bytes(input, kSummaryBytes);
       summary.insert(summary.begin(), std::byte{1});
-      summary.resize(1 + 2 * kMaxNodes / 8 + 16);
+      summary.resize(1 + kSummaryBytes);
       append(payload, summary);
     } else {
       Cause cause{static_cast<Code>(draw(input, 9)), draw(input, 7), draw(input, 3), {}};
