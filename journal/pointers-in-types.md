@@ -26,5 +26,10 @@ A member is refused only if a probe for any type initializes it, and a probe for
   second. A private conversion stops both compilers.
 - With a `const` conversion, `variant<int, int*>` took the probe as an `int`. The refusing one now binds an rvalue.
 - The probes had no bodies, which Clang demands for `optional` of a local type.
+- A class whose template constructor takes whatever converts to `double` took only the probe for any type, and was refused. Making both
+  convert to a value mended GCC. Clang also chose by which conversion had a constraint. The two are now one template, and another pair finds references.
+- clang-tidy 22 did not finish the test file in 7 minutes. We blamed its array of a million elements, but one of four was slow too. The cause was
+  the 200 lists for each aggregate that no list initializes. Those now end at 32, and it takes 27 s on a busy machine.
+- A class that is a range was judged by its elements. But a table of letters may make `string_view`s as it is read, so that rule is gone.
 
-The tests pass with GCC 12 and 15, and Clang 14.
+The tests pass with GCC 12, and Clang 14 and 22.

@@ -39,32 +39,47 @@ template <class... T>
 inline constexpr bool kWrapsPointer<std::variant<T...>> = (kHoldsPointer<T> || ...);
 
 // An aggregate has a member with a pointer if AnyMember can initialize that member, and
-// PlainMember cannot. A member that neither can initialize is taken for plain.
+// PlainMember cannot. A member that neither can initialize is taken for plain. The two must differ
+// in nothing else, or a class with a template constructor would take only one of them.
 
-struct AnyMember {
+template <bool kIsPlain>
+struct Member {
   template <class T>
-  operator T&() const {       // NOLINT(google-explicit-constructor)
+  requires(!kIsPlain || !kHoldsPointer<T>) operator T()
+      const& {                // NOLINT(google-explicit-constructor)
     __builtin_unreachable();  // Clang wants a body even where nothing runs.
-  }
-};
-
-struct PlainMember {
-  template <class T>
-  requires(!kHoldsPointer<T>) operator T() const& {  // NOLINT(google-explicit-constructor)
-    __builtin_unreachable();
   }
 
  private:
   /// If this were missing or deleted, the compiler would try a nested aggregate's first member.
   template <class T>
-  requires kHoldsPointer<T>
+  requires kIsPlain && kHoldsPointer<T>
   operator T() &&;  // NOLINT(google-explicit-constructor)
+};
+using AnyMember = Member<false>;
+using PlainMember = Member<true>;
+
+/// Only a reference takes `Lvalue<false>` and not `Lvalue<true>`.
+template <bool kIsConst>
+struct Lvalue {
+  template <class T>
+  requires(!kIsConst) operator T&() const {  // NOLINT(google-explicit-constructor)
+    __builtin_unreachable();
+  }
+  template <class T>
+  requires kIsConst operator const T&() const {  // NOLINT(google-explicit-constructor)
+    __builtin_unreachable();
+  }
 };
 
 template <class T, class... Members>
 concept BuiltFrom = requires {
   T{Members{}...};
 };
+
+/// From one `Probe`, and another for each of `More`.
+template <class T, class Probe, class... More>
+concept BuiltFromAll = BuiltFrom<T, Probe, std::conditional_t<true, Probe, More>...>;
 
 #pragma GCC diagnostic push
 #pragma GCC diagnostic ignored "-Wmissing-braces"
@@ -73,9 +88,14 @@ concept BuiltFrom = requires {
 /// Tries ever longer lists, in which each element of an array counts as a member.
 template <class T, class... Plain>
 constexpr bool list_meets_pointer() {
-  constexpr std::size_t kLongestList = 200;
+  // Where a member has no default, nothing shows that longer lists will fail too. Each costs the
+  // compiler more than the last.
+  constexpr std::size_t kLongestList = BuiltFrom<T> ? 200 : 32;
   if constexpr (!BuiltFrom<T, PlainMember, Plain...>) {
-    if (BuiltFrom<T, AnyMember, std::conditional_t<true, AnyMember, Plain>...>) return true;
+    if (BuiltFromAll<T, AnyMember, Plain...>) return true;
+    if (BuiltFromAll<T, Lvalue<false>, Plain...> && !BuiltFromAll<T, Lvalue<true>, Plain...>) {
+      return true;
+    }
   }
   constexpr bool kHasEnded = BuiltFrom<T, Plain...> && !BuiltFrom<T, PlainMember, Plain...>;
   if constexpr (!kHasEnded && sizeof...(Plain) + 1 < kLongestList) {
@@ -134,9 +154,6 @@ constexpr bool find_pointer() {
     } else if constexpr (!EndsWithinFirst64<T>) {
       return list_meets_pointer<T>();
     }
-  } else if constexpr (std::ranges::range<T>) {
-    using Element = std::remove_cv_t<std::ranges::range_value_t<T>>;
-    if constexpr (!std::same_as<Element, T>) return kHoldsPointer<Element>;
   }
   return false;
 }

@@ -113,6 +113,35 @@ struct Greedy {
   template <class T>
   Greedy(T /*unused*/) {}
 };
+struct Dual {
+  Dual() = default;
+  template <std::convertible_to<double> Number>
+  constexpr Dual(Number number) : value(number) {}
+  double value, slope;
+};
+struct DualWithoutDefault {
+  template <std::convertible_to<double> Number>
+  constexpr DualWithoutDefault(Number number) : value(number) {}
+  double value;
+};
+/// Its iterator makes views of the letters that it holds.
+class Names {
+ public:
+  struct Iterator {
+    using value_type = std::string_view;     // NOLINT(readability-identifier-naming)
+    using difference_type = std::ptrdiff_t;  // NOLINT(readability-identifier-naming)
+    value_type operator*() const { return *at; }
+    Iterator& operator++() { return *this = {at + 1}; }
+    Iterator operator++(int) { return {at++}; }
+    bool operator==(const Iterator&) const = default;
+    const char (*at)[8];
+  };
+  Iterator begin() const { return {names_}; }
+  Iterator end() const { return {names_ + 4}; }
+
+ private:
+  char names_[4][8];
+};
 struct Metres {
   explicit Metres(double length) : value(length) {}
   double value;
@@ -136,6 +165,7 @@ TEST(PointerFree, RefusesNoPlainData) {
                  std::complex<float>, std::bitset<70>, std::chrono::seconds,
                  std::chrono::system_clock::time_point, std::optional<bool>,
                  std::variant<int, Name>, std::array<int, 0>>(0);
+  expect_refused<Dual, const Dual, DualWithoutDefault, Names>(0);
 #ifndef __clang__  // Before 16, it cannot compile the views of libstdc++.
   expect_refused<std::ranges::iota_view<int, int>>(0);
 #endif
