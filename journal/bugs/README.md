@@ -199,6 +199,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [joining-ranks-learn-late-of-killed-launcher](joining-ranks-learn-late-of-killed-launcher.md) | Ranks that were joining learnt of a killed launcher after more than 5 s |
 | [judge-faults-two-lawful-dead-links](judge-faults-two-lawful-dead-links.md) | The simulator's judge faulted two dead links whose errors were in time |
 | [kept-buffer-blocks-next-job](kept-buffer-blocks-next-job.md) | With `--port`, a buffer of an earlier job kept the next from starting |
+| [kernel-keeps-no-small-path-mtu](kernel-keeps-no-small-path-mtu.md) | A path of under 1,280 bytes ended a healthy job on Linux 7.3 |
 | [large-copies-delay-error](large-copies-delay-error.md) | A call that reserved gibibytes gave a crash's error only when it had reserved them all |
 | [large-datagrams-needed-later](large-datagrams-needed-later.md) | The checker took a timely error for a late one where only large datagrams were lost |
 | [large-private-allocation-ends-job](large-private-allocation-ends-job.md) | One thread's allocation of many gibibytes ended a healthy job |
@@ -217,6 +218,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turned a plan's `mismatch` into an abort |
 | [library-thread-dies-without-memory](library-thread-dies-without-memory.md) | The library's thread crashed a rank that had no memory left |
 | [load-hooks-hide-each-other](load-hooks-hide-each-other.md) | `liblandfall_mpi` and `liblandfall_shmem` hid each other's hook for new libraries |
+| [locked-address-space-ends-job](locked-address-space-ends-job.md) | A rank's long `mmap` made a lane look stuck, and ended a healthy job |
 | [lone-checkpoint-passes-for-allreduce](lone-checkpoint-passes-for-allreduce.md) | A checkpoint on one rank passed for the others' `allreduce` |
 | [long-absent-spare-fails-next-run](long-absent-spare-fails-next-run.md) | A spare that is away beyond the silence limit at a run's end fails an identical next run |
 | [long-ensemble-ends-launcher](long-ensemble-ends-launcher.md) | A long ensemble ended the launcher |

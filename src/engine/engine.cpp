@@ -9,6 +9,7 @@
 #include "base/scope_exit.hpp"
 #include "engine/cores.hpp"
 #include "engine/engine_loop.hpp"
+#include "engine/held_lanes.hpp"
 #include "engine/lane.hpp"
 #include "engine/local_ranks.hpp"
 #include "failure/control.hpp"
@@ -108,6 +109,7 @@ class Engine {
     // Each train would otherwise have its receiver preempt its sender. See
     // journal/who-gets-the-core.md.
     if (const sched_param none{}; lanes_share_cores_) sched_setscheduler(0, SCHED_BATCH, &none);
+    held_lanes_.enrol(index);
     Lane lane(node, index, uplink_);
     loop(index, kLaneReads).run(lane, home_of(index));
     UdpSocket& socket = *sockets_[index];
@@ -120,7 +122,7 @@ class Engine {
 
   void run_control(const Node& node) {
     Control control(node, uplink_, clock_now());
-    loop(kControl, kControlReads).run(control, home_of(0));
+    loop(kControl, kControlReads).run(control, home_of(0), &held_lanes_);
     if (node.status.ending.load() != NodeStatus::Ending::failed) return;
     // The verdict counts on its last floods, and those on an emulated path would end with the
     // engine.
@@ -133,6 +135,7 @@ class Engine {
   const EngineConfig& config_;
   Doorbells doorbells_;
   LocalRanks local_ranks_;
+  HeldLanes held_lanes_{segment_.status(), config_.job.lanes};
   Uplink uplink_;
   bool lanes_share_cores_ = false;
   std::array<std::optional<UdpSocket>, kMaxLanes + 1> sockets_;

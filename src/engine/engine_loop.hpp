@@ -7,6 +7,7 @@
 #include "base/silence.hpp"
 #include "base/spinner.hpp"
 #include "base/waiting.hpp"
+#include "engine/held_lanes.hpp"
 #include "shm/doorbells.hpp"
 #include "transport/udp/udp_socket.hpp"
 
@@ -23,11 +24,13 @@ class EngineLoop {
         spins_(spins),
         most_reads_(most_reads) {}
 
+  /// It looks at `lanes`, if any, before each pass.
   template <class Logic>
-  void run(Logic& logic, const HomeCore& home) {
+  void run(Logic& logic, const HomeCore& home, HeldLanes* lanes = nullptr) {
     bool dozing = false;
     while (!logic.halted()) {
       const Time now = clock_now();
+      if (lanes != nullptr) lanes->look(now);
       if (pass(logic, now)) {
         if (spins_) spinner_.on_work(now, status_.rung_at.load(std::memory_order_relaxed));
         if (spins_ && !spinner_.is_resting(now)) home.go();

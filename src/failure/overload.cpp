@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kFarBehind = 5 * kBeatPeriod;
 /// A lane that does not read at all is not slow, and its peers still have time to report it. A rank
-/// that beats may not read for any time: a signal handler or a page fault can hold its lock.
+/// that beats may not read for any time: a signal handler or a page fault can hold its lock. Nor
+/// may a lane that waits for a rank's memory.
 constexpr Duration kStuck = 15 * kBeatPeriod;
 /// Enough for the news to reach all of 1,024 nodes.
 constexpr Duration kOverloadLasts = 6 * kBeatPeriod;
@@ -109,8 +110,11 @@ bool Overload::look(const Vitals& vitals) {
   };
   for (int local = 0; local < std::ssize(node_.ranks); ++local)
     look_at(node_.ranks[local].queues->counts, vitals.rank_ran_at(local), Duration::max());
-  for (int lane = 0; lane < node_.job.lanes; ++lane)
-    look_at(node_.status.threads[lane].counts, vitals.lane_ran_at(lane), kStuck);
+  for (int lane = 0; lane < node_.job.lanes; ++lane) {
+    const ThreadStatus& thread = node_.status.threads[lane];
+    const bool is_held = thread.held_at.load() + kLongestGap > clock_.local();
+    look_at(thread.counts, vitals.lane_ran_at(lane), is_held ? Duration::max() : kStuck);
+  }
 
   const Duration longest =
       std::max(delay, take_delay(control_, node_.status.threads[kControl].counts));

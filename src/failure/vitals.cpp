@@ -47,7 +47,8 @@ Duration Vitals::look(const JobClock& clock, Time now, bool counts_alone) {
     oldest = std::min(oldest, rank.run.until);
   }
   for (int lane = 0; lane < node_.job.lanes; ++lane) {
-    const Time ran_at = node_.status.threads[lane].ran_at.load(std::memory_order_relaxed);
+    const ThreadStatus& thread = node_.status.threads[lane];
+    const Time ran_at = std::max(thread.ran_at.load(), thread.held_at.load());
     lanes_[lane].extend(std::clamp(ran_at, lanes_[lane].until, now), now);
     oldest = std::min(oldest, lanes_[lane].until);
   }

@@ -84,8 +84,10 @@ void ProgressThread::watch() {
 
 void ProgressThread::kill_engine() {
   KillSwitch::pull(attachment_.kill_switch);
-  // A lane that is inside a system call still finishes its copy, whenever it next runs.
-  while (!wait_readable(attachment_.engine, clock_now() + kDying) &&
+  // A lane that is inside a system call still finishes its copy, whenever it next runs. The
+  // switch's pipe breaks when the last thread has ended, even if a debugger keeps the process.
+  while (!wait_any_readable({attachment_.engine.get(), attachment_.kill_switch.get()},
+                            clock_now() + kDying) &&
          queues_.writing_lanes.load() != 0)
     continue;
   on_engine_gone();

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/waiting.hpp"
+
 namespace landfall {
 namespace {
 
@@ -14,6 +16,14 @@ void pull_after_the_creator_is_gone() {
 
 TEST(KillSwitchDeathTest, SparesAThreadThatPullsItLate) {
   EXPECT_EXIT(pull_after_the_creator_is_gone(), testing::ExitedWithCode(0), "");
+}
+
+TEST(KillSwitch, ShowsTheEndOfItsCreatorToWhoeverPollsTheTrigger) {
+  std::optional<KillSwitch> kill_switch(std::in_place);
+  const Fd trigger(dup(kill_switch->trigger().get()));
+  EXPECT_FALSE(wait_readable(trigger, clock_now()));
+  kill_switch.reset();
+  EXPECT_TRUE(wait_readable(trigger, clock_now()));
 }
 
 }  // namespace

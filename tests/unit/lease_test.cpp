@@ -209,6 +209,26 @@ TEST_F(LeaseOfNode, IsOverloadedByAReaderThatReadsButNeverCatchesUp) {
   EXPECT_FALSE(is_overloaded_if(false, false)) << "one that is stuck is not slow";
 }
 
+TEST_F(LeaseOfNode, TakesALaneThatWaitsForARanksMemoryForASlowReader) {
+  ThreadStatus& lane = fake_.status.threads[0];
+  lane_.reads.add();
+  const auto run_without_lane = [&](Duration time, bool is_held) {
+    for (const Time end = fake_.now + time; fake_.now < end;) {
+      fake_.now += kBeatPeriod;
+      fake_.beat();
+      if (is_held) lane.held_at = fake_.now;
+      lease_.look(fake_.now);
+      lease_.on_heartbeat(1, heartbeat());
+      lease_.beat();
+    }
+  };
+  run_without_lane(20s, true);
+  EXPECT_FALSE(is_alarmed());
+  EXPECT_TRUE(fake_.status.has_slow_reader) << "or its peers would take the link for dead";
+  run_without_lane(fake_.job.silence, false);
+  EXPECT_TRUE(is_alarmed());
+}
+
 TEST_F(LeaseOfNode, FindsADeadLinkInAnOverloadThatNeverEnds) {
   const auto queue = [&] {
     count_late(1s);

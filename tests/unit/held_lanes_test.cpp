@@ -1,0 +1,85 @@
+#include "engine/held_lanes.hpp"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <functional>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "base/fd.hpp"
+
+namespace landfall {
+namespace {
+
+/// Three lanes that have not shown themselves for a long time, and a page that does not come.
+class LateLanes : public testing::Test {
+ protected:
+  void SetUp() override {
+    uffdio_api api{.api = UFFD_API, .features = 0, .ioctls = 0};
+    uffdio_register area{{extent_of(page_).offset, page_.size()}, UFFDIO_REGISTER_MODE_MISSING, 0};
+    if (ioctl(pager_.get(), UFFDIO_API, &api) != 0) GTEST_SKIP() << "userfaultfd needs root";
+    ASSERT_EQ(ioctl(pager_.get(), UFFDIO_REGISTER, &area), 0);
+  }
+  void TearDown() override {
+    pager_ = Fd();
+    end_.store(1);
+    end_.notify_all();
+    threads_.clear();
+    munmap(page_.data(), page_.size());
+  }
+
+  void start(int lane, const std::function<void()>& work) {
+    threads_.emplace_back([=, this] { lanes_.enrol(lane), work(); });
+  }
+  void start_copy(int lane) {
+    start(lane, [this] {
+      char byte = 0;
+      const iovec here{&byte, 1};
+      const iovec there{page_.data(), 1};
+      process_vm_readv(getpid(), &here, 1, &there, 1, 0);
+    });
+  }
+  void start_other_waits() {
+    start(1, [this] { end_.wait(0); });
+    start(2, [this] {
+      while (end_.load() == 0) usleep(1000);
+    });
+  }
+  /// Looks until that lane is held, or for as many milliseconds.
+  bool is_seen_held(int lane, int milliseconds) {
+    for (; milliseconds > 0 && status_->threads[lane].held_at.load() == Time{}; --milliseconds)
+      usleep(1000), lanes_.look(clock_now());
+    return status_->threads[lane].held_at.load() != Time{};
+  }
+
+  Fd pager_{static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC))};
+  std::span<std::byte> page_{
+      static_cast<std::byte*>(mmap(nullptr, 1, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)),
+      static_cast<std::size_t>(getpagesize())};
+  std::unique_ptr<NodeStatus> status_ = std::make_unique<NodeStatus>();
+  HeldLanes lanes_{*status_, 3};
+  std::atomic<int> end_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+TEST_F(LateLanes, OneInACopyIsHeldAndSoIsOneThatWaitsForItsTurn) {
+  start_copy(0);
+  start_other_waits();
+  EXPECT_TRUE(is_seen_held(0, 30'000));
+  EXPECT_TRUE(is_seen_held(1, 30'000));
+  EXPECT_FALSE(is_seen_held(2, 100));
+}
+
+TEST_F(LateLanes, WithoutACopyNoneIsHeld) {
+  start_other_waits();
+  EXPECT_FALSE(is_seen_held(1, 100));
+}
+
+}  // namespace
+}  // namespace landfall
