@@ -90,6 +90,12 @@ without a sanitizer. The tests that judge milliseconds keep their claims of 8, a
 The model's sum is about 855 s: 10 to configure, 400 for the 12,800 processor seconds of the first table, 393 for the timed tests,
 30 for the serial ones and 25 for the fuzzers. A new machine also has to install packages.
 
+## The first whole run
+
+On a quiet machine and with empty caches, the builds and the tests that only compute ended after 377 s. The timed tests of `default`, `asan` and `tsan` then took 415, 396
+and 497 s, with none failing from the load, so `tsan` got 17 cores in place of 14. The serial tests and the fuzzers took 57 s.
+The model had missed one thing: clang-tidy did not finish one new test in seven minutes, since a trait built 200 initializer lists for each type.
+
 ## Caches
 
 They save up to 9,500 processor seconds, or 300 s, on a second run. The key of a clang-tidy pass hashes the output of
