@@ -25,8 +25,17 @@ These figures come from small programs. Only the first two ways were built into 
 | A lock's owner added to its own word, beside its successor's atomic | It now stores only while it is outside the queue. |
 | It writes to read-only pages | The engine accepts only the writable segments, to the byte and without RELRO. A later `mprotect` is passed, as it was before. |
 | It may stop short | The lane lands and confirms nothing more, drops its unsent datagrams, and makes it the target's error. |
+| It reads no guarded or unmapped page | A strided get read its gaps too, and ended the job at a guard that the program had not named. It now leaves out any gap that could hold a page. |
+| The engine holds a descriptor for each rank | That makes four at start-up, beside the connection, the pidfd and the heap's file. Sending it after the connection's last use would save one, but the engine would then wait for each rank a second time. The limit is in the manual instead. |
 | `SIGKILL` does not stop it | A rank that kills its engine waits for the engine's end while a lane is writing to it. |
 | A collective would copy a static source before earlier puts have landed | The first plan was a barrier on each side. The schedule already delays the copy for a second mapping of the heap, so statics take that path, with no further step. |
+
+So a PE's own C atomic on a variable can be lost beside a peer's `shmem_atomic_inc`, which 0.4.1 happened to allow and its manual did not promise.
+The specification's "Atomicity Guarantees" make it undefined behaviour when an OpenSHMEM atomic and an operation from outside OpenSHMEM reach one place at once (their third scenario).
+The library cannot see the program's own instruction, so it cannot refuse it.
+
+A test of torn words first passed without the lanes' mutex. It had one lane, and the kernel tore none of its aligned words. It now has three lanes,
+and a put that begins in the middle of a word, which the kernel's copy of a page's worth at a time splits in another.
 
 The simulator names a quarter of the places of its one-sided calls this way, so its judges of order and of failure cover the path.
 
@@ -68,8 +77,20 @@ Sandia's suite (`openshmem-org/tests-sos`) has 163 programs that build against t
 0.4.1 ran exit handlers beside threads that seemed idle, and replaced `on_exit` and `exit` to order two threads that both ended the process.
 Idleness was a guess from `/proc`, and the C library's own calls of `exit` could not be replaced.
 
-Now the caller of `shmem_global_exit` calls `exit`, with all that this means in C. Another PE does so only if it has one thread, and
-otherwise says that it skips the handlers. A thread that was just joined may still be listed, so the count leaves out those with `PF_EXITING`.
+Now a PE runs its handlers only if it has one thread, and otherwise says that it skips them. A thread that was just joined may still be listed,
+so the count leaves out those with `PF_EXITING`.
+
+At first (`302452c`) the caller of `shmem_global_exit` was exempt, and called `exit` with all that this means in C. An independent tester (a model)
+called it from an OpenMP loop over a global `std::vector`. The destructor freed the vector under the other threads, and the job died of `SIGSEGV`,
+where 0.4.1 had promised to skip the handlers. One rule for all PEs ended that. It also made the search for a handler that waits for a parked thread needless.
+Its cost is that a caller with an idle thread of its own no longer runs handlers. It says so.
+
+The rule showed a race. The library's own threads are known by their name, and one that had not yet run had none, so a PE that ended right after
+`shmem_init` skipped its handlers in 30 of 400 runs, eight at a time on four cores. Their creator now waits for the name, and none of 400 did. A ThreadSanitizer inside the executable has a thread too,
+which is recognized as AddressSanitizer's runtime already was.
+
+The same tester lost a PE's `ofstream` in silence, in 0.4.1 too. A loop on `shmem_signal_fetch` never looked at the job, so the watcher ended it between calls.
+That call and a test that is met now look, and the watcher says that it skips the handlers when the status is 0.
 
 The new message showed an old crash, in 3 of 120 runs: glibc lists the stream of a `dprintf` under way, which has no lock, and the flush tried to take it.
 

@@ -68,6 +68,7 @@ These hold:
 | Every team is a strided subset of the world | Both splits give one, and strides may be negative but not wrap (`shmem_team_split_strided`, `_2d`) |
 | Empty wait sets give 1, `SIZE_MAX` or 0, and `_any` must be fair | So it is (`shmem_test_all`, `_any`, `_some`) |
 | Strides are at least 1, or the block's length | So it is (`shmem_iput`, `shmem_ibput`, `shmem_alltoalls`) |
+| An atomic on a static variable need not exclude the PE's own loads, stores or C atomics | Using both on one place at once is undefined (Atomicity Guarantees) |
 | The constants, and the types of the reductions | They match the tables |
 
 Of the specification's 49 examples without MPI or profiling, 47 build and exit with 0 on four PEs.

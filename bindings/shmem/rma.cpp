@@ -12,6 +12,8 @@ namespace {
 
 /// How much a strided get reads at once, gaps included, to save round trips.
 constexpr std::size_t kGetSpanBytes = 64 << 10;
+/// A gap of this size may hold a whole page, which the program may have guarded or unmapped.
+constexpr std::size_t kSmallestPage = 4096;
 
 enum class Mode : std::uint8_t { blocking, nonblocking };
 
@@ -101,6 +103,18 @@ void put_blocks(std::byte* dest, const Strides& into, const std::byte* source, c
   }
 }
 
+void get_each_block(std::byte* dest, const Strides& into, const std::byte* source,
+                    const Strides& from, int rank) {
+  std::vector<TransferId> transfers(from.blocks());
+  for (std::size_t i = 0; i < from.blocks(); ++i) {
+    transfers[i] = job().start_get_bytes(dest + into.offset(i), source + from.offset(i),
+                                         from.block_bytes(), rank);
+  }
+  for (const TransferId transfer : transfers) {
+    if (transfer != TransferId{}) job().wait(transfer);
+  }
+}
+
 void get_blocks(std::byte* dest, const Strides& into, const std::byte* source, const Strides& from,
                 int rank) {
   if (is_same_constant(source, from.extent(), rank)) {
@@ -109,6 +123,8 @@ void get_blocks(std::byte* dest, const Strides& into, const std::byte* source, c
     return into.unpack(dest, packed.data());
   }
   source = static_cast<const std::byte*>(symmetric("source", source, from.extent(), rank));
+  if (from.offset(1) - from.block_bytes() >= kSmallestPage)
+    return get_each_block(dest, into, source, from, rank);
   const std::size_t at_once = std::max<std::size_t>(1, kGetSpanBytes / from.offset(1));
   std::vector<std::byte> span;
   for (std::size_t first = 0; first < from.blocks(); first += at_once) {

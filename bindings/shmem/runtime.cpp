@@ -2,7 +2,6 @@
 
 #include <dlfcn.h>
 #include <gnu/lib-names.h>
-#include <pthread.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -21,7 +20,7 @@
 #include <utility>
 
 #include "base/program_threads.hpp"
-#include "base/watcher_thread.hpp"
+#include "runtime/quiet_thread.hpp"
 #include "streams.hpp"
 
 namespace landfall::shmem {
@@ -29,7 +28,7 @@ namespace {
 
 constexpr std::string_view kGlobalExit = "shmem_global_exit with status ";
 constexpr auto kWatchPeriod = std::chrono::milliseconds(250);
-/// An exit handler that joins a parked thread must not hang the job.
+/// The thread that ends the PE may need a lock that a parked one holds.
 constexpr auto kLongestParking = std::chrono::seconds(60);
 
 /// The status of the shmem_global_exit that caused this error, if one did.
@@ -75,10 +74,10 @@ struct Runtime {
 
 Runtime* runtime = nullptr;
 std::atomic<bool> initialized = false;
-enum class Ending : std::uint8_t { not_yet, from_a_call, otherwise };
+enum class Ending : std::uint8_t { not_yet, abruptly, after_exit_handlers };
 std::atomic<Ending> ending = Ending::not_yet;
 thread_local bool is_ending_thread = false;
-std::atomic<bool> main_thread_exits = false;
+std::atomic<bool> handlers_have_begun = false;
 std::atomic<pid_t> ending_process = 0;
 std::atomic<int> ending_status = EXIT_FAILURE;
 std::atomic<bool> announced = false;
@@ -123,24 +122,20 @@ int announce(const char* call, const std::exception& cause) {
 }
 
 bool another_thread_exits() {
-  return ending == Ending::from_a_call && !is_ending_thread && ending_process == getpid();
+  return ending == Ending::abruptly && !is_ending_thread && ending_process == getpid();
 }
 
-/// For the first thread that ends this PE.
-[[noreturn]] void exit_with_handlers(int status) {
-  if (main_thread_exits && gettid() != getpid()) skip_handlers(status, "main has begun them");
-  std::exit(status);
-}
-
-/// For an end that the program has not asked for here. Its destructors would pull memory from under
-/// its other threads.
+/// For the first thread that ends this PE. Destructors would free memory that other threads use.
 [[noreturn]] void exit_with_handlers_if_alone(int status) {
   // This ends the threads of an idle OpenMP pool.
   constexpr int kSoftPause = 1;
   if (void* pause = dlsym(RTLD_DEFAULT, "omp_pause_resource_all"))
     reinterpret_cast<int (*)(int)>(pause)(kSoftPause);
-  if (!is_only_program_thread()) skip_handlers(status, "this PE has other threads");
-  exit_with_handlers(status);
+  const std::optional<bool> is_alone = is_only_program_thread();
+  if (!is_alone) skip_handlers(status, "without /proc, this PE cannot count its threads");
+  if (!*is_alone) skip_handlers(status, "this PE has other threads");
+  handlers_have_begun = true;
+  std::exit(status);
 }
 
 /// For later threads.
@@ -158,7 +153,6 @@ void flush_and_await_others(int status) {
 
 /// Ends a PE that computes, or polls memory, while the job fails.
 void watch() {
-  pthread_setname_np(pthread_self(), kWatcherThreadName);
   const auto nap = [] {
     std::unique_lock lock(runtime->mutex);
     return !runtime->wakes.wait_for(lock, kWatchPeriod, [] { return !runtime->watching; });
@@ -167,8 +161,12 @@ void watch() {
     while (nap()) runtime->job.check();
   } catch (const Error& error) {
     // A thread that is in a call gets time to notice, since it can exit the normal way.
-    if (nap() && begin_ending(Ending::otherwise))
-      exit_without_handlers(announce("between calls", error));
+    if (nap() && begin_ending(Ending::abruptly)) {
+      ending_status = announce("between calls", error);
+      // Any other status is a warning already, and a line from each PE would hide the cause.
+      if (ending_status == 0) skip_handlers(0, "this PE was in no call when the job ended");
+      exit_without_handlers(ending_status);
+    }
   }
   // Nobody may be left to join it, and ThreadSanitizer fails a program with such an ended thread.
   std::unique_lock lock(runtime->mutex);
@@ -185,21 +183,18 @@ void note_status_at_exit() {
 
 /// Runs after the program's own exit handlers and destructors, which may still make calls.
 [[gnu::destructor]] void finalize_at_exit() {
-  // This thread cannot wait for the first, since it may have freed a part of glibc's list.
-  if (another_thread_exits()) skip_handlers(ending_status, "two threads have called exit");
+  park_if_another_thread_exits();
   if (!is_member()) return;
-  begin_ending(Ending::otherwise);
+  begin_ending(Ending::after_exit_handlers);
   if (exit_status != 0) return runtime->job.abort(fmt::format("exit status {}", exit_status));
   guarded("exit without shmem_finalize", leave);
 }
 
-/// Two threads must not run exit handlers at once. exit() destroys its thread's objects before it
-/// takes the first handler, and nothing else destroys the main thread's.
+/// Keeps main from beginning the exit handlers while another thread ends the PE. exit() destroys
+/// its thread's objects before it takes the first handler, and nothing else destroys the main
+/// thread's.
 struct MainThreadsExit {
-  ~MainThreadsExit() {
-    park_if_another_thread_exits();
-    main_thread_exits = true;
-  }
+  ~MainThreadsExit() { park_if_another_thread_exits(); }
 };
 
 }  // namespace
@@ -212,7 +207,7 @@ void join(const HeapRequest& heap) {
   initialized = true;
 }
 
-void start_watcher() { runtime->watcher = std::thread(watch); }
+void start_watcher() { runtime->watcher = start_quiet_thread(watch); }
 
 void leave() {
   {
@@ -227,23 +222,20 @@ void leave() {
 
 void exit_everywhere(int status) {
   const bool member = is_member();
-  if (!begin_ending(Ending::from_a_call)) exit_after_the_first(status);
+  if (!begin_ending(Ending::abruptly)) exit_after_the_first(status);
   ending_status = status;
   if (member) runtime->job.abort(fmt::format("{}{}", kGlobalExit, status));
   flush_and_await_others(member ? status : 0);
-  exit_with_handlers(status);
+  exit_with_handlers_if_alone(status);
 }
 
 void park_if_another_thread_exits() {
   if (!another_thread_exits()) return;
-  std::optional<std::string> before;
-  for (auto left = kLongestParking; left.count() > 0; --left) {
-    std::this_thread::sleep_for(std::chrono::seconds(1));
-    const std::optional<std::string> now = parked_threads({gettid()});
-    if (std::exchange(before, now) == now && now)
-      skip_handlers(ending_status, "one waits for ever");
-  }
-  skip_handlers(ending_status, "a second thread has waited a minute for them");
+  // The first thread sees this one and ends the process, unless a handler has started this one.
+  if (handlers_have_begun)
+    skip_handlers(ending_status, "one has started a thread that ends the PE");
+  std::this_thread::sleep_for(kLongestParking);
+  skip_handlers(ending_status, "a second thread has waited a minute for the PE's end");
 }
 
 bool is_initialized() noexcept { return initialized; }
@@ -252,7 +244,7 @@ bool is_member() {
   return initialized && ending == Ending::not_yet && runtime->process == getpid();
 }
 
-bool is_exiting() { return ending == Ending::from_a_call && is_ending_thread; }
+bool is_exiting() { return ending == Ending::abruptly && is_ending_thread; }
 
 Job& job() {
   if (!is_initialized()) {
@@ -262,7 +254,7 @@ Job& job() {
 }
 
 void stop(const char* call, const std::exception& cause) noexcept {
-  const bool first = begin_ending(Ending::from_a_call);
+  const bool first = begin_ending(Ending::abruptly);
   const int status = announce(call, cause);
   if (first) ending_status = status;
   const auto* error = dynamic_cast<const Error*>(&cause);

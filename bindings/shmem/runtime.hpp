@@ -16,7 +16,7 @@ void start_watcher();
 /// Collective.
 void leave();
 [[noreturn]] void exit_everywhere(int status);
-/// Never returns while another thread runs the exit handlers, so that those are not cut short.
+/// Never returns once another thread has begun to end this PE.
 void park_if_another_thread_exits();
 
 /// Between join() and leave().

@@ -1,7 +1,6 @@
 // The calls that start and end OpenSHMEM. They bring all other parts up, and nothing calls them.
 #include <atomic>
 
-#include "blocked_signals.hpp"
 #include "environment.hpp"
 #include "heap.hpp"
 #include "runtime.hpp"
@@ -22,7 +21,6 @@ void start() {
   join({.default_bytes = wanted_heap_bytes()});
   if (job().rank() == 0) print_requested_information();
   expose_variables();
-  const BlockedSignals blocked;
   start_watcher();
 }
 
@@ -51,7 +49,7 @@ void start_pes(int /*npes*/) {
 }
 
 void shmem_finalize() {
-  park_if_another_thread_exits();  // Or main would go on to a second exit.
+  park_if_another_thread_exits();  // Or main would go on to the exit handlers.
   if (!is_member()) return;        // Programs register this call with atexit.
   guarded(__func__, [] {
     if (nested_inits == 0) return leave();

@@ -53,7 +53,7 @@ void* symmetric(const char* argument, const volatile void* address, std::size_t 
   if (is_variable(place, bytes)) {
     refuse(
         "{} is a static variable, but PE {} could not open its /proc/self/mem in shmem_init ({}): "
-        "it must be dumpable and have /proc, or use shmem_malloc",
+        "it must be dumpable, or use shmem_malloc",
         argument, pe, std::generic_category().message(static_cast<int>(peers()[pe].error)));
   }
   if (is_constant(place, bytes)) {

@@ -60,9 +60,18 @@ void await(const Condition& condition) {
   while (!is_met) detail::Exposure::wait_until(job(), std::cref(ends));
 }
 
+/// A program may poll for as long as a call gives any one result, and that loop must end with the
+/// job. An exit handler or a forked child may still read a word.
+void end_with_the_job() {
+  if (is_member()) job().check();
+}
+
 template <class Condition>
 bool meet(Mode mode, const Condition& condition) {
-  if (condition()) return true;
+  if (condition()) {
+    if (mode == Mode::test) end_with_the_job();
+    return true;
+  }
   if (mode == Mode::wait) {
     await(condition);
     return true;
@@ -209,7 +218,10 @@ void shmem_wait_until(volatile long* ivar, int cmp, long cmp_value) {
 }
 
 uint64_t shmem_signal_fetch(const uint64_t* sig_addr) {
-  return guarded(__func__, [&] { return load_word(signal_word(sig_addr)); });
+  return guarded(__func__, [&] {
+    end_with_the_job();
+    return load_word(signal_word(sig_addr));
+  });
 }
 
 uint64_t shmem_signal_wait_until(uint64_t* sig_addr, int cmp, uint64_t cmp_value) {

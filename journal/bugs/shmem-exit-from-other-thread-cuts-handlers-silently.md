@@ -30,5 +30,5 @@ Each handler of `on_exit` takes a second entry and an allocation.
 `shmem.a_main_that_did_not_init_lets_exit_handlers_finish` and `shmem.*_takes_no_handler*`.
 
 **Closed.** `shmem_global_exit` is a call of `exit`, and C leaves a second call undefined (C11 7.22.4.4). A program whose other thread calls `exit` or `errx` meanwhile loses the same
-handler without Landfall. So the library [no longer tries](../openshmem-statics.md#how-a-pe-ends) to order the two, and never makes a second call itself: a PE that did not ask
-for the end runs handlers only if it has one thread. The tests are `shmem.no_exit_handler_runs_under_a_thread` and `shmem.a_second_*`.
+handler without Landfall. So the library [no longer tries](../openshmem-statics.md#how-a-pe-ends) to order the two, and never makes a second call itself: a PE
+runs handlers only if it has one thread. The tests are `shmem.no_exit_handler_*` and `shmem.a_second_exit_is_named`.

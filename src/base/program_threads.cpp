@@ -147,15 +147,16 @@ bool SystemCall::waits_for_the_program() const {
          });
 }
 
-/// Its runtime may be part of the executable, and need not export a name of its own there. It is
-/// then known by two of the calls that it replaces.
-bool is_in_address_sanitizer(void* code) {
+/// A sanitizer's runtime may be part of the executable, and need not export a name of its own
+/// there. It is then known by two of the calls that it replaces: pthread_create and `call`.
+template <class Call>
+bool is_in_sanitizer(void* code, std::string_view library, Call* call) {
   const std::string file = library_of(code);
-  const auto supplies = [&](auto* call) {
-    return file == library_of(reinterpret_cast<void*>(call));
+  const auto supplies = [&](auto* function) {
+    return file == library_of(reinterpret_cast<void*>(function));
   };
-  return file.starts_with("libasan") || (!file.empty() && !file.starts_with("libc.") &&
-                                         supplies(&pthread_create) && supplies(&atoi));
+  return file.starts_with(library) || (!file.empty() && !file.starts_with("libc.") &&
+                                       supplies(&pthread_create) && supplies(call));
 }
 
 /// AddressSanitizer starts every thread itself, and its argument holds the true start routine.
@@ -163,7 +164,7 @@ bool was_started_by_mpi(pid_t thread) {
   const std::array words = descriptor_of(thread);
   return std::ranges::any_of(words, is_in_mpi) ||
          std::ranges::adjacent_find(words, [](void* routine, void* argument) {
-           return is_in_address_sanitizer(routine) && is_in_mpi(words_at<2>(argument)[1]);
+           return is_in_sanitizer(routine, "libasan", &atoi) && is_in_mpi(words_at<2>(argument)[1]);
          }) != words.end();
 }
 
@@ -171,7 +172,7 @@ bool was_started_by_mpi(pid_t thread) {
 bool is_of_thread_sanitizer(pid_t thread) {
   const std::array words = descriptor_of(thread);
   return std::ranges::adjacent_find(words, [](void* routine, void* argument) {
-           return argument == nullptr && library_of(routine).starts_with("libtsan");
+           return argument == nullptr && is_in_sanitizer(routine, "libtsan", &pthread_spin_trylock);
          }) != words.end();
 }
 
@@ -232,11 +233,11 @@ std::optional<std::string> stuck_threads(const std::set<pid_t>& waiting) {
   return threads_in(&SystemCall::waits_for_the_program, waiting);
 }
 
-bool is_only_program_thread() {
+std::optional<bool> is_only_program_thread() {
   // The number in /proc, which may belong to an outer PID namespace.
   std::error_code no_proc;
   const auto self = std::filesystem::read_symlink("/proc/thread-self", no_proc);
-  if (no_proc) return false;
+  if (no_proc) return std::nullopt;
   return std::ranges::all_of(all_threads(), [&](pid_t thread) {
     return std::to_string(thread) == self.filename() || is_watcher(thread) || is_ending(thread) ||
            (thread != getpid() && (is_of_thread_sanitizer(thread) || was_started_by_mpi(thread)));

@@ -19,7 +19,8 @@ std::optional<std::string> parked_threads(const std::set<pid_t>& waiting);
 std::optional<std::string> stuck_threads(const std::set<pid_t>& waiting);
 
 /// Whether the caller is the program's only thread, beside those of this library and of MPI.
-bool is_only_program_thread();
+/// Empty without /proc.
+std::optional<bool> is_only_program_thread();
 
 /// Whether only the threads of libraries keep the process from exiting.
 bool all_program_threads_have_ended();

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -22,7 +21,6 @@
 #include "base/hash.hpp"
 #include "base/log.hpp"
 #include "base/scope_exit.hpp"
-#include "base/watcher_thread.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "runtime/last_thread.hpp"
 #include "runtime/quiet_thread.hpp"
@@ -243,7 +241,6 @@ class TimelineFile::Writer {
   }
 
   void run() {
-    prctl(PR_SET_NAME, kWatcherThreadName);
     std::string events;
     for (std::unique_lock lock(mutex_);; events.clear()) {
       while (!has_work_.wait_for(lock, kLookPeriod,

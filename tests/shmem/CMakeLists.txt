@@ -47,7 +47,8 @@ foreach(name
     dropped_statics_get_their_first_values
     reductions_ignore_the_rounding_mode overlapping_copies_to_oneself_read_first
     madvise_by_any_route_clears_statics a_put_never_reaches_a_forked_child a_fetch_undoes_no_store
-    a_pe_ends_beside_a_dprintf no_call_sees_a_torn_word statics_outlast_the_thread_of_init)
+    a_pe_ends_beside_a_dprintf statics_outlast_the_thread_of_init
+    statics_may_be_mapped_anew no_exit_handler_runs_under_a_second_waiter)
   shmem_case(${name} 0 "^")
 endforeach()
 
@@ -59,8 +60,9 @@ foreach(name
   shmem_case(${name} 0 "^" --network hostile)
 endforeach()
 
-shmem_test(atomics_on_statics_exclude_each_other 0 "^"
-           env LANDFALL_LANES=3 ${run} -- $<TARGET_FILE:shmem_cases> atomics_on_statics_exclude_each_other)
+foreach(name atomics_on_statics_exclude_each_other no_call_sees_a_torn_word)
+  shmem_test(${name} 0 "^" env LANDFALL_LANES=3 ${run} -- $<TARGET_FILE:shmem_cases> ${name})
+endforeach()
 foreach(name near_put_into far_put_into near_get_from far_get_from)
   shmem_case(${name}_a_hole 1 "PE [15]: .* cannot (write to|read) its memory at 0x.*0000: Bad address")
 endforeach()
@@ -68,9 +70,10 @@ shmem_case(puts_to_a_pe_that_dies failure "PE 5: .*rank 1 on node 0 died")
 shmem_case(put_to_a_relocated_constant 1 "shmem_putmem: dest .* is not symmetric")
 shmem_case(statics_of_an_undumpable_pe 1 "PE 0: shmem_long_p: .* PE 1 could not open .*dumpable")
 
-# LeakSanitizer needs ptrace, and AddressSanitizer does not lock its state for a fork.
+# LeakSanitizer needs ptrace and reads every static, and AddressSanitizer does not lock its state for a fork.
 foreach(name init_beside_a_thread_that_forks statics_need_no_right_to_trace
-             a_thread_on_a_static_stack_forks)
+             a_thread_on_a_static_stack_forks strided_calls_leave_out_holes
+             statics_may_have_holes_and_outlast_all_descriptors)
   shmem_case(${name} 0 "^")
   set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
 endforeach()
@@ -79,7 +82,7 @@ shmem_alone(a_wait_that_a_signal_may_end_sleeps 0 "^")
 set_tests_properties(shmem.a_wait_that_a_signal_may_end_sleeps PROPERTIES RUN_SERIAL ON
                      LABELS no-sanitizer)
 
-set(cases init_beside_a_thread_that_stores the_caller_runs_exit_handlers_beside_a_thread)
+set(cases init_beside_a_thread_that_stores a_caller_without_threads_runs_exit_handlers)
 set(patterns "^" "an exit handler ran")
 foreach(name pattern IN ZIP_LISTS cases patterns)
   shmem_test(in_pid_namespace.${name} 0 "${pattern}"
@@ -87,6 +90,11 @@ foreach(name pattern IN ZIP_LISTS cases patterns)
   set_tests_properties(shmem.in_pid_namespace.${name} PROPERTIES LABELS no-sanitizer
                        SKIP_REGULAR_EXPRESSION "exit status 77")
 endforeach()
+
+shmem_test(no_proc_is_named 1 "are skipped: without /proc"
+           ${CMAKE_CURRENT_SOURCE_DIR}/without-proc $<TARGET_FILE:shmem_cases> nested_init)
+set_tests_properties(shmem.no_proc_is_named PROPERTIES LABELS no-sanitizer
+                     SKIP_REGULAR_EXPRESSION "exit status 77")
 
 shmem_case(too_large_an_alignment_gives_null 0 "shmem_align gives NULL: .*2 MiB")
 shmem_test(predefined_teams_at_once 0 "^" $<TARGET_FILE:shmem_cases> predefined_teams_at_once)
@@ -103,14 +111,20 @@ shmem_test(exit_handlers_cannot_communicate 0 "are skipped: one has made a call"
            $<TARGET_FILE:shmem_cases> exit_handlers_cannot_communicate)
 shmem_test(skipped_exit_handlers_are_named 0 "are skipped: this PE has other threads"
            ${run} -- $<TARGET_FILE:shmem_cases> no_exit_handler_runs_under_a_thread)
-foreach(name the_caller_runs_exit_handlers_beside_a_thread a_pe_without_threads_runs_exit_handlers
-             a_second_waiter_lets_exit_handlers_finish)
+shmem_test(exit_handlers_skipped_between_calls_are_named 0 "are skipped: this PE was in no call"
+           ${run} -- $<TARGET_FILE:shmem_cases> global_exit_with_success)
+foreach(name a_caller_without_threads_runs_exit_handlers a_pe_without_threads_runs_exit_handlers)
   shmem_case(${name} 0 "an exit handler ran")
 endforeach()
-shmem_alone(a_second_waiter_lets_slow_exit_handlers_finish 0 "an exit handler ran")
-shmem_alone(a_return_from_main_lets_exit_handlers_finish 7 "an exit handler ran")
-shmem_alone(a_second_exit_is_named 7 "are skipped: two threads have called exit")
-shmem_alone(an_exit_handler_that_joins_a_second_waiter_ends 0 "are skipped")
+foreach(call signal_fetch met_test met_test_any unmet_test test_lock own_get near_get atomic_fetch)
+  shmem_case(polling_${call} 0 "an exit handler read 1 and 0")
+endforeach()
+shmem_alone(no_exit_handler_waits_for_a_sleeper 0 "are skipped: this PE has other threads")
+foreach(name a_return_from_main_begins_no_exit_handler a_main_that_did_not_init_keeps_the_status)
+  shmem_alone(${name} 7 "are skipped: this PE has other threads")
+endforeach()
+shmem_alone(a_second_exit_is_named 7 "are skipped: one has started a thread")
+shmem_alone(an_exit_handler_that_joins_a_second_waiter_ends 0 "are skipped: one has started a thread")
 shmem_alone(exit_handlers_of_main_are_not_cut_silently 0 "are skipped")
 shmem_case(finalize_strands_a_waiter 1 "PE .: shmem_finalize: .*rank 1 waits in wait_until")
 shmem_case(a_wait_for_a_signal_is_no_deadlock 0 "^")
@@ -141,6 +155,11 @@ foreach(name operations scans product_types alltoall_types collect_types broadca
 endforeach()
 shmem_case(clear_a_free_lock 1 "shmem_clear_lock: this PE does not hold the lock")
 
+# The manual's count of the engine's descriptors: four for each rank, and up to 50 more.
+shmem_test(starts_with_the_documented_descriptors 0 "^" sh -c "ulimit -n 306 && exec \"$@\"" sh
+           ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --nodes 1 --ranks-per-node 64 --heap 1MiB
+           --silence 1min -- $<TARGET_FILE:shmem_cases> nested_init)
+set_tests_properties(shmem.starts_with_the_documented_descriptors PROPERTIES LABELS no-sanitizer)
 shmem_test(example 0 "192 x 192, 0 wrong" ${run} -- $<TARGET_FILE:shmem_transpose>)
 shmem_test(example_without_launcher 0 "32 x 32, 0 wrong" $<TARGET_FILE:shmem_transpose>)
 
@@ -149,7 +168,10 @@ target_compile_options(shmem_openmp PRIVATE -fopenmp)
 target_link_libraries(shmem_openmp PRIVATE landfall_shmem -fopenmp)
 shmem_test(exit_handlers_run_beside_a_spinning_pool 0 "an exit handler saw 2 threads"
            ${run} -- env OMP_WAIT_POLICY=active $<TARGET_FILE:shmem_openmp>)
-set_tests_properties(shmem.exit_handlers_run_beside_a_spinning_pool PROPERTIES LABELS no-sanitizer)
+shmem_test(exit_handlers_run_beside_the_callers_pool 0 "an exit handler saw 2 threads"
+           env OMP_WAIT_POLICY=active $<TARGET_FILE:shmem_openmp>)
+set_tests_properties(shmem.exit_handlers_run_beside_a_spinning_pool
+                     shmem.exit_handlers_run_beside_the_callers_pool PROPERTIES LABELS no-sanitizer)
 
 add_executable(shmem_on_exit on_exit.c)
 target_link_libraries(shmem_on_exit PRIVATE landfall_shmem Threads::Threads ${CMAKE_DL_LIBS})
@@ -168,7 +190,10 @@ add_executable(shmem_loaded_late loaded_late.c)
 target_link_libraries(shmem_loaded_late PRIVATE ${CMAKE_DL_LIBS})
 add_dependencies(shmem_loaded_late landfall_shmem)
 shmem_test(loaded_late 0 "^" $<TARGET_FILE:shmem_loaded_late> $<TARGET_FILE:landfall_shmem>)
-set_tests_properties(shmem.loaded_late PROPERTIES LABELS no-sanitizer)
+add_executable(shmem_locked_malloc locked_malloc.c)
+target_link_libraries(shmem_locked_malloc PRIVATE landfall_shmem Threads::Threads)
+shmem_test(locked_malloc 0 "^" $<TARGET_FILE:shmem_locked_malloc>)
+set_tests_properties(shmem.loaded_late shmem.locked_malloc PROPERTIES LABELS no-sanitizer)
 
 add_executable(shmem_own_malloc own_malloc.c)
 add_executable(shmem_swapped_0 swapped.c)

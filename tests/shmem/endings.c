@@ -65,6 +65,34 @@ CASE(global_exit_with_status) {
   shmem_global_exit(7);
 }
 
+static uint64_t flag;
+
+static void print_the_flag(void) {
+  const int is_clear = shmem_test(&flag, SHMEM_CMP_EQ, 0);
+  printf("an exit handler read %d and %d\n", is_clear, (int)shmem_signal_fetch(&flag));
+}
+
+/* PE 1 polls with the call until PE 0 ends the job. It must then run its exit handler. */
+#define POLLING_CASE(name, call)                             \
+  CASE(polling_##name) {                                     \
+    long* block = shmem_calloc(1, sizeof *block);            \
+    if (me == 1) EXPECT(atexit(print_the_flag) == 0);        \
+    if (me == 2) shmem_set_lock(block);                      \
+    shmem_barrier_all();                                     \
+    if (me == 0 && usleep(50000) == 0) shmem_global_exit(0); \
+    while (me == 1) (void)(call);                            \
+    shmem_barrier_all();                                     \
+  }
+
+POLLING_CASE(signal_fetch, shmem_signal_fetch(&flag))
+POLLING_CASE(met_test, shmem_test(&word, SHMEM_CMP_EQ, 0))
+POLLING_CASE(met_test_any, shmem_test_any(&word, 1, NULL, SHMEM_CMP_EQ, 0))
+POLLING_CASE(unmet_test, shmem_test(&word, SHMEM_CMP_NE, 0))
+POLLING_CASE(test_lock, shmem_test_lock(block))
+POLLING_CASE(own_get, shmem_g(block, me))
+POLLING_CASE(near_get, shmem_g(block, 2))
+POLLING_CASE(atomic_fetch, shmem_atomic_fetch(&word, me))
+
 static void finish_slowly(void) {
   sleep(4);
   puts("an exit handler ran");

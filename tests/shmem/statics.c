@@ -29,6 +29,16 @@ CASE(madvise_by_any_route_clears_statics) {
   EXPECT(shmem_g(parts[1], right) == 0);
 }
 
+CASE(statics_may_be_mapped_anew) {
+  parts[1][0] = parts[1][1] = 1;
+  EXPECT(mmap(parts[1], kPart, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1,
+              0) == parts[1]);
+  shmem_barrier_all();
+  shmem_p(parts[1], 2, right);
+  shmem_barrier_all();
+  EXPECT(*(volatile char*)parts[1] == 2 && shmem_g(&parts[1][1], right) == 0);
+}
+
 static int holds_a_memory_descriptor(void) {
   DIR* folder = opendir("/proc/self/fd");
   int found = 0;
@@ -84,8 +94,32 @@ CASE(a_fetch_undoes_no_store) {
   shmem_atomic_inc(&done, 0);
 }
 
+/* Linux copies a page's worth at a time, counted from the first byte. So PE 1, whose puts begin in
+ * the middle of a word, writes one word in two steps. PE 2 gets it on another lane. */
+static void read_a_word_between_two_steps(void) {
+  enum { kWords = 600, kSplit = 4096 / sizeof(long), kRounds = 3000 };
+  static long words[kWords], done;
+  long values[kWords];
+  for (int round = 0; me == 1 && round < kRounds; round++) {
+    memset(values, round % 2 == 0 ? 0xff : 0, sizeof values);
+    shmem_putmem((char*)words + 4, values, sizeof values - 4, 0);
+  }
+  shmem_quiet();
+  for (int pe = 0; me == 1 && pe < pes; pe++) shmem_atomic_inc(&done, pe);
+  while ((me == 0 || me == 2) && !shmem_test(&done, SHMEM_CMP_EQ, 1)) {
+    long got[64] = {0};
+    for (int i = 0; me == 2 && i < 64; i++) shmem_get_nbi(&got[i], &words[kSplit], 1, 0);
+    shmem_quiet();
+    for (int i = 0; i < 64; i++) EXPECT(got[i] == 0 || got[i] == -1);
+    EXPECT(!shmem_test(&words[kSplit], SHMEM_CMP_GT, 0));
+    EXPECT(!shmem_test(&words[kSplit], SHMEM_CMP_LT, -1));
+  }
+  shmem_barrier_all();
+}
+
 /* Every word is all zeros or all ones. A word in the middle of the puts is tested and got. */
 CASE(no_call_sees_a_torn_word) {
+  read_a_word_between_two_steps();
   enum { kWords = 600, kRounds = 300 };
   static long words[kWords], done;
   long values[kWords];
@@ -142,6 +176,22 @@ CASE(near_put_into_a_hole) { reach_into_a_hole(1, 0); }
 CASE(far_put_into_a_hole) { reach_into_a_hole(5, 0); }
 CASE(near_get_from_a_hole) { reach_into_a_hole(1, 1); }
 CASE(far_get_from_a_hole) { reach_into_a_hole(5, 1); }
+
+CASE(strided_calls_leave_out_holes) {
+  const long values[2] = {me, -me};
+  const ptrdiff_t stride = getpagesize() / (long)sizeof(long) + 1;
+  long* first = (long*)(parts[1] - sizeof(long));
+  long* block = shmem_malloc(3 * sizeof(long));
+  long got[2];
+  EXPECT(munmap(parts[1], getpagesize()) == 0);
+  shmem_barrier_all();
+  shmem_iput(first, values, stride, 1, 2, right);
+  shmem_barrier_all();
+  shmem_iget(got, first, 1, stride, 2, right);
+  EXPECT(got[0] == me && got[1] == -me);
+  shmem_iget(block, first, 2, stride, 2, me);
+  EXPECT(block[0] == left && block[2] == -left);
+}
 
 /* The engine finds the memory gone before it hears of the death. */
 CASE(puts_to_a_pe_that_dies) {

@@ -198,6 +198,20 @@ RAW_CASE(statics_may_have_guard_pages) {
   EXPECT(waitpid(child, &status, 0) == child && status == 0);
 }
 
+RAW_CASE(statics_may_have_holes_and_outlast_all_descriptors) {
+  char* late = guarded + (2 << 16);
+  *late = 4;
+  EXPECT(munmap(guarded, 1 << 16) == 0 && mprotect(late, 1, PROT_NONE) == 0);
+  start_and_put(1);
+  closefrom(3);
+  const pid_t child = fork();
+  EXPECT(!can_be_read(late) && mprotect(late, 1, PROT_READ) == 0 && *late == 4);
+  if (child == 0) _exit(0);
+  int status = -1;
+  EXPECT(waitpid(child, &status, 0) == child && status == 0);
+  _exit(0);
+}
+
 static void* fork_until_done(void* unused) {
   while (!is_done()) fork_and_compare();
   return unused;
@@ -260,21 +274,32 @@ static void* compute(void* unused) {
   return unused;
 }
 
-/* Only PE 0, which ends the job, may run its handler beside a second thread. */
-static void end_while_waiting(void* (*body)(void*), void (*handler)(void)) {
+/* Every PE has a second thread, so none may run its handler. */
+static void end_while_waiting(void* (*body)(void*)) {
   start_thread(body);
   if (me == 1) printf("output of a waiting PE\n");
-  EXPECT(atexit(me == 0 ? handler : abort) == 0);
+  EXPECT(atexit(abort) == 0);
   shmem_barrier_all();
   if (me == 0) shmem_global_exit(0);
   shmem_wait_until(&word, SHMEM_CMP_NE, 0);
 }
 
-static void do_nothing(void) {}
+CASE(no_exit_handler_runs_under_a_thread) { end_while_waiting(compute); }
 
-CASE(no_exit_handler_runs_under_a_thread) { end_while_waiting(compute, do_nothing); }
+/* As the destructor of a condition variable does, while a thread sleeps on it. */
+static void never_return(void) { sleep_on_a_static(NULL); }
 
-CASE(the_caller_runs_exit_handlers_beside_a_thread) { end_while_waiting(compute, say_so); }
+CASE(no_exit_handler_waits_for_a_sleeper) {
+  start_thread(sleep_on_a_static);
+  EXPECT(atexit(never_return) == 0);
+  shmem_global_exit(0);
+}
+
+CASE(a_caller_without_threads_runs_exit_handlers) {
+  finish(start_thread(sleep_on_a_static));
+  EXPECT(atexit(say_so) == 0);
+  shmem_global_exit(0);
+}
 
 static void* print_into_a_pipe(void* unused) {
   int ends[2];
@@ -287,7 +312,7 @@ static void* print_into_a_pipe(void* unused) {
 CASE(a_pe_ends_beside_a_dprintf) {
   if (me != 0) start_thread(print_into_a_pipe);
   usleep(100000);
-  end_while_waiting(compute, do_nothing);
+  end_while_waiting(compute);
 }
 
 static void* return_at_once(void* unused) { return unused; }
@@ -305,14 +330,7 @@ static void* wait_for_the_word(void* unused) {
   return unused;
 }
 
-static void say_so_slowly(void) {
-  usleep(300000);
-  say_so();
-}
-
-CASE(a_second_waiter_lets_exit_handlers_finish) {
-  end_while_waiting(wait_for_the_word, say_so_slowly);
-}
+CASE(no_exit_handler_runs_under_a_second_waiter) { end_while_waiting(wait_for_the_word); }
 
 static pthread_barrier_t both;
 
@@ -330,43 +348,47 @@ CASE(global_exit_from_two_threads) {
   exit_with_the_other(NULL);
 }
 
-static void say_so_after_seconds(void) {
-  sleep(6);
-  say_so();
-}
-
-CASE(a_second_waiter_lets_slow_exit_handlers_finish) {
-  end_while_waiting(wait_for_the_word, say_so_after_seconds);
-}
-
-static pthread_t waiter;
-
-static void join_the_waiter(void) { pthread_join(waiter, NULL); }
+static void join_a_waiter(void) { pthread_join(start_thread(wait_for_the_word), NULL); }
 
 CASE(an_exit_handler_that_joins_a_second_waiter_ends) {
-  waiter = start_thread(wait_for_the_word);
-  EXPECT(atexit(join_the_waiter) == 0);
+  EXPECT(atexit(join_a_waiter) == 0);
   shmem_global_exit(0);
 }
 
-static int handler_has_begun[2];
+static int end_has_begun[2];
 
-static void let_main_return_and_say_so(void) {
-  EXPECT(write(handler_has_begun[1], "", 1) == 1);
-  say_so_slowly();
+static ssize_t let_main_return(void* cookie, const char* bytes, size_t count) {
+  (void)cookie;
+  EXPECT(write(end_has_begun[1], bytes, 1) == 1);
+  return (ssize_t)count;
 }
 
+/* The flush of its stream tells main that the end has begun. */
 static void* exit_with_7(void* unused) {
+  fputc(0, fopencookie(NULL, "w", (cookie_io_functions_t){.write = let_main_return}));
   shmem_global_exit(7);
   return unused;
 }
 
-CASE(a_return_from_main_lets_exit_handlers_finish) {
+static void return_beside(void* (*body)(void*)) {
   char byte = 0;
-  EXPECT(pipe(handler_has_begun) == 0 && atexit(let_main_return_and_say_so) == 0);
-  start_thread(exit_with_7);
-  EXPECT(read(handler_has_begun[0], &byte, 1) == 1);
+  EXPECT(pipe(end_has_begun) == 0);
+  start_thread(body);
+  EXPECT(read(end_has_begun[0], &byte, 1) == 1);
 }
+
+RAW_CASE(a_return_from_main_begins_no_exit_handler) {
+  start();
+  EXPECT(atexit(abort) == 0);
+  return_beside(exit_with_7);
+}
+
+static void* start_and_exit_with_7(void* unused) {
+  start();
+  return exit_with_7(unused);
+}
+
+RAW_CASE(a_main_that_did_not_init_keeps_the_status) { return_beside(start_and_exit_with_7); }
 
 static void* exit_with_0(void* unused) {
   shmem_global_exit(0);
@@ -383,26 +405,17 @@ RAW_CASE(exit_handlers_of_main_are_not_cut_silently) {
   EXPECT(atexit(let_another_thread_exit) == 0);
 }
 
-static void* exit_once_a_handler_runs(void* unused) {
-  char byte = 0;
-  EXPECT(read(handler_has_begun[0], &byte, 1) == 1);
+static void* call_exit(void* unused) {
   exit(0);
   return unused;
 }
 
-static void start_beside_a_second_exit(void) {
-  EXPECT(pipe(handler_has_begun) == 0);
-  start_thread(exit_once_a_handler_runs);
-  start();
-}
-
-static void let_the_second_thread_exit(void) {
-  EXPECT(write(handler_has_begun[1], "", 1) == 1);
+static void let_a_second_thread_call_exit(void) {
+  start_thread(call_exit);
   pause();
 }
 
-RAW_CASE(a_second_exit_is_named) {
-  start_beside_a_second_exit();
-  EXPECT(atexit(let_the_second_thread_exit) == 0);
+CASE(a_second_exit_is_named) {
+  EXPECT(atexit(let_a_second_thread_call_exit) == 0);
   shmem_global_exit(7);
 }
