@@ -45,8 +45,8 @@ inline constexpr bool kWrapsPointer<std::variant<T...>> = (kHoldsPointer<T> || .
 template <bool kIsPlain>
 struct Member {
   template <class T>
-  requires(!kIsPlain || !kHoldsPointer<T>) operator T()
-      const& {                // NOLINT(google-explicit-constructor)
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  requires(!kIsPlain || !kHoldsPointer<T>) operator T() const& {
     __builtin_unreachable();  // Clang wants a body even where nothing runs.
   }
 
