@@ -1,7 +1,7 @@
 ! The functions of landfall.h. Each has an interface of its own, because gfortran 12 can lose the
 ! VALUE attribute of a procedure that is declared through an abstract interface.
-module landfall_c_api
-  use landfall_c_types
+module landfall2_c_api
+  use landfall2_c_types
   implicit none
 
   interface

@@ -1,5 +1,5 @@
 ! The constants and structures of landfall.h.
-module landfall_c_types
+module landfall2_c_types
   use, intrinsic :: iso_c_binding
   implicit none
 

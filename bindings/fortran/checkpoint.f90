@@ -1,9 +1,9 @@
 ! Checkpoints of several arrays, whose types may differ: [lf_array(u), lf_array(mask)].
-module landfall_checkpoint
-  use landfall_c_api
-  use landfall_status
-  use landfall_job
-  use landfall_memory
+module landfall2_checkpoint
+  use landfall2_c_api
+  use landfall2_status
+  use landfall2_job
+  use landfall2_memory
   implicit none
   private
   public :: lf_array, array_of, lf_checkpoint, lf_restore, lf_saved_sizes

@@ -1,8 +1,8 @@
 ! Hooks that run before each checkpoint, to flush what the library cannot know.
-module landfall_checkpoint_hooks
-  use landfall_c_api
-  use landfall_status
-  use landfall_job
+module landfall2_checkpoint_hooks
+  use landfall2_c_api
+  use landfall2_status
+  use landfall2_job
   implicit none
   private
   public :: lf_before_checkpoint, lf_remove_hook

@@ -20,8 +20,8 @@ struct descriptor {
    It is not for a component, or where gfortran has left the span unset, as in a parameterized type.
    A BIND(C) procedure multiplies an unset span of 0 into the strides. */
 /* NOLINTNEXTLINE(readability-identifier-naming): the name of an external procedure. */
-int lf_fortran_strides_(const struct descriptor* array, const size_t* element_bytes,
-                        int64_t* byte_strides) {
+int lf_fortran2_strides_(const struct descriptor* array, const size_t* element_bytes,
+                         int64_t* byte_strides) {
   if (array->rank == 0) return 1;
   int is_sound = array->element_bytes == *element_bytes && (size_t)array->span == *element_bytes;
   for (int i = 0; i < array->rank; ++i) {

@@ -1,9 +1,9 @@
 ! The part of the array calls that is the same for every element type.
-module landfall_exchange
-  use landfall_c_api
-  use landfall_status
-  use landfall_job
-  use landfall_memory
+module landfall2_exchange
+  use landfall2_c_api
+  use landfall2_status
+  use landfall2_job
+  use landfall2_memory
   implicit none
   private
   public :: lf_layout, exchange, allreduce, reserve, copy_status, end_start

@@ -1,5 +1,5 @@
 ! Flushes the unit of errors before a stop.
-module landfall_flush_units
+module landfall2_flush_units
   use, intrinsic :: iso_c_binding, only: c_ptr
   use, intrinsic :: iso_fortran_env, only: error_unit
   implicit none

@@ -14,8 +14,8 @@ struct geometry {
 };
 
 /* If `byte_strides` is not null, it overrules the descriptor's. */
-void lf_fortran_geometry(const CFI_cdesc_t* array, size_t element_bytes, struct geometry* out,
-                         const int64_t* byte_strides) {
+void lf_fortran2_geometry(const CFI_cdesc_t* array, size_t element_bytes, struct geometry* out,
+                          const int64_t* byte_strides) {
   *out = (struct geometry){array->base_addr, element_bytes, array->rank, {0}, {0}};
   for (size_t i = out->dimensions; i-- > 0;) {
     CFI_dim_t dimension = array->dim[array->rank - 1 - i];
@@ -33,8 +33,8 @@ void lf_fortran_geometry(const CFI_cdesc_t* array, size_t element_bytes, struct 
 }
 
 /* Copies the elements, in order, to `packed` or back from it. `first` is the array's first. */
-void lf_fortran_copy(const struct geometry* array, char* first, size_t element_bytes, char* packed,
-                     size_t bytes, bool unpack) {
+void lf_fortran2_copy(const struct geometry* array, char* first, size_t element_bytes, char* packed,
+                      size_t bytes, bool unpack) {
   for (size_t done = 0; done < bytes; done += element_bytes) {
     char* element = first;
     for (size_t i = array->dimensions, rest = done / element_bytes; i-- > 0;

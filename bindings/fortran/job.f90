@@ -1,7 +1,7 @@
 ! The calls on jobs, teams and plans that take no array.
-module landfall_job
-  use landfall_c_api
-  use landfall_status
+module landfall2_job
+  use landfall2_c_api
+  use landfall2_status
   implicit none
   private
   public :: lf_job, lf_join, lf_leave, lf_abort, lf_check, lf_get_counters, lf_get_last_step

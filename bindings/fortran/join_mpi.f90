@@ -1,9 +1,9 @@
 ! Joins through an MPI communicator. MPI's Fortran calls are the same in every implementation, and
 ! only its handles differ. This module names none, so one object serves whichever MPI is linked.
-module landfall_join_mpi
-  use landfall_c_api
-  use landfall_status
-  use landfall_job
+module landfall2_join_mpi
+  use landfall2_c_api
+  use landfall2_status
+  use landfall2_job
   implicit none
   private
   public :: lf_join_mpi

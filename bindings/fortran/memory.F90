@@ -1,7 +1,7 @@
 ! Where the memory of an argument lies. Only its declared type and its descriptor decide that.
-module landfall_memory
-  use landfall_c_api
-  use landfall_status
+module landfall2_memory
+  use landfall2_c_api
+  use landfall2_status
   implicit none
   private
   public :: lf_bytes, geometry, memory, view_array, view_bytes, is_lasting, packed, unpack_into
@@ -47,7 +47,7 @@ module landfall_memory
 
   interface
     subroutine find_geometry(array, element_bytes, found, byte_strides) &
-      bind(c, name="lf_fortran_geometry")
+      bind(c, name="lf_fortran2_geometry")
       import
       type(*), target :: array(..)
       integer(c_size_t), value :: element_bytes
@@ -55,7 +55,7 @@ module landfall_memory
       integer(c_int64_t), intent(in), optional :: byte_strides(*)
     end subroutine
 
-    logical function lf_fortran_strides(array, element_bytes, byte_strides) result(is_sound)
+    logical function lf_fortran2_strides(array, element_bytes, byte_strides) result(is_sound)
       import
       type(*), target :: array(..)
       integer(c_size_t), intent(in) :: element_bytes
@@ -63,7 +63,7 @@ module landfall_memory
     end function
 
     subroutine copy_elements(array, first, element_bytes, packed, bytes, unpack) &
-      bind(c, name="lf_fortran_copy")
+      bind(c, name="lf_fortran2_copy")
       import
       type(geometry), intent(in) :: array
       type(c_ptr), value :: first, packed
@@ -126,7 +126,7 @@ contains
 #ifdef __GFORTRAN__
     integer(c_int64_t) :: byte_strides(15)
 
-    is_sound = lf_fortran_strides(array, element_bytes, byte_strides)
+    is_sound = lf_fortran2_strides(array, element_bytes, byte_strides)
     call find_geometry(array, element_bytes, view%place, byte_strides)
 #else
 

@@ -1,6 +1,6 @@
 ! Errors, in the manner of Fortran's own statements: through stat= if it is there, or else a stop.
-module landfall_status
-  use landfall_c_api
+module landfall2_status
+  use landfall2_c_api
   implicit none
   private
   public :: lf_error, lf_last_error, lf_is_agreed, conclude, rejected

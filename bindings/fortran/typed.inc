@@ -2,12 +2,12 @@
 !
 ! Every type can be saved and broadcast. Numbers define SCALAR, PARTS and TAG, and have every call.
 ! lf_bytes defines BYTES, and has all but reduction and allocation.
-use landfall_c_api
-use landfall_status
-use landfall_job
-use landfall_memory
-use landfall_exchange
-use landfall_checkpoint, only: lf_array, array_of
+use landfall2_c_api
+use landfall2_status
+use landfall2_job
+use landfall2_memory
+use landfall2_exchange
+use landfall2_checkpoint, only: lf_array, array_of
 implicit none
 private
 

@@ -1,7 +1,7 @@
 ! The body of the module of waits and atomics for one WORD type.
-use landfall_c_api
-use landfall_status
-use landfall_job
+use landfall2_c_api
+use landfall2_status
+use landfall2_job
 implicit none
 private
 public :: lf_wait_until, lf_atomic_add, lf_atomic_swap, lf_atomic_compare_swap

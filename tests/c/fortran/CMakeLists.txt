@@ -20,6 +20,13 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
   endforeach()
 endif()
 
+# A shared library that was built with 0.4.1 exports these names, for other types and signatures.
+add_test(NAME fortran.shares_no_changed_name_with_0_4
+         COMMAND ${CMAKE_NM} --extern-only --defined-only $<TARGET_FILE:landfall_fortran>)
+set_tests_properties(fortran.shares_no_changed_name_with_0_4 PROPERTIES
+  PASS_REGULAR_EXPRESSION "_MOD_lf_join" LABELS no-sanitizer
+  FAIL_REGULAR_EXPRESSION " __landfall_; lf_fortran_(geometry|copy|strides)")
+
 add_binding_test(fortran.stops_without_stat fortran_api_test no_stat)
 add_binding_test(fortran.stops_within_write fortran_api_test no_stat_in_write)
 set_tests_properties(fortran.stops_without_stat fortran.stops_within_write PROPERTIES
