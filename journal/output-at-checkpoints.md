@@ -54,8 +54,8 @@ record without a stream, and `FLUSH` follows a null pointer. Nothing else emptie
 | Flush in a child that shares the memory and has its own handlers | Valgrind makes a copy of such a child, which would write twice. In thought only. |
 | **A handler for SIGSEGV around that one call** | It takes only a null fault of the calling thread, and passes on any other. The record is then unlocked. |
 
-The unit was closed, so its output is safe. A `NEWUNIT` on a regular file of its own is still flushed by its file, so most programs never
-get the handler.
+The unit was closed, so its output is safe. An unformatted `NEWUNIT` on a regular file of its own is still flushed by its file, without
+the handler.
 
 ## The loader's lock
 
@@ -72,6 +72,17 @@ A `WRITE` may be queued behind a `READ` that waits for input. `INQUIRE(PENDING=)
 help either: its thread frees each entry as it goes, so the head dangles while it waits. The tail would show the last statement, but not a
 `WRITE` between two `READ`s. To skip the unit could thus lose output in silence, and to wait could hang. So the checkpoint waits 2 s, and
 then fails with the remedy.
+
+## Output that was refused before
+
+An independent tester (a model) filled the disk before the checkpoint, and found four ways to confirm one with a hole.
+
+| Where the output was | Now |
+|---|---|
+| A formatted record of over 4 KiB bypasses the file's buffer. If that write fails, it stays in the line's buffer, which `INQUIRE(SIZE=)` does not flush. | Every formatted unit gets `FLUSH`, and so a formatted `NEWUNIT` gets the handler. The line's buffer lies behind the lock in the record, whose place differs by version, so we do not look into it. |
+| We had assumed that a unit which was last read holds no output. But `READ` ignores the failure of its flush. | A regular file with dirty bytes is flushed in either mode. A `READ` of another record overwrites those bytes, which a run without a fault loses too. |
+| The C library had dropped it, and set `ferror`. A run without a fault loses it too, but a program that checks at its end would fail there, restart from a later checkpoint, and succeed. | `ferror` of a regular file fails the checkpoint. `clearerr` says that the program has dealt with it. Pipes, sockets and standard error are left out, since programs rightly go on without those. |
+| In the buffer of a `std::cout` that `failbit` had muted. | The buffer is flushed in any state. `bad()` fails nothing, since `badbit` and `rdbuf(nullptr)` are common ways to mute. While `cout` is synchronized with C, its failures show in `ferror(stdout)`. |
 
 ## Hooks
 

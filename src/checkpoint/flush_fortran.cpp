@@ -172,7 +172,10 @@ std::optional<int> flush_by_file(const FortranImage& image, const Calls& calls,
                                  const WrittenUnit& unit) {
   const FileOfUnit file(unit);
   if (!file.is_found()) return std::nullopt;
-  if (unit.may_hold_more || !file.is_regular()) return flush_by_number(image, calls.flush, unit);
+  // A formatted record that a full disk has refused waits in a buffer that only FLUSH empties.
+  if (unit.is_formatted || unit.may_hold_more || !file.is_regular()) {
+    return flush_by_number(image, calls.flush, unit);
+  }
   std::int32_t status = 0;
   std::int32_t number = 0;
   std::int64_t size = 0;
@@ -291,10 +294,9 @@ std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage
   };
   if (flush == nullptr) {
     for (const WrittenUnit& unit : *units) {
-      if (!needs_flush(unit)) continue;
       const std::optional<int> error = flush_by_hidden_calls(image, unit);
-      if (!error) return lacks_calls();
-      note(unit, unless_harmless(*error));
+      if (!error && needs_flush(unit)) return lacks_calls();
+      note(unit, unless_harmless(error.value_or(0)));
     }
     return loss;
   }

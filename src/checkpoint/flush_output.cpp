@@ -1,7 +1,9 @@
 #include "checkpoint/flush_output.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <stdio_ext.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <cstdio>
@@ -36,11 +38,6 @@ class Losses {
     note(fmt::format("cannot flush {}: {}", target, std::generic_category().message(error)));
   }
   void note(const std::string& loss) { first_ = first_.value_or(loss); }
-  void note_file(int error, const fs::path& link) {
-    std::error_code unnamed;
-    const fs::path name = error == 0 ? fs::path() : fs::read_symlink(link, unnamed);
-    note(error, unnamed ? "a stream" : name.native());
-  }
   const std::optional<std::string>& first() const { return first_; }
 
  private:
@@ -61,11 +58,35 @@ sigset_t interrupting_signals() {
   return signals;
 }
 
-/// Leaves the stream's state alone, whose change may throw.
+/// Leaves the stream's state alone, whose change may throw. That state shows no loss, since
+/// programs set it to mute a stream.
 template <class Stream>
-void flush_stream(Stream& stream, const char* name, Losses& losses) {
+void flush_stream(Stream& stream, const char* name, Losses& losses) try {
   errno = 0;
-  if (stream.good() && stream.rdbuf()->pubsync() < 0) losses.note(errno != 0 ? errno : EIO, name);
+  if (stream.rdbuf() == nullptr || stream.rdbuf()->pubsync() == 0) return;
+  if (!stream.good() && errno == EPIPE) return;  // The program has gone on without its reader.
+  losses.note(errno != 0 ? errno : EIO, name);
+} catch (const std::ios::failure&) {
+  // A wide stream has failed on a character that it cannot convert, and would at every flush.
+  if (stream.good()) throw;
+}
+
+std::string name_of(FILE* stream) {
+  std::error_code unnamed;
+  const fs::path name =
+      fs::read_symlink(fmt::format("/proc/thread-self/fd/{}", ::fileno(stream)), unnamed);
+  return unnamed ? "a stream" : name.native();
+}
+
+/// The C library drops its buffer when a write fails. A program may look for that only as it ends,
+/// and a restart would have cleared the error by then. Errors of pipes and sockets are routine, and
+/// programs go on without their standard error.
+bool has_lost_output(FILE* stream) {
+  if (::ferror_unlocked(stream) == 0 || ::__fwriting(stream) == 0) return false;
+  const int descriptor = ::fileno(stream);
+  struct stat file {};
+  return descriptor != STDERR_FILENO && ::fstat(descriptor, &file) == 0 && S_ISREG(file.st_mode) &&
+         (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
 }
 
 void flush_c_streams(Losses& losses) {
@@ -74,9 +95,16 @@ void flush_c_streams(Losses& losses) {
   const ScopeExit unlocks(_IO_list_unlock);
   for (FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) {
     errno = 0;
-    if (::__fpending(stream) == 0 || std::fflush(stream) == 0) continue;
-    const int error = errno != 0 ? errno : EIO;
-    losses.note_file(error, fmt::format("/proc/thread-self/fd/{}", ::fileno(stream)));
+    if (::__fpending(stream) != 0 && std::fflush(stream) != 0) {
+      const int error = errno != 0 ? errno : EIO;
+      losses.note(error, name_of(stream));
+    } else if (has_lost_output(stream)) {
+      losses.note(
+          fmt::format("cannot flush {}: an earlier write has failed. If the program has dealt with "
+                      "that, let it "
+                      "call clearerr",
+                      name_of(stream)));
+    }
   }
 }
 

@@ -78,9 +78,16 @@ bool is_on_own_file(const UnitStream& stream) {
          file.st_dev == stream.device && file.st_ino == stream.inode;
 }
 
-bool may_hold_output(const Unit& unit) {
+/// A READ flushes first, but goes on if a full disk refuses the output.
+bool is_dirty_file(const UnitStream& stream) {
+  struct stat file {};
+  return stream.buffer != 0 && stream.dirty != 0 && is_on_own_file(stream) &&
+         ::fstat(stream.descriptor, &file) == 0 && S_ISREG(file.st_mode);
+}
+
+bool may_hold_output(const Unit& unit, const UnitStream& stream) {
   // An asynchronous WRITE sets the mode only when its turn comes.
-  return unit.mode == Unit::kWriting ||
+  return unit.mode == Unit::kWriting || is_dirty_file(stream) ||
          (unit.asynchronous == Unit::kAsynchronous && unit.action != Unit::kReadAction);
 }
 
@@ -160,7 +167,7 @@ bool walk(const MemoryReader& memory, const FortranImage& image, Address root,
     if (std::ranges::count(kErrorAndOutputUnits, unit.number) > 0 && is_on_own_file(stream)) {
       found.redirected.insert(unit.number);
     }
-    if (!may_hold_output(unit)) continue;
+    if (!may_hold_output(unit, stream)) continue;
     const bool is_stream = unit.access == Unit::kStreamAccess;
     const bool is_asynchronous = unit.asynchronous == Unit::kAsynchronous;
     found.written[unit.number] = {
@@ -170,6 +177,7 @@ bool walk(const MemoryReader& memory, const FortranImage& image, Address root,
         .has_buffer = stream.buffer != 0,
         .is_buffer_dirty = stream.dirty != 0,
         .is_stream = is_stream,
+        .is_formatted = unit.form == Unit::kFormatted,
         .may_hold_more = (is_stream && unit.is_within_line != 0) || is_asynchronous,
         .is_asynchronous = is_asynchronous,
         .may_be_read = unit.action != Unit::kWriteAction,
@@ -340,9 +348,12 @@ bool has_open_unit(const FortranImage& image) {
 }
 
 bool was_last_read(const WrittenUnit& unit) {
+  const MemoryReader memory;
   Unit now{};
-  return MemoryReader().copy(unit.address, &now, sizeof now) && now.number == unit.number &&
-         now.priority == unit.priority && now.mode != Unit::kWriting;
+  UnitStream stream{};
+  return memory.copy(unit.address, &now, sizeof now) && now.number == unit.number &&
+         now.priority == unit.priority && now.mode != Unit::kWriting &&
+         !(memory.copy(now.stream, &stream, sizeof stream) && is_dirty_file(stream));
 }
 
 bool is_in_statement(const WrittenUnit& unit) {
@@ -391,10 +402,11 @@ std::optional<int> flush_by_hidden_calls(const FortranImage& image, const Writte
   Unit* const locked = calls.find(unit.number);
   if (locked == nullptr) return 0;
   const ScopeExit unlocks([&] { calls.unlock(locked); });
-  if (locked->stream == 0 || locked->mode != Unit::kWriting) return 0;
+  const auto* stream = reinterpret_cast<const UnitStream*>(locked->stream);
+  if (stream == nullptr || !may_hold_output(*locked, *stream)) return 0;
   const auto is_method = [&](const auto& known) { return known.second == flush_method(*locked); };
   if (std::ranges::none_of(image.functions, is_method)) return std::nullopt;
-  return calls.flush_line(locked, Unit::kWriting) == 0 && flush_stream(*locked) == 0 ? 0 : errno;
+  return calls.flush_line(locked, locked->mode) == 0 && flush_stream(*locked) == 0 ? 0 : errno;
 }
 
 }  // namespace landfall

@@ -9,7 +9,7 @@
 
 namespace landfall {
 
-/// A unit that was last written to. No other holds output, since a READ flushes first.
+/// A unit that may hold output: it was last written to, or the flush before its READ has failed.
 struct WrittenUnit {
   std::uintptr_t address = 0;
   std::int32_t number = 0;
@@ -18,6 +18,7 @@ struct WrittenUnit {
   bool has_buffer = false;
   bool is_buffer_dirty = false;
   bool is_stream = false;
+  bool is_formatted = false;
   /// Some of its output may not have reached that buffer yet.
   bool may_hold_more = false;
   /// It counts as written to, since a WRITE may be waiting its turn.
@@ -40,7 +41,7 @@ std::optional<std::vector<WrittenUnit>> written_units(
 /// It has none before its constructor and after its destructor.
 bool has_open_unit(const FortranImage& image);
 
-/// Whether the latest transfer that has begun on the unit is a READ.
+/// Whether the latest transfer that has begun on the unit is a READ, which left no output behind.
 bool was_last_read(const WrittenUnit& unit);
 
 /// Whether any thread is within a statement on the unit.

@@ -204,6 +204,34 @@ void buffer_beyond_a_full_disk() {
   });
 }
 
+/// The file refuses a write, and then has room again.
+void fail_a_write(FILE* file) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_FSIZE, &limit);
+  const rlimit none{0, limit.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &none);
+  std::fputs("lost\n", file);
+  std::fflush(file);
+  ::setrlimit(RLIMIT_FSIZE, &limit);
+}
+
+void handle_failed_write(const std::string& how) {
+  if (how == "stderr") {
+    fail_a_write(std::freopen("errors", "w", stderr));
+  } else if (how == "pipe") {
+    std::array<int, 2> ends{};
+    if (::pipe(ends.data()) != 0) throw std::runtime_error("no pipe");
+    ::close(ends[0]);
+    std::signal(SIGPIPE, SIG_IGN);
+    fail_a_write(::fdopen(ends[1], "w"));
+  } else {
+    FILE* file = std::fopen("history", "w");
+    fail_a_write(file);
+    std::clearerr(file);
+  }
+}
+
 /// The whole node goes, so that it cannot tell the others how far it had come.
 void buffer_for_a_fatal_flush() {
   buffer_for([](void*, const char*, std::size_t) -> ssize_t {
@@ -255,6 +283,31 @@ void run_helper(const std::string& name, const std::string& step) {
   if (!step.empty()) State(helper).save(std::stoi(step));
 }
 
+void take_output_step(const std::string& action, const std::string& value) {
+  if (action == "die_in_flush") {
+    buffer_for_a_fatal_flush();
+  } else if (action == "overfill") {
+    buffer_beyond_a_full_disk();
+  } else if (action == "fail_write") {
+    fail_a_write(std::fopen(value.c_str(), "w"));
+  } else if (action == "handle_failed_write") {
+    handle_failed_write(value);
+  } else if (action == "mute") {
+    std::cout.setstate(std::ios::badbit);
+    std::clog.rdbuf(nullptr);
+  } else if (action == "clog_pipe") {
+    buffer_for_a_slow_reader();
+  } else if (action == "fortran") {
+    call_fortran(value, "write_history");
+  } else if (action == "fortran_echo") {
+    call_fortran(value, "echo_line");
+  } else if (action == "fortran_reader") {
+    std::thread(call_fortran, value, "await_command").detach();
+  } else {
+    throw std::runtime_error("unknown action " + action);
+  }
+}
+
 void take_step(landfall::Job& job, State& state, const std::string& action,
                const std::string& value) {
   if (action == "save") {
@@ -276,18 +329,6 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     job.checkpoint_bytes(99, std::vector(2, std::span(&one, std::stoll(value))));
   } else if (action == "damage") {
     state.damage(std::stoi(value), std::stoi(value.substr(value.find(',') + 1)));
-  } else if (action == "die_in_flush") {
-    buffer_for_a_fatal_flush();
-  } else if (action == "overfill") {
-    buffer_beyond_a_full_disk();
-  } else if (action == "clog_pipe") {
-    buffer_for_a_slow_reader();
-  } else if (action == "fortran") {
-    call_fortran(value, "write_history");
-  } else if (action == "fortran_echo") {
-    call_fortran(value, "echo_line");
-  } else if (action == "fortran_reader") {
-    std::thread(call_fortran, value, "await_command").detach();
   } else if (action == "limit_files") {
     const rlimit limit{std::stoul(value), std::stoul(value)};
     ::setrlimit(RLIMIT_FSIZE, &limit);
@@ -333,7 +374,7 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
   } else if (action == "await_file") {
     while (!std::filesystem::exists(value)) ::usleep(10'000);
   } else {
-    throw std::runtime_error("unknown action " + action);
+    take_output_step(action, value);
   }
 }
 

@@ -306,6 +306,23 @@ class Output(LaunchTest):
         self.assertRegex(self.succeeds(job), "from step 1: .*rank 1.*cannot flush.*No space left")
         self.assertNotIn("saved 2", job.text)
 
+    def test_that_was_lost_before_ends_the_attempt_without_a_checkpoint(self):
+        job = self.launch("--max-restarts 1", SAVER, "save=1#0", "fail_write=history#0", "save=2#0",
+                          "restore")
+        self.assertRegex(self.succeeds(job), "from step 1: .*history: an earlier write has failed")
+
+    def test_whose_loss_the_program_may_have_handled_ends_nothing(self):
+        for how in "clearerr", "pipe", "stderr":
+            with self.subTest(how):
+                self.assertNotIn("restart", self.succeeds(self.launch(
+                    "--max-restarts 1", SAVER, f"handle_failed_write={how}", "save=1")))
+
+    def test_of_a_muted_stream_is_kept(self):
+        job = self.launch("--max-restarts 1", SAVER, "buffer=history#0", "mute", "save=1#0",
+                          "raise=9#0")
+        self.assertEqual(self.succeeds(job).count("buffered"), 1)
+        self.assertIn("from step 1", job.text)
+
     def test_is_flushed_whole_while_signals_come(self):
         job = self.launch("--max-restarts 1", SAVER, "clog_pipe", "save=1", "await_file=go")
         job.await_text("saved 1")

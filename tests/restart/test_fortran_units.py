@@ -85,6 +85,14 @@ class Shared(LaunchTest):
         self.assertRegex(output, "from step 1: .*cannot flush large")
         self.assertIn("the unit is free", output)
 
+    def test_output_that_a_full_file_has_refused_ends_the_attempt(self):
+        (self.folder / "full").touch()
+        os.truncate(self.folder / "full", 1 << 30)
+        for case in "long_record", "read_back", "async_read_back":
+            with self.subTest(case):
+                self.assertRegex(self.succeeds(self.start_case(case)),
+                                 "from step 1: .*cannot flush .*full: File too large")
+
     def test_a_write_may_take_a_checkpoint_in_its_list(self):
         pipe = self.pipe("records_pipe")
         self.finish(self.start_case("within_writes"))

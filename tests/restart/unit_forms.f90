@@ -18,6 +18,16 @@ module unit_cases
       character(kind=c_char), intent(in) :: path(*)
       integer(c_int), value :: mode
     end function
+    subroutine c_signal(number, handler) bind(c, name="signal")
+      import
+      integer(c_int), value :: number
+      integer(c_intptr_t), value :: handler
+    end subroutine
+    subroutine setrlimit(resource, limits) bind(c)
+      import
+      integer(c_int), value :: resource
+      integer(c_long), intent(in) :: limits(2)
+    end subroutine
     subroutine usleep(microseconds) bind(c)
       import
       integer(c_int), value :: microseconds
@@ -254,6 +264,30 @@ contains
     call quick_exit(1)
   end subroutine
 
+  ! The file "full" is as long as a file may be. libgfortran keeps what it cannot write, and says nothing.
+  subroutine write_to_full_file(how)
+    character(*), intent(in) :: how
+    integer(c_int), parameter :: SIGXFSZ = 25, RLIMIT_FSIZE = 1
+    integer(c_intptr_t), parameter :: SIG_IGN = 1
+    integer(c_long), parameter :: limit = 2**30
+    integer :: unit, word, stat
+
+    call checkpoint()
+    call c_signal(SIGXFSZ, SIG_IGN)
+    call setrlimit(RLIMIT_FSIZE, [limit, limit])
+    if (how == "long_record") then
+      open (newunit=unit, file="full", position="append")
+      write (unit, "(a)") repeat("x", 7000)
+    else
+      open (newunit=unit, file="full", access="direct", recl=4, &
+        asynchronous=trim(merge("no ", "yes", how == "read_back")))
+      write (unit, rec=limit / 4 + 1) 11
+      read (unit, rec=limit / 4 + 1, iostat=stat) word
+    end if
+    call lf_checkpoint(job, 2, [lf_array(state)], stat)
+    call quick_exit(1)
+  end subroutine
+
   ! For the list of a WRITE, which holds its unit's lock. `last` ends the attempt there.
   integer function saved(last)
     logical, intent(in) :: last
@@ -366,6 +400,8 @@ program unit_forms
       case ("too_large")
         call checkpoint()
         call fail_to_write()
+      case ("long_record", "read_back", "async_read_back")
+        call write_to_full_file(name)
       case ("redirected")
         open (0, file="errors")
         open (6, file="output")
