@@ -181,6 +181,76 @@ end subroutine
 end
 ```
 
+**A section of a component of deferred length.** This should print `bc`, and prints `ab`. The descriptor equals that of the
+sound `c%tracers(1:2)`, so nothing can refuse it.
+
+```fortran
+type config
+  character(:), allocatable :: tracers(:)
+end type
+type(config) :: c
+c%tracers = ["a", "b", "c", "d"]
+call take(c%tracers(2:3))
+contains
+subroutine take(x)
+  character(*) :: x(:)
+  print *, x
+end subroutine
+end
+```
+
+**A component through a `class(*)` or `bind(c)` dummy.** This should print six twos. It prints one with gfortran 12, and none with 14 and 15.
+The procedure that the dummy is passed on to gets other memory.
+
+```fortran
+module m
+  type cell
+    real :: depth = 0, salt = 1
+  end type
+  type block
+    type(cell), allocatable :: cells(:)
+  end type
+contains
+  subroutine take(x)
+    real :: x(:)
+    x = 2
+  end subroutine
+  subroutine take_any(x)
+    class(*) :: x(:)
+    select type (x)
+      type is (real)
+        call take(x)
+    end select
+  end subroutine
+  subroutine take_c(x) bind(c)
+    real :: x(:)
+    call take(x)
+  end subroutine
+end module
+use m
+type(cell) :: cells(2)
+type(block) :: b(2)
+class(cell), allocatable :: any_cells(:)
+allocate (b(2)%cells(2), any_cells(2))
+call take_any(cells%salt)
+call take_c(b(2)%cells%salt)
+call take_c(any_cells%salt)
+print *, cells%salt, b(2)%cells%salt, any_cells%salt
+end
+```
+
+## Beside a library of 0.4.1
+
+The module's code is a static library, so each shared library that uses it exports a copy. An independent tester (a model) linked one
+that was built with 0.4.1 to a new driver. Its calls went to the driver's `lf_restore`, which read the old `type(lf_array)` by the new layout
+and restored nothing, with status 0.
+
+| Option | Outcome |
+|---|---|
+| Hide the symbols | Not built. A driver that names the old library first on its link line would still bind to that one's exports. |
+| Put the version into the names by a macro | Not built. CMake's Makefile generator finds modules without expanding macros. |
+| **New names for all inner modules, and for the three changed C functions** | Each side calls its own copy. An old object file no longer links, and a derived type of one side does not pass for the other's. Handles do, since they are `bind(c)`. |
+
 ## Cost
 
 Plans and overlapped gets need memory from `lf_allocate`, or `lf_bytes`. Derived types need `bind(c)`. The changelog has each step.

@@ -13,4 +13,4 @@
 
 **Cause** gfortran passes a copy, and describes it as it does a variable.
 
-**Test** The expected failure `known.fortran-kept-array-outlives-copy`. `fortran.forms_O0` and `fortran.forms_O2` print the other two as wrong.
+**Test** The expected failure `known.fortran-kept-array-outlives-copy` has all three.

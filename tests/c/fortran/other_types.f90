@@ -84,8 +84,9 @@ contains
     character(9, wide), parameter :: right = wide_"North Sea"
     character(9, wide), target :: title, titles(3)
     character(:), allocatable, target :: deferred
+    character(:, wide), allocatable, target, save :: wide_one, wide_ones(:, :)
     character(4), target :: words(3)
-    type(lf_array) :: state(3)
+    type(lf_array) :: state(5)
     integer :: step, stat
 
     title = merge(right, repeat(wide_"-", 9), me == root)
@@ -100,13 +101,20 @@ contains
     call check(all(titles(::2) == right) .and. (titles(2) == right .eqv. me == root), "a section")
     call check(all(words == merge("abcd", "-bc-", me == root)), "substrings")
     titles = right
+    wide_one = right
+    allocate (wide_ones(2, 3), source=right)
     state = [lf_array(title), lf_array(titles), &
-      lf_array(lf_bytes(c_loc(deferred), len(deferred, c_size_t)))]
+      lf_array(lf_bytes(c_loc(deferred), storage_size(deferred, c_size_t) / 8)), &
+      lf_array(lf_bytes(c_loc(wide_one), storage_size(wide_one, c_size_t) / 8)), &
+      lf_array(lf_bytes(c_loc(wide_ones), storage_size(wide_ones, c_size_t) / 8, size(wide_ones)))]
     call lf_checkpoint(job, 1, state)
     title = wide_""
     titles = wide_""
     deferred(:) = ""
+    wide_one(:) = wide_""
+    wide_ones(:, :) = wide_""
     call lf_restore(job, step, state)
+    call check(wide_one == right .and. all(wide_ones == right), "wide ones of deferred length")
     call check(title == right .and. all(titles == right) .and. deferred == "abcd", "restored ones")
     call lf_checkpoint(job, 2, [lf_array(words(:)(2:3))], stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "not contiguous")
