@@ -53,13 +53,17 @@ bool RunId::precedes(const RunId& other) const {
 
 RunId parse_run_id(const std::string& text) {
   const auto is_blank = [](unsigned char letter) { return letter <= ' '; };
-  if (text.empty() || text.starts_with('.') || text.ends_with('.') || text.size() > kLongestRunId ||
-      std::ranges::any_of(text, is_blank)) {
+  const auto refuse = [&](std::string_view why) {
     throw Error(Code::invalid_argument,
-                fmt::format("'{}' is no run id: give NAME or NAME.COUNT, such as forecast.7, "
-                            "without spaces and in at most {} bytes",
-                            text, kLongestRunId));
-  }
+                fmt::format("'{}' is no run id: {}. Give NAME or NAME.COUNT, such as forecast.7",
+                            text, why));
+  };
+  if (text.empty()) refuse("it is empty");
+  // Most often a variable of the script is unset.
+  if (text.starts_with('.')) refuse("it begins with a dot, so its name is missing");
+  if (text.ends_with('.')) refuse("it ends with a dot, so its count is missing");
+  if (text.size() > kLongestRunId) refuse(fmt::format("it has over {} bytes", kLongestRunId));
+  if (std::ranges::any_of(text, is_blank)) refuse("it has a space or a control character");
   return {text};
 }
 

@@ -59,6 +59,14 @@ class IdTest(LaunchTest):
 class Sources(IdTest):
     STEP = {"SLURM_JOB_ID": "12", "SLURM_STEP_ID": "3"}
 
+    def test_a_bad_id_is_refused_with_its_reason(self):
+        for text, reason in (("a.", "ends with a dot"), (".5", "begins with a dot"),
+                             ("../x", "begins with a dot"), ("a b", "has a space"),
+                             ("a" * 201, "has over 200 bytes")):
+            with self.subTest(text):
+                self.fails(self.node(0, "--nodes 2", "true", LANDFALL_RUN_ID=text), reason,
+                           status=2)
+
     def test_without_one_the_error_has_a_line_that_works(self):
         lines = []
         for node in (0, 1):
