@@ -31,8 +31,32 @@ The probe knows nothing behind such a firewall, or of a cable that was dead from
 unheard before any of them had joined, the attempt is **excused**: the next has the same number of restarts, and the blamed machine
 gives way at once. A rank that exits or hangs before it joins still uses a restart, since that may be the program's fault.
 
-Excuses last for `--startup-timeout` from the first. Later attempts count again, so a network that never returns ends the job, and never
-sooner than it did.
+Without a checkpoint, excuses last for `--startup-timeout` from the first. Later attempts count again, so a network that never worked ends the job.
 
 My first version let each launcher decide alone. With datagrams lost one way, the mute node heard all the others and joined, so its launcher
 found no restart left and ended the job. A launcher whose ranks saw silence and stored nothing now waits for the others' word.
+
+A plan may also be accepted and never start, as when two members have just lost each other. That used a restart, and is now excused too. Only
+node 0's word counts, since it gives the start: another member may hear of a rank's quick failure before it hears the start.
+
+## Doubtful links
+
+An independent tester (a model) found that a link that was dead from the start used two restarts. It had never answered, so the probe knew nothing, and
+the ranks could join around it, so nothing was excused. A machine that dropped datagrams of over 300 bytes cost two as well, since the probe's had 24.
+
+| Option | Verdict |
+|---|---|
+| Believe a link that has never answered | A firewall on the probe's port would stop a healthy job. |
+| Probe with 1,280 bytes alone | The engines also live on a path of 552 that ICMP names, where the probe's fragments may be dropped. |
+| Excuse every silence before the first checkpoint | A job without checkpoints would never use a restart for a lost machine. |
+| Ask in both sizes. Believe the smaller, and avoid the links that fail the larger, or never answered, where a plan can | Chosen. A wrong doubt costs a spare's turn, and never the job. |
+
+The first attempt must run on the job's own nodes. If it ends in silence with no checkpoint and a doubtful link, and a spare can avoid that link, it is excused.
+
+## An outage without end
+
+Launchers first gave up after `--startup-timeout`, and so dropped a checkpoint whose holders all lived and heard each other. A switch may take longer than a minute to boot.
+They now wait without a limit if they hold a checkpoint and could run but for the data network, and say so once in each such period. Behind a firewall
+that hides it from the probe, they try again without a limit. An operator can end a waiting job, but cannot bring back a dropped one, and schedulers have time limits.
+
+A launcher that is not heard still ends the wait after `--startup-timeout` if the job needs it, since nothing shows that it lives.

@@ -28,7 +28,7 @@ which 0.4.1 refused.
 
 That is an error, with or without a fault, so an ensemble that lacks names fails at its second member.
 
-My first plan stopped there, and was wrong. The error makes the rank exit, and the launcher restarts the job. The script skips
+My first plan stopped there, and was wrong. The error made the rank exit, and the launcher restarted the job, as it still does after a crash. The script skips
 member 1, and member 2 is now the first with that name: it would restore member 1's last checkpoint, and exit with 0. The check
 would have caused the fault that it is there to prevent. So the error also marks the checkpoint, and no job can have it.
 `test_an_ensemble_without_names_or_with_one_fails_without_any_fault` holds that.
@@ -40,7 +40,10 @@ skips the finished ones, with each rank killed at a random moment in one of five
 |---|---|---|---|
 | One each | 25 | 25, after 19 restarts | 0 |
 | None | 25 | 0 | 0 |
-| One for all, as `--job` gives a script | 25 | 0 | 3 |
+| One for all, as `--job` gave a script | 25 | 0 | 3 |
+
+None of the misnamed runs ended with 0 only because five members always left two to collide. With two members and a fault between them, a
+reviewer (a model) got member 1's finished checkpoint in member 2, and status 0.
 
 A script skips finished members far more often than interrupted ones, so one name for all was worse than none. Now a named job that had finished
 must be equal in its command lines, folder and input file too. That does not help these five, which are equal. To refuse a finished job's
@@ -48,6 +51,32 @@ checkpoint always, as without a name, would help them, but a named model that is
 
 An unnamed job that calls `restore` and never checkpoints gets none, as before, so a model and its tools need no names while nothing
 fails. A second job with a name is refused at its restore, since it may expect the first one's state.
+
+## No name for a whole script
+
+`landfall run --job sea -- script` named every job of the script at once, so the easy way to give a name was less safe than none.
+
+| Option | Verdict |
+|---|---|
+| Refuse a finished checkpoint, as without a name | No script could then outlive a kill between a member's end and its mark. |
+| Answer it with none | Right for both, but the finished member would begin afresh in silence, behind a confirmed checkpoint. |
+| Warn beside the option | The wrong answer stays on the easy path. |
+| Remove `--job`, and refuse a launcher that has `LANDFALL_JOB` and may restart | Chosen. A name is now written beside the program that it names. |
+
+A script that itself gives two members one name can still get the wrong checkpoint after a fault between them, where no name would have been refused.
+That restart looks the same as the first member's own, which must get it. Such a script fails on every run without a fault.
+
+## Ranks of different jobs
+
+The manual's first script skipped a member by a mark for each rank. An independent tester (a model) killed one shell before its `touch`. After the
+restart, ranks of members 1 and 2 formed one job, and exchanged data until a restore compared their names. Now the names travel with the first
+gather, and such ranks do not join. That error may use restarts, since one cures it if a rank's script went on after a crash.
+
+The script now skips a member once all ranks have marked it. Each rank looks before it joins, and marks appear only after the job, so all ranks see the same.
+A rank removes its mark before it runs the member again, or a kill could leave a full set of marks beside a half-written result.
+
+A refused restore or checkpoint used every restart and a spare, and the launcher said only "exited with status 1". It now prints the refusal, and does not restart if a
+rank exits or aborts before any job has joined or checkpointed since. A crash still restarts, since the program may have handled the refusal.
 
 ## What no rule can prevent
 

@@ -58,11 +58,12 @@ class LauncherBootstrap final : public Bootstrap {
     constexpr int kMillisecondsBetween = 50;
     const bool is_unheard = error.rank() < 0 && error.node() >= 0 &&
                             (error.code() == Code::startup || error.code() == Code::node_silent);
-    const std::string request =
-        pack({kReportRequest, std::to_string(rank_),
-              error.rank() < 0 ? "" : std::to_string(error.rank()),
-              error.node() < 0 ? "" : std::to_string(error.node()),
-              std::string(error.what()).substr(0, kLongestMessage), is_unheard ? "unheard" : ""});
+    const char* kind = is_unheard ? "unheard" : "";
+    if (error.code() == Code::rank_aborted) kind = "aborted";
+    const std::string request = pack({kReportRequest, std::to_string(rank_),
+                                      error.rank() < 0 ? "" : std::to_string(error.rank()),
+                                      error.node() < 0 ? "" : std::to_string(error.node()),
+                                      std::string(error.what()).substr(0, kLongestMessage), kind});
     // A launcher that is stopped or swamped must not hold up this rank's error.
     for (int tries = 0; tries < kTries; ++tries) {
       const auto sent =

@@ -26,7 +26,7 @@ inline constexpr const char* kJoinedRequest = "joined";
 /// Fields: kind, rank.
 inline constexpr const char* kLeftRequest = "left";
 /// Fields: kind, rank, the rank at fault or nothing, the node at fault or nothing, message,
-/// and whether the error is that the node was not heard.
+/// and "unheard" if the node was not heard, "aborted" if the rank aborted, or nothing.
 inline constexpr const char* kReportRequest = "report";
 inline constexpr std::size_t kLargestRequest = std::size_t{64} * 1024;
 

@@ -29,8 +29,8 @@ Holder::Holder(Job& job, const Registration& registration)
   job.world().allreduce(range, Reduction::max);
   if (range[0] == ~range[1]) return;
   throw Error(Code::mismatch,
-              fmt::format("the ranks disagree on the job's name, which is '{}' here: give all the "
-                          "same LANDFALL_JOB",
+              fmt::format("the ranks disagree on the job's name, which is '{}' here: give set_name "
+                          "the same on all",
                           registration.name()));
 }
 

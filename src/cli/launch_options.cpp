@@ -119,6 +119,13 @@ void add_setting_options(CLI::App& app, const std::vector<std::string_view>& nam
 }
 
 Launch make_launch(const LaunchOptions& options, std::vector<std::string> command) {
+  if (options.restarts.max_restarts > 0 && environment_value("LANDFALL_JOB")) {
+    throw Error(
+        Code::invalid_argument,
+        "LANDFALL_JOB is set for the launcher, so all jobs of a script would have one name, "
+        "and one could get another's checkpoint. Set it for each program, as in: "
+        "landfall run ... -- env LANDFALL_JOB=sea ./model");
+  }
   std::optional<Seat> seat;
   if (options.node_rank)
     seat = Seat{*options.node_rank, options.rendezvous, choose_run_id(options)};

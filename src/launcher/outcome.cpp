@@ -54,6 +54,7 @@ void Outcome::note_exit(int rank, int status) {
     has_given_up_ |= !is_crash(code);
     // A Bootstrap of the program's own reports nothing.
     if (joins > 0) ended_alone_.insert(layout_.node_of(rank));
+    was_given_up_ |= joins > 0 && !is_crash(code);
   }
   if (status == 0) {
     if (joins > leaves) note_error(layout_.name_rank(rank) + " exited without leaving the job");

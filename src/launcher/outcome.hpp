@@ -29,6 +29,8 @@ class Outcome {
   void note_report(int reporter, const std::string& message, int rank, int node);
   /// A rank's error was that some node went unheard.
   void note_unheard_node() { has_unheard_node_ = true; }
+  /// A rank's error was that some rank aborted the job.
+  void note_abort() { was_given_up_ = true; }
   /// The failure is that the program cannot be run, which is bad input.
   void note_bad_program() { exit_status_ = 2; }
   /// The first node to be blamed stays so.
@@ -50,6 +52,8 @@ class Outcome {
   int blamed_node() const { return blamed_node_; }
   /// The node whose lack of memory seems to have made the ranks here give up, or -1.
   int short_node() const;
+  /// Whether a rank has chosen to end the job, and surely knew of no failure then.
+  bool was_given_up() const { return was_given_up_; }
   bool has_unheard_node() const { return has_unheard_node_; }
   /// Whether any rank here ever has.
   bool has_joined_a_job() const;
@@ -85,6 +89,7 @@ class Outcome {
   Shortage shortage_;
   std::set<int> have_reported_;
   bool has_given_up_ = false;  ///< A rank exited or aborted before it knew of a failure.
+  bool was_given_up_ = false;
   std::set<int> ended_alone_;  ///< Nodes where a rank surely knew of none when it ended.
   bool a_rank_was_interrupted_ = false;
   bool has_bad_exit_ = false;

@@ -39,6 +39,7 @@ class Supervisor {
 
   /// Whether every process that the attempt started is gone, or cannot be ended.
   bool is_over() const;
+  bool has_started_ranks() const { return started_; }
   Outcome& outcome() { return outcome_; }
 
  private:

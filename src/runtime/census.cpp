@@ -59,16 +59,18 @@ std::string introduce(const Settings& settings, const HeapRequest& heap) {
   const std::uint64_t machine = fingerprint(boot + name.data());
   const std::uint64_t host = hash_of(machine, network.st_ino);
   const std::vector<MemoryLimit> limits = memory_limits();
-  const Identity identity{machine,
-                          host,
-                          hash_of(host, settings.node),
-                          limits.size(),
-                          settings.heap_bytes != 0 ? settings.heap_bytes : heap.default_bytes,
-                          heap.sparse_bytes,
-                          static_cast<std::uint64_t>(settings.lanes),
-                          soft_limit(RLIMIT_AS),
-                          soft_limit(RLIMIT_FSIZE),
-                          cpu_quota()};
+  Identity identity{machine,
+                    host,
+                    hash_of(host, settings.node),
+                    limits.size(),
+                    settings.heap_bytes != 0 ? settings.heap_bytes : heap.default_bytes,
+                    heap.sparse_bytes,
+                    static_cast<std::uint64_t>(settings.lanes),
+                    soft_limit(RLIMIT_AS),
+                    soft_limit(RLIMIT_FSIZE),
+                    cpu_quota(),
+                    {}};
+  settings.job.copy(identity.job.data(), identity.job.size());
   const CpuSet cpus = usable_cpus(settings);
   std::string bytes(reinterpret_cast<const char*>(&cpus), sizeof cpus);
   bytes.erase(bytes.find_last_not_of('\0') + 1);
@@ -104,6 +106,23 @@ Identity read_identity(Bytes bytes, int rank, std::map<std::uint64_t, Machine>& 
   return *identity;
 }
 
+std::string describe_job(const Identity& identity) {
+  const std::string name(identity.job.begin(), std::ranges::find(identity.job, '\0'));
+  return name.empty() ? "a job with no name" : fmt::format("job '{}'", name);
+}
+
+/// Scripts that are out of step would otherwise mix the data of two members.
+void check_job_names(const std::vector<Identity>& identities) {
+  const auto other = std::ranges::find_if(
+      identities, [&](const Identity& each) { return each.job != identities[0].job; });
+  if (other == identities.end()) return;
+  throw Error(
+      Code::startup,
+      fmt::format("rank 0 is in {}, but rank {} is in {} (LANDFALL_JOB). All ranks must "
+                  "run the same jobs, and skip the same",
+                  describe_job(identities[0]), other - identities.begin(), describe_job(*other)));
+}
+
 }  // namespace
 
 Census take_census(Bootstrap& bootstrap, const Settings& settings, const HeapRequest& heap) {
@@ -118,6 +137,7 @@ Census take_census(Bootstrap& bootstrap, const Settings& settings, const HeapReq
     check_version(bytes, rank, bootstrap.rank());
     census.identities.push_back(read_identity(bytes, rank, census.machines));
   }
+  check_job_names(census.identities);
   return census;
 }
 

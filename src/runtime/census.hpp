@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <vector>
 
@@ -25,6 +26,7 @@ struct Identity {
   std::uint64_t most_address_bytes;
   std::uint64_t most_file_bytes;
   CpuQuota quota;
+  std::array<char, kLongestJobName> job;  ///< LANDFALL_JOB, padded with zeroes.
 };
 
 /// The ranks whose heaps count against one limit.
@@ -56,7 +58,8 @@ struct Census {
   std::map<std::uint64_t, Machine> machines;  ///< Their `nodes` are left empty.
 };
 
-/// Collective. Tells every rank where all run, and within which limits.
+/// Collective. Tells every rank where all run, and within which limits. Refuses ranks that were
+/// started for different jobs.
 Census take_census(Bootstrap& bootstrap, const Settings& settings, const HeapRequest& heap);
 
 }  // namespace landfall

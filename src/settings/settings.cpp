@@ -94,7 +94,7 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
      [](Settings& s, Text text) { s.socket_buffer_bytes = size_between(text, "4KiB", "1GiB"); }},
     {"LANDFALL_TIMELINE", "--timeline", "FILE", "", "Write a timeline of the steps to this file",
      [](Settings& s, Text text) { s.timeline = text; }},
-    {"LANDFALL_JOB", "--job", "NAME", "",
+    {"LANDFALL_JOB", nullptr, "NAME", "",
      "The name that a job's checkpoints belong to; each job of a script needs its own",
      [](Settings& s, Text text) { s.job = parse_job_name(text); }},
     {"LANDFALL_RESTARTS", nullptr, "N", "", "How often the job has been started again",
@@ -108,20 +108,19 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
 std::span<const SettingSpec> setting_specs() { return kSpecs; }
 
 std::string parse_job_name(std::string_view text) {
-  constexpr std::size_t kLongest = 64;
   constexpr Text kMarks = "._-";
   const auto is_allowed = [&](char each) {
     return (each >= 'a' && each <= 'z') || (each >= 'A' && each <= 'Z') ||
            (each >= '0' && each <= '9') || kMarks.find(each) != Text::npos;
   };
-  if (!text.empty() && text.size() <= kLongest && text.find_first_of(kMarks) != 0 &&
+  if (!text.empty() && text.size() <= kLongestJobName && text.find_first_of(kMarks) != 0 &&
       std::ranges::all_of(text, is_allowed)) {
     return std::string(text);
   }
   throw Error(Code::invalid_argument,
               fmt::format("'{}' is not a name of 1 to {} letters, digits, '.', '_' or '-' that "
                           "begins with a letter or digit",
-                          text, kLongest));
+                          text, kLongestJobName));
 }
 
 std::optional<std::string> environment_value(const char* variable) {

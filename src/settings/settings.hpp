@@ -57,6 +57,7 @@ std::span<const SettingSpec> setting_specs();
 
 /// Gives `text`, if it can name a job, and so a file. Throws Error(Code::invalid_argument) if not.
 std::string parse_job_name(std::string_view text);
+inline constexpr std::size_t kLongestJobName = 64;
 
 /// A variable's value, or nothing if it is unset or empty.
 std::optional<std::string> environment_value(const char* variable);

@@ -14,6 +14,8 @@ inline constexpr int kMaxNodes = 1024;
 inline constexpr int kMaxRanksPerNode = 512;
 inline constexpr int kMaxLanes = 16;
 inline constexpr int kSmallestMtu = 1280;
+/// The least that we take from a route or from ICMP. Linux's own default is the same.
+inline constexpr int kLeastRouteMtu = 552;
 
 using JobKey = std::array<std::uint64_t, 2>;
 

@@ -133,6 +133,7 @@ endif()
 add_restart_tests(hooks Cxx ${languages})
 add_restart_tests(versions Versions)
 add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Inputs Moves
+                  MovesWithoutHost
                   LastNodes PausedHosts Sleepers MuteNameServers CutLoops
                   Firewalls)
 add_restart_tests(run_ids Sources Outsiders Loops LostLaunchers Reboots)
@@ -146,7 +147,8 @@ set_property(TEST restart.checkpoints.Spares restart.checkpoints.Memory restart.
              restart.machines.Losses PROPERTY PROCESSORS 2)
 set_property(TEST restart.machines.Crashes PROPERTY PROCESSORS 3)
 add_restart_tests(twins Spares Halves Successors Heirs InTurn)
-add_restart_tests(data_network Cables Switches Pairs ClosedPorts DeadNetworks)
+add_restart_tests(data_network Cables Switches LongOutages DeadFromTheStart SmallDatagrams Plans
+                  Pairs ClosedPorts OutagesBehindClosedPorts DeadNetworks)
 add_test(NAME restart.model_of_votes
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/model_of_votes.py)
 set_tests_properties(restart.model_of_votes PROPERTIES LABELS "sim;no-sanitizer" TIMEOUT 300)

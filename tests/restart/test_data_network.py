@@ -1,6 +1,8 @@
 """Faults that part the ranks while the launchers still hear each other."""
 
 import contextlib
+import os
+import signal
 import subprocess
 
 from harness import BIN
@@ -19,6 +21,9 @@ class DataNetworkTest(MachinesTest):
         self.boot_all(f"--max-restarts {faults} {options}", "save=1#0", "say=ready",
                       *(f"await_error#{restarts}" for restarts in range(faults)))
         self.await_text("ready", self.NODES)
+
+    def kill_a_rank(self, machine):
+        os.kill(self.processes("saving_rank", machine=machine)[0], signal.SIGKILL)
 
     def all_succeed(self):
         for launcher in self.launchers.values():
@@ -65,12 +70,84 @@ class Switches(SecondNetworkTest):
         self.all_succeed()
         self.assertEqual(self.text.count("restored 1 whole"), 3, self.text)
 
-    def test_that_stay_down_end_the_job_at_the_timeout(self):
-        self.start_job("--interface data --startup-timeout 5s", faults=3)
+    def test_that_stay_down_end_a_job_without_a_checkpoint_at_the_timeout(self):
+        self.boot_all("--max-restarts 3 --interface data --startup-timeout 5s", "say=ready",
+                      "await_error")
+        self.await_text("ready", self.NODES)
         ip(f"link set {self.bridge}d down")
         for launcher in self.launchers.values():
             self.fails(launcher, "on the data network within 5s (--startup-timeout)")
         self.assertNotIn("restart 1 of", self.text)
+
+
+class LongOutages(SecondNetworkTest):
+    def outlast_the_timeout(self):
+        self.start_job("--interface data --startup-timeout 4s")
+        ip(f"link set {self.bridge}d down")
+        for launcher in self.launchers.values():
+            launcher.await_text("keeps the checkpoint until the network is back", 2)
+
+    def test_keep_the_checkpoint(self):
+        self.outlast_the_timeout()
+        ip(f"link set {self.bridge}d up")
+        self.all_succeed()
+        self.assertEqual(self.text.count("restored 1 whole"), 3, self.text)
+
+    def test_end_with_an_interrupt(self):
+        self.outlast_the_timeout()
+        self.launchers[1].process.send_signal(signal.SIGINT)
+        for launcher in self.launchers.values():
+            self.fails(launcher, "interrupted by SIGINT")
+
+
+class DeadFromTheStart(DataNetworkTest):
+    """The first attempt has to run on the job's own nodes."""
+
+    def uses_no_restart(self, machines, source):
+        with self.firewall(machines, source, self.UDP):
+            self.boot_all("--max-restarts 1", "save=1", "barrier", "say=untouched#0")
+            self.all_succeed()
+        self.assertEqual(self.text.count("untouched"), 3, self.text)
+        self.assertEqual(self.text.count("trying again"), 1, self.text)
+        self.assertIn("launcher 3 replaces", self.text)
+
+    def test_a_mute_machine(self):
+        self.uses_no_restart([0, 2, 3], 1)
+
+    def test_a_link_one_way(self):
+        self.uses_no_restart([1], 2)
+
+
+class SmallDatagrams(DataNetworkTest):
+    def cost_one_restart(self, size):
+        self.start_job("")
+        with self.firewall([0, 2, 3], 1, f"meta l4proto udp ip length > {size} drop"):
+            self.kill_a_rank(0)
+            self.all_succeed()
+        self.assertRegex(self.text, "restart 1 of 1 from step 1: .*launcher 3 replaces launcher 1")
+        self.assertNotIn("trying again", self.text)
+
+    def test_below_what_every_path_must_take(self):
+        self.cost_one_restart(300)
+
+    def test_below_what_a_path_without_icmp_must_take(self):
+        self.cost_one_restart(1000)
+
+
+class Plans(SecondNetworkTest):
+    def uses_no_restart(self, one, other, victim):
+        """The two launchers lose each other, and the third plans before they can tell it."""
+        self.start_job("--interface data")
+        with self.firewall([one], other, "drop"), self.firewall([other], one, "drop"):
+            self.kill_a_rank(victim)
+            self.await_text("restored 1 whole", 3)
+        self.all_succeed()
+
+    def test_that_start_no_rank_use_no_restart(self):
+        self.uses_no_restart(1, 2, victim=0)
+
+    def test_even_if_node_0_did_not_hear_all_accept(self):
+        self.uses_no_restart(0, 2, victim=1)
 
 
 class Pairs(DataNetworkTest):
@@ -84,7 +161,7 @@ class Pairs(DataNetworkTest):
         self.assertNotIn("trying again", self.text)
 
 
-class ClosedPorts(DataNetworkTest):
+class ClosedPortsTest(DataNetworkTest):
     """A firewall passes only the engines' ports, so the launchers cannot probe."""
 
     OPTIONS = "--port 9000 --startup-timeout 6s"
@@ -101,6 +178,8 @@ class ClosedPorts(DataNetworkTest):
         with self.firewall(set(range(self.NODES + self.SPARES)) - {source}, source, self.UDP):
             yield
 
+
+class ClosedPorts(ClosedPortsTest):
     def test_leave_it_to_an_attempt_that_uses_no_restart(self):
         self.start_job(self.OPTIONS)
         with self.no_udp_from(1):
@@ -112,6 +191,17 @@ class ClosedPorts(DataNetworkTest):
             self.boot_all(f"--max-restarts 1 {self.OPTIONS}", "say=untouched#0")
             self.all_succeed()
         self.assertEqual(self.text.count("untouched"), 3, self.text)
+
+
+class OutagesBehindClosedPorts(ClosedPortsTest):
+    NODES, SPARES = 2, 0
+
+    def test_keep_the_checkpoint(self):
+        self.start_job("--port 9000 --startup-timeout 3s")
+        with self.no_udp_from(1):
+            self.await_text("trying again from step 1", 4)
+        self.all_succeed()
+        self.assertEqual(self.text.count("restored 1 whole"), 2, self.text)
 
 
 class DeadNetworks(DataNetworkTest):

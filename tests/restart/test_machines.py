@@ -396,6 +396,25 @@ class Moves(MachinesTest):
             self.assertIn("restored 1 whole", self.succeeds(launcher))
 
 
+class MovesWithoutHost(MachinesTest):
+    NODES, SPARES, IDLE = 4, 0, 2
+
+    def test_need_launcher_0_to_be_started_again_where_the_name_points(self):
+        line = ("--max-restarts 1 --startup-timeout 30s", BIN / "saving_rank", "restore",
+                "save=1#0", "await_error#0")
+        for machine in range(4):
+            self.boot(machine, *line)
+        self.await_text("saved", 4)
+        self.destroy(0)
+        self.destroy(2)
+        self.boot(2, *line, place=4)
+        wait_for(lambda: not self.processes("saving_rank"), "the attempt's end")
+        self.point_name_at(5)
+        self.boot(0, *line, place=5)
+        for launcher in self.launchers.values():
+            self.assertIn("restored 1 whole", self.succeeds(launcher))
+
+
 class PausedHosts(MachinesTest):
     NODES, SPARES = 3, 0
     LINE = ("--max-restarts 1 --startup-timeout 15s", BIN / "saving_rank", "restore", "save=1#0",

@@ -25,15 +25,15 @@ class ScriptTest(LaunchTest):
             for answer, wanted in zip(found, expected):
                 self.assertIn(wanted, answer, text)
 
-    def run_program_from_path(self, second, first=None, options=""):
+    def run_program_from_path(self, second, first=None, name=""):
         """The command line is the same in both attempts."""
         for attempt, content in enumerate((first or Path(SAVER).read_bytes(), second)):
             program = self.folder / str(attempt) / "model"
             program.parent.mkdir()
             program.write_bytes(content)
             program.chmod(0o755)
-        return self.run_script("PATH=$PWD/$LANDFALL_RESTARTS; model restore save=1#0 raise=9@0#0",
-                               options=f"--max-restarts 1 {options}")
+        return self.run_script(f"PATH=$PWD/$LANDFALL_RESTARTS; LANDFALL_JOB={name} "
+                               "model restore save=1#0 raise=9@0#0", options="--max-restarts 1")
 
     def other_program(self):
         other = bytearray(Path(SAVER).read_bytes())
@@ -49,6 +49,27 @@ def members(command, skip="[ -e done$m.$LANDFALL_RANK ]"):
 
 class Ensembles(ScriptTest):
     """Members with names."""
+
+    def test_the_manuals_script_outlives_a_kill_between_any_two_commands(self):
+        manual = (Path(__file__).parents[2] / "docs/checkpoints.md").read_text()
+        lines = re.search(r"(?s)```sh\n(for m in .*?)```", manual)[1].splitlines()
+        model = self.folder / "model"
+        model.write_text(f"#!/bin/sh\n{SAVER} exit_on_error restore say=member$1 save=$1 "
+                         f"$([ $1 = 2 ] && echo $FAULT) && echo $1 > result.$1.$LANDFALL_RANK")
+        model.chmod(0o755)
+        kill = "[ $m$LANDFALL_RANK$LANDFALL_RESTARTS != 210 ] || kill -9 $$"
+        for place in range(1, len(lines) + 1):
+            with self.subTest(place):
+                script = ([*lines[:place], kill, *lines[place:]] if place < len(lines) else
+                          [f"export FAULT='{KILL}'", *lines])
+                start = f"mkdir -p {place}; cd {place}; ln -s ../model . 2> /dev/null"
+                text = self.run_script("\n".join([start, *script]))
+                self.assertIn("restart 1 of 1", text)
+                self.assertEqual(len(list(self.folder.glob(f"{place}/result.*"))), 6)
+                for rank in (0, 1):
+                    for step, member in re.findall(
+                            rf"(?s)rank {rank}: restored (\d).*?rank {rank}: member(\d)", text):
+                        self.assertEqual(step, member, text)
 
     def test_a_member_without_a_checkpoint_gets_none(self):
         text = self.run_script(members(
@@ -102,13 +123,12 @@ class Ensembles(ScriptTest):
 
     def test_a_name_keeps_its_checkpoint_with_other_arguments_folder_and_input(self):
         script = ("m=$LANDFALL_RESTARTS; mkdir -p $m; cd $m; touch input; "
-                  f"{SAVER} say=$m restore#1 save=7#0 {KILL} < input")
-        text = self.run_script(script, options="--nodes 2 --max-restarts 1 --job sea")
-        self.assert_answers(text, "7 whole")
+                  f"LANDFALL_JOB=sea {SAVER} say=$m restore#1 save=7#0 {KILL} < input")
+        self.assert_answers(self.run_script(script), "7 whole")
 
     def test_but_not_with_another_program(self):
         self.assertIn("another program made it",
-                      self.run_program_from_path(self.other_program(), options="--job sea"))
+                      self.run_program_from_path(self.other_program(), name="sea"))
 
     def test_a_job_with_a_name_and_one_without_are_apart(self):
         for first, second in (("a", ""), ("", "a")):
@@ -120,12 +140,13 @@ class Ensembles(ScriptTest):
 
 class Misuse(ScriptTest):
     def test_an_ensemble_without_names_or_with_one_fails_without_any_fault(self):
-        # After the restart that the error causes, member 2 is the first to ask.
+        # Rank 1 is killed after the error. After that restart, member 2 is the first to ask.
         for name, cause in (("", "without a name"), ("sea", "as 'sea'")):
             with self.subTest(cause):
                 job = self.launch_script(
                     f"mkdir -p run{name}; cd run{name}; " +
-                    members(f"LANDFALL_JOB={name} {SAVER} exit_on_error restore save=1"))
+                    members(f"LANDFALL_JOB={name} {SAVER} exit_on_error#1 restore save=1 "
+                            f"$([ $m = 2 ] && echo {KILL})"))
                 self.fails(job, "exited with status 1")
                 self.assertRegex(job.text, f"second job that checkpoints {cause}.*"
                                  + re.escape(ADVICE))
@@ -138,9 +159,36 @@ class Misuse(ScriptTest):
                               ("mkdir -p $m; cd $m", "another folder"),
                               ("touch input$m; exec < input$m", "input file")):
             with self.subTest(change):
-                script = (f'm=$LANDFALL_RESTARTS; {change}; {SAVER} "$@" restore#1 save=1#0 && '
-                          f"{SAVER} {KILL}")
-                self.assert_answers(self.run_script(script, env={"LANDFALL_JOB": "sea"}), cause)
+                script = (f"export LANDFALL_JOB=sea; m=$LANDFALL_RESTARTS; {change}; "
+                          f'{SAVER} "$@" restore#1 save=1#0 && {SAVER} {KILL}')
+                self.assert_answers(self.run_script(script), cause)
+
+    def test_the_launcher_gives_no_name_to_a_whole_script(self):
+        script = members("{ [ $m$LANDFALL_RANK$LANDFALL_RESTARTS != 210 ] && "
+                         f"{SAVER} restore save=1; }}")
+        job = self.launch_script(script, env={"LANDFALL_JOB": "sea"})
+        self.fails(job, "LANDFALL_JOB is set for the launcher", "env LANDFALL_JOB=", status=2)
+        job = self.launch_script(script, options="--nodes 2 --max-restarts 1 --job sea")
+        self.assertNotEqual(job.finish(), 0)
+        self.assertNotIn("saved", job.text)
+
+    def test_a_program_that_gives_up_on_a_refusal_is_not_restarted(self):
+        for ending in ("exit_on_error restore save=1", "save=1 abort=refused@1 barrier"):
+            with self.subTest(ending):
+                script = f"{SAVER} save=1 && {SAVER} {ending}"
+                jobs = [self.launch_node(node, "--nodes 2 --spare-nodes 1 --max-restarts 3",
+                                         "sh", "-c", script) for node in range(3)]
+                for job in jobs:
+                    job.finish()
+                for job in jobs:
+                    self.fails(job)
+                    self.assertNotIn("restart 1 of", job.text)
+                self.assertRegex("".join(job.text for job in jobs), "job failed: .*no restart can "
+                                 "cure: rank . is in the second job .*" + re.escape(ADVICE))
+
+    def test_but_one_that_has_checkpointed_since_is(self):
+        script = f"{SAVER} restore#1 save=6#0 helper=3#0 save=7#0 barrier exit=1@1#0 barrier"
+        self.assert_answers(self.run_script(script), "second job", "7 whole")
 
     def test_the_second_job_fails_on_all_ranks_of_all_launchers_and_replaces_nothing(self):
         script = f"{SAVER} restore#1 save=6#0 helper=3#0 save=7#0 {KILL}"
@@ -152,8 +200,16 @@ class Misuse(ScriptTest):
         text = self.run_script(members(f"{SAVER} restore save=$m"), options="--nodes 2")
         self.assert_answers(text, "nothing", "nothing", "nothing")
 
-    def test_ranks_that_disagree_on_the_name_are_refused(self):
-        text = self.run_script(f"LANDFALL_JOB=r$LANDFALL_RANK {SAVER} restore save=1 name=a save=2")
+    def test_ranks_of_different_jobs_do_not_join(self):
+        for name, other in (("r1", "job 'r1'"), ("", "a job with no name")):
+            with self.subTest(other):
+                job = self.launch_script(f"name=r0; [ $LANDFALL_RANK = 1 ] && name={name}; "
+                                         f"LANDFALL_JOB=$name {SAVER} maximum=1", "--nodes 2")
+                self.fails(job, f"rank 0 is in job 'r0', but rank 1 is in {other}")
+                self.assertNotIn("maximum", job.text)
+
+    def test_ranks_that_set_different_names_are_refused(self):
+        text = self.run_script(f"{SAVER} name=r$LANDFALL_RANK restore save=1 name=a save=2")
         self.assert_answers(text, *["disagree on the job's name"] * 2)
         self.assertEqual(re.findall("saved .", text), ["saved 2"] * 2)
 
@@ -161,7 +217,8 @@ class Misuse(ScriptTest):
         for name in ("a/b", "..", ".a", "-a", "_a", "a b", "\u00e9", "a" * 65):
             with self.subTest(name):
                 cause = "is not a name of 1 to 64 letters"
-                self.fails(self.start(LANDFALL, "run", f"--job={name}", "true"), cause, status=2)
+                self.fails(self.start(LANDFALL, "run", "true", env={"LANDFALL_JOB": name}), cause,
+                           status=2)
                 job = self.start(SAVER, env={"LANDFALL_JOB": name})
                 self.assertEqual(job.finish(), 1)
                 self.assertRegex(job.text, f"LANDFALL_JOB: .*{cause}")

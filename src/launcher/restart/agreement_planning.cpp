@@ -61,8 +61,9 @@ void AttemptAgreement::wait_as_idle() {
   if (self_.history.ballot != 0 && self_.history.restarts >= rules_.max_restarts &&
       !self_.history.is_excused) {
     if (may_yet_be_excused()) return;
-    return end(LauncherPhase::failed, fmt::format("{}; no restart is left (--max-restarts {})",
-                                                  self_.cause, rules_.max_restarts));
+    // The cause may be the last word of another launcher, which ends in the same way.
+    const auto limit = fmt::format("; no restart is left (--max-restarts {})", rules_.max_restarts);
+    return end(LauncherPhase::failed, self_.cause.substr(0, self_.cause.find(limit)) + limit);
   }
   std::vector<const Status*> idle;
   bool others_are_busy = false;
@@ -89,21 +90,24 @@ void AttemptAgreement::wait_as_idle() {
 }
 
 /// Where datagrams are lost one way, the ranks here may have joined a Job that the others never
-/// did.
+/// did. And only node 0 knows whether any rank was started.
 bool AttemptAgreement::may_yet_be_excused() {
   History& own = self_.history;
-  if (!saw_silence_ || own.stored.id.ballot == own.ballot || self_.interrupted || job_has_failed_)
+  const bool may_be_unformed = own.saw_silence || !have_ranks_started_;
+  if (!may_be_unformed || own.stored.id.ballot == own.ballot || self_.interrupted ||
+      job_has_failed_)
     return false;
-  bool others_have_ranks = false;
+  bool others_may_know = false;
   for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
     const Status& peer = status_of(launcher);
+    others_may_know |= is_present(launcher) && peer.tag == own.tag && peer.history.tag != own.tag;
     if (peer.history.tag != own.tag) continue;
     own.is_excused |= peer.history.is_excused;
-    others_have_ranks |= is_present(launcher) && (peer.phase == LauncherPhase::running ||
-                                                  peer.phase == LauncherPhase::ending);
+    others_may_know |= is_present(launcher) && (peer.phase == LauncherPhase::running ||
+                                                peer.phase == LauncherPhase::ending);
   }
   own.is_excused |= newest_ballot_ > own.ballot;
-  return own.is_excused || others_have_ranks;
+  return own.is_excused || others_may_know;
 }
 
 bool AttemptAgreement::accept_a_proposal() {
@@ -138,6 +142,7 @@ void AttemptAgreement::try_to_plan(const std::vector<const Status*>& idle, bool 
   }
   if (advice_.empty()) advised_since_ = awake_;
   advice_ = others_are_busy ? "" : prospect.advice;
+  is_in_outage_ = prospect.is_outage;
   if (!prospect.is_loss || others_are_busy) {
     lost_since_.reset();
   } else if (!lost_since_) {
@@ -181,6 +186,11 @@ std::vector<int> AttemptAgreement::unmet_spares() const {
 
 void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are_busy) {
   plannable_since_.reset();
+  // All who are needed live, and to give up would drop their checkpoint.
+  if (prospect.is_outage) {
+    waiting_since_ = awake_;
+    return;
+  }
   // Its own reason would now name the launcher that has just left, too.
   if (!others_are_busy && quitter_) {
     self_.is_in_doubt = quitter_->is_in_doubt;
@@ -275,6 +285,7 @@ void AttemptAgreement::record_start(AttemptPlan plan) {
   std::erase_if(abandoned_, [&](const AttemptPlan& each) { return each.ballot <= plan.ballot; });
   self_.history = {plan.ballot, plan.tag,   plan.restarts, place_in(plan, self_.launcher),
                    plan.base,   plan.faults};
+  have_ranks_started_ = false;
   join_run(plan.run, plan.roll);
   newest_ballot_ = std::max(newest_ballot_, plan.ballot);
   note_input(plan.input);

@@ -47,18 +47,27 @@ void AttemptAgreement::note_reaped(Reaping reaping) {
   }
   if (reaping.short_place >= 0)
     history.short_launcher = plan_.members.at(reaping.short_place).launcher;
-  saw_silence_ = reaping.saw_silence;
-  if (reaping.have_joined || !reaping.saw_silence) {
-    unreachable_since_.reset();
+  history.saw_silence = reaping.saw_silence;
+  have_ranks_started_ = reaping.have_started;
+  if (!reaping.have_started) {
+    // Node 0 gives the start, so only it knows that no rank ran anywhere.
+    if (history.place == 0) excuse_attempt();
+  } else if (reaping.have_joined || !reaping.saw_silence) {
+    excused_since_.reset();
   } else {
-    // Later attempts count, or a network that never returns would keep the job for ever.
-    unreachable_since_ = unreachable_since_.value_or(awake_);
-    history.is_excused = awake_ - *unreachable_since_ < rules_.patience;
+    excuse_attempt();
   }
   self_.holdings = std::move(reaping.holdings);
   enter(history.has_succeeded || history.ranks_have_left ? LauncherPhase::done
                                                          : LauncherPhase::idle);
   note_fate(self_);
+}
+
+/// Without a checkpoint to keep, later attempts count, since the network may never have worked.
+void AttemptAgreement::excuse_attempt() {
+  excused_since_ = excused_since_.value_or(awake_);
+  self_.history.is_excused =
+      self_.history.stored.exists() || awake_ - *excused_since_ < rules_.patience;
 }
 
 void AttemptAgreement::watch_attempt() {

@@ -155,7 +155,10 @@ void AttemptAgreement::catch_up() {
     const Status& peer = status_of(launcher);
     // This launcher gave up on a plan, but another heard all its members accept it.
     const auto started = std::ranges::find(abandoned_, peer.history.tag, &AttemptPlan::tag);
-    if (started != abandoned_.end()) record_start(*started);
+    if (started != abandoned_.end()) {
+      record_start(*started);
+      if (self_.history.place == 0) excuse_attempt();
+    }
     const bool is_well = peer.phase == LauncherPhase::running ||
                          (peer.phase == LauncherPhase::done && peer.history.has_succeeded);
     if (!is_well || !is_present(launcher)) continue;

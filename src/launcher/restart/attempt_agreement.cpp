@@ -121,10 +121,11 @@ void AttemptAgreement::note_shutdown() {
 }
 
 void AttemptAgreement::note_data_network(std::uint32_t address, std::uint16_t port,
-                                         std::vector<int> unreachable) {
+                                         std::vector<int> unreachable, std::vector<int> doubtful) {
   self_.data_address = address;
   self_.data_port = port;
   self_.unreachable = std::move(unreachable);
+  self_.doubtful = std::move(doubtful);
 }
 
 void AttemptAgreement::note_input(const InputDigest& input) {
@@ -149,6 +150,7 @@ void AttemptAgreement::forget_prospects() {
   plannable_since_.reset();
   lost_since_.reset();
   advice_.clear();
+  is_in_outage_ = false;
 }
 
 void AttemptAgreement::end(LauncherPhase phase, const std::string& cause) {

@@ -26,8 +26,9 @@ struct Reaping {
   int blamed_place = -1;
   int short_place = -1;          ///< Its lack of memory made the ranks here give up.
   bool ranks_have_left = false;  ///< All of them left the job in good order.
-  bool have_joined = true;       ///< Any of them has joined a Job.
-  bool saw_silence = false;      ///< Their error was that some node went unheard.
+  bool have_started = true;
+  bool have_joined = true;   ///< Any of them has joined a Job.
+  bool saw_silence = false;  ///< Their error was that some node went unheard.
 };
 
 /// Who a launcher is, as it starts.
@@ -74,7 +75,8 @@ class AttemptAgreement {
   /// This machine is going away. The launcher leaves once its ranks are gone, and the others go on.
   void note_shutdown();
   /// As in Status.
-  void note_data_network(std::uint32_t address, std::uint16_t port, std::vector<int> unreachable);
+  void note_data_network(std::uint32_t address, std::uint16_t port, std::vector<int> unreachable,
+                         std::vector<int> doubtful = {});
 
   // About the attempt here, while the phase is `running` or `ending`.
   void note_progress(RankProgress progress) { progress_ = progress; }
@@ -106,6 +108,8 @@ class AttemptAgreement {
   bool has_settled_votes() const;
   /// As in Prospect, once the obstacle has lasted for a while.
   std::string advice() const;
+  /// Whether it waits out an outage of the data network, which it does without a limit.
+  bool awaits_data_network() const { return is_in_outage_; }
 
  private:
   /// Time for a launcher that is alive to be heard as it now is.
@@ -150,6 +154,7 @@ class AttemptAgreement {
   bool awaits_silence_limit() const;
   bool may_yet_follow_quitter() const;
   void wait_as_idle();
+  void excuse_attempt();
   bool may_yet_be_excused();
   const Badge* outsider_at(int launcher) const;
   const Badge* overtaker() const;
@@ -188,7 +193,8 @@ class AttemptAgreement {
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
-  bool saw_silence_ = false;  ///< As in Reaping.
+  bool have_ranks_started_ = false;  ///< Here, in the attempt of the history.
+  bool is_in_outage_ = false;
   std::optional<Quitter> quitter_;
   std::string advice_;
 
@@ -200,7 +206,7 @@ class AttemptAgreement {
   std::optional<Duration> plannable_since_;
   std::optional<Duration> lost_since_;
   Duration advised_since_{};
-  std::optional<Duration> unreachable_since_;  ///< The ranks here have formed no Job since.
+  std::optional<Duration> excused_since_;  ///< The ranks here have formed no Job since.
   Duration announced_at_{};
   std::vector<int> announced_unheard_;
 };

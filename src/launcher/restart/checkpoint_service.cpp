@@ -88,6 +88,7 @@ void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& lau
   restarts_ = plan.restarts;
   base_ = plan.base;
   ownership_ = Ownership(plan.base);
+  refusal_.clear();
   newest_ = 0;
   ledger_.begin_attempt(launch.seat ? launch.seat->node : 0, plan.base);
 }
@@ -165,6 +166,7 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
   };
   if (is_message(request, kJobJoinedRequest, 3)) {
     ownership_.note_join(number_in(request[2]), number_in(request[3]), last);
+    refusal_.clear();
   } else if (is_message(request, kJobLeftRequest, 2)) {
     const bool was_running = !last.sequel.has_left;
     ownership_.note_leave(number_in(request[2]), last);
@@ -172,7 +174,11 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
   } else if (is_message(request, kClaimRequest, 3)) {
     require_attached();
     const auto refusal = ownership_.claim(number_in(request[2]), request[3], last);
-    send_packet(attached.get(), refusal ? pack({kRefusalAnswer, *refusal}) : pack({kHeldAnswer}));
+    if (refusal) {
+      refuse(rank, *refusal, attached);
+    } else {
+      send_packet(attached.get(), pack({kHeldAnswer}));
+    }
   } else if (is_message(request, kNewestRequest, 1)) {
     require_attached();
     const InputMark input = mark_of(rank == 0 ? input_.state().digest : InputDigest{});
@@ -193,6 +199,7 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     surroundings_.erase(surroundings_.begin(), surroundings_.lower_bound(id));
     discard(ledger_.confirm(id));
     ownership_.note_confirmation();
+    refusal_.clear();
   } else if (is_message(request, kFetchRequest, 4)) {
     require_attached();
     answer_fetch(rank, request, attached);
@@ -240,10 +247,15 @@ Ownership::Verdict CheckpointService::judge_fetch(int rank, const Fields& reques
   return ownership_.judge(number_in(request[2]), request[3], differences, ledger_.stored());
 }
 
+void CheckpointService::refuse(int rank, const std::string& refusal, const Fd& socket) {
+  if (refusal_.empty()) refusal_ = fmt::format("rank {} {}", rank, refusal);
+  send_packet(socket.get(), pack({kRefusalAnswer, refusal}));
+}
+
 void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& socket) {
   if (const auto [is_granted, refusal] = judge_fetch(rank, request); !is_granted) {
-    send_packet(socket.get(),
-                refusal.empty() ? pack({kNothingAnswer}) : pack({kRefusalAnswer, refusal}));
+    if (!refusal.empty()) return refuse(rank, refusal, socket);
+    send_packet(socket.get(), pack({kNothingAnswer}));
     return;
   }
   // On a node that has kept its place, each rank gets what it stored itself.

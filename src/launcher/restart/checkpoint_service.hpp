@@ -45,6 +45,9 @@ class CheckpointService {
   bool serve(int rank, const Fields& request, Fd attached);
 
   int restarts() const { return restarts_; }
+  /// Why a rank here could not checkpoint or restore, unless a Job has joined or checkpointed
+  /// since.
+  const std::string& refusal() const { return refusal_; }
   const Ledger& ledger() const { return ledger_; }
   /// What the checkpoints that were stored here may depend on.
   const InputDigest& stored_input() const { return stored_input_; }
@@ -57,6 +60,7 @@ class CheckpointService {
   void store(int rank, const Fields& request);
   std::shared_ptr<const Fd> share(Fd file);
   Ownership::Verdict judge_fetch(int rank, const Fields& request);
+  void refuse(int rank, const std::string& refusal, const Fd& socket);
   void answer_fetch(int rank, const Fields& request, const Fd& socket);
   void discard(std::vector<Deposit> deposits);
 
@@ -68,6 +72,7 @@ class CheckpointService {
   int restarts_ = 0;
   Checkpoint base_;
   Ownership ownership_;
+  std::string refusal_;
   std::uint64_t newest_ = 0;  ///< The highest sequence that a rank has stored in this attempt.
   /// Of the ranks that stored each checkpoint here, by rank.
   std::map<CheckpointId, std::map<int, std::string>> surroundings_;

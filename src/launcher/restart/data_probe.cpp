@@ -3,8 +3,10 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 
 #include "settings/interface.hpp"
+#include "shm/job_map.hpp"
 
 namespace landfall {
 namespace {
@@ -17,16 +19,23 @@ constexpr Duration kRetryPeriod = 50ms;
 constexpr int kTries = 20;
 /// So that no sender can keep the launcher to itself.
 constexpr int kMostDatagramsPerTurn = 4096;
+constexpr std::size_t kHeaderBytes = 28;  // IP and UDP.
+/// The engines need this much, unless a route or ICMP names less.
+constexpr std::size_t kFullSize = kSmallestMtu - kHeaderBytes;
+/// They need this much on every path.
+constexpr std::size_t kLeastSize = kLeastRouteMtu - kHeaderBytes;
 
 /// Incarnations are random, and travel otherwise only over TLS, so a stranger gets no answer.
 struct Datagram {
   std::uint64_t asker = 0;
   std::uint64_t answerer = 0;
   std::uint64_t launcher = 0;  ///< The answerer's.
+  std::array<std::byte, kFullSize> padding{};
 };
 
-void send_to(const Fd& socket, const Datagram& datagram, const sockaddr_in& address) {
-  ::sendto(socket.get(), &datagram, sizeof datagram, 0, reinterpret_cast<const sockaddr*>(&address),
+void send_to(const Fd& socket, const Datagram& datagram, std::size_t bytes,
+             const sockaddr_in& address) {
+  ::sendto(socket.get(), &datagram, bytes, 0, reinterpret_cast<const sockaddr*>(&address),
            sizeof address);
 }
 
@@ -68,7 +77,7 @@ void DataProbe::advance(Time now, bool is_needed) {
   receive(now);
   if (std::exchange(is_needed_, is_needed) != is_needed) {
     for (Peer& peer : peers_) {
-      peer.unanswered = 0;
+      if (peer.has_answered) peer.unanswered = peer.unanswered_in_full = 0;
       peer.next_question = now;
     }
   }
@@ -79,8 +88,11 @@ void DataProbe::advance(Time now, bool is_needed) {
   for (std::size_t launcher = 0; launcher < peers_.size(); ++launcher) {
     Peer& peer = peers_[launcher];
     if (!is_asked(peer) || now < peer.next_question) continue;
-    send_to(socket_, {own_.incarnation, peer.target.incarnation, launcher},
-            {AF_INET, peer.target.port, {peer.target.address}, {}});
+    for (const std::size_t bytes : {kFullSize, kLeastSize}) {
+      send_to(socket_, {own_.incarnation, peer.target.incarnation, launcher}, bytes,
+              {AF_INET, peer.target.port, {peer.target.address}, {}});
+    }
+    peer.unanswered_in_full = std::min(peer.unanswered_in_full + 1, kTries + 1);
     peer.unanswered = std::min(peer.unanswered + 1, kTries + 1);
     const bool may_be_filtered = !peer.has_answered && peer.unanswered > kTries;
     peer.next_question = now + (may_be_filtered ? kQuestionPeriod : kRetryPeriod);
@@ -95,16 +107,18 @@ void DataProbe::receive(Time now) {
     const auto bytes = ::recvfrom(fd(), &datagram, sizeof datagram, MSG_TRUNC,
                                   reinterpret_cast<sockaddr*>(&sender), &size);
     if (bytes < 0) return;
-    if (bytes != sizeof datagram) continue;
+    if (bytes != kFullSize && bytes != kLeastSize) continue;
     if (datagram.asker == own_.incarnation) {
       if (datagram.launcher >= peers_.size()) continue;
       Peer& peer = peers_[datagram.launcher];
       if (datagram.answerer != peer.target.incarnation) continue;
+      // What a dead link has lost says nothing of the sizes that it takes.
+      if (bytes == kFullSize || peer.unanswered > kTries) peer.unanswered_in_full = 0;
       peer.has_answered = true;
       peer.unanswered = 0;
-      peer.next_question = now + kQuestionPeriod;
+      if (bytes == kFullSize || peer.is_doubtful()) peer.next_question = now + kQuestionPeriod;
     } else if (datagram.answerer == own_.incarnation) {
-      send_to(socket_, datagram, sender);
+      send_to(socket_, datagram, bytes, sender);
     }
   }
 }
@@ -119,15 +133,24 @@ Time DataProbe::deadline() const {
 
 bool DataProbe::is_conclusive() const {
   return is_needed_ && std::ranges::none_of(peers_, [](const Peer& peer) {
-           return peer.is_overdue() && peer.unanswered <= kTries;
+           return peer.is_present && peer.has_answered && peer.unanswered_in_full > 0 &&
+                  peer.unanswered_in_full <= kTries;
          });
 }
 
-std::vector<int> DataProbe::unreachable() const {
+bool DataProbe::Peer::is_unreachable() const { return has_answered && unanswered > kTries; }
+bool DataProbe::Peer::is_doubtful() const {
+  return unanswered_in_full > kTries && !is_unreachable();
+}
+
+std::vector<int> DataProbe::unreachable() const { return list(&Peer::is_unreachable); }
+std::vector<int> DataProbe::doubtful() const { return list(&Peer::is_doubtful); }
+
+std::vector<int> DataProbe::list(bool (Peer::*is_listed)() const) const {
   std::vector<int> launchers;
   for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
     const Peer& peer = peers_[launcher];
-    if (peer.is_overdue() && peer.unanswered > kTries) launchers.push_back(launcher);
+    if (peer.is_present && (peer.*is_listed)()) launchers.push_back(launcher);
   }
   return launchers;
 }

@@ -14,7 +14,7 @@ namespace landfall {
 /// engines use. The launchers' own connections may take another network, and are TCP.
 ///
 /// Only a launcher that has answered before can count as unreachable, since a firewall may pass the
-/// engines' ports alone.
+/// engines' ports alone. Each question goes out in two sizes, since a path may drop the larger.
 class DataProbe {
  public:
   /// Where a launcher answers.
@@ -39,6 +39,8 @@ class DataProbe {
   /// Whether, since it became needed, every launcher has answered or has had its time.
   bool is_conclusive() const;
   std::vector<int> unreachable() const;
+  /// The others that do not answer in full size, which may be for a firewall or for fragments.
+  std::vector<int> doubtful() const;
 
  private:
   struct Peer {
@@ -46,12 +48,15 @@ class DataProbe {
     bool is_present = false;
     bool has_answered = false;
     int unanswered = 0;  ///< Questions, not time, so that this launcher's own pause counts nothing.
+    int unanswered_in_full = 0;
     Time next_question;
 
-    bool is_overdue() const { return is_present && has_answered && unanswered > 0; }
+    bool is_unreachable() const;
+    bool is_doubtful() const;
   };
 
   bool is_asked(const Peer& peer) const;
+  std::vector<int> list(bool (Peer::*is_listed)() const) const;
   void find_own_address();
   void receive(Time now);
 

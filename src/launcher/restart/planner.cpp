@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <deque>
 #include <functional>
 #include <set>
 #include <tuple>
@@ -311,10 +312,8 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   return {std::move(plan), {}, false};
 }
 
-}  // namespace
-
-Prospect plan_attempt(const Launchers& idle, int places, int spares,
-                      const std::vector<Member>& previous) {
+Prospect plan_around_faults(const Launchers& idle, int places, int spares,
+                            const std::vector<Member>& previous) {
   const Faults faults = count_faults(idle);
   std::set<int> limits;
   for (const auto& [launcher, count] : faults) {
@@ -326,6 +325,56 @@ Prospect plan_attempt(const Launchers& idle, int places, int spares,
     if (prospect.plan) return prospect;
   }
   return plan_without(INT_MAX, faults, idle, places, spares, previous);
+}
+
+/// Whether the last attempt ended in silence, and had a link that the probe doubts.
+bool ran_on_doubtful_link(const Launchers& idle) {
+  const std::uint64_t tag = latest_history(idle).tag;
+  std::set<int> members;
+  std::set<int> doubted;
+  bool saw_silence = false;
+  for (const Status* each : idle) {
+    if (each->history.tag != tag) continue;
+    members.insert(each->launcher);
+    doubted.insert(each->doubtful.begin(), each->doubtful.end());
+    saw_silence |= each->history.saw_silence;
+  }
+  return saw_silence &&
+         std::ranges::any_of(doubted, [&](int each) { return members.contains(each); });
+}
+
+}  // namespace
+
+Prospect plan_attempt(const Launchers& idle, int places, int spares,
+                      const std::vector<Member>& previous) {
+  const auto plan_if = [&](const std::function<void(Status&)>& suppose) {
+    std::deque<Status> copies;
+    Launchers supposed;
+    for (const Status* each : idle) {
+      suppose(copies.emplace_back(*each));
+      supposed.push_back(&copies.back());
+    }
+    return plan_around_faults(supposed, places, spares, previous);
+  };
+  const auto any_has = [&](std::vector<int> Status::*links) {
+    return std::ranges::any_of(idle, [&](const Status* each) { return !(each->*links).empty(); });
+  };
+  // A doubtful link may only be a firewall's, so it is avoided only where that is possible.
+  if (any_has(&Status::doubtful)) {
+    // The first attempt has to run on the job's own nodes, whatever their links.
+    const bool was_doomed = !choose_base(idle).exists() && ran_on_doubtful_link(idle);
+    Prospect wary = plan_if([&](Status& each) {
+      std::ranges::copy(each.doubtful, std::back_inserter(each.unreachable));
+      each.history.is_excused |= was_doomed;
+    });
+    if (wary.plan) return wary;
+  }
+  Prospect prospect = plan_around_faults(idle, places, spares, previous);
+  if (!prospect.plan && any_has(&Status::unreachable)) {
+    const Prospect mended = plan_if([](Status& each) { each.unreachable.clear(); });
+    prospect.is_outage = mended.plan && mended.plan->base.exists();
+  }
+  return prospect;
 }
 
 }  // namespace landfall

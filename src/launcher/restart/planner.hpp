@@ -16,6 +16,8 @@ struct Prospect {
   bool is_loss = false;  ///< The obstacle is that pieces of the checkpoint are missing.
   /// What the operator can do about the obstacle while the launchers wait, if they may not know.
   std::string advice{};
+  /// They hold a checkpoint, and only the data network keeps them from running.
+  bool is_outage = false;
 };
 
 /// Chooses the checkpoint to restore, and a launcher for each place. `idle` is sorted by launcher,

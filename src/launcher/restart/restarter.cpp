@@ -173,7 +173,7 @@ class Restarter {
     if (attempt_) supervise(now);
     agreement_.advance(now);
     if (record_) record_->write(agreement_.status().vote);
-    give_advice();
+    give_advice(now);
     // As a node's keeper does. The kernel hangs up on a stopped group once its last rank is gone.
     if (agreement_.status().run != 0 && phase() == LauncherPhase::idle && ::getpgrp() != ::getpid())
       ::setpgid(0, 0);
@@ -202,7 +202,8 @@ class Restarter {
                              peer.data_port});
     }
     probe_->advance(now, phase() == LauncherPhase::idle || phase() == LauncherPhase::ending);
-    agreement_.note_data_network(probe_->own().address, probe_->own().port, probe_->unreachable());
+    agreement_.note_data_network(probe_->own().address, probe_->own().port, probe_->unreachable(),
+                                 probe_->doubtful());
   }
 
   /// The next plan must know whether the data network is what has failed.
@@ -211,12 +212,20 @@ class Restarter {
            !probe_->is_conclusive();
   }
 
-  /// Once for each wait. At its end the checkpoint is gone, and the advice would come too late.
-  void give_advice() {
+  /// At the end of a wait the checkpoint is gone, and the advice would come too late. A wait
+  /// without a limit is told of again and again.
+  void give_advice(Time now) {
     const std::string advice = agreement_.advice();
-    if (std::exchange(has_advised_, !advice.empty()) || advice.empty()) return;
-    log_in_background(fmt::format("cannot restart yet, and waits up to {} (--startup-timeout): {}",
-                                  format_duration(rules_.patience), advice));
+    const bool is_endless = agreement_.awaits_data_network();
+    if (advice.empty() || std::exchange(wait_is_endless_, is_endless) != is_endless)
+      next_advice_ = {};
+    if (advice.empty() || now < next_advice_) return;
+    next_advice_ = is_endless ? now + rules_.patience : kNever;
+    const std::string wait =
+        is_endless
+            ? "keeps the checkpoint until the network is back or a signal comes"
+            : fmt::format("waits up to {} (--startup-timeout)", format_duration(rules_.patience));
+    log_in_background(fmt::format("cannot restart yet, and {}: {}", wait, advice));
   }
 
   void handle_signal(const ReceivedSignal& signal, Time now) {
@@ -306,16 +315,28 @@ class Restarter {
     input_.end_attempt();
     last_status_ = outcome.exit_status();
     agreement_.note_input(checkpoints_.stored_input());
+    const std::string cause = explain(outcome);
     const Ledger& ledger = checkpoints_.ledger();
     agreement_.note_reaped({.stored = ledger.stored(),
                             .holdings = ledger.holdings(),
-                            .cause = outcome.cause(),
+                            .cause = cause,
                             .blamed_place = mesh_ ? outcome.blamed_node() : -1,
                             .short_place = mesh_ ? outcome.short_node() : -1,
                             .ranks_have_left = outcome.all_ranks_have_left(ranks),
+                            .have_started = supervisor.has_started_ranks(),
                             .have_joined = outcome.has_joined_a_job(),
                             .saw_silence = mesh_ && outcome.has_unheard_node()});
     attempt_.reset();
+  }
+
+  /// A program that gives up on a refusal would be refused again, on a spare too.
+  std::string explain(const Outcome& outcome) {
+    const std::string& refusal = checkpoints_.refusal();
+    if (refusal.empty() || !outcome.was_given_up() || interrupt_ != 0) return outcome.cause();
+    std::string cause =
+        fmt::format("{} after a mismatch that no restart can cure: {}", outcome.cause(), refusal);
+    agreement_.note_interrupt(cause);
+    return cause;
   }
 
   int conclude() const {
@@ -349,7 +370,8 @@ class Restarter {
   std::optional<DataProbe> probe_;  ///< Whenever there is a mesh.
   std::optional<Attempt> attempt_;
   std::vector<std::pair<int, Fields>> early_;
-  bool has_advised_ = false;
+  Time next_advice_;
+  bool wait_is_endless_ = false;
   int interrupt_ = 0;
   int last_status_ = 0;
 };

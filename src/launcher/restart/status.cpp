@@ -19,11 +19,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, is_first, is_r
                                    members, roll, base, input, faults, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored, faults,
                                    has_succeeded, ranks_have_left, blamed_launcher, short_launcher,
-                                   is_excused)
+                                   is_excused, saw_silence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, ballot, tag,
                                    caught_up, heard_of_run, interrupted, is_leaving, is_in_doubt,
                                    vote, roll, vouches, history, input, holdings, unheard,
-                                   unreachable, data_address, data_port, cause)
+                                   unreachable, doubtful, data_address, data_port, cause)
 
 namespace {
 
@@ -42,6 +42,7 @@ bool fits_job(const Status& status, int places, int launchers) {
   return is_launcher(status.launcher) && std::ranges::all_of(status.unheard, is_launcher) &&
          (status.run == 0 || !status.roll.electorates.empty()) &&
          std::ranges::all_of(status.unreachable, is_launcher) &&
+         std::ranges::all_of(status.doubtful, is_launcher) &&
          (status.history.ballot == 0 || is_place(status.history.place)) &&
          std::ranges::all_of(status.holdings, is_holding);
 }

@@ -120,8 +120,10 @@ struct History {
   bool ranks_have_left = false;  ///< As in Reaping.
   int blamed_launcher = -1;
   int short_launcher = -1;  ///< Its lack of memory made the ranks here give up.
-  /// The ranks here could not reach the others to form a Job, so the next attempt is no restart.
+  /// No rank was started, or those here could not reach the others to form a Job. So the next
+  /// attempt is no restart.
   bool is_excused = false;
+  bool saw_silence = false;  ///< As in Reaping.
 };
 
 enum class LauncherPhase {
@@ -164,6 +166,7 @@ struct Status {
   std::vector<int> unheard;  ///< The launchers that it does not hear.
   /// Those that it hears, but does not reach on the data network. Only between attempts.
   std::vector<int> unreachable;
+  std::vector<int> doubtful;  ///< As in DataProbe.
   // Where it answers a DataProbe.
   std::uint32_t data_address = 0;
   std::uint16_t data_port = 0;

@@ -16,9 +16,6 @@ constexpr std::size_t kInlets = 4;
 /// A full send buffer drains in far less, unless the link is down.
 constexpr int kSendWaitMs = 5;
 
-/// The least that we take from a route or from ICMP. Linux's own default is the same.
-constexpr int kLeastRouteMtu = 552;
-
 /// A queued error comes with its sender's address, and with a timestamp.
 constexpr std::size_t kErrorControlBytes =
     CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in)) + CMSG_SPACE(sizeof(timespec));

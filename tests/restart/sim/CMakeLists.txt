@@ -72,5 +72,7 @@ plant_in_launcher(any_failure_is_obeyed runs agreement_runs.cpp
                   "if (!is_our_run)" "if (!is_our_run && !(knew_it && peer.phase == LauncherPhase::failed))")
 plant_in_launcher(one_restart_too_many limit agreement_planning.cpp
                   "restarts >= rules_.max_restarts" "restarts > rules_.max_restarts")
+plant_in_launcher(reason_is_repeated message agreement_planning.cpp
+                  "self_.cause.substr(0, self_.cause.find(limit))" "self_.cause")
 plant_in_launcher(paused_spares_are_not_awaited "P8: began afresh" agreement_planning.cpp
                   "is_first && !unmet_spares().empty()" "false")

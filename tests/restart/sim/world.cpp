@@ -203,6 +203,8 @@ void World::act_on_phase(int index, LauncherPhase before) {
     judge.on_launcher_success();
     result_.succeeded |= machine.run == 0;
   }
+  if (status.cause.find("no restart is left") != status.cause.rfind("no restart is left"))
+    throw Violation("message: a launcher gave its reason twice");
   // No signal is sent that would end the job, so only its own ranks can make it fail.
   if (status.phase == LauncherPhase::failed && !started_runs_.contains(machine.run)) {
     throw Violation("runs: a launcher took another run's failure for its own");
@@ -295,6 +297,7 @@ void World::run_ranks(Machine& machine) {
                          .holdings = launcher.ledger.holdings(),
                          .blamed_place = dice_.below(rules_.places + 1) - 1,
                          .ranks_have_left = program.has_finished(),
+                         .have_started = launcher.may_start_ranks || program.has_joined(),
                          .have_joined = program.has_joined(),
                          .saw_silence = theme_ == Theme::data});
   launcher.program = nullptr;
