@@ -59,4 +59,7 @@ Launchers first gave up after `--startup-timeout`, and so dropped a checkpoint w
 They now wait without a limit if they hold a checkpoint and could run but for the data network, and say so once in each such period. Behind a firewall
 that hides it from the probe, they try again without a limit. An operator can end a waiting job, but cannot bring back a dropped one, and schedulers have time limits.
 
+With retries that never run out, the simulator's jobs finished even with the probe's findings ignored, and that planted bug went uncaught. The simulator
+now also forbids an attempt across a link that is known to be dead.
+
 A launcher that is not heard still ends the wait after `--startup-timeout` if the job needs it, since nothing shows that it lives.

@@ -44,7 +44,7 @@ plant_in_launcher(heirs_forget_their_attempts "P8: (began|restored)" planner.cpp
                   "status.vote.started <= known_ballot_" "true" --theme twins)
 plant_in_launcher(votes_never_move "P8: a job that could" roll.cpp
                   "each.standing == Candidacy::Standing::absent && " "")
-plant_in_launcher(data_network_is_ignored "P8: a job that could" planner.cpp
+plant_in_launcher(data_network_is_ignored data planner.cpp
                   "std::ranges::for_each(each->unreachable, count)" "" --theme data)
 plant_in_launcher(unformed_attempts_count "P8: a job that could" agreement_running.cpp
                   "reaping.have_joined || !reaping.saw_silence" "true" --theme data)

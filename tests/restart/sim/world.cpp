@@ -246,6 +246,11 @@ void World::act_on_phase(int index, LauncherPhase before) {
                          is_veteran(each.launcher->agreement.status().incarnation) &&
                          !is_final(each.launcher->agreement.status().phase);
                 });
+  // Links die only while an attempt runs, so the probes have found them before the next.
+  for (const auto& member : plan.members) {
+    if (theme_ == Theme::data && has_probes_ && link(index, member.launcher).data_cut_until > now_)
+      throw Violation("data: an attempt began across a link that was known to be dead");
+  }
   started_runs_.insert(machine.run);
   launcher.program =
       &programs_.try_emplace(plan.tag, layout_, plan, judge, contents_).first->second;
