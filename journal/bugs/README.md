@@ -16,6 +16,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [faults-in-turn-during-join-give-late-error](faults-in-turn-during-join-give-late-error.md) | Faults in turn that begin during the join may give a late error |
 | [first-echo-makes-error-late](first-echo-makes-error-late.md) | The wait for a first echo can put an error just past 5 s |
+| [fortran-compiler-passes-wrong-elements](fortran-compiler-passes-wrong-elements.md) | gfortran gives a procedure other elements than the argument names |
 | [fortran-imaginary-parts-crash-compiler](fortran-imaginary-parts-crash-compiler.md) | gfortran 12 crashes on `z%im` in a collective or plan |
 | [fortran-kept-array-outlives-copy](fortran-kept-array-outlives-copy.md) | An `lf_array` is stale where gfortran leaves a pointer stale |
 | [fortran-parameterized-component-refused-by-leftover](fortran-parameterized-component-refused-by-leftover.md) | A parameterized type's array may be refused, by what its memory held before |
