@@ -262,6 +262,8 @@ void Control::settle() {
   if (is_far || (is_near_deadline_ && is_asking_slow))
     agreement_.volunteer(FailureAgreement::kManySteps);
   agreement_.spare_the_network(lease_.overload().long_queue() != Duration{});
+  // No news is on its way, and 0.2 s are left for the signatures to spread.
+  if (age > limits_.lease) agreement_.sign();
   const FailureAgreement::Send send = [&](int node, Bytes alarm) {
     post(Kind::alarm, {&node, 1}, alarm, alarm_mtu());
   };

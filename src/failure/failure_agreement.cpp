@@ -163,9 +163,25 @@ void FailureAgreement::learn(const VoteMessage& decision) {
 void FailureAgreement::on_change() {
   ++version_;
   state_.holders = Nodes(withdrawn_).set(self_, has_joined_);
-  state_.witnesses = Nodes().set(self_, has_joined_ && !has_settled_);
+  state_.witnesses = state_.signers = {};
+  bear_witness();
   stands_since_ = kNever;
   flood_soon();
+}
+
+/// Until it has heard a member, an engine may still take decisions from outsiders.
+void FailureAgreement::bear_witness() {
+  if (has_joined_ && !has_settled_ && (nodes_ == 1 || has_heard_a_member()))
+    state_.witnesses.set(self_);
+}
+
+void FailureAgreement::sign() {
+  // The decision to leave may reach a witness from outside the verdict.
+  const bool leaves = std::ranges::any_of(fates_, [](const auto& entry) {
+    const std::optional<VoteMessage>& decision = entry.second.decision;
+    return decision && decision->header.arguments.operation == Operation::leave;
+  });
+  if (!leaves && !std::exchange(has_signed_, true)) state_.signers.set(self_);
 }
 
 void FailureAgreement::flood_soon() {
@@ -232,11 +248,14 @@ bool FailureAgreement::is_heard() const {
                              [](const auto& entry) { return entry.second.newest.echo != 0; });
 }
 
+bool FailureAgreement::has_heard_a_member() const {
+  return std::ranges::any_of(contacts_,
+                             [](const auto& entry) { return entry.second.newest.serial != 0; });
+}
+
 /// A node that hears nobody is no member. It is followed only if no member has been heard from.
 const FailureAgreement::Hearsay& FailureAgreement::hearsay() const {
-  const bool has_member = std::ranges::any_of(
-      contacts_, [](const auto& entry) { return entry.second.newest.serial != 0; });
-  return has_member ? of_members_ : of_others_;
+  return has_heard_a_member() ? of_members_ : of_others_;
 }
 
 void FailureAgreement::on_progress(std::uint32_t progress, Time now) {
@@ -274,6 +293,7 @@ void FailureAgreement::read(int sender, Bytes alarm, std::uint64_t number, Time 
       on_progress(other->progress, now);
       on_motion(other->motion, now);
       on_state(*state);
+      bear_witness();
       if (other->is_last != 0) state_.holders |= withdrawn_.set(sender);
       return;  // Only padding follows.
     } else if (item == Item::question) {
@@ -308,9 +328,12 @@ void FailureAgreement::on_state(const VerdictState& other) {
   if ((other.holders & ~state_.holders).any()) flood_soon();
   state_.holders |= other.holders;
   state_.witnesses |= other.witnesses;
+  state_.signers |= other.signers;
 }
 
 bool FailureAgreement::poll(Time now, const Send& send) {
+  // A holder that is no witness yet may have died, and the verdict does not wait for it.
+  if (state_.holders == state_.members && state_.witnesses != state_.members) sign();
   if (now >= next_flood_) {
     for (auto& [node, contact] : contacts_) flood(node, contact, now, send);
     repair(now, send);
@@ -500,13 +523,14 @@ std::vector<VoteMessage> FailureAgreement::decisions() const {
 }
 
 bool FailureAgreement::is_agreed() const {
-  const bool is_majority = 2 * static_cast<int>(state_.members.count()) > nodes_;
+  const Nodes& backers = state_.witnesses == state_.members ? state_.members : state_.signers;
+  const bool is_majority = 2 * static_cast<int>(backers.count()) > nodes_;
   const bool follows_hearsay = nodes_ != 1 && !is_heard();
   // This node's ranks may have succeeded in a step that it now takes for undecided.
   const bool has_forgotten = std::ranges::any_of(fates_, [&](const auto& entry) {
     return !entry.second.decision && forgotten_.may_include(entry.first);
   });
-  return state_.witnesses == state_.members && is_majority && !follows_hearsay && !has_forgotten;
+  return is_majority && !follows_hearsay && !has_forgotten;
 }
 
 }  // namespace landfall

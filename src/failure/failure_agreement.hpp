@@ -55,6 +55,9 @@ class FailureAgreement {
   void volunteer(std::size_t most);
   /// The deadline is near. News from a member that comes back now could reach only some of us.
   void refuse_latecomers(bool refuses = true) { refuses_latecomers_ = refuses; }
+  /// Vouches for the present state, unless it has for another. A majority that does so needs no
+  /// word from a member that has died.
+  void sign();
   /// The floods may be waiting in a long queue.
   void spare_the_network(bool is_queued) { is_queued_ = is_queued; }
   /// Floods when that is due. True once the verdict stands, and the others have had time to see so.
@@ -137,6 +140,7 @@ class FailureAgreement {
   using Hearsay = std::map<StepId, std::optional<VoteMessage>>;
 
   void follow_others(Time now);
+  bool has_heard_a_member() const;
   const Hearsay& hearsay() const;
   static void overhear(Hearsay& hearsay, Bytes alarm);
   bool listens_to(int node, Time now, Duration delay) const;
@@ -148,6 +152,7 @@ class FailureAgreement {
   void ask(const StepId& id);
   void learn(const VoteMessage& decision);
   void on_change();
+  void bear_witness();
   void flood_soon();
   void flood(int node, Contact& contact, Time now, const Send& send);
   bool repairs(const Contact& contact) const;
@@ -180,6 +185,7 @@ class FailureAgreement {
   int version_ = 0;
   bool has_joined_ = false;
   bool has_settled_ = false;
+  bool has_signed_ = false;
   bool refuses_latecomers_ = false;
   bool is_queued_ = false;
   bool is_left_out_ = false;  ///< All the others have agreed without this node.

@@ -135,11 +135,11 @@ plant(verdict_waits_for_nobody CAUGHT_AS P6 SUITES slow_verdict EDITS
       failure/failure_agreement.cpp "state_.holders != state_.members && !is_left_out_" "false")
 
 plant(minority_counts_as_agreed CAUGHT_AS "P6 among agreed nodes" SUITES overlaps EDITS
-      failure/failure_agreement.cpp "&& is_majority && !follows_hearsay" "")
+      failure/failure_agreement.cpp "is_majority && !follows_hearsay" "backers.any()")
 
 plant(agreed_without_witnesses CAUGHT_AS "P6 among agreed nodes" SUITES overlaps EDITS
-      failure/failure_agreement.cpp "state_.witnesses == state_.members && is_majority && !follows_hearsay"
-      "is_majority")
+      failure/failure_agreement.cpp "is_majority && !follows_hearsay"
+      "2 * static_cast<int>(state_.members.count()) > nodes_")
 
 plant(verdict_ends_by_the_clock CAUGHT_AS P6 SUITES slow_silence EDITS
       failure/control.cpp "if (!agreement_.raised()) return false" "return false")

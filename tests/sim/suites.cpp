@@ -111,19 +111,37 @@ void run_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
-/// One lasting fault leaves a majority of the nodes, which must all say that the verdict was
-/// agreed.
-void run_single_fault(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+/// One lasting fault leaves a majority of the nodes.
+Scenario draw_single_fault(Dice& dice) {
   const int nodes = dice.between(3, 16);
   Scenario scenario = draw_job(dice, nodes * dice.between(1, 2), nodes);
   scenario.weather.loss = dice.one_of({0.0, 0.01});
   scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
   scenario.faults[0].length = Fault::kForever;
   scenario.faults[0].armed_by = std::max(scenario.faults[0].armed_by, 1);
+  return scenario;
+}
+
+void expect_agreement(const Scenario& scenario, const Player& play) {
   const Outcome outcome = play(scenario);
   if (outcome.not_agreed == 0) return;
   throw Violation("{} survivors say that the verdict was not agreed: {}", outcome.not_agreed,
                   describe(scenario));
+}
+
+void run_single_fault(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  expect_agreement(draw_single_fault(dice), play);
+}
+
+/// A node dies a moment after one of its ranks, so its engine may raise the alarm first.
+void run_dying_node(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_single_fault(dice);
+  scenario.faults[0].type = Type::crash_rank;
+  scenario.faults.push_back({.type = Type::crash_node,
+                             .rank = scenario.faults[0].rank,
+                             .after = 1us + dice.up_to(dice.one_of({1ms, 10ms, 100ms})),
+                             .is_punctual = true});
+  expect_agreement(scenario, play);
 }
 
 Scenario draw_entangled(Dice& dice) {
@@ -903,6 +921,7 @@ std::span<const Suite> suites() {
       {"slow", 10'000, run_slow},
       {"faults", 40'000, run_faults},
       {"single_fault", 10'000, run_single_fault},
+      {"dying_node", 2000, run_dying_node},
       {"overlaps", 40'000, run_overlaps},
       {"in_turn", 20'000, run_in_turn},
       {"short_respites", 20'000, run_short_respites},

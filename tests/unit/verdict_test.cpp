@@ -154,8 +154,8 @@ class AgreedVerdict : public testing::Test {
     }
     return links;
   }
-  void decide(int node) {
-    VoteMessage decision{vote_for({}), {}};
+  void decide(int node, Operation operation = Operation::barrier) {
+    VoteMessage decision{vote_for({.operation = operation}), {}};
     decision.header.id = kStep;
     decision.header.is_last = 1;
     engines_[node].remember(decision, fake_.now);
@@ -198,6 +198,18 @@ TEST_F(AgreedVerdict, NeedsAMajorityThatHeldOneState) {
   for (const int node : {3, 4}) EXPECT_FALSE(engines_[node].is_agreed());
 }
 
+TEST_F(AgreedVerdict, DoesNotNeedAMemberThatHasDied) {
+  decide(0);
+  for (const int node : {0, 1, 2}) halt(node, {0, 1, 2, 3}, {kStep});
+  EXPECT_TRUE(run(among({0, 1, 2})).empty());
+  for (const int node : {0, 1, 2}) {
+    EXPECT_FALSE(engines_[0].is_agreed());
+    engines_[node].sign();
+    run(among({0, 1, 2}));
+  }
+  for (const int node : {0, 1, 2}) EXPECT_TRUE(engines_[node].is_agreed() && commits(node));
+}
+
 /// Node 2 is deaf. Two pairs that do not hear each other both have it as their third member.
 TEST_F(AgreedVerdict, DoesNotCountAnEngineThatSettledAloneForTwoMajorities) {
   decide(0);
@@ -210,17 +222,44 @@ TEST_F(AgreedVerdict, DoesNotCountAnEngineThatSettledAloneForTwoMajorities) {
   EXPECT_FALSE(engines_[0].is_agreed() || engines_[3].is_agreed());
 }
 
-/// Node 2 shows node 0 that the step is undecided, and then takes the decision from an outsider.
-TEST_F(AgreedVerdict, DoesNotCountAStateThatAMemberHeldOnlyAfterItSettled) {
+/// Node 2 signs that the step is undecided, and then takes the decision from an outsider.
+TEST_F(AgreedVerdict, CountsOnlyTheFirstStateThatAMemberSigns) {
   decide(3);
   for (const int node : {0, 1, 2}) halt(node, {0, 1, 2}, {kStep});
   halt(3, {}, {kStep});
+  for (const int node : {0, 1, 2}) engines_[node].sign();
   run({{0, 1}, {1, 0}, {2, 0}});
   ASSERT_TRUE(engines_[0].is_agreed() && !commits(0));
   engines_[0].withdraw(sender(0, {}));
   run({{3, 2}});
   EXPECT_TRUE(run(among({0, 1, 2})).contains(1) && commits(1));
+  for (const int node : {0, 1, 2}) engines_[node].sign();
+  run(among({0, 1, 2}));
   EXPECT_FALSE(engines_[1].is_agreed());
+}
+
+/// Node 0 settles on what node 2 has shown it. Node 2 then takes the decision from an outsider, and
+/// a majority is asked to sign that.
+TEST_F(AgreedVerdict, HasNoWitnessThatMayStillFollowAnOutsider) {
+  decide(4);
+  for (const int node : {0, 1, 2, 3}) halt(node, {0, 1, 2, 3}, {kStep});
+  halt(4, {}, {kStep});
+  run({{0, 1}, {1, 0}, {0, 3}, {3, 0}, {2, 0}});
+  ASSERT_TRUE(engines_[0].is_agreed() && !commits(0));
+  run({{4, 2}});
+  run(among({1, 2, 3}));
+  for (const int node : {1, 2, 3}) engines_[node].sign();
+  run(among({1, 2, 3}));
+  EXPECT_TRUE(commits(1) && !engines_[1].is_agreed());
+}
+
+TEST_F(AgreedVerdict, DoesNotSignTheDecisionToLeave) {
+  decide(0, Operation::leave);
+  for (const int node : {0, 1, 2}) halt(node, {0, 1, 2, 3}, {kStep});
+  run(among({0, 1, 2}));
+  for (const int node : {0, 1, 2}) engines_[node].sign();
+  run(among({0, 1, 2}));
+  EXPECT_TRUE(commits(1) && !engines_[1].is_agreed());
 }
 
 TEST_F(AgreedVerdict, IsNotClaimedByANodeThatHasForgottenItsDecision) {
@@ -235,19 +274,62 @@ TEST_F(AgreedVerdict, IsNotClaimedByANodeThatHasForgottenItsDecision) {
 
 TEST(VerdictState, KeepsItsSetsApartOnTheWire) {
   for (const int nodes : {3, 5, kMaxNodes}) {
-    VerdictState state{7, {}, {}, {}};
+    VerdictState state{7, {}, {}, {}, {}};
     state.members.set(0).set(1).set(nodes - 1);
     state.holders.set(1).set(nodes - 1);
     state.witnesses.set(nodes - 1);
     Message message;
     state.write(message, nodes);
-    Bytes rest = Bytes(message).first(message.size() - 1);
-    EXPECT_FALSE(VerdictState::read(rest, nodes));
-    rest = message;
-    const VerdictState copy = VerdictState::read(rest, nodes).value();
-    EXPECT_TRUE(rest.empty() && copy.digest == 7 && copy.members == state.members &&
-                copy.holders == state.holders && copy.witnesses == state.witnesses);
+    EXPECT_FALSE(VerdictState::read(Bytes(message).first(message.size() - 1), nodes));
+    EXPECT_TRUE(VerdictState::read(message, nodes).value().signers.none());
+    message.clear();
+    state.signers.set(0).set(nodes - 1);
+    state.write(message, nodes);
+    const VerdictState copy = VerdictState::read(message, nodes).value();
+    EXPECT_TRUE(copy.witnesses == state.witnesses && copy.digest == 7 &&
+                copy.members == state.members && copy.holders == state.holders &&
+                copy.signers == state.signers);
   }
+}
+
+/// How many alarms node 0 sends in 0.6 s to a node whose heartbeats took `delay`, and of whose
+/// floods only the first and the third arrive.
+std::size_t alarms_after_a_loss(Duration delay) {
+  FakeNode fake(0, 3);
+  Control control(fake.node, fake.uplink, fake.now);
+  std::uint64_t number = 0;
+  const auto seal = [&](int from, Kind kind, Bytes payload) {
+    const auto stamp = QueueMeter::wall_stamp(fake.status, fake.now - delay);
+    return fake.sealed(from, kControl, {.kind = kind, .number = ++number, .wall_stamp = stamp},
+                       payload);
+  };
+  const Time started = fake.now;
+  for (int left = 10; left > 0; --left) {
+    fake.now += kBeatPeriod;
+    fake.beat();
+    const Time sent{fake.now - started - delay};
+    const Time wall = fake.now + fake.status.wall_offset.load() - delay;
+    const std::vector<Heartbeat::Entry> table(3, 0);
+    const Heartbeat::Head head{{sent, wall}, sent, {}, 0, 1, 0, 0};
+    fake.pass(control, {seal(1, Kind::heartbeat, Heartbeat::write(head, table, 1024)[0])});
+  }
+
+  FailureAgreement other(fake.job, 1, 1024);
+  other.raise({Code::rank_died, 4, 2, {}}, {0, 1}, fake.now);
+  std::size_t count = 0;
+  for (int flood = 1; flood <= 20; ++flood, fake.now += std::chrono::milliseconds(30)) {
+    std::vector<Message> alarms;
+    other.poll(fake.now, [&](int to, Bytes alarm) {
+      if (to == 0 && (flood == 1 || flood == 3)) alarms.push_back(seal(1, Kind::alarm, alarm));
+    });
+    for (const Sent& alarm : of_kind(Kind::alarm, fake.pass(control, alarms)))
+      count += alarm.peer == 1 ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(LossyVerdict, KeepsFloodingAContactThatDoesNotAnswer) {
+  EXPECT_GE(alarms_after_a_loss(std::chrono::milliseconds(60)), 19U);
 }
 
 /// Node 0 has 60 large decisions. Its contacts ask for them, get none, and lose every other flood.
