@@ -64,7 +64,7 @@ void Control::receive(Bytes bytes, Duration waited) {
     heard_at_ = now_;
     if (header.kind == Kind::alarm) return on_alarm(sender, payload, delay, header.number);
     if (!lease_.on_heartbeat(sender, payload, waited)) return counts_.rejected.add();
-    if (agreement_.raised()) agreement_.add_contact(sender);
+    if (agreement_.raised()) agreement_.on_heartbeat(sender, now_);
     return;
   }
   // An alarmed engine takes in no decision but through the verdict, which all survivors share. But

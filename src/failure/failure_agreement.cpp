@@ -65,7 +65,7 @@ auto next_after(auto& map, const auto& key) {
 
 FailureAgreement::FailureAgreement(const JobMap& job, int self, std::size_t most_bytes)
     : nodes_(job.nodes), self_(self), most_bytes_(most_bytes) {
-  for (const int contact : contacts_of(self, job.nodes)) add_contact(contact);
+  for (const int contact : contacts_of(self, job.nodes)) contacts_.try_emplace(contact);
   relays_ = std::ssize(contacts_) + 1 < nodes_;
 }
 
@@ -194,6 +194,12 @@ bool FailureAgreement::listens_to(int node, Time now, Duration delay) const {
   // Its first word may have had to wait for this node's alarm.
   const Duration trip = contact.newest.serial == 0 ? std::min(2 * delay, kLongestGap) : Duration{};
   return !refuses_latecomers_ || now - contact.heard <= kLongestGap + trip;
+}
+
+/// A member whose floods a full port drops has not been away, and so is no latecomer.
+void FailureAgreement::on_heartbeat(int sender, Time now) {
+  Contact& contact = contacts_[sender];
+  if (contact.newest.serial != 0 && listens_to(sender, now, {})) contact.heard = now;
 }
 
 void FailureAgreement::receive(int sender, Bytes alarm, Time now, Duration delay,

@@ -49,8 +49,8 @@ class FailureAgreement {
   void join(const std::vector<StepId>& undecided);
   /// It came in order after `delay`. Only its copies share its `number`.
   void receive(int sender, Bytes alarm, Time now, Duration delay = {}, std::uint64_t number = 0);
-  /// Floods go to `node` too, since the contacts may no longer lead there.
-  void add_contact(int node) { contacts_.try_emplace(node); }
+  /// Floods go to `sender` too, since the contacts may no longer lead there.
+  void on_heartbeat(int sender, Time now);
   /// Floods the newest decisions unasked, which saves whoever needs one the round trip of asking.
   void volunteer(std::size_t most);
   /// The deadline is near. News from a member that comes back now could reach only some of us.

@@ -432,17 +432,25 @@ void run_lossy_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 }
 
 /// A node falls silent while two others reduce, and every port is slow and queues only a few kB.
-void run_shallow_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+Scenario draw_shallow_ports(Dice& dice, std::uint64_t rate) {
   const int nodes = dice.between(3, 8);
   Scenario scenario = draw_job(dice, nodes, nodes);
   scenario.work = Scenario::Work::sums_of_a_pair;
   scenario.rounds = 1;
   scenario.open_sums = dice.one_of({16, 16, 60});
   scenario.weather.delay = dice.one_of({1ms, 40ms, 40ms, 100ms});
-  scenario.weather.port_rate = 1'000'000;
+  scenario.weather.port_rate = rate;
   scenario.weather.port_room = dice.one_of({4000, 6000, 12'000});
   scenario.faults = {{.type = Type::crash_node, .rank = nodes - 1, .armed_by = 1}};
-  play(scenario);
+  return scenario;
+}
+
+void run_shallow_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_shallow_ports(dice, 1'000'000));
+}
+
+void run_choked_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_shallow_ports(dice, 400'000));
 }
 
 /// Every datagram takes up to 1.5 s, so there is no time for the verdict's round trips.
@@ -943,7 +951,8 @@ std::span<const Suite> suites() {
       {"slow_port_pause", 2000, run_slow_port_pause},
       {"slow_verdict", 2000, run_slow_verdict},
       {"lossy_verdict", 2000, run_lossy_verdict, kLate, 80, 6s},
-      {"shallow_verdict", 500, run_shallow_verdict, kLate, 360, 45s, 2},
+      {"shallow_verdict", 500, run_shallow_verdict, kLate, 360, 45s},
+      {"choked_verdict", 200, run_choked_verdict, kLate, 200, 45s, 4},
       {"long_path", 5000, run_long_path},
       {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
       {"long_confirmation", 3000, run_long_confirmation},

@@ -272,6 +272,26 @@ TEST_F(AgreedVerdict, IsNotClaimedByANodeThatHasForgottenItsDecision) {
   EXPECT_FALSE(engines_[0].is_agreed());
 }
 
+/// A full port drops the floods between two members for a second, near the deadline.
+TEST_F(AgreedVerdict, RefusesOnlyAMemberWhoseHeartbeatsHaveStoppedToo) {
+  for (const int node : {0, 1, 2})
+    engines_[node].raise({Code::rank_died, 0, 0, {}}, {0, 1, 2}, fake_.now);
+  const Links links = {{0, 1}, {1, 0}, {0, 2}, {2, 0}};
+  run(links);
+  for (const int node : {1, 2}) {
+    engines_[node].refuse_latecomers();
+    engines_[node].join({kStep});
+  }
+  for (int beat = 0; beat < 10; ++beat, fake_.now += kBeatPeriod)
+    engines_[1].on_heartbeat(0, fake_.now);
+  engines_[2].on_heartbeat(0, fake_.now);
+  decide(0);
+  engines_[0].join({kStep});
+  run(links);
+  EXPECT_TRUE(commits(1));
+  EXPECT_FALSE(commits(2));
+}
+
 TEST(VerdictState, KeepsItsSetsApartOnTheWire) {
   for (const int nodes : {3, 5, kMaxNodes}) {
     VerdictState state{7, {}, {}, {}, {}};
