@@ -9,12 +9,14 @@ differed. That was evidence, and no proof.
 ## The rule
 
 An engine's *state* is a set of members and a set of steps, each marked as decided or not. It only grows. A *witness* of a state is an
-engine that had exactly that state at some moment after it had read its logs, and before it settled. A node's verdict is **agreed** if, as it settles:
+engine that had exactly that state at some moment after it had read its logs and heard a member, and before it settled. A node's verdict is **agreed** if, as it settles:
 
 1. every member of its state is a witness of that state;
 2. those members are over half of the job's nodes;
 3. it publishes that state's decisions, and not what it has overheard;
 4. it has not forgotten the decision of a step that the state has as undecided.
+
+In place of 1 and 2, over half of the job's nodes may have [signed](#when-a-member-dies) its state.
 
 ## The proof
 
@@ -40,6 +42,34 @@ reads its logs, so the step is in b, which is a. Now A's ranks got the decision 
   of that team or plan cannot have replaced it, since that needs B's next vote. So a has it, unless it was forgotten by age, which 4 excludes.
 
 By 3, B then publishes it. A step within one node has one decision, in its leader's slot.
+
+## When a member dies
+
+An independent tester (a model) killed a rank, and its engine 1 to 4 ms later. The engine had raised the alarm, so it was a member, but it never
+held the last state. All survivors of one lost node said "not agreed". So did those of 74 in 100 schedules of the new suite `dying_node`, and now of none in 3,000.
+
+A majority of witnesses would not do: A may settle on a state that a majority has held, and a late decision may then take that majority, and B, to another.
+So each engine also *signs* one state at most, and none that has the decision to leave. It signs if the verdict stands without all witnesses, or else 0.2 s before
+the deadline, once no news is on its way. It goes on learning afterwards, so the time of signing matters only to how often nodes agree.
+
+**Both by signatures.** Some engine has signed both a and b, so they are the same, and the last part of the proof applies.
+
+**A by witnesses, and B by signatures.** Some engine is a witness of a and a signer of b, and no engine of M ever has more members than M. So B is in M,
+and a witness of a. Hence b contains a, and a has every step that A or B has in doubt. Suppose that b has the decision of a step that a has as undecided, and
+take the first engine of M to have that decision in its state. It got it after it was a witness of a, so neither from its logs nor from a member. Only two ways are left.
+An engine follows outsiders only until it has heard a member, and so not as a witness. And the decision to leave is in no signed state. So a and b mark those steps alike, and
+the last part of the proof applies.
+
+Signatures alone would make one rule with a proof of one line, and were tried first. But they need one more trip, for which a long path leaves no time.
+These are the shares of errors that say "agreed", on the same seeds:
+
+| Suite | Schedules | Witnesses | Signatures | Both, as built |
+|---|--:|--:|--:|--:|
+| `faults` | 1,000 | 90% | 97% | 97% |
+| `lossy_verdict` | 500 | 99% | 85% | 99% |
+| `long_path` | 300 | 66% | 10% | 56% |
+
+The loss in `long_path` comes from the new demand that a witness has heard a member. With both, no two agreed nodes differed in 67,000 fresh schedules of 24 suites.
 
 ## What the simpler rule missed
 
@@ -159,5 +189,36 @@ Real jobs had 8 nodes in network namespaces, on a busy machine. Two nodes reduce
 
 The last row is the cost: five contacts now share one pace. Late errors in `lossy_verdict`, which mostly has three nodes, fell from 2.8% to 0.6%.
 
-What is left is not shown to be forced. Every member still gets every decision in doubt, with its values. Sending the values only to the nodes that need them would cut
-that to a fifth at 8 nodes, but needs routes around dead links, and was not built.
+### What the remaining splits were
+
+For each split, the engines printed why they settled.
+
+**At 1 Mbit/s, a bug.** All three had seven nodes, and the last in the order of the floods gave up first, while heartbeats still came. A longer wait
+did not help: it learned nothing in 3 s. Near the deadline an engine refuses a member whose floods have stopped for 0.35 s, and does so for good. The full ports had dropped just those floods.
+A heartbeat now shows as well that a member has not been away. The same 10,000 schedules have no split, and neither have 10,000 fresh ones, nor 9 real jobs with 60 teams.
+
+**Below that, the verdict's own traffic.** In the simulator 6 of 2,000 schedules split at 400 kbit/s, and 24 of 60 at 200 kbit/s, where some
+others had no error within 40 s. In 23 of the 28 that were traced, the first engine to settle had had no news for its whole patience of 1 s, or 3 s and more on a slow network.
+It had nearly always heard another engine within the last 0.1 s. In the other five, nothing had moved for 0.6 s or more. By then the engines had offered megabytes to ports that carry 25 or 50 kB a second.
+
+| Experiment, before the fix above | Splits in 60 at 200 kbit/s | No error in 40 s |
+|---|--:|--:|
+| None | 25 | 12 |
+| Past the deadline, wait 12 s for news | 7 | 26 |
+| No resends beside the repairs, once the floods back off | 48 | 4 |
+| Both | 32 | 17 |
+| Both, and a ninth of the pace | 30 | 18 |
+
+None was kept. Waiting longer only trades splits for errors that come after the launcher has ended the ranks.
+
+**These splits are not impossible to avoid.** The [proof above](#a-hidden-queue-must-split-some-step) also holds for a port that drops what it would have queued. So no protocol
+is safe on a port that may drop *all* of a node's datagrams until the deadline. But the traced runs are not of that kind: the engines still heard others, and had mostly gone
+on for many seconds past the deadline. Nor is it a matter of capacity, since the error waits for the decisions, and those that the two nodes need from each other fill 200 kbit/s for under 3 s. A remedy takes a verdict with
+congestion control, which must still be quick at 40% of random loss. Sending values only to the nodes that need them would help small teams, but needs routes around dead links. Neither was built.
+
+Real jobs split more often than the table above says. With 60 teams at 400 kbit/s, on a machine with more work than cores, 3 of 6 did before this fix, none of 3 after it, and 2 of 3 with 0.4.1.
+
+**The job without an error** was most likely no hang. An engine waits only while news comes, of which there is only so much. But once any node has failed, the launchers
+give the ranks 5 s and `--grace`, which the script set to 20 s, and then end them. With a grace of 1 s, 0.4.1 did that in 3 of 3 such jobs, and no engine was left. The output of the first job was not kept.
+
+**Errors at 40% loss** still come after 5.0 to 7.2 s, in 9 jobs. The time goes into sending 100 decisions to five contacts at one pace, and was not won back.

@@ -1,6 +1,6 @@
 # The verdict's repairs overflowed a slow port with a shallow queue
 
-**Open** at a few hundred kbit/s, and rarely at 1 Mbit/s.
+**Open** at a few hundred kbit/s.
 
 **Found by** an independent tester (a model), part: the fix of [lossy-verdict-splits-survivors](lossy-verdict-splits-survivors.md).
 
@@ -22,7 +22,11 @@ split survivors before the repairs too.
 
 **Second fix.** The repairs are [paced and back off](../agreed-verdict.md#repairs-on-a-shallow-port), and the summaries are smaller. The first fix is deleted.
 
-**Open.** The verdict still sends every decision in doubt to every member, and can overflow a port that is slow enough. Nothing shows that to be forced.
+**Third fix.** A member whose floods a port had dropped for 0.35 s was refused for good, as a latecomer. Its heartbeats now count too. That
+was every split that was left at 1 Mbit/s.
+
+**Open.** The verdict still sends every decision in doubt to every member, and can overflow a port that is slow enough. That is [not forced](../agreed-verdict.md#what-the-remaining-splits-were).
 The journal entry has the figures. Where survivors differ, one side's error says that its verdict was not agreed.
 
-**Test.** `unit.LossyVerdict.RepairsAtOnePaceForAllContacts`, and `sim.shallow_verdict.seldom_splits`, which allows 2 splits in 500 and expects late errors.
+**Test.** `unit.LossyVerdict.RepairsAtOnePaceForAllContacts`, `unit.AgreedVerdict.RefusesOnlyAMemberWhoseHeartbeatsHaveStoppedToo`, and
+`sim.shallow_verdict.agrees`, which expects late errors. The expected failure is `sim.choked_verdict.split`.
