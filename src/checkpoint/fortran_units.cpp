@@ -71,18 +71,19 @@ bool is_standard_output(const Unit& unit) {
          unit.status == Unit::kOldStatus;
 }
 
-/// OPEN gives no unit a standard descriptor.
-bool is_on_own_file(const UnitStream& stream) {
+/// The type of the unit's file, or 0 if it has none of its own. OPEN gives no unit a standard
+/// descriptor. This goes by a path, since another thread may be closing the descriptor.
+mode_t type_of_own_file(const UnitStream& stream) {
+  const std::string path = "/proc/thread-self/fd/" + std::to_string(stream.descriptor);
   struct stat file {};
-  return stream.descriptor > STDERR_FILENO && ::fstat(stream.descriptor, &file) == 0 &&
-         file.st_dev == stream.device && file.st_ino == stream.inode;
+  const bool is_own = stream.descriptor > STDERR_FILENO && ::stat(path.c_str(), &file) == 0 &&
+                      file.st_dev == stream.device && file.st_ino == stream.inode;
+  return is_own ? file.st_mode & S_IFMT : 0;
 }
 
 /// A READ flushes first, but goes on if a full disk refuses the output.
 bool is_dirty_file(const UnitStream& stream) {
-  struct stat file {};
-  return stream.buffer != 0 && stream.dirty != 0 && is_on_own_file(stream) &&
-         ::fstat(stream.descriptor, &file) == 0 && S_ISREG(file.st_mode);
+  return stream.buffer != 0 && stream.dirty != 0 && type_of_own_file(stream) == S_IFREG;
 }
 
 bool may_hold_output(const Unit& unit, const UnitStream& stream) {
@@ -164,7 +165,8 @@ bool walk(const MemoryReader& memory, const FortranImage& image, Address root,
     }
     is_any_open = true;
     found.has_standard_output |= is_standard_output(unit);
-    if (std::ranges::count(kErrorAndOutputUnits, unit.number) > 0 && is_on_own_file(stream)) {
+    if (std::ranges::count(kErrorAndOutputUnits, unit.number) > 0 &&
+        type_of_own_file(stream) != 0) {
       found.redirected.insert(unit.number);
     }
     if (!may_hold_output(unit, stream)) continue;
