@@ -85,7 +85,7 @@ wherever the voters that are left are no majority: the others may be running beh
 Only the operator can know better. `--predecessor-is-dead` lets a launcher cast its node rank's vote, and the old rule of K + 1 then
 guards the checkpoint. Launchers name the option after 3 s of waiting, since at `--startup-timeout` the checkpoint goes with them.
 
-Two cases stay outside any rule. If all of the job's nodes are started again, and hear of no run that goes on, they cannot be told from a new
+Two cases stay outside any rule. If all of the job's nodes are started again, and hear of no run, they cannot be told from a new
 job. And a copy of a running machine's memory copies the process, vote and all.
 
 ## What the simulator found
@@ -95,3 +95,25 @@ In seed 3895 a launcher that had long been replaced gave up, and two twins took 
 a node that was still in it. Such a node now cancels the news. Five other alarms were twins of all nodes that had heard the run
 end or had never heard of it, which the judge of this theme now takes for a new job. One was the simulator's own: it credited a
 machine's last message to the next twin there. After that, seeds 0 to 199,999 showed no violation in 940,000 faults.
+
+## What a tester and a reviewer found
+
+Both were models that had written none of it. The votes held. But the rules around them still took a node rank for a process.
+
+| Find | Cause | Now |
+|---|---|---|
+| A checkpoint was called lost while its holder was paused or cut off | A loss was certain once every node rank had been heard, and a twin answered for the holder | A launcher remembers the processes that it ran attempts with. Each must be heard, have closed its port, or have an heir. One that was not there waits. |
+| A replaced launcher ended the job | It heard all ranks, itself for its own, and the others followed it | Only a member of the newest attempt gives up for others. |
+| Twins that had met the job began it afresh | They forgot the run once a node gave up, for the sake of a next run without an id | They never forget, and fail with that node. |
+| The advised option restored an older checkpoint | It overruled the heir's record | It is void if any launcher knows of an attempt that none here was in. Statuses now carry the newest attempt heard of, which is such proof too. |
+| A twin without a vote shut out the woken launcher, or the others each kept a different twin | The mesh kept whoever came first | A call carries the caller's status, and idle launchers choose by one order. |
+| The last line blamed a launcher that had been there | It had given up a moment sooner | The obstacle from before that is reported. |
+| The successor of an interrupted launcher had no vote (`network.StrandedLauncher`) | The record went with any failure | It stays unless every member is known to have heard of the interrupt. |
+
+I had been wrong to excuse the simulator's five alarms above. The exemption was set by any launcher's last word and never cleared, so it hid
+real second runs (seeds 3032 and 3044), and the removal of either of two guards (seeds 1895 and 3895). The exemption and both guards are gone,
+and two planted bugs forget a run when a node or a spare gives up.
+
+**The rule of K + 1 is not needless** under the operator's word. Take two nodes and a spare, with node 0 cut off. The other two go on and confirm
+checkpoints. Then the spare dies, and machine 1 reboots and vouches truly. Launcher 0 sees just what it would had the spare died first. To tell
+them apart the roll would have to drop a spare that is proved dead, and carry the number that is left. That is not built, and the manual lists the limit.

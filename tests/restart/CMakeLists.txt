@@ -146,7 +146,7 @@ set_tests_properties(restart.runs.Allocations PROPERTIES LABELS no-sanitizer)
 set_property(TEST restart.checkpoints.Spares restart.checkpoints.Memory restart.machines.Silences
              restart.machines.Losses PROPERTY PROCESSORS 2)
 set_property(TEST restart.machines.Crashes PROPERTY PROCESSORS 3)
-add_restart_tests(twins Spares Halves Successors Heirs InTurn)
+add_restart_tests(twins Spares Halves Successors Heirs Sleepers Holders InTurn)
 add_restart_tests(data_network Cables Switches LongOutages DeadFromTheStart SmallDatagrams Plans
                   Pairs ClosedPorts OutagesBehindClosedPorts DeadNetworks)
 add_test(NAME restart.model_of_votes

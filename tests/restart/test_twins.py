@@ -23,6 +23,17 @@ class TwinsTest(MachinesTest):
         self.await_text("ready", self.NODES)
         return list(self.launchers.values())
 
+    def wake(self, paused):
+        for pid in paused:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+    def dismiss(self, *twins):
+        for twin in twins:
+            twin.process.send_signal(signal.SIGINT)
+            self.assertNotEqual(twin.finish(), 0)
+            self.assertNotIn("restored", twin.text)
+
     def end_all(self):
         for started in self.started:
             started.process.kill()
@@ -111,7 +122,7 @@ class Heirs(TwinsTest):
     NODES, SPARES, IDLE = 2, 0, 1
     STEPS = ("restore", "save=1#0", "save=2#1", "say=ready", "await_error")
 
-    def test_do_not_help_a_sleeper_to_go_back_past_a_confirmed_checkpoint(self):
+    def wake_sleeper_beside_heir(self, options):
         sleeper, _ = self.start_job()
         paused = self.signal_all(0, signal.SIGSTOP)
         self.point_name_at(2)
@@ -120,14 +131,86 @@ class Heirs(TwinsTest):
         self.kill_launcher(self.launchers[0])
         self.kill_launcher(self.launchers[1])
         self.point_name_at(0)
-        heir = self.boot_at(1, 1)
-        for pid in paused:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGCONT)
+        heir = self.boot_at(1, 1, options)
+        self.wake(paused)
         wait_for(lambda: "restored" in heir.text or sleeper.process.poll() is not None, "an end")
         self.end_all()
         self.assertNotIn("restored", heir.text)
-        self.fails(sleeper, "cannot restart")
+        self.fails(sleeper, "cannot restart", "a newer checkpoint")
+        self.assertNotIn("--predecessor-is-dead", self.text)
+
+    def test_do_not_help_a_sleeper_to_go_back_past_a_confirmed_checkpoint(self):
+        self.wake_sleeper_beside_heir("")
+
+    def test_nor_on_the_operators_word(self):
+        self.wake_sleeper_beside_heir("--predecessor-is-dead")
+
+
+class Sleepers(TwinsTest):
+    NODES, SPARES, IDLE = 2, 0, 1
+
+    def test_take_their_place_back_from_a_twin_without_a_vote(self):
+        _, sleeper = self.start_job()
+        paused = self.signal_all(1, signal.SIGSTOP)
+        twin = self.boot_at(2, 1)
+        twin.await_text("cannot restart yet")
+        self.wake(paused)
+        self.launchers[1] = sleeper
+        self.all_restore()
+        self.dismiss(twin)
+
+    def test_that_stay_away_leave_the_missing_vote_in_the_last_line(self):
+        self.OPTIONS = "--max-restarts 5 --startup-timeout 8s"
+        first, _ = self.start_job()
+        self.destroy(1)
+        for launcher in (self.boot_at(2, 1), first):
+            launcher.finish()
+        for launcher in self.launchers.values():
+            self.fails(launcher, "no launcher 1 came with --predecessor-is-dead")
+
+
+class Holders(TwinsTest):
+    NODES, SPARES, IDLE = 3, 0, 2
+    OPTIONS = "--max-restarts 5 --startup-timeout 30s"
+
+    def cut_two_and_start_twins(self):
+        holders = self.start_job()
+        self.cut(0, 1)
+        self.point_name_at(3)
+        twins = [self.boot_at(3, 0), self.boot_at(4, 1)]
+        self.launchers = dict(enumerate(holders))
+        return twins
+
+    def test_behind_a_cut_are_awaited_though_their_twins_are_there(self):
+        twins = self.cut_two_and_start_twins()
+        time.sleep(10)
+        self.heal(0, 1)
+        self.all_restore()
+        self.dismiss(*twins)
+
+    def test_that_give_up_do_not_let_twins_begin_afresh(self):
+        self.OPTIONS = "--max-restarts 5 --startup-timeout 10s"
+        twins = self.cut_two_and_start_twins()
+        self.launchers[2].finish()
+        self.boot_at(2, 2)
+        wait_for(lambda: "restored" in twins[0].text or
+                 all(each.process.poll() is not None for each in (*twins, *self.started[:2])),
+                 "an end")
+        self.end_all()
+        for twin in twins:
+            self.assertNotIn("restored", twin.text)
+        for cut_off in (0, 1):
+            self.assertNotIn("is lost", self.launchers[cut_off].text)
+
+    def test_that_hear_nobody_do_not_call_the_checkpoint_lost(self):
+        self.OPTIONS = "--max-restarts 5 --startup-timeout 10s"
+        replaced = self.start_job()[1]
+        self.cut(1)
+        self.boot_at(3, 1)
+        replaced.finish()
+        self.all_restore()
+        self.assertIn("outcome is unknown", replaced.text)
+        self.assertNotIn("is lost", replaced.text)
 
 
 class InTurn(TwinsTest):

@@ -57,7 +57,6 @@ void AttemptAgreement::wait_as_idle() {
   if (const Badge* later = overtaker())
     return end(LauncherPhase::left, describe_outsider(*later, run_id_));
   catch_up();
-  forget_given_up_run();
   if (self_.history.ballot != 0 && self_.history.restarts >= rules_.max_restarts &&
       !self_.history.is_excused) {
     if (may_yet_be_excused()) return;
@@ -106,7 +105,7 @@ bool AttemptAgreement::may_yet_be_excused() {
     others_may_know |= is_present(launcher) && (peer.phase == LauncherPhase::running ||
                                                 peer.phase == LauncherPhase::ending);
   }
-  own.is_excused |= newest_ballot_ > own.ballot;
+  own.is_excused |= self_.newest_ballot > own.ballot;
   return own.is_excused || others_may_know;
 }
 
@@ -143,7 +142,7 @@ void AttemptAgreement::try_to_plan(const std::vector<const Status*>& idle, bool 
   if (advice_.empty()) advised_since_ = awake_;
   advice_ = others_are_busy ? "" : prospect.advice;
   is_in_outage_ = prospect.is_outage;
-  if (!prospect.is_loss || others_are_busy) {
+  if (!prospect.is_loss() || others_are_busy) {
     lost_since_.reset();
   } else if (!lost_since_) {
     lost_since_ = awake_;
@@ -200,18 +199,36 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
     self_.is_in_doubt = true;
     return give_up("the others may have finished the job without this one");
   }
-  if (awake_ - waiting_since_ >= rules_.patience) {
-    return prospect.is_loss ? give_up_after_loss(prospect.obstacle)
-                            : give_up_waiting(prospect.obstacle);
+  // Once another has given up, the obstacle would name that launcher and hide the cause.
+  if (last_prospect_.obstacle.empty() || std::ranges::none_of(peers_, [&](const Peer& peer) {
+        return peer.status && peer.status->has_given_up() && peer.heard_at > waiting_since_;
+      })) {
+    last_prospect_ = prospect;
   }
-  if (!lost_since_) return;
-  // A loss is certain once every launcher is gone, or has been heard well after it first showed.
+  if (awake_ - waiting_since_ >= rules_.patience) {
+    return last_prospect_.is_loss() ? give_up_after_loss(last_prospect_.obstacle)
+                                    : give_up_waiting(last_prospect_.obstacle);
+  }
+  if (lost_since_ && is_certain(prospect)) give_up_after_loss(prospect.obstacle);
+}
+
+/// Only a launcher that was there knows which processes hold the checkpoint. Each must be proved
+/// dead, or have been heard well after the loss first showed. A twin does not answer for one.
+bool AttemptAgreement::is_certain(const Prospect& loss) const {
+  if (self_.history.ballot < self_.newest_ballot ||
+      std::ranges::count(self_.holdings, loss.lost.value(), &Holding::id) == 0) {
+    return false;
+  }
+  auto unheard_holders = holders_;
+  unheard_holders.erase(self_.incarnation);
   for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
     const Peer& peer = peers_[launcher];
     if (launcher == self_.launcher || peer.is_gone) continue;
-    if (!is_present(launcher) || peer.heard_at < *lost_since_ + kSettling) return;
+    if (!is_present(launcher) || peer.heard_at < *lost_since_ + kSettling) return false;
+    unheard_holders.erase(peer.status->incarnation);
   }
-  give_up_after_loss(prospect.obstacle);
+  return std::ranges::none_of(unheard_holders,
+                              [&](const auto& each) { return each.second >= loss.lost->ballot; });
 }
 
 void AttemptAgreement::propose(AttemptPlan plan, const std::vector<const Status*>& idle) {
@@ -243,7 +260,11 @@ void AttemptAgreement::give_up_waiting(const std::string& obstacle) {
 
 void AttemptAgreement::give_up_after_loss(const std::string& loss) {
   const std::vector<int> vanished = list_the_vanished();
-  if (std::ssize(vanished) < rules_.places) return give_up(loss);
+  // A launcher that hears nobody may itself have been replaced.
+  if (std::ssize(vanished) < std::min<std::ptrdiff_t>(rules_.places, std::ssize(peers_) - 1) ||
+      vanished.empty()) {
+    return give_up(loss);
+  }
   self_.is_in_doubt = true;
   give_up(name_all("launcher", vanished) +
           " are gone with the checkpoint, and may have finished the job without this one");
@@ -287,10 +308,13 @@ void AttemptAgreement::record_start(AttemptPlan plan) {
                    plan.base,   plan.faults};
   have_ranks_started_ = false;
   join_run(plan.run, plan.roll);
-  newest_ballot_ = std::max(newest_ballot_, plan.ballot);
+  self_.newest_ballot = std::max(self_.newest_ballot, plan.ballot);
   note_input(plan.input);
   self_.caught_up = has_news_ = true;
   if (self_.cause.empty()) self_.cause = "the attempt could not be started on every node";
+  for (const Member& each : plan.members) {
+    if (!peers_[each.launcher].is_gone) holders_[each.incarnation] = plan.ballot;
+  }
   last_members_ = std::move(plan.members);
 }
 

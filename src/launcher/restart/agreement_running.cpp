@@ -84,7 +84,7 @@ void AttemptAgreement::watch_attempt() {
       return note_failure(trouble_with(place));
     }
   }
-  if (newest_ballot_ > plan_.ballot) note_failure("the job has gone on without this node");
+  if (self_.newest_ballot > plan_.ballot) note_failure("the job has gone on without this node");
 }
 
 bool AttemptAgreement::have_all_members_the_roll() const {
@@ -134,7 +134,7 @@ void AttemptAgreement::await_outcome() {
   };
   if (first_places.contains(Fate::broken)) {
     end(LauncherPhase::idle, cause(Fate::broken));
-  } else if (newest_ballot_ > plan_.ballot) {
+  } else if (self_.newest_ballot > plan_.ballot) {
     enter(LauncherPhase::idle);
   } else if (!self_.history.has_succeeded && !may_restart()) {
     enter(LauncherPhase::failed);

@@ -20,6 +20,15 @@ Badge::Stage AttemptAgreement::stage() const {
                                                             : Badge::Stage::closed;
 }
 
+bool AttemptAgreement::may_have_successor() const {
+  if (self_.phase != LauncherPhase::failed || !self_.interrupted) return !has_outcome(self_.phase);
+  // An interrupt ends the job only for those that have heard of it.
+  return std::ranges::any_of(last_members_, [&](const Member& each) {
+    const Status& status = status_of(each.launcher);
+    return !status.interrupted && !has_outcome(status.phase);
+  });
+}
+
 /// Returns whether the sender is in another run with the same id.
 bool AttemptAgreement::turn_away(const Status& status) {
   if (status.run == 0 || (self_.run != 0 ? status.run == self_.run : status.run != ended_run_))
@@ -77,10 +86,11 @@ void AttemptAgreement::join_run(std::uint64_t run, const Roll& roll) {
     has_news_ = true;
   }
   vote_in(run);
-  // The operator's word was about the predecessor, and must not count against a later successor.
-  const bool is_enrolled = is_on(self_.roll, self_.launcher, self_.vote.id) ||
-                           (self_.history.ballot != 0 && self_.history.ballot == self_.roll.ballot);
-  if (self_.caught_up && is_enrolled && self_.roll.electorates.size() == 1) self_.vouches = false;
+  if (!self_.caught_up || self_.roll.electorates.size() != 1) return;
+  // The operator's word was about the predecessor's vote, and must not cast a later successor's.
+  const Voters& voters = self_.roll.electorates.front().voters;
+  if (!voters.contains(self_.launcher) || voters.at(self_.launcher) == self_.vote.id)
+    self_.vouches = false;
 }
 
 void AttemptAgreement::vote_in(std::uint64_t run) {
@@ -89,21 +99,13 @@ void AttemptAgreement::vote_in(std::uint64_t run) {
   self_.vote.started = std::max(self_.vote.started, self_.history.ballot);
 }
 
+/// Only an outcome ends a run. Others may go on without a launcher that gives up, even unheard.
 void AttemptAgreement::remember_run(const Status& peer) {
   if (has_outcome(peer.phase)) {
     if (peer.run == self_.heard_of_run) self_.heard_of_run = 0;
     if (self_.run == 0 && peer.run != 0) ended_run_ = peer.run;
     return;
   }
-  // A spare's error would not do: the job could then begin afresh with none on any of its nodes.
-  if (peer.phase == LauncherPhase::left && !peer.cause.empty() && peer.run != 0 &&
-      peer.launcher < rules_.places) {
-    given_up_run_ = peer.run;
-  }
-  // The one that gave up may have been replaced long ago.
-  const bool goes_on =
-      peer.launcher < rules_.places ? !is_final(peer.phase) : peer.phase == LauncherPhase::running;
-  if (goes_on && peer.run == given_up_run_) given_up_run_ = 0;
   // These keep no job going, and this launcher may be early for the next one.
   if (peer.phase == LauncherPhase::left || peer.phase == LauncherPhase::done || peer.is_leaving)
     return;
@@ -113,14 +115,16 @@ void AttemptAgreement::remember_run(const Status& peer) {
   }
 }
 
-/// Others may go on without a launcher that gives up, so the run is over only once none is in it.
-void AttemptAgreement::forget_given_up_run() {
-  if (given_up_run_ == 0 || given_up_run_ != self_.heard_of_run) return;
-  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
-    if (!is_present(launcher) || status_of(launcher).run != 0) return;
+/// A spare, or a launcher that has been replaced, gives up only for itself.
+void AttemptAgreement::note_quitter(const Status& peer) {
+  const std::uint64_t run = self_.run != 0 ? self_.run : self_.heard_of_run;
+  if (self_.phase != LauncherPhase::idle || !peer.has_given_up() || peer.run != run) return;
+  std::uint32_t newest = std::max(self_.newest_ballot, peer.newest_ballot);
+  for (const Peer& each : peers_) {
+    if (each.status && each.status->run == run)
+      newest = std::max(newest, each.status->newest_ballot);
   }
-  self_.heard_of_run = 0;
-  has_news_ = true;
+  if (peer.history.ballot >= newest) quitter_ = Quitter{peer.cause, peer.is_in_doubt, awake_};
 }
 
 void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
@@ -128,12 +132,8 @@ void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
   const bool is_our_run = peer.run == self_.run ? self_.run != 0 || knew_it
                                                 : peer.tag != 0 && peer.tag == self_.history.tag;
   if (!is_our_run) return;
-  if (peer.phase == LauncherPhase::left && knew_it && self_.phase == LauncherPhase::idle &&
-      !peer.cause.empty()) {
-    quitter_ = Quitter{peer.cause, peer.is_in_doubt, awake_};
-  }
   // One that has been replaced speaks only of an attempt that is past.
-  if (peer.ballot < newest_ballot_) return;
+  if (peer.ballot < self_.newest_ballot) return;
   if (self_.run != 0 && peer.interrupted && !self_.interrupted) {
     self_.interrupted = has_news_ = true;
     if (self_.phase == LauncherPhase::idle) self_.cause = peer.cause;

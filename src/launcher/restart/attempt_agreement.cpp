@@ -1,6 +1,7 @@
 #include "launcher/restart/attempt_agreement.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace landfall {
@@ -41,6 +42,23 @@ const Status& AttemptAgreement::status_of(int launcher) const {
   return status ? *status : kUnknown;
 }
 
+/// All launchers use one order, since a plan needs members that hear the same twin.
+bool AttemptAgreement::prefers(const Status& twin) const {
+  const Status& heard = status_of(twin.launcher);
+  if (self_.phase != LauncherPhase::idle || heard.phase != LauncherPhase::idle ||
+      is_final(twin.phase) || twin.run == 0 ||
+      (self_.run != 0 ? twin.run != self_.run : twin.run == ended_run_)) {
+    return false;
+  }
+  const auto use = [&](const Status& each) {
+    const std::uint32_t ballot = each.history.ballot;
+    return std::tuple(ballot >= self_.newest_ballot ? ballot : 0,
+                      is_on(self_.roll, each.launcher, each.vote_in(self_.run)), ballot,
+                      each.run != 0, each.incarnation);
+  };
+  return use(twin) > use(heard);
+}
+
 bool AttemptAgreement::may_restart() const {
   return self_.history.restarts < rules_.max_restarts && !self_.interrupted && !job_has_failed_;
 }
@@ -58,7 +76,7 @@ bool AttemptAgreement::is_silent(const Peer& peer) const {
 bool AttemptAgreement::is_over() const {
   const bool has_failed = self_.phase == LauncherPhase::failed && self_.run != 0;
   if (self_.phase != LauncherPhase::succeeded && !has_failed) return is_final(self_.phase);
-  if (self_.is_leaving || self_.history.ballot < newest_ballot_ ||
+  if (self_.is_leaving || self_.history.ballot < self_.newest_ballot ||
       awake_ - phase_since_ >= rules_.patience) {
     return true;
   }
@@ -86,6 +104,11 @@ void AttemptAgreement::receive(Status status) {
   if (self_.run == 0 && knew_it && peer.status->run == 0 && status.history.ballot != 0) {
     join_run(status.run, status.roll);
   }
+  if (peer.status && peer.status->incarnation != status.incarnation &&
+      (status.vouches || status.vote_in(self_.run) == peer.status->vote_in(self_.run))) {
+    holders_.erase(peer.status->incarnation);
+  }
+  if (is_final(status.phase)) holders_.erase(status.incarnation);
   peer.heard_at = awake_;
   peer.is_gone = false;
   peer.outsider.reset();
@@ -96,19 +119,23 @@ void AttemptAgreement::receive(Status status) {
   if (news.run == self_.run) {
     if (news.run != 0) join_run(news.run, news.roll);
     self_.input = std::max(self_.input, news.input);
-    newest_ballot_ = std::max(newest_ballot_, news.history.ballot);
+    self_.newest_ballot = std::max(self_.newest_ballot, news.history.ballot);
   }
+  if (knew_it) note_quitter(news);
   heed_ending(news, knew_it);
 }
 
-void AttemptAgreement::note_gone(int launcher) { peers_[launcher].is_gone = true; }
+void AttemptAgreement::note_gone(int launcher) {
+  peers_[launcher].is_gone = true;
+  holders_.erase(status_of(launcher).incarnation);
+}
 
 void AttemptAgreement::note_interrupt(const std::string& cause) {
   if (is_final(self_.phase)) return note_shutdown();
   const bool has_ranks =
       self_.phase == LauncherPhase::running || self_.phase == LauncherPhase::ending;
   const bool has_returned = self_.heard_of_run != 0 && self_.phase == LauncherPhase::idle;
-  const bool is_spare = self_.history.ballot != 0 ? self_.history.ballot < newest_ballot_
+  const bool is_spare = self_.history.ballot != 0 ? self_.history.ballot < self_.newest_ballot
                                                   : self_.launcher >= rules_.places || has_returned;
   if (is_spare && !has_ranks) return end(LauncherPhase::left, "");
   self_.interrupted = has_news_ = true;
@@ -151,6 +178,7 @@ void AttemptAgreement::forget_prospects() {
   lost_since_.reset();
   advice_.clear();
   is_in_outage_ = false;
+  last_prospect_ = {};
 }
 
 void AttemptAgreement::end(LauncherPhase phase, const std::string& cause) {

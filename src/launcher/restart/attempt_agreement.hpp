@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -97,10 +98,14 @@ class AttemptAgreement {
   bool may_restart() const;
   /// Whether the launcher may exit. It stays until the others know how the job has ended.
   bool is_over() const;
+  /// Once it is over: whether the others may go on, and so need its vote from a successor.
+  bool may_have_successor() const;
   /// What launchers with other run ids are told of this run.
   Badge::Stage stage() const;
   /// Whether it is heard, and not turned away.
   bool is_present(int launcher) const;
+  /// Whether this twin of a launcher that is heard is of more use to the next attempt.
+  bool prefers(const Status& twin) const;
   /// The last that was heard, or an empty one.
   const Status& status_of(int launcher) const;
   /// Whether all members of the running attempt know who votes on the next. Until then, the loss of
@@ -143,8 +148,8 @@ class AttemptAgreement {
   void join_run(std::uint64_t run, const Roll& roll);
   void vote_in(std::uint64_t run);
   void remember_run(const Status& peer);
-  void forget_given_up_run();
   void note_fate(const Status& status);
+  void note_quitter(const Status& peer);
   void heed_ending(const Status& peer, bool knew_it);
   void enter(LauncherPhase phase);
   void forget_prospects();
@@ -165,6 +170,7 @@ class AttemptAgreement {
   void try_to_plan(const std::vector<const Status*>& idle, bool others_are_busy);
   std::vector<int> unmet_spares() const;
   void wait_or_give_up(const Prospect& prospect, bool others_are_busy);
+  bool is_certain(const Prospect& loss) const;
   void propose(AttemptPlan plan, const std::vector<const Status*>& idle);
   void give_up(std::string obstacle);
   std::vector<int> list_the_vanished() const;
@@ -187,9 +193,10 @@ class AttemptAgreement {
   std::vector<AttemptPlan> abandoned_;  ///< Accepted since the last start, and given up.
   std::vector<Member> last_members_;    ///< Of the last attempt that started here.
   std::vector<Peer> peers_;             ///< By launcher.
-  std::uint32_t newest_ballot_ = 0;     ///< Of the attempts known to have started in this run.
   std::uint64_t ended_run_ = 0;         ///< An earlier run, whose end this launcher has overheard.
-  std::uint64_t given_up_run_ = 0;      ///< One of its own nodes has left it with an error.
+  /// By incarnation, the last attempt that each shared with this launcher, unless it is proved
+  /// dead.
+  std::map<std::uint64_t, std::uint32_t> holders_;
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
@@ -197,6 +204,7 @@ class AttemptAgreement {
   bool is_in_outage_ = false;
   std::optional<Quitter> quitter_;
   std::string advice_;
+  Prospect last_prospect_;  ///< From before any launcher gave up on this wait.
 
   // Times count only while this launcher runs, so that its own pause makes nobody absent.
   Time last_advance_;

@@ -16,7 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Follows the join. Fields: the caller's ticket, and the number of its call.
+/// Follows the join. Fields: the caller's ticket, the number of its call, and its card.
 constexpr const char* kCall = "call";
 /// Fields: the address of each launcher, or nothing.
 constexpr const char* kDirectory = "directory";
@@ -61,7 +61,7 @@ int launcher_in(const Fields& join, int launchers) try {
 }
 
 std::uint64_t number_in(const Fields& call) try {
-  return is_message(call, kCall, 2) ? parse_count(call[2], 1, INT64_MAX) : 0;
+  return is_message(call, kCall, 3) ? parse_count(call[2], 1, INT64_MAX) : 0;
 } catch (const Error&) {
   return 0;
 }
@@ -72,11 +72,12 @@ bool Mesh::Peer::has_fallen_silent(Time now) const {
   return heard_at != Time() && now > heard_at + kLongestCall;
 }
 
-Mesh::Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop)
+Mesh::Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop, Referee referee)
     : party_(std::move(party)),
       meeting_(std::move(meeting)),
       silence_(silence),
       loop_(loop),
+      referee_(std::move(referee)),
       switchboard_(loop, meeting_.token, {meeting_.run, party_.node}),
       peers_(party_.nodes) {
   switchboard_.listen(listening_endpoint(meeting_.endpoint, party_.node), party_.node,
@@ -99,6 +100,7 @@ Mesh::News Mesh::advance(Time now) {
   callers_.remove_if([&](Caller& caller) { return admit(caller, now, news); });
   for (int launcher = 0; launcher < party_.nodes; ++launcher) {
     keep_probing(launcher, now);
+    avoid_twin(peers_[launcher]);
     keep_calling(launcher, now, news);
   }
   follow_name(now);
@@ -140,14 +142,17 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
   // A call that its maker has replaced would bring old news.
   if (ticket == peer.ticket && number < peer.call_number) return true;
   const bool has_rival = peer.incoming && ticket != peer.ticket;
-  if (launcher == party_.node || (has_rival && peer.heard_at > caller.since + kStragglingTime)) {
+  const bool must_wait = has_rival && !referee_(launcher, caller.unread[1][3]);
+  if (launcher == party_.node || (must_wait && peer.heard_at > caller.since + kStragglingTime)) {
+    peer.twin_address = caller.connection.peer_address();
     return refuse(fmt::format("another launcher has already joined with --node-rank {}", launcher));
   }
   // A machine that was reset never closed its old connection.
-  if (has_rival && now < peer.heard_at + std::min(silence_, kLongestCall)) return false;
+  if (must_wait && now < peer.heard_at + std::min(silence_, kLongestCall)) return false;
 
+  if (ticket != peer.ticket) peer.twin_address = has_rival ? peer.incoming->peer_address() : 0;
   // The old launcher may only be paused, and its kernel would keep that connection well.
-  if (!peer.ticket.empty() && ticket != peer.ticket && peer.is_reached &&
+  if (!peer.ticket.empty() && ticket != peer.ticket &&
       peer.address != caller.connection.peer_address()) {
     peer.outgoing.reset();
     peer.is_reached = false;
@@ -212,6 +217,16 @@ void Mesh::spread_addresses(Time now) {
   for (Peer& peer : peers_) {
     if (peer.outgoing) peer.outgoing->send(spread_directory_);
   }
+}
+
+/// The rendezvous name, or another launcher's directory, may lead to the twin that is not heard.
+void Mesh::avoid_twin(Peer& peer) {
+  if (!peer.incoming || peer.twin_address == 0 || peer.address != peer.twin_address ||
+      peer.address == peer.incoming->peer_address()) {
+    return;
+  }
+  peer.address = peer.incoming->peer_address();
+  if (std::exchange(peer.is_reached, false)) peer.outgoing.reset();
 }
 
 void Mesh::keep_calling(int launcher, Time now, News& news) {
@@ -323,7 +338,7 @@ void Mesh::follow_name(Time now) {
 void Mesh::introduce(TlsConnection& connection) {
   connection.send({message::kJoin, std::to_string(party_.node), party_.layout,
                    format_duration(party_.timeout)});
-  connection.send({kCall, ticket_, std::to_string(++calls_)});
+  connection.send({kCall, ticket_, std::to_string(++calls_), card_});
   connection.send(directory());
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <optional>
 #include <vector>
@@ -25,12 +26,17 @@ class Mesh {
     std::string refusal;           ///< Why this launcher does not belong to the job.
   };
 
+  /// Says whether a caller with this card takes the place of the launcher that has its number.
+  using Referee = std::function<bool(int launcher, const std::string& card)>;
+
   /// The party's nodes are the launchers, spares included.
-  Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop);
+  Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop, Referee referee);
 
   /// While the run may be ending, a caller that does not fit may be early for the next one.
   void set_may_be_ending(bool may_be_ending) { may_be_ending_ = may_be_ending; }
   void show_stage(Badge::Stage stage) { switchboard_.show_stage(stage); }
+  /// What other launchers' referees are shown of this one.
+  void show_card(std::string card) { card_ = std::move(card); }
   News advance(Time now);
   Time deadline() const;
   /// Dropped unless that launcher is connected.
@@ -60,7 +66,8 @@ class Mesh {
     Time next_probe;
     std::optional<TlsConnection> incoming;
     Time heard_at;
-    std::string ticket;  ///< Of the process that made `incoming`.
+    std::string ticket;              ///< Of the process that made `incoming`.
+    std::uint32_t twin_address = 0;  ///< Of a rival that has lost to that process.
     std::uint64_t call_number = 0;
     /// Its last connection was closed. A reset or a refusal alone may come from a firewall.
     bool has_closed = false;
@@ -81,6 +88,7 @@ class Mesh {
   void learn_addresses(const Fields& directory, std::uint32_t sender_address);
   Fields directory() const;
   void spread_addresses(Time now);
+  static void avoid_twin(Peer& peer);
   void keep_calling(int launcher, Time now, News& news);
   bool can_call(int launcher) const;
   void call(int launcher, Time now);
@@ -93,6 +101,8 @@ class Mesh {
   Meeting meeting_;
   Duration silence_;
   EventLoop& loop_;
+  Referee referee_;
+  std::string card_;
   Switchboard switchboard_;
   std::string ticket_ = draw_ticket();
   std::uint64_t calls_ = 0;

@@ -131,8 +131,8 @@ std::string describe_changes(const std::vector<Member>& members,
   return text;
 }
 
-Prospect obstacle(std::string text, bool is_loss = false) {
-  return {std::nullopt, std::move(text), is_loss};
+Prospect obstacle(std::string text, std::optional<CheckpointId> lost = {}) {
+  return {std::nullopt, std::move(text), lost};
 }
 
 /// Names the launcher that reaches the fewest others on the data network, or is empty.
@@ -154,7 +154,10 @@ class Poll {
                                  return std::pair(each->run == run_, each->roll.version());
                                })
                   ->roll),
-        known_ballot_(latest_history(idle).ballot) {}
+        known_ballot_(latest_history(idle).ballot),
+        misses_an_attempt_(std::ranges::any_of(idle, [&](const Status* each) {
+          return has_lost_an_attempt(*each) || each->newest_ballot > known_ballot_;
+        })) {}
 
   std::uint64_t run() const { return run_; }
   const Roll& roll() const { return roll_; }
@@ -162,8 +165,7 @@ class Poll {
   /// A vote does not count if an earlier holder ran an attempt that none here knows of, since that
   /// may have confirmed a later checkpoint.
   bool counts(const Status& status) const {
-    return is_on(roll_, status.launcher, status.vote_in(run_)) &&
-           (status.vote.run != run_ || status.vote.started <= known_ballot_);
+    return is_on(roll_, status.launcher, status.vote_in(run_)) && !has_lost_an_attempt(status);
   }
 
   /// Why these launchers may not run an attempt, if they may not.
@@ -175,6 +177,12 @@ class Poll {
     if (run_ == 0 || std::ranges::count_if(members, &Status::caught_up) <= spares) {
       return obstacle(
           "too few launchers remember the job to tell its last checkpoint, and no other came back");
+    }
+    // The operator's word stands in for evidence that is missing, and overrules none.
+    if (misses_an_attempt_) {
+      return obstacle(
+          "a later attempt may have confirmed a newer checkpoint, and none of its launchers came "
+          "back");
     }
     if (missing_votes(roll_, cast(members, true)).empty()) return std::nullopt;
     std::vector<int> successors;
@@ -190,13 +198,18 @@ class Poll {
         "--predecessor-is-dead",
         name));
     prospect.advice = fmt::format(
-        "the job may be running behind a cut with the earlier {0}. If that is dead, interrupt the "
-        "new {0} and start it again with --predecessor-is-dead",
+        "the job may be running behind a cut with the earlier {0}. If that is dead, and so is "
+        "every other launcher that was ever replaced, interrupt the new {0} and start it again "
+        "with --predecessor-is-dead",
         name);
     return prospect;
   }
 
  private:
+  bool has_lost_an_attempt(const Status& heir) const {
+    return heir.vote.run == run_ && heir.vote.started > known_ballot_;
+  }
+
   Voters cast(const Launchers& members, bool trusts_operator) const {
     Voters votes;
     for (const Status* each : members) {
@@ -212,6 +225,7 @@ class Poll {
   std::uint64_t run_;
   const Roll& roll_;
   std::uint32_t known_ballot_;
+  bool misses_an_attempt_;  ///< One has started of which no member is here.
 };
 
 bool was_excused(const Launchers& idle) {
@@ -253,7 +267,7 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
     return obstacle(fmt::format("the checkpoint of step {} is lost: no launcher is left that holds "
                                 "the pieces of {}",
                                 base.step, name_all("node", lost)),
-                    true);
+                    base.id);
   }
 
   // Only the job's own nodes may begin it, or a spare and a rebooted node could begin it again.
@@ -279,7 +293,7 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   const bool has_checkpoint = lost_places(chosen, base, places).empty();
   if (const std::string trouble = describe_data_network(idle);
       !trouble.empty() && !(has_enough && has_checkpoint)) {
-    return {std::nullopt, trouble, false, trouble + ". Check the cables, switches and firewalls"};
+    return {std::nullopt, trouble, {}, trouble + ". Check the cables, switches and firewalls"};
   }
   if (!has_enough) {
     return obstacle(is_first ? name_all("node", missing()) + " did not join"
@@ -309,7 +323,7 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
     plan.members.push_back({each->launcher, each->incarnation, each->ballot});
   }
   plan.news = describe_changes(plan.members, previous);
-  return {std::move(plan), {}, false};
+  return {std::move(plan), {}};
 }
 
 Prospect plan_around_faults(const Launchers& idle, int places, int spares,

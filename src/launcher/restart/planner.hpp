@@ -12,12 +12,14 @@ struct Prospect {
   /// Without its tag or cause, and a first plan without its run. Its news say only who replaces
   /// whom.
   std::optional<AttemptPlan> plan;
-  std::string obstacle;  ///< Why there is no plan.
-  bool is_loss = false;  ///< The obstacle is that pieces of the checkpoint are missing.
+  std::string obstacle;                ///< Why there is no plan.
+  std::optional<CheckpointId> lost{};  ///< The obstacle is that pieces of it are missing.
   /// What the operator can do about the obstacle while the launchers wait, if they may not know.
   std::string advice{};
   /// They hold a checkpoint, and only the data network keeps them from running.
   bool is_outage = false;
+
+  bool is_loss() const { return lost.has_value(); }
 };
 
 /// Chooses the checkpoint to restore, and a launcher for each place. `idle` is sorted by launcher,

@@ -109,7 +109,11 @@ class Restarter {
         .layout = fmt::format("{} --max-restarts {} --spare-nodes {}", launch.layout.describe(),
                               rules_.max_restarts, rules_.spares),
         .timeout = settings.startup_timeout};
-    mesh_.emplace(party, *meeting, settings.silence, loop);
+    mesh_.emplace(party, *meeting, settings.silence, loop,
+                  [this](int launcher, const std::string& card) {
+                    const auto twin = decode_status(card, rules_.places, launchers());
+                    return twin && twin->launcher == launcher && agreement_.prefers(*twin);
+                  });
     const TcpEndpoint& host = meeting->endpoint;
     probe_.emplace(agreement_.status().incarnation, launchers(), settings.interface,
                    settings.interface.empty() && !host.listen_everywhere &&
@@ -119,8 +123,7 @@ class Restarter {
   int run() {
     for (advance(clock_now()); !agreement_.is_over(); advance(clock_now())) wait();
     if (mesh_ && phase() == LauncherPhase::succeeded) take_leave();
-    // A launcher that has only left may have a successor in the same run.
-    if (record_ && phase() != LauncherPhase::left && agreement_.status().run != 0)
+    if (record_ && agreement_.status().run != 0 && !agreement_.may_have_successor())
       record_->remove();
     record_.reset();  // Before the port is free for that one.
     if (mesh_) mesh_->finish();
@@ -183,6 +186,7 @@ class Restarter {
     if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_) {
       const Fields fields{kStatusMessage, encode(*status)};
       for (int launcher = 0; launcher < launchers(); ++launcher) mesh_->send(launcher, fields);
+      mesh_->show_card(fields[1]);
     }
     if (!attempt_ && (phase() == LauncherPhase::running || phase() == LauncherPhase::ending))
       begin_attempt(now);

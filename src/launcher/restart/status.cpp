@@ -21,9 +21,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored
                                    has_succeeded, ranks_have_left, blamed_launcher, short_launcher,
                                    is_excused, saw_silence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, ballot, tag,
-                                   caught_up, heard_of_run, interrupted, is_leaving, is_in_doubt,
-                                   vote, roll, vouches, history, input, holdings, unheard,
-                                   unreachable, doubtful, data_address, data_port, cause)
+                                   newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,
+                                   is_in_doubt, vote, roll, vouches, history, input, holdings,
+                                   unheard, unreachable, doubtful, data_address, data_port, cause)
 
 namespace {
 

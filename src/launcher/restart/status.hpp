@@ -149,6 +149,7 @@ struct Status {
   // Of the last plan that it accepted. The ballot also says which attempt its ending is about.
   std::uint32_t ballot = 0;
   std::uint64_t tag = 0;
+  std::uint32_t newest_ballot = 0;  ///< Of the attempts that it knows to have started in its run.
   /// It has forgotten no attempt that matters: it was in one, or has watched one run.
   bool caught_up = false;
   /// The run of a launcher that it has met. That job must not begin again, even once all who
@@ -159,7 +160,7 @@ struct Status {
   bool is_in_doubt = false;  ///< It has left a job that may have succeeded.
   Vote vote;
   Roll roll;             ///< The newest that it has heard of.
-  bool vouches = false;  ///< The operator has said that its predecessor is dead.
+  bool vouches = false;  ///< The operator has said that every replaced launcher is dead.
   History history;
   InputDigest input;  ///< The longest that it has heard of.
   std::vector<Holding> holdings;
@@ -172,6 +173,8 @@ struct Status {
   std::uint16_t data_port = 0;
   std::string cause;  ///< Of the last attempt's failure, or of the end.
   std::optional<AttemptPlan> proposal;
+
+  bool has_given_up() const { return phase == LauncherPhase::left && !cause.empty(); }
 
   /// The id of its vote in that run, even if it has yet to join it.
   std::uint64_t vote_in(std::uint64_t some_run) const {

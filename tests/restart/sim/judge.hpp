@@ -37,6 +37,7 @@ class Judge {
   /// The ranks of one node have done that work, and exited with 0.
   void on_node_succeeded(int attempt);
   void on_launcher_success() const;
+  bool allows(State state) const { return allowed_.contains(state); }
   bool have_ranks_left() const { return have_left_; }
 
  private:

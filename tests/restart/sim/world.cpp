@@ -27,6 +27,7 @@ World::World(Theme theme, std::uint64_t seed, bool traces)
       must_succeed_(theme == Theme::general ? seed % 2 == 0 : theme == Theme::data),
       reuses_id_(seed % 4 != 3),
       has_probes_(seed % 2 == 0),
+      vouches_truly_(theme == Theme::twins && seed % 4 == 2),
       layout_(std::nullopt, draw_layout(dice_)),
       rules_{layout_.nodes(), dice_.below(std::min(layout_.nodes(), 3)),
              must_succeed_ || dice_.chance(0.8) ? 1000 : 1 + dice_.below(3), kSilence,
@@ -101,20 +102,59 @@ void World::send(int from, const std::shared_ptr<const Status>& status) {
   }
 }
 
+void World::boot(int index) {
+  Machine& machine = machines_[index];
+  machine.boots_at = kNever;
+  const auto is_any = [&](const std::function<bool(const Machine&)>& is_so) {
+    return std::ranges::any_of(machines_,
+                               [&](const Machine& each) { return each.launcher && is_so(each); });
+  };
+  if (vouches_truly_) {
+    // The word must stay true for as long as a launcher gives it.
+    if (is_any([&](const Machine& each) { return each.rank == machine.rank; }) &&
+        is_any([](const Machine& each) { return each.launcher->agreement.status().vouches; })) {
+      return;
+    }
+    replace_twins_of(machine);
+    machine.vouches = !is_any([](const Machine& each) { return each.launcher->is_replaced; });
+  }
+  trace("{} boots{}", index, machine.vouches ? " and vouches" : "");
+  const std::uint64_t incarnation = dice_.next();
+  runs_[incarnation] = machine.run;
+  machine.launcher = std::make_unique<Launcher>(Launcher{
+      {rules_, {machine.rank, incarnation, machine.record, machine.vouches}, run_id(machine), now_},
+      {layout_, rules_.places}});
+  machine.launcher->busy_at = now_;
+}
+
+void World::replace_twins_of(const Machine& machine) {
+  for (const Machine& each : machines_) {
+    if (each.launcher && each.rank == machine.rank && &each != &machine)
+      each.launcher->is_replaced = true;
+  }
+}
+
+bool World::is_checkpoint_held() const {
+  std::map<landfall::CheckpointId, std::set<std::int64_t>> ranks;
+  for (const Machine& machine : machines_) {
+    if (!machine.launcher) continue;
+    const landfall::Ledger& ledger = machine.launcher->ledger;
+    for (const landfall::Holding& holding : ledger.holdings()) {
+      for (const auto& [maker, deposit] : ledger.deposits_of(holding.id)) {
+        for (const auto& [piece, file] : deposit) {
+          if (contents_[piece.offset] == piece.checksum && judges_[0].allows(piece.checksum))
+            ranks[holding.id].insert(piece.rank);
+        }
+      }
+    }
+  }
+  return std::ranges::any_of(
+      ranks, [&](const auto& entry) { return std::ssize(entry.second) == layout_.ranks(); });
+}
+
 void World::run_machine(int index) {
   Machine& machine = machines_[index];
-  if (now_ >= machine.boots_at) {
-    trace("{} boots", index);
-    machine.boots_at = kNever;
-    const std::uint64_t incarnation = dice_.next();
-    runs_[incarnation] = machine.run;
-    machine.launcher = std::make_unique<Launcher>(
-        Launcher{{rules_,
-                  {machine.rank, incarnation, machine.record, machine.vouches},
-                  run_id(machine),
-                  now_},
-                 {layout_, rules_.places}});
-  }
+  if (now_ >= machine.boots_at) boot(index);
   if (!machine.launcher || now_ < machine.paused_until) return;
   Launcher& launcher = *machine.launcher;
   landfall::AttemptAgreement& agreement = launcher.agreement;
@@ -126,7 +166,7 @@ void World::run_machine(int index) {
       const int rank = queue.front().badge.launcher;  // The machine may have another by now.
       Partner& partner = launcher.partners[rank];
       if (partner.machine != from && partner.machine >= 0 &&
-          (!status || now_ < partner.heard_at + kSilence)) {
+          (!status || (now_ < partner.heard_at + kSilence && !agreement.prefers(*status)))) {
         continue;
       }
       partner = {from, status ? now_ : Time()};
@@ -141,13 +181,10 @@ void World::run_machine(int index) {
           veterans_.contains(status->incarnation) && runs_[status->incarnation] == machine.run) {
         informed_.insert(agreement.status().incarnation);
       }
-      if (status && theme_ == Theme::twins && is_final(status->phase) &&
-          (status->phase != LauncherPhase::left || !status->cause.empty())) {
-        told_of_an_end_.insert(agreement.status().incarnation);
-      }
       if (status &&
           (status->phase == LauncherPhase::succeeded || status->phase == LauncherPhase::failed)) {
         informed_.erase(agreement.status().incarnation);
+        if (theme_ == Theme::twins) told_of_outcome_.insert(agreement.status().incarnation);
       }
     }
   }
@@ -196,6 +233,13 @@ void World::act_on_phase(int index, LauncherPhase before) {
     trace("{} enters phase {} with ballot {}, stored step {}: {}", index,
           static_cast<int>(status.phase), status.ballot, status.history.stored.step, status.cause);
   }
+  if (launcher.program != nullptr) launcher.busy_at = now_;
+  // Those that follow the first repeat its words.
+  if (theme_ == Theme::twins && launcher.agreement.is_over() &&
+      status.cause.find("is lost") != std::string::npos && losses_.insert(status.cause).second &&
+      now_ < launcher.busy_at + rules_.patience - 1s && is_checkpoint_held()) {
+    throw Violation("lost: a checkpoint was given up early, while its holders lived");
+  }
   ended_by_a_loss_ |= machine.run == 0 && launcher.agreement.is_over() &&
                       (status.is_in_doubt || status.cause.starts_with("the launcher of node") ||
                        status.cause.ends_with("has dropped out of the attempt"));
@@ -239,7 +283,7 @@ void World::act_on_phase(int index, LauncherPhase before) {
                                       return member.launcher < rules_.places &&
                                              !is_veteran(member.incarnation) &&
                                              (!accepted_informed_.contains(member.incarnation) ||
-                                              told_of_an_end_.contains(member.incarnation));
+                                              told_of_outcome_.contains(member.incarnation));
                                     }) &&
                 std::ranges::none_of(machines_, [&](const Machine& each) {
                   return theme_ != Theme::twins && each.launcher &&
@@ -251,6 +295,7 @@ void World::act_on_phase(int index, LauncherPhase before) {
     if (theme_ == Theme::data && has_probes_ && link(index, member.launcher).data_cut_until > now_)
       throw Violation("data: an attempt began across a link that was known to be dead");
   }
+  replace_twins_of(machine);
   started_runs_.insert(machine.run);
   launcher.program =
       &programs_.try_emplace(plan.tag, layout_, plan, judge, contents_).first->second;

@@ -42,6 +42,8 @@ struct Launcher {
   std::map<int, Partner> partners{};  ///< By node rank.
   bool may_start_ranks = false;       ///< As node 0.
   Program* program = nullptr;         ///< While its ranks run here.
+  bool is_replaced = false;           ///< A twin has booted, or begun an attempt, beside it.
+  Time busy_at{};                     ///< When it last had ranks, or else started.
   Time stuck_since = kNever;
   Time reaped_at = kNever;
   Time works_until = kNever;  ///< After the ranks have left.
@@ -98,7 +100,11 @@ class World {
   bool can_communicate(const Program& program);
   landfall::RunId run_id(const Machine& machine) const;
   void send(int from, const std::shared_ptr<const Status>& status);
+  void boot(int index);
+  void replace_twins_of(const Machine& machine);
   void run_machine(int index);
+  /// Whether live launchers hold all pieces of a checkpoint that may be restored.
+  bool is_checkpoint_held() const;
   void probe(int index);
   void act_on_phase(int index, LauncherPhase before);
   int newest_run_in(const Launcher& launcher);
@@ -128,8 +134,9 @@ class World {
   Dice vote_dice_;
   bool traces_;
   bool must_succeed_;
-  bool reuses_id_;   ///< Both runs have one id. Only a finished run is then kept apart.
-  bool has_probes_;  ///< No firewall keeps the launchers from probing the data network.
+  bool reuses_id_;      ///< Both runs have one id. Only a finished run is then kept apart.
+  bool has_probes_;     ///< No firewall keeps the launchers from probing the data network.
+  bool vouches_truly_;  ///< With twins, the operator gives the word where it is true.
   landfall::JobLayout layout_;
   landfall::AttemptRules rules_;
   int count_;
@@ -145,8 +152,9 @@ class World {
   std::set<std::uint64_t> informed_;  ///< Those that have heard a veteran, and of no ending.
   std::set<std::uint64_t> accepted_informed_;  ///< And have accepted a plan since.
   std::set<std::uint64_t> planned_;            ///< The members of all plans that any has started.
-  /// Twins that have heard their run end, and so may begin another whatever else they hear.
-  std::set<std::uint64_t> told_of_an_end_;
+  /// Twins that have heard the job succeed or fail. A replaced launcher cannot make that untrue.
+  std::set<std::uint64_t> told_of_outcome_;
+  std::set<std::string> losses_;  ///< The last words that have called a checkpoint lost.
   int faults_left_;
   int dead_cables_ = 0;
   Duration mean_gap_;
