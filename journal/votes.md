@@ -112,7 +112,8 @@ Both were models that had written none of it. The votes held. But the rules arou
 
 I had been wrong to excuse the simulator's five alarms above. The exemption was set by any launcher's last word and never cleared, so it hid
 real second runs (seeds 3032 and 3044), and the removal of either of two guards (seeds 1895 and 3895). The exemption and both guards are gone,
-and two planted bugs forget a run when a node or a spare gives up.
+and two planted bugs forget a run when a node or a spare gives up. Only twins that have heard the job succeed or fail may begin another.
+With that judge, 110,000 schedules showed no violation.
 
 **The rule of K + 1 is not needless** under the operator's word. Take two nodes and a spare, with node 0 cut off. The other two go on and confirm
 checkpoints. Then the spare dies, and machine 1 reboots and vouches truly. Launcher 0 sees just what it would had the spare died first. To tell

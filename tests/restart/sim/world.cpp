@@ -233,13 +233,7 @@ void World::act_on_phase(int index, LauncherPhase before) {
     trace("{} enters phase {} with ballot {}, stored step {}: {}", index,
           static_cast<int>(status.phase), status.ballot, status.history.stored.step, status.cause);
   }
-  if (launcher.program != nullptr) launcher.busy_at = now_;
-  // Those that follow the first repeat its words.
-  if (theme_ == Theme::twins && launcher.agreement.is_over() &&
-      status.cause.find("is lost") != std::string::npos && losses_.insert(status.cause).second &&
-      now_ < launcher.busy_at + rules_.patience - 1s && is_checkpoint_held()) {
-    throw Violation("lost: a checkpoint was given up early, while its holders lived");
-  }
+  if (theme_ == Theme::twins) judge_loss(launcher);
   ended_by_a_loss_ |= machine.run == 0 && launcher.agreement.is_over() &&
                       (status.is_in_doubt || status.cause.starts_with("the launcher of node") ||
                        status.cause.ends_with("has dropped out of the attempt"));
@@ -302,6 +296,17 @@ void World::act_on_phase(int index, LauncherPhase before) {
   launcher.ledger.begin_attempt(status.history.place);
   launcher.program->start(status.history.place, index, launcher.ledger);
   launcher.stuck_since = launcher.reaped_at = launcher.works_until = kNever;
+}
+
+void World::judge_loss(Launcher& launcher) {
+  const Status& status = launcher.agreement.status();
+  if (launcher.program != nullptr) launcher.busy_at = now_;
+  // Those that follow the first repeat its words.
+  if (launcher.agreement.is_over() && status.cause.find("is lost") != std::string::npos &&
+      losses_.insert(status.cause).second && now_ < launcher.busy_at + rules_.patience - 1s &&
+      is_checkpoint_held()) {
+    throw Violation("lost: a checkpoint was given up early, while its holders lived");
+  }
 }
 
 int World::newest_run_in(const Launcher& launcher) {
