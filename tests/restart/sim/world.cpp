@@ -284,11 +284,7 @@ void World::act_on_phase(int index, LauncherPhase before) {
                          is_veteran(each.launcher->agreement.status().incarnation) &&
                          !is_final(each.launcher->agreement.status().phase);
                 });
-  // Links die only while an attempt runs, so the probes have found them before the next.
-  for (const auto& member : plan.members) {
-    if (theme_ == Theme::data && has_probes_ && link(index, member.launcher).data_cut_until > now_)
-      throw Violation("data: an attempt began across a link that was known to be dead");
-  }
+  judge_links(index, plan);
   replace_twins_of(machine);
   started_runs_.insert(machine.run);
   launcher.program =
@@ -296,6 +292,14 @@ void World::act_on_phase(int index, LauncherPhase before) {
   launcher.ledger.begin_attempt(status.history.place);
   launcher.program->start(status.history.place, index, launcher.ledger);
   launcher.stuck_since = launcher.reaped_at = launcher.works_until = kNever;
+}
+
+void World::judge_links(int index, const landfall::AttemptPlan& plan) {
+  // Links die only while an attempt runs, so the probes have found them before the next.
+  for (const auto& member : plan.members) {
+    if (theme_ == Theme::data && has_probes_ && link(index, member.launcher).data_cut_until > now_)
+      throw Violation("data: an attempt began across a link that was known to be dead");
+  }
 }
 
 void World::judge_loss(Launcher& launcher) {

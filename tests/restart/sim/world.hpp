@@ -107,6 +107,7 @@ class World {
   bool is_checkpoint_held() const;
   void probe(int index);
   void act_on_phase(int index, LauncherPhase before);
+  void judge_links(int index, const landfall::AttemptPlan& plan);
   void judge_loss(Launcher& launcher);
   int newest_run_in(const Launcher& launcher);
   void run_ranks(Machine& machine);
