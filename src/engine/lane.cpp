@@ -49,6 +49,7 @@ bool Lane::finish() {
   if (resends_) status_.resends.store(1);
   has_orders_ |= orders_.carry_out_orders();
   if (has_orders_ && node_.job.crowding > 1) entering_until_ = now_ + kEntryTime;
+  const bool collects = orders_.report_or_collect();
   report();
   const bool has_requests = origin_.post_requests();
   const bool is_busy = udp_.finish();
@@ -64,11 +65,10 @@ bool Lane::finish() {
     return false;
   }
   report();
-  return has_orders_ || has_requests || is_busy || has_copied;
+  return collects || has_orders_ || has_requests || is_busy || has_copied;
 }
 
 void Lane::report() {
-  orders_.report_landings();
   landing_.wake_watchers();
   origin_.report_completions();
 }

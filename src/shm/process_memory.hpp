@@ -30,15 +30,18 @@ class ProcessMemory {
 
   /// Every copy fails.
   ProcessMemory() = default;
-  explicit ProcessMemory(Fd file) : file_(std::move(file)) {}
+  explicit ProcessMemory(Fd file, pid_t pid = 0) : file_(std::move(file)), pid_(pid) {}
 
   explicit operator bool() const { return static_cast<bool>(file_); }
+  /// What the process was called in our PID namespace, or 0. Only a Gate makes that safe to use.
+  pid_t pid() const { return pid_; }
 
   [[nodiscard]] std::optional<Fault> read(std::uint64_t address, std::span<std::byte> into) const;
   [[nodiscard]] std::optional<Fault> write(std::uint64_t address, Bytes bytes) const;
 
  private:
   Fd file_;
+  pid_t pid_ = 0;
 };
 
 }  // namespace landfall
