@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/valgrind.hpp"
+
 namespace landfall {
 namespace {
 
@@ -10,28 +12,22 @@ constexpr std::uint64_t kBytesPerPass = 4 << 20;
 
 }  // namespace
 
-void LentPages::add(const Side& side, const std::byte* buffer, Use use) {
-  std::vector<Extent> joined;
-  for (const Extent& piece : side.uneven.empty() ? std::vector{side.hull()} : side.pieces()) {
-    Extent* last = joined.empty() ? nullptr : &joined.back();
-    if (last != nullptr && piece.offset <= last->offset + last->bytes) {
-      last->bytes = std::max(last->bytes, piece.offset + piece.bytes - last->offset);
-    } else {
-      joined.push_back(piece);
-    }
-  }
-  for (const auto& [offset, size] : joined)
-    runs_.push_back({extent_of({buffer + offset, size}), use, bytes() + size});
+LentPages::LentPages(const Side& side, const std::byte* buffer, Use use) : use_(use) {
+  for (const auto& [offset, size] : side.uneven.empty() ? std::vector{side.hull()} : side.pieces())
+    runs_.push_back({{buffer + offset, size}, bytes() + size});
 }
 
 void LentPages::fault_in(const NodeMemory& memory, std::uint64_t& done) const {
   const std::uint64_t stop = std::min(done + kBytesPerPass, bytes());
   for (auto run = std::ranges::upper_bound(runs_, done, {}, &Run::end); done < stop; ++run) {
-    const std::uint64_t from = run->addresses.offset + run->addresses.bytes - (run->end - done);
-    const std::uint64_t size = std::min(run->end, stop) - done;
-    memory.fault_in({from, size}, run->use);
-    done += size;
+    const Bytes part = run->place.last(run->end - done).first(std::min(run->end, stop) - done);
+    memory.fault_in(extent_of(part), use_);
+    done += part.size();
   }
+}
+
+void LentPages::mark_written() const {
+  for (const Run& run : runs_) mark_defined(run.place);
 }
 
 }  // namespace landfall

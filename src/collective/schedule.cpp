@@ -50,9 +50,9 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
   driver_ = choose_driver(team, is_plan && !is_ordinary);
   count_blocks();
   const bool lanes_write = driver_ == Driver::lanes && incoming_.bytes != 0;
-  lends_send_ = !send && lend(shape_.send, source_, Use::read, outgoing_);
-  lends_receive_ = !receive && lend(shape_.receive, destination_, Use::write, incoming_);
-  if (lends_receive_) receive = reinterpret_cast<std::uintptr_t>(destination_);
+  if (!send) lent_send_ = lend(shape_.send, source_, Use::read, outgoing_);
+  if (!receive) lent_receive_ = lend(shape_.receive, destination_, Use::write, incoming_);
+  if (lent_receive_) receive = reinterpret_cast<std::uintptr_t>(destination_);
   if (lanes_write && !receive && shape_.receive.packing.empty()) shape_.receive.pack();
   packed_send_ = Workspace(memory, shape_.send.packing.bytes());
   packed_receive_ = Workspace(memory, shape_.receive.packing.bytes());
@@ -120,19 +120,17 @@ bool Schedule::crosses(int source, int target, std::uint64_t bytes) const {
 
 /// For ordinary memory: decides whether lanes take this side where it lies. Neighbours need a copy
 /// of shared blocks anyway.
-bool Schedule::lend(const Side& side, const std::byte* buffer, Use use, const Traffic& traffic) {
+LentPages Schedule::lend(const Side& side, const std::byte* buffer, Use use,
+                         const Traffic& traffic) const {
   if (driver_ != Driver::lanes || is_shared_ || !side.packing.empty() || traffic.bytes == 0)
-    return false;
-  const Footprint& footprint = use == Use::read ? reads_ : writes_;
-  if (!memory_.suits_lanes(footprint.hull(), use, traffic)) return false;
-  lent_pages_.add(side, buffer, use);
-  return true;
+    return {};
+  const Extent& hull = (use == Use::read ? reads_ : writes_).hull();
+  return memory_.suits_lanes(hull, use, traffic) ? LentPages(side, buffer, use) : LentPages();
 }
 
 void Schedule::list_blocks() {
-  const Side& sent = lends_send_ ? shape_.send : send_.side;
-  const std::uint64_t start =
-      lends_send_ ? reinterpret_cast<std::uintptr_t>(source_) : send_.buffer;
+  const Side& sent = lent_send_ ? shape_.send : send_.side;
+  const std::uint64_t start = lent_send_ ? reinterpret_cast<std::uintptr_t>(source_) : send_.buffer;
   std::vector<std::pair<int, Extent>> blocks;
   blocks.reserve(sent.blocks.count);
   for (const int position : team_.partners()) {
@@ -146,11 +144,12 @@ void Schedule::list_blocks() {
   const Extent hull = receive_.side.hull();
   block_list_.emplace(team_, memory_, blocks, is_from_root_, receive_.blocks,
                       Extent{receive_.buffer + hull.offset, hull.bytes}, incoming_.bytes);
-  block_list_->set_ordinary(lends_send_, lends_receive_);
+  block_list_->set_ordinary(static_cast<bool>(lent_send_), static_cast<bool>(lent_receive_));
 }
 
 Side Schedule::read_by_neighbours() const {
-  const bool is_sent_in_place = driver_ == Driver::lanes ? lends_send_ : needs_no_carrier_;
+  const bool is_sent_in_place =
+      driver_ == Driver::lanes ? static_cast<bool>(lent_send_) : needs_no_carrier_;
   if (!is_sent_in_place || is_shared_) return shape_.send;
   Side side{{0, static_cast<std::uint32_t>(team_.size()), {}, 0, 0},
             std::vector<Extent>(team_.size())};
@@ -184,6 +183,15 @@ Schedule::Shown Schedule::show(Side side, std::optional<std::uint64_t> buffer) c
 }
 
 bool Schedule::stage(std::uint64_t& done) const {
+  lent_send_.fault_in(memory_, done);
+  if (done < lent_send_.bytes()) return false;
+  std::uint64_t copied = done - lent_send_.bytes();
+  const bool is_complete = copy_send(copied);
+  done = lent_send_.bytes() + copied;
+  return is_complete;
+}
+
+bool Schedule::copy_send(std::uint64_t& done) const {
   if (packs() && !packs_late_) return !pack(done) || done == shape_.send.packing.bytes();
   if (!send_.copy) return true;
   const Side& staged = send_.side;

@@ -22,10 +22,10 @@ class Schedule {
   Schedule(const Schedule&) = delete;
   Schedule& operator=(const Schedule&) = delete;
 
-  /// Nothing may be sent or land before these are faulted in.
-  const LentPages& lent_pages() const { return lent_pages_; }
-  /// Copies a part of what a step needs copied before it enters, from `done` on, and moves that on.
-  /// True once nothing is left.
+  /// Nothing may land before these are faulted in.
+  const LentPages& lent_receive() const { return lent_receive_; }
+  /// Faults in or copies a part of the blocks to be sent, from `done` on, and moves that on. True
+  /// once nothing is left, and the step may enter.
   bool stage(std::uint64_t& done) const;
   /// Whether the blocks are packed, so that nothing may land before that is done.
   bool packs() const { return !shape_.send.packing.empty(); }
@@ -88,7 +88,8 @@ class Schedule {
   std::optional<std::uint64_t> locate(const Side& side, Bytes buffer, const char* argument) const;
   bool overwrites_own_blocks() const;
   void count_blocks();
-  bool lend(const Side& side, const std::byte* buffer, Use use, const Traffic& traffic);
+  LentPages lend(const Side& side, const std::byte* buffer, Use use, const Traffic& traffic) const;
+  bool copy_send(std::uint64_t& done) const;
   Side read_by_neighbours() const;
   void list_blocks();
   Shown show(Side side, std::optional<std::uint64_t> buffer) const;
@@ -112,9 +113,8 @@ class Schedule {
   std::uint64_t receive_bytes_ = 0;
   Traffic incoming_;
   Traffic outgoing_;
-  bool lends_send_ = false;
-  bool lends_receive_ = false;
-  LentPages lent_pages_;
+  LentPages lent_send_;
+  LentPages lent_receive_;
   Blocks relay_;
   Shown send_;
   Shown receive_;

@@ -65,9 +65,9 @@ class Step {
     return faulted_in_ + staged_ + packed_ + (transfer_ ? transfer_->copied() : 0);
   }
   bool is_staging() const { return state_ == State::started && faulted_in_ + staged_ != 0; }
-  /// Whether it has yet to fault in pages that it lends to the lanes.
+  /// Whether it has yet to fault in pages that lanes will write.
   bool lacks_pages() const {
-    return schedule_ != nullptr && !has_stopped_ && faulted_in_ < schedule_->lent_pages().bytes();
+    return schedule_ != nullptr && !has_stopped_ && faulted_in_ < schedule_->lent_receive().bytes();
   }
   bool knows_all_entered() const { return all_entered_; }
   Time deadline() const {

@@ -19,7 +19,8 @@ Lane::Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t firs
       shm_(landing_),
       udp_(node, status_.counts, uplink, {node.index, index, first_number, &landing_}),
       origin_(node, index, shm_, udp_),
-      orders_(node, index, udp_) {}
+      ordinary_(node),
+      orders_(node, index, udp_, ordinary_) {}
 
 void Lane::halt() {
   halted_ = true;
@@ -49,7 +50,6 @@ bool Lane::finish() {
   if (resends_) status_.resends.store(1);
   has_orders_ |= orders_.carry_out_orders();
   if (has_orders_ && node_.job.crowding > 1) entering_until_ = now_ + kEntryTime;
-  const bool collects = orders_.report_or_collect();
   report();
   const bool has_requests = origin_.post_requests();
   const bool is_busy = udp_.finish();
@@ -65,10 +65,11 @@ bool Lane::finish() {
     return false;
   }
   report();
-  return collects || has_orders_ || has_requests || is_busy || has_copied;
+  return has_orders_ || has_requests || is_busy || has_copied;
 }
 
 void Lane::report() {
+  orders_.report_landings();
   landing_.wake_watchers();
   origin_.report_completions();
 }

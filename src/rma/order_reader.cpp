@@ -23,7 +23,6 @@ bool OrderReader::ReceiveArea::write(std::uint32_t source, std::uint64_t offset,
   if (!fits(offset, bytes.size(), block.bytes)) return false;
   const std::uint64_t place = block.offset - order_.hull.offset + offset;
   if (order_.is_ordinary) {
-    if (!reader_.ordinary_.has_room(bytes.size())) reader_.report_landings();
     reader_.ordinary_.write(local_, block.offset + offset, bytes);
   } else if (order_.is_bulk) {
     stream_copy(hull_ + place, bytes);
@@ -42,7 +41,6 @@ void OrderReader::ReceiveArea::report() {
 
 void OrderReader::report_landings() {
   if (written_.empty()) return;
-  ordinary_.flush();
   finish_streaming();
   for (ReceiveArea* area : written_) area->report();
   written_.clear();

@@ -10,26 +10,16 @@ namespace landfall {
 /// hands the transport its share of their blocks, and tells each rank when its own have landed.
 class OrderReader {
  public:
-  OrderReader(const Node& node, int lane, Transport& transport)
+  OrderReader(const Node& node, int lane, Transport& transport, OrdinaryBlocks& ordinary)
       : node_(node),
         lane_(lane),
         transport_(transport),
-        ordinary_(node),
+        ordinary_(ordinary),
         areas_(node.ranks.size()) {}
 
   /// True if there were any. Nothing that is yet to be sent may point to a rank's blocks.
   bool carry_out_orders();
   void report_landings();
-  /// As long as more keeps coming, writes to ordinary memory wait for it. True if some do.
-  bool report_or_collect() {
-    static const bool defer = getenv("XDEFER");
-    const std::size_t pending = ordinary_.pending_bytes();
-    if (defer && pending != 0 && std::exchange(seen_pending_, pending) != pending) return true;
-    seen_pending_ = 0;
-    report_landings();
-    return false;
-  }
-  std::size_t seen_pending_ = 0;
 
  private:
   class ReceiveArea final : public Region {
@@ -56,7 +46,7 @@ class OrderReader {
   const Node& node_;
   int lane_;
   Transport& transport_;
-  OrdinaryBlocks ordinary_;
+  OrdinaryBlocks& ordinary_;
   std::vector<std::unordered_map<RegionId, ReceiveArea>> areas_;  ///< By local rank.
   std::vector<ReceiveArea*> written_;
 };

@@ -1,49 +1,38 @@
 #include "rma/ordinary_blocks.hpp"
 
+#include "rma/ordinary_memory.hpp"
+
 namespace landfall {
 
 OrdinaryBlocks::OrdinaryBlocks(const Node& node) {
-  for (const LocalRank& rank : node.ranks) ranks_.emplace_back(node, rank);
+  for (int local = 0; local < std::ssize(node.ranks); ++local) ranks_.emplace_back(node, local);
 }
 
 void OrdinaryBlocks::write(int local, std::uint64_t address, Bytes bytes) {
-  room_.resize(kRoom);
-  const std::span kept = std::span(room_).subspan(pending_bytes_, bytes.size());
-  std::memcpy(kept.data(), bytes.data(), bytes.size());
-  pending_bytes_ += bytes.size();
   Rank& rank = ranks_[local];
   if (rank.writes.empty()) written_.push_back(&rank);
-  rank.writes.push_back({address, kept});
+  rank.writes.push_back({address, {const_cast<std::byte*>(bytes.data()), bytes.size()}});
+  // Eager data and joined fragments lie in buffers that the transport frees at once.
+  if (!overlap(extent_of(bytes), extent_of(borrowed_))) flush();
 }
 
 void OrdinaryBlocks::flush() {
-  for (Rank* rank : written_) rank->flush();
+  for (Rank* rank : written_) {
+    rank->has_failed = rank->has_failed || !write_ordinary(rank->node, rank->local, rank->writes);
+    rank->writes.clear();
+  }
   written_.clear();
-  pending_bytes_ = 0;
+  borrowed_ = {};
 }
 
 bool OrdinaryBlocks::Rank::read(std::span<const Bytes> parts, std::byte* into) {
-  reads_.clear();
+  reads.clear();
   for (const Bytes part : parts) {
-    reads_.push_back({extent_of(part).offset, {into, part.size()}});
+    reads.push_back({extent_of(part).offset, {into, part.size()}});
     into += part.size();
   }
-  if (!has_failed_) check("read", memory().read(reads_));
-  return !has_failed_;
-}
-
-void OrdinaryBlocks::Rank::flush() {
-  if (!has_failed_) check("write to", memory().write(writes));
-  writes.clear();
-}
-
-GatedMemory& OrdinaryBlocks::Rank::memory() {
-  if (!memory_) memory_.emplace(*rank_.ordinary_memory, rank_.queues->gate);
-  return *memory_;
-}
-
-void OrdinaryBlocks::Rank::check(const char* /*deed*/, const GatedMemory::Outcome& fault) {
-  has_failed_ = fault.has_value();
+  has_failed = has_failed || !read_ordinary(node, local, reads);
+  return !has_failed;
 }
 
 }  // namespace landfall

@@ -117,7 +117,7 @@ bool Memory::may_be_reached(Bytes range) const {
 }
 
 bool Memory::suits_lanes(const Extent& addresses, Use use, const Traffic& traffic) const {
-  return gate_ && is_worth_lending(traffic, use) && is_plain_memory(addresses, use);
+  return gate_ && is_worth_lending(traffic) && is_plain_memory(addresses, use);
 }
 
 void Memory::fault_in(const Extent& addresses, Use use) const { fault_in_pages(addresses, use); }

@@ -6,10 +6,10 @@ namespace landfall {
 
 /// Whether a copy of so much `traffic` would cost more than the lanes' system calls, or take too
 /// much memory.
-bool is_worth_lending(const Traffic& traffic, Use use);
+bool is_worth_lending(const Traffic& traffic);
 
-/// Whether the memory at both ends of these `addresses` is this process's alone, backed by no file
-/// or device, and allows the `use`. A fault on any other may take as long as a disk does.
+/// Whether the kernel can make that `use` of the pages at both ends of these `addresses`. It cannot
+/// reach a device's memory, or a page that a signal handler must first unprotect.
 bool is_plain_memory(const Extent& addresses, Use use);
 
 /// Takes the page faults of that use in the calling thread, and changes no byte. A bad address

@@ -39,11 +39,14 @@ class NodeMemory {
   virtual bool may_be_second_address(Bytes /*range*/) const { return false; }
   /// Whether other ranks' one-sided calls may reach any of what seems ordinary memory.
   virtual bool may_be_reached(Bytes range) const { return may_be_second_address(range); }
-  /// Whether lanes should move `traffic` in the ordinary memory at these `addresses` themselves.
-  /// Otherwise it goes through a copy.
-  virtual bool suits_lanes(const Extent& addresses, Use use, const Traffic& traffic) const = 0;
+  /// Whether lanes should move `traffic` in the ordinary memory at these `addresses` themselves,
+  /// once they are faulted in. Otherwise it goes through a copy.
+  virtual bool suits_lanes(const Extent& /*addresses*/, Use /*use*/,
+                           const Traffic& /*traffic*/) const {
+    return false;
+  }
   /// Takes the page faults there in the calling thread, and changes no byte.
-  virtual void fault_in(const Extent& addresses, Use use) const = 0;
+  virtual void fault_in(const Extent& /*addresses*/, Use /*use*/) const {}
 
   /// Part of a local rank's memory, or nothing if it has no such part. It stays readable.
   virtual Bytes view(int local, const Extent& extent) const = 0;
