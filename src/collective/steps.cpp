@@ -194,8 +194,7 @@ bool Steps::advance(Time now) {
       share_pass([&](Step& step, bool may_copy) { return step.advance(now, may_copy); });
   std::erase_if(active_, [&](Context* context) {
     const std::list<Step>& steps = context->undecided;
-    set_parked(*context, steps.size() == 1 && steps.front().state() == Step::State::released &&
-                             !steps.front().lacks_pages());
+    set_parked(*context, steps.size() == 1 && steps.front().state() == Step::State::released);
     return context->is_parked;
   });
   return worked;
