@@ -4,7 +4,6 @@
 
 #include "base/clock.hpp"
 #include "base/waiting.hpp"
-#include "base/watcher_thread.hpp"
 #include "runtime/last_thread.hpp"
 #include "runtime/quiet_thread.hpp"
 #include "shm/kill_switch.hpp"
@@ -61,7 +60,6 @@ void ProgressThread::stop() {
 }
 
 void ProgressThread::work() {
-  prctl(PR_SET_NAME, kWatcherThreadName);
   prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.
   const std::function<void()> await_end = [this] {
     while (!is_over() && !stopping_) std::this_thread::sleep_for(kEndLookPeriod);
@@ -70,7 +68,6 @@ void ProgressThread::work() {
 }
 
 void ProgressThread::watch() {
-  prctl(PR_SET_NAME, kWatcherThreadName);
   while (!is_over() && !stopping_) {
     const Time next_beat = watchdog_.beat(clock_now());
     exit_if_the_program_has_ended();
