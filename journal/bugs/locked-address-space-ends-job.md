@@ -1,6 +1,6 @@
 # A rank's long `mmap` made a lane look stuck, and ended a healthy job
 
-**Found by** two independent testers (models), once lanes reached ordinary memory. It was never released.
+**Found by** two independent testers (models), once lanes reached static variables and [ordinary buffers](../ordinary-memory.md). It was never released.
 
 **How it showed.** One thread mapped 8 to 16 GiB with `MAP_POPULATE`, and another called `malloc`. The job ended with `lane 0 ... has been stuck for 3s`.
 
