@@ -82,7 +82,7 @@ std::string name_of(FILE* stream) {
 /// and a restart would have cleared the error by then. Errors of pipes and sockets are routine, and
 /// programs go on without their standard error.
 bool has_lost_output(FILE* stream) {
-  if (::ferror_unlocked(stream) == 0 || ::__fwriting(stream) == 0) return false;
+  if (::ferror_unlocked(stream) == 0 || ::__fwritable(stream) == 0) return false;
   const int descriptor = ::fileno(stream);
   struct stat file {};
   return descriptor != STDERR_FILENO && ::fstat(descriptor, &file) == 0 && S_ISREG(file.st_mode) &&

@@ -290,6 +290,11 @@ void take_output_step(const std::string& action, const std::string& value) {
     buffer_beyond_a_full_disk();
   } else if (action == "fail_write") {
     fail_a_write(std::fopen(value.c_str(), "w"));
+  } else if (action == "fail_write_and_read") {
+    FILE* stream = std::fopen(value.c_str(), "w+");
+    fail_a_write(stream);
+    std::fseek(stream, 0, SEEK_SET);
+    std::fgetc(stream);
   } else if (action == "handle_failed_write") {
     handle_failed_write(value);
   } else if (action == "mute") {

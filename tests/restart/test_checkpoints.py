@@ -307,9 +307,12 @@ class Output(LaunchTest):
         self.assertNotIn("saved 2", job.text)
 
     def test_that_was_lost_before_ends_the_attempt_without_a_checkpoint(self):
-        job = self.launch("--max-restarts 1", SAVER, "save=1#0", "fail_write=history#0", "save=2#0",
-                          "restore")
-        self.assertRegex(self.succeeds(job), "from step 1: .*history: an earlier write has failed")
+        for action in "fail_write", "fail_write_and_read":
+            with self.subTest(action):
+                job = self.launch("--max-restarts 1", SAVER, "save=1#0", f"{action}=history#0",
+                                  "save=2#0", "restore")
+                self.assertRegex(self.succeeds(job),
+                                 "from step 1: .*history: an earlier write has failed")
 
     def test_whose_loss_the_program_may_have_handled_ends_nothing(self):
         for how in "clearerr", "pipe", "stderr":
