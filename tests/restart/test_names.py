@@ -139,7 +139,7 @@ class Ensembles(ScriptTest):
 
 
 class Misuse(ScriptTest):
-    def test_an_ensemble_without_names_or_with_one_fails_without_any_fault(self):
+    def test_an_ensemble_without_names_or_with_one_fails_also_after_a_restart(self):
         # Rank 1 is killed after the error. After that restart, member 2 is the first to ask.
         for name, cause in (("", "without a name"), ("sea", "as 'sea'")):
             with self.subTest(cause):

@@ -198,6 +198,18 @@ TEST_F(AgreedVerdict, NeedsAMajorityThatHeldOneState) {
   for (const int node : {3, 4}) EXPECT_FALSE(engines_[node].is_agreed());
 }
 
+TEST_F(AgreedVerdict, IsNotClaimedByHalfOfTheNodes) {
+  const FakeNode four(0, 4);
+  engines_.clear();
+  for (int node = 0; node < 4; ++node) engines_.emplace_back(four.job, node, 1024);
+  decide(0);
+  for (const int node : {0, 1}) halt(node, {0, 1}, {kStep});
+  for (const int node : {2, 3}) halt(node, {2, 3}, {kStep});
+  EXPECT_EQ(run({{0, 1}, {1, 0}, {2, 3}, {3, 2}}).size(), 4);
+  EXPECT_NE(commits(1), commits(2));
+  EXPECT_FALSE(engines_[1].is_agreed() || engines_[2].is_agreed());
+}
+
 TEST_F(AgreedVerdict, DoesNotNeedAMemberThatHasDied) {
   decide(0);
   for (const int node : {0, 1, 2}) halt(node, {0, 1, 2, 3}, {kStep});

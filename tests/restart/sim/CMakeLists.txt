@@ -13,6 +13,13 @@ add_test(NAME restart.simulator.data
 set_tests_properties(restart.simulator restart.simulator.twins restart.simulator.data PROPERTIES
                      LABELS "sim;no-tsan" TIMEOUT 300)
 
+# The first seeds do not reach three of the planted bugs below, so the product must also pass those that do.
+add_test(NAME restart.simulator.reboots COMMAND simulate-restarts --seed 15000 --count 500)
+add_test(NAME restart.simulator.memory COMMAND simulate-restarts --seed 21000 --count 200)
+add_test(NAME restart.simulator.spares COMMAND simulate-restarts --theme twins --seed 28000 --count 800)
+set_tests_properties(restart.simulator.reboots restart.simulator.memory restart.simulator.spares
+                     PROPERTIES LABELS "sim;no-sanitizer" TIMEOUT 300)
+
 add_executable(agreement_test agreement_test.cpp)
 target_link_libraries(agreement_test PRIVATE landfall_attempts GTest::gtest_main)
 gtest_discover_tests(agreement_test TEST_PREFIX restart. DISCOVERY_MODE PRE_TEST
