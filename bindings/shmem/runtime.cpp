@@ -20,7 +20,7 @@
 #include <utility>
 
 #include "base/program_threads.hpp"
-#include "runtime/quiet_thread.hpp"
+#include "base/quiet_thread.hpp"
 #include "streams.hpp"
 
 namespace landfall::shmem {

@@ -3,9 +3,9 @@
 #include <sys/prctl.h>
 
 #include "base/clock.hpp"
+#include "base/quiet_thread.hpp"
 #include "base/waiting.hpp"
 #include "runtime/last_thread.hpp"
-#include "runtime/quiet_thread.hpp"
 #include "shm/kill_switch.hpp"
 
 namespace landfall {

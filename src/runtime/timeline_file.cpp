@@ -20,10 +20,10 @@
 #include "base/fd.hpp"
 #include "base/hash.hpp"
 #include "base/log.hpp"
+#include "base/quiet_thread.hpp"
 #include "base/scope_exit.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "runtime/last_thread.hpp"
-#include "runtime/quiet_thread.hpp"
 #include "settings/settings.hpp"
 
 namespace landfall {
