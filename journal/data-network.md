@@ -63,3 +63,5 @@ With retries that never run out, the simulator's jobs finished even with the pro
 now also forbids an attempt across a link that is known to be dead.
 
 A launcher that is not heard still ends the wait after `--startup-timeout` if the job needs it, since nothing shows that it lives.
+
+A firewall that comes during the job looks like an outage, so with `--port` the launchers [try an attempt now and then](bugs/firewall-on-probes-waits-for-ever.md).

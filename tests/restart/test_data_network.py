@@ -204,6 +204,50 @@ class OutagesBehindClosedPorts(ClosedPortsTest):
         self.assertEqual(self.text.count("restored 1 whole"), 2, self.text)
 
 
+class LateFirewalls(SecondNetworkTest):
+    NODES, SPARES = 3, 0
+
+    def test_that_drop_only_the_probes_do_not_stop_a_restart(self):
+        self.start_job("--interface data --port 9000 --startup-timeout 4s")
+        subprocess.run(["ip", "netns", "exec", self.name(1), "nft",
+                        "table ip site { chain in { type filter hook input priority 0;"
+                        " iifname data udp dport != 9000-9099 drop; }; }"], check=True)
+        self.kill_a_rank(0)
+        self.await_text("Check the cables")
+        self.await_text("restored 1 whole", 3)
+        self.all_succeed()
+
+
+class FixedPorts(SecondNetworkTest):
+    NODES, SPARES = 3, 0
+
+    def keep_the_checkpoint_through_trials(self, set_link):
+        self.start_job("--interface data --port 9000 --startup-timeout 3s")
+        ip(f"{set_link} down")
+        self.await_text("trying again from step 1")
+        ip(f"{set_link} up")
+        self.all_succeed()
+        self.assertEqual(self.text.count("restored 1 whole"), 3, self.text)
+
+    def test_while_a_switch_is_down(self):
+        self.keep_the_checkpoint_through_trials(f"link set {self.bridge}d")
+
+    def test_while_an_interface_is_down(self):
+        self.keep_the_checkpoint_through_trials(f"-n {self.name(1)} link set data")
+
+
+class PartedLaunchers(SecondNetworkTest):
+    NODES, SPARES = 3, 0
+
+    def test_are_both_named(self):
+        self.start_job("--interface data --startup-timeout 8s")
+        with self.firewall([1], 2, "drop"), self.firewall([2], 1, "drop"):
+            self.kill_a_rank(0)
+            for launcher in self.launchers.values():
+                self.assertNotEqual(launcher.finish(), 0)
+                self.assertRegex(launcher.text, "launcher [12] did not hear launcher [12]")
+
+
 class DeadNetworks(DataNetworkTest):
     NODES, SPARES = 2, 0
 

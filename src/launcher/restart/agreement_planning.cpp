@@ -126,6 +126,9 @@ bool AttemptAgreement::accept_a_proposal() {
 
 void AttemptAgreement::accept(const AttemptPlan& plan) {
   plan_ = plan;
+  is_trial_ = rules_.has_fixed_ports && std::ranges::any_of(self_.unreachable, [&](int launcher) {
+                return place_in(plan, launcher) >= 0;
+              });
   self_.ballot = plan.ballot;
   self_.tag = plan.tag;
   vote_in(plan.run);
@@ -141,7 +144,15 @@ void AttemptAgreement::try_to_plan(const std::vector<const Status*>& idle, bool 
   }
   if (advice_.empty()) advised_since_ = awake_;
   advice_ = others_are_busy ? "" : prospect.advice;
-  is_in_outage_ = prospect.is_outage;
+  if (prospect.is_outage) {
+    // All who are needed live, and to give up would drop their checkpoint.
+    waiting_since_ = awake_;
+    outage_since_ = outage_since_.value_or(awake_);
+    if (rules_.has_fixed_ports && awake_ - *outage_since_ >= rules_.patience)
+      prospect.plan = prospect.trial;
+  } else {
+    outage_since_.reset();
+  }
   if (!prospect.is_loss() || others_are_busy) {
     lost_since_.reset();
   } else if (!lost_since_) {
@@ -185,11 +196,7 @@ std::vector<int> AttemptAgreement::unmet_spares() const {
 
 void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are_busy) {
   plannable_since_.reset();
-  // All who are needed live, and to give up would drop their checkpoint.
-  if (prospect.is_outage) {
-    waiting_since_ = awake_;
-    return;
-  }
+  if (prospect.is_outage) return;
   // Its own reason would now name the launcher that has just left, too.
   if (!others_are_busy && quitter_) {
     self_.is_in_doubt = quitter_->is_in_doubt;

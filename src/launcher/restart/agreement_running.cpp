@@ -49,10 +49,12 @@ void AttemptAgreement::note_reaped(Reaping reaping) {
     history.short_launcher = plan_.members.at(reaping.short_place).launcher;
   history.saw_silence = reaping.saw_silence;
   have_ranks_started_ = reaping.have_started;
-  if (!reaping.have_started) {
+  // An interface that is down fails the ranks at once, without any silence.
+  const bool is_failed_trial = is_trial_ && !reaping.have_joined;
+  if (!reaping.have_started && !is_failed_trial) {
     // Node 0 gives the start, so only it knows that no rank ran anywhere.
     if (history.place == 0) excuse_attempt();
-  } else if (reaping.have_joined || !reaping.saw_silence) {
+  } else if (!is_failed_trial && (reaping.have_joined || !reaping.saw_silence)) {
     excused_since_.reset();
   } else {
     excuse_attempt();

@@ -177,7 +177,7 @@ void AttemptAgreement::forget_prospects() {
   plannable_since_.reset();
   lost_since_.reset();
   advice_.clear();
-  is_in_outage_ = false;
+  outage_since_.reset();
   last_prospect_ = {};
 }
 

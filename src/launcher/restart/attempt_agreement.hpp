@@ -17,6 +17,8 @@ struct AttemptRules {
   int max_restarts = 0;
   Duration silence{};   ///< After this a launcher counts as absent.
   Duration patience{};  ///< How long to wait for those that an attempt needs.
+  /// Engines use the ports of --port, so a firewall may pass them and drop the launchers' probes.
+  bool has_fixed_ports = false;
 };
 
 /// What an attempt has left on this machine.
@@ -114,7 +116,7 @@ class AttemptAgreement {
   /// As in Prospect, once the obstacle has lasted for a while.
   std::string advice() const;
   /// Whether it waits out an outage of the data network, which it does without a limit.
-  bool awaits_data_network() const { return is_in_outage_; }
+  bool awaits_data_network() const { return outage_since_.has_value(); }
 
  private:
   /// Time for a launcher that is alive to be heard as it now is.
@@ -201,7 +203,8 @@ class AttemptAgreement {
   bool has_news_ = true;
   bool job_has_failed_ = false;
   bool have_ranks_started_ = false;  ///< Here, in the attempt of the history.
-  bool is_in_outage_ = false;
+  bool is_trial_ = false;            ///< The plan was accepted across a link that seemed dead.
+  std::optional<Duration> outage_since_;
   std::optional<Quitter> quitter_;
   std::string advice_;
   Prospect last_prospect_;  ///< From before any launcher gave up on this wait.

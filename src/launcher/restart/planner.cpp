@@ -144,6 +144,19 @@ std::string describe_data_network(const Launchers& idle) {
                      name_all("launcher", worst->unreachable));
 }
 
+/// Says why these launchers are missing from a plan.
+std::string describe_absence(const std::vector<int>& missing, const Launchers& idle) {
+  for (const int absent : missing) {
+    const auto misses_it = [&](const Status* each) {
+      return std::ranges::count(each->unheard, absent) > 0;
+    };
+    const auto deaf = std::ranges::find_if(idle, misses_it);
+    if (deaf != idle.end() && !std::ranges::all_of(idle, misses_it))
+      return fmt::format("launcher {} did not hear launcher {}", (*deaf)->launcher, absent);
+  }
+  return name_all("launcher", missing) + " did not come back";
+}
+
 /// What the idle launchers know together of the votes.
 class Poll {
  public:
@@ -297,8 +310,7 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   }
   if (!has_enough) {
     return obstacle(is_first ? name_all("node", missing()) + " did not join"
-                             : "no spare is left, and " + name_all("launcher", missing()) +
-                                   " did not come back");
+                             : "no spare is left, and " + describe_absence(missing(), idle));
   }
   if (!has_checkpoint)
     return obstacle("the launchers that hold the checkpoint did not reach each other");
@@ -357,6 +369,15 @@ bool ran_on_doubtful_link(const Launchers& idle) {
          std::ranges::any_of(doubted, [&](int each) { return members.contains(each); });
 }
 
+/// Whether a member reaches no other on the data network. Ranks may join around a lesser fault.
+bool has_isolated_member(const AttemptPlan& plan, const Launchers& idle) {
+  const auto is_member = [&](int launcher) { return place_in(plan, launcher) >= 0; };
+  return std::ranges::any_of(idle, [&](const Status* each) {
+    return is_member(each->launcher) &&
+           std::ranges::count_if(each->unreachable, is_member) == std::ssize(plan.members) - 1;
+  });
+}
+
 }  // namespace
 
 Prospect plan_attempt(const Launchers& idle, int places, int spares,
@@ -387,6 +408,7 @@ Prospect plan_attempt(const Launchers& idle, int places, int spares,
   if (!prospect.plan && any_has(&Status::unreachable)) {
     const Prospect mended = plan_if([](Status& each) { each.unreachable.clear(); });
     prospect.is_outage = mended.plan && mended.plan->base.exists();
+    if (prospect.is_outage && has_isolated_member(*mended.plan, idle)) prospect.trial = mended.plan;
   }
   return prospect;
 }

@@ -61,7 +61,8 @@ AttemptRules rules_for(const Launch& launch, const Settings& settings) {
           .spares = launch.seat ? launch.restarts.spare_nodes : 0,
           .max_restarts = launch.restarts.max_restarts,
           .silence = settings.silence,
-          .patience = settings.startup_timeout};
+          .patience = settings.startup_timeout,
+          .has_fixed_ports = settings.port != 0};
 }
 
 Launch at_place(Launch launch, int place) {

@@ -1,0 +1,12 @@
+# Before the first attempt, both twins may give way
+
+**Found by** an independent tester (a model), part: restarts.
+
+**How it showed.** Two launchers of one node rank were cut off, and came back together. Both exited with "another launcher has already joined", and
+the job failed for want of that node.
+
+**Cause.** Before a run, each launcher keeps the twin that it heard first, and one refusal ends a twin.
+
+**Open.** No rank has run, so nothing is lost. One more start of that launcher lets the job begin.
+
+**Test.** `restart.known_twins.Rivals`. It is a race, and showed in four runs of six.

@@ -1,0 +1,12 @@
+# Two replaced launchers that hear each other call the checkpoint lost
+
+**Found by** an independent tester (a model), part: restarts.
+
+**How it showed.** Two of four machines were cut off in turn, on one side, and their launchers were started again elsewhere. The job succeeded. The
+old two ended with "the checkpoint is lost", and not with "the job's outcome is unknown here".
+
+**Cause.** `give_up_after_loss` allows that the job may have gone on only if a whole job's launchers, or all the others, have vanished.
+
+**Open.** Only the replaced launchers' last word is wrong.
+
+**Test.** `restart.known_twins.ReplacedPairs`.
