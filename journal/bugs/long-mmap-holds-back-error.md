@@ -1,0 +1,15 @@
+# A long `mmap` holds back the error of a PE whose static variables a lane is writing
+
+**Open.** The job fails, as it must, and the launcher says that it had to end that rank.
+
+**Found by** an independent tester (a model).
+
+**How it shows.** One thread of a PE is in an `mmap` with `MAP_POPULATE`, a second maps memory too, and another PE puts to a static variable. When a third PE dies,
+the first has no error until the `mmap` ends. If that outlasts `--grace`, the launcher ends it, and its C streams are not flushed. The script fails on 0.4.1 too, but in
+another program 0.4.1 gave the error after 0.3 s.
+
+**Cause.** [The lane waits for the address space](locked-address-space-ends-job.md), and the PE for the lane, since nothing may land after its error.
+
+**Not tried.** A killed lane that has yet to get the lock copies nothing, so the PE need not wait for it. But the PE cannot tell that from a lane that is within its copy.
+
+**Test.** `known.long-mmap-holds-back-error`.
