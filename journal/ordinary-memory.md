@@ -1,7 +1,7 @@
 # Lanes take ordinary memory where it lies
 
 **Built and tested, but not in the product yet.** It is `c242124`, and reverting `4994ff0` brings it back, with its tests and its part of the manual. Work on speed
-waits until [the split verdict behind very slow ports](agreed-verdict.md#what-the-remaining-splits-were) is fixed or shown to be impossible.
+waits until each of the README's wrong answers and losses of data is fixed, or shown to be impossible or a compiler's bug.
 
 ## The problem
 

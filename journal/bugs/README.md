@@ -35,6 +35,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [last-node-blames-itself](last-node-blames-itself.md) | A node that has lost all the others in turn may blame itself |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
 | [leaver-ends-job-behind-slow-port](leaver-ends-job-behind-slow-port.md) | A member that leaves rightly ends the job, if its votes wait long for a slow port |
+| [long-mmap-holds-back-error](long-mmap-holds-back-error.md) | A long `mmap` holds back the error of a PE whose static variables a lane is writing |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | On a lossy path the error is late if dozens of small reductions are open |
 | [lost-vote-for-dropped-plan-ends-job](lost-vote-for-dropped-plan-ends-job.md) | A dead link that no call needs ends the job, after a mismatch on a dropped plan |
 | [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 255 communicators |
