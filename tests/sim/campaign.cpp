@@ -53,6 +53,7 @@ class Runner {
   explicit Runner(const Campaign& campaign)
       : campaign_(campaign),
         shared_(sizeof(Shared), MAP_SHARED),
+        expected_(suites().size() * sizeof(Expected), MAP_SHARED),
         reports_((campaign.trials.size() + 1) * sizeof(Report), MAP_SHARED) {}
 
   bool run() {
@@ -69,8 +70,12 @@ class Runner {
   struct Shared {
     std::atomic<std::size_t> next;
     std::atomic<std::uint64_t> violations;
-    std::array<std::atomic<std::uint64_t>, 64> known;  ///< By suite.
-    std::array<std::atomic<std::uint64_t>, 64> splits;
+  };
+
+  /// The failures of one suite that were expected.
+  struct Expected {
+    std::atomic<std::uint64_t> known;
+    std::atomic<std::uint64_t> splits;
   };
 
   struct Report {
@@ -125,10 +130,10 @@ class Runner {
                             suite.latest_known / 1.0s)
       return false;
     if (!campaign_.expects_known || !has_known_bugs_) return false;
-    const std::size_t index = &suite - suites().data();
+    Expected& expected = expected_.as<Expected>()[&suite - suites().data()];
     if (std::ranges::any_of(suite.known, is_in))
-      return ++shared().known.at(index) <= suite.most_known;
-    return what.starts_with("P6: ") && ++shared().splits.at(index) <= suite.most_splits;
+      return ++expected.known <= suite.most_known;
+    return what.starts_with("P6: ") && ++expected.splits <= suite.most_splits;
   }
 
   void run_trial(std::size_t trial) {
@@ -176,6 +181,7 @@ class Runner {
 
   const Campaign& campaign_;
   Pages shared_;
+  Pages expected_;
   Pages reports_;
   bool has_known_bugs_ = false;  ///< Of the schedule that this process has played last.
 };
