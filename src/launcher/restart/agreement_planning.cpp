@@ -97,16 +97,29 @@ bool AttemptAgreement::may_yet_be_excused() {
       job_has_failed_)
     return false;
   bool others_may_know = false;
-  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
-    const Status& peer = status_of(launcher);
-    others_may_know |= is_present(launcher) && peer.tag == own.tag && peer.history.tag != own.tag;
-    if (peer.history.tag != own.tag) continue;
-    own.is_excused |= peer.history.is_excused;
-    others_may_know |= is_present(launcher) && (peer.phase == LauncherPhase::running ||
-                                                peer.phase == LauncherPhase::ending);
+  for (const Member& member : last_members_) {
+    const Status& peer = status_of(member.launcher);
+    own.is_excused |= peer.history.tag == own.tag && peer.history.is_excused;
+    if (!is_gone(member) && is_present(member.launcher)) {
+      others_may_know |= peer.history.tag != own.tag || peer.phase == LauncherPhase::running ||
+                         peer.phase == LauncherPhase::ending;
+      continue;
+    }
+    // The word of node 0 may never come, and no Job can have formed without the ranks here.
+    if (!have_ranks_started_ && &member == &last_members_.front()) excuse_attempt();
+    others_may_know |= !is_gone(member) && is_heard_by_others(member);
   }
   own.is_excused |= self_.newest_ballot > own.ballot;
   return own.is_excused || others_may_know;
+}
+
+bool AttemptAgreement::is_heard_by_others(const Member& member) const {
+  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+    if (is_present(launcher) &&
+        std::ranges::count(status_of(launcher).unheard, member.launcher) == 0)
+      return true;
+  }
+  return false;
 }
 
 bool AttemptAgreement::accept_a_proposal() {

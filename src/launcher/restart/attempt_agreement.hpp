@@ -163,6 +163,7 @@ class AttemptAgreement {
   void wait_as_idle();
   void excuse_attempt();
   bool may_yet_be_excused();
+  bool is_heard_by_others(const Member& member) const;
   const Badge* outsider_at(int launcher) const;
   const Badge* overtaker() const;
   bool is_left_over() const;
