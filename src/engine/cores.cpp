@@ -19,7 +19,8 @@ CpuOrder find_cores(const CpuSet& wanted) {
                     HWLOC_TOPOLOGY_FLAG_NO_CPUKINDS | HWLOC_TOPOLOGY_FLAG_DONT_CHANGE_BINDING);
   // Reading every cache of every CPU would take most of the time.
   hwloc_topology_set_cache_types_filter(topology, HWLOC_TYPE_FILTER_KEEP_NONE);
-  checked(hwloc_topology_load(topology), "find the machine's cores");
+  // A batch system's HWLOC_XMLFILE may be for a newer hwloc, and the order only gains speed.
+  if (hwloc_topology_load(topology) < 0) return in_numerical_order(wanted);
 
   CpuOrder order{};
   hwloc_obj_t last_core = nullptr;

@@ -1,7 +1,9 @@
 #include "engine/cores.hpp"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
+#include <fstream>
 #include <set>
 
 #include "base/scope_exit.hpp"
@@ -39,6 +41,19 @@ TEST(Cores, AreOnlyThoseThatAreWantedAndExist) {
   EXPECT_EQ(order.cores, 2);
   EXPECT_EQ(std::vector(order.cpus.begin(), order.cpus.begin() + order.count),
             (std::vector<std::uint16_t>{5, 1029, 6}));
+}
+
+TEST(Cores, AreInNumericalOrderIfTheTopologyFileHasAnUnknownFormat) {
+  const std::string path = testing::TempDir() + "topology" + std::to_string(getpid()) + ".xml";
+  std::ofstream(path) << "<?xml version=\"1.0\"?>\n<topology version=\"99.0\">\n</topology>\n";
+  setenv("HWLOC_XMLFILE", path.c_str(), 1);
+  const ScopeExit restores([&] {
+    unsetenv("HWLOC_XMLFILE");
+    unlink(path.c_str());
+  });
+  const CpuOrder order = find_cores(CpuSet({6, 5}));
+  EXPECT_EQ(std::vector(order.cpus.begin(), order.cpus.begin() + order.count),
+            (std::vector<std::uint16_t>{5, 6}));
 }
 
 }  // namespace
