@@ -68,6 +68,14 @@ class PathMtu(NetworkTest):
         wait_for(lambda: self.packet_size(self.hosts[0]) > 3000, "jumbo frames")
         self.stop_job()
 
+    def test_holds_up_no_large_message_of_the_launchers_without_icmp(self):
+        self.router.run("nft 'table ip t { chain c { type filter hook forward priority 0;"
+                        " meta length gt 1280 drop; }; }'")
+        for options in ("", "--max-restarts 1"):
+            self.start_job(self.hosts, "10.0.0.2",
+                           f"--ranks-per-node 8 --startup-timeout 30s {options}", rounds=1)
+            self.finish_job()
+
 
 class CabledPair(NetworkTest):
     def setUp(self):

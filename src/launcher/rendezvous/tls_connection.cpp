@@ -21,6 +21,7 @@
 #include "landfall/error.hpp"
 #include "launcher/rendezvous/tls.hpp"
 #include "settings/interface.hpp"
+#include "shm/job_map.hpp"
 
 namespace landfall {
 namespace {
@@ -52,6 +53,14 @@ tcp::endpoint to_asio(const sockaddr_in& address) {
 
 /// Asio leaves its sockets open across exec, where ranks would inherit them.
 void keep_from_ranks(auto& socket) { ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC); }
+
+/// A path may drop large packets without ICMP, and TCP would then resend them for ever. The limit
+/// goes out with the call, and so binds the listener too.
+void use_small_segments(tcp::socket& socket) {
+  constexpr int kSegmentBytes = kSmallestMtu - 40;  // Less the headers of IP and TCP.
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_MAXSEG, &kSegmentBytes,
+               sizeof kSegmentBytes);
+}
 
 /// Decides who is let in. All connections of a launcher share one.
 struct Gate {
@@ -172,6 +181,7 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
     plain().close(error);
     if (plain().open(tcp::v4(), error)) return end(error);
     keep_from_ranks(plain());
+    use_small_segments(plain());
     // No authority is trusted, so a listener that shows a certificate in place of the key fails.
     tls_.set_verify_mode(asio::ssl::verify_peer);
     // A caller's port may be one that a listener is about to ask for.
