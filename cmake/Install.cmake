@@ -22,7 +22,8 @@ add_executable(Landfall::cli ALIAS landfall_cli)
 
 landfall_install(${CMAKE_INSTALL_LIBDIR} EXPORT Landfall
                  TARGETS landfall landfall_fortran landfall_mpi landfall_shmem)
-landfall_install(${CMAKE_INSTALL_LIBDIR}/landfall TARGETS landfall-engine ${LANDFALL_MPI_BACKENDS})
+landfall_install(${CMAKE_INSTALL_LIBDIR}/landfall
+                 TARGETS landfall-engine landfall-writer ${LANDFALL_MPI_BACKENDS})
 landfall_install(${CMAKE_INSTALL_BINDIR} EXPORT Landfall TARGETS landfall_cli)
 landfall_install(${CMAKE_INSTALL_BINDIR} TARGETS landfall-bench brinewave)
 

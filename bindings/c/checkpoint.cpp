@@ -49,6 +49,26 @@ lf_status lf_saved_sizes(lf_job* job, size_t* bytes, size_t room, size_t* count)
   });
 }
 
+lf_status lf_step_on_disk(lf_job* job, uint64_t* step, bool* found) {
+  return guarded([&] {
+    required(step, "step");
+    const auto newest = unwrap(job).step_on_disk();
+    *step = newest.value_or(*step);
+    if (found != nullptr) *found = newest.has_value();
+  });
+}
+
+lf_status lf_wait_for_disk(lf_job* job, bool* on_disk) {
+  return guarded([&] {
+    required(on_disk, "on_disk");
+    *on_disk = unwrap(job).wait_for_disk();
+  });
+}
+
+lf_status lf_mark_unfinished(lf_job* job) {
+  return guarded([&] { unwrap(job).mark_unfinished(); });
+}
+
 lf_status lf_before_checkpoint(lf_job* job, int (*hook)(void* context), void* context,
                                uint64_t* id) {
   return guarded([&] {

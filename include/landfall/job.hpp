@@ -242,6 +242,16 @@ class LANDFALL_API Job {
   /// restore() would take. Empty if there has been none.
   PlainVector<std::size_t> saved_sizes();
 
+  /// Collective over the world, and does not wait for the disk. The step of the newest checkpoint
+  /// in LANDFALL_CHECKPOINT_DIR that would survive a loss of power, as far as is known yet.
+  std::optional<std::uint64_t> step_on_disk();
+  /// Collective over the world. Returns true once the last checkpoint is on disk. Returns false if
+  /// there is no checkpoint or no folder, or if the disk fails or stalls, which is then printed.
+  bool wait_for_disk();
+  /// For a program that stops early. The run does not count as finished when the job leaves, so the
+  /// next one goes on from its checkpoint on disk. All ranks call it.
+  void mark_unfinished();
+
   /// Throws the error that ended the job, if one has. For loops that poll without other calls.
   void check() const;
   /// A waiting call runs `hook` every few milliseconds, so that another library can progress.

@@ -124,6 +124,15 @@ LANDFALL_API lf_status lf_restore(lf_job* job, uint64_t* step, const lf_array* a
  * It fills at most `room` entries, and leaves the others as they are. `count`, which may be null,
  * gets the number of saved arrays, or 0 if there has been no checkpoint. */
 LANDFALL_API lf_status lf_saved_sizes(lf_job* job, size_t* bytes, size_t room, size_t* count);
+/** Gives the step of the newest checkpoint in LANDFALL_CHECKPOINT_DIR that would survive a loss of
+ * power. It does not wait for the disk. If there is none, `step` stays. `found` may be null. */
+LANDFALL_API lf_status lf_step_on_disk(lf_job* job, uint64_t* step, bool* found);
+/** Waits until the last checkpoint is on disk. `on_disk` is false if there is no checkpoint or no
+ * folder, or if the disk fails or stalls, which is then printed. */
+LANDFALL_API lf_status lf_wait_for_disk(lf_job* job, bool* on_disk);
+/** For a program that stops early. The run does not count as finished at lf_leave, so the next one
+ * goes on from its checkpoint on disk. All ranks call it. */
+LANDFALL_API lf_status lf_mark_unfinished(lf_job* job);
 /** Each checkpoint first runs the hooks, on its own thread and in the order of their adding. They
  * flush what the library cannot know, such as a NetCDF file. One that returns anything but 0 aborts
  * the job, and no rank gets that checkpoint. A hook may make any call but lf_checkpoint. `id` may

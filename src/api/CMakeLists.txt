@@ -10,6 +10,6 @@ target_compile_features(landfall PRIVATE cxx_std_20
 target_link_libraries(landfall PRIVATE landfall_bootstrap landfall_runtime)
 # Nothing in the library calls to_string(Code), but its users do.
 target_sources(landfall PRIVATE ../base/error.cpp)
-add_dependencies(landfall landfall-engine)
+add_dependencies(landfall landfall-engine landfall-writer)
 target_sources(landfall PRIVATE checkpoint.cpp)
 target_link_libraries(landfall PRIVATE landfall_checkpoint)

@@ -95,6 +95,23 @@ PlainVector<std::size_t> Job::saved_sizes() {
       [&] { return prepare(*this, world, Operation::saved_sizes, Arrays()).saved_sizes(); });
 }
 
+std::optional<std::uint64_t> Job::step_on_disk() {
+  Team::State& world = *world_.state_;
+  return world.run_whole(
+      [&] { return prepare(*this, world, Operation::step_on_disk, Arrays()).step_on_disk(); });
+}
+
+bool Job::wait_for_disk() {
+  Team::State& world = *world_.state_;
+  return world.run_whole(
+      [&] { return prepare(*this, world, Operation::wait_for_disk, Arrays()).wait_for_disk(); });
+}
+
+void Job::mark_unfinished() {
+  const Session::Call call(*session_);
+  session_->registration->mark_unfinished();
+}
+
 std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::byte>> arrays) {
   Team::State& world = *world_.state_;
   return world.run_whole(

@@ -8,7 +8,7 @@
 #include "api/team_state.hpp"
 #include "api/unwinding.hpp"
 #include "base/log.hpp"
-#include "checkpoint/registration.hpp"
+#include "checkpoint/checkpoints.hpp"
 
 namespace landfall {
 namespace {
@@ -58,6 +58,7 @@ Job::~Job() {
   const ScopeExit frees([&] {
     session_->checkpoint_hooks.clear();  // A hook may own a buffer, and so the session.
     Session::Call(*session_, Session::Call::Finishing{}).release_port();
+    if (session_->checkpoints) session_->checkpoints->end(false);
     // After a failure the engine stays a while, to pass on the verdict.
     if (session_->has_fixed_ports()) session_->await_engine_exit();
   });
@@ -108,6 +109,7 @@ void Job::leave() {
   call.await_unlocked([&] {
     session_->await_engine_exit();
     call.timeline().finish();
+    if (session_->checkpoints) session_->checkpoints->end(true);
   });
   call.release_port();
 }

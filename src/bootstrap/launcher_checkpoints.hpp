@@ -44,6 +44,9 @@ inline constexpr const char* kJobLeftRequest = "job left";
 /// Fields: kind, rank, the rank whose lack of memory has just failed a call on all.
 inline constexpr const char* kShortageRequest = "shortage";
 
+/// Fields: kind, rank, why it may not use --checkpoint-dir. No restart would change that.
+inline constexpr const char* kFolderRefusedRequest = "folder refused";
+
 /// What rank 0 may have read of its input, in the launcher's terms. Other ranks are given zeroes.
 /// It goes with each checkpoint, since the launchers' own news of it may be lost.
 using InputMark = std::array<std::uint64_t, 2>;
@@ -51,8 +54,8 @@ using InputMark = std::array<std::uint64_t, 2>;
 /// Fields: kind, rank, job, its name. Before a Job's first checkpoint. A socket is attached, for
 /// kHeldAnswer, or for kRefusalAnswer if another Job has the name.
 inline constexpr const char* kClaimRequest = "claim";
-/// Fields: kind, rank. A socket is attached, for the highest sequence that has been stored and an
-/// InputMark.
+/// Fields: kind, rank. A socket is attached, for the highest sequence that has been stored, an
+/// InputMark, and the launchers' numbers for the run and the attempt.
 inline constexpr const char* kNewestRequest = "newest";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";

@@ -76,6 +76,11 @@ Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registrat
   }
   launched_as_[job.rank()] = registration.rank();
   take_maxima(job, launched_as_);
+  if (registration.checkpoint_dir().empty()) return;
+  disk_.emplace(job, memory, registration, holder_, [this](const std::function<void()>& work) {
+    attempt(work);
+    agree(0);
+  });
 }
 
 void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
@@ -86,6 +91,11 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
         fmt::format("checkpoint: this job has {} of the launcher's {} ranks", job_.size(), ranks));
   }
   const CheckpointPiece own{.rank = job_.rank(), .bytes = sealed_size(arrays)};
+  if (disk_) {
+    disk_->open(DiskCopies::Purpose::save);
+    disk_->forget_loaded();
+  }
+  vacate_spare();
   Room& room = spare();
   // First, since a restart may use a piece as soon as its keeper has it.
   holder_.flush();
@@ -105,6 +115,21 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   pieces.push_back(place(own, room.own));
   std::ranges::for_each(pieces, take_off_seal);
   commit({step, std::move(pieces)});
+}
+
+void Checkpoints::vacate_spare() {
+  if (disk_) disk_->vacate(spare().own, std::exchange(spare().sequence, 0));
+}
+
+std::optional<std::uint64_t> Checkpoints::step_on_disk() {
+  return disk_ ? disk_->step_on_disk() : std::nullopt;
+}
+
+bool Checkpoints::wait_for_disk() { return disk_ && confirmed_ && disk_->wait(*confirmed_); }
+
+void Checkpoints::end(bool has_left) noexcept {
+  // A Job that could not restore the run's checkpoint has not finished that run.
+  if (disk_) disk_->end(has_left && confirmed_ && !registration_.is_unfinished());
 }
 
 void Checkpoints::catch_up() {
@@ -169,8 +194,11 @@ void Checkpoints::commit(Offer checkpoint) {
   for (auto& [piece, file] : checkpoint.pieces) piece.launched_as = launched_as_[piece.rank];
   ++progress_.sequence;
   holder_.store(progress_, checkpoint.step, checkpoint.pieces);
+  if (disk_) disk_->store(progress_.sequence, checkpoint);
   job_.world().barrier();
+  if (disk_) disk_->confirm(progress_.sequence);
   holder_.confirm(progress_.sequence);
+  spare().sequence = progress_.sequence;
   confirmed_ = std::move(checkpoint);
   spare_ = 1 - spare_;
 }
@@ -183,7 +211,7 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
   // An earlier attempt's copies stay as they lie, if they are intact and where they belong: new
   // memory costs more than all the rest. This attempt's must leave their room to the next
   // checkpoint.
-  const bool may_stay = !confirmed_;
+  const bool may_stay = !confirmed_ && !(disk_ && disk_->has_loaded());
   const int ranks = job_.size();
   Offer rebuilt{offer->step, {}};
   std::vector<std::int32_t> is_missing(2 * ranks);
@@ -243,11 +271,14 @@ std::vector<std::size_t> Checkpoints::saved_sizes() {
 }
 
 std::optional<Offer> Checkpoints::agree_on_offer() {
+  vacate_spare();
   spare().is_laid_out = false;  // Missing pieces pass through it.
   std::optional<Offer> offer;
   catch_up();
   attempt([&] { offer = find_offer(); });
   agree(offer ? std::optional(offer->step) : std::nullopt);
+  if (disk_ && !offer) return disk_->load();
+  if (disk_) disk_->open(DiskCopies::Purpose::resume_from_memory);
   return offer;
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "checkpoint/area.hpp"
+#include "checkpoint/disk_copies.hpp"
 #include "checkpoint/holder.hpp"
 #include "checkpoint/image.hpp"
 #include "landfall/job.hpp"
@@ -21,6 +22,10 @@ class Checkpoints {
   void save(std::uint64_t step, ConstArrays arrays);
   std::optional<std::uint64_t> restore(Arrays arrays);
   std::vector<std::size_t> saved_sizes();
+  std::optional<std::uint64_t> step_on_disk();
+  bool wait_for_disk();
+  /// Not collective. Once the job is over, waits for the last checkpoint to reach the disk.
+  void end(bool has_left) noexcept;
 
  private:
   /// Room for one checkpoint.
@@ -32,10 +37,13 @@ class Checkpoints {
     std::vector<CheckpointPiece> theirs;  ///< What `kept` has room for, while `is_laid_out`.
     /// While this holds on all ranks, and none changes its size, nobody needs to announce a piece.
     bool is_laid_out = false;
+    std::uint64_t sequence = 0;  ///< Of the checkpoint in `own`, until the next one is begun.
   };
 
   Room& spare() { return rooms_[spare_]; }
 
+  /// Before anything changes the spare room.
+  void vacate_spare();
   /// Asks the launcher for `progress_`. An agree() must follow.
   void catch_up();
   std::optional<Offer> agree_on_offer();
@@ -68,6 +76,7 @@ class Checkpoints {
   LongWork::Check check_ = [this] { job_.check(); };
   const Registration& registration_;
   Holder holder_;
+  std::optional<DiskCopies> disk_;
   int keeper_ = -1;
   std::vector<int> wards_;                 ///< The ranks whose keeper this is.
   std::vector<std::int32_t> launched_as_;  ///< As in CheckpointPiece, by rank.

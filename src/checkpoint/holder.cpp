@@ -25,8 +25,14 @@ Holder::Holder(Job& job, const Registration& registration)
       socket_(registration.socket()) {
   const std::uint64_t mine = hash_text(registration.name());
   // The largest of a value and of its complement give its range.
-  std::array range{mine, ~mine};
+  const std::uint64_t has_folder = registration.checkpoint_dir().empty() ? 0 : 1;
+  std::array range{mine, ~mine, has_folder, ~has_folder};
   job.world().allreduce(range, Reduction::max);
+  if (range[2] != ~range[3]) {
+    throw Error(
+        Code::mismatch,
+        "only some of the ranks have LANDFALL_CHECKPOINT_DIR: give it to all, as with `mpirun -x`");
+  }
   if (range[0] == ~range[1]) return;
   throw Error(Code::mismatch,
               fmt::format("the ranks disagree on the job's name, which is '{}' here: give set_name "
@@ -88,7 +94,7 @@ Packet Holder::receive(const Fd& answers) const {
 }
 
 void Holder::flush() const {
-  if (socket_ < 0) return;
+  if (socket_ < 0 && registration_.checkpoint_dir().empty()) return;
   // The buffer is gone, so no later checkpoint could be whole. A restart writes it again.
   if (const auto loss = flush_output()) give_up("its checkpoint " + *loss);
 }
@@ -106,6 +112,12 @@ AttemptProgress Holder::progress() const {
   const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
   const auto number = [&](int field) { return parse_count(answer.at(field), 0, UINT64_MAX); };
   return {number(0), {number(1), number(2)}};
+}
+
+std::array<std::uint64_t, 2> Holder::run_and_attempt() const {
+  if (socket_ < 0) return {};
+  const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
+  return {parse_count(answer.at(3), 0, UINT64_MAX), parse_count(answer.at(4), 0, UINT64_MAX)};
 }
 
 void Holder::store(const AttemptProgress& progress, std::uint64_t step,

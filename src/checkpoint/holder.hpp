@@ -28,7 +28,8 @@ struct AttemptProgress {
 /// none, and the calls do nothing.
 class Holder {
  public:
-  /// Collective. Throws Error(Code::mismatch) unless all ranks give the Job the same name.
+  /// Collective. Throws Error(Code::mismatch) unless all ranks give the Job the same name, and all
+  /// or none have a --checkpoint-dir.
   Holder(Job& job, const Registration& registration);
 
   /// How many ranks the launcher's checkpoints have, if there is a launcher.
@@ -39,6 +40,9 @@ class Holder {
   /// Before each checkpoint. Throws Error(Code::mismatch) if another Job has this one's name.
   void claim();
   AttemptProgress progress() const;
+  /// Both are 0 if the job cannot restart.
+  std::array<std::uint64_t, 2> run_and_attempt() const;
+  void note_refusal(const std::string& reason) const { tell(kFolderRefusedRequest, {reason}); }
   /// Returns once the launcher holds the pieces.
   void store(const AttemptProgress& progress, std::uint64_t step,
              const std::vector<HeldPiece>& pieces) const;

@@ -1,14 +1,16 @@
 #include "checkpoint/image.hpp"
 
 #include <fmt/format.h>
-#include <isa-l/crc64.h>
 
 #include <algorithm>
 
 #include "base/copy.hpp"
+#include "checkpoint/disk/format.hpp"
 
 namespace landfall {
 namespace {
+
+using disk::checksum_of;
 
 /// The checksum brings this much into the cache, where the copy finds it.
 constexpr std::size_t kSlice = 64 << 10;
@@ -37,11 +39,6 @@ std::uint64_t sealed_size(ConstArrays arrays) {
   std::uint64_t size = header_size(arrays.size()) + sizeof(CheckpointPiece::checksum);
   for (const Bytes array : arrays) size += array.size();
   return size;
-}
-
-std::uint64_t checksum_of(Bytes image, std::uint64_t so_far) {
-  return crc64_ecma_refl(so_far, reinterpret_cast<const unsigned char*>(image.data()),
-                         image.size());
 }
 
 void write_sealed_image(ConstArrays arrays, std::span<std::byte> image,

@@ -8,6 +8,7 @@
 #include "bootstrap/launcher_checkpoints.hpp"
 
 // A rank's arrays as one run of bytes: their number, their sizes, and then each in turn.
+// Images go to disk as they are, so docs/checkpoint-format.md fixes this layout.
 // A sealed image ends with its checksum, which so needs no collective of its own.
 
 namespace landfall {
@@ -20,7 +21,6 @@ void write_sealed_image(ConstArrays arrays, std::span<std::byte> image,
                         const LongWork::Check& check);
 /// Makes a piece that is a sealed image describe the image and its checksum.
 void take_off_seal(HeldPiece& sealed);
-std::uint64_t checksum_of(Bytes image, std::uint64_t so_far = 0);
 
 /// Whether the piece can be read, and is as it was written.
 bool is_intact(const HeldPiece& image, const LongWork::Check& check);

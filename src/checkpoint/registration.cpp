@@ -27,9 +27,9 @@ int number_from(const char* variable) {
   return static_cast<int>(parse_count(environment_value(variable).value_or(""), 0, INT_MAX));
 }
 
-std::uint64_t hash_own_command() {
+std::string read_own_command() {
   std::ifstream file(own_command_line());
-  return hash_text(std::string(std::istreambuf_iterator<char>(file), {}));
+  return {std::istreambuf_iterator<char>(file), {}};
 }
 
 /// A file's name, and what stays when it is renamed. Its number alone may pass to a new file.
@@ -92,17 +92,28 @@ std::string describe_folder() {
   return describe_file(std::filesystem::current_path(ignored));
 }
 
-std::string describe_input() {
+std::string find_input_file() {
   std::error_code ignored;
   // A pipe has a new name in each attempt, and so has the nameless file of a here-document.
   const std::filesystem::path input =
       std::filesystem::read_symlink("/proc/thread-self/fd/0", ignored);
-  return std::filesystem::is_regular_file(input, ignored) ? describe_file(input) : "";
+  return std::filesystem::is_regular_file(input, ignored) ? input : "";
+}
+
+disk::Identity describe_self() {
+  constexpr std::size_t kLongestCommand = 1000;  // It is only for people to read.
+  std::string command = read_own_command().substr(0, kLongestCommand);
+  const std::string program = std::filesystem::path(command.c_str()).filename();
+  if (!command.empty()) command.pop_back();
+  std::ranges::replace(command, '\0', ' ');
+  std::error_code ignored;
+  return {"", 0, program, 0, command, std::filesystem::current_path(ignored), find_input_file()};
 }
 
 }  // namespace
 
-Registration::Registration(const Bootstrap& bootstrap) {
+Registration::Registration(const Bootstrap& bootstrap)
+    : command_(hash_of(bootstrap.rank(), hash_text(read_own_command()))) {
   const auto link = environment_value(kLinkVariable);
   if (!link) return;
   can_restart_ = environment_value(kRestartsVariable).has_value();
@@ -115,8 +126,8 @@ Registration::Registration(const Bootstrap& bootstrap) {
     return;
   }
   has_all_ranks_ = bootstrap.size() == ranks_;
-  command_ = hash_of(bootstrap.rank(), hash_own_command());
-  if (can_restart_) surroundings_ = pack({describe_program(), describe_folder(), describe_input()});
+  if (can_restart_)
+    surroundings_ = pack({describe_program(), describe_folder(), describe_file(find_input_file())});
   tell(kJobFormsRequest, {});
 }
 
@@ -127,7 +138,12 @@ Registration::Shares Registration::shares() const {
 }
 
 void Registration::joined(const Shares& sums) {
-  name_ = settings_from_environment().job;
+  const Settings settings = settings_from_environment();
+  name_ = settings.job;
+  id_ = sums[1];
+  checkpoint_dir_ = settings.checkpoint_dir;
+  if (!checkpoint_dir_.empty()) identity_ = describe_self();
+  identity_.commands = sums[0];
   if (has_all_ranks_) job_ = std::to_string(sums[1]);
   tell(kJobJoinedRequest, {job_, std::to_string(sums[0])});
 }

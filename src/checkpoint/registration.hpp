@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "bootstrap/fields.hpp"
+#include "checkpoint/disk/format.hpp"
 #include "landfall/bootstrap.hpp"
 
 namespace landfall {
@@ -37,6 +38,20 @@ class Registration {
   /// What members of an ensemble often differ in, packed: the program, the folder, any input file.
   const std::string& surroundings() const { return surroundings_; }
 
+  /// Whether `landfall run` has started this rank.
+  bool has_launcher() const { return socket_ >= 0; }
+  /// Drawn by all ranks together.
+  std::uint64_t id() const { return id_; }
+  // These two are as they were when the Job formed, since a program may change its folder.
+  /// Absolute, or empty.
+  const std::string& checkpoint_dir() const { return checkpoint_dir_; }
+  /// Without the name and the ranks.
+  const disk::Identity& identity() const { return identity_; }
+
+  /// The program has said that its run is to go on after this Job.
+  bool is_unfinished() const { return is_unfinished_; }
+  void mark_unfinished() { is_unfinished_ = true; }
+
   static std::string pack_request(const char* kind, Fields arguments);
 
  private:
@@ -52,6 +67,10 @@ class Registration {
   std::string job_;
   std::string name_;
   std::string surroundings_;
+  std::uint64_t id_ = 0;
+  std::string checkpoint_dir_;
+  disk::Identity identity_;
+  bool is_unfinished_ = false;
 };
 
 }  // namespace landfall

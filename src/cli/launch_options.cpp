@@ -126,6 +126,9 @@ Launch make_launch(const LaunchOptions& options, std::vector<std::string> comman
         "and one could get another's checkpoint. Set it for each program, as in: "
         "landfall run ... -- env LANDFALL_JOB=sea ./model");
   }
+  // A script may change its folder before it starts the program.
+  if (const std::string folder = settings_from_environment().checkpoint_dir; !folder.empty())
+    ::setenv("LANDFALL_CHECKPOINT_DIR", folder.c_str(), 1);
   std::optional<Seat> seat;
   if (options.node_rank)
     seat = Seat{*options.node_rank, options.rendezvous, choose_run_id(options)};

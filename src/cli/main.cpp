@@ -6,6 +6,7 @@
 
 #include "base/log.hpp"
 #include "bench/options.hpp"
+#include "cli/checkpoints.hpp"
 #include "cli/doctor.hpp"
 #include "cli/launch_options.hpp"
 #include "cli/summary.hpp"
@@ -23,6 +24,7 @@ constexpr const char* kExamples = R"(Examples:
   landfall run --nodes 4 --ranks-per-node 8 -- ./model
   landfall bench alltoall --nodes 4 --ranks-per-node 8 --block 8KiB
   landfall summary timeline.json
+  landfall checkpoints /scratch/forecast
   landfall doctor
 
 `landfall COMMAND --help` lists a command's options.)";
@@ -105,6 +107,19 @@ int dispatch(int argc, char** argv) {
   summary->add_option("FILE", timelines, "What --timeline wrote, one from each machine")
       ->required();
 
+  std::string folder;
+  std::string new_name;
+  bool as_json = false;
+  CLI::App* checkpoints =
+      app.add_subcommand("checkpoints", "List the checkpoints in a folder, and verify every byte");
+  checkpoints->add_option("DIR", folder, "What --checkpoint-dir named")->required();
+  auto* json = checkpoints->add_flag("--json", as_json, "Print one line of JSON");
+  auto* resume = checkpoints->add_option(
+      "--resume-as", new_name,
+      "Let a job with LANDFALL_JOB=NAME go on from them, though their run has finished, or had no "
+      "name and another command line");
+  resume->type_name("NAME")->excludes(json);
+
   char** const end = argv + argc;
   char** const dashes = std::find(argv, end, std::string_view("--"));
   try {
@@ -118,6 +133,8 @@ int dispatch(int argc, char** argv) {
   if (dashes != end) throw Error(Code::invalid_argument, "only `landfall run` takes a program");
   if (*bench) return run_bench(options, bench_options);
   if (*doctor) return run_doctor();
+  if (*resume) return resume_as(folder, new_name);
+  if (*checkpoints) return run_checkpoints(folder, as_json);
   if (*summary) return run_summary(timelines);
   std::fputs(app.help().c_str(), stderr);
   return kUsageStatus;

@@ -4,7 +4,7 @@ find_path(ASIO_INCLUDE_DIR asio.hpp REQUIRED)
 # The part that owns no socket, process or clock, which the simulator runs too.
 add_library(landfall_attempts STATIC
   layout.cpp run_id.cpp
-  restart/ledger.cpp restart/ownership.cpp
+  restart/fallback.cpp restart/ledger.cpp restart/ownership.cpp
   restart/agreement_planning.cpp restart/agreement_running.cpp restart/agreement_runs.cpp
   restart/attempt_agreement.cpp restart/planner.cpp restart/roll.cpp restart/status.cpp)
 target_link_libraries(landfall_attempts PUBLIC landfall_bootstrap

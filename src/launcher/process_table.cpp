@@ -35,6 +35,7 @@ ProcessTable::ProcessTable() {
     pid_t parent = 0;
     if (!(std::istringstream(line.substr(line.rfind(')') + 1)) >> state >> parent)) continue;
     process.stopped = state == 'T';
+    process.name = line.substr(0, line.rfind(')')).substr(line.find('(') + 1);
     by_pid_.emplace(process.pid, process);
     by_parent_.emplace(parent, process);
   }

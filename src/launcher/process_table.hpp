@@ -15,6 +15,7 @@ namespace landfall {
 struct Process {
   pid_t pid = 0;
   bool stopped = false;  ///< By a signal, and not by a debugger.
+  std::string name{};
 };
 
 /// How long a process may take to die of SIGKILL. One that waits for a dead file server never does.

@@ -8,6 +8,7 @@
 #include "base/clock.hpp"
 #include "base/engine_exit.hpp"
 #include "base/log.hpp"
+#include "checkpoint/disk/writer_link.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -42,6 +43,13 @@ Duration time_for_survivors(const Settings& settings) {
 
 bool any_stopped(const std::vector<Process>& processes) {
   return std::ranges::any_of(processes, &Process::stopped);
+}
+
+/// They write the last checkpoint to --checkpoint-dir once the ranks are gone.
+std::vector<Process> find_writers(const ProcessTable& table) {
+  std::vector<Process> found = table.family(::getpid());
+  std::erase_if(found, [](const Process& each) { return each.name != disk::kWriterName; });
+  return found;
 }
 
 }  // namespace
@@ -84,20 +92,28 @@ void Supervisor::excuse_own_pause(Time now) {
   gather_.excuse(pause);
   rendezvous_.excuse(pause);
   put_off(end_of_grace_, pause);
+  put_off(writers_until_, pause);
 }
 
 void Supervisor::advance(Time now) {
   excuse_own_pause(now);
   reap(now);
   gather_.advance(now);
+  if (now >= next_kill_ && awaits_writers(now)) next_kill_ = now + kKillInterval;
   if (now >= next_kill_) kill_everything(now);
   if (!hung_up_) talk(now);
   if (!ranks_are_gone()) return;
   if (!std::exchange(has_only_leftovers_, true)) {
     next_sweep_ = now;
     next_kill_ = now + kLeftoverGrace;
+    writers_until_ = now + settings_.grace;
   }
   end_leftovers(now);
+}
+
+bool Supervisor::awaits_writers(Time now) const {
+  return now < std::min(writers_until_, interrupted_at_ == kNever ? kNever : end_of_grace_) &&
+         !find_writers(ProcessTable()).empty();
 }
 
 void Supervisor::talk(Time now) {
@@ -182,6 +198,8 @@ void Supervisor::handle_signal(const ReceivedSignal& signal, Time now) {
 
 void Supervisor::pass_on(const ReceivedSignal& signal) const {
   const ProcessTable table;
+  // A run that ends in good order because of the signal has not finished.
+  for (const Process& writer : find_writers(table)) ::kill(writer.pid, signal.number);
   for (const auto& [pid, rank] : running_) {
     // A shell around the program would die of the signal, and not pass it on.
     const pid_t joined = gather_.joined_process(rank.number);

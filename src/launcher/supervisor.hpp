@@ -51,6 +51,7 @@ class Supervisor {
 
   bool ranks_are_gone() const { return started_ ? running_.empty() : outcome_.failed(); }
   void excuse_own_pause(Time now);
+  bool awaits_writers(Time now) const;
   void talk(Time now);
   void handle(const Fields& message);
   void start_ranks(const std::string& route);
@@ -85,10 +86,11 @@ class Supervisor {
   Time lost_since_ = kNever;  ///< Every look since has found the job lost.
   Time next_look_ = kNever;
   Time interrupted_at_ = kNever;
-  Time next_sweep_ = kNever;    ///< For ranks that cannot handle an error anyway.
-  Time end_of_grace_ = kNever;  ///< For all ranks.
-  Time next_kill_ = kNever;     ///< For every process that is left.
-  Time give_up_at_ = kNever;    ///< On those that SIGKILL does not end.
+  Time next_sweep_ = kNever;     ///< For ranks that cannot handle an error anyway.
+  Time end_of_grace_ = kNever;   ///< For all ranks.
+  Time next_kill_ = kNever;      ///< For every process that is left.
+  Time writers_until_ = kNever;  ///< Until then, that waits for the last checkpoint.
+  Time give_up_at_ = kNever;     ///< On those that SIGKILL does not end.
 };
 
 }  // namespace landfall

@@ -24,20 +24,21 @@ constexpr Duration kJoinLimit = std::chrono::seconds(20);
 /// Loopback passes a train whole, and seven datagrams of this size fill one.
 constexpr int kLoopbackMtu = 9372;
 
-std::string find_engine() {
+std::filesystem::path find_helpers() {
   Dl_info library{};
-  dladdr(reinterpret_cast<const void*>(&find_engine), &library);
+  dladdr(reinterpret_cast<const void*>(&find_helpers), &library);
   std::error_code ignored;  // Starting it will fail with a better message.
-  return std::filesystem::canonical(library.dli_fname, ignored).parent_path() /
-         "landfall/landfall-engine";
+  return std::filesystem::canonical(library.dli_fname, ignored).parent_path() / "landfall";
 }
 
 /// Found on loading, since the library's own path may be relative to a folder that the program
 /// leaves.
-const std::string kEnginePath = find_engine();
+const std::filesystem::path kHelperFolder = find_helpers();
 
-/// Gives the engine `fds` from kSegmentFd on, stderr, and no other descriptor.
-void start_process(const std::vector<int>& fds) {
+}  // namespace
+
+void start_helper(std::string_view name, std::vector<std::string> words,
+                  const std::vector<int>& fds) {
   posix_spawn_file_actions_t actions{};
   posix_spawn_file_actions_init(&actions);
   const int end = kSegmentFd + static_cast<int>(fds.size());
@@ -51,9 +52,11 @@ void start_process(const std::vector<int>& fds) {
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
 
-  std::string path = kEnginePath;
+  std::string path = kHelperFolder / name;
   std::string version = std::string(own_version());
-  const std::array<char*, 3> arguments = {path.data(), version.data(), nullptr};
+  std::vector<char*> arguments = {path.data(), version.data()};
+  for (std::string& word : words) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
   pid_t child = 0;
   const int error = posix_spawn(&child, path.c_str(), &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
@@ -67,6 +70,8 @@ void start_process(const std::vector<int>& fds) {
         fmt::format("{} is of another version than this library, which has {}", path, version));
   }
 }
+
+namespace {
 
 /// A verdict's floods come in bursts that no credit limits, and only after a fault take any memory.
 constexpr std::uint64_t kLeastControlBuffer = 4 << 20;
@@ -176,7 +181,7 @@ void EngineStart::spawn(int node, const std::vector<Announcement>& nodes,
   std::ranges::copy(rank_ports, mapped.config().rank_ports.begin());
   std::vector<int> fds = {segment.get(), listener_.get()};
   for (const Fd& each : sockets_) fds.push_back(each.get());
-  start_process(fds);
+  start_helper("landfall-engine", {}, fds);
 }
 
 void EngineStart::configure(EngineConfig& config, int node,

@@ -21,6 +21,11 @@ struct Announcement {
 
 Duration join_limit(const Settings& settings, const std::vector<Announcement>& nodes);
 
+/// Starts a program that lies beside the engine, with the library's version and `words` as its
+/// arguments. It gets `fds` from 3 on, stderr, and no other descriptor.
+void start_helper(std::string_view name, std::vector<std::string> words,
+                  const std::vector<int>& fds);
+
 struct BoundSocket {
   Fd socket;
   std::uint16_t port = 0;  ///< In network byte order.

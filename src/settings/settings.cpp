@@ -6,6 +6,7 @@
 #include <array>
 #include <climits>
 #include <cstdlib>
+#include <filesystem>
 
 #include "landfall/error.hpp"
 #include "settings/profiles.hpp"
@@ -40,6 +41,14 @@ Driver parse_driver(Text text) {
   if (text == "lanes") return Driver::lanes;
   if (text == "ranks") return Driver::ranks;
   throw Error(Code::invalid_argument, fmt::format("'{}' is neither lanes nor ranks", text));
+}
+
+std::string parse_folder(Text text) {
+  std::error_code error;
+  // Without a final slash.
+  const auto folder = (std::filesystem::absolute(text, error) / "").parent_path();
+  if (!error) return folder;
+  throw Error(Code::invalid_argument, fmt::format("'{}' names no folder", text));
 }
 
 constexpr auto kSpecs = std::to_array<SettingSpec>({
@@ -94,6 +103,9 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
      [](Settings& s, Text text) { s.socket_buffer_bytes = size_between(text, "4KiB", "1GiB"); }},
     {"LANDFALL_TIMELINE", "--timeline", "FILE", "", "Write a timeline of the steps to this file",
      [](Settings& s, Text text) { s.timeline = text; }},
+    {"LANDFALL_CHECKPOINT_DIR", "--checkpoint-dir", "DIR", "",
+     "Also keep checkpoints in this folder, which all nodes share, and go on from the newest there",
+     [](Settings& s, Text text) { s.checkpoint_dir = parse_folder(text); }},
     {"LANDFALL_JOB", nullptr, "NAME", "",
      "The name that a job's checkpoints belong to; each job of a script needs its own",
      [](Settings& s, Text text) { s.job = parse_job_name(text); }},

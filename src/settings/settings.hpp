@@ -33,7 +33,8 @@ struct Settings {
   std::uint64_t socket_buffer_bytes = 0;  ///< SOCKET_BUFFER: what to ask for.
   std::string timeline;                   ///< TIMELINE: a file's path.
   std::string job;                        ///< JOB: the name that its checkpoints belong to.
-  Duration grace{};                       ///< GRACE: only `landfall run` uses it.
+  std::string checkpoint_dir;             ///< CHECKPOINT_DIR, made absolute.
+  Duration grace{};                       ///< GRACE
   int restarts = 0;                       ///< RESTARTS
   int node = -1;  ///< NODE: ranks of one machine share an engine only if this is equal.
   std::vector<std::string> unknown_variables;

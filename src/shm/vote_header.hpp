@@ -21,6 +21,8 @@ enum class Operation : std::uint8_t {
   checkpoint,
   restore,
   saved_sizes,
+  step_on_disk,
+  wait_for_disk,
 };
 
 constexpr Operation operation_of(Pattern pattern) { return static_cast<Operation>(pattern); }

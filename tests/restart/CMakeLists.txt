@@ -132,6 +132,15 @@ if(LANDFALL_FORTRAN)
 endif()
 add_restart_tests(hooks Cxx ${languages})
 add_restart_tests(versions Versions)
+add_restart_tests(disk Resuming Owners Rivals Damage)
+# A sanitizer's runtime must come before any preloaded library.
+add_library(failing_disk MODULE failing_disk.c)
+set_target_properties(failing_disk PROPERTIES C_VISIBILITY_PRESET default
+                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+foreach(class Failures Stalls Endings Sleepers Racks)
+  add_restart_tests(disk ${class})
+  set_tests_properties(restart.disk.${class} PROPERTIES LABELS no-sanitizer)
+endforeach()
 add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Inputs Moves
                   MovesWithoutHost
                   LastNodes PausedHosts Sleepers MuteNameServers CutLoops

@@ -313,6 +313,28 @@ void take_output_step(const std::string& action, const std::string& value) {
   }
 }
 
+void take_disk_step(landfall::Job& job, const State& state, const std::string& action,
+                    const std::string& value) {
+  sigset_t sigterm{};
+  ::sigaddset(&sigterm, SIGTERM);
+  if (action == "on_disk") {
+    const auto step = job.step_on_disk();
+    state.say("on disk: " + (step ? std::to_string(*step) : "nothing"));
+  } else if (action == "await_on_disk") {
+    while (job.step_on_disk() != std::stoull(value)) ::usleep(2'000);
+  } else if (action == "wait_for_disk") {
+    state.say(job.wait_for_disk() ? "the disk has it" : "the disk lacks it");
+  } else if (action == "unfinished") {
+    job.mark_unfinished();
+  } else if (action == "block_sigterm") {
+    ::sigprocmask(SIG_BLOCK, &sigterm, nullptr);
+  } else if (action == "await_sigterm") {
+    ::sigwaitinfo(&sigterm, nullptr);
+  } else {
+    take_output_step(action, value);
+  }
+}
+
 void take_step(landfall::Job& job, State& state, const std::string& action,
                const std::string& value) {
   if (action == "save") {
@@ -379,7 +401,7 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
   } else if (action == "await_file") {
     while (!std::filesystem::exists(value)) ::usleep(10'000);
   } else {
-    take_output_step(action, value);
+    take_disk_step(job, state, action, value);
   }
 }
 

@@ -171,6 +171,11 @@ void AttemptAgreement::try_to_plan(const std::vector<const Status*>& idle, bool 
   } else if (!lost_since_) {
     lost_since_ = awake_;
   }
+  // After a cut, holders are not all heard again at once.
+  if (rules_.has_disk && lost_since_ && awake_ - *lost_since_ >= rules_.silence) {
+    prospect = plan_from_disk(prospect, idle, rules_.places, rules_.spares, last_members_);
+    advice_ = prospect.advice;
+  }
   if (!prospect.plan) return wait_or_give_up(prospect, others_are_busy);
   if (awake_ - waiting_since_ >= rules_.patience + 4 * kSettling) {
     return give_up(describe_wait("the launchers did not agree", rules_.patience));
@@ -229,7 +234,8 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
     return last_prospect_.is_loss() ? give_up_after_loss(last_prospect_.obstacle)
                                     : give_up_waiting(last_prospect_.obstacle);
   }
-  if (lost_since_ && is_certain(prospect)) give_up_after_loss(prospect.obstacle);
+  if (lost_since_ && !rules_.has_disk && is_certain(prospect))
+    give_up_after_loss(prospect.obstacle);
 }
 
 /// Only a launcher that was there knows which processes hold the checkpoint. Each must be proved

@@ -19,6 +19,7 @@ struct AttemptRules {
   Duration patience{};  ///< How long to wait for those that an attempt needs.
   /// Engines use the ports of --port, so a firewall may pass them and drop the launchers' probes.
   bool has_fixed_ports = false;
+  bool has_disk = false;  ///< The job goes on from --checkpoint-dir if its memory is lost.
 };
 
 /// What an attempt has left on this machine.

@@ -84,6 +84,7 @@ Ownership::Differences compare_surroundings(const Fields& then, const Fields& no
 
 void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& launch) {
   launch_ = &launch;
+  run_ = plan.run;
   ballot_ = plan.ballot;
   restarts_ = plan.restarts;
   base_ = plan.base;
@@ -182,8 +183,11 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
   } else if (is_message(request, kNewestRequest, 1)) {
     require_attached();
     const InputMark input = mark_of(rank == 0 ? input_.state().digest : InputDigest{});
-    send_packet(attached.get(), pack({std::to_string(newest_), std::to_string(input[0]),
-                                      std::to_string(input[1])}));
+    send_packet(attached.get(),
+                pack({std::to_string(newest_), std::to_string(input[0]), std::to_string(input[1]),
+                      std::to_string(run_), std::to_string(ballot_)}));
+  } else if (is_message(request, kFolderRefusedRequest, 2)) {
+    refusal_ = fmt::format("rank {} {}", rank, request[2]);
   } else if (is_message(request, kPiecesRequest, 2)) {
     unpack_pieces(request[2], share(std::move(attached)), arriving_[rank]);
   } else if (is_message(request, kStoredRequest, 7)) {

@@ -68,6 +68,7 @@ class CheckpointService {
   StandardInput& input_;
   InputDigest stored_input_;
   const Launch* launch_ = nullptr;
+  std::uint64_t run_ = 0;
   std::uint32_t ballot_ = 0;
   int restarts_ = 0;
   Checkpoint base_;

@@ -29,4 +29,9 @@ struct Prospect {
 Prospect plan_attempt(const std::vector<const Status*>& idle, int places, int spares,
                       const std::vector<Member>& previous);
 
+/// For a job with a --checkpoint-dir, once `loss` has stood for long enough. The plan has no base,
+/// so its ranks restore what is on disk.
+Prospect plan_from_disk(const Prospect& loss, const std::vector<const Status*>& idle, int places,
+                        int spares, const std::vector<Member>& previous);
+
 }  // namespace landfall

@@ -62,7 +62,8 @@ AttemptRules rules_for(const Launch& launch, const Settings& settings) {
           .max_restarts = launch.restarts.max_restarts,
           .silence = settings.silence,
           .patience = settings.startup_timeout,
-          .has_fixed_ports = settings.port != 0};
+          .has_fixed_ports = settings.port != 0,
+          .has_disk = !settings.checkpoint_dir.empty()};
 }
 
 Launch at_place(Launch launch, int place) {
@@ -76,12 +77,14 @@ std::optional<VoteRecord> open_record(const Launch& launch, const std::optional<
                                         launch.seat->node);
 }
 
-std::string describe_restart(const AttemptPlan& plan, int max_restarts) {
-  const std::string base =
-      plan.base.exists() ? fmt::format("step {}", plan.base.step) : "the beginning";
+std::string describe_restart(const AttemptPlan& plan, const AttemptRules& rules) {
+  const std::string base = plan.base.exists() ? fmt::format("step {}", plan.base.step)
+                           : rules.has_disk   ? "what is on disk"
+                                              : "the beginning";
   if (plan.is_retry)
     return fmt::format("trying again from {}, which uses no restart: {}", base, plan.news);
-  return fmt::format("restart {} of {} from {}: {}", plan.restarts, max_restarts, base, plan.news);
+  return fmt::format("restart {} of {} from {}: {}", plan.restarts, rules.max_restarts, base,
+                     plan.news);
 }
 
 class Restarter {
@@ -273,7 +276,7 @@ class Restarter {
     const int place = agreement_.status().history.place;
     attempt_.emplace(*this, plan, place);
     if (!plan.is_first && place == 0)
-      attempt_->line_is_written = log_in_background(describe_restart(plan, rules_.max_restarts));
+      attempt_->line_is_written = log_in_background(describe_restart(plan, rules_));
     checkpoints_.begin_attempt(plan, attempt_->launch);
     if (place == 0) {
       attempt_->supervisor.set_input(input_.begin_attempt(agreement_.status().input));

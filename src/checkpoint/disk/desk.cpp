@@ -1,0 +1,187 @@
+#include "checkpoint/disk/desk.hpp"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "base/log.hpp"
+#include "base/waiting.hpp"
+#include "bootstrap/packet.hpp"
+#include "checkpoint/disk/writer_link.hpp"
+#include "shm/handover.hpp"
+
+namespace landfall::disk {
+namespace {
+
+constexpr std::size_t kFieldsOfAPiece = 5;
+
+void take_pieces(Desk::Line& line, const Fields& message, const std::shared_ptr<const Fd>& file) {
+  for (std::size_t at = 1; at < message.size(); at += kFieldsOfAPiece) {
+    const auto read = [file, start = number_at(message, at + 2)](std::uint64_t offset,
+                                                                 std::span<std::byte> into) {
+      // What cannot be read fails the checksum.
+      std::ignore =
+          ::pread(file->get(), into.data(), into.size(), static_cast<off_t>(start + offset));
+    };
+    line.arriving.emplace_back(
+        number_at(message, at), number_at(message, at + 1),
+        Source{number_at(message, at + 3), number_at(message, at + 4), read});
+  }
+}
+
+bool has_hung_up(const Desk::Line& line) {
+  std::array<pollfd, 2> ends{{{line.socket.get(), POLLRDHUP, 0}, {line.process.get(), POLLIN, 0}}};
+  return ::poll(ends.data(), ends.size(), 0) > 0;
+}
+
+}  // namespace
+
+void Desk::listen(Duration timeout) {
+  // Only this thread adds lines or ends them.
+  std::vector<pollfd> sources{{listener_.get(), POLLIN, 0}};
+  for (const Line& line : lines_) {
+    if (line.has_ended) continue;
+    for (const Fd* each : {&line.socket, &line.process})
+      sources.push_back({each->get(), POLLIN, 0});
+  }
+  if (poll_for(sources, timeout) <= 0) return;
+
+  const std::scoped_lock lock(mutex_);
+  // Orders follow the pieces of all ranks, which may have come on lines that were read earlier.
+  for (std::optional<std::uint64_t> known; known != orders_.confirmed;) {
+    known = orders_.confirmed;
+    while (wait_readable(listener_, clock_now())) {
+      Fd socket(
+          checked(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC), "accept a rank"));
+      if (peer_is_same_user(socket)) lines_.push_back({std::move(socket)});
+    }
+    for (Line& line : lines_) read(line);
+  }
+  std::erase_if(orders_.held, [&](const auto& each) { return !orders_.wants(each.first); });
+  std::erase_if(gathering_, [&](const auto& each) { return !orders_.wants(each.first); });
+  send_status();
+  if (has_changed_) changed_.notify_one();
+}
+
+void Desk::read(Line& line) {
+  if (line.has_ended) return;
+  const bool is_last = has_hung_up(line);
+  // If a rank has died with unread packets, the first read gives only that error.
+  for (int tries = is_last ? 2 : 1; tries > 0; --tries) {
+    while (auto packet = receive_packet(line.socket.get()))
+      handle(line, unpack(packet->bytes), std::move(packet->attached));
+  }
+  if (is_last) line.has_ended = orders_.is_closing = has_changed_ = true;
+}
+
+void Desk::handle(Line& line, Fields message, Fd attached) {
+  const std::string kind = message.at(0);
+  if (kind == kHello) {
+    line.rank = number_at(message, 1);
+    line.wants_status = message.at(2) == "1";
+    line.memory = std::make_shared<const Fd>(std::move(attached));
+  } else if (kind == kProcess) {
+    line.process = std::move(attached);
+  } else if (kind == kPieces) {
+    take_pieces(line, message,
+                attached ? std::make_shared<const Fd>(std::move(attached)) : line.memory);
+  } else if (kind == kStored) {
+    store(line, message);
+  } else if (kind == kOrders) {
+    orders_.target = number_at(message, 1);
+    orders_.confirmed = number_at(message, 2);
+    has_changed_ = true;
+  } else if (kind == kFinished) {
+    ++finished_ranks_;
+  } else {
+    ++line.open_questions;
+    requests_.push_back({&line, std::move(message)});
+    has_changed_ = true;
+  }
+}
+
+void Desk::store(Line& line, const Fields& message) {
+  const std::uint64_t sequence = number_at(message, 1);
+  const auto pieces = std::exchange(line.arriving, {});
+  if (pieces.size() < number_at(message, 3)) return;  // An earlier writer got the rest.
+  auto& [snapshot, ranks] = gathering_[sequence];
+  snapshot.sequence = sequence;
+  snapshot.step = number_at(message, 2);
+  // Those before them are of a checkpoint whose last packet found the socket full.
+  for (const auto& [node, rank, source] : std::span(pieces).last(number_at(message, 3)))
+    snapshot.parts[node][rank] = source;
+  ranks.insert(line.rank);
+  if (std::ssize(ranks) < local_ranks_) return;
+  orders_.held[sequence] = std::make_shared<const Snapshot>(std::move(snapshot));
+  gathering_.erase(sequence);
+  ++news_;
+  has_changed_ = true;
+}
+
+void Desk::send_status() {
+  for (Line& line : lines_) {
+    if (!line.wants_status || line.shown == status_) continue;
+    const Fields message = fields_of(kStatus, status_.done, status_.step_on_disk.has_value(),
+                                     status_.step_on_disk.value_or(0));
+    if (send_packet(line.socket.get(), pack(message)) == 0) line.shown = status_;
+  }
+}
+
+void Desk::send_pulses() {
+  const std::scoped_lock lock(mutex_);
+  send_status();
+  for (const Line& line : lines_) {
+    if (line.open_questions > 0 || line.has_ended) send_packet(line.socket.get(), pack({kPulse}));
+  }
+}
+
+std::optional<Desk::Request> Desk::await(std::optional<Duration> timeout) {
+  std::unique_lock lock(mutex_);
+  const auto has_work = [&] { return has_changed_ || !requests_.empty(); };
+  if (timeout) {
+    changed_.wait_for(lock, *timeout, has_work);
+  } else {
+    changed_.wait(lock, has_work);
+  }
+  has_changed_ = !requests_.empty();  // The orders get their turn after the last request.
+  if (requests_.empty()) return std::nullopt;
+  Request request = std::move(requests_.front());
+  requests_.pop_front();
+  return request;
+}
+
+void Desk::answer(const Request& request, const char* kind, const Fields& values) {
+  const std::scoped_lock lock(mutex_);
+  --request.line->open_questions;
+  send_packet(request.line->socket.get(), pack({kind, request.fields.at(1)}) + pack(values));
+}
+
+Desk::Ending Desk::ending() {
+  const std::scoped_lock lock(mutex_);
+  return {news_, std::ranges::all_of(lines_, &Line::has_ended),
+          finished_ranks_ == std::ssize(lines_)};
+}
+
+void Desk::dismiss() {
+  const std::scoped_lock lock(mutex_);
+  // Ranks that leave wait for the folder to say so, and all others are about to leave too.
+  if (finished_ranks_ > 0) return;
+  for (const Line& line : lines_) {
+    if (line.has_ended) ::shutdown(line.socket.get(), SHUT_RDWR);
+  }
+}
+
+Orders Desk::orders() {
+  const std::scoped_lock lock(mutex_);
+  return orders_;
+}
+
+void Desk::show(const Drain::Status& status) {
+  const std::scoped_lock lock(mutex_);
+  status_ = status;
+  send_status();
+}
+
+void Desk::say(const std::string& line) { log_line("{}", line); }
+
+}  // namespace landfall::disk

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <set>
+
+#include "checkpoint/disk/scribe.hpp"
+
+namespace landfall::disk {
+
+/// What a node's ranks have asked for. Checkpoints are known by their sequence.
+struct Orders {
+  /// All nodes write this one, and keep it in memory until they have. A slow disk skips
+  /// checkpoints, and nodes that chose for themselves might never finish the same one.
+  std::uint64_t target = 0;
+  std::uint64_t confirmed = 0;
+  bool is_closing = false;  ///< A rank has ended, so the job has.
+  /// Those that all ranks of the node have handed over.
+  std::map<std::uint64_t, std::shared_ptr<const Snapshot>> held;
+
+  bool wants(std::uint64_t sequence) const {
+    return sequence >= confirmed || (sequence == target && !is_closing);
+  }
+};
+
+/// The target once every node has dealt with all up to `done`. 0 stands for the next checkpoint.
+constexpr std::uint64_t next_target(std::uint64_t target, std::uint64_t confirmed,
+                                    std::uint64_t done) {
+  if (done >= confirmed) return 0;
+  return done >= target ? confirmed : target;
+}
+
+/// Decides what one node writes and removes, and when. It owns no file, thread or clock, and a
+/// failure of the disk only makes it say so.
+class Drain {
+ public:
+  struct Status {
+    std::uint64_t done = 0;  ///< The newest whose part this node has written, or failed to.
+    std::optional<std::uint64_t> step_on_disk;  ///< Only node 0's counts.
+
+    bool operator==(const Status&) const = default;
+  };
+
+  class Host {
+   public:
+    virtual ~Host() = default;
+    virtual Orders orders() = 0;
+    virtual void show(const Status& status) = 0;
+    virtual void say(const std::string& line) = 0;
+  };
+
+  Drain(Host& host, Tenancy& tenancy, int node, int nodes)
+      : host_(host), tenancy_(tenancy), scribe_(tenancy, node, nodes), node_(node) {}
+
+  /// On node 0, before anything is written. Throws Refusal or DiskError. If the disk is only full
+  /// or failing, it says so instead, and advance() tries again.
+  void open(Tenancy::Right right, const Tenancy::Patience& patience);
+  /// The job has restored this one, so any newer one is damaged.
+  void note_restored(const Key& key, std::uint64_t step);
+
+  /// Call it when the orders change. While it returns true, call it again after a pause.
+  bool advance();
+  /// Writes the node's part now, even if that has failed before.
+  bool flush(std::uint64_t sequence);
+  /// After flush() on all nodes.
+  bool is_on_disk(std::uint64_t sequence);
+  /// Once the job has ended: brings the newest checkpoint that may be confirmed to the disk.
+  void close();
+  /// On node 0, after close().
+  void release(bool is_finished);
+
+ private:
+  /// Runs `work`, and says what it throws. Returns whether it threw nothing.
+  bool guarded(const std::string& failure, const std::function<void()>& work);
+  bool attach();
+  void take();
+  void write(const Orders& orders, std::uint64_t sequence, int part);
+  void look();
+  void tidy(std::uint64_t sequence);
+  /// Returns once `sequence` is on disk, or no node seems to be writing.
+  void await_others(std::uint64_t sequence);
+
+  Host& host_;
+  Tenancy& tenancy_;
+  Scribe scribe_;
+  int node_;
+  std::optional<std::pair<Tenancy::Right, Tenancy::Patience>> opening_;
+  bool is_refused_ = false;
+  Status status_;
+  /// The steps, by sequence, of those whose part is written here, but that are not yet on disk.
+  std::map<std::uint64_t, std::uint64_t> awaited_;
+  std::uint64_t sealed_ = 0;
+  /// The two newest on disk. The second stays in case the first is found damaged.
+  Key last_;
+  Key last_but_one_;
+  std::set<int> told_;  ///< The errors that have been printed since the last success.
+  bool has_told_of_leftovers_ = false;
+};
+
+}  // namespace landfall::disk

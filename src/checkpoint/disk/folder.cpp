@@ -1,0 +1,159 @@
+#include "checkpoint/disk/folder.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <sstream>
+
+namespace landfall::disk {
+namespace {
+
+/// No job's name begins so.
+constexpr const char* kUnnamed = "_unnamed";
+constexpr std::uint64_t kSlice = 1 << 20;
+
+/// The numbers after the first dash. The caller checks that they give the name again.
+Key numbers_in(const std::string& name) {
+  std::istringstream text(name.substr(name.find('-') + 1));
+  Key key;
+  char dash = 0;
+  text >> key.claim >> dash >> key.sequence >> dash >> std::hex >> key.id;
+  return key;
+}
+
+}  // namespace
+
+std::string name_job(const std::string& name) {
+  return name.empty() ? "a job with no name" : fmt::format("job '{}'", name);
+}
+
+Folder::Folder(Storage& storage, const Path& root, const std::string& job_name)
+    : storage_(&storage),
+      job_name_(job_name),
+      path_(root / (job_name.empty() ? kUnnamed : job_name)) {}
+
+std::vector<Folder> Folder::all_in(Storage& storage, const Path& root) {
+  std::vector<Folder> found;
+  for (const std::string& name : storage.list(root)) {
+    const Folder folder(storage, root, name == kUnnamed ? "" : name);
+    try {
+      if (!folder.claims().empty() || !folder.checkpoints().empty()) found.push_back(folder);
+    } catch (const DiskError& error) {
+      // The user's own files may lie beside them, and so may lost+found.
+      if (error.number != ENOTDIR && error.number != EACCES) throw;
+    }
+  }
+  return found;
+}
+
+Path Folder::path_of(const Key& key) const {
+  return path_ / fmt::format("checkpoint-{:06}-{:06}-{:016x}", key.claim, key.sequence, key.id);
+}
+
+Path Folder::path_of_claim(std::uint64_t number) const {
+  return path_ / fmt::format("claim-{:06}", number);
+}
+
+std::vector<std::uint64_t> Folder::claims() const {
+  std::vector<std::uint64_t> numbers;
+  for (const std::string& name : storage_->list(path_)) {
+    const std::uint64_t number = numbers_in(name).claim;
+    if (path_of_claim(number).filename() == name) numbers.push_back(number);
+  }
+  std::ranges::sort(numbers, std::greater());
+  return numbers;
+}
+
+std::vector<Key> Folder::checkpoints() const {
+  std::vector<Key> keys;
+  for (const std::string& name : storage_->list(path_)) {
+    if (const Key key = numbers_in(name); path_of(key).filename() == name) keys.push_back(key);
+  }
+  std::ranges::sort(keys, std::greater());
+  return keys;
+}
+
+bool Folder::claim_has(std::uint64_t number, const char* file) const {
+  return std::ranges::count(storage_->list(path_of_claim(number)), file) > 0;
+}
+
+bool Folder::is_finished() const {
+  const std::vector<std::uint64_t> numbers = claims();
+  return !numbers.empty() && claim_has(numbers.front(), kFinishedFile);
+}
+
+bool Folder::is_sealed(const Key& key) const {
+  return std::ranges::count(storage_->list(path_of(key)), kRecordFile) > 0;
+}
+
+bool Folder::has_sealed() const {
+  return std::ranges::any_of(checkpoints(), [&](const Key& key) { return is_sealed(key); });
+}
+
+std::optional<Identity> Folder::owner() const {
+  for (const std::uint64_t number : claims()) {
+    const Path file = path_of_claim(number) / kOwnerFile;
+    if (const auto claim = unless_damaged([&] { return read_claim(*storage_, file); }))
+      return claim->owner;
+  }
+  const auto last = newest();
+  return last ? std::optional(last->second.owner) : std::nullopt;
+}
+
+Record Folder::record_of(const Key& key) const {
+  const Path file = path_of(key) / kRecordFile;
+  Record record = read_record(*storage_, file);
+  if (record.id != key.id || record.sequence != key.sequence)
+    throw damage(file, "it belongs to another checkpoint");
+  std::uint64_t rank = 0;
+  const auto is_next = [&](const Piece& piece) { return piece.rank == rank++; };
+  if (!std::ranges::all_of(record.pieces, is_next) || rank != record.owner.ranks)
+    throw damage(file, "it lacks a rank");
+  return record;
+}
+
+std::optional<std::pair<Key, Record>> Folder::newest(
+    const Key& limit, const std::function<void(const DiskError&)>& passes_over) const {
+  for (const Key& key : checkpoints()) {
+    if (key >= limit || !is_sealed(key)) continue;
+    try {
+      return std::pair(key, record_of(key));
+    } catch (const DiskError& error) {
+      if (!error.is_damage()) throw;
+      if (passes_over) passes_over(error);
+    }
+  }
+  return std::nullopt;
+}
+
+void Folder::read_piece(const Key& key, const Piece& piece,
+                        const std::function<void(std::uint64_t, Bytes)>& take) const {
+  const Path file = path_of(key) / piece.file;
+  const auto input = storage_->open(file);
+  std::vector<std::byte> buffer(std::min(kSlice, piece.bytes));
+  std::uint64_t checksum = 0;
+  for (std::uint64_t at = 0; at < piece.bytes; at += kSlice) {
+    const std::span slice(buffer.data(), std::min(kSlice, piece.bytes - at));
+    if (!input->read(piece.offset + at, slice)) throw damage(file, "it is cut short");
+    checksum = checksum_of(slice, checksum);
+    take(at, slice);
+  }
+  if (checksum != piece.checksum)
+    throw damage(file, fmt::format("the checksum of rank {} is wrong", piece.rank));
+}
+
+void Folder::verify(const Key& key) const {
+  std::map<Path, std::uint64_t> ends;
+  for (const Piece& piece : record_of(key).pieces) {
+    read_piece(key, piece, [](std::uint64_t, Bytes) {});
+    std::uint64_t& end = ends[path_of(key) / piece.file];
+    end = std::max(end, piece.offset + piece.bytes);
+  }
+  for (const auto& [file, end] : ends) {
+    read_record(*storage_, file);
+    if (storage_->open(file)->size() != end) throw damage(file, "it is too long");
+  }
+}
+
+}  // namespace landfall::disk

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <compare>
+#include <functional>
+
+#include "checkpoint/disk/format.hpp"
+
+namespace landfall::disk {
+
+/// Names a checkpoint on disk, and orders them. The default is before all.
+struct Key {
+  std::uint64_t claim = 0;  ///< The number of the claim under which it was written.
+  std::uint64_t sequence = 0;
+  /// That claim's id. Numbers begin again in a folder that was emptied, and a paused writer from
+  /// before must not hit a new checkpoint.
+  std::uint64_t id = 0;
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
+  auto operator<=>(const Key&) const = default;
+};
+
+inline constexpr Key kAfterAll{UINT64_MAX};
+
+inline constexpr const char* kRecordFile = "record";
+inline constexpr const char* kOwnerFile = "owner";
+// A claim has one of these three. Only a rename changes which, since that works on a full disk.
+inline constexpr const char* kLeaseFile = "lease";
+inline constexpr const char* kReleasedFile = "released";
+inline constexpr const char* kFinishedFile = "finished";
+/// Begins the name of what is being written or removed.
+inline constexpr std::string_view kScratchPrefix = "tmp-";
+
+/// The folder of one job's checkpoints: the names in it, and reading them.
+class Folder {
+ public:
+  /// `root` is --checkpoint-dir.
+  Folder(Storage& storage, const Path& root, const std::string& job_name);
+  /// Those in `root` that hold a claim or a checkpoint.
+  static std::vector<Folder> all_in(Storage& storage, const Path& root);
+
+  Storage& storage() const { return *storage_; }
+  const std::string& job_name() const { return job_name_; }
+  const Path& path() const { return path_; }
+  Path root() const { return path_.parent_path(); }
+  Path path_of(const Key& key) const;
+  Path path_of_claim(std::uint64_t number) const;
+
+  /// Both give the newest first.
+  std::vector<std::uint64_t> claims() const;
+  std::vector<Key> checkpoints() const;
+  bool claim_has(std::uint64_t number, const char* file) const;
+  bool is_finished() const;
+  /// Whether it has a record, which it gets only once all its parts are synced.
+  bool is_sealed(const Key& key) const;
+  bool has_sealed() const;
+  /// By the newest claim or record that is not damaged.
+  std::optional<Identity> owner() const;
+
+  /// It has one piece for each rank.
+  Record record_of(const Key& key) const;
+  /// The newest before `limit` whose record can be read. `passes_over` is told of damaged ones.
+  std::optional<std::pair<Key, Record>> newest(
+      const Key& limit = kAfterAll,
+      const std::function<void(const DiskError&)>& passes_over = {}) const;
+  /// Gives `take` each slice and its offset in the piece, and throws at the end if it is damaged.
+  void read_piece(const Key& key, const Piece& piece,
+                  const std::function<void(std::uint64_t, Bytes)>& take) const;
+  /// Reads every byte, and throws DiskError at the first that is wrong.
+  void verify(const Key& key) const;
+
+ private:
+  Storage* storage_;
+  std::string job_name_;
+  Path path_;
+};
+
+/// "job 'sea'" or "a job with no name"
+std::string name_job(const std::string& name);
+
+/// Gives nothing if what `read` needs is damaged.
+template <class Read>
+std::optional<std::invoke_result_t<Read>> unless_damaged(Read read) try {
+  return read();
+} catch (const DiskError& error) {
+  if (!error.is_damage()) throw;
+  return std::nullopt;
+}
+
+}  // namespace landfall::disk

@@ -1,0 +1,145 @@
+#include "checkpoint/disk/format.hpp"
+
+#include <fmt/format.h>
+#include <isa-l/crc64.h>
+
+#include <array>
+#include <utility>
+
+namespace landfall::disk {
+namespace {
+
+// base/bytes.hpp asserts that numbers are little-endian.
+constexpr std::uint64_t kClaimMagic = 0x4d49414c432d464c;   // "LF-CLAIM"
+constexpr std::uint64_t kRecordMagic = 0x54504b48432d464c;  // "LF-CHKPT"
+/// A damaged length must not ask for all of the memory.
+constexpr std::uint64_t kLargestBody = 256 << 20;
+
+struct Encoder {
+  std::vector<std::byte> bytes;
+
+  void put(std::uint64_t number) { append(bytes, bytes_of(number)); }
+  void put(Bytes block) {
+    put(block.size());
+    append(bytes, block);
+  }
+  void put(const std::string& text) { put(std::as_bytes(std::span(text))); }
+};
+
+std::vector<std::byte> block_of(const auto&... fields) {
+  Encoder encoder;
+  (encoder.put(fields), ...);
+  return encoder.bytes;
+}
+
+/// Ignores what follows the fields that it is asked for.
+struct Decoder {
+  const Path& file;
+  Bytes rest{};
+
+  Bytes next(std::uint64_t count) {
+    if (count > rest.size()) throw damage(file, "it ends within a field");
+    return std::exchange(rest, rest.subspan(count)).first(count);
+  }
+  void get(std::uint64_t& number) {
+    std::memcpy(&number, next(sizeof number).data(), sizeof number);
+  }
+  void get(Decoder& block) {
+    std::uint64_t count = 0;
+    get(count);
+    block.rest = next(count);
+  }
+  void get(std::string& text) {
+    Decoder block{file};
+    get(block);
+    text.assign(reinterpret_cast<const char*>(block.rest.data()), block.rest.size());
+  }
+  void get(Identity& of) {
+    get_block(of.name, of.ranks, of.program, of.commands, of.command, of.folder, of.input);
+  }
+  void get_all(auto&... fields) { (get(fields), ...); }
+  void get_block(auto&... fields) {
+    Decoder block{file};
+    get(block);
+    block.get_all(fields...);
+  }
+};
+
+std::vector<std::byte> encode(const Identity& of) {
+  return block_of(of.name, of.ranks, of.program, of.commands, of.command, of.folder, of.input);
+}
+
+std::vector<std::byte> wrap(std::uint64_t magic, Bytes body) {
+  std::vector<std::byte> bytes = block_of(magic, kFormatVersion, body);
+  append(bytes, bytes_of(checksum_of(bytes)));
+  return bytes;
+}
+
+std::vector<std::byte> read_body(Storage& storage, const Path& file, std::uint64_t wanted) {
+  const auto input = storage.open(file);
+  const auto read = [&](std::uint64_t offset, auto into) {
+    if (!input->read(offset, std::as_writable_bytes(into))) throw damage(file, "it is cut short");
+  };
+  std::array<std::uint64_t, 3> head{};
+  read(0, std::span(head));
+  const auto [magic, version, length] = head;
+  if (magic != wanted || length > kLargestBody) throw damage(file, "its first bytes are wrong");
+  std::uint64_t checksum = 0;
+  read(sizeof head + length, std::span(&checksum, 1));
+  std::vector<std::byte> body(length);
+  read(sizeof head, std::span(body));
+  if (checksum != checksum_of(body, checksum_of(bytes_of(head))))
+    throw damage(file, "its checksum is wrong");
+  if (version > kFormatVersion) {
+    throw Refusal(fmt::format("{} has format {}, and this release of Landfall reads only up to {}",
+                              file.string(), version, kFormatVersion));
+  }
+  return body;
+}
+
+}  // namespace
+
+std::uint64_t checksum_of(Bytes bytes, std::uint64_t so_far) {
+  return crc64_ecma_refl(so_far, reinterpret_cast<const unsigned char*>(bytes.data()),
+                         bytes.size());
+}
+
+DiskError damage(const Path& file, std::string_view what) {
+  return {EBADMSG, fmt::format("{} is damaged: {}", file.string(), what)};
+}
+
+std::vector<std::byte> encode(const Claim& claim) {
+  return wrap(kClaimMagic, block_of(encode(claim.owner), claim.id, claim.run, claim.attempt,
+                                    claim.host, claim.boot));
+}
+
+std::vector<std::byte> encode(const Record& record) {
+  Encoder pieces;
+  for (const Piece& piece : record.pieces)
+    pieces.put(block_of(piece.rank, piece.file, piece.offset, piece.bytes, piece.checksum));
+  return wrap(kRecordMagic, block_of(encode(record.owner), record.id, record.sequence, record.step,
+                                     pieces.bytes));
+}
+
+Claim read_claim(Storage& storage, const Path& file) {
+  const std::vector<std::byte> body = read_body(storage, file, kClaimMagic);
+  Claim claim;
+  Decoder{file, body}.get_all(claim.owner, claim.id, claim.run, claim.attempt, claim.host,
+                              claim.boot);
+  return claim;
+}
+
+Record read_record(Storage& storage, const Path& file) {
+  const std::vector<std::byte> body = read_body(storage, file, kRecordMagic);
+  Record record;
+  Decoder pieces{file};
+  Decoder{file, body}.get_all(record.owner, record.id, record.sequence, record.step, pieces);
+  while (!pieces.rest.empty()) {
+    Piece& piece = record.pieces.emplace_back();
+    pieces.get_block(piece.rank, piece.file, piece.offset, piece.bytes, piece.checksum);
+    if (piece.file.find('/') != std::string::npos) throw damage(file, "it names another folder");
+  }
+  return record;
+}
+
+}  // namespace landfall::disk

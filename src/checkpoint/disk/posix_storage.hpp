@@ -1,0 +1,41 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/fd.hpp"
+#include "checkpoint/disk/storage.hpp"
+
+namespace landfall::disk {
+
+/// The real file system, for one thread.
+class PosixStorage final : public Storage {
+ public:
+  std::unique_ptr<Output> create(const Path& file) override;
+  std::unique_ptr<Input> open(const Path& file) override;
+  void overwrite(const Path& file, Bytes bytes) override;
+  std::vector<std::string> list(const Path& folder) override;
+  void make_folder(const Path& folder) override;
+  void sync_folder(const Path& folder) override;
+  void rename(const Path& from, const Path& to) override;
+  void remove(const Path& path) override;
+  void lock(const Path& file) override;
+  bool is_locked(const Path& file) override;
+  void sleep(Duration time) override;
+
+  /// Grows as each system call begins and ends, so a stalled disk shows as one odd value. Any
+  /// thread may ask.
+  std::uint64_t activity() const { return activity_; }
+
+ private:
+  class File;
+
+  /// Returns what `call` does, or throws "cannot `action` `path`" if that is negative.
+  template <class Call>
+  auto run(const char* action, const Path& path, Call call);
+  Fd open_as(const Path& path, int flags);
+
+  std::atomic<std::uint64_t> activity_ = 0;
+  Fd locked_;
+};
+
+}  // namespace landfall::disk

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+namespace landfall::disk {
+
+using Path = std::filesystem::path;
+
+/// The file system has refused a call, or a file is not as it was written.
+struct DiskError : std::runtime_error {
+  DiskError(int error, const std::string& text) : std::runtime_error(text), number(error) {}
+
+  /// Whether the data is gone, so that it would not help to try again.
+  bool is_damage() const { return number == EBADMSG || number == ENOENT || number == EIO; }
+
+  int number;  ///< An errno, or EBADMSG for wrong contents.
+};
+
+/// This job must not use the folder.
+struct Refusal : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// All that checkpoints ask of a file system, so that the simulator can stand in for one. Calls
+/// throw DiskError, and any of them may never return.
+class Storage {
+ public:
+  class Output {
+   public:
+    virtual ~Output() = default;
+    virtual void append(Bytes bytes) = 0;
+    /// Nothing is appended afterwards.
+    virtual void sync() = 0;
+  };
+
+  class Input {
+   public:
+    virtual ~Input() = default;
+    virtual std::uint64_t size() = 0;
+    /// False if the file ends too soon.
+    virtual bool read(std::uint64_t offset, std::span<std::byte> into) = 0;
+  };
+
+  virtual ~Storage() = default;
+
+  virtual std::unique_ptr<Output> create(const Path& file) = 0;
+  virtual std::unique_ptr<Input> open(const Path& file) = 0;
+  /// Replaces the start of a file that exists. Other machines see that, but it is not synced.
+  virtual void overwrite(const Path& file, Bytes bytes) = 0;
+  /// Sorted. Empty if there is no such folder.
+  virtual std::vector<std::string> list(const Path& folder) = 0;
+  /// It may exist. Its parent must.
+  virtual void make_folder(const Path& folder) = 0;
+  virtual void sync_folder(const Path& folder) = 0;
+  /// Within one folder. It replaces a file, but no folder that holds anything.
+  virtual void rename(const Path& from, const Path& to) = 0;
+  /// With all that it holds. It need not exist.
+  virtual void remove(const Path& path) = 0;
+
+  /// Holds a lock until this object ends, if the file system has locks.
+  virtual void lock(const Path& file) = 0;
+  /// Only `true` proves anything: a lock may be invisible from another machine.
+  virtual bool is_locked(const Path& file) = 0;
+  virtual void sleep(Duration time) = 0;
+};
+
+}  // namespace landfall::disk

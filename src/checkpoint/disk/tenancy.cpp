@@ -1,0 +1,192 @@
+#include "checkpoint/disk/tenancy.hpp"
+
+#include <fmt/format.h>
+
+namespace landfall::disk {
+namespace {
+
+constexpr Duration kLookPeriod = std::chrono::milliseconds(50);
+
+/// Empty if `mine` may have the checkpoints of `theirs`. All jobs without a name share one, so they
+/// must also be alike in what ensembles differ in.
+std::string describe_difference(const Identity& theirs, const Identity& mine, bool is_same_run) {
+  const auto differs = [&](std::string Identity::*text) {
+    return !(theirs.*text).empty() && !(mine.*text).empty() && theirs.*text != mine.*text;
+  };
+  if (theirs.ranks != mine.ranks)
+    return fmt::format("had {} ranks, and this one has {}", theirs.ranks, mine.ranks);
+  if (theirs.name != mine.name) return "was " + name_job(theirs.name);
+  if (differs(&Identity::program)) return fmt::format("ran the program '{}'", theirs.program);
+  if (!mine.name.empty()) return "";
+  if (theirs.commands != mine.commands)
+    return fmt::format("had other command lines, with '{}' on rank 0", theirs.command);
+  if (is_same_run) return "";  // Rank 0 may have moved to a machine with other paths.
+  if (differs(&Identity::folder)) return "ran in " + theirs.folder;
+  return differs(&Identity::input) ? "read its input from " + theirs.input : "";
+}
+
+void make_folders(Storage& storage, const Path& folder) {
+  try {
+    storage.make_folder(folder);
+  } catch (const DiskError& error) {
+    if (error.number != ENOENT || folder == folder.parent_path()) throw;
+    make_folders(storage, folder.parent_path());
+    storage.make_folder(folder);
+  }
+}
+
+/// A folder is only as durable as its entry in each one above it, whoever made those.
+void sync_upwards(Storage& storage, Path folder) {
+  storage.sync_folder(folder);
+  while (folder != folder.parent_path()) {
+    folder = folder.parent_path();
+    try {
+      storage.sync_folder(folder);
+    } catch (const DiskError& error) {
+      // These are another user's folders, or those of a file system that nobody writes to.
+      if (error.number != EACCES && error.number != EINVAL && error.number != EROFS) throw;
+    }
+  }
+}
+
+}  // namespace
+
+std::uint64_t Tenancy::newest_number() const {
+  const std::vector<std::uint64_t> numbers = folder_.claims();
+  return numbers.empty() ? 0 : numbers.front();
+}
+
+std::optional<Claim> Tenancy::read(std::uint64_t number) const {
+  return unless_damaged(
+      [&] { return read_claim(folder_.storage(), folder_.path_of_claim(number) / kOwnerFile); });
+}
+
+void Tenancy::take(Right right, const Patience& patience) {
+  std::uint64_t number = newest_number();
+  if (const auto last = read(number); last && last->id == claim_.id) {
+    // An earlier try got this far, or a writer that has since been killed.
+    follows_ = number - 1;
+    folder_.storage().lock(folder_.path_of_claim(number) / kLeaseFile);
+  } else {
+    if (!follows_) examine(number, right, patience);
+    follows_ = follows_.value_or(number);
+    if (follows_ != number || !publish(++number))
+      throw Refusal(folder_.path().string() + " is in use: another job has just claimed it");
+  }
+  sync_upwards(folder_.storage(), folder_.path());
+  number_ = number;
+}
+
+void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patience) const {
+  if (newest == 0 && right == Right::none) check_neighbours();
+  const Claim last = read(newest).value_or(Claim{.owner = {}, .host = "some machine", .boot = {}});
+  const bool is_same_run = claim_.run != 0 && last.run == claim_.run;
+  // The launchers begin an attempt only once the last can confirm nothing more.
+  const bool is_restart = is_same_run && last.attempt < claim_.attempt;
+  if ((is_same_run && last.attempt > claim_.attempt) ||
+      (!is_restart && is_in_use(newest, last.boot == claim_.boot, patience))) {
+    throw Refusal(fmt::format("{} is in use by a job on {}. Give each job its own folder",
+                              folder_.path().string(), last.host));
+  }
+  if (right != Right::adopt && folder_.has_sealed()) check_owner(right, is_same_run);
+}
+
+bool Tenancy::is_in_use(std::uint64_t number, bool is_here, const Patience& patience) const {
+  Storage& storage = folder_.storage();
+  const Path file = folder_.path_of_claim(number) / kLeaseFile;
+  // On the holder's own kernel a free lock is good evidence, and a few missed beats confirm it.
+  const Duration enough = is_here ? 4 * kLeasePeriod : patience.with_silence;
+  std::optional<std::uint64_t> count;
+  Duration changed_at{};
+  for (Duration waited{};; waited += kLookPeriod, storage.sleep(kLookPeriod)) {
+    Beat beat;
+    const auto is_locked = unless_damaged([&] {
+      // Opening it anew makes NFS ask the server.
+      storage.open(file)->read(0, std::as_writable_bytes(std::span(&beat, 1)));
+      return storage.is_locked(file);
+    });
+    if (!is_locked) return false;
+    const bool has_changed = count.value_or(beat.count) != beat.count;
+    count = beat.count;
+    if (has_changed) changed_at = waited;
+    if (!*is_locked && waited - changed_at >= enough) return false;
+    // A job that has just failed takes a while to learn of it.
+    const Duration limit =
+        patience.with_silence + (beat.is_closing != 0 ? patience.with_closing : Duration());
+    if ((*is_locked || has_changed) && waited >= limit) return true;
+  }
+}
+
+/// A job whose name was forgotten or misspelt would otherwise begin again without a word.
+void Tenancy::check_neighbours() const {
+  for (const Folder& other : Folder::all_in(folder_.storage(), folder_.root())) {
+    if (other.path() == folder_.path() || other.is_finished() || !other.has_sealed()) continue;
+    throw Refusal(fmt::format(
+        "{} belongs to another job: {} has not finished, and this is {}. Give each job its own "
+        "folder",
+        folder_.root().string(), name_job(other.job_name()), name_job(folder_.job_name())));
+  }
+}
+
+void Tenancy::check_owner(Right right, bool is_same_run) const {
+  const std::string remedy = fmt::format(
+      "To begin afresh, remove it or choose another. To go on from it, see `landfall checkpoints "
+      "--resume-as`");
+  const std::string difference =
+      describe_difference(folder_.owner().value_or(claim_.owner), claim_.owner, is_same_run);
+  if (!difference.empty()) {
+    throw Refusal(fmt::format("{} belongs to another job, which {:.160}. {}",
+                              folder_.path().string(), difference, remedy));
+  }
+  if (right == Right::none && folder_.is_finished())
+    throw Refusal(fmt::format("{} holds a finished run. {}", folder_.path().string(), remedy));
+  folder_.newest();  // Refuses a later format before anything is changed.
+}
+
+bool Tenancy::publish(std::uint64_t number) {
+  Storage& storage = folder_.storage();
+  const Path draft = folder_.path() / fmt::format("new-claim-{:016x}", claim_.id);
+  make_folders(storage, draft);
+  {
+    const auto owner = storage.create(draft / kOwnerFile);
+    owner->append(encode(claim_));
+    owner->sync();
+  }
+  storage.create(draft / kLeaseFile)->append(bytes_of(Beat{}));
+  storage.lock(draft / kLeaseFile);
+  storage.sync_folder(draft);
+  try {
+    storage.rename(draft, folder_.path_of_claim(number));
+  } catch (const DiskError&) {
+    // NFS may also report an error for a rename that it has done.
+    if (newest_number() < number) throw;
+    storage.remove(draft);
+  }
+  const Path newest = folder_.path_of_claim(newest_number()) / kOwnerFile;
+  return read_claim(storage, newest).id == claim_.id;
+}
+
+bool Tenancy::find() {
+  const std::uint64_t number = newest_number();
+  const std::optional<Claim> newest = read(number);
+  if (!newest || newest->id != claim_.id) return false;
+  claim_ = *newest;
+  number_ = number;
+  return true;
+}
+
+void Tenancy::check() const {
+  const std::uint64_t newest = newest_number();
+  if (newest > number_ || read(newest).value_or(claim_).id != claim_.id)
+    throw Refusal(fmt::format("a later job has taken over {}", folder_.path().string()));
+  if (newest < number_) throw DiskError(ENOENT, lease().parent_path().string() + " is gone");
+}
+
+void Tenancy::release(bool is_finished) const {
+  check();
+  const Path claim = folder_.path_of_claim(number_);
+  folder_.storage().rename(lease(), claim / (is_finished ? kFinishedFile : kReleasedFile));
+  folder_.storage().sync_folder(claim);
+}
+
+}  // namespace landfall::disk

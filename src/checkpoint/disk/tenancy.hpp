@@ -1,0 +1,66 @@
+#pragma once
+
+#include "checkpoint/disk/folder.hpp"
+
+namespace landfall::disk {
+
+/// What a claim's lease file holds. Only a change of it means anything, so no clocks must agree.
+struct Beat {
+  std::uint64_t count = 0;
+  std::uint64_t is_closing = 0;  ///< The job has ended, and its last checkpoint is being written.
+};
+
+inline constexpr Duration kLeasePeriod = std::chrono::milliseconds(250);
+
+/// One Job's use of a folder. Claims are numbered, and only the newest may add checkpoints.
+///
+/// The lease only keeps a second job from taking a folder by mistake. If it misleads, as when the
+/// first is paused, that one finds the newer claim and stops writing.
+class Tenancy {
+ public:
+  enum class Right {
+    none,
+    resume,  ///< The job has the run's checkpoint from memory, so it may be a finished one.
+    adopt,   ///< The user hands the checkpoints to this job, whoever made them.
+  };
+
+  struct Patience {
+    Duration with_silence;  ///< A lease that stays the same for so long is a dead job's.
+    Duration with_closing;
+  };
+
+  Tenancy(Folder folder, Claim claim) : folder_(std::move(folder)), claim_(std::move(claim)) {}
+
+  /// For node 0. Throws Refusal, or DiskError, after which it may be called again.
+  void take(Right right, const Patience& patience);
+  /// Whether take() got as far as to find that the checkpoints are this job's.
+  bool is_entitled() const { return follows_.has_value(); }
+  /// For the other nodes. Says whether node 0's claim is there.
+  bool find();
+  bool is_held() const { return number_ != 0; }
+  /// Throws Refusal if another job has claimed the folder since.
+  void check() const;
+  void release(bool is_finished) const;
+
+  const Folder& folder() const { return folder_; }
+  const Claim& claim() const { return claim_; }
+  Key key_of(std::uint64_t sequence) const { return {number_, sequence, claim_.id}; }
+  Path lease() const { return folder_.path_of_claim(number_) / kLeaseFile; }
+
+ private:
+  std::uint64_t newest_number() const;
+  std::optional<Claim> read(std::uint64_t number) const;
+  void examine(std::uint64_t newest, Right right, const Patience& patience) const;
+  bool is_in_use(std::uint64_t number, bool is_here, const Patience& patience) const;
+  void check_neighbours() const;
+  void check_owner(Right right, bool is_same_run) const;
+  /// False if another job was sooner.
+  bool publish(std::uint64_t number);
+
+  Folder folder_;
+  Claim claim_;
+  std::uint64_t number_ = 0;
+  std::optional<std::uint64_t> follows_;  ///< The newest claim when the folder was examined.
+};
+
+}  // namespace landfall::disk

@@ -1,0 +1,258 @@
+// landfall-writer: does all that one node's ranks need of the disk. See writer_link.hpp.
+
+#include <fmt/format.h>
+
+#include <climits>
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "base/descriptor_limit.hpp"
+#include "base/engine_exit.hpp"
+#include "base/format.hpp"
+#include "base/log.hpp"
+#include "base/version.hpp"
+#include "checkpoint/disk/desk.hpp"
+#include "checkpoint/disk/posix_storage.hpp"
+#include "checkpoint/disk/writer_link.hpp"
+#include "settings/settings.hpp"
+
+namespace landfall::disk {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 100ms;
+/// Between two looks at what the other nodes have written.
+constexpr Duration kShortestPause = 5ms;
+constexpr Duration kLongestPause = 500ms;
+constexpr Duration kStallWorthTelling = 10s;
+
+/// A program may answer these by leaving in good order, though its run is not finished. All signals
+/// are blocked, so they stay pending.
+bool was_told_to_end() {
+  sigset_t pending;
+  ::sigpending(&pending);
+  return std::ranges::any_of(std::array{SIGTERM, SIGINT, SIGHUP},
+                             [&](int number) { return ::sigismember(&pending, number) == 1; });
+}
+
+Claim describe_machine(std::uint64_t id) {
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  ::gethostname(host.data(), host.size() - 1);
+  Claim claim{.owner = {}, .id = id, .host = host.data(), .boot = {}};
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> claim.boot;
+  return claim;
+}
+
+Key key_in(const Fields& request) {
+  return {number_at(request, 2), number_at(request, 3), number_at(request, 4)};
+}
+
+/// Ends the process if `work` throws. The ranks then start another writer.
+void start_thread(std::function<void()> work) {
+  std::thread([work = std::move(work)] {
+    try {
+      work();
+    } catch (const std::exception& error) {
+      log_line("the writer of checkpoints has failed: {}", error.what());
+      ::_exit(1);
+    }
+  }).detach();
+}
+
+class Writer {
+ public:
+  explicit Writer(const Fields& arguments)
+      : node_(static_cast<int>(number_at(arguments, kNodeArgument))),
+        desk_(Fd(kWriterListenerFd), static_cast<int>(number_at(arguments, kLocalRanksArgument))),
+        folder_(storage_, arguments[kRootArgument], arguments[kNameArgument]),
+        tenancy_(folder_, describe_machine(number_at(arguments, kIdArgument))),
+        drain_(desk_, tenancy_, node_, static_cast<int>(number_at(arguments, kNodesArgument))) {}
+
+  [[noreturn]] void run() {
+    start_thread([this] { work(); });
+    // Counting ticks leaves out the time for which this process is suspended.
+    for (;; watch_disk()) {
+      for (const Time tick = clock_now() + kTick; clock_now() < tick;)
+        desk_.listen(tick - clock_now());
+    }
+  }
+
+ private:
+  void watch_disk() {
+    const std::uint64_t activity = storage_.activity();
+    if (std::exchange(activity_, activity) != activity || activity % 2 == 0) {
+      stalled_ = stalled_at_end_ = {};
+      return desk_.send_pulses();
+    }
+    const std::string where =
+        fmt::format("{} has not answered node {}", folder_.root().string(), node_);
+    if ((stalled_ += kTick) == kStallWorthTelling) {
+      log_without_waiting(format_log_line("{} for {}; no checkpoint reaches the disk until it does",
+                                          where, format_duration(stalled_)));
+    }
+    if (!desk_.orders().is_closing || (stalled_at_end_ += kTick) < patience_of(settings_)) return;
+    log_line("{} for {}; the last checkpoint{} may not be on disk", where,
+             format_duration(stalled_), desk_.ending().is_finished ? ", and the run's end," : "");
+    ::_exit(1);
+  }
+
+  void work() {
+    std::optional<Duration> pause;
+    std::optional<std::uint64_t> closed_at;
+    std::uint64_t confirmed = 0;
+    for (;; keep_lease()) {
+      if (const auto request = desk_.await(pause)) {
+        serve(*request);
+      } else if (const Orders orders = desk_.orders(); !orders.is_closing) {
+        if (std::exchange(confirmed, orders.confirmed) != orders.confirmed) pause.reset();
+        const Duration next = pause ? std::min(*pause * 5 / 4, kLongestPause) : kShortestPause;
+        pause = drain_.advance() ? std::optional(next) : std::nullopt;
+      } else {
+        const Desk::Ending ending = desk_.ending();
+        if (std::exchange(closed_at, ending.news) != ending.news) drain_.close();
+        if (ending.is_complete) {
+          if (node_ == 0) drain_.release(ending.is_finished && !was_told_to_end());
+          ::_exit(0);
+        }
+        if (const Desk::Ending now = desk_.ending(); !now.is_complete && now.news == ending.news)
+          desk_.dismiss();
+        pause.reset();
+      }
+    }
+  }
+
+  /// On a thread of its own, so that a long sync does not look like this job's end.
+  void keep_lease() {
+    if (node_ != 0 || !tenancy_.is_held() || std::exchange(keeps_lease_, true)) return;
+    start_thread([this, lease = tenancy_.lease()] {
+      PosixStorage storage;
+      for (std::uint64_t count = 1;; ++count, storage.sleep(kLeasePeriod)) {
+        try {
+          storage.overwrite(lease, bytes_of(Beat{count, desk_.orders().is_closing ? 1U : 0U}));
+        } catch (const DiskError&) {
+          // The next checkpoint tells of a disk that fails.
+        }
+      }
+    });
+  }
+
+  void serve(const Desk::Request& request) {
+    try {
+      desk_.answer(request, kAnswer, answer(*request.line, request.fields));
+    } catch (const Refusal& refusal) {
+      desk_.answer(request, kRefused, {refusal.what()});
+    } catch (const DiskError& error) {
+      desk_.answer(request, error.is_damage() ? kDamaged : kFailed, {error.what()});
+    }
+  }
+
+  Fields answer(const Desk::Line& line, const Fields& request) {
+    const std::string& kind = request[0];
+    if (kind == kOpen) return fields_of(open(request));
+    if (kind == kFind) return fields_of(find_claim());
+    if (kind == kNewest) return find_newest(key_in(request));
+    if (kind == kFlush) return fields_of(drain_.flush(number_at(request, 2)));
+    if (kind == kIsOnDisk) return fields_of(drain_.is_on_disk(number_at(request, 2)));
+    const Key key = key_in(request);
+    if (key != read_key_) read_record_ = folder_.record_of(key);
+    read_key_ = key;
+    const Piece& piece = read_record_.pieces.at(line.rank);
+    if (kind == kRestored) drain_.note_restored(key, read_record_.step);
+    if (kind == kLoad) {
+      folder_.read_piece(key, piece, [&](std::uint64_t at, Bytes slice) {
+        const auto offset = static_cast<off_t>(number_at(request, 5) + at);
+        checked(::pwrite(line.memory->get(), slice.data(), slice.size(), offset),
+                "write to a rank's memory");
+      });
+    }
+    return fields_of(piece.bytes, piece.checksum);
+  }
+
+  bool open(const Fields& request) {
+    if (!tenancy_.is_entitled()) {
+      Claim claim = tenancy_.claim();
+      claim.owner = {folder_.job_name(),    number_at(request, 3), request.at(4),
+                     number_at(request, 5), request.at(6),         request.at(7),
+                     request.at(8)};
+      claim.run = number_at(request, 9);
+      claim.attempt = number_at(request, 10);
+      tenancy_ = Tenancy(folder_, claim);
+    }
+    drain_.open(number_at(request, 2) != 0 ? Tenancy::Right::resume : Tenancy::Right::none,
+                {time_to_notice(), settings_.grace});
+    return tenancy_.is_held();
+  }
+
+  bool find_claim() {
+    for (Duration waited{}; !tenancy_.find(); waited += kTick, storage_.sleep(kTick)) {
+      if (waited >= time_to_notice()) return false;
+      // NFS remembers that a name was missing until its folder is opened again.
+      for (Path above = folder_.root(); above != above.parent_path(); above = above.parent_path()) {
+        if (!storage_.list(above).empty()) break;
+      }
+    }
+    return true;
+  }
+
+  Fields find_newest(const Key& limit) const {
+    if (!tenancy_.is_entitled()) throw Refusal(folder_.path().string() + " may be another job's");
+    std::uint64_t damaged = 0;
+    const auto newest = folder_.newest(limit, [&](const DiskError& error) {
+      ++damaged;
+      log_line("passing over a checkpoint: {}", error.what());
+    });
+    if (!newest) return fields_of(damaged);
+    const auto& [key, record] = *newest;
+    if (record.owner.ranks != tenancy_.claim().owner.ranks) {
+      throw Refusal(fmt::format("{} belongs to a job of {} ranks", folder_.path_of(key).string(),
+                                record.owner.ranks));
+    }
+    return fields_of(damaged, key.claim, key.sequence, key.id, record.step);
+  }
+
+  /// How long a job takes to learn that it has failed.
+  Duration time_to_notice() const { return settings_.silence / 3 * 5; }
+
+  Settings settings_ = settings_from_environment();
+  int node_;
+  Desk desk_;
+  PosixStorage storage_;
+  Folder folder_;
+  Tenancy tenancy_;
+  Drain drain_;
+  bool keeps_lease_ = false;
+  Key read_key_;
+  Record read_record_;
+  // The listening thread's.
+  std::uint64_t activity_ = 0;
+  Duration stalled_{};
+  Duration stalled_at_end_{};
+};
+
+}  // namespace
+}  // namespace landfall::disk
+
+int main(int argc, char** argv) try {
+  using namespace landfall;
+  if (argc != disk::kWriterArguments || argv[1] != own_version()) {
+    log_line("landfall-writer {} is started by the library of the same version, not by hand",
+             own_version());
+    return kEngineOfOtherVersion;
+  }
+  // Its work begins when a signal has ended the ranks.
+  sigset_t all;
+  ::sigfillset(&all);
+  ::sigprocmask(SIG_SETMASK, &all, nullptr);
+  raise_descriptor_limit();
+  // mpirun kills a rank's whole process group.
+  ::setsid();
+  // As the rank's child it would confuse a program that waits for its own.
+  if (checked(::fork(), "start a process") != 0) ::_exit(0);
+  disk::Writer({argv, argv + argc}).run();
+} catch (const std::exception& error) {
+  landfall::log_line("the writer of checkpoints has failed: {}", error.what());
+  ::_exit(1);
+}

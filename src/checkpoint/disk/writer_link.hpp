@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "bootstrap/fields.hpp"
+#include "settings/settings.hpp"
+
+// What ranks and their node's writer say to each other, as packed Fields on a local socket. The
+// writer is a process of its own: it outlives the ranks, and a stalled disk holds up nothing else.
+
+namespace landfall::disk {
+
+inline constexpr std::string_view kWriterName = "landfall-writer";
+/// The socket on which it accepts its ranks.
+inline constexpr int kWriterListenerFd = 3;
+
+/// The writer's arguments, after its version.
+enum WriterArgument : int {
+  kRootArgument = 2,
+  kNameArgument,
+  kIdArgument,
+  kNodeArgument,
+  kNodesArgument,
+  kLocalRanksArgument,
+  kWriterArguments
+};
+
+/// For how long a disk may answer nothing before a wait for it is given up.
+inline Duration patience_of(const Settings& settings) {
+  return std::max(settings.grace, settings.silence);
+}
+
+// From a rank. Each comment gives the fields that follow the kind.
+
+/// The rank, and whether it wants each kStatus. Its memory file is attached.
+inline constexpr const char* kHello = "hello";
+/// None. Its pidfd is attached, since a forked child may keep the socket open.
+inline constexpr const char* kProcess = "process";
+/// Node, rank, offset, bytes and checksum of each. They lie in the attached file, or else in the
+/// rank's memory file.
+inline constexpr const char* kPieces = "pieces";
+/// Sequence, step, and how many of the last pieces belong to it.
+inline constexpr const char* kStored = "stored";
+/// Target and confirmed, as in Orders. From the node's first rank.
+inline constexpr const char* kOrders = "orders";
+/// None. The run is complete. The rank then shuts its sending side, as it does at any other end,
+/// and the writer hangs up once it has written the last checkpoint.
+inline constexpr const char* kFinished = "finished";
+
+// Questions. A serial number comes before these fields.
+
+/// Whether it resumes, and the Claim's ranks, program, commands, command, folder, input, run and
+/// attempt. Gives whether the folder is claimed.
+inline constexpr const char* kOpen = "open";
+/// None. Gives whether node 0's claim can be seen.
+inline constexpr const char* kFind = "find";
+/// A Key. Gives how many damaged ones it passed, and the Key and step of the newest before it.
+inline constexpr const char* kNewest = "newest";
+/// A Key. Gives the bytes and the checksum of the rank's piece.
+inline constexpr const char* kDescribe = "describe";
+/// A Key, and where in the rank's memory file its piece is to go.
+inline constexpr const char* kLoad = "load";
+/// A Key. All ranks have loaded it.
+inline constexpr const char* kRestored = "restored";
+/// A sequence. They give what their namesakes in Drain do.
+inline constexpr const char* kFlush = "flush";
+inline constexpr const char* kIsOnDisk = "is on disk";
+
+// From the writer.
+
+/// Done, whether any is on disk, and its step.
+inline constexpr const char* kStatus = "status";
+/// None. Tells a rank that waits that the disk still answers.
+inline constexpr const char* kPulse = "pulse";
+/// The serial number, and numbers.
+inline constexpr const char* kAnswer = "answer";
+/// The serial number, and a reason.
+inline constexpr const char* kRefused = "refused";
+inline constexpr const char* kDamaged = "damaged";
+inline constexpr const char* kFailed = "failed";
+
+inline std::string field_of(std::string text) { return text; }
+inline std::string field_of(std::uint64_t number) { return std::to_string(number); }
+Fields fields_of(const auto&... values) { return {field_of(values)...}; }
+inline std::uint64_t number_at(const Fields& fields, std::size_t index) {
+  return std::stoull(fields.at(index));
+}
+
+}  // namespace landfall::disk

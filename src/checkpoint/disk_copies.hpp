@@ -1,0 +1,71 @@
+#pragma once
+
+#include "checkpoint/area.hpp"
+#include "checkpoint/holder.hpp"
+#include "checkpoint/writer_line.hpp"
+
+namespace landfall {
+
+/// A rank's part in keeping its job's checkpoints in --checkpoint-dir. The ranks agree on what is
+/// written and read, and their nodes' writers do it. Calls are collective unless they say not.
+class DiskCopies {
+ public:
+  /// Runs its argument, and throws on all ranks what that throws on any.
+  using Together = std::function<void(const std::function<void()>&)>;
+
+  /// What the job's first call is about.
+  enum class Purpose { save, load, resume_from_memory };
+
+  DiskCopies(Job& job, Memory& memory, const Registration& registration, const Holder& holder,
+             Together together);
+
+  /// Claims the folder, unless that is done. Throws Error(Code::mismatch) if it is not this job's.
+  void open(Purpose purpose);
+  /// The newest checkpoint that is whole on disk, with this rank's own piece. Unless it is
+  /// forgotten, the next checkpoint is taken for its restore, and is not written again.
+  std::optional<Offer> load();
+  bool has_loaded() const { return loaded_.has_value(); }
+  void forget_loaded();
+
+  /// Before `own` is changed, which holds this rank's piece of checkpoint `sequence`. If that is
+  /// still being written, `own` gets other memory.
+  void vacate(Area& own, std::uint64_t sequence);
+  // These two are not collective. A barrier lies between them.
+  void store(std::uint64_t sequence, const Offer& checkpoint);
+  void confirm(std::uint64_t sequence);
+
+  std::optional<std::uint64_t> step_on_disk();
+  /// `last` is the last confirmed checkpoint.
+  bool wait(const Offer& last);
+  /// Not collective.
+  void end(bool is_finished) noexcept { line_->end(is_finished); }
+
+ private:
+  bool on_any_rank(bool holds) const;
+  bool claim(Purpose purpose);
+  /// Gives the answer if it is one, or says that the data is damaged. Otherwise ends the job.
+  WriterLine::Answer read(const char* kind, const Fields& arguments);
+  /// Nothing if any rank's piece is damaged.
+  std::optional<HeldPiece> load_piece(const Fields& key, std::uint64_t step);
+  [[noreturn]] void refuse(Code code, const std::string& reason) const;
+  [[noreturn]] void give_up(const std::string& reason) const;
+  std::string describe_stall(Duration waited) const;
+  void send_orders();
+
+  Job& job_;
+  const Registration& registration_;
+  const Holder& holder_;
+  Together together_;
+  Settings settings_ = settings_from_environment();
+  bool is_first_on_node_ = true;
+  std::optional<WriterLine> line_;
+  bool is_open_ = false;
+  /// Holds a piece that was loaded, or one that two later checkpoints have overtaken on its way to
+  /// the disk.
+  Area aside_;
+  std::optional<Offer> loaded_;
+  std::uint64_t target_ = 0;  ///< As in disk::next_target().
+  std::uint64_t confirmed_ = 0;
+};
+
+}  // namespace landfall

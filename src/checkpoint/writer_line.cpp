@@ -1,0 +1,193 @@
+#include "checkpoint/writer_line.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <climits>
+#include <csignal>
+
+#include "base/log.hpp"
+#include "bootstrap/packet.hpp"
+#include "runtime/engine_start.hpp"
+#include "shm/handover.hpp"
+
+namespace landfall {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTry = 100ms;
+/// Keeps a packet well below kLargestRequest.
+constexpr std::size_t kMostFields = 1000;
+
+// For the handler of SIGTERM.
+std::atomic<int> held_socket = -1;
+std::atomic<pid_t> holding_process = 0;
+std::atomic<Duration> holding_patience;
+
+/// Safe in a signal handler. The writer sends pulses as long as the disk answers.
+void await_hang_up(int socket, Duration patience) {
+  ::shutdown(socket, SHUT_WR);
+  // Counting tries leaves out this rank's own pauses.
+  for (Duration waited{}; waited < patience; waited += kTry) {
+    char ignored = 0;
+    if (!wait_any_readable({socket}, clock_now() + kTry)) continue;
+    if (::recv(socket, &ignored, 1, MSG_DONTWAIT) == 0) return;
+    waited = {};
+  }
+}
+
+void die_after_last_write(int number) {
+  if (::getpid() == holding_process && held_socket >= 0)
+    await_hang_up(held_socket, holding_patience);
+  std::signal(number, SIG_DFL);
+  std::raise(number);
+}
+
+bool replace_handler(sighandler_t from, sighandler_t to) {
+  struct sigaction action {};
+  ::sigaction(SIGTERM, nullptr, &action);
+  return action.sa_handler == from && std::signal(SIGTERM, to) != SIG_ERR;
+}
+
+}  // namespace
+
+WriterLine::WriterLine(Job& job, const Fd& memory, std::uint64_t address, Fields arguments,
+                       Duration patience)
+    : job_(job),
+      memory_(memory),
+      address_(address),
+      arguments_(std::move(arguments)),
+      patience_(patience + 1s) {  // The writer gives up first, and says why.
+  if (arguments_.empty()) return;
+  listener_ = listen_locally(address_);
+  connect();  // A writer without a line would never learn of the job's end.
+  start_writer();
+}
+
+WriterLine::~WriterLine() { restore_sigterm(); }
+
+void WriterLine::start_writer() const {
+  start_helper(disk::kWriterName, arguments_, {listener_.get()});
+}
+
+void WriterLine::connect() {
+  Fd fresh = connect_locally(address_);
+  // A signal handler may be using the number.
+  if (!socket_ || ::dup3(fresh.get(), socket_.get(), O_CLOEXEC) < 0) socket_ = std::move(fresh);
+  const Time deadline = clock_now() + patience_;
+  errno =
+      send_parcel(socket_, pack(disk::fields_of(disk::kHello, job_.rank(), !arguments_.empty())),
+                  {memory_.get()}, deadline);
+  checked(-errno, "reach this node's writer of checkpoints");
+  if (const Fd process = own_pidfd())
+    send_parcel(socket_, pack({disk::kProcess}), {process.get()}, deadline);
+}
+
+void WriterLine::outlast_sigterm() {
+  if (int none = -1; !held_socket.compare_exchange_strong(none, socket_.get())) return;
+  handles_sigterm_ = true;
+  holding_process = ::getpid();
+  holding_patience = patience_;
+  replace_handler(SIG_DFL, die_after_last_write);
+}
+
+void WriterLine::restore_sigterm() noexcept {
+  if (!std::exchange(handles_sigterm_, false)) return;
+  replace_handler(die_after_last_write, SIG_DFL);
+  held_socket = -1;
+}
+
+bool WriterLine::tell(const Fields& message, int attached) {
+  const std::string packed = pack(message);
+  const int error = send_packet(socket_.get(), packed, attached);
+  if (error != EPIPE && error != ECONNRESET) return error == 0;
+  try {
+    connect();
+    if (listener_) {
+      log_line("the writer of checkpoints on node {} is gone; starting another", job_.node());
+      start_writer();
+      if (!opening_.empty()) send_packet(socket_.get(), pack(opening_));
+    }
+  } catch (const Error& failure) {
+    if (!std::exchange(has_told_of_loss_, true))
+      log_line("checkpoints cannot go to disk: {}", failure.what());
+    return false;
+  }
+  return send_packet(socket_.get(), packed, attached) == 0;
+}
+
+void WriterLine::store(std::uint64_t sequence, std::uint64_t step,
+                       const std::vector<HeldPiece>& pieces) {
+  for (auto next = pieces.begin(); next != pieces.end();) {
+    const int file = next->file->get();
+    Fields message{disk::kPieces};
+    for (; next != pieces.end() && next->file->get() == file && message.size() < kMostFields;
+         ++next) {
+      const CheckpointPiece& piece = next->piece;
+      std::ranges::move(disk::fields_of(job_.node_of(static_cast<int>(piece.rank)), piece.rank,
+                                        piece.offset, piece.bytes, piece.checksum),
+                        std::back_inserter(message));
+    }
+    // Descriptors that wait for a paused writer would use up the limit on those in flight.
+    if (!tell(message, file == memory_.get() ? -1 : file)) return;
+  }
+  send_packet(socket_.get(), pack(disk::fields_of(disk::kStored, sequence, step, pieces.size())));
+}
+
+std::optional<WriterLine::Answer> WriterLine::read(std::optional<std::uint64_t> awaited) {
+  while (const auto packet = receive_packet(socket_.get())) {
+    const Fields message = unpack(packet->bytes);
+    if (message.at(0) == disk::kPulse) continue;
+    if (message[0] == disk::kStatus) {
+      status_ = {disk::number_at(message, 1), {}};
+      if (message.at(2) == "1") status_.step_on_disk = disk::number_at(message, 3);
+    } else if (disk::number_at(message, 1) == awaited) {
+      return Answer{message[0], {message.begin() + 2, message.end()}};
+    } else if (message[0] != disk::kAnswer) {
+      log_line("checkpoints cannot go to disk: {}", message.at(2));
+    }
+  }
+  return std::nullopt;
+}
+
+WriterLine::Answer WriterLine::ask(const char* kind, const Fields& arguments, Duration patience) {
+  Fields question = disk::fields_of(kind, ++serial_);
+  question.insert(question.end(), arguments.begin(), arguments.end());
+  bool is_sent = tell(question);
+  if (question[0] == disk::kOpen) opening_ = question;
+  for (Duration waited{}; waited < patience; job_.check()) {
+    pollfd line{socket_.get(), POLLIN, 0};
+    const int ready = poll_for({&line, 1}, kTry);
+    if (auto answer = read(serial_)) return *answer;
+    if ((line.revents & POLLHUP) != 0) {
+      is_sent = false;
+      waited += kTry;
+    } else if (ready >= 0) {
+      waited = ready == 0 ? waited + kTry : Duration();
+    }
+    is_sent = is_sent || tell(question);
+  }
+  return {};
+}
+
+disk::Drain::Status WriterLine::status() {
+  read(std::nullopt);
+  return status_;
+}
+
+void WriterLine::end(bool is_finished) noexcept {
+  if (!socket_) return;
+  try {
+    if (is_finished) tell({disk::kFinished});
+  } catch (const std::bad_alloc&) {
+    // The run can then be resumed, as if this rank had been killed.
+  }
+  listener_ = Fd();  // Without a writer, the other ranks would wait for it.
+  await_hang_up(socket_.get(), patience_);
+  restore_sigterm();
+  socket_ = Fd();
+}
+
+}  // namespace landfall
