@@ -67,6 +67,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [deadlock](deadlock.md) | A job in which everybody waits is ended. | |
 | [restart](restart.md) | Launchers hold the checkpoints, and agree on each attempt. | Its rule that K + 1 must remember, by [votes](votes.md) |
 | [votes](votes.md) | Processes vote on a restart, and votes move in two steps, so twin launchers never both run. | |
+| [hearing-twins](hearing-twins.md) | Both twins of a node rank are heard, and a launcher outside a plan lends it its vote. | |
 | [data-network](data-network.md) | Launchers probe the ranks' network between attempts, and plan around dead links. | |
 | [same-run](same-run.md) | A restarted run gets its own input, output and checkpoint. | Whose checkpoint, by job-names |
 | [job-names](job-names.md) | A checkpoint belongs to a named job. | |

@@ -106,7 +106,7 @@ Both were models that had written none of it. The votes held. But the rules arou
 | A replaced launcher ended the job | It heard all ranks, itself for its own, and the others followed it | Only a member of the newest attempt gives up for others. |
 | Twins that had met the job began it afresh | They forgot the run once a node gave up, for the sake of a next run without an id | They never forget, and fail with that node. |
 | The advised option restored an older checkpoint | It overruled the heir's record | It is void if any launcher knows of an attempt that none here was in. Statuses now carry the newest attempt heard of, which is such proof too. |
-| A twin without a vote shut out the woken launcher, or the others each kept a different twin | The mesh kept whoever came first | A call carries the caller's status, and idle launchers choose by one order. |
+| A twin without a vote shut out the woken launcher, or the others each kept a different twin | The mesh kept whoever came first | Idle launchers first chose by one order, and now [hear both](hearing-twins.md). |
 | The last line blamed a launcher that had been there | It had given up a moment sooner | The obstacle from before that is reported. |
 | The successor of an interrupted launcher had no vote (`network.StrandedLauncher`) | The record went with any failure | It stays unless every member is known to have heard of the interrupt. |
 

@@ -9,15 +9,12 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
-| [both-twins-give-way](both-twins-give-way.md) | Before the first attempt, both twins may give way |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
-| [checkpoint-called-lost-while-old-holder-calls](checkpoint-called-lost-while-old-holder-calls.md) | A twin without the checkpoint shuts out the old launcher that holds it |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
 | [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can take 7 s |
 | [each-failed-request-delays-the-error](each-failed-request-delays-the-error.md) | With over about 50,000 requests, `MPI_Waitall` reports a fault late |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [faults-in-turn-during-join-give-late-error](faults-in-turn-during-join-give-late-error.md) | Faults in turn that begin during the join may give a late error |
-| [finished-job-is-called-failed](finished-job-is-called-failed.md) | A twin that comes during a short cut makes a finished job fail |
 | [first-echo-makes-error-late](first-echo-makes-error-late.md) | The wait for a first echo can put an error just past 5 s |
 | [fortran-compiler-passes-wrong-elements](fortran-compiler-passes-wrong-elements.md) | gfortran gives a procedure other elements than the argument names |
 | [fortran-imaginary-parts-crash-compiler](fortran-imaginary-parts-crash-compiler.md) | gfortran 12 crashes on `z%im` in a collective or plan |
@@ -48,7 +45,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [short-slices-end-lossy-job](short-slices-end-lossy-job.md) | A job that runs in slices of 0.1 s on a lossy network may be ended |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
-| [two-replaced-launchers-say-checkpoint-is-lost](two-replaced-launchers-say-checkpoint-is-lost.md) | Two replaced launchers that hear each other call the checkpoint lost |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
@@ -64,6 +60,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [atomic-result-overwrites-next-allocation](atomic-result-overwrites-next-allocation.md) | The old value of a started atomic landed in the next allocation |
 | [bench-heap-grows-with-square-of-ranks](bench-heap-grows-with-square-of-ranks.md) | `bench alltoallv --skew` asked for a heap that grew with the square of the ranks |
 | [both-copies-on-one-machine](both-copies-on-one-machine.md) | Both copies of a piece lay on one machine, though the job had two |
+| [both-twins-give-way](both-twins-give-way.md) | Before the first attempt, both twins may give way |
 | [busy-hook-taken-for-deadlock](busy-hook-taken-for-deadlock.md) | A hook that worked in many turns was taken for a deadlock |
 | [c-checkpoint-loses-newunit-output](c-checkpoint-loses-newunit-output.md) | A checkpoint from C or C++ did not flush Fortran's NEWUNIT files |
 | [c-huge-block-gives-internal-and-job-goes-on](c-huge-block-gives-internal-and-job-goes-on.md) | A block of 2^62 bytes gave `LF_INTERNAL` |
@@ -74,6 +71,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [catching-up-joins-another-member](catching-up-joins-another-member.md) | Rebooted machines caught up by one try, and ran member 1 in one job with the survivor's member 2 |
 | [checkpoint-beside-restore-shifts-steps](checkpoint-beside-restore-shifts-steps.md) | After a checkpoint met a restore, ranks stayed one step apart |
 | [checkpoint-breaks-fortran-pipe-input-beside-write-end](checkpoint-breaks-fortran-pipe-input-beside-write-end.md) | A checkpoint broke a Fortran unit that reads a pipe, if the rank held its other end |
+| [checkpoint-called-lost-while-old-holder-calls](checkpoint-called-lost-while-old-holder-calls.md) | A twin without the checkpoint shuts out the old launcher that holds it |
 | [checkpoint-changes-stale-byte-of-formatted-stream](checkpoint-changes-stale-byte-of-formatted-stream.md) | A checkpoint changed a stray byte in a formatted stream file |
 | [checkpoint-crashes-beside-thread-that-writes-fortran-files](checkpoint-crashes-beside-thread-that-writes-fortran-files.md) | A checkpoint crashed beside a thread that wrote Fortran files |
 | [checkpoint-drops-fortran-pipe-input](checkpoint-drops-fortran-pipe-input.md) | A checkpoint dropped Fortran input that was read ahead from a pipe |
@@ -137,6 +135,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [farewell-makes-dead-link-error-late](farewell-makes-dead-link-error-late.md) | A dropped plan's farewell put off the error for a dead link |
 | [fetchcontent-fails-without-cxx](fetchcontent-fails-without-cxx.md) | `FetchContent` failed in a C or Fortran project |
 | [finalize-in-destructor-crashes](finalize-in-destructor-crashes.md) | A carried call from a global's destructor used freed statics |
+| [finished-job-is-called-failed](finished-job-is-called-failed.md) | A twin that comes during a short cut makes a finished job fail |
 | [finished-jobs-checkpoint-ends-next-job](finished-jobs-checkpoint-ends-next-job.md) | The loss of a skipped job's checkpoint ended the next job |
 | [finished-program-keeps-its-memory](finished-program-keeps-its-memory.md) | The launcher kept a finished program's whole heap |
 | [firewall-on-probes-waits-for-ever](firewall-on-probes-waits-for-ever.md) | Launchers waited for ever once a firewall began to drop their probes |
@@ -475,6 +474,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [two-jobs-pass-the-memory-check](two-jobs-pass-the-memory-check.md) | Two jobs that start together could both pass the check of free memory |
 | [two-node-launcher-calls-finished-job-failed](two-node-launcher-calls-finished-job-failed.md) | In a job of two nodes, a replaced launcher still said that the finished job had failed |
 | [two-nodes-follow-each-other](two-nodes-follow-each-other.md) | Two survivors each took the other's verdict |
+| [two-replaced-launchers-say-checkpoint-is-lost](two-replaced-launchers-say-checkpoint-is-lost.md) | Two replaced launchers that hear each other call the checkpoint lost |
 | [two-short-cuts-before-join-use-up-restart](two-short-cuts-before-join-use-up-restart.md) | Two short cuts before the ranks joined used up a restart |
 | [unconfirmed-decision-splits-survivors](unconfirmed-decision-splits-survivors.md) | A decision that awaited its confirmation split the survivors on a long path |
 | [unheard-node-0-uses-last-restart](unheard-node-0-uses-last-restart.md) | A plan that started no rank used the last restart, if its node 0 was slow |

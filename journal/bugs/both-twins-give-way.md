@@ -7,6 +7,6 @@ the job failed for want of that node.
 
 **Cause.** Before a run, each launcher keeps the twin that it heard first, and one refusal ends a twin.
 
-**Open.** No rank has run, so nothing is lost. One more start of that launcher lets the job begin.
+**Fix.** No launcher refuses a twin. The two hear each other, and one order says which of them leaves.
 
-**Test.** `restart.known_twins.Rivals`. It is a race, and showed in four runs of six.
+**Test.** `restart.twins.Rivals`. It is a race, and showed in four runs of six.

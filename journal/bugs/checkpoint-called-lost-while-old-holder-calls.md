@@ -8,6 +8,6 @@ started again. The cut healed, and the old launcher 1 held the missing piece. Ye
 **Cause.** Only one launcher of a node rank is heard at a time, and `AttemptAgreement::prefers` keeps the one that was in the last attempt, whatever
 it holds. For the same reason a restart fails if it needs the checkpoint of one twin and the vote of the other.
 
-**Open.** To prefer the holder would lose the restarts that need the other's vote. A cure has to let a launcher serve its pieces without being heard as a member.
+**Fix.** [Both twins are heard](../hearing-twins.md). A plan takes the one with the pieces, and the other lends its vote.
 
-**Test.** `restart.known_twins.OldHolders` shows the first form.
+**Test.** `restart.twins.OldHolders` and `Lenders`, `restart.LentVotes`, and the planted bug `only_one_twin_is_asked`.

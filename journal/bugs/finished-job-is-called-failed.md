@@ -7,6 +7,6 @@ finished within `--grace`. No launcher exited with 0: "the launcher of node 1 is
 
 **Cause.** The twin takes the place of a launcher that is briefly silent, so the others end the attempt. Ranks that have left the job are not run again.
 
-**Open.** The job's results are whole, but its status says that it failed.
+**Fix.** A twin has a line of its own, so the attempt does not notice it.
 
-**Test.** `restart.known_twins.Finishers`.
+**Test.** `restart.twins.Finishers`.

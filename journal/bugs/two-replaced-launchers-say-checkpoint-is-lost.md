@@ -7,6 +7,6 @@ old two ended with "the checkpoint is lost", and not with "the job's outcome is 
 
 **Cause.** `give_up_after_loss` allows that the job may have gone on only if a whole job's launchers, or all the others, have vanished.
 
-**Open.** Only the replaced launchers' last word is wrong.
+**Fix.** A launcher says that the outcome is unknown if those that have only fallen silent hold a majority of the votes.
 
-**Test.** `restart.known_twins.ReplacedPairs`.
+**Test.** `restart.twins.ReplacedPairs`.

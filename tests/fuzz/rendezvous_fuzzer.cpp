@@ -16,7 +16,8 @@ void require(bool condition) {
   if (!condition) std::abort();
 }
 
-/// Each field is a status for launcher 0 of a job of three nodes and a spare.
+/// Each field is a status for launcher 0 of a job of three nodes and a spare. An odd port makes it
+/// a twin's.
 void as_statuses(std::string_view input) try {
   using namespace std::chrono_literals;
   Time now;
@@ -24,7 +25,8 @@ void as_statuses(std::string_view input) try {
   for (const std::string& field : unpack(input)) {
     if (auto status = decode_status(field, 3, 4)) {
       require(decode_status(encode(*status), 3, 4).has_value());
-      agreement.receive(std::move(*status));
+      const int line = status->launcher + (status->data_port % 2 == 0 ? 0 : 4);
+      agreement.receive(line, std::move(*status));
     }
     agreement.advance(now += 400ms);
   }

@@ -155,12 +155,8 @@ set_tests_properties(restart.runs.Allocations PROPERTIES LABELS no-sanitizer)
 set_property(TEST restart.checkpoints.Spares restart.checkpoints.Memory restart.machines.Silences
              restart.machines.Losses PROPERTY PROCESSORS 2)
 set_property(TEST restart.machines.Crashes PROPERTY PROCESSORS 3)
-add_restart_tests(twins Spares Halves Successors Heirs Sleepers Holders InTurn)
-# Expected failures: the README lists them under "Known issues".
-add_restart_tests(known_twins OldHolders Finishers ReplacedPairs Rivals)
-foreach(class OldHolders Finishers ReplacedPairs Rivals)
-  set_tests_properties(restart.known_twins.${class} PROPERTIES LABELS "known;no-sanitizer")
-endforeach()
+add_restart_tests(twins Spares Halves Successors Heirs Sleepers Holders InTurn OldHolders Lenders
+                  Finishers ReplacedPairs Rivals)
 add_restart_tests(data_network Cables Switches LongOutages DeadFromTheStart SmallDatagrams Plans
                   Pairs ClosedPorts OutagesBehindClosedPorts LateFirewalls FixedPorts
                   PartedLaunchers DeadNetworks)

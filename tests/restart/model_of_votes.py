@@ -3,7 +3,7 @@
 A plan is safe if the newest attempt before it has lost a member to it, and if it knows of the
 newest attempt that ran on all members. Any launcher may be slow or cut off at any time, so the
 model has no network. All members accept a plan in one step, since one that only some have accepted
-changes nothing but ballots.
+changes nothing but ballots. To lend its vote, a launcher leaves its plan too.
 
     model_of_votes.py NODES SPARES TWINS ATTEMPTS DEATHS [RULE]
 """
@@ -18,6 +18,7 @@ RULES = {
     "latest": "a majority of the voters that the latest known attempt chose, in one step",
     "hasty": "the old voters are dropped before all members have the new ones",
     "forgetful": "an inherited vote counts whatever its holders took part in",
+    "generous": "a vote that is lent to one plan still counts for another",
 }
 
 
@@ -27,7 +28,9 @@ class Launcher(NamedTuple):
     roll: tuple = ((0, 0), ())  # Its version, and its electorates.
     accepted: int = 0  # The plan that it is in.
     history: int = 0  # The last plan that it started.
-    started: int = 0  # The same, for all holders of its vote.
+    started: int = 0  # The same, for all holders of its vote, or the last that it was lent to.
+    before_loan: int = -1  # What `started` was until then.
+    born: int = 0  # An heir is no member of the plans up to this one.
 
 
 def electorates(launchers, members):
@@ -41,13 +44,26 @@ def electorates(launchers, members):
         yield from itertools.combinations(votes, len(votes) - 1 + len(votes) % 2)
 
 
-def has_enough(rule, members, spares):
+def has_enough(rule, members, lenders, spares):
     if rule == "ranks":
         return sum(bool(each.roll[1]) for each in members) > spares
     known = max(each.history for each in members)
-    cast = {each.vote for each in members if each.started <= known or rule == "forgetful"}
+    cast = {each.vote for each in (*members, *lenders)
+            if each.started <= known or rule == "forgetful"}
     _, roll = max(each.roll for each in members)
     return bool(roll) and all(2 * len(cast.intersection(voters)) > len(voters) for voters in roll)
+
+
+def least_loans(rule, launchers, members, spares):
+    """Each smallest set of others whose votes would be enough for these members."""
+    others = [index for index in range(len(launchers)) if index not in members]
+    for size in range(len(others) + 1):
+        loans = [lenders for lenders in itertools.combinations(others, size)
+                 if has_enough(rule, [launchers[i] for i in members],
+                               [launchers[i] for i in lenders], spares)]
+        if loans:
+            return loans
+    return []
 
 
 def changed(launchers, indices, **fields):
@@ -77,8 +93,14 @@ def successors(rule, state, nodes, spares, most_plans):
         for index in members:
             each = launchers[index]
             if each.accepted == ballot and each.history < ballot:
-                yield (changed(launchers, [index], history=ballot, started=ballot,
-                               roll=max(each.roll, roll)), plans, ran, deaths)
+                yield (changed(launchers, [index], history=ballot, roll=max(each.roll, roll),
+                               started=max(each.started, ballot)), plans, ran, deaths)
+        if any(max(launchers[i].history, launchers[i].born) < ballot < launchers[i].accepted
+               for i in members):
+            for index, each in enumerate(launchers):
+                if each.started == ballot and each.before_loan >= 0:
+                    yield (changed(launchers, [index], started=max(each.before_loan, each.history),
+                                   before_loan=-1), plans, ran, deaths)
         if members[0] not in running:
             continue
         kept = launchers[members[0]].roll
@@ -88,22 +110,28 @@ def successors(rule, state, nodes, spares, most_plans):
         for amended in amendments(rule, launchers, ballot, members):
             yield changed(launchers, members[:1], roll=amended), plans, ran, deaths
     for index, each in enumerate(launchers if deaths else ()):
-        heir = Launcher(each.rank, each.vote, started=each.started)
+        heir = Launcher(each.rank, each.vote, started=each.started, born=len(plans))
         yield (*launchers[:index], heir, *launchers[index + 1:]), plans, ran, deaths - 1
     for members in itertools.combinations(range(len(launchers)), nodes):
         chosen = [launchers[index] for index in members]
-        if len({each.rank for each in chosen}) < nodes or not has_enough(rule, chosen, spares):
+        if len({each.rank for each in chosen}) < nodes:
             continue
-        for ballot, (others, _) in enumerate(plans, 1):
-            if all(launchers[i].accepted == ballot and i not in members for i in others):
+        if not (loans := least_loans(rule, launchers, members, spares)):
+            continue
+        for (ballot, (others, _)), lenders in itertools.product(enumerate(plans, 1), loans):
+            if all(launchers[i].accepted == ballot and i not in members + lenders for i in others):
                 raise AssertionError(f"{members} run beside {others}")
         if max(each.history for each in chosen) < ran:
             raise AssertionError(f"{members} have not heard of attempt {ran}")
         if len(plans) == most_plans:
             continue
-        for first in range(nodes):
+        for first, lenders in itertools.product(range(nodes), loans):
             plan = members[first:] + members[:first], max(each.roll for each in chosen)
-            yield changed(launchers, members, accepted=len(plans) + 1), (*plans, plan), ran, deaths
+            after = changed(launchers, members + lenders, accepted=len(plans) + 1)
+            for index in lenders if rule != "generous" else ():
+                after = changed(after, [index], started=len(plans) + 1,
+                                before_loan=after[index].started)
+            yield after, (*plans, plan), ran, deaths
 
 
 def search(nodes, spares, twins, attempts, deaths, rule="roll"):

@@ -451,25 +451,34 @@ class Sleepers(MachinesTest):
         self.boot(machine, f"--max-restarts 2 --startup-timeout 8s --run-id sleep.{count}",
                   BIN / "saving_rank", "restore", *steps, **keywords)
 
-    def test_join_no_later_run_and_do_not_fail_it(self):
+    def wake_beside_a_later_run(self, *cut_off):
         steps = ("save=1", "await_error#0")
         for machine in (0, 1):
             self.boot_run(machine, 1, *steps)
         self.await_text("saved", 2)
         paused = self.signal_all(0, signal.SIGSTOP)
         old = self.launchers[0]
+        self.cut(*cut_off)
         self.point_name_at(1)
         self.boot_run(0, 1, *steps, place=1)
         for launcher in self.launchers.values():
             self.succeeds(launcher)
         self.boot_run(1, 2, "say=anew")
+        self.heal(*cut_off)
         for pid in paused:
             os.kill(pid, signal.SIGCONT)
-        self.fails(old, "launcher 1 has gone on to run sleep.2")
+        old.finish()
         self.assertNotRegex(old.text, "restored 1|anew")
         self.boot_run(0, 2, "say=anew", place=1)
         for launcher in self.launchers.values():
             self.assertIn("restored nothing", self.succeeds(launcher))
+        return old
+
+    def test_join_no_later_run_and_do_not_fail_it(self):
+        self.fails(self.wake_beside_a_later_run(0), "launcher 1 has gone on to run sleep.2")
+
+    def test_read_of_their_own_runs_success_if_their_machine_heard_it(self):
+        self.succeeds(self.wake_beside_a_later_run())
 
 
 class MuteNameServers(MachinesTest):

@@ -34,6 +34,9 @@ class TwinsTest(MachinesTest):
             self.assertNotEqual(twin.finish(), 0)
             self.assertNotIn("restored", twin.text)
 
+    def finish_all(self):
+        return [launcher.finish() for launcher in self.started]
+
     def end_all(self):
         for started in self.started:
             started.process.kill()
@@ -226,6 +229,108 @@ class InTurn(TwinsTest):
                 self.point_name_at(3)
             self.boot_at(3 + rank, rank)
         self.all_restore()
+
+
+class SlowRestartTest(TwinsTest):
+    SLOW_RESTART = '[ "$LANDFALL_RESTARTS" = 1 ] && echo slow && sleep 8; exec "$0" "$@"'
+
+    def boot_at(self, place, rank, options=""):
+        self.boot(rank, f"--max-restarts 5 --startup-timeout 25s --grace 2 {options}", "sh", "-c",
+                  self.SLOW_RESTART, BIN / "saving_rank", *self.STEPS, place=place)
+        return self.launchers[rank]
+
+
+class OldHolders(SlowRestartTest):
+    NODES, SPARES, IDLE = 4, 0, 1
+
+    def test_take_the_place_of_a_twin_that_has_restored_nothing(self):
+        holder = self.start_job()[1]
+        self.cut(1)
+        self.boot_at(4, 1)
+        self.await_text("slow", 4)
+        self.kill(2)
+        self.boot_at(2, 2)
+        time.sleep(3)
+        self.assertIsNone(holder.process.poll(), holder.text)
+        self.heal(1)
+        self.finish_all()
+        self.launchers[1] = holder
+        self.all_restore()
+
+
+class Lenders(SlowRestartTest):
+    NODES, SPARES, IDLE = 4, 0, 2
+
+    def test_give_their_vote_to_a_plan_that_needs_the_pieces_of_their_twin(self):
+        holder = self.start_job()[1]
+        self.cut(1)
+        twin = self.boot_at(4, 1)
+        self.await_text("slow", 4)
+        self.kill(2)
+        self.boot_at(5, 2)
+        self.heal(1)
+        self.finish_all()
+        self.launchers[1] = holder
+        self.all_restore()
+        self.assertNotIn("restored", self.succeeds(twin))
+
+
+class Finishers(TwinsTest):
+    NODES, SPARES, IDLE = 3, 0, 1
+    STEPS = ("restore", "save=1#0", "say=ready", "await_file=go", "leave", "say=finished")
+
+    def test_succeed_though_a_twin_came_during_a_short_cut(self):
+        self.start_job()
+        with self.firewall([0, 2, 3], 1, "meta l4proto tcp drop"):
+            self.boot_at(3, 1)
+            time.sleep(4)
+        (self.folder / "go").touch()
+        statuses = self.finish_all()
+        self.assertEqual(self.text.count(": finished"), 3, self.text)
+        self.assertEqual(statuses[:3], [0, 0, 0], self.text)
+
+
+class ReplacedPairs(TwinsTest):
+    NODES, SPARES, IDLE = 4, 0, 2
+    OPTIONS = "--max-restarts 5 --startup-timeout 20s"
+    STEPS = (*TwinsTest.STEPS, "await_error#1")
+
+    def test_do_not_call_the_checkpoint_lost_while_the_job_succeeds(self):
+        replaced = self.start_job()[2:]
+        for done, rank in enumerate((3, 2), 2):
+            self.cut(rank)
+            self.boot_at(2 + rank, rank)
+            self.await_text("ready", 4 * done)
+        self.finish_all()
+        self.all_restore()
+        for launcher in replaced:
+            self.assertIn("outcome is unknown", launcher.text)
+            self.assertNotIn("is lost", launcher.text)
+
+
+class Rivals(TwinsTest):
+    NODES, SPARES, IDLE = 4, 0, 1
+    OPTIONS = "--max-restarts 5 --startup-timeout 25s"
+    STEPS = ("say=ready",)
+    REFUSAL = "another launcher has already joined"
+
+    def test_do_not_both_give_way_if_the_others_each_heard_one(self):
+        *_, old = [self.boot_at(rank, rank) for rank in range(3)]
+        time.sleep(3)
+        reject = "meta l4proto tcp reject with tcp reset"
+        with self.firewall([0], 2, reject), self.firewall([1], 4, reject):
+            new = self.boot_at(4, 2)
+            time.sleep(6)
+        # Both have called by then, and after the pause both speak before either is refused.
+        time.sleep(0.5)
+        paused = self.signal_all(2, signal.SIGSTOP)
+        time.sleep(1.3)
+        self.wake(paused)
+        wait_for(lambda: self.REFUSAL in self.text, "a refusal")
+        self.boot_at(3, 3)
+        statuses = self.finish_all()
+        self.assertEqual((old.text + new.text).count(self.REFUSAL), 1, self.text)
+        self.assertEqual(statuses.count(0), 4, self.text)
 
 
 if __name__ == "__main__":

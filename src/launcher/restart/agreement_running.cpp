@@ -80,9 +80,8 @@ void AttemptAgreement::watch_attempt() {
     // To end ranks that have left would only spoil the results that they are writing.
     const bool is_missed =
         is_gone(member) ? progress_ != RankProgress::left
-                        : progress_ == RankProgress::forming && is_silent(peers_[member.launcher]);
-    if (fate != Fate::unknown || is_missed ||
-        status_of(member.launcher).phase == LauncherPhase::ending) {
+                        : progress_ == RankProgress::forming && is_silent(peers_[line_of(member)]);
+    if (fate != Fate::unknown || is_missed || status_of(member).phase == LauncherPhase::ending) {
       return note_failure(trouble_with(place));
     }
   }
@@ -91,7 +90,7 @@ void AttemptAgreement::watch_attempt() {
 
 bool AttemptAgreement::have_all_members_the_roll() const {
   return std::ranges::all_of(plan_.members, [&](const Member& member) {
-    const Status& status = status_of(member.launcher);
+    const Status& status = status_of(member);
     return status.phase == LauncherPhase::running && status.tag == plan_.tag &&
            status.roll.version() == self_.roll.version();
   });
@@ -105,14 +104,15 @@ bool AttemptAgreement::has_settled_votes() const {
 void AttemptAgreement::keep_roll() {
   using enum Candidacy::Standing;
   std::vector<Candidacy> candidates;
-  candidates.reserve(peers_.size());
-  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
+  candidates.reserve(launchers());
+  for (int launcher = 0; launcher < launchers(); ++launcher) {
+    const int line = best_line(launcher);
     candidates.push_back(
-        {launcher, status_of(launcher).vote_in(self_.run), is_present(launcher) ? spare : absent});
+        {launcher, status_of(line).vote_in(self_.run), is_present(line) ? spare : absent});
   }
   for (const Member& each : plan_.members) {
-    if (status_of(each.launcher).incarnation != each.incarnation) return;
-    candidates[each.launcher].standing = member;
+    if (status_of(each).incarnation != each.incarnation) return;
+    candidates[each.launcher] = {each.launcher, status_of(each).vote_in(self_.run), member};
   }
   const Electorate aim = elect(self_.roll, std::move(candidates));
   if (const auto next = amend(self_.roll, aim, plan_.ballot, have_all_members_the_roll()))
@@ -127,7 +127,7 @@ void AttemptAgreement::await_outcome() {
     const Fate fate = peers_[member.launcher].fate;
     first_places.emplace(fate, place);
     if (fate != Fate::unknown || is_gone(member)) continue;
-    const bool is_heard = is_present(member.launcher);
+    const bool is_heard = is_present(line_of(member));
     if (is_heard) waiting_since_ = awake_;
     may_hear |= is_heard || (!self_.is_leaving && awake_ - waiting_since_ < rules_.patience);
   }
@@ -160,11 +160,11 @@ void AttemptAgreement::await_outcome() {
 
 std::string AttemptAgreement::trouble_with(int place) const {
   const Member& member = plan_.members[place];
-  const Status& status = status_of(member.launcher);
+  const Status& status = status_of(member);
   const bool is_in = status.tag == plan_.tag && (status.phase == LauncherPhase::accepted ||
                                                  status.phase == LauncherPhase::running);
   if (!is_in && status.history.tag == plan_.tag && !status.cause.empty()) return status.cause;
-  if (peers_[member.launcher].is_gone || status.incarnation != member.incarnation) {
+  if (peers_[line_of(member)].is_gone || status.incarnation != member.incarnation) {
     return fmt::format("the launcher of node {} is gone", place);
   }
   if (!is_in) return fmt::format("node {} has dropped out of the attempt", place);

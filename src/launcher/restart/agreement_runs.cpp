@@ -24,16 +24,15 @@ bool AttemptAgreement::may_have_successor() const {
   if (self_.phase != LauncherPhase::failed || !self_.interrupted) return !has_outcome(self_.phase);
   // An interrupt ends the job only for those that have heard of it.
   return std::ranges::any_of(last_members_, [&](const Member& each) {
-    const Status& status = status_of(each.launcher);
+    const Status& status = status_of(each);
     return !status.interrupted && !has_outcome(status.phase);
   });
 }
 
 /// Returns whether the sender is in another run with the same id.
-bool AttemptAgreement::turn_away(const Status& status) {
+bool AttemptAgreement::turn_away(Peer& peer, const Status& status) {
   if (status.run == 0 || (self_.run != 0 ? status.run == self_.run : status.run != ended_run_))
     return false;
-  Peer& peer = peers_[status.launcher];
   peer.is_gone = true;
   if (self_.run != 0) return true;
   peer.status.reset();
@@ -43,7 +42,7 @@ bool AttemptAgreement::turn_away(const Status& status) {
 }
 
 void AttemptAgreement::note_outsider(const Badge& outsider) {
-  if (outsider.launcher >= std::ssize(peers_)) return;
+  if (outsider.launcher >= launchers()) return;
   peers_[outsider.launcher].outsider = outsider;
   peers_[outsider.launcher].outsider_heard_at = awake_;
   if (self_.run == 0 && outsider.has_begun()) waiting_since_ = awake_;
@@ -53,7 +52,7 @@ void AttemptAgreement::note_outsider(const Badge& outsider) {
 const Badge* AttemptAgreement::outsider_at(int launcher) const {
   const Peer& peer = peers_[launcher];
   const bool is_heard = peer.outsider && awake_ - peer.outsider_heard_at < rules_.silence;
-  return is_heard && !is_present(launcher) ? &*peer.outsider : nullptr;
+  return is_heard && !is_present(best_line(launcher)) ? &*peer.outsider : nullptr;
 }
 
 /// A launcher that has gone on to a later run, so that this one can never begin, or null. A run
@@ -62,13 +61,14 @@ const Badge* AttemptAgreement::overtaker() const {
   if (self_.run != 0) return nullptr;
   const Badge* found = nullptr;
   bool hears_all = true;
-  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
-    const Status& status = status_of(launcher);
-    if (is_present(launcher) && (status.run != 0 || status.phase != LauncherPhase::idle))
+  for (int launcher = 0; launcher < launchers(); ++launcher) {
+    const int line = best_line(launcher);
+    const Status& status = status_of(line);
+    if (is_present(line) && (status.run != 0 || status.phase != LauncherPhase::idle))
       return nullptr;
     const Badge* outsider = outsider_at(launcher);
     if (outsider != nullptr && outsider->has_overtaken(run_id_)) found = outsider;
-    hears_all &= is_present(launcher) || outsider != nullptr;
+    hears_all &= is_present(line) || outsider != nullptr;
   }
   return hears_all || awake_ >= kSettling ? found : nullptr;
 }
@@ -76,8 +76,27 @@ const Badge* AttemptAgreement::overtaker() const {
 /// Whether a whole job's launchers have given way to another run, which may be waiting for this
 /// machine. Too few are left for an attempt.
 bool AttemptAgreement::is_left_over() const {
-  const auto has_given_way = [](const Peer& peer) { return peer.is_gone && peer.outsider; };
-  return self_.run != 0 && std::ranges::count_if(peers_, has_given_way) >= rules_.places;
+  int given_way = 0;
+  for (int launcher = 0; launcher < launchers(); ++launcher) {
+    if (peers_[best_line(launcher)].is_gone && peers_[launcher].outsider) ++given_way;
+  }
+  return self_.run != 0 && given_way >= rules_.places;
+}
+
+/// The twins decide it between them, by one order, so that they never both leave.
+bool AttemptAgreement::gives_way() const {
+  if (self_.run != 0 || self_.phase != LauncherPhase::idle) return false;
+  for (int line = launchers(); line < std::ssize(peers_); ++line) {
+    const Status& twin = status_of(line);
+    if (!is_present(line) || twin.launcher != self_.launcher || twin.is_leaving) continue;
+    const bool is_first = twin.run == 0 && twin.heard_of_run == 0 && self_.heard_of_run == 0;
+    if (is_first && std::pair(twin.vote.run != 0, twin.incarnation) >
+                        std::pair(self_.vote.run != 0, self_.incarnation)) {
+      return true;
+    }
+    if (twin.run != 0 && !self_.vouches && self_.vote.run != twin.run) return true;
+  }
+  return false;
 }
 
 void AttemptAgreement::join_run(std::uint64_t run, const Roll& roll) {
@@ -151,8 +170,8 @@ void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
 void AttemptAgreement::catch_up() {
   int running = 0;
   const Status* member = nullptr;
-  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
-    const Status& peer = status_of(launcher);
+  for (int line = 0; line < std::ssize(peers_); ++line) {
+    const Status& peer = status_of(line);
     // This launcher gave up on a plan, but another heard all its members accept it.
     const auto started = std::ranges::find(abandoned_, peer.history.tag, &AttemptPlan::tag);
     if (started != abandoned_.end()) {
@@ -161,7 +180,8 @@ void AttemptAgreement::catch_up() {
     }
     const bool is_well = peer.phase == LauncherPhase::running ||
                          (peer.phase == LauncherPhase::done && peer.history.has_succeeded);
-    if (!is_well || !is_present(launcher)) continue;
+    // A member's twin must not pass for a spare that the attempt has left out.
+    if (!is_well || !is_present(line) || peer.launcher == self_.launcher) continue;
     running = member != nullptr && member->tag == peer.tag ? running + 1 : 1;
     member = &peer;
   }

@@ -14,6 +14,11 @@ constexpr Duration kLongestGap = 500ms;
 constexpr Duration kBusyTick = 250ms;
 constexpr Duration kIdleTick = 20ms;
 
+const Status& no_status() {
+  static const Status kEmpty;
+  return kEmpty;
+}
+
 }  // namespace
 
 AttemptAgreement::AttemptAgreement(const AttemptRules& rules, const Credentials& credentials,
@@ -28,35 +33,44 @@ AttemptAgreement::AttemptAgreement(const AttemptRules& rules, const Credentials&
   self_.vouches = credentials.vouches;
 }
 
-bool AttemptAgreement::is_present(int launcher) const {
-  const Peer& peer = peers_[launcher];
-  return launcher == self_.launcher ||
-         (peer.status && !peer.is_gone && !is_final(peer.status->phase) &&
-          awake_ - peer.heard_at < rules_.silence);
+bool AttemptAgreement::is_present(int line) const {
+  const Peer& peer = peers_[line];
+  return line == self_.launcher || (peer.status && !peer.is_gone && !is_final(peer.status->phase) &&
+                                    awake_ - peer.heard_at < rules_.silence);
 }
 
-const Status& AttemptAgreement::status_of(int launcher) const {
-  static const Status kUnknown;
-  if (launcher == self_.launcher) return self_;
-  const std::optional<Status>& status = peers_[launcher].status;
-  return status ? *status : kUnknown;
+const Status& AttemptAgreement::status_of(int line) const {
+  if (line == self_.launcher) return self_;
+  const std::optional<Status>& status = peers_[line].status;
+  return status ? *status : no_status();
 }
 
-/// All launchers use one order, since a plan needs members that hear the same twin.
-bool AttemptAgreement::prefers(const Status& twin) const {
-  const Status& heard = status_of(twin.launcher);
-  if (self_.phase != LauncherPhase::idle || heard.phase != LauncherPhase::idle ||
-      is_final(twin.phase) || twin.run == 0 ||
-      (self_.run != 0 ? twin.run != self_.run : twin.run == ended_run_)) {
-    return false;
+int AttemptAgreement::line_of(const Member& member) const {
+  for (int line = launchers(); line < std::ssize(peers_); ++line) {
+    if (status_of(line).incarnation == member.incarnation) return line;
   }
-  const auto use = [&](const Status& each) {
-    const std::uint32_t ballot = each.history.ballot;
-    return std::tuple(ballot >= self_.newest_ballot ? ballot : 0,
-                      is_on(self_.roll, each.launcher, each.vote_in(self_.run)), ballot,
-                      each.run != 0, each.incarnation);
+  return member.launcher;
+}
+
+/// An empty one, once a successor has its line.
+const Status& AttemptAgreement::status_of(const Member& member) const {
+  const Status& status = status_of(line_of(member));
+  return status.incarnation == member.incarnation ? status : no_status();
+}
+
+/// The process that stands for a launcher wherever no plan names one.
+int AttemptAgreement::best_line(int launcher) const {
+  const auto merit = [&](int line) {
+    const Status& status = status_of(line);
+    return std::tuple(is_present(line), is_on(self_.roll, launcher, status.vote_in(self_.run)),
+                      status.incarnation != 0, !peers_[line].is_gone);
   };
-  return use(twin) > use(heard);
+  int best = launcher;
+  for (int line = launchers(); line < std::ssize(peers_); ++line) {
+    if (peers_[line].status && status_of(line).launcher == launcher && merit(line) > merit(best))
+      best = line;
+  }
+  return best;
 }
 
 bool AttemptAgreement::may_restart() const {
@@ -64,9 +78,8 @@ bool AttemptAgreement::may_restart() const {
 }
 
 bool AttemptAgreement::is_gone(const Member& member) const {
-  const Status& status = status_of(member.launcher);
-  return peers_[member.launcher].is_gone || is_final(status.phase) ||
-         status.incarnation != member.incarnation;
+  const Status& status = status_of(member);
+  return peers_[line_of(member)].is_gone || is_final(status.phase) || status.incarnation == 0;
 }
 
 bool AttemptAgreement::is_silent(const Peer& peer) const {
@@ -95,23 +108,21 @@ bool AttemptAgreement::is_over() const {
          std::ranges::none_of(peers_, may_be_told);
 }
 
-void AttemptAgreement::receive(Status status) {
-  if (status.launcher == self_.launcher || turn_away(status)) return;
-  Peer& peer = peers_[status.launcher];
+void AttemptAgreement::receive(int line, Status status) {
+  if (line >= std::ssize(peers_)) peers_.resize(line + 1);
+  Peer& peer = peers_[line];
+  if (line == self_.launcher || turn_away(peer, status)) return;
   const bool knew_it = peer.status && peer.status->incarnation == status.incarnation &&
                        !is_final(peer.status->phase);
   // It has run its first attempt since the two met, so it is not left over from an earlier run.
   if (self_.run == 0 && knew_it && peer.status->run == 0 && status.history.ballot != 0) {
     join_run(status.run, status.roll);
   }
-  if (peer.status && peer.status->incarnation != status.incarnation &&
-      (status.vouches || status.vote_in(self_.run) == peer.status->vote_in(self_.run))) {
-    holders_.erase(peer.status->incarnation);
-  }
+  if (status_of(line).incarnation != status.incarnation) forget_predecessors(status);
   if (is_final(status.phase)) holders_.erase(status.incarnation);
   peer.heard_at = awake_;
   peer.is_gone = false;
-  peer.outsider.reset();
+  peers_[status.launcher].outsider.reset();
   const Status& news = peer.status.emplace(std::move(status));
   if (is_final(self_.phase)) return;
   remember_run(news);
@@ -125,9 +136,20 @@ void AttemptAgreement::receive(Status status) {
   heed_ending(news, knew_it);
 }
 
-void AttemptAgreement::note_gone(int launcher) {
-  peers_[launcher].is_gone = true;
-  holders_.erase(status_of(launcher).incarnation);
+/// Those that a newcomer proves dead, or vouches for, hold no checkpoint.
+void AttemptAgreement::forget_predecessors(const Status& newcomer) {
+  for (const Peer& each : peers_) {
+    if (each.status && each.status->launcher == newcomer.launcher &&
+        (newcomer.vouches || newcomer.vote_in(self_.run) == each.status->vote_in(self_.run))) {
+      holders_.erase(each.status->incarnation);
+    }
+  }
+}
+
+void AttemptAgreement::note_gone(int line) {
+  if (line >= std::ssize(peers_)) return;
+  peers_[line].is_gone = true;
+  holders_.erase(status_of(line).incarnation);
 }
 
 void AttemptAgreement::note_interrupt(const std::string& cause) {
@@ -148,7 +170,7 @@ void AttemptAgreement::note_shutdown() {
 }
 
 void AttemptAgreement::note_data_network(std::uint32_t address, std::uint16_t port,
-                                         std::vector<int> unreachable, std::vector<int> doubtful) {
+                                         Incarnations unreachable, Incarnations doubtful) {
   self_.data_address = address;
   self_.data_port = port;
   self_.unreachable = std::move(unreachable);
@@ -188,7 +210,7 @@ void AttemptAgreement::end(LauncherPhase phase, const std::string& cause) {
 
 void AttemptAgreement::advance(Time now) {
   awake_ += std::min(now - std::exchange(last_advance_, now), kLongestGap);
-  list_the_unheard();
+  list_the_heard();
   if (awaits_silence_limit()) waiting_since_ = awake_;
   LauncherPhase before{};
   do {
@@ -211,19 +233,20 @@ void AttemptAgreement::step() {
   }
 }
 
-void AttemptAgreement::list_the_unheard() {
-  self_.unheard.clear();
-  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
-    if (!is_present(launcher)) self_.unheard.push_back(launcher);
+void AttemptAgreement::list_the_heard() {
+  self_.heard.clear();
+  for (int line = 0; line < std::ssize(peers_); ++line) {
+    if (is_present(line)) self_.heard.push_back(status_of(line).incarnation);
   }
+  std::ranges::sort(self_.heard);
 }
 
 /// Every launcher hears every other, so a large job beats more slowly.
 Duration AttemptAgreement::heartbeat_period() const {
-  const Duration steady = std::clamp<Duration>(std::ssize(peers_) * 16ms, 250ms, 1s);
+  const Duration steady = std::clamp<Duration>(launchers() * 16ms, 250ms, 1s);
   // A plan may be waiting for the news that two launchers now hear each other.
-  const bool is_awaited = self_.phase == LauncherPhase::idle && self_.unheard != announced_unheard_;
-  return is_awaited ? std::min<Duration>(steady, std::ssize(peers_) * 4ms) : steady;
+  const bool is_awaited = self_.phase == LauncherPhase::idle && self_.heard != announced_heard_;
+  return is_awaited ? std::min<Duration>(steady, launchers() * 4ms) : steady;
 }
 
 Time AttemptAgreement::deadline() const {
@@ -237,7 +260,7 @@ const Status* AttemptAgreement::take_announcement() {
   if (!std::exchange(has_news_, false) && awake_ < announced_at_ + heartbeat_period())
     return nullptr;
   announced_at_ = awake_;
-  announced_unheard_ = self_.unheard;
+  announced_heard_ = self_.heard;
   return &self_;
 }
 

@@ -56,6 +56,8 @@ enum class RankProgress {
 /// Every launcher tells all others its Status. Any idle one may propose a plan. A member accepts it
 /// only if it is still as the plan's author saw it, and starts its ranks once all members have.
 ///
+/// Each other process is heard on a line, as in Mesh, so twins are both heard.
+///
 /// An attempt has succeeded if all its members have. Another may follow only once a member is known
 /// to have failed before its ranks left, so no launcher restarts what another takes for finished.
 ///
@@ -69,18 +71,18 @@ class AttemptAgreement {
                    Time now);
 
   /// Statuses of one sender come in order, and were made after this launcher started.
-  void receive(Status status);
+  void receive(int line, Status status);
   /// A launcher with another run id has been turned away.
   void note_outsider(const Badge& outsider);
   /// Its machine says that its process is no more.
-  void note_gone(int launcher);
+  void note_gone(int line);
   /// The whole job is to end.
   void note_interrupt(const std::string& cause);
   /// This machine is going away. The launcher leaves once its ranks are gone, and the others go on.
   void note_shutdown();
   /// As in Status.
-  void note_data_network(std::uint32_t address, std::uint16_t port, std::vector<int> unreachable,
-                         std::vector<int> doubtful = {});
+  void note_data_network(std::uint32_t address, std::uint16_t port, Incarnations unreachable,
+                         Incarnations doubtful = {});
 
   // About the attempt here, while the phase is `running` or `ending`.
   void note_progress(RankProgress progress) { progress_ = progress; }
@@ -106,11 +108,13 @@ class AttemptAgreement {
   /// What launchers with other run ids are told of this run.
   Badge::Stage stage() const;
   /// Whether it is heard, and not turned away.
-  bool is_present(int launcher) const;
-  /// Whether this twin of a launcher that is heard is of more use to the next attempt.
-  bool prefers(const Status& twin) const;
+  bool is_present(int line) const;
+  /// Whether this launcher has no part in the run, and should leave its node rank to a twin.
+  bool gives_way() const;
   /// The last that was heard, or an empty one.
-  const Status& status_of(int launcher) const;
+  const Status& status_of(int line) const;
+  /// Where it is heard, or else the first line of its launcher.
+  int line_of(const Member& member) const;
   /// Whether all members of the running attempt know who votes on the next. Until then, the loss of
   /// one may leave too few votes, so the ranks wait.
   bool has_settled_votes() const;
@@ -133,6 +137,7 @@ class AttemptAgreement {
     std::optional<Status> status;
     Duration heard_at{};
     bool is_gone = false;
+    // These three are kept in a launcher's first line.
     std::optional<Badge> outsider;  ///< The last with its number, if none of this run has followed.
     Duration outsider_heard_at{};
     Fate fate = Fate::unknown;
@@ -145,9 +150,19 @@ class AttemptAgreement {
     Duration heard_at{};
   };
 
+  /// This launcher's vote is lent to a plan.
+  struct Loan {
+    AttemptPlan plan;
+    std::uint32_t started_before = 0;  ///< As in Vote.
+  };
+
+  int launchers() const { return rules_.places + rules_.spares; }
+  int best_line(int launcher) const;
+  const Status& status_of(const Member& member) const;
   bool is_gone(const Member& member) const;
   bool is_silent(const Peer& peer) const;
-  bool turn_away(const Status& status);
+  bool turn_away(Peer& peer, const Status& status);
+  void forget_predecessors(const Status& newcomer);
   void join_run(std::uint64_t run, const Roll& roll);
   void vote_in(std::uint64_t run);
   void remember_run(const Status& peer);
@@ -170,6 +185,8 @@ class AttemptAgreement {
   bool is_left_over() const;
   bool accept_a_proposal();
   void accept(const AttemptPlan& plan);
+  void lend_vote(const AttemptPlan& plan);
+  void recall_vote();
   void catch_up();
   void try_to_plan(const std::vector<const Status*>& idle, bool others_are_busy);
   std::vector<int> unmet_spares() const;
@@ -179,6 +196,7 @@ class AttemptAgreement {
   void give_up(std::string obstacle);
   std::vector<int> list_the_vanished() const;
   void give_up_waiting(const std::string& obstacle);
+  bool may_the_unheard_go_on() const;
   void give_up_after_loss(const std::string& loss);
   void await_members();
   void record_start(AttemptPlan plan);
@@ -187,7 +205,7 @@ class AttemptAgreement {
   void keep_roll();
   void await_outcome();
   std::string trouble_with(int place) const;
-  void list_the_unheard();
+  void list_the_heard();
   Duration heartbeat_period() const;
 
   AttemptRules rules_;
@@ -196,7 +214,7 @@ class AttemptAgreement {
   AttemptPlan plan_;
   std::vector<AttemptPlan> abandoned_;  ///< Accepted since the last start, and given up.
   std::vector<Member> last_members_;    ///< Of the last attempt that started here.
-  std::vector<Peer> peers_;             ///< By launcher.
+  std::vector<Peer> peers_;             ///< By line.
   std::uint64_t ended_run_ = 0;         ///< An earlier run, whose end this launcher has overheard.
   /// By incarnation, the last attempt that each shared with this launcher, unless it is proved
   /// dead.
@@ -208,6 +226,7 @@ class AttemptAgreement {
   bool is_trial_ = false;            ///< The plan was accepted across a link that seemed dead.
   std::optional<Duration> outage_since_;
   std::optional<Quitter> quitter_;
+  std::optional<Loan> loan_;
   std::string advice_;
   Prospect last_prospect_;  ///< From before any launcher gave up on this wait.
 
@@ -221,7 +240,7 @@ class AttemptAgreement {
   Duration advised_since_{};
   std::optional<Duration> excused_since_;  ///< The ranks here have formed no Job since.
   Duration announced_at_{};
-  std::vector<int> announced_unheard_;
+  Incarnations announced_heard_;
 };
 
 }  // namespace landfall

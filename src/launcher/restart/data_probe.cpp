@@ -29,7 +29,7 @@ constexpr std::size_t kLeastSize = kLeastRouteMtu - kHeaderBytes;
 struct Datagram {
   std::uint64_t asker = 0;
   std::uint64_t answerer = 0;
-  std::uint64_t launcher = 0;  ///< The answerer's.
+  std::uint64_t line = 0;  ///< The asker's line for the answerer.
   std::array<std::byte, kFullSize> padding{};
 };
 
@@ -41,11 +41,10 @@ void send_to(const Fd& socket, const Datagram& datagram, std::size_t bytes,
 
 }  // namespace
 
-DataProbe::DataProbe(std::uint64_t incarnation, int launchers, std::string interface, bool is_local)
+DataProbe::DataProbe(std::uint64_t incarnation, std::string interface, bool is_local)
     : interface_(std::move(interface)),
       socket_(checked(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                      "open a socket")),
-      peers_(launchers) {
+                      "open a socket")) {
   sockaddr_in address{AF_INET, 0, {htonl(is_local ? INADDR_LOOPBACK : INADDR_ANY)}, {}};
   socklen_t size = sizeof address;
   checked(::bind(fd(), reinterpret_cast<sockaddr*>(&address), size), "bind a UDP port");
@@ -60,8 +59,9 @@ void DataProbe::find_own_address() try {
   // The interface is down, which the others find at its last address.
 }
 
-void DataProbe::aim(int launcher, const Target& target) {
-  Peer& peer = peers_[launcher];
+void DataProbe::aim(int line, const Target& target) {
+  if (line >= std::ssize(peers_)) peers_.resize(line + 1);
+  Peer& peer = peers_[line];
   peer.is_present = target.incarnation != 0;
   if (!peer.is_present) return;
   if (target.incarnation != peer.target.incarnation)
@@ -85,11 +85,11 @@ void DataProbe::advance(Time now, bool is_needed) {
     next_look_ = now + kQuestionPeriod;
     find_own_address();
   }
-  for (std::size_t launcher = 0; launcher < peers_.size(); ++launcher) {
-    Peer& peer = peers_[launcher];
+  for (std::size_t line = 0; line < peers_.size(); ++line) {
+    Peer& peer = peers_[line];
     if (!is_asked(peer) || now < peer.next_question) continue;
     for (const std::size_t bytes : {kFullSize, kLeastSize}) {
-      send_to(socket_, {own_.incarnation, peer.target.incarnation, launcher}, bytes,
+      send_to(socket_, {own_.incarnation, peer.target.incarnation, line}, bytes,
               {AF_INET, peer.target.port, {peer.target.address}, {}});
     }
     peer.unanswered_in_full = std::min(peer.unanswered_in_full + 1, kTries + 1);
@@ -109,8 +109,8 @@ void DataProbe::receive(Time now) {
     if (bytes < 0) return;
     if (bytes != kFullSize && bytes != kLeastSize) continue;
     if (datagram.asker == own_.incarnation) {
-      if (datagram.launcher >= peers_.size()) continue;
-      Peer& peer = peers_[datagram.launcher];
+      if (datagram.line >= peers_.size()) continue;
+      Peer& peer = peers_[datagram.line];
       if (datagram.answerer != peer.target.incarnation) continue;
       // What a dead link has lost says nothing of the sizes that it takes.
       if (bytes == kFullSize || peer.unanswered > kTries) peer.unanswered_in_full = 0;
@@ -143,16 +143,15 @@ bool DataProbe::Peer::is_doubtful() const {
   return unanswered_in_full > kTries && !is_unreachable();
 }
 
-std::vector<int> DataProbe::unreachable() const { return list(&Peer::is_unreachable); }
-std::vector<int> DataProbe::doubtful() const { return list(&Peer::is_doubtful); }
+Incarnations DataProbe::unreachable() const { return list(&Peer::is_unreachable); }
+Incarnations DataProbe::doubtful() const { return list(&Peer::is_doubtful); }
 
-std::vector<int> DataProbe::list(bool (Peer::*is_listed)() const) const {
-  std::vector<int> launchers;
-  for (int launcher = 0; launcher < std::ssize(peers_); ++launcher) {
-    const Peer& peer = peers_[launcher];
-    if (peer.is_present && (peer.*is_listed)()) launchers.push_back(launcher);
+Incarnations DataProbe::list(bool (Peer::*is_listed)() const) const {
+  Incarnations listed;
+  for (const Peer& peer : peers_) {
+    if (peer.is_present && (peer.*is_listed)()) listed.push_back(peer.target.incarnation);
   }
-  return launchers;
+  return listed;
 }
 
 }  // namespace landfall

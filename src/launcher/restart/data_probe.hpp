@@ -7,6 +7,7 @@
 
 #include "base/fd.hpp"
 #include "base/time.hpp"
+#include "launcher/restart/status.hpp"
 
 namespace landfall {
 
@@ -25,11 +26,11 @@ class DataProbe {
   };
 
   /// `interface` is the setting, and may be empty.
-  DataProbe(std::uint64_t incarnation, int launchers, std::string interface, bool is_local);
+  DataProbe(std::uint64_t incarnation, std::string interface, bool is_local);
 
   /// The address is 0 if the engines take the same way as the launchers.
   const Target& own() const { return own_; }
-  void aim(int launcher, const Target& target);
+  void aim(int line, const Target& target);
 
   /// Always answers. Unless `is_needed`, it asks only those that have yet to answer once.
   void advance(Time now, bool is_needed);
@@ -38,9 +39,9 @@ class DataProbe {
 
   /// Whether, since it became needed, every launcher has answered or has had its time.
   bool is_conclusive() const;
-  std::vector<int> unreachable() const;
+  Incarnations unreachable() const;
   /// The others that do not answer in full size, which may be for a firewall or for fragments.
-  std::vector<int> doubtful() const;
+  Incarnations doubtful() const;
 
  private:
   struct Peer {
@@ -56,7 +57,7 @@ class DataProbe {
   };
 
   bool is_asked(const Peer& peer) const;
-  std::vector<int> list(bool (Peer::*is_listed)() const) const;
+  Incarnations list(bool (Peer::*is_listed)() const) const;
   void find_own_address();
   void receive(Time now);
 

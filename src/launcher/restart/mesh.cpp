@@ -16,11 +16,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Follows the join. Fields: the caller's ticket, the number of its call, and its card.
+/// Follows the join. Fields: the caller's ticket, and the number of its call.
 constexpr const char* kCall = "call";
-/// Fields: the address of each launcher, or nothing.
+/// Fields: for each launcher, the addresses of its lines, each with a comma after it.
 constexpr const char* kDirectory = "directory";
-/// Before an address at which the sender now reaches that launcher.
+/// After an address at which the sender now reaches a process, and before its ticket if known.
 constexpr char kLiveMark = '+';
 /// At start-up the directory changes with every call.
 constexpr Duration kSpreadingPeriod = 500ms;
@@ -61,7 +61,7 @@ int launcher_in(const Fields& join, int launchers) try {
 }
 
 std::uint64_t number_in(const Fields& call) try {
-  return is_message(call, kCall, 3) ? parse_count(call[2], 1, INT64_MAX) : 0;
+  return is_message(call, kCall, 2) ? parse_count(call[2], 1, INT64_MAX) : 0;
 } catch (const Error&) {
   return 0;
 }
@@ -72,41 +72,76 @@ bool Mesh::Peer::has_fallen_silent(Time now) const {
   return heard_at != Time() && now > heard_at + kLongestCall;
 }
 
-Mesh::Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop, Referee referee)
+Mesh::Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop)
     : party_(std::move(party)),
       meeting_(std::move(meeting)),
       silence_(silence),
       loop_(loop),
-      referee_(std::move(referee)),
       switchboard_(loop, meeting_.token, {meeting_.run, party_.node}),
       peers_(party_.nodes) {
   switchboard_.listen(listening_endpoint(meeting_.endpoint, party_.node), party_.node,
                       party_.nodes);
+  for (int line = 0; line < lines(); ++line) peers_[line].launcher = line;
   if (party_.node != 0) peers_[0].address = meeting_.endpoint.address.sin_addr.s_addr;
 }
 
 Mesh::News Mesh::advance(Time now) {
   News news;
-  for (int launcher = 0; launcher < party_.nodes; ++launcher) {
-    std::optional<TlsConnection>& incoming = peers_[launcher].incoming;
+  for (int line = 0; line < lines(); ++line) {
+    std::optional<TlsConnection>& incoming = peers_[line].incoming;
     if (!incoming) continue;
-    read(launcher, incoming->take_messages(), now, news);
-    peers_[launcher].has_closed = incoming->fault() == TlsConnection::Fault::hung_up;
+    read(line, incoming->take_messages(), now, news);
+    peers_[line].has_closed = incoming->fault() == TlsConnection::Fault::hung_up;
     if (!incoming->ending().empty()) incoming.reset();
   }
   switchboard_.show_vacancy(has_vacancy());
   for (TlsConnection& caller : switchboard_.take_callers())
     callers_.push_back({std::move(caller), now});
   callers_.remove_if([&](Caller& caller) { return admit(caller, now, news); });
-  for (int launcher = 0; launcher < party_.nodes; ++launcher) {
-    keep_probing(launcher, now);
-    avoid_twin(peers_[launcher]);
-    keep_calling(launcher, now, news);
+  for (int line = 0; line < lines(); ++line) {
+    keep_probing(line, now);
+    avoid_twin(peers_[line], now);
+    keep_calling(line, now, news);
   }
   follow_name(now);
   spread_addresses(now);
   news.outsiders = switchboard_.take_outsiders();
   return news;
+}
+
+int Mesh::find_line(int launcher, const auto& fits) const {
+  for (int line = launcher; line < lines(); line = std::max(line + 1, party_.nodes)) {
+    if (line != party_.node && peers_[line].launcher == launcher && fits(peers_[line])) return line;
+  }
+  return -1;
+}
+
+int Mesh::add_line(int launcher) {
+  peers_.resize(peers_.size() + 1);
+  peers_.back().launcher = launcher;
+  return lines() - 1;
+}
+
+int Mesh::line_for(int launcher, const std::string& ticket, std::uint32_t source) {
+  int line = find_line(launcher, [&](const Peer& each) { return each.ticket == ticket; });
+  if (line < 0) {
+    line = find_line(launcher, [&](const Peer& each) {
+      return source == (each.source != 0 ? each.source : each.address);
+    });
+  }
+  if (line < 0)
+    line =
+        find_line(launcher, [](const Peer& each) { return each.ticket.empty() || each.is_gone; });
+  return line >= 0 ? line : add_line(launcher);
+}
+
+/// Whether that launcher has several lines, and is heard on any.
+bool Mesh::has_twins(int launcher, Time now) const {
+  const auto is_further = [&](const Peer& each) { return &each != &peers_[launcher]; };
+  const auto is_heard = [&](const Peer& each) {
+    return each.incoming && !each.has_fallen_silent(now);
+  };
+  return find_line(launcher, is_further) >= 0 && find_line(launcher, is_heard) >= 0;
 }
 
 bool Mesh::has_vacancy() const {
@@ -137,73 +172,90 @@ bool Mesh::admit(Caller& caller, Time now, News& news) {
   const std::uint64_t number = launcher < 0 ? 0 : number_in(caller.unread[1]);
   if (number == 0)
     return refuse(fmt::format("node {} did not understand this launcher", party_.node));
-  Peer& peer = peers_[launcher];
   const std::string& ticket = caller.unread[1][1];
+  if (ticket == ticket_) {
+    // A directory still had this launcher's predecessor at its address.
+    for (Peer& each : peers_) {
+      if (each.launcher == party_.node && each.own_call_number == number) each.address = 0;
+    }
+    return true;
+  }
+  const std::uint32_t source = caller.connection.peer_address();
+  const int line = line_for(launcher, ticket, source);
+  Peer& peer = peers_[line];
   // A call that its maker has replaced would bring old news.
   if (ticket == peer.ticket && number < peer.call_number) return true;
-  const bool has_rival = peer.incoming && ticket != peer.ticket;
-  const bool must_wait = has_rival && !referee_(launcher, caller.unread[1][3]);
-  if (launcher == party_.node || (must_wait && peer.heard_at > caller.since + kStragglingTime)) {
-    peer.twin_address = caller.connection.peer_address();
-    return refuse(fmt::format("another launcher has already joined with --node-rank {}", launcher));
+  if (peer.incoming && ticket != peer.ticket) {
+    // Of two at one address, only one could be called.
+    if (peer.heard_at > caller.since + kStragglingTime)
+      return refuse(
+          fmt::format("another launcher has already joined with --node-rank {}", launcher));
+    // A machine that was reset never closed its old connection.
+    if (now < peer.heard_at + std::min(silence_, kLongestCall)) return false;
   }
-  // A machine that was reset never closed its old connection.
-  if (must_wait && now < peer.heard_at + std::min(silence_, kLongestCall)) return false;
-
-  if (ticket != peer.ticket) peer.twin_address = has_rival ? peer.incoming->peer_address() : 0;
-  // The old launcher may only be paused, and its kernel would keep that connection well.
-  if (!peer.ticket.empty() && ticket != peer.ticket &&
-      peer.address != caller.connection.peer_address()) {
-    peer.outgoing.reset();
-    peer.is_reached = false;
-  }
-  if (!peer.is_reached || peer.address != caller.connection.peer_address()) {
-    peer.address = caller.connection.peer_address();
+  if (!peer.is_reached || peer.address != source) {
+    peer.address = source;
     if (!peer.outgoing) peer.next_call = now;
   }
   peer.incoming = std::move(caller.connection);
   peer.ticket = ticket;
   peer.call_number = number;
-  peer.has_closed = false;
+  peer.source = source;
+  peer.has_closed = peer.is_gone = false;
   caller.unread.erase(caller.unread.begin(), caller.unread.begin() + 2);
   peer.heard_at = now;
-  read(launcher, std::move(caller.unread), now, news);
+  read(line, std::move(caller.unread), now, news);
   return true;
 }
 
-void Mesh::read(int launcher, std::vector<Fields> messages, Time now, News& news) {
-  Peer& peer = peers_[launcher];
+void Mesh::read(int line, std::vector<Fields> messages, Time now, News& news) {
+  Peer& peer = peers_[line];
   for (Fields& fields : messages) {
     peer.heard_at = now;
     if (is_message(fields, kDirectory, party_.nodes)) {
       learn_addresses(fields, peer.address);
     } else {
-      news.messages.emplace_back(launcher, std::move(fields));
+      news.messages.emplace_back(line, std::move(fields));
     }
   }
 }
 
 void Mesh::learn_addresses(const Fields& directory, std::uint32_t sender_address) {
   for (int launcher = 0; launcher < party_.nodes; ++launcher) {
-    Peer& peer = peers_[launcher];
-    const std::string& entry = directory[launcher + 1];
-    const bool is_live = entry.starts_with(kLiveMark);
-    in_addr address{};
-    // A launcher that cannot be reached may have moved to where the sender reaches it.
-    if (launcher == party_.node || peer.is_reached || (peer.address != 0 && !is_live) ||
-        ::inet_aton(entry.c_str() + (is_live ? 1 : 0), &address) == 0) {
-      continue;
+    for (const std::string_view entry : split(directory[launcher + 1], ',')) {
+      const std::size_t mark = entry.find(kLiveMark);
+      in_addr parsed{};
+      if (::inet_aton(std::string(entry.substr(0, mark)).c_str(), &parsed) == 0) continue;
+      // The sender's loopback is the sender's machine.
+      const std::uint32_t address = is_loopback(parsed.s_addr) ? sender_address : parsed.s_addr;
+      if (mark != std::string_view::npos) {
+        learn_live_address(launcher, entry.substr(mark + 1), address);
+      } else if (launcher != party_.node && peers_[launcher].address == 0) {
+        peers_[launcher].address = address;
+      }
     }
-    // The sender's loopback is the sender's machine.
-    peer.address = is_loopback(address.s_addr) ? sender_address : address.s_addr;
   }
 }
 
+void Mesh::learn_live_address(int launcher, std::string_view ticket, std::uint32_t address) {
+  if (find_line(launcher, [&](const Peer& each) { return each.address == address; }) >= 0) return;
+  int line = find_line(launcher, [&](const Peer& each) { return each.ticket == ticket; });
+  if (line < 0) {
+    line = find_line(launcher, [](const Peer& each) { return each.ticket.empty(); });
+  }
+  if (line < 0 && ticket.empty()) return;
+  Peer& peer = peers_[line >= 0 ? line : add_line(launcher)];
+  peer.ticket = ticket;
+  if (!peer.is_reached) peer.address = address;
+}
+
 Fields Mesh::directory() const {
-  Fields directory{kDirectory};
+  Fields directory(party_.nodes + 1);
+  directory.front() = kDirectory;
   for (const Peer& each : peers_) {
-    directory.push_back(each.address == 0 ? "" : format_address(each.address));
-    if (each.is_reached) directory.back().insert(0, 1, kLiveMark);
+    if (each.address == 0) continue;
+    directory[each.launcher + 1] +=
+        format_address(each.address) + (each.is_reached ? kLiveMark + each.ticket : "") + ',';
   }
   return directory;
 }
@@ -219,18 +271,21 @@ void Mesh::spread_addresses(Time now) {
   }
 }
 
-/// The rendezvous name, or another launcher's directory, may lead to the twin that is not heard.
-void Mesh::avoid_twin(Peer& peer) {
-  if (!peer.incoming || peer.twin_address == 0 || peer.address != peer.twin_address ||
-      peer.address == peer.incoming->peer_address()) {
-    return;
+/// The rendezvous name, or another launcher's directory, may lead one twin's line to the other.
+void Mesh::avoid_twin(Peer& peer, Time now) const {
+  if (!has_twins(peer.launcher, now) || (peer.source == 0 && !peer.ticket.empty())) return;
+  peer.address = peer.source;
+  if (peer.outgoing && peer.outgoing->is_connected() &&
+      peer.outgoing->peer_address() != peer.source) {
+    peer.outgoing->abandon();
+    peer.outgoing.reset();
+    peer.is_reached = false;
+    peer.next_call = now;
   }
-  peer.address = peer.incoming->peer_address();
-  if (std::exchange(peer.is_reached, false)) peer.outgoing.reset();
 }
 
-void Mesh::keep_calling(int launcher, Time now, News& news) {
-  Peer& peer = peers_[launcher];
+void Mesh::keep_calling(int line, Time now, News& news) {
+  Peer& peer = peers_[line];
   if (peer.outgoing) {
     TlsConnection& connection = *peer.outgoing;
     for (const Fields& fields : connection.take_messages()) {
@@ -242,9 +297,9 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
     connection.watch_while_idle(connection.authenticated() ? silence_ : silence_ + party_.timeout);
     if (connection.authenticated() && !std::exchange(peer.is_reached, true)) {
       peer.pause = {};
-      peer.address = connection.peer_address();
-      if (launcher == 0) node_0_trouble_.clear();
-      news.reached.push_back(launcher);
+      if (peer.launcher != party_.node) peer.address = connection.peer_address();
+      if (peer.launcher == 0) node_0_trouble_.clear();
+      news.reached.push_back(line);
     }
     peer.next_call = std::max(peer.next_call, connection.dialed_at() + longest_call());
     if (peer.has_fallen_silent(now) && connection.is_on_hold())
@@ -255,9 +310,10 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
                                    connection.peer_address() == peer.address;
     if (has_lost_its_port ||
         (connection.fault() == TlsConnection::Fault::refused && peer.has_closed)) {
-      news.gone.push_back(launcher);
+      peer.is_gone = true;
+      news.gone.push_back(line);
     }
-    if (launcher == 0 && !node_0_trouble_.empty() && !connection.ending().empty()) {
+    if (line == 0 && !node_0_trouble_.empty() && !connection.ending().empty()) {
       // The agreement names a launcher of another run.
       node_0_trouble_ = connection.fault() == TlsConnection::Fault::other_run
                             ? "another run is there"
@@ -270,56 +326,60 @@ void Mesh::keep_calling(int launcher, Time now, News& news) {
     peer.pause = std::clamp(2 * peer.pause, kShortestPause, kLongestPause);
     peer.next_call = now + peer.pause;
   }
-  if (can_call(launcher) && now >= peer.next_call) call(launcher, now);
+  if (can_call(line) && now >= peer.next_call) call(line, now);
 }
 
-bool Mesh::can_call(int launcher) const {
-  return launcher != party_.node && (launcher == 0 || peers_[launcher].address != 0);
+bool Mesh::can_call(int line) const {
+  return line != party_.node && (line == 0 || peers_[line].address != 0);
 }
 
-void Mesh::call(int launcher, Time now) {
-  Peer& peer = peers_[launcher];
-  // By name and by address in turn, since the name server may be what has failed.
-  if (launcher == 0) called_node_0_by_name_ = !called_node_0_by_name_ || peer.address == 0;
-  TlsConnection& connection = peer.outgoing.emplace(
-      launcher == 0 && called_node_0_by_name_
-          ? switchboard_.call(meeting_.endpoint)
-          : switchboard_.call(address_of(meeting_.endpoint, peer.address, launcher)));
+void Mesh::call(int line, Time now) {
+  Peer& peer = peers_[line];
   peer.next_call = now + longest_call();
-  introduce(connection);
+  const bool may_use_name = !has_twins(0, now);
+  if (peer.address == 0 && !may_use_name) return;
+  // By name and by address in turn, since the name server may be what has failed.
+  if (line == 0)
+    called_node_0_by_name_ = may_use_name && (!called_node_0_by_name_ || peer.address == 0);
+  TlsConnection& connection = peer.outgoing.emplace(
+      line == 0 && called_node_0_by_name_
+          ? switchboard_.call(meeting_.endpoint)
+          : switchboard_.call(address_of(meeting_.endpoint, peer.address, peer.launcher)));
+  peer.own_call_number = introduce(connection);
 }
 
 Duration Mesh::longest_call() const { return kLongestCall + party_.nodes * kHandshakeShare; }
 
 /// The stalled connection stays until a new one is made, since the network may only be slow.
-void Mesh::keep_probing(int launcher, Time now) {
-  Peer& peer = peers_[launcher];
+void Mesh::keep_probing(int line, Time now) {
+  Peer& peer = peers_[line];
   if (!peer.outgoing || peer.heard_at == Time() || !peer.outgoing->is_stalled())
     return peer.probe.reset();
   if (peer.probe && peer.probe->authenticated()) {
     peer.outgoing->abandon();
     peer.outgoing = std::exchange(peer.probe, std::nullopt);
     peer.is_reached = false;
-    return introduce(*peer.outgoing);
+    peer.own_call_number = introduce(*peer.outgoing);
+    return;
   }
   if (now < peer.next_probe) return;
   peer.next_probe = now + kProbingPeriod;
   const bool is_under_way = peer.probe && peer.probe->is_connected() &&
                             peer.probe->ending().empty() && !peer.probe->is_stalled();
   if (!is_under_way)
-    peer.probe = switchboard_.call(address_of(meeting_.endpoint, peer.address, launcher));
+    peer.probe = switchboard_.call(address_of(meeting_.endpoint, peer.address, peer.launcher));
 }
 
 /// A paused launcher 0 keeps its connection, and a successor knows no address to call. The scout
-/// only tells it this one's. Its call back then goes through admit(), which keeps out one of two
-/// rivals.
+/// only tells it this one's. Its call back then gets a line.
 void Mesh::follow_name(Time now) {
   const Peer& peer = peers_[0];
   const auto recall_scout = [&] {
     if (scout_) scout_->abandon();
     scout_.reset();
   };
-  if (!peer.has_fallen_silent(now) || !peer.outgoing || !peer.outgoing->is_connected())
+  if (!peer.has_fallen_silent(now) || !peer.outgoing || !peer.outgoing->is_connected() ||
+      has_twins(0, now))
     return recall_scout();
   if (now < next_look_up_) return;
   next_look_up_ = now + kLookUpPeriod;
@@ -335,25 +395,26 @@ void Mesh::follow_name(Time now) {
   introduce(scout_.emplace(switchboard_.call(meeting_.endpoint)));
 }
 
-void Mesh::introduce(TlsConnection& connection) {
+std::uint64_t Mesh::introduce(TlsConnection& connection) {
   connection.send({message::kJoin, std::to_string(party_.node), party_.layout,
                    format_duration(party_.timeout)});
-  connection.send({kCall, ticket_, std::to_string(++calls_), card_});
+  connection.send({kCall, ticket_, std::to_string(++calls_)});
   connection.send(directory());
+  return calls_;
 }
 
 Time Mesh::deadline() const {
   Time earliest = kNever;
-  for (int launcher = 0; launcher < party_.nodes; ++launcher) {
-    const Peer& peer = peers_[launcher];
-    if (can_call(launcher) && !peer.is_reached) earliest = std::min(earliest, peer.next_call);
+  for (int line = 0; line < lines(); ++line) {
+    const Peer& peer = peers_[line];
+    if (can_call(line) && !peer.is_reached) earliest = std::min(earliest, peer.next_call);
     if (peer.probe) earliest = std::min(earliest, peer.next_probe);
   }
   return earliest;
 }
 
-void Mesh::send(int launcher, const Fields& fields) {
-  Peer& peer = peers_[launcher];
+void Mesh::send(int line, const Fields& fields) {
+  Peer& peer = peers_[line];
   if (peer.outgoing && peer.is_reached) peer.outgoing->send(fields);
 }
 
@@ -371,8 +432,8 @@ void Mesh::finish() {
   }
 }
 
-bool Mesh::is_answered(int launcher) const {
-  const Peer& peer = peers_[launcher];
+bool Mesh::is_answered(int line) const {
+  const Peer& peer = peers_[line];
   return peer.outgoing ? peer.outgoing->is_answered() : peer.was_answered;
 }
 

@@ -71,28 +71,49 @@ std::vector<int> lost_places(const Launchers& holders, const Checkpoint& base, i
   });
 }
 
-/// Drops those with the most dead links, and among equals the last, until all hear each other and
-/// reach each other on the data network.
-void drop_the_unconnected(Launchers& candidates, int launchers) {
-  for (;;) {
-    std::vector<int> dead_links(launchers, -1);
-    for (const Status* each : candidates) dead_links[each->launcher] = 0;
-    for (const Status* each : candidates) {
-      const auto count = [&](int other) {
-        if (dead_links[other] < 0) return;
-        ++dead_links[other];
-        ++dead_links[each->launcher];
-      };
-      std::ranges::for_each(each->unheard, count);
-      std::ranges::for_each(each->unreachable, count);
-    }
-    const int most = std::ranges::max(dead_links);
-    if (most <= 0) return;
-    const auto worst =
-        std::find_if(candidates.rbegin(), candidates.rend(),
-                     [&](const Status* each) { return dead_links[each->launcher] == most; });
-    candidates.erase(std::next(worst).base());
+/// Drops those with the most dead links, until all hear each other and reach each other on the data
+/// network. Among equals it drops one that has a twin, and then the last.
+void drop_the_unconnected(Launchers& candidates) {
+  Incarnations all;
+  for (const Status* each : candidates) all.push_back(each->incarnation);
+  std::ranges::sort(all);
+  const auto index_of = [&](std::uint64_t incarnation) {
+    return std::ranges::lower_bound(all, incarnation) - all.begin();
+  };
+  std::vector<std::vector<std::ptrdiff_t>> dead_links(all.size());
+  for (const Status* each : candidates) {
+    const auto own = index_of(each->incarnation);
+    const auto count = [&](std::uint64_t other) {
+      if (!std::ranges::binary_search(all, other)) return;
+      dead_links[own].push_back(index_of(other));
+      dead_links[index_of(other)].push_back(own);
+    };
+    Incarnations unheard;
+    std::ranges::set_difference(all, each->heard, std::back_inserter(unheard));
+    std::ranges::for_each(unheard, count);
+    std::ranges::for_each(each->unreachable, count);
   }
+  std::vector<std::size_t> counts(all.size());
+  std::ranges::transform(dead_links, counts.begin(), std::ranges::size);
+  std::map<int, int> processes;
+  for (const Status* each : candidates) ++processes[each->launcher];
+  const auto badness = [&](const Status* each) {
+    return std::pair(counts[index_of(each->incarnation)], processes[each->launcher] > 1);
+  };
+  while (std::ranges::any_of(candidates,
+                             [&](const Status* each) { return badness(each).first > 0; })) {
+    const Status* worst =
+        *std::ranges::max_element(candidates.rbegin(), candidates.rend(), {}, badness);
+    for (const auto other : dead_links[index_of(worst->incarnation)]) --counts[other];
+    --processes[worst->launcher];
+    std::erase(candidates, worst);
+  }
+}
+
+void drop_later_twins(Launchers& candidates) {
+  std::set<int> seen;
+  std::erase_if(candidates,
+                [&](const Status* each) { return !seen.insert(each->launcher).second; });
 }
 
 /// Each goes where its own pieces belong if it can, or else where it was.
@@ -137,22 +158,32 @@ Prospect obstacle(std::string text, std::optional<CheckpointId> lost = {}) {
 
 /// Names the launcher that reaches the fewest others on the data network, or is empty.
 std::string describe_data_network(const Launchers& idle) {
+  const auto unreached_by = [&](const Status* asker) {
+    std::set<int> launchers;
+    for (const Status* each : idle) {
+      if (std::ranges::count(asker->unreachable, each->incarnation) > 0)
+        launchers.insert(each->launcher);
+    }
+    return std::vector(launchers.begin(), launchers.end());
+  };
   const Status* worst =
-      std::ranges::max(idle, {}, [](const Status* each) { return each->unreachable.size(); });
-  if (worst->unreachable.empty()) return "";
+      std::ranges::max(idle, {}, [&](const Status* each) { return unreached_by(each).size(); });
+  if (unreached_by(worst).empty()) return "";
   return fmt::format("launcher {} did not reach {} over UDP on the data network", worst->launcher,
-                     name_all("launcher", worst->unreachable));
+                     name_all("launcher", unreached_by(worst)));
 }
 
 /// Says why these launchers are missing from a plan.
-std::string describe_absence(const std::vector<int>& missing, const Launchers& idle) {
-  for (const int absent : missing) {
-    const auto misses_it = [&](const Status* each) {
-      return std::ranges::count(each->unheard, absent) > 0;
-    };
+std::string describe_absence(const std::vector<int>& missing, const Launchers& idle,
+                             std::vector<Member> known) {
+  for (const Status* each : idle) known.push_back({each->launcher, each->incarnation});
+  for (const Member& absent : known) {
+    if (!std::ranges::binary_search(missing, absent.launcher)) continue;
+    const auto misses_it = [&](const Status* each) { return !each->hears(absent.incarnation); };
     const auto deaf = std::ranges::find_if(idle, misses_it);
     if (deaf != idle.end() && !std::ranges::all_of(idle, misses_it))
-      return fmt::format("launcher {} did not hear launcher {}", (*deaf)->launcher, absent);
+      return fmt::format("launcher {} did not hear launcher {}", (*deaf)->launcher,
+                         absent.launcher);
   }
   return name_all("launcher", missing) + " did not come back";
 }
@@ -181,9 +212,25 @@ class Poll {
     return is_on(roll_, status.launcher, status.vote_in(run_)) && !has_lost_an_attempt(status);
   }
 
+  /// The others whose votes these members need, and who hear them all. The pieces of a checkpoint
+  /// and the votes may be with more launchers than the job has nodes.
+  Launchers find_lenders(const Launchers& members, const Launchers& idle) const {
+    Launchers lenders;
+    for (const Status* each : idle) {
+      if (missing_votes(roll_, cast(members, lenders, false)).empty()) break;
+      const auto is_in_touch = [&](const Status* member) {
+        return member != each && member->hears(each->incarnation) &&
+               each->hears(member->incarnation);
+      };
+      if (counts(*each) && std::ranges::all_of(members, is_in_touch)) lenders.push_back(each);
+    }
+    return lenders;
+  }
+
   /// Why these launchers may not run an attempt, if they may not.
-  std::optional<Prospect> objection(const Launchers& members, int spares) const {
-    const std::vector<int> missing = missing_votes(roll_, cast(members, false));
+  std::optional<Prospect> objection(const Launchers& members, const Launchers& lenders,
+                                    int spares) const {
+    const std::vector<int> missing = missing_votes(roll_, cast(members, lenders, false));
     if (run_ != 0 && missing.empty()) return std::nullopt;
     // Without votes only a count can show that one was in the last attempt, which left out
     // `spares` launchers.
@@ -197,7 +244,7 @@ class Poll {
           "a later attempt may have confirmed a newer checkpoint, and none of its launchers came "
           "back");
     }
-    if (missing_votes(roll_, cast(members, true)).empty()) return std::nullopt;
+    if (missing_votes(roll_, cast(members, lenders, true)).empty()) return std::nullopt;
     std::vector<int> successors;
     for (const Status* each : members) {
       if (std::ranges::binary_search(missing, each->launcher) && !each->vouches)
@@ -223,13 +270,14 @@ class Poll {
     return heir.vote.run == run_ && heir.vote.started > known_ballot_;
   }
 
-  Voters cast(const Launchers& members, bool trusts_operator) const {
-    Voters votes;
+  CastVotes cast(const Launchers& members, const Launchers& lenders, bool trusts_operator) const {
+    CastVotes votes;
+    for (const Status* each : lenders) votes.emplace(each->launcher, each->vote_in(run_));
     for (const Status* each : members) {
       if (trusts_operator && each->vouches) {
-        votes[each->launcher] = kAnyVote;
+        votes.emplace(each->launcher, kAnyVote);
       } else if (counts(*each)) {
-        votes[each->launcher] = each->vote_in(run_);
+        votes.emplace(each->launcher, each->vote_in(run_));
       }
     }
     return votes;
@@ -295,7 +343,8 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
     return std::tuple(holding_of(*each, base) != nullptr, poll.counts(*each), each->history.ballot,
                       each->caught_up);
   });
-  drop_the_unconnected(chosen, places + spares);
+  drop_the_unconnected(chosen);
+  drop_later_twins(chosen);
   const auto missing = [&] {
     return unmarked(is_first ? places : places + spares, [&](std::vector<bool>& present) {
       for (const Status* each : chosen) present[each->launcher] = true;
@@ -309,12 +358,15 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
     return {std::nullopt, trouble, {}, trouble + ". Check the cables, switches and firewalls"};
   }
   if (!has_enough) {
-    return obstacle(is_first ? name_all("node", missing()) + " did not join"
-                             : "no spare is left, and " + describe_absence(missing(), idle));
+    return obstacle(is_first
+                        ? name_all("node", missing()) + " did not join"
+                        : "no spare is left, and " + describe_absence(missing(), idle, previous));
   }
   if (!has_checkpoint)
     return obstacle("the launchers that hold the checkpoint did not reach each other");
-  if (auto objection = is_first ? std::nullopt : poll.objection(chosen, spares)) return *objection;
+  const Launchers lenders = poll.find_lenders(chosen, idle);
+  if (auto objection = is_first ? std::nullopt : poll.objection(chosen, lenders, spares))
+    return *objection;
 
   AttemptPlan plan;
   plan.run = poll.run();
@@ -334,6 +386,8 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   for (const Status* each : assign_places(chosen, base)) {
     plan.members.push_back({each->launcher, each->incarnation, each->ballot});
   }
+  for (const Status* each : lenders)
+    plan.lenders.push_back({each->launcher, each->incarnation, each->ballot});
   plan.news = describe_changes(plan.members, previous);
   return {std::move(plan), {}};
 }
@@ -356,24 +410,24 @@ Prospect plan_around_faults(const Launchers& idle, int places, int spares,
 /// Whether the last attempt ended in silence, and had a link that the probe doubts.
 bool ran_on_doubtful_link(const Launchers& idle) {
   const std::uint64_t tag = latest_history(idle).tag;
-  std::set<int> members;
-  std::set<int> doubted;
+  std::set<std::uint64_t> members;
+  std::set<std::uint64_t> doubted;
   bool saw_silence = false;
   for (const Status* each : idle) {
     if (each->history.tag != tag) continue;
-    members.insert(each->launcher);
+    members.insert(each->incarnation);
     doubted.insert(each->doubtful.begin(), each->doubtful.end());
     saw_silence |= each->history.saw_silence;
   }
   return saw_silence &&
-         std::ranges::any_of(doubted, [&](int each) { return members.contains(each); });
+         std::ranges::any_of(doubted, [&](std::uint64_t each) { return members.contains(each); });
 }
 
 /// Whether a member reaches no other on the data network. Ranks may join around a lesser fault.
 bool has_isolated_member(const AttemptPlan& plan, const Launchers& idle) {
-  const auto is_member = [&](int launcher) { return place_in(plan, launcher) >= 0; };
+  const auto is_member = [&](std::uint64_t incarnation) { return plan.has_member(incarnation); };
   return std::ranges::any_of(idle, [&](const Status* each) {
-    return is_member(each->launcher) &&
+    return is_member(each->incarnation) &&
            std::ranges::count_if(each->unreachable, is_member) == std::ssize(plan.members) - 1;
   });
 }
@@ -391,7 +445,7 @@ Prospect plan_attempt(const Launchers& idle, int places, int spares,
     }
     return plan_around_faults(supposed, places, spares, previous);
   };
-  const auto any_has = [&](std::vector<int> Status::*links) {
+  const auto any_has = [&](Incarnations Status::*links) {
     return std::ranges::any_of(idle, [&](const Status* each) { return !(each->*links).empty(); });
   };
   // A doubtful link may only be a firewall's, so it is avoided only where that is possible.

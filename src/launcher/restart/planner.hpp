@@ -25,7 +25,8 @@ struct Prospect {
 };
 
 /// Chooses the checkpoint to restore, and a launcher for each place. `idle` is sorted by launcher,
-/// and `previous` is the members of the last attempt, if the caller knows them.
+/// and may have twins, of which a plan takes one. `previous` is the members of the last attempt, if
+/// the caller knows them.
 Prospect plan_attempt(const std::vector<const Status*>& idle, int places, int spares,
                       const std::vector<Member>& previous);
 

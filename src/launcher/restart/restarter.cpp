@@ -113,13 +113,9 @@ class Restarter {
         .layout = fmt::format("{} --max-restarts {} --spare-nodes {}", launch.layout.describe(),
                               rules_.max_restarts, rules_.spares),
         .timeout = settings.startup_timeout};
-    mesh_.emplace(party, *meeting, settings.silence, loop,
-                  [this](int launcher, const std::string& card) {
-                    const auto twin = decode_status(card, rules_.places, launchers());
-                    return twin && twin->launcher == launcher && agreement_.prefers(*twin);
-                  });
+    mesh_.emplace(party, *meeting, settings.silence, loop);
     const TcpEndpoint& host = meeting->endpoint;
-    probe_.emplace(agreement_.status().incarnation, launchers(), settings.interface,
+    probe_.emplace(agreement_.status().incarnation, settings.interface,
                    settings.interface.empty() && !host.listen_everywhere &&
                        is_loopback(host.address.sin_addr.s_addr));
   }
@@ -138,7 +134,8 @@ class Restarter {
   struct Attempt {
     Attempt(Restarter& owner, const AttemptPlan& plan, int place)
         : launch(at_place(owner.launch_, place)),
-          line(plan, place, owner.settings_.startup_timeout, owner.mesh_ ? &*owner.mesh_ : nullptr),
+          line(plan.tag, owner.lines_of(plan), place, owner.settings_.startup_timeout,
+               owner.mesh_ ? &*owner.mesh_ : nullptr),
           supervisor(launch, owner.settings_, owner.spawner_, line, &owner.checkpoints_) {}
 
     Launch launch;
@@ -152,6 +149,13 @@ class Restarter {
 
   LauncherPhase phase() const { return agreement_.status().phase; }
   int launchers() const { return rules_.places + rules_.spares; }
+
+  std::vector<int> lines_of(const AttemptPlan& plan) const {
+    std::vector<int> lines(plan.members.size());
+    std::ranges::transform(plan.members, lines.begin(),
+                           [&](const Member& each) { return agreement_.line_of(each); });
+    return lines;
+  }
 
   void wait() {
     Time deadline = agreement_.deadline();
@@ -189,8 +193,7 @@ class Restarter {
     // Before the ranks start, which takes a while.
     if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_) {
       const Fields fields{kStatusMessage, encode(*status)};
-      for (int launcher = 0; launcher < launchers(); ++launcher) mesh_->send(launcher, fields);
-      mesh_->show_card(fields[1]);
+      for (int line = 0; line < mesh_->lines(); ++line) mesh_->send(line, fields);
     }
     if (!attempt_ && (phase() == LauncherPhase::running || phase() == LauncherPhase::ending))
       begin_attempt(now);
@@ -202,12 +205,12 @@ class Restarter {
 
   void probe_data_network(Time now) {
     const Status& own = agreement_.status();
-    for (int launcher = 0; launcher < launchers(); ++launcher) {
-      const Status& peer = agreement_.status_of(launcher);
-      const bool is_asked = launcher != own.launcher && agreement_.is_present(launcher);
-      probe_->aim(launcher, {is_asked ? peer.incarnation : 0,
-                             peer.data_address != 0 ? peer.data_address : mesh_->host_of(launcher),
-                             peer.data_port});
+    for (int line = 0; line < mesh_->lines(); ++line) {
+      const Status& peer = agreement_.status_of(line);
+      const bool is_asked = line != own.launcher && agreement_.is_present(line);
+      probe_->aim(line, {is_asked ? peer.incarnation : 0,
+                         peer.data_address != 0 ? peer.data_address : mesh_->host_of(line),
+                         peer.data_port});
     }
     probe_->advance(now, phase() == LauncherPhase::idle || phase() == LauncherPhase::ending);
     agreement_.note_data_network(probe_->own().address, probe_->own().port, probe_->unreachable(),
@@ -253,21 +256,27 @@ class Restarter {
     if (!news.refusal.empty() && agreement_.status().run == 0) {
       throw Error(Code::startup, "job failed: " + news.refusal);
     }
-    for (const int launcher : news.gone) agreement_.note_gone(launcher);
-    for (const auto& [launcher, fields] : news.messages) {
+    for (const int line : news.gone) agreement_.note_gone(line);
+    for (const auto& [line, fields] : news.messages) {
       if (is_message(fields, kStatusMessage, 1)) {
         auto status = decode_status(fields[1], rules_.places, launchers());
-        if (status && status->launcher == launcher) agreement_.receive(std::move(*status));
+        if (status && status->launcher == mesh_->launcher_at(line))
+          agreement_.receive(line, std::move(*status));
       } else if (fields.size() > 3 && fields.front() == AttemptLine::kEnvelope) {
         // Other members may have started a moment sooner.
-        if (attempt_) attempt_->line.deliver(launcher, fields, now);
-        if (phase() == LauncherPhase::accepted) early_.emplace_back(launcher, fields);
+        if (attempt_) attempt_->line.deliver(line, fields, now);
+        if (phase() == LauncherPhase::accepted) early_.emplace_back(line, fields);
       }
     }
+    if (agreement_.gives_way()) {
+      throw Error(Code::startup,
+                  fmt::format("job failed: another launcher has already joined with --node-rank {}",
+                              agreement_.status().launcher));
+    }
     for (const Badge& outsider : news.outsiders) agreement_.note_outsider(outsider);
-    for (const int launcher : news.reached) {
-      mesh_->send(launcher, {kStatusMessage, encode(agreement_.status())});
-      if (attempt_) attempt_->line.repeat_for(launcher);
+    for (const int line : news.reached) {
+      mesh_->send(line, {kStatusMessage, encode(agreement_.status())});
+      if (attempt_) attempt_->line.repeat_for(line);
     }
   }
 
@@ -282,8 +291,8 @@ class Restarter {
       attempt_->supervisor.set_input(input_.begin_attempt(agreement_.status().input));
       attempt_->holds_start = true;
     }
-    for (const auto& [launcher, fields] : std::exchange(early_, {})) {
-      attempt_->line.deliver(launcher, fields, now);
+    for (const auto& [line, fields] : std::exchange(early_, {})) {
+      attempt_->line.deliver(line, fields, now);
     }
   }
 

@@ -39,13 +39,12 @@ std::optional<Roll> amend(const Roll& roll, const Electorate& aim, std::uint32_t
   return next;
 }
 
-std::vector<int> missing_votes(const Roll& roll, const Voters& cast) {
+std::vector<int> missing_votes(const Roll& roll, const CastVotes& cast) {
   std::set<int> missing;
   for (const auto& [voters, needed] : roll.electorates) {
     std::vector<int> uncast;
     for (const auto& [launcher, id] : voters) {
-      const auto vote = cast.find(launcher);
-      if (vote == cast.end() || (vote->second != id && vote->second != kAnyVote))
+      if (!cast.contains({launcher, id}) && !cast.contains({launcher, kAnyVote}))
         uncast.push_back(launcher);
     }
     if (std::ssize(voters) - std::ssize(uncast) < needed)

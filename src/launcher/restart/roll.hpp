@@ -3,14 +3,15 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
 // Who may agree on a restart. A --node-rank cannot vote, since two launchers may have the same.
 //
-// A plan's members must hold enough votes of the newest roll. So they share a vote with the attempt
-// before, and a vote is in one attempt at a time. journal/votes.md has the argument, and
-// tests/restart/model_of_votes.py checks it.
+// A plan's members and lenders must hold enough votes of the newest roll. So they share a vote with
+// the attempt before, and a vote is in one attempt at a time. journal/votes.md has the argument,
+// and tests/restart/model_of_votes.py checks it.
 
 namespace landfall {
 
@@ -18,7 +19,7 @@ namespace landfall {
 struct Vote {
   std::uint64_t run = 0;
   std::uint64_t id = 0;  ///< The incarnation that first held it.
-  // The highest ballots that any of its holders has accepted, and has started.
+  // The highest ballots that any of its holders has accepted, and has started or lent it to.
   std::uint32_t accepted = 0;
   std::uint32_t started = 0;
 
@@ -27,6 +28,9 @@ struct Vote {
 
 /// The ids of votes, by launcher.
 using Voters = std::map<int, std::uint64_t>;
+
+/// The same for those that are cast, where twins may each have one.
+using CastVotes = std::set<std::pair<int, std::uint64_t>>;
 
 struct Electorate {
   Voters voters;
@@ -68,7 +72,7 @@ std::optional<Roll> amend(const Roll& roll, const Electorate& aim, std::uint32_t
                           bool all_members_have_it);
 
 /// The launchers whose votes are missing where `cast` falls short. Empty if it is enough.
-std::vector<int> missing_votes(const Roll& roll, const Voters& cast);
+std::vector<int> missing_votes(const Roll& roll, const CastVotes& cast);
 
 /// Whether any electorate has this vote.
 bool is_on(const Roll& roll, int launcher, std::uint64_t id);

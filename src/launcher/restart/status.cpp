@@ -16,14 +16,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Electorate, voters, needed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roll, ballot, change, electorates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, is_first, is_retry, restarts,
-                                   members, roll, base, input, faults, news)
+                                   members, lenders, roll, base, input, faults, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored, faults,
                                    has_succeeded, ranks_have_left, blamed_launcher, short_launcher,
                                    is_excused, saw_silence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, ballot, tag,
                                    newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,
                                    is_in_doubt, vote, roll, vouches, history, input, holdings,
-                                   unheard, unreachable, doubtful, data_address, data_port, cause)
+                                   heard, unreachable, doubtful, data_address, data_port, cause)
 
 namespace {
 
@@ -36,13 +36,12 @@ bool fits_job(const Status& status, int places, int launchers) {
   if (status.proposal &&
       (std::ssize(status.proposal->members) != places ||
        status.proposal->roll.electorates.empty() ||
+       !std::ranges::all_of(status.proposal->lenders, is_launcher, &Member::launcher) ||
        !std::ranges::all_of(status.proposal->members, is_launcher, &Member::launcher))) {
     return false;
   }
-  return is_launcher(status.launcher) && std::ranges::all_of(status.unheard, is_launcher) &&
+  return is_launcher(status.launcher) && std::ranges::is_sorted(status.heard) &&
          (status.run == 0 || !status.roll.electorates.empty()) &&
-         std::ranges::all_of(status.unreachable, is_launcher) &&
-         std::ranges::all_of(status.doubtful, is_launcher) &&
          (status.history.ballot == 0 || is_place(status.history.place)) &&
          std::ranges::all_of(status.holdings, is_holding);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <map>
@@ -10,8 +11,9 @@
 
 #include "launcher/restart/roll.hpp"
 
-// What the launchers of a job that may restart tell each other. A launcher is known by its
-// --node-rank. A place is one of the job's nodes, which any launcher may run.
+// What the launchers of a job that may restart tell each other. A launcher's number is its
+// --node-rank. Twins share that, so a process is known by its incarnation. A place is one of the
+// job's nodes, which any launcher may run.
 
 namespace landfall {
 
@@ -84,6 +86,8 @@ struct Member {
   std::uint32_t ballot = 0;
 };
 
+using Incarnations = std::vector<std::uint64_t>;
+
 /// By launcher, how many attempts failed on its machine.
 using Faults = std::map<int, int>;
 
@@ -96,11 +100,16 @@ struct AttemptPlan {
   bool is_retry = false;  ///< It follows an attempt that is excused.
   int restarts = 0;
   std::vector<Member> members;  ///< By place.
+  std::vector<Member> lenders;  ///< They run no ranks, and lend the votes that the members lack.
   Roll roll;
   Checkpoint base;  ///< What the ranks restore.
   InputDigest input;
   Faults faults;     ///< Of the attempts before it.
   std::string news;  ///< The cause of the restart, and who replaces whom.
+
+  bool has_member(std::uint64_t incarnation) const {
+    return std::ranges::count(members, incarnation, &Member::incarnation) > 0;
+  }
 };
 
 /// The place of that launcher in the plan, or -1.
@@ -164,16 +173,17 @@ struct Status {
   History history;
   InputDigest input;  ///< The longest that it has heard of.
   std::vector<Holding> holdings;
-  std::vector<int> unheard;  ///< The launchers that it does not hear.
+  Incarnations heard;  ///< Sorted, and with its own.
   /// Those that it hears, but does not reach on the data network. Only between attempts.
-  std::vector<int> unreachable;
-  std::vector<int> doubtful;  ///< As in DataProbe.
+  Incarnations unreachable;
+  Incarnations doubtful;  ///< As in DataProbe.
   // Where it answers a DataProbe.
   std::uint32_t data_address = 0;
   std::uint16_t data_port = 0;
   std::string cause;  ///< Of the last attempt's failure, or of the end.
   std::optional<AttemptPlan> proposal;
 
+  bool hears(std::uint64_t other) const { return std::ranges::binary_search(heard, other); }
   bool has_given_up() const { return phase == LauncherPhase::left && !cause.empty(); }
 
   /// The id of its vote in that run, even if it has yet to join it.

@@ -16,7 +16,7 @@ set_tests_properties(restart.simulator restart.simulator.twins restart.simulator
 # The first seeds do not reach three of the planted bugs below, so the product must also pass those that do.
 add_test(NAME restart.simulator.reboots COMMAND simulate-restarts --seed 15000 --count 500)
 add_test(NAME restart.simulator.memory COMMAND simulate-restarts --seed 21000 --count 200)
-add_test(NAME restart.simulator.spares COMMAND simulate-restarts --theme twins --seed 28000 --count 800)
+add_test(NAME restart.simulator.spares COMMAND simulate-restarts --theme twins --seed 75000 --count 800)
 set_tests_properties(restart.simulator.reboots restart.simulator.memory restart.simulator.spares
                      PROPERTIES LABELS "sim;no-sanitizer" TIMEOUT 300)
 
@@ -47,7 +47,7 @@ endfunction()
 plant_in_launcher(no_quorum_of_memory "P8: (began|restored)" planner.cpp
                   "&Status::caught_up) <= spares" "&Status::caught_up) < 0" --seed 21000)
 plant_in_launcher(node_ranks_vote "P8: two attempts" planner.cpp
-                  "trusts_operator && each->vouches" "trusts_operator" --theme twins)
+                  "trusts_operator && each->vouches" "trusts_operator" --theme twins --seed 500)
 plant_in_launcher(half_of_the_votes_are_enough "P8: (two attempts|restored|began)" roll.cpp
                   "candidates.size() / 2 + 1" "candidates.size() / 2" --theme twins)
 plant_in_launcher(old_voters_are_dropped_at_once "P8: (two attempts|restored)" roll.cpp
@@ -61,9 +61,11 @@ plant_in_launcher(a_node_that_gives_up_ends_the_run "P8: (began|two attempts)|fi
 plant_in_launcher(a_spare_that_gives_up_ends_the_run "P8: (began|two attempts)|finished"
                   agreement_runs.cpp "if (has_outcome(peer.phase)) {"
                   "if (has_outcome(peer.phase) || (peer.has_given_up() && peer.launcher >= rules_.places)) {"
-                  --theme twins --seed 28000)
+                  --theme twins --seed 75000)
 plant_in_launcher(a_twin_answers_for_a_holder lost agreement_planning.cpp
                   "each.second >= loss.lost->ballot" "false" --theme twins)
+plant_in_launcher(only_one_twin_is_asked lost agreement_planning.cpp "idle.push_back(&status)"
+                  "if (&status == &self_ || line == best_line(status.launcher)) idle.push_back(&status)" --theme twins)
 plant_in_launcher(votes_never_move "P8: a job that could" roll.cpp
                   "each.standing == Candidacy::Standing::absent && " "")
 plant_in_launcher(data_network_is_ignored data planner.cpp

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <functional>
+
 #include "launcher/restart/attempt_agreement.hpp"
 
 namespace landfall {
@@ -7,27 +9,33 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Three nodes and a spare, whose statuses arrive at once or never.
+/// Launchers whose statuses arrive at once or never. Each has a machine, which is also its line.
 struct Job {
-  explicit Job(int max_restarts, bool vouches = false) {
-    launchers.reserve(4);
-    for (int rank = 0; rank < 4; ++rank) {
-      launchers.emplace_back(AttemptRules{3, 1, max_restarts, 3s, 60s},
-                             Credentials{rank, rank + 1U, {}, vouches}, RunId{"run"}, now);
-    }
+  explicit Job(int max_restarts, bool vouches = false, int places = 3, int spares = 1)
+      : rules{places, spares, max_restarts, 3s, 60s} {
+    for (int rank = 0; rank < places + spares; ++rank) boot(rank, vouches);
     run_for(10s);
+  }
+
+  void boot(int rank, bool vouches = false) {
+    launchers.emplace_back(rules, Credentials{rank, launchers.size() + 1, {}, vouches},
+                           RunId{"run"}, now);
   }
 
   void run_for(Duration time) {
     for (const Time end = now + time; now < end; now += 10ms) {
-      for (int from = 0; from < 4; ++from) {
+      for (int from = 0; from < std::ssize(launchers); ++from) {
         if (from == paused) continue;
         launchers[from].advance(now);
-        const Status* news = launchers[from].take_announcement();
-        for (int to = 0; to < 4 && news != nullptr; ++to) {
-          if (std::set{from, to} != parted) launchers[to].receive(*news);
-        }
+        if (const Status* news = launchers[from].take_announcement()) send(from, *news);
       }
+    }
+  }
+
+  void send(int from, const Status& news) {
+    for (int to = 0; to < std::ssize(launchers); ++to) {
+      if (to == from || std::set{from, to} == parted || is_lost(news, to)) continue;
+      launchers[to].receive(from == launchers[to].status().launcher ? to : from, news);
     }
   }
 
@@ -38,7 +46,9 @@ struct Job {
 
   LauncherPhase phase(int launcher) const { return launchers[launcher].status().phase; }
 
+  AttemptRules rules;
   std::vector<AttemptAgreement> launchers;
+  std::function<bool(const Status&, int)> is_lost = [](const Status&, int) { return false; };
   Time now;
   std::set<int> parted;
   int paused = -1;
@@ -75,6 +85,48 @@ TEST(LastRestart, WaitsForAMemberThatOnlyOthersHear) {
   job.fail(0, {.stored = {}, .holdings = {}, .have_joined = false, .saw_silence = true});
   job.run_for(20s);
   EXPECT_TRUE(job.launchers[1].has_settled_votes()) << job.launchers[1].status().cause;
+}
+
+/// Launcher 1 of two has the only vote and a dead data cable, so its twin on machine 2 must run.
+Job job_that_needs_a_loan() {
+  Job job(5, false, 2, 0);
+  job.launchers[1].note_data_network(0, 0, {1});
+  job.fail(0);
+  job.fail(1);
+  job.boot(1);
+  return job;
+}
+
+TEST(LentVotes, LetNoSecondAttemptRun) {
+  Job job = job_that_needs_a_loan();
+  job.is_lost = [](const Status& news, int to) {
+    return news.history.ballot > 1 && to % 2 == 1 && news.incarnation % 2 == 1;
+  };
+  job.run_for(10s);
+  ASSERT_TRUE(job.launchers[2].has_settled_votes());
+  job.boot(0);
+  job.run_for(20s);
+  EXPECT_EQ(job.phase(1), LauncherPhase::idle);
+  EXPECT_EQ(job.phase(3), LauncherPhase::idle);
+}
+
+TEST(LentVotes, ReturnFromAPlanThatNeverBegan) {
+  Job job = job_that_needs_a_loan();
+  job.is_lost = [](const Status& news, int) { return news.incarnation == 2 && news.ballot > 1; };
+  job.run_for(10s);
+  ASSERT_EQ(job.launchers[1].status().ballot, 2);
+  ASSERT_EQ(job.phase(0), LauncherPhase::idle);
+  job.is_lost = [](const Status&, int) { return false; };
+  job.run_for(10s);
+  EXPECT_TRUE(job.launchers[2].has_settled_votes());
+}
+
+/// It would count among the K + 1 who remember the job, of which one must have been in it.
+TEST(OperatorsWord, IsNotBackedByALauncherThatOnlyWatchedItsTwinRun) {
+  Job job(5, false, 2, 0);
+  job.boot(0);
+  job.run_for(5s);
+  EXPECT_FALSE(job.launchers[2].status().caught_up);
 }
 
 /// Three nodes and a spare have three votes. A word that stayed would later cast a twin's vote.

@@ -18,6 +18,12 @@ std::string draw_layout(Dice& dice) {
 
 }  // namespace
 
+int Launcher::line_for(int rank, int machine) {
+  if (lines[rank].second < 0) lines[rank] = {rank, machine};
+  if (std::ranges::count(lines, std::pair(rank, machine)) == 0) lines.emplace_back(rank, machine);
+  return static_cast<int>(std::ranges::find(lines, std::pair(rank, machine)) - lines.begin());
+}
+
 World::World(Theme theme, std::uint64_t seed, bool traces)
     : theme_(theme),
       dice_(seed),
@@ -94,9 +100,7 @@ void World::send(int from, const std::shared_ptr<const Status>& status) {
   for (int to = 0; to < count_; ++to) {
     Link& line = link(from, to);
     // TCP carries over a short cut what was sent into it.
-    if (machines_[to].rank == sender.rank || !machines_[to].launcher ||
-        line.cut_until > now_ + kSilence)
-      continue;
+    if (to == from || !machines_[to].launcher || line.cut_until > now_ + kSilence) continue;
     const Duration delay = dice_.up_to(dice_.chance(slow_share_) ? 800ms : 5ms);
     line.queue.push_back({std::max(now_, line.cut_until) + delay, status, badge});
   }
@@ -125,6 +129,8 @@ void World::boot(int index) {
       {rules_, {machine.rank, incarnation, machine.record, machine.vouches}, run_id(machine), now_},
       {layout_, rules_.places}});
   machine.launcher->busy_at = now_;
+  machine.launcher->lines.assign(rules_.places + rules_.spares, {-1, -1});
+  machine.launcher->line_for(machine.rank, index);
 }
 
 void World::replace_twins_of(const Machine& machine) {
@@ -152,6 +158,12 @@ bool World::is_checkpoint_held() const {
       ranks, [&](const auto& entry) { return std::ssize(entry.second) == layout_.ranks(); });
 }
 
+bool World::is_calm() const {
+  const Time since = now_ - kSilence;
+  return std::ranges::max_element(links_, {}, &Link::cut_until)->cut_until < since &&
+         std::ranges::max_element(machines_, {}, &Machine::paused_until)->paused_until < since;
+}
+
 void World::run_machine(int index) {
   Machine& machine = machines_[index];
   if (now_ >= machine.boots_at) boot(index);
@@ -163,20 +175,14 @@ void World::run_machine(int index) {
     auto& queue = link(from, index).queue;
     for (; !queue.empty() && queue.front().due <= now_; queue.pop_front()) {
       const auto& status = queue.front().status;
-      const int rank = queue.front().badge.launcher;  // The machine may have another by now.
-      Partner& partner = launcher.partners[rank];
-      if (partner.machine != from && partner.machine >= 0 &&
-          (!status || (now_ < partner.heard_at + kSilence && !agreement.prefers(*status)))) {
-        continue;
-      }
-      partner = {from, status ? now_ : Time()};
+      const int line = launcher.line_for(queue.front().badge.launcher, from);
       machine.has_input = true;
       if (status && queue.front().badge.run != run_id(machine)) {
-        agreement.note_gone(rank);
+        agreement.note_gone(line);
         agreement.note_outsider(queue.front().badge);
         continue;
       }
-      status ? agreement.receive(*status) : agreement.note_gone(rank);
+      status ? agreement.receive(line, *status) : agreement.note_gone(line);
       if (status && !is_final(status->phase) && status->phase != LauncherPhase::done &&
           veterans_.contains(status->incarnation) && runs_[status->incarnation] == machine.run) {
         informed_.insert(agreement.status().incarnation);
@@ -208,9 +214,10 @@ void World::run_machine(int index) {
 
 void World::probe(int index) {
   landfall::AttemptAgreement& agreement = machines_[index].launcher->agreement;
-  std::vector<int> unreachable;
+  landfall::Incarnations unreachable;
   for (int other = 0; other < count_ && agreement.status().run != 0; ++other) {
-    if (link(index, other).data_cut_until > now_) unreachable.push_back(other);
+    if (link(index, other).data_cut_until > now_ && machines_[other].launcher)
+      unreachable.push_back(machines_[other].launcher->agreement.status().incarnation);
   }
   agreement.note_data_network(0, 0, unreachable);
 }
@@ -307,9 +314,10 @@ void World::judge_loss(Launcher& launcher) {
   if (launcher.program != nullptr) launcher.busy_at = now_;
   // Those that follow the first repeat its words.
   if (launcher.agreement.is_over() && status.cause.find("is lost") != std::string::npos &&
-      losses_.insert(status.cause).second && now_ < launcher.busy_at + rules_.patience - 1s &&
+      losses_.insert(status.cause).second &&
+      (now_ < launcher.busy_at + rules_.patience - 1s || (is_calm() && !result_.succeeded)) &&
       is_checkpoint_held()) {
-    throw Violation("lost: a checkpoint was given up early, while its holders lived");
+    throw Violation("lost: a checkpoint was given up while its holders lived");
   }
 }
 

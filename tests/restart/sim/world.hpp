@@ -30,23 +30,19 @@ struct Link {
   Time data_cut_until;  ///< Of the ranks' network alone.
 };
 
-/// Of the machines with one node rank, the one that a launcher's mesh has let in.
-struct Partner {
-  int machine = -1;
-  Time heard_at;
-};
-
 struct Launcher {
   landfall::AttemptAgreement agreement;
   landfall::Ledger ledger;
-  std::map<int, Partner> partners{};  ///< By node rank.
-  bool may_start_ranks = false;       ///< As node 0.
-  Program* program = nullptr;         ///< While its ranks run here.
-  bool is_replaced = false;           ///< A twin has booted, or begun an attempt, beside it.
-  Time busy_at{};                     ///< When it last had ranks, or else started.
+  bool may_start_ranks = false;  ///< As node 0.
+  Program* program = nullptr;    ///< While its ranks run here.
+  bool is_replaced = false;      ///< A twin has booted, or begun an attempt, beside it.
+  Time busy_at{};                ///< When it last had ranks, or else started.
   Time stuck_since = kNever;
   Time reaped_at = kNever;
-  Time works_until = kNever;  ///< After the ranks have left.
+  Time works_until = kNever;                 ///< After the ranks have left.
+  std::vector<std::pair<int, int>> lines{};  ///< The node rank and machine of each, as in Mesh.
+
+  int line_for(int rank, int machine);
 };
 
 struct Machine {
@@ -105,6 +101,8 @@ class World {
   void run_machine(int index);
   /// Whether live launchers hold all pieces of a checkpoint that may be restored.
   bool is_checkpoint_held() const;
+  /// Whether all launchers have had the time to hear each other, and to plan.
+  bool is_calm() const;
   void probe(int index);
   void act_on_phase(int index, LauncherPhase before);
   void judge_links(int index, const landfall::AttemptPlan& plan);
