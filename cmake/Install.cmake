@@ -26,6 +26,7 @@ landfall_install(${CMAKE_INSTALL_LIBDIR}/landfall
                  TARGETS landfall-engine landfall-writer ${LANDFALL_MPI_BACKENDS})
 landfall_install(${CMAKE_INSTALL_BINDIR} EXPORT Landfall TARGETS landfall_cli)
 landfall_install(${CMAKE_INSTALL_BINDIR} TARGETS landfall-bench brinewave)
+landfall_install(${CMAKE_INSTALL_LIBDIR}/landfall TARGETS landfall-pmi)
 
 install(DIRECTORY include/landfall TYPE INCLUDE)
 install(FILES LICENSE CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATAROOTDIR}/doc/landfall)

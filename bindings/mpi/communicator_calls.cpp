@@ -62,6 +62,14 @@ int free(MPI_Comm* communicator) {
   return runtime->teams.while_freeing(*communicator, run);
 }
 
+template <Name name>
+int set_handler(MPI_Comm communicator, MPI_Errhandler handler) {
+  const int status = call_mpi<name>(communicator, handler);
+  if (Runtime* runtime = Runtime::current(); runtime != nullptr && status == MPI_SUCCESS)
+    runtime->teams.note_handler(communicator);
+  return status;
+}
+
 }  // namespace
 
 std::vector<Replacement> communicator_calls() {
@@ -82,6 +90,8 @@ std::vector<Replacement> communicator_calls() {
           LANDFALL_REPLACE(MPI_Comm_idup, start_duplicate),
           replace<"MPI_Comm_idup_with_info">(
               start_duplicate<"MPI_Comm_idup_with_info", MPI_Info, MPI_Comm*, MPI_Request*>),
+          replace<"MPI_Comm_set_errhandler">(set_handler<"MPI_Comm_set_errhandler">),
+          replace<"MPI_Errhandler_set">(set_handler<"MPI_Errhandler_set">),
           LANDFALL_REPLACE(MPI_Comm_free, free),
           LANDFALL_REPLACE(MPI_Comm_disconnect, free)};
 }

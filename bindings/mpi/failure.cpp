@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/scope_exit.hpp"
 #include "landfall/error.hpp"
 
 namespace landfall::mpi {
@@ -38,6 +39,18 @@ int code_with_message(int error_class, const std::string& message) {
   return text_of(entry->second).find(text) != std::string::npos ? entry->second : error_class;
 }
 
+int class_of(const std::exception& error) {
+  if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr) return MPI_ERR_NO_MEM;
+  if (const auto* failure = dynamic_cast<const Failure*>(&error)) return failure->error_class();
+  const auto* own = dynamic_cast<const Error*>(&error);
+  return own != nullptr && own->code() == Code::out_of_memory ? MPI_ERR_NO_MEM : MPI_ERR_OTHER;
+}
+
+std::atomic<bool> raised = false;
+std::atomic<bool> handled = false;
+
+}  // namespace
+
 bool errors_are_fatal(MPI_Comm communicator) {
   MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
   PMPI_Comm_get_errhandler(communicator, &handler);
@@ -49,17 +62,6 @@ bool errors_are_fatal(MPI_Comm communicator) {
   return fatal;
 }
 
-int class_of(const std::exception& error) {
-  if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr) return MPI_ERR_NO_MEM;
-  if (const auto* failure = dynamic_cast<const Failure*>(&error)) return failure->error_class();
-  const auto* own = dynamic_cast<const Error*>(&error);
-  return own != nullptr && own->code() == Code::out_of_memory ? MPI_ERR_NO_MEM : MPI_ERR_OTHER;
-}
-
-std::atomic<bool> raised = false;
-
-}  // namespace
-
 void check(int status) {
   if (status == MPI_SUCCESS) return;
   int error_class = MPI_ERR_OTHER;
@@ -69,12 +71,18 @@ void check(int status) {
 
 int code_for(const char* call, MPI_Comm communicator, const std::exception& error) {
   const auto* own = dynamic_cast<const Error*>(&error);
-  if (own != nullptr && own->ends_job()) raised = true;
+  const bool ends_job = own != nullptr && own->ends_job();
+  const bool is_fatal = errors_are_fatal(communicator);
+  if (ends_job && !is_fatal) handled = true;
+  // Last, or the FaultWatch could end the process before the cause is printed.
+  const ScopeExit notes([&] {
+    if (ends_job) raised = true;
+  });
   const std::string message = fmt::format("landfall: {}: {}", call, error.what());
   const int error_class = class_of(error);
   const int code = code_with_message(error_class, message);
   // A fatal handler cuts the message short, or it is lost as the launcher ends the job.
-  if (code == error_class || errors_are_fatal(communicator)) {
+  if (code == error_class || is_fatal) {
     std::fputs((message + '\n').c_str(), stderr);
   }
   return code;
@@ -95,5 +103,7 @@ void fail_on_all(Job& job, const std::exception& error) {
 void note_finalizing() { is_finalizing = true; }
 
 bool job_failure_raised() { return raised; }
+
+bool job_failure_handled() { return handled; }
 
 }  // namespace landfall::mpi

@@ -30,6 +30,9 @@ class Disagreement : public Failure {
 /// Throws a Failure unless an MPI call succeeded.
 void check(int status);
 
+/// Whether the handler is one of MPI's that end the process.
+bool errors_are_fatal(MPI_Comm communicator);
+
 /// The code for `call` to return on `error`, whose MPI_Error_string is the error's message.
 int code_for(const char* call, MPI_Comm communicator, const std::exception& error);
 
@@ -57,5 +60,7 @@ void note_finalizing();
 
 /// Whether the program has been given the error that ended the job.
 bool job_failure_raised();
+/// Whether it has been given that error under a handler that lets it go on.
+bool job_failure_handled();
 
 }  // namespace landfall::mpi

@@ -61,6 +61,7 @@ void Runtime::start() {
 void Runtime::stop() {
   if (!running.exchange(false)) return;
   Runtime& runtime = *instance;
+  runtime.fault_watch_.stop();
   runtime.requests.stop_watching();
   runtime.size_rule.stop_watching();
   if (job_failure_raised()) return;

@@ -2,6 +2,7 @@
 
 #include <mpi.h>
 
+#include "fault_watch.hpp"
 #include "landfall/job.hpp"
 #include "options.hpp"
 #include "packer.hpp"
@@ -45,6 +46,7 @@ class Runtime {
 
   MPI_Comm own_world_;  ///< A copy of MPI_COMM_WORLD that returns its errors.
   Report report_;
+  FaultWatch fault_watch_{job};
 };
 
 }  // namespace landfall::mpi

@@ -42,6 +42,7 @@ using Attribute = std::shared_ptr<Teams::Entry>;
 using Kind = Teams::Entry::Kind;
 
 std::atomic<bool> has_session = false;
+std::atomic<int> own_handlers = 0;
 thread_local MPI_Comm duplicating = MPI_COMM_NULL;
 
 /// Open MPI also runs this in MPI_Comm_create_group, which only some of the parent's members call.
@@ -97,7 +98,15 @@ Series Series::make_persistent() {
 Communicator::~Communicator() {
   MPI_Comm handle = handle_;
   if (has_stand_in_) LANDFALL_OWN(MPI_Comm_free)(&handle);
+  if (has_own_handler_) --own_handlers;
 }
+
+void Communicator::note_handler() {
+  const bool is_own = !errors_are_fatal(handle_);
+  if (has_own_handler_.exchange(is_own) != is_own) own_handlers += is_own ? 1 : -1;
+}
+
+bool Communicator::any_has_own_handler() { return own_handlers > 0; }
 
 std::uint64_t Communicator::name_of_next_call() const {
   return hash_of(name_, series.calls(), series.persistent_calls());
@@ -141,6 +150,11 @@ std::shared_ptr<Communicator> Teams::of(MPI_Comm communicator) {
                                        job_.world(), world_ranks_of(communicator), entry.name);
   }
   return entry.shared;
+}
+
+void Teams::note_handler(MPI_Comm communicator) const {
+  const Attribute* entry = find(communicator);
+  if (entry != nullptr && (*entry)->shared) (*entry)->shared->note_handler();
 }
 
 void Teams::name(MPI_Comm made, MPI_Comm parent, Callers callers) try {

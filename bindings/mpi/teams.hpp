@@ -52,7 +52,9 @@ class Communicator {
   /// The arguments from `team` on are those of a Series.
   template <class... Arguments>
   Communicator(MPI_Comm handle, std::uint64_t name, bool of_session, const Arguments&... team)
-      : series(team...), is_of_session(of_session), handle_(handle), name_(name) {}
+      : series(team...), is_of_session(of_session), handle_(handle), name_(name) {
+    note_handler();
+  }
   Communicator(const Communicator&) = delete;
   Communicator& operator=(const Communicator&) = delete;
   ~Communicator();
@@ -61,6 +63,11 @@ class Communicator {
   MPI_Comm handle() const { return handle_; }
   /// The program's communicator is being freed.
   void stand_in(OwnSelf& self, MPI_Errhandler handler);
+
+  /// The program has set its error handler.
+  void note_handler();
+  /// Whether the program handles the errors of the world, or of another that has carried a call.
+  static bool any_has_own_handler();
 
   /// The same on members that have carried the same calls.
   std::uint64_t name_of_next_call() const;
@@ -74,6 +81,7 @@ class Communicator {
   std::atomic<MPI_Comm> handle_;
   std::uint64_t name_;
   bool has_stand_in_ = false;
+  std::atomic<bool> has_own_handler_ = false;
 };
 
 /// The team of each communicator, kept in an attribute. A communicator gets a name as it is made,
@@ -87,6 +95,9 @@ class Teams {
   /// For an intra-communicator. Waits for nobody. Null, on all its ranks, for one that reaches
   /// beyond MPI_COMM_WORLD, and one of a session that may use threads where the world may not.
   std::shared_ptr<Communicator> of(MPI_Comm communicator);
+
+  /// The program has set the error handler of any communicator.
+  void note_handler(MPI_Comm communicator) const;
 
   /// Who makes a call that makes a communicator.
   enum class Callers : std::uint8_t { all_of_parent, its_members };

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "bootstrap/answer_board.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "landfall/bootstrap.hpp"
 #include "settings/settings.hpp"
@@ -21,15 +22,18 @@ std::vector<int> offsets_of(const std::vector<int>& lengths) {
   return offsets;
 }
 
-/// `landfall run` does not start MPI, so each of its ranks has a world of its own.
+/// An MPI that speaks neither PMIx nor PMI gives each rank of `landfall run` a world of its own.
 void refuse_lone_rank_of_many() {
   const std::string started = environment_value(kSizeVariable).value_or("1");
   if (started == "1") return;
-  throw Error(Code::startup,
-              fmt::format("`landfall run` started {} ranks, but each would join a job of its own, "
-                          "since it does not start MPI. Start an MPI program with mpirun, mpiexec "
-                          "or srun, or join without a communicator",
-                          started));
+  const auto link = environment_value(kLinkVariable);
+  if (link && AnswerBoard(open_link(*link).board).serves_mpi()) return;
+  throw Error(
+      Code::startup,
+      fmt::format("`landfall run` started {} ranks, but each would join a job of its own, "
+                  "since its MPI has used neither PMIx nor PMI. Start the program with that "
+                  "MPI's own launcher, or join without a communicator",
+                  started));
 }
 
 }  // namespace

@@ -25,6 +25,7 @@ struct AnswerBoard::Header {
   std::array<char, 2016> failure;
   /// The launcher's. It and `failure` keep their places in every version, so that all can refuse.
   std::array<char, 32> version;
+  std::atomic<bool> serves_mpi;
 };
 
 AnswerBoard::AnswerBoard(int fd) : fd_(fd) {
@@ -41,6 +42,10 @@ void AnswerBoard::set_version(std::string_view version) {
 }
 
 std::string AnswerBoard::version() const { return header_->version.data(); }
+
+bool AnswerBoard::serves_mpi() const { return header_->serves_mpi; }
+
+void AnswerBoard::set_serves_mpi() { header_->serves_mpi = true; }
 
 void AnswerBoard::post(std::string_view answer) {
   if ((header_->state & kFailed) != 0) return;

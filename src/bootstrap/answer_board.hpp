@@ -21,6 +21,10 @@ class AnswerBoard {
   void set_version(std::string_view version);
   std::string version() const;
 
+  /// Whether a rank has called MPI_Init, and its MPI has found the launcher.
+  bool serves_mpi() const;
+  void set_serves_mpi();
+
   void post(std::string_view answer);
   void fail(std::string_view reason);
 

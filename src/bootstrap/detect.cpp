@@ -74,7 +74,9 @@ std::unique_ptr<Bootstrap> detect_bootstrap() {
     if (environment_value(kPmi.count) == "1") return std::make_unique<SingleRank>();
     return make_pmi_bootstrap();
   }
-  if (environment_value("PMIX_NAMESPACE")) {
+  const auto pmix_job = environment_value("PMIX_NAMESPACE");
+  const bool is_for_mpi_alone = pmix_job && pmix_job->starts_with(kPmiJobPrefix);
+  if (pmix_job && !is_for_mpi_alone) {
     auto bootstrap = make_pmix_bootstrap();
     require_size(kPmi, bootstrap->size());
     // These hand the PMIx identity of the task that they run in to all their children.
@@ -83,7 +85,9 @@ std::unique_ptr<Bootstrap> detect_bootstrap() {
     }
     return bootstrap;
   }
-  for (const Trace& trace : kTraces) require_size(trace, 1);
+  for (const Trace& trace : kTraces) {
+    if (!is_for_mpi_alone || std::string_view(trace.mark) != kPmiPort.mark) require_size(trace, 1);
+  }
   require_only_worker();
   return std::make_unique<SingleRank>();
 }

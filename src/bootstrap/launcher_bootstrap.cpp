@@ -12,6 +12,7 @@
 #include "bootstrap/failure_line.hpp"
 #include "bootstrap/fields.hpp"
 #include "bootstrap/launcher_link.hpp"
+#include "bootstrap/packet.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
@@ -28,6 +29,17 @@ int number_in(std::string_view text, const char* variable) {
 
 int number_from(const char* variable) {
   return number_in(environment_value(variable).value_or(""), variable);
+}
+
+std::string pack_report(const char* request, int rank, const Error& error) {
+  constexpr std::size_t kLongestMessage = 2000;
+  const bool is_unheard = error.rank() < 0 && error.node() >= 0 &&
+                          (error.code() == Code::startup || error.code() == Code::node_silent);
+  const char* kind = is_unheard ? "unheard" : "";
+  if (error.code() == Code::rank_aborted) kind = "aborted";
+  return pack({request, std::to_string(rank), error.rank() < 0 ? "" : std::to_string(error.rank()),
+               error.node() < 0 ? "" : std::to_string(error.node()),
+               std::string(error.what()).substr(0, kLongestMessage), kind});
 }
 
 class LauncherBootstrap final : public Bootstrap {
@@ -53,17 +65,9 @@ class LauncherBootstrap final : public Bootstrap {
   void left() noexcept override { tell(pack({kLeftRequest, std::to_string(rank_)})); }
 
   void report(const Error& error) noexcept override {
-    constexpr std::size_t kLongestMessage = 2000;
     constexpr int kTries = 10;
     constexpr int kMillisecondsBetween = 50;
-    const bool is_unheard = error.rank() < 0 && error.node() >= 0 &&
-                            (error.code() == Code::startup || error.code() == Code::node_silent);
-    const char* kind = is_unheard ? "unheard" : "";
-    if (error.code() == Code::rank_aborted) kind = "aborted";
-    const std::string request = pack({kReportRequest, std::to_string(rank_),
-                                      error.rank() < 0 ? "" : std::to_string(error.rank()),
-                                      error.node() < 0 ? "" : std::to_string(error.node()),
-                                      std::string(error.what()).substr(0, kLongestMessage), kind});
+    const std::string request = pack_report(kReportRequest, rank_, error);
     // A launcher that is stopped or swamped must not hold up this rank's error.
     for (int tries = 0; tries < kTries; ++tries) {
       const auto sent =
@@ -119,6 +123,21 @@ LauncherLink open_link(const std::string& link) {
 std::unique_ptr<Bootstrap> make_launcher_bootstrap(const std::string& link) {
   const auto [socket, board] = open_link(link);
   return std::make_unique<LauncherBootstrap>(socket, board);
+}
+
+HaltReporter::HaltReporter() {
+  const auto link = environment_value(kLinkVariable);
+  if (!link) return;
+  try {
+    rank_ = number_from(kRankVariable);
+    socket_ = open_link(*link).socket;
+  } catch (const Error&) {
+    // This is a rank's child, whose jobs are not the launcher's.
+  }
+}
+
+void HaltReporter::report(const Error& error) const {
+  if (socket_ >= 0) send_packet(socket_, pack_report(kHaltRequest, rank_, error));
 }
 
 }  // namespace landfall

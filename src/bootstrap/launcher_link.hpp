@@ -18,6 +18,8 @@ inline constexpr const char* kSizeVariable = "LANDFALL_SIZE";
 inline constexpr const char* kRestartsVariable = "LANDFALL_RESTARTS";
 /// The two descriptors and their inodes, which show whether a wrapper has reused the numbers.
 inline constexpr const char* kLinkVariable = "LANDFALL_LAUNCHER";
+/// Begins PMIX_NAMESPACE if the PMI variables are those of `landfall run`, which are for MPI alone.
+inline constexpr const char* kPmiJobPrefix = "landfall-";
 
 /// Fields: kind, rank, bytes, the library's version.
 inline constexpr const char* kGatherRequest = "gather";
@@ -28,6 +30,8 @@ inline constexpr const char* kLeftRequest = "left";
 /// Fields: kind, rank, the rank at fault or nothing, the node at fault or nothing, message,
 /// and "unheard" if the node was not heard, "aborted" if the rank aborted, or nothing.
 inline constexpr const char* kReportRequest = "report";
+/// The same fields, for a failure that the program may not have noticed.
+inline constexpr const char* kHaltRequest = "halt";
 inline constexpr std::size_t kLargestRequest = std::size_t{64} * 1024;
 
 std::string describe_link(int socket, int board);
@@ -41,5 +45,19 @@ struct LauncherLink {
 // launcher is of another version.
 LauncherLink open_link(const std::string& link);
 std::unique_ptr<Bootstrap> make_launcher_bootstrap(const std::string& link);
+
+/// Tells `landfall run`, if that has started this process, that its job has failed. A rank that
+/// waits inside MPI never gets its error, and a communicator passes none on.
+class HaltReporter {
+ public:
+  HaltReporter();
+
+  /// Never waits. One rank's report is enough for its launcher.
+  void report(const Error& error) const;
+
+ private:
+  int socket_ = -1;
+  int rank_ = 0;
+};
 
 }  // namespace landfall

@@ -20,6 +20,7 @@
 #include "base/patience.hpp"
 #include "base/waiting.hpp"
 #include "bootstrap/attendant.hpp"
+#include "bootstrap/pmi_line.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
@@ -89,14 +90,6 @@ std::string ask(const std::string& command, Duration timeout) {
   return answer;
 }
 
-/// Empty if the answer has no such word.
-std::string field(std::string_view answer, const std::string& name) {
-  for (const std::string_view word : split(answer, ' ')) {
-    if (word.starts_with(name + '=')) return std::string(word.substr(name.size() + 1));
-  }
-  return "";
-}
-
 /// The launcher kills all ranks when one ends without this, and only then: after a failure nothing
 /// else would end a rank that is stuck. quick_exit() tells no status.
 void finalize(std::optional<int> status) try {
@@ -155,7 +148,7 @@ class PmiBootstrap final : public Bootstrap, public Attendant {
  public:
   PmiBootstrap() {
     demand("init pmi_version=1 pmi_subversion=1");
-    store_ = field(demand("get_my_kvsname"), "kvsname");
+    store_ = pmi_field(demand("get_my_kvsname"), "kvsname");
     ::fcntl(kSocket, F_SETFD, FD_CLOEXEC);  // The engine is no rank.
   }
 
@@ -221,7 +214,8 @@ class PmiBootstrap final : public Bootstrap, public Attendant {
       throw Error(Code::startup, "cannot join again under mpiexec once a start-up has timed out");
     }
     std::string answer = ask(command, timeout_);
-    if (const std::string code = field(answer, "rc"); code.empty() || code == "0") return answer;
+    if (const std::string code = pmi_field(answer, "rc"); code.empty() || code == "0")
+      return answer;
     throw Error(Code::startup, fmt::format("the launcher refuses a PMI command: {}", answer));
   }
 
@@ -241,7 +235,8 @@ class PmiBootstrap final : public Bootstrap, public Attendant {
   std::string fetch(int gather, int rank) const {
     std::string bytes;
     for (int piece = 0;; ++piece) {
-      const std::string value = field(ask("get " + key(gather, rank, piece), timeout_), "value");
+      const std::string value =
+          pmi_field(ask("get " + key(gather, rank, piece), timeout_), "value");
       if (!value.starts_with(kMorePieces) && !value.starts_with(kLastPiece)) {
         throw Error(Code::startup,
                     fmt::format("start-up failed: rank {} did not join. Do all ranks start "

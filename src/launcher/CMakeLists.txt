@@ -20,3 +20,4 @@ add_library(landfall_launcher STATIC
 target_include_directories(landfall_launcher SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})
 target_link_libraries(landfall_launcher PUBLIC landfall_attempts
                                         PRIVATE OpenSSL::SSL PkgConfig::ISAL PkgConfig::SODIUM)
+add_subdirectory(pmi)

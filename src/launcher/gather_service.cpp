@@ -10,6 +10,7 @@
 #include "base/version.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "bootstrap/packet.hpp"
+#include "launcher/pmi/requests.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -17,6 +18,8 @@ namespace {
 
 /// A program that gives up for lack of memory does so within this time.
 constexpr Duration kTimeToGiveUp = std::chrono::seconds(10);
+constexpr const char* kStartedTogether =
+    "a rank joins a job while it is in MPI_Init or MPI_Finalize";
 
 }  // namespace
 
@@ -62,6 +65,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
   if (request.size() < 2) throw Error(Code::startup, "it names no rank");
   const auto rank =
       static_cast<int>(parse_count(request[1], launch_.first_rank(), launch_.end_rank() - 1));
+  if (follow_mpi(rank, request, attached, now)) return;
   if (request.front() == kConfirmedRequest) outcome_.note_checkpoint();
   if (request.front() == kGatherRequest) {
     if (const std::string version = request.size() > 3 ? request[3] : "";
@@ -76,7 +80,8 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
     outcome_.note_join(rank, Outcome::Witness::bootstrap);
   } else if (is_message(request, kLeftRequest, 1)) {
     outcome_.note_leave(rank, Outcome::Witness::bootstrap);
-  } else if (is_message(request, kReportRequest, 5)) {
+  } else if (is_message(request, kReportRequest, 5) || is_message(request, kHaltRequest, 5)) {
+    if (request.front() == kHaltRequest && !outcome_.is_in_mpi(rank)) return;
     const auto number = [](const std::string& text) {
       return text.empty() ? -1 : static_cast<int>(parse_count(text, 0, kMaxRanks));
     };
@@ -111,6 +116,49 @@ bool GatherService::follow_job(int rank, const Fields& request, pid_t sender) {
   return true;
 }
 
+bool GatherService::follow_mpi(int rank, const Fields& request, const Fd& attached, Time now) {
+  if (is_message(request, kMpiInitRequest, 1)) {
+    enter_mpi(rank, now);
+  } else if (is_message(request, kMpiFenceRequest, 1)) {
+    enter_fence(attached, now);
+  } else if (is_message(request, kMpiFinalizeRequest, 1)) {
+    outcome_.note_mpi_finalize(rank);
+  } else if (is_message(request, kMpiAbortRequest, 2)) {
+    outcome_.note_mpi_abort(rank, static_cast<int>(parse_count(request[2], 0, UINT8_MAX)));
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void GatherService::enter_mpi(int rank, Time now) {
+  board_.set_serves_mpi();
+  outcome_.note_mpi_init(rank);
+  if (entering_mpi_.empty()) deadline_ = now + timeout_;
+  entering_mpi_.insert(rank);
+  fail_if_closed();
+  if (std::ssize(entering_mpi_) < launch_.end_rank() - launch_.first_rank()) return;
+  entering_mpi_.clear();
+  deadline_ = kNever;
+  awaits_first_fence_ = true;
+}
+
+void GatherService::enter_fence(const Fd& data, Time now) {
+  if (std::exchange(is_in_fence_, true) ||
+      std::ssize(contributions_) == launch_.end_rank() - launch_.first_rank()) {
+    close(kStartedTogether);
+  }
+  fail_if_closed();
+  if (closed_) return;
+  std::string part(checked(::lseek(data.get(), 0, SEEK_END), "read MPI's data"), '\0');
+  checked(::pread(data.get(), part.data(), part.size(), 0), "read MPI's data");
+  // Only MPI_Init has a deadline. Ranks may come to MPI_Finalize hours apart.
+  if (!std::exchange(awaits_first_fence_, false))
+    return rendezvous_.send({message::kPart, part, "no deadline"});
+  rendezvous_.send({message::kPart, part});
+  deadline_ = now + timeout_ + kHostAllowance;
+}
+
 void GatherService::refuse(const std::string& reason) {
   if (!outcome_.failed()) outcome_.blame(launch_.layout.node_of(launch_.first_rank()));
   outcome_.note_error(reason);
@@ -123,6 +171,7 @@ void GatherService::contribute(int rank, const std::string& bytes, Time now) {
   if (!contributions_.emplace(rank, bytes).second) {
     close(fmt::format("two processes joined as {}", launch_.layout.name_rank(rank)));
   }
+  if (is_in_fence_) close(kStartedTogether);
   fail_if_closed();
   if (closed_ || std::ssize(contributions_) < launch_.end_rank() - launch_.first_rank()) return;
   Fields part;
@@ -135,6 +184,7 @@ void GatherService::contribute(int rank, const std::string& bytes, Time now) {
 void GatherService::answer(std::string_view bytes) {
   board_.post(bytes);
   contributions_.clear();
+  is_in_fence_ = false;
   deadline_ = kNever;
 }
 
@@ -142,7 +192,8 @@ void GatherService::expire() {
   std::vector<int> ranks;
   std::set<int> nodes;
   for (int rank = launch_.first_rank(); rank < launch_.end_rank(); ++rank) {
-    if (contributions_.contains(rank)) continue;
+    if (entering_mpi_.empty() ? contributions_.contains(rank) : entering_mpi_.contains(rank))
+      continue;
     ranks.push_back(rank);
     nodes.insert(launch_.layout.node_of(rank));
   }
@@ -150,8 +201,9 @@ void GatherService::expire() {
     close(describe_lateness("node 0 did not answer", timeout_));
   } else {
     outcome_.blame(*nodes.begin());
-    close(describe_lateness(fmt::format("{} ({}) did not join", name_all("rank", ranks),
-                                        name_all("node", {nodes.begin(), nodes.end()})),
+    close(describe_lateness(fmt::format("{} ({}) did not {}", name_all("rank", ranks),
+                                        name_all("node", {nodes.begin(), nodes.end()}),
+                                        entering_mpi_.empty() ? "join" : "call MPI_Init"),
                             timeout_));
   }
 }
@@ -168,8 +220,9 @@ void GatherService::close(const std::string& reason, std::optional<int> culprit)
 }
 
 void GatherService::fail_if_closed() {
-  if (!closed_ || contributions_.empty()) return;
-  const std::string text = "start-up failed: " + *closed_;
+  const bool mpi_waits = is_in_fence_ || !entering_mpi_.empty();
+  if (!closed_ || (contributions_.empty() && !mpi_waits)) return;
+  const std::string text = (mpi_waits ? "MPI cannot go on: " : "start-up failed: ") + *closed_;
   board_.fail(text);
   if (culprit_ && !outcome_.failed()) outcome_.blame(*culprit_);
   outcome_.note_error(text);

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/fd.hpp"
@@ -18,8 +19,8 @@
 namespace landfall {
 
 /// Serves Bootstrap to this machine's ranks. Once all have asked, their bytes go to the rendezvous
-/// as one part, and its answer goes on the board. Other requests go to the outcome, or to
-/// `checkpoints` if the job may restart.
+/// as one part, and its answer goes on the board. MPI's fences take the same way. Other requests go
+/// to the outcome, or to `checkpoints` if the job may restart.
 class GatherService {
  public:
   GatherService(const Launch& launch, Duration timeout, Rendezvous& rendezvous, Outcome& outcome,
@@ -48,6 +49,10 @@ class GatherService {
   void handle(const Fields& request, pid_t sender, Fd attached, Time now);
   /// Returns whether the request is from a Job's Registration, about its coming or going.
   bool follow_job(int rank, const Fields& request, pid_t sender);
+  /// Returns whether the request is from landfall-pmi.
+  bool follow_mpi(int rank, const Fields& request, const Fd& attached, Time now);
+  void enter_mpi(int rank, Time now);
+  void enter_fence(const Fd& data, Time now);
   /// Fails the job, which must not go on as if a request had been served.
   void refuse(const std::string& reason);
   void contribute(int rank, const std::string& bytes, Time now);
@@ -64,6 +69,9 @@ class GatherService {
   Fd board_fd_;
   AnswerBoard board_;
   std::map<int, std::string> contributions_;  ///< Of the gather under way.
+  std::set<int> entering_mpi_;  ///< The ranks that have called MPI_Init, until all have.
+  bool is_in_fence_ = false;
+  bool awaits_first_fence_ = false;
   std::map<int, pid_t> joined_;
   std::optional<std::string> closed_;
   std::optional<int> culprit_;

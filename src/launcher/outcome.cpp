@@ -48,16 +48,18 @@ void Outcome::note_exit(int rank, int status) {
   const auto [joins, leaves] = tally(rank, Witness::bootstrap);
   // A shell reports a signal as an exit status.
   const int code = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalStatus + WTERMSIG(status);
-  const bool is_bad = status != 0 || joins > leaves;
+  const bool is_bad = status != 0 || joins > leaves || is_in_mpi(rank);
   if (!failed() && is_bad) blame(layout_.node_of(rank));
   if (is_bad && !have_reported_.contains(rank)) {
     has_given_up_ |= !is_crash(code);
-    // A Bootstrap of the program's own reports nothing.
-    if (joins > 0) ended_alone_.insert(layout_.node_of(rank));
-    was_given_up_ |= joins > 0 && !is_crash(code);
+    // A Bootstrap of the program's own reports nothing, but an MPI program's halts count.
+    const bool would_report = joins > 0 || is_in_mpi(rank);
+    if (would_report) ended_alone_.insert(layout_.node_of(rank));
+    was_given_up_ |= would_report && !is_crash(code);
   }
   if (status == 0) {
     if (joins > leaves) note_error(layout_.name_rank(rank) + " exited without leaving the job");
+    if (is_in_mpi(rank)) note_error(layout_.name_rank(rank) + " exited without MPI_Finalize");
     return;
   }
   has_bad_exit_ = true;
@@ -83,6 +85,13 @@ void Outcome::note_report(int reporter, const std::string& message, int rank, in
   if (failed()) return;
   blame(layout_.node_of(reporter));
   note_error(message);
+}
+
+void Outcome::note_mpi_abort(int rank, int status) {
+  if (failed()) return;
+  blame(layout_.node_of(rank));
+  note_error(fmt::format("{} called MPI_Abort with status {}", layout_.name_rank(rank), status));
+  if (interrupt_ == 0) exit_status_ = std::max(status, 1);
 }
 
 void Outcome::blame(int node) {

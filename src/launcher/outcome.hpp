@@ -31,6 +31,10 @@ class Outcome {
   void note_unheard_node() { has_unheard_node_ = true; }
   /// A rank's error was that some rank aborted the job.
   void note_abort() { was_given_up_ = true; }
+  /// The rank has called MPI_Init.
+  void note_mpi_init(int rank) { in_mpi_.insert(rank); }
+  void note_mpi_finalize(int rank) { in_mpi_.erase(rank); }
+  void note_mpi_abort(int rank, int status);
   /// The failure is that the program cannot be run, which is bad input.
   void note_bad_program() { exit_status_ = 2; }
   /// The first node to be blamed stays so.
@@ -58,6 +62,9 @@ class Outcome {
   /// Whether any rank here ever has.
   bool has_joined_a_job() const;
   bool is_in_a_job(int rank) const;
+  bool is_in_mpi(int rank) const { return in_mpi_.contains(rank); }
+  /// Whether a rank here has seen its job fail. The others then do at about the same time.
+  bool has_report() const { return !have_reported_.empty(); }
   bool failed() const { return !cause_.empty(); }
   const std::string& cause() const { return cause_; }
   int exit_status() const { return failed() ? exit_status_ : 0; }
@@ -95,6 +102,7 @@ class Outcome {
   bool has_bad_exit_ = false;
   bool has_unheard_node_ = false;
   std::set<int> have_left_;
+  std::set<int> in_mpi_;
   std::map<std::pair<int, Witness>, Tally> tallies_;  ///< By rank.
   std::vector<int> stragglers_;
 };

@@ -9,7 +9,6 @@
 #include <array>
 #include <csignal>
 #include <filesystem>
-#include <map>
 
 #include "base/cpu_set.hpp"
 #include "base/fd.hpp"
@@ -43,19 +42,18 @@ std::string find_program(const std::string& name) {
   throw Error(Code::invalid_argument, fmt::format("cannot run '{}': {}", name, obstacle));
 }
 
-/// As exec() takes them.
-std::vector<char*> pointers_to(std::vector<std::string>& words) {
-  std::vector<char*> pointers(words.size() + 1);
-  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
-  return pointers;
-}
-
 void close_standard_input() {
   const Fd nothing(::open("/dev/null", O_RDONLY));
   ::dup2(nothing.get(), STDIN_FILENO);
 }
 
 }  // namespace
+
+std::vector<char*> pointers_to(std::vector<std::string>& words) {
+  std::vector<char*> pointers(words.size() + 1);
+  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
+  return pointers;
+}
 
 Spawner::Spawner(const Launch& launch, const Settings& settings)
     : program_(find_program(launch.command.at(0))),
@@ -102,19 +100,20 @@ Spawned Spawner::start_ranks(const Launch& launch, const Inheritance& inheritanc
 
 std::vector<std::string> Spawner::environment_of(const Launch& launch, int rank,
                                                  const Inheritance& inheritance) const {
-  std::map<std::string_view, std::string> own = {
-      {kSizeVariable, std::to_string(launch.layout.ranks())},
-      {kRankVariable, std::to_string(rank)},
-      {"LANDFALL_NODE", std::to_string(launch.layout.node_of(rank))},
-      {kLinkVariable, describe_link(inheritance.socket, inheritance.board)},
-      {"LANDFALL_ENGINE_CPUS", format_ranges(engine_cpus_)}};
+  Variables own = {{kSizeVariable, std::to_string(launch.layout.ranks())},
+                   {kRankVariable, std::to_string(rank)},
+                   {"LANDFALL_NODE", std::to_string(launch.layout.node_of(rank))},
+                   {kLinkVariable, describe_link(inheritance.socket, inheritance.board)},
+                   {"LANDFALL_ENGINE_CPUS", format_ranges(engine_cpus_)}};
   if (!inheritance.route.empty()) own[kRouteVariable] = inheritance.route;
   if (inheritance.restarts) own[kRestartsVariable] = std::to_string(*inheritance.restarts);
+  own.merge(inheritance.pmi->variables_of(rank));
   std::vector<std::string> entries;
   for (char** inherited = environ; *inherited != nullptr; ++inherited) {
     const std::string_view entry = *inherited;
     const std::string_view name = entry.substr(0, entry.find('='));
-    if (!own.contains(name) && name != kRestartsVariable) entries.emplace_back(entry);
+    if (!own.contains(name) && name != kRestartsVariable && !is_pmi_variable(name))
+      entries.emplace_back(entry);
   }
   for (const auto& [name, value] : own) entries.push_back(fmt::format("{}={}", name, value));
   return entries;

@@ -10,9 +10,13 @@
 #include "base/fd.hpp"
 #include "landfall/error.hpp"
 #include "launcher/launch.hpp"
+#include "launcher/pmi/service.hpp"
 #include "settings/settings.hpp"
 
 namespace landfall {
+
+/// As exec() takes them.
+std::vector<char*> pointers_to(std::vector<std::string>& words);
 
 /// What the ranks inherit besides the launcher's environment.
 struct Inheritance {
@@ -21,6 +25,7 @@ struct Inheritance {
   std::string route;            ///< The local address that reached the rendezvous, or nothing.
   std::optional<int> restarts;  ///< So far, if the job may have any.
   int input = STDIN_FILENO;     ///< For rank 0.
+  const PmiService* pmi = nullptr;
 };
 
 struct Spawned {
@@ -42,6 +47,7 @@ class Spawner {
   Spawned start_ranks(const Launch& launch, const Inheritance& inheritance) const;
   /// The process group in which ranks start.
   pid_t group() const { return launcher_group_; }
+  const MpiFiles& mpi_files() const { return mpi_files_; }
 
  private:
   std::vector<std::string> environment_of(const Launch& launch, int rank,
@@ -55,6 +61,7 @@ class Spawner {
   std::vector<int> engine_cpus_;
   rlimit user_descriptor_limit_{};
   pid_t launcher_group_;
+  MpiFiles mpi_files_;
 };
 
 }  // namespace landfall

@@ -1,6 +1,7 @@
 #include "launcher/supervisor.hpp"
 
 #include <fmt/format.h>
+#include <sys/epoll.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -18,6 +19,8 @@ using namespace std::chrono_literals;
 
 /// For a rank that is stopped or has never joined, and so has no error to handle.
 constexpr Duration kShortGrace = 5s;
+/// Enough to print an error. The latest comes 4.75 s after a fault, so the job still ends in 5 s.
+constexpr Duration kMpiGrace = 250ms;
 constexpr Duration kSweepInterval = 500ms;
 constexpr Duration kTermToKill = 2s;
 /// Engines outlive their ranks a little, to tell the other nodes how the job ended.
@@ -36,9 +39,11 @@ constexpr Duration kLookInterval = 1s;
 constexpr int kPatienceWithLostJob = 4;
 constexpr std::string_view kEngineName = "landfall-engine";
 
+Duration time_for_errors(const Settings& settings) { return settings.silence / 3 * 5; }
+
 /// Their grace begins when the last of them may learn of the fault.
 Duration time_for_survivors(const Settings& settings) {
-  return settings.silence / 3 * 5 + settings.grace;
+  return time_for_errors(settings) + settings.grace;
 }
 
 bool any_stopped(const std::vector<Process>& processes) {
@@ -63,7 +68,11 @@ Supervisor::Supervisor(const Launch& launch, const Settings& settings, const Spa
       checkpoints_(checkpoints),
       outcome_(launch.layout),
       gather_(launch, settings.startup_timeout, rendezvous, outcome_, checkpoints),
-      advanced_at_(clock_now()) {}
+      sockets_(checked(::epoll_create1(EPOLL_CLOEXEC), "watch sockets")),
+      advanced_at_(clock_now()) {
+  epoll_event event{EPOLLIN, {}};
+  checked(::epoll_ctl(sockets_.get(), EPOLL_CTL_ADD, gather_.fd(), &event), "watch a socket");
+}
 
 int Supervisor::run(EventLoop& loop, KeeperSignals& signals, Time since) {
   advanced_at_ = since;
@@ -99,11 +108,13 @@ void Supervisor::advance(Time now) {
   excuse_own_pause(now);
   reap(now);
   gather_.advance(now);
+  serve_pmi();
   if (now >= next_kill_ && awaits_writers(now)) next_kill_ = now + kKillInterval;
   if (now >= next_kill_) kill_everything(now);
   if (!hung_up_) talk(now);
   if (!ranks_are_gone()) return;
   if (!std::exchange(has_only_leftovers_, true)) {
+    if (pmi_) pmi_->stop();
     next_sweep_ = now;
     next_kill_ = now + kLeftoverGrace;
     writers_until_ = now + settings_.grace;
@@ -127,6 +138,7 @@ void Supervisor::talk(Time now) {
     rendezvous_.send({message::kFailed, outcome_.cause()});
     begin_ending(now, time_for_survivors(settings_));
   }
+  if (outcome_.failed() && interrupted_at_ == kNever) begin_ending_mpi(now);
   if (!ranks_are_gone() || (!outcome_.failed() && !rendezvous_.agree_on_success(now))) return;
   hung_up_ = true;
   rendezvous_.finish();
@@ -162,6 +174,10 @@ void Supervisor::start_ranks(const std::string& route) {
     int rank = launch_.first_rank();
     Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}, input_};
     if (checkpoints_ != nullptr) inheritance.restarts = checkpoints_->restarts();
+    inheritance.pmi =
+        &pmi_.emplace(launch_, inheritance.restarts.value_or(0),
+                      LauncherLink{inheritance.socket, inheritance.board}, spawner_.mpi_files());
+    pmi_->watch_with(sockets_.get());
     spawned_ = spawner_.start_ranks(launch_, inheritance);
     for (const pid_t pid : spawned_.pids) running_[pid] = {rank++};
   } catch (const Error& error) {
@@ -171,6 +187,12 @@ void Supervisor::start_ranks(const std::string& route) {
   // Ranks stay in the launcher's process group, where they can use the terminal. The keeper leaves
   // it, to outlive a SIGKILL for the whole group.
   ::setpgid(0, 0);
+}
+
+void Supervisor::serve_pmi() try {
+  if (pmi_) pmi_->advance();
+} catch (const Error& error) {
+  fail_to_start(error);
 }
 
 void Supervisor::fail_to_start(const Error& error) {
@@ -216,6 +238,8 @@ void Supervisor::reap(Time now) {
     const auto& [pid, status, name] = *child;
     const auto ended = running_.extract(pid);
     if (ended.empty()) {
+      if (pmi_ && pmi_->loses_server(pid))
+        fail_to_start(Error(Code::startup, "MPI has lost its server landfall-pmi"));
       if (name == kEngineName && WIFEXITED(status) && WEXITSTATUS(status) == kEngineSawFailure) {
         begin_ending(now, time_for_survivors(settings_));
       }
@@ -263,17 +287,34 @@ void Supervisor::look_for_lost_job(Time now) {
   if (has_slept || !node || outcome_.failed()) return;
   const ProcessTable table;
   for (auto& [pid, rank] : running_) {
-    if (!is_held(pid, rank, table)) continue;
+    // No engine watches over a rank that uses only MPI.
+    const bool is_unwatched = outcome_.is_in_mpi(rank.number) && !outcome_.is_in_a_job(rank.number);
+    if (!is_unwatched && !is_held(pid, rank, table)) continue;
     lost_since_ = since;
     if (now - since < kPatienceWithLostJob * settings_.silence) return;
-    return fail(fmt::format("rank {} is stopped, and the machine of node {} does not answer",
-                            rank.number, *node));
+    return fail(fmt::format("rank {} {}, and the machine of node {} does not answer", rank.number,
+                            is_unwatched ? "uses MPI" : "is stopped", *node));
   }
 }
 
 void Supervisor::begin_ending(Time now, Duration allowance) {
   end_of_grace_ = std::min(end_of_grace_, now + allowance);
   next_sweep_ = std::min({next_sweep_, end_of_grace_, now + kShortGrace});
+}
+
+/// A rank that waits inside MPI for a lost one never returns, and cannot be told from one that
+/// handles its error. So MPI programs get a long grace only if the user asks for it.
+void Supervisor::begin_ending_mpi(Time now) {
+  const auto uses_mpi = [&](const auto& entry) { return outcome_.is_in_mpi(entry.second.number); };
+  const auto awaits_error = [&](const auto& entry) {
+    return outcome_.is_in_a_job(entry.second.number) && !outcome_.has_report();
+  };
+  if (std::ranges::none_of(running_, uses_mpi)) return;
+  Time end = now + (environment_value("LANDFALL_GRACE") ? settings_.grace : kMpiGrace);
+  if (std::ranges::any_of(running_, awaits_error)) end += time_for_errors(settings_);
+  if (end >= end_of_mpi_) return;
+  end_of_mpi_ = end;
+  next_sweep_ = std::min(next_sweep_, end);
 }
 
 void Supervisor::end_stragglers(Time now) {
@@ -283,7 +324,9 @@ void Supervisor::end_stragglers(Time now) {
     const auto family = table.family(pid);
     const bool stopped = any_stopped(family);
     const bool unaware = interrupted_at_ == kNever && gather_.joined_process(rank.number) == 0;
-    if (!stopped && !unaware && now < end_of_grace_) continue;
+    const Time end =
+        std::min(end_of_grace_, outcome_.is_in_mpi(rank.number) ? end_of_mpi_ : kNever);
+    if (!stopped && !unaware && now < end) continue;
 
     const bool kill = stopped || (rank.told_to_end && now >= *rank.told_to_end + kTermToKill);
     if (rank.told_to_end && !kill) continue;
@@ -296,7 +339,7 @@ void Supervisor::end_stragglers(Time now) {
   for (const pid_t pid : killed) {
     gather_.close(outcome_.describe_exit(running_.extract(pid).mapped().number, SIGKILL));
   }
-  next_sweep_ = now + kSweepInterval;
+  next_sweep_ = std::min(now + kSweepInterval, end_of_mpi_ > now ? end_of_mpi_ : kNever);
 }
 
 void Supervisor::end_leftovers(Time now) {

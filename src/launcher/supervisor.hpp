@@ -25,7 +25,7 @@ class Supervisor {
   int run(EventLoop& loop, KeeperSignals& signals, Time since);
 
   /// advance() is due when this is readable, after a signal, and at the deadline.
-  int fd() const { return gather_.fd(); }
+  int fd() const { return sockets_.get(); }
   Time deadline() const;
   void advance(Time now);
   void handle_signal(const ReceivedSignal& signal, Time now);
@@ -55,6 +55,7 @@ class Supervisor {
   void talk(Time now);
   void handle(const Fields& message);
   void start_ranks(const std::string& route);
+  void serve_pmi();
   void fail_to_start(const Error& error);
   void pass_on(const ReceivedSignal& signal) const;
   void reap(Time now);
@@ -63,6 +64,7 @@ class Supervisor {
   bool is_held(pid_t pid, Rank& rank, const ProcessTable& table) const;
   void look_for_lost_job(Time now);
   void begin_ending(Time now, Duration allowance);
+  void begin_ending_mpi(Time now);
   void end_stragglers(Time now);
   void end_leftovers(Time now);
   void kill_everything(Time now);
@@ -74,6 +76,8 @@ class Supervisor {
   CheckpointService* checkpoints_;
   Outcome outcome_;
   GatherService gather_;
+  Fd sockets_;  ///< An epoll set of those on which ranks call.
+  std::optional<PmiService> pmi_;
   Time advanced_at_;
   Spawned spawned_;
   std::map<pid_t, Rank> running_;
@@ -91,6 +95,7 @@ class Supervisor {
   Time next_kill_ = kNever;      ///< For every process that is left.
   Time writers_until_ = kNever;  ///< Until then, that waits for the last checkpoint.
   Time give_up_at_ = kNever;     ///< On those that SIGKILL does not end.
+  Time end_of_mpi_ = kNever;     ///< For ranks between MPI_Init and MPI_Finalize.
 };
 
 }  // namespace landfall

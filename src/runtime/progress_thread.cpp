@@ -18,11 +18,13 @@ constexpr Duration kEndLookPeriod = std::chrono::milliseconds(5);
 }  // namespace
 
 ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues, RankDriver& driver,
-                               const Attendant* attendant)
+                               const Attendant* attendant,
+                               std::function<void(const Cause&)> on_failure)
     : attachment_(attachment),
       queues_(queues),
       driver_(driver),
       attendant_(attendant),
+      on_failure_(std::move(on_failure)),
       watchdog_(attachment.segment->config().job, attachment.segment->config().node,
                 attachment.segment->status(), queues, clock_now()) {
   start(worker_, &ProgressThread::work);
@@ -77,6 +79,7 @@ void ProgressThread::watch() {
     if (watchdog_.owes_obituary()) driver_.send_obituary();
     on_engine_gone();
   }
+  if (const std::optional<Cause> cause = failure()) on_failure_(*cause);
 }
 
 void ProgressThread::kill_engine() {

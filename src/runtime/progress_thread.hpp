@@ -14,9 +14,9 @@ namespace landfall {
 /// program's memory, where a page fault may take any time.
 class ProgressThread {
  public:
-  /// `attendant` may be null.
+  /// `attendant` may be null. `on_failure` runs on the watching thread, once the job has failed.
   ProgressThread(const Attachment& attachment, RankQueues& queues, RankDriver& driver,
-                 const Attendant* attendant);
+                 const Attendant* attendant, std::function<void(const Cause&)> on_failure);
   ProgressThread(const ProgressThread&) = delete;
   ProgressThread& operator=(const ProgressThread&) = delete;
   ~ProgressThread();
@@ -42,6 +42,7 @@ class ProgressThread {
   const RankQueues& queues_;
   RankDriver& driver_;
   const Attendant* attendant_;
+  std::function<void(const Cause&)> on_failure_;
   Watchdog watchdog_;
   std::mutex mutex_;  ///< Guards the threads below, until stopping_ is set.
   std::atomic<bool> stopping_ = false;

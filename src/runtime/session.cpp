@@ -66,7 +66,8 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
       queues_(attachment_.segment->queues(job().places[rank_].local)),
       driver_(attachment_, rank_),
       progress_thread_(attachment_, queues_, driver_,
-                       dynamic_cast<const Attendant*>(bootstrap_.get())) {
+                       dynamic_cast<const Attendant*>(bootstrap_.get()),
+                       [this](const Cause& cause) { report_halt(cause); }) {
   if (auto* attendant = dynamic_cast<Attendant*>(bootstrap_.get()))
     attendant->watch_halt(status().halt);
   memory().on_failure_to_view([this](const Error& error) { driver_.raise_alarm(error.what()); });
@@ -166,17 +167,28 @@ void Session::report(std::uint64_t step) {
   if (!cause) return;
   make_room_for_errors();
   if (reported_.exchange(true)) return;
+  report_halt(*cause);  // The rank may exit before its watching thread has run.
+  bootstrap_->report(blame(*cause, step));
+}
+
+void Session::report_halt(const Cause& cause) const try {
+  halt_reporter_.report(blame(cause, 0));
+} catch (const std::bad_alloc&) {
+  // The launcher then waits for this rank a little longer.
+}
+
+Error Session::blame(const Cause& cause, std::uint64_t step) const {
   // A rank that left the job or a plan too soon is at fault, whoever noticed, and its exit status
   // is the job's.
-  const std::string_view message = cause->message.data();
-  int rank = cause->rank;
-  int node = cause->node;
+  const std::string_view message = cause.message.data();
+  int rank = cause.rank;
+  int node = cause.node;
   for (int leaver = 0; leaver < job().ranks; ++leaver) {
     if (!message.ends_with(name_leaver(leaver)) && !blames_farewell_of(message, leaver)) continue;
     rank = leaver;
     node = job().places[leaver].node;
   }
-  bootstrap_->report(Error(cause->code, cause->message.data(), step, rank, node));
+  return {cause.code, cause.message.data(), step, rank, node};
 }
 
 void Session::check_not_failed(const char* operation, std::uint64_t step) {

@@ -4,6 +4,7 @@
 
 #include "base/clock.hpp"
 #include "base/scope_exit.hpp"
+#include "bootstrap/launcher_link.hpp"
 #include "runtime/checkpoint_hooks.hpp"
 #include "runtime/progress_thread.hpp"
 #include "runtime/timeline.hpp"
@@ -179,6 +180,8 @@ class Session {
   Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings, const HeapRequest& heap);
 
   void report(std::uint64_t step);
+  void report_halt(const Cause& cause) const;
+  Error blame(const Cause& cause, std::uint64_t step) const;
   void make_room_for_errors();
 
   int rank_;
@@ -200,6 +203,7 @@ class Session {
   std::vector<std::byte> room_for_errors_ = std::vector<std::byte>(16 << 10);
   std::once_flag made_room_;
 
+  HaltReporter halt_reporter_;
   ProgressThread progress_thread_;
 };
 

@@ -61,6 +61,16 @@ TEST_F(HubTest, JoinsPartsInNodeOrder) {
   EXPECT_EQ(hub_.deadline(), kNever);
 }
 
+TEST_F(HubTest, WaitsWithoutADeadlineForRanksThatComeLateToMpiFinalize) {
+  start();
+  for (const int node : {2, 0, 1}) {
+    hub_.check_deadline(now_ += 1h);
+    hub_.receive(node, {message::kPart, std::to_string(node), "no deadline"}, now_);
+    EXPECT_EQ(hub_.is_gathering(), node != 1);
+  }
+  EXPECT_THAT(hub_.take_broadcasts(), ElementsAre(ElementsAre(message::kAnswer, "012")));
+}
+
 TEST_F(HubTest, NamesMissingNodesByTheEarliestDeadline) {
   join("2", "5s");
   hub_.check_deadline(now_ + 5s);

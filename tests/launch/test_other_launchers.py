@@ -6,6 +6,7 @@ import select
 import shutil
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 from harness import BIN, GATHER, STEPPER, LaunchTest, main, wait_for
@@ -13,6 +14,21 @@ from suspension import LATE_RANK, SHORT_TIMEOUT, JoinTest
 
 HERE = Path(__file__).resolve().parent
 EXAMPLES = HERE.parents[1] / "examples" / "slurm"
+CALLS_AS_TWO_USERS = """
+import os, socket
+def call(variable, user):
+    os.seteuid(user)
+    line = socket.socket()
+    os.seteuid(0)
+    line.settimeout(30)
+    line.connect(("127.0.0.1", int(os.environ[variable].split(":")[-1])))
+    return line
+for variable in ("PMIX_SERVER_URI4", "PMI_PORT"):
+    print(call(variable, 65534).recv(1))
+own = call("PMI_PORT", 0)
+own.sendall(b"cmd=initack pmiid=0\\ncmd=finalize\\n")
+print(own.makefile().read())
+"""
 
 
 class OpenMpi(JoinTest):
@@ -70,9 +86,27 @@ class OpenMpi(JoinTest):
                 for rank in range(3):
                     self.assertEqual(text.count(f"{rank}: sum 3\n"), 2, text)
 
+    def test_landfall_run_lets_mpi_start_and_end_before_or_after(self):
+        for steps in ("init join_mpi mpi landfall leave finalize",
+                      "join init mpi landfall finalize leave",
+                      "init mpi finalize join landfall leave"):
+            with self.subTest(steps):
+                job = self.launch("--nodes 3", BIN / "mpi_and_job", *steps.split(),
+                                  env=self.environment())
+                self.assertEqual(self.succeeds(job).count(": sum 3\n"), 6, job.text)
+
+    def test_landfall_run_serves_mpi_only_to_its_own_user(self):
+        if os.geteuid() != 0:
+            self.cannot_run("only root can become another user")
+        (self.folder / "rank.py").write_text(CALLS_AS_TWO_USERS)
+        job = self.launch("", sys.executable, "rank.py")
+        self.assertEqual(self.succeeds(job).split("\n")[:3], ["b''", "b''", "cmd=initack"])
+
     def test_lone_worlds_under_landfall_run_are_refused(self):
-        job = self.launch("--nodes 2", BIN / "mpi_and_job", "init", "join_mpi", "landfall", "leave",
-                          "finalize", env=self.environment())
+        without_pmix = ("sh", "-c", 'unset $(env | grep -oE "^(PMI|OMPI_MCA_(ess|schizo))[^=]*"); '
+                        'exec "$@"', "sh")
+        job = self.launch("--nodes 2", *without_pmix, BIN / "mpi_and_job", "init", "join_mpi",
+                          "landfall", "leave", "finalize", env=self.environment())
         self.assertNotEqual(job.finish(), 0, job.text)
         self.assertIn("started 2 ranks, but each would join a job of its own", job.text)
         self.assertNotIn("sum", job.text)
@@ -289,6 +323,20 @@ class Slurm(LaunchTest):
             "status=$?; cat out; exit $status")
         self.assertIn("launcher 2 replaces launcher 0 as node 0", text)
         self.assertEqual(text.count("restored 3 whole"), 4, text)
+
+    def test_the_example_with_a_spare_restarts_an_mpi_program(self):
+        if not (BIN / "mpi_and_job").exists():
+            self.cannot_run("there is no MPI")
+        # The first rank kills its launcher's keeper, while the others wait for it in MPI.
+        (self.folder / "fault").write_text(
+            "[ $LANDFALL_RANK$LANDFALL_RESTARTS != 00 ] || "
+            "{ kill -9 $(ps -o ppid= -p $PPID); sleep 60; }")
+        text = self.in_slurm(
+            f"sbatch --wait --output=out -N3 --ntasks-per-node=2 {EXAMPLES}/with_spare.sbatch "
+            "mpi_and_job init join_mpi 'sh=. ./fault' mpi leave finalize; "
+            "status=$?; cat out; exit $status")
+        self.assertIn("launcher 2 replaces launcher 0 as node 0", text)
+        self.assertEqual(text.count(": sum 6"), 4, text)
 
     def test_the_example_with_a_spare_outlives_a_signal_that_its_ranks_handle(self):
         text = self.in_slurm(

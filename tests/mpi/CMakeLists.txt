@@ -2,6 +2,7 @@ if(NOT TARGET landfall_mpi)
   return()
 endif()
 enable_language(Fortran)
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
 find_package(MPI REQUIRED COMPONENTS C OPTIONAL_COMPONENTS Fortran)
 add_subdirectory(${PROJECT_SOURCE_DIR}/examples/mpi examples)
 
@@ -218,11 +219,38 @@ function(add_fortran_tests)
   endif()
 endfunction()
 
+# The tests of `landfall run` as the launcher of programs that link to `library`.
+function(add_launched_tests library)
+  add_executable(${mpi}_launched launched_rank.c)
+  target_link_libraries(${mpi}_launched PRIVATE ${library})
+  set(classes Starts Endings Cuts Handlers)
+  if(LANDFALL_FORTRAN AND NOT LANDFALL_SANITIZE)
+    add_fortran_program(halos ../../examples/fortran/mpi_halos.f90 ${with_landfall})
+    list(APPEND classes Restarts)
+  endif()
+  set(variables
+    PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+    PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch:${PROJECT_SOURCE_DIR}/tests/restart
+    MPI_RANK=$<TARGET_FILE:${mpi}_launched> MPI_MODEL=${program}
+    MPI_PRELOAD=$<TARGET_FILE:landfall_mpi> OMPI_MCA_pml=ob1 OMPI_MCA_mpi_yield_when_idle=1
+    UCX_TLS=self,sm)  # Over TCP, MPICH 4.0 can hang in MPI_Finalize under any launcher.
+  foreach(class IN LISTS classes)
+    add_test(NAME ${mpi}.launched.${class}
+             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_launched.py ${class})
+    set_tests_properties(${mpi}.launched.${class} PROPERTIES
+      ENVIRONMENT "${variables}" TIMEOUT 300 PROCESSORS 3 LABELS no-sanitizer)
+  endforeach()
+endfunction()
+
+set(with_landfall -I$<TARGET_PROPERTY:landfall_fortran,Fortran_MODULE_DIRECTORY>
+    $<TARGET_FILE:landfall_fortran> $<TARGET_FILE:landfall> -Wl,-rpath,$<TARGET_FILE_DIR:landfall>)
+
 # The default MPI.
 set(mpi mpi)
 set(launcher ${MPIEXEC_EXECUTABLE})
 set(fortran ${MPI_Fortran_COMPILER})
 add_c_tests(MPI::MPI_C)
+add_launched_tests(MPI::MPI_C)
 set(interfaces mpif_h mpi mpi_f08)
 set(features F77_HEADER F90_MODULE F08_MODULE)
 foreach(interface feature IN ZIP_LISTS interfaces features)
@@ -277,14 +305,12 @@ if(MPICH_LAUNCHER AND MPICH_FORTRAN AND NOT MPI_C_LIBRARIES MATCHES "libmpich")
   set(launcher ${MPICH_LAUNCHER})
   set(fortran ${MPICH_FORTRAN})
   add_c_tests(PkgConfig::MPICH)
+  add_launched_tests(PkgConfig::MPICH)
   add_fortran_tests(mpif_h mpi mpi_f08)
   add_fortran_program(persistent persistent.f90)
   add_mpi_test(fortran.persistent succeeds "carried 10 of 10" ${program})
   if(LANDFALL_FORTRAN AND NOT LANDFALL_SANITIZE)
-    add_fortran_program(fortran_pending_send pending_send.f90
-      -I$<TARGET_PROPERTY:landfall_fortran,Fortran_MODULE_DIRECTORY>
-      $<TARGET_FILE:landfall_fortran> $<TARGET_FILE:landfall>
-      -Wl,-rpath,$<TARGET_FILE_DIR:landfall>)
+    add_fortran_program(fortran_pending_send pending_send.f90 ${with_landfall})
     add_mpi_test(pending_send.fortran succeeds "^0 wrong" ${program} ${over_tcp})
   endif()
   add_executable(mpich_session session.c)

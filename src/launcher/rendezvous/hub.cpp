@@ -84,7 +84,9 @@ void Hub::note_outsider(const Badge& outsider, const RunId& own) {
 void Hub::receive(int node, const Fields& fields, Time now) {
   if (!started_) return;
   if (is_message(fields, message::kPart, 1)) {
-    add_part(node, fields[1], now);
+    add_part(node, fields[1], now + party_.timeout);
+  } else if (is_message(fields, message::kPart, 2)) {
+    add_part(node, fields[1], kNever);
   } else if (is_message(fields, message::kClosed, 1) || is_message(fields, message::kClosed, 2)) {
     pass_on_closing(fields);
   } else if (is_message(fields, message::kFailed, 1)) {
@@ -95,9 +97,9 @@ void Hub::receive(int node, const Fields& fields, Time now) {
   }
 }
 
-void Hub::add_part(int node, const std::string& bytes, Time now) {
+void Hub::add_part(int node, const std::string& bytes, Time deadline) {
   if (closed_) return;
-  if (parts_.empty()) gather_deadline_ = now + party_.timeout;
+  if (parts_.empty()) gather_deadline_ = deadline;
   parts_[node] = bytes;
   if (std::ssize(parts_) < party_.nodes) return;
   std::string answer;

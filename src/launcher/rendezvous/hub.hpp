@@ -36,7 +36,7 @@ class Hub {
   void excuse(Duration pause);
 
   bool has_started() const { return started_; }
-  bool is_gathering() const { return gather_deadline_ != kNever; }
+  bool is_gathering() const { return !closed_ && !parts_.empty(); }
   bool has_part(int node) const { return parts_.contains(node); }
   bool has_finished(int node) const { return finished_.contains(node); }
   bool has_vacancy() const { return !lost_.empty() || !finished_.empty(); }
@@ -48,7 +48,7 @@ class Hub {
  private:
   bool forming() const { return !started_ && !failed_; }
   void start_if_complete();
-  void add_part(int node, const std::string& bytes, Time now);
+  void add_part(int node, const std::string& bytes, Time deadline);
   void close(const std::string& reason);
   void pass_on_closing(const Fields& fields);
   void fail(const std::string& reason);

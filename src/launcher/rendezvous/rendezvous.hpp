@@ -17,8 +17,9 @@ namespace message {
 // To node 0.
 /// Node, layout, time left to the sender's deadline.
 inline constexpr const char* kJoin = "join";
-inline constexpr const char* kPart = "part";  ///< The packed bytes of the node's ranks.
-inline constexpr const char* kBye = "bye";    ///< The node's ranks are gone. Follows any `failed`.
+/// The packed bytes of the node's ranks. With a further field, the gather has no deadline.
+inline constexpr const char* kPart = "part";
+inline constexpr const char* kBye = "bye";  ///< The node's ranks are gone. Follows any `failed`.
 /// A random word, by which a guest is known again. Precedes `join`.
 inline constexpr const char* kTicket = "ticket";
 // From node 0.

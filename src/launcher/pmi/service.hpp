@@ -1,0 +1,62 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <string>
+
+#include "base/fd.hpp"
+#include "bootstrap/launcher_link.hpp"
+#include "launcher/launch.hpp"
+#include "launcher/pmi/mpi_files.hpp"
+
+namespace landfall {
+
+using Variables = std::map<std::string_view, std::string>;
+
+/// Whether `name` is one of the variables by which srun, mpirun or mpiexec tell MPI its job.
+bool is_pmi_variable(std::string_view name);
+
+/// The process manager interface of one attempt, through which MPI_Init finds the job. It only
+/// listens until a rank calls, and then starts landfall-pmi, so other programs pay nothing for it.
+class PmiService {
+ public:
+  /// `restarts` tells the attempts of a run apart. Throws Error if it cannot listen.
+  PmiService(const Launch& launch, int restarts, LauncherLink link, const MpiFiles& files);
+  PmiService(const PmiService&) = delete;
+  PmiService& operator=(const PmiService&) = delete;
+  ~PmiService();
+
+  Variables variables_of(int rank) const;
+
+  /// Adds the listeners to an epoll set, which becomes readable at the first call.
+  void watch_with(int epoll);
+  /// Starts landfall-pmi if a rank has called. Throws Error if that fails.
+  void advance();
+  /// Returns whether this child, which has been reaped, was a landfall-pmi that is still needed.
+  bool loses_server(pid_t pid);
+  /// The ranks are gone.
+  void stop();
+
+ private:
+  struct Listener {
+    Listener();
+
+    Fd socket;
+    int port = 0;
+  };
+
+  void start_server();
+  void stop_listening();
+
+  const Launch& launch_;
+  LauncherLink link_;
+  const MpiFiles& files_;
+  std::string job_name_;  ///< The same on all launchers.
+  Listener pmix_;
+  Listener pmi1_;
+  int epoll_ = -1;
+  pid_t server_ = 0;
+};
+
+}  // namespace landfall

@@ -1,0 +1,62 @@
+/* A plain MPI program that takes the steps that its arguments name. STEP@R is for rank R alone. */
+
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static void describe(int rank) {
+  int ranks = 0;
+  int neighbours = 0;
+  int sum = 0;
+  MPI_Comm node = MPI_COMM_NULL;
+  MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
+  MPI_Comm_size(node, &neighbours);
+  MPI_Comm_free(&node);
+  MPI_Allreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+  int in_mpi = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &in_mpi);
+  printf("%d is rank %d of %d, %d on its node, sum %d\n", rank, in_mpi, ranks, neighbours, sum);
+}
+
+/* Only its error ends this. */
+static void gather_for_ever(MPI_Comm communicator) {
+  int all[64];
+  while (MPI_Allgather(MPI_IN_PLACE, 1, MPI_INT, all, 1, MPI_INT, communicator) == MPI_SUCCESS)
+    usleep(10000);
+  puts("got the error");
+}
+
+static void take(const char* step, int rank) {
+  static MPI_Comm communicator = MPI_COMM_WORLD;
+  if (!strcmp(step, "init")) MPI_Init(NULL, NULL);
+  if (!strcmp(step, "describe")) describe(rank);
+  if (!strcmp(step, "dup")) MPI_Comm_dup(MPI_COMM_WORLD, &communicator);
+  if (!strcmp(step, "handle")) MPI_Comm_set_errhandler(communicator, MPI_ERRORS_RETURN);
+  if (!strcmp(step, "unhandle")) MPI_Comm_set_errhandler(communicator, MPI_ERRORS_ARE_FATAL);
+  if (!strcmp(step, "gather")) gather_for_ever(communicator);
+  if (!strcmp(step, "receive"))
+    MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  if (!strcmp(step, "await")) {
+    while (access("go", F_OK) != 0) usleep(10000);
+  }
+  if (!strcmp(step, "abort")) MPI_Abort(MPI_COMM_WORLD, 7);
+  if (!strcmp(step, "die")) raise(SIGKILL);
+  if (!strcmp(step, "exit")) exit(0);
+  if (!strcmp(step, "finalize")) MPI_Finalize();
+  fflush(stdout);
+}
+
+int main(int argc, char** argv) {
+  const char* launched_as = getenv("LANDFALL_RANK");
+  const int rank = launched_as ? atoi(launched_as) : 0;
+  for (int index = 1; index < argc; ++index) {
+    char* only = strchr(argv[index], '@');
+    if (only) *only++ = '\0';
+    if (!only || atoi(only) == rank) take(argv[index], rank);
+  }
+  return 0;
+}

@@ -1,0 +1,168 @@
+"""MPI programs under `landfall run`, on machines that are network namespaces.
+
+MPI_RANK is launched_rank.c and MPI_MODEL is mpi_halos.f90, as built for the MPI under test.
+MPI_PRELOAD is liblandfall_mpi."""
+
+import os
+import re
+import signal
+import time
+from pathlib import Path
+
+from machines import MachinesTest, main_in_a_sandbox
+
+RANK = os.environ["MPI_RANK"]
+PRELOAD = ("env", "LD_PRELOAD=" + os.environ["MPI_PRELOAD"])
+
+
+class MpiTest(MachinesTest):
+    NODES, SPARES = 2, 0
+
+    def setUp(self):
+        super().setUp()
+        (self.folder / "tmp").mkdir()
+
+    def start(self, *command, env=None, **options):
+        return super().start(*command, env={"TMPDIR": str(self.folder / "tmp"), **(env or {})},
+                             **options)
+
+    def boot_all(self, steps, options="", wrapper=()):
+        """Ranks 0 and 1 are on one machine, and rank 2 on another."""
+        for machine in range(self.NODES):
+            self.boot(machine, f"--ranks-per-node 2,1 {options}", *wrapper, RANK, *steps.split())
+        return list(self.launchers.values())
+
+    def rank(self, number, program=RANK):
+        return self.processes(Path(program).name[:15], rank=number)[0]
+
+    def assert_no_files_are_left(self):
+        files = os.listdir("/dev/shm") + os.listdir(self.folder / "tmp")
+        # A launcher that was killed keeps its vote for its successor.
+        self.assertEqual([name for name in files if not name.startswith("landfall-vote")], [])
+
+
+class Starts(MpiTest):
+    def test_the_nodes_of_one_machine_ignore_an_outer_launcher(self):
+        outer = {"PMI_FD": "9", "PMI_RANK": "5", "PMI_SIZE": "6", "MPI_LOCALNRANKS": "1",
+                 "PMIX_NAMESPACE": "slurm.pmix.1.0", "PMIX_RANK": "5", "PMIX_GDS_MODULE": "ds21",
+                 "PMIX_HOSTNAME": "outer", "OMPI_COMM_WORLD_SIZE": "6", "OMPI_MCA_ess": "env"}
+        job = self.launch("--nodes 3", "sh", "-c", f"env; {RANK} init describe finalize", env=outer)
+        text = self.succeeds(job)
+        for rank in range(3):
+            self.assertIn(f"{rank} is rank {rank} of 3, 3 on its node, sum 3", text)
+        for name, value in outer.items():
+            self.assertNotIn(f"{name}={value}\n", text)
+        self.assert_no_files_are_left()
+
+    def test_machines_form_one_world_for_each_program_in_turn(self):
+        jobs = self.boot_all("init describe finalize", wrapper=("sh", "-c", '"$@" && "$@"', "sh"))
+        text = "".join(map(self.succeeds, jobs))
+        for rank, neighbours in enumerate((2, 2, 1)):
+            line = f"{rank} is rank {rank} of 3, {neighbours} on its node, sum 3"
+            self.assertEqual(text.count(line), 2, text)
+
+    def test_the_deadline_names_a_rank_that_does_not_call_mpi_init(self):
+        job = self.launch("--nodes 2 --startup-timeout 500ms", RANK, "await@1", "init")
+        self.fails(job, "rank 1 (node 1) did not call MPI_Init within")
+
+    def test_a_rank_that_exits_before_mpi_init_fails_the_others(self):
+        for job in self.boot_all("exit@2 init receive"):
+            self.fails(job, "MPI cannot go on: rank 2 (node 1) exited with status 0")
+
+
+class Endings(MpiTest):
+    """The other ranks wait in MPI_Recv, where no error reaches them."""
+
+    def test_mpi_abort_gives_the_job_its_status(self):
+        first, second = self.boot_all("init describe abort@2 receive")
+        self.fails(first, "rank 2 (node 1)", "with status 7")
+        self.fails(second, "rank 2 (node 1)", "with status 7", status=7)
+        self.assert_no_files_are_left()
+
+    def test_an_exit_without_mpi_finalize_is_a_failure(self):
+        job = self.launch("--nodes 2", RANK, *"init describe exit@1 receive".split())
+        self.fails(job, "rank 1 (node 1) exited without MPI_Finalize")
+
+    def test_whichever_process_of_the_launcher_is_killed_no_file_is_left(self):
+        for name in ("landfall", "landfall-keeper", "landfall-pmi"):
+            job = self.launch("--nodes 2", RANK, "init", "describe", "receive")
+            job.await_text("sum 1", 2)
+            os.kill(self.processes(name)[0], signal.SIGKILL)
+            self.await_end_of_all()
+            self.assert_no_files_are_left()
+        self.fails(job, "MPI has lost its server")
+
+
+class Cuts(MpiTest):
+    def test_a_cut_ends_ranks_that_wait_in_mpi_whatever_their_handler(self):
+        jobs = self.boot_all("init handle@0 handle@2 describe receive", wrapper=PRELOAD)
+        self.await_text("sum 3", 3)
+        self.cut(1)
+        began = time.monotonic()
+        self.fails(jobs[0], "node")
+        self.fails(jobs[1], "node", "had to end rank 2")
+        self.assertLess(time.monotonic() - began, 30, "they were given the grace of other programs")
+        self.assert_no_files_are_left()
+
+
+class Handlers(MpiTest):
+    """With this grace, only the preload itself ends a rank."""
+
+    def lose_a_rank(self, steps):
+        job = self.launch("--nodes 2 --grace 1h", *PRELOAD, RANK, *steps.split())
+        job.await_text("sum 1", 2)
+        os.kill(self.rank(1), signal.SIGKILL)
+        return job
+
+    def test_the_default_handler_prints_the_cause_and_ends_the_process(self):
+        # The copy has a handler, as those of many libraries do, but has carried no call.
+        job = self.lose_a_rank("init handle unhandle dup handle describe receive")
+        self.fails(job, "rank 1 (node 1) was killed by SIGKILL")
+        self.assertIn("MPI_COMM_WORLD has failed: rank 1 on node 1 died", job.text)
+
+    def test_a_program_with_its_own_handler_is_told_and_goes_on(self):
+        job = self.lose_a_rank("init handle describe await gather exit")
+        job.await_text("MPI_COMM_WORLD has failed: rank 1 on node 1 died")
+        (self.folder / "go").touch()
+        self.fails(job, "rank 1 (node 1) was killed by SIGKILL")
+        self.assertIn("got the error", job.text)
+
+
+class Restarts(MpiTest):
+    NODES, SPARES = 3, 2
+
+    def test_the_model_loses_a_rank_a_node_and_the_first_host(self):
+        model = os.environ["MPI_MODEL"]
+        # The model cannot finish until the test has seen how far it got, and has named its end.
+        steps = self.folder / "steps"
+        steps.write_text("1000000000")
+        for machine in range(self.NODES + self.SPARES):
+            self.boot(machine, "--ranks-per-node 2,1,1 --max-restarts 3",
+                      "sh", "-c", f"LANDFALL_JOB=waves exec {model} $(cat steps)")
+
+        def await_checkpoint_of(attempt):
+            self.await_text("begins after step", attempt)
+            self.await_text("saved step", self.text.count("saved step") + 1)
+
+        await_checkpoint_of(1)
+        os.kill(self.rank(3, model), signal.SIGKILL)
+        await_checkpoint_of(2)
+        self.destroy(1)
+        await_checkpoint_of(3)
+        self.signal_all(0, signal.SIGSTOP)
+        last = max(map(int, re.findall(r"saved step (\d+)", self.text))) + 25
+        steps.write_text(str(last))
+        self.destroy(0)
+        for job in self.launchers.values():
+            self.succeeds(job)
+
+        text = self.text
+        self.assertIn("launcher 3 replaces launcher 1", text)
+        self.assertIn("launcher 4 replaces launcher 0", text)
+        self.assertEqual(text.count("begins after step 0\n"), 1, text)
+        undisturbed = self.succeeds(self.launch("--nodes 4", model, last))
+        self.assertIn(re.findall("result of 4 ranks: .{16}", undisturbed)[0], text)
+
+
+if __name__ == "__main__":
+    main_in_a_sandbox()
