@@ -6,14 +6,12 @@
 #include <algorithm>
 #include <climits>
 #include <cstdio>
-#include <functional>
 
 #include "landfall/landfall.hpp"
 #include "settings/checked_option.hpp"
+#include "slowest_rank.hpp"
 
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 /// Ordinary memory as the state, and a small all-to-all as the step.
 struct Model {
@@ -31,20 +29,6 @@ struct Model {
   landfall::Buffer<std::uint64_t> send;
   landfall::Buffer<std::uint64_t> receive;
 };
-
-/// The slowest rank's time.
-double milliseconds_of(const landfall::Team& world, const std::function<void()>& work) {
-  world.barrier();
-  const auto start = Clock::now();
-  work();
-  const std::chrono::duration<double, std::milli> elapsed = Clock::now() - start;
-  return world.allreduce(elapsed.count(), landfall::Reduction::max);
-}
-
-double median(std::vector<double> times) {
-  std::ranges::sort(times);
-  return times[times.size() / 2];
-}
 
 /// The yardstick sends the same bytes to the next node, in place, from and into the library's
 /// memory.

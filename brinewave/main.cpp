@@ -43,7 +43,10 @@ Outcome run_steps(landfall::Job& job, Model& model, const Options& options, Repo
     model.end_step();
     outcome.step_times.push_back(milliseconds_since(step_start));
     report.progress(step, model.audit().drift());
-    if (every != 0 && step % every == 0 && step < options.steps) model.checkpoint(job, step);
+    if (every != 0 && step % every == 0 && step < options.steps) {
+      model.checkpoint(job, step);
+      report.note_on_disk(job.step_on_disk());
+    }
   }
   model.settle();
   outcome.seconds = milliseconds_since(run_start) / 1000;

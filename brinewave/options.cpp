@@ -64,7 +64,7 @@ void add_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(1, 100'000'000))
       ->capture_default_str();
   app.add_option("--checkpoint-every", options.checkpoint_every,
-                 "Steps between checkpoints, from which `landfall run --max-restarts` resumes")
+                 "Steps between checkpoints, from which --max-restarts and --checkpoint-dir resume")
       ->check(CLI::Range(0, 100'000'000))
       ->type_name("STEPS");
   app.add_option("--seed", options.seed, "Draws the noise")->capture_default_str();

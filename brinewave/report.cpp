@@ -44,8 +44,9 @@ void Report::progress(int step, double drift) {
   const std::chrono::duration<double> elapsed = Clock::now() - last_line_;
   const bool new_tenth = step * 10 / options_.steps > (step - 1) * 10 / options_.steps;
   if (!new_tenth && elapsed < kLongestQuiet) return;
-  fmt::print("  step {:>5} of {}   t = {:6.2f}   {:7.1f} steps/s   drift {:.1e}\n", step,
-             options_.steps, step * kTimeStep, (step - last_step_) / elapsed.count(), drift);
+  fmt::print("  step {:>5} of {}   t = {:6.2f}   {:7.1f} steps/s   drift {:.1e}{}\n", step,
+             options_.steps, step * kTimeStep, (step - last_step_) / elapsed.count(), drift,
+             on_disk_ ? fmt::format("   on disk: step {}", *on_disk_) : "");
   std::fflush(stdout);
   last_step_ = step;
   last_line_ = Clock::now();

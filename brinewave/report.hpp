@@ -30,6 +30,7 @@ class Report {
 
   /// `step` steps were restored.
   void resume(int step);
+  void note_on_disk(std::optional<std::uint64_t> step) { on_disk_ = step; }
   /// Prints a line after each tenth of the steps, and at least every few seconds.
   void progress(int step, double drift);
   void result(Outcome outcome) const;
@@ -38,6 +39,7 @@ class Report {
   Options options_;
   int nodes_;
   bool prints_;
+  std::optional<std::uint64_t> on_disk_;
   int last_step_ = 0;
   Clock::time_point last_line_ = Clock::now();
 };

@@ -44,6 +44,16 @@ class OpenMpi(JoinTest):
     def test_forms_one_job_after_another(self):
         self.assertEqual(self.succeeds(self.mpirun(STEPPER, 3)).count("of 3 on 1 nodes"), 3)
 
+    def test_a_job_goes_on_from_the_disk_after_sigterm(self):
+        line = (BIN / "saving_rank", "restore", "save=3", "await_file=go")
+        job = self.mpirun(*line, LANDFALL_CHECKPOINT_DIR="saved")
+        job.await_text("saved 3")
+        job.process.terminate()
+        self.await_end_of_all()
+        (self.folder / "go").touch()
+        text = self.succeeds(self.mpirun(*line, LANDFALL_CHECKPOINT_DIR="saved"))
+        self.assertEqual(text.count("restored 3 whole"), 3, text)
+
     def test_a_task_runs_two_programs_although_one_rank_ends_late(self):
         first = f"{GATHER} gather=1 joined sleep=2s@1 sleep=500ms"
         job = self.mpirun("sh", "-c", f"{first} && {STEPPER} 1", LANDFALL_STARTUP_TIMEOUT="20s")
@@ -345,6 +355,18 @@ class Slurm(LaunchTest):
             'until [ "$(grep -cs ready out)" = 2 ]; do sleep 0.1; done; '
             "scancel --signal=USR1 1; wait $!; status=$?; cat out; exit $status")
         self.assertEqual(text.count("signal 10"), 2, text)
+
+    def test_the_example_that_queues_itself_again_goes_on_from_the_disk(self):
+        (self.folder / "task").write_text(
+            "LANDFALL_JOB=sea exec saving_rank restore save=3 await_file=go$SLURM_RESTART_COUNT")
+        # Slurm would hold the job back for two minutes.
+        text = self.in_slurm(
+            f"touch go1 out; sbatch -o out -N2 --ntasks-per-node=2 {EXAMPLES}/until_done.sbatch "
+            "sh task; until grep -q 'saved 3' out; do sleep 0.1; done; scancel -b -s USR1 1; "
+            "until scontrol show job 1 | grep -E 'JobState=(COMPLETED|FAILED)'; do "
+            "scontrol update job=1 StartTime=now 2> /dev/null; sleep 0.2; done; cat out")
+        self.assertIn("JobState=COMPLETED", text)
+        self.assertEqual(text.count("restored 3 whole"), 4, text)
 
     def test_the_examples_pass_on_a_large_input(self):
         (self.folder / "input").write_bytes(bytes(30_000_000))

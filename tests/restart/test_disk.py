@@ -130,6 +130,23 @@ class Resuming(DiskTest):
         self.assertIn(undisturbed[undisturbed.index("Field hash"):].splitlines()[0], text)
 
 
+class C(DiskTest):
+    program = "c_in_shifts"
+
+    def test_the_example_goes_on_in_three_shifts(self):
+        line = (f"--nodes 2 --checkpoint-dir {self.dir}", BIN / self.program)
+        for step in (40, 80, 100):
+            self.assertIn(f"the sum is {step * (step + 1) // 2}, and the disk has step {step}",
+                          self.succeeds(self.launch(*line)))
+        again = self.launch(*line)
+        self.assertNotEqual(again.finish(), 0)
+        self.assertIn("holds a finished run", again.text)
+
+
+class Fortran(C):
+    program = "fortran_in_shifts"
+
+
 class Owners(DiskTest):
     def test_another_job_is_refused_and_changes_nothing(self):
         self.run_saver("--nodes 2", "save=1 unfinished")

@@ -1,0 +1,31 @@
+! A model that takes 40 of its 100 steps in each run, and goes on from the disk in the next:
+!
+!   landfall run --nodes 2 --checkpoint-dir saved -- ./in_shifts
+program in_shifts
+  use landfall
+  implicit none
+  integer, parameter :: steps = 100, shift = 40
+  type(lf_job) :: job
+  double precision, target :: total
+  integer :: step, last, on_disk
+  logical :: is_safe
+
+  call lf_join(job)
+  total = 0
+  step = 0
+  call lf_restore(job, step, [lf_array(total)])
+  last = min(step + shift, steps)
+  do while (step < last)
+    step = step + 1
+    total = total + step
+    if (mod(step, 10) == 0) call lf_checkpoint(job, step, [lf_array(total)])
+  end do
+  if (step < steps) call lf_mark_unfinished(job)
+
+  on_disk = 0
+  call lf_wait_for_disk(job, is_safe)
+  call lf_step_on_disk(job, on_disk)
+  if (lf_rank(job) == 0) print "(2(a, i0))", "the sum is ", nint(total), ", and the disk has step ", on_disk
+  call lf_leave(job)
+  if (.not. is_safe) stop 1
+end program
