@@ -8,6 +8,7 @@
 #include <climits>
 #include <filesystem>
 #include <numeric>
+#include <thread>
 
 #include "base/fd.hpp"
 #include "base/hash.hpp"
@@ -19,6 +20,9 @@
 namespace {
 
 using landfall::checked;
+
+/// An old checkpoint is removed after each drain, which must not fall into another timing.
+constexpr std::chrono::seconds kTimeToRemove(1);
 
 double mean(const std::vector<double>& times) {
   return std::reduce(times.begin(), times.end()) / static_cast<double>(times.size());
@@ -72,8 +76,9 @@ void measure(landfall::Job& job, std::size_t state_bytes, std::size_t block, int
     const auto start = Clock::now();
     wait();
     drains.push_back(std::chrono::duration<double, std::milli>(Clock::now() - start).count());
+    std::this_thread::sleep_for(kTimeToRemove);
     for (save(); step(beside);) continue;
-    wait();  // For the old checkpoint to be removed.
+    std::this_thread::sleep_for(kTimeToRemove);
     while (alone.size() < beside.size()) step(alone);
   }
   if (job.rank() != 0) return;

@@ -223,8 +223,10 @@ bool DiskCopies::wait(const Offer& last) {
     }
     return !answer.is_yes();
   };
-  return !on_any_rank(is_first_on_node_ && fails(disk::kFlush)) &&
-         !on_any_rank(job_.rank() == 0 && fails(disk::kIsOnDisk));
+  // A question might wait behind the removal of an old checkpoint.
+  const auto is_open = [&] { return is_first_on_node_ && line_->status().sealed < confirmed_; };
+  return !on_any_rank(is_open() && fails(disk::kFlush)) &&
+         !on_any_rank(job_.rank() == 0 && is_open() && fails(disk::kIsOnDisk));
 }
 
 }  // namespace landfall

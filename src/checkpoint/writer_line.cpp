@@ -141,8 +141,8 @@ std::optional<WriterLine::Answer> WriterLine::read(std::optional<std::uint64_t> 
     const Fields message = unpack(packet->bytes);
     if (message.at(0) == disk::kPulse) continue;
     if (message[0] == disk::kStatus) {
-      status_ = {disk::number_at(message, 1), {}};
-      if (message.at(2) == "1") status_.step_on_disk = disk::number_at(message, 3);
+      status_ = {disk::number_at(message, 1), disk::number_at(message, 2), {}};
+      if (message.at(3) == "1") status_.step_on_disk = disk::number_at(message, 4);
     } else if (disk::number_at(message, 1) == awaited) {
       return Answer{message[0], {message.begin() + 2, message.end()}};
     } else if (message[0] != disk::kAnswer) {

@@ -121,8 +121,9 @@ void Desk::store(Line& line, const Fields& message) {
 void Desk::send_status() {
   for (Line& line : lines_) {
     if (!line.wants_status || line.shown == status_) continue;
-    const Fields message = fields_of(kStatus, status_.done, status_.step_on_disk.has_value(),
-                                     status_.step_on_disk.value_or(0));
+    const Fields message =
+        fields_of(kStatus, status_.done, status_.sealed, status_.step_on_disk.has_value(),
+                  status_.step_on_disk.value_or(0));
     if (send_packet(line.socket.get(), pack(message)) == 0) line.shown = status_;
   }
 }

@@ -90,8 +90,8 @@ bool Drain::advance() {
     look();
     if (orders.is_closing || is_refused_) return false;
     awaited_.erase(awaited_.begin(), awaited_.lower_bound(orders.target));
+    tidy(std::max(orders.target, status_.sealed));
     if (orders.target > status_.done) {
-      tidy(orders.target);
       write(orders, orders.target, node_);
     } else if (orders.confirmed > status_.done && awaited_.empty()) {
       // The ranks choose a target only in their next checkpoint, which may be hours away.
@@ -129,20 +129,20 @@ void Drain::look() {
     }
     if (!is_sealed) continue;
     awaited_.erase(awaited_.begin(), awaited_.upper_bound(sequence));
-    if (sequence <= sealed_) continue;
-    sealed_ = sequence;
+    if (sequence <= status_.sealed) continue;
+    status_.sealed = sequence;
     if (last_ < tenancy_.key_of(sequence))
       last_but_one_ = std::exchange(last_, tenancy_.key_of(sequence));
     status_.step_on_disk = step;
     host_.show(status_);
     if (!std::exchange(told_, {}).empty())
       host_.say(fmt::format("the disk works again, and has the checkpoint of step {}", step));
-    tidy(sequence);
   }
 }
 
 void Drain::tidy(std::uint64_t sequence) {
-  if (node_ != 0) return;
+  const std::pair limits(last_but_one_, sequence);
+  if (node_ != 0 || std::exchange(tidied_, limits) == limits) return;
   try {
     scribe_.remove_before(last_but_one_, tenancy_.key_of(sequence));
   } catch (const DiskError& error) {
@@ -156,14 +156,14 @@ void Drain::tidy(std::uint64_t sequence) {
 }
 
 bool Drain::flush(std::uint64_t sequence) {
-  const auto is_written = [&] { return sealed_ >= sequence || awaited_.contains(sequence); };
+  const auto is_written = [&] { return status_.sealed >= sequence || awaited_.contains(sequence); };
   if (attach() && !is_written()) write(host_.orders(), sequence, node_);
   return is_written();
 }
 
 bool Drain::is_on_disk(std::uint64_t sequence) {
   look();
-  return sealed_ >= sequence;
+  return status_.sealed >= sequence;
 }
 
 void Drain::await_others(std::uint64_t sequence) {
@@ -203,6 +203,7 @@ void Drain::close() {
   }
   // The next job must not claim the folder while another node still stands in for a lost one.
   if (node_ == 0) await_others(wanted.front());
+  tidy(status_.sealed);
 }
 
 void Drain::release(bool is_finished) {

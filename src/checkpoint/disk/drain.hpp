@@ -34,7 +34,9 @@ class Drain {
  public:
   struct Status {
     std::uint64_t done = 0;  ///< The newest whose part this node has written, or failed to.
-    std::optional<std::uint64_t> step_on_disk;  ///< Only node 0's counts.
+    // Only node 0's count.
+    std::uint64_t sealed = 0;  ///< The newest of this Job's that is on disk.
+    std::optional<std::uint64_t> step_on_disk;
 
     bool operator==(const Status&) const = default;
   };
@@ -74,6 +76,7 @@ class Drain {
   void take();
   void write(const Orders& orders, std::uint64_t sequence, int part);
   void look();
+  /// Removes what is no longer needed. No unsealed one before `sequence` can still become whole.
   void tidy(std::uint64_t sequence);
   /// Returns once `sequence` is on disk, or no node seems to be writing.
   void await_others(std::uint64_t sequence);
@@ -87,7 +90,7 @@ class Drain {
   Status status_;
   /// The steps, by sequence, of those whose part is written here, but that are not yet on disk.
   std::map<std::uint64_t, std::uint64_t> awaited_;
-  std::uint64_t sealed_ = 0;
+  std::pair<Key, std::uint64_t> tidied_;  ///< The limits of the last removal.
   /// The two newest on disk. The second stays in case the first is found damaged.
   Key last_;
   Key last_but_one_;

@@ -69,7 +69,7 @@ inline constexpr const char* kIsOnDisk = "is on disk";
 
 // From the writer.
 
-/// Done, whether any is on disk, and its step.
+/// Done, sealed, whether any is on disk, and its step.
 inline constexpr const char* kStatus = "status";
 /// None. Tells a rank that waits that the disk still answers.
 inline constexpr const char* kPulse = "pulse";
