@@ -91,8 +91,8 @@ class Resuming(DiskTest):
         self.assertEqual(self.listing(), [(3, "whole"), (9, "whole")])
 
     def test_sizes_come_from_the_disk_and_wrong_ones_lose_nothing(self):
-        self.run_saver("--nodes 2", "resize=300000@1 save=4 unfinished")
-        self.assertIn("but saved 2400000 bytes", self.run_saver("--nodes 2", "restore"))
+        self.run_saver("--nodes 2", "resize=1500000@1 save=4 unfinished")
+        self.assertIn("but saved 12000000 bytes", self.run_saver("--nodes 2", "restore"))
         text = self.run_saver("--nodes 2", "restore resize_as_saved restore on_disk wait_for_disk "
                               "restore save=5 save=6 save=7 wait_for_disk restore")
         for line, count in (("restored 4 whole", 4), ("on disk: 4", 2), ("the disk has it", 4),

@@ -6,14 +6,27 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
+#include <future>
 #include <thread>
 
 namespace landfall::disk {
 namespace {
 
-/// A file has at most two of these on their way to the disk. So it takes little of the page cache,
-/// and the final sync is too short to look like a stall.
-constexpr off_t kWindow = 8 << 20;
+/// One is filled while the other is written. Their size is that of Lustre's largest usual request.
+constexpr std::size_t kBufferBytes = 4 << 20;
+
+/// Gives -1 and errno on a failure.
+int write_all(int fd, Bytes bytes, bool skips_cache) {
+  while (!bytes.empty()) {
+    // The page cache would double the processor time. A file system without O_DIRECT refuses it.
+    ::fcntl(fd, F_SETFL, std::exchange(skips_cache, false) ? O_DIRECT : 0);
+    const auto count = TEMP_FAILURE_RETRY(::write(fd, bytes.data(), bytes.size()));
+    if (count < 0) return -1;
+    bytes = bytes.subspan(count);
+  }
+  return 0;
+}
 
 int result_of(const std::error_code& error) {
   errno = error.value();
@@ -21,6 +34,14 @@ int result_of(const std::error_code& error) {
 }
 
 }  // namespace
+
+struct PosixStorage::Buffers {
+  alignas(64 << 10) std::array<std::array<std::byte, kBufferBytes>, 2> each;
+};
+
+// They take memory only as they are used.
+PosixStorage::PosixStorage() : buffers_(std::make_unique_for_overwrite<Buffers>()) {}
+PosixStorage::~PosixStorage() = default;
 
 template <class Call>
 auto PosixStorage::run(const char* action, const Path& path, Call call) {
@@ -41,28 +62,30 @@ class PosixStorage::File final : public Output, public Input {
   File& operator=(const File&) = delete;
   ~File() override {
     ++storage_.activity_;  // On NFS, closing waits for the server too.
+    write_ = {};
     fd_ = Fd();
     ++storage_.activity_;
   }
 
-  void append(Bytes bytes) override {
-    while (!bytes.empty()) {
-      const auto count = storage_.run(
-          "write", path_, [&] { return ::write(fd_.get(), bytes.data(), bytes.size()); });
-      bytes = bytes.subspan(count);
-      end_ += count;
+  std::span<std::byte> extend(std::size_t most) override {
+    if (filled_ == kBufferBytes) {
+      await_write();
+      write_ = std::async(std::launch::async, [fd = fd_.get(), full = buffer()] {
+        return write_all(fd, full, true) < 0 ? errno : 0;
+      });
+      turn_ = 1 - turn_;
+      filled_ = 0;
     }
-    for (; end_ - sent_ >= kWindow; sent_ += kWindow) {
-      send(sent_, SYNC_FILE_RANGE_WRITE);
-      if (sent_ == 0) continue;
-      send(sent_ - kWindow, SYNC_FILE_RANGE_WRITE_AND_WAIT);
-      forget(sent_ - kWindow, kWindow);
-    }
+    const auto room = buffer().subspan(filled_, std::min(most, kBufferBytes - filled_));
+    filled_ += room.size();
+    return room;
   }
 
   void sync() override {
+    await_write();
+    storage_.run("write", path_,
+                 [&] { return write_all(fd_.get(), buffer().first(filled_), false); });
     storage_.run("sync", path_, [&] { return ::fsync(fd_.get()); });
-    forget(0, end_);
   }
 
   std::uint64_t size() override {
@@ -82,21 +105,19 @@ class PosixStorage::File final : public Output, public Input {
   }
 
  private:
-  /// Linux reports a failed write only once, so fsync would not repeat an error from here.
-  void send(off_t from, unsigned how) {
-    storage_.run("write", path_, [&] { return ::sync_file_range(fd_.get(), from, kWindow, how); });
-  }
+  std::span<std::byte> buffer() const { return storage_.buffers_->each.at(turn_); }
 
-  void forget(off_t from, off_t bytes) {
-    storage_.run("write", path_,
-                 [&] { return ::posix_fadvise(fd_.get(), from, bytes, POSIX_FADV_DONTNEED); });
+  void await_write() {
+    if (!write_.valid()) return;
+    storage_.run("write", path_, [&] { return -(errno = write_.get()); });
   }
 
   PosixStorage& storage_;
   Path path_;
   Fd fd_;
-  off_t end_ = 0;
-  off_t sent_ = 0;
+  int turn_ = 0;
+  std::size_t filled_ = 0;
+  std::future<int> write_;  ///< Gives 0 or an errno.
 };
 
 Fd PosixStorage::open_as(const Path& path, int flags) {
@@ -113,7 +134,8 @@ std::unique_ptr<Storage::Input> PosixStorage::open(const Path& file) {
 }
 
 void PosixStorage::overwrite(const Path& file, Bytes bytes) {
-  File(*this, file, O_WRONLY).append(bytes);
+  const Fd fd = open_as(file, O_WRONLY);
+  run("write", file, [&] { return write_all(fd.get(), bytes, false); });
 }
 
 std::vector<std::string> PosixStorage::list(const Path& folder) {

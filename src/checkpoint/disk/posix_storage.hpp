@@ -10,6 +10,11 @@ namespace landfall::disk {
 /// The real file system, for one thread.
 class PosixStorage final : public Storage {
  public:
+  PosixStorage();
+  PosixStorage(const PosixStorage&) = delete;
+  PosixStorage& operator=(const PosixStorage&) = delete;
+  ~PosixStorage() override;
+
   std::unique_ptr<Output> create(const Path& file) override;
   std::unique_ptr<Input> open(const Path& file) override;
   void overwrite(const Path& file, Bytes bytes) override;
@@ -28,6 +33,7 @@ class PosixStorage final : public Storage {
 
  private:
   class File;
+  struct Buffers;
 
   /// Returns what `call` does, or throws "cannot `action` `path`" if that is negative.
   template <class Call>
@@ -36,6 +42,7 @@ class PosixStorage final : public Storage {
 
   std::atomic<std::uint64_t> activity_ = 0;
   Fd locked_;
+  std::unique_ptr<Buffers> buffers_;
 };
 
 }  // namespace landfall::disk

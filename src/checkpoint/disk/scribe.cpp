@@ -9,7 +9,7 @@
 namespace landfall::disk {
 namespace {
 
-/// Stays in a core's cache from the read to the checksum to the write.
+/// Stays in a core's cache from the copy to the checksum.
 constexpr std::uint64_t kSlice = 256 << 10;
 
 std::string name_part(int part) { return fmt::format("part-{}", part); }
@@ -60,15 +60,14 @@ bool Scribe::write_part(const Snapshot& snapshot, int part,
   storage_.make_folder(home);
   return write_file(home / name_part(part), [&](Storage::Output& output) {
     output.append(encode(describe_part(tenancy_.claim(), snapshot, part)));
-    std::vector<std::byte> buffer;
     for (const auto& [rank, source] : snapshot.parts.at(part)) {
       std::uint64_t checksum = 0;
-      for (std::uint64_t at = 0; at < source.bytes; at += kSlice) {
-        buffer.resize(std::min(kSlice, source.bytes - at));
-        source.read(at, buffer);
+      for (std::uint64_t at = 0; at < source.bytes;) {
+        const std::span<std::byte> slice = output.extend(std::min(kSlice, source.bytes - at));
+        source.read(at, slice);
         if (!is_wanted()) return false;
-        checksum = checksum_of(buffer, checksum);
-        output.append(buffer);
+        checksum = checksum_of(slice, checksum);
+        at += slice.size();
       }
       if (checksum == source.checksum) continue;
       throw DiskError(ENOMEM, fmt::format("the copy of rank {} has changed in memory, which may be "

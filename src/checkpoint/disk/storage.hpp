@@ -36,9 +36,18 @@ class Storage {
   class Output {
    public:
     virtual ~Output() = default;
-    virtual void append(Bytes bytes) = 0;
-    /// Nothing is appended afterwards.
+    /// Lengthens the file by 1 to `most` bytes, which the caller fills before its next call.
+    virtual std::span<std::byte> extend(std::size_t most) = 0;
+    /// Ends the file. Without it, any of the bytes may be missing.
     virtual void sync() = 0;
+
+    void append(Bytes bytes) {
+      while (!bytes.empty()) {
+        const std::span<std::byte> room = extend(bytes.size());
+        std::memcpy(room.data(), bytes.data(), room.size());
+        bytes = bytes.subspan(room.size());
+      }
+    }
   };
 
   class Input {
@@ -51,6 +60,7 @@ class Storage {
 
   virtual ~Storage() = default;
 
+  /// One at a time.
   virtual std::unique_ptr<Output> create(const Path& file) = 0;
   virtual std::unique_ptr<Input> open(const Path& file) = 0;
   /// Replaces the start of a file that exists. Other machines see that, but it is not synced.

@@ -147,12 +147,13 @@ bool Tenancy::publish(std::uint64_t number) {
   Storage& storage = folder_.storage();
   const Path draft = folder_.path() / fmt::format("new-claim-{:016x}", claim_.id);
   make_folders(storage, draft);
-  {
-    const auto owner = storage.create(draft / kOwnerFile);
-    owner->append(encode(claim_));
-    owner->sync();
-  }
-  storage.create(draft / kLeaseFile)->append(bytes_of(Beat{}));
+  const auto write = [&](const char* name, Bytes bytes) {
+    const auto file = storage.create(draft / name);
+    file->append(bytes);
+    file->sync();
+  };
+  write(kOwnerFile, encode(claim_));
+  write(kLeaseFile, bytes_of(Beat{}));
   storage.lock(draft / kLeaseFile);
   storage.sync_folder(draft);
   try {

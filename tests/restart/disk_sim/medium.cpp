@@ -40,9 +40,10 @@ class Mount::File final : public Output, public Input {
   File(const Hooks& hooks, std::shared_ptr<Inode> inode)
       : hooks_(hooks), inode_(std::move(inode)) {}
 
-  void append(Bytes bytes) override {
+  std::span<std::byte> extend(std::size_t most) override {
     hooks_.before(Call::grow);
-    landfall::append(inode_->data, bytes);
+    inode_->data.resize(size() + most);
+    return std::span(inode_->data).last(most);
   }
 
   void sync() override try {
