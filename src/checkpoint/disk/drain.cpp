@@ -55,7 +55,7 @@ void Drain::take() {
   if (!opening_ || tenancy_.is_held()) return;
   tenancy_.take(opening_->first, opening_->second);
   if (last_ != Key{}) return;
-  if (const auto newest = tenancy_.folder().newest())
+  if (const auto newest = tenancy_.folder().newest(tenancy_.key_of(0)))
     note_restored(newest->first, newest->second.step);
 }
 

@@ -73,7 +73,6 @@ void Tenancy::take(Right right, const Patience& patience) {
     if (follows_ != number || !publish(++number))
       throw Refusal(folder_.path().string() + " is in use: another job has just claimed it");
   }
-  sync_upwards(folder_.storage(), folder_.path());
   number_ = number;
 }
 
@@ -155,7 +154,7 @@ bool Tenancy::publish(std::uint64_t number) {
   write(kOwnerFile, encode(claim_));
   write(kLeaseFile, bytes_of(Beat{}));
   storage.lock(draft / kLeaseFile);
-  storage.sync_folder(draft);
+  sync_upwards(storage, draft);  // Other nodes write as soon as they see the claim.
   try {
     storage.rename(draft, folder_.path_of_claim(number));
   } catch (const DiskError&) {
@@ -187,7 +186,7 @@ void Tenancy::release(bool is_finished) const {
   check();
   const Path claim = folder_.path_of_claim(number_);
   folder_.storage().rename(lease(), claim / (is_finished ? kFinishedFile : kReleasedFile));
-  folder_.storage().sync_folder(claim);
+  for (const Path& each : {claim, folder_.path()}) folder_.storage().sync_folder(each);
 }
 
 }  // namespace landfall::disk

@@ -34,7 +34,7 @@ plant_in_writer(name_of_record_is_not_synced "P9: (step|none)" scribe.cpp
 plant_in_writer(name_of_checkpoint_is_not_synced "P9: (step|none)" scribe.cpp
                 "{home, folder_.path()}" "{home}")
 plant_in_writer(parents_are_not_synced "P9: step" tenancy.cpp
-                "sync_upwards(folder_.storage(), folder_.path())" "")
+                "sync_upwards(storage, draft)" "storage.sync_folder(draft)")
 plant_in_writer(a_replaced_job_goes_on "P9: a job reports" tenancy.cpp
                 "void Tenancy::check() const {" "void Tenancy::check() const { return@SEMICOLON@")
 plant_in_writer(nobody_stands_in "P9: step" drain.cpp "if (!is_there) write" "if (false) write")

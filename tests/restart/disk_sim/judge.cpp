@@ -30,7 +30,7 @@ void Judge::check(const std::shared_ptr<Inode>& after_power_loss) try {
   }
   require((whole.empty() ? 0 : whole.front()) >= promised(),
           fmt::format("P9: step {} was on disk, and is lost", promised()));
-  require(whole.size() >= std::min<std::size_t>(2, promised_.size()),
+  require(whole.size() >= std::min<std::size_t>(2, reported_.size()),
           "P9: none is left to stand in for a damaged checkpoint");
   require(!is_finished_ || folder.is_finished(), "a finished run would be resumed");
 } catch (const disk::DiskError& error) {

@@ -16,9 +16,14 @@ std::vector<std::byte> image_of(std::uint64_t step, std::uint64_t rank);
 class Judge {
  public:
   /// A program could have learnt that this step is on disk.
-  void note_promise(std::uint64_t step) { promised_.insert(step); }
+  void note_promise(std::uint64_t step) {
+    reported_.insert(step);
+    demand(step);
+  }
+  /// This step or a later one must be on disk from now on.
+  void demand(std::uint64_t step) { promised_ = std::max(promised_, step); }
   void note_finished() { is_finished_ = true; }
-  std::uint64_t promised() const { return promised_.empty() ? 0 : *promised_.rbegin(); }
+  std::uint64_t promised() const { return promised_; }
 
   void check(const std::shared_ptr<Inode>& after_power_loss);
   void require(bool holds, const std::string& violation) {
@@ -28,7 +33,8 @@ class Judge {
   const std::string& violation() const { return violation_; }
 
  private:
-  std::set<std::uint64_t> promised_;
+  std::set<std::uint64_t> reported_;
+  std::uint64_t promised_ = 0;
   bool is_finished_ = false;
   std::string violation_;
 };

@@ -233,8 +233,7 @@ void direct(World& world, std::deque<Job>& jobs) {
     }
     await([&] { return job.is_gone(); });
     // On a disk that works, the last write brings the last confirmed checkpoint there.
-    if (end != End::lost_power && !world.may_fail && job.confirmed_step() > world.judge.promised())
-      world.judge.note_promise(job.confirmed_step());
+    if (end != End::lost_power && !world.may_fail) world.judge.demand(job.confirmed_step());
     if (end == End::finish && !world.may_fail) world.judge.note_finished();
     world.judge.check(world.disk->after_power_loss(world.random));
   }
