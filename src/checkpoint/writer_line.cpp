@@ -38,9 +38,14 @@ void await_hang_up(int socket, Duration patience) {
   }
 }
 
-void die_after_last_write(int number) {
+/// Also for a program that exits without leaving, as most do after an error.
+[[gnu::destructor]] void await_last_write() {
   if (::getpid() == holding_process && held_socket >= 0)
     await_hang_up(held_socket, holding_patience);
+}
+
+void die_after_last_write(int number) {
+  await_last_write();
   std::signal(number, SIG_DFL);
   std::raise(number);
 }

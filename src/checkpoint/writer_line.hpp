@@ -27,7 +27,7 @@ class WriterLine {
 
   /// For the other ranks, once the node's first has made its line.
   void connect();
-  /// Unless the program handles SIGTERM, that signal then ends the rank only after the last write.
+  /// exit(), and a SIGTERM that the program does not handle, then wait for the last write.
   /// srun kills all processes of a step once its ranks are gone.
   void outlast_sigterm();
 

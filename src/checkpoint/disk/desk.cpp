@@ -48,8 +48,8 @@ void Desk::listen(Duration timeout) {
 
   const std::scoped_lock lock(mutex_);
   // Orders follow the pieces of all ranks, which may have come on lines that were read earlier.
-  for (std::optional<std::uint64_t> known; known != orders_.confirmed;) {
-    known = orders_.confirmed;
+  for (std::optional<std::uint64_t> known; known != orders_.confirmed + requests_.size();) {
+    known = orders_.confirmed + requests_.size();
     while (wait_readable(listener_, clock_now())) {
       Fd socket(
           checked(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC), "accept a rank"));

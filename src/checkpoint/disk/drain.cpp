@@ -190,6 +190,8 @@ void Drain::close() {
     if (node_ == 0 || is_refused_ || waited >= kQuiet) return;
     tenancy_.folder().storage().sleep(kLookPeriod);
   }
+  look();
+  tidy(wanted.back());  // The parts of an abandoned target may take the room that is needed.
   for (const std::uint64_t sequence : wanted) flush(sequence);
   await_others(wanted.front());
   for (const std::uint64_t sequence : wanted) {
@@ -203,7 +205,7 @@ void Drain::close() {
   }
   // The next job must not claim the folder while another node still stands in for a lost one.
   if (node_ == 0) await_others(wanted.front());
-  tidy(status_.sealed);
+  tidy(std::max(wanted.back(), status_.sealed));
 }
 
 void Drain::release(bool is_finished) {

@@ -204,6 +204,9 @@ class Writer {
       ++damaged;
       log_line("passing over a checkpoint: {}", error.what());
     });
+    const bool follows_a_job = tenancy_.key_of(0).claim > 1 || tenancy_.claim().attempt > 1;
+    if (!newest && damaged == 0 && limit == kAfterAll && follows_a_job)
+      log_line("no checkpoint has reached {}, so the job begins afresh", folder_.root().string());
     if (!newest) return fields_of(damaged);
     const auto& [key, record] = *newest;
     if (record.owner.ranks != tenancy_.claim().owner.ranks) {
