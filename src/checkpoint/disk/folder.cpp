@@ -115,13 +115,17 @@ Record Folder::record_of(const Key& key) const {
 
 std::optional<std::pair<Key, Record>> Folder::newest(
     const Key& limit, const std::function<void(const DiskError&)>& passes_over) const {
-  for (const Key& key : checkpoints()) {
-    if (key >= limit || !is_sealed(key)) continue;
-    try {
-      return std::pair(key, record_of(key));
-    } catch (const DiskError& error) {
-      if (!error.is_damage()) throw;
-      if (passes_over) passes_over(error);
+  // A job that has woken may replace all of them while this one reads.
+  for (std::vector<Key> keys, now; (now = checkpoints()) != keys;) {
+    keys = now;
+    for (const Key& key : keys) {
+      if (key >= limit || !is_sealed(key)) continue;
+      try {
+        return std::pair(key, record_of(key));
+      } catch (const DiskError& error) {
+        if (!error.is_damage()) throw;
+        if (passes_over && is_sealed(key)) passes_over(error);
+      }
     }
   }
   return std::nullopt;
