@@ -55,7 +55,7 @@ using InputMark = std::array<std::uint64_t, 2>;
 /// kHeldAnswer, or for kRefusalAnswer if another Job has the name.
 inline constexpr const char* kClaimRequest = "claim";
 /// Fields: kind, rank. A socket is attached, for the highest sequence that has been stored, an
-/// InputMark, and the launchers' numbers for the run and the attempt.
+/// InputMark, and the launchers' numbers for the run, the attempt and this launcher.
 inline constexpr const char* kNewestRequest = "newest";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";

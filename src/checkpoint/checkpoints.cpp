@@ -25,27 +25,35 @@ void take_maxima(const Job& job, Values& values) {
   }
 }
 
-/// By node. Machines may share a name, and containers on one may not, so kernels come first. But
-/// clones of a running virtual machine share their boot id.
-std::vector<std::uint64_t> find_machines(const Job& job) {
+Site find_own_site(const Holder& holder) {
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   std::array<char, HOST_NAME_MAX + 1> host{};
   ::gethostname(host.data(), host.size() - 1);
-  std::vector<std::uint64_t> machine_of;
-  for (const std::string& name : {boot, std::string(host.data())}) {
-    machine_of.assign(job.nodes(), 0);
-    machine_of[job.node()] = hash_text(name);
-    take_maxima(job, machine_of);
-    if (std::ranges::count(machine_of, machine_of[0]) < job.nodes()) break;
-  }
-  return machine_of;
+  const std::string domain = settings_from_environment().failure_domain;
+  // Such as "spine.leaf3.node17", or only the node's name.
+  const std::string path = environment_value("SLURM_TOPOLOGY_ADDR").value_or("");
+  return {hash_text(boot), hash_text(host.data()), hash_text(domain),
+          hash_text(path.substr(0, path.rfind('.') + 1)), holder.numbers().launcher};
 }
 
-std::vector<int> find_keepers(const Job& job) {
+/// By node, as each one's first rank has it.
+std::vector<Site> find_sites(const Job& job, const Site& own, bool is_first) {
+  std::vector<Site> sites(job.nodes());
+  for (const auto field : {&Site::boot, &Site::host, &Site::domain, &Site::leaf, &Site::launcher}) {
+    std::vector<std::uint64_t> values(job.nodes());
+    if (is_first) values[job.node()] = own.*field;
+    take_maxima(job, values);
+    for (int node = 0; node < job.nodes(); ++node) sites[node].*field = values[node];
+  }
+  return sites;
+}
+
+std::vector<int> find_keepers(const Job& job, const Holder& holder) {
   std::vector<int> node_of(job.size());
   for (int rank = 0; rank < job.size(); ++rank) node_of[rank] = job.node_of(rank);
-  return choose_keepers(node_of, find_machines(job));
+  const bool is_first = std::ranges::find(node_of, job.node()) == node_of.begin() + job.rank();
+  return choose_keepers(node_of, find_sites(job, find_own_site(holder), is_first));
 }
 
 /// The rank's own memory file lasts as long as its checkpoints do, so this does not own it.
@@ -69,7 +77,7 @@ Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registrat
       holder_(job, registration),
       launched_as_(job.size()),
       rooms_{Room(memory), Room(memory)} {
-  const std::vector<int> keepers = find_keepers(job);
+  const std::vector<int> keepers = find_keepers(job, holder_);
   keeper_ = keepers[job.rank()];
   for (int rank = 0; rank < job.size(); ++rank) {
     if (keepers[rank] == job.rank()) wards_.push_back(rank);

@@ -84,16 +84,16 @@ void DiskCopies::open(Purpose purpose) {
 
 bool DiskCopies::claim(Purpose purpose) {
   const disk::Identity self = registration_.identity();
-  const auto [run, attempt] = holder_.run_and_attempt();
+  const LauncherNumbers numbers = holder_.numbers();
   // Only a job that needs the disk's checkpoint has to wait for a disk that stalls.
   const Duration patience = purpose == Purpose::load   ? settings_.startup_timeout
                             : purpose == Purpose::save ? settings_.silence
                                                        : Duration();
-  const WriterLine::Answer answer =
-      line_->ask(disk::kOpen,
-                 fields_of(purpose == Purpose::resume_from_memory, job_.size(), self.program,
-                           self.commands, self.command, self.folder, self.input, run, attempt),
-                 patience);
+  const WriterLine::Answer answer = line_->ask(
+      disk::kOpen,
+      fields_of(purpose == Purpose::resume_from_memory, job_.size(), self.program, self.commands,
+                self.command, self.folder, self.input, numbers.run, numbers.attempt),
+      patience);
   if (answer.kind.empty() && purpose == Purpose::load)
     give_up(describe_stall(patience) + " (--startup-timeout)");
   if (answer.kind.empty() || answer.kind == disk::kAnswer) return answer.is_yes();

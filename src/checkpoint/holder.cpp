@@ -114,10 +114,11 @@ AttemptProgress Holder::progress() const {
   return {number(0), {number(1), number(2)}};
 }
 
-std::array<std::uint64_t, 2> Holder::run_and_attempt() const {
+LauncherNumbers Holder::numbers() const {
   if (socket_ < 0) return {};
   const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
-  return {parse_count(answer.at(3), 0, UINT64_MAX), parse_count(answer.at(4), 0, UINT64_MAX)};
+  const auto number = [&](int field) { return parse_count(answer.at(field), 0, UINT64_MAX); };
+  return {number(3), number(4), number(5)};
 }
 
 void Holder::store(const AttemptProgress& progress, std::uint64_t step,

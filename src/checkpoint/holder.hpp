@@ -24,6 +24,13 @@ struct AttemptProgress {
   InputMark input{};
 };
 
+/// All are 0 if the job cannot restart.
+struct LauncherNumbers {
+  std::uint64_t run = 0;
+  std::uint64_t attempt = 0;
+  std::uint64_t launcher = 0;  ///< Its --node-rank.
+};
+
 /// A rank's line to the launcher that holds its checkpoints. If the job cannot restart there is
 /// none, and the calls do nothing.
 class Holder {
@@ -40,8 +47,7 @@ class Holder {
   /// Before each checkpoint. Throws Error(Code::mismatch) if another Job has this one's name.
   void claim();
   AttemptProgress progress() const;
-  /// Both are 0 if the job cannot restart.
-  std::array<std::uint64_t, 2> run_and_attempt() const;
+  LauncherNumbers numbers() const;
   void note_refusal(const std::string& reason) const { tell(kFolderRefusedRequest, {reason}); }
   /// Returns once the launcher holds the pieces.
   void store(const AttemptProgress& progress, std::uint64_t step,

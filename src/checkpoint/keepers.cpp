@@ -2,30 +2,49 @@
 
 #include <algorithm>
 #include <map>
-#include <utility>
+#include <numeric>
 
 namespace landfall {
 
 namespace {
 
-/// By node, the one that keeps its pieces.
-std::vector<int> pair_nodes(const std::vector<std::uint64_t>& machine_of) {
-  const std::size_t nodes = machine_of.size();
-  // A ring with each machine's nodes side by side, and a stride that clears the largest machine.
-  std::map<std::uint64_t, std::vector<int>> on_machine;
-  for (std::size_t node = 0; node < nodes; ++node) on_machine[machine_of[node]].push_back(node);
-  std::vector<int> ring;
-  std::size_t stride = 1;
-  std::size_t start_of_largest = 0;
-  for (const std::uint64_t machine : machine_of) {
-    const std::vector<int> together = std::exchange(on_machine[machine], {});
-    if (together.size() < nodes && together.size() > stride) {
-      stride = together.size();
-      start_of_largest = ring.size();
-    }
-    ring.insert(ring.end(), together.begin(), together.end());
+using Level = std::uint64_t Site::*;
+
+/// The first in which the nodes differ. Machines may share a name, and containers on one may not,
+/// so kernels come before hosts. But clones of a running virtual machine share their boot id.
+Level find_level(const std::vector<Site>& sites) {
+  for (const Level level : {&Site::domain, &Site::boot}) {
+    if (std::ranges::count(sites, sites[0].*level, level) < std::ssize(sites)) return level;
   }
-  std::rotate(ring.begin(), ring.begin() + start_of_largest, ring.end());
+  return &Site::host;
+}
+
+/// Moves each node up to the first that is equal to it in `level`.
+void gather(std::vector<int>& ring, const std::vector<Site>& sites, Level level) {
+  std::map<std::uint64_t, std::size_t> turns;
+  for (const int node : ring) turns.try_emplace(sites[node].*level, turns.size());
+  std::ranges::stable_sort(ring, {}, [&](int node) { return turns[sites[node].*level]; });
+}
+
+/// By node, the one that keeps its pieces.
+std::vector<int> pair_nodes(std::vector<Site> sites) {
+  const std::size_t nodes = sites.size();
+  if (std::ranges::any_of(sites, &Site::domain)) {
+    for (Site& site : sites) site.domain = site.domain != 0 ? site.domain : site.boot;
+  }
+  // A ring in which those that may fail together lie side by side, and a stride that clears them.
+  const Level level = find_level(sites);
+  std::vector<int> ring(nodes);
+  std::iota(ring.begin(), ring.end(), 0);
+  std::ranges::stable_sort(ring, {}, [&](int node) { return sites[node].launcher; });
+  gather(ring, sites, &Site::leaf);
+  gather(ring, sites, level);
+  std::map<std::uint64_t, std::size_t> sizes;
+  for (const Site& site : sites) ++sizes[site.*level];
+  const auto size_of = [&](int node) { return sizes[sites[node].*level]; };
+  const auto largest = std::ranges::max_element(ring, {}, size_of);
+  const std::size_t stride = std::max(nodes / 2, size_of(*largest) % nodes);
+  std::ranges::rotate(ring, largest);
 
   std::vector<int> keeper_of(nodes);
   std::size_t next = stride;
@@ -39,15 +58,14 @@ std::vector<int> pair_nodes(const std::vector<std::uint64_t>& machine_of) {
 
 }  // namespace
 
-std::vector<int> choose_keepers(const std::vector<int>& node_of,
-                                const std::vector<std::uint64_t>& machine_of) {
-  const std::size_t nodes = machine_of.size();
+std::vector<int> choose_keepers(const std::vector<int>& node_of, const std::vector<Site>& sites) {
+  const std::size_t nodes = sites.size();
   std::vector<int> keepers(node_of.size(), -1);
   if (nodes <= 1) return keepers;
 
   std::vector<std::vector<int>> ranks_on(nodes);
   for (std::size_t rank = 0; rank < node_of.size(); ++rank) ranks_on[node_of[rank]].push_back(rank);
-  const std::vector<int> keeper_of = pair_nodes(machine_of);
+  const std::vector<int> keeper_of = pair_nodes(sites);
   std::vector<std::size_t> taken(nodes);
   for (std::size_t rank = 0; rank < node_of.size(); ++rank) {
     const int other = keeper_of[node_of[rank]];

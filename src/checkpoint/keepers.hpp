@@ -5,12 +5,22 @@
 
 namespace landfall {
 
+/// Where a node is. Nodes with an equal value may be lost together.
+struct Site {
+  std::uint64_t boot = 0;
+  std::uint64_t host = 0;
+  std::uint64_t domain = 0;  ///< As the user has named it, or 0.
+  std::uint64_t leaf = 0;    ///< Its switch, in Slurm's topology.
+  /// Orders the nodes where their numbers do not: a spare is no neighbour of those that it joins.
+  std::uint64_t launcher = 0;
+};
+
 /// For each rank, the rank that keeps the second copy of its piece, or -1 in a job of one node.
 ///
-/// A node's pieces all go to one other node, which is on another machine if there is one. Each node
-/// keeps those of one, unless a machine has most of the nodes. `node_of` is by rank, and
-/// `machine_of` by node.
-std::vector<int> choose_keepers(const std::vector<int>& node_of,
-                                const std::vector<std::uint64_t>& machine_of);
+/// A node's pieces all go to one other node, half the job away. That is in another domain if there
+/// is one, or else on another machine. Each node keeps those of one, unless a domain or machine has
+/// most of the nodes. A switch that has most is not avoided, since nobody has asked for the memory
+/// that this would take. `node_of` is by rank, and `sites` by node.
+std::vector<int> choose_keepers(const std::vector<int>& node_of, const std::vector<Site>& sites);
 
 }  // namespace landfall

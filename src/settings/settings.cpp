@@ -106,6 +106,10 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
     {"LANDFALL_CHECKPOINT_DIR", "--checkpoint-dir", "DIR", "",
      "Also keep checkpoints in this folder, which all nodes share, and go on from the newest there",
      [](Settings& s, Text text) { s.checkpoint_dir = parse_folder(text); }},
+    {"LANDFALL_FAILURE_DOMAIN", "--failure-domain", "NAME", "",
+     "This machine's rack or chassis; a checkpoint's two copies lie in different ones (default: "
+     "half the job apart)",
+     [](Settings& s, Text text) { s.failure_domain = text; }},
     {"LANDFALL_JOB", nullptr, "NAME", "",
      "The name that a job's checkpoints belong to; each job of a script needs its own",
      [](Settings& s, Text text) { s.job = parse_job_name(text); }},

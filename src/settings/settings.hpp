@@ -34,6 +34,7 @@ struct Settings {
   std::string timeline;                   ///< TIMELINE: a file's path.
   std::string job;                        ///< JOB: the name that its checkpoints belong to.
   std::string checkpoint_dir;             ///< CHECKPOINT_DIR, made absolute.
+  std::string failure_domain;             ///< FAILURE_DOMAIN
   Duration grace{};                       ///< GRACE
   int restarts = 0;                       ///< RESTARTS
   int node = -1;  ///< NODE: ranks of one machine share an engine only if this is equal.

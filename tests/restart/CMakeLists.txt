@@ -149,6 +149,8 @@ add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares
                   MovesWithoutHost
                   LastNodes PausedHosts Sleepers MuteNameServers CutLoops
                   Firewalls)
+add_restart_tests(domains Neighbours Named Switches)
+set_tests_properties(restart.domains.Named restart.domains.Switches PROPERTIES LABELS no-sanitizer)
 add_restart_tests(run_ids Sources Outsiders Loops LostLaunchers Reboots)
 add_restart_tests(runs Endings Successors EarlySuccessors LostRuns Beginnings Inputs Shortages
                   Troubles)

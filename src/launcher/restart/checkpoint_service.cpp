@@ -85,6 +85,7 @@ Ownership::Differences compare_surroundings(const Fields& then, const Fields& no
 void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& launch) {
   launch_ = &launch;
   run_ = plan.run;
+  launcher_ = launch.seat ? plan.members[launch.seat->node].launcher : 0;
   ballot_ = plan.ballot;
   restarts_ = plan.restarts;
   base_ = plan.base;
@@ -185,7 +186,7 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     const InputMark input = mark_of(rank == 0 ? input_.state().digest : InputDigest{});
     send_packet(attached.get(),
                 pack({std::to_string(newest_), std::to_string(input[0]), std::to_string(input[1]),
-                      std::to_string(run_), std::to_string(ballot_)}));
+                      std::to_string(run_), std::to_string(ballot_), std::to_string(launcher_)}));
   } else if (is_message(request, kFolderRefusedRequest, 2)) {
     refusal_ = fmt::format("rank {} {}", rank, request[2]);
   } else if (is_message(request, kPiecesRequest, 2)) {

@@ -69,6 +69,7 @@ class CheckpointService {
   InputDigest stored_input_;
   const Launch* launch_ = nullptr;
   std::uint64_t run_ = 0;
+  int launcher_ = 0;
   std::uint32_t ballot_ = 0;
   int restarts_ = 0;
   Checkpoint base_;
