@@ -43,7 +43,12 @@ std::vector<int> pair_nodes(std::vector<Site> sites) {
   for (const Site& site : sites) ++sizes[site.*level];
   const auto size_of = [&](int node) { return sizes[sites[node].*level]; };
   const auto largest = std::ranges::max_element(ring, {}, size_of);
-  const std::size_t stride = std::max(nodes / 2, size_of(*largest) % nodes);
+  // Two switches of one size need the full half. Otherwise a job of four keeps to a ring, in which
+  // every second node may be lost.
+  const bool has_switches =
+      std::ranges::count(sites, sites[0].leaf, &Site::leaf) < std::ssize(sites);
+  const std::size_t far = std::max<std::size_t>(1, (has_switches ? nodes : nodes - 1) / 2);
+  const std::size_t stride = std::max(far, size_of(*largest) % nodes);
   std::ranges::rotate(ring, largest);
 
   std::vector<int> keeper_of(nodes);

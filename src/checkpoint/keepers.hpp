@@ -17,10 +17,10 @@ struct Site {
 
 /// For each rank, the rank that keeps the second copy of its piece, or -1 in a job of one node.
 ///
-/// A node's pieces all go to one other node, half the job away. That is in another domain if there
-/// is one, or else on another machine. Each node keeps those of one, unless a domain or machine has
-/// most of the nodes. A switch that has most is not avoided, since nobody has asked for the memory
-/// that this would take. `node_of` is by rank, and `sites` by node.
+/// A node's pieces all go to one other node, about half the job away. That is in another domain if
+/// there is one, or else on another machine. Each node keeps those of one, unless a domain or
+/// machine has most of the nodes. A switch that has most is not avoided, since nobody has asked for
+/// the memory that this would take. `node_of` is by rank, and `sites` by node.
 std::vector<int> choose_keepers(const std::vector<int>& node_of, const std::vector<Site>& sites);
 
 }  // namespace landfall

@@ -7,7 +7,7 @@ from machines import MachinesTest, main_in_a_sandbox
 
 
 class Neighbours(MachinesTest):
-    SPARES = 2
+    NODES, SPARES = 6, 2
     SETTING, RACK = "", (1, 2)
 
     def test_the_job_outlives_the_rack(self):

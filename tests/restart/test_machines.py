@@ -120,7 +120,7 @@ class Losses(ForecastTest):
 
     def test_of_both_holders_is_an_error(self):
         victim = self.start_forecast()
-        holders = sorted([victim, (victim + self.NODES // 2) % self.NODES])
+        holders = sorted([victim, (victim + 1) % self.NODES])
         for machine in holders:
             self.signal_all(machine, signal.SIGSTOP)
         for machine in holders:
