@@ -1,7 +1,6 @@
 /* Preloaded into a job, it makes the disk of landfall-writer fail while one of these files exists
    in the working folder: "full", "unsyncable" and "stalled". With "lockless", locks do nothing. */
 
-#define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
 #include <stdbool.h>

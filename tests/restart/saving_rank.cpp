@@ -326,6 +326,8 @@ void take_disk_step(landfall::Job& job, const State& state, const std::string& a
     state.say(job.wait_for_disk() ? "the disk has it" : "the disk lacks it");
   } else if (action == "unfinished") {
     job.mark_unfinished();
+  } else if (action == "exit_in_order") {
+    std::exit(0);
   } else if (action == "block_sigterm") {
     ::sigprocmask(SIG_BLOCK, &sigterm, nullptr);
   } else if (action == "await_sigterm") {

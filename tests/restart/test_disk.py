@@ -209,6 +209,14 @@ class Rivals(DiskTest):
         self.succeeds(first)
         self.assert_restores(2)
 
+    def test_a_job_goes_on_without_a_folder_that_was_removed(self):
+        job = self.saver("--nodes 2", "save=1 wait_for_disk await_file=go save=2 wait_for_disk")
+        job.await_text("the disk has it", 2)
+        self.dir.rename(self.dir.with_name("removed"))
+        self.touch("go")
+        self.assertEqual(self.succeeds(job).count("the disk lacks it"), 2)
+        self.assertRegex(job.text, "step 2 does not reach the disk: .* is gone")
+
     def test_a_killed_writer_is_replaced(self):
         job = self.saver("--ranks-per-node 2,2", "save=1 wait_for_disk await_file=go save=2 "
                          "await_on_disk=2 unfinished")
@@ -347,12 +355,26 @@ class Endings(FailingDiskTest):
         self.end_and_restore(job, lambda: self.signal_all(
             self.processes("landfall-keeper") + self.processes(), signal.SIGTERM))
 
+    def test_without_our_launcher_a_rank_exits_only_after_the_write(self):
+        job = self.start(SAVER, *STALLING.split(), "exit_in_order",
+                         env={"LANDFALL_CHECKPOINT_DIR": str(self.dir), "LANDFALL_JOB": "sea"})
+        self.stall(job, 1)
+        self.outlasts_stall(job)
+        self.succeeds(job)
+        self.kill_everything()
+        self.assert_restores(6, "", 1)
+
+    def outlasts_stall(self, job):
+        with self.assertRaises(subprocess.TimeoutExpired):
+            job.process.wait(0.3)
+        self.mend("stalled")
+
     def test_without_our_launcher_a_rank_dies_of_sigterm_only_after_the_write(self):
         job = self.start(SAVER, *STALLING.split(), "await_file=never",
                          env={"LANDFALL_CHECKPOINT_DIR": str(self.dir), "LANDFALL_JOB": "sea"})
         self.stall(job, 1)
         job.process.terminate()
-        self.mend("stalled")
+        self.outlasts_stall(job)
         self.assertEqual(job.finish(), -signal.SIGTERM)
         self.kill_everything()  # As srun does.
         self.assert_restores(6, "", 1)
@@ -376,7 +398,7 @@ class Sleepers(FailingDiskTest):
         self.assert_restores(7)
 
 
-class Racks(FailingDiskTest):
+class RackTest(FailingDiskTest):
     def launch_all(self, count, options, steps):
         return [self.launch_node(node, f"{options} --checkpoint-dir {self.dir}", "env",
                                  "LANDFALL_JOB=sea", SAVER, *steps.split()) for node in range(count)]
@@ -387,6 +409,8 @@ class Racks(FailingDiskTest):
         self.freeze(pids)
         self.signal_all(pids, signal.SIGKILL)
 
+
+class StandIns(RackTest):
     def test_the_second_copy_of_a_lost_nodes_pieces_goes_to_disk(self):
         launchers = self.launch_all(3, "--nodes 3", STALLING + "await_error")
         launchers[0].await_text("the disk has it")
@@ -396,6 +420,8 @@ class Racks(FailingDiskTest):
         self.await_end_of_all()
         self.assert_restores(6, "--nodes 3", 3)
 
+
+class Racks(RackTest):
     def test_a_restart_goes_back_to_the_disk_when_both_copies_are_gone(self):
         launchers = self.launch_all(5, "--nodes 3 --spare-nodes 2 --max-restarts 1 "
                                     "--startup-timeout 1h",
@@ -409,6 +435,21 @@ class Racks(FailingDiskTest):
                          "checkpoint of step 6 is lost")
         for each in (0, 3, 4):
             self.assertIn("restored 1 whole", self.succeeds(launchers[each]))
+
+
+class DrainedRacks(RackTest):
+    def test_launchers_that_are_told_to_end_first_write_their_pieces(self):
+        launchers = self.launch_all(5, "--nodes 3 --spare-nodes 2 --max-restarts 1",
+                                    "restore save=1#0 wait_for_disk#0 await_file=go save=6#0 "
+                                    "await_error#0")
+        self.stall(launchers[0], 1)
+        for launcher in launchers[1:3]:
+            launcher.process.terminate()
+        wait_for(lambda: not self.processes("saving_rank", node=1), "the end of a rank")
+        self.mend("stalled")
+        self.await_end_of_all()
+        for each in (0, 3, 4):
+            self.assertIn("restored 6 whole", self.succeeds(launchers[each]))
 
 
 if __name__ == "__main__":

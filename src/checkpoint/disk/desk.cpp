@@ -83,8 +83,7 @@ void Desk::handle(Line& line, Fields message, Fd attached) {
   } else if (kind == kProcess) {
     line.process = std::move(attached);
   } else if (kind == kPieces) {
-    take_pieces(line, message,
-                attached ? std::make_shared<const Fd>(std::move(attached)) : line.memory);
+    take_pieces(line, message, attached ? std::make_shared<Fd>(std::move(attached)) : line.memory);
   } else if (kind == kStored) {
     store(line, message);
   } else if (kind == kOrders) {

@@ -27,6 +27,8 @@ bool Drain::guarded(const std::string& failure, const std::function<void()>& wor
     work();
     return true;
   } catch (const DiskError& error) {
+    // Node 0 removes a checkpoint that a newer one has overtaken, whoever is still writing it.
+    if (error.number == ENOENT || error.number == ESTALE) return false;
     if (told_.insert(error.number).second) host_.say(failure + ": " + error.what());
   } catch (const Refusal& refusal) {
     is_refused_ = true;

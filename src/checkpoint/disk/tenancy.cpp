@@ -179,7 +179,7 @@ void Tenancy::check() const {
   const std::uint64_t newest = newest_number();
   if (newest > number_ || read(newest).value_or(claim_).id != claim_.id)
     throw Refusal(fmt::format("a later job has taken over {}", folder_.path().string()));
-  if (newest < number_) throw DiskError(ENOENT, lease().parent_path().string() + " is gone");
+  if (newest < number_) throw DiskError(EIDRM, lease().parent_path().string() + " is gone");
 }
 
 void Tenancy::release(bool is_finished) const {

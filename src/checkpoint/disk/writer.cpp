@@ -235,12 +235,8 @@ class Writer {
   Duration stalled_at_end_{};
 };
 
-}  // namespace
-}  // namespace landfall::disk
-
-int main(int argc, char** argv) try {
-  using namespace landfall;
-  if (argc != disk::kWriterArguments || argv[1] != own_version()) {
+int run_writer(int argc, char** argv) {
+  if (argc != kWriterArguments || argv[1] != own_version()) {
     log_line("landfall-writer {} is started by the library of the same version, not by hand",
              own_version());
     return kEngineOfOtherVersion;
@@ -254,7 +250,14 @@ int main(int argc, char** argv) try {
   ::setsid();
   // As the rank's child it would confuse a program that waits for its own.
   if (checked(::fork(), "start a process") != 0) ::_exit(0);
-  disk::Writer({argv, argv + argc}).run();
+  Writer({argv, argv + argc}).run();
+}
+
+}  // namespace
+}  // namespace landfall::disk
+
+int main(int argc, char** argv) try {
+  return landfall::disk::run_writer(argc, argv);
 } catch (const std::exception& error) {
   landfall::log_line("the writer of checkpoints has failed: {}", error.what());
   ::_exit(1);

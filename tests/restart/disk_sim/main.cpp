@@ -243,7 +243,8 @@ void direct(World& world, std::deque<Job>& jobs) {
 }  // namespace landfall::disk_sim
 
 int main(int argc, char** argv) try {
-  using namespace landfall::disk_sim;
+  using landfall::disk_sim::Job;
+  using landfall::disk_sim::World;
   CLI::App app("Runs the writers of checkpoints on a simulated disk. With an odd seed it fails.");
   std::uint64_t first = 0;
   std::uint64_t count = 1;
