@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "api/split.hpp"
 #include "api/team_state.hpp"
 
 namespace landfall {
@@ -38,25 +39,16 @@ std::shared_ptr<void> Team::count_as_waiting() const {
 }
 
 std::optional<Team> Team::split(int colour, int key) const {
-  struct Wish {
-    int colour;
-    int key;
-  };
-  const std::array<Wish, 1> mine = {{{colour, key}}};
-  std::vector<Wish> wishes(size());
   state_->session()->check_not_forked();
   // Now, since the others would have a team that lacks this rank.
   Workspace room(state_->session()->memory(), sizeof(Slot));
   return state_->run_whole([&]() -> std::optional<Team> {
-    state_->exchange(make_exchange(Pattern::allgather, mine, wishes),
-                     Arguments{.operation = Operation::split});
+    std::uint32_t part = 0;
+    std::vector<int> members =
+        find_fellows(rank(), size(), {colour, key}, [&](const Exchange& exchange) {
+          state_->exchange(exchange, Arguments{.operation = Operation::split, .part = part++});
+        });
     if (colour < 0) return std::nullopt;
-
-    std::vector<int> members;
-    for (int member = 0; member < size(); ++member) {
-      if (wishes[member].colour == colour) members.push_back(member);
-    }
-    std::ranges::stable_sort(members, {}, [&](int member) { return wishes[member].key; });
     for (int& member : members) member = world_rank(member);
     return Team(std::make_shared<State>(state_->session(), state_->detector(),
                                         state_->child_context(colour), members, std::move(room)));

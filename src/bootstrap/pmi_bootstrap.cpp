@@ -12,6 +12,7 @@
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -20,6 +21,8 @@
 #include "base/patience.hpp"
 #include "base/waiting.hpp"
 #include "bootstrap/attendant.hpp"
+#include "bootstrap/compression.hpp"
+#include "bootstrap/fields.hpp"
 #include "bootstrap/pmi_line.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
@@ -33,6 +36,10 @@ constexpr int kBase64 = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 /// The first character of a value.
 constexpr char kMorePieces = '+';
 constexpr char kLastPiece = '.';
+/// Precedes a rank's bytes in a merged value, which has an empty field for a rank that is missing.
+constexpr char kPresent = '=';
+/// The most values that a rank reads in one round.
+constexpr int kFanIn = 8;
 /// For the other ranks to get the same error, and say so, before the launcher kills them.
 constexpr std::chrono::seconds kTimeToReact(2);
 
@@ -158,13 +165,41 @@ class PmiBootstrap final : public Bootstrap, public Attendant {
   int size() const override { return size_; }
 
   PlainVector<std::string> allgather(std::string_view mine) override {
-    // A key is written once, so each gather in the life of the process has its own.
-    static std::atomic<int> gathers = 0;
-    const int gather = gathers++;
-    publish(gather, mine);
-    demand("barrier_in");
-    std::vector<std::string> all(size_);
-    for (int rank = 0; rank < size_; ++rank) all[rank] = fetch(gather, rank);
+    int round = publish(rank_, mine);
+    std::function<std::string(int, int)> read = [this](int in_round, int rank) {
+      const auto bytes = fetch(in_round, rank);
+      return pack({bytes ? kPresent + *bytes : ""});
+    };
+    const auto read_all = [&](int first, int end) {
+      std::string packed;
+      for (int index = first; index < end; ++index) packed += read(round, index);
+      return packed;
+    };
+    // Each value is a round trip to the launcher. So while there are many, some ranks each merge
+    // kFanIn of them into one.
+    int values = size_;
+    for (int span = kFanIn; values > kFanIn; span *= kFanIn) {
+      std::optional<std::string> merged;
+      const int first = rank_ / span * kFanIn;
+      if (rank_ % span == 0) merged = compress(read_all(first, std::min(first + kFanIn, values)));
+      round = publish(rank_ / span, merged);
+      values = (values + kFanIn - 1) / kFanIn;
+      read = [this, span](int in_round, int index) {
+        const auto bytes = fetch(in_round, index);
+        return bytes ? expand(*bytes) : pack(Fields(std::min(span, size_ - index * span)));
+      };
+    }
+    Fields all = unpack(read_all(0, values));
+    for (int rank = 0; rank < size_; ++rank) {
+      if (all.at(rank).empty()) {
+        throw Error(Code::startup,
+                    fmt::format("start-up failed: rank {} did not join. Do all ranks start "
+                                "Landfall and MPI in the same order?",
+                                rank),
+                    0, rank);
+      }
+      all[rank].erase(0, 1);
+    }
     return all;
   }
 
@@ -219,31 +254,32 @@ class PmiBootstrap final : public Bootstrap, public Attendant {
     throw Error(Code::startup, fmt::format("the launcher refuses a PMI command: {}", answer));
   }
 
-  std::string key(int gather, int rank, int piece) const {
-    return fmt::format("kvsname={} key=landfall.{}.{}.{}", store_, gather, rank, piece);
+  std::string key(int round, int index, int piece) const {
+    return fmt::format("kvsname={} key=landfall.{}.{}.{}", store_, round, index, piece);
   }
 
-  void publish(int gather, std::string_view bytes) const {
-    for (int piece = 0;; ++piece, bytes.remove_prefix(kPieceBytes)) {
-      const char mark = bytes.size() > kPieceBytes ? kMorePieces : kLastPiece;
-      demand(fmt::format("put {} value={}{}", key(gather, rank_, piece), mark,
-                         encode(bytes.substr(0, kPieceBytes))));
-      if (mark == kLastPiece) return;
+  /// Collective. Returns the round in which all ranks now find `value`, if there is one, at
+  /// `index`.
+  int publish(int index, std::optional<std::string_view> value) const {
+    // A key is written once, so each round in the life of the process has its own.
+    static std::atomic<int> rounds = 0;
+    const int round = rounds++;
+    for (int piece = 0; value; ++piece, value->remove_prefix(kPieceBytes)) {
+      const char mark = value->size() > kPieceBytes ? kMorePieces : kLastPiece;
+      demand(fmt::format("put {} value={}{}", key(round, index, piece), mark,
+                         encode(value->substr(0, kPieceBytes))));
+      if (mark == kLastPiece) break;
     }
+    demand("barrier_in");
+    return round;
   }
 
-  std::string fetch(int gather, int rank) const {
+  std::optional<std::string> fetch(int round, int index) const {
     std::string bytes;
     for (int piece = 0;; ++piece) {
       const std::string value =
-          pmi_field(ask("get " + key(gather, rank, piece), timeout_), "value");
-      if (!value.starts_with(kMorePieces) && !value.starts_with(kLastPiece)) {
-        throw Error(Code::startup,
-                    fmt::format("start-up failed: rank {} did not join. Do all ranks start "
-                                "Landfall and MPI in the same order?",
-                                rank),
-                    0, rank);
-      }
+          pmi_field(ask("get " + key(round, index, piece), timeout_), "value");
+      if (!value.starts_with(kMorePieces) && !value.starts_with(kLastPiece)) return std::nullopt;
       bytes += decode(value.substr(1));
       if (value.starts_with(kLastPiece)) return bytes;
     }

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/version.hpp"
+#include "bootstrap/compression.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "bootstrap/packet.hpp"
 #include "launcher/pmi/requests.hpp"
@@ -20,6 +21,15 @@ namespace {
 constexpr Duration kTimeToGiveUp = std::chrono::seconds(10);
 constexpr const char* kStartedTogether =
     "a rank joins a job while it is in MPI_Init or MPI_Finalize";
+
+std::string encode_part(std::string_view part) { return pack({compress(part)}); }
+
+/// Returns all parts, joined end to end.
+std::string decode_answer(std::string_view answer) {
+  std::string all;
+  for (const std::string& part : unpack(answer)) all += expand(part);
+  return all;
+}
 
 }  // namespace
 
@@ -154,8 +164,8 @@ void GatherService::enter_fence(const Fd& data, Time now) {
   checked(::pread(data.get(), part.data(), part.size(), 0), "read MPI's data");
   // Only MPI_Init has a deadline. Ranks may come to MPI_Finalize hours apart.
   if (!std::exchange(awaits_first_fence_, false))
-    return rendezvous_.send({message::kPart, part, "no deadline"});
-  rendezvous_.send({message::kPart, part});
+    return rendezvous_.send({message::kPart, encode_part(part), "no deadline"});
+  rendezvous_.send({message::kPart, encode_part(part)});
   deadline_ = now + timeout_ + kHostAllowance;
 }
 
@@ -176,13 +186,13 @@ void GatherService::contribute(int rank, const std::string& bytes, Time now) {
   if (closed_ || std::ssize(contributions_) < launch_.end_rank() - launch_.first_rank()) return;
   Fields part;
   for (auto& entry : contributions_) part.push_back(std::move(entry.second));
-  rendezvous_.send({message::kPart, pack(part)});
+  rendezvous_.send({message::kPart, encode_part(pack(part))});
   // From here on node 0 knows better who is missing.
   deadline_ = now + timeout_ + kHostAllowance;
 }
 
 void GatherService::answer(std::string_view bytes) {
-  board_.post(bytes);
+  board_.post(decode_answer(bytes));
   contributions_.clear();
   is_in_fence_ = false;
   deadline_ = kNever;

@@ -9,7 +9,7 @@
 
 namespace landfall {
 
-inline constexpr int kMaxRanks = 8192;
+inline constexpr int kMaxRanks = 16384;
 inline constexpr int kMaxNodes = 1024;
 inline constexpr int kMaxRanksPerNode = 512;
 inline constexpr int kMaxLanes = 16;

@@ -36,7 +36,7 @@ class BadInput(LaunchTest):
             "run --nodes two -- touch ran": "--nodes: 'two'",
             "run --ranks-per-node 7,,3 -- touch ran": "--ranks-per-node",
             "run --nodes 2 --ranks-per-node 7,7,3 -- touch ran": "lists 3 nodes",
-            "run --nodes 100 --ranks-per-node 100 -- touch ran": "at most 8192 ranks",
+            "run --nodes 200 --ranks-per-node 100 -- touch ran": "at most 16384 ranks",
             "run --ranks-per-node 1000 -- touch ran": "from 1 to 512",
             "run --heap 8x -- touch ran": "--heap: '8x'",
             "run --heap 0 -- touch ran": "--heap: '0'",

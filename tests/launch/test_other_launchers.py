@@ -160,6 +160,11 @@ class Mpich(JoinTest):
     def test_gathers_every_length_and_byte(self):
         self.succeeds(self.mpiexec(GATHER, "gather=20", "joined"))
 
+    def test_gathers_through_the_ranks_that_merge_values(self):
+        for ranks in (9, 67):
+            self.succeeds(self.start("mpiexec.hydra", "-launcher", "fork", "-np", ranks, GATHER,
+                                     "gather=2", "joined"))
+
     def build_mpi_and_job(self):
         program = self.folder / "mpi_and_job"
         self.succeeds(self.start(

@@ -6,11 +6,14 @@
 int main(int argc, char** argv) {
   namespace sim = landfall::sim;
   std::vector<std::string> known;
-  for (const sim::Suite& suite : sim::suites()) known.emplace_back(suite.name);
+  std::vector<std::string> chosen;
+  for (const sim::Suite& suite : sim::suites()) {
+    known.emplace_back(suite.name);
+    if (suite.seeds != 0) chosen.emplace_back(suite.name);
+  }
 
   sim::Campaign campaign;
   campaign.jobs = static_cast<int>(std::thread::hardware_concurrency());
-  std::vector<std::string> chosen = known;
   std::vector<std::uint64_t> seeds;
   std::uint64_t first = 0;
   std::uint64_t count = 0;

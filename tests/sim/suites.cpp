@@ -5,6 +5,7 @@
 
 #include "data_path_suites.hpp"
 #include "failure/contacts.hpp"
+#include "shm/job_map.hpp"
 #include "stage.hpp"
 
 namespace landfall::sim {
@@ -814,6 +815,18 @@ void run_large(std::uint64_t seed, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+/// The most ranks that a job may have, as 128 nodes of 128 and as 1,024 of 16.
+void run_largest(std::uint64_t seed, Dice& dice, const Player& play) {
+  Scenario scenario = draw_job(dice, kMaxRanks, seed % 2 == 0 ? 128 : kMaxNodes);
+  scenario.lanes = std::min(scenario.lanes, 2);
+  scenario.rounds = 3;
+  scenario.most_blocks = 1 << 17;
+  scenario.weather.loss = 0.01;
+  scenario.weather.duplicate = 0.01;
+  if (seed / 2 % 2 == 1) scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
+  play(scenario);
+}
+
 /// More than 4 GiB through one connection, which is where the credit fields of a header wrap.
 void run_long_haul(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_job(dice, 2, 2);
@@ -912,6 +925,7 @@ std::span<const Suite> suites() {
       kLate[0], kLateOrWrong[1], "P6: call 2 (barrier) succeeded on rank 0 but failed"};
   static constexpr Suite::Known kEnds = {"P7: rank"};
   static constexpr auto kSuites = std::to_array<Suite>({
+      {"largest", 0, run_largest},
       {"large", 24, run_large},
       {"long_haul", 1, run_long_haul},
       {"overhead", 16, run_overhead},

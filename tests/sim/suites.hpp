@@ -17,7 +17,7 @@ struct Suite {
   using Known = std::array<std::string_view, 3>;
 
   const char* name;
-  std::uint64_t seeds;  ///< In the full campaign.
+  std::uint64_t seeds;  ///< In the full campaign. With 0, the suite runs only if it is named.
   void (*run)(std::uint64_t seed, Dice& dice, const Player& play);
   /// Words from the violations of open bugs. The full campaign expects them.
   Known known{};

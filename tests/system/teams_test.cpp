@@ -41,6 +41,30 @@ TEST(Calls, SplitOrdersByKeyAndThenByRank) {
   EXPECT_EQ(root[0], wanted.back());
 }
 
+/// Enough ranks that a root sorts them.
+TEST(LargeSplit, GivesEvenAndUnevenTeams) {
+  TestJob job;
+  const auto expect_split = [&](auto colour_of, auto key_of) {
+    const int colour = colour_of(job.rank());
+    const std::optional<Team> team = job.world().split(colour, key_of(job.rank()));
+    std::vector<int> wanted;
+    for (int rank = 0; rank < job.size() && colour >= 0; ++rank) {
+      if (colour_of(rank) == colour) wanted.push_back(rank);
+    }
+    std::ranges::stable_sort(wanted, {}, key_of);
+    std::vector<int> found;
+    for (int member = 0; team && member < team->size(); ++member)
+      found.push_back(team->world_rank(member));
+    EXPECT_EQ(found, wanted);
+    if (team) team->barrier();
+  };
+  const auto zero = [](int) { return 0; };
+  expect_split([](int rank) { return rank / 8; }, zero);
+  expect_split([](int rank) { return rank % 8; }, [](int rank) { return -rank; });
+  expect_split([](int rank) { return rank % 3 == 1 ? 5 : -1; }, zero);
+  expect_split([](int rank) { return rank * rank % 7 - 1; }, [](int rank) { return rank % 5; });
+}
+
 TEST(Calls, ANegativeColourJoinsNoTeam) {
   TestJob job;
   const std::optional<Team> team = job.world().split(job.rank() == 0 ? -1 : 7, 0);
