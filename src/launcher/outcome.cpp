@@ -88,6 +88,11 @@ void Outcome::note_report(int reporter, const std::string& message, int rank, in
 }
 
 void Outcome::note_mpi_abort(int rank, int status) {
+  aborting_.insert(rank);
+  if (!have_reported_.contains(rank)) {
+    has_given_up_ = was_given_up_ = true;
+    ended_alone_.insert(layout_.node_of(rank));
+  }
   if (failed()) return;
   blame(layout_.node_of(rank));
   note_error(fmt::format("{} called MPI_Abort with status {}", layout_.name_rank(rank), status));

@@ -35,6 +35,8 @@ class Outcome {
   void note_mpi_init(int rank) { in_mpi_.insert(rank); }
   void note_mpi_finalize(int rank) { in_mpi_.erase(rank); }
   void note_mpi_abort(int rank, int status);
+  /// Returns whether the rank has called MPI_Abort since this was last asked.
+  bool take_mpi_abort(int rank) { return aborting_.erase(rank) != 0; }
   /// The failure is that the program cannot be run, which is bad input.
   void note_bad_program() { exit_status_ = 2; }
   /// The first node to be blamed stays so.
@@ -103,6 +105,7 @@ class Outcome {
   bool has_unheard_node_ = false;
   std::set<int> have_left_;
   std::set<int> in_mpi_;
+  std::set<int> aborting_;
   std::map<std::pair<int, Witness>, Tally> tallies_;  ///< By rank.
   std::vector<int> stragglers_;
 };

@@ -109,6 +109,7 @@ void Supervisor::advance(Time now) {
   reap(now);
   gather_.advance(now);
   serve_pmi();
+  kill_aborting_ranks(now);
   if (now >= next_kill_ && awaits_writers(now)) next_kill_ = now + kKillInterval;
   if (now >= next_kill_) kill_everything(now);
   if (!hung_up_) talk(now);
@@ -193,6 +194,15 @@ void Supervisor::serve_pmi() try {
   if (pmi_) pmi_->advance();
 } catch (const Error& error) {
   fail_to_start(error);
+}
+
+/// MPI_Abort leaves that to the launcher.
+void Supervisor::kill_aborting_ranks(Time now) {
+  for (auto& [pid, rank] : running_) {
+    if (!outcome_.take_mpi_abort(rank.number)) continue;
+    rank.told_to_end = now;
+    for (const Process& process : ProcessTable().family(pid)) ::kill(process.pid, SIGKILL);
+  }
 }
 
 void Supervisor::fail_to_start(const Error& error) {

@@ -56,6 +56,7 @@ class Supervisor {
   void handle(const Fields& message);
   void start_ranks(const std::string& route);
   void serve_pmi();
+  void kill_aborting_ranks(Time now);
   void fail_to_start(const Error& error);
   void pass_on(const ReceivedSignal& signal) const;
   void reap(Time now);

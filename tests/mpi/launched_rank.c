@@ -43,7 +43,7 @@ static void take(const char* step, int rank) {
   if (!strcmp(step, "await")) {
     while (access("go", F_OK) != 0) usleep(10000);
   }
-  if (!strcmp(step, "abort")) MPI_Abort(MPI_COMM_WORLD, 7);
+  if (!strcmp(step, "abort")) printf("MPI_Abort returned %d\n", MPI_Abort(MPI_COMM_WORLD, 7));
   if (!strcmp(step, "die")) raise(SIGKILL);
   if (!strcmp(step, "exit")) exit(0);
   if (!strcmp(step, "finalize")) MPI_Finalize();

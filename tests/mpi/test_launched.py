@@ -74,9 +74,11 @@ class Endings(MpiTest):
     """The other ranks wait in MPI_Recv, where no error reaches them."""
 
     def test_mpi_abort_gives_the_job_its_status(self):
-        first, second = self.boot_all("init describe abort@2 receive")
-        self.fails(first, "rank 2 (node 1)", "with status 7")
-        self.fails(second, "rank 2 (node 1)", "with status 7", status=7)
+        for wrapper in ((), PRELOAD):
+            first, second = self.boot_all("init describe abort@2 receive", wrapper=wrapper)
+            self.fails(first, "rank 2")
+            self.fails(second, "rank 2 (node 1) called MPI_Abort with status 7", status=7)
+        self.assertNotIn("MPI_Abort returned", self.text)
         self.assert_no_files_are_left()
 
     def test_an_exit_without_mpi_finalize_is_a_failure(self):

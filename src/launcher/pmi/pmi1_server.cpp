@@ -99,7 +99,6 @@ bool Pmi1Server::obey(Client& client, std::string_view line) {
     return false;
   } else if (command == "abort") {
     job_.note_abort(client.rank, std::atoi(pmi_field(line, "exitcode").c_str()));
-    return false;
   } else {
     job_.fail(
         fmt::format("rank {} asks for '{}' through PMI, but `landfall run` neither spawns "

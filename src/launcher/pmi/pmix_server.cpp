@@ -134,9 +134,12 @@ pmix_status_t on_finalize(const pmix_proc_t* process, void* /*object*/, pmix_op_
 
 pmix_status_t on_abort(const pmix_proc_t* process, void* /*object*/, int code,
                        const char* /*message*/, pmix_proc_t* /*victims*/, std::size_t /*count*/,
-                       pmix_op_cbfunc_t done, void* context) {
+                       pmix_op_cbfunc_t /*done*/, void* /*context*/) {
+  // Open MPI aborts by itself when it loses a peer. The launcher must hear of that cause first.
+  static const auto kLossIsKnown =
+      std::chrono::steady_clock::now() + std::chrono::milliseconds(500);
+  std::this_thread::sleep_until(kLossIsKnown);
   served->note_abort(static_cast<int>(process->rank), code);
-  done(PMIX_SUCCESS, context);
   return PMIX_SUCCESS;
 }
 

@@ -3,8 +3,6 @@
 #include <poll.h>
 #include <sys/mman.h>
 
-#include <thread>
-
 #include "bootstrap/packet.hpp"
 #include "launcher/pmi/requests.hpp"
 
@@ -21,11 +19,6 @@ void ServedJob::note_init(int rank) const { tell(kMpiInitRequest, rank); }
 void ServedJob::note_finalize(int rank) const { tell(kMpiFinalizeRequest, rank); }
 
 void ServedJob::note_abort(int rank, int code) const {
-  // MPI aborts by itself when it loses a peer. That loss is the cause, so it must be reported
-  // first.
-  static const auto kLossIsKnown =
-      std::chrono::steady_clock::now() + std::chrono::milliseconds(500);
-  std::this_thread::sleep_until(kLossIsKnown);
   tell(kMpiAbortRequest, rank, {std::to_string(static_cast<std::uint8_t>(code))});
 }
 

@@ -29,6 +29,7 @@ class ServedJob {
   // Each of these comes before the rank's answer, so that the launcher has it when the rank exits.
   void note_init(int rank) const;
   void note_finalize(int rank) const;
+  /// The rank must get no answer, or MPICH 4 returns from MPI_Abort. The launcher kills it.
   void note_abort(int rank, int code) const;
   void fail(const std::string& cause) const;
 
