@@ -214,7 +214,7 @@ None was kept. Waiting longer only trades splits for errors that come after the 
 **These splits are not impossible to avoid.** The [proof above](#a-hidden-queue-must-split-some-step) also holds for a port that drops what it would have queued. So no protocol
 is safe on a port that may drop *all* of a node's datagrams until the deadline. But the traced runs are not of that kind: the engines still heard others, and had mostly gone
 on for many seconds past the deadline. Nor is it a matter of capacity, since the error waits for the decisions, and those that the two nodes need from each other fill 200 kbit/s for under 3 s. A remedy takes a verdict with
-congestion control, which must still be quick at 40% of random loss. Sending values only to the nodes that need them would help small teams, but needs routes around dead links. Neither was built.
+congestion control, which must still be quick at 40% of random loss. Sending values only to the nodes that need them would help small teams, but needs routes around dead links. Both were [built later](choked-verdict.md).
 
 Real jobs split more often than the table above says. With 60 teams at 400 kbit/s, on a machine with more work than cores, 3 of 6 did before this fix, none of 3 after it, and 2 of 3 with 0.4.1.
 

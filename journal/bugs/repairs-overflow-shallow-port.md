@@ -1,7 +1,5 @@
 # The verdict's repairs overflowed a slow port with a shallow queue
 
-**Open** at a few hundred kbit/s.
-
 **Found by** an independent tester (a model), part: the fix of [lossy-verdict-splits-survivors](lossy-verdict-splits-survivors.md).
 
 **How it showed.** Eight nodes had ports of 1 Mbit/s that queue 6 kB. Two reduced 1 KiB in 16 teams, and another fell silent. In 19
@@ -25,8 +23,8 @@ split survivors before the repairs too.
 **Third fix.** A member whose floods a port had dropped for 0.35 s was refused for good, as a latecomer. Its heartbeats now count too. That
 was every split that was left at 1 Mbit/s.
 
-**Open.** The verdict still sends every decision in doubt to every member, and can overflow a port that is slow enough. That is [not forced](../agreed-verdict.md#what-the-remaining-splits-were).
-The journal entry has the figures. Where survivors differ, one side's error says that its verdict was not agreed.
+**Fourth fix.** The verdict still sent every decision in doubt to every member, which split steps at 400 kbit/s and less. Once a port overflows, it now
+[clocks itself](../choked-verdict.md), and sends a decision only to the nodes that request it. The error is [still late](late-errors-behind-slow-port.md) there.
 
-**Test.** `unit.LossyVerdict.RepairsAtOnePaceForAllContacts`, `unit.AgreedVerdict.RefusesOnlyAMemberWhoseHeartbeatsHaveStoppedToo`, and
-`sim.shallow_verdict.agrees`, which expects late errors. The expected failure is `sim.choked_verdict.split`.
+**Test.** `unit.LossyVerdict.RepairsAtOnePaceForAllContacts`, `unit.AgreedVerdict.RefusesOnlyAMemberWhoseHeartbeatsHaveStoppedToo`,
+`unit.ChokedVerdict` and `network.ChokedPorts`. The suites `shallow_verdict`, `choked_verdict*` and `policed_verdict` expect late errors, and no split.

@@ -34,6 +34,7 @@ Control::Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t
                 {node.index, kControl, first_number, nullptr,
                  [this](int peer, Bytes message) { return on_leaving(peer, message); }}),
       queue_meter_(node.status, counts_),
+      overflow_meter_(node.job.nodes),
       ledger_(node),
       lease_(node, now),
       agreement_(node.job, node.index, kLargestPayload),
@@ -62,9 +63,18 @@ void Control::receive(Bytes bytes, Duration waited) {
     const Duration delay = queue_meter_.on_arrival(sender, header.stamp, header.number,
                                                    header.wall_stamp, now_ - waited);
     heard_at_ = now_;
-    if (header.kind == Kind::alarm) return on_alarm(sender, payload, delay, header.number);
-    if (!lease_.on_heartbeat(sender, payload, waited)) return counts_.rejected.add();
-    if (agreement_.raised()) agreement_.on_heartbeat(sender, now_);
+    // A stray has no delay.
+    const Duration queueing = delay == Duration{} ? delay : queue_meter_.queueing(sender);
+    overflow_meter_.on_arrival(sender, {header.address.region, header.address.offset}, queueing,
+                               now_);
+    if (header.kind == Kind::alarm) {
+      on_alarm(sender, payload, delay, header.number);
+    } else if (!lease_.on_heartbeat(sender, payload, waited)) {
+      return counts_.rejected.add();
+    } else if (agreement_.raised()) {
+      agreement_.on_heartbeat(sender, now_);
+    }
+    if (agreement_.raised()) agreement_.on_queueing(sender, queueing);
     return;
   }
   // An alarmed engine takes in no decision but through the verdict, which all survivors share. But
@@ -82,7 +92,15 @@ void Control::receive(Bytes bytes, Duration waited) {
 void Control::post(Kind kind, std::span<const int> nodes, Bytes payload, int mtu) {
   const Bytes kept = egress_.keep(payload);
   ++posted_;
-  for (const int node : nodes) egress_.send(node, {.kind = kind, .number = posted_}, kept, mtu);
+  const bool is_small = kind == Kind::heartbeat || payload.size() <= sizeof(Heartbeat::Head);
+  for (const int node : nodes) {
+    Header header{.kind = kind, .number = posted_};
+    if (kind != Kind::obituary) {
+      const OverflowMeter::Tally tally = overflow_meter_.count(node, is_small);
+      header.address = {.region = tally.all, .offset = tally.small};
+    }
+    egress_.send(node, header, kept, mtu);
+  }
 }
 
 bool Control::on_leaving(int node, Bytes message) {
@@ -131,7 +149,7 @@ bool Control::finish() {
   } else if (node_.status.is_unheard.load() && !lease_.is_unheard()) {
     show_age();  // Ranks would count on from the old age, if the engine were paused now.
   }
-  send_heartbeat(lease_.take_askers());
+  if (!is_choked()) send_heartbeat(lease_.take_askers());
   if (!agreement_.raised() && !leaving_) {
     if (const std::optional<Cause> cause = diagnose(node_, lease_)) raise(*cause);
   }
@@ -148,20 +166,36 @@ void Control::beat() {
   // Early enough for the news to spread before anybody would take a link for dead.
   lease_.beat(ledger_.longest_doubt(now_) > node_.job.silence / 2);
   lease_.renew_sign_of_life();
-  send_heartbeat(contacts_);
-  send_heartbeat(lease_.strangers());
+  if (is_choked()) {
+    beat_sparingly();
+  } else {
+    // A full port drops the end of a burst, and a node that is always there would hear nobody.
+    if (!contacts_.empty()) std::ranges::rotate(contacts_, contacts_.begin() + 1);
+    send_heartbeat(contacts_);
+    send_heartbeat(lease_.strangers());
+  }
   show_age();
   // Engines that beat in step would lose the same heartbeats in a shared queue each time.
   next_beat_ = now_ + kBeatPeriod * static_cast<int>(100 + jitter_.next() % 11) / 100;
   if (!agreement_.raised()) forget_old_decisions();
 }
 
+/// The heartbeats alone can fill a slow port, so they keep to the floods' pace, one node at a time.
+void Control::beat_sparingly() {
+  if (now_ < next_choked_beat_) return;
+  next_choked_beat_ = now_ + agreement_.pace().period();
+  std::vector<int> nodes = lease_.strangers();
+  nodes.insert(nodes.end(), contacts_.begin(), contacts_.end());
+  send_heartbeat({&nodes[choked_beats_++ % nodes.size()], 1});
+}
+
 /// A vote takes at most ten rounds, and each gives up after the silence limit. But a rank that does
-/// not read its socket is waited for without end, so that time does not count.
+/// not read its socket is waited for without end, and so is an overloaded network, so that time
+/// does not count.
 void Control::forget_old_decisions() {
   const Time now = lease_.clock().now();
   const Duration passed = now - std::exchange(last_beat_, now);
-  if (!lease_.may_hold_up_a_vote()) vote_time_ += passed;
+  if (!lease_.may_hold_up_a_vote(overflow_meter_.overflow(now_).has_value())) vote_time_ += passed;
   agreement_.forget_older_than(vote_time_ - 12 * (node_.job.silence + lease_.queue()));
 }
 
@@ -191,8 +225,13 @@ bool Control::awaits_news() const {
   if (!agreement_.raised()) return false;
   // A member that answers, but learns nothing in several round trips, is not getting the steps.
   const Duration silence = node_.job.silence;
-  const Duration patience = lease_.is_slow() ? silence : agreement_.stretched(silence / 3);
+  const FloodPace& pace = agreement_.pace();
+  const Duration patience =
+      std::max(lease_.is_slow() ? silence : Duration{}, pace.stretched(silence / 3));
   if (now_ - agreement_.changed_at() > patience + 4 * lease_.queue()) return false;
+  if (is_choked() &&
+      now_ - agreement_.progressed_at() < 2 * (pace.stretched(kLongestFloodGap) + agreement_.lag()))
+    return true;
   // Until the others fall silent, a missing echo does not show that they have settled without us.
   if (lease_.is_slow() && now_ - heard_at_ < longest_gap() && agreement_.awaits_echo()) return true;
   // Under loss the alarm may come only with the lease, which leaves less than a round trip.
@@ -202,9 +241,8 @@ bool Control::awaits_news() const {
   const bool is_late = lease_.overload().has_late_arrivals();
   const Duration stalled =
       now_ - std::max(agreement_.progressed_at(), is_late ? agreement_.differed_at() : Time{});
-  const Duration flood_gap = agreement_.stretched(kLongestFloodGap);
-  if (!lease_.is_slow()) return stalled < flood_gap + agreement_.lag();
-  if (!agreement_.has_use_for_news()) return stalled < flood_gap;
+  if (!lease_.is_slow()) return stalled < kLongestFloodGap + agreement_.lag();
+  if (!agreement_.has_use_for_news()) return stalled < kLongestFloodGap;
   return std::min(stalled, lease_.time_without_news()) < longest_gap();
 }
 
@@ -220,9 +258,9 @@ Duration Control::verdict_age() const {
 /// The fault may be a path that drops all but small datagrams. Fragments are lost more easily, so
 /// a verdict that brings no news tries them and whole datagrams in turn.
 int Control::alarm_mtu() const {
-  const Duration turn = kLongestFloodGap + 2 * lease_.queue();
+  const Duration turn = agreement_.pace().stretched(kLongestFloodGap) + 2 * lease_.queue();
   return (now_ - agreement_.changed_at()) / turn % 2 == 0 ? kSmallestMtu
-                                                          : FailureAgreement::kLastResortMtu;
+                                                          : VerdictSender::kLastResortMtu;
 }
 
 void Control::show_age() {
@@ -247,14 +285,17 @@ void Control::raise(const Cause& cause) {
 }
 
 void Control::settle() {
+  if (const std::optional<Duration> queueing = overflow_meter_.overflow(now_);
+      queueing && !is_choked())
+    agreement_.choke(*queueing);
   const Duration age = verdict_age();
   // Ranks would count on from the old age, and give up on a verdict that has just been put off.
   if (age < shown_age_ && shown_age_ > limits_.lease) show_age();
   is_near_deadline_ |= age >= limits_.last_news;
   // On a slow network every member is late, and a question and its answer take too long.
-  agreement_.refuse_latecomers(is_near_deadline_ && !lease_.is_slow() &&
+  agreement_.refuse_latecomers(is_near_deadline_ && !lease_.is_slow() && !is_choked() &&
                                !lease_.overload().has_late_arrivals());
-  if (is_near_deadline_) agreement_.volunteer(FailureAgreement::kFewSteps);
+  if (is_near_deadline_) agreement_.volunteer(VerdictSender::kFewSteps);
   // If the queue has drained, asking is quick, and all the decisions would only build it again.
   const bool is_asking_slow = lease_.is_slow() && now_ - raised_at_ >= kLongestFloodGap;
   const bool is_far = lease_.overload().is_distant() && now_ - raised_at_ >= kQuickEcho &&

@@ -4,6 +4,7 @@
 
 #include "failure/failure_agreement.hpp"
 #include "failure/node_lease.hpp"
+#include "failure/overflow_meter.hpp"
 #include "transport/udp/queue_meter.hpp"
 #include "transport/udp/udp_endpoint.hpp"
 #include "vote/vote_log.hpp"
@@ -39,8 +40,10 @@ class Control {
   void on_alarm(int sender, Bytes alarm, Duration delay, std::uint64_t number);
   void beat();
   void beat_urgently();
+  void beat_sparingly();
   void forget_old_decisions();
   void send_heartbeat(std::span<const int> nodes);
+  bool is_choked() const { return agreement_.pace().is_choked(); }
   bool awaits_news() const;
   Duration longest_gap() const;
   Duration verdict_age() const;
@@ -58,6 +61,7 @@ class Control {
   UdpEndpoint endpoint_;
   Egress& egress_ = endpoint_.egress();
   QueueMeter queue_meter_;
+  OverflowMeter overflow_meter_;
   VoteLedger ledger_;
   NodeLease lease_;
   FailureAgreement agreement_;
@@ -66,6 +70,8 @@ class Control {
   Time now_;
   Time next_beat_;
   Time next_urgent_beat_;
+  Time next_choked_beat_;
+  std::size_t choked_beats_ = 0;
   std::size_t urgent_beats_ = 0;
   Time last_beat_;  ///< On the job's clock.
   Time vote_time_;  ///< The same, less the time in which a vote may have been held up.

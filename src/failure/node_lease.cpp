@@ -257,10 +257,11 @@ bool NodeLease::has_slow_reader() const {
   return overload_.is_behind() || std::ranges::any_of(marks_, is_behind);
 }
 
-bool NodeLease::may_hold_up_a_vote() const {
+bool NodeLease::may_hold_up_a_vote(bool port_overflows) const {
   std::uint8_t marks = 0;
   for (const std::uint8_t of_node : marks_) marks |= of_node;
-  return marks == (Heartbeat::kBehind | Heartbeat::kUndecided);
+  return (marks & Heartbeat::kUndecided) != 0 &&
+         ((marks & Heartbeat::kBehind) != 0 || port_overflows || overload_.is_overloaded());
 }
 
 bool NodeLease::misses_a_contact() const {

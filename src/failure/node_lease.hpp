@@ -56,8 +56,9 @@ class NodeLease {
   std::optional<Vitals::Pause> pause_behind(int node) const;
   /// Whether `wait` has gone on for `limit` with nothing else to explain it.
   bool shows_dead_link(const Vitals::Wait& wait, Duration limit) const;
-  /// Whether some node is missing a vote, while some node does not keep up with a socket.
-  bool may_hold_up_a_vote() const;
+  /// Whether some node is missing a vote, while some node does not keep up with a socket or
+  /// the network is overloaded.
+  bool may_hold_up_a_vote(bool port_overflows) const;
   /// Since the halt: whether the verdict's trips take long.
   bool is_slow() const { return is_slow_; }
   /// See Overload::is_distant. It stays after the halt.

@@ -14,7 +14,7 @@ struct VerdictState {
   std::uint64_t digest = 0;  ///< Of the steps, and of which are known to be decided.
   Nodes members;
   Nodes holders;    ///< Nobody waits for these: the witnesses, and members that have settled.
-  Nodes witnesses;  ///< They held this very state. See FailureAgreement::bear_witness.
+  Nodes witnesses;  ///< They held this very state. See FailureAgreement::hold.
   Nodes signers;    ///< They have signed this state. An engine signs only one.
 
   /// Two bits for each node say in how many of those three it is. A bit for each follows if

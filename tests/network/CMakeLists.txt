@@ -6,6 +6,9 @@ target_link_libraries(traffic_rank PRIVATE landfall)
 add_executable(waiting_rank waiting_rank.cpp)
 target_link_libraries(waiting_rank PRIVATE landfall)
 
+add_executable(sums_rank sums_rank.cpp)
+target_link_libraries(sums_rank PRIVATE landfall)
+
 function(add_network_tests)
   cmake_parse_arguments(PARSE_ARGV 0 ARG "" "" "CLASSES;LABELS")
   foreach(class IN LISTS ARG_CLASSES)
@@ -20,7 +23,7 @@ endfunction()
 add_network_tests(CLASSES PathMtu Trains Addresses UnusedLink LostMachine LastWords
                   AbsentSpare StrandedLauncher MissedStart LateNode)
 add_network_tests(CLASSES SharedLink Crowd TimeSlices LostProbes StoppedLauncher DebuggedRank
-                  LABELS no-sanitizer)
+                  ChokedPorts LABELS no-sanitizer)
 # The others mostly wait, and use less than a core even under the thread sanitizer.
 set_property(TEST network.PathMtu network.Trains network.SharedLink network.Crowd network.TimeSlices
              PROPERTY PROCESSORS 2)

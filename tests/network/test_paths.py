@@ -147,6 +147,38 @@ class Crowd(NetworkTest):
                                  "run", "--nodes", 64, "--heap", "2MiB", "--", TRAFFIC, 1024, 2))
 
 
+class ChokedPorts(NetworkTest):
+    """Eight hosts whose ports are slow both ways, and queue only three datagrams."""
+
+    PORT = "tbf rate 200kbit burst 3000 limit 4000"
+    NETWORK = "delay=40ms"
+
+    def test_survivors_fail_the_same_steps(self):
+        switch = self.host()
+        switch.run("ip link add name hub up type bridge")
+        hosts = [self.host() for _ in range(8)]
+        for node, host in enumerate(hosts):
+            host.plug("e0", switch, f"p{node}")
+            switch.run(f"ip link set p{node} master hub")
+            host.run(f"ip address add 10.0.0.{node + 1}/24 dev e0")
+        self.start_job(hosts, "10.0.0.1", f"--network {self.NETWORK} --grace 60s",
+                       program=BIN / "sums_rank")
+        for node in self.nodes[:2]:
+            node.await_text("ready")
+        for node, host in enumerate(hosts):
+            switch.run(f"tc qdisc add dev p{node} root {self.PORT}")
+            host.run(f"tc qdisc add dev e0 root {self.PORT}")
+        self.cut_off(switch, 7)
+        for node in self.nodes[:2]:
+            node.await_text("successes:")
+        first, second = (re.search("successes:.*", node.text)[0] for node in self.nodes[:2])
+        self.assertEqual(first, second)
+        self.all_fail()
+
+    def cut_off(self, switch, node):
+        switch.run(f"ip link set p{node} nomaster")
+
+
 class ThreeHosts(NetworkTest):
     def setUp(self):
         super().setUp()

@@ -132,14 +132,14 @@ plant(engine_counts_a_suspension CAUGHT_AS P7 SUITES suspension EDITS
       failure/vitals.cpp "bool counts = counts_alone" "bool counts = true")
 
 plant(verdict_waits_for_nobody CAUGHT_AS P6 SUITES slow_verdict EDITS
-      failure/failure_agreement.cpp "state_.holders != state_.members && !is_left_out_" "false")
+      failure/failure_agreement.cpp "!verdict_.stands() && !is_left_out_" "false")
 
 plant(minority_counts_as_agreed CAUGHT_AS "P6 among agreed nodes" SUITES overlaps EDITS
       failure/failure_agreement.cpp "is_majority && !follows_hearsay" "backers.any()")
 
 plant(agreed_without_witnesses CAUGHT_AS "P6 among agreed nodes" SUITES overlaps EDITS
       failure/failure_agreement.cpp "is_majority && !follows_hearsay"
-      "2 * static_cast<int>(state_.members.count()) > nodes_")
+      "2 * static_cast<int>(verdict_.state.members.count()) > nodes_")
 
 plant(verdict_ends_by_the_clock CAUGHT_AS P6 SUITES slow_silence EDITS
       failure/control.cpp "if (!agreement_.raised()) return false" "return false")

@@ -72,11 +72,8 @@ class Runner {
     std::atomic<std::uint64_t> violations;
   };
 
-  /// The failures of one suite that were expected.
-  struct Expected {
-    std::atomic<std::uint64_t> known;
-    std::atomic<std::uint64_t> splits;
-  };
+  /// How many failures of one suite were expected.
+  using Expected = std::atomic<std::uint64_t>;
 
   struct Report {
     pid_t running_in;
@@ -131,9 +128,7 @@ class Runner {
       return false;
     if (!campaign_.expects_known || !has_known_bugs_) return false;
     Expected& expected = expected_.as<Expected>()[&suite - suites().data()];
-    if (std::ranges::any_of(suite.known, is_in))
-      return ++expected.known <= suite.most_known;
-    return what.starts_with("P6: ") && ++expected.splits <= suite.most_splits;
+    return std::ranges::any_of(suite.known, is_in) && ++expected <= suite.most_known;
   }
 
   void run_trial(std::size_t trial) {

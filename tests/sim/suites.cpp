@@ -450,8 +450,16 @@ void run_shallow_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play)
   play(draw_shallow_ports(dice, 1'000'000));
 }
 
+template <std::uint64_t kRate>
 void run_choked_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
-  play(draw_shallow_ports(dice, 400'000));
+  play(draw_shallow_ports(dice, kRate));
+}
+
+/// The ports have room for only one or two datagrams, so they drop with hardly any delay.
+void run_policed_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_shallow_ports(dice, std::uint64_t{200'000} << dice.below(6));
+  scenario.weather.port_room = dice.one_of({1500, 2000, 3000});
+  play(scenario);
 }
 
 /// Every datagram takes up to 1.5 s, so there is no time for the verdict's round trips.
@@ -965,8 +973,12 @@ std::span<const Suite> suites() {
       {"slow_port_pause", 2000, run_slow_port_pause},
       {"slow_verdict", 2000, run_slow_verdict},
       {"lossy_verdict", 2000, run_lossy_verdict, kLate, 80, 6s},
-      {"shallow_verdict", 500, run_shallow_verdict, kLate, 360, 45s},
-      {"choked_verdict", 200, run_choked_verdict, kLate, 200, 45s, 4},
+      {"shallow_verdict", 500, run_shallow_verdict, kLate, 200, 10s},
+      {"choked_verdict", 400, run_choked_verdict<400'000>, kLate, 400, 12s},
+      {"choked_verdict_200", 200, run_choked_verdict<200'000>, kLate, 200, 20s},
+      {"choked_verdict_100", 200, run_choked_verdict<100'000>, kLateOrWrong, 200, 30s},
+      {"choked_verdict_64", 200, run_choked_verdict<64'000>, kLateOrWrong, 200, 30s},
+      {"policed_verdict", 200, run_policed_verdict, kLate, 200, 20s},
       {"long_path", 5000, run_long_path},
       {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
       {"long_confirmation", 3000, run_long_confirmation},

@@ -23,8 +23,6 @@ struct Suite {
   Known known{};
   std::uint64_t most_known = 0;                      ///< Any more are violations again.
   Duration latest_known = std::chrono::seconds(15);  ///< And so is any later error.
-  /// How many steps may split, counted apart. Never among nodes whose verdict was agreed.
-  std::uint64_t most_splits = 0;
 };
 
 /// The slowest come first.

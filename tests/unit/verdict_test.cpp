@@ -398,6 +398,92 @@ TEST(LossyVerdict, RepairsAtOnePaceForAllContacts) {
   }
 }
 
+/// Node 0 has 20 large decisions that only node 1 needs, and a port has overflowed.
+class ChokedVerdict : public AgreedVerdict {
+ protected:
+  static constexpr std::size_t kSteps = 20;
+
+  ChokedVerdict() {
+    std::vector<StepId> steps;
+    for (std::uint64_t context = 1; context <= kSteps; ++context) {
+      VoteMessage decision{{}, Message(kMaxVoteValues, static_cast<std::byte>(context))};
+      decision.header.id = steps.emplace_back(StepId{context, 1});
+      decision.header.value_bytes = kMaxVoteValues;
+      decision.header.is_last = 1;
+      engines_[0].remember(decision, fake_.now);
+    }
+    for (const int node : {0, 1, 2, 3}) {
+      halt(node, {0, 1, 2, 3}, node == 1 ? steps : std::vector<StepId>());
+      engines_[node].choke({});
+    }
+  }
+};
+
+TEST_F(ChokedVerdict, SendsDecisionsOnlyToTheNodeThatNeedsThem) {
+  run(among({0, 1, 2, 3}));
+  EXPECT_EQ(run(among({0, 1, 2, 3})).size(), 4);
+  ASSERT_EQ(engines_[1].decisions().size(), kSteps);
+  for (const VoteMessage& decision : engines_[1].decisions()) {
+    const auto value = static_cast<std::byte>(decision.header.id.context);
+    EXPECT_EQ(decision.values, Message(kMaxVoteValues, value));
+  }
+  EXPECT_FALSE(commits(2) || commits(3));
+  for (const int node : {0, 1, 2, 3}) EXPECT_TRUE(engines_[node].is_agreed());
+}
+
+TEST_F(ChokedVerdict, FetchesDecisionsAroundDeadLinks) {
+  // Node 1 hears the holder, but its requests get there only through nodes 2 and 3.
+  const Links links = {{0, 1}, {1, 2}, {2, 1}, {2, 3}, {3, 2}, {3, 0}, {0, 3}};
+  for (int second = 0; second < 4; ++second) run(links);
+  EXPECT_EQ(engines_[1].decisions().size(), kSteps);
+  EXPECT_TRUE(engines_[1].is_agreed());
+}
+
+TEST_F(ChokedVerdict, NeitherStandsNorIsAgreedWhereADecisionIsMissing) {
+  // The holder is heard, but gets no request.
+  engines_[0].volunteer(kSteps);
+  Links links = among({1, 2, 3});
+  links.emplace(0, 1);
+  run(links);
+  for (const int node : {1, 2, 3}) engines_[node].sign();
+  EXPECT_TRUE(run(links).empty());
+  EXPECT_TRUE(engines_[2].is_agreed());
+  EXPECT_FALSE(engines_[1].is_agreed());
+}
+
+TEST(FloodPace, WaitsForAsLongAsTheQueueAndSpeedsUpOnlyOnArrivals) {
+  using std::chrono::milliseconds;
+  FloodPace pace(std::chrono::seconds(1));
+  pace.on_queueing(milliseconds(400));
+  pace.on_flood();
+  EXPECT_EQ(pace.period(), FloodPace::kUsualPeriod) << "a queue that drops nothing";
+  pace.choke(FloodPace::kUsualPeriod);
+  for (int flood = 0; flood < 20; ++flood) pace.on_flood();
+  EXPECT_GE(pace.period(), milliseconds(400));
+  for (int flood = 0; flood < 20; ++flood) {
+    pace.on_queueing({});
+    pace.on_flood();
+  }
+  EXPECT_EQ(pace.period(), FloodPace::kUsualPeriod);
+  EXPECT_GE(pace.slowest(), milliseconds(400));
+}
+
+TEST(OverflowMeter, NeedsBothLossesAndAQueue) {
+  const auto overflows = [](int lost_of_five, Duration queueing) {
+    OverflowMeter sender(2);
+    OverflowMeter receiver(2);
+    for (int index = 0; index < 100; ++index) {
+      const OverflowMeter::Tally tally = sender.count(1, true);
+      if (index % 5 >= lost_of_five) receiver.on_arrival(0, tally, queueing, {});
+    }
+    return receiver.overflow({}).has_value();
+  };
+  EXPECT_TRUE(overflows(1, std::chrono::milliseconds(200)));
+  EXPECT_FALSE(overflows(0, std::chrono::seconds(2)));
+  EXPECT_FALSE(overflows(2, {}));
+  EXPECT_TRUE(overflows(4, {})) << "unless nearly all is lost";
+}
+
 TEST(ShortLivedTeams, WithinANodeLeaveNothingToRemember) {
   FakeNode fake(0, 1);
   for (FakeNode::Rank& rank : fake.ranks) rank.open({7, 1}, Arguments{}).start({}, 0, fake.now);

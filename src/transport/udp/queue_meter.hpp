@@ -51,6 +51,9 @@ class QueueMeter {
     return delay;
   }
 
+  /// How much longer than the fastest from `sender` its newest datagram has taken.
+  Duration queueing(std::size_t sender) const { return newest_[sender].queueing; }
+
  private:
   static constexpr std::chrono::milliseconds kUnit{10};
   /// After so long a sender's stamp may have gone half way round, and seem older than its last.

@@ -1,0 +1,82 @@
+# Behind a port that overflows, the verdict clocks itself
+
+**The problem.** Behind ports of a few hundred kbit/s that queue a few kB, survivors failed different steps.
+[Traces](agreed-verdict.md#what-the-remaining-splits-were) showed that the engines had offered megabytes to ports that carry 25 kB a second,
+and that four changes of its constants did not help. The same sending must be quick at 40% of random loss, where it has about one second for 200 steps.
+
+**The decision.** The sending is apart from the agreement, and has receipts for every step. It is as quick as before until some engine sees a port overflow.
+From then on the verdict is *choked* on all engines.
+
+| Part | Rule |
+|---|---|
+| Pace | A flood has a summary for each contact and about two datagrams of steps. The next one waits for as long as the last stood in a queue, which its receivers measure and report. So the port has drained, and nobody needs to know its rate. Only an arrival shortens the period. |
+| Back-off | A port with room for one datagram shows no queue. So the period also grows, up to 0.25 s, while members answer each other but learn nothing. |
+| Decisions | A contact is told in 19 bytes that a step was decided, and who holds the decision. A node that needs it requests it from one contact, and from one more whenever none has come for 12 periods. A contact that lacks it requests it in turn, which finds a way around dead links. |
+| Holding | An engine holds its state only once it has the decisions of its own steps. So the verdict cannot stand, and no holder leaves, while a member that answers is still getting them. |
+| Waits | They grow with the longest period of any engine. Nobody is refused as a latecomer. |
+| Heartbeats | One goes with each flood. Even before a fault, their order now changes with each beat. |
+
+## What the ports can carry
+
+A heartbeat takes 268 bytes on the wire. Ten a second to each of six contacts are 129 kbit/s, and a summary to each every 30 ms is 300 kbit/s more. Sixty decisions are
+73 kB, which is 2.9 s at 200 kbit/s and 9 s at 64. Sent to six contacts they took six times that, before any repeat.
+
+## The proof of agreement still holds
+
+A state was always a set of steps, each marked as decided or not. The [proof](agreed-verdict.md#the-proof) uses the decisions themselves only in rule 3: an agreed node publishes
+those of its own steps. A node that lacks one is now no witness, and does not say "agreed" even if a majority has signed its state.
+The decision to leave always travels whole, since nobody may sign it unawares.
+
+If the only holder dies after its mark has spread, no survivor gets the decision, and all fail that step. Those that needed it say "not agreed".
+So decisions still go to all unless the verdict is choked, and also if it has at most four steps.
+
+## Results
+
+RESULTS
+
+## What each part gains
+
+Each was left out in turn, in 500 schedules at each rate. A hang is a job with no error after 40 s. The switches are in the commit "Add switches that leave out each part of a choked verdict".
+They were measured with an earlier rule for noticing an overflow.
+
+| | 200 kbit/s | 64 kbit/s |
+|---|---|---|
+| All parts | Errors after 5.7 s, and 9.4 s at worst | 8.4 and 13.3 s |
+| Every decision goes to every contact | 7.7 and 17.7 s | 8.4 and 15.0 s |
+| Small floods, but every 30 ms | 6.6 and 34 s, and 3 hangs | 11.9 and 41 s, 19 hangs and 1 split |
+| Heartbeats in a fixed order | 5.7 and 9.1 s | 7 splits, and 46% of errors say "not agreed" |
+
+The last row was a surprise. Where the heartbeats alone exceed a port, it dropped those for the same contacts in every beat. The nodes with the highest numbers then heard nobody, and rightly settled alone.
+That looked like a bound that the definition of silence forces, and was only an unfair order.
+
+**One mode for all networks lost.** With every verdict choked, 152 of 500 errors of `lossy_verdict` were late, by up to 5.5 s, against about none.
+
+## Noticing an overflow
+
+A verdict that is wrongly choked waits longer for a member that has died, which can break P4. One that is wrongly not choked can break P6.
+
+| Rule | Outcome |
+|---|---|
+| Three gaps beside a queue of 25 ms, from any senders | Ports of 400 kbit/s with room for 1,500 bytes show no such queue: 106 of 200 split. |
+| Also if two thirds of all datagrams are lost | A link with a small MTU loses as many: 82 of 300 errors of `narrow_link` were late. |
+| That for small datagrams only, or if the verdict brings no news | 43 errors in 11,000 schedules of other faults were late. Jitter, late copies after a pause, and the wait for a dead member all passed for an overflow. |
+| Three gaps from one sender, among small datagrams. Only time in which members catch up counts as a stall. | 32 of 1,000 split at 64 kbit/s. With three nodes, a full port drops only the large datagrams. |
+| As built: gaps among all datagrams count, and one is enough once a queue of 0.1 s has stood for five arrivals | See above. |
+
+A flood that put its steps first every other time split 2 of 300 jobs on the smallest ports. A lost decision went again two floods later, and so always behind the summaries. The order is now drawn.
+
+## What is left
+
+**No bound on the rate is proved, and none is claimed to be forced.** A port that may drop everything until the deadline
+[must split some step](agreed-verdict.md#a-hidden-queue-must-split-some-step), but a fair port of 64 kbit/s is far from that.
+
+LEFT
+
+**The error is still late** on these ports, since it waits for the decisions. If a member dies during a choked verdict, the others wait ten of the longest periods for it, which is up to 10 s.
+
+**The ranks' own votes overflow such ports too**, before any fault. At 200 kbit/s and less they can keep a link's full-size probes out, so that the error blames that link.
+At 100 kbit/s, 16 open reductions can stand still for over 40 s. Both were so before. One such vote outlasted the 36 s for which an engine keeps a decision, and the step split.
+That time now stops while some node misses a vote and the network is overloaded.
+
+**A node that was paused** for 3.5 s is no member, and may differ from the others, as P6 allows. The simulator's judge also binds such a node if its pause ended 0.7 s before the first verdict,
+which a slow verdict makes possible. With all kinds of fault drawn on these ports, 2 of 1,200 schedules were of that kind. The suites draw only crashes, as they did.
