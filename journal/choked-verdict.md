@@ -32,7 +32,24 @@ So decisions still go to all unless the verdict is choked, and also if it has at
 
 ## Results
 
-RESULTS
+In the simulator, 3 to 8 nodes have ports that queue 4 to 12 kB. Two reduce 1 KiB in 16 or 60 teams, and one crashes. The times are the median of the late errors, and the latest.
+
+| Ports | Splits before | Errors before | Splits now | Errors now |
+|---|--:|--:|--:|--:|
+| 1 Mbit/s | 0 of 200 | 5.7 and 16 s | 0 of 1,000 | 5.2 and 6.7 s |
+| 400 kbit/s | 6 of 2,000 | 12 and 34 s | 0 of 3,000 | 5.3 and 7.0 s |
+| 200 kbit/s | 68 of 200, and 30 hangs | 28 and 43 s | 0 of 3,000 | 5.6 and 9.3 s |
+| 100 kbit/s | 92 of 200 | 6.6 and 29 s | 0 of 3,000 | 7.0 and 12 s |
+| 64 kbit/s | 59 of 200 | 7.3 and 17 s | 0 of 3,000 | 8.4 and 13 s |
+| 0.2 to 6.4 Mbit/s, 1.5 to 3 kB | 81 of 300 | 9.4 and 38 s | 0 of 1,000 | 5.7 and 12 s |
+
+Real jobs ran as in `network.ChokedPorts`, on a busy machine: 8 nodes, 60 teams, 40 ms of delay, and `tbf` with a limit of 4 kB each way.
+
+| Ports | Before: splits, and errors after | Now |
+|---|---|---|
+| 1 Mbit/s | 0 of 6, 8.8 to 9.7 s | 0 of 6, 4.8 to 5.2 s |
+| 200 kbit/s | 6 of 6, 13 to 23 s | 0 of 12, 6.1 to 12 s |
+| 64 kbit/s | 6 of 6, 14 to 51 s | 0 of 6, 11 to 25 s |
 
 ## What each part gains
 
@@ -70,7 +87,7 @@ A flood that put its steps first every other time split 2 of 300 jobs on the sma
 **No bound on the rate is proved, and none is claimed to be forced.** A port that may drop everything until the deadline
 [must split some step](agreed-verdict.md#a-hidden-queue-must-split-some-step), but a fair port of 64 kbit/s is far from that.
 
-LEFT
+At 32 kbit/s none of 1,000 schedules split. At 16 kbit/s, which is less than the heartbeats to one contact, 199 of 500 jobs ended without a fault, and 6 split the join.
 
 **The error is still late** on these ports, since it waits for the decisions. If a member dies during a choked verdict, the others wait ten of the longest periods for it, which is up to 10 s.
 

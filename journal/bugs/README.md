@@ -40,7 +40,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
-| [repairs-overflow-shallow-port](repairs-overflow-shallow-port.md) | The verdict's repairs overflowed a slow port with a shallow queue |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [short-slices-end-lossy-job](short-slices-end-lossy-job.md) | A job that runs in slices of 0.1 s on a lossy network may be ended |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
@@ -328,6 +327,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [released-plan-loses-its-send-buffer](released-plan-loses-its-send-buffer.md) | `reset()` freed the send buffer of a released plan |
 | [renamed-input-file-loses-checkpoint](renamed-input-file-loses-checkpoint.md) | Renaming the input file or the run's folder lost the checkpoint at the next fault |
 | [rendezvous-name-with-two-addresses](rendezvous-name-with-two-addresses.md) | Only the first address of the rendezvous name was used |
+| [repairs-overflow-shallow-port](repairs-overflow-shallow-port.md) | The verdict's repairs overflowed a slow port with a shallow queue |
 | [repeated-suspensions-end-healthy-job](repeated-suspensions-end-healthy-job.md) | With `--max-restarts`, a job that was suspended four times in a row was ended as lost |
 | [replaced-launcher-revives-finished-run](replaced-launcher-revives-finished-run.md) | A launcher that woke after its successor had finished the run took the next run into the old checkpoint |
 | [replies-starve-paced-puts](replies-starve-paced-puts.md) | On an overloaded link, some calls never got their turn |
