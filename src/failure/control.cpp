@@ -170,7 +170,7 @@ void Control::beat() {
     beat_sparingly();
   } else {
     // A full port drops the end of a burst, and a node that is always there would hear nobody.
-    if (!getenv("FIXED") && !contacts_.empty()) std::ranges::rotate(contacts_, contacts_.begin() + 1);
+    if (!contacts_.empty()) std::ranges::rotate(contacts_, contacts_.begin() + 1);
     send_heartbeat(contacts_);
     send_heartbeat(lease_.strangers());
   }
@@ -285,7 +285,6 @@ void Control::raise(const Cause& cause) {
 }
 
 void Control::settle() {
-  if (getenv("ALWAYS")) agreement_.choke({});
   if (const std::optional<Duration> queueing = overflow_meter_.overflow(now_);
       queueing && !is_choked())
     agreement_.choke(*queueing);

@@ -117,7 +117,6 @@ void VerdictSender::poll(const Verdict& verdict, Time now, const Send& send) {
       }));
   last_flood_ = now;
   next_flood_ = now + (hurries_ && !is_paced ? kLastFloodPeriod : pace_.period());
-  if (getenv("UNPACED")) next_flood_ = now + FloodPace::kUsualPeriod;
   // Engines that flood in step would meet in the same queue each time.
   if (pace_.is_choked())
     next_flood_ += pace_.period() * static_cast<int>(random_.next() % 11) / 100;
@@ -251,7 +250,6 @@ Alarm::Word VerdictSender::owed(const Verdict& verdict, int node, const Contact&
   // Nobody reads an outsider's requests, and nobody may sign the decision to leave unawares.
   const bool can_request =
       is_member && fate.decision->header.arguments.operation != Operation::leave;
-  if (getenv("PUSH")) return Word::decision;
   return pace_.is_choked() && verdict.fates.size() > kFewSteps && can_request ? Word::decided
                                                                               : Word::decision;
 }
