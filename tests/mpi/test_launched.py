@@ -164,6 +164,7 @@ class Restarts(MpiTest):
         self.assertEqual(text.count("begins after step 0\n"), 1, text)
         undisturbed = self.succeeds(self.launch("--nodes 4", model, last))
         self.assertIn(re.findall("result of 4 ranks: .{16}", undisturbed)[0], text)
+        self.assert_no_files_are_left()  # Later attempts have removed those of the lost nodes.
 
 
 if __name__ == "__main__":

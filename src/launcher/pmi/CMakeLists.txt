@@ -1,6 +1,7 @@
 # A program of its own, so that only MPI jobs load PMIx, and its faults spare the checkpoints.
 pkg_check_modules(PMIX REQUIRED IMPORTED_TARGET pmix>=4.2)
-add_executable(landfall-pmi main.cpp own_user.cpp pmi1_server.cpp pmix_server.cpp served_job.cpp)
+add_executable(landfall-pmi
+  main.cpp mpi_files.cpp own_user.cpp pmi1_server.cpp pmix_server.cpp served_job.cpp)
 target_link_libraries(landfall-pmi PRIVATE landfall_bootstrap PkgConfig::PMIX)
 
 # The launcher finds it by the same relative path in the build as in an installation.

@@ -1,12 +1,12 @@
 // landfall-pmi: tells the MPI libraries in one launcher's ranks of their job. PmiService starts it.
 
 #include <sys/prctl.h>
-#include <sys/stat.h>
 
 #include <climits>
 #include <csignal>
 
 #include "base/log.hpp"
+#include "launcher/pmi/mpi_files.hpp"
 #include "launcher/pmi/pmi1_server.hpp"
 #include "launcher/pmi/pmix_server.hpp"
 #include "launcher/pmi/requests.hpp"
@@ -30,7 +30,7 @@ int number_in(std::string_view text) { return static_cast<int>(parse_count(text,
 
 [[noreturn]] void serve(const std::vector<std::string>& arguments) {
   const auto folder = environment_value(kMpiFolderVariable);
-  if (arguments.size() != 7 || !folder)
+  if (arguments.size() != 6 || !folder)
     throw Error(Code::invalid_argument, "landfall-pmi is started by `landfall run`, not by hand");
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   const LauncherLink link = open_link(arguments[0]);
@@ -39,7 +39,8 @@ int number_in(std::string_view text) { return static_cast<int>(parse_count(text,
   for (const std::string_view size : split(arguments[4], ','))
     node_sizes.push_back(number_in(size));
   const ServedJob job(link, arguments[3], node_sizes, number_in(arguments[5]));
-  Pmi1Server pmi1(job, number_in(arguments[2]), arguments[6]);
+  const Fd folder_in_use = create_mpi_folder(*folder);
+  Pmi1Server pmi1(job, number_in(arguments[2]), *folder);
 
   for (;;) {
     std::vector<pollfd> sockets = pmi1.sockets();
@@ -49,7 +50,6 @@ int number_in(std::string_view text) { return static_cast<int>(parse_count(text,
       if (socket.revents == 0) continue;
       if (socket.fd == link.socket) ::_exit(1);  // The launcher was killed before the prctl().
       if (socket.fd == pmix_listener) {
-        checked(::mkdir(folder->c_str(), S_IRWXU), "create " + *folder);
         start_pmix_server(job, std::exchange(pmix_listener, -1), *folder);
       } else {
         pmi1.serve(socket.fd);

@@ -2,11 +2,14 @@
 
 #include <fmt/format.h>
 #include <glob.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
-#include <span>
+#include <vector>
 
+#include "base/scope_exit.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
 
 namespace landfall {
@@ -18,18 +21,47 @@ std::uint32_t fnv1a(std::string_view text) {
   return hash;
 }
 
+std::vector<std::string> find_files(const std::string& pattern) {
+  glob_t found{};
+  ::glob(pattern.c_str(), 0, nullptr, &found);
+  const ScopeExit frees([&] { ::globfree(&found); });
+  return {found.gl_pathv, found.gl_pathv + found.gl_pathc};
+}
+
+void remove_files(const std::string& folder) {
+  for (const std::string& file : find_files(fmt::format("/dev/shm/mpich_*_{:x}_*", fnv1a(folder))))
+    ::unlink(file.c_str());
+  std::error_code ignored;
+  std::filesystem::remove_all(folder, ignored);
+}
+
+/// Nothing if the folder is in use, or another user's.
+Fd lock(const std::string& folder) {
+  Fd opened(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status {};
+  if (!opened || ::fstat(opened.get(), &status) < 0 || status.st_uid != ::geteuid() ||
+      ::flock(opened.get(), LOCK_EX | LOCK_NB) < 0) {
+    return {};
+  }
+  return opened;
+}
+
 }  // namespace
 
-MpiFiles::MpiFiles()
-    : folder_("/dev/shm/landfall-mpi-" + draw_ticket()), store_("landfall-" + draw_ticket()) {}
+MpiFiles::MpiFiles() : folder_("/dev/shm/landfall-mpi-" + draw_ticket()) {}
 
-void MpiFiles::remove() const {
-  std::error_code ignored;
-  std::filesystem::remove_all(folder_, ignored);
-  glob_t found{};
-  ::glob(fmt::format("/dev/shm/mpich_*_{:x}_*", fnv1a(store_)).c_str(), 0, nullptr, &found);
-  for (const char* path : std::span(found.gl_pathv, found.gl_pathc)) ::unlink(path);
-  ::globfree(&found);
+void MpiFiles::remove() const { remove_files(folder_); }
+
+Fd create_mpi_folder(const std::string& folder) {
+  for (const std::string& other : find_files("/dev/shm/landfall-mpi-*[0-9]")) {
+    if (lock(other)) remove_files(other);
+  }
+  // It gets its name only once it is locked, or another launcher could remove it.
+  const std::string draft = folder + ".new";
+  checked(::mkdir(draft.c_str(), S_IRWXU), "create " + draft);
+  Fd locked = lock(draft);
+  checked(::rename(draft.c_str(), folder.c_str()), "create " + folder);
+  return locked;
 }
 
 }  // namespace landfall

@@ -2,27 +2,30 @@
 
 #include <string>
 
+#include "base/fd.hpp"
+
 namespace landfall {
 
-/// The shared memory and session files that MPI leaves behind if its ranks are killed.
+/// The shared memory and session files that MPI leaves behind if its ranks are killed. Open MPI
+/// keeps them in the folder. MPICH 5 names them after the PMI store, which has the folder's name.
 class MpiFiles {
  public:
-  /// Draws their names. That comes before the keeper is forked, so that whichever of the launcher's
-  /// two processes outlives the other can remove them.
+  /// Draws the name. That comes before the keeper is forked, so that whichever of the launcher's
+  /// two processes outlives the other can remove the files.
   MpiFiles();
   MpiFiles(const MpiFiles&) = delete;
   MpiFiles& operator=(const MpiFiles&) = delete;
   ~MpiFiles() { remove(); }
 
-  /// For Open MPI's. landfall-pmi creates it.
   const std::string& folder() const { return folder_; }
-  /// MPICH 5 names its files after the PMI store, and would use those of a killed job again.
-  const std::string& store() const { return store_; }
   void remove() const;
 
  private:
   std::string folder_;
-  std::string store_;
 };
+
+/// Creates the folder, which is in use while the result is open. Also removes the files of this
+/// user's launchers whose processes were all killed at once. Throws Error.
+Fd create_mpi_folder(const std::string& folder);
 
 }  // namespace landfall

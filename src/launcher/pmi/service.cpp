@@ -134,8 +134,7 @@ void PmiService::start_server() {
                                     std::to_string(pmi1_.socket.get()),
                                     job_name_,
                                     fmt::to_string(fmt::join(ranks_by_launcher(launch_), ",")),
-                                    std::to_string(launch_.seat ? launch_.seat->node : 0),
-                                    files_.store()};
+                                    std::to_string(launch_.seat ? launch_.seat->node : 0)};
   // Other users can read arguments, and could take the folder's name first.
   std::vector<std::string> variables = {fmt::format("{}={}", kMpiFolderVariable, files_.folder())};
   for (char** entry = environ; *entry != nullptr; ++entry) {
