@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "cli/host_options.hpp"
 #include "landfall/error.hpp"
+#include "launcher/hosts/pipes.hpp"
 #include "settings/checked_option.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
@@ -27,17 +29,6 @@ void add_setting_option(CLI::App& app, const SettingSpec& spec) {
       ->type_name(spec.value_name)
       ->take_last()
       ->group("Settings");
-}
-
-std::string quote_for_shell(const std::string& word) {
-  const auto is_plain = [](unsigned char letter) {
-    return std::isalnum(letter) != 0 ||
-           std::string_view("%+,-./:=@_").find(letter) != std::string_view::npos;
-  };
-  if (!word.empty() && std::ranges::all_of(word, is_plain)) return word;
-  std::string quoted = "'";
-  for (const char letter : word) quoted += letter == '\'' ? R"('\'')" : std::string(1, letter);
-  return quoted + "'";
 }
 
 RunId choose_run_id(const LaunchOptions& options) {
@@ -60,13 +51,14 @@ RunId choose_run_id(const LaunchOptions& options) {
 
 void add_launch_options(CLI::App& app, LaunchOptions& options) {
   const std::string group = "Layout";
-  add_checked(app, "--nodes", "Nodes in the job, each with its own engine (default: 1)",
+  add_checked(app, "--nodes",
+              "Nodes in the job, each with its own engine (default: one on each host)",
               [&](const std::string& text) { options.nodes = parse_count(text, 1, kMaxNodes); })
       ->type_name("N")
       ->take_last()
       ->group(group);
   app.add_option("--ranks-per-node", options.ranks_per_node,
-                 "Ranks on each node, or a list such as 7,7,3 (default: 1)")
+                 "Ranks on each node, or a list such as 7,7,3 (default: the hosts' slots, or 1)")
       ->type_name("R")
       ->take_last()
       ->group(group);
@@ -74,10 +66,12 @@ void add_launch_options(CLI::App& app, LaunchOptions& options) {
                                 [&](const std::string& text) {
                                   options.node_rank = parse_count(text, 0, 2 * kMaxNodes - 2);
                                 });
-  auto* rendezvous = app.add_option("--rendezvous", options.rendezvous,
-                                    "Where node 0 listens for the others. Needs LANDFALL_TOKEN");
+  auto* rendezvous = app.add_option(
+      "--rendezvous", options.rendezvous,
+      "Where node 0 listens for the others. With --node-rank it needs LANDFALL_TOKEN");
   node_rank->type_name("I")->take_last()->group(group)->needs(rendezvous);
-  rendezvous->type_name("HOST:PORT")->take_last()->group(group)->needs(node_rank);
+  rendezvous->type_name("HOST:PORT")->take_last()->group(group);
+  add_host_options(app, options);
   add_checked(
       app, "--run-id",
       "Names this run. Only launchers with equal ids meet, and a lower COUNT gives way to a "
@@ -129,10 +123,12 @@ Launch make_launch(const LaunchOptions& options, std::vector<std::string> comman
   // A script may change its folder before it starts the program.
   if (const std::string folder = settings_from_environment().checkpoint_dir; !folder.empty())
     ::setenv("LANDFALL_CHECKPOINT_DIR", folder.c_str(), 1);
+  if (const auto& given = options.assignment)
+    return {given->layout, given->seat, std::move(command), options.restarts};
   std::optional<Seat> seat;
   if (options.node_rank)
     seat = Seat{*options.node_rank, options.rendezvous, choose_run_id(options)};
-  return {JobLayout(options.nodes, options.ranks_per_node), seat, std::move(command),
+  return {JobLayout(options.nodes, options.ranks_per_node.value_or("1")), seat, std::move(command),
           options.restarts};
 }
 

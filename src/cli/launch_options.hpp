@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "launcher/hosts/deputy.hpp"
+#include "launcher/hosts/host_list.hpp"
 #include "launcher/launch.hpp"
 
 namespace CLI {  // NOLINT(readability-identifier-naming): CLI11's own name.
@@ -15,11 +17,15 @@ namespace landfall {
 /// What `run` and `bench` share, as typed.
 struct LaunchOptions {
   std::optional<int> nodes;
-  std::string ranks_per_node = "1";
+  std::optional<std::string> ranks_per_node;
+  HostList hosts;
+  bool has_hostfile = false;
+  std::string launch_with;
+  std::optional<Assignment> assignment;  ///< It takes the place of the options for the layout.
   std::optional<int> node_rank;
   std::string rendezvous;
   std::optional<RunId> run_id;
-  std::vector<std::string> words;  ///< The whole command line, for an error that corrects it.
+  std::vector<std::string> words;  ///< The whole command line.
   RestartPolicy restarts;
 };
 

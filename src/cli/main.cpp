@@ -8,9 +8,11 @@
 #include "bench/options.hpp"
 #include "cli/checkpoints.hpp"
 #include "cli/doctor.hpp"
+#include "cli/host_options.hpp"
 #include "cli/launch_options.hpp"
 #include "cli/summary.hpp"
 #include "landfall/error.hpp"
+#include "launcher/hosts/protocol.hpp"
 #include "settings/memory.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
@@ -34,12 +36,13 @@ constexpr const char* kRunExamples = R"(Examples:
     landfall run --nodes 4 --ranks-per-node 8 -- ./model input.nc
   Uneven nodes on a bad network:
     landfall run --ranks-per-node 7,7,3 --network congested -- ./model
-  On each of 64 machines, with the same secret in LANDFALL_TOKEN and I from 0 to 63:
-    landfall run --nodes 64 --ranks-per-node 16 --run-id forecast.1 \
-      --node-rank $I --rendezvous host0:7400 -- ./model
+  On 64 machines, through ssh. In a Slurm allocation, leave out --hosts:
+    landfall run --hosts 'n[01-64]' --ranks-per-node 16 -- ./model
   The same on 66 machines, to outlive the loss of two:
-    landfall run --nodes 64 --ranks-per-node 16 --spare-nodes 2 --max-restarts 3 \
-      --run-id forecast.2 --node-rank $I --rendezvous host0:7400 -- ./model)";
+    landfall run --hostfile hosts --ranks-per-node 16 --spare-nodes 2 --max-restarts 3 -- ./model
+  By hand on each of 64 machines, with the same secret in LANDFALL_TOKEN and I from 0 to 63:
+    landfall run --nodes 64 --ranks-per-node 16 --run-id forecast.1 \
+      --node-rank $I --rendezvous host0:7400 -- ./model)";
 
 constexpr const char* kBenchExamples = R"(Examples:
   landfall bench alltoall --nodes 4 --ranks-per-node 8 --block 64KiB
@@ -62,11 +65,19 @@ std::vector<std::string> take_command(const CLI::App& run, const std::vector<std
   return command;
 }
 
-int run_bench(const LaunchOptions& options, const BenchOptions& bench) {
+int run_program(LaunchOptions& options, std::vector<std::string> command) {
+  const std::optional<HostPlan> plan = plan_hosts(options);
+  const Launch launch = make_launch(options, std::move(command));
+  return plan ? run_on_hosts(launch, *plan) : run_job(launch);
+}
+
+int run_bench(LaunchOptions& options, const BenchOptions& bench) {
   std::vector<std::string> command = to_arguments(bench);
   auto self = std::filesystem::read_symlink("/proc/self/exe");
   command.insert(command.begin(), self.replace_filename("landfall-bench"));
+  const std::optional<HostPlan> plan = plan_hosts(options);
   const Launch launch = make_launch(options, command);
+  if (plan) return run_on_hosts(launch, *plan);
   const std::uint64_t heap = heap_needed(bench, launch.layout.ranks());
   const std::uint64_t needed = std::max(heap, buffers_needed(bench, launch.layout.ranks()));
   if (needed > total_memory()) {
@@ -81,12 +92,13 @@ int run_bench(const LaunchOptions& options, const BenchOptions& bench) {
   return run_job(launch);
 }
 
-int dispatch(int argc, char** argv) {
+int dispatch(const std::vector<std::string>& words, const std::optional<Assignment>& assignment) {
   CLI::App app("Put-based collectives over a symmetric heap.", "landfall");
   app.set_version_flag("--version", "landfall " LANDFALL_VERSION);
   app.footer(kExamples)->require_subcommand(0, 1);
   LaunchOptions options;
-  options.words.assign(argv, argv + argc);
+  options.words = words;
+  options.assignment = assignment;
 
   CLI::App* run =
       app.add_subcommand("run", "Start a program's ranks: run [OPTIONS] -- PROGRAM [ARGS]");
@@ -120,16 +132,16 @@ int dispatch(int argc, char** argv) {
       "name and another command line");
   resume->type_name("NAME")->excludes(json);
 
-  char** const end = argv + argc;
-  char** const dashes = std::find(argv, end, std::string_view("--"));
+  const auto end = words.end();
+  const auto dashes = std::find(words.begin() + 1, end, "--");
   try {
-    app.parse(static_cast<int>(dashes - argv), argv);
+    app.parse(std::vector(std::reverse_iterator(dashes), words.rend() - 1));
   } catch (const CLI::Success& done) {
     return app.exit(done);
   } catch (const CLI::ParseError& error) {
     throw Error(Code::invalid_argument, error.what());
   }
-  if (*run) return run_job(make_launch(options, take_command(*run, {dashes, end})));
+  if (*run) return run_program(options, take_command(*run, {dashes, end}));
   if (dashes != end) throw Error(Code::invalid_argument, "only `landfall run` takes a program");
   if (*bench) return run_bench(options, bench_options);
   if (*doctor) return run_doctor();
@@ -145,7 +157,10 @@ int dispatch(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
-    return landfall::dispatch(argc, argv);
+    const std::vector<std::string> words(argv, argv + argc);
+    if (argc != 2 || words[1] != landfall::kDeputyCommand) return landfall::dispatch(words, {});
+    const landfall::Assignment assignment = landfall::run_deputy();
+    return landfall::dispatch(assignment.words, assignment);
   } catch (const std::exception& error) {
     landfall::log_line("{}", error.what());
     return landfall::kUsageStatus;

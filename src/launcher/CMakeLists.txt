@@ -21,3 +21,10 @@ target_include_directories(landfall_launcher SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})
 target_link_libraries(landfall_launcher PUBLIC landfall_attempts
                                         PRIVATE OpenSSL::SSL PkgConfig::ISAL PkgConfig::SODIUM)
 add_subdirectory(pmi)
+
+
+# One command that starts the launchers of many machines.
+add_library(landfall_hosts STATIC
+  hosts/carrier.cpp hosts/deputy.cpp hosts/endings.cpp hosts/head.cpp hosts/host_list.cpp
+  hosts/pipes.cpp hosts/protocol.cpp hosts/shared_input.cpp hosts/slurm.cpp)
+target_link_libraries(landfall_hosts PUBLIC landfall_launcher PRIVATE PkgConfig::SODIUM util)

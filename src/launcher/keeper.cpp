@@ -19,21 +19,6 @@ namespace {
 
 constexpr int kFromTerminal = 1;
 
-sigset_t watched_signals() {
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  for (const int number : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGCHLD}) {
-    ::sigaddset(&signals, number);
-    // A shell starts background commands with SIGINT ignored, which ranks would inherit.
-    std::signal(number, SIG_DFL);
-  }
-  struct sigaction hangup {};
-  ::sigaction(SIGHUP, nullptr, &hangup);
-  const bool under_nohup = hangup.sa_handler == SIG_IGN;
-  if (!under_nohup) ::sigaddset(&signals, SIGHUP);
-  return signals;
-}
-
 void adopt_orphans() { checked(::prctl(PR_SET_CHILD_SUBREAPER, 1), "become a subreaper"); }
 
 std::atomic<pid_t> launcher = 0;
@@ -103,6 +88,21 @@ int pass_signals_to(pid_t keeper, const sigset_t& signals, bool had_terminal) {
 }
 
 }  // namespace
+
+sigset_t watched_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int number : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGCHLD}) {
+    ::sigaddset(&signals, number);
+    // A shell starts background commands with SIGINT ignored, which ranks would inherit.
+    std::signal(number, SIG_DFL);
+  }
+  struct sigaction hangup {};
+  ::sigaction(SIGHUP, nullptr, &hangup);
+  const bool under_nohup = hangup.sa_handler == SIG_IGN;
+  if (!under_nohup) ::sigaddset(&signals, SIGHUP);
+  return signals;
+}
 
 KeeperSignals::KeeperSignals(const sigset_t& signals, pid_t parent)
     : fd_(checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watch signals")),

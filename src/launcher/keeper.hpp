@@ -17,6 +17,9 @@ struct ReceivedSignal {
   bool group_has_it = false;  ///< A terminal sends Ctrl-C to the whole process group.
 };
 
+/// Those that are passed on to ranks, and SIGCHLD. None of them is ignored afterwards.
+sigset_t watched_signals();
+
 /// The keeper's signals, as a descriptor to poll.
 class KeeperSignals {
  public:

@@ -23,29 +23,6 @@
 namespace landfall {
 namespace {
 
-void check_nodes(const Launch& launch) {
-  const int nodes = launch.layout.nodes();
-  const int spares = launch.restarts.spare_nodes;
-  if (spares > 0 && launch.restarts.max_restarts == 0) {
-    throw Error(Code::invalid_argument, "--spare-nodes needs --max-restarts of 1 or more");
-  }
-  if (launch.restarts.predecessor_is_dead && (!launch.seat || launch.restarts.max_restarts == 0)) {
-    throw Error(Code::invalid_argument,
-                "--predecessor-is-dead needs --node-rank, and --max-restarts of 1 or more");
-  }
-  if (spares >= nodes) {
-    throw Error(Code::invalid_argument,
-                fmt::format("--spare-nodes is {}, but must be less than the {} of --nodes, or both "
-                            "sides of a network cut could run the job",
-                            spares, nodes));
-  }
-  if (launch.seat && launch.seat->node >= nodes + spares) {
-    throw Error(Code::invalid_argument,
-                fmt::format("--node-rank is {}, but the nodes are numbered from 0 to {}",
-                            launch.seat->node, nodes + spares - 1));
-  }
-}
-
 /// Removes the token from the environment, so that ranks do not inherit it.
 std::optional<Meeting> take_meeting(const Launch& launch, Duration timeout) {
   const auto token = environment_value(kTokenVariable);
@@ -96,6 +73,29 @@ std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
 }
 
 }  // namespace
+
+void check_nodes(const Launch& launch) {
+  const int nodes = launch.layout.nodes();
+  const int spares = launch.restarts.spare_nodes;
+  if (spares > 0 && launch.restarts.max_restarts == 0) {
+    throw Error(Code::invalid_argument, "--spare-nodes needs --max-restarts of 1 or more");
+  }
+  if (launch.restarts.predecessor_is_dead && (!launch.seat || launch.restarts.max_restarts == 0)) {
+    throw Error(Code::invalid_argument,
+                "--predecessor-is-dead needs --node-rank, and --max-restarts of 1 or more");
+  }
+  if (spares >= nodes) {
+    throw Error(Code::invalid_argument,
+                fmt::format("--spare-nodes is {}, but must be less than the {} of --nodes, or both "
+                            "sides of a network cut could run the job",
+                            spares, nodes));
+  }
+  if (launch.seat && launch.seat->node >= nodes + spares) {
+    throw Error(Code::invalid_argument,
+                fmt::format("--node-rank is {}, but the nodes are numbered from 0 to {}",
+                            launch.seat->node, nodes + spares - 1));
+  }
+}
 
 int run_job(const Launch& launch) {
   const std::vector<Fd> plugs = plug_closed_streams();

@@ -35,6 +35,9 @@ struct Launch {
   int end_rank() const { return layout.first_rank(seat ? seat->node + 1 : layout.nodes()); }
 };
 
+/// Throws Error unless the nodes, spares and restarts fit together.
+void check_nodes(const Launch& launch);
+
 /// Runs the job with the settings in the environment, and returns the launcher's exit status.
 /// Throws Error for bad input, before any process has been started.
 int run_job(const Launch& launch);

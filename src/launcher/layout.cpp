@@ -49,12 +49,16 @@ int JobLayout::node_of(int rank) const {
   return static_cast<int>(std::ranges::upper_bound(first_ranks_, rank) - first_ranks_.begin()) - 1;
 }
 
-std::string JobLayout::describe() const {
+std::string JobLayout::ranks_per_node() const {
   std::vector<int> counts(nodes());
   for (int node = 0; node < nodes(); ++node) counts[node] = first_rank(node + 1) - first_rank(node);
   if (std::ranges::count(counts, counts.front()) == nodes()) counts.resize(1);
+  return fmt::format("{}", fmt::join(counts, ","));
+}
+
+std::string JobLayout::describe() const {
   return fmt::format("version {} with --nodes {} --ranks-per-node {}", own_version(), nodes(),
-                     fmt::join(counts, ","));
+                     ranks_per_node());
 }
 
 std::string JobLayout::name_rank(int rank) const {

@@ -21,6 +21,8 @@ class JobLayout {
   int first_rank(int node) const { return first_ranks_.at(node); }
   int node_of(int rank) const;
 
+  /// As the constructor takes it.
+  std::string ranks_per_node() const;
   /// What launchers compare: their version, and the options in the same words for equal layouts.
   std::string describe() const;
   /// "rank 9 (node 1)"

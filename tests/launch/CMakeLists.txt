@@ -56,6 +56,8 @@ endfunction()
 
 add_launch_tests(one_machine CLASSES BadInput Commands Ranks Failures Signals Cleanup)
 add_launch_tests(rendezvous CLASSES Meeting Suspensions Outsiders Losses Endings)
+add_launch_tests(hosts CLASSES Lists Starts Streams Signals Losses Silences)
+add_launch_tests(hosts CLASSES Pauses Ssh LABELS no-sanitizer)
 add_launch_tests(rendezvous CLASSES Names LABELS no-sanitizer)
 add_launch_tests(whole_jobs CLASSES Starts Refusals EarlyReturn Faults)
 add_launch_tests(silence CLASSES Suspension DeadEngine)

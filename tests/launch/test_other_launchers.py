@@ -435,6 +435,13 @@ class Slurm(LaunchTest):
             "batch --wrap 'stepping_rank 1; landfall run --nodes 3 stepping_rank 1'")
         self.assertEqual((text.count("0 of 1 on"), text.count("of 3 on 3 nodes")), (1, 3), text)
 
+    def test_one_command_uses_the_allocation_and_ends_its_steps_if_it_is_killed(self):
+        (self.folder / "job").write_text("""
+            landfall run --nodes 2 sh -c 'echo on $SLURMD_NODENAME; exec sleep 1000' > on &
+            until [ "$(grep -c on on)" = 2 ]; do sleep 0.1; done
+            kill -KILL $!; while pgrep 'landfall|srun'; do sleep 0.1; done; sort -u on""")
+        self.assertRegex(self.in_slurm("salloc -N3 sh job"), r"on \w+\non \w+\n")
+
     def test_a_task_runs_two_programs(self):
         twice = "srun -N2 -n4 --mpi=pmix sh -c 'stepping_rank 2 && stepping_rank 1'"
         text = self.in_slurm(f"{twice} && PMIX_MCA_gds=hash {twice}")

@@ -1,0 +1,282 @@
+#include "launcher/hosts/deputy.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <netdb.h>
+#include <pty.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <cstdlib>
+#include <filesystem>
+
+#include "base/format.hpp"
+#include "base/version.hpp"
+#include "base/waiting.hpp"
+#include "launcher/hosts/pipes.hpp"
+#include "launcher/hosts/protocol.hpp"
+#include "launcher/process_table.hpp"
+#include "settings/interface.hpp"
+#include "settings/settings.hpp"
+
+namespace landfall {
+namespace {
+
+using Kind = Frame::Kind;
+
+/// A name in the list may mean something only to the carrier, as an alias does to ssh.
+std::string name_for_others(const std::string& name, const Settings& settings) {
+  addrinfo hints{};
+  hints.ai_family = AF_INET;
+  addrinfo* found = nullptr;
+  if (name.empty() || ::getaddrinfo(name.c_str(), nullptr, &hints, &found) != 0)
+    return format_address(choose_interface(settings.interface, true).address);
+  ::freeaddrinfo(found);
+  return name;
+}
+
+void make_terminal(Pipe& pipe) {
+  termios unchanged_bytes{};
+  ::cfmakeraw(&unchanged_bytes);
+  int out = -1;
+  int in = -1;
+  checked(::openpty(&out, &in, nullptr, &unchanged_bytes, nullptr), "open a terminal");
+  pipe.out = Fd(out);
+  pipe.in = Fd(in);
+}
+
+Fd copy_of(int fd) { return Fd(checked(::fcntl(fd, F_DUPFD_CLOEXEC, 3), "reach `landfall run`")); }
+
+class Deputy {
+ public:
+  /// Returns a value in the child, and nothing in the deputy once all is over.
+  std::optional<Assignment> run() {
+    to_head_.put(fmt::format("{}{}\n", kGreeting, own_version()));
+    while (!is_over()) {
+      wait();
+      now_ = clock_.advance();
+      hear_head();
+      if (assignment_) break;
+      while (const auto signal = signals_.next()) pass_on_once(*signal, own_terminations_);
+      if (launcher_ != 0) serve_launcher();
+      // The head must not wait for a stopped launcher once the others have ended.
+      if (now_ >= next_beat_ && !is_stopped_ && !has_ended_ && !to_head_.is_behind()) {
+        next_beat_ = now_ + kBeatPeriod / 2;
+        send(Kind::beat);
+      }
+      to_head_.flush();
+    }
+    return assignment_;
+  }
+
+ private:
+  bool is_over() const {
+    return launcher_ == 0 && (orphaned_at_ || (has_ended_ && !to_head_.is_behind()));
+  }
+
+  void send(Kind kind, std::string text = "") {
+    to_head_.put(encode(Frame{kind, std::move(text)}));
+  }
+
+  void wait() const {
+    const auto if_wanted = [&](const Source& source) {
+      return to_head_.is_behind() ? -1 : source.fd();
+    };
+    auto watched = std::to_array<pollfd>({{signals_.fd(), POLLIN, 0},
+                                          {from_head_.fd(), POLLIN, 0},
+                                          {if_wanted(output_), POLLIN, 0},
+                                          {if_wanted(errors_), POLLIN, 0},
+                                          {if_wanted(notes_), POLLIN, 0},
+                                          {to_head_.fd_if_behind(), POLLOUT, 0},
+                                          {input_.fd_if_behind(), POLLOUT, 0}});
+    poll_for(watched, status_ && !to_head_.is_behind() ? Duration() : kBeatPeriod);
+  }
+
+  void hear_head() {
+    const std::string bytes = from_head_.take();
+    if (!bytes.empty() || head_is_away_) heard_at_ = now_;
+    unread_ += bytes;
+    while (const auto frame = take_frame(unread_)) {
+      obey(*frame);
+      if (assignment_) return;
+    }
+    const bool is_silent = settings_ && now_ - heard_at_ > parting_limit(*settings_);
+    if (orphaned_at_ || (from_head_.fd() >= 0 && to_head_.is_open() && !is_silent)) return;
+    // Nobody would see the job's output or its end.
+    orphaned_at_ = now_;
+    if (is_silent)
+      send(Kind::parting, fmt::format("it did not hear `landfall run` for {}, and ended its ranks",
+                                      format_duration(parting_limit(*settings_))));
+    from_head_ = {};
+    to_head_ = {};
+    if (own_terminations_ + heads_terminations_ == 0) pass_on(SIGTERM);
+    pass_on(SIGCONT);
+  }
+
+  void obey(const Frame& frame) try {
+    head_is_away_ = frame.kind == Kind::away;
+    if (frame.kind == Kind::order) {
+      take_order(decode_order(frame.text));
+    } else if (frame.kind == Kind::port) {
+      try_port(frame.number());
+    } else if (frame.kind == Kind::start) {
+      start_launcher(frame.text);
+    } else if (frame.kind == Kind::signal) {
+      pass_on_once(frame.number(), heads_terminations_);
+    } else if (frame.kind == Kind::input) {
+      awaits_input_ = false;
+      if (frame.text.empty()) input_ = {};
+      input_.put(frame.text);
+    }
+  } catch (const Error& error) {
+    send(Kind::refusal, error.what());
+  }
+
+  void take_order(Order order) {
+    order_ = std::move(order);
+    for (const std::string& entry : order_.environment) {
+      const std::size_t mark = entry.find('=');
+      ::setenv(entry.substr(0, mark).c_str(), entry.substr(mark + 1).c_str(), 1);
+    }
+    checked(::chdir(order_.folder.c_str()), fmt::format("enter the folder '{}'", order_.folder));
+    settings_ = settings_from_environment();
+    if (order_.port == 0) return send(Kind::ready);
+    if (order_.node == 0) own_name_ = name_for_others(order_.first_host, *settings_);
+    try_port(order_.port);
+  }
+
+  /// The port stays bound until the start, so that no other head chooses it meanwhile.
+  void try_port(int first) {
+    port_ = Fd(checked(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
+    const sockaddr_in address{AF_INET, htons(first + order_.node), {}, {}};
+    const bool is_free =
+        ::bind(port_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+    send(is_free ? Kind::ready : Kind::port_taken, own_name_);
+  }
+
+  /// A launcher can repeat a file of any size for a restart, but not a stream.
+  Fd open_same_input() const {
+    std::error_code ignored;
+    if (!std::filesystem::is_regular_file(order_.input_path, ignored)) return {};
+    Fd file(::open(order_.input_path.c_str(), O_RDONLY | O_CLOEXEC));
+    return identify_file(file.get()) == order_.input_identity ? std::move(file) : Fd();
+  }
+
+  void start_launcher(const std::string& rendezvous) {
+    Assignment assignment{order_.words, JobLayout(order_.nodes, order_.ranks_per_node),
+                          Seat{order_.node, rendezvous, {order_.run_id}}};
+    Pipe input;
+    Pipe output;
+    Pipe errors;
+    Pipe notes;
+    if (order_.wants_terminal) make_terminal(output);
+    const Fd file = open_same_input();
+    port_ = {};
+    const pid_t deputy = ::getpid();
+    launcher_ = checked(::fork(), "start a process");
+    if (launcher_ != 0) {
+      if (!file) input_ = Sink(std::move(input.in));
+      output_ = Source(std::move(output.out));
+      errors_ = Source(std::move(errors.out));
+      notes_ = Source(std::move(notes.out));
+      return;
+    }
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (::getppid() != deputy) ::_exit(1);
+    ::dup2(file ? file.get() : input.out.get(), STDIN_FILENO);
+    ::dup2(output.in.get(), STDOUT_FILENO);
+    ::dup2(errors.in.get(), STDERR_FILENO);
+    // The launcher's own lines go apart from the ranks', so that the head can print each once.
+    stderr = ::fdopen(::fcntl(notes.in.get(), F_DUPFD_CLOEXEC, 3), "w");
+    std::setvbuf(stderr, nullptr, _IONBF, 0);
+    ::setenv(kTokenVariable, order_.token.c_str(), 1);
+    assignment_ = std::move(assignment);
+  }
+
+  /// A batch system sends SIGTERM to this host and to the head. A second one would end the grace.
+  void pass_on_once(int signal, int& terminations) {
+    const int passed = std::max(own_terminations_, heads_terminations_);
+    if (signal != SIGTERM || ++terminations > passed) pass_on(signal);
+  }
+
+  void pass_on(int signal) {
+    if (signal == SIGCHLD || status_) return;
+    if (launcher_ != 0) {
+      ::kill(launcher_, signal);
+    } else if (signal != SIGUSR1 && signal != SIGUSR2) {
+      has_ended_ = true;
+    }
+  }
+
+  void serve_launcher() {
+    for (int status = 0;
+         !status_ && ::waitpid(launcher_, &status, WNOHANG | WUNTRACED | WCONTINUED) > 0;) {
+      is_stopped_ = WIFSTOPPED(status);
+      if (WIFEXITED(status) || WIFSIGNALED(status)) status_ = status;
+    }
+    if (orphaned_at_ && now_ - *orphaned_at_ > settings_.value().grace + kKillPatience)
+      pass_on(SIGKILL);
+    input_.flush();
+    if (input_.is_open() && !input_.is_behind() && !std::exchange(awaits_input_, true))
+      send(Kind::wants_input);
+    if (to_head_.is_behind() || forward_output() || !status_) return;
+    send(Kind::exit, std::to_string(*status_));
+    launcher_ = 0;
+    has_ended_ = true;
+  }
+
+  /// Returns whether there was any.
+  bool forward_output() {
+    const std::vector<std::string> notes = notes_.take_lines();
+    const std::string output = output_.take();
+    const std::string errors = errors_.take();
+    if (!output.empty()) send(Kind::output, output);
+    if (!errors.empty()) send(Kind::errors, errors);
+    for (const std::string& line : notes) send(Kind::note, line);
+    return !output.empty() || !errors.empty() || !notes.empty();
+  }
+
+  SignalSource signals_{SIGHUP};
+  Source from_head_{copy_of(STDIN_FILENO)};
+  Sink to_head_{copy_of(STDOUT_FILENO)};
+  std::string unread_;
+  AwakeClock clock_;
+  Duration now_{};
+  Duration heard_at_{};
+  Duration next_beat_{};
+  bool head_is_away_ = false;
+  std::optional<Duration> orphaned_at_;
+
+  Order order_;
+  std::optional<Settings> settings_;
+  std::string own_name_;
+  Fd port_;
+
+  std::optional<Assignment> assignment_;  ///< Only in the child.
+  pid_t launcher_ = 0;                    ///< Until its output and status have been sent.
+  int own_terminations_ = 0;
+  int heads_terminations_ = 0;
+  bool is_stopped_ = false;
+  std::optional<int> status_;
+  bool has_ended_ = false;
+  Sink input_;
+  bool awaits_input_ = false;
+  Source output_;
+  Source errors_;
+  Source notes_;
+};
+
+}  // namespace
+
+Assignment run_deputy() {
+  if (::isatty(STDIN_FILENO) != 0) {
+    throw Error(
+        Code::invalid_argument,
+        "`landfall run` starts this command itself, and --launch-with must give it no terminal");
+  }
+  std::optional<Assignment> assignment = Deputy().run();
+  if (!assignment) ::_exit(0);
+  return std::move(*assignment);
+}
+
+}  // namespace landfall

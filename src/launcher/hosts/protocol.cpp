@@ -1,0 +1,93 @@
+#include "launcher/hosts/protocol.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <climits>
+
+#include "base/clock.hpp"
+#include "landfall/error.hpp"
+#include "settings/settings.hpp"
+#include "settings/units.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr std::size_t kHeaderBytes = 1 + kLengthBytes;
+constexpr std::size_t kMostFrameBytes = 16 << 20;
+
+[[noreturn]] void reject_stream() {
+  throw Error(Code::startup,
+              "its messages arrive changed; --launch-with must add no terminal or labels");
+}
+
+int number_in(const std::string& text) { return static_cast<int>(parse_count(text, 0, INT_MAX)); }
+
+}  // namespace
+
+int Frame::number() const { return number_in(text); }
+
+std::string encode(const Frame& frame) {
+  std::string bytes(1, static_cast<char>(frame.kind));
+  append_length(bytes, frame.text.size());
+  return bytes + frame.text + '\n';  // srun holds output back until the end of a line.
+}
+
+std::optional<Frame> take_frame(std::string& bytes) {
+  if (bytes.size() < kHeaderBytes) return std::nullopt;
+  const std::size_t size = read_length(std::string_view(bytes).substr(1));
+  if (size > kMostFrameBytes) reject_stream();
+  if (bytes.size() <= kHeaderBytes + size) return std::nullopt;
+  if (bytes[kHeaderBytes + size] != '\n') reject_stream();
+  Frame frame{static_cast<Frame::Kind>(bytes.front()), bytes.substr(kHeaderBytes, size)};
+  bytes.erase(0, kHeaderBytes + size + 1);
+  return frame;
+}
+
+std::string encode(const Order& order) {
+  return pack({order.first_host, std::to_string(order.node), std::to_string(order.nodes),
+               order.ranks_per_node, std::to_string(order.port), order.run_id, order.token,
+               order.folder, pack(order.words), pack(order.environment), order.input_path,
+               order.input_identity, order.wants_terminal ? "terminal" : ""});
+}
+
+Order decode_order(std::string_view bytes) {
+  const Fields fields = unpack(bytes);
+  std::size_t taken = 0;
+  const auto next = [&] { return fields.at(taken++); };
+  return {.first_host = next(),
+          .node = number_in(next()),
+          .nodes = number_in(next()),
+          .ranks_per_node = next(),
+          .port = number_in(next()),
+          .run_id = next(),
+          .token = next(),
+          .folder = next(),
+          .words = unpack(next()),
+          .environment = unpack(next()),
+          .input_path = next(),
+          .input_identity = next(),
+          .wants_terminal = !next().empty()};
+}
+
+std::string identify_file(int fd) {
+  struct stat status {};
+  if (::fstat(fd, &status) != 0 || !S_ISREG(status.st_mode)) return "";
+  return fmt::format("{} {} {}.{}", status.st_ino, status.st_size, status.st_ctim.tv_sec,
+                     status.st_ctim.tv_nsec);
+}
+
+/// Launchers that are cut off give up after the same time, so the deputy drops no checkpoint
+/// sooner.
+Duration parting_limit(const Settings& settings) {
+  return settings.startup_timeout + 2 * settings.silence;
+}
+
+Duration AwakeClock::advance() {
+  const Time now = clock_now();
+  awake_ += std::min(now - last_.value_or(now), 2 * kBeatPeriod);
+  last_ = now;
+  return awake_;
+}
+
+}  // namespace landfall

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "launcher/hosts/host_list.hpp"
+
+namespace landfall {
+
+/// Runs a command on the host that follows, with all of the job's cores there. Each host has a step
+/// of its own, so that Slurm ends no other when one fails.
+inline constexpr const char* kSrunOnOneHost =
+    "srun --quiet --nodes=1 --ntasks=1 --ntasks-per-node=1 --overlap --whole --mpi=none "
+    "--cpu-bind=none --export=ALL --nodelist";
+
+struct Allocation {
+  HostList hosts;  ///< Their slots are the tasks that the user asked for, or else 1.
+  bool has_this_machine = false;
+};
+
+bool is_in_allocation();
+
+/// The Slurm allocation of a batch script or of salloc. A task of a job step has none, since each
+/// task would start launchers everywhere.
+std::optional<Allocation> find_allocation();
+
+}  // namespace landfall
