@@ -34,6 +34,7 @@ AttemptAgreement::AttemptAgreement(const AttemptRules& rules, const Credentials&
 }
 
 bool AttemptAgreement::is_present(int line) const {
+  if (line >= std::ssize(peers_)) return false;
   const Peer& peer = peers_[line];
   return line == self_.launcher || (peer.status && !peer.is_gone && !is_final(peer.status->phase) &&
                                     awake_ - peer.heard_at < rules_.silence);
@@ -41,6 +42,7 @@ bool AttemptAgreement::is_present(int line) const {
 
 const Status& AttemptAgreement::status_of(int line) const {
   if (line == self_.launcher) return self_;
+  if (line >= std::ssize(peers_)) return no_status();
   const std::optional<Status>& status = peers_[line].status;
   return status ? *status : no_status();
 }

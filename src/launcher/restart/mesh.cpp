@@ -238,6 +238,7 @@ void Mesh::learn_addresses(const Fields& directory, std::uint32_t sender_address
 }
 
 void Mesh::learn_live_address(int launcher, std::string_view ticket, std::uint32_t address) {
+  if (ticket == ticket_) return;
   if (find_line(launcher, [&](const Peer& each) { return each.address == address; }) >= 0) return;
   int line = find_line(launcher, [&](const Peer& each) { return each.ticket == ticket; });
   if (line < 0) {
