@@ -74,6 +74,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [data-network](data-network.md) | Launchers probe the ranks' network between attempts, and plan around dead links. | |
 | [same-run](same-run.md) | A restarted run gets its own input, output and checkpoint. | Whose checkpoint, by job-names |
 | [job-names](job-names.md) | A checkpoint belongs to a named job. | |
+| [one-command](one-command.md) | A deputy on each host starts its launcher, and the job ends with the command. | |
 | [run-ids](run-ids.md) | The operator names each run, and launchers infer nothing. | |
 | [output-at-checkpoints](output-at-checkpoints.md) | A checkpoint goes on reading libgfortran's records, and hooks flush the rest. | |
 | [rendezvous](rendezvous.md) | How launchers meet, and leave nothing behind. | |

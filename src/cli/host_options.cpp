@@ -26,8 +26,8 @@ HostList hosts_of(const Allocation& allocation, LaunchOptions& options) {
   const auto wanted = nodes ? *nodes + options.restarts.spare_nodes : count;
   if (nodes) {
     options.ranks_per_node = options.ranks_per_node.value_or("1");
-  } else if (count > 1) {
-    log_line("using all {} machines of the Slurm allocation, since --nodes is not given", count);
+  } else if (count > 1 || (!options.ranks_per_node && allocation.hosts.at(0).slots != 1)) {
+    log_line("the layout is that of the Slurm allocation, since --nodes is not given");
   }
   if (wanted > count && count > 1) {
     log_line(

@@ -108,7 +108,7 @@ class Lists(HostsTest):
     def test_come_from_an_allocation_but_not_for_its_tasks(self):
         slurm = {"SLURM_JOB_NODELIST": "n[1-2],m", "SLURM_TASKS_PER_NODE": "1(x2),2",
                  "SLURM_NTASKS": "4"}
-        self.assertIn("0:0:n1 1:1:n2 2:2:m 3 3:2:m", self.layout("", env=slurm))
+        self.assertIn("0:0:n1 1:1:n2 2:2:m 3:2:m", self.layout("", env=slurm))
         self.assertEqual(self.layout("--nodes 3", env=slurm), "0:0:n1 1:1:n2 2:2:m")
         for options, step in (("", "0"), ("--hosts localhost", "")):
             job = self.launch(options, *WHERE, env={**slurm, "SLURM_STEP_ID": step})
