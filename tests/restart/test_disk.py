@@ -79,7 +79,8 @@ class Resuming(DiskTest):
         job.await_text("on disk: 2", 6)
         self.assertEqual(job.text.count("on disk: nothing"), 6)
         self.kill_everything()
-        self.assertEqual(sorted(os.listdir(self.newest())), ["part-0", "part-1", "part-2", "record"])
+        self.assertEqual(sorted(os.listdir(self.newest())),
+                         ["part-0", "part-1", "part-2", "record"])
         for layout in ("--ranks-per-node 6", "--nodes 6 --max-restarts 1"):
             self.assert_restores(2, layout, 6)
 
@@ -104,8 +105,8 @@ class Resuming(DiskTest):
         self.assertIn("on disk: nothing\nrank 0: the disk lacks it", text)
 
     def test_a_restart_prefers_memory_and_goes_on_writing(self):
-        text = self.run_saver("--nodes 2 --max-restarts 1",
-                              "restore save=1#0 raise=9@1#0 barrier save=2 wait_for_disk unfinished")
+        text = self.run_saver("--nodes 2 --max-restarts 1", "restore save=1#0 raise=9@1#0 barrier "
+                              "save=2 wait_for_disk unfinished")
         self.assertEqual(text.count("restored 1 whole"), 2, text)
         self.assertNotIn("going back", text)
         self.assert_restores(2)
@@ -401,7 +402,8 @@ class Sleepers(FailingDiskTest):
 class RackTest(FailingDiskTest):
     def launch_all(self, count, options, steps):
         return [self.launch_node(node, f"{options} --checkpoint-dir {self.dir}", "env",
-                                 "LANDFALL_JOB=sea", SAVER, *steps.split()) for node in range(count)]
+                                 "LANDFALL_JOB=sea", SAVER, *steps.split())
+                for node in range(count)]
 
     def lose(self, launchers):
         logs = [str(each.log) for each in launchers]
