@@ -87,7 +87,15 @@ A flood that put its steps first every other time split 2 of 300 jobs on the sma
 **No bound on the rate is proved, and none is claimed to be forced.** A port that may drop everything until the deadline
 [must split some step](agreed-verdict.md#a-hidden-queue-must-split-some-step), but a fair port of 64 kbit/s is far from that.
 
-At 32 kbit/s none of 1,000 schedules split. At 16 kbit/s, which is less than the heartbeats to one contact, 199 of 500 jobs ended without a fault, and 6 split the join.
+| Ports | Of 1,000 jobs, ended without a fault | Split |
+|---|--:|--:|
+| 48 kbit/s | 0 | 0 |
+| 32 kbit/s | 3 | 0 |
+| 24 kbit/s | 97 | 3 |
+| 16 kbit/s | 397 | 10 |
+
+The heartbeats to one contact take 21 kbit/s. At the last two rates they alone build a queue of 1.3 to 6 s each way, as the job starts and the fault strikes. That is a
+[hidden queue](bugs/hidden-queue.md). In each of the eight splits that were traced, some node had no answer to any flood. Rarer heartbeats would move this limit, so it is not shown to be the lowest.
 
 **The error is still late** on these ports, since it waits for the decisions. If a member dies during a choked verdict, the others wait ten of the longest periods for it, which is up to 10 s.
 
