@@ -290,11 +290,11 @@ class Silences(SpareTest):
 class Pauses(HostsTest):
     def test_of_the_command_end_the_job_unless_its_user_or_reader_holds_it_up(self):
         run = "RUN --startup-timeout 10s"
-        blocked = self.in_shell(f"{run} sh -c 'echo ready >&2; head -c 3000000 /dev/zero' | "
+        blocked = self.in_shell(f"{run} head -c 3000000 /dev/zero | "
                                 "{ until [ -e go ]; do sleep 0.1; done; wc -c; }")
         suspended, lost = (self.in_shell(f"exec {run} {GATHER} block say=ready await_signal")
                            for _ in range(2))
-        for job in (blocked, suspended, lost):
+        for job in (suspended, lost):
             job.await_text("ready", 2)
         suspended.process.send_signal(signal.SIGTSTP)
         os.waitpid(suspended.process.pid, os.WUNTRACED)

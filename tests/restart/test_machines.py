@@ -456,7 +456,7 @@ class Sleepers(MachinesTest):
         for machine in (0, 1):
             self.boot_run(machine, 1, *steps)
         self.await_text("saved", 2)
-        paused = self.signal_all(0, signal.SIGSTOP)
+        self.signal_all(0, signal.SIGSTOP)
         old = self.launchers[0]
         self.cut(*cut_off)
         self.point_name_at(1)
@@ -465,8 +465,7 @@ class Sleepers(MachinesTest):
             self.succeeds(launcher)
         self.boot_run(1, 2, "say=anew")
         self.heal(*cut_off)
-        for pid in paused:
-            os.kill(pid, signal.SIGCONT)
+        self.signal_all(0, signal.SIGCONT)
         old.finish()
         self.assertNotRegex(old.text, "restored 1|anew")
         self.boot_run(0, 2, "say=anew", place=1)
