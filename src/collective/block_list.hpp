@@ -13,6 +13,12 @@ class BlockList {
             std::span<const std::pair<int, Extent>> blocks, bool is_from_root,
             const Blocks& receive, const Extent& receive_hull, std::uint64_t remote_bytes);
 
+  /// Says of each side whether its extents are addresses in the rank's ordinary memory.
+  void set_ordinary(bool send, bool receive) {
+    to_write_.is_ordinary = send;
+    to_open_.is_ordinary = receive;
+  }
+
   // They lack only their region.
   const BlockOrder& to_open() const { return to_open_; }
   const BlockOrder& to_write() const { return to_write_; }

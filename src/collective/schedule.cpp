@@ -49,7 +49,10 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
       (!send && reads_.hull().bytes != 0) || (!receive && writes_.hull().bytes != 0);
   driver_ = choose_driver(team, is_plan && !is_ordinary);
   count_blocks();
-  const bool lanes_write = driver_ == Driver::lanes && remote_bytes_ != 0;
+  const bool lanes_write = driver_ == Driver::lanes && incoming_.bytes != 0;
+  if (!send) lent_send_ = lend(shape_.send, source_, Use::read, outgoing_);
+  if (!receive) lent_receive_ = lend(shape_.receive, destination_, Use::write, incoming_);
+  if (lent_receive_) receive = reinterpret_cast<std::uintptr_t>(destination_);
   if (lanes_write && !receive && shape_.receive.packing.empty()) shape_.receive.pack();
   packed_send_ = Workspace(memory, shape_.send.packing.bytes());
   packed_receive_ = Workspace(memory, shape_.receive.packing.bytes());
@@ -57,7 +60,7 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
   if (packed_receive_) receive = packed_receive_.offset();
 
   const bool has_neighbours = team.neighbours().size() > 1;
-  const bool relays = has_neighbours && is_shared_ && remote_bytes_ != 0;
+  const bool relays = has_neighbours && is_shared_ && incoming_.bytes != 0;
   if (reads_.hull().bytes != 0 && (has_neighbours || driver_ == Driver::lanes))
     send_ = show(send ? shape_.send : read_by_neighbours(), send);
   if (relays || lanes_write) receive_ = show(shape_.receive, receive);
@@ -89,22 +92,21 @@ bool Schedule::overwrites_own_blocks() const {
 }
 
 void Schedule::count_blocks() {
-  std::uint64_t sent_blocks = 0;
   for (int member = 0; member < team_.size(); ++member) {
     const std::uint64_t bytes = block_from(member).size();
     receive_bytes_ += bytes;
     hears_from_all_ &= bytes != 0 || member == team_.member();
     if (!team_.is_remote(member)) continue;
-    if (!is_shared_ || proxy_of(member) == team_.member()) remote_bytes_ += bytes;
-    sent_bytes_ += block_to(member).size();
-    sent_blocks += block_to(member).empty() ? 0 : 1;
+    if (!is_shared_ || proxy_of(member) == team_.member()) incoming_.add(bytes);
+    outgoing_.add(block_to(member).size());
   }
+  const auto [sent_blocks, sent_bytes] = outgoing_;
   // A halo gains nothing from a carrier. A root does, since its neighbours would be idle.
   const bool is_sparse = 4 * sent_blocks < team_.remote().size();
   const bool has_flows = sent_blocks * team_.neighbours().size() <= kMostRankFlows;
   needs_no_carrier_ =
       team_.neighbours().size() == 1 ||
-      (!is_from_root_ && has_flows && (is_sparse || sent_bytes_ >= sent_blocks * kLargeBlockBytes));
+      (!is_from_root_ && has_flows && (is_sparse || sent_bytes >= sent_blocks * kLargeBlockBytes));
 }
 
 int Schedule::proxy_of(int source) const {
@@ -116,24 +118,39 @@ bool Schedule::crosses(int source, int target, std::uint64_t bytes) const {
          (!is_shared_ || team_.proxy(source, bytes, team_.position_of(target)) == target);
 }
 
+/// For ordinary memory: decides whether lanes take this side where it lies. Neighbours need a copy
+/// of shared blocks anyway.
+LentPages Schedule::lend(const Side& side, const std::byte* buffer, Use use,
+                         const Traffic& traffic) const {
+  if (driver_ != Driver::lanes || is_shared_ || !side.packing.empty() || traffic.bytes == 0)
+    return {};
+  const Extent& hull = (use == Use::read ? reads_ : writes_).hull();
+  return memory_.suits_lanes(hull, use, traffic) ? LentPages(side, buffer, use) : LentPages();
+}
+
 void Schedule::list_blocks() {
+  const Side& sent = lent_send_ ? shape_.send : send_.side;
+  const std::uint64_t start = lent_send_ ? reinterpret_cast<std::uintptr_t>(source_) : send_.buffer;
   std::vector<std::pair<int, Extent>> blocks;
-  blocks.reserve(send_.side.blocks.count);
+  blocks.reserve(sent.blocks.count);
   for (const int position : team_.partners()) {
     for (const int target : team_.members_at(position)) {
-      if (!send_.side.blocks.covers(target)) continue;
-      const Extent block = send_.side.of(target);
+      if (!sent.blocks.covers(target)) continue;
+      const Extent block = sent.of(target);
       if (crosses(team_.member(), target, block.bytes))
-        blocks.push_back({target, {send_.buffer + block.offset, block.bytes}});
+        blocks.push_back({target, {start + block.offset, block.bytes}});
     }
   }
   const Extent hull = receive_.side.hull();
   block_list_.emplace(team_, memory_, blocks, is_from_root_, receive_.blocks,
-                      Extent{receive_.buffer + hull.offset, hull.bytes}, remote_bytes_);
+                      Extent{receive_.buffer + hull.offset, hull.bytes}, incoming_.bytes);
+  block_list_->set_ordinary(static_cast<bool>(lent_send_), static_cast<bool>(lent_receive_));
 }
 
 Side Schedule::read_by_neighbours() const {
-  if (!needs_no_carrier_ || is_shared_ || driver_ == Driver::lanes) return shape_.send;
+  const bool is_sent_in_place =
+      driver_ == Driver::lanes ? static_cast<bool>(lent_send_) : needs_no_carrier_;
+  if (!is_sent_in_place || is_shared_) return shape_.send;
   Side side{{0, static_cast<std::uint32_t>(team_.size()), {}, 0, 0},
             std::vector<Extent>(team_.size())};
   for (const int member : team_.neighbours()) {
@@ -166,6 +183,15 @@ Schedule::Shown Schedule::show(Side side, std::optional<std::uint64_t> buffer) c
 }
 
 bool Schedule::stage(std::uint64_t& done) const {
+  lent_send_.fault_in(memory_, done);
+  if (done < lent_send_.bytes()) return false;
+  std::uint64_t copied = done - lent_send_.bytes();
+  const bool is_complete = copy_send(copied);
+  done = lent_send_.bytes() + copied;
+  return is_complete;
+}
+
+bool Schedule::copy_send(std::uint64_t& done) const {
   if (packs() && !packs_late_) return !pack(done) || done == shape_.send.packing.bytes();
   if (!send_.copy) return true;
   const Side& staged = send_.side;

@@ -2,6 +2,7 @@
 
 #include "collective/block_list.hpp"
 #include "collective/footprint.hpp"
+#include "collective/lent_pages.hpp"
 
 namespace landfall {
 
@@ -10,9 +11,9 @@ inline constexpr std::size_t kCopyBytesPerPass = 256 << 10;
 
 /// One rank's part in an exchange, checked and tied to its memory. It serves any number of steps.
 ///
-/// A rank that drives receives into any memory, and sends its own blocks from any. What lanes or
-/// neighbours must reach of ordinary memory goes through a copy. So does a side whose blocks have
-/// gaps, and blocks that are sent from where others land.
+/// A rank that drives receives into any memory, and sends its own blocks from any. So do lanes, if
+/// the memory suits them. What else they or neighbours need of ordinary memory goes through a copy.
+/// So does a side whose blocks have gaps, and blocks that are sent from where others land.
 class Schedule {
  public:
   /// Throws Error(Code::invalid_argument) that names the argument which does not fit.
@@ -21,8 +22,10 @@ class Schedule {
   Schedule(const Schedule&) = delete;
   Schedule& operator=(const Schedule&) = delete;
 
-  /// Copies a part of what a step needs copied before it enters, from `done` on, and moves that on.
-  /// True once nothing is left.
+  /// Nothing may land before these are faulted in.
+  const LentPages& lent_receive() const { return lent_receive_; }
+  /// Faults in or copies a part of the blocks to be sent, from `done` on, and moves that on. True
+  /// once nothing is left, and the step may enter.
   bool stage(std::uint64_t& done) const;
   /// Whether the blocks are packed, so that nothing may land before that is done.
   bool packs() const { return !shape_.send.packing.empty(); }
@@ -64,9 +67,9 @@ class Schedule {
   bool sends_own() const { return driver_ == Driver::lanes || needs_no_carrier_; }
   std::uint64_t receive_bytes() const { return receive_bytes_; }
   /// Of those, the bytes that come to this rank from other nodes.
-  std::uint64_t remote_bytes() const { return remote_bytes_; }
+  std::uint64_t remote_bytes() const { return incoming_.bytes; }
   /// The bytes of its blocks for other nodes.
-  std::uint64_t sent_bytes() const { return sent_bytes_; }
+  std::uint64_t sent_bytes() const { return outgoing_.bytes; }
 
   // What the neighbours read.
   const Blocks& shown_send() const { return send_.blocks; }
@@ -85,6 +88,8 @@ class Schedule {
   std::optional<std::uint64_t> locate(const Side& side, Bytes buffer, const char* argument) const;
   bool overwrites_own_blocks() const;
   void count_blocks();
+  LentPages lend(const Side& side, const std::byte* buffer, Use use, const Traffic& traffic) const;
+  bool copy_send(std::uint64_t& done) const;
   Side read_by_neighbours() const;
   void list_blocks();
   Shown show(Side side, std::optional<std::uint64_t> buffer) const;
@@ -106,8 +111,10 @@ class Schedule {
   bool hears_from_all_ = true;
   bool needs_no_carrier_ = false;
   std::uint64_t receive_bytes_ = 0;
-  std::uint64_t remote_bytes_ = 0;
-  std::uint64_t sent_bytes_ = 0;
+  Traffic incoming_;
+  Traffic outgoing_;
+  LentPages lent_send_;
+  LentPages lent_receive_;
   Blocks relay_;
   Shown send_;
   Shown receive_;

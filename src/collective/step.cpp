@@ -40,6 +40,8 @@ bool Step::advance(Time now, bool may_stage) {
   const State before = state_;
   if (is_held_ && !is_held_(now)) hasten();
   bool worked = !is_held_ && state_ == State::started && parts_.is_flushed(mark_);
+  if (lacks_pages() && may_stage) schedule_->lent_receive().fault_in(parts_.memory, faulted_in_);
+  if (lacks_pages()) return true;
   if (worked && (schedule_ == nullptr || (may_stage && schedule_->stage(staged_)))) enter(now);
   worked |= state_ >= State::entered && learn_entry();
   if (!transfer_ && !has_stopped_ && may_open())

@@ -60,9 +60,15 @@ class Step {
   bool needs_socket() const {
     return (leader_ && neighbours_.team().nodes() > 1) || is_driven_by(Driver::ranks);
   }
-  /// How many bytes it has staged, packed and copied so far.
-  std::uint64_t copied() const { return staged_ + packed_ + (transfer_ ? transfer_->copied() : 0); }
-  bool is_staging() const { return state_ == State::started && staged_ != 0; }
+  /// How many bytes it has faulted in, staged, packed and copied so far.
+  std::uint64_t copied() const {
+    return faulted_in_ + staged_ + packed_ + (transfer_ ? transfer_->copied() : 0);
+  }
+  bool is_staging() const { return state_ == State::started && faulted_in_ + staged_ != 0; }
+  /// Whether it has yet to fault in pages that lanes will write.
+  bool lacks_pages() const {
+    return schedule_ != nullptr && !has_stopped_ && faulted_in_ < schedule_->lent_receive().bytes();
+  }
   bool knows_all_entered() const { return all_entered_; }
   Time deadline() const {
     return std::min(leader_ ? leader_->deadline() : kNever,
@@ -100,6 +106,7 @@ class Step {
 
   State state_ = State::released;
   std::uint64_t mark_ = UINT64_MAX;
+  std::uint64_t faulted_in_ = 0;
   std::uint64_t staged_ = 0;
   std::uint64_t packed_ = 0;
   bool all_entered_ = false;

@@ -194,7 +194,8 @@ bool Steps::advance(Time now) {
       share_pass([&](Step& step, bool may_copy) { return step.advance(now, may_copy); });
   std::erase_if(active_, [&](Context* context) {
     const std::list<Step>& steps = context->undecided;
-    set_parked(*context, steps.size() == 1 && steps.front().state() == Step::State::released);
+    set_parked(*context, steps.size() == 1 && steps.front().state() == Step::State::released &&
+                             !steps.front().lacks_pages());
     return context->is_parked;
   });
   return worked;

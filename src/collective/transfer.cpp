@@ -52,6 +52,7 @@ bool Transfer::advance(bool all_entered, Time now) {
 
 void Transfer::show_landing() {
   has_landed_ = true;
+  schedule_.lent_receive().mark_written();
   if (schedule_.shown_relay().count == 0 && !schedule_.copies_last()) return;
   neighbours_.own().relay = schedule_.shown_relay();
   neighbours_.own().landed.store(id_.stamp());

@@ -70,7 +70,12 @@ class EngineLoop {
     logic.begin(now);
     int reads = 0;
     do {
-      for (const auto& [bytes, waited] : socket_.receive()) logic.receive(bytes, waited);
+      const std::span datagrams = socket_.receive();
+      if constexpr (requires { logic.receive_all(datagrams); }) {
+        logic.receive_all(datagrams);
+      } else {
+        for (const auto& [bytes, waited] : datagrams) logic.receive(bytes, waited);
+      }
     } while (socket_.may_have_more() && ++reads < most_reads_);
     const bool worked = logic.finish();
     socket_.send(logic.egress().pending());

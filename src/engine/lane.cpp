@@ -19,7 +19,8 @@ Lane::Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t firs
       shm_(landing_),
       udp_(node, status_.counts, uplink, {node.index, index, first_number, &landing_}),
       origin_(node, index, shm_, udp_),
-      orders_(node, index, udp_) {}
+      ordinary_(node),
+      orders_(node, index, udp_, ordinary_) {}
 
 void Lane::halt() {
   halted_ = true;

@@ -20,6 +20,14 @@ class Lane {
 
   void begin(Time now);
   void receive(Bytes bytes, Duration waited = {});
+  /// The same for several that last until it returns, which is faster.
+  void receive_all(const auto& datagrams) {
+    for (const auto& [bytes, waited] : datagrams) {
+      ordinary_.borrow(bytes);
+      receive(bytes, waited);
+    }
+    ordinary_.flush();
+  }
   /// True if the pass found work, so that another should follow at once.
   bool finish();
 
@@ -42,6 +50,7 @@ class Lane {
   ShmTransport shm_;
   UdpEndpoint udp_;
   Origin origin_;
+  OrdinaryBlocks ordinary_;
   OrderReader orders_;
   Time now_;
   Time next_showing_;

@@ -30,7 +30,7 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
     const std::size_t local = std::strtoul(parcel.text.c_str(), nullptr, 10);
     ProcessMemory ordinary;
     if (parcel.text.ends_with(kWithProcessMemory) && !parcel.fds.empty()) {
-      ordinary = ProcessMemory(std::move(parcel.fds.back()));
+      ordinary = ProcessMemory(std::move(parcel.fds.back()), peer_pid(connection));
       parcel.fds.pop_back();
     }
     if (parcel.fds.size() == 1) parcel.fds.push_back(peer_pidfd(connection));

@@ -4,11 +4,11 @@
 
 namespace landfall {
 
-OrderReader::ReceiveArea::ReceiveArea(OrderReader& reader, const LocalRank& rank,
-                                      const BlockOrder& order)
-    : reader_(reader), rank_(rank), order_(order) {
+OrderReader::ReceiveArea::ReceiveArea(OrderReader& reader, int local, const BlockOrder& order)
+    : reader_(reader), local_(local), order_(order) {
   if (order.bytes == 0) return;
-  hull_ = rank.at(order.hull).data();
+  const LocalRank& rank = reader.node_.ranks[local];
+  if (!order.is_ordinary) hull_ = rank.at(order.hull).data();
   landed_ = reinterpret_cast<std::atomic<std::uint64_t>*>(
       rank.at({order.landed, sizeof *landed_}).data());
   if (order.blocks.table == 0) return;
@@ -18,14 +18,16 @@ OrderReader::ReceiveArea::ReceiveArea(OrderReader& reader, const LocalRank& rank
 
 bool OrderReader::ReceiveArea::write(std::uint32_t source, std::uint64_t offset, Bytes bytes) {
   const Blocks& blocks = order_.blocks;
-  if (hull_ == nullptr || !blocks.covers(source)) return false;
+  if (order_.bytes == 0 || !blocks.covers(source)) return false;
   const Extent block = uneven_ == nullptr ? blocks.evenly(source) : uneven_[source - blocks.first];
   if (!fits(offset, bytes.size(), block.bytes)) return false;
-  std::byte* address = hull_ + (block.offset - order_.hull.offset) + offset;
-  if (order_.is_bulk) {
-    stream_copy(address, bytes);
+  const std::uint64_t place = block.offset - order_.hull.offset + offset;
+  if (order_.is_ordinary) {
+    reader_.ordinary_.write(local_, block.offset + offset, bytes);
+  } else if (order_.is_bulk) {
+    stream_copy(hull_ + place, bytes);
   } else {
-    std::memcpy(address, bytes.data(), bytes.size());
+    std::memcpy(hull_ + place, bytes.data(), bytes.size());
   }
   if (std::exchange(unreported_, unreported_ + bytes.size()) == 0) reader_.written_.push_back(this);
   return true;
@@ -33,7 +35,8 @@ bool OrderReader::ReceiveArea::write(std::uint32_t source, std::uint64_t offset,
 
 void OrderReader::ReceiveArea::report() {
   const std::uint64_t bytes = std::exchange(unreported_, 0);
-  if (landed_->fetch_add(bytes) + bytes >= order_.bytes) reader_.wake(rank_);
+  if (reader_.ordinary_.has_failed(local_)) return;
+  if (landed_->fetch_add(bytes) + bytes >= order_.bytes) reader_.wake(reader_.node_.ranks[local_]);
 }
 
 void OrderReader::report_landings() {
@@ -60,9 +63,8 @@ bool OrderReader::carry_out_orders() {
 
 void OrderReader::carry_out(int local, const BlockOrder& order) {
   using Kind = BlockOrder::Kind;
-  const LocalRank& rank = node_.ranks[local];
   if (order.kind == Kind::open) {
-    ReceiveArea& area = areas_[local].try_emplace(order.region, *this, rank, order).first->second;
+    ReceiveArea& area = areas_[local].try_emplace(order.region, *this, local, order).first->second;
     transport_.open(order.region, local, order.targets, area);
   } else if (order.kind != Kind::write) {
     report_landings();
@@ -70,19 +72,25 @@ void OrderReader::carry_out(int local, const BlockOrder& order) {
                      order.kind == Kind::commit ? Closing::commit : Closing::cancel);
     areas_[local].erase(order.region);
   } else if ((order.lanes >> lane_ & 1) != 0) {
-    write_blocks(rank, order);
+    write_blocks(local, order);
   }
 }
 
-void OrderReader::write_blocks(const LocalRank& rank, const BlockOrder& order) {
-  const Bytes hull = rank.at(order.hull);
+void OrderReader::write_blocks(int local, const BlockOrder& order) {
+  const LocalRank& rank = node_.ranks[local];
+  BlockReader* reader = order.is_ordinary ? &ordinary_.reader_of(local) : nullptr;
+  const Bytes hull =
+      order.is_ordinary
+          ? Bytes(reinterpret_cast<const std::byte*>(order.hull.offset), order.hull.bytes)
+          : rank.at(order.hull);
   const std::span list(reinterpret_cast<const ListedBlock*>(rank.at(order.list).data()),
                        order.list.bytes / sizeof(ListedBlock));
   for (const ListedBlock& block : list) {
     if (block.lane != lane_) continue;
-    transport_.write(order.region,
-                     {block.node, block.target, order.source,
-                      hull.subspan(block.extent.offset - order.hull.offset, block.extent.bytes)});
+    transport_.write(
+        order.region,
+        {block.node, block.target, order.source,
+         hull.subspan(block.extent.offset - order.hull.offset, block.extent.bytes), reader});
   }
 }
 

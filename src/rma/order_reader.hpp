@@ -2,8 +2,7 @@
 
 #include <unordered_map>
 
-#include "shm/node.hpp"
-#include "transport/transport.hpp"
+#include "rma/ordinary_blocks.hpp"
 
 namespace landfall {
 
@@ -11,8 +10,12 @@ namespace landfall {
 /// hands the transport its share of their blocks, and tells each rank when its own have landed.
 class OrderReader {
  public:
-  OrderReader(const Node& node, int lane, Transport& transport)
-      : node_(node), lane_(lane), transport_(transport), areas_(node.ranks.size()) {}
+  OrderReader(const Node& node, int lane, Transport& transport, OrdinaryBlocks& ordinary)
+      : node_(node),
+        lane_(lane),
+        transport_(transport),
+        ordinary_(ordinary),
+        areas_(node.ranks.size()) {}
 
   /// True if there were any. Nothing that is yet to be sent may point to a rank's blocks.
   bool carry_out_orders();
@@ -21,28 +24,29 @@ class OrderReader {
  private:
   class ReceiveArea final : public Region {
    public:
-    ReceiveArea(OrderReader& reader, const LocalRank& rank, const BlockOrder& order);
+    ReceiveArea(OrderReader& reader, int local, const BlockOrder& order);
 
     bool write(std::uint32_t source, std::uint64_t offset, Bytes bytes) override;
     void report();
 
    private:
     OrderReader& reader_;
-    const LocalRank& rank_;
+    int local_;
     BlockOrder order_;
-    std::byte* hull_ = nullptr;
+    std::byte* hull_ = nullptr;  ///< Null in ordinary memory.
     const Extent* uneven_ = nullptr;
     std::atomic<std::uint64_t>* landed_ = nullptr;
     std::uint64_t unreported_ = 0;
   };
 
   void carry_out(int local, const BlockOrder& order);
-  void write_blocks(const LocalRank& rank, const BlockOrder& order);
+  void write_blocks(int local, const BlockOrder& order);
   void wake(const LocalRank& rank) const;
 
   const Node& node_;
   int lane_;
   Transport& transport_;
+  OrdinaryBlocks& ordinary_;
   std::vector<std::unordered_map<RegionId, ReceiveArea>> areas_;  ///< By local rank.
   std::vector<ReceiveArea*> written_;
 };

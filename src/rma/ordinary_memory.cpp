@@ -17,21 +17,37 @@ void blame(const Node& node, int local, const char* deed, const ProcessMemory::F
   node.waker.wake_thread(kControl);
 }
 
-}  // namespace
-
-bool read_ordinary(const Node& node, int local, std::uint64_t address, std::span<std::byte> into) {
-  const auto fault = node.ranks[local].ordinary_memory->read(address, into);
+bool read_with(const Node& node, int local, const auto&... arguments) {
+  const auto fault = node.ranks[local].ordinary_memory->read(arguments...);
   if (fault) blame(node, local, "read", *fault);
   return !fault;
 }
 
-bool write_ordinary(const Node& node, int local, std::uint64_t address, Bytes bytes) {
+bool write_with(const Node& node, int local, const auto&... arguments) {
   const LocalRank& rank = node.ranks[local];
   ++rank.queues->writing_lanes;
-  const auto fault = rank.ordinary_memory->write(address, bytes);
+  const auto fault = rank.ordinary_memory->write(arguments...);
   --rank.queues->writing_lanes;
   if (fault) blame(node, local, "write to", *fault);
   return !fault;
+}
+
+}  // namespace
+
+bool read_ordinary(const Node& node, int local, std::uint64_t address, std::span<std::byte> into) {
+  return read_with(node, local, address, into);
+}
+
+bool write_ordinary(const Node& node, int local, std::uint64_t address, Bytes bytes) {
+  return write_with(node, local, address, bytes);
+}
+
+bool read_ordinary(const Node& node, int local, ProcessMemory::Stretches stretches) {
+  return read_with(node, local, stretches, node.ranks[local].queues->gate);
+}
+
+bool write_ordinary(const Node& node, int local, ProcessMemory::Stretches stretches) {
+  return write_with(node, local, stretches, node.ranks[local].queues->gate);
 }
 
 }  // namespace landfall

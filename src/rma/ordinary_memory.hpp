@@ -13,4 +13,8 @@ namespace landfall {
                                  std::span<std::byte> into);
 [[nodiscard]] bool write_ordinary(const Node& node, int local, std::uint64_t address, Bytes bytes);
 
+// For blocks, which are larger.
+[[nodiscard]] bool read_ordinary(const Node& node, int local, ProcessMemory::Stretches stretches);
+[[nodiscard]] bool write_ordinary(const Node& node, int local, ProcessMemory::Stretches stretches);
+
 }  // namespace landfall

@@ -8,6 +8,7 @@
 
 #include "base/scope_exit.hpp"
 #include "runtime/heap_size.hpp"
+#include "runtime/ordinary_pages.hpp"
 #include "settings/memory.hpp"
 
 namespace landfall {
@@ -114,6 +115,12 @@ bool Memory::may_be_reached(Bytes range) const {
   return (exposed_ != nullptr && exposed_->overlaps(extent_of(range))) ||
          may_be_second_address(range);
 }
+
+bool Memory::suits_lanes(const Extent& addresses, Use use, const Traffic& traffic) const {
+  return gate_ && is_worth_lending(traffic) && is_plain_memory(addresses, use);
+}
+
+void Memory::fault_in(const Extent& addresses, Use use) const { fault_in_pages(addresses, use); }
 
 std::byte* Memory::at(const Extent& extent) const {
   if (extent.offset < private_area_.offset) return heap_start() + extent.offset;

@@ -9,6 +9,7 @@
 #include "runtime/arena.hpp"
 #include "runtime/backing.hpp"
 #include "shm/exposed_memory.hpp"
+#include "shm/gate.hpp"
 #include "shm/lazy_mapping.hpp"
 #include "shm/node_memory.hpp"
 
@@ -46,6 +47,10 @@ class Memory final : public NodeMemory {
   /// Makes the calling child count as one. It needs a free descriptor for a moment.
   void mark_as_shared() const;
   std::byte* at(const Extent& extent) const override;
+  /// For a rank whose engine has its ProcessMemory.
+  const Gate::Key& open_gate() { return gate_.emplace().key(); }
+  bool suits_lanes(const Extent& addresses, Use use, const Traffic& traffic) const override;
+  void fault_in(const Extent& addresses, Use use) const override;
   /// Empty for ordinary memory.
   std::optional<std::uint64_t> offset_of(const void* address) const;
 
@@ -109,6 +114,7 @@ class Memory final : public NodeMemory {
   Mapping heap_mapping_;
   LazyMapping private_mapping_;
   std::deque<Neighbour> neighbours_;
+  std::optional<Gate> gate_;
   std::function<void(const Error&)> give_up_;
   LongWork::Check check_;
 

@@ -71,6 +71,7 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
   if (auto* attendant = dynamic_cast<Attendant*>(bootstrap_.get()))
     attendant->watch_halt(status().halt);
   memory().on_failure_to_view([this](const Error& error) { driver_.raise_alarm(error.what()); });
+  if (memory().process_memory_error() == 0) queues_.gate = memory().open_gate();
   memory().check_with([this] { check_not_failed(); });
 }
 

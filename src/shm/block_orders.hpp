@@ -18,6 +18,7 @@ struct alignas(kCacheLine) BlockOrder {
   enum class Kind : std::uint8_t { open, write, commit, cancel };
 
   Kind kind = Kind::open;
+  bool is_ordinary = false;  ///< The hull and the blocks are addresses in the rank's process.
   std::uint64_t region = 0;
   Extent hull;  ///< Of the blocks that land, or of those that are listed.
 

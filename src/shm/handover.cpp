@@ -62,6 +62,8 @@ Fd connect_locally(std::uint64_t name) {
   return connection;
 }
 
+pid_t peer_pid(const Fd& socket) { return peer_of(socket).value_or(ucred{}).pid; }
+
 bool peer_is_same_user(const Fd& socket) {
   const auto peer = peer_of(socket);
   return peer && peer->uid == geteuid();

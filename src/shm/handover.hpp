@@ -36,6 +36,8 @@ sockaddr_un local_address(std::uint64_t name);
 Fd listen_locally(std::uint64_t name);
 Fd connect_locally(std::uint64_t name);
 bool peer_is_same_user(const Fd& socket);
+/// 0 if it is outside our PID namespace.
+pid_t peer_pid(const Fd& socket);
 
 /// Returns 0 or an errno. Linux refuses with ETOOMANYREFS while the user's processes together have
 /// more descriptors in flight than this one may open, so it keeps trying until the deadline.

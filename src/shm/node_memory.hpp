@@ -6,6 +6,20 @@
 
 namespace landfall {
 
+/// What a step does with a buffer.
+enum class Use : std::uint8_t { read, write };
+
+/// One side's blocks that cross the network.
+struct Traffic {
+  std::uint64_t blocks = 0;
+  std::uint64_t bytes = 0;
+
+  void add(std::uint64_t block_bytes) {
+    blocks += block_bytes != 0 ? 1 : 0;
+    bytes += block_bytes;
+  }
+};
+
 /// The memory that the ranks of a node can read of each other, as one of them sees it. Offsets
 /// count from the start of a rank's memory: its symmetric heap, then its private area.
 class NodeMemory {
@@ -25,6 +39,14 @@ class NodeMemory {
   virtual bool may_be_second_address(Bytes /*range*/) const { return false; }
   /// Whether other ranks' one-sided calls may reach any of what seems ordinary memory.
   virtual bool may_be_reached(Bytes range) const { return may_be_second_address(range); }
+  /// Whether lanes should move `traffic` in the ordinary memory at these `addresses` themselves,
+  /// once they are faulted in. Otherwise it goes through a copy.
+  virtual bool suits_lanes(const Extent& /*addresses*/, Use /*use*/,
+                           const Traffic& /*traffic*/) const {
+    return false;
+  }
+  /// Takes the page faults there in the calling thread, and changes no byte.
+  virtual void fault_in(const Extent& /*addresses*/, Use /*use*/) const {}
 
   /// Part of a local rank's memory, or nothing if it has no such part. It stays readable.
   virtual Bytes view(int local, const Extent& extent) const = 0;

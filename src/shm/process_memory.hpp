@@ -4,6 +4,7 @@
 
 #include "base/bytes.hpp"
 #include "base/fd.hpp"
+#include "shm/gate.hpp"
 
 namespace landfall {
 
@@ -24,21 +25,38 @@ class ProcessMemory {
     bool is_gone() const { return error == ESRCH; }
   };
 
+  /// Bytes of the process, and their place in ours.
+  struct Stretch {
+    std::uint64_t address;
+    std::span<std::byte> local;
+  };
+  using Stretches = std::span<const Stretch>;
+
   /// The descriptor for the caller's own memory. Empty, with errno set, if Linux refuses it, as it
   /// does in a process that is not dumpable.
   static Fd open_own();
 
   /// Every copy fails.
   ProcessMemory() = default;
-  explicit ProcessMemory(Fd file) : file_(std::move(file)) {}
+  /// `pid` names the process in our PID namespace, or is 0.
+  explicit ProcessMemory(Fd file, pid_t pid = 0) : file_(std::move(file)), pid_(pid) {}
 
   explicit operator bool() const { return static_cast<bool>(file_); }
 
   [[nodiscard]] std::optional<Fault> read(std::uint64_t address, std::span<std::byte> into) const;
   [[nodiscard]] std::optional<Fault> write(std::uint64_t address, Bytes bytes) const;
 
+  // These are faster for large copies. They take many stretches in one call by the pid, which only
+  // the process's Gate makes safe. Where Linux refuses that, as under Yama, they use the
+  // descriptor.
+  [[nodiscard]] std::optional<Fault> read(Stretches stretches, const Gate::Key& gate) const;
+  [[nodiscard]] std::optional<Fault> write(Stretches stretches, const Gate::Key& gate) const;
+
  private:
+  std::optional<Fault> copy(Stretches stretches, const Gate::Key& gate, bool writes) const;
+
   Fd file_;
+  mutable pid_t pid_ = 0;  ///< Shared by all threads. 0 once a call by it has been refused.
 };
 
 }  // namespace landfall

@@ -6,6 +6,7 @@
 #include "shm/completion_queue.hpp"
 #include "shm/counts.hpp"
 #include "shm/exposed_memory.hpp"
+#include "shm/gate.hpp"
 #include "shm/job_map.hpp"
 #include "shm/ring.hpp"
 
@@ -74,6 +75,7 @@ struct RankQueues {
   alignas(kCacheLine) std::atomic<std::uint32_t> writing_lanes;
   std::atomic<bool> has_memory_fault;
   ExposedMemory exposed;
+  alignas(kCacheLine) Gate::Key gate;  ///< Set before the first order.
   BlockOrderRing block_orders;
   Ring<std::uint16_t, kWorkRequests> commands;
   CompletionQueue<kWorkRequests> completions;

@@ -77,12 +77,26 @@ class Region {
   virtual bool write(std::uint32_t source, std::uint64_t offset, Bytes bytes) = 0;
 };
 
+/// Memory that blocks are sent from, but that only a call can read, such as another process's.
+class BlockReader {
+ public:
+  BlockReader() = default;
+  BlockReader(const BlockReader&) = delete;
+  BlockReader& operator=(const BlockReader&) = delete;
+  virtual ~BlockReader() = default;
+
+  /// Copies `parts` of its blocks, one after another, to `into`. If it returns false, it has seen
+  /// to the job's end, and nothing of `into` may be sent.
+  virtual bool read(std::span<const Bytes> parts, std::byte* into) = 0;
+};
+
 /// A put to a region.
 struct Block {
   std::uint16_t peer = 0;
-  std::uint16_t target = 0;  ///< Among the ranks that the peer serves.
-  std::uint32_t source = 0;  ///< What the Region knows the block by.
-  Bytes bytes;               ///< Not empty. It is read until the step's first close().
+  std::uint16_t target = 0;       ///< Among the ranks that the peer serves.
+  std::uint32_t source = 0;       ///< What the Region knows the block by.
+  Bytes bytes;                    ///< Not empty. It is read until the step's first close().
+  BlockReader* reader = nullptr;  ///< If there is one, only it may read `bytes`.
 };
 
 /// How a step has ended. A commit shows that all its blocks have landed, everywhere.

@@ -185,3 +185,13 @@ plant(cancel_returns_like_a_commit CAUGHT_AS "P[12]" SUITES stalled_lanes EDITS
 
 plant(small_grant_is_not_told CAUGHT_AS "nothing moved" SUITES prompt EDITS
       transport/udp/connection.cpp "std::max(gain, kTrainCost)" "gain")
+
+# Ordinary memory.
+
+plant(eager_data_is_freed_before_it_lands CAUGHT_AS "P[15]" SUITES lent_pages EDITS
+      rma/ordinary_blocks.cpp "!overlap(extent_of(bytes), extent_of(borrowed_))" "false")
+# AddressSanitizer stops at the read, before a judge can see the result.
+set_property(TEST planted.eager_data_is_freed_before_it_lands APPEND PROPERTY LABELS no-sanitizer)
+
+plant(neighbours_get_no_copy CAUGHT_AS "P[15]" SUITES lent_pages EDITS
+      collective/schedule.cpp "copy_send(copied)" "lent_send_ || copy_send(copied)")

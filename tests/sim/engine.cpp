@@ -100,8 +100,13 @@ class Driven final : public EngineThread {
       const std::optional<Packet> packet = socket_.read(stage_.now());
       if (!packet) break;
       busy_for_ += 300ns + Duration(packet->size() / 8);
-      logic_->receive(*packet, stage_.now() - socket_.arrived());
-      if (kIsLane) engine_.on_landing();
+      const Duration waited = stage_.now() - socket_.arrived();
+      if constexpr (kIsLane) {
+        logic_->receive_all(std::array{std::pair(Bytes(*packet), waited)});
+        engine_.on_landing();
+      } else {
+        logic_->receive(*packet, waited);
+      }
     }
     return count != 0;
   }

@@ -37,12 +37,20 @@ class Memory final : public NodeMemory {
     return offset_of(range.data());
   }
 
+  bool suits_lanes(const Extent& /*addresses*/, Use use,
+                   const Traffic& /*traffic*/) const override {
+    return use == Use::read ? lends_send : lends_receive;
+  }
+
   Bytes view(int local, const Extent& extent) const override {
     const std::uintptr_t address = reinterpret_cast<std::uintptr_t>(bases_[local]) + extent.offset;
     return {reinterpret_cast<const std::byte*>(address), extent.bytes};
   }
 
   Kind kind = Kind::symmetric;
+  // Whether lanes take each side of ordinary memory where it lies.
+  bool lends_send = false;
+  bool lends_receive = false;
 
  private:
   std::uint64_t offset_of(const void* address) const {

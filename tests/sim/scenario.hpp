@@ -137,6 +137,9 @@ struct Scenario {
   int plan_starter = -1;      ///< A rank that starts the `dropped_plan` instead.
   bool leaves_early = false;  ///< One rank leaves while the others make a call of the world.
 
+  /// Most buffers are in ordinary memory, and lanes take most of those where they lie.
+  bool lends_pages = false;
+
   Weather weather;
   NetworkProfile profile;  ///< The transport's own impairments, on top of the weather.
   std::vector<Fault> faults;

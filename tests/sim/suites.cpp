@@ -738,6 +738,16 @@ void run_black_hole(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+/// The schedules of four other suites, with lanes that read and write ordinary memory.
+void run_lent_pages(std::uint64_t seed, Dice& dice, const Player& play) {
+  const auto run = std::array{run_stalled_lanes, run_faults, run_entangled_faults, run_black_hole};
+  run[seed % run.size()](seed, dice, [&](Scenario scenario) {
+    scenario.forced_driver = Driver::lanes;
+    scenario.lends_pages = true;
+    return play(scenario);
+  });
+}
+
 /// Replays one job with one kind of fault at each moment of one node in turn, from its first vote
 /// to its last datagram. With six nodes at radix 2, the victims have different places in a vote.
 void run_moments(std::uint64_t seed, Dice& dice, const Player& play) {
@@ -998,6 +1008,7 @@ std::span<const Suite> suites() {
       {"suspension", 2000, run_suspension},
       {"prompt", 2000, run_prompt},
       {"stalled_lanes", 10'000, run_stalled_lanes},
+      {"lent_pages", 20'000, run_lent_pages},
       {"busy", 1000, run_busy},
       {"weather", 30'000, run_weather},
   });

@@ -32,6 +32,29 @@ class Orders : public testing::Test {
   const std::uint32_t rings_ = fake_.ranks[0].queues->caller_bell.doze();
 };
 
+TEST_F(Orders, ABlockThatCannotBeWrittenDoesNotCountAsLanded) {
+  const ProcessMemory memory(ProcessMemory::open_own());
+  fake_.node.ranks[0].ordinary_memory = &memory;
+  auto& landed = *reinterpret_cast<std::uint64_t*>(fake_.ranks[0].memory.data());
+  long word = 0;
+  // The block from member 1 lies at address 0.
+  const std::uint64_t address = extent_of(bytes_of(word)).offset;
+  BlockOrder order;
+  order.is_ordinary = true;
+  order.region = 9;
+  order.blocks = {.count = 2, .even = {address, sizeof word}, .stride = -address};
+  order.bytes = 2 * sizeof word;
+  order.targets = 1;
+  writer_.post(order);
+  for (const std::uint32_t source : {0, 1}) {
+    const Header header{.kind = Kind::put, .number = source, .address = {9, 0, source}};
+    fake_.pass(lanes_[0], {fake_.sealed(1, 0, header, bytes_of(7L))});
+    EXPECT_EQ(word, 7);
+    EXPECT_EQ(landed, sizeof word);
+  }
+  EXPECT_EQ(fake_.ranks[0].queues->state.load(), RankState::aborted);
+}
+
 TEST_F(Orders, ACancelWaitsForEveryLane) {
   post(OrderKind::open);
   const OrderWriter::Serial cancel = post(OrderKind::cancel);

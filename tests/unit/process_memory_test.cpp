@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <numeric>
 #include <vector>
 
 #include "base/extent.hpp"
@@ -58,6 +60,95 @@ TEST(ProcessMemory, AProcessThatHasEndedIsGone) {
 TEST(ProcessMemory, WithoutADescriptorEveryCopyFails) {
   const long word = 1;
   EXPECT_TRUE(ProcessMemory().write(extent_of(bytes_of(word)).offset, bytes_of(word)));
+}
+
+/// A forked child with a gate of its own, and a copy of `words`.
+class GatedChild {
+ public:
+  GatedChild() {
+    std::array<int, 2> ends{};
+    checked(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), "socketpair");
+    const Fd ours(ends[0]), theirs(ends[1]);
+    pid_ = fork();
+    if (pid_ == 0) {
+      const Gate gate;
+      std::ignore = ::write(theirs.get(), &gate.key(), sizeof key_);
+      for (;;) pause();
+    }
+    checked(::read(ours.get(), &key_, sizeof key_), "read the key");
+  }
+  GatedChild(const GatedChild&) = delete;
+  GatedChild& operator=(const GatedChild&) = delete;
+  ~GatedChild() { kill(pid_, SIGKILL), waitpid(pid_, nullptr, 0); }
+
+  pid_t pid() const { return pid_; }
+  const Gate::Key& key() const { return key_; }
+  Fd descriptor() const {
+    return Fd(open(("/proc/" + std::to_string(pid_) + "/mem").c_str(), O_RDWR));
+  }
+
+ private:
+  pid_t pid_;
+  Gate::Key key_{};
+};
+
+std::array<long, 1000> words;
+
+/// Every other word, which is more than one call takes.
+std::vector<ProcessMemory::Stretch> every_other_word(std::vector<long>& local) {
+  std::vector<ProcessMemory::Stretch> all;
+  all.reserve(local.size());
+  for (std::size_t i = 0; i < local.size(); ++i) {
+    all.push_back({extent_of(bytes_of(words.at(2 * i))).offset,
+                   std::as_writable_bytes(std::span(&local[i], 1))});
+  }
+  return all;
+}
+
+std::vector<long> every_other_word_of(const GatedChild& child) {
+  std::vector<long> found(words.size() / 2, -1);
+  EXPECT_FALSE(ProcessMemory(child.descriptor()).read(every_other_word(found), {}));
+  return found;
+}
+
+TEST(ProcessMemory, AGateNeedsNoDescriptor) {
+  const GatedChild child;
+  if (child.key().address == 0) GTEST_SKIP() << "there is no room for a gate";
+  const ProcessMemory memory(Fd(), child.pid());
+  std::vector<long> source(words.size() / 2), back(source.size());
+  std::iota(source.begin(), source.end(), 1);
+  EXPECT_FALSE(memory.write(every_other_word(source), child.key()));
+  EXPECT_FALSE(memory.read(every_other_word(back), child.key()));
+  EXPECT_EQ(back, source);
+  EXPECT_EQ(every_other_word_of(child), source);
+
+  const std::array stretches = {every_other_word(back)[0],
+                                ProcessMemory::Stretch{16, every_other_word(back)[1].local}};
+  for (const auto& fault :
+       {memory.write(stretches, child.key()), memory.read(stretches, child.key())})
+    EXPECT_EQ(fault.value_or(ProcessMemory::Fault{}).address, 16U);
+}
+
+TEST(ProcessMemory, APidThatHasPassedToAnotherProcessIsNotReached) {
+  std::optional<GatedChild> first(std::in_place);
+  const GatedChild heir;
+  const Gate::Key key = first->key();
+  const ProcessMemory writer(first->descriptor(), heir.pid());
+  const ProcessMemory reader(first->descriptor(), heir.pid());
+  first.reset();
+  std::vector<long> source(words.size() / 2, 7);
+  for (const auto& fault :
+       {writer.write(every_other_word(source), key), reader.read(every_other_word(source), key)})
+    EXPECT_TRUE(fault.value_or(ProcessMemory::Fault{}).is_gone());
+  EXPECT_EQ(every_other_word_of(heir), std::vector<long>(source.size()));
+}
+
+TEST(ProcessMemory, AForkedChildLacksItsParentsGate) {
+  const Gate gate;
+  const GatedChild child;
+  std::vector<long> source(words.size() / 2, 7);
+  EXPECT_TRUE(ProcessMemory(Fd(), child.pid()).write(every_other_word(source), gate.key()));
+  EXPECT_EQ(every_other_word_of(child), std::vector<long>(source.size()));
 }
 
 }  // namespace

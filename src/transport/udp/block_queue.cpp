@@ -38,10 +38,10 @@ Piece BlockQueue::front(std::size_t max_payload) const {
   const std::uint64_t size = std::min(left, piece_size(block.bytes.size(), max_payload));
   const int flags = (size == left ? kEndsPut : 0) | (ready_.empty() ? kEager : 0) |
                     (all_open_here ? kAllOpen : 0);
-  return {Kind::put,
-          static_cast<std::uint8_t>(flags),
-          {id_, offset, block.source, block.target},
-          block.bytes.subspan(offset, size)};
+  return {.flags = static_cast<std::uint8_t>(flags),
+          .address = {id_, offset, block.source, block.target},
+          .data = block.bytes.subspan(offset, size),
+          .reader = block.reader};
 }
 
 void BlockQueue::advance(const Piece& front) {

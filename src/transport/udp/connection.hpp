@@ -162,9 +162,10 @@ class Connection {
   std::uint64_t queued(std::uint64_t most);
   void announce();
   void launch_all(std::vector<Piece>& pieces);
-  void launch(Piece piece);
+  void launch(Piece piece) { launch(std::span(&piece, 1)); }
+  void launch(std::span<Piece> pieces);
   Header header_of(std::uint64_t number, const Piece& piece, std::uint8_t more_flags = 0);
-  Bytes payload_of(const Piece& piece);
+  std::optional<Bytes> payload_of(std::span<const Piece> pieces);
   Feedback report();
 
   void count_in_flight(std::int64_t bytes);

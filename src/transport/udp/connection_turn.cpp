@@ -114,8 +114,10 @@ std::size_t Connection::resend() {
       socket_.counts.resent.add();
       for (CongestionWindow* window : windows()) window->on_loss(cost_of(piece));
     }
+    const std::optional<Bytes> payload = payload_of(std::span(&piece, 1));
+    if (!payload) return piece.payload().size();
     const std::size_t to =
-        socket_.egress.resend(peer(), header_of(number, piece, kAckNow), payload_of(piece), from);
+        socket_.egress.resend(peer(), header_of(number, piece, kAckNow), *payload, from);
     sent += sizeof(Header) + to - std::min(from, to);
     return to;
   });
@@ -361,21 +363,35 @@ void Connection::announce() {
   announced_ = std::max(announced_, spent_ + queued(ahead));
 }
 
+/// A call of a reader is costly, so all its pieces in a row share one.
 void Connection::launch_all(std::vector<Piece>& pieces) {
-  for (Piece& piece : pieces) launch(std::move(piece));
+  for (std::span rest(pieces); !rest.empty();) {
+    std::size_t count = 1;
+    BlockReader* reader = rest[0].reader;
+    while (reader != nullptr && count < rest.size() && rest[count].reader == reader) ++count;
+    launch(rest.first(count));
+    rest = rest.subspan(count);
+  }
   pieces.clear();
 }
 
-void Connection::launch(Piece piece) {
-  sent_demand_ = announced_;
-  largest_piece_ = std::max(largest_piece_, piece.payload().size());
-  if (is_one_sided(piece.kind, piece.address)) {
-    ++prompt_pieces_;
-    socket_.one_sided_out += cost_of(piece);
+/// What could not be read is left unsent, like a datagram that was lost.
+void Connection::launch(std::span<Piece> pieces) {
+  std::optional<Bytes> payloads = payload_of(pieces);
+  for (Piece& piece : pieces) {
+    const std::size_t size = piece.payload().size();
+    sent_demand_ = announced_;
+    largest_piece_ = std::max(largest_piece_, size);
+    if (is_one_sided(piece.kind, piece.address)) {
+      ++prompt_pieces_;
+      socket_.one_sided_out += cost_of(piece);
+    }
+    outbox_.add(std::move(piece), socket_.now, [&](std::uint64_t number, const Piece& added) {
+      if (!payloads) return;
+      socket_.egress.send(peer(), header_of(number, added), payloads->first(size));
+      payloads = payloads->subspan(size);
+    });
   }
-  outbox_.add(std::move(piece), socket_.now, [&](std::uint64_t number, const Piece& added) {
-    socket_.egress.send(peer(), header_of(number, added), payload_of(added));
-  });
 }
 
 Header Connection::header_of(std::uint64_t number, const Piece& piece, std::uint8_t more_flags) {
@@ -386,10 +402,13 @@ Header Connection::header_of(std::uint64_t number, const Piece& piece, std::uint
           .feedback = report()};
 }
 
-/// A get reads memory that others may be changing, and the checksum must match what is sent.
-Bytes Connection::payload_of(const Piece& piece) {
-  const bool is_in_place = piece.kind == Kind::put && !piece.data.empty();
-  return is_in_place ? piece.data : socket_.egress.keep(piece.payload());
+/// Of one piece, or of several with one reader. It lasts until the datagrams have left.
+std::optional<Bytes> Connection::payload_of(std::span<const Piece> pieces) {
+  const Piece& first = pieces.front();
+  if (first.reader != nullptr) return socket_.egress.fetch(pieces);
+  // A get reads memory that others may be changing, and the checksum must match what is sent.
+  const bool is_in_place = first.kind == Kind::put && !first.data.empty();
+  return is_in_place ? first.data : socket_.egress.keep(first.payload());
 }
 
 }  // namespace landfall

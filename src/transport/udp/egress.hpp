@@ -4,6 +4,7 @@
 
 #include "shm/node.hpp"
 #include "transport/emulation/emulated_link.hpp"
+#include "transport/udp/fetched_payloads.hpp"
 #include "transport/udp/pacer.hpp"
 #include "transport/udp/probe_budget.hpp"
 
@@ -25,6 +26,8 @@ class Egress {
   std::size_t resend(int peer, const Header& header, Bytes payload, std::size_t from);
   /// A copy that lasts until clear().
   Bytes keep(Bytes bytes) { return link_.keep(bytes); }
+  /// The same of `pieces` that have one reader, in a row. Empty if that fails.
+  std::optional<Bytes> fetch(std::span<const Piece> pieces) { return fetched_.add(pieces); }
 
   /// What new pieces for `peer` should be cut to. Larger ones travel in fragments.
   std::size_t max_payload(int peer) const { return landfall::max_payload(limit(peer).mtu); }
@@ -45,7 +48,10 @@ class Egress {
   }
 
   std::span<const Outgoing> pending() const { return link_.pending(); }
-  void clear() { link_.clear(); }
+  void clear() {
+    link_.clear();
+    fetched_.clear();
+  }
   /// Makes pending all that the network profile still delays.
   void release_delayed() { link_.begin(kNever - Duration(1)); }
   /// When the next delayed datagram is due, or the pacer admits one that it has refused.
@@ -74,6 +80,7 @@ class Egress {
   int thread_;
   Counts& counts_;
   EmulatedLink link_;
+  FetchedPayloads fetched_;
   Random random_;
   Pacer pacer_;
   ProbeBudget probes_;

@@ -18,12 +18,14 @@ struct Piece {
   std::vector<std::byte> owned = {};  ///< The payload, if there is no `data`.
   std::uint32_t reply_bytes = 0;      ///< What its sender must make room for.
   LinkNeed need = LinkNeed::always;
-  BlockQueue* queue = nullptr;  ///< That a block came from.
+  BlockQueue* queue = nullptr;    ///< That a block came from.
+  BlockReader* reader = nullptr;  ///< If there is one, only it may read `data`.
 
   Bytes payload() const { return data.empty() ? owned : data; }
-  /// Its memory may be changing. That fails a checksum, and only fragments of equal payloads add
-  /// up.
+  /// Copies the payload. A change to the original would fail the checksum, and keep the fragments
+  /// of several resends from adding up. A reader's blocks are copied for each send anyway.
   void freeze() {
+    if (reader != nullptr) return;
     if (!data.empty()) owned.assign(data.begin(), data.end());
     data = {};
   }

@@ -1,0 +1,48 @@
+#include "runtime/ordinary_pages.hpp"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+namespace landfall {
+namespace {
+
+// Below the first two, a copy that stays in the cache is as fast. See journal/ordinary-memory.md.
+constexpr std::uint64_t kLeastLentBytes = 256 << 10;
+constexpr std::uint64_t kLeastLentBlock = 2 << 10;
+constexpr std::uint64_t kMostCopiedBytes = 4 << 20;
+
+/// How many misses of the cache and the TLB overlap.
+constexpr std::uint64_t kPagesAhead = 16;
+
+/// Fails before Linux 5.14. Kernels before 5.10 could give a lane's write to a child that is forked
+/// meanwhile, so that is just as well.
+bool populate(std::uint64_t address, Use use) {
+  return madvise(reinterpret_cast<void*>(address - address % getpagesize()), 1,
+                 use == Use::read ? MADV_POPULATE_READ : MADV_POPULATE_WRITE) == 0;
+}
+
+}  // namespace
+
+bool is_worth_lending(const Traffic& traffic) {
+  return traffic.bytes >= kMostCopiedBytes ||
+         (traffic.bytes >= kLeastLentBytes && traffic.bytes >= traffic.blocks * kLeastLentBlock);
+}
+
+bool is_plain_memory(const Extent& addresses, Use use) {
+  return populate(addresses.offset, use) && populate(addresses.offset + addresses.bytes - 1, use);
+}
+
+/// MADV_POPULATE_WRITE takes several times as long over pages that are there already.
+void fault_in_pages(const Extent& addresses, Use use) {
+  const std::uint64_t page = getpagesize();
+  const std::uint64_t end = addresses.offset + addresses.bytes;
+  for (std::uint64_t at = addresses.offset; at < end; at = (at | (page - 1)) + 1) {
+    __builtin_prefetch(reinterpret_cast<const void*>(at + kPagesAhead * page));
+    auto* byte = reinterpret_cast<volatile unsigned char*>(at);
+    // A load before the store would first map the zero page, and then split a huge one.
+    use == Use::read ? __atomic_load_n(byte, __ATOMIC_RELAXED)
+                     : __atomic_fetch_or(byte, 0, __ATOMIC_RELAXED);
+  }
+}
+
+}  // namespace landfall
