@@ -15,6 +15,8 @@
 #include "failure/control.hpp"
 #include "shm/handover.hpp"
 
+#include "base/trial.hpp"
+
 namespace landfall {
 namespace {
 
@@ -95,7 +97,7 @@ class Engine {
 
   EngineLoop loop(int thread, int most_reads) {
     return {*sockets_[thread], rings_[thread], segment_.status().threads[thread],
-            config_.engine_spins, most_reads};
+            config_.engine_spins && (thread == kControl || thread < TRIAL("LF_SPIN", 16)), most_reads};
   }
 
   /// The control thread shares that of lane 0.
