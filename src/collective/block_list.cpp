@@ -2,8 +2,6 @@
 
 #include "base/assert.hpp"
 
-#include "base/trial.hpp"
-
 namespace landfall {
 namespace {
 
@@ -42,13 +40,6 @@ BlockList::BlockList(const Membership& team, NodeMemory& memory,
   const bool fills_all_lanes = !is_from_root && team.neighbours().size() % lanes == 0;
   const auto lane_for = [&](int target) {
     const int round = team.round_with(team.position_of(target));
-    if (TRIAL("LF_DEAL", 0) != 0) {
-      const int rounds = team.nodes() - 1 + team.nodes() % 2;
-      const int whole = rounds - rounds % lanes;
-      const int ranks = static_cast<int>(team.most_on_a_node());
-      if (round < whole) return round % lanes;
-      return ((round - whole) * ranks + team.index()) * lanes / ((rounds - whole) * ranks);
-    }
     if (!has_few_peers) return round % lanes;
     return (fills_all_lanes ? team.index() : round + team.index() + team.index_of(target)) % lanes;
   };

@@ -15,8 +15,6 @@
 #include "failure/control.hpp"
 #include "shm/handover.hpp"
 
-#include "base/trial.hpp"
-
 namespace landfall {
 namespace {
 
@@ -97,7 +95,7 @@ class Engine {
 
   EngineLoop loop(int thread, int most_reads) {
     return {*sockets_[thread], rings_[thread], segment_.status().threads[thread],
-            config_.engine_spins && (thread == kControl || thread < TRIAL("LF_SPIN", 16)), most_reads};
+            config_.engine_spins, most_reads};
   }
 
   /// The control thread shares that of lane 0.

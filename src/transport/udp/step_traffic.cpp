@@ -1,7 +1,5 @@
 #include "transport/udp/step_traffic.hpp"
 
-#include "base/trial.hpp"
-
 namespace landfall {
 
 void StepTraffic::open(int target, int targets, Region& region) {
@@ -126,7 +124,7 @@ void StepTraffic::advance() {
 
 /// A few peers at a time get full trains, and their receivers' credit is not spread over all.
 void StepTraffic::admit() {
-  const std::uint64_t most = std::max(socket_.uplink.size(), static_cast<std::uint64_t>(TRIAL("LF_PEERS", 4)) * kPeerFlight);
+  const std::uint64_t most = std::max(socket_.uplink.size(), kFewestPeersAtOnce * kPeerFlight);
   std::uint64_t taken = 0;
   for (Pair* pair : order_) {
     BlockQueue& queue = pair->queue;

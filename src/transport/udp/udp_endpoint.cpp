@@ -4,8 +4,6 @@
 
 #include "transport/udp/responder.hpp"
 
-#include "base/trial.hpp"
-
 namespace landfall {
 namespace {
 
@@ -25,8 +23,6 @@ Credit credit_of(const JobMap& job, int thread) {
 }
 
 CongestionWindow window_of(std::uint64_t first, const JobMap& job, int thread, Duration queueing) {
-  if (thread != kRankSocket && TRIAL("LF_FLIGHT", 0) != 0)
-    return {first, static_cast<std::uint64_t>(TRIAL("LF_FLIGHT", 0) << 10) / job.lanes, queueing};
   // Ranks share one lane's, since they have many more connections, whose replies add up.
   return {first, kAmpleFlight / (thread == kRankSocket ? sockets_of(job, thread) : 1), queueing};
 }
