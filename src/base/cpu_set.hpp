@@ -20,11 +20,6 @@ class CpuSet {
     for (const int cpu : cpus) CPU_SET_S(cpu, sizeof masks_, masks_.data());
   }
 
-  static CpuSet all() {
-    CpuSet set;
-    std::ranges::fill(std::as_writable_bytes(std::span(set.masks_)), std::byte{0xff});
-    return set;
-  }
   /// Where the calling thread may run.
   static CpuSet of_this_thread() {
     CpuSet set;

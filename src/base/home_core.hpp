@@ -11,6 +11,8 @@ struct CpuOrder {
   int cores;  ///< Fewer than `count` where a core has several hardware threads.
   int count;
   std::array<std::uint16_t, kMostCpus> cpus;
+
+  CpuSet as_set() const { return CpuSet(std::vector<int>(cpus.begin(), cpus.begin() + count)); }
 };
 
 /// A spinning thread's own core. Left alone, the scheduler stacks two busy threads beside cores

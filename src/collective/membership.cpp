@@ -31,7 +31,7 @@ Membership::Membership(const JobMap& job, int rank, const std::vector<int>& memb
 
 /// In each round one node would meet itself. If their count is even, it meets the last instead.
 int Membership::round_with(int position) const {
-  const int rounds = nodes() - 1 + nodes() % 2;
+  const int rounds = meetings();
   const auto [low, high] = std::minmax({position, position_of(member_)});
   return (high == rounds ? 2 * low : low + high) % rounds;
 }

@@ -40,6 +40,8 @@ class Membership {
   /// other in the same round, so that their blocks cross, and no node has two partners at once.
   Members partners() const { return partners_; }
   int round_with(int position) const;
+  /// How many rounds that tournament has.
+  int meetings() const { return nodes() - 1 + nodes() % 2; }
 
   /// The members on other nodes, in an order in which no two ranks start with the same.
   Members remote() const { return remote_; }

@@ -35,6 +35,15 @@ CpuOrder find_cores(const CpuSet& wanted) {
   return order;
 }
 
+CpuOrder nearest(const CpuOrder& all, const CpuSet& near, int lanes) {
+  CpuOrder order{};
+  for (const std::uint16_t cpu : std::span(all.cpus).first(all.count)) {
+    if (near.contains(cpu)) order.cpus[order.count++] = cpu;
+  }
+  order.cores = all.cores * order.count / std::max(all.count, 1);
+  return order.cores >= lanes ? order : all;
+}
+
 CpuOrder in_numerical_order(const CpuSet& cpus) {
   CpuOrder order{cpus.count(), cpus.count(), {}};
   std::ranges::copy(cpus.list(), order.cpus.begin());

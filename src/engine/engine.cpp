@@ -74,16 +74,18 @@ class Engine {
   void settle_on_cores() {
     EngineConfig& config = segment_.config();
     // First, since the engine starts out on its rank's core, beside the rank.
-    checked((config.takes_any_cpu ? CpuSet::all() : config.cpus).bind_this_thread(),
-            "run the engine on the cores of LANDFALL_ENGINE_CPUS");
+    checked(config.cpus.bind_this_thread(), "run the engine on the cores of LANDFALL_ENGINE_CPUS");
     // Where ranks share CPUs no order helps, and a machine may be starting hundreds of engines.
     config.cpu_order = config.machine_ranks <= config.cpus.count()
                            ? find_cores(CpuSet::of_this_thread())
                            : in_numerical_order(config.cpus);
-    const int cpus =
-        std::min(config.cpu_quota, std::max(config.cpus.count(), config.cpu_order.count));
-    lanes_share_cores_ = cpus > 2 && config.machine_nodes * config.job.lanes > cpus;
-    config.engine_spins = cpus > 2 && !lanes_share_cores_;
+    const int cpus = std::min(config.cpu_quota, config.cpus.count());
+    const int lanes = config.machine_nodes * config.job.lanes;
+    lane_cpus_ = nearest(config.cpu_order, config.card_cpus, lanes);
+    // Unbound threads that spin on so few cores would keep meeting on one.
+    const bool has_room = cpus > 2 || config.ranks_are_bound;
+    lanes_share_cores_ = has_room && lanes > cpus;
+    config.engine_spins = has_room && !lanes_share_cores_;
     config.ranks_spin = config.engine_spins && config.machine_ranks <= cpus;
   }
 
@@ -101,7 +103,7 @@ class Engine {
   /// The control thread shares that of lane 0.
   HomeCore home_of(int lane) const {
     const int lanes = config_.job.lanes;
-    return {config_.cpu_order, config_.machine_index * lanes + lane, config_.machine_nodes * lanes};
+    return {lane_cpus_, config_.machine_index * lanes + lane, config_.machine_nodes * lanes};
   }
 
   void run_lane(const Node& node, int index, const std::stop_token& stop) {
@@ -109,6 +111,7 @@ class Engine {
     // Each train would otherwise have its receiver preempt its sender. See
     // journal/who-gets-the-core.md.
     if (const sched_param none{}; lanes_share_cores_) sched_setscheduler(0, SCHED_BATCH, &none);
+    if (lane_cpus_.count < config_.cpu_order.count) lane_cpus_.as_set().bind_this_thread();
     held_lanes_.enrol(index);
     Lane lane(node, index, uplink_);
     loop(index, kLaneReads).run(lane, home_of(index));
@@ -137,6 +140,7 @@ class Engine {
   LocalRanks local_ranks_;
   HeldLanes held_lanes_{segment_.status(), config_.job.lanes};
   Uplink uplink_;
+  CpuOrder lane_cpus_{};
   bool lanes_share_cores_ = false;
   std::array<std::optional<UdpSocket>, kMaxLanes + 1> sockets_;
   std::array<Fd, kMaxLanes + 1> rings_;

@@ -32,13 +32,15 @@ class EngineLoop {
       const Time now = clock_now();
       if (lanes != nullptr) lanes->look(now);
       if (pass(logic, now)) {
-        if (spins_) spinner_.on_work(now, status_.rung_at.load(std::memory_order_relaxed));
-        if (spins_ && !spinner_.is_resting(now)) home.go();
+        bool spins = spins_;
+        if constexpr (requires { logic.is_link_bound(); }) spins &= !logic.is_link_bound();
+        if (spins) spinner_.on_work(now, status_.rung_at.load(std::memory_order_relaxed));
+        if (spins && !spinner_.is_resting(now)) home.go();
         if constexpr (requires { logic.ranks_are_entering(); }) {
-          if (spins_ && logic.ranks_are_entering()) sched_yield();
+          if (spins && logic.ranks_are_entering()) sched_yield();
         }
         // Without spinning, the next pass may as well be the last look before a sleep.
-        const bool may_sleep = !spins_ && !socket_.may_have_more();
+        const bool may_sleep = !spins && !socket_.may_have_more();
         if (may_sleep || dozing) status_.asleep.exchange(may_sleep ? 1 : 0);
         dozing = may_sleep;
       } else if (!dozing && spinner_.spin(now)) {

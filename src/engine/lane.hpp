@@ -33,6 +33,8 @@ class Lane {
 
   /// Whether ranks that share cores have just begun a step. The rest may be waiting for this core.
   bool ranks_are_entering() const { return now_ < entering_until_; }
+  /// Spinning then gains nothing, and takes cores from a network that runs in software.
+  bool is_link_bound() const { return udp_.is_link_bound(); }
 
   Egress& egress() { return udp_.egress(); }
   Time deadline() const { return halted_ ? kNever : udp_.deadline(); }

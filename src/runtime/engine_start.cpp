@@ -151,6 +151,7 @@ EngineStart::EngineStart(const Settings& settings, const Topology& topology)
                 fmt::format("interface {} has an MTU of {}, too small for datagrams of {}",
                             interface.name, interface.mtu, std::max(settings.mtu, kSmallestMtu)));
   }
+  card_cpus_ = CpuSet(cpus_near(interface));
   const int best_mtu = is_loopback(interface.address) && settings.offload ? kLoopbackMtu : 65535;
   announcement_.mtu = settings.mtu != 0 ? settings.mtu : std::min(interface.mtu, best_mtu);
   announcement_.address.ip = interface.address;
@@ -214,7 +215,8 @@ void EngineStart::configure(EngineConfig& config, int node,
   config.seed = settings_.seed;
   config.offload = settings_.offload;
   config.cpus = topology_.cpus;
-  config.takes_any_cpu = topology_.engine_takes_any_cpu;
+  config.card_cpus = card_cpus_;
+  config.ranks_are_bound = topology_.ranks_are_bound;
   config.cpu_quota = topology_.cpu_quota;
   config.machine_ranks = topology_.machine_ranks;
   config.streaming_bytes = streaming_bytes(job.crowding);

@@ -51,6 +51,7 @@ class EngineStart {
   const Settings& settings_;
   const Topology& topology_;
   Announcement announcement_ = {};
+  CpuSet card_cpus_;
   Fd listener_;
   std::vector<Fd> sockets_;  ///< The control thread's, then the lanes'.
 };

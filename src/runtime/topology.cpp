@@ -9,7 +9,8 @@
 namespace landfall {
 namespace {
 
-constexpr int kMostDefaultLanes = 8;
+/// The lanes of a job with one node carry only its one-sided calls.
+constexpr int kMostLanesOfOnlyNode = 8;
 
 void check_limit(std::size_t count, int limit, const char* what) {
   if (count <= static_cast<std::size_t>(limit)) return;
@@ -17,15 +18,14 @@ void check_limit(std::size_t count, int limit, const char* what) {
               fmt::format("the job has {} {}, and the limit is {}", count, what, limit));
 }
 
-/// Between machines the kernel needs cores for the network too, and each lane adds acknowledgments.
-/// Two have twice the socket buffer of one, and keep a crowded machine's cores more evenly busy.
-int lanes_for(const Machine& machine, bool spans_machines) {
+/// One for each core, since ranks that wait leave theirs idle. See journal/all-cores.md. Two have
+/// twice the socket buffer of one, and keep a crowded machine's cores more evenly busy.
+int lanes_for(const Machine& machine) {
   const int cores = machine.cores() / static_cast<int>(machine.nodes.size());
-  return std::max(spans_machines ? cores / 4 : cores, std::min(machine.cores(), 2));
+  return std::max(cores, std::min(machine.cores(), 2));
 }
 
-/// Ranks that a launcher has bound to cores of their own leave the engine any core. Ranks that
-/// share cores were confined to them, and so is the engine.
+/// Whether a launcher has bound the ranks to cores of their own.
 bool are_bound_apart(const Machine& machine) {
   const int cores = machine.cpus.count();
   return (machine.fewest_cpus < cores || cores == 1) && machine.ranks <= cores;
@@ -58,9 +58,10 @@ Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
   check_limit(std::ranges::max(node_sizes), kMaxRanksPerNode, "ranks on one node");
 
   // What nobody has set is the most that suits every machine.
-  int lanes = std::min(kMostDefaultLanes, std::ranges::max(node_sizes));
+  int lanes = std::min(node_sizes.size() == 1 ? kMostLanesOfOnlyNode : kMaxLanes,
+                       std::ranges::max(node_sizes));
   for (const auto& [name, machine] : machines) {
-    lanes = std::min(lanes, lanes_for(machine, machines.size() > 1));
+    lanes = std::min(lanes, lanes_for(machine));
     topology.crowding = std::max(topology.crowding, (machine.ranks - 1) / machine.cores() + 1);
   }
   for (const Identity& identity : identities) {
@@ -83,7 +84,7 @@ Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
   topology.machine_index =
       static_cast<int>(std::ranges::find(machine.nodes, node) - machine.nodes.begin());
   topology.cpus = settings.engine_cpus.empty() ? machine.cpus : CpuSet(settings.engine_cpus);
-  topology.engine_takes_any_cpu = settings.engine_cpus.empty() && are_bound_apart(machine);
+  topology.ranks_are_bound = settings.engine_cpus.empty() && are_bound_apart(machine);
   topology.cpu_quota = machine.quota();
   return topology;
 }

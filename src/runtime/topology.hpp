@@ -25,10 +25,10 @@ struct Topology {
   int machine_ranks = 0;
   int machine_rank = 0;  ///< This rank among them.
   int machine_nodes = 0;
-  int machine_index = 0;  ///< This node among them.
-  CpuSet cpus;            ///< LANDFALL_ENGINE_CPUS, or where the machine's ranks may run.
-  bool engine_takes_any_cpu = false;
-  int cpu_quota = 0;  ///< How many CPUs' worth of time those ranks may use.
+  int machine_index = 0;         ///< This node among them.
+  CpuSet cpus;                   ///< LANDFALL_ENGINE_CPUS, or where the machine's ranks may run.
+  bool ranks_are_bound = false;  ///< Each to cores of its own.
+  int cpu_quota = 0;             ///< How many CPUs' worth of time those ranks may use.
 };
 
 /// Collective. Throws if the job is beyond the library's limits, or its heaps do not fit.

@@ -17,6 +17,7 @@
 
 #include "base/fd.hpp"
 #include "settings/settings.hpp"
+#include "settings/units.hpp"
 
 namespace landfall {
 namespace {
@@ -110,6 +111,12 @@ Interface find_wanted(const std::vector<Candidate>& candidates, const std::strin
 }
 
 }  // namespace
+
+std::vector<int> cpus_near(const Interface& interface) {
+  std::string list;
+  std::ifstream(sysfs_of(interface.name) / "device/local_cpulist") >> list;
+  return list.empty() ? std::vector<int>() : parse_cpus(list);
+}
 
 std::string format_address(std::uint32_t address) {
   std::array<char, INET_ADDRSTRLEN> text{};

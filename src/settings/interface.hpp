@@ -38,6 +38,9 @@ Interface choose_among(const std::vector<Candidate>& candidates, const std::stri
 /// card, which Linux might pick whatever the source address. Otherwise 0.
 int card_towards(const std::vector<Candidate>& candidates, std::uint32_t own, std::uint32_t peer);
 
+/// The CPUs of the card's NUMA node. A virtual interface has none.
+std::vector<int> cpus_near(const Interface& interface);
+
 /// Dotted form of an address in network byte order.
 std::string format_address(std::uint32_t address);
 bool is_loopback(std::uint32_t address);

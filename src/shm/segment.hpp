@@ -29,9 +29,10 @@ struct EngineConfig {
   bool offload;
   std::uint64_t streaming_bytes;  ///< A receive area this large is written past the cache.
   std::uint64_t staging_bytes;    ///< What a rank stages, unless a long path needs more.
-  CpuSet cpus;         ///< Where the machine's ranks, or the engines that they name, may run.
-  bool takes_any_cpu;  ///< The engine is not confined to those.
-  int cpu_quota;       ///< How many CPUs' worth of time the machine's ranks may use.
+  CpuSet cpus;           ///< Where the machine's ranks, or the engines that they name, may run.
+  CpuSet card_cpus;      ///< Those of the network card's NUMA node, or none.
+  bool ranks_are_bound;  ///< Each to cores of its own.
+  int cpu_quota;         ///< How many CPUs' worth of time the machine's ranks may use.
   int machine_ranks;
   int machine_nodes;  ///< How many engines of the job share the machine,
   int machine_index;  ///< and which of them this is.

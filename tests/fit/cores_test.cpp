@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <numeric>
 #include <set>
 
 #include "base/scope_exit.hpp"
@@ -18,8 +19,22 @@ CpuOrder cores_of_large_machine(const CpuSet& wanted) {
   return find_cores(wanted);
 }
 
+CpuSet cpus_below(int end) {
+  std::vector<int> cpus(end);
+  std::iota(cpus.begin(), cpus.end(), 0);
+  return CpuSet(cpus);
+}
+
+TEST(Cores, LanesStayNearTheirCardIfEachHasACoreThere) {
+  const CpuOrder all = cores_of_large_machine(CpuSet({0, 1, 1024, 1025, 300, 301, 1324, 1325}));
+  const CpuSet near({300, 301, 302, 1324, 1325, 1326});
+  EXPECT_EQ(nearest(all, near, 2).as_set().list(), (std::vector{300, 301, 1324, 1325}));
+  EXPECT_EQ(nearest(all, near, 3).count, 8);
+  EXPECT_EQ(nearest(all, CpuSet(), 1).count, 8);
+}
+
 TEST(Cores, EachRankGetsOneOfItsOwnOnAMachineOfOver1024Cpus) {
-  const CpuOrder order = cores_of_large_machine(CpuSet::all());
+  const CpuOrder order = cores_of_large_machine(cpus_below(kMostCpus));
   EXPECT_EQ(order.count, 2048);
   EXPECT_EQ(order.cores, 1024);
   for (const int ranks : {600, 1024, 2048}) {

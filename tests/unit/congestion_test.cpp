@@ -49,6 +49,16 @@ TEST(CongestionWindow, PassesItsAmpleSizeOnlyOnALongPath) {
   EXPECT_EQ(window.size(), 1 << 20);
 }
 
+TEST(CongestionWindow, KeepsToItsShareWhileTheLinkIsTheLimit) {
+  CongestionWindow window(1 << 20, 1 << 20, milliseconds(60), 256 << 10);
+  for (int round = 0; round < 20; ++round) run_round(window, milliseconds(10));
+  EXPECT_TRUE(window.is_link_bound());
+  EXPECT_EQ(window.size(), 256 << 10);
+  for (int round = 0; round < 20; ++round) run_round(window, {});
+  EXPECT_FALSE(window.is_link_bound());
+  EXPECT_EQ(window.size(), 1 << 20);
+}
+
 TEST(CongestionWindow, OneConnectionGetsNoMoreThanStaysFree) {
   CongestionWindow window(128 << 10, 4 << 20, milliseconds(10));
   window.count(64 << 10);

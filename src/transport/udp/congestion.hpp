@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "transport/udp/tuning.hpp"
 
@@ -12,9 +13,14 @@ namespace landfall {
 /// loss means nothing: a path that loses 1% at any speed is not congested.
 class CongestionWindow {
  public:
-  /// It grows beyond `ample` only while round trips are mostly distance, and not waiting.
-  CongestionWindow(std::uint64_t first, std::uint64_t ample, Duration tolerated_queueing)
-      : window_(first), ample_(ample), tolerated_queueing_(tolerated_queueing) {}
+  /// It grows beyond `ample` only while round trips are mostly distance, and not waiting. While the
+  /// link is the limit, `share` takes the place of `ample` if it is less.
+  CongestionWindow(std::uint64_t first, std::uint64_t ample, Duration tolerated_queueing,
+                   std::uint64_t share = kMost)
+      : window_(first),
+        ample_(ample),
+        share_(std::min(share, ample)),
+        tolerated_queueing_(tolerated_queueing) {}
 
   /// A connection that shares the window gets no more than is still free, so a slow one cannot
   /// take all.
@@ -36,6 +42,7 @@ class CongestionWindow {
   void on_queueing(Duration delay, bool is_distance) {
     least_queueing_ = std::min(least_queueing_, delay);
     distance_votes_ += is_distance ? 1 : -1;
+    queue_votes_ += delay > kStandingQueue ? 1 : -1;
     // A step that fits into one round finds the queue empty at first, however long it then gets.
     flooded_ = delay > kFlood ? flooded_ + 1 : 0;
     if (flooded_ != kFloodSamples) return;
@@ -55,6 +62,8 @@ class CongestionWindow {
   std::uint64_t size() const { return window_; }
   std::uint64_t in_flight() const { return in_flight_; }
   bool is_lossy() const { return lossy_; }
+  /// Whether the last round queued or was lost on its way, so that more CPU would not help.
+  bool is_link_bound() const { return queued_ || lossy_; }
 
  private:
   static constexpr std::uint64_t kLeast = 8 << 10;
@@ -64,15 +73,18 @@ class CongestionWindow {
   static constexpr Duration kFlood = std::chrono::seconds(1);
   static constexpr std::uint64_t kFloodSamples = 4;
 
+  std::uint64_t ample() const { return is_link_bound() ? share_ : ample_; }
+
   void end_round() {
+    queued_ = std::exchange(queue_votes_, 0) > 0;
     if (least_queueing_ > tolerated_queueing_ && least_queueing_ != Duration::max()) {
       resize(window_ - window_ / 4);
       starting_ = false;
-    } else if (window_ > ample_ && distance_votes_ < 0) {
-      resize(std::max(ample_, window_ - window_ / 8));
+    } else if (window_ > ample() && distance_votes_ < 0) {
+      resize(std::max(ample(), window_ - window_ / 8));
     } else if (limited_ && !lossy_) {
-      const std::uint64_t most = distance_votes_ > 0 ? kMost : std::max(window_, ample_);
-      resize(std::min(most, window_ + (starting_ && window_ < ample_ ? window_ : window_ / 8)));
+      const std::uint64_t most = distance_votes_ > 0 ? kMost : std::max(window_, ample());
+      resize(std::min(most, window_ + (starting_ && window_ < ample() ? window_ : window_ / 8)));
     }
     round_ = 0;
     least_queueing_ = Duration::max();
@@ -86,7 +98,7 @@ class CongestionWindow {
     lossy_ = 100 * lost_ > kToleratedPercent * sample_;
     // Below its ample size, a window that shrank further would only make random loss costly.
     const std::uint64_t cut = std::min(window_ / 2, 2 * window_ * lost_ / sample_);
-    if (lossy_) resize(std::max(window_ - cut, std::min(window_, ample_ / 16)));
+    if (lossy_) resize(std::max(window_ - cut, std::min(window_, share_ / 16)));
     starting_ &= !lossy_;
     sample_ = lost_ = 0;
   }
@@ -95,12 +107,15 @@ class CongestionWindow {
 
   std::uint64_t window_;
   std::uint64_t ample_;
+  std::uint64_t share_;
   Duration tolerated_queueing_;
   std::uint64_t in_flight_ = 0;
 
   std::uint64_t round_ = 0;
   Duration least_queueing_ = Duration::max();
   int distance_votes_ = 0;
+  int queue_votes_ = 0;
+  bool queued_ = false;
   std::uint64_t flooded_ = 0;  ///< Datagrams in a row that waited for over kFlood.
   bool limited_ = false;
   bool starting_ = true;

@@ -60,9 +60,14 @@ inline constexpr std::uint64_t kLongPathGain = 3;
 // Congestion.
 /// A node has this much out at first, or a burst on a slow link would hold up its heartbeats,
 inline constexpr std::uint64_t kFirstFlight = 256 << 10;
-/// and each lane this much later, unless a long path needs more. With twice as much, four machines
-/// of two lanes overflowed their links. With half, eight lanes took a third longer for puts.
+/// and each lane this much later, unless a long path needs more. With half, eight lanes took a
+/// third longer for puts.
 inline constexpr std::uint64_t kAmpleFlight = 1 << 20;
+/// A node's lanes share this while its link is the limit. Twice as much overflowed tunnelled links.
+/// See journal/all-cores.md.
+inline constexpr std::uint64_t kNodeFlight = 4 << 20;
+/// The link is the limit if most of a round waits this long for it.
+inline constexpr Duration kStandingQueue = std::chrono::milliseconds(1);
 /// A step serves as many peers at once as can each have this much out, and at least so many.
 inline constexpr std::uint64_t kPeerFlight = 512 << 10;
 inline constexpr std::uint64_t kFewestPeersAtOnce = 4;

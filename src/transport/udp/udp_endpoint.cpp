@@ -24,7 +24,8 @@ Credit credit_of(const JobMap& job, int thread) {
 
 CongestionWindow window_of(std::uint64_t first, const JobMap& job, int thread, Duration queueing) {
   // Ranks share one lane's, since they have many more connections, whose replies add up.
-  return {first, kAmpleFlight / (thread == kRankSocket ? sockets_of(job, thread) : 1), queueing};
+  if (thread == kRankSocket) return {first, kAmpleFlight / sockets_of(job, thread), queueing};
+  return {first, kAmpleFlight, queueing, kNodeFlight / job.lanes};
 }
 
 }  // namespace

@@ -1,0 +1,28 @@
+#pragma once
+
+namespace landfall {
+
+/// Deals an exchange's blocks to a node's lanes: evenly, and with few connections to each peer,
+/// since each has its own acknowledgments and fills its own trains. See journal/all-cores.md.
+///
+/// Both ends of a pair choose alike, so that blocks and their replies meet on one connection.
+class LaneChoice {
+ public:
+  /// The node meets one peer in each of `rounds`, and has about `ranks` ranks.
+  LaneChoice(int lanes, int rounds, int ranks)
+      : lanes_(lanes), ranks_(ranks), split_(rounds % lanes), whole_(rounds - split_) {}
+
+  /// A lane takes whole peers while all lanes can have one. The rest are cut up by `local` rank.
+  int lane(int round, int local) const {
+    if (round < whole_) return round % lanes_;
+    return ((round - whole_) * ranks_ + local % ranks_) * lanes_ / (split_ * ranks_);
+  }
+
+ private:
+  int lanes_;
+  int ranks_;
+  int split_;
+  int whole_;
+};
+
+}  // namespace landfall

@@ -1,0 +1,39 @@
+#include "collective/lane_choice.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "shm/job_map.hpp"
+
+namespace landfall {
+namespace {
+
+void expect_even_shares_and_few_connections(int lanes, int peers, int ranks) {
+  const LaneChoice choice(lanes, peers, ranks);
+  std::vector<int> shares(lanes);
+  std::set<std::pair<int, int>> connections;
+  for (int peer = 0; peer < peers; ++peer) {
+    for (int local = 0; local < ranks; ++local) {
+      ++shares.at(choice.lane(peer, local));
+      connections.emplace(peer, choice.lane(peer, local));
+    }
+  }
+  const auto [least, most] = std::ranges::minmax(shares);
+  EXPECT_LE(most - least, 1) << lanes << " lanes, " << peers << " peers, " << ranks << " ranks";
+  EXPECT_LT(std::ssize(connections), peers + lanes);
+}
+
+TEST(LaneChoice, DealsEvenlyOverFewConnections) {
+  for (int lanes = 1; lanes <= kMaxLanes; ++lanes) {
+    for (const int peers : {1, 3, 7, 15, 17, 63, 255}) {
+      for (const int ranks : {1, 5, 16, 128})
+        expect_even_shares_and_few_connections(lanes, peers, ranks);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace landfall
