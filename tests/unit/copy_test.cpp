@@ -28,6 +28,20 @@ TEST(WordSafeCopy, IsAMemmoveAtEverySizeAndAlignment) {
   }
 }
 
+TEST(StreamCopy, IsAMemcpyAtEverySizeAndAlignment) {
+  std::array<std::uint8_t, 256> source{};
+  std::iota(source.begin(), source.end(), 1);
+  for (std::size_t size = 0; size < source.size(); ++size) {
+    for (std::size_t to = 0; to < kCacheLine; ++to) {
+      std::array<std::byte, 512> bytes{};
+      auto expected = bytes;
+      std::memcpy(&expected[to], source.data(), size);
+      copy_bytes(&bytes[to], bytes_of(source).first(size), true);
+      ASSERT_EQ(bytes, expected) << size << " bytes to " << to;
+    }
+  }
+}
+
 TEST(WordSafeCopy, StoresEachByteOnce) {
   const std::vector ones(Mailbox::kMostBytes, std::byte{1});
   Mailbox::expect_each_byte_once(
