@@ -32,9 +32,20 @@ class Queue {
     return item;
   }
 
+  /// Adds `count` items without touching their memory, so their values are left over from before.
+  void extend(std::size_t count) {
+    while (size_ + count > items_.size()) grow();
+    size_ += count;
+  }
+  /// Removes the first `count` items, likewise.
+  void drop(std::size_t count) {
+    first_ = (first_ + count) & mask_;
+    size_ -= count;
+  }
+
  private:
   void grow() {
-    std::vector<T> larger(std::max<std::size_t>(4, 2 * size_));
+    std::vector<T> larger(std::max<std::size_t>(4, 2 * items_.size()));
     for (std::size_t i = 0; i < size_; ++i) larger[i] = std::move((*this)[i]);
     items_ = std::move(larger);
     mask_ = items_.size() - 1;

@@ -34,6 +34,22 @@ class BlockQueue {
 
   /// The next piece, which is eager if no block is ready. It must have work.
   Piece front(std::size_t max_payload) const;
+  /// Makes `front` a run, by adding the next piece of its block while may_add(bytes, cost) holds.
+  template <class MayAdd>
+  void lengthen(Piece& front, MayAdd may_add) const {
+    const auto& [block, offset] = (ready_.empty() ? waiting_ : ready_).front();
+    const Bytes rest = block.bytes.subspan(offset);
+    const std::size_t cut = front.data.size();
+    std::size_t size = cut;
+    for (; size != rest.size(); ++front.count) {
+      const std::size_t more = std::min(cut, rest.size() - size);
+      if (!may_add(more, more + (size + more == rest.size() ? kCostPerPut : 0))) break;
+      size += more;
+    }
+    front.cut = static_cast<std::uint16_t>(cut);
+    front.data = rest.first(size);
+    if (size == rest.size()) front.flags |= kEndsPut;
+  }
   void advance(const Piece& front);
 
   void on_acknowledged(std::uint64_t cost) { unacknowledged_ -= cost; }

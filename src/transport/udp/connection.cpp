@@ -52,6 +52,22 @@ void Connection::receive_piece(const Datagram& piece, const Arrival& arrival) {
   } else {
     serve_piece(piece);
   }
+  after_pieces(header);
+}
+
+bool Connection::accept_follower(const Header& header, const Arrival& arrival) {
+  if (inbox_.classify(header.number) != Inbox::Novelty::fresh) return false;
+  if (inbox_.accept(header, arrival)) socket_.counts.reordered.add();
+  return true;
+}
+
+void Connection::end_train(const Header& header, std::uint64_t cost) {
+  socket_.credit.on_receive(account_, cost);
+  after_pieces(header);
+  attend();
+}
+
+void Connection::after_pieces(const Header& header) {
   for (; !held_.empty() && held_.begin()->first < inbox_.next(); held_.erase(held_.begin()))
     serve_piece(held_.begin()->second.view());
   schedule_ack(header);
@@ -185,6 +201,7 @@ void Connection::on_traded(BlockQueue& queue, std::uint64_t cost) {
 /// A commit stands for the acknowledgments. Without one the peer may lack numbers, so each piece
 /// stays as an empty one, and leaves no gap for a fence to wait at.
 void Connection::close(BlockQueue& queue, Closing closing) {
+  if (closing == Closing::cancel) outbox_.split_all_runs();
   outbox_.revise([&](Piece& piece) {
     if (piece.queue != &queue) return false;
     if (closing == Closing::commit) return on_delivered(piece), true;

@@ -62,6 +62,7 @@ struct SocketState {
 
   // Of the connection whose turn it is.
   std::vector<Piece> train = {};
+  std::size_t train_datagrams = 0;
   std::vector<Piece> small_pieces = {};  ///< Paid for, and sent at the end of the turn.
 
   bool is_lossy() const { return now < lossy_until; }
@@ -98,6 +99,11 @@ class Connection {
   void close(BlockQueue& queue, Closing closing);
 
   void receive(const Datagram& datagram, const Arrival& arrival);
+  /// In place of that, for a block's piece that follows another in its train, and so brings no new
+  /// feedback. False unless its number is fresh. The caller lands it, and calls end_train() later.
+  bool accept_follower(const Header& header, const Arrival& arrival);
+  /// `cost` is that of all followers, and `header` has the flags of all.
+  void end_train(const Header& header, std::uint64_t cost);
   /// Whether an access waits for `reply`, which may then be given to it.
   bool awaits(const Datagram& reply);
   void receive_reply(const Datagram& reply);
@@ -125,6 +131,7 @@ class Connection {
 
  private:
   void receive_piece(const Datagram& piece, const Arrival& arrival);
+  void after_pieces(const Header& header);
   void count_full_probe(std::uint32_t count);
   void serve_piece(const Datagram& piece);
   void schedule_ack(const Header& header);
@@ -156,15 +163,15 @@ class Connection {
   std::uint64_t largest_train() const;
   bool has_room() const;
   bool has_credit_for_train(std::uint64_t queued);
+  bool has_credit_for(std::uint64_t cost) const;
   bool pay_for(const Piece& piece);
   void ask_for_credit(std::uint64_t cost);
   void spend(std::uint64_t cost);
   std::uint64_t queued(std::uint64_t most);
   void announce();
   void launch_all(std::vector<Piece>& pieces);
-  void launch(Piece piece) { launch(std::span(&piece, 1)); }
-  void launch(std::span<Piece> pieces);
-  Header header_of(std::uint64_t number, const Piece& piece, std::uint8_t more_flags = 0);
+  void launch(Piece piece) { launch(std::span(&piece, 1), report()); }
+  void launch(std::span<Piece> pieces, const Feedback& feedback);
   std::optional<Bytes> payload_of(std::span<const Piece> pieces);
   Feedback report();
 

@@ -41,7 +41,16 @@ bool must_follow(const Piece& piece, const Piece& earlier) {
          piece.access().sender == earlier.access().sender;
 }
 
-std::size_t size_of(const Piece& piece) { return sizeof(Header) + piece.payload().size(); }
+std::size_t size_of(const Piece& piece) { return sizeof(Header) + piece.largest(); }
+
+Header header_of(std::uint64_t number, const Piece& piece, const Feedback& feedback,
+                 std::uint8_t more_flags = 0) {
+  return {.kind = piece.kind,
+          .flags = static_cast<std::uint8_t>(piece.flags | more_flags),
+          .number = number,
+          .address = piece.address,
+          .feedback = feedback};
+}
 
 }  // namespace
 
@@ -117,7 +126,7 @@ std::size_t Connection::resend() {
     const std::optional<Bytes> payload = payload_of(std::span(&piece, 1));
     if (!payload) return piece.payload().size();
     const std::size_t to =
-        socket_.egress.resend(peer(), header_of(number, piece, kAckNow), *payload, from);
+        socket_.egress.resend(peer(), header_of(number, piece, report(), kAckNow), *payload, from);
     sent += sizeof(Header) + to - std::min(from, to);
     return to;
   });
@@ -223,7 +232,7 @@ std::size_t Connection::send_blocks(BlockQueue& queue, bool is_first) {
     train.back().flags |= kAckNow;
     unclocked_ = 0;
   }
-  const std::size_t sent = train.size() * size_of(train.front());
+  const std::size_t sent = std::exchange(socket_.train_datagrams, 0) * size_of(train.front());
   launch_all(train);
   return sent;
 }
@@ -234,18 +243,35 @@ void Connection::fill_train(BlockQueue& queue) {
   // The pacer sees a piece only when it is launched.
   const std::uint64_t most = socket_.egress.pacer().rate() != 0 ? 0 : largest_train();
   if (!queue.has_sent && !queue.has_asked) unanswered_.push_back(&queue);
-  for (std::size_t bytes = 0; queue.has_work();) {
-    Piece piece = queue.front(max_payload);
-    const std::uint64_t cost = cost_of(piece);
-    const bool is_eager = (piece.flags & kEager) != 0;
-    if (is_eager && std::max(in_flight_, queue.eager_cost()) + cost > standing_) return ask(queue);
-    bytes += size_of(piece);
-    if (!train.empty() && (bytes > most || train.size() == kTrainDatagrams)) return;
-    if (!pay_for(piece)) return;
-    update(queue, [&] { queue.advance(piece); });
-    socket_.block_backlog -= cost;
-    piece.queue = &queue;
-    train.push_back(std::move(piece));
+  std::size_t bytes = 0;
+  const auto is_full_for = [&](std::size_t payload) {
+    return bytes + sizeof(Header) + payload > most || socket_.train_datagrams == kTrainDatagrams;
+  };
+  const auto count = [&](std::size_t payload) {
+    bytes += sizeof(Header) + payload;
+    ++socket_.train_datagrams;
+  };
+  while (queue.has_work()) {
+    Piece run = queue.front(max_payload);
+    std::uint64_t eager_cost = queue.eager_cost();
+    const auto is_too_eager = [&](std::uint64_t cost) {
+      eager_cost += cost;
+      return (run.flags & kEager) != 0 && std::max(in_flight_ + cost, eager_cost) > standing_;
+    };
+    if (is_too_eager(cost_of(run))) return ask(queue);
+    if ((!train.empty() && is_full_for(run.data.size())) || !pay_for(run)) return;
+    count(run.data.size());
+    queue.lengthen(run, [&](std::size_t payload, std::uint64_t cost) {
+      if (is_too_eager(cost) || is_full_for(payload) || !has_room() || !has_credit_for(cost))
+        return false;
+      spend(cost);
+      count(payload);
+      return true;
+    });
+    update(queue, [&] { queue.advance(run); });
+    socket_.block_backlog -= cost_of(run);
+    run.queue = &queue;
+    train.push_back(std::move(run));
   }
 }
 
@@ -254,6 +280,7 @@ void Connection::ask(BlockQueue& queue) {
   if (!has_room()) return;
   queue.has_asked = true;
   socket_.train.push_back({Kind::ask, 0, {queue.id()}});
+  ++socket_.train_datagrams;
 }
 
 /// The peer's data clocks the reply, unless the way there is overloaded.
@@ -293,7 +320,7 @@ std::uint64_t Connection::largest_train() const {
 }
 
 bool Connection::has_room() const {
-  return outbox_.room() > socket_.train.size() + socket_.small_pieces.size();
+  return outbox_.room() > socket_.train_datagrams + socket_.small_pieces.size();
 }
 
 /// With data in flight more credit is on its way, and a short train costs as much as a long one.
@@ -306,12 +333,16 @@ bool Connection::has_credit_for_train(std::uint64_t queued) {
   return false;
 }
 
+/// A grant may be overdrawn by part of a datagram. Standing credit may not, as all peers have it.
+bool Connection::has_credit_for(std::uint64_t cost) const {
+  return spent_ < granted_ || in_flight_ + cost <= standing_;
+}
+
 /// False if the piece must wait: for a number, the pacer, credit, or room for its reply.
 bool Connection::pay_for(const Piece& piece) {
   const std::uint64_t cost = cost_of(piece);
   if (!has_room() || !socket_.egress.pacer().admits(socket_.now)) return false;
-  // A grant may be overdrawn by part of a datagram. Standing credit may not, as all peers have it.
-  if (spent_ >= granted_ && in_flight_ + cost > standing_) {
+  if (!has_credit_for(cost)) {
     if (socket_.train.empty()) ask_for_credit(cost);
     return false;
   }
@@ -365,41 +396,36 @@ void Connection::announce() {
 
 /// A call of a reader is costly, so all its pieces in a row share one.
 void Connection::launch_all(std::vector<Piece>& pieces) {
+  if (pieces.empty()) return;
+  const Feedback feedback = report();
   for (std::span rest(pieces); !rest.empty();) {
     std::size_t count = 1;
     BlockReader* reader = rest[0].reader;
     while (reader != nullptr && count < rest.size() && rest[count].reader == reader) ++count;
-    launch(rest.first(count));
+    launch(rest.first(count), feedback);
     rest = rest.subspan(count);
   }
   pieces.clear();
 }
 
 /// What could not be read is left unsent, like a datagram that was lost.
-void Connection::launch(std::span<Piece> pieces) {
+void Connection::launch(std::span<Piece> pieces, const Feedback& feedback) {
   std::optional<Bytes> payloads = payload_of(pieces);
   for (Piece& piece : pieces) {
     const std::size_t size = piece.payload().size();
     sent_demand_ = announced_;
-    largest_piece_ = std::max(largest_piece_, size);
+    largest_piece_ = std::max(largest_piece_, piece.largest());
     if (is_one_sided(piece.kind, piece.address)) {
       ++prompt_pieces_;
       socket_.one_sided_out += cost_of(piece);
     }
     outbox_.add(std::move(piece), socket_.now, [&](std::uint64_t number, const Piece& added) {
       if (!payloads) return;
-      socket_.egress.send(peer(), header_of(number, added), payloads->first(size));
+      socket_.egress.send_run(peer(), header_of(number, added, feedback), payloads->first(size),
+                              added.largest());
       payloads = payloads->subspan(size);
     });
   }
-}
-
-Header Connection::header_of(std::uint64_t number, const Piece& piece, std::uint8_t more_flags) {
-  return {.kind = piece.kind,
-          .flags = static_cast<std::uint8_t>(piece.flags | more_flags),
-          .number = number,
-          .address = piece.address,
-          .feedback = report()};
 }
 
 /// Of one piece, or of several with one reader. It lasts until the datagrams have left.

@@ -48,8 +48,27 @@ void Egress::send(int peer, const Header& header, Bytes payload, int most_mtu) {
   PathLimits::Limit path = limit(peer);
   path.mtu = std::min(path.mtu, most_mtu);
   Outgoing datagram = stamp(peer, header, payload, path.takes_trains);
-  if (header.kind < Kind::message) pacer_.on_send(datagram.size(), now_);
-  if (!is_within(payload, path.mtu)) return send_fragments(datagram, path.mtu);
+  send_within(datagram, path.mtu);
+}
+
+void Egress::send_run(int peer, const Header& header, Bytes payload, std::size_t cut) {
+  const PathLimits::Limit path = limit(peer);
+  Outgoing datagram = stamp(peer, header, payload, path.takes_trains);
+  datagram.header.flags &= ~kFlagsOfLast;
+  for (; payload.size() > cut; payload = payload.subspan(cut)) {
+    datagram.payload = payload.first(cut);
+    send_within(datagram, path.mtu);
+    ++datagram.header.number;
+    datagram.header.address.offset += cut;
+  }
+  datagram.header.flags = header.flags;
+  datagram.payload = payload;
+  send_within(datagram, path.mtu);
+}
+
+void Egress::send_within(Outgoing& datagram, int mtu) {
+  if (datagram.header.kind < Kind::message) pacer_.on_send(datagram.size(), now_);
+  if (!is_within(datagram.payload, mtu)) return send_fragments(datagram, mtu);
   send_whole(datagram);
 }
 

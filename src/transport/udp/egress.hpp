@@ -21,6 +21,8 @@ class Egress {
   void begin(Time now);
   /// `payload` must last until clear(). No packet exceeds `most_mtu`, whatever the path may take.
   void send(int peer, const Header& header, Bytes payload = {}, int most_mtu = INT_MAX);
+  /// Sends `payload` in datagrams of `cut` bytes, whose numbers and offsets go on from `header`.
+  void send_run(int peer, const Header& header, Bytes payload, std::size_t cut);
   /// Sends a lost piece, or what is left of it `from` that byte on, and returns up to which byte.
   /// The pacer gets fragments one by one, since a short queue drops most of a burst at any rate.
   std::size_t resend(int peer, const Header& header, Bytes payload, std::size_t from);
@@ -71,6 +73,7 @@ class Egress {
     return {std::min(known.mtu, kSmallestMtu), false};
   }
   Outgoing stamp(int peer, const Header& header, Bytes payload, bool takes_trains) const;
+  void send_within(Outgoing& datagram, int mtu);
   void send_fragments(const Outgoing& whole, int mtu);
   void send_fragment(Outgoing whole, std::uint32_t crc, std::size_t offset, std::size_t size);
   void send_whole(Outgoing& datagram);

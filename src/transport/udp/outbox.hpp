@@ -11,6 +11,9 @@
 namespace landfall {
 
 /// The sending half of a connection: remembers each piece until it has taken effect at the peer.
+///
+/// Its ring has a place for each number. A run uses only the first of its places, and is split when
+/// a part of it arrives or is lost.
 class Outbox {
  public:
   /// Resends wait for the `pacer`.
@@ -28,7 +31,7 @@ class Outbox {
   /// Of the pieces that have yet to take effect.
   template <class Predicate>
   bool all_of(Predicate predicate) const {
-    for (std::size_t i = 0; i < entries_.size(); ++i) {
+    for (std::size_t i = 0; i < entries_.size(); i += entries_[i].piece.count) {
       if (!entries_[i].is_done() && !predicate(entries_[i].piece)) return false;
     }
     return true;
@@ -36,12 +39,14 @@ class Outbox {
 
   /// Calls send(number, piece).
   template <class Send>
-  void add(Piece piece, Time now, Send send) {
-    entries_.push({std::move(piece), now});
-    ++travelling_;
+  void add(Piece&& piece, Time now, Send send) {
+    const std::size_t index = entries_.size();
+    entries_.extend(piece.count);
+    travelling_ += piece.count;
     path_.on_send(now);
     path_.set_held(false);
-    send(first_ + entries_.size() - 1, entries_.back().piece);
+    send(first_ + index, piece);
+    entries_[index] = {std::move(piece), now};
   }
 
   /// A larger piece travels in fragments, and its loss says less: any one of them may be missing.
@@ -58,8 +63,8 @@ class Outbox {
     arrivals_ = losses_ = 0;
     if (feedback.next > first_) path_.on_progress(now);
     Time answered = kNever;
-    for (; first_ < feedback.next; ++first_) {
-      Entry entry = entries_.pop();
+    for (; first_ < feedback.next; drop_first()) {
+      Entry& entry = shorten(0, feedback.next - first_);
       // Of a piece that was resent, any copy may have come.
       if (!entry.resent && entry.sent != kNever) answered = entry.sent;
       if (!entry.is_done()) done(entry.piece);
@@ -78,11 +83,14 @@ class Outbox {
   /// or say that the peer is known to have it.
   template <class HasArrived>
   void revise(HasArrived has_arrived) {
-    for (std::size_t i = 0; i < entries_.size(); ++i) {
+    for (std::size_t i = 0; i < entries_.size(); i += entries_[i].piece.count) {
       Entry& entry = entries_[i];
       if (!entry.arrived && !entry.is_ordered() && has_arrived(entry.piece)) on_arrival(entry);
     }
-    for (; !entries_.empty() && entries_.front().is_done(); ++first_) entries_.pop();
+    while (!entries_.empty() && entries_.front().is_done()) drop_first();
+  }
+  void split_all_runs() {
+    for (std::size_t i = 0; i < entries_.size(); ++i) shorten(i, 1);
   }
 
   /// Calls send(number, piece, from) for each lost piece, which returns up to which byte it has now
@@ -157,9 +165,25 @@ class Outbox {
     bool is_done() const { return arrived && !is_ordered(); }
   };
 
+  /// The entry at `index`, split if it has more than `most` pieces.
+  Entry& shorten(std::size_t index, std::size_t most) {
+    Entry& entry = entries_[index];
+    if (entry.piece.count > most)
+      entries_[index + most] = {entry.piece.split(most), entry.sent, entry.arrived};
+    return entry;
+  }
+
+  void drop_first() {
+    Piece& piece = entries_.front().piece;
+    piece.owned = std::vector<std::byte>();
+    first_ += piece.count;
+    entries_.drop(piece.count);
+  }
+
   /// The next way of sending is judged by its own losses.
   Futility restart_search() {
-    for (std::size_t i = 0; i < entries_.size(); ++i) entries_[i].losses = 0;
+    for (std::size_t i = 0; i < entries_.size(); i += entries_[i].piece.count)
+      entries_[i].losses = 0;
     hopeless_ = 0;
     return std::exchange(futile_, {});
   }
@@ -171,32 +195,42 @@ class Outbox {
   }
 
   void stop_travelling(const Entry& entry) {
-    --travelling_;
+    travelling_ -= entry.piece.count;
     repeats_ -= entry.is_repeat ? 1 : 0;
   }
 
   void on_arrival(Entry& entry) {
     if (std::exchange(entry.arrived, true)) return;
-    arrivals_ += std::max<std::size_t>(divide_up(entry.piece.payload().size(), max_payload_), 1);
+    const std::size_t size = entry.piece.largest();
+    arrivals_ += entry.piece.count * (size <= max_payload_ ? 1 : divide_up(size, max_payload_));
     if (entry.sent != kNever) stop_travelling(entry);
     if (entry.is_repeat)
       repeat_window_ = std::min(repeat_window_ + 1, kLeastRepeatWindow + entries_.size());
     // Small pieces pass where large ones vanish.
-    if (entry.resent || entry.piece.payload().size() > kSmallPayload) futile_ = {};
+    if (entry.resent || size > kSmallPayload) futile_ = {};
   }
 
   template <class Done>
   void read_bits(std::uint64_t base, Bytes bits, Time now, Done done) {
-    for (; const auto word = take<std::uint64_t>(bits); base += 64) {
-      for (std::uint64_t rest = *word; rest != 0; rest &= rest - 1) {
-        const std::uint64_t number = base + std::countr_zero(rest);
-        if (number - first_ >= entries_.size() || entries_[number - first_].arrived) continue;
-        Entry& entry = entries_[number - first_];
+    const auto has = [&](std::uint64_t number) {
+      const std::uint64_t bit = number - base;
+      return bit / 8 < bits.size() && (std::to_integer<int>(bits[bit / 8]) >> bit % 8 & 1) != 0;
+    };
+    const std::uint64_t end = std::min(base + 8 * bits.size(), first_ + entries_.size());
+    for (std::uint64_t number = first_; number < end;) {
+      Entry& entry = entries_[number - first_];
+      if (!entry.arrived) {
+        std::size_t alike = 1;
+        while (alike < entry.piece.count && has(number + alike) == has(number)) ++alike;
+        shorten(number - first_, alike);
+      }
+      if (!entry.arrived && has(number)) {
         on_arrival(entry);
         highest_arrived_ = std::max(highest_arrived_, number);
         path_.on_progress(now);
         if (entry.is_done()) done(entry.piece);
       }
+      number += entry.piece.count;
     }
   }
 
@@ -213,10 +247,11 @@ class Outbox {
   bool find_losses(Time echo, Time now) {
     Time suspect = kNever;
     bool is_again = false;
-    for (std::size_t i = 0; i < entries_.size(); ++i) {
+    for (std::size_t i = 0; i < entries_.size(); i += entries_[i].piece.count) {
       Entry& entry = entries_[i];
       if (entry.arrived || entry.sent == kNever) continue;
       if (entry.sent + path_.reorder_allowance() < echo) {
+        shorten(i, 1);
         if (entry.piece.payload().size() <= max_payload_) {
           ++losses_;
         } else {

@@ -9,7 +9,11 @@ namespace landfall {
 
 class BlockQueue;
 
-/// What one numbered datagram carries.
+/// The flags that only the last piece of a run carries.
+inline constexpr std::uint8_t kFlagsOfLast = kEndsPut | kAckNow;
+
+/// What one numbered datagram carries. With a `count` it is a **run**: consecutive pieces of one
+/// block, which leave in one train and share one record until their fates differ.
 struct Piece {
   Kind kind = Kind::put;
   std::uint8_t flags = kEndsPut;
@@ -18,10 +22,25 @@ struct Piece {
   std::vector<std::byte> owned = {};  ///< The payload, if there is no `data`.
   std::uint32_t reply_bytes = 0;      ///< What its sender must make room for.
   LinkNeed need = LinkNeed::always;
+  std::uint8_t count = 1;         ///< Of the pieces in a run.
+  std::uint16_t cut = 0;          ///< The size of all but the last of those.
   BlockQueue* queue = nullptr;    ///< That a block came from.
   BlockReader* reader = nullptr;  ///< If there is one, only it may read `data`.
 
   Bytes payload() const { return data.empty() ? owned : data; }
+  /// The payload of its largest datagram.
+  std::size_t largest() const { return count == 1 ? payload().size() : cut; }
+  /// Keeps the first `kept` pieces of a longer run, and returns the rest.
+  Piece split(std::size_t kept) {
+    Piece rest = *this;
+    rest.count -= kept;
+    rest.address.offset += kept * cut;
+    rest.data = data.subspan(kept * cut);
+    count = static_cast<std::uint8_t>(kept);
+    flags &= ~kFlagsOfLast;
+    data = data.first(kept * cut);
+    return rest;
+  }
   /// Copies the payload. A change to the original would fail the checksum, and keep the fragments
   /// of several resends from adding up. A reader's blocks are copied for each send anyway.
   void freeze() {

@@ -60,16 +60,19 @@ void StepTraffic::receive_block(Connection& from, const Datagram& block) {
     if ((block.header.flags & kEager) == 0) return;
     early_.emplace_back(block);
   }
+  if ((block.header.flags & kAllOpen) != 0) pair_for(from).queue.on_all_open();
+  trade(from, cost_of(block));
+}
+
+void StepTraffic::trade(Connection& from, std::uint64_t cost) {
   BlockQueue& queue = pair_for(from).queue;
-  from.on_traded(queue, cost_of(block));
-  if ((block.header.flags & kAllOpen) != 0) queue.on_all_open();
+  from.on_traded(queue, cost);
   if (!queue.has_work() || queue.in_rotation) return;
   queue.is_admitted |= queue.owes_reply();
   if (queue.is_admitted) from.serve(queue);
   has_news_ |= !queue.is_admitted;
 }
 
-/// False if its region is not open. One that does not fit is lost, and the vote finds out why.
 bool StepTraffic::land(const Datagram& block) {
   const Address& address = block.header.address;
   Region* region = address.target < regions_.size() ? regions_[address.target] : nullptr;

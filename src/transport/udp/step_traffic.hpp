@@ -16,6 +16,11 @@ class StepTraffic {
   void close(int target, Closing closing);
   /// A block, an ask, a notice or a cancel.
   void receive(Connection& from, const Datagram& piece);
+  // The two halves of that for a block, of which a train needs the second only once.
+  /// False if its region is not open. One that does not fit is lost, and the vote finds out why.
+  bool land(const Datagram& block);
+  /// Blocks of that `cost` have come, so as much may go back.
+  void trade(Connection& from, std::uint64_t cost);
 
   /// Hands the connections the queues that may send, and sends the notices that are due.
   void advance();
@@ -41,7 +46,6 @@ class StepTraffic {
   bool is_all_open() const { return opened_ != 0 && opened_ == targets_; }
   Pair& pair_for(Connection& connection);
   void receive_block(Connection& from, const Datagram& block);
-  bool land(const Datagram& block);
   void receive_notice(Connection& from, const Datagram& notice);
   void receive_cancel(Connection& from);
   void notify(Connection& asker);

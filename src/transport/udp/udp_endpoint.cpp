@@ -90,6 +90,7 @@ void UdpEndpoint::write(RegionId id, const Block& block) {
 
 void UdpEndpoint::close(RegionId id, int target, Closing closing) {
   if (is_retired_) return;
+  end_train();
   StepTraffic& closed = steps_.at(id);
   closed.close(target, closing);
   --open_regions_;
@@ -128,10 +129,36 @@ void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
   }
   const Arrival arrival{socket_.now - waited, socket_.now};
   measure(header, arrival.queued);
+  if (follows(datagram) && train_.from->accept_follower(header, arrival)) {
+    train_.step->land(datagram);
+    train_.cost += cost_of(datagram);
+    train_.first.flags |= header.flags;
+    return;
+  }
+  end_train();
   Connection& from = connection(header.sender);
   from.receive(datagram, arrival);
   if (header.kind >= Kind::message)
     least_round_trip(from).keep_least(from.path().least_round_trip());
+}
+
+/// Whether `datagram` says nothing but its number and place that the train's first has not said.
+bool UdpEndpoint::follows(const Datagram& datagram) const {
+  const Header& header = datagram.header;
+  const Header& first = train_.first;
+  return train_.from != nullptr && header.kind == Kind::put && header.sender == first.sender &&
+         header.stamp == first.stamp && header.address.region == first.address.region &&
+         ((header.flags ^ first.flags) & ~kFlagsOfLast) == 0 && header.feedback == first.feedback &&
+         !datagram.payload.empty() && train_.step->is_open(header.address.target);
+}
+
+void UdpEndpoint::end_train() {
+  Connection* from = std::exchange(train_.from, nullptr);
+  const std::uint64_t cost = std::exchange(train_.cost, 0);
+  if (cost == 0) return;
+  train_.step->trade(*from, cost);
+  attend(train_.step->id(), *train_.step);
+  from->end_train(train_.first, cost);
 }
 
 void UdpEndpoint::measure(Bytes bytes, Time arrived) {
@@ -180,6 +207,9 @@ void UdpEndpoint::serve(Connection& from, const Datagram& piece) {
   if (const RegionId id = header.address.region; id != 0) {
     StepTraffic& addressed = step(id);
     addressed.receive(from, piece);
+    if (header.kind == Kind::put && (header.flags & kOrdered) == 0 &&
+        addressed.is_open(header.address.target))
+      train_ = {&from, &addressed, header};
     attend(id, addressed);
   } else if (header.kind == Kind::message) {
     const bool is_whole = config_.on_message(from.peer(), piece.payload);
@@ -192,6 +222,7 @@ void UdpEndpoint::serve(Connection& from, const Datagram& piece) {
 }
 
 bool UdpEndpoint::finish(bool hurry) {
+  end_train();
   review_inflow();
   grant();
   poll(hurry);

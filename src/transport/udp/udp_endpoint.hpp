@@ -67,6 +67,17 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   std::vector<int> awaited() const;
 
  private:
+  /// The train of blocks that is being received. Its first datagram goes through the whole
+  /// protocol. Those that follow only land, and are accounted for together.
+  struct ArrivingTrain {
+    Connection* from = nullptr;   ///< Null if there is none.
+    StepTraffic* step = nullptr;  ///< It is open.
+    Header first = {};
+    std::uint64_t cost = 0;  ///< Of the followers.
+  };
+
+  bool follows(const Datagram& datagram) const;
+  void end_train();
   void measure(const Header& header, Time arrived);
   bool is_valid(Connection& from, const Datagram& piece) override;
   void serve(Connection& from, const Datagram& piece) override;
@@ -94,6 +105,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   std::vector<std::unique_ptr<Connection>> connections_;  ///< In the order of the deadlines.
   std::vector<Connection*> by_peer_;                      ///< Null until it is needed.
   std::unordered_map<RegionId, StepTraffic> steps_;
+  ArrivingTrain train_;
   std::size_t may_keep_bytes_ = 0;
   std::vector<StepTraffic*> attended_;
   std::size_t open_regions_ = 0;

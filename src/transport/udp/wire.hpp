@@ -55,6 +55,7 @@ class ShortTime {
 
   Duration get() const { return units_ * kUnit; }
   bool is_exact() const { return units_ != UINT16_MAX; }
+  bool operator==(const ShortTime&) const = default;
 
  private:
   static constexpr Duration kUnit = std::chrono::microseconds(32);
@@ -80,6 +81,8 @@ struct Feedback {
   ShortTime held = {};        ///< and how long ago it was read.
   ShortTime reordering = {};  ///< The most that a datagram has lately been overtaken by.
   std::uint16_t flags = 0;
+
+  bool operator==(const Feedback&) const = default;
 };
 
 /// The front of every datagram.
