@@ -184,7 +184,7 @@ plant(cancel_returns_like_a_commit CAUGHT_AS "P[12]" SUITES stalled_lanes EDITS
       rma/order_writer.cpp "kind == BlockOrder::Kind::commit && written_" "written_")
 
 plant(small_grant_is_not_told CAUGHT_AS "nothing moved" SUITES prompt EDITS
-      transport/udp/connection.cpp "std::max(gain, kTrainCost)" "gain")
+      transport/udp/credit.cpp "std::max(gain, kTrainCost)" "gain")
 
 # Ordinary memory.
 

@@ -111,7 +111,7 @@ TEST(Egress, KeepsToASmallRouteAtACrawl) {
   fake.status.paths.learn(1, 600, now);
   egress.begin(now);
   EXPECT_EQ(egress.max_payload(1), max_payload(600));
-  egress.on_black_hole(1, max_payload(600), true, milliseconds(1), {});
+  egress.on_black_hole(1, {max_payload(600), true}, milliseconds(1));
   EXPECT_EQ(fake.status.paths.get(1, fake.job.mtu, now).mtu, 600);
 }
 

@@ -7,13 +7,12 @@ namespace landfall {
 Connection::Connection(int peer, SocketState& socket)
     : socket_(socket),
       index_(socket.deadlines.size()),
-      inbox_(socket.first_number),
       account_(socket.credit.account_for(peer)),
-      told_(account_.standing),
+      inbox_(socket.first_number),
       outbox_(socket.first_number, socket.egress.pacer()),
-      window_(socket.first_window),
-      accesses_(socket.accesses),
-      standing_(account_.standing) {
+      allowance_(account_.standing),
+      windows_(socket.link, socket.first_window),
+      accesses_(socket.accesses) {
   socket.deadlines.push_back(kNever);
 }
 
@@ -25,7 +24,7 @@ void Connection::receive(const Datagram& datagram, const Arrival& arrival) {
     socket_.credit.on_demand(account_, header.address.offset);
     if ((header.flags & kFullProbe) != 0) count_full_probe(header.address.source);
     inbox_.notice(header, arrival);
-    answer_due_ = socket_.now;
+    acks_.answer_at(socket_.now);
   } else if (header.kind != Kind::ack) {
     receive_piece(datagram, arrival);
   }
@@ -38,7 +37,7 @@ void Connection::receive_piece(const Datagram& piece, const Arrival& arrival) {
   if (novelty == Inbox::Novelty::duplicate) {
     socket_.counts.duplicates.add();
     inbox_.notice(header, arrival);
-    answer_due_ = socket_.now;
+    acks_.answer_at(socket_.now);
     return;
   }
   if (novelty != Inbox::Novelty::fresh || !socket_.handler.is_valid(*this, piece))
@@ -73,14 +72,6 @@ void Connection::after_pieces(const Header& header) {
   schedule_ack(header);
 }
 
-/// A dead link never gets here, and one that was cut only once.
-void Connection::count_full_probe(std::uint32_t count) {
-  const auto missed = static_cast<std::int32_t>(count - peers_full_probes_ - 1);
-  if (missed < 0) return;
-  peers_full_probes_ = count;
-  if (missed >= kTellingProbeLosses) socket_.counts.overruns.add();
-}
-
 void Connection::serve_piece(const Datagram& piece) {
   socket_.credit.on_receive(account_, cost_of(piece));
   socket_.handler.serve(*this, piece);
@@ -88,36 +79,28 @@ void Connection::serve_piece(const Datagram& piece) {
 
 void Connection::schedule_ack(const Header& header) {
   const Time now = socket_.now;
-  const auto by = [&](Time& due, Duration delay) { due = std::min(due, now + delay); };
   if (is_one_sided(header.kind, header.address)) {
-    by(ack_due_, kAckDelay);
+    acks_.feed_back_by(now + kAckDelay);
     // A flush may be waiting, and the sender has nothing more to come.
-    owes_ack_ |= header.kind != Kind::reply && account_.has_all();
+    if (header.kind != Kind::reply && account_.has_all()) acks_.feed_back_at_once();
+  } else if (header.kind == Kind::put) {
+    acks_.feed_back_on_blocks_by(now + socket_.block_ack_delay);
   } else {
-    by(header.kind == Kind::put ? block_ack_due_ : ack_due_, socket_.block_ack_delay);
+    acks_.feed_back_by(now + socket_.block_ack_delay);
   }
   // On a long way, it is worth a short wait for more to say, or for data to ride on.
   const Duration patience = socket_.usual_round_trip / kWaitsPerRoundTrip;
   const bool is_asked = (header.flags & kAckNow) != 0;
-  if (is_asked) by(ack_due_, patience);
-  owes_ack_ |= (is_asked && patience < kTimerGrain) || peer_needs_credit();
+  if (is_asked) acks_.feed_back_by(now + patience);
+  if ((is_asked && patience < kTimerGrain) || socket_.credit.has_news_for(account_))
+    acks_.feed_back_at_once();
   // A gap may be only reordering, which is over by then.
-  by(gap_report_due_, std::max(kAckDelay, socket_.usual_round_trip / kWaitsPerRoundTrip));
-  if (!inbox_.has_gap()) gap_report_due_ = kNever;
-}
-
-/// Whether news of its credit would let it send a train, and at least double what it has left. Less
-/// than a train may be of no use to it, and then no data comes to prompt that news later.
-bool Connection::peer_needs_credit() const {
-  const std::uint64_t covered = account_.covered();
-  if (account_.wanted <= told_ || covered <= told_) return false;
-  const std::uint64_t gain = covered - told_;
-  return (covered >= account_.wanted || gain >= socket_.credit.least_grant() * 3 / 4) &&
-         account_.received + std::max(gain, kTrainCost) >= told_;
+  acks_.report_gap_by(now + std::max(kAckDelay, patience));
+  if (!inbox_.has_gap()) acks_.on_no_gap();
 }
 
 void Connection::on_grant() {
-  owes_ack_ |= peer_needs_credit();
+  if (socket_.credit.has_news_for(account_)) acks_.feed_back_at_once();
   attend();
 }
 
@@ -125,21 +108,16 @@ void Connection::take_feedback(const Datagram& datagram, const Arrival& arrival)
   const Header& header = datagram.header;
   const Feedback& feedback = header.feedback;
   Path& path = outbox_.path();
-  // No grant exceeds the demand, which tells a late copy from a wrapped total.
-  const std::uint32_t growth = feedback.granted - static_cast<std::uint32_t>(granted_);
-  if (growth != 0 && growth <= announced_ - granted_) {
-    granted_ += growth;
-    path.on_progress(socket_.now);
-  }
+  if (allowance_.on_granted(feedback.granted)) path.on_progress(socket_.now);
   // The datagrams of one train all say the same.
   const bool is_repeat = header.stamp == feedback_stamp_ && feedback.next == feedback_next_;
   if (is_repeat && header.kind != Kind::ack) return;
-  if (feedback.next >= feedback_next_) standing_ = feedback.standing;
+  if (feedback.next >= feedback_next_) allowance_.set_standing(feedback.standing);
 
   if (path.on_feedback(header, arrival)) {
-    socket_.newest_echo = std::max(socket_.newest_echo, Path::echo_in(header, socket_.now));
-    for (CongestionWindow* window : windows())
-      window->on_queueing(path.queueing(), path.is_distance());
+    socket_.link.newest_echo =
+        std::max(socket_.link.newest_echo, Path::echo_in(header, socket_.now));
+    windows_.on_queueing(path.queueing(), path.is_distance());
   }
   outbox_.set_max_payload(socket_.egress.max_payload(peer()));
   if (!outbox_.acknowledge(datagram, Path::echo_in(header, socket_.now), socket_.now,
@@ -151,8 +129,8 @@ void Connection::take_feedback(const Datagram& datagram, const Arrival& arrival)
 
 void Connection::on_delivered(const Piece& piece) {
   const std::uint64_t cost = cost_of(piece);
-  in_flight_ -= cost;
-  count_delivered(cost);
+  allowance_.on_delivered(cost);
+  windows_.on_delivery(cost);
   if (piece.need != LinkNeed::always) --needless_pieces_;
   if (piece.queue != nullptr) update(*piece.queue, [&] { piece.queue->on_acknowledged(cost); });
   if (!is_one_sided(piece.kind, piece.address)) return;
@@ -164,12 +142,6 @@ void Connection::on_delivered(const Piece& piece) {
   OpenAccess& access = socket_.accesses[piece.access()];
   socket_.accesses.finish(access,
                           piece.kind == Kind::put ? piece.payload().size() : access.started);
-}
-
-void Connection::count_delivered(std::uint64_t bytes) {
-  count_in_flight(-static_cast<std::int64_t>(bytes));
-  for (CongestionWindow* window : windows()) window->on_delivery(bytes);
-  undelivered_ -= std::min(undelivered_, bytes);
 }
 
 bool Connection::awaits(const Datagram& reply) {
@@ -189,7 +161,7 @@ void Connection::receive_reply(const Datagram& reply) {
   word_safe_copy(&access->local[address.offset], reply.payload);
   awaited_ -= bytes;
   socket_.credit.on_reply(account_, bytes);
-  count_delivered(bytes);
+  windows_.on_delivery(bytes);
   if (socket_.accesses.finish(*access, bytes) && access->opcode == Opcode::read)
     accesses_.on_read(*access);
 }
@@ -216,9 +188,9 @@ void Connection::close(BlockQueue& queue, Closing closing) {
   }
   socket_.block_backlog -= queue.cost();
   may_have_credit_ = true;
-  if (closing == Closing::commit) block_ack_due_ = kNever;
+  if (closing == Closing::commit) acks_.on_commit();
 
-  const std::uint64_t wanted = announced_ - std::min(announced_, spent_);
+  const std::uint64_t wanted = allowance_.unspent_demand();
   const std::uint64_t unused = wanted - std::min(wanted, queued(wanted));
   const bool peer_keeps_data = closing == Closing::cancel && queue.has_sent;
   if (unused != 0 || peer_keeps_data || (queue.has_asked && !queue.has_last_notice)) {
@@ -245,14 +217,13 @@ void Connection::attend() {
 }
 
 void Connection::set_deadline() {
-  const Time deadline = std::min({ack_due_, block_ack_due_, gap_report_due_, answer_due_,
-                                  is_waiting_ ? path().deadline() : kNever});
+  const Time deadline = std::min(acks_.due(), is_waiting_ ? path().deadline() : kNever);
   socket_.deadlines[index_] = deadline;
   socket_.next_poll = std::min(socket_.next_poll, deadline);
 }
 
 void Connection::poll(bool hurry) {
-  const Time due = std::min({ack_due_, block_ack_due_, gap_report_due_, answer_due_});
+  const Time due = acks_.due();
   if (due <= socket_.now || (hurry && due != kNever)) send_ack();
   if (is_waiting_ && path().deadline() <= socket_.now) {
     for (BlockQueue* queue : std::exchange(unanswered_, {}))
@@ -265,11 +236,10 @@ void Connection::poll(bool hurry) {
 
 Feedback Connection::report() {
   socket_.credit.review(account_);
-  told_ = account_.covered();
-  owes_ack_ = false;
-  ack_due_ = block_ack_due_ = kNever;
+  account_.told = account_.covered();
+  acks_.on_feedback_sent();
   Feedback feedback = inbox_.report(socket_.now);
-  feedback.demand = static_cast<std::uint32_t>(announced_);
+  feedback.demand = static_cast<std::uint32_t>(allowance_.demand());
   feedback.granted = static_cast<std::uint32_t>(account_.granted);
   feedback.standing = static_cast<std::uint32_t>(account_.standing);
   if (path().queueing() > kLongQueue) feedback.flags |= Feedback::kQueued;
@@ -281,81 +251,7 @@ void Connection::send_ack() {
   Inbox::Bits words;
   const Bytes bits = inbox_.describe(header, words);
   socket_.egress.send(peer(), header, socket_.egress.keep(bits));
-  gap_report_due_ = answer_due_ = kNever;
-}
-
-bool Connection::is_needed() const {
-  return outbox_.size() != needless_pieces_ || !accesses_.empty() || !block_queues_.empty() ||
-         socket_.egress.is_at_standstill();
-}
-
-Stake Connection::stake() const {
-  if (!socket_.stake_of) return Stake::needed;
-  if (!accesses_.empty() || !block_queues_.empty() || socket_.egress.is_at_standstill())
-    return Stake::needed;
-  Stake highest = Stake::farewell;
-  const auto is_needless = [&](const Piece& piece) {
-    if (piece.kind != Kind::message) return false;
-    if (piece.need == LinkNeed::always)
-      highest = std::max(highest, socket_.stake_of(peer(), piece.payload()));
-    return highest != Stake::needed;
-  };
-  for (std::size_t i = 0; i < free_pieces_.size(); ++i) {
-    if (!is_needless(free_pieces_[i])) return Stake::needed;
-  }
-  return outbox_.all_of(is_needless) ? highest : Stake::needed;
-}
-
-/// The probe that is due, as far as the socket's budget allows.
-Path::Probe Connection::take_probe() {
-  Path& path = outbox_.path();
-  const Time now = socket_.now;
-  const Path::Probe probe = path.take_probe(now);
-  if (probe == Path::Probe::none) return probe;
-  ProbeBudget& budget = socket_.egress.probes();
-  if (probe == Path::Probe::full) {
-    const bool is_spared = socket_.egress.spares(peer());
-    if (is_spared) {
-      path.probe_calmly(now);
-    } else if (socket_.egress.pacer().rate() != 0) {
-      path.scatter_full_probe(now, socket_.egress.random().fraction());
-    }
-    if (!is_needed() || !budget.take_full(peer(), socket_.egress.node_of(peer()), now,
-                                          path.full_probe_at(), stake())) {
-      path.on_refused(now);
-    } else if (!is_spared || budget.take_in_overload(now)) {
-      return probe;
-    }
-  }
-  return budget.take_small(now) ? Path::Probe::small : Path::Probe::none;
-}
-
-void Connection::on_black_hole(const Outbox::Futility& futile) {
-  socket_.egress.on_black_hole(peer(), largest_piece_, futile.pieces > futile.rounds + 1,
-                               path().round_trip(), futile.wasted);
-  outbox_.path().on_progress(socket_.now);  // The next try deserves a quick answer.
-}
-
-void Connection::ask_for_echo() {
-  if (socket_.egress.probes().take_small(socket_.now)) send_probe(Path::Probe::small);
-}
-
-/// A full probe is only as large as a datagram that every path must take.
-void Connection::send_probe(Path::Probe probe) {
-  static constexpr std::array<std::byte, kSmallestMtu - kIpAndUdpHeaders - sizeof(Header)> kZeroes =
-      {};
-  if (probe == Path::Probe::none) return;
-  if (const auto futile = outbox_.take_futility()) on_black_hole(*futile);
-  const bool full = probe == Path::Probe::full;
-  announce();
-  sent_demand_ = announced_;
-  socket_.egress.send(peer(),
-                      {.kind = Kind::probe,
-                       .flags = full ? std::uint8_t{kFullProbe} : std::uint8_t{},
-                       .number = ++probes_,
-                       .address = {.offset = announced_, .source = full ? ++full_probes_ : 0},
-                       .feedback = report()},
-                      Bytes(kZeroes).first(full ? std::min(largest_piece_, kZeroes.size()) : 0));
+  acks_.on_ack_sent();
 }
 
 }  // namespace landfall

@@ -3,12 +3,13 @@
 #include <map>
 
 #include "transport/send_queue.hpp"
+#include "transport/udp/ack_timers.hpp"
+#include "transport/udp/allowance.hpp"
 #include "transport/udp/block_queue.hpp"
-#include "transport/udp/congestion.hpp"
 #include "transport/udp/credit.hpp"
 #include "transport/udp/egress.hpp"
 #include "transport/udp/outbox.hpp"
-#include "transport/udp/stall.hpp"
+#include "transport/udp/windows.hpp"
 
 namespace landfall {
 
@@ -35,7 +36,7 @@ struct SocketState {
   Counts& counts;
   PieceHandler& handler;
   Credit credit;
-  CongestionWindow uplink;
+  SharedLink link;
   CongestionWindow first_window;  ///< Of each connection.
   std::uint64_t first_number;
   Duration block_ack_delay;
@@ -56,10 +57,6 @@ struct SocketState {
   Time lossy_until = {};
   bool has_losses = false;  ///< A connection may be about to resend.
 
-  Time newest_echo = Time::min();             ///< When the newest answered datagram left.
-  const Connection* last_admitted = nullptr;  ///< By the windows.
-  Stall uplink_stall = {};
-
   // Of the connection whose turn it is.
   std::vector<Piece> train = {};
   std::size_t train_datagrams = 0;
@@ -69,14 +66,15 @@ struct SocketState {
   /// Whether all blocks that are left may leave beyond the window, which saves a small step a round
   /// trip. A lane's may not, since its puts would then wait for them.
   bool is_last_flight() const {
-    return is_of_rank && block_backlog + uplink.in_flight() <= 2 * uplink.size();
+    return is_of_rank && block_backlog + link.window.in_flight() <= 2 * link.window.size();
   }
 };
 
 /// All the traffic between one socket and one peer: reliable, unordered and at most once. Blocks,
 /// one-sided calls and messages share its numbers, recovery, credit and congestion window.
 ///
-/// connection.cpp has what arrives and the timers, and connection_turn.cpp what leaves.
+/// connection.cpp has what arrives and the timers, connection_turn.cpp what leaves, and
+/// connection_probes.cpp how it asks a silent peer.
 class Connection {
  public:
   Connection(int peer, SocketState& socket);
@@ -113,7 +111,7 @@ class Connection {
   /// Its turn in the rotation: sends resends, replies and a few trains. Returns how many bytes.
   std::size_t take_turn();
   /// Since when it has waited for the uplink's window with no train out, or kNever.
-  Time refused_at() const { return refused_at_; }
+  Time refused_at() const { return windows_.refused_at(); }
   /// Has the peer send an acknowledgment, if the socket's budget for probes allows.
   void ask_for_echo();
 
@@ -132,20 +130,19 @@ class Connection {
  private:
   void receive_piece(const Datagram& piece, const Arrival& arrival);
   void after_pieces(const Header& header);
-  void count_full_probe(std::uint32_t count);
   void serve_piece(const Datagram& piece);
   void schedule_ack(const Header& header);
-  bool peer_needs_credit() const;
   void take_feedback(const Datagram& datagram, const Arrival& arrival);
   void on_delivered(const Piece& piece);
-  void count_delivered(std::uint64_t bytes);
-  void on_black_hole(const Outbox::Futility& futile);
   void send_ack();
-  void send_probe(Path::Probe probe);
-  bool is_needed() const;
-  Path::Probe take_probe();
   void attend();
   void set_deadline();
+
+  void count_full_probe(std::uint32_t count);
+  bool is_needed() const;
+  Path::Probe take_probe();
+  void send_probe(Path::Probe probe);
+  void on_black_hole(const BlackHole& hole);
 
   bool has_unsent() const;
   std::size_t resend();
@@ -157,87 +154,70 @@ class Connection {
   void fill_train(BlockQueue& queue);
   void ask(BlockQueue& queue);
   bool may_reply() const;
-  bool windows_have_room();
-  bool windows_admit();
-  void on_admitted();
-  std::uint64_t largest_train() const;
+  bool windows_admit() { return windows_.admit(socket_.egress.pacer(), socket_.now); }
+  void on_admitted() { windows_.on_admitted(allowance_.in_flight() + awaited_, socket_.now); }
   bool has_room() const;
   bool has_credit_for_train(std::uint64_t queued);
-  bool has_credit_for(std::uint64_t cost) const;
   bool pay_for(const Piece& piece);
   void ask_for_credit(std::uint64_t cost);
   void spend(std::uint64_t cost);
   std::uint64_t queued(std::uint64_t most);
-  void announce();
+  void announce() { allowance_.want(queued(allowance_.lookahead())); }
   void launch_all(std::vector<Piece>& pieces);
   void launch(Piece piece) { launch(std::span(&piece, 1), report()); }
   void launch(std::span<Piece> pieces, const Feedback& feedback);
   std::optional<Bytes> payload_of(std::span<const Piece> pieces);
   Feedback report();
 
-  void count_in_flight(std::int64_t bytes);
   /// Every change to what a queue has out goes through here, since the windows depend on it.
   template <class Change>
   void update(BlockQueue& queue, Change change) {
     const std::uint64_t before = queue.answered();
     change();
-    count_in_flight(static_cast<std::int64_t>(before - queue.answered()));
+    windows_.count(static_cast<std::int64_t>(before - queue.answered()));
   }
-  std::array<CongestionWindow*, 2> windows() { return {&socket_.uplink, &window_}; }
 
   SocketState& socket_;
   std::size_t index_;  ///< In the socket's deadlines.
   bool in_rotation_ = false;
 
   // Receiving.
-  Inbox inbox_;
-  std::uint32_t peers_full_probes_ = 0;
-  std::map<std::uint64_t, KeptDatagram> held_;  ///< Ordered pieces behind a gap.
   Credit::Account account_;
-  std::uint64_t told_;            ///< The credit that the peer knows of, in total.
-  bool owes_ack_ = false;         ///< At its next turn, by itself or on data.
-  Time ack_due_ = kNever;         ///< Likewise, unless data leaves before.
-  Time block_ack_due_ = kNever;   ///< Likewise, unless a commit comes before.
-  Time gap_report_due_ = kNever;  ///< By itself.
-  Time answer_due_ = kNever;      ///< By itself.
+  AckTimers acks_;
+  std::map<std::uint64_t, KeptDatagram> held_;   ///< Ordered pieces behind a gap.
+  std::optional<std::uint32_t> feedback_stamp_;  ///< Of the newest feedback.
+  std::uint64_t feedback_next_ = 0;
+  Inbox inbox_;
 
-  // Sending.
+  // What is out, and what limits that.
   Outbox outbox_;
-  /// The uplink's window follows its best path, so it cannot see a queue in front of this peer.
-  CongestionWindow window_;
+  Allowance allowance_;
+  Windows windows_;
+  std::size_t prompt_pieces_ = 0;    ///< Those whose acknowledgment the peer does not put off.
+  std::size_t needless_pieces_ = 0;  ///< Those with LinkNeed::at_standstill.
+  std::uint64_t awaited_ = 0;        ///< Bytes of replies. They count in the asker's windows.
+  std::uint64_t unclocked_ = 0;      ///< The cost sent since an acknowledgment was last asked for.
+
+  // What has yet to leave, and whose turn it is.
   SendQueue accesses_;
+  std::uint64_t queued_accesses_ = 0;  ///< Their cost,
+  std::uint64_t open_accesses_ = 0;    ///< and that with the cost of those in flight.
   Queue<BlockQueue*> block_queues_;
   std::vector<BlockQueue*> unanswered_;  ///< Those that have sent and may have heard nothing yet.
   Queue<Piece> free_pieces_;
   Queue<Piece> replies_;
   bool blocks_go_first_ = false;
   bool replied_last_ = false;
+
+  // Waiting for the peer.
+  bool is_waiting_ = false;      ///< For an acknowledgment, or for credit.
   bool is_starved_ = false;      ///< It has asked for credit,
   bool may_have_credit_ = true;  ///< and has had news or new work since.
-  bool is_waiting_ = false;
-  std::size_t prompt_pieces_ = 0;    ///< Those out whose acknowledgment the peer does not put off.
-  std::size_t needless_pieces_ = 0;  ///< Those out with LinkNeed::at_standstill.
-  std::size_t largest_piece_ = 0;    ///< What a full-size probe must match.
-  std::uint64_t probes_ = 0;
-  std::uint32_t full_probes_ = 0;
-  std::uint64_t awaited_ = 0;  ///< Bytes of replies. They count in the asker's windows.
-  /// What must yet be delivered before the last train that the windows admitted has been.
-  std::uint64_t undelivered_ = 0;
-  bool is_refused_ = false;  ///< In this turn.
-  Time refused_at_ = kNever;
-  std::optional<std::uint32_t> feedback_stamp_;  ///< Of the newest feedback.
-  std::uint64_t feedback_next_ = 0;
-
-  // In units of credit.
-  std::uint64_t queued_accesses_ = 0;
-  std::uint64_t open_accesses_ = 0;  ///< Queued or in flight.
-  std::uint64_t spent_ = 0;
-  std::uint64_t in_flight_ = 0;
-  std::uint64_t unclocked_ = 0;  ///< Sent since an acknowledgment was last asked for.
-  std::uint64_t announced_ = 0;
-  std::uint64_t sent_demand_ = 0;  ///< As much of that as a piece or a probe has carried.
-  std::uint64_t granted_ = 0;
-  std::uint64_t standing_;
+  struct {
+    std::uint64_t sent = 0;
+    std::uint32_t full_sent = 0;
+    std::uint32_t full_received = 0;  ///< By the peer's count.
+  } probes_;
 };
 
 }  // namespace landfall

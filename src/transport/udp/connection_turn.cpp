@@ -82,13 +82,13 @@ void Connection::serve(BlockQueue& queue) {
 }
 
 bool Connection::has_unsent() const {
-  return owes_ack_ || (!block_queues_.empty() && may_have_credit_) || !accesses_.empty() ||
+  return acks_.is_owed() || (!block_queues_.empty() && may_have_credit_) || !accesses_.empty() ||
          !replies_.empty() || !free_pieces_.empty() || outbox_.has_losses();
 }
 
 std::size_t Connection::take_turn() {
   const bool was_starved = is_starved_;
-  in_rotation_ = is_starved_ = is_refused_ = false;
+  in_rotation_ = is_starved_ = false;
   std::size_t sent = resend();
   // The pacer may admit just one piece, and replies must not always be that one.
   const bool replies_yield = replied_last_ && socket_.egress.pacer().rate() != 0;
@@ -104,24 +104,24 @@ std::size_t Connection::take_turn() {
   // As a train's short last segment, one of these costs no further send.
   for (; !free_pieces_.empty() && has_room(); launch(free_pieces_.pop()))
     sent += size_of(free_pieces_.front());
-  if (owes_ack_) send_ack();
+  if (acks_.is_owed()) send_ack();
   may_have_credit_ = !is_starved_ || sent != 0;
   // A turn that the windows or the pacer end early must not stop the timer that asks again.
-  is_starved_ |= was_starved && in_flight_ == 0 && spent_ >= granted_;
-  refused_at_ = is_refused_ ? std::min(refused_at_, socket_.now) : kNever;
+  is_starved_ |= was_starved && allowance_.in_flight() == 0 && !allowance_.has_grant();
+  windows_.end_turn(socket_.now);
   attend();
   return sent;
 }
 
 std::size_t Connection::resend() {
   // While other pieces arrive, no probe is sent that would look into this.
-  if (const auto futile = outbox_.take_hopeless()) on_black_hole(*futile);
+  if (const auto hole = outbox_.take_sure_hole()) on_black_hole(*hole);
   std::size_t sent = 0;
   outbox_.resend(socket_.now, [&](std::uint64_t number, const Piece& piece, std::size_t from) {
     socket_.lossy_until = socket_.now + kLossMemory;
     if (from == 0) {
       socket_.counts.resent.add();
-      for (CongestionWindow* window : windows()) window->on_loss(cost_of(piece));
+      windows_.on_loss(cost_of(piece));
     }
     const std::optional<Bytes> payload = payload_of(std::span(&piece, 1));
     if (!payload) return piece.payload().size();
@@ -163,7 +163,7 @@ std::size_t Connection::send_accesses() {
   std::vector<Piece>& small = socket_.small_pieces;
   std::size_t sent = 0;
   std::size_t large_bytes = 0;
-  const std::uint64_t most = is_trickle ? kTrainBytes : largest_train();
+  const std::uint64_t most = is_trickle ? kTrainBytes : windows_.largest_train();
   for (std::size_t count = 1; count < kTrainDatagrams; ++count) {
     const OpenAccess* access = accesses_.front();
     if (access == nullptr) break;
@@ -200,7 +200,7 @@ std::size_t Connection::send_blocks() {
 
 /// Moves `queue` from the front to the back.
 std::size_t Connection::send_blocks(BlockQueue& queue, bool is_first) {
-  const std::uint64_t spent_before = spent_;
+  const std::uint64_t in_flight_before = allowance_.in_flight();
   const bool is_last_flight = socket_.is_last_flight() && may_reply();
   const bool passes_windows = is_last_flight || (queue.owes_reply() && may_reply());
   if ((passes_windows || windows_admit()) &&
@@ -217,17 +217,14 @@ std::size_t Connection::send_blocks(BlockQueue& queue, bool is_first) {
   std::vector<Piece>& train = socket_.train;
   if (train.empty()) return 0;
 
-  if (!passes_windows && spent_ != spent_before) on_admitted();
-  socket_.credit.trade(account_, spent_ - spent_before);
-  unclocked_ += spent_ - spent_before;
+  const std::uint64_t cost = allowance_.in_flight() - in_flight_before;
+  if (!passes_windows && cost != 0) on_admitted();
+  socket_.credit.trade(account_, cost);
+  unclocked_ += cost;
   const bool needs_window =
-      !is_last_flight && window_.in_flight() != 0 &&
-      (window_.is_short_for(queue.cost()) || socket_.uplink.is_short_for(socket_.block_backlog));
-  // What no acknowledgment has been asked for must stay well below both windows.
-  const std::uint64_t stride =
-      std::min({std::max(kAckStride, window_.in_flight() / 2), window_.size() / 4,
-                socket_.uplink.size() / 2 / (socket_.rotation.size() + 2)});
-  const bool is_due = !queue.has_work() || unclocked_ >= stride;
+      !is_last_flight && windows_.are_short_for(queue.cost(), socket_.block_backlog);
+  const bool is_due =
+      !queue.has_work() || unclocked_ >= windows_.ack_stride(socket_.rotation.size());
   if ((needs_window && is_due) || (socket_.is_lossy() && !queue.has_work())) {
     train.back().flags |= kAckNow;
     unclocked_ = 0;
@@ -241,7 +238,7 @@ void Connection::fill_train(BlockQueue& queue) {
   std::vector<Piece>& train = socket_.train;
   const std::size_t max_payload = socket_.egress.max_payload(peer());
   // The pacer sees a piece only when it is launched.
-  const std::uint64_t most = socket_.egress.pacer().rate() != 0 ? 0 : largest_train();
+  const std::uint64_t most = socket_.egress.pacer().rate() != 0 ? 0 : windows_.largest_train();
   if (!queue.has_sent && !queue.has_asked) unanswered_.push_back(&queue);
   std::size_t bytes = 0;
   const auto is_full_for = [&](std::size_t payload) {
@@ -256,13 +253,14 @@ void Connection::fill_train(BlockQueue& queue) {
     std::uint64_t eager_cost = queue.eager_cost();
     const auto is_too_eager = [&](std::uint64_t cost) {
       eager_cost += cost;
-      return (run.flags & kEager) != 0 && std::max(in_flight_ + cost, eager_cost) > standing_;
+      return (run.flags & kEager) != 0 &&
+             std::max(allowance_.in_flight() + cost, eager_cost) > allowance_.standing();
     };
     if (is_too_eager(cost_of(run))) return ask(queue);
     if ((!train.empty() && is_full_for(run.data.size())) || !pay_for(run)) return;
     count(run.data.size());
     queue.lengthen(run, [&](std::size_t payload, std::uint64_t cost) {
-      if (is_too_eager(cost) || is_full_for(payload) || !has_room() || !has_credit_for(cost))
+      if (is_too_eager(cost) || is_full_for(payload) || !has_room() || !allowance_.covers(cost))
         return false;
       spend(cost);
       count(payload);
@@ -285,73 +283,34 @@ void Connection::ask(BlockQueue& queue) {
 
 /// The peer's data clocks the reply, unless the way there is overloaded.
 bool Connection::may_reply() const {
-  return path().queueing() <= kLongQueue && !window_.is_lossy() && !socket_.uplink.is_lossy();
-}
-
-bool Connection::windows_have_room() {
-  return socket_.uplink.admits(window_.in_flight()) && window_.admits(0);
-}
-
-/// Trickles, clocked blocks and what is out to paused peers can fill the windows for good. So a
-/// connection with no train out may also send once the socket's last train has left the link.
-bool Connection::windows_admit() {
-  const bool has_room = windows_have_room();
-  if (!has_room && undelivered_ != 0) return false;
-  const Connection* last = socket_.last_admitted;
-  const bool is_admitted = has_room || socket_.uplink.admits(0) || last == nullptr ||
-                           last->undelivered_ == 0 ||
-                           socket_.uplink_stall.is_proven(socket_.newest_echo);
-  // It keeps its place until it can use it.
-  is_refused_ =
-      !is_admitted || (refused_at_ != kNever && !socket_.egress.pacer().admits(socket_.now));
-  return is_admitted;
-}
-
-void Connection::on_admitted() {
-  undelivered_ = in_flight_ + awaited_;
-  is_refused_ = false;
-  refused_at_ = kNever;
-  socket_.last_admitted = this;
-  socket_.uplink_stall.restart(socket_.now);
-}
-
-std::uint64_t Connection::largest_train() const {
-  return std::min<std::uint64_t>({kTrainBytes, window_.size(), socket_.uplink.size()});
+  return path().queueing() <= kLongQueue && !windows_.is_lossy();
 }
 
 bool Connection::has_room() const {
   return outbox_.room() > socket_.train_datagrams + socket_.small_pieces.size();
 }
 
-/// With data in flight more credit is on its way, and a short train costs as much as a long one.
 bool Connection::has_credit_for_train(std::uint64_t queued) {
   const std::uint64_t cost = std::min(queued, kTrainCost * 3 / 4);
-  // A receiver with little room waits until the rest of its grant is used.
-  if (spent_ < granted_ && in_flight_ < 2 * kTrainCost) return true;
-  if (in_flight_ == 0 || spent_ + cost <= granted_ || in_flight_ + cost <= standing_) return true;
+  if (allowance_.is_worth_a_train(cost)) return true;
   ask_for_credit(cost);
   return false;
-}
-
-/// A grant may be overdrawn by part of a datagram. Standing credit may not, as all peers have it.
-bool Connection::has_credit_for(std::uint64_t cost) const {
-  return spent_ < granted_ || in_flight_ + cost <= standing_;
 }
 
 /// False if the piece must wait: for a number, the pacer, credit, or room for its reply.
 bool Connection::pay_for(const Piece& piece) {
   const std::uint64_t cost = cost_of(piece);
   if (!has_room() || !socket_.egress.pacer().admits(socket_.now)) return false;
-  if (!has_credit_for(cost)) {
+  if (!allowance_.covers(cost)) {
     if (socket_.train.empty()) ask_for_credit(cost);
     return false;
   }
   if (const std::uint64_t reply = piece.reply_bytes; reply != 0) {
     // One train of requests can ask for many of replies.
-    if (awaited_ >= kTrickle && !windows_have_room()) return false;
+    if (awaited_ >= kTrickle && !windows_.have_room()) return false;
     if (!socket_.credit.expect_reply(account_, reply)) return false;
     awaited_ += reply;
-    count_in_flight(static_cast<std::int64_t>(reply));
+    windows_.count(static_cast<std::int64_t>(reply));
   }
   spend(cost);
   return true;
@@ -361,22 +320,15 @@ void Connection::ask_for_credit(std::uint64_t cost) {
   is_starved_ = true;
   // The answer to an ask acknowledges what was sent before it, and so frees the standing credit.
   const bool awaits_notice = !block_queues_.empty() && block_queues_.front()->has_asked &&
-                             !block_queues_.front()->has_notice && cost <= standing_;
-  // With data out, its acknowledgment brings another turn.
-  const std::uint64_t known = in_flight_ == 0 ? sent_demand_ : announced_;
-  if (known >= spent_ + cost || awaits_notice) return;
+                             !block_queues_.front()->has_notice && cost <= allowance_.standing();
+  if (allowance_.has_asked_for(cost) || awaits_notice) return;
   outbox_.path().on_send(socket_.now);
   send_probe(Path::Probe::small);
 }
 
 void Connection::spend(std::uint64_t cost) {
-  spent_ += cost;
-  in_flight_ += cost;
-  count_in_flight(static_cast<std::int64_t>(cost));
-}
-
-void Connection::count_in_flight(std::int64_t bytes) {
-  for (CongestionWindow* window : windows()) window->count(bytes);
+  allowance_.spend(cost);
+  windows_.count(static_cast<std::int64_t>(cost));
 }
 
 /// The cost of all that could leave now, or `most` if that is less.
@@ -385,13 +337,6 @@ std::uint64_t Connection::queued(std::uint64_t most) {
   for (std::size_t i = 0; i < block_queues_.size() && cost < most; ++i)
     cost += block_queues_[i]->ready_cost();
   return std::min(cost, most);
-}
-
-/// The peer sets aside what it grants, so this looks ahead only as far as keeps the grants coming.
-void Connection::announce() {
-  const bool needs_grants = in_flight_ + 2 * kTrainCost > standing_;
-  const std::uint64_t ahead = needs_grants ? in_flight_ + kDemandAhead : kTrainBytes + kCostPerPut;
-  announced_ = std::max(announced_, spent_ + queued(ahead));
 }
 
 /// A call of a reader is costly, so all its pieces in a row share one.
@@ -413,8 +358,7 @@ void Connection::launch(std::span<Piece> pieces, const Feedback& feedback) {
   std::optional<Bytes> payloads = payload_of(pieces);
   for (Piece& piece : pieces) {
     const std::size_t size = piece.payload().size();
-    sent_demand_ = announced_;
-    largest_piece_ = std::max(largest_piece_, piece.largest());
+    allowance_.on_demand_sent();
     if (is_one_sided(piece.kind, piece.address)) {
       ++prompt_pieces_;
       socket_.one_sided_out += cost_of(piece);

@@ -45,6 +45,14 @@ void Credit::review(Account& account) {
   queue_if_needy(account);
 }
 
+bool Credit::has_news_for(const Account& account) const {
+  const std::uint64_t covered = account.covered();
+  if (account.wanted <= account.told || covered <= account.told) return false;
+  const std::uint64_t gain = covered - account.told;
+  return (covered >= account.wanted || gain >= least_grant() * 3 / 4) &&
+         account.received + std::max(gain, kTrainCost) >= account.told;
+}
+
 bool Credit::expect_reply(Account& account, std::uint64_t bytes) {
   if (account.replies != 0 && lent_ + account.replies + bytes > pool()) return false;
   account.replies += bytes;

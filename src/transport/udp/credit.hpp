@@ -13,6 +13,7 @@ class Credit {
   struct Account {
     int peer = 0;
     std::uint64_t standing = 0;  ///< As the peer was last told.
+    std::uint64_t told = 0;      ///< What covered() was then.
     std::uint64_t wanted = 0;
     std::uint64_t granted = 0;
     std::uint64_t received = 0;
@@ -31,7 +32,7 @@ class Credit {
   Credit(std::uint64_t limit, std::uint64_t first_standing, std::uint64_t least_pool = kTrainCost)
       : limit_(limit), first_standing_(first_standing), least_pool_(least_pool) {}
 
-  Account account_for(int peer) const { return {peer, first_standing_}; }
+  Account account_for(int peer) const { return {peer, first_standing_, first_standing_}; }
   void set_limit(std::uint64_t bytes) { limit_ = bytes; }
   /// All that senders have been allowed, beyond their first standing credit.
   std::uint64_t promised() const { return standing_ + lent_; }
@@ -45,6 +46,9 @@ class Credit {
   void on_receive(Account& account, std::uint64_t cost);
   /// Brings the standing credit up to date, before the peer is told.
   void review(Account& account);
+  /// Whether telling the peer would let it send a train, and at least double what it has left. Less
+  /// than a train may be of no use to it, and then no data comes to prompt that news later.
+  bool has_news_for(const Account& account) const;
 
   /// Makes room for a reply before its request is sent. False if the request must wait.
   bool expect_reply(Account& account, std::uint64_t bytes);

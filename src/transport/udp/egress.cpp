@@ -5,14 +5,6 @@
 namespace landfall {
 namespace {
 
-constexpr int kEthernetMtu = 1500;
-/// Five rounds of resends, with their back-off, then fit in the shortest life of a guess.
-constexpr Duration kQuickRoundTrip = std::chrono::milliseconds(2);
-/// The least life of a guess that is costly to make again.
-constexpr Duration kCostlyGuess = std::chrono::seconds(4);
-/// Finding a limit again takes at most this part of a job's time.
-constexpr int kWastedPart = 4;
-
 bool is_within(Bytes payload, int mtu) {
   return kIpAndUdpHeaders + sizeof(Header) + payload.size() <= static_cast<std::size_t>(mtu);
 }
@@ -29,6 +21,7 @@ Egress::Egress(const Node& node, int self, int thread, Counts& counts, const Upl
       thread_(thread),
       counts_(counts),
       link_(uplink, node.status.uplink_busy_until, self, thread),
+      mtus_(node.status.paths, node.job),
       random_(hash_of(self, thread)) {}
 
 void Egress::begin(Time now) {
@@ -108,28 +101,6 @@ void Egress::send_fragment(Outgoing whole, std::uint32_t crc, std::size_t offset
   whole.header.flags |= kFragment;
   whole.payload = keep(part);
   send_whole(whole);
-}
-
-/// Each call takes one step down: no trains, then trains of smaller datagrams.
-void Egress::on_black_hole(int peer, std::size_t payload_bytes, bool were_many, Duration round_trip,
-                           Duration wasted) {
-  PathLimits::Limit path = limit(peer);
-  const int lost =
-      std::min(path.mtu, static_cast<int>(payload_bytes + sizeof(Header) + kIpAndUdpHeaders));
-  if (pacer_.rate() != 0 || wasted != Duration{}) {
-    path = safest(path);  // There is no time to try each step, and no speed to lose.
-  } else if (path.takes_trains && (were_many || lost == path.mtu) &&
-             2 * lost <= static_cast<int>(kTrainBytes)) {
-    path.takes_trains = false;
-  } else if (lost > kSmallestMtu) {
-    path = {lost > kEthernetMtu ? kEthernetMtu : kSmallestMtu, true};
-  } else {
-    return;
-  }
-  const bool is_costly =
-      round_trip > kQuickRoundTrip || path.mtu < node_.job.mtu || pacer_.rate() != 0;
-  node_.status.paths.guess(node_of(peer), path, now_,
-                           std::max(is_costly ? kCostlyGuess : Duration{}, kWastedPart * wasted));
 }
 
 void Egress::send_whole(Outgoing& datagram) {

@@ -5,7 +5,7 @@
 #include "shm/node.hpp"
 #include "transport/emulation/emulated_link.hpp"
 #include "transport/udp/fetched_payloads.hpp"
-#include "transport/udp/pacer.hpp"
+#include "transport/udp/mtu_search.hpp"
 #include "transport/udp/probe_budget.hpp"
 
 namespace landfall {
@@ -33,10 +33,9 @@ class Egress {
 
   /// What new pieces for `peer` should be cut to. Larger ones travel in fragments.
   std::size_t max_payload(int peer) const { return landfall::max_payload(limit(peer).mtu); }
-  /// Data keeps vanishing on the way to `peer`, which does answer small probes. If that has
-  /// `wasted` any time to speak of, the search goes straight to its end.
-  void on_black_hole(int peer, std::size_t payload_bytes, bool were_many, Duration round_trip,
-                     Duration wasted);
+  void on_black_hole(int peer, const BlackHole& hole, Duration round_trip) {
+    mtus_.on_black_hole(node_of(peer), hole, round_trip, now_, pacer_);
+  }
   bool is_at_standstill() const { return node_.status.is_at_standstill.load(); }
   /// Whether `peer` must be spared most full probes.
   bool spares(int peer) const {
@@ -60,18 +59,7 @@ class Egress {
   Time deadline() const { return std::min(link_.deadline(), pacer_.deadline()); }
 
  private:
-  /// Under the pacer, a guess about a path would expire before that peer's next turn, and the
-  /// losses of finding out again would keep the rate down.
-  PathLimits::Limit limit(int peer) const {
-    const PathLimits& paths = node_.status.paths;
-    if (pacer_.rate() == 0) return paths.get(node_of(peer), node_.job.mtu, now_);
-    const PathLimits::Limit known = paths.last(node_of(peer), node_.job.mtu);
-    return pacer_.is_crawling() ? safest(known) : known;
-  }
-  /// A route may be known to take even less than every path should.
-  static PathLimits::Limit safest(PathLimits::Limit known) {
-    return {std::min(known.mtu, kSmallestMtu), false};
-  }
+  PathLimits::Limit limit(int peer) const { return mtus_.limit(node_of(peer), now_, pacer_); }
   Outgoing stamp(int peer, const Header& header, Bytes payload, bool takes_trains) const;
   void send_within(Outgoing& datagram, int mtu);
   void send_fragments(const Outgoing& whole, int mtu);
@@ -84,6 +72,7 @@ class Egress {
   Counts& counts_;
   EmulatedLink link_;
   FetchedPayloads fetched_;
+  MtuSearch mtus_;
   Random random_;
   Pacer pacer_;
   ProbeBudget probes_;

@@ -4,7 +4,7 @@
 
 #include "base/queue.hpp"
 #include "transport/udp/inbox.hpp"
-#include "transport/udp/pacer.hpp"
+#include "transport/udp/mtu_search.hpp"
 #include "transport/udp/path.hpp"
 #include "transport/udp/piece.hpp"
 
@@ -45,6 +45,7 @@ class Outbox {
     travelling_ += piece.count;
     path_.on_send(now);
     path_.set_held(false);
+    holes_.on_send(piece.largest());
     send(first_ + index, piece);
     entries_[index] = {std::move(piece), now};
   }
@@ -118,39 +119,23 @@ class Outbox {
     }
   }
 
-  /// Since anything arrived: how many rounds of resends, and how many pieces in all, were lost.
-  struct Futility {
-    int rounds = 0;
-    int pieces = 0;
-    /// How long they took, if they are too slow to try one way of sending after another.
-    Duration wasted = {};
-    Time first_slow_loss = kNever;  ///< When that was found.
-  };
-
-  /// Once, if that is too much for chance, or the pacer leaves no time to find out.
-  std::optional<Futility> take_futility() {
-    if (pacer_.rate() != 0 ? futile_.pieces == 0 : futile_.rounds < (futile_.pieces >= 8 ? 2 : 5))
-      return std::nullopt;
-    return restart_search();
+  /// Once, when the losses suggest a black hole, or leave no doubt of one.
+  std::optional<BlackHole> take_suspected_hole() {
+    if (!holes_.suspects(pacer_.rate() != 0)) return std::nullopt;
+    forget_losses();
+    return holes_.take_suspected();
   }
-
-  /// Once, if one piece has been lost too often for chance, whatever else has arrived meanwhile, or
-  /// after two slow rounds in which nothing has.
-  std::optional<Futility> take_hopeless() {
-    if (futile_.wasted != Duration{}) return restart_search();
-    if (hopeless_ == 0) return std::nullopt;
-    futile_ = {kHopelessLosses, kHopelessLosses * hopeless_};
-    return restart_search();
+  std::optional<BlackHole> take_sure_hole() {
+    if (!holes_.is_sure()) return std::nullopt;
+    forget_losses();
+    return holes_.take_sure();
   }
+  std::size_t largest_payload() const { return holes_.largest_payload(); }
 
  private:
-  /// Where a tenth is lost, one piece in a hundred million is lost so often.
-  static constexpr int kHopelessLosses = 8;
   /// No window or pacer holds votes back. Thousands that were resent again and again would keep
   /// their peer's socket full, and leave no room for an answer. So those have a window.
   static constexpr std::size_t kLeastRepeatWindow = 4;
-  /// With slower rounds, a guess about the path could expire before its own losses had judged it.
-  static constexpr Duration kSlowRound = std::chrono::milliseconds(400);
 
   struct Entry {
     Piece piece;
@@ -181,11 +166,8 @@ class Outbox {
   }
 
   /// The next way of sending is judged by its own losses.
-  Futility restart_search() {
-    for (std::size_t i = 0; i < entries_.size(); i += entries_[i].piece.count)
-      entries_[i].losses = 0;
-    hopeless_ = 0;
-    return std::exchange(futile_, {});
+  void forget_losses() {
+    for (std::size_t i = 0; i < entries_.size(); ++i) entries_[i].losses = 0;
   }
 
   bool may_resend(const Entry& entry, Time now) {
@@ -206,8 +188,7 @@ class Outbox {
     if (entry.sent != kNever) stop_travelling(entry);
     if (entry.is_repeat)
       repeat_window_ = std::min(repeat_window_ + 1, kLeastRepeatWindow + entries_.size());
-    // Small pieces pass where large ones vanish.
-    if (entry.resent || size > kSmallPayload) futile_ = {};
+    holes_.on_arrival(size, entry.resent);
   }
 
   template <class Done>
@@ -234,15 +215,6 @@ class Outbox {
     }
   }
 
-  /// One slow round alone may have been a cut or a pause.
-  void time_loss(const Entry& entry, Time now) {
-    const Duration round = now - entry.sent;
-    if (round < kSlowRound || entry.piece.payload().size() <= kSmallPayload) return;
-    if (entry.losses == kHopelessLosses || (entry.resent && entry.sent >= futile_.first_slow_loss))
-      futile_.wasted = round * std::max<int>(entry.losses, 2);
-    futile_.first_slow_loss = std::min(futile_.first_slow_loss, now);
-  }
-
   /// True if a resend was among them.
   bool find_losses(Time echo, Time now) {
     Time suspect = kNever;
@@ -257,13 +229,11 @@ class Outbox {
         } else {
           pacer_.on_incomplete(entry.sent);
         }
-        hopeless_ += ++entry.losses == kHopelessLosses ? 1 : 0;
-        time_loss(entry, now);
+        holes_.on_loss(entry.piece.payload().size(), ++entry.losses, entry.resent, entry.sent, now);
         entry.sent = kNever;
         lost_.push(first_ + i);
         stop_travelling(entry);
         if (entry.is_repeat) repeat_window_ = std::max(repeat_window_ * 7 / 8, kLeastRepeatWindow);
-        ++futile_.pieces;
         is_again |= entry.resent;
       } else if (first_ + i < highest_arrived_ && !entry.resent) {
         suspect = std::min(suspect, entry.sent);
@@ -272,7 +242,7 @@ class Outbox {
       }
     }
     path_.suspect(suspect);
-    if (is_again) ++futile_.rounds;
+    if (is_again) holes_.on_lost_round();
     return is_again;
   }
 
@@ -287,8 +257,7 @@ class Outbox {
   std::size_t losses_ = 0;        ///< and likewise.
   std::size_t repeat_window_ = kLeastRepeatWindow;
   std::size_t max_payload_ = kTrainBytes;
-  Futility futile_;
-  int hopeless_ = 0;  ///< Pieces.
+  BlackHoleDetector holes_;
   Path path_;
   Pacer& pacer_;
 };

@@ -23,7 +23,7 @@ constexpr double kHighLoss = 0.25;
 constexpr double kLowLoss = 0.15;
 constexpr double kLeastRate = 2000;
 /// After a whole piece.
-constexpr Duration kLongestGap = milliseconds(500);
+constexpr Duration kLongestPause = milliseconds(500);
 /// A timer is late by up to this much.
 constexpr Duration kBurst = milliseconds(1);
 /// After so many clean samples in a row, the windows are enough again.
@@ -32,7 +32,7 @@ constexpr int kCleanSamples = 12;
 }  // namespace
 
 void Pacer::charge(std::uint64_t bytes, Time now, double share) {
-  const auto longest = std::chrono::duration_cast<Duration>(kLongestGap * share);
+  const auto longest = std::chrono::duration_cast<Duration>(kLongestPause * share);
   const auto gap =
       std::chrono::duration_cast<Duration>(Seconds(static_cast<double>(bytes) / rate_));
   free_at_ = std::min(std::max(free_at_, now - kBurst) + gap, now + longest);

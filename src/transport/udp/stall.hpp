@@ -17,21 +17,21 @@ class Stall {
   /// A peer has had its turn.
   void restart(Time now) {
     since_ = now;
-    probe_at_ = now + kPatience;
+    probe_at_ = now + kTurnPatience;
   }
   /// `echo` is when the newest datagram that any peer has answered was sent.
-  bool is_proven(Time echo) const { return echo >= since_ + kPatience; }
+  bool is_proven(Time echo) const { return echo >= since_ + kTurnPatience; }
 
   /// When to ask for such an answer, in case no other traffic brings one.
   Time probe_at() const { return probe_at_; }
   /// Says which of the `waiting` peers to ask. They take turns, since some may be paused.
   std::size_t take_probe(Time now, std::size_t waiting) {
-    probe_at_ = now + std::clamp((now - since_) / 2, kPatience, kLongestGap);
+    probe_at_ = now + std::clamp((now - since_) / 2, kTurnPatience, kLongestProbeGap);
     return probes_++ % waiting;
   }
 
  private:
-  static constexpr Duration kLongestGap = std::chrono::seconds(1);
+  static constexpr Duration kLongestProbeGap = std::chrono::seconds(1);
 
   Time since_;
   Time probe_at_;

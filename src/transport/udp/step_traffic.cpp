@@ -127,7 +127,7 @@ void StepTraffic::advance() {
 
 /// A few peers at a time get full trains, and their receivers' credit is not spread over all.
 void StepTraffic::admit() {
-  const std::uint64_t most = std::max(socket_.uplink.size(), kFewestPeersAtOnce * kPeerFlight);
+  const std::uint64_t most = std::max(socket_.link.window.size(), kFewestPeersAtOnce * kPeerFlight);
   std::uint64_t taken = 0;
   for (Pair* pair : order_) {
     BlockQueue& queue = pair->queue;

@@ -19,7 +19,7 @@ inline constexpr std::uint64_t kTrickle = 16 << 10;
 /// What one request reads: two datagrams on loopback, and a small part of any window.
 inline constexpr std::uint64_t kMostPerGet = 16 << 10;
 /// A peer that has had its turn gets so long to use it, beyond the time that the links take.
-inline constexpr Duration kPatience = std::chrono::milliseconds(50);
+inline constexpr Duration kTurnPatience = std::chrono::milliseconds(50);
 
 // Acknowledging.
 /// How long that of a one-sided call waits for more to say, or for a train that goes its way.

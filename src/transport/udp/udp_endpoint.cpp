@@ -40,8 +40,8 @@ UdpEndpoint::UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink,
               .counts = counts,
               .handler = *this,
               .credit = credit_of(node.job, config_.thread),
-              .uplink = window_of(kFirstFlight / sockets_of(node.job, config_.thread), node.job,
-                                  config_.thread, kLongUplinkQueue),
+              .link = {window_of(kFirstFlight / sockets_of(node.job, config_.thread), node.job,
+                                 config_.thread, kLongUplinkQueue)},
               .first_window = window_of(kFirstFlight, node.job, config_.thread, kLongQueue),
               .first_number = config_.first_number,
               .block_ack_delay = node.job.small_step(),
@@ -247,11 +247,12 @@ bool UdpEndpoint::finish(bool hurry) {
 bool UdpEndpoint::grant() {
   Credit& credit = socket_.credit;
   // What trades have lent since the last grant may well be in a queue, so that must drain first.
-  if (credit_stall_.is_proven(socket_.newest_echo) && credit.stop_trades())
+  if (credit_stall_.is_proven(socket_.link.newest_echo) && credit.stop_trades())
     credit_stall_.restart(socket_.now);
   for (bool has_granted = false;; has_granted = true) {
     const Credit::Account* account = credit.grant();
-    if (account == nullptr) account = credit.overdraw(credit_stall_.is_proven(socket_.newest_echo));
+    if (account == nullptr)
+      account = credit.overdraw(credit_stall_.is_proven(socket_.link.newest_echo));
     if (account == nullptr) return has_granted;
     credit_stall_.restart(socket_.now);
     connection(account->peer).on_grant();
@@ -262,14 +263,14 @@ bool UdpEndpoint::grant() {
 void UdpEndpoint::probe_stalls() {
   stall_probe_at_ = kNever;
   const auto probe = [&](Stall& stall, std::size_t waiting, auto connection_at) {
-    if (waiting == 0 || stall.is_proven(socket_.newest_echo)) return;
+    if (waiting == 0 || stall.is_proven(socket_.link.newest_echo)) return;
     if (stall.probe_at() <= socket_.now)
       connection_at(stall.take_probe(socket_.now, waiting))->ask_for_echo();
     stall_probe_at_ = std::min(stall_probe_at_, stall.probe_at());
   };
   Queue<Credit::Account*>& needy = socket_.credit.needy();
   probe(credit_stall_, needy.size(), [&](std::size_t i) { return &connection(needy[i]->peer); });
-  probe(socket_.uplink_stall, refused_.size(), [&](std::size_t i) { return refused_[i]; });
+  probe(socket_.link.stall, refused_.size(), [&](std::size_t i) { return refused_[i]; });
 }
 
 /// What may be on its way here must fit this socket, and drain from the node's link in time.
@@ -345,7 +346,7 @@ bool UdpEndpoint::take_turns() {
 /// Turns that need no window move the rotation too, and could always leave the same one in front.
 void UdpEndpoint::put_longest_refused_first() {
   const auto longest = std::ranges::min_element(refused_, {}, &Connection::refused_at);
-  if (longest == refused_.end() || (*longest)->refused_at() > socket_.now - kPatience) return;
+  if (longest == refused_.end() || (*longest)->refused_at() > socket_.now - kTurnPatience) return;
   Queue<Connection*>& rotation = socket_.rotation;
   // The others keep their order.
   for (std::size_t i = 1; rotation.front() != *longest; ++i)

@@ -59,7 +59,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   /// Whether finish() may read a block for a second time.
   bool may_resend() const { return socket_.has_losses; }
   bool is_lossy() const { return socket_.is_lossy(); }
-  bool is_link_bound() const { return socket_.uplink.is_link_bound(); }
+  bool is_link_bound() const { return socket_.link.window.is_link_bound(); }
   bool has_regions() const { return open_regions_ != 0; }
   /// `node` is the peer here. A wait only for messages that are spent does not count.
   Unanswered longest_wait() const;

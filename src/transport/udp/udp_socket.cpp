@@ -92,7 +92,7 @@ UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread, PathLimi
     : socket_(std::move(socket)),
       config_(config),
       thread_(thread),
-      paths_(paths),
+      mtus_(paths, config.job),
       counts_(counts),
       inlets_(std::make_unique_for_overwrite<Inlet[]>(kInlets)),
       arrivals_(kInlets) {
@@ -192,10 +192,8 @@ bool UdpSocket::read_icmp_errors() {
 
 void UdpSocket::on_too_large(std::uint32_t ip, int path_mtu) {
   const Time now = clock_now();
-  const int mtu = std::max(path_mtu, kLeastRouteMtu);
   for (int node = 0; node < config_.job.nodes; ++node) {
-    if (config_.addresses[node].ip == ip && mtu < paths_.get(node, config_.job.mtu, now).mtu)
-      paths_.learn(node, mtu, now);
+    if (config_.addresses[node].ip == ip) mtus_.on_icmp(node, path_mtu, now);
   }
 }
 
@@ -203,16 +201,10 @@ void UdpSocket::on_too_large(std::uint32_t ip, int path_mtu) {
 void UdpSocket::on_refusal(const Train& train) {
   const Time now = clock_now();
   const int bytes = train.segment + static_cast<int>(kIpAndUdpHeaders);
-  const PathLimits::Limit known = paths_.get(train.node, config_.job.mtu, now);
-  if (bytes > known.mtu) return;
+  if (bytes > mtus_.limit(train.node, now).mtu) return;
   const std::optional<int> mtu = route_mtu(
       config_.addresses[config_.node].ip, train.address.sin_addr.s_addr, config_.cards[train.node]);
-  if (!mtu) return;
-  if (*mtu < bytes) {
-    paths_.learn(train.node, std::max(*mtu, kLeastRouteMtu), now);
-  } else if (!train.is_single && known.takes_trains) {
-    paths_.guess(train.node, {known.mtu, false}, now);
-  }
+  if (mtu) mtus_.on_refusal(train.node, bytes, !train.is_single, *mtu, now);
 }
 
 std::span<const UdpSocket::Received> UdpSocket::receive() {

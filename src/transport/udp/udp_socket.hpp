@@ -60,7 +60,7 @@ class UdpSocket {
   Fd socket_;
   const EngineConfig& config_;
   int thread_;
-  PathLimits& paths_;
+  MtuSearch mtus_;
   Counts& counts_;
   bool may_have_more_ = false;
 

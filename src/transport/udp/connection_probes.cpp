@@ -1,0 +1,88 @@
+#include "transport/udp/connection.hpp"
+
+namespace landfall {
+
+/// Counts a full probe that arrives after several were lost. That happens again and again only in
+/// an overload: a dead link delivers no probe, and a cut that heals delivers one such.
+void Connection::count_full_probe(std::uint32_t count) {
+  const auto missed = static_cast<std::int32_t>(count - probes_.full_received - 1);
+  if (missed < 0) return;
+  probes_.full_received = count;
+  if (missed >= kTellingProbeLosses) socket_.counts.overruns.add();
+}
+
+bool Connection::is_needed() const {
+  return outbox_.size() != needless_pieces_ || !accesses_.empty() || !block_queues_.empty() ||
+         socket_.egress.is_at_standstill();
+}
+
+Stake Connection::stake() const {
+  if (!socket_.stake_of) return Stake::needed;
+  if (!accesses_.empty() || !block_queues_.empty() || socket_.egress.is_at_standstill())
+    return Stake::needed;
+  Stake highest = Stake::farewell;
+  const auto is_needless = [&](const Piece& piece) {
+    if (piece.kind != Kind::message) return false;
+    if (piece.need == LinkNeed::always)
+      highest = std::max(highest, socket_.stake_of(peer(), piece.payload()));
+    return highest != Stake::needed;
+  };
+  for (std::size_t i = 0; i < free_pieces_.size(); ++i) {
+    if (!is_needless(free_pieces_[i])) return Stake::needed;
+  }
+  return outbox_.all_of(is_needless) ? highest : Stake::needed;
+}
+
+/// The probe that is due, as far as the socket's budget allows.
+Path::Probe Connection::take_probe() {
+  Path& path = outbox_.path();
+  const Time now = socket_.now;
+  const Path::Probe probe = path.take_probe(now);
+  if (probe == Path::Probe::none) return probe;
+  ProbeBudget& budget = socket_.egress.probes();
+  if (probe == Path::Probe::full) {
+    const bool is_spared = socket_.egress.spares(peer());
+    if (is_spared) {
+      path.probe_calmly(now);
+    } else if (socket_.egress.pacer().rate() != 0) {
+      path.scatter_full_probe(now, socket_.egress.random().fraction());
+    }
+    if (!is_needed() || !budget.take_full(peer(), socket_.egress.node_of(peer()), now,
+                                          path.full_probe_at(), stake())) {
+      path.on_refused(now);
+    } else if (!is_spared || budget.take_in_overload(now)) {
+      return probe;
+    }
+  }
+  return budget.take_small(now) ? Path::Probe::small : Path::Probe::none;
+}
+
+void Connection::on_black_hole(const BlackHole& hole) {
+  socket_.egress.on_black_hole(peer(), hole, path().round_trip());
+  outbox_.path().on_progress(socket_.now);  // The next try deserves a quick answer.
+}
+
+void Connection::ask_for_echo() {
+  if (socket_.egress.probes().take_small(socket_.now)) send_probe(Path::Probe::small);
+}
+
+/// A full probe is only as large as a datagram that every path must take.
+void Connection::send_probe(Path::Probe probe) {
+  static constexpr std::array<std::byte, kSmallestMtu - kIpAndUdpHeaders - sizeof(Header)> kZeroes =
+      {};
+  if (probe == Path::Probe::none) return;
+  if (const auto hole = outbox_.take_suspected_hole()) on_black_hole(*hole);
+  const bool full = probe == Path::Probe::full;
+  announce();
+  allowance_.on_demand_sent();
+  socket_.egress.send(
+      peer(),
+      {.kind = Kind::probe,
+       .flags = full ? std::uint8_t{kFullProbe} : std::uint8_t{},
+       .number = ++probes_.sent,
+       .address = {.offset = allowance_.demand(), .source = full ? ++probes_.full_sent : 0},
+       .feedback = report()},
+      Bytes(kZeroes).first(full ? std::min(outbox_.largest_payload(), kZeroes.size()) : 0));
+}
+
+}  // namespace landfall
