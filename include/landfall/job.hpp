@@ -259,6 +259,8 @@ class LANDFALL_API Job {
   void while_waiting(std::function<void()> hook);
 
   Counters counters() const;
+  /// The processor time that this node's engine has used. Zero where Linux does not show it.
+  std::chrono::nanoseconds engine_cpu_time() const;
   StepReport last_step() const;
 
  private:

@@ -9,6 +9,7 @@
 #include "api/unwinding.hpp"
 #include "base/log.hpp"
 #include "checkpoint/checkpoints.hpp"
+#include "shm/handover.hpp"
 
 namespace landfall {
 namespace {
@@ -154,6 +155,8 @@ Counters Job::counters() const {
   }
   return total;
 }
+
+std::chrono::nanoseconds Job::engine_cpu_time() const { return cpu_time_of(session_->engine()); }
 
 StepReport Job::last_step() const {
   return Session::Call(*session_, Session::Call::Finishing{}).last_step();

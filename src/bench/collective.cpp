@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "base/clock.hpp"
+#include "bench/traffic.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -20,6 +21,12 @@ Exchange describe(BenchOperation operation, const Workload& workload, Buffers bu
     exchange.receive_layout.counts = workload.receive().counts;
   }
   return exchange;
+}
+
+Duration process_time() {
+  timespec used{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
 }
 
 }  // namespace
@@ -66,7 +73,18 @@ void Collective::run_plan(Plan& plan) const {
   plan.wait();
 }
 
+/// Zero on all but a node's first rank, so that each engine counts once.
+Duration Collective::engine_time() const {
+  return is_first_of_node(job()) ? job().engine_cpu_time() : Duration{};
+}
+
+void Collective::before_timed_step() {
+  if (timed_steps_ == 0) engine_time_before_ = engine_time();
+  own_time_ -= process_time();
+}
+
 void Collective::after_timed_step() {
+  own_time_ += process_time();
   const StepReport step = job().last_step();
   phase_nanoseconds_[0] += step.ready.count();
   phase_nanoseconds_[1] += step.transfer.count();
@@ -77,7 +95,15 @@ void Collective::after_timed_step() {
 void Collective::compute_for(Duration time) {
   compute_ = time;
   phase_nanoseconds_ = {};
+  own_time_ = {};
   timed_steps_ = 0;
+}
+
+double Collective::cpu_per_step() {
+  std::array nanoseconds = {
+      static_cast<std::uint64_t>((own_time_ + engine_time() - engine_time_before_).count())};
+  sum_over_ranks(nanoseconds);
+  return static_cast<double>(nanoseconds[0]) / static_cast<double>(timed_steps_) / 1e9;
 }
 
 Result Collective::phase_times() {

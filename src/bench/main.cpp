@@ -30,8 +30,11 @@ int measure(Job& job, const BenchOptions& options) {
   Collective collective(job, options, workload);
 
   Result result = run_steps(options, workload, collective);
+  const double cpu_per_step = collective.cpu_per_step();
   if (options.compute > Duration{}) result = measure_overlap(options, workload, collective, result);
   result["nodes"] = job.nodes();
+  if (const double bytes = result["bytes_per_step"]; bytes != 0)
+    result["cpu_s_per_gb"] = rounded(cpu_per_step / bytes * 1e9);
   result.update(traffic_totals(job));
   if (options.operation != BenchOperation::put) result.update(collective.phase_times());
   result["max_control_messages"] = max_control_messages(job, [&] { collective.exchange(); });

@@ -53,6 +53,7 @@ Result run_steps(const BenchOptions& options, const Workload& workload, Subject&
     if (options.late && late_rank == workload.rank()) compute(*options.late);
     workload.fill(buffers, first_step + step);
     if (!options.late) subject.barrier();
+    if (step >= options.warmup) subject.before_timed_step();
     const Time start = clock_now();
     subject.exchange();
     const double time = ms_since(start);

@@ -20,7 +20,8 @@ class Subject {
   virtual int ranks() const = 0;
   virtual Buffers buffers() = 0;
   virtual void exchange() = 0;
-  /// Runs right after each timed exchange, off the clock.
+  // These run around each timed exchange, off the clock.
+  virtual void before_timed_step() {}
   virtual void after_timed_step() {}
 
   virtual void barrier() = 0;

@@ -47,8 +47,10 @@ class StillCounter {
 
 }  // namespace
 
+bool is_first_of_node(const Job& job) { return first_ranks(job)[job.node()] == job.rank(); }
+
 Result traffic_totals(Job& job) {
-  const Counters node = first_ranks(job)[job.node()] == job.rank() ? job.counters() : Counters{};
+  const Counters node = is_first_of_node(job) ? job.counters() : Counters{};
   std::array totals = {node.udp_bytes, node.datagrams,  node.resent,
                        node.reordered, node.duplicates, node.rejected};
   job.world().allreduce(totals, Reduction::sum);

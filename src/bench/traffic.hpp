@@ -8,6 +8,8 @@
 
 namespace landfall::bench {
 
+bool is_first_of_node(const Job& job);
+
 /// Collective. The counters since start-up, summed over the nodes.
 Result traffic_totals(Job& job);
 

@@ -149,6 +149,8 @@ class Session {
   const JobMap& job() const { return attachment_.segment->config().job; }
   Memory& memory() const { return *attachment_.memory; }
   const NodeStatus& status() const { return attachment_.segment->status(); }
+  /// A pidfd.
+  const Fd& engine() const { return attachment_.engine; }
   /// Of all the node's sockets.
   std::vector<const Counts*> node_counts() const;
   RankQueues& queues() const { return queues_; }

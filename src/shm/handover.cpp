@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstring>
+#include <fstream>
 #include <optional>
 #include <thread>
 
@@ -111,6 +112,18 @@ Fd peer_pidfd(const Fd& socket) {
   Fd pidfd = pidfd_of(peer_of(socket).value_or(ucred{}).pid);
   if (errno != ESRCH) checked(pidfd.get(), "open a pidfd");
   return pidfd;
+}
+
+Duration cpu_time_of(const Fd& pidfd) {
+  std::ifstream info("/proc/self/fdinfo/" + std::to_string(pidfd.get()));
+  pid_t pid = 0;
+  for (std::string word; info >> word;) {
+    if (word == "Pid:") info >> pid;
+  }
+  clockid_t clock{};
+  timespec used{};
+  if (pid > 0 && clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &used);
+  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
 }
 
 }  // namespace landfall

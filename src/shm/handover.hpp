@@ -52,5 +52,7 @@ Fd pidfd_of(pid_t pid);
 Fd own_pidfd();
 /// The same for the socket's peer.
 Fd peer_pidfd(const Fd& socket);
+/// Of all the process's threads. Zero if it has ended, or this process cannot see it.
+Duration cpu_time_of(const Fd& pidfd);
 
 }  // namespace landfall

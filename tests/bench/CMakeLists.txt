@@ -5,7 +5,7 @@ target_link_libraries(bench-workload-test PRIVATE landfall_bench_loop GTest::gmo
 gtest_discover_tests(bench-workload-test TEST_PREFIX bench. DISCOVERY_MODE PRE_TEST
                      PROPERTIES TIMEOUT 60)
 
-foreach(case operations memory late counters overlap matrix fences tree_messages leaving_early
+foreach(case operations memory late counters cpu_time overlap matrix fences tree_messages leaving_early
              one_sided_latency padded_numbers mpi_on_emulated_nodes)
   add_test(NAME bench.${case}
            COMMAND ${in_own_tmpdir} ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/programs_test.py

@@ -57,6 +57,11 @@ class Programs(unittest.TestCase):
         self.assertLess(result["udp_bytes"], 4 * between_nodes, "each node must count only once")
         self.assertEqual(result["max_control_messages"], 2, "entry and commit, from the other node")
 
+    def test_cpu_time(self):
+        result = bench("alltoall --nodes 2 --ranks-per-node 2 --block 64k --steps 4")
+        self.assertGreater(result["cpu_s_per_gb"], 0)
+        self.assertNotIn("cpu_s_per_gb", bench("barrier --nodes 2 --steps 4"))
+
     def test_memory(self):
         for memory in ["symmetric", "malloc"]:
             for operation in ["alltoall", "alltoallv --skew", "gatherv --skew", "scatter"]:

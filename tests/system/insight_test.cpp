@@ -25,6 +25,18 @@ Counters counters_after_traffic(const char* profile, std::uint64_t& bytes_betwee
   return job.counters();
 }
 
+TEST(Insight, TheEnginesProcessorTimeGrowsWithItsWork) {
+  const Setting driver("LANDFALL_DRIVER", "lanes");
+  TestJob job;
+  const std::chrono::nanoseconds before = job.engine_cpu_time();
+  ASSERT_GT(before.count(), 0);
+  Sizes send(1000 * static_cast<std::size_t>(job.size()));
+  Sizes receive(send.size());
+  // Linux may count a running thread's time only at its next tick.
+  while (job.world().allreduce(job.engine_cpu_time() > before ? 1 : 0, Reduction::min) == 0)
+    job.world().alltoall(send, receive);
+}
+
 TEST(Insight, CountersShowWhatTheNetworkDid) {
   std::uint64_t bytes = 0;
   const Counters clean = counters_after_traffic("none", bytes);
