@@ -8,12 +8,16 @@ namespace landfall {
 /// Both ends of a pair choose alike, so that blocks and their replies meet on one connection.
 class LaneChoice {
  public:
+  /// With so few, a rank's own lane is best: it has the blocks in its core's cache.
+  static constexpr int kFewPeers = 3;
+
   /// The node meets one peer in each of `rounds`, and has about `ranks` ranks.
   LaneChoice(int lanes, int rounds, int ranks)
       : lanes_(lanes), ranks_(ranks), split_(rounds % lanes), whole_(rounds - split_) {}
 
   /// A lane takes whole peers while all lanes can have one. The rest are cut up by `local` rank.
   int lane(int round, int local) const {
+    if (whole_ + split_ <= kFewPeers) return local % lanes_;
     if (round < whole_) return round % lanes_;
     return ((round - whole_) * ranks_ + local % ranks_) * lanes_ / (split_ * ranks_);
   }

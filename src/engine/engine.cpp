@@ -82,6 +82,7 @@ class Engine {
     const int cpus = std::min(config.cpu_quota, config.cpus.count());
     const int lanes = config.machine_nodes * config.job.lanes;
     lane_cpus_ = nearest(config.cpu_order, config.card_cpus, lanes);
+    if (lane_cpus_.count < config.cpu_order.count) lane_cpus_.as_set().bind_this_thread();
     // Unbound threads that spin on so few cores would keep meeting on one.
     const bool has_room = cpus > 2 || config.ranks_are_bound;
     lanes_share_cores_ = has_room && lanes > cpus;
@@ -111,7 +112,6 @@ class Engine {
     // Each train would otherwise have its receiver preempt its sender. See
     // journal/who-gets-the-core.md.
     if (const sched_param none{}; lanes_share_cores_) sched_setscheduler(0, SCHED_BATCH, &none);
-    if (lane_cpus_.count < config_.cpu_order.count) lane_cpus_.as_set().bind_this_thread();
     held_lanes_.enrol(index);
     Lane lane(node, index, uplink_);
     loop(index, kLaneReads).run(lane, home_of(index));

@@ -33,7 +33,7 @@ function(add_fit_tests file)
   endforeach()
 endfunction()
 
-add_fit_tests(limits CLASSES AddressSpace ControlGroups RealControlGroup LABELS no-sanitizer)
+add_fit_tests(limits CLASSES AddressSpace ControlGroups Cpus RealControlGroup LABELS no-sanitizer)
 add_fit_tests(tools CLASSES Debuggers Sanitizers LABELS no-sanitizer)
 add_fit_tests(slow_rank CLASSES Summary)
 add_fit_tests(slow_rank CLASSES Brinewave LABELS no-sanitizer)

@@ -105,6 +105,41 @@ class ControlGroups(LaunchTest):
         self.assertEqual(count_lanes(), 2)
 
 
+class Cpus(LaunchTest):
+    def setUp(self):
+        super().setUp()
+        self.cpus = sorted(os.sched_getaffinity(0))
+        if len(self.cpus) < 2:
+            self.cannot_run("needs two CPUs")
+
+    def cpus_of_lanes(self, job):
+        job.await_text("paused")
+        engine, = self.processes("landfall-engine")
+        found = [os.sched_getaffinity(int(task.name))
+                 for task in Path(f"/proc/{engine}/task").iterdir()
+                 if (task / "comm").read_text().startswith("lane-")]
+        (self.folder / "go").touch()
+        self.succeeds(job)
+        return found
+
+    def test_an_engine_keeps_to_those_of_its_bound_ranks(self):
+        cpu = self.cpus[-1]
+        job = self.start(LANDFALL, "run", "env", "-u", "LANDFALL_ENGINE_CPUS",
+                         "taskset", "-c", cpu, RANK, "pause")
+        self.assertEqual(self.cpus_of_lanes(job), [{cpu}])
+
+    def test_lanes_keep_to_those_near_their_card(self):
+        cpu = self.cpus[-1]
+        card = "/sys/class/net/lo/device"
+        enter = (f"mount -t tmpfs net /sys/class/net && mkdir -p {card} && "
+                 f'echo {cpu} > {card}/local_cpulist && exec "$@"')
+        prefix = ["unshare", "-Urm", "sh", "-c", enter, "sh"]
+        if subprocess.run([*prefix, "true"], capture_output=True).returncode:
+            self.cannot_run("needs user and mount namespaces")
+        self.assertEqual(self.cpus_of_lanes(self.start(*prefix, LANDFALL, "run", RANK, "pause")),
+                         [{cpu}])
+
+
 class RealControlGroup(LaunchTest):
     def setUp(self):
         super().setUp()

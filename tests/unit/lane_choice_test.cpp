@@ -28,11 +28,16 @@ void expect_even_shares_and_few_connections(int lanes, int peers, int ranks) {
 
 TEST(LaneChoice, DealsEvenlyOverFewConnections) {
   for (int lanes = 1; lanes <= kMaxLanes; ++lanes) {
-    for (const int peers : {1, 3, 7, 15, 17, 63, 255}) {
+    for (const int peers : {5, 7, 15, 17, 63, 255}) {
       for (const int ranks : {1, 5, 16, 128})
         expect_even_shares_and_few_connections(lanes, peers, ranks);
     }
   }
+}
+
+TEST(LaneChoice, KeepsToTheRanksOwnLaneWithFewPeers) {
+  const LaneChoice choice(8, LaneChoice::kFewPeers, 16);
+  for (int peer = 0; peer < LaneChoice::kFewPeers; ++peer) EXPECT_EQ(choice.lane(peer, 13), 5);
 }
 
 }  // namespace
