@@ -148,65 +148,20 @@ void reduce_everywhere(Team::State& team, const Values& values, const Arguments&
 }
 
 /// Two steps: each member reduces one slice of everybody's values, and sends the result to all.
-class Slices {
- public:
-  Slices(const Team::State& team, std::span<std::byte> values, std::size_t bytes,
-         std::size_t element_bytes, std::size_t least_bytes, const Layout& layout = {})
-      : sliced_(bytes / element_bytes, element_bytes, least_bytes, team.membership()->member(),
-                team.membership()->size(), layout),
-        all_(team, sliced_.row_bytes()),
-        collect_(team.schedule(sliced_.collect(values, all_.blocks()))),
-        share_(team.schedule(sliced_.share(own(), values))) {}
-
-  std::span<std::byte> own() const { return all_.blocks().first(sliced_.row_bytes()); }
-
-  void reduce(CompoundCall& call, const Arguments& arguments) const {
-    call.exchange(collect_);
-    all_.reduce(arguments);
-  }
-  void share(CompoundCall& call) const { call.exchange(share_); }
-
- private:
-  SlicedReduction sliced_;
-  Contributions all_;
-  Schedule collect_;
-  Schedule share_;
-};
-
 void reduce_in_slices(Team::State& team, const Values& values, const Arguments& arguments) {
-  CompoundCall call(team, arguments);
-  const Slices slices(team, values.buffer(), values.size(), values.element_bytes(),
-                      is_one_node(team) ? kLeastSliceBytesInANode : kLeastSliceBytes,
-                      values.layout());
-  slices.reduce(call, arguments);
-  slices.share(call);
-}
-
-/// Each node reduces its own members' values first, so that only one set of them leaves it. The
-/// team votes before that, to find a mismatch, and afterwards, so that all fail or succeed alike.
-void reduce_by_node(Team::State& team, const Values& values, const Arguments& arguments) {
-  CompoundCall call(team, arguments);
-  const auto& [width, row, column] = call.grid();
   const std::size_t element = values.element_bytes();
-  const std::size_t slice = divide_up(values.size() / element, width) * element;
-  const Slices in_row(*row, values.buffer(), values.size(), element,
-                      std::max<std::size_t>(slice, atol(getenv("LF_SLICE"))), values.layout());
-  std::optional<Slices> in_column;
-  if (!in_row.own().empty())
-    in_column.emplace(*column, in_row.own(), in_row.own().size(), element, kLeastSliceBytes);
-
-  call.vote();
-  call.run_inner([&] {
-    CompoundCall row_call(*row, arguments);
-    in_row.reduce(row_call, arguments);
-    if (in_column) {
-      CompoundCall column_call(*column, arguments);
-      in_column->reduce(column_call, arguments);
-      in_column->share(column_call);
-    }
-    in_row.share(row_call);
-  });
-  call.vote();
+  const SlicedReduction sliced(values.size() / element, element,
+                               is_one_node(team) ? kLeastSliceBytesInANode : kLeastSliceBytes,
+                               team.membership()->member(), team.membership()->size(),
+                               values.layout());
+  CompoundCall call(team, arguments);
+  const Contributions all(team, sliced.row_bytes());
+  const Schedule scatter = team.schedule(sliced.collect(values.buffer(), all.blocks()));
+  const Schedule gather =
+      team.schedule(sliced.share(all.blocks().first(sliced.row_bytes()), values.buffer()));
+  call.exchange(scatter);
+  all.reduce(arguments);
+  call.exchange(gather);
 }
 
 }  // namespace
@@ -233,7 +188,6 @@ void Team::allreduce(std::span<std::byte> buffer, const Layout& layout, Scalar t
     const std::size_t most =
         is_one_node(*state_) ? kMostBytesEverywhereInANode : kMostBytesEverywhere;
     if (values.size() <= most / size()) return reduce_everywhere(*state_, values, arguments);
-    if (getenv("LF_SLICE")) return reduce_by_node(*state_, values, arguments);
     reduce_in_slices(*state_, values, arguments);
   });
 }

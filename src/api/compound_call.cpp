@@ -25,15 +25,11 @@ bool CompoundCall::step(const Schedule* schedule, std::span<std::byte> values, b
     return decision.raised != 0;
   } catch (const Error& error) {
     if (arguments_.part == 0 || error.ends_job() || error.code() == Code::mismatch) throw;
-    give_up(error);
+    // Another thread has opened a plan over the buffer. The other members are halfway through.
+    Session::Call call(*team_.session(), Session::Call::Finishing{});
+    call.abort(std::string(to_string(arguments_.operation)) + " cannot go on: " + error.what());
+    call.fail();
   }
-}
-
-/// Another thread has opened a plan over the buffer. The other members are halfway through.
-void CompoundCall::give_up(const Error& error) {
-  Session::Call call(*team_.session(), Session::Call::Finishing{});
-  call.abort(std::string(to_string(arguments_.operation)) + " cannot go on: " + error.what());
-  call.fail();
 }
 
 }  // namespace landfall

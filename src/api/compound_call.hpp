@@ -17,20 +17,7 @@ class CompoundCall {
   bool vote(std::span<std::byte> values = {}, bool raise = false);
   bool exchange(const Schedule& schedule, bool raise = false);
 
-  const Team::State::Grid& grid() { return team_.grid(turn_); }
-  /// Runs steps of the grid between two of the team's own. If the job fails in them, the team's
-  /// next step reports that, so that all members name the same step.
-  template <class Steps>
-  void run_inner(Steps steps) {
-    try {
-      steps();
-    } catch (const Error& error) {
-      if (!error.ends_job()) give_up(error);
-    }
-  }
-
  private:
-  [[noreturn]] void give_up(const Error& error);
   bool step(const Schedule* schedule, std::span<std::byte> values, bool raise);
 
   Team::State& team_;

@@ -32,28 +32,6 @@ std::shared_ptr<Team::State> Team::State::make_named(std::uint64_t name, bool is
   return team;
 }
 
-const Team::State::Grid& Team::State::grid(const Turn&) {
-  if (grid_.row) return grid_;
-  const Membership& team = *membership_;
-  std::vector<int> row;
-  for (const int member : team.neighbours()) row.push_back(team.members()[member]);
-  int width = team.size();
-  for (int position = 0; position < team.nodes(); ++position)
-    width = std::min(width, static_cast<int>(team.members_at(position).size()));
-  // Each column starts on another node, since a team's first members have the most to do.
-  std::vector<int> column;
-  for (int i = 0; i < team.nodes() && team.index() < width; ++i) {
-    const int position = (i + team.index() * team.nodes() / width) % team.nodes();
-    column.push_back(team.members()[team.members_at(position)[team.index()]]);
-  }
-  const auto make = [&](int axis, const std::vector<int>& ranks) -> std::shared_ptr<State> {
-    if (ranks.empty()) return nullptr;
-    return std::make_shared<State>(session_, detector_, hash_of(context_, 0, 0, axis, ranks[0]),
-                                   ranks, Workspace(session_->memory(), sizeof(Slot)));
-  };
-  return grid_ = {width, make(0, row), make(1, column)};
-}
-
 Schedule Team::State::schedule(const Exchange& exchange, bool is_plan) const {
   session_->check_not_forked();
   return {*membership_, exchange, session_->memory(), session_->job().heap_bytes, is_plan};

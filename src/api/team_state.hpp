@@ -70,15 +70,6 @@ class Team::State {
   std::shared_ptr<State> make_named(std::uint64_t name, bool is_unique,
                                     const std::vector<int>& members);
 
-  /// The team as a table with a row for each node, as wide as the emptiest node.
-  struct Grid {
-    int width = 0;
-    std::shared_ptr<State> row;     ///< All members on this node.
-    std::shared_ptr<State> column;  ///< Null for a member beyond the width.
-  };
-  /// Made at its first use, without a step. It serves the inner parts of the team's own calls.
-  const Grid& grid(const Turn& turn);
-
  private:
   std::shared_ptr<Session> session_;
   std::shared_ptr<DeadlockDetector> detector_;
@@ -88,7 +79,6 @@ class Team::State {
   std::atomic<bool> in_call_ = false;
   std::mutex naming_;
   std::map<std::uint64_t, std::uint64_t> uses_of_name_;
-  Grid grid_;
 };
 
 }  // namespace landfall
