@@ -97,12 +97,12 @@ class Values {
 
   std::span<std::byte> read(std::span<std::byte> room) const {
     if (side_.packing.empty()) std::copy_n(buffer_.begin(), size(), room.begin());
-    side_.packing.pack(buffer_.data(), room.data());
+    side_.packing.pack(buffer_.data(), 0, room);
     return room.first(size());
   }
   void write(Bytes result) const {
     if (side_.packing.empty()) std::ranges::copy(result, buffer_.begin());
-    side_.packing.unpack(result.data(), buffer_.data());
+    side_.packing.unpack(result, 0, buffer_.data());
   }
 
  private:

@@ -29,11 +29,16 @@ bool Footprint::overlaps(const Extent& addresses, const Stamina& stamina) const 
                              [&](const Extent& piece) { return overlap(piece, addresses); });
 }
 
+bool Footprint::may_overlap(const Footprint& other) const {
+  if (!overlap(hull_, other.hull_)) return false;
+  const auto one = comb(), two = other.comb();
+  return !one || !two || !one->passes(*two);
+}
+
 bool Footprint::overlaps(const Footprint& other, const Stamina& stamina,
                          const Extent& except) const {
-  if (!overlap(hull_, other.hull_)) return false;
   // Listing the elements of a large field takes seconds, under the rank's lock.
-  if (const auto one = comb(), two = other.comb(); one && two && one->passes(*two)) return false;
+  if (!may_overlap(other)) return false;
   const auto is_excepted = [&](const Extent& piece) {
     return piece.offset == except.offset && piece.bytes == except.bytes;
   };

@@ -14,6 +14,8 @@ class Footprint {
   /// Has the gaps between the blocks too.
   const Extent& hull() const { return hull_; }
   bool overlaps(const Extent& addresses, const Stamina& stamina = {}) const;
+  /// Quick, but it may say so of two whose elements only lie between each other.
+  bool may_overlap(const Footprint& other) const;
   /// Leaves out a stretch that is exactly `except` in both.
   bool overlaps(const Footprint& other, const Stamina& stamina = {},
                 const Extent& except = {}) const;

@@ -4,15 +4,15 @@
 
 namespace landfall {
 
-/// One side's blocks in ordinary memory, which lanes read or write where they lie. The rank takes
-/// their page faults first, since a lane that waits for a page holds up its whole node.
+/// One side's blocks in ordinary memory, which other processes read or write where they lie. The
+/// rank takes their page faults first, since a lane that waits for a page holds up its whole node.
 class LentPages {
  public:
   /// Nothing is lent.
   LentPages() = default;
   LentPages(const Side& side, const std::byte* buffer, Use use);
 
-  explicit operator bool() const { return !runs_.empty(); }
+  bool covers(const Extent& addresses) const;
   std::uint64_t bytes() const { return runs_.empty() ? 0 : runs_.back().end; }
   /// Faults in a part, from `done` on, and moves that on.
   void fault_in(const NodeMemory& memory, std::uint64_t& done) const;
@@ -26,7 +26,7 @@ class LentPages {
   };
 
   Use use_ = Use::read;
-  std::vector<Run> runs_;
+  std::vector<Run> runs_;  ///< In rising order, and apart.
 };
 
 }  // namespace landfall

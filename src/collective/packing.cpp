@@ -1,8 +1,11 @@
 #include "collective/packing.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <numeric>
+
+#include "base/copy.hpp"
 
 namespace landfall {
 namespace {
@@ -31,6 +34,7 @@ struct Row {
   std::uint64_t count;
   std::int64_t stride;
   std::uint64_t packed_offset;
+  std::uint64_t unit;  ///< The bytes of each.
 };
 
 template <class Unit>
@@ -41,9 +45,13 @@ void copy_each(std::byte* to, std::int64_t to_stride, const std::byte* from,
 }
 
 void copy_row(std::byte* to, std::int64_t to_stride, const std::byte* from,
-              std::int64_t from_stride, std::uint64_t count, std::uint64_t unit) {
+              std::int64_t from_stride, std::uint64_t count, std::uint64_t unit, bool is_bulk) {
+  // The ends of a shorter row, which fill no cache line, cost more than streaming saves.
+  constexpr std::uint64_t kLeastStreamed = 1 << 10;
   const auto copy = [&](auto size) { copy_each(to, to_stride, from, from_stride, count, size); };
-  if (to_stride == from_stride) {
+  if (to_stride == from_stride && is_bulk && count * unit >= kLeastStreamed) {
+    stream_copy(to, {from, count * unit});
+  } else if (to_stride == from_stride) {
     std::memcpy(to, from, count * unit);
   } else if (unit == 4) {
     copy(std::integral_constant<std::size_t, 4>());
@@ -110,26 +118,23 @@ Comb Packing::comb() const {
   return comb;
 }
 
+/// For elements [at, stop) of the packed copy.
 template <class Visit>
-std::uint64_t Packing::for_each_row(std::uint64_t done, std::uint64_t most, Visit visit) const {
-  std::uint64_t at = done / unit_;
-  const std::uint64_t stop =
-      at + std::min(std::max<std::uint64_t>(most / unit_, 1), bytes() / unit_ - at);
-  std::vector<std::uint64_t> index;
+void Packing::for_each_row(std::uint64_t at, std::uint64_t stop, Visit visit) const {
+  std::array<std::uint64_t, 64> index;  // Each merged dimension at least doubles the elements.
   for (auto i = std::ranges::upper_bound(ends_, at) - ends_.begin(); at < stop; ++i) {
     const Section& part = parts_[i];
     const std::vector<Dimension>& dimensions = part.dimensions;
     const std::size_t last = dimensions.size() - 1;
     std::uint64_t offset = part.origin;
     std::uint64_t rest = part.first + part.count - (ends_[i] - at);
-    index.resize(dimensions.size());
     for (std::size_t d = last + 1; d-- > 0; rest /= dimensions[d].extent) {
       index[d] = rest % dimensions[d].extent;
       offset += index[d] * dimensions[d].stride;
     }
     for (const std::uint64_t end = std::min(stop, ends_[i]); at < end;) {
       const std::uint64_t count = std::min(dimensions[last].extent - index[last], end - at);
-      visit(Row{offset, count, dimensions[last].stride, at * unit_});
+      visit(Row{offset, count, dimensions[last].stride, at * unit_, unit_});
       at += count;
       // On to the start of the next row.
       for (std::size_t d = last; d > 0; --d) {
@@ -139,12 +144,27 @@ std::uint64_t Packing::for_each_row(std::uint64_t done, std::uint64_t most, Visi
       }
     }
   }
-  return at * unit_;
+}
+
+/// A part of an element is a row of its own.
+template <class Visit>
+void Packing::for_each_row_of(const Extent& packed, Visit visit) const {
+  const std::uint64_t end = std::min(packed.offset + packed.bytes, bytes());
+  for (std::uint64_t at = packed.offset; at < end;) {
+    const std::uint64_t skipped = at % unit_;
+    const std::uint64_t unit = std::min(unit_ - skipped, end - at);
+    const std::uint64_t count = unit == unit_ ? (end - at) / unit_ : 1;
+    for_each_row(at / unit_, at / unit_ + count, [&](const Row& row) {
+      visit(Row{row.offset + skipped, row.count, row.stride,
+                row.packed_offset + skipped - packed.offset, unit});
+    });
+    at += count * unit;
+  }
 }
 
 std::vector<Extent> Packing::pieces(const Stamina& stamina) const {
   std::vector<Extent> all;
-  for_each_row(0, UINT64_MAX, [&](const Row& row) {
+  for_each_row(0, bytes() / unit_, [&](const Row& row) {
     const std::uint64_t each = row.stride == static_cast<std::int64_t>(unit_) ? row.count : 1;
     for (std::uint64_t i = 0; i < row.count; i += each) {
       stamina.spend();
@@ -154,20 +174,21 @@ std::vector<Extent> Packing::pieces(const Stamina& stamina) const {
   return all;
 }
 
-std::uint64_t Packing::pack(const std::byte* buffer, std::byte* packed, std::uint64_t done,
-                            std::uint64_t most) const {
-  return for_each_row(done, most, [&](const Row& row) {
-    copy_row(packed + row.packed_offset, static_cast<std::int64_t>(unit_), buffer + row.offset,
-             row.stride, row.count, unit_);
+void Packing::pack(const std::byte* buffer, std::uint64_t offset, std::span<std::byte> packed,
+                   bool is_bulk) const {
+  for_each_row_of({offset, packed.size()}, [&](const Row& row) {
+    copy_row(&packed[row.packed_offset], static_cast<std::int64_t>(unit_), buffer + row.offset,
+             row.stride, row.count, row.unit, is_bulk);
   });
+  if (is_bulk) finish_streaming();
 }
 
-std::uint64_t Packing::unpack(const std::byte* packed, std::byte* buffer, std::uint64_t done,
-                              std::uint64_t most) const {
-  return for_each_row(done, most, [&](const Row& row) {
-    copy_row(buffer + row.offset, row.stride, packed + row.packed_offset,
-             static_cast<std::int64_t>(unit_), row.count, unit_);
+void Packing::unpack(Bytes packed, std::uint64_t offset, std::byte* buffer, bool is_bulk) const {
+  for_each_row_of({offset, packed.size()}, [&](const Row& row) {
+    copy_row(buffer + row.offset, row.stride, &packed[row.packed_offset],
+             static_cast<std::int64_t>(unit_), row.count, row.unit, is_bulk);
   });
+  if (is_bulk) finish_streaming();
 }
 
 }  // namespace landfall

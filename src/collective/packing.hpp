@@ -53,15 +53,16 @@ class Packing {
   /// Every stretch without gaps, in the order of the copy.
   std::vector<Extent> pieces(const Stamina& stamina) const;
 
-  // Each copies about `most` bytes from `done` on, and returns how far the copy is done then.
-  std::uint64_t pack(const std::byte* buffer, std::byte* packed, std::uint64_t done = 0,
-                     std::uint64_t most = UINT64_MAX) const;
-  std::uint64_t unpack(const std::byte* packed, std::byte* buffer, std::uint64_t done = 0,
-                       std::uint64_t most = UINT64_MAX) const;
+  // Each copies the bytes that a packed copy has from `offset` on, past the cache if it `is_bulk`.
+  void pack(const std::byte* buffer, std::uint64_t offset, std::span<std::byte> packed,
+            bool is_bulk = false) const;
+  void unpack(Bytes packed, std::uint64_t offset, std::byte* buffer, bool is_bulk = false) const;
 
  private:
   template <class Visit>
-  std::uint64_t for_each_row(std::uint64_t done, std::uint64_t most, Visit visit) const;
+  void for_each_row(std::uint64_t at, std::uint64_t stop, Visit visit) const;
+  template <class Visit>
+  void for_each_row_of(const Extent& packed, Visit visit) const;
 
   std::uint64_t unit_;
   std::vector<Section> parts_;

@@ -5,11 +5,12 @@
 namespace landfall {
 
 RankMover::RankMover(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
-                     const StepId& id, RegionId region)
+                     Sources& sources, const StepId& id, RegionId region)
     : parts_(parts),
       neighbours_(neighbours),
       team_(neighbours.team()),
       schedule_(schedule),
+      sources_(sources),
       id_(id),
       region_(region),
       patience_(parts.node.job.sweep(team_.nodes() - 1)) {
@@ -17,13 +18,14 @@ RankMover::RankMover(const StepParts& parts, Neighbourhood& neighbours, const Sc
 }
 
 bool RankMover::write(std::uint32_t source, std::uint64_t offset, Bytes bytes) {
-  const std::span block = schedule_.block_from(source);
-  if (!fits(offset, bytes.size(), block.size()) || !team_.is_remote(source)) return false;
-  if (schedule_.is_shared() && schedule_.proxy_of(source) != team_.member()) return false;
+  const BlockBuffer& receive = schedule_.receive();
+  const Extent block = receive.block(source);
+  if (!fits(offset, bytes.size(), block.bytes) || !schedule_.arrives_here(source)) return false;
   if (!fits(landed_, bytes.size(), schedule_.remote_bytes())) return false;
   const bool is_bulk = parts_.is_bulk(schedule_.receive_bytes());
-  copy_bytes(block.data() + offset, bytes, is_bulk);
-  if (std::byte* kept = schedule_.relay_copy(source)) copy_bytes(kept + offset, bytes, is_bulk);
+  receive.write(block.offset + offset, bytes, is_bulk);
+  if (schedule_.is_shared() && receive.copy_bytes() != 0)
+    copy_bytes(receive.copy_of(source).data() + offset, bytes, is_bulk);
   landed_ += bytes.size();
   return true;
 }
@@ -50,12 +52,10 @@ void RankMover::advance(bool all_are_ready, Time now) {
 void RankMover::send(int index, Membership::Members targets) {
   const int source = team_.neighbours()[index];
   for (const int target : targets) {
-    const Bytes block = index == team_.index()
-                            ? schedule_.block_to(target)
-                            : neighbours_.block_of(index, target, id_, parts_.memory);
+    const auto [block, reader] = sources_.block_of(index, target);
     if (!schedule_.crosses(source, target, block.size())) continue;
-    parts_.transport.write(region_,
-                           {team_.members()[target], 0, static_cast<std::uint32_t>(source), block});
+    parts_.transport.write(
+        region_, {team_.members()[target], 0, static_cast<std::uint32_t>(source), block, reader});
   }
 }
 

@@ -1,9 +1,7 @@
 #pragma once
 
 #include "collective/mover.hpp"
-#include "collective/parts.hpp"
-#include "collective/schedule.hpp"
-#include "collective/slots.hpp"
+#include "collective/sources.hpp"
 
 namespace landfall {
 
@@ -12,7 +10,7 @@ namespace landfall {
 class RankMover final : public Mover, private Region {
  public:
   RankMover(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
-            const StepId& id, RegionId region);
+            Sources& sources, const StepId& id, RegionId region);
 
   void on_ready(int index) override;
   void advance(bool all_are_ready, Time now) override;
@@ -28,6 +26,7 @@ class RankMover final : public Mover, private Region {
   Neighbourhood& neighbours_;
   const Membership& team_;
   const Schedule& schedule_;
+  Sources& sources_;
   StepId id_;
   RegionId region_;
 

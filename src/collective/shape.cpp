@@ -232,12 +232,19 @@ Side Side::packed() const {
   return side;
 }
 
-void Side::pack() {
-  Packing order;
-  if (uneven.empty()) order.add(hull());
-  for (const Extent& block : uneven) order.add(block);
-  *this = packed();
-  packing = std::move(order);
+Side Side::selected(const std::function<bool(int member)>& is_selected) const {
+  // A table costs more than to copy so many bytes that nobody needs.
+  constexpr std::uint64_t kMostNeedlessBytes = 8 << 10;
+  if (uneven.empty() && blocks.stride == 0) return {blocks, {}};
+  Side side{{blocks.first, blocks.count, {}}, std::vector<Extent>(blocks.count)};
+  std::uint64_t next = 0;
+  for (std::uint32_t member = blocks.first; Extent & block : side.uneven) {
+    block = {next, is_selected(static_cast<int>(member)) ? of(member).bytes : 0};
+    next += block.bytes;
+    ++member;
+  }
+  if (uneven.empty() && hull().bytes - next <= kMostNeedlessBytes) return {blocks, {}};
+  return side;
 }
 
 std::vector<Extent> Side::pieces(const Stamina& stamina) const {

@@ -12,7 +12,7 @@ namespace landfall {
 struct Side {
   Blocks blocks;
   std::vector<Extent> uneven;  ///< Empty if `blocks` says it all.
-  /// Empty, unless the blocks lie in a packed copy. Their offsets then count from its start.
+  /// Empty, unless blocks have gaps. Their offsets then count as if they were packed.
   Packing packing = Packing();
 
   Extent of(std::uint32_t member) const {
@@ -20,12 +20,12 @@ struct Side {
   }
   /// The smallest stretch that holds every block.
   Extent hull() const;
-  /// The same in the caller's buffer, even if the blocks lie in a copy.
+  /// The same in the caller's buffer, with any gaps.
   Extent callers_hull() const { return packing.empty() ? hull() : packing.hull(); }
   /// The same blocks with no gaps between them, from offset 0.
   Side packed() const;
-  /// Moves blocks that have no `packing` yet into a copy.
-  void pack();
+  /// The blocks of some members as they lie in a copy, from offset 0. It may have a few more.
+  Side selected(const std::function<bool(int member)>& is_selected) const;
   /// The stretches of the caller's buffer that the blocks take, in rising order.
   std::vector<Extent> pieces(const Stamina& stamina = {}) const;
 };

@@ -64,11 +64,6 @@ class Neighbourhood {
   const Slot* reached(int index, Stamp Slot::*stamp, const StepId& id);
   bool all_reached(Stamp Slot::*stamp, const StepId& id);
 
-  /// The block for `member` of a neighbour that has entered.
-  Bytes block_of(int index, int member, const StepId& id, const NodeMemory& memory) {
-    return reached(index, &Slot::entered, id)->send.view(member, memory, local_of(index));
-  }
-
   // Call these after storing a stamp.
   void wake_all() const;
   void wake_those_that_reached(Stamp Slot::*stamp, const StepId& id);

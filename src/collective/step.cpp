@@ -17,6 +17,9 @@ Step::Step(const StepParts& parts, Neighbourhood& neighbours, const VoteHeader& 
       neighbours_(neighbours),
       vote_{vote, {}},
       schedule_(schedule),
+      send_loan_(parts.memory.loans(), schedule != nullptr ? schedule->send().lent() : nullptr),
+      receive_loan_(parts.memory.loans(),
+                    schedule != nullptr ? schedule->receive().lent() : nullptr),
       region_(vote.id.region(vote.arguments)) {
   VoteHeader& header = vote_.header;
   header.voter = header.last_rank = parts.node.ranks[parts.local].rank;
@@ -55,7 +58,7 @@ bool Step::advance(Time now, bool may_stage) {
 }
 
 bool Step::is_packed() const {
-  if (schedule_->packs_late()) return packed_ == schedule_->shape().send.packing.bytes();
+  if (schedule_->packs_late()) return packed_ == schedule_->send().copy_bytes();
   return !schedule_->packs() || state_ != State::released;
 }
 
@@ -77,7 +80,8 @@ void Step::enter(Time now) {
   Slot& slot = neighbours_.own();
   slot.region = region_;
   if (schedule_ != nullptr) {
-    slot.send = schedule_->shown_send();
+    slot.send = schedule_->shown_send().blocks;
+    slot.lends_send = schedule_->shown_send().is_lent;
     slot.sends_own = schedule_->sends_own();
     slot.packs_late = schedule_->packs_late();
     slot.awaits_entry = schedule_->awaits_entry();

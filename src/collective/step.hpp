@@ -102,6 +102,8 @@ class Step {
   Neighbourhood& neighbours_;
   VoteMessage vote_;
   const Schedule* schedule_;
+  Loans::Loan send_loan_;
+  Loans::Loan receive_loan_;
   RegionId region_;
 
   State state_ = State::released;

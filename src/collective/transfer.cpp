@@ -1,6 +1,5 @@
 #include "collective/transfer.hpp"
 
-#include "base/copy.hpp"
 #include "collective/lane_mover.hpp"
 #include "collective/rank_mover.hpp"
 
@@ -14,13 +13,14 @@ Transfer::Transfer(const StepParts& parts, Neighbourhood& neighbours, const Sche
       schedule_(schedule),
       id_(id),
       region_(region),
+      sources_(parts, neighbours, schedule, id),
       unseen_(neighbours.size()) {
   // Each rank starts with itself, so that no neighbour's memory is read by all at once.
   for (int i = 0; i < neighbours.size(); ++i) unseen_[i] = (team_.index() + i) % neighbours.size();
   if (schedule.is_shared()) {
     std::vector<bool> is_proxy(team_.size());
     for (const int source : team_.remote()) {
-      if (!schedule.block_from(source).empty()) is_proxy[schedule.proxy_of(source)] = true;
+      if (schedule.receive().block(source).bytes != 0) is_proxy[schedule.proxy_of(source)] = true;
     }
     for (const int index : std::span(unseen_).subspan(1)) {
       if (is_proxy[team_.neighbours()[index]]) proxies_.push_back(index);
@@ -29,7 +29,7 @@ Transfer::Transfer(const StepParts& parts, Neighbourhood& neighbours, const Sche
   if (schedule.driver() == Driver::lanes) {
     mover_ = std::make_unique<LaneMover>(parts, team_, schedule, region);
   } else if (team_.nodes() > 1) {
-    mover_ = std::make_unique<RankMover>(parts, neighbours, schedule, id, region);
+    mover_ = std::make_unique<RankMover>(parts, neighbours, schedule, sources_, id, region);
   }
 }
 
@@ -53,10 +53,17 @@ bool Transfer::advance(bool all_entered, Time now) {
 void Transfer::show_landing() {
   has_landed_ = true;
   schedule_.lent_receive().mark_written();
-  if (schedule_.shown_relay().count == 0 && !schedule_.copies_last()) return;
-  neighbours_.own().relay = schedule_.shown_relay();
+  if (schedule_.driver() == Driver::lanes && schedule_.receive().copy_bytes() != 0) {
+    for (int source = 0; source < team_.size(); ++source) {
+      if (schedule_.arrives_here(source)) note_copy(source, {schedule_.receive().copy_of(source)});
+    }
+  }
+  const BlockBuffer::Shown& relay = schedule_.shown_relay();
+  if (relay.blocks.count == 0 && !schedule_.copies_last()) return;
+  neighbours_.own().relay = relay.blocks;
+  neighbours_.own().lends_relay = relay.is_lent;
   neighbours_.own().landed.store(id_.stamp());
-  if (schedule_.shown_relay().count != 0) neighbours_.wake_all();
+  if (relay.blocks.count != 0) neighbours_.wake_all();
 }
 
 /// Null until the neighbour has got so far, and if its arguments differ.
@@ -71,44 +78,59 @@ bool Transfer::take_neighbour(int index, bool all_entered) {
     const Slot* slot = slot_of(index, &Slot::entered);
     if (slot == nullptr || (slot->awaits_entry && !all_entered)) return false;
     if (slot->packs_late && neighbours_.reached(index, &Slot::packed, id_) == nullptr) return false;
-    note_copy(source, neighbours_.block_of(index, team_.member(), id_, parts_.memory));
-  } else if (!schedule_.shape().skips_self) {
-    note_copy(source, schedule_.block_to(source));
   }
+  if (source != team_.member() || !schedule_.shape().skips_self)
+    note_copy(source, sources_.block_of(index, team_.member()));
   if (mover_) mover_->on_ready(index);
   return true;
 }
 
 bool Transfer::take_relay(int index) {
-  const Slot* slot = slot_of(index, &Slot::landed);
-  if (slot == nullptr) return false;
+  if (slot_of(index, &Slot::landed) == nullptr) return false;
   for (const int source : team_.remote()) {
     if (schedule_.proxy_of(source) != team_.neighbours()[index]) continue;
-    note_copy(source, slot->relay.view(source, parts_.memory, neighbours_.local_of(index)));
+    note_copy(source, sources_.relay_of(index, source));
   }
   return true;
 }
 
-void Transfer::note_copy(int source, Bytes from) {
-  const std::span to = schedule_.block_from(source);
-  sizes_differ_ |= from.size() != to.size();
-  if (from.size() == to.size() && !to.empty() && from.data() != to.data())
-    copies_.push({from, to.data()});
+void Transfer::note_copy(int source, const Source& from) {
+  const BlockBuffer& receive = schedule_.receive();
+  const Extent to = receive.block(source);
+  has_failed_ |= from.bytes.size() != to.bytes;
+  const bool is_in_place =
+      from.reader == nullptr && !receive.has_gaps() && from.bytes.data() == receive.at(to).data();
+  if (!has_failed_ && to.bytes != 0 && !is_in_place) copies_.push({from, to.offset});
 }
 
 bool Transfer::copy() {
-  if (!is_open_) return false;
   std::size_t copied = 0;
-  while (!copies_.empty() && copied < kCopyBytesPerPass) {
-    Copy& next = copies_.front();
-    const Bytes part = next.from.first(std::min(next.from.size(), kCopyBytesPerPass));
-    copy_bytes(next.to, part, parts_.is_bulk(schedule_.receive_bytes()));
-    copied += part.size();
-    next = {next.from.subspan(part.size()), next.to + part.size()};
-    if (next.from.empty()) copies_.pop();
+  while (is_open_ && !has_failed_ && !copies_.empty() && copied < kCopyBytesPerPass) {
+    auto& [from, to] = copies_.front();
+    const std::size_t bytes = std::min(from.bytes.size(), kCopyBytesPerPass);
+    has_failed_ = !copy({from.bytes.first(bytes), from.reader}, to);
+    copied += bytes;
+    from.bytes = from.bytes.subspan(bytes);
+    to += bytes;
+    if (from.bytes.empty()) copies_.pop();
   }
   copied_ += copied;
-  return copied != 0 || (has_all_blocks() && schedule_.unpack(unpacked_));
+  return copied != 0;
+}
+
+bool Transfer::copy(const Source& from, std::uint64_t to) {
+  const BlockBuffer& receive = schedule_.receive();
+  Bytes bytes = from.bytes;
+  if (from.reader != nullptr) {
+    if (!receive.has_gaps() && Sources::try_to_read(from, receive.at({to, bytes.size()}).data()))
+      return true;
+    // In two copies, a bad address is the fault of the rank that has it.
+    between_.resize(std::max(between_.size(), bytes.size()));
+    if (!from.reader->read({&from.bytes, 1}, between_.data())) return false;
+    bytes = Bytes(between_).first(bytes.size());
+  }
+  receive.write(to, bytes, parts_.is_bulk(schedule_.receive_bytes()));
+  return true;
 }
 
 }  // namespace landfall

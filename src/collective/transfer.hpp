@@ -2,9 +2,7 @@
 
 #include "base/queue.hpp"
 #include "collective/mover.hpp"
-#include "collective/parts.hpp"
-#include "collective/schedule.hpp"
-#include "collective/slots.hpp"
+#include "collective/sources.hpp"
 
 namespace landfall {
 
@@ -25,10 +23,10 @@ class Transfer {
   /// Copies some of those. False if there was nothing to copy.
   bool copy();
   /// How many bytes that has moved so far.
-  std::uint64_t copied() const { return copied_ + unpacked_; }
+  std::uint64_t copied() const { return copied_; }
   /// All blocks for this rank are in place, and all that it sends is on its way.
   bool is_complete() const {
-    return has_all_blocks() && unpacked_ == schedule_.shape().receive.packing.bytes();
+    return unseen_.empty() && proxies_.empty() && copies_.empty() && !has_failed_ && has_landed_;
   }
 
   /// Only the first call counts.
@@ -38,18 +36,16 @@ class Transfer {
 
  private:
   struct Copy {
-    Bytes from;
-    std::byte* to = nullptr;
+    Source from;
+    std::uint64_t to = 0;  ///< An offset of the receive buffer.
   };
 
   void show_landing();
-  bool has_all_blocks() const {
-    return unseen_.empty() && proxies_.empty() && copies_.empty() && !sizes_differ_ && has_landed_;
-  }
   const Slot* slot_of(int index, Stamp Slot::*stamp);
   bool take_neighbour(int index, bool all_entered);
   bool take_relay(int index);
-  void note_copy(int source, Bytes from);
+  void note_copy(int source, const Source& from);
+  bool copy(const Source& from, std::uint64_t to);
 
   const StepParts& parts_;
   Neighbourhood& neighbours_;
@@ -57,16 +53,18 @@ class Transfer {
   const Schedule& schedule_;
   StepId id_;
   RegionId region_;
+  Sources sources_;
   std::unique_ptr<Mover> mover_;  ///< Null if the team has one node.
 
   std::vector<int> unseen_;   ///< Neighbours whose blocks are not ready yet.
   std::vector<int> proxies_;  ///< Those whose shared blocks from other nodes are not.
   Queue<Copy> copies_;
   std::uint64_t copied_ = 0;
-  std::uint64_t unpacked_ = 0;
+  std::vector<std::byte> between_;  ///< Holds what a reader cannot write straight to its place.
   bool is_open_ = true;
   bool has_landed_ = false;
-  bool sizes_differ_ = false;  ///< The entry vote will find that too.
+  /// Sizes differ, which the entry vote will find too, or a neighbour cannot be read.
+  bool has_failed_ = false;
 };
 
 }  // namespace landfall

@@ -19,7 +19,7 @@ Lane::Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t firs
       shm_(landing_),
       udp_(node, status_.counts, uplink, {node.index, index, first_number, &landing_}),
       origin_(node, index, shm_, udp_),
-      ordinary_(node),
+      ordinary_(node, index),
       orders_(node, index, udp_, ordinary_) {}
 
 void Lane::halt() {

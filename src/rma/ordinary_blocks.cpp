@@ -4,8 +4,9 @@
 
 namespace landfall {
 
-OrdinaryBlocks::OrdinaryBlocks(const Node& node) {
-  for (int local = 0; local < std::ssize(node.ranks); ++local) ranks_.emplace_back(node, local);
+OrdinaryBlocks::OrdinaryBlocks(const Node& node, int lane) {
+  for (int local = 0; local < std::ssize(node.ranks); ++local)
+    ranks_.emplace_back(node, local, node.status.threads[lane]);
 }
 
 void OrdinaryBlocks::write(int local, std::uint64_t address, Bytes bytes) {
@@ -18,7 +19,7 @@ void OrdinaryBlocks::write(int local, std::uint64_t address, Bytes bytes) {
 
 void OrdinaryBlocks::flush() {
   for (Rank* rank : written_) {
-    rank->has_failed = rank->has_failed || !write_ordinary(rank->node, rank->local, rank->writes);
+    rank->copy(Use::write, rank->writes);
     rank->writes.clear();
   }
   written_.clear();
@@ -26,13 +27,16 @@ void OrdinaryBlocks::flush() {
 }
 
 bool OrdinaryBlocks::Rank::read(std::span<const Bytes> parts, std::byte* into) {
-  reads.clear();
-  for (const Bytes part : parts) {
-    reads.push_back({extent_of(part).offset, {into, part.size()}});
-    into += part.size();
-  }
-  has_failed = has_failed || !read_ordinary(node, local, reads);
+  line_up(parts, into, reads);
+  copy(Use::read, reads);
   return !has_failed;
+}
+
+void OrdinaryBlocks::Rank::copy(Use use, ProcessMemory::Stretches stretches) {
+  const auto fault = has_failed ? std::nullopt : copy_lent(node, local, use, stretches, &status);
+  if (!fault) return;
+  has_failed = true;
+  blame_memory(node, local, use == Use::read ? kEngineCannotRead : kEngineCannotWrite, *fault);
 }
 
 }  // namespace landfall

@@ -11,7 +11,7 @@ namespace landfall {
 /// so the datagrams that arrive together land in one call for each rank.
 class OrdinaryBlocks {
  public:
-  explicit OrdinaryBlocks(const Node& node);
+  OrdinaryBlocks(const Node& node, int lane);
 
   BlockReader& reader_of(int local) { return ranks_[local]; }
 
@@ -25,12 +25,14 @@ class OrdinaryBlocks {
 
  private:
   struct Rank final : BlockReader {
-    Rank(const Node& of, int index) : node(of), local(index) {}
+    Rank(const Node& of, int index, ThreadStatus& lane) : node(of), local(index), status(lane) {}
 
     bool read(std::span<const Bytes> parts, std::byte* into) override;
+    void copy(Use use, ProcessMemory::Stretches stretches);
 
     const Node& node;
     int local;
+    ThreadStatus& status;
     std::vector<ProcessMemory::Stretch> reads;
     std::vector<ProcessMemory::Stretch> writes;
     bool has_failed = false;

@@ -2,52 +2,67 @@
 
 #include <fmt/format.h>
 
+#include "rma/owners_copy.hpp"
+
 namespace landfall {
 namespace {
 
-void blame(const Node& node, int local, const char* deed, const ProcessMemory::Fault& fault) {
-  RankQueues& queues = *node.ranks[local].queues;
-  // The control thread finds a rank's death by itself, and names it as such.
-  if (fault.is_gone() || queues.state.load() == RankState::aborted) return;
-  if (queues.has_memory_fault.exchange(true)) return;  // Another lane is writing the reason.
-  queues.abort_reason =
-      to_text(fmt::format("its engine cannot {} its memory at {:#x}: {}", deed, fault.address,
-                          std::generic_category().message(fault.error)));
-  queues.state.store(RankState::aborted);
-  node.waker.wake_thread(kControl);
-}
+using Fault = ProcessMemory::Fault;
 
-bool read_with(const Node& node, int local, const auto&... arguments) {
-  const auto fault = node.ranks[local].ordinary_memory->read(arguments...);
-  if (fault) blame(node, local, "read", *fault);
-  return !fault;
-}
-
-bool write_with(const Node& node, int local, const auto&... arguments) {
-  const LocalRank& rank = node.ranks[local];
+std::optional<Fault> write_counted(const LocalRank& rank, const auto&... arguments) {
   ++rank.queues->writing_lanes;
   const auto fault = rank.ordinary_memory->write(arguments...);
   --rank.queues->writing_lanes;
-  if (fault) blame(node, local, "write to", *fault);
-  return !fault;
+  return fault;
 }
 
 }  // namespace
 
 bool read_ordinary(const Node& node, int local, std::uint64_t address, std::span<std::byte> into) {
-  return read_with(node, local, address, into);
+  const auto fault = node.ranks[local].ordinary_memory->read(address, into);
+  if (fault) blame_memory(node, local, kEngineCannotRead, *fault);
+  return !fault;
 }
 
 bool write_ordinary(const Node& node, int local, std::uint64_t address, Bytes bytes) {
-  return write_with(node, local, address, bytes);
+  const auto fault = write_counted(node.ranks[local], address, bytes);
+  if (fault) blame_memory(node, local, kEngineCannotWrite, *fault);
+  return !fault;
 }
 
-bool read_ordinary(const Node& node, int local, ProcessMemory::Stretches stretches) {
-  return read_with(node, local, stretches, node.ranks[local].queues->gate);
+std::optional<Fault> copy_lent(const Node& node, int local, Use use,
+                               ProcessMemory::Stretches stretches, ThreadStatus* status) {
+  const LocalRank& rank = node.ranks[local];
+  const auto is_real = [](const auto& stretch) { return stretch.address < kOwnersAddresses; };
+  if (std::ranges::all_of(stretches, is_real)) {
+    const Gate::Key& gate = rank.queues->gate;
+    const auto fault = use == Use::read ? rank.ordinary_memory->read(stretches, gate)
+                                        : write_counted(rank, stretches, gate);
+    if (!rank.ordinary_memory->has_pid()) rank.queues->is_out_of_reach.store(true);
+    if (!fault || !fault->is_refusal()) return fault;
+  }
+  return have_owner_copy(node, local, use, stretches, status);
 }
 
-bool write_ordinary(const Node& node, int local, ProcessMemory::Stretches stretches) {
-  return write_with(node, local, stretches, node.ranks[local].queues->gate);
+void blame_memory(const Node& node, int local, std::string_view failure, const Fault& fault) {
+  RankQueues& queues = *node.ranks[local].queues;
+  // The control thread finds a rank's death by itself, and names it as such. After a halt the rank
+  // may rightly have freed the memory.
+  if (fault.is_gone() || node.has_halted() || queues.state.load() == RankState::aborted) return;
+  if (queues.has_memory_fault.exchange(true)) return;  // Another thread is writing the reason.
+  queues.abort_reason = to_text(fmt::format("{} its memory at {:#x}: {}", failure, fault.address,
+                                            std::generic_category().message(fault.error)));
+  queues.state.store(RankState::aborted);
+  node.waker.wake_thread(kControl);
+}
+
+void line_up(std::span<const Bytes> parts, std::byte* into,
+             std::vector<ProcessMemory::Stretch>& stretches) {
+  stretches.clear();
+  for (const Bytes part : parts) {
+    stretches.push_back({extent_of(part).offset, {into, part.size()}});
+    into += part.size();
+  }
 }
 
 }  // namespace landfall

@@ -78,6 +78,7 @@ void connect(Attachment& attachment, std::uint64_t listener, Place place, Durati
   };
   Parcel answer = receive();
   attachment.segment = std::make_unique<Segment>(answer.fds[0]);
+  attachment.memory->open_to_node(*attachment.segment);
   attachment.engine = std::move(answer.fds[1]);
   attachment.kill_switch = std::move(answer.fds[2]);
   attachment.doorbells = std::make_unique<Doorbells>(attachment.segment->status(), listener,
@@ -134,6 +135,8 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequ
     return std::string();
   });
   bootstrap.joined();
+  for (const LocalRank& neighbour : attachment.segment->ranks())
+    attachment.neighbours.emplace_back(Fd(), neighbour.queues->pid);
   attachment.home = HomeCore(attachment.segment->config().cpu_order, topology.machine_rank,
                              topology.machine_ranks);
   return attachment;

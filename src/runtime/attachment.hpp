@@ -14,8 +14,9 @@ namespace landfall {
 
 /// A rank's hold on its running engine.
 struct Attachment {
-  std::unique_ptr<Memory> memory;
   std::unique_ptr<Segment> segment;
+  std::unique_ptr<Memory> memory;
+  std::vector<ProcessMemory> neighbours;  ///< By local rank. It has no descriptors for them.
   std::unique_ptr<Doorbells> doorbells;
   Fd socket;  ///< For the rank's own blocks and votes.
   Fd engine;  ///< A pidfd.

@@ -8,12 +8,15 @@
 #include "base/time.hpp"
 #include "runtime/arena.hpp"
 #include "runtime/backing.hpp"
+#include "runtime/copy_thread.hpp"
 #include "shm/exposed_memory.hpp"
 #include "shm/gate.hpp"
 #include "shm/lazy_mapping.hpp"
 #include "shm/node_memory.hpp"
 
 namespace landfall {
+
+class Segment;
 
 /// The memory that a rank shares with its node: the symmetric heap, mapped at once, and above
 /// it the private area, reserved and mapped as it is used. Any thread may call.
@@ -47,9 +50,13 @@ class Memory final : public NodeMemory {
   /// Makes the calling child count as one. It needs a free descriptor for a moment.
   void mark_as_shared() const;
   std::byte* at(const Extent& extent) const override;
-  /// For a rank whose engine has its ProcessMemory.
-  const Gate::Key& open_gate() { return gate_.emplace().key(); }
-  bool suits_lanes(const Extent& addresses, Use use, const Traffic& traffic) const override;
+  /// Call it once, before anybody needs this rank's blocks. Its node's `segment` must outlast it.
+  void open_to_node(const Segment& segment);
+  std::uint64_t room_for_copies() const override;
+  bool is_bulk(std::uint64_t bytes) const override;
+  bool is_faster_in_place(Borrower borrower, const Traffic& traffic) const override;
+  bool is_plain(const Extent& addresses, Use use) const override;
+  bool prepare_to_lend() override { return copy_thread_ && copy_thread_->start(); }
   void fault_in(const Extent& addresses, Use use) const override;
   /// Empty for ordinary memory.
   std::optional<std::uint64_t> offset_of(const void* address) const;
@@ -114,7 +121,9 @@ class Memory final : public NodeMemory {
   Mapping heap_mapping_;
   LazyMapping private_mapping_;
   std::deque<Neighbour> neighbours_;
+  const Segment* segment_ = nullptr;
   std::optional<Gate> gate_;
+  std::optional<CopyThread> copy_thread_;
   std::function<void(const Error&)> give_up_;
   LongWork::Check check_;
 

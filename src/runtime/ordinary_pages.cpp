@@ -23,7 +23,8 @@ bool populate(std::uint64_t address, Use use) {
 
 }  // namespace
 
-bool is_worth_lending(const Traffic& traffic) {
+bool is_worth_lending(Borrower borrower, const Traffic& traffic) {
+  if (borrower == Borrower::many) return false;
   return traffic.bytes >= kMostCopiedBytes ||
          (traffic.bytes >= kLeastLentBytes && traffic.bytes >= traffic.blocks * kLeastLentBlock);
 }

@@ -6,7 +6,7 @@ namespace landfall {
 
 /// Whether a copy of so much `traffic` would cost more than the lanes' system calls, or take too
 /// much memory.
-bool is_worth_lending(const Traffic& traffic);
+bool is_worth_lending(Borrower borrower, const Traffic& traffic);
 
 /// Whether the kernel can make that `use` of the pages at both ends of these `addresses`. It cannot
 /// reach a device's memory, or a page that a signal handler must first unprotect.

@@ -33,7 +33,10 @@ thread_local Spinner spinner;
 Node node_of(const Attachment& attachment) {
   const Segment& segment = *attachment.segment;
   const EngineConfig& config = segment.config();
-  return {config.job, config.node, segment.status(), *attachment.doorbells, segment.ranks()};
+  std::vector<LocalRank> ranks = segment.ranks();
+  for (std::size_t local = 0; local < ranks.size(); ++local)
+    ranks[local].ordinary_memory = &attachment.neighbours[local];
+  return {config.job, config.node, segment.status(), *attachment.doorbells, std::move(ranks)};
 }
 
 void arm(const Fd& timer, Time time) {

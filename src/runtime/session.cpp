@@ -71,7 +71,6 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
   if (auto* attendant = dynamic_cast<Attendant*>(bootstrap_.get()))
     attendant->watch_halt(status().halt);
   memory().on_failure_to_view([this](const Error& error) { driver_.raise_alarm(error.what()); });
-  if (memory().process_memory_error() == 0) queues_.gate = memory().open_gate();
   memory().check_with([this] { check_not_failed(); });
 }
 
@@ -195,6 +194,7 @@ Error Session::blame(const Cause& cause, std::uint64_t step) const {
 void Session::check_not_failed(const char* operation, std::uint64_t step) {
   const std::optional<Cause> cause = progress_thread_.failure();
   if (!cause) return;
+  memory().loans().await_copy();  // Nothing may land after the error.
   report(step);
   const std::string where = step == 0 ? "" : fmt::format("{} step {} failed: ", operation, step);
   const bool is_agreed = progress_thread_.is_agreed() && !has_ignored_verdict_;

@@ -2,14 +2,19 @@
 
 #include <utility>
 
-#include "base/extent.hpp"
+#include "shm/loans.hpp"
 
 namespace landfall {
 
-/// What a step does with a buffer.
-enum class Use : std::uint8_t { read, write };
+/// Who needs some of a rank's blocks.
+enum class Borrower : std::uint8_t {
+  sending_lanes,
+  landing_lanes,
+  neighbours,
+  many,  ///< Each block is read several times.
+};
 
-/// One side's blocks that cross the network.
+/// Some of one side's blocks.
 struct Traffic {
   std::uint64_t blocks = 0;
   std::uint64_t bytes = 0;
@@ -17,6 +22,9 @@ struct Traffic {
   void add(std::uint64_t block_bytes) {
     blocks += block_bytes != 0 ? 1 : 0;
     bytes += block_bytes;
+  }
+  Traffic operator+(const Traffic& more) const {
+    return {blocks + more.blocks, bytes + more.bytes};
   }
 };
 
@@ -39,17 +47,33 @@ class NodeMemory {
   virtual bool may_be_second_address(Bytes /*range*/) const { return false; }
   /// Whether other ranks' one-sided calls may reach any of what seems ordinary memory.
   virtual bool may_be_reached(Bytes range) const { return may_be_second_address(range); }
-  /// Whether lanes should move `traffic` in the ordinary memory at these `addresses` themselves,
-  /// once they are faulted in. Otherwise it goes through a copy.
-  virtual bool suits_lanes(const Extent& /*addresses*/, Use /*use*/,
-                           const Traffic& /*traffic*/) const {
+
+  /// What a step may take for copies that its meaning does not demand.
+  virtual std::uint64_t room_for_copies() const { return UINT64_MAX; }
+  /// Whether a copy of so many bytes would have left the cache before anybody reads it.
+  virtual bool is_bulk(std::uint64_t /*bytes*/) const { return false; }
+  /// Whether the kernel's copies of plain memory beat a copy in private memory.
+  virtual bool is_faster_in_place(Borrower /*borrower*/, const Traffic& /*traffic*/) const {
     return false;
+  }
+  /// Whether the kernel can make that `use` of these `addresses` for another process.
+  virtual bool is_plain(const Extent& /*addresses*/, Use /*use*/) const { return false; }
+  /// Call it before lending memory. False if nobody would serve the loans().
+  virtual bool prepare_to_lend() { return false; }
+  Loans& loans() { return loans_; }
+  /// The start of so many kOwnersAddresses, which are never given out again.
+  std::uint64_t take_owners_addresses(std::uint64_t bytes) {
+    return next_address_.fetch_add(bytes);
   }
   /// Takes the page faults there in the calling thread, and changes no byte.
   virtual void fault_in(const Extent& /*addresses*/, Use /*use*/) const {}
 
   /// Part of a local rank's memory, or nothing if it has no such part. It stays readable.
   virtual Bytes view(int local, const Extent& extent) const = 0;
+
+ private:
+  Loans loans_;
+  std::atomic<std::uint64_t> next_address_ = kOwnersAddresses;
 };
 
 /// Private memory that the library itself needs for a while.

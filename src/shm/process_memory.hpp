@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "base/bytes.hpp"
@@ -23,6 +24,8 @@ class ProcessMemory {
 
     /// The process has ended, or runs another program.
     bool is_gone() const { return error == ESRCH; }
+    /// Linux allows no copy by the pid, and there is no descriptor.
+    bool is_refusal() const { return error == EBADF; }
   };
 
   /// Bytes of the process, and their place in ours.
@@ -42,6 +45,8 @@ class ProcessMemory {
   explicit ProcessMemory(Fd file, pid_t pid = 0) : file_(std::move(file)), pid_(pid) {}
 
   explicit operator bool() const { return static_cast<bool>(file_); }
+  /// False once a call by the pid has been refused.
+  bool has_pid() const { return std::atomic_ref(pid_).load(std::memory_order_relaxed) != 0; }
 
   [[nodiscard]] std::optional<Fault> read(std::uint64_t address, std::span<std::byte> into) const;
   [[nodiscard]] std::optional<Fault> write(std::uint64_t address, Bytes bytes) const;

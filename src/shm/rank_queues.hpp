@@ -4,6 +4,7 @@
 #include "shm/bell.hpp"
 #include "shm/block_orders.hpp"
 #include "shm/completion_queue.hpp"
+#include "shm/copy_request.hpp"
 #include "shm/counts.hpp"
 #include "shm/exposed_memory.hpp"
 #include "shm/gate.hpp"
@@ -75,13 +76,16 @@ struct RankQueues {
   alignas(kCacheLine) std::atomic<std::uint32_t> writing_lanes;
   std::atomic<bool> has_memory_fault;
   ExposedMemory exposed;
-  alignas(kCacheLine) Gate::Key gate;  ///< Set before the first order.
+  alignas(kCacheLine) Gate::Key gate;  ///< Set during start-up, like the next.
+  pid_t pid;                           ///< In its own PID namespace.
+  std::atomic<bool> is_out_of_reach;   ///< Linux has refused somebody a copy by its pid.
   BlockOrderRing block_orders;
   Ring<std::uint16_t, kWorkRequests> commands;
   CompletionQueue<kWorkRequests> completions;
   std::array<WorkRequest, kWorkRequests> requests;
   alignas(4096) std::array<std::array<std::byte, kStagingBytes>, kStagingBuffers> staging;
   VoteLog vote_log;
+  CopyRequest copy_request;
 
   /// For a request that is not in place.
   std::span<std::byte> data_of(WorkRequest& request) {

@@ -23,11 +23,11 @@ struct Blocks {
   }
 
   /// The block of `member`, for Blocks that the local rank `owner` shows. Empty if it has none.
-  Bytes view(std::uint32_t member, const NodeMemory& memory, int owner) const {
+  Extent of(std::uint32_t member, const NodeMemory& memory, int owner) const {
     if (!covers(member)) return {};
-    if (table == 0) return memory.view(owner, evenly(member));
+    if (table == 0) return evenly(member);
     Bytes entry = memory.view(owner, {table + (member - first) * sizeof(Extent), sizeof(Extent)});
-    return memory.view(owner, take<Extent>(entry).value_or(Extent{}));
+    return take<Extent>(entry).value_or(Extent{});
   }
 };
 
@@ -47,6 +47,7 @@ struct Slot {
   alignas(kCacheLine) Stamp entered;
   std::uint64_t region;  ///< The same on members whose arguments agree.
   Blocks send;
+  bool lends_send;    ///< Those blocks are at addresses that it has lent.
   bool sends_own;     ///< It needs no neighbour to carry its blocks to other nodes.
   bool awaits_entry;  ///< Its blocks may be read only once all members have entered.
   bool packs_late;    ///< And only once it has packed them.
@@ -57,6 +58,7 @@ struct Slot {
   /// Its blocks from other nodes have come. It takes those of `relay` for the whole node.
   alignas(kCacheLine) Stamp landed;
   Blocks relay;
+  bool lends_relay;
   Stamp packed;
 
   /// All its blocks have landed, or it has stopped because the members disagree.

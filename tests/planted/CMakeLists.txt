@@ -158,19 +158,18 @@ plant(blocks_pass_earlier_puts CAUGHT_AS "P[15]" SUITES entangled EDITS
       collective/step.cpp "(all_entered_ || !schedule_->awaits_entry())" "true")
 
 plant(packs_before_earlier_puts CAUGHT_AS "P[15]" SUITES entangled EDITS
-      collective/schedule.cpp "packs_late_ = packs()" "packs_late_ = false")
+      collective/schedule.cpp "sends_symmetric_ && send_.copy_bytes() != 0" "false")
 
 plant(neighbour_reads_before_the_packing CAUGHT_AS "P[15]" SUITES entangled EDITS
       collective/transfer.cpp "slot->packs_late &&" "false &&")
 
 plant(lands_on_blocks_yet_to_be_sent CAUGHT_AS "P[15]" SUITES entangled EDITS
-      collective/schedule.cpp "|| overwrites_own_blocks()" "|| false")
+      collective/schedule.cpp "packs_(may_overwrite_send())" "packs_(false)")
 # AddressSanitizer stops at the overlapping copy, before a judge can see the result.
 set_property(TEST planted.lands_on_blocks_yet_to_be_sent APPEND PROPERTY LABELS no-sanitizer)
 
 plant(never_unpacks CAUGHT_AS "P[15]" SUITES entangled EDITS
-      collective/transfer.cpp "schedule_.unpack(unpacked_)"
-      "std::exchange(unpacked_, schedule_.shape().receive.packing.bytes()) != unpacked_")
+      collective/transfer.cpp "schedule_.receive().copy_bytes() != 0" "false")
 
 # Memory that returns to its owner, and steps that are cancelled.
 
@@ -194,4 +193,4 @@ plant(eager_data_is_freed_before_it_lands CAUGHT_AS "P[15]" SUITES lent_pages ED
 set_property(TEST planted.eager_data_is_freed_before_it_lands APPEND PROPERTY LABELS no-sanitizer)
 
 plant(neighbours_get_no_copy CAUGHT_AS "P[15]" SUITES lent_pages EDITS
-      collective/schedule.cpp "copy_send(copied)" "lent_send_ || copy_send(copied)")
+      collective/schedule.cpp "if (packs_late()) return" "if (packs_late() || pages.bytes() != 0) return")

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <memory_resource>
 
@@ -37,10 +38,14 @@ class Memory final : public NodeMemory {
     return offset_of(range.data());
   }
 
-  bool suits_lanes(const Extent& /*addresses*/, Use use,
-                   const Traffic& /*traffic*/) const override {
-    return use == Use::read ? lends_send : lends_receive;
+  std::uint64_t room_for_copies() const override { return lending.has_room ? UINT64_MAX : 0; }
+  bool is_faster_in_place(Borrower borrower, const Traffic& /*traffic*/) const override {
+    return lending.is_faster[static_cast<int>(borrower)];
   }
+  bool is_plain(const Extent& /*addresses*/, Use use) const override {
+    return lending.is_plain[static_cast<int>(use)];
+  }
+  bool prepare_to_lend() override { return true; }
 
   Bytes view(int local, const Extent& extent) const override {
     const std::uintptr_t address = reinterpret_cast<std::uintptr_t>(bases_[local]) + extent.offset;
@@ -48,9 +53,12 @@ class Memory final : public NodeMemory {
   }
 
   Kind kind = Kind::symmetric;
-  // Whether lanes take each side of ordinary memory where it lies.
-  bool lends_send = false;
-  bool lends_receive = false;
+  /// As it starts, nothing is lent.
+  struct {
+    bool has_room = true;
+    std::bitset<4> is_faster;  ///< By Borrower.
+    std::bitset<2> is_plain;   ///< By Use.
+  } lending;
 
  private:
   std::uint64_t offset_of(const void* address) const {

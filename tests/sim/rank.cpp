@@ -49,6 +49,11 @@ void Rank::ring() {
   if (std::exchange(listens_, false)) stage_.run_by(caller_, stage_.now() + stage_.draw_lag());
 }
 
+void Rank::ring(const Bell& bell) {
+  if (&bell != &queues_.copy_request.owner_bell) return ring();
+  node_memory_.loans().serve(queues_.copy_request, engine_.status().halt);
+}
+
 void Rank::dismantle() { progress_.reset(); }
 
 void Rank::abort() {

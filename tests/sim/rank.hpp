@@ -30,6 +30,8 @@ class Rank {
        Network& network, const Heaps& heaps, int rank);
 
   void ring();
+  /// Either of its bells. It answers a CopyRequest at once, since the asker waits in its pass.
+  void ring(const Bell& bell);
   /// Raises the alarm. The rank's calls then fail as everybody's do.
   void abort();
   bool has_ended() const { return next_ == program_.size(); }

@@ -39,8 +39,7 @@ std::unique_ptr<Schedule> Rank::schedule_step(int call, const Part& part) {
   // In half of the calls the members differ in their kind of memory.
   node_memory_.kind = static_cast<Memory::Kind>(hash_of(called.seed, called.seed % 2 * rank_) % 3);
   const std::uint64_t lent = stage_.scenario.lends_pages ? hash_of(called.seed, rank_, 1) : 0;
-  node_memory_.lends_send = (lent & 0b0011) != 0;
-  node_memory_.lends_receive = (lent & 0b1100) != 0;
+  node_memory_.lending = {(lent & 1) == 0, lent >> 8 | lent >> 12, lent >> 16 | lent >> 18};
   if ((lent & 0b10000) != 0) node_memory_.kind = Memory::Kind::ordinary;
   if (std::ranges::count(called.touches, rank_, &Touch::target) != 0)
     node_memory_.kind = Memory::Kind::symmetric;

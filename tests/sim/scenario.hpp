@@ -137,7 +137,7 @@ struct Scenario {
   int plan_starter = -1;      ///< A rank that starts the `dropped_plan` instead.
   bool leaves_early = false;  ///< One rank leaves while the others make a call of the world.
 
-  /// Most buffers are in ordinary memory, and lanes take most of those where they lie.
+  /// Most buffers are in ordinary memory, and most of those are lent.
   bool lends_pages = false;
 
   Weather weather;

@@ -738,11 +738,11 @@ void run_black_hole(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
-/// The schedules of four other suites, with lanes that read and write ordinary memory.
+/// The schedules of four other suites, with lanes and neighbours that use ordinary memory.
 void run_lent_pages(std::uint64_t seed, Dice& dice, const Player& play) {
   const auto run = std::array{run_stalled_lanes, run_faults, run_entangled_faults, run_black_hole};
   run[seed % run.size()](seed, dice, [&](Scenario scenario) {
-    scenario.forced_driver = Driver::lanes;
+    scenario.forced_driver = seed % 3 == 2 ? Driver::ranks : Driver::lanes;
     scenario.lends_pages = true;
     return play(scenario);
   });

@@ -126,7 +126,7 @@ class World final : Actor {
     engine.on_ring = [this, node](Bell& bell) {
       judges_.failures.look_at(node, engines_[node].status());
       ranks_[(reinterpret_cast<std::byte*>(&bell) - queues_.bytes().data()) / sizeof(RankQueues)]
-          .ring();
+          .ring(bell);
     };
   }
 

@@ -1,0 +1,139 @@
+#include "collective/block_buffer.hpp"
+
+#include <fmt/format.h>
+
+#include "base/copy.hpp"
+
+namespace landfall {
+
+Extent BlockBuffer::Shown::of(std::uint32_t member) const {
+  if (!blocks.covers(member)) return {};
+  const Extent block = side->of(member);
+  return {start + block.offset, block.bytes};
+}
+
+Extent BlockBuffer::Shown::hull() const {
+  const Extent hull = side != nullptr ? side->hull() : Extent{};
+  return {start + hull.offset, hull.bytes};
+}
+
+BlockBuffer::BlockBuffer(NodeMemory& memory, const Side& side, Bytes buffer, Use use,
+                         Operation operation)
+    : memory_(memory),
+      side_(side),
+      data_(const_cast<std::byte*>(buffer.data())),
+      use_(use),
+      footprint_(side, data_) {
+  if (footprint_.hull().bytes == 0) return;
+  const char* argument = use == Use::read ? "send" : "receive";
+  if (data_ == nullptr) {
+    throw Error(Code::invalid_argument,
+                fmt::format("{}: `{}` is null", to_string(operation), argument));
+  }
+  offset_ = memory.locate(hull(), argument);
+  if (offset_) *offset_ -= hull().data() - data_;
+}
+
+Bytes BlockBuffer::hull() const {
+  return {reinterpret_cast<const std::byte*>(footprint_.hull().offset), footprint_.hull().bytes};
+}
+
+bool BlockBuffer::is_plain() const {
+  if (!is_plain_) is_plain_ = !has_gaps() && memory_.is_plain(footprint_.hull(), use_);
+  return *is_plain_;
+}
+
+bool BlockBuffer::may_be_symmetric(std::uint64_t heap_bytes) const {
+  if (offset_) return *offset_ + (hull().data() - data_) < heap_bytes;
+  return is_ordinary() && memory_.may_be_reached(hull());
+}
+
+bool BlockBuffer::may_be_second_address() const {
+  return is_ordinary() && memory_.may_be_second_address(hull());
+}
+
+void BlockBuffer::read(std::uint64_t offset, std::span<std::byte> into, bool is_bulk) const {
+  if (has_gaps()) return side_.packing.pack(data_, offset, into, is_bulk);
+  landfall::copy_bytes(into.data(), at({offset, into.size()}), is_bulk);
+}
+
+void BlockBuffer::write(std::uint64_t offset, Bytes bytes, bool is_bulk) const {
+  if (has_gaps()) return side_.packing.unpack(bytes, offset, data_, is_bulk);
+  landfall::copy_bytes(data_ + offset, bytes, is_bulk);
+}
+
+void BlockBuffer::reserve_copy(const std::function<bool(int member)>& is_copied) {
+  copied_ = side_.selected(is_copied);
+  copy_bytes_ = copied_.hull().bytes;
+  copy_ = Workspace(memory_, copy_bytes_);
+}
+
+std::span<std::byte> BlockBuffer::copy_of(std::uint32_t member) const {
+  if (!copy_ || !copied_.blocks.covers(member)) return {};
+  const Extent block = copied_.of(member);
+  return {copy_.data() + block.offset, block.bytes};
+}
+
+void BlockBuffer::fill_copy(std::uint64_t& done, std::uint64_t bytes, bool is_bulk) const {
+  const std::uint64_t end = std::min(done + bytes, copy_bytes_);
+  const std::vector<Extent>& blocks = copied_.uneven;
+  if (blocks.empty() && done < end) read(done, {copy_.data() + done, end - done}, is_bulk);
+  const auto end_of = [](const Extent& block) { return block.offset + block.bytes; };
+  for (auto next = std::ranges::upper_bound(blocks, done, {}, end_of);
+       next != blocks.end() && done < end; ++next) {
+    const Extent source = side_.of(side_.blocks.first + (next - blocks.begin()));
+    const std::span into(copy_.data() + done, std::min(end_of(*next), end) - done);
+    if (!into.empty()) read(source.offset + (done - next->offset), into, is_bulk);
+    done += into.size();
+  }
+  done = end;
+}
+
+const BlockBuffer::Shown& BlockBuffer::show_copy() {
+  if (in_copy_.side == nullptr) in_copy_ = show(copied_, copy_.offset(), false);
+  return in_copy_;
+}
+
+const BlockBuffer::Shown& BlockBuffer::show_in_place() {
+  if (in_place_.side != nullptr) return in_place_;
+  if (offset_ && !has_gaps()) {
+    in_place_ = show(side_, *offset_, false);
+  } else if (is_plain()) {
+    in_place_ = show(side_, reinterpret_cast<std::uintptr_t>(data_), true);
+    lent_pages_ = LentPages(side_, data_, use_);
+  } else {
+    const Extent hull = side_.hull();
+    owners_addresses_ = {memory_.take_owners_addresses(hull.bytes), hull.bytes};
+    in_place_ = show(side_, owners_addresses_.offset - hull.offset, true);
+  }
+  return in_place_;
+}
+
+BlockBuffer::Shown BlockBuffer::show(const Side& side, std::uint64_t start, bool is_lent) const {
+  Shown shown{&side, start, is_lent, side.blocks,
+              Workspace(memory_, side.uneven.size() * sizeof(Extent))};
+  shown.blocks.even.offset += start;
+  shown.blocks.table = shown.table.offset();
+  auto* table = reinterpret_cast<Extent*>(shown.table.data());
+  for (const Extent& block : side.uneven) *table++ = {start + block.offset, block.bytes};
+  return shown;
+}
+
+bool BlockBuffer::lends(const Extent& addresses) const {
+  return lent_pages_.covers(addresses) || fits(addresses.offset - owners_addresses_.offset,
+                                               addresses.bytes, owners_addresses_.bytes);
+}
+
+bool BlockBuffer::read_lent(std::uint64_t address, std::span<std::byte> into) const {
+  if (!lends({address, into.size()})) return false;
+  read(address - in_place_.start, into, false);
+  return true;
+}
+
+bool BlockBuffer::write_lent(std::uint64_t address, Bytes bytes) const {
+  if (use_ != Use::write || !lends({address, bytes.size()})) return false;
+  write(address - in_place_.start, bytes, true);
+  return true;
+}
+
+}  // namespace landfall
