@@ -83,6 +83,12 @@ Area Blocks::area() const {
   return area;
 }
 
+std::vector<std::span<std::byte>> Blocks::places() const {
+  std::vector<std::span<std::byte>> all(sizes_.size());
+  for (std::size_t i = 0; i < sizes_.size(); ++i) all[i] = {data_of(i), sizes_[i]};
+  return all;
+}
+
 void Blocks::pack(Packer& packer, std::span<std::byte> packed) const {
   for (std::size_t i = 0; i < sizes_.size(); packed = packed.subspan(sizes_[i++])) {
     if (sizes_[i] > 0) pack(packer, i, 0, packed.first(sizes_[i]));

@@ -67,9 +67,10 @@ class Blocks {
   /// A side with one block has it for whichever member.
   std::size_t block_for(int member) const { return sizes_.size() == 1 ? 0 : member; }
 
-  /// Whether the blocks can travel from and to where they are, which area() then describes.
+  /// Whether the blocks can travel from and to where they are, which the next two describe.
   bool plain() const { return plain_; }
   Area area() const;
+  std::vector<std::span<std::byte>> places() const;
 
   /// `packed` holds the blocks' data one after the other. Plain blocks need no MPI call.
   void pack(Packer& packer, std::span<std::byte> packed) const;

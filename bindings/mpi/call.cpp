@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace landfall::mpi {
 namespace {
 
@@ -30,6 +32,22 @@ std::vector<std::uint64_t> Call::room_for_each(int members) const {
   std::vector<std::uint64_t> bytes(members);
   for (int member = 0; member < members; ++member) bytes[member] = room_for(member);
   return bytes;
+}
+
+bool Call::overwrites_send(int rank) const {
+  if (swaps_in_place) return true;
+  std::vector<std::span<std::byte>> sent = send.places();
+  std::vector<std::span<std::byte>> received = receive.places();
+  // With MPI_IN_PLACE, a rank's block for itself stays as it is.
+  std::span<std::byte>& own = received[receive.block_for(rank)];
+  if (bytes_to(rank) == own.size() && sent[send.block_for(rank)].data() == own.data()) own = {};
+  const auto end_of = [](std::span<std::byte> place) { return place.data() + place.size(); };
+  std::erase_if(received, [](auto place) { return place.empty(); });
+  std::ranges::sort(received, {}, end_of);
+  return std::ranges::any_of(sent, [&](std::span<std::byte> place) {
+    const auto next = std::ranges::upper_bound(received, place.data(), {}, end_of);
+    return !place.empty() && next != received.end() && std::less()(next->data(), end_of(place));
+  });
 }
 
 bool Member::is_root(int root) const {

@@ -16,6 +16,8 @@ struct Call {
   std::uint64_t room_for(int member) const;
   std::vector<std::uint64_t> bytes_to_each(int members) const;
   std::vector<std::uint64_t> room_for_each(int members) const;
+  /// Whether a block lands where one is sent from. Both sides must be plain, and in use.
+  bool overwrites_send(int rank) const;
 
   Operation operation;
   Blocks send;

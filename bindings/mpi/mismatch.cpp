@@ -56,7 +56,9 @@ Agreement Negotiation::result() const {
   const auto votes = [&](bool RoundsVote::*yes) {
     return std::ranges::count_if(all_, [&](const Statement& each) { return each.rounds.*yes; });
   };
-  return {incoming_, votes(&RoundsVote::is_able) == members && votes(&RoundsVote::wants) > 0,
+  int needed = 0;
+  for (const Statement& each : all_) needed = std::max(needed, each.rounds.needed);
+  return {incoming_, votes(&RoundsVote::is_able) == members ? needed : 0,
           votes(&RoundsVote::can_split) == members};
 }
 

@@ -17,13 +17,13 @@ inline constexpr const char* kPartedWays =
 /// A rank's position on moving the blocks in Rounds.
 struct RoundsVote {
   bool is_able = false;  ///< Its thread may call MPI.
-  bool wants = false;
   bool can_split = false;
+  int needed = 0;
 };
 
 struct Agreement {
   std::vector<std::uint64_t> incoming;  ///< The bytes that each member sends to this rank.
-  bool in_rounds;
+  int rounds;                           ///< 0 for a single step.
   bool splits;
 };
 

@@ -7,9 +7,10 @@
 namespace landfall::mpi {
 namespace {
 
-// At these sizes rounds take about as long as one step: journal/mpi-preload.md.
-constexpr int kRounds = 8;
-constexpr std::uint64_t kLeastCopiedBytes = 32 << 20;
+// Rounds take three small steps more, so they begin only at the library's bound on memory.
+constexpr std::uint64_t kMostCopiedBytes = 16 << 20;
+/// Of each side. See journal/copy-or-lend.md.
+constexpr std::uint64_t kBytesPerRound = 4 << 20;
 constexpr std::uint64_t kLeastPieceBytes = 256 << 10;
 
 /// The pieces of one side's blocks that travel in one round, by member.
@@ -22,18 +23,18 @@ struct Pieces {
 
 /// A pair begins in the round that the sum of its ranks gives. That spreads small blocks over the
 /// rounds, and a call in place sends each piece in the round in which it is overwritten.
-Pieces pieces_of(std::span<const std::uint64_t> blocks, int rank, int round, bool splits) {
+Pieces pieces_of(const Rounds& rounds, std::span<const std::uint64_t> blocks, int round) {
   Pieces pieces;
   for (int member = 0; member < std::ssize(blocks); ++member) {
     const std::uint64_t size = blocks[member];
     const std::uint64_t count =
-        splits ? std::clamp<std::uint64_t>(size / kLeastPieceBytes, 1, kRounds) : 1;
-    const std::uint64_t index = (round + rank + member) % kRounds;
-    const auto start_of = [&](std::uint64_t piece) {
-      return std::min(piece, count) * size / count;
+        rounds.splits ? std::clamp<std::uint64_t>(size / kLeastPieceBytes, 1, rounds.count) : 1;
+    const std::uint64_t turn = (round + rounds.team.rank() + member) % rounds.count;
+    const auto sent_before = [&](std::uint64_t turns) {
+      return std::min(turns * count / rounds.count * ((size + count - 1) / count), size);
     };
-    pieces.starts.push_back(start_of(index));
-    pieces.sizes.push_back(start_of(index + 1) - start_of(index));
+    pieces.starts.push_back(sent_before(turn));
+    pieces.sizes.push_back(sent_before(turn + 1) - sent_before(turn));
   }
   return pieces;
 }
@@ -48,15 +49,16 @@ void for_each(const Pieces& pieces, std::span<std::byte> packed, Visit visit) {
 
 }  // namespace
 
-bool Rounds::would_help(const Call& call) {
-  const bool copies_send = !call.send.plain() || call.swaps_in_place;
-  if (!copies_send && call.receive.plain()) return false;
+int Rounds::needed_by(const Call& call) {
   // One step sends such a block to each node once, and rounds would send it to each rank.
-  if (call.operation == Operation::allgather || call.operation == Operation::allgatherv)
-    return false;
-  return (copies_send ? call.send.total_size() : 0) +
-             (call.receive.plain() ? 0 : call.receive.total_size()) >=
-         kLeastCopiedBytes;
+  if (call.operation == Operation::allgather || call.operation == Operation::allgatherv) return 0;
+  const bool copies_send = !call.send.plain() || call.swaps_in_place;
+  if (!copies_send && call.receive.plain()) return 0;
+  const std::uint64_t sent = call.send.total_size();
+  const std::uint64_t received = call.receive.total_size();
+  if ((copies_send ? sent : 0) + (call.receive.plain() ? 0 : received) <= kMostCopiedBytes)
+    return 0;
+  return static_cast<int>((std::max(sent, received) + kBytesPerRound - 1) / kBytesPerRound);
 }
 
 bool Rounds::can_split(const Call& call) {
@@ -66,8 +68,8 @@ bool Rounds::can_split(const Call& call) {
 void Rounds::reserve(Scratch& scratch, Buffers& buffers) const {
   const auto fit = [&](Scratch::Buffer& buffer, std::span<const std::uint64_t> blocks) {
     std::uint64_t most = 0;
-    for (int round = 0; round < kRounds; ++round)
-      most = std::max(most, pieces_of(blocks, team.rank(), round, splits).total());
+    for (int round = 0; round < count; ++round)
+      most = std::max(most, pieces_of(*this, blocks, round).total());
     if (most <= buffer.bytes().size()) return;
     buffer = {};
     buffer = scratch.take(most);
@@ -83,9 +85,9 @@ void Rounds::run(const Buffers& buffers, Packer& packer, Progress& progress) con
   std::exclusive_scan(call.send.sizes().begin(), call.send.sizes().end(), packed_starts.begin(),
                       std::uint64_t{0});
 
-  for (int round = 0; round < kRounds; ++round) {
-    const Pieces sent = pieces_of(outgoing, team.rank(), round, splits);
-    const Pieces received = pieces_of(incoming, team.rank(), round, splits);
+  for (int round = 0; round < count; ++round) {
+    const Pieces sent = pieces_of(*this, outgoing, round);
+    const Pieces received = pieces_of(*this, incoming, round);
     for_each(sent, from.bytes(), [&](int member, std::uint64_t start, auto piece) {
       const std::size_t block = call.send.block_for(member);
       if (packed_send.empty()) return call.send.pack(packer, block, start, piece);

@@ -12,8 +12,8 @@ namespace landfall::mpi {
 /// Moves a call's blocks in several steps, so that the packed copies hold only a part of them at a
 /// time. It calls MPI between the steps, so it serves only blocking calls.
 struct Rounds {
-  /// Whether the copies that one step needs would be large enough to matter.
-  static bool would_help(const Call& call);
+  /// How many rounds keep this rank's copies small. 0 if one step does.
+  static int needed_by(const Call& call);
   /// Whether this rank can pack and unpack pieces of its large blocks.
   static bool can_split(const Call& call);
 
@@ -31,6 +31,7 @@ struct Rounds {
   const Team& team;
   const Call& call;
   std::span<const std::uint64_t> incoming;  ///< The bytes that each member sends.
+  int count;                                ///< The most that any member needs.
   bool splits;                              ///< can_split() holds on all members.
   std::span<const std::byte> packed_send;   ///< All of the send side, or empty if it is unpacked.
 };

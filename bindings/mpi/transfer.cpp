@@ -44,7 +44,9 @@ void Transfer::begin(const Series& series, bool vetoes, Launch launch) {
     received_sizes_ = call_.receive.sizes();
   }
   Area send = call_.send.plain() ? call_.send.area() : Area{};
-  if (!call_.send.plain() || overlap(send.bytes, receive.bytes)) send = packed_send();
+  if (!call_.send.plain() ||
+      (overlap(send.bytes, receive.bytes) && call_.overwrites_send(series.team.rank())))
+    send = packed_send();
 
   const int rank = series.team.rank();
   vetoed_ = call_.bytes_to(rank) != call_.room_for(rank);
@@ -86,14 +88,14 @@ void Transfer::resend(int members, const std::vector<std::uint64_t>& incoming, L
           .receive_layout = {incoming}});
 }
 
-void Transfer::run_again(const Series& series, Progress& progress, bool wants_rounds,
+void Transfer::run_again(const Series& series, Progress& progress, int needed_rounds,
                          Rounds::Buffers& buffers) {
   Retry retry = make_retry(
-      series, {.is_able = true, .wants = wants_rounds, .can_split = Rounds::can_split(call_)});
+      series, {.is_able = true, .can_split = Rounds::can_split(call_), .needed = needed_rounds});
   const auto run = [&](const Exchange& exchange) { progress.run(retry.team, exchange); };
   while (const auto step = retry.negotiation.next_step()) run(*step);
-  const auto [incoming, in_rounds, splits] = retry.negotiation.result();
-  if (!in_rounds) {
+  const auto [incoming, count, splits] = retry.negotiation.result();
+  if (count == 0) {
     buffers = {};
     return resend(retry.team.size(), incoming, run);
   }
@@ -101,28 +103,29 @@ void Transfer::run_again(const Series& series, Progress& progress, bool wants_ro
   received_sizes_.clear();
   // Pieces of other sizes could land on what is yet to be sent.
   if (call_.swaps_in_place && incoming != call_.send.sizes()) packed_send();
-  const Rounds rounds{retry.team, call_, incoming, splits, packed_send_.bytes()};
+  const Rounds rounds{retry.team, call_, incoming, count, splits, packed_send_.bytes()};
   rounds.reserve(scratch_, buffers);
   rounds.run(buffers, packer_, progress);
 }
 
 void Transfer::run(const Series& series, Progress& progress) {
-  const bool wants_rounds = Rounds::would_help(call_);
+  const int needed_rounds = Rounds::needed_by(call_);
   Rounds::Buffers buffers;
-  if (wants_rounds) {
+  if (needed_rounds != 0) {
     // Now, while this rank can still fail alone. The members usually agree on just these sizes.
     const std::vector<std::uint64_t> room = call_.room_for_each(series.team.size());
-    Rounds{series.team, call_, room, Rounds::can_split(call_), {}}.reserve(scratch_, buffers);
+    Rounds{series.team, call_, room, needed_rounds, Rounds::can_split(call_), {}}.reserve(scratch_,
+                                                                                          buffers);
   }
   try {
     try {
-      begin(series, wants_rounds,
+      begin(series, needed_rounds != 0,
             [&](const Exchange& exchange) { progress.run(series.team, exchange); });
     } catch (const Error& error) {
       if (error.code() != Code::mismatch) throw;
       vetoed_ = true;
     }
-    if (vetoed_) run_again(series, progress, wants_rounds, buffers);
+    if (vetoed_) run_again(series, progress, needed_rounds, buffers);
   } catch (const std::exception& error) {
     if (series.calls() == number_) throw;
     fail_on_all(job_, error);

@@ -62,7 +62,7 @@ class Transfer {
   Retry make_retry(const Series& series, RoundsVote vote) const;
   template <class Launch>
   void resend(int members, const std::vector<std::uint64_t>& incoming, Launch launch);
-  void run_again(const Series& series, Progress& progress, bool wants_rounds,
+  void run_again(const Series& series, Progress& progress, int needed_rounds,
                  Rounds::Buffers& buffers);
 
   Job& job_;
