@@ -126,37 +126,18 @@ void Memory::open_to_node(const Segment& segment) {
   copy_thread_.emplace(loans(), queues.copy_request, segment.status().halt);
 }
 
-static std::uint64_t knob(const char* name, std::uint64_t usual) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::stoull(text) : usual;
-}
-
-std::uint64_t Memory::room_for_copies() const {
-  static const auto k = knob("X_ROOM", 12) << 20;
-  return k;
-}
+std::uint64_t Memory::room_for_copies() const { return kRoomForCopies; }
 
 bool Memory::is_bulk(std::uint64_t bytes) const {
-  static const auto k = knob("X_BULK", 1);
-  return bytes * k >= segment_->config().streaming_bytes;
+  return bytes >= segment_->config().streaming_bytes;
 }
 
 bool Memory::is_faster_in_place(Borrower borrower, const Traffic& traffic) const {
-  static const auto k = knob("X_LEND", 99);
-  if (k != 99) return traffic.bytes > 30000 && (k >> static_cast<int>(borrower) & 1) != 0;
   return is_worth_lending(borrower, traffic) && !segment_->queues(local_).is_out_of_reach.load();
 }
 
 bool Memory::is_plain(const Extent& addresses, Use use) const {
-  static const auto k = knob("X_OWNER", 0);
-  static const auto huge = knob("X_HUGE", 0);
-  static std::map<std::uint64_t, int> uses;
-  if (huge != 0 && ++uses[addresses.offset] == 2) {
-    const std::uint64_t start = round_up(addresses.offset, 2 << 20);
-    const std::uint64_t end = (addresses.offset + addresses.bytes) >> 21 << 21;
-    if (end > start) madvise(reinterpret_cast<void*>(start), end - start, 25);
-  }
-  return k == 0 && is_plain_memory(addresses, use);
+  return is_plain_memory(addresses, use);
 }
 
 void Memory::fault_in(const Extent& addresses, Use use) const { fault_in_pages(addresses, use); }

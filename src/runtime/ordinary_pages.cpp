@@ -6,10 +6,9 @@
 namespace landfall {
 namespace {
 
-// Below the first two, a copy that stays in the cache is as fast. See journal/ordinary-memory.md.
-constexpr std::uint64_t kLeastLentBytes = 256 << 10;
-constexpr std::uint64_t kLeastLentBlock = 2 << 10;
-constexpr std::uint64_t kMostCopiedBytes = 4 << 20;
+// From these average sizes of a block on. See journal/copy-or-lend.md.
+constexpr std::uint64_t kLeastLentToLanes = 128 << 10;
+constexpr std::uint64_t kLeastLentToNeighbours = 48 << 10;
 
 /// How many misses of the cache and the TLB overlap.
 constexpr std::uint64_t kPagesAhead = 16;
@@ -24,9 +23,9 @@ bool populate(std::uint64_t address, Use use) {
 }  // namespace
 
 bool is_worth_lending(Borrower borrower, const Traffic& traffic) {
-  if (borrower == Borrower::many) return false;
-  return traffic.bytes >= kMostCopiedBytes ||
-         (traffic.bytes >= kLeastLentBytes && traffic.bytes >= traffic.blocks * kLeastLentBlock);
+  const std::uint64_t least =
+      borrower == Borrower::neighbours ? kLeastLentToNeighbours : kLeastLentToLanes;
+  return borrower != Borrower::many && traffic.bytes >= traffic.blocks * least;
 }
 
 bool is_plain_memory(const Extent& addresses, Use use) {

@@ -4,8 +4,11 @@
 
 namespace landfall {
 
-/// Whether a copy of so much `traffic` would cost more than the lanes' system calls, or take too
-/// much memory.
+/// With its other needs, the library then takes under 16 MiB for a step. It holds what 1,024 ranks
+/// send to one in blocks of 8 KiB.
+inline constexpr std::uint64_t kRoomForCopies = 12 << 20;
+
+/// Whether a copy of that `traffic` would cost more than the borrower's system calls.
 bool is_worth_lending(Borrower borrower, const Traffic& traffic);
 
 /// Whether the kernel can make that `use` of the pages at both ends of these `addresses`. It cannot

@@ -1,19 +1,20 @@
-// Lanes take large blocks in ordinary memory where they lie.
+// Lanes and neighbours take large blocks in ordinary memory where they lie.
 
 #include <fcntl.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <filesystem>
 #include <fstream>
+#include <numeric>
 
 #include "harness.hpp"
+#include "rights.hpp"
 
 namespace landfall::test {
 namespace {
@@ -68,26 +69,87 @@ void expect_no_copy() {
   EXPECT_LT(shared_bytes() - before, send.words().size_bytes() / 8);
 }
 
-/// The engine that this rank starts inherits the filter.
-void forbid_calls_by_pid() {
-  std::array<sock_filter, 5> filter = {{
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 2, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_writev, 1, 0),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
-  }};
-  const sock_fprog program{filter.size(), filter.data()};
-  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
-  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
-}
-
 TEST(UncopiedMemory, OnAnOrdinaryKernel) { expect_no_copy(); }
 
 TEST(UncopiedMemory, WithoutTheRightToTrace) {
   forbid_calls_by_pid();
   expect_no_copy();
 }
+
+/// For jobs with two ranks a node. Neighbours must ask every owner for copies, and lanes each
+/// node's second.
+std::unique_ptr<TestJob> join_without_rights() {
+  forbid_calls_by_pid();
+  std::optional<Undumpable> undumpable;
+  if (std::stoi(std::getenv("LANDFALL_RANK")) % 2 == 1) undumpable.emplace();
+  return std::make_unique<TestJob>();
+}
+
+/// The pages of this rank's heap and private memory.
+std::size_t library_bytes() {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    struct stat file {};
+    if (std::filesystem::read_symlink(entry).string().starts_with("/memfd:landfall-heap") &&
+        stat(entry.path().c_str(), &file) == 0)
+      return file.st_blocks * 512;
+  }
+  throw std::logic_error("the rank has no memory");
+}
+
+/// Any whole side of these calls is beyond the bound, as are the blocks for the other node.
+void expect_little_memory(const Job& job) {
+  constexpr std::size_t kWords = (1 << 20) + 1024;
+  const Team& world = job.world();
+  const Pages send_pages(job, kWords), receive_pages(job, kWords);
+  const Words send = send_pages.words(), receive = receive_pages.words();
+  const auto block = [](Words all, int rank) { return all.subspan(rank * kWords, kWords); };
+  std::uint64_t call = 0;
+  const auto word = [&](int rank, std::size_t index) { return (call << 8 | rank) << 32 | index; };
+  const std::size_t before = library_bytes();
+  // `origin` gives the rank and the index from which each word of `result` must have come.
+  const auto expect = [&](const char* name, const auto& run, Words result, const auto& origin) {
+    ++call;
+    std::iota(send.begin(), send.end(), word(job.rank(), 0));
+    run();
+    std::size_t wrong = 0;
+    for (std::size_t i = 0; i < result.size(); ++i)
+      wrong += result[i] != std::apply(word, origin(i)) ? 1 : 0;
+    EXPECT_EQ(wrong, 0U) << name;
+    EXPECT_LT(library_bytes() - before, 16U << 20) << name;
+  };
+  const std::size_t own = job.rank() * kWords;
+  const auto from_each = [](std::size_t start) {
+    return [=](std::size_t i) { return std::pair(i / kWords, start + i % kWords); };
+  };
+  const auto from_root = [](std::size_t start) {
+    return [=](std::size_t i) { return std::pair(1, start + i); };
+  };
+  const auto alltoall = [&] { world.alltoall(send, receive); };
+  expect("alltoall", alltoall, receive, from_each(own));
+  const auto allgather = [&] { world.allgather(block(send, job.rank()), send); };
+  expect("allgather", allgather, send, [](std::size_t i) { return std::pair(i / kWords, i); });
+  const auto broadcast = [&] { world.broadcast(send, 1); };
+  expect("broadcast", broadcast, send, from_root(0));
+  const auto scatter = [&] { world.scatter(send, block(receive, 0), 1); };
+  expect("scatter", scatter, block(receive, 0), from_root(own));
+  const auto gather = [&] { world.gather(block(send, 0), receive, 1); };
+  expect("gather", gather, job.rank() == 1 ? receive : Words(), from_each(0));
+
+  // Each block is every fourth row, on both sides.
+  constexpr std::int64_t kRow = 25;
+  const Sizes extents = {4, kWords / kRow, kRow};
+  const std::vector<std::int64_t> strides = {8 * kRow, 8 * kRow * 4, 8};
+  Exchange rows = make_exchange(Pattern::alltoall, send, receive);
+  rows.send_layout = rows.receive_layout = {.extents = extents, .byte_strides = strides};
+  const auto transpose = [&] { world.run(rows); };
+  expect("strides", transpose, receive, [&](std::size_t i) {
+    return std::pair(i / kRow % 4, i + (job.rank() - i / kRow % 4) * kRow);
+  });
+}
+
+TEST(LittleMemory, OnAnOrdinaryKernel) { expect_little_memory(TestJob()); }
+
+TEST(LittleMemory, WithoutAnyRights) { expect_little_memory(*join_without_rights()); }
 
 TEST(OrdinaryMemory, MembersMayDifferInTheirMemory) {
   TestJob job;
@@ -146,13 +208,20 @@ TEST(SlowOrdinaryMemory, APageThatTakesLongerThanADeadLinkOnlySlowsTheStep) {
   EXPECT_TRUE(holds_alltoall(job.world(), receive.words(), 0));
 }
 
+bool is_under_yama() { return std::ifstream("/proc/sys/kernel/yama/ptrace_scope").get() > '0'; }
+
+/// Each test() is a pass, which touches 4 MiB of them.
+void start_and_touch_pages(Plan& plan) {
+  plan.start();
+  for (int pass = 0; pass < 100; ++pass) EXPECT_FALSE(plan.test());
+}
+
 /// The page goes once rank 0 has touched it, so it is a lane that waits.
 TEST(HeldLane, APageThatIsGoneForLongerThanADeadLinkOnlySlowsTheStep) {
   const int pager = static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC));
   uffdio_api api{.api = UFFD_API, .features = 0, .ioctls = 0};
   if (ioctl(pager, UFFDIO_API, &api) != 0) GTEST_SKIP() << "userfaultfd needs root";
-  if (std::ifstream("/proc/sys/kernel/yama/ptrace_scope").get() > '0')
-    GTEST_SKIP() << "under Yama no lane can wait for such a page";
+  if (is_under_yama()) GTEST_SKIP() << "under Yama no lane can wait for such a page";
   TestJob job;
   const int last = job.size() - 1;
   const Pages send(job), receive(job);
@@ -175,6 +244,57 @@ TEST(HeldLane, APageThatIsGoneForLongerThanADeadLinkOnlySlowsTheStep) {
   EXPECT_TRUE(holds_alltoall(team, receive.words(), 0));
 }
 
+TEST(HeldNeighbour, APageThatIsGoneForLongerThanALeaseOnlySlowsTheStep) {
+  const int pager = static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC));
+  uffdio_api api{.api = UFFD_API, .features = 0, .ioctls = 0};
+  if (ioctl(pager, UFFDIO_API, &api) != 0) GTEST_SKIP() << "userfaultfd needs root";
+  if (is_under_yama()) GTEST_SKIP() << "under Yama neighbours get a copy";
+  TestJob job;
+  const Pages send(job), receive(job);
+  Plan plan = copy_of_world(job).plan_alltoall(send.words(), receive.words());
+  fill_alltoall(job.world(), send.words(), 0);
+  if (job.rank() != 1) start_and_touch_pages(plan);
+  auto* page = static_cast<std::byte*>(send.page_of(1));
+  const std::vector<std::byte> contents(page, page + getpagesize());
+  uffdio_register area{{std::uintptr_t(page), contents.size()}, UFFDIO_REGISTER_MODE_MISSING, 0};
+  if (job.rank() == 0) {
+    EXPECT_EQ(ioctl(pager, UFFDIO_REGISTER, &area), 0);
+    madvise(page, 1, MADV_DONTNEED);
+  }
+  job.world().barrier();
+  if (job.rank() == 1) plan.start();
+  if (uffd_msg fault{}; job.rank() == 0 && read(pager, &fault, sizeof fault) > 0) {
+    sleep(5);
+    uffdio_copy copy{area.range.start, std::uintptr_t(contents.data()), contents.size(), 0, 0};
+    EXPECT_EQ(ioctl(pager, UFFDIO_COPY, &copy), 0);
+  }
+  plan.wait();
+  close(pager);
+  EXPECT_TRUE(holds_alltoall(job.world(), receive.words(), 0));
+}
+
+TEST(HeldOwner, APageThatTakesLongerThanALeaseOnlySlowsTheStep) {
+  const auto job = join_without_rights();
+  const Pages send(*job, 16 * kBlockWords), receive(*job, 16 * kBlockWords);
+  Plan plan = copy_of_world(*job).plan_alltoall(send.words(), receive.words());
+  fill_alltoall(job->world(), send.words(), 0);
+  if (job->rank() != 3) start_and_touch_pages(plan);
+  static void* slow_page = nullptr;
+  static std::atomic<pid_t> held_thread = 0;
+  slow_page = receive.page_of(16 * 3);
+  if (job->rank() == 1) mprotect(slow_page, 1, PROT_NONE);
+  std::signal(SIGSEGV, [](int) {
+    held_thread = gettid();
+    sleep(5), mprotect(slow_page, 1, PROT_READ | PROT_WRITE);
+  });
+  job->world().barrier();
+  if (job->rank() == 3) plan.start();
+  plan.wait();
+  std::signal(SIGSEGV, SIG_DFL);
+  EXPECT_EQ(held_thread != 0 && held_thread != gettid(), job->rank() == 1);
+  EXPECT_TRUE(holds_alltoall(job->world(), receive.words(), 0));
+}
+
 /// Rank 0 unmaps a page of a started plan, before the last rank lets its blocks move.
 void expect_error_of_rank_0(bool unmaps_send, std::string_view words) {
   Job job(bootstrap());
@@ -183,7 +303,7 @@ void expect_error_of_rank_0(bool unmaps_send, std::string_view words) {
   const Team team = copy_of_world(job);
   Plan plan = team.plan_alltoall(send.words(), receive.words());
   EXPECT_TRUE(fails(Code::rank_aborted, words, [&] {
-    if (job.rank() != last) plan.start();
+    if (job.rank() != last) start_and_touch_pages(plan);
     std::this_thread::sleep_for(milliseconds(500));
     // Beyond what leaves as eager data.
     if (job.rank() == 0) munmap((unmaps_send ? send : receive).page_of(16 * last + 15), 1);
@@ -199,6 +319,22 @@ TEST(BadOrdinaryMemory, ASendBufferThatVanishesIsItsRanksError) {
 
 TEST(BadOrdinaryMemory, AReceiveBufferThatVanishesIsItsRanksError) {
   expect_error_of_rank_0(false, "its engine cannot write to its memory");
+}
+
+TEST(BadNeighbour, ASendBufferThatVanishesIsItsRanksError) {
+  if (is_under_yama()) GTEST_SKIP() << "under Yama it is the owner's SIGSEGV";
+  expect_error_of_rank_0(true, "rank 1 cannot read its memory");
+}
+
+TEST(BadNeighbour, ABadPageOfTheReaderIsTheReadersOwnSignal) {
+  TestJob job;
+  const Pages send(job), receive(job);
+  static void* bad_page = nullptr;
+  bad_page = receive.page_of(job.next());
+  mprotect(bad_page, 1, PROT_NONE);
+  std::signal(SIGSEGV, [](int) { mprotect(bad_page, 1, PROT_READ | PROT_WRITE); });
+  expect_steps(job, send.words(), receive.words());
+  std::signal(SIGSEGV, SIG_DFL);
 }
 
 }  // namespace

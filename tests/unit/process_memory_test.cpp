@@ -143,6 +143,16 @@ TEST(ProcessMemory, APidThatHasPassedToAnotherProcessIsNotReached) {
   EXPECT_EQ(every_other_word_of(heir), std::vector<long>(source.size()));
 }
 
+TEST(ProcessMemory, ANeighbourReadsNothingFromTheHeirOfAPid) {
+  const Gate::Key key = GatedChild().key();
+  const GatedChild heir;
+  const ProcessMemory neighbour(Fd(), heir.pid());
+  std::vector<long> found(words.size() / 2, 7);
+  const auto fault = neighbour.read(every_other_word(found), key);
+  EXPECT_TRUE(fault.value_or(ProcessMemory::Fault{}).is_refusal());
+  EXPECT_EQ(found, std::vector<long>(found.size(), 7));
+}
+
 TEST(ProcessMemory, AForkedChildLacksItsParentsGate) {
   const Gate gate;
   const GatedChild child;

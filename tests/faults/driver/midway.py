@@ -21,6 +21,8 @@ IN_BULK = [
     "pause_engine_2s",
     "cut_2s",
 ]
+WHILE_LENT = ["kill_rank", "wake_rank_late"]
+WITHOUT_RIGHTS = ["kill_rank", "kill_engine", "wake_rank_late", "pause_rank_2s"]
 TRIP_SECONDS = 60
 CUT_ATTEMPTS = 30
 
@@ -32,6 +34,21 @@ def in_bulk(scenario: Callable[[Trial], None], trial: Trial) -> None:
     setup.environment["LANDFALL_LANES"] = str(trial.random.choice([2, 3, 4, 8]))
     setup.workload |= {"mix": "bulk", "block": "512k"}
     scenario(trial)
+
+
+def lent(scenario: Callable[[Trial], None], trial: Trial) -> None:
+    """As in_bulk, with more blocks than a step may copy."""
+    setup = trial.setup
+    setup.nodes, setup.ranks_per_node, setup.heap = 3, 2, "256M"
+    trial.node = setup.seed % 3
+    setup.workload |= {"mix": "bulk", "block": "3200k"}
+    scenario(trial)
+
+
+def without_rights(scenario: Callable[[Trial], None], trial: Trial) -> None:
+    """Neighbours, and for some ranks lanes too, wait for the owner to copy what it has lent."""
+    trial.setup.workload["undumpable"] = "1,3,5"
+    lent(scenario, trial)
 
 
 def withdraw(trial: Trial) -> None:
@@ -157,4 +174,8 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "stop_straggler": partial(lose_straggler, "stop_node"),
     "kill_in_decision": partial(lose_in_decision, "kill_engine"),
     "stop_in_decision": partial(lose_in_decision, "stop_node"),
+}
+LENDING: dict[str, Callable[[Trial], None]] = {
+    **{f"lent_{name}": partial(lent, ORIGINALS[name]) for name in WHILE_LENT},
+    **{f"no_rights_{name}": partial(without_rights, ORIGINALS[name]) for name in WITHOUT_RIGHTS},
 }

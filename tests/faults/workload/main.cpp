@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "../../system/rights.hpp"
 #include "mix.hpp"
 
 namespace workload {
@@ -35,6 +36,9 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--steps", options.steps, "Finish after this many steps, or jobs");
   app.add_option("--seconds", options.seconds, "Finish after this time. SIGUSR1 does so too");
   app.add_option("--linger", options.linger, "Seconds to watch for late writes after an error");
+  app.add_option("--undumpable", options.undumpable,
+                 "Ranks that alone can copy their memory. Nobody may then copy by a pid")
+      ->delimiter(',');
   app.add_option("--act", options.act, "What one rank does once, in the middle of the work")
       ->check(
           CLI::IsMember({"exit", "abort", "throw", "leave", "fork", "compute", "read", "trip"}));
@@ -86,7 +90,14 @@ void run_jobs(std::optional<landfall::Job>& job, History& history, const Options
 }
 
 int run(const Options& options) {
+  std::optional<landfall::test::Undumpable> undumpable;
+  if (!options.undumpable.empty()) {
+    landfall::test::forbid_calls_by_pid();
+    if (std::ranges::count(options.undumpable, std::stoi(std::getenv("LANDFALL_RANK"))) != 0)
+      undumpable.emplace();
+  }
   std::optional<landfall::Job> job(std::in_place);
+  undumpable.reset();
   History history(options.logs, *job, options.log_bytes);
   bool lasted = true;
   if (options.mix == "jobs") {

@@ -17,6 +17,7 @@ struct Options {
   std::uint64_t steps = UINT64_MAX;
   double seconds = 60;
   double linger = 0.5;
+  std::vector<int> undumpable;
 
   std::string act;
   int actor = 0;
