@@ -59,7 +59,7 @@ Network::Network(Stage& stage)
       deposits_(stage.scenario.nodes) {}
 
 void Network::send(int from, int thread, const Outgoing& datagram) {
-  const Header& header = datagram.header;
+  const Header header = datagram.sealed_header();
   stage_.record("node {} thread {} to {}: kind {} flags {} number {} offset {}, {} bytes, {:x}",
                 from, thread, datagram.peer, static_cast<int>(header.kind), header.flags,
                 header.number, header.address.offset, datagram.size(), header.crc);

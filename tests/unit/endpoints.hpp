@@ -72,7 +72,7 @@ class Endpoints : public testing::Test {
       if (datagram.header.kind == Kind::put) put_bytes_ += datagram.payload.size();
       if (loses_ && loses_(datagram)) continue;
       Message& message = ends_[datagram.peer].socket.emplace(now_ + end.delay, Message())->second;
-      append(message, bytes_of(datagram.header));
+      append(message, bytes_of(datagram.sealed_header()));
       append(message, datagram.payload);
     }
     end.udp->egress().clear();

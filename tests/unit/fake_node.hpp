@@ -157,7 +157,9 @@ class FakeNode final : private Waker {
 
  private:
   static Sent sent_of(const Outgoing& datagram) {
-    return {datagram.peer, datagram.header, {datagram.payload.begin(), datagram.payload.end()}};
+    return {datagram.peer,
+            datagram.sealed_header(),
+            {datagram.payload.begin(), datagram.payload.end()}};
   }
 
   std::span<std::byte> map(std::size_t bytes) {

@@ -104,7 +104,7 @@ void Egress::send_fragment(Outgoing whole, std::uint32_t crc, std::size_t offset
 }
 
 void Egress::send_whole(Outgoing& datagram) {
-  seal(datagram.header, datagram.payload, node_.job.key, self_, datagram.peer, thread_);
+  address(datagram.header, datagram.payload, node_.job.key, self_, datagram.peer, thread_);
   counts_.datagrams.add();
   counts_.udp_bytes.add(datagram.size());
   link_.send(datagram);

@@ -13,6 +13,9 @@ namespace {
 
 /// Few enough that they stay in the core's own cache.
 constexpr std::size_t kInlets = 4;
+/// So much is checksummed before the kernel copies it. With four trains at a time, the first had
+/// left the cache, and the copy took twice as long.
+constexpr std::size_t kBytesPerSend = 32 << 10;
 /// A full send buffer drains in far less, unless the link is down.
 constexpr int kSendWaitMs = 5;
 
@@ -20,6 +23,7 @@ constexpr int kSendWaitMs = 5;
 constexpr std::size_t kErrorControlBytes =
     CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in)) + CMSG_SPACE(sizeof(timespec));
 
+/// Padding costs the link, and a further train costs the kernel.
 constexpr std::size_t kUsefulPerPadding = 5;
 constexpr std::array<std::byte, kTrainBytes / kUsefulPerPadding> kPadding = {};
 
@@ -107,16 +111,28 @@ UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread, PathLimi
 }
 
 void UdpSocket::send(std::span<const Outgoing> datagrams) {
-  if (datagrams.empty()) return;
-  trains_.clear();
-  parts_.clear();
-  messages_.clear();
-  while (!datagrams.empty()) {
+  headers_.reserve(datagrams.size());  // The parts point to them.
+  for (std::size_t bytes = 0; !datagrams.empty();) {
+    if (bytes == 0) forget_trains();
     const std::size_t length =
         config_.offload && datagrams[0].may_join_train ? train_length(datagrams) : 1;
     add_train(datagrams.first(length));
     datagrams = datagrams.subspan(length);
+    bytes += length * trains_.back().segment;
+    if (bytes < kBytesPerSend && !datagrams.empty()) continue;
+    if (!send_trains()) return;
+    bytes = 0;
   }
+}
+
+void UdpSocket::forget_trains() {
+  trains_.clear();
+  headers_.clear();
+  parts_.clear();
+  messages_.clear();
+}
+
+bool UdpSocket::send_trains() {
   // Only now have the vectors stopped moving.
   for (std::size_t i = 0; i < trains_.size(); ++i) {
     msghdr& message = messages_[i].msg_hdr;
@@ -125,7 +141,7 @@ void UdpSocket::send(std::span<const Outgoing> datagrams) {
     message.msg_iov = &parts_[trains_[i].first_part];
     message.msg_control = trains_[i].control.data();
   }
-  send_messages();
+  return send_messages();
 }
 
 void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
@@ -139,7 +155,7 @@ void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
   Train train{
       parts_.size(), node, segment, datagrams.size() == 1, {AF_INET, port, {address.ip}, {}}};
   for (const Outgoing& datagram : datagrams) {
-    parts_.push_back(part_of(bytes_of(datagram.header)));
+    parts_.push_back(part_of(bytes_of(headers_.emplace_back(datagram.sealed_header()))));
     if (!datagram.payload.empty()) parts_.push_back(part_of(datagram.payload));
     const std::size_t padding = &datagram == &datagrams.back() ? 0 : segment - datagram.size();
     if (padding != 0) parts_.push_back(part_of(Bytes(kPadding).first(padding)));
@@ -157,7 +173,7 @@ void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
   messages_.push_back(message);
 }
 
-void UdpSocket::send_messages() {
+bool UdpSocket::send_messages() {
   // A partial send hides its error, so each round starts with the message that failed.
   for (std::size_t done = 0; done < messages_.size();) {
     const int sent = sendmmsg(fd(), &messages_[done], messages_.size() - done, MSG_DONTWAIT);
@@ -167,13 +183,14 @@ void UdpSocket::send_messages() {
     if (done == messages_.size() || read_icmp_errors() || sent > 0 || error == EINTR) continue;
     if (error == EAGAIN) {
       pollfd writable{fd(), POLLOUT, 0};
-      if (poll(&writable, 1, kSendWaitMs) == 0) return;
+      if (poll(&writable, 1, kSendWaitMs) == 0) return false;
     } else {
       // Other errors are passing states of the network.
       if (error == EMSGSIZE || error == EINVAL || error == EIO) on_refusal(trains_[done]);
       ++done;
     }
   }
+  return true;
 }
 
 bool UdpSocket::read_icmp_errors() {

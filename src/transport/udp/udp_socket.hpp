@@ -49,8 +49,11 @@ class UdpSocket {
     iovec part;
   };
 
+  void forget_trains();
   void add_train(std::span<const Outgoing> datagrams);
-  void send_messages();
+  /// False if the socket stays full, so that the rest is better dropped.
+  bool send_trains();
+  bool send_messages();
   /// Empties the queue of errors, and says whether it held any from ICMP. This must follow every
   /// call that fails, since poll() does not sleep while one is queued.
   bool read_icmp_errors();
@@ -65,6 +68,7 @@ class UdpSocket {
   bool may_have_more_ = false;
 
   std::vector<Train> trains_;
+  std::vector<Header> headers_;  ///< Sealed.
   std::vector<iovec> parts_;
   std::vector<mmsghdr> messages_;
 

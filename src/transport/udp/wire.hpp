@@ -112,13 +112,16 @@ struct Datagram {
   Bytes payload;
 };
 
+/// Its checksum is computed as it leaves, so that the kernel finds the payload in the cache.
 struct Outgoing {
-  Header header;
+  Header header;  ///< As address() leaves it.
   Bytes payload;
   int peer = 0;
   bool may_join_train = true;
+  bool is_sealed = false;  ///< An emulated link seals what it delays or damages.
 
   std::size_t size() const { return sizeof header + payload.size(); }
+  Header sealed_header() const;
 };
 
 inline constexpr std::size_t kIpAndUdpHeaders = 28;
@@ -148,8 +151,10 @@ inline std::uint32_t stamp_of(Time time) {
 
 std::uint32_t crc_of(Bytes bytes);
 
-/// Adds the key, the sender, the length and the checksum, for `thread` of node `to`, or with
+/// Adds the key, the sender, the length and the checksum's seed, for `thread` of node `to`, or with
 /// kRankSocket for rank `to`.
+void address(Header& header, Bytes payload, const JobKey& key, int from, int to, int thread);
+/// The same with the checksum in place of its seed.
 void seal(Header& header, Bytes payload, const JobKey& key, int from, int to, int thread);
 
 /// Empty unless `bytes` is a whole datagram from another node of this job to this thread.
