@@ -17,4 +17,9 @@ Driver choose_driver(const Membership& team, bool may_overlap) {
   return is_small && job.crowding == 1 && !may_overlap ? Driver::ranks : Driver::lanes;
 }
 
+/// A team of whole nodes has no others beside it whose votes could leave together with its own.
+bool has_teller(const Membership& team) {
+  return team.size() < team.ranks_on_its_nodes() && choose_driver(team, false) == Driver::lanes;
+}
+
 }  // namespace landfall

@@ -11,4 +11,8 @@ inline constexpr std::size_t kMostRankFlows = 256;
 /// `may_overlap`, on which the members of a plan agree when they make it.
 Driver choose_driver(const Membership& team, bool may_overlap);
 
+/// Whether the Teller runs the team's ballots. It depends on the team alone, so that members who
+/// pass other arguments still meet, and find their mismatch.
+bool has_teller(const Membership& team);
+
 }  // namespace landfall

@@ -1,6 +1,7 @@
 #include "collective/membership.hpp"
 
 #include <algorithm>
+#include <bitset>
 #include <numeric>
 
 namespace landfall {
@@ -14,13 +15,17 @@ Membership::Membership(const JobMap& job, int rank, const std::vector<int>& memb
   const auto node_of = [&](int member) { return job.places[members[member]].node; };
   std::iota(by_node_.begin(), by_node_.end(), 0);
   std::ranges::stable_sort(by_node_, {}, node_of);
+  std::bitset<kMaxNodes> its_nodes;
   for (int i = 0; i < size(); ++i) {
+    its_nodes.set(node_of(i));
     if (i == 0 || node_of(by_node_[i]) != node_of(by_node_[i - 1])) starts_.push_back(i);
     seats_[by_node_[i]] = {static_cast<std::uint16_t>(starts_.size() - 1),
                            static_cast<std::uint16_t>(i - starts_.back())};
     most_on_a_node_ = std::max<std::size_t>(most_on_a_node_, i - starts_.back() + 1);
   }
   starts_.push_back(size());
+  for (const Place& place : std::span(job.places).first(job.ranks))
+    ranks_on_its_nodes_ += its_nodes[place.node] ? 1 : 0;
   for (int position = 0; position < nodes(); ++position) {
     if (position != position_of(member_)) partners_.push_back(position);
   }

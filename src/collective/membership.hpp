@@ -34,6 +34,8 @@ class Membership {
   int index() const { return index_of(member_); }
   int index_of(int member) const { return seats_[member].index; }
   std::size_t most_on_a_node() const { return most_on_a_node_; }
+  /// How many ranks its nodes have, members or not.
+  int ranks_on_its_nodes() const { return ranks_on_its_nodes_; }
   bool is_remote(int member) const { return position_of(member) != position_of(member_); }
 
   /// The other nodes, in the order of a round-robin tournament: both ends of a pair come to each
@@ -71,6 +73,7 @@ class Membership {
   std::vector<std::uint16_t> carried_;
   std::vector<Round> rounds_;
   std::size_t most_on_a_node_ = 0;
+  int ranks_on_its_nodes_ = 0;
 };
 
 /// From this size on, a block fills enough of a train by itself. See journal/who-sends.md.

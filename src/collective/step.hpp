@@ -58,7 +58,7 @@ class Step {
     return schedule_ != nullptr && neighbours_.team().nodes() > 1 && schedule_->driver() == driver;
   }
   bool needs_socket() const {
-    return (leader_ && neighbours_.team().nodes() > 1) || is_driven_by(Driver::ranks);
+    return (leader_ && leader_->needs_socket()) || is_driven_by(Driver::ranks);
   }
   /// How many bytes it has faulted in, staged, packed and copied so far.
   std::uint64_t copied() const {

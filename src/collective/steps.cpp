@@ -33,6 +33,7 @@ Steps::Steps(StepParts parts)
 
 void Steps::add(std::uint64_t context, const std::shared_ptr<const Membership>& team,
                 Workspace room) {
+  inboxes_.add(context);
   contexts_.try_emplace(context, *this, context, team, std::move(room));
 }
 
@@ -42,9 +43,9 @@ Step& Steps::open(const VoteHeader& vote, const Schedule* schedule) {
                 "`receive` overlaps a buffer of a released or started plan");
   }
   Context& context = contexts_.at(vote.id.context);
-  LANDFALL_ASSERT(vote.id.step > context.last_decided);
-  Step& step =
-      context.undecided.emplace_back(parts_, context.neighbours, vote, schedule, inboxes_[vote.id]);
+  LANDFALL_ASSERT(!inboxes_.is_decided(vote.id));
+  Step& step = context.undecided.emplace_back(parts_, context.neighbours, vote, schedule,
+                                              inboxes_.of(vote.id));
   step.position = std::prev(context.undecided.end());
   if (context.undecided.size() == 1)
     (step.is_background() ? background_ : active_).push_back(&context);
@@ -112,45 +113,7 @@ void Steps::show_farewells() const {
 
 void Steps::erase(std::uint64_t context) {
   contexts_.erase(context);
-  inboxes_.erase(inboxes_.lower_bound({context, 0}), inboxes_.upper_bound({context, UINT64_MAX}));
-  forgotten_.add(context);
-}
-
-bool Steps::receive(int sender, Bytes message) {
-  std::optional<VoteMessage> vote = VoteMessage::read(message);
-  if (!vote) return false;
-  const StepId id = vote->header.id;
-  // The leader logs the deposit in this pass, before the receipt leaves.
-  if (vote->header.phase == Phase::deposit && vote->header.needs_confirmation != 0) {
-    VoteHeader receipt;
-    receipt.id = id;
-    receipt.phase = Phase::receipt;
-    parts_.transport.send(sender, bytes_of(receipt), LinkNeed::always);
-  }
-  // These follow this leader's own vote, so a step without an inbox is over, however long ago.
-  if (vote->header.phase >= Phase::deposit && !inboxes_.contains(id)) return true;
-  if (!is_decided(id)) inboxes_[id].push_back(std::move(*vote));
-  return true;
-}
-
-bool Steps::has_decided(Bytes message) const {
-  const std::optional<VoteHeader> vote = take<VoteHeader>(message);
-  // This rank has voted there, and a context lasts until its steps are decided.
-  return vote && (!contexts_.contains(vote->id.context) || is_decided(vote->id));
-}
-
-bool Steps::is_unawaited_farewell(Bytes message) const {
-  const std::optional<VoteHeader> vote = take<VoteHeader>(message);
-  if (!vote || !vote->is_farewell()) return false;
-  const auto inbox = inboxes_.find(vote->id);
-  return inbox == inboxes_.end() ||
-         std::ranges::all_of(inbox->second, &VoteHeader::is_farewell, &VoteMessage::header);
-}
-
-bool Steps::is_decided(const StepId& id) const {
-  const auto context = contexts_.find(id.context);
-  return context == contexts_.end() ? forgotten_.contains(id.context)
-                                    : id.step <= context->second.last_decided;
+  inboxes_.forget(context);
 }
 
 /// Runs `action` on the first step of each, and moves on from those that it leaves decided.
@@ -161,10 +124,9 @@ bool Steps::advance(std::vector<Context*>& contexts, const std::function<bool(St
     worked |= action(step);
     if (step.state() != Step::State::decided) return false;
     const StepId id = step.vote().id;
-    context->last_decided = id.step;
     if (!step.is_background()) ++decided_;
     context->decided.splice(context->decided.end(), context->undecided, context->undecided.begin());
-    inboxes_.erase(id);
+    inboxes_.on_decided(id);
     if (!context->undecided.empty()) return false;
     if (context->is_forgotten) erase(id.context);
     return true;

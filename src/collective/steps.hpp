@@ -3,8 +3,8 @@
 #include <list>
 #include <unordered_map>
 
-#include "base/recent.hpp"
 #include "collective/step.hpp"
+#include "vote/inboxes.hpp"
 
 namespace landfall {
 
@@ -33,12 +33,13 @@ class Steps {
   void show_farewells() const;
 
   /// Takes another leader's message. False if it is malformed.
-  bool receive(int sender, Bytes message);
-  /// Whether this rank has decided the step of a message that it has sent.
-  bool has_decided(Bytes message) const;
-  /// Whether a message that it has sent is a farewell, and no call is known to wait for that. The
-  /// vote of a member that has started the plan reaches every leader that holds it up.
-  bool is_unawaited_farewell(Bytes message) const;
+  bool receive(int sender, Bytes message) {
+    return inboxes_.receive(sender, message, parts_.transport).has_value();
+  }
+  /// What depends on a message that this rank has sent to `peer`.
+  Stake stake_of(int peer, Bytes message) const {
+    return inboxes_.stake_of(message, parts_.node.job.places[peer].node, parts_.node.status);
+  }
   // Each returns whether it did anything. See Step.
   bool advance(Time now);
   bool copy();
@@ -76,7 +77,6 @@ class Steps {
     Neighbourhood neighbours;
     std::list<Step> undecided;  ///< In order. Only the first runs.
     std::list<Step> decided;
-    std::uint64_t last_decided = 0;
     bool is_forgotten = false;
     bool is_parked = false;
   };
@@ -92,15 +92,13 @@ class Steps {
 
   bool advance(std::vector<Context*>& contexts, const std::function<bool(Step&)>& action);
   bool share_pass(const std::function<bool(Step&, bool may_copy)>& action);
-  bool is_decided(const StepId& id) const;
   void set_parked(Context& context, bool is_parked);
   void erase(std::uint64_t context);
 
   StepParts parts_;
   SlotTable slots_;
-  std::map<StepId, std::vector<VoteMessage>> inboxes_;
+  Inboxes inboxes_;
   std::unordered_map<std::uint64_t, Context> contexts_;
-  Recent<std::uint64_t, 256> forgotten_;  ///< A needless entry vote may come after the commit.
   std::vector<Context*> active_;
   std::vector<Context*> background_;
   // Once a released step has opened its region, it is in neither until it starts, so that a pass

@@ -17,10 +17,14 @@ Lane::Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t firs
       status_(node.status.threads[index]),
       landing_(node),
       shm_(landing_),
-      udp_(node, status_.counts, uplink, {node.index, index, first_number, &landing_}),
+      udp_(node, status_.counts, uplink,
+           {node.index, index, first_number, &landing_,
+            [this](int peer, Bytes message) { return teller_.receive(peer, message); },
+            [this](int peer, Bytes message) { return teller_.stake_of(peer, message); }}),
       origin_(node, index, shm_, udp_),
       ordinary_(node, index),
-      orders_(node, index, udp_, ordinary_) {}
+      teller_(node, udp_),
+      orders_(node, index, udp_, ordinary_, teller_) {}
 
 void Lane::halt() {
   halted_ = true;
@@ -51,6 +55,7 @@ bool Lane::finish() {
   has_orders_ |= orders_.carry_out_orders();
   if (has_orders_ && node_.job.crowding > 1) entering_until_ = now_ + kEntryTime;
   report();
+  const bool has_votes = teller_.advance(now_);
   const bool has_requests = origin_.post_requests();
   const bool is_busy = udp_.finish();
   // A wait that has been shown is withdrawn as soon as it ends.
@@ -65,7 +70,7 @@ bool Lane::finish() {
     return false;
   }
   report();
-  return has_orders_ || has_requests || is_busy || has_copied;
+  return has_orders_ || has_votes || has_requests || is_busy || has_copied;
 }
 
 void Lane::report() {

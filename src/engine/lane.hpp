@@ -37,7 +37,7 @@ class Lane {
   bool is_link_bound() const { return udp_.is_link_bound(); }
 
   Egress& egress() { return udp_.egress(); }
-  Time deadline() const { return halted_ ? kNever : udp_.deadline(); }
+  Time deadline() const { return halted_ ? kNever : std::min(udp_.deadline(), teller_.deadline()); }
   /// Once true, the lane never touches a rank's memory or sends again. It should still be given
   /// its datagrams until the verdict stands.
   bool halted() const { return halted_; }
@@ -53,6 +53,7 @@ class Lane {
   UdpEndpoint udp_;
   Origin origin_;
   OrdinaryBlocks ordinary_;
+  Teller teller_;  ///< Idle except in kTellersLane.
   OrderReader orders_;
   Time now_;
   Time next_showing_;

@@ -66,6 +66,10 @@ void OrderReader::carry_out(int local, const BlockOrder& order) {
   if (order.kind == Kind::open) {
     ReceiveArea& area = areas_[local].try_emplace(order.region, *this, local, order).first->second;
     transport_.open(order.region, local, order.targets, area);
+  } else if (order.kind == Kind::entered) {
+    if (lane_ == kTellersLane) teller_.on_entered(order.region, local, order.hull.offset);
+  } else if (order.kind == Kind::voted) {
+    if (lane_ == kTellersLane) teller_.on_voted(order.region);
   } else if (order.kind != Kind::write) {
     report_landings();
     transport_.close(order.region, local,

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "rma/ordinary_blocks.hpp"
+#include "vote/teller.hpp"
 
 namespace landfall {
 
@@ -10,11 +11,13 @@ namespace landfall {
 /// hands the transport its share of their blocks, and tells each rank when its own have landed.
 class OrderReader {
  public:
-  OrderReader(const Node& node, int lane, Transport& transport, OrdinaryBlocks& ordinary)
+  OrderReader(const Node& node, int lane, Transport& transport, OrdinaryBlocks& ordinary,
+              Teller& teller)
       : node_(node),
         lane_(lane),
         transport_(transport),
         ordinary_(ordinary),
+        teller_(teller),
         areas_(node.ranks.size()) {}
 
   /// True if there were any. Nothing that is yet to be sent may point to a rank's blocks.
@@ -47,6 +50,7 @@ class OrderReader {
   int lane_;
   Transport& transport_;
   OrdinaryBlocks& ordinary_;
+  Teller& teller_;
   std::vector<std::unordered_map<RegionId, ReceiveArea>> areas_;  ///< By local rank.
   std::vector<ReceiveArea*> written_;
 };

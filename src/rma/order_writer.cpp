@@ -14,7 +14,9 @@ bool OrderWriter::write_backlog() {
     if (written_ - known_read_ == BlockOrderRing::kCapacity) known_read_ = least_read();
     if (written_ - known_read_ == BlockOrderRing::kCapacity) return false;
     // A lane reads a commit before it does anything else, and need not be woken for that.
-    owes_wake_up_ |= backlog_.front().kind != BlockOrder::Kind::commit;
+    const BlockOrder::Kind kind = backlog_.front().kind;
+    if (kind != BlockOrder::Kind::commit)
+      (kind < BlockOrder::Kind::entered ? owes_wake_up_ : owes_teller_wake_up_) = true;
     ring_.orders[written_ % BlockOrderRing::kCapacity] = backlog_.pop();
     ring_.written.store(++written_);
   }
@@ -26,6 +28,8 @@ void OrderWriter::flush() {
     await_lanes();
     write_backlog();
   }
+  if (std::exchange(owes_teller_wake_up_, false) && !owes_wake_up_)
+    node_.waker.wake_thread(kTellersLane);
   if (std::exchange(owes_wake_up_, false)) wake_lanes();
 }
 

@@ -36,6 +36,7 @@ class OrderWriter {
   Serial known_read_ = 0;
   Serial woken_for_ = 0;
   bool owes_wake_up_ = false;
+  bool owes_teller_wake_up_ = false;
 };
 
 }  // namespace landfall

@@ -18,7 +18,7 @@ Progress::Progress(const Node& node, int local, NodeMemory& memory, Config confi
       endpoint_(node, queues_.counts, config_.uplink,
                 {node.ranks[local].rank, kRankSocket, config_.first_number, nullptr,
                  [this](int peer, Bytes message) { return steps_.receive(peer, message); },
-                 [this](int peer, Bytes message) { return stake_of(peer, message); }}),
+                 [this](int peer, Bytes message) { return steps_.stake_of(peer, message); }}),
       steps_({node, local, memory, endpoint_, orders_, config_.streaming_bytes,
               [this](std::uint64_t mark) { return one_sided_.is_all_flushed(mark); },
               config_.log}) {}
@@ -59,14 +59,6 @@ void Progress::tend() {
   if (const Unanswered wait = endpoint_.longest_wait(); wait.since != Time{})
     silence.keep_longer(now_ - wait.since, wait.node);
   queues_.longest_silence.store(silence);
-}
-
-Stake Progress::stake_of(int peer, Bytes message) const {
-  if (steps_.is_unawaited_farewell(message)) return Stake::farewell;
-  // If both ends have decided a step, only the acknowledgment of its vote can be missing.
-  const bool misses_none =
-      node_.status.misses_no_vote[node_.job.places[peer].node].load(std::memory_order_relaxed);
-  return misses_none && steps_.has_decided(message) ? Stake::spent_vote : Stake::needed;
 }
 
 /// A neighbour whose call has failed may have reused its buffer before these were sealed.

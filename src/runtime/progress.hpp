@@ -66,7 +66,6 @@ class Progress {
   static constexpr int kMostReads = 2;
 
   void tend();
-  Stake stake_of(int peer, Bytes message) const;
 
   const Node& node_;
   RankQueues& queues_;

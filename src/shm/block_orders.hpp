@@ -5,6 +5,9 @@
 
 namespace landfall {
 
+/// The lane that runs the Teller.
+inline constexpr int kTellersLane = 0;
+
 /// One block of a rank for another node, in the list that lanes read.
 struct ListedBlock {
   Extent extent;
@@ -15,7 +18,8 @@ struct ListedBlock {
 
 /// What a rank tells all its node's lanes about one step. Extents lie in the rank's memory.
 struct alignas(kCacheLine) BlockOrder {
-  enum class Kind : std::uint8_t { open, write, commit, cancel };
+  /// The last two are a leader's, for the Teller. Their `region` is a context, and `hull` its Slot.
+  enum class Kind : std::uint8_t { open, write, commit, cancel, entered, voted };
 
   Kind kind = Kind::open;
   bool is_ordinary = false;  ///< The hull and the blocks are addresses in the rank's process.

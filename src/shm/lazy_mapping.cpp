@@ -80,6 +80,20 @@ std::span<std::byte> LazyMapping::keep(Mapping mapping) const {
   return mappings_.emplace_front(std::move(mapping)).bytes();
 }
 
+std::byte* LazyMapping::at_small(const Extent& extent) const {
+  constexpr std::uint64_t kStride = std::uint64_t{1} << kSmallestCellBits;
+  const std::uint64_t offset = extent.offset - area_.offset;
+  const Run* run = runs_by_cell_[cell_of(offset)].load();
+  if (run != nullptr && offset + extent.bytes <= run->end()) return at(extent).data();
+  const std::uint64_t start = offset / kStride * kStride;
+  const std::scoped_lock lock(mutex_);
+  std::byte*& window = windows_[start];
+  if (window == nullptr)
+    window =
+        keep(map_anywhere({start, std::min(kStride + kLargestPage, area_.bytes - start)})).data();
+  return window + (offset - start);
+}
+
 void LazyMapping::visit(const Extent& extent, const std::function<void(std::byte*)>& use) const {
   const std::uint64_t lead = extent.offset % kLargestPage;
   const Mapping pages(*file_, in_file({extent.offset - lead, lead + extent.bytes}));

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <forward_list>
 #include <functional>
+#include <map>
 #include <mutex>
 
 #include "base/mapping.hpp"
@@ -32,6 +33,9 @@ class LazyMapping {
     if (run == nullptr || part.offset + part.bytes > run->end()) run = &map(part);
     return run->bytes.subspan(part.offset - run->offset, part.bytes);
   }
+
+  /// As at(), for a page at most. It maps about 1 MiB, however large the cells are at that offset.
+  std::byte* at_small(const Extent& extent) const;
 
   /// Maps only the pages of `extent`, and only while `use` runs. Not for a neighbour.
   void visit(const Extent& extent, const std::function<void(std::byte*)>& use) const;
@@ -77,6 +81,7 @@ class LazyMapping {
   mutable std::forward_list<Mapping> mappings_;
   mutable std::vector<bool> is_at_home_;  ///< By cell.
   mutable std::forward_list<Run> runs_;
+  mutable std::map<std::uint64_t, std::byte*> windows_;  ///< Of at_small(), by offset.
   /// Of the runs that hold a cell, the one that reaches furthest.
   mutable std::vector<std::atomic<const Run*>> runs_by_cell_;
 };

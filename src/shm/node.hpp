@@ -33,6 +33,10 @@ struct LocalRank {
     return extent.offset <= memory.size() ? memory.subspan(extent.offset, extent.bytes)
                                           : private_area->at(extent);
   }
+  /// The same for a few kB, which takes fewer addresses.
+  std::byte* at_small(const Extent& extent) const {
+    return extent.offset <= memory.size() ? &memory[extent.offset] : private_area->at_small(extent);
+  }
   /// The same for one use, which takes no addresses for good.
   void visit(const Extent& extent, const std::function<void(std::byte*)>& use) const {
     extent.offset <= memory.size() ? use(&memory[extent.offset]) : private_area->visit(extent, use);

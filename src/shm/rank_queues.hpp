@@ -37,7 +37,7 @@ struct alignas(kCacheLine) WorkRequest {
   alignas(kCacheLine) std::array<std::byte, kInlineBytes> small;
 };
 
-/// What a node's leader tells its engine, for the failure agreement.
+/// What a Ballot tells the control thread, for the failure agreement.
 using VoteLog = Ring<std::byte, 128 << 10>;
 
 enum class RankState : std::uint32_t { running, leaving, aborted };
@@ -85,6 +85,7 @@ struct RankQueues {
   std::array<WorkRequest, kWorkRequests> requests;
   alignas(4096) std::array<std::array<std::byte, kStagingBytes>, kStagingBuffers> staging;
   VoteLog vote_log;
+  VoteLog tellers_log;  ///< Of the ballots that it has handed to the Teller, which writes it.
   CopyRequest copy_request;
 
   /// For a request that is not in place.

@@ -2,8 +2,10 @@
 
 #include <array>
 #include <atomic>
+#include <bitset>
 
 #include "base/time.hpp"
+#include "shm/job_map.hpp"
 #include "shm/node_memory.hpp"
 #include "shm/vote_header.hpp"
 
@@ -35,9 +37,22 @@ struct Blocks {
 using Stamp = std::atomic<std::uint64_t>;
 
 /// What one rank shows its neighbours of one team or plan. It lies in the rank's private memory,
-/// and only that rank writes it, but for the engine's verdict. Each group of fields is valid once
+/// and only that rank writes it, but for the results of votes. Each group of fields is valid once
 /// the stamp before it is set.
 struct Slot {
+  /// Of all the node's members, once they have entered.
+  struct Sum {
+    VoteHeader vote;
+    std::int64_t outflow;
+    Time last_entered_at;
+  };
+  /// Where the members are.
+  struct Team {
+    std::uint64_t context;
+    std::bitset<kMaxNodes> nodes;
+    std::bitset<kMaxRanksPerNode> locals;
+  };
+
   alignas(kCacheLine) std::atomic<std::uint64_t> context;
   std::atomic<std::uint64_t> next;     ///< The offset of another slot in the same bucket, or 0.
   std::atomic<std::uint32_t> retired;  ///< 1 once the rank has done with the context.
@@ -64,14 +79,20 @@ struct Slot {
   /// All its blocks have landed, or it has stopped because the members disagree.
   alignas(kCacheLine) Stamp voted;
 
-  // Only the node's leader uses the next two groups.
+  // In the leader's slot only: what the node's Ballot reads,
+  alignas(kCacheLine) Sum sum;
+  Team team;  ///< For the Teller.
+
+  // and what it writes.
   alignas(kCacheLine) Stamp all_entered;
   bool agreed;
   Stamp decided;
   Time ready_at;
   VoteHeader decision;
+  std::atomic<std::size_t> awaited_round;  ///< From the Teller. See Awaited.
+  std::atomic<std::uint64_t> awaited_parts;
 
-  alignas(kCacheLine) std::array<std::byte, kMaxVoteValues> values;  ///< With `vote`.
+  alignas(kCacheLine) std::array<std::byte, kMaxVoteValues> values;  ///< With `vote`, then `sum`.
   std::array<std::byte, kMaxVoteValues> result;                      ///< With `decision`.
 };
 

@@ -88,7 +88,7 @@ struct SizeSignature {
   }
 };
 
-/// The last two are no votes: see Leader.
+/// The last two are no votes: see Ballot.
 enum class Phase : std::uint8_t { entry, commit, confirmation, deposit, receipt };
 
 /// One rank's vote, or the sum of many. The sum of all is the decision.
@@ -105,7 +105,7 @@ struct VoteHeader {
   std::uint8_t round = 0;
   std::uint8_t part = 0;         ///< Of the nodes that meet in that round, whose sum this is.
   std::uint8_t needs_entry = 0;  ///< 1 if a voter waits for the entry vote.
-  std::uint8_t needs_confirmation = 0;  ///< 1 if it may wait behind other data. See Leader.
+  std::uint8_t needs_confirmation = 0;  ///< 1 if it may wait behind other data. See Ballot.
   std::uint16_t value_bytes = 0;        ///< How much of a reduction comes with the vote.
   Phase phase = Phase::entry;
   std::uint8_t is_last = 0;  ///< 1 if agreement in this phase commits the step.

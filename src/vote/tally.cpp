@@ -43,4 +43,18 @@ bool Tally::finish_round(std::span<const VoteMessage> inbox) {
   return true;
 }
 
+Awaited find_awaited(std::span<const Round> rounds, std::span<const VoteMessage> inbox) {
+  for (std::size_t index = 0; index < rounds.size(); ++index) {
+    const Round& round = rounds[index];
+    std::uint64_t heard = std::uint64_t{1} << round.own_part;
+    for (const auto& [header, values] : inbox) {
+      if (header.round == round.depth && header.part < round.parts)
+        heard |= std::uint64_t{1} << header.part;
+    }
+    const std::uint64_t all = UINT64_MAX >> (64 - round.parts);
+    if (heard != all) return {index, all & ~heard};
+  }
+  return {};
+}
+
 }  // namespace landfall

@@ -30,4 +30,11 @@ class Tally {
   std::size_t seen_ = 0;
 };
 
+/// The first round that lacks messages, and a bit for each of its parts that has sent none.
+struct Awaited {
+  std::size_t round = 0;
+  std::uint64_t parts = 0;
+};
+Awaited find_awaited(std::span<const Round> rounds, std::span<const VoteMessage> inbox);
+
 }  // namespace landfall

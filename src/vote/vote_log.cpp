@@ -61,27 +61,32 @@ bool VoteLogWriter::write(Bytes record, bool is_urgent) {
 
 void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_decision) {
   for (std::size_t local = 0; local < node_.ranks.size(); ++local) {
-    std::vector<Unshown>& unshown = unshown_[local];
-    records_.clear();
-    node_.ranks[local].queues->vote_log.drain([&](std::byte byte) { records_.push_back(byte); });
-    for (Bytes rest = records_; const std::optional<Record> kind = take<Record>(rest);) {
-      const SlotPlace slot{local, take<std::uint64_t>(rest).value_or(0)};
-      if (kind == Record::vote || kind == Record::unawaited_vote) {
-        const StepId id = take<StepId>(rest).value_or(StepId{});
-        in_doubt_[id.context] = {id.step, slot, kind == Record::unawaited_vote};
-      } else if (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
-        // No other node can ask about a step that has not left this one.
-        const Operation operation = decision->header.arguments.operation;
-        if (in_doubt_.contains(decision->header.id.context) || is_for_engines(operation))
-          on_decision(*decision);
-        if (kind == Record::unconfirmed) continue;
-        in_doubt_.erase(decision->header.id.context);
-        unshown.push_back({std::move(*decision), slot});
-      }
-    }
-    if (unshown.size() > 1 && !node_.has_halted())
-      unshown.erase(unshown.begin(), unshown.end() - 1);
+    RankQueues& queues = *node_.ranks[local].queues;
+    read_log(queues.vote_log, local, unshown_[2 * local], on_decision);
+    read_log(queues.tellers_log, local, unshown_[2 * local + 1], on_decision);
   }
+}
+
+void VoteLedger::read_log(VoteLog& log, std::size_t local, std::vector<Unshown>& unshown,
+                          const std::function<void(const VoteMessage&)>& on_decision) {
+  records_.clear();
+  log.drain([&](std::byte byte) { records_.push_back(byte); });
+  for (Bytes rest = records_; const std::optional<Record> kind = take<Record>(rest);) {
+    const SlotPlace slot{local, take<std::uint64_t>(rest).value_or(0)};
+    if (kind == Record::vote || kind == Record::unawaited_vote) {
+      const StepId id = take<StepId>(rest).value_or(StepId{});
+      in_doubt_[id.context] = {id.step, slot, kind == Record::unawaited_vote};
+    } else if (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
+      // No other node can ask about a step that has not left this one.
+      const Operation operation = decision->header.arguments.operation;
+      if (in_doubt_.contains(decision->header.id.context) || is_for_engines(operation))
+        on_decision(*decision);
+      if (kind == Record::unconfirmed) continue;
+      in_doubt_.erase(decision->header.id.context);
+      unshown.push_back({std::move(*decision), slot});
+    }
+  }
+  if (unshown.size() > 1 && !node_.has_halted()) unshown.erase(unshown.begin(), unshown.end() - 1);
 }
 
 std::vector<StepId> VoteLedger::undecided() const {

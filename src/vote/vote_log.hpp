@@ -7,30 +7,30 @@
 #include "shm/slot.hpp"
 #include "vote/vote_message.hpp"
 
-// Ranks decide their steps, but engines settle them after a failure. So a leader first writes to
-// its log, then looks for a halt, and only then acts. The engine first halts, and then reads the
-// logs. Whatever a leader has done, its engine therefore knows, and neither ever waits for the
-// other.
+// Ballots decide steps, but control threads settle them after a failure. So a ballot first writes
+// to its log, then looks for a halt, and only then acts. The control thread first halts the node,
+// and then reads the logs. It therefore knows all that a ballot has done, and neither ever waits
+// for the other.
 
 namespace landfall {
 
 /// Lets the node's members of a step see its decision, in their leader's slot.
 void show_decision(Slot& slot, const VoteMessage& decision, Time ready_at);
 
-/// A leader's end of its log, for the team or plan of one slot.
+/// A Ballot's end of a log, for the team or plan of one slot.
 class VoteLogWriter {
  public:
-  VoteLogWriter(const Node& node, int local, const Slot& slot)
-      : node_(node), log_(node.ranks[local].queues->vote_log), slot_(slot.offset) {}
+  VoteLogWriter(const Node& node, VoteLog& log, const Slot& slot)
+      : node_(node), log_(log), slot_(slot.offset) {}
 
   /// For one record of each kind. False only while the engine is paused.
   bool has_room() const;
 
-  // Each returns false if the node has halted, and the leader must not go on.
+  // Each returns false if the node has halted, and the ballot must not go on.
 
   /// The node's last vote is about to leave, so others may decide the step.
   bool note_vote(const StepId& id, bool is_unawaited);
-  /// The leader has a decision that it shows to nobody yet. The step stays in doubt.
+  /// The node has a decision that it shows to nobody yet. The step stays in doubt.
   bool note_unconfirmed(const VoteMessage& decision);
   bool note_decision(const VoteMessage& decision);
 
@@ -45,7 +45,7 @@ class VoteLogWriter {
 /// What an engine knows of its ranks' steps, from their logs.
 class VoteLedger {
  public:
-  explicit VoteLedger(const Node& node) : node_(node), unshown_(node.ranks.size()) {}
+  explicit VoteLedger(const Node& node) : node_(node), unshown_(2 * node.ranks.size()) {}
 
   void read_logs(const std::function<void(const VoteMessage&)>& on_decision);
   /// The steps that may have been decided without this node hearing of it, or confirming it.
@@ -72,11 +72,13 @@ class VoteLedger {
     SlotPlace slot;
   };
 
+  void read_log(VoteLog& log, std::size_t local, std::vector<Unshown>& unshown,
+                const std::function<void(const VoteMessage&)>& on_decision);
   void show(const SlotPlace& place, const VoteMessage& decision) const;
 
   const Node& node_;
   std::map<std::uint64_t, Doubt> in_doubt_;  ///< By context.
-  /// By local rank: the decisions that it may not have shown to the node's other ranks. That is its
+  /// By log: the decisions that its writer may not have shown to the node's ranks. That is its
   /// last one, and from the halt on, when it shows none, the last of each team or plan.
   std::vector<std::vector<Unshown>> unshown_;
   std::vector<std::byte> records_;

@@ -54,6 +54,9 @@ plant(no_question_about_the_verdict CAUGHT_AS P6 SUITES faults EDITS
 plant(only_the_last_commit_is_kept CAUGHT_AS P6 SUITES late_decisions EDITS
       vote/vote_log.cpp "&& !node_.has_halted())" ")")
 
+plant(tellers_log_is_not_read CAUGHT_AS P6 SUITES pencils EDITS
+      vote/vote_log.cpp "read_log(queues.tellers_log," "read_log(queues.vote_log,")
+
 plant(vote_after_the_halt CAUGHT_AS "P[1456]" SUITES faults EDITS
       vote/vote_log.cpp "return !node_.has_halted()" "return true"
       runtime/progress.cpp "  if (node_.has_halted()) {" "  if (node_.has_halted() && (steps_.settle(), false)) {")

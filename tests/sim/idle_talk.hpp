@@ -10,16 +10,16 @@ namespace landfall::sim {
 
 std::optional<VoteHeader> deposit_in(const Outgoing& message);
 
-/// Tells from the wire alone which datagrams no call can need: those of two ranks that have traded
-/// only votes, all of which have arrived or are farewells to a plan that nobody has started,
+/// Tells from the wire alone which datagrams no call can need: those of two sockets that have
+/// traded only votes, all of which have arrived or are farewells to a plan that nobody has started,
 /// and deposits whose receipt nobody awaits.
 class IdleTalk {
  public:
-  /// Call for everything that a rank's socket sends.
+  /// Call for everything that the sockets of one kind send: the ranks', or the tellers'.
   bool includes(const Outgoing& datagram);
 
  private:
-  /// From one rank to another.
+  /// From one socket to another.
   struct Flow {
     bool has_had_data = false;
     std::uint64_t first_missing = 0;

@@ -78,8 +78,9 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   const Weather& weather = stage_.scenario.weather;
   Dice& dice = stage_.dice;
   const Fault* cut = find_cut(from, to, datagram.size(), false);
-  const bool is_idle = is_rank && std::ranges::any_of(stage_.scenario.faults, &Fault::is_partial) &&
-                       idle_talk_.includes(datagram);
+  const bool is_idle = (is_rank || thread == kTellersLane) &&
+                       std::ranges::any_of(stage_.scenario.faults, &Fault::is_partial) &&
+                       (is_rank ? idle_talk_ : tellers_idle_talk_).includes(datagram);
   if (cut != nullptr && cut->is_partial() && header.kind < Kind::heartbeat) {
     // Nobody may be waiting for one acknowledgment. Whoever is asks again within milliseconds.
     if (header.kind != Kind::ack || ++lost_acks_ > 1) {

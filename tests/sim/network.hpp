@@ -109,6 +109,7 @@ class Network final : Actor {
   std::vector<Cut> cuts_;
   int lost_acks_ = 0;
   IdleTalk idle_talk_;
+  IdleTalk tellers_idle_talk_;
   Time last_piece_at_;
   Duration longest_lull_{};
   Port inward_;

@@ -122,6 +122,7 @@ struct Scenario {
     beside_stuck_bulk,
     late_barrier,
     dropped_plan,
+    pencils,
     busy
   };
   Work work = Work::mixed;
@@ -136,6 +137,9 @@ struct Scenario {
   bool waits_again = false;   ///< After a `late_barrier` node 0 waits in one without node 1.
   int plan_starter = -1;      ///< A rank that starts the `dropped_plan` instead.
   bool leaves_early = false;  ///< One rank leaves while the others make a call of the world.
+
+  /// The last rank only joins and leaves, so that the Teller runs the ballots of all the others.
+  bool has_bystander = false;
 
   /// Most buffers are in ordinary memory, and most of those are lent.
   bool lends_pages = false;

@@ -16,8 +16,10 @@ using Type = Instruction::Type;
 class Writer {
  public:
   explicit Writer(const Scenario& scenario)
-      : scenario_(scenario), dice_(scenario.script_seed), ranks_(scenario.ranks()) {
-    script_.programs.resize(ranks_);
+      : scenario_(scenario),
+        dice_(scenario.script_seed),
+        ranks_(scenario.ranks() - (scenario.has_bystander ? 1 : 0)) {
+    script_.programs.resize(scenario.ranks());
     script_.area_bytes = round_up(scenario.call_bytes / ranks_ + 24 * ranks_, kCacheLine);
     if (scenario.beyond_4_gib) {
       script_.first_area = (std::uint64_t{1} << 32) - dice_.below(3) * script_.area_bytes;
@@ -27,7 +29,7 @@ class Writer {
   }
 
   Script write() && {
-    block_on(vote(0, Operation::join));
+    block_on(vote(world_, Operation::join));
     for (int round = 0; round < scenario_.rounds; ++round) write_round(round);
     if (is_busy()) end_chatter();
     leave();
@@ -60,6 +62,8 @@ class Writer {
         return vote_late();
       case Scenario::Work::dropped_plan:
         return drop_plan();
+      case Scenario::Work::pencils:
+        return transpose_in_columns();
       case Scenario::Work::busy:
         return work_beside_chatter(round);
       case Scenario::Work::world_steps:
@@ -92,7 +96,33 @@ class Writer {
       dice_.shuffle(world);
       script_.teams.emplace_back(world.begin(), world.begin() + dice_.between(1, ranks_));
     }
+    if (scenario_.work == Scenario::Work::pencils) make_columns();
+    if (scenario_.has_bystander) {
+      world_ = static_cast<int>(script_.teams.size());
+      script_.teams.push_back(script_.teams[0]);
+      script_.teams.back().push_back(ranks_);
+    }
     steps_.assign(script_.teams.size(), scenario_.first_step);
+  }
+
+  /// Team 1 has the first rank of each node, team 2 the second, and so on.
+  void make_columns() {
+    script_.teams.resize(1);
+    std::vector<std::size_t> seen(scenario_.nodes);
+    for (int rank = 0; rank < ranks_; ++rank) {
+      const std::size_t team = ++seen[scenario_.node_of[rank]];
+      if (team == script_.teams.size()) script_.teams.emplace_back();
+      script_.teams[team].push_back(rank);
+    }
+  }
+
+  void transpose_in_columns() {
+    for (int team = 1; team < std::ssize(script_.teams); ++team) {
+      Call call = exchange(team, dice_.one_of({Pattern::alltoall, Pattern::alltoallv}));
+      if (members(call).size() > 1 && dice_.chance(0.05))
+        call.dissenter = static_cast<int>(dice_.below(members(call).size()));
+      block_on(call);
+    }
   }
 
   bool is_entangled() const { return scenario_.work == Scenario::Work::entangled; }
@@ -668,13 +698,14 @@ class Writer {
       barrier.dissenter_leaves = true;
       block_on(barrier);
     }
-    block_on(vote(0, Operation::leave));
-    for (int rank = 0; rank < ranks_; ++rank) emit(rank, Type::await_end);
+    block_on(vote(world_, Operation::leave));
+    for (const int rank : script_.teams[world_]) emit(rank, Type::await_end);
   }
 
   const Scenario& scenario_;
   Dice dice_;
-  int ranks_;
+  int ranks_;      ///< Those of team 0, which leaves out a bystander.
+  int world_ = 0;  ///< The team that joins and leaves.
   Script script_;
   std::vector<std::uint64_t> steps_;         ///< The next of each team.
   std::vector<std::uint64_t> letters_end_;   ///< By target.

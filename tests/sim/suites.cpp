@@ -748,6 +748,36 @@ void run_lent_pages(std::uint64_t seed, Dice& dice, const Player& play) {
   });
 }
 
+/// Teams of one rank on each node exchange side by side.
+void run_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
+  const int nodes = dice.between(2, 9);
+  Scenario scenario = draw_job(dice, nodes * dice.between(2, 5), nodes);
+  scenario.work = Scenario::Work::pencils;
+  scenario.forced_driver = Driver::lanes;
+  scenario.lends_pages = dice.chance(0.5);
+  if (dice.chance(0.7)) draw_weather(dice, scenario);
+  if (seed % 4 != 0) {
+    scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
+    scenario.faults[0].armed_by *= 2;  // These scripts have more calls.
+    if (dice.chance(0.3)) add_second_fault(dice, scenario);
+  }
+  play(scenario);
+}
+
+/// The suites that aim at the votes of the world, with those votes in the tellers.
+void run_tellers(std::uint64_t seed, Dice& dice, const Player& play) {
+  const auto run =
+      std::array{run_dropped_plan, run_spent_vote,  run_late_decisions, run_crowded_alarm,
+                 run_narrow_link,  run_queued_vote, run_hidden_decision};
+  run[seed % run.size()](seed, dice, [&](Scenario scenario) {
+    scenario.forced_driver = Driver::lanes;
+    scenario.has_bystander = true;
+    scenario.has_known_bugs = run[seed % run.size()] == run_hidden_decision;
+    scenario.node_of.push_back(scenario.node_of[0]);
+    return play(scenario);
+  });
+}
+
 /// Replays one job with one kind of fault at each moment of one node in turn, from its first vote
 /// to its last datagram. With six nodes at radix 2, the victims have different places in a vote.
 void run_moments(std::uint64_t seed, Dice& dice, const Player& play) {
@@ -1009,6 +1039,8 @@ std::span<const Suite> suites() {
       {"prompt", 2000, run_prompt},
       {"stalled_lanes", 10'000, run_stalled_lanes},
       {"lent_pages", 20'000, run_lent_pages},
+      {"pencils", 20'000, run_pencils},
+      {"tellers", 7000, run_tellers, kLateOrWrong, 3},
       {"busy", 1000, run_busy},
       {"weather", 30'000, run_weather},
   });

@@ -3,7 +3,7 @@ find_package(rapidcheck REQUIRED)
 add_executable(unit_tests base_test.cpp connection_test.cpp congestion_test.cpp rounds_test.cpp
                           lane_test.cpp send_queue_test.cpp spinner_test.cpp
                           path_test.cpp shape_test.cpp step_test.cpp wire_test.cpp
-                          kill_switch_test.cpp lease_test.cpp lane_choice_test.cpp)
+                          kill_switch_test.cpp lease_test.cpp teller_test.cpp lane_choice_test.cpp)
 target_sources(unit_tests PRIVATE block_queue_test.cpp credit_test.cpp endpoint_test.cpp
                                   orders_test.cpp slots_test.cpp verdict_test.cpp footprint_test.cpp
                                   doorbells_test.cpp starvation_test.cpp copy_test.cpp

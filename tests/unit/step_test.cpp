@@ -143,7 +143,7 @@ TEST(ManySteps, ShareOnePassOfCopying) {
 }
 
 TEST_F(StepHandler, AVerdictVolunteersOnlySoManyDecisions) {
-  VoteLogWriter log(fake_.node, 0, *std::make_unique<Slot>());
+  VoteLogWriter log(fake_.node, fake_.ranks[0].queues->vote_log, *std::make_unique<Slot>());
   VoteMessage decision;
   decision.header.is_last = 1;
   for (auto& context = decision.header.id.context; ++context < 20'000;) {
@@ -242,7 +242,8 @@ TEST_F(StepHandler, AVoteStaysDecidedHoweverManyTeamsFollow) {
   Steps& steps = fake_.ranks[0].progress.steps();
   vote_locally(1, 1);
   const Message vote = vote_locally(0, 1).at(0).payload;
-  EXPECT_FALSE(steps.has_decided(vote));
+  fake_.status.misses_no_vote[1] = true;
+  EXPECT_EQ(steps.stake_of(2, vote), Stake::needed);
   for (const int node : {1, 2}) hand(node, 0, vote_of(node, 1));
   fake_.pass_rank(0);
   ASSERT_TRUE(is_decided());
@@ -252,7 +253,7 @@ TEST_F(StepHandler, AVoteStaysDecidedHoweverManyTeamsFollow) {
     steps.add(team, fake_.ranks[0].world);
     steps.forget(team);
   }
-  EXPECT_TRUE(steps.has_decided(vote));
+  EXPECT_EQ(steps.stake_of(2, vote), Stake::spent_vote);
 }
 
 /// Node 1 acknowledges neither a farewell to its rank 3 nor a later vote to its rank 2.

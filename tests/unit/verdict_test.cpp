@@ -72,7 +72,7 @@ class OldDecision : public testing::Test {
     decision.header.id = kStep;
     decision.header.is_last = 1;
     const Slot slot{};
-    VoteLogWriter log(fake_.node, 0, slot);
+    VoteLogWriter log(fake_.node, fake_.ranks[0].queues->vote_log, slot);
     log.note_vote(kStep, false);
     log.note_decision(decision);
     for (int left = 6000; left > 0; --left) beat(marks);
