@@ -109,7 +109,7 @@ bool Schedule::takes_copy(const BlockBuffer& buffer, Borrower borrower, const Tr
 /// Only the blocks from other nodes concern anybody else.
 void Schedule::place_receive() {
   if (totals_.incoming.bytes == 0 || (driver_ != Driver::lanes && !relays())) return;
-  const Borrower borrower = relays() ? Borrower::many : Borrower::landing_lanes;
+  const Borrower borrower = relays() ? Borrower::many : Borrower::lanes;
   const bool is_copied = takes_copy(receive_, borrower, totals_.incoming);
   if (is_copied) receive_.reserve_copy([&](int source) { return arrives_here(source); });
   landing_ = is_copied ? &receive_.show_copy() : &receive_.show_in_place();
@@ -126,8 +126,9 @@ void Schedule::place_send(bool may_leave_to_ranks) {
     const Traffic once{1, all.bytes / all.blocks};
     lanes_get_copy = neighbours_get_copy = takes_copy(send_, Borrower::many, once);
   } else if (!packs_) {
-    neighbours_get_copy = takes_copy(send_, Borrower::neighbours, by_neighbours);
-    lanes_get_copy = takes_copy(send_, Borrower::sending_lanes, by_lanes);
+    neighbours_get_copy =
+        takes_copy(send_, is_carried ? Borrower::carriers : Borrower::neighbours, by_neighbours);
+    lanes_get_copy = takes_copy(send_, Borrower::lanes, by_lanes);
   }
   if (lanes_get_copy || neighbours_get_copy) {
     send_.reserve_copy([&](int target) {

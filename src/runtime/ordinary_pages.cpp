@@ -6,9 +6,10 @@
 namespace landfall {
 namespace {
 
-// From these average sizes of a block on. See journal/copy-or-lend.md.
-constexpr std::uint64_t kLeastLentToLanes = 128 << 10;
-constexpr std::uint64_t kLeastLentToNeighbours = 48 << 10;
+// Below these, a copy that stays in the cache is as fast. See journal/copy-or-lend.md.
+constexpr std::uint64_t kLeastLentToLanes = 256 << 10;
+constexpr std::uint64_t kLeastBlockForLanes = 2 << 10;
+constexpr std::uint64_t kLeastBlockForNeighbours = 8 << 10;
 
 /// How many misses of the cache and the TLB overlap.
 constexpr std::uint64_t kPagesAhead = 16;
@@ -23,9 +24,10 @@ bool populate(std::uint64_t address, Use use) {
 }  // namespace
 
 bool is_worth_lending(Borrower borrower, const Traffic& traffic) {
-  const std::uint64_t least =
-      borrower == Borrower::neighbours ? kLeastLentToNeighbours : kLeastLentToLanes;
-  return borrower != Borrower::many && traffic.bytes >= traffic.blocks * least;
+  const auto [blocks, bytes] = traffic;
+  if (borrower == Borrower::lanes)
+    return bytes >= std::max(kLeastLentToLanes, blocks * kLeastBlockForLanes);
+  return borrower == Borrower::neighbours && bytes >= blocks * kLeastBlockForNeighbours;
 }
 
 bool is_plain_memory(const Extent& addresses, Use use) {

@@ -8,10 +8,10 @@ namespace landfall {
 
 /// Who needs some of a rank's blocks.
 enum class Borrower : std::uint8_t {
-  sending_lanes,
-  landing_lanes,
+  lanes,
   neighbours,
-  many,  ///< Each block is read several times.
+  carriers,  ///< Neighbours that also send its blocks to other nodes.
+  many,      ///< Each block is read several times.
 };
 
 /// Some of one side's blocks.
