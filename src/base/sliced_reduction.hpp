@@ -12,14 +12,14 @@ namespace landfall {
 /// holds that slice of each member as a row, in team order. They refer to this object.
 class SlicedReduction {
  public:
-  /// The later members get no slice if they would be smaller than `least_bytes`. `array` has the
-  /// extents and strides of the values, if any.
+  /// If slices would be smaller than `least_bytes`, only some members get one, spread over the team
+  /// and so over its nodes. `array` has the extents and strides of the values, if any.
   SlicedReduction(std::uint64_t count, std::size_t element_bytes, std::size_t least_bytes,
                   int member, int members, const Layout& array = {})
       : element_bytes_(element_bytes), array_(array), slices_(members) {
     const std::uint64_t slice = std::max(divide_up(count, members), least_bytes / element_bytes);
     for (std::uint64_t i = 0; i * slice < count; ++i)
-      slices_[i] = std::min(slice, count - i * slice);
+      slices_[i * members / divide_up(count, slice)] = std::min(slice, count - i * slice);
     rows_.assign(members, slices_[member]);
   }
 

@@ -24,8 +24,7 @@ Step::Step(const StepParts& parts, Neighbourhood& neighbours, const VoteHeader& 
   VoteHeader& header = vote_.header;
   header.voter = header.last_rank = parts.node.ranks[parts.local].rank;
   header.is_last = schedule == nullptr ? 1 : 0;
-  header.needs_entry =
-      schedule == nullptr || schedule->awaits_entry() || !schedule->hears_from_all() ? 1 : 0;
+  header.needs_entry = schedule == nullptr || schedule->awaits_entry() || !may_vote_early() ? 1 : 0;
   if (neighbours.team().index() == 0) leader_.emplace(parts, neighbours, vote.id, inbox);
 }
 
@@ -115,7 +114,12 @@ bool Step::learn_entry() {
 /// P5: a vote says that this rank's blocks are in place, and that it outlived the last entry.
 bool Step::may_vote() const {
   if (!agreed_ || schedule_ == nullptr) return all_entered_ && has_given_back();
-  return transfer_ && transfer_->is_complete() && (all_entered_ || schedule_->hears_from_all());
+  return transfer_ && transfer_->is_complete() && (all_entered_ || may_vote_early());
+}
+
+/// Blocks from all members show their entries. An allreduce without those takes a second step.
+bool Step::may_vote_early() const {
+  return schedule_->hears_from_all() || vote_.header.arguments.operation == Operation::allreduce;
 }
 
 void Step::cast_vote(Time now) {

@@ -92,6 +92,7 @@ class Step {
   void enter(Time now);
   bool learn_entry();
   bool may_vote() const;
+  bool may_vote_early() const;
   void cast_vote(Time now);
   bool learn_decision();
   void finish(VoteMessage decision, Time ready_at);

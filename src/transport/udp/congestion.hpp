@@ -81,7 +81,7 @@ class CongestionWindow {
       resize(window_ - window_ / 4);
       starting_ = false;
     } else if (window_ > ample() && distance_votes_ < 0) {
-      resize(std::max(ample(), window_ - window_ / 8));
+      resize(std::max(ample(), window_ - window_ / (window_ <= ample_ ? 2 : 8)));
     } else if (limited_ && !lossy_) {
       const std::uint64_t most = distance_votes_ > 0 ? kMost : std::max(window_, ample());
       resize(std::min(most, window_ + (starting_ && window_ < ample() ? window_ : window_ / 8)));
