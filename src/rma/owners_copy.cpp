@@ -2,6 +2,7 @@
 
 #include "base/clock.hpp"
 #include "base/silence.hpp"
+#include "base/spinner.hpp"
 
 namespace landfall {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 using Fault = ProcessMemory::Fault;
 using Stretch = ProcessMemory::Stretch;
 using State = CopyRequest::State;
+
+thread_local Spinner spinner;
 
 class Asker {
  public:
@@ -44,15 +47,19 @@ class Asker {
  private:
   /// False if the node halts first.
   bool take_once(State state) const {
+    if (node_.job.crowding == 1) spinner.expect_work(clock_now());
     for (;;) {
       const std::uint32_t rings = request_.borrower_bell.rings();
       State expected = state;
-      if (request_.state.compare_exchange_strong(expected, State::taken)) return true;
-      if (node_.has_halted()) return false;
       const Time now = clock_now();
+      if (request_.state.compare_exchange_strong(expected, State::taken)) {
+        if (node_.job.crowding == 1) spinner.on_work(now, request_.borrower_bell.rung_at());
+        return true;
+      }
+      if (node_.has_halted()) return false;
       if (status_ != nullptr && now - status_->ran_at.load() > kBeatPeriod)
         status_->held_at.store(now);
-      request_.borrower_bell.wait(rings, kUrgentBeatPeriod);
+      if (!spinner.spin(now)) request_.borrower_bell.wait(rings, kUrgentBeatPeriod);
     }
   }
 

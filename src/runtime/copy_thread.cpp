@@ -1,6 +1,8 @@
 #include "runtime/copy_thread.hpp"
 
+#include "base/clock.hpp"
 #include "base/quiet_thread.hpp"
+#include "base/spinner.hpp"
 
 namespace landfall {
 
@@ -20,8 +22,14 @@ bool CopyThread::start() try {
 
 void CopyThread::run() {
   Bell& bell = request_.owner_bell;
+  Spinner spinner;
   for (std::uint32_t rings = bell.rings(); !stopping_; rings = bell.rings()) {
-    if (!loans_.serve(request_, halt_)) bell.wait(rings, std::chrono::hours(1));
+    const Time now = clock_now();
+    if (loans_.serve(request_, halt_)) {
+      if (spins_) spinner.on_work(now, bell.rung_at());
+    } else if (!spinner.spin(now)) {
+      bell.wait(rings, std::chrono::hours(1));
+    }
   }
 }
 

@@ -123,7 +123,8 @@ void Memory::open_to_node(const Segment& segment) {
   queues.gate = gate_.emplace().key();
   queues.pid = getpid();
   queues.is_out_of_reach = queues.gate.address == 0 || process_memory_error_ != 0;
-  copy_thread_.emplace(loans(), queues.copy_request, segment.status().halt);
+  copy_thread_.emplace(loans(), queues.copy_request, segment.status().halt,
+                       segment.config().ranks_spin);
 }
 
 std::uint64_t Memory::room_for_copies() const { return kRoomForCopies; }
