@@ -39,8 +39,22 @@ Bytes BlockBuffer::hull() const {
 }
 
 bool BlockBuffer::is_plain() const {
-  if (!is_plain_) is_plain_ = !has_gaps() && memory_.is_plain(footprint_.hull(), use_);
+  const auto has_plain_rows = [&] {
+    const Packing& packing = side_.packing;
+    const RowMaps* maps = memory_.row_maps();
+    return maps != nullptr && maps->has_room() &&
+           packing.bytes() >= packing.row_count() * memory_.least_mapped_row() &&
+           !packing.rows(0).empty();
+  };
+  if (!is_plain_)
+    is_plain_ = (!has_gaps() || has_plain_rows()) && memory_.is_plain(footprint_.hull(), use_);
   return *is_plain_;
+}
+
+Traffic BlockBuffer::by_rows(const Traffic& traffic) const {
+  if (!has_gaps()) return traffic;
+  const std::uint64_t row_bytes = side_.packing.bytes() / side_.packing.row_count();
+  return {std::max(traffic.blocks, traffic.bytes / row_bytes), traffic.bytes};
 }
 
 bool BlockBuffer::may_be_symmetric(std::uint64_t heap_bytes) const {
@@ -98,15 +112,24 @@ const BlockBuffer::Shown& BlockBuffer::show_in_place() {
   if (in_place_.side != nullptr) return in_place_;
   if (offset_ && !has_gaps()) {
     in_place_ = show(side_, *offset_, false);
-  } else if (is_plain()) {
+  } else if (!has_gaps() && is_plain()) {
     in_place_ = show(side_, reinterpret_cast<std::uintptr_t>(data_), true);
     lent_pages_ = LentPages(side_, data_, use_);
   } else {
     const Extent hull = side_.hull();
     owners_addresses_ = {memory_.take_owners_addresses(hull.bytes), hull.bytes};
     in_place_ = show(side_, owners_addresses_.offset - hull.offset, true);
+    if (is_plain()) map_rows();
   }
   return in_place_;
+}
+
+void BlockBuffer::map_rows() {
+  const std::vector<Rows> rows = side_.packing.rows(reinterpret_cast<std::uintptr_t>(data_));
+  const Bytes bytes = std::as_bytes(std::span(rows));
+  rows_ = Workspace(memory_, bytes.size());
+  std::memcpy(rows_.data(), bytes.data(), bytes.size());
+  row_map_.emplace(*memory_.row_maps(), owners_addresses_, Extent{rows_.offset(), bytes.size()});
 }
 
 BlockBuffer::Shown BlockBuffer::show(const Side& side, std::uint64_t start, bool is_lent) const {

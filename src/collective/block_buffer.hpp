@@ -36,6 +36,8 @@ class BlockBuffer final : public Lendable {
   bool is_shared() const { return offset_ && !has_gaps(); }
   /// Whether the kernel can copy the blocks for others.
   bool is_plain() const;
+  /// Counts each row as a block, since the kernel pays as much for it.
+  Traffic by_rows(const Traffic& traffic) const;
   /// Whether other ranks' one-sided calls may reach it.
   bool may_be_symmetric(std::uint64_t heap_bytes) const;
   bool may_be_second_address() const;
@@ -73,6 +75,7 @@ class BlockBuffer final : public Lendable {
   bool write_lent(std::uint64_t address, Bytes bytes) const override;
   bool lends(const Extent& addresses) const;
   Bytes hull() const;
+  void map_rows();
   Shown show(const Side& side, std::uint64_t start, bool is_lent) const;
 
   NodeMemory& memory_;
@@ -88,7 +91,9 @@ class BlockBuffer final : public Lendable {
   Workspace copy_;
   Shown in_copy_;
   Shown in_place_;
-  Extent owners_addresses_;  ///< Under which it is lent, unless it is_plain().
+  Extent owners_addresses_;  ///< Under which it is lent, if it has gaps or is not plain.
+  Workspace rows_;
+  std::optional<RowMaps::Entry> row_map_;
   LentPages lent_pages_;
 };
 

@@ -108,7 +108,7 @@ Comb Packing::comb() const {
   for (const Section& part : parts_) {
     period = std::gcd(period, static_cast<std::int64_t>(part.origin - comb.offset));
     std::span<const Dimension> apart = part.dimensions;
-    if (apart.back().stride == static_cast<std::int64_t>(unit_)) {
+    if (ends_in_rows(part)) {
       comb.bytes = std::max(comb.bytes, apart.back().extent * unit_);
       apart = apart.first(apart.size() - 1);
     }
@@ -116,6 +116,33 @@ Comb Packing::comb() const {
   }
   comb.period = period;
   return comb;
+}
+
+bool Packing::ends_in_rows(const Section& part) const {
+  return part.dimensions.back().stride == static_cast<std::int64_t>(unit_);
+}
+
+std::uint64_t Packing::row_count() const {
+  std::uint64_t count = 0;
+  for (const Section& part : parts_)
+    count += divide_up(part.count, ends_in_rows(part) ? part.dimensions.back().extent : 1);
+  return count;
+}
+
+std::vector<Rows> Packing::rows(std::uint64_t address) const {
+  std::vector<Rows> all;
+  for (std::uint64_t next = 0; const Section& part : parts_) {
+    Rows rows{{next, part.count * unit_}, address + part.origin, part.first * unit_, unit_, {}};
+    auto apart = part.dimensions.rbegin();
+    if (ends_in_rows(part)) rows.row_bytes *= apart++->extent;
+    if (part.dimensions.rend() - apart > std::ssize(rows.dimensions)) return {};
+    std::transform(apart, part.dimensions.rend(), rows.dimensions.begin(),
+                   [](const Dimension& each) {
+                     return Rows::Dimension{each.extent, each.stride};
+                   });
+    next += all.emplace_back(rows).packed.bytes;
+  }
+  return all;
 }
 
 /// For elements [at, stop) of the packed copy.

@@ -7,6 +7,7 @@
 
 #include "base/extent.hpp"
 #include "collective/stamina.hpp"
+#include "shm/row_maps.hpp"
 
 namespace landfall {
 
@@ -53,12 +54,18 @@ class Packing {
   /// Every stretch without gaps, in the order of the copy.
   std::vector<Extent> pieces(const Stamina& stamina) const;
 
+  /// Each section as rows of a buffer at that `address`. Empty if one has too many dimensions.
+  std::vector<Rows> rows(std::uint64_t address) const;
+  /// About how many stretches without gaps it has.
+  std::uint64_t row_count() const;
+
   // Each copies the bytes that a packed copy has from `offset` on, past the cache if it `is_bulk`.
   void pack(const std::byte* buffer, std::uint64_t offset, std::span<std::byte> packed,
             bool is_bulk = false) const;
   void unpack(Bytes packed, std::uint64_t offset, std::byte* buffer, bool is_bulk = false) const;
 
  private:
+  bool ends_in_rows(const Section& part) const;
   template <class Visit>
   void for_each_row(std::uint64_t at, std::uint64_t stop, Visit visit) const;
   template <class Visit>

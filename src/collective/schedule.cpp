@@ -100,7 +100,8 @@ bool Schedule::crosses(int source, int target, std::uint64_t bytes) const {
 bool Schedule::takes_copy(const BlockBuffer& buffer, Borrower borrower, const Traffic& traffic) {
   if (traffic.bytes == 0 || buffer.is_shared()) return false;
   const bool should_lend =
-      traffic.bytes > room_ || (memory_.is_faster_in_place(borrower, traffic) && buffer.is_plain());
+      traffic.bytes > room_ ||
+      (memory_.is_faster_in_place(borrower, buffer.by_rows(traffic)) && buffer.is_plain());
   if (should_lend && memory_.prepare_to_lend()) return false;
   room_ -= std::min(room_, traffic.bytes);
   return true;

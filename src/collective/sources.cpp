@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "rma/ordinary_memory.hpp"
-
 namespace landfall {
 
 Source Sources::block_of(int index, int target) {
@@ -46,10 +44,8 @@ std::optional<ProcessMemory::Fault> Sources::Reader::copy(std::span<const Bytes>
                                                           std::byte* into) {
   const Neighbourhood& neighbours = sources_.neighbours_;
   line_up(parts, into, sources_.stretches_);
-  if (index_ != neighbours.team().index()) {
-    return copy_lent(sources_.parts_.node, neighbours.local_of(index_), Use::read,
-                     sources_.stretches_);
-  }
+  if (index_ != neighbours.team().index())
+    return sources_.lent_.copy(neighbours.local_of(index_), Use::read, sources_.stretches_);
   for (const auto& [address, local] : sources_.stretches_)
     sources_.schedule_.send().read(address - kOwnersAddresses, local, false);
   return std::nullopt;

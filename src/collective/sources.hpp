@@ -5,6 +5,7 @@
 #include "collective/parts.hpp"
 #include "collective/schedule.hpp"
 #include "collective/slots.hpp"
+#include "rma/ordinary_memory.hpp"
 
 namespace landfall {
 
@@ -19,7 +20,11 @@ class Sources {
  public:
   Sources(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
           const StepId& id)
-      : parts_(parts), neighbours_(neighbours), schedule_(schedule), id_(id) {}
+      : parts_(parts),
+        neighbours_(neighbours),
+        schedule_(schedule),
+        id_(id),
+        lent_(parts.node, parts.memory) {}
 
   /// The block for `target` of this rank, or of a neighbour that has entered.
   Source block_of(int index, int target);
@@ -52,6 +57,7 @@ class Sources {
   Neighbourhood& neighbours_;
   const Schedule& schedule_;
   StepId id_;
+  LentMemory lent_;
   std::map<int, Reader> readers_;
   std::vector<ProcessMemory::Stretch> stretches_;
 };

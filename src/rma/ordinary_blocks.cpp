@@ -33,7 +33,7 @@ bool OrdinaryBlocks::Rank::read(std::span<const Bytes> parts, std::byte* into) {
 }
 
 void OrdinaryBlocks::Rank::copy(Use use, ProcessMemory::Stretches stretches) {
-  const auto fault = has_failed ? std::nullopt : copy_lent(node, local, use, stretches, &status);
+  const auto fault = has_failed ? std::nullopt : lent.copy(local, use, stretches);
   if (!fault) return;
   has_failed = true;
   blame_memory(node, local, use == Use::read ? kEngineCannotRead : kEngineCannotWrite, *fault);

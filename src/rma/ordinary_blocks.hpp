@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "shm/node.hpp"
+#include "rma/ordinary_memory.hpp"
 #include "transport/transport.hpp"
 
 namespace landfall {
@@ -25,14 +25,14 @@ class OrdinaryBlocks {
 
  private:
   struct Rank final : BlockReader {
-    Rank(const Node& of, int index, ThreadStatus& lane) : node(of), local(index), status(lane) {}
+    Rank(const Node& of, int index, ThreadStatus& lane) : node(of), local(index), lent(of, lane) {}
 
     bool read(std::span<const Bytes> parts, std::byte* into) override;
     void copy(Use use, ProcessMemory::Stretches stretches);
 
     const Node& node;
     int local;
-    ThreadStatus& status;
+    LentMemory lent;
     std::vector<ProcessMemory::Stretch> reads;
     std::vector<ProcessMemory::Stretch> writes;
     bool has_failed = false;

@@ -16,6 +16,17 @@ std::optional<Fault> write_counted(const LocalRank& rank, const auto&... argumen
   return fault;
 }
 
+std::optional<Fault> copy_by_kernel(const LocalRank& rank, Use use,
+                                    ProcessMemory::Stretches stretches) {
+  const Gate::Key& gate = rank.queues->gate;
+  const auto fault = use == Use::read ? rank.ordinary_memory->read(stretches, gate)
+                                      : write_counted(rank, stretches, gate);
+  if (!rank.ordinary_memory->has_pid()) rank.queues->is_out_of_reach.store(true);
+  return fault;
+}
+
+bool is_real(const ProcessMemory::Stretch& stretch) { return stretch.address < kOwnersAddresses; }
+
 }  // namespace
 
 bool read_ordinary(const Node& node, int local, std::uint64_t address, std::span<std::byte> into) {
@@ -30,18 +41,27 @@ bool write_ordinary(const Node& node, int local, std::uint64_t address, Bytes by
   return !fault;
 }
 
-std::optional<Fault> copy_lent(const Node& node, int local, Use use,
-                               ProcessMemory::Stretches stretches, ThreadStatus* status) {
-  const LocalRank& rank = node.ranks[local];
-  const auto is_real = [](const auto& stretch) { return stretch.address < kOwnersAddresses; };
+std::optional<Fault> LentMemory::copy(int local, Use use, ProcessMemory::Stretches stretches) {
+  const LocalRank& rank = node_.ranks[local];
   if (std::ranges::all_of(stretches, is_real)) {
-    const Gate::Key& gate = rank.queues->gate;
-    const auto fault = use == Use::read ? rank.ordinary_memory->read(stretches, gate)
-                                        : write_counted(rank, stretches, gate);
-    if (!rank.ordinary_memory->has_pid()) rank.queues->is_out_of_reach.store(true);
+    const auto fault = copy_by_kernel(rank, use, stretches);
     if (!fault || !fault->is_refusal()) return fault;
+  } else if (translate(local, stretches)) {
+    // The owner has not touched the pages of rows, so it gets the signal for a bad one.
+    if (!copy_by_kernel(rank, use, rows_)) return std::nullopt;
   }
-  return have_owner_copy(node, local, use, stretches, status);
+  return have_owner_copy(node_, local, use, stretches, status_);
+}
+
+bool LentMemory::translate(int local, ProcessMemory::Stretches stretches) {
+  const RowMaps::View view = [this, local](const Extent& extent) -> Bytes {
+    return memory_ != nullptr ? memory_->view(local, extent) : node_.ranks[local].at(extent);
+  };
+  rows_.clear();
+  return std::ranges::all_of(stretches, [&](const ProcessMemory::Stretch& stretch) {
+    if (is_real(stretch)) rows_.push_back(stretch);
+    return is_real(stretch) || node_.ranks[local].queues->row_maps.translate(stretch, view, rows_);
+  });
 }
 
 void blame_memory(const Node& node, int local, std::string_view failure, const Fault& fault) {

@@ -12,11 +12,26 @@ namespace landfall {
                                  std::span<std::byte> into);
 [[nodiscard]] bool write_ordinary(const Node& node, int local, std::uint64_t address, Bytes bytes);
 
-/// For the blocks that a step has lent. Where the kernel cannot or may not copy them, it waits for
-/// their owner to do so, or for the node's halt. A lane passes its `status`, to show that it waits.
-[[nodiscard]] std::optional<ProcessMemory::Fault> copy_lent(const Node& node, int local, Use use,
-                                                            ProcessMemory::Stretches stretches,
-                                                            ThreadStatus* status = nullptr);
+/// A lane's or a rank's way to the blocks that local ranks have lent.
+class LentMemory {
+ public:
+  /// For a lane, which shows on its `status` when it waits.
+  LentMemory(const Node& node, ThreadStatus& status) : node_(node), status_(&status) {}
+  /// For a rank.
+  LentMemory(const Node& node, const NodeMemory& memory) : node_(node), memory_(&memory) {}
+
+  /// Where the kernel cannot or may not copy, it waits for the owner to, or for the node's halt.
+  [[nodiscard]] std::optional<ProcessMemory::Fault> copy(int local, Use use,
+                                                         ProcessMemory::Stretches stretches);
+
+ private:
+  bool translate(int local, ProcessMemory::Stretches stretches);
+
+  const Node& node_;
+  ThreadStatus* status_ = nullptr;
+  const NodeMemory* memory_ = nullptr;
+  std::vector<ProcessMemory::Stretch> rows_;
+};
 
 inline constexpr const char* kEngineCannotRead = "its engine cannot read";
 inline constexpr const char* kEngineCannotWrite = "its engine cannot write to";

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/scope_exit.hpp"
+#include "base/valgrind.hpp"
 #include "runtime/heap_size.hpp"
 #include "runtime/ordinary_pages.hpp"
 #include "settings/memory.hpp"
@@ -139,6 +140,16 @@ bool Memory::is_faster_in_place(Borrower borrower, const Traffic& traffic) const
 
 bool Memory::is_plain(const Extent& addresses, Use use) const {
   return is_plain_memory(addresses, use);
+}
+
+/// Valgrind would have to be told of each row that a lane has written.
+RowMaps* Memory::row_maps() const {
+  return is_under_valgrind() ? nullptr : &segment_->queues(local_).row_maps;
+}
+
+/// Through /proc/self/mem, each row is a system call.
+std::uint64_t Memory::least_mapped_row() const {
+  return segment_->queues(local_).is_out_of_reach.load() ? 4 * kLeastMappedRow : kLeastMappedRow;
 }
 
 void Memory::fault_in(const Extent& addresses, Use use) const { fault_in_pages(addresses, use); }

@@ -56,6 +56,8 @@ class Memory final : public NodeMemory {
   bool is_bulk(std::uint64_t bytes) const override;
   bool is_faster_in_place(Borrower borrower, const Traffic& traffic) const override;
   bool is_plain(const Extent& addresses, Use use) const override;
+  RowMaps* row_maps() const override;
+  std::uint64_t least_mapped_row() const override;
   bool prepare_to_lend() override { return copy_thread_ && copy_thread_->start(); }
   void fault_in(const Extent& addresses, Use use) const override;
   /// Empty for ordinary memory.

@@ -8,6 +8,9 @@ namespace landfall {
 /// send to one in blocks of 8 KiB.
 inline constexpr std::uint64_t kRoomForCopies = 12 << 20;
 
+/// The kernel finds the pages of each row anew, so their owner copies shorter rows faster.
+inline constexpr std::uint64_t kLeastMappedRow = 1 << 10;
+
 /// Whether a copy of that `traffic` would cost more than the borrower's system calls.
 bool is_worth_lending(Borrower borrower, const Traffic& traffic);
 

@@ -10,7 +10,8 @@ namespace landfall {
 /// What is done to a buffer.
 enum class Use : std::uint8_t { read, write };
 
-/// Addresses from here on are no real ones. They name lent bytes that only their owner can copy.
+/// Addresses from here on are no real ones. They name lent bytes that have gaps, or that only their
+/// owner can copy.
 inline constexpr std::uint64_t kOwnersAddresses = std::uint64_t{1} << 63;
 
 /// How a lane or a neighbour has a rank copy that rank's own memory, which needs no rights. They

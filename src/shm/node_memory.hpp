@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "shm/loans.hpp"
+#include "shm/row_maps.hpp"
 
 namespace landfall {
 
@@ -60,6 +61,10 @@ class NodeMemory {
   virtual bool is_plain(const Extent& /*addresses*/, Use /*use*/) const { return false; }
   /// Call it before lending memory. False if nobody would serve the loans().
   virtual bool prepare_to_lend() { return false; }
+  /// Null if only this rank may copy blocks with gaps.
+  virtual RowMaps* row_maps() const { return nullptr; }
+  /// The same for shorter rows than this.
+  virtual std::uint64_t least_mapped_row() const { return 0; }
   Loans& loans() { return loans_; }
   /// The start of so many kOwnersAddresses, which are never given out again.
   std::uint64_t take_owners_addresses(std::uint64_t bytes) {

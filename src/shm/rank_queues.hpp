@@ -10,6 +10,7 @@
 #include "shm/gate.hpp"
 #include "shm/job_map.hpp"
 #include "shm/ring.hpp"
+#include "shm/row_maps.hpp"
 
 namespace landfall {
 
@@ -86,6 +87,7 @@ struct RankQueues {
   alignas(4096) std::array<std::array<std::byte, kStagingBytes>, kStagingBuffers> staging;
   VoteLog vote_log;
   VoteLog tellers_log;  ///< Of the ballots that it has handed to the Teller, which writes it.
+  RowMaps row_maps;
   CopyRequest copy_request;
 
   /// For a request that is not in place.

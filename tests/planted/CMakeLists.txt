@@ -195,5 +195,8 @@ plant(eager_data_is_freed_before_it_lands CAUGHT_AS "P[15]" SUITES lent_pages ED
 # AddressSanitizer stops at the read, before a judge can see the result.
 set_property(TEST planted.eager_data_is_freed_before_it_lands APPEND PROPERTY LABELS no-sanitizer)
 
+plant(rows_begin_too_early CAUGHT_AS "P[15]" SUITES lent_pages EDITS
+      collective/packing.cpp "address + part.origin, part.first * unit_" "address + part.origin, 0")
+
 plant(neighbours_get_no_copy CAUGHT_AS "P[15]" SUITES lent_pages EDITS
       collective/schedule.cpp "if (packs_late()) return" "if (packs_late() || pages.bytes() != 0) return")

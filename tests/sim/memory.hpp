@@ -16,7 +16,8 @@ class Memory final : public NodeMemory {
   /// How a call's buffers appear to the library. The judges see no difference.
   enum class Kind { symmetric, own, ordinary };
 
-  Memory(const JobMap& job, const Heaps& heaps, int rank) : base_(heaps.of(rank)) {
+  Memory(const JobMap& job, const Heaps& heaps, int rank, RowMaps& row_maps)
+      : base_(heaps.of(rank)), row_maps_(row_maps) {
     for (int each = 0; each < job.ranks; ++each) {
       if (job.places[each].node == job.places[rank].node) bases_.push_back(heaps.of(each));
     }
@@ -45,6 +46,8 @@ class Memory final : public NodeMemory {
   bool is_plain(const Extent& /*addresses*/, Use use) const override {
     return lending.is_plain[static_cast<int>(use)];
   }
+  RowMaps* row_maps() const override { return &row_maps_; }
+  std::uint64_t least_mapped_row() const override { return 16; }
   bool prepare_to_lend() override { return true; }
 
   Bytes view(int local, const Extent& extent) const override {
@@ -66,6 +69,7 @@ class Memory final : public NodeMemory {
   }
 
   std::byte* base_;
+  RowMaps& row_maps_;
   std::vector<const std::byte*> bases_;
   std::pmr::monotonic_buffer_resource room_;
   std::map<std::uint64_t, std::uint64_t> sizes_;

@@ -18,7 +18,7 @@ Rank::Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job
       queues_(*engine.node().ranks[job.places[rank].local].queues),
       heaps_(heaps),
       memory_(heaps.whole(rank)),
-      node_memory_(job, heaps, rank),
+      node_memory_(job, heaps, rank, queues_.row_maps),
       progress_(std::in_place, engine.node(), job.places[rank].local, node_memory_,
                 Progress::Config{
                     {stage.scenario.profile, stage.scenario.timing_seed},

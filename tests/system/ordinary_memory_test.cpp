@@ -135,16 +135,17 @@ void expect_little_memory(const Job& job) {
   const auto gather = [&] { world.gather(block(send, 0), receive, 1); };
   expect("gather", gather, job.rank() == 1 ? receive : Words(), from_each(0));
 
-  // Each block is every fourth row, on both sides.
-  constexpr std::int64_t kRow = 25;
-  const Sizes extents = {4, kWords / kRow, kRow};
-  const std::vector<std::int64_t> strides = {8 * kRow, 8 * kRow * 4, 8};
-  Exchange rows = make_exchange(Pattern::alltoall, send, receive);
-  rows.send_layout = rows.receive_layout = {.extents = extents, .byte_strides = strides};
-  const auto transpose = [&] { world.run(rows); };
-  expect("strides", transpose, receive, [&](std::size_t i) {
-    return std::pair(i / kRow % 4, i + (job.rank() - i / kRow % 4) * kRow);
-  });
+  // Each block is every fourth row, on both sides. The kernel copies only the long ones.
+  for (const std::int64_t row : {25, 1025}) {
+    const Sizes extents = {4, kWords / row, std::uint64_t(row)};
+    const std::vector<std::int64_t> strides = {8 * row, 8 * row * 4, 8};
+    Exchange rows = make_exchange(Pattern::alltoall, send, receive);
+    rows.send_layout = rows.receive_layout = {.extents = extents, .byte_strides = strides};
+    const auto transpose = [&] { world.run(rows); };
+    expect("strides", transpose, receive, [&](std::size_t i) {
+      return std::pair(i / row % 4, i + (job.rank() - i / row % 4) * row);
+    });
+  }
 }
 
 TEST(LittleMemory, OnAnOrdinaryKernel) { expect_little_memory(TestJob()); }
