@@ -25,6 +25,8 @@ class AckTimers {
   void on_ack_sent() { gap_report_ = answer_ = kNever; }
 
   bool is_owed() const { return is_owed_; }
+  /// Whether feedback on data would do for all that is due.
+  bool may_ride(Time now) const { return gap_report_ == kNever && answer_ > now; }
   /// When an acknowledgment must leave by itself.
   Time due() const { return std::min({feedback_, on_blocks_, gap_report_, answer_}); }
 

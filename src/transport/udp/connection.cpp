@@ -222,9 +222,22 @@ void Connection::set_deadline() {
   socket_.next_poll = std::min(socket_.next_poll, deadline);
 }
 
+/// Whether feedback that is due can be left to the turn that follows in this pass. On a slow link,
+/// a small datagram ahead of the blocks arrives much sooner. See journal/trains.md for few peers.
+bool Connection::may_ride_on_blocks() const {
+  const bool is_slow = socket_.link.window.is_link_bound() || path().queueing() > kStandingQueue;
+  const bool has_many_peers = socket_.deadlines.size() > kFewestPeersAtOnce;
+  return has_many_peers && !is_slow && in_rotation_ && !block_queues_.empty() &&
+         acks_.may_ride(socket_.now);
+}
+
 void Connection::poll(bool hurry) {
   const Time due = acks_.due();
-  if (due <= socket_.now || (hurry && due != kNever)) send_ack();
+  if (due <= socket_.now && !hurry && may_ride_on_blocks()) {
+    acks_.feed_back_at_once();
+  } else if (due <= socket_.now || (hurry && due != kNever)) {
+    send_ack();
+  }
   if (is_waiting_ && path().deadline() <= socket_.now) {
     for (BlockQueue* queue : std::exchange(unanswered_, {}))
       update(*queue, [&] { queue->on_silence(); });

@@ -134,6 +134,7 @@ class Connection {
   void schedule_ack(const Header& header);
   void take_feedback(const Datagram& datagram, const Arrival& arrival);
   void on_delivered(const Piece& piece);
+  bool may_ride_on_blocks() const;
   void send_ack();
   void attend();
   void set_deadline();
