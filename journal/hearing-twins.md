@@ -35,6 +35,10 @@ a quick error.
 | The same | A twin that had only watched the other run counted as one who remembers the job, which then began afresh on the operator's word (seed 147470). |
 | Its judge of losses, which now also objects after the timeout if no cut or pause is left | Two wrong last words. A launcher still said "is lost" after the holder had returned, or while the holder waited for another plan. |
 
+That judge still objects to one schedule of the first 200,000, seed 175939, which needs no twin. A restore had saved the checkpoint anew, and both new
+holders of a piece were then lost. Two launchers that had been cut off still held the same step under its old id. To use them, ranks would have to say
+that a checkpoint is a copy of the one that they restored. That is not built.
+
 The simulator's schedules seldom need a loan: 60,000 of them did not catch a lender that keeps its vote. `restart.LentVotes` has two fixed schedules for that.
 
 A launcher that was replaced now hears how the job ends, and exits with 0 if it has succeeded, as a spare does.
