@@ -1,3 +1,4 @@
+#include <numeric>
 #include <set>
 
 #include "property.hpp"
@@ -45,11 +46,13 @@ struct Pair {
   }
   void probe() { inbox.notice({.stamp = stamp_of(now)}, {now, now}); }
   bool acknowledge() {
+    return acknowledge([&](const Piece& piece) { done.push_back(piece.address.offset); });
+  }
+  bool acknowledge(const std::function<void(const Piece&)>& on_done) {
     Inbox::Bits words{};
     Datagram ack{{.feedback = inbox.report(now)}, {}};
     ack.payload = inbox.describe(ack.header, words);
-    return outbox.acknowledge(ack, Path::echo_in(ack.header, now), now,
-                              [&](const Piece& piece) { done.push_back(piece.address.offset); });
+    return outbox.acknowledge(ack, Path::echo_in(ack.header, now), now, on_done);
   }
   std::vector<std::uint64_t> resends() {
     std::vector<std::uint64_t> numbers;
@@ -120,6 +123,51 @@ RC_GTEST_PROP(Outbox, ResendsOnlyWhatIsLostAndFinishesEachItemOnce, (std::uint64
   }
   RC_ASSERT(pair.done.size() == end - first);
   RC_ASSERT(std::set(pair.done.begin(), pair.done.end()).size() == end - first);
+}
+
+RC_GTEST_PROP(Outbox, SplitsRunsSoThatEachByteIsResentOnlyIfLostAndFinishedOnce,
+              (std::uint64_t seed)) {
+  constexpr std::uint16_t kCut = 32;
+  Random random(seed);
+  const std::uint64_t first = any_first_number();
+  Pair pair(first);
+  const std::vector<std::byte> block = noise(between<std::size_t>(1, 300) * kCut, seed);
+  std::vector<std::uint64_t> sending(block.size() / kCut);
+  std::iota(sending.begin(), sending.end(), first);
+  std::uint64_t cost = 0;
+  for (std::size_t at = 0; at < block.size();) {
+    const std::size_t bytes = std::min(block.size() - at, (1 + random.next() % 64) * kCut);
+    Piece run{.address = {9, at},
+              .data = Bytes(block).subspan(at, bytes),
+              .count = static_cast<std::uint8_t>(bytes / kCut),
+              .cut = kCut};
+    cost += cost_of(run);
+    pair.outbox.add(std::move(run), pair.now, [](std::uint64_t, const Piece&) {});
+    at += bytes;
+  }
+  std::vector<int> finished(sending.size());
+  for (int round = 0; round < 100 && !pair.outbox.empty(); ++round) {
+    for (const std::uint64_t number : std::exchange(sending, {})) {
+      RC_ASSERT(pair.inbox.classify(number) == Inbox::Novelty::fresh);
+      if (!random.chance(0.1)) pair.arrive(number);
+    }
+    pair.now += milliseconds(100);
+    pair.probe();
+    pair.acknowledge([&](const Piece& run) {
+      cost -= cost_of(run);
+      for (int i = 0; i < run.count; ++i) ++finished.at(run.address.offset / kCut + i);
+    });
+    pair.outbox.resend(pair.now,
+                       [&](std::uint64_t number, const Piece& piece, std::size_t /*from*/) {
+                         RC_ASSERT(piece.address.offset == (number - first) * kCut);
+                         RC_ASSERT(std::ranges::equal(
+                             piece.payload(), Bytes(block).subspan(piece.address.offset, kCut)));
+                         sending.push_back(number);
+                         return kCut;
+                       });
+  }
+  RC_ASSERT(finished == std::vector(finished.size(), 1));
+  RC_ASSERT(cost == 0U);
 }
 
 TEST(Outbox, ResendsNothingToAPeerThatIsMerelySlow) {
