@@ -21,8 +21,10 @@ namespace {
 
 constexpr Duration kJoinLimit = std::chrono::seconds(20);
 
-/// Loopback passes a train whole, and seven datagrams of this size fill one.
-constexpr int kLoopbackMtu = 9372;
+/// A link within the machine passes a train whole, and seven datagrams of this size fill one.
+constexpr int kVirtualMtu = 9372;
+/// No card or tunnel carries the largest IP packet.
+constexpr int kLargestMtu = 65535;
 
 std::filesystem::path find_helpers() {
   Dl_info library{};
@@ -152,7 +154,8 @@ EngineStart::EngineStart(const Settings& settings, const Topology& topology)
                             interface.name, interface.mtu, std::max(settings.mtu, kSmallestMtu)));
   }
   card_cpus_ = CpuSet(cpus_near(interface));
-  const int best_mtu = is_loopback(interface.address) && settings.offload ? kLoopbackMtu : 65535;
+  const bool is_virtual = is_loopback(interface.address) || interface.mtu >= kLargestMtu;
+  const int best_mtu = is_virtual && settings.offload ? kVirtualMtu : kLargestMtu;
   announcement_.mtu = settings.mtu != 0 ? settings.mtu : std::min(interface.mtu, best_mtu);
   announcement_.address.ip = interface.address;
   announcement_.radix = settings.radix;

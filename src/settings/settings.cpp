@@ -64,7 +64,8 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
      "any free ports)",
      [](Settings& s, Text text) { s.port = int_between(text, 0, 65534); }},
     {"LANDFALL_MTU", "--mtu", "BYTES", "",
-     "Largest IP packet, 1280 to 65535 (default: the interface's, or 9372 on loopback with "
+     "Largest IP packet, 1280 to 65535 (default: the interface's, or 9372 on loopback and links of "
+     "65535 with "
      "offload)",
      [](Settings& s, Text text) { s.mtu = static_cast<int>(size_between(text, "1280", "65535")); }},
     {"LANDFALL_SEED", "--seed", "N", "1", "Seed of the network profile's random choices",

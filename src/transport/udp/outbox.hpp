@@ -56,7 +56,7 @@ class Outbox {
   /// Takes the feedback of any datagram, whose echo was sent at `echo`. Calls done(piece) for each
   /// piece that has now taken effect. False if the peer acknowledges what was never sent.
   template <class Done>
-  bool acknowledge(const Datagram& datagram, Time echo, Time now, Done done) {
+  bool acknowledge(const Datagram& datagram, Time echo, Time now, const Done& done) {
     const Feedback& feedback = datagram.header.feedback;
     const bool is_ack = datagram.header.kind == Kind::ack;
     const Bytes bits = is_ack ? datagram.payload : Bytes();
@@ -192,7 +192,7 @@ class Outbox {
   }
 
   template <class Done>
-  void read_bits(std::uint64_t base, Bytes bits, Time now, Done done) {
+  void read_bits(std::uint64_t base, Bytes bits, Time now, const Done& done) {
     const auto has = [&](std::uint64_t number) {
       const std::uint64_t bit = number - base;
       return bit / 8 < bits.size() && (std::to_integer<int>(bits[bit / 8]) >> bit % 8 & 1) != 0;
