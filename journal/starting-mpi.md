@@ -45,7 +45,7 @@ What each MPI needed:
 | Open MPI 5 | It prints its errors only through the server's `log`. It aborts by itself when a TCP peer dies, and one launcher then blamed its own healthy rank. So the server holds an abort back for 0.5 s. |
 | MPICH 4 | If the server hangs up after `abort`, `MPI_Abort` returns. `effde7f` had that bug. The launcher now kills the rank. |
 | MPICH 4 over UCX's TCP | 2 of 60 runs hung in `MPI_Finalize`, and 0 of 60 under `mpiexec`, so we first blamed the server. But a rank in PMI's barrier does not move UCX, which a later rank waits for. With one rank 0.2 s late, 3 of 3 hang under `mpiexec` too. The tests use UCX's shared memory. |
-| MPICH 5 | It refuses to start if it sees both PMI and PMIx, unless `MPIR_CVAR_PMI_VERSION` is set. It names its files in `/dev/shm` by a hash of the store's name, so each launcher draws its own name, and removes those files. |
+| MPICH 5 | Its `MPI_Abort` waits for no answer, and returned in 10 of 10 runs under `mpiexec` as well. It refuses to start if it sees both PMI and PMIx, unless `MPIR_CVAR_PMI_VERSION` is set. It names its files in `/dev/shm` by a hash of the store's name, so each launcher draws its own name, and removes those files. |
 
 ## Ending ranks that wait in MPI
 

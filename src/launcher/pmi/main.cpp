@@ -39,7 +39,7 @@ int number_in(std::string_view text) { return static_cast<int>(parse_count(text,
   for (const std::string_view size : split(arguments[4], ','))
     node_sizes.push_back(number_in(size));
   const ServedJob job(link, arguments[3], node_sizes, number_in(arguments[5]));
-  const Fd folder_in_use = create_mpi_folder(*folder);
+  [[maybe_unused]] const Fd folder_in_use = create_mpi_folder(*folder);
   Pmi1Server pmi1(job, number_in(arguments[2]), *folder);
 
   for (;;) {
