@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <fstream>
 
-#include "base/knob.hpp"
 #include "base/scope_exit.hpp"
 #include "base/valgrind.hpp"
 #include "runtime/heap_size.hpp"
@@ -240,9 +239,7 @@ std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
   const std::uint64_t claimed = std::clamp<std::uint64_t>(bytes, 1, private_area_.bytes + 1);
   // No type is aligned to more than its size.
   const std::uint64_t alignment =
-      KNOB(X_HUGE, 0) && bytes >= 2 << 20
-          ? 2 << 20
-          : std::clamp<std::uint64_t>(std::bit_floor(bytes), kCacheLine, kPage);
+      std::clamp<std::uint64_t>(std::bit_floor(bytes), kCacheLine, kPage);
   const Extent extent{private_.find(claimed, alignment), claimed};
   const Extent part{extent.offset - private_area_.offset, claimed};
   try {
@@ -255,16 +252,7 @@ std::uint64_t Memory::allocate_private(std::uint64_t bytes) {
     private_.claim(extent);
     try {
       backing_.use(part, lock, check_);
-      auto sp = private_mapping_.at(extent);
-      if (KNOB(X_HUGE, 0)) {
-        auto a = round_up((uint64_t)sp.data(), 2 << 20),
-             e = ((uint64_t)sp.data() + sp.size()) >> 21 << 21;
-        if (sp.size() >= 2 << 20) {
-          a = (uint64_t)sp.data() >> 21 << 21;
-          e = round_up((uint64_t)sp.data() + sp.size(), 2 << 20);
-        }
-        if (e > a && madvise((void*)a, e - a, 25)) perror("collapse");
-      }
+      private_mapping_.at(extent);
     } catch (const Error&) {
       backing_.release(part, Backing::User::program);
       private_.release(extent.offset);

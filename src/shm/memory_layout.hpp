@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/knob.hpp"
 #include "base/mapping.hpp"
 
 // Offsets count from the start of a rank's memory: its symmetric heap, then its private area.
@@ -17,7 +16,7 @@ constexpr Extent in_file(const Extent& extent) {
 
 /// After a gap, so that the end of the heap is not also the start of a private block.
 constexpr std::uint64_t private_start(std::uint64_t heap_bytes) {
-  return round_up(heap_bytes + 1, 2 << 20);
+  return round_up(heap_bytes + 1, kLargestPage);
 }
 
 inline Extent private_area(const Fd& file, std::uint64_t heap_bytes) {

@@ -1,6 +1,5 @@
 #include <functional>
 
-#include "base/knob.hpp"
 #include "transport/udp/connection.hpp"
 
 namespace landfall {
@@ -94,7 +93,7 @@ std::size_t Connection::take_turn() {
   // The pacer may admit just one piece, and replies must not always be that one.
   const bool replies_yield = replied_last_ && socket_.egress.pacer().rate() != 0;
   if (!replies_yield) sent += send_replies(sent);
-  for (int train = 0; train < KNOB(X_OUT, 4); ++train) {
+  for (int train = 0; train < kTrainsPerTurn; ++train) {
     const std::size_t bytes = send_train();
     if (bytes == 0) break;
     sent += bytes;

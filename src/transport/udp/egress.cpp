@@ -47,7 +47,6 @@ void Egress::send(int peer, const Header& header, Bytes payload, int most_mtu) {
 void Egress::send_run(int peer, const Header& header, Bytes payload, std::size_t cut) {
   const PathLimits::Limit path = limit(peer);
   Outgoing datagram = stamp(peer, header, payload, path.takes_trains);
-  datagram.stays = header.kind == Kind::put && header.address.region != 0;
   datagram.header.flags &= ~kFlagsOfLast;
   for (; payload.size() > cut; payload = payload.subspan(cut)) {
     datagram.payload = payload.first(cut);

@@ -2,7 +2,6 @@
 
 #include <cstdlib>
 
-#include "base/knob.hpp"
 #include "transport/udp/responder.hpp"
 
 namespace landfall {
@@ -26,7 +25,7 @@ Credit credit_of(const JobMap& job, int thread) {
 CongestionWindow window_of(std::uint64_t first, const JobMap& job, int thread, Duration queueing) {
   // Ranks share one lane's, since they have many more connections, whose replies add up.
   if (thread == kRankSocket) return {first, kAmpleFlight / sockets_of(job, thread), queueing};
-  return {first, (std::uint64_t)(KNOB(X_FLIGHT, 1024) << 10), queueing, kNodeFlight / job.lanes};
+  return {first, kAmpleFlight, queueing, kNodeFlight / job.lanes};
 }
 
 }  // namespace
@@ -327,7 +326,7 @@ bool UdpEndpoint::take_turns() {
   put_longest_refused_first();
   if (egress_.pacer().rate() != 0) put_half_resent_first();
   for (std::size_t blocked = 0; blocked < rotation.size();) {
-    if (sent >= (size_t)KNOB(X_OUT, 4) * (55 << 10)) {
+    if (sent >= kSendBytesPerPass) {
       for (std::size_t i = 0; i < rotation.size(); ++i)
         socket_.has_losses |= rotation[i]->has_losses();
       break;

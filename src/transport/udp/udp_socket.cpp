@@ -1,7 +1,5 @@
 #include "transport/udp/udp_socket.hpp"
 
-#include <fcntl.h>
-#include <isa-l/crc.h>
 #include <linux/errqueue.h>
 #include <netinet/udp.h>
 #include <poll.h>
@@ -9,13 +7,15 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
-#include "base/knob.hpp"
 
 namespace landfall {
 namespace {
 
 /// Few enough that they stay in the core's own cache.
-const std::size_t kInlets = knob("X_IN", 4);
+constexpr std::size_t kInlets = 4;
+/// So much is checksummed before the kernel copies it. With four trains at a time, the first had
+/// left the cache, and the copy took twice as long.
+constexpr std::size_t kBytesPerSend = 32 << 10;
 /// A full send buffer drains in far less, unless the link is down.
 constexpr int kSendWaitMs = 5;
 
@@ -23,6 +23,7 @@ constexpr int kSendWaitMs = 5;
 constexpr std::size_t kErrorControlBytes =
     CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in)) + CMSG_SPACE(sizeof(timespec));
 
+/// Padding costs the link, and a further train costs the kernel.
 constexpr std::size_t kUsefulPerPadding = 5;
 constexpr std::array<std::byte, kTrainBytes / kUsefulPerPadding> kPadding = {};
 
@@ -95,7 +96,7 @@ UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread, PathLimi
     : socket_(std::move(socket)),
       config_(config),
       thread_(thread),
-      paths_(paths),
+      mtus_(paths, config.job),
       counts_(counts),
       inlets_(std::make_unique_for_overwrite<Inlet[]>(kInlets)),
       arrivals_(kInlets) {
@@ -110,98 +111,21 @@ UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread, PathLimi
 }
 
 void UdpSocket::send(std::span<const Outgoing> datagrams) {
-  if (datagrams.empty()) return;
   headers_.reserve(datagrams.size());  // The parts point to them.
-  pf_ = datagrams.data();
-  pf_end_ = pf_ + datagrams.size();
-  pf_at_ = 0;
-  prefetch(4096);
   for (std::size_t bytes = 0; !datagrams.empty();) {
+    if (bytes == 0) forget_trains();
     const std::size_t length =
         config_.offload && datagrams[0].may_join_train ? train_length(datagrams) : 1;
-    if (KNOB(X_SPLICE, 0) && length >= 3 && datagrams[0].payload.size() >= 8000 &&
-        std::ranges::all_of(datagrams.first(length), &Outgoing::stays)) {
-      send_trains();
-      bytes = 0;
-      size_t n = 0;
-      for (size_t fr = 1; n < length; ++n) {
-        auto a = (size_t)datagrams[n].payload.data();
-        auto z = datagrams[n].payload.size();
-        fr += 1 + (a + z - 1) / 4096 - a / 4096 + 1;
-        if (fr > 17 || z > datagrams[0].payload.size()) break;
-        if (z < datagrams[0].payload.size()) {
-          ++n;
-          break;
-        }
-      }
-      lend(datagrams.first(n));
-      datagrams = datagrams.subspan(n);
-      continue;
-    }
     add_train(datagrams.first(length));
     datagrams = datagrams.subspan(length);
     bytes += length * trains_.back().segment;
-    if (bytes < (size_t)KNOB(X_CALL, 32) << 10 && !datagrams.empty()) continue;
+    if (bytes < kBytesPerSend && !datagrams.empty()) continue;
     if (!send_trains()) return;
     bytes = 0;
   }
 }
 
-void UdpSocket::prefetch(long bytes) {
-  if (!KNOB(X_PF, 0)) return;
-  while (bytes > 0 && pf_ != pf_end_) {
-    size_t n = std::min<size_t>(bytes, pf_->payload.size() - pf_at_);
-    auto* p = pf_->payload.data() + pf_at_;
-    if (KNOB(X_PF, 0) == 1)
-      for (size_t i = 0; i < n; i += 64) __builtin_prefetch(p + i, 0, 2);
-    else
-      for (size_t i = 0; i < n; i += 64) __builtin_prefetch(p + i, 0, 0);
-    bytes -= n;
-    pf_at_ += n;
-    if (pf_at_ == pf_->payload.size()) ++pf_, pf_at_ = 0;
-  }
-}
-void UdpSocket::seal_it(Header& h, const Outgoing& d) {
-  if (d.is_sealed) return prefetch(d.payload.size());
-  if (!KNOB(X_PF, 0)) return void(h = d.sealed_header());
-  auto c = crc32_iscsi((unsigned char*)&h + 4, 92, h.crc);
-  for (Bytes r = d.payload; !r.empty();) {
-    size_t n = std::min<size_t>(r.size(), 2048);
-    prefetch(n);
-    c = crc32_iscsi((unsigned char*)r.data(), n, c);
-    r = r.subspan(n);
-  }
-  h.crc = c;
-}
-
-void UdpSocket::lend(std::span<const Outgoing> datagrams) {
-  if (pipe_[0] < 0) {
-    if (pipe(pipe_)) abort();
-    fcntl(pipe_[0], F_SETPIPE_SZ, 1 << 18);
-    lent_.resize(4096);
-  }
-  add_train(datagrams);
-  if (lent_at_ + 8 > lent_.size()) lent_at_ = 0;
-  size_t total = 0;
-  for (auto& p : parts_) {
-    total += p.iov_len;
-    if (p.iov_base >= (void*)headers_.data() &&
-        p.iov_base < (void*)(headers_.data() + headers_.size()))
-      p.iov_base = &(lent_[lent_at_++] = *(Header*)p.iov_base);
-  }
-  msghdr& m = messages_[0].msg_hdr;
-  m.msg_name = &trains_[0].address;
-  m.msg_namelen = sizeof(sockaddr_in);
-  m.msg_iov = parts_.data();
-  m.msg_iovlen = 1;
-  m.msg_control = trains_[0].control.data();
-  ssize_t rest = total - 96;
-  if (sendmsg(fd(), &m, MSG_MORE) != 96 ||
-      vmsplice(pipe_[1], &parts_[1], parts_.size() - 1, 0) != rest ||
-      splice(pipe_[0], nullptr, fd(), nullptr, rest, 0) != rest) {
-    perror("splice");
-    abort();
-  }
+void UdpSocket::forget_trains() {
   trains_.clear();
   headers_.clear();
   parts_.clear();
@@ -217,12 +141,7 @@ bool UdpSocket::send_trains() {
     message.msg_iov = &parts_[trains_[i].first_part];
     message.msg_control = trains_[i].control.data();
   }
-  const bool had_room = send_messages();
-  trains_.clear();
-  headers_.clear();
-  parts_.clear();
-  messages_.clear();
-  return had_room;
+  return send_messages();
 }
 
 void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
@@ -235,34 +154,12 @@ void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
       thread_ == kRankSocket ? config_.rank_ports[peer] : address.ports[thread_];
   Train train{
       parts_.size(), node, segment, datagrams.size() == 1, {AF_INET, port, {address.ip}, {}}};
-  if (KNOB(X_STAGE, 0) && datagrams.size() * segment >= 32768) {
-    stage_.resize(66000);
-    std::byte* at = stage_.data();
-    at += -(size_t)at % 64;
-    auto* b = at;
-    size_t n = 0;
-    for (const Outgoing& d : datagrams) {
-      prefetch(d.payload.size());
-      memcpy(at, &d.header, 96);
-      memcpy(at + 96, d.payload.data(), d.payload.size());
-      n = at - b + d.size();
-      at += segment;
-    }
-    at = b;
-    for (const Outgoing& d : datagrams) {
-      if (!d.is_sealed)
-        ((Header*)at)->crc = crc32_iscsi((unsigned char*)at + 4, d.size() - 4, d.header.crc);
-      at += segment;
-    }
-    parts_.push_back({b, n});
-  } else
-    for (const Outgoing& datagram : datagrams) {
-      seal_it(headers_.emplace_back(datagram.header), datagram);
-      parts_.push_back(part_of(bytes_of(headers_.back())));
-      if (!datagram.payload.empty()) parts_.push_back(part_of(datagram.payload));
-      const std::size_t padding = &datagram == &datagrams.back() ? 0 : segment - datagram.size();
-      if (padding != 0) parts_.push_back(part_of(Bytes(kPadding).first(padding)));
-    }
+  for (const Outgoing& datagram : datagrams) {
+    parts_.push_back(part_of(bytes_of(headers_.emplace_back(datagram.sealed_header()))));
+    if (!datagram.payload.empty()) parts_.push_back(part_of(datagram.payload));
+    const std::size_t padding = &datagram == &datagrams.back() ? 0 : segment - datagram.size();
+    if (padding != 0) parts_.push_back(part_of(Bytes(kPadding).first(padding)));
+  }
 
   mmsghdr message{};
   message.msg_hdr.msg_iovlen = parts_.size() - train.first_part;
@@ -312,10 +209,8 @@ bool UdpSocket::read_icmp_errors() {
 
 void UdpSocket::on_too_large(std::uint32_t ip, int path_mtu) {
   const Time now = clock_now();
-  const int mtu = std::max(path_mtu, kLeastRouteMtu);
   for (int node = 0; node < config_.job.nodes; ++node) {
-    if (config_.addresses[node].ip == ip && mtu < paths_.get(node, config_.job.mtu, now).mtu)
-      paths_.learn(node, mtu, now);
+    if (config_.addresses[node].ip == ip) mtus_.on_icmp(node, path_mtu, now);
   }
 }
 
@@ -323,16 +218,10 @@ void UdpSocket::on_too_large(std::uint32_t ip, int path_mtu) {
 void UdpSocket::on_refusal(const Train& train) {
   const Time now = clock_now();
   const int bytes = train.segment + static_cast<int>(kIpAndUdpHeaders);
-  const PathLimits::Limit known = paths_.get(train.node, config_.job.mtu, now);
-  if (bytes > known.mtu) return;
+  if (bytes > mtus_.limit(train.node, now).mtu) return;
   const std::optional<int> mtu = route_mtu(
       config_.addresses[config_.node].ip, train.address.sin_addr.s_addr, config_.cards[train.node]);
-  if (!mtu) return;
-  if (*mtu < bytes) {
-    paths_.learn(train.node, std::max(*mtu, kLeastRouteMtu), now);
-  } else if (!train.is_single && known.takes_trains) {
-    paths_.guess(train.node, {known.mtu, false}, now);
-  }
+  if (mtu) mtus_.on_refusal(train.node, bytes, !train.is_single, *mtu, now);
 }
 
 std::span<const UdpSocket::Received> UdpSocket::receive() {
@@ -346,7 +235,7 @@ std::span<const UdpSocket::Received> UdpSocket::receive() {
   do {
     count = recvmmsg(fd(), arrivals_.data(), kInlets, MSG_DONTWAIT, nullptr);
   } while (count < 0 && errno != EAGAIN && read_icmp_errors());
-  may_have_more_ = count == (int)kInlets;
+  may_have_more_ = count == kInlets;
   counts_.reads.add();
   if (!may_have_more_) counts_.drains.add();
   received_.clear();

@@ -49,20 +49,11 @@ class UdpSocket {
     iovec part;
   };
 
+  void forget_trains();
   void add_train(std::span<const Outgoing> datagrams);
-  /// False if the socket has no room, so that the rest is better dropped.
+  /// False if the socket stays full, so that the rest is better dropped.
   bool send_trains();
   bool send_messages();
-  void lend(std::span<const Outgoing> datagrams);
-  int pipe_[2] = {-1, -1};
-  std::vector<Header> lent_;
-  size_t lent_at_ = 0;
-  const Outgoing* pf_ = nullptr;
-  const Outgoing* pf_end_ = nullptr;
-  size_t pf_at_ = 0;
-  void prefetch(long bytes);
-  std::vector<std::byte> stage_;
-  void seal_it(Header& h, const Outgoing& d);
   /// Empties the queue of errors, and says whether it held any from ICMP. This must follow every
   /// call that fails, since poll() does not sleep while one is queued.
   bool read_icmp_errors();
@@ -72,12 +63,12 @@ class UdpSocket {
   Fd socket_;
   const EngineConfig& config_;
   int thread_;
-  PathLimits& paths_;
+  MtuSearch mtus_;
   Counts& counts_;
   bool may_have_more_ = false;
 
   std::vector<Train> trains_;
-  std::vector<Header> headers_;
+  std::vector<Header> headers_;  ///< Sealed.
   std::vector<iovec> parts_;
   std::vector<mmsghdr> messages_;
 

@@ -118,7 +118,6 @@ struct Outgoing {
   Bytes payload;
   int peer = 0;
   bool may_join_train = true;
-  bool stays = false;
   bool is_sealed = false;  ///< An emulated link seals what it delays or damages.
 
   std::size_t size() const { return sizeof header + payload.size(); }
