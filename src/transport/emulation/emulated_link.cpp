@@ -29,7 +29,6 @@ void EmulatedLink::send(const Outgoing& datagram) {
   // The original may commit its step, and so give the block back, before this one leaves.
   Outgoing copy = datagram;
   copy.payload = keep(datagram.payload);
-  copy.is_in_place = false;
   impair(copy);
 }
 
@@ -50,7 +49,6 @@ void EmulatedLink::impair(const Outgoing& datagram) {
   Delayed copy{datagram, {datagram.payload.begin(), datagram.payload.end()}};
   copy.datagram.header = datagram.sealed_header();
   copy.datagram.is_sealed = true;
-  copy.datagram.is_in_place = false;
   if (corrupt) flip_bit(copy.datagram.header, copy.payload, random_.next());
   delayed_.emplace(due, std::move(copy));
 }

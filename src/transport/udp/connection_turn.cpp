@@ -366,7 +366,7 @@ void Connection::launch(std::span<Piece> pieces, const Feedback& feedback) {
     outbox_.add(std::move(piece), socket_.now, [&](std::uint64_t number, const Piece& added) {
       if (!payloads) return;
       socket_.egress.send_run(peer(), header_of(number, added, feedback), payloads->first(size),
-                              added.largest(), added.queue != nullptr && added.reader == nullptr);
+                              added.largest());
       payloads = payloads->subspan(size);
     });
   }

@@ -44,11 +44,9 @@ void Egress::send(int peer, const Header& header, Bytes payload, int most_mtu) {
   send_within(datagram, path.mtu);
 }
 
-void Egress::send_run(int peer, const Header& header, Bytes payload, std::size_t cut,
-                      bool is_in_place) {
+void Egress::send_run(int peer, const Header& header, Bytes payload, std::size_t cut) {
   const PathLimits::Limit path = limit(peer);
   Outgoing datagram = stamp(peer, header, payload, path.takes_trains);
-  datagram.is_in_place = is_in_place;
   datagram.header.flags &= ~kFlagsOfLast;
   for (; payload.size() > cut; payload = payload.subspan(cut)) {
     datagram.payload = payload.first(cut);
@@ -102,7 +100,6 @@ void Egress::send_fragment(Outgoing whole, std::uint32_t crc, std::size_t offset
   append(part, whole.payload.subspan(offset, size));
   whole.header.flags |= kFragment;
   whole.payload = keep(part);
-  whole.is_in_place = false;
   send_whole(whole);
 }
 

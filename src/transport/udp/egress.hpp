@@ -22,7 +22,7 @@ class Egress {
   /// `payload` must last until clear(). No packet exceeds `most_mtu`, whatever the path may take.
   void send(int peer, const Header& header, Bytes payload = {}, int most_mtu = INT_MAX);
   /// Sends `payload` in datagrams of `cut` bytes, whose numbers and offsets go on from `header`.
-  void send_run(int peer, const Header& header, Bytes payload, std::size_t cut, bool is_in_place);
+  void send_run(int peer, const Header& header, Bytes payload, std::size_t cut);
   /// Sends a lost piece, or what is left of it `from` that byte on, and returns up to which byte.
   /// The pacer gets fragments one by one, since a short queue drops most of a burst at any rate.
   std::size_t resend(int peer, const Header& header, Bytes payload, std::size_t from);

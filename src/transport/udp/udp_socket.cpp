@@ -7,7 +7,6 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
-#include "base/knob.hpp"
 
 namespace landfall {
 namespace {
@@ -118,17 +117,6 @@ void UdpSocket::send(std::span<const Outgoing> datagrams) {
     const std::size_t length =
         config_.offload && datagrams[0].may_join_train ? train_length(datagrams) : 1;
     add_train(datagrams.first(length));
-    if (trains_.size() == 1 && may_refer_to(datagrams.first(length))) {
-      datagrams = datagrams.subspan(length);
-      const bool ref = (long)(rnd_.next() % 100) < KNOB(X_REF, 0);
-      const Time t = clock_now();
-      if (!ref || !send_by_reference()) {
-        if (ref) perror("ref");
-        send_trains();
-      }
-      cost_[ref].push_back((clock_now() - t).count() * 1. / (length * trains_.back().segment));
-      continue;
-    }
     datagrams = datagrams.subspan(length);
     bytes += length * trains_.back().segment;
     if (bytes < kBytesPerSend && !datagrams.empty()) continue;
@@ -144,32 +132,7 @@ void UdpSocket::forget_trains() {
   messages_.clear();
 }
 
-bool UdpSocket::may_refer_to(std::span<const Outgoing> train) const {
-  return thread_ < kControl && train.size() >= 4 && train[0].payload.size() >= 4096 &&
-         std::ranges::all_of(
-             train, [](const Outgoing& each) { return each.is_in_place || each.payload.empty(); });
-}
-
-bool UdpSocket::send_by_reference() {
-  address_messages();
-  const std::span rest =
-      std::span(parts_).last(PagePipe::fitting_parts(std::span(parts_).subspan(1)));
-  for (iovec& part : rest) {
-    const auto* header = static_cast<const Header*>(part.iov_base);
-    if (header >= headers_.data() && header <= &headers_.back())
-      part = part_of(bytes_of(pipe_.keep(*header)));
-  }
-  msghdr copied = messages_[0].msg_hdr;
-  copied.msg_iovlen -= rest.size();
-  return pipe_.send(fd(), copied, rest);
-}
-
 bool UdpSocket::send_trains() {
-  address_messages();
-  return send_messages();
-}
-
-void UdpSocket::address_messages() {
   // Only now have the vectors stopped moving.
   for (std::size_t i = 0; i < trains_.size(); ++i) {
     msghdr& message = messages_[i].msg_hdr;
@@ -178,6 +141,7 @@ void UdpSocket::address_messages() {
     message.msg_iov = &parts_[trains_[i].first_part];
     message.msg_control = trains_[i].control.data();
   }
+  return send_messages();
 }
 
 void UdpSocket::add_train(std::span<const Outgoing> datagrams) {

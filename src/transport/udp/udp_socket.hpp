@@ -6,10 +6,8 @@
 #include <memory>
 #include <vector>
 
-#include "base/knob.hpp"
 #include "shm/segment.hpp"
 #include "transport/udp/egress.hpp"
-#include "transport/udp/page_pipe.hpp"
 
 namespace landfall {
 
@@ -24,16 +22,6 @@ class UdpSocket {
 
   UdpSocket(Fd socket, const EngineConfig& config, int thread, PathLimits& paths, Counts& counts);
 
-  ~UdpSocket() {
-    if (KNOB(X_SAY, 0) && thread_ == 0 && config_.node < 4) {
-      for (auto& c : cost_) {
-        c.erase(c.begin(), c.begin() + c.size() / 4);
-        std::ranges::sort(c);
-      }
-      auto m = [&](int i) { return cost_[i].empty() ? 0 : cost_[i][cost_[i].size() / 2]; };
-      fprintf(stderr, "COST %.3f/%.3f\n", m(0), m(1));
-    }
-  }
   int fd() const { return socket_.get(); }
 
   /// What the kernel refuses is lost, as on any network, and the protocol sends it again.
@@ -61,9 +49,6 @@ class UdpSocket {
     iovec part;
   };
 
-  bool may_refer_to(std::span<const Outgoing> train) const;
-  bool send_by_reference();
-  void address_messages();
   void forget_trains();
   void add_train(std::span<const Outgoing> datagrams);
   /// False if the socket stays full, so that the rest is better dropped.
@@ -82,9 +67,6 @@ class UdpSocket {
   Counts& counts_;
   bool may_have_more_ = false;
 
-  PagePipe pipe_;
-  Random rnd_{1};
-  std::vector<double> cost_[2];
   std::vector<Train> trains_;
   std::vector<Header> headers_;  ///< Sealed.
   std::vector<iovec> parts_;

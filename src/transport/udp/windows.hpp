@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/knob.hpp"
 #include "transport/udp/congestion.hpp"
 #include "transport/udp/pacer.hpp"
 #include "transport/udp/stall.hpp"
@@ -42,8 +41,7 @@ class Windows {
   bool is_lossy() const { return peer_.is_lossy() || link_.window.is_lossy(); }
   bool have_room() { return link_.window.admits(peer_.in_flight()) && peer_.admits(0); }
   std::uint64_t largest_train() const {
-    return std::min<std::uint64_t>(
-        {(size_t)KNOB(X_TRAIN, kTrainBytes), peer_.size(), link_.window.size()});
+    return std::min<std::uint64_t>({kTrainBytes, peer_.size(), link_.window.size()});
   }
 
   /// Trickles, clocked blocks and what is out to paused peers can fill the windows for good. So a

@@ -118,8 +118,7 @@ struct Outgoing {
   Bytes payload;
   int peer = 0;
   bool may_join_train = true;
-  bool is_in_place = false;  ///< The payload is a block, which stays as it is until it has landed.
-  bool is_sealed = false;    ///< An emulated link seals what it delays or damages.
+  bool is_sealed = false;  ///< An emulated link seals what it delays or damages.
 
   std::size_t size() const { return sizeof header + payload.size(); }
   Header sealed_header() const;
