@@ -47,9 +47,12 @@ Real jobs ran as in `network.ChokedPorts`, on a busy machine: 8 nodes, 60 teams,
 
 | Ports | Before: splits, and errors after | Now |
 |---|---|---|
-| 1 Mbit/s | 0 of 6, 8.8 to 9.7 s | 0 of 6, 4.8 to 5.2 s |
+| 1 Mbit/s | 0 of 6, 8.8 to 9.7 s | 0 of 6, 5.0 to 5.3 s |
 | 200 kbit/s | 6 of 6, 13 to 23 s | 0 of 12, 6.1 to 12 s |
-| 64 kbit/s | 6 of 6, 14 to 51 s | 0 of 6, 11 to 25 s |
+| 64 kbit/s | 6 of 6, 14 to 51 s | 0 of 6, 11 to 34 s |
+| No limit, 100 ms, 40% loss | 0 of 6, 5.1 to 6.3 s | 0 of 6, 4.5 to 4.7 s |
+
+Of 2,000 errors in `lossy_verdict`, 8 were late and now 1 is. In 23 other suites with faults, on the same seeds, the splits are as many as before, and the late errors differ by at most two.
 
 ## What each part gains
 

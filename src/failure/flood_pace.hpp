@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 
 #include "base/time.hpp"
@@ -20,7 +19,10 @@ class FloodPace {
   /// Some engine has seen a port overflow, and has flooded as seldom as `slowest`.
   void choke(Duration slowest) { slowest_ = std::clamp(slowest, slowest_, longest_); }
   /// A datagram from or to this engine has stood in queues for so long.
-  void on_queueing(Duration time) { queueing_ = std::max(queueing_.value_or(time), time); }
+  void on_queueing(Duration time) {
+    queueing_ = std::max(queueing_, time);
+    has_arrival_ = true;
+  }
   /// A port without a queue delays nothing, so the floods also back off while they bring
   /// no news.
   void on_stall(Duration time) {
@@ -31,8 +33,9 @@ class FloodPace {
   }
   /// Only an arrival shortens the period, since silence may mean that the port is still full.
   void on_flood() {
-    if (const std::optional<Duration> queueing = std::exchange(queueing_, std::nullopt))
-      drain_ = std::clamp(std::max(*queueing * 9 / 8, drain_ * 3 / 4), shortest_, longest_);
+    if (std::exchange(has_arrival_, false))
+      drain_ = std::clamp(std::max(queueing_ * 9 / 8, drain_ * 3 / 4), shortest_, longest_);
+    queueing_ = {};
     if (is_choked()) choke(drain_);
     shortest_ = std::max(shortest_ * 31 / 32, kUsualPeriod);
   }
@@ -51,7 +54,8 @@ class FloodPace {
   Duration shortest_ = kUsualPeriod;
   Duration drain_ = kUsualPeriod;
   Duration slowest_{};
-  std::optional<Duration> queueing_;  ///< The longest since the last flood.
+  bool has_arrival_ = false;
+  Duration queueing_{};  ///< The longest since the last flood.
 };
 
 }  // namespace landfall
