@@ -30,7 +30,7 @@ plant(vote_before_the_last_block CAUGHT_AS "P[15]" SUITES weather EDITS
       collective/step.cpp "transfer_->is_complete() &&" "")
 
 plant(vote_before_the_last_entry CAUGHT_AS P5 SUITES weather EDITS
-      collective/step.cpp "(all_entered_ || schedule_->hears_from_all())" "true")
+      collective/step.cpp "(all_entered_ || may_vote_early())" "true")
 
 plant(enters_before_its_flush CAUGHT_AS "P[135]" SUITES weather EDITS
       collective/step.cpp "started && parts_.is_flushed(mark_)" "started")
