@@ -90,41 +90,31 @@ void copy_bytes(std::byte* destination, Bytes source, bool is_bulk) {
 
 namespace {
 
-void stream_quarter_lines(std::byte* to, Bytes from) {
+void stream_quarter_lines(std::byte* to, const std::byte* from, std::size_t bytes) {
 #pragma GCC unroll 4
-  for (std::size_t at = 0; at < from.size(); at += sizeof(__m128i)) {
+  for (std::size_t at = 0; at < bytes; at += sizeof(__m128i)) {
     _mm_stream_si128(reinterpret_cast<__m128i*>(to + at),
-                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(&from[at])));
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(from + at)));
   }
 }
 
-[[gnu::target("avx512f")]] void stream_lines(std::byte* to, Bytes from) {
-  for (std::size_t at = 0; at < from.size(); at += sizeof(__m512i))
-    _mm512_stream_si512(reinterpret_cast<__m512i*>(to + at), _mm512_loadu_si512(&from[at]));
+[[gnu::target("avx512f")]] void stream_lines(std::byte* to, const std::byte* from,
+                                             std::size_t bytes) {
+  for (std::size_t at = 0; at < bytes; at += sizeof(__m512i))
+    _mm512_stream_si512(reinterpret_cast<__m512i*>(to + at), _mm512_loadu_si512(from + at));
 }
 
 }  // namespace
 
 void stream_copy(std::byte* destination, Bytes source) {
-  // Copies up to `most` bytes, in whole units.
-  const auto advance = [&](auto copy, std::size_t unit, std::size_t most) {
-    const std::size_t bytes = std::min(most, source.size()) / unit * unit;
-    if (bytes == 0) return;
-    copy(destination, source.first(bytes));
-    destination += bytes;
-    source = source.subspan(bytes);
-  };
-  const auto gap_to = [&](std::size_t unit) {
-    return -reinterpret_cast<std::uintptr_t>(destination) % unit;
-  };
-  // Pieces of a block meet inside lines. Streamed parts of a line join in the core, where an
-  // ordinary store would first have to read the line from memory.
-  advance(copy_once, 1, gap_to(sizeof(__m128i)));
-  advance(stream_quarter_lines, sizeof(__m128i), gap_to(kCacheLine));
+  const std::size_t to_line = -reinterpret_cast<std::uintptr_t>(destination) % kCacheLine;
+  const std::size_t head = std::min(to_line, source.size());
+  const std::size_t tail = head + (source.size() - head) / kCacheLine * kCacheLine;
+  copy_once(destination, source.first(head));
   // The loader's own choice among versions would run before ThreadSanitizer starts, and crash.
-  if (__builtin_cpu_supports("avx512f")) advance(stream_lines, kCacheLine, SIZE_MAX);
-  advance(stream_quarter_lines, sizeof(__m128i), SIZE_MAX);
-  advance(copy_once, 1, SIZE_MAX);
+  const auto stream = __builtin_cpu_supports("avx512f") ? stream_lines : stream_quarter_lines;
+  stream(destination + head, source.data() + head, tail - head);
+  copy_once(destination + tail, source.subspan(tail));
 }
 
 void finish_streaming() { _mm_sfence(); }
