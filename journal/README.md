@@ -54,6 +54,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [slow-nodes](slow-nodes.md) | Each rank's windows, where some nodes are slow. | By blocks-are-puts |
 | [shared-links](shared-links.md) | Nodes follow each path's MTU, and do not drown their own heartbeats. | |
 | [data-path](data-path.md) | Plain system calls and one copy, against io_uring and zero-copy. | |
+| [trains](trains.md) | What a byte costs a lane: accounting by trains, against splicing, huge pages and a fused checksum. | |
 | [streaming-stores](streaming-stores.md) | When copies write past the cache. | |
 | [waiting-and-cores](waiting-and-cores.md) | How threads wait, and where they run. | |
 | [memory-follows-use](memory-follows-use.md) | Private memory is mapped only as it is used. | |
