@@ -7,6 +7,7 @@ namespace {
 /// beat of its progress thread, and at most this often when it calls.
 constexpr Duration kTendingPeriod = std::chrono::milliseconds(5);
 
+const int xp = getenv("XP") ? atoi(getenv("XP")) : 1;
 }  // namespace
 
 Progress::Progress(const Node& node, int local, NodeMemory& memory, Config config)
@@ -53,7 +54,7 @@ bool Progress::advance() {
 }
 
 void Progress::tend() {
-  next_tending_ = now_ + kTendingPeriod;
+  next_tending_ = now_ + kTendingPeriod * xp;
   steps_.tend(now_);
   PathSilence silence;
   if (const Unanswered wait = endpoint_.longest_wait(); wait.since != Time{})

@@ -1,6 +1,7 @@
 #include "runtime/rank_driver.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/timerfd.h>
 
 #include "base/log.hpp"
@@ -91,10 +92,22 @@ void RankDriver::poll() {
 }
 
 void RankDriver::sleep(Lock& lock, Poller who, std::uint32_t rings, Time until) {
-  const Duration timeout = std::min(until, progress_.deadline()) - clock_now();
+  until = std::min(until, progress_.deadline());
+#define timeout (until - clock_now())
   const bool polls = progress_.needs_socket() && poller_.load() == Poller::nobody;
   if (polls) poller_.store(who);
   lock.unlock();
+  static const int xs = getenv("XS") ? atoi(getenv("XS")) : 0;
+  static const int xk = getenv("XK") ? atoi(getenv("XK")) : 1;
+  if (xs != 0 && who == Poller::caller && !config_.ranks_spin && (xk || !polls)) {
+    const Time end = clock_now() + std::min<Duration>(timeout, std::chrono::microseconds(xs));
+    do {
+      sched_yield();
+      if (bell_.rings() != rings) { if (polls) poller_.store(Poller::nobody); return; }
+      pollfd p{socket_.fd(), POLLIN, 0};
+      if (polls && ::poll(&p, 1, 0) > 0) { poller_.store(Poller::nobody); return; }
+    } while (clock_now() < end);
+  }
   if (!polls) return bell_.wait(rings, timeout);
   attachment_.doorbells->poll(bell_, rings, socket_.fd(), timeout);
   poller_.store(Poller::nobody);
@@ -106,10 +119,13 @@ RankDriver::Waiter::Waiter(RankDriver& driver, Lock& lock)
     : driver_(driver), lock_(lock), rings_(driver.bell_.rings()) {
   ++driver.waiters_;
   driver.set_timer(kNever);
+  static const bool xh = getenv("XH");
+  if (xh) driver.attachment_.home.go();
   if (!driver.config_.ranks_spin) return;
   const Time now = clock_now();
   spinner.expect_work(now);
-  if (!spinner.is_resting(now)) driver.attachment_.home.go();
+  static const bool homeless = getenv("XR") && *getenv("XR") == '1';
+  if (!homeless && !spinner.is_resting(now)) driver.attachment_.home.go();
 }
 
 RankDriver::Waiter::~Waiter() {
@@ -150,7 +166,8 @@ void RankDriver::Waiter::rest(Time now, Time until) {
     if (spins) set_dozing(false);
     lock_.unlock();
     // Or the lane would take this rank's copies for another program, and leave its core.
-    if (spins && shares_core_) sched_yield();
+    static const bool xy = getenv("XY");
+    if (spins && shares_core_ && !xy) sched_yield();
   } else if (dozing_) {
     driver_.sleep(lock_, Poller::caller, rings_, until);
   } else {

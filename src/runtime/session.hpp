@@ -114,7 +114,7 @@ class Session {
     [[noreturn]] void fail() const;
 
    private:
-    static constexpr Duration kHookPeriod = std::chrono::milliseconds(4);
+    static inline const Duration kHookPeriod = std::chrono::milliseconds(getenv("XK") ? atoi(getenv("XK")) : 4);
     /// Short of kLongestGap. Where ranks share cores, each wake-up takes time from a lane.
     static constexpr Duration kLongestSleep = 3 * kBeatPeriod;
     static constexpr Duration kLookPeriod = kBeatPeriod / 2;
