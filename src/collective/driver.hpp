@@ -11,6 +11,10 @@ inline constexpr std::size_t kMostRankFlows = 256;
 /// `may_overlap`, on which the members of a plan agree when they make it.
 Driver choose_driver(const Membership& team, bool may_overlap);
 
+/// In a call that lanes drive, blocks of this size or more go from rank to rank all the same. Both
+/// ends of a block know its size, so uneven blocks need no agreement either.
+std::uint64_t least_block_for_ranks(const Membership& team);
+
 /// Whether the Teller runs the team's ballots. It depends on the team alone, so that members who
 /// pass other arguments still meet, and find their mismatch.
 bool has_teller(const Membership& team);

@@ -20,8 +20,9 @@ RankMover::RankMover(const StepParts& parts, Neighbourhood& neighbours, const Sc
 bool RankMover::write(std::uint32_t source, std::uint64_t offset, Bytes bytes) {
   const BlockBuffer& receive = schedule_.receive();
   const Extent block = receive.block(source);
-  if (!fits(offset, bytes.size(), block.bytes) || !schedule_.arrives_here(source)) return false;
-  if (!fits(landed_, bytes.size(), schedule_.remote_bytes())) return false;
+  if (!fits(offset, bytes.size(), block.bytes) || !schedule_.arrives_by(Driver::ranks, source))
+    return false;
+  if (!fits(landed_, bytes.size(), schedule_.socket_bytes())) return false;
   const bool is_bulk = parts_.is_bulk(schedule_.receive_bytes());
   receive.write(block.offset + offset, bytes, is_bulk);
   if (schedule_.is_shared() && receive.copy_bytes() != 0)
@@ -54,6 +55,7 @@ void RankMover::send(int index, Membership::Members targets) {
   for (const int target : targets) {
     const auto [block, reader] = sources_.block_of(index, target);
     if (!schedule_.crosses(source, target, block.size())) continue;
+    if (schedule_.driver_of(block.size()) != Driver::ranks) continue;
     parts_.transport.write(
         region_, {team_.members()[target], 0, static_cast<std::uint32_t>(source), block, reader});
   }

@@ -15,7 +15,7 @@ class RankMover final : public Mover, private Region {
   void on_ready(int index) override;
   void advance(bool all_are_ready, Time now) override;
   Time deadline() const override { return carry_at_; }
-  bool has_landed() const override { return landed_ == schedule_.remote_bytes(); }
+  bool has_landed() const override { return landed_ == schedule_.socket_bytes(); }
   void close(Closing closing) override { parts_.transport.close(region_, 0, closing); }
 
  private:

@@ -35,11 +35,15 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
       sends_symmetric_(send_.may_be_symmetric(heap_bytes)),
       receives_symmetric_(receive_.may_be_symmetric(heap_bytes)),
       packs_(may_overwrite_send()),
+      least_for_ranks_(is_plan || is_shared_ ? UINT64_MAX : least_block_for_ranks(team)),
       totals_(count_blocks()),
       driver_(choose_driver(team, is_plan && !send_.is_ordinary() && !receive_.is_ordinary())),
       room_(memory.room_for_copies()) {
+  const bool may_leave_to_ranks = driver_ != choose_driver(team, false);
+  if (has_both_drivers() && (totals_.small_incoming + totals_.small_outgoing).blocks == 0)
+    leave_to_ranks();
   place_receive();
-  place_send(driver_ != choose_driver(team, false));
+  place_send(may_leave_to_ranks);
   if (driver_ == Driver::lanes) list_blocks();
 }
 
@@ -62,11 +66,15 @@ Schedule::Totals Schedule::count_blocks() const {
     const std::uint64_t bytes = receive_.block(member).bytes;
     totals.receive_bytes += bytes;
     if (member == team_.member()) continue;
+    const std::uint64_t sent = send_.block(member).bytes;
     totals.hears_from_all &= bytes != 0;
     if (arrives_here(member)) totals.incoming.add(bytes);
-    (team_.is_remote(member) ? totals.outgoing : totals.to_neighbours)
-        .add(send_.block(member).bytes);
+    (team_.is_remote(member) ? totals.outgoing : totals.to_neighbours).add(sent);
+    if (arrives_here(member) && bytes < least_for_ranks_) totals.small_incoming.add(bytes);
+    if (team_.is_remote(member) && sent < least_for_ranks_) totals.small_outgoing.add(sent);
   }
+  totals.large_blocks = (totals.incoming + totals.outgoing).blocks -
+                        (totals.small_incoming + totals.small_outgoing).blocks;
   return totals;
 }
 
@@ -109,16 +117,16 @@ bool Schedule::takes_copy(const BlockBuffer& buffer, Borrower borrower, const Tr
 
 /// Only the blocks from other nodes concern anybody else.
 void Schedule::place_receive() {
-  if (totals_.incoming.bytes == 0 || (driver_ != Driver::lanes && !relays())) return;
+  if (totals_.small_incoming.bytes == 0 || (driver_ != Driver::lanes && !relays())) return;
   const Borrower borrower = relays() ? Borrower::many : Borrower::lanes;
-  const bool is_copied = takes_copy(receive_, borrower, totals_.incoming);
-  if (is_copied) receive_.reserve_copy([&](int source) { return arrives_here(source); });
+  const bool is_copied = takes_copy(receive_, borrower, totals_.small_incoming);
+  if (is_copied) receive_.reserve_copy([&](int source) { return arrives_by(driver_, source); });
   landing_ = is_copied ? &receive_.show_copy() : &receive_.show_in_place();
 }
 
 void Schedule::place_send(bool may_leave_to_ranks) {
   const bool is_carried = (driver_ == Driver::ranks || may_leave_to_ranks) && !needs_no_carrier();
-  const Traffic by_lanes = driver_ == Driver::lanes ? totals_.outgoing : Traffic{};
+  const Traffic by_lanes = driver_ == Driver::lanes ? totals_.small_outgoing : Traffic{};
   const Traffic by_neighbours = totals_.to_neighbours + (is_carried ? totals_.outgoing : Traffic{});
 
   bool lanes_get_copy = packs_;
@@ -135,6 +143,7 @@ void Schedule::place_send(bool may_leave_to_ranks) {
     send_.reserve_copy([&](int target) {
       if (target == team_.member()) return packs_;
       if (!team_.is_remote(target)) return neighbours_get_copy;
+      if (send_.block(target).bytes >= least_for_ranks_) return packs_;
       return lanes_get_copy || (is_carried && neighbours_get_copy);
     });
   }
@@ -151,11 +160,12 @@ void Schedule::list_blocks() {
   for (const int position : team_.partners()) {
     for (const int target : team_.members_at(position)) {
       const Extent block = for_lanes_->of(target);
-      if (crosses(team_.member(), target, block.bytes)) blocks.emplace_back(target, block);
+      if (block.bytes < least_for_ranks_ && crosses(team_.member(), target, block.bytes))
+        blocks.emplace_back(target, block);
     }
   }
   block_list_.emplace(team_, memory_, blocks, is_from_root_, landing_->blocks, landing_->hull(),
-                      totals_.incoming.bytes);
+                      totals_.small_incoming.bytes);
   block_list_->set_ordinary(for_lanes_->is_lent, landing_->is_lent);
 }
 

@@ -40,6 +40,12 @@ class Schedule {
   const Footprint& writes() const { return receive_.footprint(); }
 
   Driver driver() const { return driver_; }
+  /// Who moves a block of that size between nodes.
+  Driver driver_of(std::uint64_t bytes) const {
+    return bytes >= least_for_ranks_ ? Driver::ranks : driver_;
+  }
+  /// Whether lanes drive, but leave some of this rank's blocks to the rank.
+  bool has_both_drivers() const { return driver_ == Driver::lanes && totals_.large_blocks != 0; }
   /// For a plan, once another member has turned out to need that.
   void leave_to_ranks() { driver_ = Driver::ranks; }
   /// If lanes drive.
@@ -51,6 +57,9 @@ class Schedule {
   int proxy_of(int source) const;
   /// Whether the block of `source` comes to this rank from another node.
   bool arrives_here(int source) const;
+  bool arrives_by(Driver driver, int source) const {
+    return arrives_here(source) && driver_of(receive_.block(source).bytes) == driver;
+  }
   /// Whether a block of so many `bytes` for a `target` on another node crosses the network.
   bool crosses(int source, int target, std::uint64_t bytes) const;
   /// One-sided calls can reach a buffer. A member that has yet to enter may still get or put there,
@@ -63,8 +72,10 @@ class Schedule {
   bool copies_last() const { return driver_ == Driver::lanes && team_.job().crowding > 1; }
   bool sends_own() const { return driver_ == Driver::lanes || needs_no_carrier(); }
   std::uint64_t receive_bytes() const { return totals_.receive_bytes; }
-  /// Of those, the bytes that come to this rank from other nodes.
-  std::uint64_t remote_bytes() const { return totals_.incoming.bytes; }
+  /// Of those, the bytes that come to the rank's own socket.
+  std::uint64_t socket_bytes() const {
+    return totals_.incoming.bytes - (driver_ == Driver::lanes ? totals_.small_incoming.bytes : 0);
+  }
   /// The bytes of its blocks for other nodes.
   std::uint64_t sent_bytes() const { return totals_.outgoing.bytes; }
 
@@ -77,6 +88,10 @@ class Schedule {
     Traffic incoming;       ///< From other nodes.
     Traffic outgoing;       ///< To other nodes.
     Traffic to_neighbours;  ///< Without the rank's block for itself.
+    // Of the first two, the blocks under least_block_for_ranks(), and how many others there are.
+    Traffic small_incoming;
+    Traffic small_outgoing;
+    std::uint64_t large_blocks = 0;
     std::uint64_t receive_bytes = 0;
     bool hears_from_all = true;
   };
@@ -102,6 +117,7 @@ class Schedule {
   bool sends_symmetric_;
   bool receives_symmetric_;
   bool packs_;
+  std::uint64_t least_for_ranks_;
   Totals totals_;
   Driver driver_;
   std::uint64_t room_;  ///< What is left for copies.

@@ -55,7 +55,8 @@ class Step {
   /// Whether nobody waits for it, so that a look now and then will do.
   bool is_background() const;
   bool is_driven_by(Driver driver) const {
-    return schedule_ != nullptr && neighbours_.team().nodes() > 1 && schedule_->driver() == driver;
+    return schedule_ != nullptr && neighbours_.team().nodes() > 1 &&
+           (schedule_->driver() == driver || schedule_->has_both_drivers());
   }
   bool needs_socket() const {
     return (leader_ && leader_->needs_socket()) || is_driven_by(Driver::ranks);

@@ -2,6 +2,7 @@
 
 #include "collective/lane_mover.hpp"
 #include "collective/rank_mover.hpp"
+#include "collective/two_movers.hpp"
 
 namespace landfall {
 
@@ -28,9 +29,11 @@ Transfer::Transfer(const StepParts& parts, Neighbourhood& neighbours, const Sche
   }
   if (schedule.driver() == Driver::lanes) {
     mover_ = std::make_unique<LaneMover>(parts, team_, schedule, region);
-  } else if (team_.nodes() > 1) {
-    mover_ = std::make_unique<RankMover>(parts, neighbours, schedule, sources_, id, region);
   }
+  if (team_.nodes() == 1 || (mover_ && !schedule.has_both_drivers())) return;
+  std::unique_ptr<Mover> own =
+      std::make_unique<RankMover>(parts, neighbours, schedule, sources_, id, region);
+  mover_ = mover_ ? std::make_unique<TwoMovers>(std::move(mover_), std::move(own)) : std::move(own);
 }
 
 void Transfer::close(Closing closing) {
@@ -55,7 +58,8 @@ void Transfer::show_landing() {
   schedule_.lent_receive().mark_written();
   if (schedule_.driver() == Driver::lanes && schedule_.receive().copy_bytes() != 0) {
     for (int source = 0; source < team_.size(); ++source) {
-      if (schedule_.arrives_here(source)) note_copy(source, {schedule_.receive().copy_of(source)});
+      if (schedule_.arrives_by(Driver::lanes, source))
+        note_copy(source, {schedule_.receive().copy_of(source)});
     }
   }
   const BlockBuffer::Shown& relay = schedule_.shown_relay();

@@ -87,7 +87,9 @@ class Engine {
     const bool has_room = cpus > 2 || config.ranks_are_bound;
     lanes_share_cores_ = has_room && lanes > cpus;
     config.engine_spins = has_room && !lanes_share_cores_;
-    config.ranks_spin = config.engine_spins && (config.machine_ranks <= cpus || getenv("XR"));
+    config.ranks_spin = config.engine_spins && config.machine_ranks <= cpus;
+    // Under a quota, more ranks could spin at once than it pays for.
+    config.ranks_yield = config.engine_spins && !config.ranks_spin && cpus == config.cpus.count();
   }
 
   void add_thread(int thread, int socket) {

@@ -35,8 +35,7 @@ class EngineLoop {
         bool spins = spins_;
         if constexpr (requires { logic.is_link_bound(); }) spins &= !logic.is_link_bound();
         if (spins) spinner_.on_work(now, status_.rung_at.load(std::memory_order_relaxed));
-        static const bool xh = getenv("XH");
-        if (xh || (spins && !spinner_.is_resting(now))) home.go();
+        if (spins && !spinner_.is_resting(now)) home.go();
         if constexpr (requires { logic.ranks_are_entering(); }) {
           if (spins && logic.ranks_are_entering()) sched_yield();
         }

@@ -7,7 +7,6 @@ namespace {
 /// beat of its progress thread, and at most this often when it calls.
 constexpr Duration kTendingPeriod = std::chrono::milliseconds(5);
 
-const int xp = getenv("XP") ? atoi(getenv("XP")) : 1;
 }  // namespace
 
 Progress::Progress(const Node& node, int local, NodeMemory& memory, Config config)
@@ -54,7 +53,7 @@ bool Progress::advance() {
 }
 
 void Progress::tend() {
-  next_tending_ = now_ + kTendingPeriod * xp;
+  next_tending_ = now_ + kTendingPeriod;
   steps_.tend(now_);
   PathSilence silence;
   if (const Unanswered wait = endpoint_.longest_wait(); wait.since != Time{})

@@ -91,25 +91,30 @@ void RankDriver::poll() {
   if (now >= break_ends_) poll(now, 0);
 }
 
+/// For ranks that share cores, where a wake-up costs several times a yield. A look makes no pass,
+/// since that would take the core and its cache from those who have work.
+bool RankDriver::yield_until_news(std::uint32_t rings, bool polls, Time until) {
+  for (Time now = clock_now(); now < until && spinner.spin(now);) {
+    now = clock_now();
+    pollfd socket{socket_.fd(), POLLIN, 0};
+    if (bell_.rings() == rings && (!polls || ::poll(&socket, 1, 0) <= 0)) continue;
+    spinner.on_work(now, bell_.rung_at());
+    return true;
+  }
+  return false;
+}
+
 void RankDriver::sleep(Lock& lock, Poller who, std::uint32_t rings, Time until) {
   until = std::min(until, progress_.deadline());
-#define timeout (until - clock_now())
   const bool polls = progress_.needs_socket() && poller_.load() == Poller::nobody;
   if (polls) poller_.store(who);
   lock.unlock();
-  static const int xs = getenv("XS") ? atoi(getenv("XS")) : 0;
-  static const int xk = getenv("XK") ? atoi(getenv("XK")) : 1;
-  if (xs != 0 && who == Poller::caller && !config_.ranks_spin && (xk || !polls)) {
-    const Time end = clock_now() + std::min<Duration>(timeout, std::chrono::microseconds(xs));
-    do {
-      sched_yield();
-      if (bell_.rings() != rings) { if (polls) poller_.store(Poller::nobody); return; }
-      pollfd p{socket_.fd(), POLLIN, 0};
-      if (polls && ::poll(&p, 1, 0) > 0) { poller_.store(Poller::nobody); return; }
-    } while (clock_now() < end);
+  if (who != Poller::caller || !config_.ranks_yield || !yield_until_news(rings, polls, until)) {
+    const Duration timeout = until - clock_now();
+    polls ? attachment_.doorbells->poll(bell_, rings, socket_.fd(), timeout)
+          : bell_.wait(rings, timeout);
   }
-  if (!polls) return bell_.wait(rings, timeout);
-  attachment_.doorbells->poll(bell_, rings, socket_.fd(), timeout);
+  if (!polls) return;
   poller_.store(Poller::nobody);
   // It leaves the socket to a caller that has begun to wait meanwhile.
   if (who == Poller::progress_thread && waiters_.load() != 0) node_.waker.wake_rank(bell_);
@@ -119,13 +124,10 @@ RankDriver::Waiter::Waiter(RankDriver& driver, Lock& lock)
     : driver_(driver), lock_(lock), rings_(driver.bell_.rings()) {
   ++driver.waiters_;
   driver.set_timer(kNever);
-  static const bool xh = getenv("XH");
-  if (xh) driver.attachment_.home.go();
-  if (!driver.config_.ranks_spin) return;
+  if (!driver.config_.ranks_spin && !driver.config_.ranks_yield) return;
   const Time now = clock_now();
   spinner.expect_work(now);
-  static const bool homeless = getenv("XR") && *getenv("XR") == '1';
-  if (!homeless && !spinner.is_resting(now)) driver.attachment_.home.go();
+  if (!spinner.is_resting(now)) driver.attachment_.home.go();
 }
 
 RankDriver::Waiter::~Waiter() {
@@ -157,7 +159,7 @@ void RankDriver::Waiter::rest(Time now, Time until) {
   const std::uint32_t seen = std::exchange(rings_, bell.rings());
   shares_core_ = driver_.progress_.steps().has_lanes_at_work();
   if (worked_ || rings_ != seen) {
-    if (spins && shares_core_) {
+    if ((spins && shares_core_) || driver_.config_.ranks_yield) {
       spinner.expect_work(now);  // A long yield is then no sign of another program.
     } else if (spins) {
       // Nobody rings a rank that spins, so work may have waited since the yield.
@@ -166,8 +168,7 @@ void RankDriver::Waiter::rest(Time now, Time until) {
     if (spins) set_dozing(false);
     lock_.unlock();
     // Or the lane would take this rank's copies for another program, and leave its core.
-    static const bool xy = getenv("XY");
-    if (spins && shares_core_ && !xy) sched_yield();
+    if (spins && shares_core_) sched_yield();
   } else if (dozing_) {
     driver_.sleep(lock_, Poller::caller, rings_, until);
   } else {

@@ -76,6 +76,7 @@ class RankDriver {
 
   bool is_crowded();
   bool poll(Time now, int own_waiters);
+  bool yield_until_news(std::uint32_t rings, bool polls, Time until);
   void sleep(Lock& lock, Poller who, std::uint32_t rings, Time until);
   Time work(Lock& lock, Time until);
   void set_timer(Time time);

@@ -128,7 +128,8 @@ void Session::Call::rest(RankDriver::Waiter& waiter, Time now) {
   const Time end = clock_now();
   lock_.lock();
   session_.time_in_hooks_ += end - now;
-  hook_due_ = end + kHookPeriod;
+  // Where ranks share cores, each call wakes this one and takes the core from a rank with work.
+  hook_due_ = end + kHookPeriod * std::min(session_.job().crowding, kMostHookPeriods);
 }
 
 void Session::Call::abort(std::string_view reason) {

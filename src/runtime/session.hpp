@@ -114,7 +114,8 @@ class Session {
     [[noreturn]] void fail() const;
 
    private:
-    static inline const Duration kHookPeriod = std::chrono::milliseconds(getenv("XK") ? atoi(getenv("XK")) : 4);
+    static constexpr Duration kHookPeriod = std::chrono::milliseconds(4);
+    static constexpr int kMostHookPeriods = 4;
     /// Short of kLongestGap. Where ranks share cores, each wake-up takes time from a lane.
     static constexpr Duration kLongestSleep = 3 * kBeatPeriod;
     static constexpr Duration kLookPeriod = kBeatPeriod / 2;

@@ -118,7 +118,6 @@ bool Ballot::may_cast_last_vote() {
 
 /// The step's own blocks have left the node by the time that anybody can decide it.
 bool Ballot::has_data_beside() const {
-  static const bool xc = getenv("XC"); if (xc) return false;
   return host_.node.status.outflow.bytes() - host_.slot.sum.outflow > kMostDataBeside;
 }
 

@@ -764,6 +764,18 @@ void run_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+/// The same with blocks on both sides of the size from which ranks move them.
+void run_large_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
+  run_pencils(seed, dice, [&](Scenario scenario) {
+    scenario.forced_driver = Driver::automatic;
+    scenario.forced_crowding = 2;
+    scenario.call_bytes = std::uint64_t{128 << 10} * scenario.ranks() * scenario.nodes;
+    scenario.mtu = std::max(scenario.mtu, 9000);
+    scenario.rounds = 3;
+    return play(scenario);
+  });
+}
+
 /// The suites that aim at the votes of the world, with those votes in the tellers.
 void run_tellers(std::uint64_t seed, Dice& dice, const Player& play) {
   const auto run =
@@ -962,89 +974,89 @@ void run_memory(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
                   early.engine_bytes, early.steps, late.engine_bytes, late.steps);
 }
 
+// See late-errors-behind-slow-port.md, lossy-verdict-is-late.md and hidden-queue.md in
+// journal/bugs.
+constexpr Suite::Known kLate = {"had no error"};
+constexpr Suite::Known kLateOrWrong = {kLate[0], "was given the wrong cause"};
+constexpr Suite::Known kLateWrongOrSplit = {kLate[0], kLateOrWrong[1],
+                                            "P6: call 2 (barrier) succeeded on rank 0 but failed"};
+constexpr Suite::Known kEnds = {"P7: rank"};
+constexpr auto kSuites = std::to_array<Suite>({
+    {"largest", 0, run_largest},
+    {"large", 24, run_large},
+    {"long_haul", 1, run_long_haul},
+    {"overhead", 16, run_overhead},
+    {"short_queue", 400, run_short_queue},
+    {"memory", 16, run_memory},
+    {"moments", 8 * 3 * Fault::kTypes, run_moments},
+    {"tree", 24, run_tree},
+    {"sizes", 3000, run_sizes},
+    {"calm", 500, run_calm},
+    {"replay", 500, run_replay},
+    {"latecomer", 10'000, run_latecomer},
+    {"echoes", 5000, run_echoes},
+    {"staggered", 5000, run_staggered},
+    {"lossy_cut", 5000, run_lossy_cut},
+    {"slow", 10'000, run_slow},
+    {"faults", 40'000, run_faults},
+    {"single_fault", 10'000, run_single_fault},
+    {"dying_node", 2000, run_dying_node},
+    {"overlaps", 40'000, run_overlaps},
+    {"in_turn", 20'000, run_in_turn},
+    {"short_respites", 20'000, run_short_respites},
+    {"cuts_at_leaving", 2000, run_cuts_at_leaving},
+    {"crowded_alarm", 2000, run_crowded_alarm},
+    {"late_decisions", 2000, run_late_decisions},
+    {"entangled", 20'000, run_entangled},
+    {"entangled_faults", 20'000, run_entangled_faults},
+    {"narrow_link", 1000, run_narrow_link},
+    {"tiny_link", 1000, run_tiny_link},
+    {"spent_vote", 500, run_spent_vote},
+    {"spent_vote_beside_wait", 10, run_spent_vote_beside_wait, kEnds, 10},
+    {"dropped_plan", 2000, run_dropped_plan},
+    {"black_hole", 3000, run_black_hole},
+    {"uplink", 1000, run_uplink},
+    {"shallow_port", 200, run_shallow_port, kEnds, 2},
+    {"slow_port", 500, run_slow_port},
+    {"slow_port_faults", 2000, run_slow_port_faults, kLateOrWrong, 3},
+    {"slow_port_pause", 2000, run_slow_port_pause},
+    {"slow_verdict", 2000, run_slow_verdict},
+    {"lossy_verdict", 2000, run_lossy_verdict, kLate, 80, 6s},
+    {"shallow_verdict", 500, run_shallow_verdict, kLate, 200, 10s},
+    {"choked_verdict", 400, run_choked_verdict<400'000>, kLate, 400, 12s},
+    {"choked_verdict_200", 200, run_choked_verdict<200'000>, kLate, 200, 20s},
+    {"choked_verdict_100", 200, run_choked_verdict<100'000>, kLateOrWrong, 200, 30s},
+    {"choked_verdict_64", 200, run_choked_verdict<64'000>, kLateOrWrong, 200, 30s},
+    {"policed_verdict", 200, run_policed_verdict, kLate, 200, 20s},
+    {"long_path", 5000, run_long_path},
+    {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
+    {"long_confirmation", 3000, run_long_confirmation},
+    {"starved_verdict", 3000, run_starved_verdict, kLate, 3},
+    {"far_apart", 200, run_far_apart},
+    {"lost_contacts", 1000, run_lost_contacts},
+    {"slow_silence", 2000, run_slow_silence, kLate, 14},
+    {"links_in_overload", 1000, run_links_in_overload, kLate, 3},
+    {"hidden_queue_cut", 1000, run_hidden_queue_cut, kLateOrWrong, 10},
+    {"hidden_queue_pause", 2000, run_hidden_queue_pause, kEnds, 8},
+    {"queued_vote_lost_node", 2000, run_queued_vote_lost_node, kLateOrWrong, 10},
+    {"hidden_vote", 500, run_hidden_vote, kLateOrWrong, 90, 20s},
+    {"hidden_vote_of_many", 500, run_hidden_vote_of_many, kLateOrWrong, 225, 20s},
+    {"hidden_decision", 3000, run_hidden_decision, kLateOrWrong, 10},
+    {"hidden_verdict", 500, run_hidden_verdict, kLateWrongOrSplit, 300},
+    {"queued_vote", 10'000, run_queued_vote},
+    {"suspension", 2000, run_suspension},
+    {"prompt", 2000, run_prompt},
+    {"stalled_lanes", 10'000, run_stalled_lanes},
+    {"lent_pages", 20'000, run_lent_pages},
+    {"pencils", 20'000, run_pencils},
+    {"large_pencils", 2000, run_large_pencils},
+    {"tellers", 7000, run_tellers, kLateOrWrong, 3},
+    {"busy", 1000, run_busy},
+    {"weather", 30'000, run_weather},
+});
+
 }  // namespace
 
-std::span<const Suite> suites() {
-  // See late-errors-behind-slow-port.md, lossy-verdict-is-late.md and hidden-queue.md in
-  // journal/bugs.
-  static constexpr Suite::Known kLate = {"had no error"};
-  static constexpr Suite::Known kLateOrWrong = {kLate[0], "was given the wrong cause"};
-  static constexpr Suite::Known kLateWrongOrSplit = {
-      kLate[0], kLateOrWrong[1], "P6: call 2 (barrier) succeeded on rank 0 but failed"};
-  static constexpr Suite::Known kEnds = {"P7: rank"};
-  static constexpr auto kSuites = std::to_array<Suite>({
-      {"largest", 0, run_largest},
-      {"large", 24, run_large},
-      {"long_haul", 1, run_long_haul},
-      {"overhead", 16, run_overhead},
-      {"short_queue", 400, run_short_queue},
-      {"memory", 16, run_memory},
-      {"moments", 8 * 3 * Fault::kTypes, run_moments},
-      {"tree", 24, run_tree},
-      {"sizes", 3000, run_sizes},
-      {"calm", 500, run_calm},
-      {"replay", 500, run_replay},
-      {"latecomer", 10'000, run_latecomer},
-      {"echoes", 5000, run_echoes},
-      {"staggered", 5000, run_staggered},
-      {"lossy_cut", 5000, run_lossy_cut},
-      {"slow", 10'000, run_slow},
-      {"faults", 40'000, run_faults},
-      {"single_fault", 10'000, run_single_fault},
-      {"dying_node", 2000, run_dying_node},
-      {"overlaps", 40'000, run_overlaps},
-      {"in_turn", 20'000, run_in_turn},
-      {"short_respites", 20'000, run_short_respites},
-      {"cuts_at_leaving", 2000, run_cuts_at_leaving},
-      {"crowded_alarm", 2000, run_crowded_alarm},
-      {"late_decisions", 2000, run_late_decisions},
-      {"entangled", 20'000, run_entangled},
-      {"entangled_faults", 20'000, run_entangled_faults},
-      {"narrow_link", 1000, run_narrow_link},
-      {"tiny_link", 1000, run_tiny_link},
-      {"spent_vote", 500, run_spent_vote},
-      {"spent_vote_beside_wait", 10, run_spent_vote_beside_wait, kEnds, 10},
-      {"dropped_plan", 2000, run_dropped_plan},
-      {"black_hole", 3000, run_black_hole},
-      {"uplink", 1000, run_uplink},
-      {"shallow_port", 200, run_shallow_port, kEnds, 2},
-      {"slow_port", 500, run_slow_port},
-      {"slow_port_faults", 2000, run_slow_port_faults, kLateOrWrong, 3},
-      {"slow_port_pause", 2000, run_slow_port_pause},
-      {"slow_verdict", 2000, run_slow_verdict},
-      {"lossy_verdict", 2000, run_lossy_verdict, kLate, 80, 6s},
-      {"shallow_verdict", 500, run_shallow_verdict, kLate, 200, 10s},
-      {"choked_verdict", 400, run_choked_verdict<400'000>, kLate, 400, 12s},
-      {"choked_verdict_200", 200, run_choked_verdict<200'000>, kLate, 200, 20s},
-      {"choked_verdict_100", 200, run_choked_verdict<100'000>, kLateOrWrong, 200, 30s},
-      {"choked_verdict_64", 200, run_choked_verdict<64'000>, kLateOrWrong, 200, 30s},
-      {"policed_verdict", 200, run_policed_verdict, kLate, 200, 20s},
-      {"long_path", 5000, run_long_path},
-      {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
-      {"long_confirmation", 3000, run_long_confirmation},
-      {"starved_verdict", 3000, run_starved_verdict, kLate, 3},
-      {"far_apart", 200, run_far_apart},
-      {"lost_contacts", 1000, run_lost_contacts},
-      {"slow_silence", 2000, run_slow_silence, kLate, 14},
-      {"links_in_overload", 1000, run_links_in_overload, kLate, 3},
-      {"hidden_queue_cut", 1000, run_hidden_queue_cut, kLateOrWrong, 10},
-      {"hidden_queue_pause", 2000, run_hidden_queue_pause, kEnds, 8},
-      {"queued_vote_lost_node", 2000, run_queued_vote_lost_node, kLateOrWrong, 10},
-      {"hidden_vote", 500, run_hidden_vote, kLateOrWrong, 90, 20s},
-      {"hidden_vote_of_many", 500, run_hidden_vote_of_many, kLateOrWrong, 225, 20s},
-      {"hidden_decision", 3000, run_hidden_decision, kLateOrWrong, 10},
-      {"hidden_verdict", 500, run_hidden_verdict, kLateWrongOrSplit, 300},
-      {"queued_vote", 10'000, run_queued_vote},
-      {"suspension", 2000, run_suspension},
-      {"prompt", 2000, run_prompt},
-      {"stalled_lanes", 10'000, run_stalled_lanes},
-      {"lent_pages", 20'000, run_lent_pages},
-      {"pencils", 20'000, run_pencils},
-      {"tellers", 7000, run_tellers, kLateOrWrong, 3},
-      {"busy", 1000, run_busy},
-      {"weather", 30'000, run_weather},
-  });
-  return kSuites;
-}
+std::span<const Suite> suites() { return kSuites; }
 
 }  // namespace landfall::sim
