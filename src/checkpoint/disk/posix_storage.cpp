@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -36,11 +37,14 @@ int result_of(const std::error_code& error) {
 }  // namespace
 
 struct PosixStorage::Buffers {
-  alignas(64 << 10) std::array<std::array<std::byte, kBufferBytes>, 2> each;
+  alignas(2 << 20) std::array<std::array<std::byte, kBufferBytes>, 2> each;
 };
 
 // They take memory only as they are used.
-PosixStorage::PosixStorage() : buffers_(std::make_unique_for_overwrite<Buffers>()) {}
+PosixStorage::PosixStorage() : buffers_(std::make_unique_for_overwrite<Buffers>()) {
+  // A device takes only so many separate pages in one request.
+  ::madvise(buffers_.get(), sizeof(Buffers), MADV_HUGEPAGE);
+}
 PosixStorage::~PosixStorage() = default;
 
 template <class Call>

@@ -28,6 +28,8 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kShortestPause = 5ms;
 constexpr Duration kLongestPause = 500ms;
 constexpr Duration kStallWorthTelling = 10s;
+/// The copying takes a tenth of a core that a rank wants too, which is still 300 MB a second.
+constexpr int kNiceness = 10;
 
 /// A program may answer these by leaving in good order, though its run is not finished. All signals
 /// are blocked, so they stay pending.
@@ -100,6 +102,7 @@ class Writer {
   }
 
   void work() {
+    std::ignore = ::nice(kNiceness);  // On Linux, only for this thread.
     std::optional<Duration> pause;
     std::optional<std::uint64_t> closed_at;
     std::uint64_t confirmed = 0;
@@ -246,8 +249,9 @@ int run_writer(int argc, char** argv) {
   ::sigfillset(&all);
   ::sigprocmask(SIG_SETMASK, &all, nullptr);
   raise_descriptor_limit();
-  // mpirun kills a rank's whole process group.
-  ::setsid();
+  // mpirun kills a rank's whole process group. In a session of its own, Linux might give the writer
+  // as much processor time as all ranks together.
+  ::setpgid(0, 0);
   // As the rank's child it would confuse a program that waits for its own.
   if (checked(::fork(), "start a process") != 0) ::_exit(0);
   Writer({argv, argv + argc}).run();
