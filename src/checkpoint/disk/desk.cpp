@@ -83,7 +83,9 @@ void Desk::handle(Line& line, Fields message, Fd attached) {
   } else if (kind == kProcess) {
     line.process = std::move(attached);
   } else if (kind == kPieces) {
-    take_pieces(line, message, attached ? std::make_shared<Fd>(std::move(attached)) : line.memory);
+    std::shared_ptr<const Fd> file = line.memory;
+    if (attached) file = std::make_shared<const Fd>(std::move(attached));
+    take_pieces(line, message, file);
   } else if (kind == kStored) {
     store(line, message);
   } else if (kind == kOrders) {
