@@ -1,0 +1,63 @@
+# Checkpoints on disk
+
+**Problem.** A checkpoint ended with the last launcher. An independent tester (a model) saw a job begin at step 0 after Slurm's time limit, and lose its checkpoint with two neighbours.
+Under `mpirun`, no later run could use one at all.
+
+## Who writes
+
+| Option | Why not |
+|---|---|
+| The launcher, which already holds the pieces | There is none under `mpirun` or `srun`. |
+| A thread of a rank | It dies with the rank, just when the last write is due. A dead file server would make the rank unkillable. |
+| The engine | Ranks kill it to be sure that nothing more lands, so it must not be stuck in a write. |
+| **A process for each node** | Chosen. The others were ruled out on paper. |
+
+`srun` kills a step's processes once its tasks are gone, so there the ranks outlast SIGTERM and `exit` until the writer is done. `mpirun` kills process groups, so the writer has its own.
+
+## A disk that is slower than the checkpoints
+
+Memory has room for two, so the third overwrites what is being written. To wait would let a stalled disk stop the job, and to give up would never finish one. To copy first always costs a fifth
+of the memory more. So a rank swaps in a third area only when its piece is in fact overtaken. Nodes that each skip to their newest might never finish the same one, so the ranks agree on a target, with one more vote in each checkpoint.
+
+## Two jobs in one folder
+
+Locks may be local to a machine, and clocks may differ. So safety rests on names: claims are numbered, a job writes only under its own, and removes only what is older than two that it has seen whole.
+It looks for a later claim after its record is written, and its successor looks for records after its claim, so one sees the other. The lock and the lease only refuse a second job that was started by mistake.
+
+A finished run is refused, and not begun afresh. A program that stops early looks just the same, and would start over in each allocation.
+
+## The cost
+
+The least work is one copy and one checksum of each byte. A small program tried four ways, with 1 GiB in 16 processes on ext4 on a virtual disk, twice each:
+
+| Way | Time | Processor time |
+|---|---|---|
+| Plain `write` and `fsync` | 0.63 to 0.81 s | 2.8 to 4.0 s |
+| The page cache, with `sync_file_range` | 0.28 to 0.35 s | 0.71 to 0.81 s |
+| **`O_DIRECT` from a buffer of 4 MiB** | 0.28 to 0.32 s | 0.33 to 0.38 s |
+| `O_DIRECT` from a mapping of the piece | 0.54 to 0.56 s | 0.35 to 0.45 s |
+
+The guess that no copy would be cheapest was wrong: mapping small pages costs as much. With `drain-bench` at 16×16 and 8 MiB a rank, on machines that were not quiet:
+
+| Writer | Cores | Rate, of a plain synced write | Median step beside it |
+|---|---|---|---|
+| The page cache (`85167ab`) | 32 | 72 to 88% | 19 to 77% slower |
+| `O_DIRECT` (`87e1412`) | 16 | 61 to 159% | 13 to 51% slower |
+| With huge pages, nice 10, and no session of its own | 16 | 130 to 147% | 7 to 12% slower |
+| The same | 32 | 89 to 93% | 14 to 25% slower |
+
+The last three changes were not timed apart. The aim was 80% and 5%, and the second is missed. Here 16 nodes share all the cores and a disk of 3 GB/s, so a drain lasts only 3 to 10 steps, and its
+0.7 s of processor time fall into those. Pacing would spread the same loss over more steps and leave the checkpoint unsafe for longer, so there is none.
+
+## What the simulator found
+
+| Bug | Fix |
+|---|---|
+| Other nodes sealed a checkpoint while node 0 had yet to sync the folder's parents. | They are synced before the claim can be seen. |
+| A writer that woke late reported its successor's checkpoint as its own. | It looks only below its own claim. |
+| A job listed the checkpoints and was paused. An older job replaced them, and it found none. | It lists them until nothing changes. |
+
+## Where the copies lie
+
+Exactly half the job apart (`4ac8df0`) makes pairs that keep each other's pieces. A job of four then lost its checkpoint with nodes 0 and 2, which the released version outlives. So the distance is just under half,
+unless Slurm's switches or named domains need more. A switch with most of the nodes is not avoided by itself, since the few other nodes would need many times their memory.
