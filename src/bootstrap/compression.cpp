@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/vector_state.hpp"
 #include "bootstrap/fields.hpp"
 #include "landfall/error.hpp"
 
@@ -22,6 +23,7 @@ void aim(auto& stream, std::string_view from, std::string& to) {
 }  // namespace
 
 std::string compress(std::string_view bytes) {
+  [[maybe_unused]] const VectorStateGuard guard;
   // Deflate adds five bytes to each 64 KiB that it cannot shorten.
   std::string deflated(bytes.size() + bytes.size() / 1024 + ISAL_DEF_MAX_HDR_SIZE, '\0');
   std::vector<std::uint8_t> tables(ISAL_DEF_LVL1_DEFAULT);
@@ -39,6 +41,7 @@ std::string compress(std::string_view bytes) {
 }
 
 std::string expand(std::string_view bytes) {
+  [[maybe_unused]] const VectorStateGuard guard;
   if (bytes.size() >= kLengthBytes) {
     std::string result(read_length(bytes), '\0');
     const auto stream = std::make_unique<inflate_state>();

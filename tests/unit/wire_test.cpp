@@ -1,3 +1,7 @@
+#ifdef __x86_64__
+#include <cpuid.h>
+#endif
+
 #include "fake_node.hpp"
 #include "property.hpp"
 
@@ -29,6 +33,22 @@ RC_GTEST_PROP(Seal, OpensOnlyWholeAndAtItsOwnAddress, (std::uint64_t number)) {
   message[between(0, message.size() - 1)] ^= std::byte{1} << between(0, 7);
   RC_ASSERT(!unseal(message, kNode.job, 0, 2));
 }
+
+#ifdef __x86_64__
+TEST(Seal, LeavesNoVectorRegisterInUse) {
+  std::array<unsigned, 4> features{};
+  __get_cpuid_count(0xd, 1, features.data(), &features[1], &features[2], &features[3]);
+  if ((features[0] & 4) == 0) GTEST_SKIP() << "this processor does not tell what is in use";
+  const FakeNode node(0, 2);
+  const Message message = node.sealed(1, 0, {.kind = Kind::put}, noise(2000, 1));
+  const bool is_whole = unseal(message, node.job, 0, 0).has_value();
+  unsigned in_use = 0;
+  asm volatile("xgetbv" : "=a"(in_use) : "c"(1) : "edx", "memory");
+  constexpr unsigned kUpperHalves = 0x44;
+  EXPECT_EQ(in_use & kUpperHalves, 0);
+  EXPECT_TRUE(is_whole);
+}
+#endif
 
 RC_GTEST_PROP(MaxPayload, NeverNeedsAFragment, ()) {
   const int mtu = between<int>(1280, 65535);

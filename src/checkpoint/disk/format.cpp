@@ -6,6 +6,8 @@
 #include <array>
 #include <utility>
 
+#include "base/vector_state.hpp"
+
 namespace landfall::disk {
 namespace {
 
@@ -100,6 +102,7 @@ std::vector<std::byte> read_body(Storage& storage, const Path& file, std::uint64
 }  // namespace
 
 std::uint64_t checksum_of(Bytes bytes, std::uint64_t so_far) {
+  [[maybe_unused]] const VectorStateGuard guard;
   return crc64_ecma_refl(so_far, reinterpret_cast<const unsigned char*>(bytes.data()),
                          bytes.size());
 }

@@ -2,11 +2,14 @@
 
 #include <isa-l/crc.h>
 
+#include "base/vector_state.hpp"
+
 namespace landfall {
 namespace {
 
 std::uint32_t extend(std::uint32_t crc, Bytes bytes) {
   auto* start = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
+  [[maybe_unused]] const VectorStateGuard guard;
   return bytes.empty() ? crc : crc32_iscsi(start, static_cast<int>(bytes.size()), crc);
 }
 
