@@ -69,10 +69,11 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [choked-verdict](choked-verdict.md) | Behind a port that overflows, the verdict clocks itself, and sends decisions only on request. | |
 | [silence](silence.md) | Silence counts from end to end, by a detector's rules. | By lease |
 | [deadlock](deadlock.md) | A job in which everybody waits is ended. | |
-| [restart](restart.md) | Launchers hold the checkpoints, and agree on each attempt. | Its rule that K + 1 must remember, by [votes](votes.md) |
+| [restart](restart.md) | Launchers hold the checkpoints, and agree on each attempt. | Its rule that K + 1 must remember, by [votes](votes.md), and its full mesh, by [coordinators](coordinators.md) |
 | [starting-mpi](starting-mpi.md) | The launcher serves PMIx and PMI, and a fault ends ranks that wait in MPI. | |
 | [large-jobs](large-jobs.md) | Start-up data is merged and compressed, and large teams split through a root. | |
 | [votes](votes.md) | Processes vote on a restart, and votes move in two steps, so twin launchers never both run. | |
+| [coordinators](coordinators.md) | Three launchers are connected with all others, and all keep their votes. | |
 | [hearing-twins](hearing-twins.md) | Both twins of a node rank are heard, and a launcher outside a plan lends it its vote. | |
 | [data-network](data-network.md) | Launchers probe the ranks' network between attempts, and plan around dead links. | |
 | [same-run](same-run.md) | A restarted run gets its own input, output and checkpoint. | Whose checkpoint, by job-names |

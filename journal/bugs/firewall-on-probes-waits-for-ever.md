@@ -7,10 +7,11 @@ without end for a network on which the job would have run.
 
 **Cause.** The silence of a probe that had answered before counted as an outage, and an outage has no limit.
 
-**Fix.** With `--port`, launchers try an attempt after each `--startup-timeout` of an outage, if a member reaches no other. In a real outage such an
-attempt cannot form, and then it uses no restart, however its ranks end.
+**Fix.** With `--port`, launchers try an attempt after each `--startup-timeout` of an outage. It uses no restart if it does not form, however its ranks end.
 
-**Cost.** Such a restart takes one `--startup-timeout`. Launchers still wait if a new firewall drops the probes of only some pairs: ranks can join
-around a dead pair, so trials would use up the restarts and drop the checkpoint.
+The first fix tried only if a member reached no other, since ranks can join around a dead pair, and trials would then use up the restarts. So a firewall
+between one pair still held the job. Now a trial whose ranks have joined is excused too, if it ends in silence with no later step saved.
 
-**Test.** `restart.data_network.LateFirewalls`, and `FixedPorts` for real outages.
+**Cost.** Such a restart takes one `--startup-timeout`. While a pair is really dead, the program is started that often.
+
+**Test.** `restart.data_network.LateFirewalls`, and `FixedPorts` and `TrialsAcrossPairs` for real outages.

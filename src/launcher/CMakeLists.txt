@@ -5,6 +5,7 @@ find_path(ASIO_INCLUDE_DIR asio.hpp REQUIRED)
 add_library(landfall_attempts STATIC
   layout.cpp run_id.cpp
   restart/fallback.cpp restart/ledger.cpp restart/ownership.cpp
+  restart/dead_links.cpp restart/roster.cpp restart/agreement_followers.cpp
   restart/agreement_planning.cpp restart/agreement_running.cpp restart/agreement_runs.cpp
   restart/attempt_agreement.cpp restart/planner.cpp restart/roll.cpp restart/status.cpp)
 target_link_libraries(landfall_attempts PUBLIC landfall_bootstrap

@@ -16,19 +16,23 @@ void require(bool condition) {
   if (!condition) std::abort();
 }
 
-/// Each field is a status for launcher 0 of a job of three nodes and a spare. An odd port makes it
-/// a twin's.
+/// Each field is a status for launcher 0, and for a follower, of a job of three nodes and a spare.
 void as_statuses(std::string_view input) try {
   using namespace std::chrono_literals;
   Time now;
   AttemptAgreement agreement({3, 1, 2, 3s, 60s}, {0, 1}, {"run"}, now);
+  AttemptRules rules{3, 1, 2, 3s, 5s};
+  rules.coordinators = 1;
+  AttemptAgreement follower(rules, {2, 1}, {"run"}, now);
+  StatusReader reader(3, 4);
   for (const std::string& field : unpack(input)) {
-    if (auto status = decode_status(field, 3, 4)) {
-      require(decode_status(encode(*status), 3, 4).has_value());
-      const int line = status->launcher + (status->data_port % 2 == 0 ? 0 : 4);
-      agreement.receive(line, std::move(*status));
+    if (auto status = reader.read(field)) {
+      require(StatusReader(3, 4).read(encode(*status)).has_value());
+      agreement.receive(*status);
+      follower.receive(std::move(*status));
     }
     agreement.advance(now += 400ms);
+    follower.advance(now);
   }
 } catch (const Error& error) {
   require(error.code() == Code::startup);

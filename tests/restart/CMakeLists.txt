@@ -164,9 +164,10 @@ set_property(TEST restart.checkpoints.Spares restart.checkpoints.Memory restart.
 set_property(TEST restart.machines.Crashes PROPERTY PROCESSORS 3)
 add_restart_tests(twins Spares Halves Successors Heirs Sleepers Holders InTurn OldHolders Lenders
                   Finishers ReplacedPairs Rivals)
+add_restart_tests(followers Lines Losses StandIns Racks Pairs Outages Endings Twins Proxies)
 add_restart_tests(data_network Cables Switches LongOutages DeadFromTheStart SmallDatagrams Plans
                   Pairs ClosedPorts OutagesBehindClosedPorts LateFirewalls FixedPorts
-                  PartedLaunchers DeadNetworks)
+                  TrialsAcrossPairs PartedLaunchers DeadNetworks)
 add_test(NAME restart.model_of_votes
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/model_of_votes.py)
 set_tests_properties(restart.model_of_votes PROPERTIES LABELS "sim;no-sanitizer" TIMEOUT 300)

@@ -384,6 +384,9 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     state.say(fmt::format("maximum {}", job.world().allreduce(mine, landfall::Reduction::max)));
   } else if (action == "barrier") {
     job.world().barrier();
+  } else if (action == "exchange") {  // Among all pairs, until that fails.
+    std::vector<int> send(std::size_t{1024} * job.size());
+    for (std::vector<int> receive = send;; ::usleep(10'000)) job.world().alltoall(send, receive);
   } else if (action == "exit") {
     std::_Exit(std::stoi(value));
   } else if (action == "raise") {

@@ -17,9 +17,9 @@ class DataNetworkTest(MachinesTest):
         for machine in range(self.NODES + self.SPARES):
             self.boot(machine, options, BIN / "saving_rank", "restore", *steps)
 
-    def start_job(self, options, faults=1):
+    def start_job(self, options, faults=1, wait="await_error"):
         self.boot_all(f"--max-restarts {faults} {options}", "save=1#0", "say=ready",
-                      *(f"await_error#{restarts}" for restarts in range(faults)))
+                      *(f"{wait}#{restarts}" for restarts in range(faults)))
         self.await_text("ready", self.NODES)
 
     def kill_a_rank(self, machine):
@@ -217,6 +217,14 @@ class LateFirewalls(SecondNetworkTest):
         self.await_text("restored 1 whole", 3)
         self.all_succeed()
 
+    def test_nor_if_they_part_only_one_pair(self):
+        self.start_job("--port 9000 --startup-timeout 4s")
+        with self.firewall([1], 2, "udp dport != 9000-9099 drop"):
+            self.kill_a_rank(0)
+            self.await_text("Check the cables")
+            self.await_text("restored 1 whole", 3)
+        self.all_succeed()
+
 
 class FixedPorts(SecondNetworkTest):
     NODES, SPARES = 3, 0
@@ -234,6 +242,22 @@ class FixedPorts(SecondNetworkTest):
 
     def test_while_an_interface_is_down(self):
         self.keep_the_checkpoint_through_trials(f"-n {self.name(1)} link set data")
+
+
+class TrialsAcrossPairs(DataNetworkTest):
+    NODES, SPARES = 3, 0
+
+    def test_use_no_restart_though_the_ranks_join(self):
+        self.boot_all("--max-restarts 1 --port 9000 --startup-timeout 4s", "save=1#0", "say=ready",
+                      "exchange")
+        self.await_text("ready", self.NODES)
+        with self.firewall([1], 2, self.UDP):
+            self.await_text("trying again from step 1")
+        self.await_text("restored 1 whole", self.NODES)
+        for launcher in self.launchers.values():
+            launcher.process.kill()
+        self.await_end_of_all()
+        self.assertEqual(self.text.count("restored nothing"), 3, self.text)
 
 
 class PartedLaunchers(SecondNetworkTest):

@@ -4,11 +4,13 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <vector>
 
+#include "base/clock.hpp"
+
 namespace landfall {
 namespace {
 
-/// So that no sender can keep the launcher to itself.
-constexpr int kMostEventsPerTurn = 4096;
+/// So that neither a sender nor hundreds of handshakes keep the launcher from its ranks.
+constexpr Duration kLongestTurn = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -28,7 +30,8 @@ void EventLoop::wait(std::initializer_list<int> fds, Time deadline) {
   context_->run_one_until(deadline);
   for (auto& descriptor : watched) descriptor.release();
   context_->restart();
-  for (int count = 0; count < kMostEventsPerTurn && context_->poll_one() > 0; ++count) continue;
+  const Time end = clock_now() + kLongestTurn;
+  while (context_->poll_one() > 0 && clock_now() < end) continue;
 }
 
 }  // namespace landfall

@@ -38,7 +38,7 @@ constexpr std::chrono::milliseconds kTurnOfALookUp(250);
 
 /// Each side greets with this, a mark, and its share of the key. Launchers whose messages differ
 /// must differ here too. It is framed as a TLS record, so that 0.4.0 answers with an alert.
-constexpr std::string_view kBanner("\x16\x03\x01\x00\x36landfall rendezvous 6", 26);
+constexpr std::string_view kBanner("\x16\x03\x01\x00\x36landfall rendezvous 7", 26);
 constexpr std::size_t kGreetingBytes = kBanner.size() + 1 + KeyExchange::kShareBytes;
 static_assert(kGreetingBytes == 5 + kBanner[4]);
 constexpr char kVacancyMark = '-';
@@ -374,6 +374,7 @@ bool TlsConnection::is_stalled() const {
 bool TlsConnection::authenticated() const { return socket_->authenticated; }
 TlsConnection::Fault TlsConnection::fault() const { return socket_->fault; }
 const std::string& TlsConnection::ending() const { return socket_->ending; }
+std::uint32_t TlsConnection::own_address() const { return htonl(socket_->own_end.to_uint()); }
 std::uint32_t TlsConnection::peer_address() const { return htonl(socket_->other_end.to_uint()); }
 
 std::string TlsConnection::route() const {

@@ -56,7 +56,8 @@ class TlsConnection {
   Fault fault() const;
   /// Why the connection has ended. Empty while it lasts.
   const std::string& ending() const;
-  // These two are known once it is connected.
+  // These are known once it is connected.
+  std::uint32_t own_address() const;
   std::uint32_t peer_address() const;
   /// This end's address in dotted form, or nothing if that is loopback.
   std::string route() const;

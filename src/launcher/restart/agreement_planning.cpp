@@ -27,29 +27,34 @@ std::string describe_wait(const std::string& what, Duration wait) {
 }  // namespace
 
 std::string AttemptAgreement::advice() const {
-  return awake_ - advised_since_ >= kSettling ? advice_ : "";
+  return awake_ - advised_since_ >= kSettling ? self_.outlook.advice : "";
+}
+
+void AttemptAgreement::set_advice(const std::string& advice, bool is_outage) {
+  if (self_.outlook.advice.empty()) advised_since_ = awake_;
+  self_.outlook.advice = advice;
+  self_.outlook.is_outage = is_outage;
+  outage_since_ = is_outage ? std::optional(outage_since_.value_or(awake_)) : std::nullopt;
 }
 
 /// A launcher that has stopped cannot be replaced before then, so that time is not for giving up.
 bool AttemptAgreement::awaits_silence_limit() const {
   if (self_.run == 0 || self_.phase > LauncherPhase::accepted) return false;
-  for (int line = 0; line < std::ssize(peers_); ++line) {
-    if (line != self_.launcher && is_present(line) && awake_ - peers_[line].heard_at >= kSettling) {
-      return true;
-    }
-  }
-  return false;
+  return std::ranges::any_of(
+      roster_.present(), [&](const Peer* each) { return awake_ - each->heard_at >= kSettling; });
 }
 
 /// Those that seem busy may be the dead whom it gave up on, unless one has been heard since.
 bool AttemptAgreement::may_yet_follow_quitter() const {
+  if (self_.phase != LauncherPhase::idle) return false;
+  // A follower waits to see whether its other guides give up too, or are dead.
+  if (self_.role == Role::follower) return awake_ < quitter_->heard_at + rules_.silence + kSettling;
   std::optional<Duration> last_heard;
-  for (int line = 0; line < std::ssize(peers_); ++line) {
-    if (is_present(line) && status_of(line).phase != LauncherPhase::idle)
-      last_heard = std::max(last_heard.value_or(0s), peers_[line].heard_at);
+  for (const Peer* each : roster_.present()) {
+    if (each->status.phase != LauncherPhase::idle)
+      last_heard = std::max(last_heard.value_or(0s), each->heard_at);
   }
-  return self_.phase == LauncherPhase::idle && last_heard &&
-         *last_heard < quitter_->heard_at + kStraggling;
+  return last_heard && *last_heard < quitter_->heard_at + kStraggling;
 }
 
 void AttemptAgreement::wait_as_idle() {
@@ -65,13 +70,12 @@ void AttemptAgreement::wait_as_idle() {
     const auto limit = fmt::format("; no restart is left (--max-restarts {})", rules_.max_restarts);
     return end(LauncherPhase::failed, self_.cause.substr(0, self_.cause.find(limit)) + limit);
   }
-  std::vector<const Status*> idle;
+  Launchers idle;
   bool others_are_busy = false;
   bool job_runs = false;
   bool others_are_ending = false;
-  for (int line = 0; line < std::ssize(peers_); ++line) {
-    if (!is_present(line)) continue;
-    const Status& status = status_of(line);
+  for (const Peer* each : roster_.present()) {
+    const Status& status = each->status;
     if (status.phase == LauncherPhase::idle) idle.push_back(&status);
     others_are_busy |= status.phase != LauncherPhase::idle;
     job_runs |= status.phase == LauncherPhase::running || status.phase == LauncherPhase::done;
@@ -79,13 +83,17 @@ void AttemptAgreement::wait_as_idle() {
   }
   std::ranges::sort(
       idle, {}, [](const Status* each) { return std::pair(each->launcher, ~each->incarnation); });
-  if (job_runs || others_are_ending) waiting_since_ = awake_;
+  if (job_runs || others_are_ending) hold_wait();
   if (self_.interrupted || job_has_failed_) {
     // A spare has nothing to say about how the last attempt ends.
     if (!self_.cause.empty() || !others_are_busy) {
       end(LauncherPhase::failed, self_.cause.empty() ? "the job was interrupted" : self_.cause);
     }
-  } else if (!accept_a_proposal()) {
+  } else if (accept_a_proposal() || has_open_proposal()) {
+    return;
+  } else if (self_.role == Role::follower) {
+    wait_as_follower();
+  } else {
     // Ranks in their grace period still write to the files that their successors would open.
     others_are_ending ? forget_prospects() : try_to_plan(idle, others_are_busy);
   }
@@ -95,38 +103,39 @@ void AttemptAgreement::wait_as_idle() {
 /// did. And only node 0 knows whether any rank was started.
 bool AttemptAgreement::may_yet_be_excused() {
   History& own = self_.history;
-  const bool may_be_unformed = own.saw_silence || !have_ranks_started_;
-  if (!may_be_unformed || own.stored.id.ballot == own.ballot || self_.interrupted ||
-      job_has_failed_)
-    return false;
-  bool others_may_know = false;
+  const bool is_trial = plan_.is_trial && plan_.tag == own.tag;
+  const bool may_be_unformed =
+      (own.saw_silence || !have_ranks_started_) && own.stored.id.ballot != own.ballot;
+  if (!(may_be_unformed || is_trial) || self_.interrupted || job_has_failed_) return false;
+  // A guide that was in the attempt fails the job, unless it hears of an excuse.
+  bool others_may_know = std::ranges::any_of(
+      roster_.guides(), [&](const Status* each) { return each->history.tag == own.tag; });
   for (const Member& member : last_members_) {
-    const Status& peer = status_of(member);
+    const Peer& heard = roster_[member.id()];
+    const Status& peer = heard.status;
     own.is_excused |= peer.history.tag == own.tag && peer.history.is_excused;
-    if (!is_gone(member) && is_present(line_of(member))) {
+    if (heard.is_present) {
       others_may_know |= peer.history.tag != own.tag || peer.phase == LauncherPhase::running ||
                          peer.phase == LauncherPhase::ending;
       continue;
     }
     // The word of node 0 may never come, and no Job can have formed without the ranks here.
     if (!have_ranks_started_ && &member == &last_members_.front()) excuse_attempt();
-    others_may_know |= !is_gone(member) && is_heard_by_others(member);
+    others_may_know |= !heard.has_exited() && is_heard_by_others(member);
   }
   own.is_excused |= self_.newest_ballot > own.ballot;
   return own.is_excused || others_may_know;
 }
 
 bool AttemptAgreement::is_heard_by_others(const Member& member) const {
-  for (int line = 0; line < std::ssize(peers_); ++line) {
-    if (is_present(line) && status_of(line).hears(member.incarnation)) return true;
-  }
-  return false;
+  return std::ranges::any_of(
+      roster_.present(), [&](const Peer* each) { return each->status.hears(member.incarnation); });
 }
 
 bool AttemptAgreement::accept_a_proposal() {
-  for (int line = 0; line < std::ssize(peers_); ++line) {
-    const std::optional<AttemptPlan>& plan = status_of(line).proposal;
-    if (!plan || !is_present(line)) continue;
+  for (const Peer* each : roster_.present()) {
+    const std::optional<AttemptPlan>& plan = each->status.proposal;
+    if (!plan) continue;
     const auto lender = std::ranges::find(plan->lenders, self_.incarnation, &Member::incarnation);
     const bool lends = lender != plan->lenders.end();
     const int place = place_in(*plan, self_.launcher);
@@ -155,7 +164,7 @@ void AttemptAgreement::lend_vote(const AttemptPlan& plan) {
 /// A plan starts no rank once a member has given up on it.
 void AttemptAgreement::recall_vote() {
   const auto has_given_up_on_it = [&](const Member& member) {
-    const Status& status = status_of(member);
+    const Status& status = roster_[member.id()].status;
     return status.phase == LauncherPhase::idle && status.ballot > member.ballot &&
            status.history.ballot < loan_->plan.ballot;
   };
@@ -167,17 +176,16 @@ void AttemptAgreement::recall_vote() {
 
 void AttemptAgreement::accept(const AttemptPlan& plan) {
   plan_ = plan;
-  is_trial_ = rules_.has_fixed_ports &&
-              std::ranges::any_of(self_.unreachable,
-                                  [&](std::uint64_t each) { return plan.has_member(each); });
+  places_.assign(launchers(), -1);
+  for (int place = 0; place < rules_.places; ++place) places_[plan.members[place].launcher] = place;
   self_.ballot = plan.ballot;
   self_.tag = plan.tag;
   vote_in(plan.run);
-  for (Peer& peer : peers_) peer.fate = Fate::unknown;
+  roster_.forget_fates();
   enter(LauncherPhase::accepted);
 }
 
-void AttemptAgreement::try_to_plan(const std::vector<const Status*>& idle, bool others_are_busy) {
+void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) {
   Prospect prospect = plan_attempt(idle, rules_.places, rules_.spares, last_members_);
   const bool is_first = prospect.plan && prospect.plan->is_first;
   if (is_first && !unmet_spares().empty()) {
@@ -185,58 +193,67 @@ void AttemptAgreement::try_to_plan(const std::vector<const Status*>& idle, bool 
   }
   // The missing pieces may be with those that wait for another plan.
   if (prospect.is_loss() && others_are_busy) prospect = {std::nullopt, kDisagreement};
-  if (advice_.empty()) advised_since_ = awake_;
-  advice_ = others_are_busy ? "" : prospect.advice;
-  if (prospect.is_outage) {
+  set_advice(others_are_busy ? "" : prospect.advice, prospect.is_outage);
+  if (outage_since_) {
     // All who are needed live, and to give up would drop their checkpoint.
-    waiting_since_ = awake_;
-    outage_since_ = outage_since_.value_or(awake_);
+    hold_wait();
     if (rules_.has_fixed_ports && awake_ - *outage_since_ >= rules_.patience)
       prospect.plan = prospect.trial;
-  } else {
-    outage_since_.reset();
   }
   if (!prospect.is_loss()) {
     lost_since_.reset();
   } else if (!lost_since_) {
     lost_since_ = awake_;
   }
+  was_cut_ |= prospect.is_loss() || prospect.is_outage;
   // After a cut, holders are not all heard again at once.
   if (rules_.has_disk && lost_since_ && awake_ - *lost_since_ >= rules_.silence) {
     prospect = plan_from_disk(prospect, idle, rules_.places, rules_.spares, last_members_);
-    advice_ = prospect.advice;
+    self_.outlook.advice = prospect.advice;
   }
+  const bool is_surveyed = survey(prospect.plan, idle);
+  self_.outlook.last_words = {};
   if (!prospect.plan) return wait_or_give_up(prospect, others_are_busy);
-  if (awake_ - waiting_since_ >= rules_.patience + 4 * kSettling) {
-    return give_up(describe_wait(kDisagreement, rules_.patience));
-  }
+  if (give_up_if_unagreed()) return;
 
   AttemptPlan& plan = *prospect.plan;
-  if (!plannable_since_) plannable_since_ = awake_;
-  // Those about to be idle are better members than spares. And a spare should have met the others
-  // before they begin, to know that the run is its own.
-  const bool waits =
-      others_are_busy || (is_first && std::ranges::any_of(idle, [&](const Status* each) {
-                            return std::ssize(each->heard) < launchers();
-                          }));
-  // Members of the last attempt go first, since they know whom the plan replaces.
-  const auto seniority = [](const Status& each) {
-    return std::pair(each.history.ballot, -each.launcher);
+  // Those about to be idle are better members than spares.
+  const bool waits = others_are_busy || may_yet_improve(plan, idle);
+  if (!plannable_since_ || (!is_surveyed && !waits)) plannable_since_ = awake_;
+  // Members of the last attempt go first, since they know whom the plan replaces. A launcher
+  // proposes a plan without itself only if all its members are followers.
+  const auto seniority = [&](const Status& each) {
+    return std::tuple(plan.has_member(each.incarnation), each.history.ballot, -each.launcher);
   };
-  const auto turn = std::ranges::count_if(plan.members, [&](const Member& member) {
-    return seniority(status_of(member)) > seniority(self_);
-  });
-  const Duration hold = (waits ? kSettling : 0s) + turn * kTurn;
-  if (plan.has_member(self_.incarnation) && awake_ >= *plannable_since_ + hold) {
-    propose(std::move(plan), idle);
+  Duration hold = waits ? kSettling : 0s;
+  for (const Status* each : idle) {
+    if (each->role == Role::follower || seniority(*each) <= seniority(self_)) continue;
+    if (plan.has_member(each->incarnation) && !plan.has_member(self_.incarnation)) return;
+    hold += kTurn;
   }
+  if (is_surveyed && awake_ >= *plannable_since_ + hold) propose(std::move(plan), idle);
+}
+
+/// Whether more launchers are likely to hear each other in a moment.
+bool AttemptAgreement::may_yet_improve(const AttemptPlan& plan, const Launchers& idle) const {
+  for (std::size_t place = 0; was_cut_ && !lost_since_ && place < last_members_.size(); ++place) {
+    const LauncherId last = last_members_[place].id();
+    if (plan.members[place].id() != last && !roster_[last].has_exited()) return true;
+  }
+  // A spare should have met the others before they begin, to know that the run is its own.
+  const auto lacks_some = [&](const Status* each) {
+    const int due =
+        each->role == Role::follower ? roster_.succession().standing() + 1 : launchers();
+    return std::ssize(each->heard) < due;
+  };
+  return self_.role == Role::stand_in || (plan.is_first && std::ranges::any_of(idle, lacks_some));
 }
 
 /// Any of them may be all that is left of a job under way, which must not begin again.
 std::vector<int> AttemptAgreement::unmet_spares() const {
   std::vector<int> unmet;
   for (int launcher = rules_.places; launcher < launchers(); ++launcher) {
-    const Status& status = status_of(best_line(launcher));
+    const Status& status = roster_.best(launcher).status;
     if (status.incarnation == 0 || status.run != 0) unmet.push_back(launcher);
   }
   return unmet;
@@ -246,28 +263,19 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
   plannable_since_.reset();
   if (prospect.is_outage) return;
   // Its own reason would now name the launcher that has just left, too.
-  if (!others_are_busy && quitter_) {
-    self_.is_in_doubt = quitter_->is_in_doubt;
-    return end(LauncherPhase::left, quitter_->cause);
-  }
-  if (is_left_over()) {
-    self_.is_in_doubt = true;
-    return give_up("the others may have finished the job without this one");
-  }
+  if (!others_are_busy && quitter_) return leave_with(quitter_->words);
+  if (is_left_over())
+    return give_up({"the others may have finished the job without this one", true});
   // Once another has given up, the obstacle would name that launcher and hide the cause.
-  const bool is_found = last_prospect_.is_loss() && !prospect.is_loss();
-  if (last_prospect_.obstacle.empty() || is_found ||
-      std::ranges::none_of(peers_, [&](const Peer& peer) {
-        return peer.status && peer.status->has_given_up() && peer.heard_at > waiting_since_;
+  if (last_prospect_.obstacle.empty() || (last_prospect_.is_loss() && !prospect.is_loss()) ||
+      std::ranges::none_of(roster_.all(), [&](const auto& each) {
+        return each.second.status.has_given_up() && each.second.heard_at > waiting_since_;
       })) {
     last_prospect_ = prospect;
   }
-  if (awake_ - waiting_since_ >= rules_.patience) {
-    return last_prospect_.is_loss() ? give_up_after_loss(last_prospect_.obstacle)
-                                    : give_up_waiting(last_prospect_.obstacle);
-  }
-  if (lost_since_ && !rules_.has_disk && is_certain(prospect))
-    give_up_after_loss(prospect.obstacle);
+  self_.outlook.last_words = explain(last_prospect_);
+  if (awake_ - waiting_since_ >= rules_.patience) return give_up(self_.outlook.last_words);
+  if (lost_since_ && !rules_.has_disk && is_certain(prospect)) give_up(explain(prospect));
 }
 
 /// Only a launcher that was there knows which processes hold the checkpoint. Each must be proved
@@ -278,100 +286,130 @@ bool AttemptAgreement::is_certain(const Prospect& loss) const {
     return false;
   }
   auto unheard_holders = holders_;
-  unheard_holders.erase(self_.incarnation);
   for (int launcher = 0; launcher < launchers(); ++launcher) {
-    const int line = best_line(launcher);
-    if (!is_present(line) && !peers_[line].is_gone) return false;
+    const Peer& peer = roster_.best(launcher);
+    if (!peer.is_present && !peer.is_gone) return false;
   }
-  for (int line = 0; line < std::ssize(peers_); ++line) {
-    const Peer& peer = peers_[line];
-    if (line == self_.launcher || !is_present(line)) continue;
-    if (peer.heard_at < *lost_since_ + kSettling) return false;
-    unheard_holders.erase(peer.status->incarnation);
+  for (const Peer* each : roster_.present()) {
+    if (&each->status != &self_ && each->heard_at < *lost_since_ + kSettling) return false;
+    unheard_holders.erase(each->status.incarnation);
   }
   return std::ranges::none_of(unheard_holders,
                               [&](const auto& each) { return each.second >= loss.lost->ballot; });
 }
 
-void AttemptAgreement::propose(AttemptPlan plan, const std::vector<const Status*>& idle) {
-  plan.tag = hash_of(self_.incarnation, plan.ballot);
+void AttemptAgreement::propose(AttemptPlan plan, const Launchers& idle) {
+  const bool is_member = plan.has_member(self_.incarnation);
+  // Only a member's next plan is sure to have a higher ballot.
+  plan.tag = hash_of(self_.incarnation + (is_member ? 0 : ++offers_), plan.ballot);
   if (plan.is_first) plan.run = plan.tag;
   const Status* witness = std::ranges::max(idle, {}, [&](const Status* each) {
     return std::tuple(!each->cause.empty(), each->history.ballot, each == &self_);
   });
   plan.news.insert(0, witness->cause);
-  accept(plan);
+  if (is_member) accept(plan);
   self_.proposal = std::move(plan);
+  offered_at_ = awake_;
+  has_news_ = true;
+}
+
+/// Of a plan in which this launcher has no place. Withdraws it once it can come to nothing more.
+bool AttemptAgreement::has_open_proposal() {
+  if (!self_.proposal) return false;
+  const auto may_yet_start = [&](const Member& member) {
+    const Peer& peer = roster_[member.id()];
+    return peer.is_present &&
+           (peer.status.ballot == member.ballot || peer.status.phase == LauncherPhase::accepted);
+  };
+  if (awake_ - offered_at_ < rules_.silence &&
+      std::ranges::all_of(self_.proposal->members, may_yet_start))
+    return true;
+  self_.proposal.reset();
+  forget_prospects();
+  has_news_ = true;
+  return false;
 }
 
 std::vector<int> AttemptAgreement::list_the_vanished() const {
   std::vector<int> vanished;
   for (int launcher = 0; launcher < launchers(); ++launcher) {
-    const int line = best_line(launcher);
-    if (!is_present(line) && status_of(line).phase != LauncherPhase::left)
-      vanished.push_back(launcher);
+    const Peer& peer = roster_.best(launcher);
+    if (!peer.is_present && peer.status.phase != LauncherPhase::left) vanished.push_back(launcher);
   }
   return vanished;
-}
-
-void AttemptAgreement::give_up_waiting(const std::string& obstacle) {
-  const auto were_in_run = std::ranges::count_if(list_the_vanished(), [&](int launcher) {
-    return self_.run != 0 && status_of(best_line(launcher)).run == self_.run;
-  });
-  self_.is_in_doubt = were_in_run >= rules_.places;
-  give_up(describe_wait(obstacle, rules_.patience) +
-          (self_.is_in_doubt ? "; the others may have finished the job without this one" : ""));
 }
 
 /// Whether those that have only fallen silent have the votes to replace this launcher by a twin.
 bool AttemptAgreement::may_the_unheard_go_on() const {
   CastVotes votes;
-  for (const Peer& peer : peers_) {
-    if (is_silent(peer) && !peer.is_gone && !is_final(peer.status->phase))
-      votes.emplace(peer.status->launcher, peer.status->vote_in(self_.run));
+  for (const auto& [id, peer] : roster_.all()) {
+    if (peer.is_silent && !peer.has_exited())
+      votes.emplace(id.launcher, peer.status.vote_in(self_.run));
   }
   // Its own vote may have gone to a twin that it has never heard.
-  if (!is_on(self_.roll, self_.launcher, self_.vote.id)) votes.emplace(self_.launcher, kAnyVote);
-  return self_.run != 0 && missing_votes(self_.roll, votes).empty();
+  if (!is_on(*self_.roll, self_.launcher, self_.vote.id)) votes.emplace(self_.launcher, kAnyVote);
+  for (int launcher = 0; self_.role == Role::stand_in && launcher < launchers(); ++launcher) {
+    if (entries_of(roster_.all(), launcher).empty()) votes.emplace(launcher, kAnyVote);
+  }
+  return self_.run != 0 && missing_votes(*self_.roll, votes).empty();
 }
 
-void AttemptAgreement::give_up_after_loss(const std::string& loss) {
+LastWords AttemptAgreement::explain(const Prospect& prospect) const {
   const std::vector<int> vanished = list_the_vanished();
-  // A launcher that hears nobody may itself have been replaced.
-  const bool may_be_replaced =
-      std::ssize(vanished) >= std::min(rules_.places, launchers() - 1) || may_the_unheard_go_on();
-  if (vanished.empty() || !may_be_replaced) return give_up(loss);
-  self_.is_in_doubt = true;
-  give_up(name_all("launcher", vanished) +
-          " are gone with the checkpoint, and may have finished the job without this one");
+  if (prospect.is_loss()) {
+    // A launcher that hears nobody may itself have been replaced.
+    const bool may_be_replaced =
+        std::ssize(vanished) >= std::min(rules_.places, launchers() - 1) || may_the_unheard_go_on();
+    if (vanished.empty() || !may_be_replaced) return {prospect.obstacle};
+    return {name_all("launcher", vanished) +
+                " are gone with the checkpoint, and may have finished the job without this one",
+            true};
+  }
+  const auto were_in_run = std::ranges::count_if(vanished, [&](int launcher) {
+    return self_.run != 0 &&
+           (self_.role == Role::stand_in || roster_.best(launcher).status.run == self_.run);
+  });
+  const std::string cause = describe_wait(prospect.obstacle, rules_.patience);
+  if (were_in_run < rules_.places) return {cause};
+  return {cause + "; the others may have finished the job without this one", true};
 }
 
-void AttemptAgreement::give_up(std::string obstacle) {
-  const auto replaced =
-      std::ranges::find_if(peers_, [](const Peer& peer) { return peer.outsider.has_value(); });
-  if (replaced != peers_.end()) obstacle += "; " + describe_outsider(*replaced->outsider, run_id_);
-  end(LauncherPhase::left, self_.cause.empty()
-                               ? obstacle
-                               : fmt::format("{}; cannot restart: {}", self_.cause, obstacle));
+bool AttemptAgreement::give_up_if_unagreed() {
+  if (awake_ - waiting_since_ < rules_.patience + 4 * kSettling) return false;
+  give_up({describe_wait(kDisagreement, rules_.patience)});
+  return true;
 }
 
+void AttemptAgreement::give_up(LastWords words) {
+  if (!outsiders_.empty())
+    words.cause += "; " + describe_outsider(outsiders_.begin()->second.badge, run_id_);
+  if (!self_.cause.empty()) words.cause.insert(0, self_.cause + "; cannot restart: ");
+  leave_with(words);
+}
+
+/// A follower takes node 0's word for the members that it does not hear.
 void AttemptAgreement::await_members() {
-  bool is_agreed = true;
-  bool is_refused = awake_ - phase_since_ >= rules_.silence + kCallingAgain || self_.interrupted;
+  bool is_agreed = self_.role == Role::coordinator ||
+                   roster_[plan_.members.front().id()].status.history.tag == plan_.tag;
+  // A follower that gets node 0 must first connect with the other followers.
+  const Duration to_connect = (launchers() - roster_.succession().standing()) * kHandshakeShare;
+  bool is_refused =
+      awake_ - phase_since_ >= rules_.silence + kCallingAgain + to_connect || self_.interrupted;
   const auto await = [&](const Member& each) {
+    const Peer& peer = roster_[each.id()];
     is_agreed = false;
-    is_refused |=
-        is_gone(each) || is_silent(peers_[line_of(each)]) || status_of(each).ballot > each.ballot;
+    is_refused |= peer.has_exited() || peer.is_silent || peer.status.ballot > each.ballot;
   };
   for (const Member& member : plan_.members) {
-    const Status& status = status_of(member);
+    if (!roster_.expects(member.id())) continue;
+    const Status& status = roster_[member.id()].status;
     if (status.tag != plan_.tag ||
         (status.phase == LauncherPhase::idle && status.history.tag != plan_.tag)) {
       await(member);
     }
   }
   for (const Member& lender : plan_.lenders) {
-    if (status_of(lender).tag != plan_.tag) await(lender);
+    if (roster_.expects(lender.id()) && roster_[lender.id()].status.tag != plan_.tag) await(lender);
   }
   if (is_agreed) {
     record_start(plan_);
@@ -388,13 +426,13 @@ void AttemptAgreement::record_start(AttemptPlan plan) {
   self_.history = {plan.ballot, plan.tag,   plan.restarts, place_in(plan, self_.launcher),
                    plan.base,   plan.faults};
   have_ranks_started_ = false;
-  join_run(plan.run, plan.roll);
+  join_run(plan.run, std::make_shared<Roll>(plan.roll));
   self_.newest_ballot = std::max(self_.newest_ballot, plan.ballot);
   note_input(plan.input);
   self_.caught_up = has_news_ = true;
   if (self_.cause.empty()) self_.cause = "the attempt could not be started on every node";
   for (const Member& each : plan.members) {
-    if (!peers_[line_of(each)].is_gone) holders_[each.incarnation] = plan.ballot;
+    if (!roster_[each.id()].is_gone) holders_[each.incarnation] = plan.ballot;
   }
   last_members_ = std::move(plan.members);
 }

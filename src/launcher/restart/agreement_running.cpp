@@ -11,12 +11,9 @@
 namespace landfall {
 
 void AttemptAgreement::note_fate(const Status& status) {
-  const int place = place_in(plan_, status.launcher);
-  if (place < 0 || status.incarnation != plan_.members[place].incarnation ||
-      status.ballot <= plan_.members[place].ballot) {
-    return;
-  }
-  Fate& fate = peers_[status.launcher].fate;
+  const int place = place_of(status.id());
+  if (place < 0 || status.ballot <= plan_.members[place].ballot) return;
+  Fate& fate = roster_.fate_of(status.id());
   const bool is_in = status.tag == plan_.tag && status.phase != LauncherPhase::idle;
   const bool has_ended = status.phase == LauncherPhase::done || is_final(status.phase);
   if (is_in && (!has_ended || fate != Fate::unknown)) return;
@@ -49,8 +46,11 @@ void AttemptAgreement::note_reaped(Reaping reaping) {
     history.short_launcher = plan_.members.at(reaping.short_place).launcher;
   history.saw_silence = reaping.saw_silence;
   have_ranks_started_ = reaping.have_started;
-  // An interface that is down fails the ranks at once, without any silence.
-  const bool is_failed_trial = is_trial_ && !reaping.have_joined;
+  // An interface that is down fails the ranks at once, without any silence. Ranks may join around
+  // a dead pair, and fail at their first step across it.
+  const bool is_failed_trial =
+      plan_.is_trial &&
+      (!reaping.have_joined || (reaping.saw_silence && history.stored.step == plan_.base.step));
   if (!reaping.have_started && !is_failed_trial) {
     // Node 0 gives the start, so only it knows that no rank ran anywhere.
     if (history.place == 0) excuse_attempt();
@@ -72,32 +72,44 @@ void AttemptAgreement::excuse_attempt() {
       self_.history.stored.exists() || awake_ - *excused_since_ < rules_.patience;
 }
 
-void AttemptAgreement::watch_attempt() {
-  for (int place = 0; place < rules_.places; ++place) {
-    const Member& member = plan_.members[place];
-    const Fate fate = peers_[member.launcher].fate;
-    if (fate == Fate::succeeded) continue;
+/// The worst that this launcher hears of a member, and among equals that of the lowest node.
+Trouble AttemptAgreement::find_trouble() const {
+  std::optional<std::pair<RankProgress, int>> worst;
+  for (const auto& [id, peer] : roster_.all()) {
+    const int place = place_of(id);
+    const bool has_failed =
+        peer.fate != Fate::unknown || peer.status.phase == LauncherPhase::ending;
+    if (place < 0 || peer.fate == Fate::succeeded ||
+        !(has_failed || peer.has_exited() || peer.is_silent))
+      continue;
     // To end ranks that have left would only spoil the results that they are writing.
-    const bool is_missed =
-        is_gone(member) ? progress_ != RankProgress::left
-                        : progress_ == RankProgress::forming && is_silent(peers_[line_of(member)]);
-    if (fate != Fate::unknown || is_missed || status_of(member).phase == LauncherPhase::ending) {
-      return note_failure(trouble_with(place));
-    }
+    const auto if_missed = peer.has_exited() ? RankProgress::joined : RankProgress::forming;
+    worst = std::max(worst, {{has_failed ? RankProgress::left : if_missed, -place}});
   }
+  return worst ? Trouble{trouble_with(-worst->second), worst->first} : Trouble{};
+}
+
+void AttemptAgreement::watch_attempt() {
+  const auto heed = [&](const Status& witness) {
+    const Trouble& trouble = witness.outlook.trouble;
+    if (witness.tag == plan_.tag && !trouble.cause.empty() && progress_ <= trouble.ends_up_to)
+      note_failure(trouble.cause);
+  };
+  heed(self_);
+  for (const Status* guide : roster_.guides()) heed(*guide);
   if (self_.newest_ballot > plan_.ballot) note_failure("the job has gone on without this node");
 }
 
 bool AttemptAgreement::have_all_members_the_roll() const {
   return std::ranges::all_of(plan_.members, [&](const Member& member) {
-    const Status& status = status_of(member);
+    const Status& status = roster_[member.id()].status;
     return status.phase == LauncherPhase::running && status.tag == plan_.tag &&
-           status.roll.version() == self_.roll.version();
+           status.roll->version() == self_.roll->version();
   });
 }
 
 bool AttemptAgreement::has_settled_votes() const {
-  return self_.roll.electorates.size() == 1 && have_all_members_the_roll();
+  return self_.roll->electorates.size() == 1 && have_all_members_the_roll();
 }
 
 /// Gives the votes to the launchers that are there now.
@@ -106,30 +118,41 @@ void AttemptAgreement::keep_roll() {
   std::vector<Candidacy> candidates;
   candidates.reserve(launchers());
   for (int launcher = 0; launcher < launchers(); ++launcher) {
-    const int line = best_line(launcher);
-    candidates.push_back(
-        {launcher, status_of(line).vote_in(self_.run), is_present(line) ? spare : absent});
+    const Peer& peer = roster_.best(launcher);
+    const std::uint64_t vote = peer.status.incarnation == 0 ? 0 : peer.status.vote_in(self_.run);
+    candidates.push_back({launcher, vote, peer.is_present ? spare : absent});
   }
   for (const Member& each : plan_.members) {
-    if (status_of(each).incarnation != each.incarnation) return;
-    candidates[each.launcher] = {each.launcher, status_of(each).vote_in(self_.run), member};
+    const Status& status = roster_[each.id()].status;
+    if (status.incarnation != each.incarnation) return;
+    candidates[each.launcher] = {each.launcher, status.vote_in(self_.run), member};
   }
-  const Electorate aim = elect(self_.roll, std::move(candidates));
-  if (const auto next = amend(self_.roll, aim, plan_.ballot, have_all_members_the_roll()))
-    join_run(self_.run, *next);
+  const Electorate aim = elect(*self_.roll, std::move(candidates));
+  if (const auto next = amend(*self_.roll, aim, plan_.ballot, have_all_members_the_roll()))
+    join_run(self_.run, std::make_shared<Roll>(*next));
 }
 
 void AttemptAgreement::await_outcome() {
   std::map<Fate, int> first_places;
+  int listed = 0;
   bool may_hear = false;
-  for (int place = 0; place < rules_.places; ++place) {
-    const Member& member = plan_.members[place];
-    const Fate fate = peers_[member.launcher].fate;
-    first_places.emplace(fate, place);
-    if (fate != Fate::unknown || is_gone(member)) continue;
-    const bool is_heard = is_present(line_of(member));
+  const auto await = [&](bool is_heard) {
     if (is_heard) waiting_since_ = awake_;
     may_hear |= is_heard || (!self_.is_leaving && awake_ - waiting_since_ < rules_.patience);
+  };
+  for (const auto& [id, peer] : roster_.all()) {
+    const int place = place_of(id);
+    if (place < 0) continue;
+    ++listed;
+    int& first = first_places.emplace(peer.fate, place).first->second;
+    first = std::min(first, place);
+    if (peer.fate == Fate::unknown && !peer.has_exited()) await(peer.is_present);
+  }
+  const bool hears_too_few = listed < rules_.places;
+  const Status* baffled = hears_too_few ? find_baffled_guide() : nullptr;
+  if (hears_too_few) {
+    first_places.emplace(Fate::unknown, 0);
+    if (baffled == nullptr || has_guide_in_attempt()) await(has_guide_in_attempt());
   }
   const auto cause = [&](Fate fate) {
     return self_.history.has_succeeded ? trouble_with(first_places.at(fate)) : self_.cause;
@@ -144,6 +167,8 @@ void AttemptAgreement::await_outcome() {
     end(LauncherPhase::left, "");
   } else if (may_hear) {
     return;
+  } else if (baffled != nullptr && self_.history.has_succeeded) {
+    leave_with({baffled->cause, baffled->is_in_doubt});
   } else if (!first_places.contains(Fate::unknown)) {
     first_places.contains(Fate::failed_after_leaving)
         ? end(LauncherPhase::failed, cause(Fate::failed_after_leaving))
@@ -160,11 +185,11 @@ void AttemptAgreement::await_outcome() {
 
 std::string AttemptAgreement::trouble_with(int place) const {
   const Member& member = plan_.members[place];
-  const Status& status = status_of(member);
+  const Status& status = roster_[member.id()].status;
   const bool is_in = status.tag == plan_.tag && (status.phase == LauncherPhase::accepted ||
                                                  status.phase == LauncherPhase::running);
   if (!is_in && status.history.tag == plan_.tag && !status.cause.empty()) return status.cause;
-  if (peers_[line_of(member)].is_gone || status.incarnation != member.incarnation) {
+  if (roster_[member.id()].is_gone) {
     return fmt::format("the launcher of node {} is gone", place);
   }
   if (!is_in) return fmt::format("node {} has dropped out of the attempt", place);

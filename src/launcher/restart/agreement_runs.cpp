@@ -24,71 +24,64 @@ bool AttemptAgreement::may_have_successor() const {
   if (self_.phase != LauncherPhase::failed || !self_.interrupted) return !has_outcome(self_.phase);
   // An interrupt ends the job only for those that have heard of it.
   return std::ranges::any_of(last_members_, [&](const Member& each) {
-    const Status& status = status_of(each);
-    return !status.interrupted && !has_outcome(status.phase);
+    const Status& status = roster_[each.id()].status;
+    return roster_.expects(each.id()) && !status.interrupted && !has_outcome(status.phase);
   });
 }
 
 /// Returns whether the sender is in another run with the same id.
-bool AttemptAgreement::turn_away(Peer& peer, const Status& status) {
+bool AttemptAgreement::turn_away(const Status& status) {
   if (status.run == 0 || (self_.run != 0 ? status.run == self_.run : status.run != ended_run_))
     return false;
-  peer.is_gone = true;
-  if (self_.run != 0) return true;
-  peer.status.reset();
+  roster_.dismiss(status.id());
   // To give up would put a loop of runs on this machine ahead of those on the others.
-  waiting_since_ = awake_;
+  if (self_.run == 0) waiting_since_ = other_run_at_.emplace(awake_);
   return true;
 }
 
 void AttemptAgreement::note_outsider(const Badge& outsider) {
   if (outsider.launcher >= launchers()) return;
-  peers_[outsider.launcher].outsider = outsider;
-  peers_[outsider.launcher].outsider_heard_at = awake_;
-  if (self_.run == 0 && outsider.has_begun()) waiting_since_ = awake_;
-}
-
-/// The launcher of another run that is heard in place of that one, or null.
-const Badge* AttemptAgreement::outsider_at(int launcher) const {
-  const Peer& peer = peers_[launcher];
-  const bool is_heard = peer.outsider && awake_ - peer.outsider_heard_at < rules_.silence;
-  return is_heard && !is_present(best_line(launcher)) ? &*peer.outsider : nullptr;
+  outsiders_[outsider.launcher] = {outsider, awake_};
+  if (self_.run == 0 && outsider.has_begun()) waiting_since_ = other_run_at_.emplace(awake_);
 }
 
 /// A launcher that has gone on to a later run, so that this one can never begin, or null. A run
 /// that is under way may still need this launcher, so its members get time to be heard.
 const Badge* AttemptAgreement::overtaker() const {
   if (self_.run != 0) return nullptr;
-  const Badge* found = nullptr;
-  bool hears_all = true;
-  for (int launcher = 0; launcher < launchers(); ++launcher) {
-    const int line = best_line(launcher);
-    const Status& status = status_of(line);
-    if (is_present(line) && (status.run != 0 || status.phase != LauncherPhase::idle))
-      return nullptr;
-    const Badge* outsider = outsider_at(launcher);
-    if (outsider != nullptr && outsider->has_overtaken(run_id_)) found = outsider;
-    hears_all &= is_present(line) || outsider != nullptr;
+  std::set<int> heard;
+  for (const Peer* each : roster_.present()) {
+    if (each->status.run != 0 || each->status.phase != LauncherPhase::idle) return nullptr;
+    if (!outsiders_.empty()) heard.insert(each->status.launcher);
   }
-  return hears_all || awake_ >= kSettling ? found : nullptr;
+  const Badge* found = nullptr;
+  for (const auto& [launcher, outsider] : outsiders_) {
+    if (awake_ - outsider.heard_at < rules_.silence && heard.insert(launcher).second &&
+        outsider.badge.has_overtaken(run_id_)) {
+      found = &outsider.badge;
+    }
+  }
+  return std::ssize(heard) == launchers() || awake_ >= kSettling ? found : nullptr;
 }
 
 /// Whether a whole job's launchers have given way to another run, which may be waiting for this
 /// machine. Too few are left for an attempt.
 bool AttemptAgreement::is_left_over() const {
-  int given_way = 0;
-  for (int launcher = 0; launcher < launchers(); ++launcher) {
-    if (peers_[best_line(launcher)].is_gone && peers_[launcher].outsider) ++given_way;
-  }
-  return self_.run != 0 && given_way >= rules_.places;
+  const auto given_way = std::ranges::count_if(
+      outsiders_, [&](const auto& each) { return roster_.best(each.first).is_gone; });
+  // A stand-in hears of few. If it is a spare, it takes no checkpoint with it.
+  const bool goes_early = self_.role == Role::stand_in &&
+                          self_.history.ballot < self_.newest_ballot &&
+                          given_way >= roster_.succession().standing() && given_way > rules_.spares;
+  return self_.run != 0 && (given_way >= rules_.places || goes_early);
 }
 
 /// The twins decide it between them, by one order, so that they never both leave.
 bool AttemptAgreement::gives_way() const {
   if (self_.run != 0 || self_.phase != LauncherPhase::idle) return false;
-  for (int line = launchers(); line < std::ssize(peers_); ++line) {
-    const Status& twin = status_of(line);
-    if (!is_present(line) || twin.launcher != self_.launcher || twin.is_leaving) continue;
+  for (const auto& [id, peer] : entries_of(roster_.all(), self_.launcher)) {
+    const Status& twin = peer.status;
+    if (!peer.is_present || id == self_.id() || twin.is_leaving) continue;
     const bool is_first = twin.run == 0 && twin.heard_of_run == 0 && self_.heard_of_run == 0;
     if (is_first && std::pair(twin.vote.run != 0, twin.incarnation) >
                         std::pair(self_.vote.run != 0, self_.incarnation)) {
@@ -99,15 +92,15 @@ bool AttemptAgreement::gives_way() const {
   return false;
 }
 
-void AttemptAgreement::join_run(std::uint64_t run, const Roll& roll) {
-  if (std::exchange(self_.run, run) != run || roll.version() > self_.roll.version()) {
+void AttemptAgreement::join_run(std::uint64_t run, const std::shared_ptr<const Roll>& roll) {
+  if (std::exchange(self_.run, run) != run || roll->version() > self_.roll->version()) {
     self_.roll = roll;
     has_news_ = true;
   }
   vote_in(run);
-  if (!self_.caught_up || self_.roll.electorates.size() != 1) return;
+  if (!self_.caught_up || self_.roll->electorates.size() != 1) return;
   // The operator's word was about the predecessor's vote, and must not cast a later successor's.
-  const Voters& voters = self_.roll.electorates.front().voters;
+  const Voters& voters = self_.roll->electorates.front().voters;
   if (!voters.contains(self_.launcher) || voters.at(self_.launcher) == self_.vote.id)
     self_.vouches = false;
 }
@@ -139,11 +132,10 @@ void AttemptAgreement::note_quitter(const Status& peer) {
   const std::uint64_t run = self_.run != 0 ? self_.run : self_.heard_of_run;
   if (self_.phase != LauncherPhase::idle || !peer.has_given_up() || peer.run != run) return;
   std::uint32_t newest = std::max(self_.newest_ballot, peer.newest_ballot);
-  for (const Peer& each : peers_) {
-    if (each.status && each.status->run == run)
-      newest = std::max(newest, each.status->newest_ballot);
+  for (const auto& [id, each] : roster_.all()) {
+    if (each.status.run == run) newest = std::max(newest, each.status.newest_ballot);
   }
-  if (peer.history.ballot >= newest) quitter_ = Quitter{peer.cause, peer.is_in_doubt, awake_};
+  if (peer.history.ballot >= newest) quitter_ = Quitter{{peer.cause, peer.is_in_doubt}, awake_};
 }
 
 void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
@@ -170,23 +162,27 @@ void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
 void AttemptAgreement::catch_up() {
   int running = 0;
   const Status* member = nullptr;
-  for (int line = 0; line < std::ssize(peers_); ++line) {
-    const Status& peer = status_of(line);
+  const Status* introducer = nullptr;
+  for (const auto& [id, each] : roster_.all()) {
+    const Status& peer = each.status;
     // This launcher gave up on a plan, but another heard all its members accept it.
     const auto started = std::ranges::find(abandoned_, peer.history.tag, &AttemptPlan::tag);
     if (started != abandoned_.end()) {
       record_start(*started);
       if (self_.history.place == 0) excuse_attempt();
     }
-    const bool is_well = peer.phase == LauncherPhase::running ||
-                         (peer.phase == LauncherPhase::done && peer.history.has_succeeded);
     // A member's twin must not pass for a spare that the attempt has left out.
-    if (!is_well || !is_present(line) || peer.launcher == self_.launcher) continue;
+    if (!peer.is_well() || !each.is_present || peer.launcher == self_.launcher) continue;
+    if (is_introduced_by(peer)) introducer = &peer;
     running = member != nullptr && member->tag == peer.tag ? running + 1 : 1;
     member = &peer;
   }
   // All ran it after this launcher started, so a former self was in no later attempt.
-  if (running < rules_.places) return;
+  if (introducer != nullptr) {
+    member = introducer;
+  } else if (running < rules_.places) {
+    return;
+  }
   if (member != nullptr) join_run(member->run, member->roll);
   self_.cause.clear();
   has_news_ |= !std::exchange(self_.caught_up, true);

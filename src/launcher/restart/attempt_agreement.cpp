@@ -1,7 +1,6 @@
 #include "launcher/restart/attempt_agreement.hpp"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 namespace landfall {
@@ -13,11 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestGap = 500ms;
 constexpr Duration kBusyTick = 250ms;
 constexpr Duration kIdleTick = 20ms;
-
-const Status& no_status() {
-  static const Status kEmpty;
-  return kEmpty;
-}
+constexpr Duration kLongestHeartbeat = 1s;
 
 }  // namespace
 
@@ -25,67 +20,26 @@ AttemptAgreement::AttemptAgreement(const AttemptRules& rules, const Credentials&
                                    RunId run_id, Time now)
     : rules_(rules),
       run_id_(std::move(run_id)),
-      peers_(rules.places + rules.spares),
+      roster_({credentials.launcher, credentials.incarnation}, {launchers(), rules.coordinators},
+              rules.silence),
+      self_(roster_.own()),
       last_advance_(now) {
-  self_.launcher = credentials.launcher;
-  self_.incarnation = credentials.incarnation;
   self_.vote = credentials.inherited;
   self_.vouches = credentials.vouches;
 }
 
-bool AttemptAgreement::is_present(int line) const {
-  if (line >= std::ssize(peers_)) return false;
-  const Peer& peer = peers_[line];
-  return line == self_.launcher || (peer.status && !peer.is_gone && !is_final(peer.status->phase) &&
-                                    awake_ - peer.heard_at < rules_.silence);
+int AttemptAgreement::place_of(const LauncherId& id) const {
+  const int place = places_.empty() ? -1 : places_[id.launcher];
+  return place >= 0 && plan_.members[place].id() == id ? place : -1;
 }
 
-const Status& AttemptAgreement::status_of(int line) const {
-  if (line == self_.launcher) return self_;
-  if (line >= std::ssize(peers_)) return no_status();
-  const std::optional<Status>& status = peers_[line].status;
-  return status ? *status : no_status();
-}
-
-int AttemptAgreement::line_of(const Member& member) const {
-  for (int line = launchers(); line < std::ssize(peers_); ++line) {
-    if (status_of(line).incarnation == member.incarnation) return line;
-  }
-  return member.launcher;
-}
-
-/// An empty one, once a successor has its line.
-const Status& AttemptAgreement::status_of(const Member& member) const {
-  const Status& status = status_of(line_of(member));
-  return status.incarnation == member.incarnation ? status : no_status();
-}
-
-/// The process that stands for a launcher wherever no plan names one.
-int AttemptAgreement::best_line(int launcher) const {
-  const auto merit = [&](int line) {
-    const Status& status = status_of(line);
-    return std::tuple(is_present(line), is_on(self_.roll, launcher, status.vote_in(self_.run)),
-                      status.incarnation != 0, !peers_[line].is_gone);
-  };
-  int best = launcher;
-  for (int line = launchers(); line < std::ssize(peers_); ++line) {
-    if (peers_[line].status && status_of(line).launcher == launcher && merit(line) > merit(best))
-      best = line;
-  }
-  return best;
+bool AttemptAgreement::is_follower(const LauncherId& id) const {
+  return !roster_.succession().is_standing(id.launcher) &&
+         roster_[id].status.role == Role::follower;
 }
 
 bool AttemptAgreement::may_restart() const {
   return self_.history.restarts < rules_.max_restarts && !self_.interrupted && !job_has_failed_;
-}
-
-bool AttemptAgreement::is_gone(const Member& member) const {
-  const Status& status = status_of(member);
-  return peers_[line_of(member)].is_gone || is_final(status.phase) || status.incarnation == 0;
-}
-
-bool AttemptAgreement::is_silent(const Peer& peer) const {
-  return peer.status && awake_ - peer.heard_at >= rules_.silence + kCallingAgain;
 }
 
 bool AttemptAgreement::is_over() const {
@@ -95,37 +49,29 @@ bool AttemptAgreement::is_over() const {
       awake_ - phase_since_ >= rules_.patience) {
     return true;
   }
-  // A spare that misses the end would hold up the next run. One that is long silent may be dead.
-  const auto may_be_told = [&](const Peer& peer) {
-    return peer.status && peer.status->run == self_.run && !is_final(peer.status->phase) &&
-           !peer.is_gone && !is_silent(peer);
-  };
-  // Members learn of a failure by themselves, and may take their whole grace.
-  if (has_failed) {
-    return std::ranges::none_of(peers_, [&](const Peer& peer) {
-      return may_be_told(peer) && peer.status->phase == LauncherPhase::idle;
-    });
-  }
-  return std::ranges::all_of(last_members_, [&](const Member& each) { return is_gone(each); }) &&
-         std::ranges::none_of(peers_, may_be_told);
+  return std::ranges::none_of(roster_.all(), [&](const auto& entry) {
+    const auto& [id, peer] = entry;
+    if (peer.has_exited()) return false;
+    // A spare that misses the end would hold up the next run. One that is long silent may be dead.
+    const bool may_be_told = peer.status.run == self_.run && !peer.is_silent;
+    // Members learn of a failure by themselves, and may take their whole grace.
+    if (has_failed) return may_be_told && peer.status.phase == LauncherPhase::idle;
+    return may_be_told || std::ranges::count(last_members_, id, &Member::id) > 0;
+  });
 }
 
-void AttemptAgreement::receive(int line, Status status) {
-  if (line >= std::ssize(peers_)) peers_.resize(line + 1);
-  Peer& peer = peers_[line];
-  if (line == self_.launcher || turn_away(peer, status)) return;
-  const bool knew_it = peer.status && peer.status->incarnation == status.incarnation &&
-                       !is_final(peer.status->phase);
+void AttemptAgreement::receive(Status status) {
+  if (status.id() == self_.id() || turn_away(status)) return;
+  const Status& last = roster_[status.id()].status;
+  const bool knew_it = last.incarnation != 0 && !is_final(last.phase);
   // It has run its first attempt since the two met, so it is not left over from an earlier run.
-  if (self_.run == 0 && knew_it && peer.status->run == 0 && status.history.ballot != 0) {
+  if (self_.run == 0 && knew_it && last.run == 0 && status.history.ballot != 0) {
     join_run(status.run, status.roll);
   }
-  if (status_of(line).incarnation != status.incarnation) forget_predecessors(status);
+  if (last.incarnation == 0) forget_predecessors(status);
   if (is_final(status.phase)) holders_.erase(status.incarnation);
-  peer.heard_at = awake_;
-  peer.is_gone = false;
-  peers_[status.launcher].outsider.reset();
-  const Status& news = peer.status.emplace(std::move(status));
+  outsiders_.erase(status.launcher);
+  const Status& news = roster_.hear(std::move(status), awake_);
   if (is_final(self_.phase)) return;
   remember_run(news);
   note_fate(news);
@@ -133,6 +79,8 @@ void AttemptAgreement::receive(int line, Status status) {
     if (news.run != 0) join_run(news.run, news.roll);
     self_.input = std::max(self_.input, news.input);
     self_.newest_ballot = std::max(self_.newest_ballot, news.history.ballot);
+    if (self_.role != Role::coordinator)
+      self_.newest_ballot = std::max(self_.newest_ballot, news.newest_ballot);
   }
   if (knew_it) note_quitter(news);
   heed_ending(news, knew_it);
@@ -140,18 +88,15 @@ void AttemptAgreement::receive(int line, Status status) {
 
 /// Those that a newcomer proves dead, or vouches for, hold no checkpoint.
 void AttemptAgreement::forget_predecessors(const Status& newcomer) {
-  for (const Peer& each : peers_) {
-    if (each.status && each.status->launcher == newcomer.launcher &&
-        (newcomer.vouches || newcomer.vote_in(self_.run) == each.status->vote_in(self_.run))) {
-      holders_.erase(each.status->incarnation);
-    }
+  for (const auto& [id, peer] : entries_of(roster_.all(), newcomer.launcher)) {
+    if (newcomer.vouches || newcomer.vote_in(self_.run) == peer.status.vote_in(self_.run))
+      holders_.erase(id.incarnation);
   }
 }
 
-void AttemptAgreement::note_gone(int line) {
-  if (line >= std::ssize(peers_)) return;
-  peers_[line].is_gone = true;
-  holders_.erase(status_of(line).incarnation);
+void AttemptAgreement::note_dead(const LauncherId& id) {
+  roster_.note_gone(id);
+  holders_.erase(id.incarnation);
 }
 
 void AttemptAgreement::note_interrupt(const std::string& cause) {
@@ -171,14 +116,6 @@ void AttemptAgreement::note_shutdown() {
   if (self_.phase == LauncherPhase::accepted) end(LauncherPhase::left, "");
 }
 
-void AttemptAgreement::note_data_network(std::uint32_t address, std::uint16_t port,
-                                         Incarnations unreachable, Incarnations doubtful) {
-  self_.data_address = address;
-  self_.data_port = port;
-  self_.unreachable = std::move(unreachable);
-  self_.doubtful = std::move(doubtful);
-}
-
 void AttemptAgreement::note_input(const InputDigest& input) {
   if (input <= self_.input) return;
   // The next checkpoint may depend on these bytes, so they cannot wait for a heartbeat.
@@ -191,6 +128,7 @@ void AttemptAgreement::enter(LauncherPhase phase) {
     waiting_since_ = awake_;
   self_.phase = phase;
   self_.proposal.reset();
+  self_.surveys.clear();
   phase_since_ = awake_;
   forget_prospects();
   progress_ = RankProgress::forming;
@@ -200,9 +138,10 @@ void AttemptAgreement::enter(LauncherPhase phase) {
 void AttemptAgreement::forget_prospects() {
   plannable_since_.reset();
   lost_since_.reset();
-  advice_.clear();
+  self_.outlook = {};
   outage_since_.reset();
   last_prospect_ = {};
+  was_cut_ = false;
 }
 
 void AttemptAgreement::end(LauncherPhase phase, const std::string& cause) {
@@ -210,45 +149,50 @@ void AttemptAgreement::end(LauncherPhase phase, const std::string& cause) {
   enter(phase);
 }
 
+void AttemptAgreement::leave_with(const LastWords& words) {
+  self_.is_in_doubt = words.is_in_doubt;
+  end(LauncherPhase::left, words.cause);
+}
+
 void AttemptAgreement::advance(Time now) {
   awake_ += std::min(now - std::exchange(last_advance_, now), kLongestGap);
-  list_the_heard();
-  if (awaits_silence_limit()) waiting_since_ = awake_;
   LauncherPhase before{};
   do {
     before = self_.phase;
     step();
   } while (self_.phase != before && self_.phase != LauncherPhase::idle);
   if (quitter_ && !may_yet_follow_quitter()) quitter_.reset();
+  self_.outlook.is_on_hold = held_at_ >= awake_ - kLongestHeartbeat;
+  self_.outlook.awaits_other_run = other_run_at_ >= awake_ - kLongestHeartbeat;
 }
 
 void AttemptAgreement::step() {
-  if (self_.phase == LauncherPhase::idle) {
-    wait_as_idle();
-  } else if (self_.phase == LauncherPhase::accepted) {
-    await_members();
-  } else if (self_.phase == LauncherPhase::running) {
-    watch_attempt();
-    if (self_.phase == LauncherPhase::running && self_.history.place == 0) keep_roll();
-  } else if (self_.phase == LauncherPhase::done) {
-    await_outcome();
-  }
+  std::vector<LauncherId> first_nodes;
+  if (!plan_.members.empty() && plan_.ballot >= self_.newest_ballot)
+    first_nodes.push_back(plan_.members.front().id());
+  if (!last_members_.empty() && self_.history.ballot >= self_.newest_ballot)
+    first_nodes.push_back(last_members_.front().id());
+  roster_.advance(awake_, std::move(first_nodes));
+  if (awaits_silence_limit()) hold_wait();
+
+  if (self_.phase == LauncherPhase::idle) return wait_as_idle();
+  if (self_.phase == LauncherPhase::accepted) return await_members();
+  if (self_.phase != LauncherPhase::running && self_.phase != LauncherPhase::done) return;
+  introduce_newcomers();
+  const Trouble trouble = find_trouble();
+  has_news_ |= std::exchange(self_.outlook.trouble, trouble).cause != trouble.cause;
+  if (self_.phase == LauncherPhase::done) return await_outcome();
+  watch_attempt();
+  if (self_.phase == LauncherPhase::running && self_.history.place == 0) keep_roll();
 }
 
-void AttemptAgreement::list_the_heard() {
-  self_.heard.clear();
-  for (int line = 0; line < std::ssize(peers_); ++line) {
-    if (is_present(line)) self_.heard.push_back(status_of(line).incarnation);
-  }
-  std::ranges::sort(self_.heard);
-}
-
-/// Every launcher hears every other, so a large job beats more slowly.
+/// A coordinator hears every launcher, so a large job beats more slowly.
 Duration AttemptAgreement::heartbeat_period() const {
-  const Duration steady = std::clamp<Duration>(launchers() * 16ms, 250ms, 1s);
+  const Duration steady = std::clamp<Duration>(launchers() * 16ms, 250ms, kLongestHeartbeat);
   // A plan may be waiting for the news that two launchers now hear each other.
   const bool is_awaited = self_.phase == LauncherPhase::idle && self_.heard != announced_heard_;
-  return is_awaited ? std::min<Duration>(steady, launchers() * 4ms) : steady;
+  const auto missing = self_.role == Role::coordinator ? launchers() - std::ssize(self_.heard) : 0;
+  return is_awaited ? std::clamp<Duration>(missing * 16ms, 16ms, steady) : steady;
 }
 
 Time AttemptAgreement::deadline() const {

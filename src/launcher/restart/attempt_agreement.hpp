@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "launcher/restart/dead_links.hpp"
 #include "launcher/restart/planner.hpp"
+#include "launcher/restart/roster.hpp"
 #include "launcher/run_id.hpp"
 
 namespace landfall {
@@ -20,6 +22,9 @@ struct AttemptRules {
   /// Engines use the ports of --port, so a firewall may pass them and drop the launchers' probes.
   bool has_fixed_ports = false;
   bool has_disk = false;  ///< The job goes on from --checkpoint-dir if its memory is lost.
+  /// The standing ones. One is enough to restart, and the loss of a quarter of the ranks in a row
+  /// leaves two. In a small job followers would save too little.
+  int coordinators = places + spares <= 6 ? places + spares : 3;
 };
 
 /// What an attempt has left on this machine.
@@ -43,20 +48,13 @@ struct Credentials {
   bool vouches = false;  ///< As in Status.
 };
 
-/// How far the ranks on this machine are.
-enum class RankProgress {
-  forming,  ///< Some have yet to join a Job.
-  joined,   ///< Each is in a Job or has left it. Engines judge silence, and allow for congestion.
-  left,     ///< All have left, and need no other node unless they form another Job.
-};
-
 /// One launcher's part in deciding who runs each attempt, and from which checkpoint. It owns no
 /// socket and reads no clock.
 ///
-/// Every launcher tells all others its Status. Any idle one may propose a plan. A member accepts it
-/// only if it is still as the plan's author saw it, and starts its ranks once all members have.
-///
-/// Each other process is heard on a line, as in Mesh, so twins are both heard.
+/// Every launcher tells its Status to those that it is connected with. An idle one that hears all
+/// others proposes a plan. A member accepts it only if it is still as the plan's author saw it.
+/// Node 0 hears all members, and starts the ranks once each has accepted. Followers go by the
+/// Outlook of their guides for what they cannot hear themselves.
 ///
 /// An attempt has succeeded if all its members have. Another may follow only once a member is known
 /// to have failed before its ranks left, so no launcher restarts what another takes for finished.
@@ -64,25 +62,27 @@ enum class RankProgress {
 /// The owner passes on what has happened, calls advance(), acts on status().phase, records
 /// status().vote, and then sends take_announcement() to every launcher that it can reach.
 ///
-/// The agreement_*.cpp files hold the methods for runs, for planning, and for a running attempt.
+/// The agreement_*.cpp files hold the methods for runs, for planning, for a running attempt, and
+/// for followers.
 class AttemptAgreement {
  public:
   AttemptAgreement(const AttemptRules& rules, const Credentials& credentials, RunId run_id,
                    Time now);
 
   /// Statuses of one sender come in order, and were made after this launcher started.
-  void receive(int line, Status status);
+  void receive(Status status);
   /// A launcher with another run id has been turned away.
   void note_outsider(const Badge& outsider);
   /// Its machine says that its process is no more.
-  void note_gone(int line);
+  void note_dead(const LauncherId& id);
+  /// A successor has its address. That is no proof of its death, since machines can be copied.
+  void note_displaced(const LauncherId& id) { roster_.dismiss(id); }
   /// The whole job is to end.
   void note_interrupt(const std::string& cause);
   /// This machine is going away. The launcher leaves once its ranks are gone, and the others go on.
   void note_shutdown();
-  /// As in Status.
-  void note_data_network(std::uint32_t address, std::uint16_t port, Incarnations unreachable,
-                         Incarnations doubtful = {});
+  /// About the probe_targets() since the last receive().
+  void note_data_network(ProbeResults results);
 
   // About the attempt here, while the phase is `running` or `ending`.
   void note_progress(RankProgress progress) { progress_ = progress; }
@@ -107,14 +107,13 @@ class AttemptAgreement {
   bool may_have_successor() const;
   /// What launchers with other run ids are told of this run.
   Badge::Stage stage() const;
-  /// Whether it is heard, and not turned away.
-  bool is_present(int line) const;
   /// Whether this launcher has no part in the run, and should leave its node rank to a twin.
   bool gives_way() const;
-  /// The last that was heard, or an empty one.
-  const Status& status_of(int line) const;
-  /// Where it is heard, or else the first line of its launcher.
-  int line_of(const Member& member) const;
+  const Wanted& wanted() const { return roster_.wanted(); }
+  /// Whether an abridged status is all that this launcher needs.
+  bool is_follower(const LauncherId& id) const;
+  /// The same may be listed several times.
+  std::vector<ProbeTarget> probe_targets() const;
   /// Whether all members of the running attempt know who votes on the next. Until then, the loss of
   /// one may leave too few votes, so the ranks wait.
   bool has_settled_votes() const;
@@ -126,27 +125,16 @@ class AttemptAgreement {
  private:
   /// Time for a launcher that is alive to be heard as it now is.
   static constexpr Duration kSettling = std::chrono::seconds(3);
-  /// A shorter cut can reach the silence limit, with a heartbeat's period and the new call after
-  /// it.
-  static constexpr Duration kCallingAgain = std::chrono::seconds(2);
 
-  /// What has become of a member's ranks in the current attempt.
-  enum class Fate { unknown, succeeded, failed_after_leaving, broken };
-
-  struct Peer {
-    std::optional<Status> status;
+  /// A launcher of another run.
+  struct Outsider {
+    Badge badge;
     Duration heard_at{};
-    bool is_gone = false;
-    // These three are kept in a launcher's first line.
-    std::optional<Badge> outsider;  ///< The last with its number, if none of this run has followed.
-    Duration outsider_heard_at{};
-    Fate fate = Fate::unknown;
   };
 
   /// The last word of another launcher, which has given up.
   struct Quitter {
-    std::string cause;
-    bool is_in_doubt = false;
+    LastWords words;
     Duration heard_at{};
   };
 
@@ -157,13 +145,11 @@ class AttemptAgreement {
   };
 
   int launchers() const { return rules_.places + rules_.spares; }
-  int best_line(int launcher) const;
-  const Status& status_of(const Member& member) const;
-  bool is_gone(const Member& member) const;
-  bool is_silent(const Peer& peer) const;
-  bool turn_away(Peer& peer, const Status& status);
+  /// In the plan, or -1.
+  int place_of(const LauncherId& id) const;
+  bool turn_away(const Status& status);
   void forget_predecessors(const Status& newcomer);
-  void join_run(std::uint64_t run, const Roll& roll);
+  void join_run(std::uint64_t run, const std::shared_ptr<const Roll>& roll);
   void vote_in(std::uint64_t run);
   void remember_run(const Status& peer);
   void note_fate(const Status& status);
@@ -172,15 +158,17 @@ class AttemptAgreement {
   void enter(LauncherPhase phase);
   void forget_prospects();
   void end(LauncherPhase phase, const std::string& cause);
+  void leave_with(const LastWords& words);
 
   void step();
+  void hold_wait() { waiting_since_ = held_at_.emplace(awake_); }
+  void set_advice(const std::string& advice, bool is_outage);
   bool awaits_silence_limit() const;
   bool may_yet_follow_quitter() const;
   void wait_as_idle();
   void excuse_attempt();
   bool may_yet_be_excused();
   bool is_heard_by_others(const Member& member) const;
-  const Badge* outsider_at(int launcher) const;
   const Badge* overtaker() const;
   bool is_left_over() const;
   bool accept_a_proposal();
@@ -188,33 +176,45 @@ class AttemptAgreement {
   void lend_vote(const AttemptPlan& plan);
   void recall_vote();
   void catch_up();
-  void try_to_plan(const std::vector<const Status*>& idle, bool others_are_busy);
+  void try_to_plan(const Launchers& idle, bool others_are_busy);
+  bool may_yet_improve(const AttemptPlan& plan, const Launchers& idle) const;
   std::vector<int> unmet_spares() const;
   void wait_or_give_up(const Prospect& prospect, bool others_are_busy);
   bool is_certain(const Prospect& loss) const;
-  void propose(AttemptPlan plan, const std::vector<const Status*>& idle);
-  void give_up(std::string obstacle);
+  void propose(AttemptPlan plan, const Launchers& idle);
+  bool has_open_proposal();
+  void give_up(LastWords words);
+  bool give_up_if_unagreed();
   std::vector<int> list_the_vanished() const;
-  void give_up_waiting(const std::string& obstacle);
   bool may_the_unheard_go_on() const;
-  void give_up_after_loss(const std::string& loss);
+  LastWords explain(const Prospect& prospect) const;
   void await_members();
   void record_start(AttemptPlan plan);
+  Trouble find_trouble() const;
   void watch_attempt();
   bool have_all_members_the_roll() const;
   void keep_roll();
   void await_outcome();
   std::string trouble_with(int place) const;
-  void list_the_heard();
+
+  void wait_as_follower();
+  bool has_guide_in_attempt() const;
+  const Status* find_baffled_guide() const;
+  void introduce_newcomers();
+  bool is_introduced_by(const Status& node_0) const;
+  bool survey(const std::optional<AttemptPlan>& plan, const Launchers& idle);
+
   Duration heartbeat_period() const;
 
   AttemptRules rules_;
   RunId run_id_;
-  Status self_;
+  Roster roster_;
+  Status& self_;
   AttemptPlan plan_;
+  std::vector<int> places_;             ///< In the plan, by launcher.
   std::vector<AttemptPlan> abandoned_;  ///< Accepted since the last start, and given up.
   std::vector<Member> last_members_;    ///< Of the last attempt that started here.
-  std::vector<Peer> peers_;             ///< By line.
+  std::map<int, Outsider> outsiders_;   ///< By launcher, unless one of this run has followed.
   std::uint64_t ended_run_ = 0;         ///< An earlier run, whose end this launcher has overheard.
   /// By incarnation, the last attempt that each shared with this launcher, unless it is proved
   /// dead.
@@ -222,12 +222,13 @@ class AttemptAgreement {
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
+  bool was_cut_ = false;  ///< In this wait, holders have been missing or the data network down.
   bool have_ranks_started_ = false;  ///< Here, in the attempt of the history.
-  bool is_trial_ = false;            ///< The plan was accepted across a link that seemed dead.
+  std::uint64_t offers_ = 0;         ///< Counts its proposals of plans that it has no place in.
+  std::uint64_t finished_survey_ = 0;
   std::optional<Duration> outage_since_;
   std::optional<Quitter> quitter_;
   std::optional<Loan> loan_;
-  std::string advice_;
   Prospect last_prospect_;  ///< From before any launcher gave up on this wait.
 
   // Times count only while this launcher runs, so that its own pause makes nobody absent.
@@ -235,6 +236,9 @@ class AttemptAgreement {
   Duration awake_{};
   Duration phase_since_{};
   Duration waiting_since_{};  ///< For an attempt to start, or for news of its end.
+  std::optional<Duration> held_at_;
+  std::optional<Duration> other_run_at_;
+  Duration offered_at_{};
   std::optional<Duration> plannable_since_;
   std::optional<Duration> lost_since_;
   Duration advised_since_{};

@@ -14,15 +14,13 @@ constexpr std::size_t kMostMissing = 3;
 
 }  // namespace
 
-AttemptLine::AttemptLine(std::uint64_t tag, std::vector<int> lines, int place, Duration timeout,
-                         Mesh* mesh)
-    : tag_(tag),
-      lines_(std::move(lines)),
+AttemptLine::AttemptLine(AttemptPlan plan, int place, Duration timeout, Mesh* mesh)
+    : plan_(std::move(plan)),
       place_(place),
       mesh_(mesh),
-      has_sent_part_(lines_.size()),
-      received_(lines_.size()) {
-  const auto places = static_cast<int>(lines_.size());
+      has_sent_part_(plan_.members.size()),
+      received_(plan_.members.size()) {
+  const auto places = static_cast<int>(plan_.members.size());
   if (place == 0) hub_.emplace(Party{.nodes = places, .layout = "", .timeout = timeout});
 }
 
@@ -42,10 +40,10 @@ void AttemptLine::take(Fields fields) {
   own_messages_.push_back(std::move(fields));
 }
 
-void AttemptLine::deliver(int line, const Fields& envelope, Time now) {
-  const auto member = std::ranges::find(lines_, line);
-  if (member == lines_.end() || envelope[1] != std::to_string(tag_)) return;
-  const auto place = static_cast<int>(member - lines_.begin());
+void AttemptLine::deliver(const LauncherId& sender, const Fields& envelope, Time now) {
+  const auto member = std::ranges::find(plan_.members, sender, &Member::id);
+  if (member == plan_.members.end() || envelope[1] != std::to_string(plan_.tag)) return;
+  const auto place = static_cast<int>(member - plan_.members.begin());
   if (!talks_to(place) || envelope[2] != std::to_string(received_[place] + 1)) return;
   ++received_[place];
   Fields fields(envelope.begin() + 3, envelope.end());
@@ -56,16 +54,16 @@ void AttemptLine::deliver(int line, const Fields& envelope, Time now) {
   }
 }
 
-void AttemptLine::repeat_for(int line) {
-  for (int place = 0; place < std::ssize(lines_); ++place) {
-    if (!talks_to(place) || lines_[place] != line) continue;
-    for (const Fields& envelope : recent_) mesh_->send(line, envelope);
+void AttemptLine::repeat_for(const LauncherId& id) {
+  for (int place = 0; place < std::ssize(plan_.members); ++place) {
+    if (!talks_to(place) || plan_.members[place].id() != id) continue;
+    for (const Fields& envelope : recent_) mesh_->send(id, envelope);
   }
 }
 
 std::optional<int> AttemptLine::unreachable_node() const {
-  for (int place = 0; place < std::ssize(lines_); ++place) {
-    if (place != place_ && !mesh_->is_answered(lines_[place])) return place;
+  for (int place = 0; place < std::ssize(plan_.members); ++place) {
+    if (place != place_ && mesh_->is_unanswered(plan_.members[place].id())) return place;
   }
   return std::nullopt;
 }
@@ -106,10 +104,10 @@ void AttemptLine::broadcast() {
 void AttemptLine::transmit(const Fields& fields) {
   if (recent_.size() == kMostMissing) recent_.pop_front();
   Fields& envelope =
-      recent_.emplace_back(Fields{kEnvelope, std::to_string(tag_), std::to_string(++sent_)});
+      recent_.emplace_back(Fields{kEnvelope, std::to_string(plan_.tag), std::to_string(++sent_)});
   envelope.insert(envelope.end(), fields.begin(), fields.end());
-  for (int place = 0; place < std::ssize(lines_); ++place) {
-    if (talks_to(place)) mesh_->send(lines_[place], envelope);
+  for (int place = 0; place < std::ssize(plan_.members); ++place) {
+    if (talks_to(place)) mesh_->send(plan_.members[place].id(), envelope);
   }
 }
 

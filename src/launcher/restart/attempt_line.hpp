@@ -5,6 +5,7 @@
 
 #include "launcher/rendezvous/hub.hpp"
 #include "launcher/restart/mesh.hpp"
+#include "launcher/restart/status.hpp"
 
 namespace landfall {
 
@@ -14,15 +15,15 @@ class AttemptLine final : public Rendezvous {
   /// Fields: the plan's tag, the message's number, and the message's own.
   static constexpr const char* kEnvelope = "attempt";
 
-  /// `mesh` is null if this is the job's only launcher. `lines` are the members' there, by place.
-  AttemptLine(std::uint64_t tag, std::vector<int> lines, int place, Duration timeout, Mesh* mesh);
+  /// `mesh` is null if this is the job's only launcher.
+  AttemptLine(AttemptPlan plan, int place, Duration timeout, Mesh* mesh);
 
   /// Node 0 lets all nodes start their ranks.
   void start();
   /// Ignores what belongs to another attempt.
-  void deliver(int line, const Fields& envelope, Time now);
+  void deliver(const LauncherId& sender, const Fields& envelope, Time now);
   /// A new connection must carry what the old one may have lost.
-  void repeat_for(int line);
+  void repeat_for(const LauncherId& id);
 
   /// The first node whose ranks did not join in time, or -1. Only node 0 knows.
   int late_place() const { return late_place_; }
@@ -41,8 +42,7 @@ class AttemptLine final : public Rendezvous {
   void transmit(const Fields& fields);
   void broadcast();
 
-  std::uint64_t tag_;
-  std::vector<int> lines_;
+  AttemptPlan plan_;
   int place_;
   Mesh* mesh_;
   std::optional<Hub> hub_;

@@ -17,6 +17,9 @@ constexpr Duration kQuestionPeriod = 1s;
 constexpr Duration kRetryPeriod = 50ms;
 /// They take a second. A path that loses 30% each way fails them all about once in a million times.
 constexpr int kTries = 20;
+/// Targets are asked in groups, so that the answers fit into the socket's buffer.
+constexpr std::size_t kTargetsPerGroup = 24;
+constexpr Duration kGroupGap = 10ms;
 /// So that no sender can keep the launcher to itself.
 constexpr int kMostDatagramsPerTurn = 4096;
 constexpr std::size_t kHeaderBytes = 28;  // IP and UDP.
@@ -29,7 +32,6 @@ constexpr std::size_t kLeastSize = kLeastRouteMtu - kHeaderBytes;
 struct Datagram {
   std::uint64_t asker = 0;
   std::uint64_t answerer = 0;
-  std::uint64_t line = 0;  ///< The asker's line for the answerer.
   std::array<std::byte, kFullSize> padding{};
 };
 
@@ -49,7 +51,7 @@ DataProbe::DataProbe(std::uint64_t incarnation, std::string interface, bool is_l
   socklen_t size = sizeof address;
   checked(::bind(fd(), reinterpret_cast<sockaddr*>(&address), size), "bind a UDP port");
   checked(::getsockname(fd(), reinterpret_cast<sockaddr*>(&address), &size), "bind a UDP port");
-  own_ = {incarnation, 0, address.sin_port};
+  own_ = {{0, incarnation}, 0, address.sin_port};
   find_own_address();
 }
 
@@ -59,43 +61,48 @@ void DataProbe::find_own_address() try {
   // The interface is down, which the others find at its last address.
 }
 
-void DataProbe::aim(int line, const Target& target) {
-  if (line >= std::ssize(peers_)) peers_.resize(line + 1);
-  Peer& peer = peers_[line];
-  peer.is_present = target.incarnation != 0;
-  if (!peer.is_present) return;
-  if (target.incarnation != peer.target.incarnation)
-    peer = {.target = target, .is_present = true, .next_question = {}};
-  peer.target = target;
-}
-
 bool DataProbe::is_asked(const Peer& peer) const {
   return peer.is_present && (is_needed_ || !peer.has_answered);
 }
 
-void DataProbe::advance(Time now, bool is_needed) {
+void DataProbe::advance(const std::vector<ProbeTarget>& targets, bool is_needed, Time now) {
   receive(now);
-  if (std::exchange(is_needed_, is_needed) != is_needed) {
-    for (Peer& peer : peers_) {
-      if (peer.has_answered) peer.unanswered = peer.unanswered_in_full = 0;
-      peer.next_question = now;
-    }
+  for (auto& [incarnation, peer] : peers_) peer.is_present = false;
+  for (const ProbeTarget& target : targets) {
+    Peer& peer = peers_[target.id.incarnation];
+    if (peer.target.kind != target.kind && target.kind == ProbeTarget::Kind::connected)
+      peer.next_question = {};
+    peer.target = target;
+    peer.is_present = true;
   }
+  std::erase_if(peers_, [](const auto& each) {
+    return !each.second.is_present && each.second.target.kind != ProbeTarget::Kind::connected;
+  });
+  const bool begins_anew = std::exchange(is_needed_, is_needed) != is_needed;
   if (is_needed && now >= next_look_) {
     next_look_ = now + kQuestionPeriod;
     find_own_address();
   }
-  for (std::size_t line = 0; line < peers_.size(); ++line) {
-    Peer& peer = peers_[line];
+  const auto groups = static_cast<int>(peers_.size() / kTargetsPerGroup + 1);
+  for (auto& [incarnation, peer] : peers_) {
+    if (begins_anew && peer.has_answered) peer.unanswered = peer.unanswered_in_full = 0;
+    if (begins_anew || peer.next_question == Time()) {
+      peer.was_asked = false;
+      peer.next_question =
+          now + static_cast<int>((incarnation ^ own_.id.incarnation) % groups) * kGroupGap;
+    }
     if (!is_asked(peer) || now < peer.next_question) continue;
     for (const std::size_t bytes : {kFullSize, kLeastSize}) {
-      send_to(socket_, {own_.incarnation, peer.target.incarnation, line}, bytes,
+      send_to(socket_, {own_.id.incarnation, incarnation}, bytes,
               {AF_INET, peer.target.port, {peer.target.address}, {}});
     }
+    peer.was_asked = true;
     peer.unanswered_in_full = std::min(peer.unanswered_in_full + 1, kTries + 1);
     peer.unanswered = std::min(peer.unanswered + 1, kTries + 1);
-    const bool may_be_filtered = !peer.has_answered && peer.unanswered > kTries;
-    peer.next_question = now + (may_be_filtered ? kQuestionPeriod : kRetryPeriod);
+    // After all tries, one that has never answered is probably behind a firewall.
+    const Duration later =
+        peer.is_believed() ? std::min(groups * kRetryPeriod, kQuestionPeriod) : kQuestionPeriod;
+    peer.next_question = now + (peer.unanswered > kTries ? later : kRetryPeriod);
   }
 }
 
@@ -108,16 +115,17 @@ void DataProbe::receive(Time now) {
                                   reinterpret_cast<sockaddr*>(&sender), &size);
     if (bytes < 0) return;
     if (bytes != kFullSize && bytes != kLeastSize) continue;
-    if (datagram.asker == own_.incarnation) {
-      if (datagram.line >= peers_.size()) continue;
-      Peer& peer = peers_[datagram.line];
-      if (datagram.answerer != peer.target.incarnation) continue;
+    if (datagram.asker == own_.id.incarnation) {
+      if (!peers_.contains(datagram.answerer)) continue;
+      Peer& peer = peers_.at(datagram.answerer);
       // What a dead link has lost says nothing of the sizes that it takes.
       if (bytes == kFullSize || peer.unanswered > kTries) peer.unanswered_in_full = 0;
       peer.has_answered = true;
       peer.unanswered = 0;
       if (bytes == kFullSize || peer.is_doubtful()) peer.next_question = now + kQuestionPeriod;
-    } else if (datagram.answerer == own_.incarnation) {
+      if (bytes == kFullSize && peer.target.kind != ProbeTarget::Kind::connected)
+        peer.next_question = kNever;
+    } else if (datagram.answerer == own_.id.incarnation) {
       send_to(socket_, datagram, bytes, sender);
     }
   }
@@ -125,33 +133,30 @@ void DataProbe::receive(Time now) {
 
 Time DataProbe::deadline() const {
   Time earliest = kNever;
-  for (const Peer& peer : peers_) {
+  for (const auto& [incarnation, peer] : peers_) {
     if (is_asked(peer)) earliest = std::min(earliest, peer.next_question);
   }
   return earliest;
 }
 
-bool DataProbe::is_conclusive() const {
-  return is_needed_ && std::ranges::none_of(peers_, [](const Peer& peer) {
-           return peer.is_present && peer.has_answered && peer.unanswered_in_full > 0 &&
-                  peer.unanswered_in_full <= kTries;
-         });
-}
-
-bool DataProbe::Peer::is_unreachable() const { return has_answered && unanswered > kTries; }
+bool DataProbe::Peer::is_unreachable() const { return is_believed() && unanswered > kTries; }
 bool DataProbe::Peer::is_doubtful() const {
   return unanswered_in_full > kTries && !is_unreachable();
 }
 
-Incarnations DataProbe::unreachable() const { return list(&Peer::is_unreachable); }
-Incarnations DataProbe::doubtful() const { return list(&Peer::is_doubtful); }
-
-Incarnations DataProbe::list(bool (Peer::*is_listed)() const) const {
-  Incarnations listed;
-  for (const Peer& peer : peers_) {
-    if (peer.is_present && (peer.*is_listed)()) listed.push_back(peer.target.incarnation);
+ProbeResults DataProbe::results() const {
+  ProbeResults results{
+      .own_address = own_.address, .own_port = own_.port, .is_conclusive = is_needed_};
+  for (const auto& [incarnation, peer] : peers_) {
+    if (!peer.is_present) continue;
+    if (peer.is_unreachable()) results.unreachable.push_back(incarnation);
+    if (peer.is_doubtful()) results.doubtful.push_back(incarnation);
+    const bool is_open =
+        !peer.was_asked || (peer.unanswered_in_full > 0 && peer.unanswered_in_full <= kTries);
+    if (is_open && (peer.has_answered || peer.target.kind != ProbeTarget::Kind::connected))
+      results.is_conclusive = false;
   }
-  return listed;
+  return results;
 }
 
 }  // namespace landfall

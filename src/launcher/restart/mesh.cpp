@@ -1,13 +1,12 @@
 #include "launcher/restart/mesh.hpp"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <utility>
 
 #include "base/clock.hpp"
-#include "landfall/error.hpp"
 #include "settings/interface.hpp"
 #include "settings/units.hpp"
 
@@ -15,28 +14,33 @@ namespace landfall {
 namespace {
 
 using namespace std::chrono_literals;
+using Fault = TlsConnection::Fault;
 
-/// Follows the join. Fields: the caller's ticket, and the number of its call.
+/// Follows the join. Fields: the caller's incarnation, the number of its call, and its address.
 constexpr const char* kCall = "call";
-/// Fields: for each launcher, the addresses of its lines, each with a comma after it.
+/// The listener's only message. Fields: its incarnation, and how many addresses it knows.
+constexpr const char* kWelcome = "welcome";
+/// Field: 1 if the sender wants to hear the receiver, or else 0.
+constexpr const char* kWant = "want";
+/// Four fields for each launcher: its rank, incarnation and address, and 1 if the sender hears it.
 constexpr const char* kDirectory = "directory";
-/// After an address at which the sender now reaches a process, and before its ticket if known.
-constexpr char kLiveMark = '+';
-/// At start-up the directory changes with every call.
-constexpr Duration kSpreadingPeriod = 500ms;
+/// At start-up the directory grows with every call.
+constexpr Duration kSpreadingPeriod = 250ms;
 
 constexpr Duration kShortestPause = 5ms;
 constexpr Duration kLongestPause = 250ms;
+/// Between a coordinator's calls to a follower. The follower calls more often, and is called back.
+constexpr Duration kUnhurriedPause = 1s;
 /// The kernel's own retries back off for minutes, so an unanswered call is made afresh.
 constexpr Duration kLongestCall = 3s;
 /// Shorter than the gap between two cuts that count apart, which TCP's retries may miss.
 constexpr Duration kProbingPeriod = 200ms;
-/// At start-up all handshakes come at once, and giving up on the slow ones would only add more.
-constexpr Duration kHandshakeShare = 40ms;
-/// What a launcher sent before it ended has arrived by this long after its successor's call.
-constexpr Duration kStragglingTime = 1s;
 /// Every launcher asks the name server this often while launcher 0 is silent.
 constexpr Duration kLookUpPeriod = 500ms;
+/// A line outlasts its use by this long, so that the last status on it arrives.
+constexpr Duration kLingering = 3s;
+/// After this a launcher whose twin is heard is no longer called. If it lives, it calls.
+constexpr Duration kLongestSearch = 1min;
 
 sockaddr_in address_of(const TcpEndpoint& rendezvous, std::uint32_t host, int launcher) {
   sockaddr_in address = rendezvous.address;
@@ -53,396 +57,374 @@ TcpEndpoint listening_endpoint(const TcpEndpoint& rendezvous, int launcher) {
           rendezvous.listen_everywhere || !is_loopback(host)};
 }
 
-int launcher_in(const Fields& join, int launchers) try {
-  if (!is_message(join, message::kJoin, 3)) return -1;
-  return static_cast<int>(parse_count(join[1], 0, launchers - 1));
-} catch (const Error&) {
-  return -1;
+template <class Number = std::uint64_t>
+Number number_in(const std::string& field, Number otherwise = 0) {
+  std::from_chars(field.data(), field.data() + field.size(), otherwise);
+  return otherwise;
 }
 
-std::uint64_t number_in(const Fields& call) try {
-  return is_message(call, kCall, 2) ? parse_count(call[2], 1, INT64_MAX) : 0;
-} catch (const Error&) {
-  return 0;
+/// To close it would tell the other side that this process has ended.
+void abandon(std::optional<TlsConnection>& connection) {
+  if (connection) connection->abandon();
+  connection.reset();
 }
 
 }  // namespace
 
-bool Mesh::Peer::has_fallen_silent(Time now) const {
-  return heard_at != Time() && now > heard_at + kLongestCall;
+void Mesh::Dialer::hang_up() {
+  if (call) was_answered = call->is_answered();
+  abandon(call);
+  number = 0;
 }
 
-Mesh::Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop)
+void Mesh::Dialer::hang_up_unless_connected() {
+  if (call && !call->is_connected()) hang_up();
+}
+
+Duration Mesh::longest_handshake() const { return kLongestCall + party_.nodes * kHandshakeShare; }
+
+bool Mesh::Line::is_heard(Time now) const { return incoming && now < heard_at + kLongestCall; }
+
+Mesh::Mesh(Party party, std::uint64_t incarnation, Meeting meeting, EventLoop& loop)
     : party_(std::move(party)),
+      own_{party_.node, incarnation},
       meeting_(std::move(meeting)),
-      silence_(silence),
       loop_(loop),
-      switchboard_(loop, meeting_.token, {meeting_.run, party_.node}),
-      peers_(party_.nodes) {
+      switchboard_(loop, meeting_.token, {meeting_.run, party_.node}) {
   switchboard_.listen(listening_endpoint(meeting_.endpoint, party_.node), party_.node,
                       party_.nodes);
-  for (int line = 0; line < lines(); ++line) peers_[line].launcher = line;
-  if (party_.node != 0) peers_[0].address = meeting_.endpoint.address.sin_addr.s_addr;
 }
 
-Mesh::News Mesh::advance(Time now) {
+Mesh::Line& Mesh::line_to(const LauncherId& id, Time now) {
+  const auto [entry, is_new] = lines_.try_emplace(id);
+  if (is_new) entry->second.wanted_at = entry->second.useful_at = now;
+  return entry->second;
+}
+
+bool Mesh::is_heard(int launcher, Time now) const {
+  return launcher == party_.node ||
+         std::ranges::any_of(entries_of(lines_, launcher),
+                             [&](const auto& entry) { return entry.second.is_heard(now); });
+}
+
+bool Mesh::has_vacancy(Time now) const {
+  return may_be_ending_ && std::ranges::any_of(lines_, [&](const auto& entry) {
+           const auto& [id, line] = entry;
+           return line.heard_at != Time() && !line.incoming && !is_heard(id.launcher, now);
+         });
+}
+
+Mesh::News Mesh::receive(Time now) {
   News news;
-  for (int line = 0; line < lines(); ++line) {
-    std::optional<TlsConnection>& incoming = peers_[line].incoming;
-    if (!incoming) continue;
-    read(line, incoming->take_messages(), now, news);
-    peers_[line].has_closed = incoming->fault() == TlsConnection::Fault::hung_up;
-    if (!incoming->ending().empty()) incoming.reset();
+  for (auto& [id, line] : lines_) read(id, line, now, news);
+  switchboard_.show_vacancy(has_vacancy(now));
+  for (TlsConnection& caller : switchboard_.take_callers()) callers_.push_back({std::move(caller)});
+  callers_.remove_if([&](Caller& caller) { return admit(caller, now); });
+  for (auto& [id, line] : lines_) follow_call(id, line.dialer, now, news);
+  follow_call({}, by_name_, now, news);
+  for (const LauncherId& id : news.displaced) {
+    Line& line = lines_.at(id);
+    if (line.has_closed) news.dead.push_back(id);
+    abandon(line.outgoing);
+    lines_.erase(id);
+    addresses_.erase(id);
   }
-  switchboard_.show_vacancy(has_vacancy());
-  for (TlsConnection& caller : switchboard_.take_callers())
-    callers_.push_back({std::move(caller), now});
-  callers_.remove_if([&](Caller& caller) { return admit(caller, now, news); });
-  for (int line = 0; line < lines(); ++line) {
-    keep_probing(line, now);
-    avoid_twin(peers_[line], now);
-    keep_calling(line, now, news);
-  }
-  follow_name(now);
-  spread_addresses(now);
   news.outsiders = switchboard_.take_outsiders();
   return news;
 }
 
-int Mesh::find_line(int launcher, const auto& fits) const {
-  for (int line = launcher; line < lines(); line = std::max(line + 1, party_.nodes)) {
-    if (line != party_.node && peers_[line].launcher == launcher && fits(peers_[line])) return line;
+void Mesh::read(const LauncherId& id, Line& line, Time now, News& news) {
+  if (line.outgoing && !line.outgoing->ending().empty()) {
+    line.outgoing.reset();
+    line.dialer.was_answered = false;
   }
-  return -1;
-}
-
-int Mesh::add_line(int launcher) {
-  peers_.resize(peers_.size() + 1);
-  peers_.back().launcher = launcher;
-  return lines() - 1;
-}
-
-int Mesh::line_for(int launcher, const std::string& ticket, std::uint32_t source) {
-  int line = find_line(launcher, [&](const Peer& each) { return each.ticket == ticket; });
-  if (line < 0) {
-    line = find_line(launcher, [&](const Peer& each) {
-      return source == (each.source != 0 ? each.source : each.address);
-    });
+  if (!line.incoming) return;
+  for (Fields& fields : line.incoming->take_messages()) {
+    line.heard_at = now;
+    if (is_message(fields, kWant, 1)) {
+      line.is_wanted_there = fields[1] == "1";
+    } else if (!fields.empty() && fields.front() == kDirectory) {
+      learn_addresses(fields, host_of(id));
+    } else {
+      news.messages.emplace_back(id, std::move(fields));
+    }
   }
-  if (line < 0)
-    line =
-        find_line(launcher, [](const Peer& each) { return each.ticket.empty() || each.is_gone; });
-  return line >= 0 ? line : add_line(launcher);
+  if (line.incoming->ending().empty()) return;
+  line.has_closed = line.incoming->fault() == Fault::hung_up;
+  line.incoming.reset();
 }
 
-/// Whether that launcher has several lines, and is heard on any.
-bool Mesh::has_twins(int launcher, Time now) const {
-  const auto is_further = [&](const Peer& each) { return &each != &peers_[launcher]; };
-  const auto is_heard = [&](const Peer& each) {
-    return each.incoming && !each.has_fallen_silent(now);
-  };
-  return find_line(launcher, is_further) >= 0 && find_line(launcher, is_heard) >= 0;
-}
-
-bool Mesh::has_vacancy() const {
-  return may_be_ending_ && std::ranges::any_of(peers_, &Peer::has_hung_up);
-}
-
-bool Mesh::admit(Caller& caller, Time now, News& news) {
+bool Mesh::admit(Caller& caller, Time now) {
+  TlsConnection& connection = caller.connection;
   const auto refuse = [&](const std::string& reason) {
-    caller.connection.send({message::kFailed, reason});
+    connection.send({message::kFailed, reason});
     return true;
   };
-  std::ranges::move(caller.connection.take_messages(), std::back_inserter(caller.unread));
+  std::ranges::move(connection.take_messages(), std::back_inserter(caller.unread));
   // A launcher without restarts begins so. Its join tells how its options differ.
   std::erase_if(caller.unread,
                 [](const Fields& fields) { return is_message(fields, message::kTicket, 1); });
-  if (caller.unread.empty()) return !caller.connection.ending().empty();
+  if (caller.unread.empty()) return !connection.ending().empty();
   const Fields& join = caller.unread.front();
-  if (is_message(join, message::kJoin, 3) && join[2] != party_.layout) {
+  const bool is_join = is_message(join, message::kJoin, 3);
+  if (is_join && join[2] != party_.layout) {
     // It may be early for the next run.
-    if (has_vacancy()) return true;
+    if (has_vacancy(now)) return true;
     disagreement_ =
         fmt::format("the launchers disagree on the layout: node {} has {}, but node {} has {}",
                     join[1], join[2], party_.node, party_.layout);
     return refuse(disagreement_);
   }
-  const int launcher = launcher_in(join, party_.nodes);
-  if (launcher >= 0 && caller.unread.size() < 2) return !caller.connection.ending().empty();
-  const std::uint64_t number = launcher < 0 ? 0 : number_in(caller.unread[1]);
-  if (number == 0)
+  if (is_join && caller.unread.size() < 2) return !connection.ending().empty();
+  const Fields& call = caller.unread.back();
+  const LauncherId id = is_join && is_message(call, kCall, 3)
+                            ? LauncherId{number_in(join[1], -1), number_in(call[1])}
+                            : LauncherId{};
+  if (id.incarnation == 0 || id.launcher < 0 || id.launcher >= party_.nodes)
     return refuse(fmt::format("node {} did not understand this launcher", party_.node));
-  const std::string& ticket = caller.unread[1][1];
-  if (ticket == ticket_) {
-    // A directory still had this launcher's predecessor at its address.
-    for (Peer& each : peers_) {
-      if (each.launcher == party_.node && each.own_call_number == number) each.address = 0;
-    }
-    return true;
-  }
-  const std::uint32_t source = caller.connection.peer_address();
-  const int line = line_for(launcher, ticket, source);
-  Peer& peer = peers_[line];
+  connection.send({kWelcome, std::to_string(own_.incarnation), std::to_string(addresses_.size())});
+  if (id == own_) return true;  // It has called its predecessor's address.
+  Line& line = line_to(id, now);
   // A call that its maker has replaced would bring old news.
-  if (ticket == peer.ticket && number < peer.call_number) return true;
-  if (peer.incoming && ticket != peer.ticket) {
-    // Of two at one address, only one could be called.
-    if (peer.heard_at > caller.since + kStragglingTime)
-      return refuse(
-          fmt::format("another launcher has already joined with --node-rank {}", launcher));
-    // A machine that was reset never closed its old connection.
-    if (now < peer.heard_at + std::min(silence_, kLongestCall)) return false;
-  }
-  if (!peer.is_reached || peer.address != source) {
-    peer.address = source;
-    if (!peer.outgoing) peer.next_call = now;
-  }
-  peer.incoming = std::move(caller.connection);
-  peer.ticket = ticket;
-  peer.call_number = number;
-  peer.source = source;
-  peer.has_closed = peer.is_gone = false;
-  caller.unread.erase(caller.unread.begin(), caller.unread.begin() + 2);
-  peer.heard_at = now;
-  read(line, std::move(caller.unread), now, news);
+  if (number_in(call[2]) < line.incoming_number) return true;
+  // A call from this machine may have come through a proxy.
+  const std::uint32_t source = connection.peer_address();
+  const bool is_local = is_loopback(source) || source == connection.own_address();
+  addresses_[id] = is_local ? number_in(call[3], source) : source;
+  line.incoming = std::move(connection);
+  line.incoming_number = number_in(call[2]);
+  line.heard_at = line.wanted_at = now;
+  line.has_closed = false;
+  add_entry(unspread_, id, now);
+  // The way is open now, whatever has become of earlier calls.
+  line.dialer.hang_up_unless_connected();
+  line.dialer.next_call = now;
   return true;
 }
 
-void Mesh::read(int line, std::vector<Fields> messages, Time now, News& news) {
-  Peer& peer = peers_[line];
-  for (Fields& fields : messages) {
-    peer.heard_at = now;
-    if (is_message(fields, kDirectory, party_.nodes)) {
-      learn_addresses(fields, peer.address);
+void Mesh::follow_call(const LauncherId& id, Dialer& dialer, Time now, News& news) {
+  if (!dialer.call) return;
+  TlsConnection& call = *dialer.call;
+  const bool is_by_name = id.incarnation == 0;
+  call.watch_while_idle(party_.longest_silence());
+  if (call.authenticated() && dialer.number == 0) {
+    dialer.number = ++calls_;
+    call.send({message::kJoin, std::to_string(party_.node), party_.layout,
+               format_duration(party_.timeout)});
+    call.send({kCall, std::to_string(own_.incarnation), std::to_string(dialer.number),
+               std::to_string(call.own_address())});
+    if (id.launcher == 0) node_0_trouble_.clear();
+  }
+  for (const Fields& fields : call.take_messages()) {
+    if (is_message(fields, message::kFailed, 1)) news.refusal = fields[1];
+    if (!is_message(fields, kWelcome, 2)) continue;
+    const LauncherId found{id.launcher, number_in(fields[1])};
+    if (!is_by_name && found != id) news.displaced.push_back(id);
+    return take_answer(found, dialer, number_in(fields[2]) + 1 < addresses_.size(), now, news);
+  }
+  const bool was_heard = !is_by_name && lines_.at(id).heard_at != Time();
+  const Duration limit = call.is_connected() ? longest_handshake() : kLongestCall;
+  if (call.ending().empty() && (now < call.dialed_at() + limit || (was_heard && call.is_on_hold())))
+    return;
+
+  if (is_by_name && !node_0_trouble_.empty() && !call.ending().empty()) {
+    // The agreement names a launcher of another run.
+    node_0_trouble_ = call.fault() == Fault::other_run ? "another run is there" : call.ending();
+    if (auto reason = describe_stranger(call.fault(), meeting_.endpoint)) news.refusal = *reason;
+  }
+  if (!is_by_name && (call.fault() == Fault::other_run ||
+                      (call.fault() == Fault::refused && lines_.at(id).has_closed))) {
+    news.dead.push_back(id);
+  }
+  dialer.hang_up();
+}
+
+void Mesh::take_answer(const LauncherId& id, Dialer& dialer, bool knows_few, Time now, News& news) {
+  if (id == own_ || id.incarnation == 0 || dialer.number < line_to(id, now).outgoing_number)
+    return dialer.hang_up();
+  Line& line = lines_.at(id);
+  abandon(line.outgoing);
+  line.outgoing = std::exchange(dialer.call, std::nullopt);
+  line.outgoing_number = std::exchange(dialer.number, 0);
+  line.is_stalled = false;
+  dialer.pause = {};
+  TlsConnection& connection = line.outgoing.value();
+  // Without the kernel's probes, a launcher that wakes would find every peer unanswered. The limit
+  // also ends a connection that a stopped peer has let fill up, and that TCP probes ever less.
+  connection.watch_while_idle(party_.silence);
+  addresses_[id] = connection.peer_address();
+  connection.send({kWant, line.is_wanted_here ? "1" : "0"});
+  if (wants_all_ || knows_few) {
+    Fields directory{kDirectory};
+    for (const auto& [each, address] : addresses_) add_entry(directory, each, now);
+    connection.send(directory);
+  }
+  news.reached.push_back(id);
+}
+
+void Mesh::connect(const Wanted& wanted, Time now) {
+  wants_all_ = wanted.is_all;
+  if (wanted.is_all && lines_.size() < addresses_.size()) {
+    for (const auto& [id, address] : addresses_) line_to(id, now);
+  }
+  // As an outage ends, the handshakes of a search would crowd out those with the coordinators.
+  const bool is_getting_through = std::ranges::any_of(lines_, [&](const auto& entry) {
+    const std::optional<TlsConnection>& call = entry.second.dialer.call;
+    return call && call->is_connected() && now < call->dialed_at() + longest_handshake() &&
+           wanted.urgent.contains(entry.first.launcher);
+  });
+  std::set<int> urgent = wanted.urgent;
+  if (!is_getting_through) urgent.insert(wanted.sought.begin(), wanted.sought.end());
+  for (const int launcher : urgent) {
+    for (const auto& [id, address] : entries_of(addresses_, launcher)) line_to(id, now);
+  }
+  const bool checks_stalls = now >= next_stall_check_;
+  if (checks_stalls) next_stall_check_ = now + kProbingPeriod / 2;
+  deadline_ = kNever;
+  std::vector<LauncherId> needless;
+  for (auto& [id, line] : lines_) {
+    const bool is_urgent = urgent.contains(id.launcher);
+    const bool is_wanted = wanted.is_all || is_urgent;
+    if (std::exchange(line.is_wanted_here, is_wanted) != is_wanted)
+      send(id, {kWant, is_wanted ? "1" : "0"});
+    if (is_wanted || (line.incoming && line.is_wanted_there)) line.wanted_at = now;
+    if (line.is_heard(now) || !is_heard(id.launcher, now)) line.useful_at = now;
+    if (checks_stalls) line.is_stalled = line.outgoing && line.outgoing->is_stalled();
+    const bool is_forgotten = !line.outgoing && now > line.useful_at + kLongestSearch;
+    if (is_forgotten) addresses_.erase(id);
+    if (is_forgotten || now > line.wanted_at + kLingering) {
+      line.dialer.hang_up();
+      abandon(line.outgoing);
+      needless.push_back(id);
+    } else if (is_wanted || line.incoming) {
+      keep_calling(id, line, is_urgent, now);
     } else {
-      news.messages.emplace_back(line, std::move(fields));
+      line.dialer.hang_up_unless_connected();
     }
   }
+  for (const LauncherId& id : needless) lines_.erase(id);
+  follow_name(now);
+  spread_addresses(now);
+}
+
+/// A stalled connection stays until a new one is made, since the network may only be slow.
+void Mesh::keep_calling(const LauncherId& id, Line& line, bool is_urgent, Time now) {
+  Dialer& dialer = line.dialer;
+  if (line.outgoing && !line.is_stalled) {
+    // Once it has been introduced, the other side gives up the older connection.
+    if (dialer.number == 0) dialer.hang_up();
+    return;
+  }
+  if (now >= dialer.next_call) {
+    if (line.outgoing && dialer.call && (!dialer.call->is_connected() || dialer.call->is_stalled()))
+      dialer.hang_up();
+    if (dialer.call) return;
+    dialer.call = switchboard_.call(address_of(meeting_.endpoint, host_of(id), id.launcher));
+    const Duration longest = is_urgent ? kLongestPause : kUnhurriedPause;
+    dialer.pause = std::clamp(2 * dialer.pause, kShortestPause, longest);
+    const Duration probing = is_urgent ? kProbingPeriod : kUnhurriedPause;
+    dialer.next_call = now + (line.outgoing ? probing : dialer.pause);
+  }
+  deadline_ = std::min(deadline_, dialer.next_call);
+}
+
+/// A paused launcher 0 keeps its connections, and a successor knows no address to call.
+void Mesh::follow_name(Time now) {
+  if (by_name_.call || is_heard(0, now)) return;
+  if (now >= by_name_.next_call) {
+    std::set<std::uint32_t> held;
+    for (const auto& [id, line] : entries_of(lines_, 0)) {
+      if (line.outgoing || (line.dialer.call && line.dialer.call->is_connected()))
+        held.insert(host_of(id));
+    }
+    const auto has_moved = [&] {
+      const std::set<std::uint32_t> named = switchboard_.look_up(meeting_.endpoint);
+      return !named.empty() &&
+             std::ranges::none_of(named, [&](std::uint32_t each) { return held.contains(each); });
+    };
+    if (held.empty() || has_moved()) by_name_.call = switchboard_.call(meeting_.endpoint);
+    by_name_.pause = std::clamp(2 * by_name_.pause, kShortestPause, kLongestPause);
+    by_name_.next_call = now + (held.empty() ? by_name_.pause : kLookUpPeriod);
+  }
+  deadline_ = std::min(deadline_, by_name_.next_call);
+}
+
+void Mesh::add_entry(Fields& directory, const LauncherId& id, Time now) const {
+  const bool is_live = lines_.contains(id) && lines_.at(id).is_heard(now);
+  directory.insert(directory.end(), {std::to_string(id.launcher), std::to_string(id.incarnation),
+                                     std::to_string(host_of(id)), is_live ? "1" : "0"});
 }
 
 void Mesh::learn_addresses(const Fields& directory, std::uint32_t sender_address) {
-  for (int launcher = 0; launcher < party_.nodes; ++launcher) {
-    for (const std::string_view entry : split(directory[launcher + 1], ',')) {
-      const std::size_t mark = entry.find(kLiveMark);
-      in_addr parsed{};
-      if (::inet_aton(std::string(entry.substr(0, mark)).c_str(), &parsed) == 0) continue;
-      // The sender's loopback is the sender's machine.
-      const std::uint32_t address = is_loopback(parsed.s_addr) ? sender_address : parsed.s_addr;
-      if (mark != std::string_view::npos) {
-        learn_live_address(launcher, entry.substr(mark + 1), address);
-      } else if (launcher != party_.node && peers_[launcher].address == 0) {
-        peers_[launcher].address = address;
-      }
-    }
+  for (std::size_t at = 1; at + 4 <= directory.size(); at += 4) {
+    const LauncherId id{number_in(directory[at], -1), number_in(directory[at + 1])};
+    if (id == own_ || id.incarnation == 0 || id.launcher < 0 || id.launcher >= party_.nodes)
+      continue;
+    // A launcher that cannot be reached may have moved to where the sender hears it.
+    const bool is_news = directory[at + 3] == "1" ? !lines_.contains(id) || !lines_.at(id).outgoing
+                                                  : entries_of(addresses_, id.launcher).empty();
+    const auto address = number_in<std::uint32_t>(directory[at + 2]);
+    // The sender's loopback is the sender's machine.
+    if (is_news) addresses_[id] = is_loopback(address) ? sender_address : address;
   }
-}
-
-void Mesh::learn_live_address(int launcher, std::string_view ticket, std::uint32_t address) {
-  if (ticket == ticket_) return;
-  if (find_line(launcher, [&](const Peer& each) { return each.address == address; }) >= 0) return;
-  int line = find_line(launcher, [&](const Peer& each) { return each.ticket == ticket; });
-  if (line < 0) {
-    line = find_line(launcher, [](const Peer& each) { return each.ticket.empty(); });
-  }
-  if (line < 0 && ticket.empty()) return;
-  Peer& peer = peers_[line >= 0 ? line : add_line(launcher)];
-  peer.ticket = ticket;
-  if (!peer.is_reached) peer.address = address;
-}
-
-Fields Mesh::directory() const {
-  Fields directory(party_.nodes + 1);
-  directory.front() = kDirectory;
-  for (const Peer& each : peers_) {
-    if (each.address == 0) continue;
-    directory[each.launcher + 1] +=
-        format_address(each.address) + (each.is_reached ? kLiveMark + each.ticket : "") + ',';
-  }
-  return directory;
 }
 
 void Mesh::spread_addresses(Time now) {
-  if (now < next_spreading_) return;
-  next_spreading_ = now + kSpreadingPeriod;
-  Fields current = directory();
-  if (current == spread_directory_) return;
-  spread_directory_ = std::move(current);
-  for (Peer& peer : peers_) {
-    if (peer.outgoing) peer.outgoing->send(spread_directory_);
-  }
-}
-
-/// The rendezvous name, or another launcher's directory, may lead one twin's line to the other.
-void Mesh::avoid_twin(Peer& peer, Time now) const {
-  if (!has_twins(peer.launcher, now) || (peer.source == 0 && !peer.ticket.empty())) return;
-  peer.address = peer.source;
-  if (peer.outgoing && peer.outgoing->is_connected() &&
-      peer.outgoing->peer_address() != peer.source) {
-    peer.outgoing->abandon();
-    peer.outgoing.reset();
-    peer.is_reached = false;
-    peer.next_call = now;
-  }
-}
-
-void Mesh::keep_calling(int line, Time now, News& news) {
-  Peer& peer = peers_[line];
-  if (peer.outgoing) {
-    TlsConnection& connection = *peer.outgoing;
-    for (const Fields& fields : connection.take_messages()) {
-      if (is_message(fields, message::kFailed, 1)) news.refusal = fields[1];
-    }
-    // Without the kernel's probes, a launcher that wakes would find every peer unanswered. The
-    // short limit ends a connection that a stopped peer has let fill up, and that TCP probes ever
-    // less.
-    connection.watch_while_idle(connection.authenticated() ? silence_ : silence_ + party_.timeout);
-    if (connection.authenticated() && !std::exchange(peer.is_reached, true)) {
-      peer.pause = {};
-      if (peer.launcher != party_.node) peer.address = connection.peer_address();
-      if (peer.launcher == 0) node_0_trouble_.clear();
-      news.reached.push_back(line);
-    }
-    peer.next_call = std::max(peer.next_call, connection.dialed_at() + longest_call());
-    if (peer.has_fallen_silent(now) && connection.is_on_hold())
-      peer.next_call = now + longest_call();
-    if (connection.ending().empty() && (peer.is_reached || now < peer.next_call)) return;
-
-    const bool has_lost_its_port = connection.fault() == TlsConnection::Fault::other_run &&
-                                   connection.peer_address() == peer.address;
-    if (has_lost_its_port ||
-        (connection.fault() == TlsConnection::Fault::refused && peer.has_closed)) {
-      peer.is_gone = true;
-      news.gone.push_back(line);
-    }
-    if (line == 0 && !node_0_trouble_.empty() && !connection.ending().empty()) {
-      // The agreement names a launcher of another run.
-      node_0_trouble_ = connection.fault() == TlsConnection::Fault::other_run
-                            ? "another run is there"
-                            : connection.ending();
-      news.refusal = describe_stranger(connection.fault(), meeting_.endpoint).value_or("");
-    }
-    peer.was_answered = connection.is_answered();
-    peer.outgoing.reset();
-    peer.is_reached = false;
-    peer.pause = std::clamp(2 * peer.pause, kShortestPause, kLongestPause);
-    peer.next_call = now + peer.pause;
-  }
-  if (can_call(line) && now >= peer.next_call) call(line, now);
-}
-
-bool Mesh::can_call(int line) const {
-  return line != party_.node && (line == 0 || peers_[line].address != 0);
-}
-
-void Mesh::call(int line, Time now) {
-  Peer& peer = peers_[line];
-  peer.next_call = now + longest_call();
-  const bool may_use_name = !has_twins(0, now);
-  if (peer.address == 0 && !may_use_name) return;
-  // By name and by address in turn, since the name server may be what has failed.
-  if (line == 0)
-    called_node_0_by_name_ = may_use_name && (!called_node_0_by_name_ || peer.address == 0);
-  TlsConnection& connection = peer.outgoing.emplace(
-      line == 0 && called_node_0_by_name_
-          ? switchboard_.call(meeting_.endpoint)
-          : switchboard_.call(address_of(meeting_.endpoint, peer.address, peer.launcher)));
-  peer.own_call_number = introduce(connection);
-}
-
-Duration Mesh::longest_call() const { return kLongestCall + party_.nodes * kHandshakeShare; }
-
-/// The stalled connection stays until a new one is made, since the network may only be slow.
-void Mesh::keep_probing(int line, Time now) {
-  Peer& peer = peers_[line];
-  if (!peer.outgoing || peer.heard_at == Time() || !peer.outgoing->is_stalled())
-    return peer.probe.reset();
-  if (peer.probe && peer.probe->authenticated()) {
-    peer.outgoing->abandon();
-    peer.outgoing = std::exchange(peer.probe, std::nullopt);
-    peer.is_reached = false;
-    peer.own_call_number = introduce(*peer.outgoing);
+  if (!wants_all_) unspread_.clear();
+  if (unspread_.empty()) return;
+  if (now < next_spreading_) {
+    deadline_ = std::min(deadline_, next_spreading_);
     return;
   }
-  if (now < peer.next_probe) return;
-  peer.next_probe = now + kProbingPeriod;
-  const bool is_under_way = peer.probe && peer.probe->is_connected() &&
-                            peer.probe->ending().empty() && !peer.probe->is_stalled();
-  if (!is_under_way)
-    peer.probe = switchboard_.call(address_of(meeting_.endpoint, peer.address, peer.launcher));
+  next_spreading_ = now + kSpreadingPeriod;
+  unspread_.insert(unspread_.begin(), kDirectory);
+  for (const LauncherId& id : listeners()) send(id, unspread_);
+  unspread_.clear();
 }
 
-/// A paused launcher 0 keeps its connection, and a successor knows no address to call. The scout
-/// only tells it this one's. Its call back then gets a line.
-void Mesh::follow_name(Time now) {
-  const Peer& peer = peers_[0];
-  const auto recall_scout = [&] {
-    if (scout_) scout_->abandon();
-    scout_.reset();
-  };
-  if (!peer.has_fallen_silent(now) || !peer.outgoing || !peer.outgoing->is_connected() ||
-      has_twins(0, now))
-    return recall_scout();
-  if (now < next_look_up_) return;
-  next_look_up_ = now + kLookUpPeriod;
-  const std::set<std::uint32_t> addresses = switchboard_.look_up(meeting_.endpoint);
-  if (addresses.empty() || addresses.contains(peer.outgoing->peer_address())) return recall_scout();
-  if (scout_ && scout_->ending().empty()) {
-    scout_->watch_while_idle(silence_);
-    const bool is_under_way = scout_->is_connected() ? addresses.contains(scout_->peer_address())
-                                                     : now < scout_->dialed_at() + longest_call();
-    if (is_under_way) return;
+void Mesh::send(const LauncherId& to, const Fields& fields) {
+  const auto found = lines_.find(to);
+  if (found == lines_.end()) return;
+  if (auto& outgoing = found->second.outgoing) outgoing->send(fields);
+}
+
+std::vector<LauncherId> Mesh::listeners() const {
+  std::vector<LauncherId> listeners;
+  for (const auto& [id, line] : lines_) {
+    if (line.outgoing) listeners.push_back(id);
   }
-  recall_scout();
-  introduce(scout_.emplace(switchboard_.call(meeting_.endpoint)));
-}
-
-std::uint64_t Mesh::introduce(TlsConnection& connection) {
-  connection.send({message::kJoin, std::to_string(party_.node), party_.layout,
-                   format_duration(party_.timeout)});
-  connection.send({kCall, ticket_, std::to_string(++calls_)});
-  connection.send(directory());
-  return calls_;
-}
-
-Time Mesh::deadline() const {
-  Time earliest = kNever;
-  for (int line = 0; line < lines(); ++line) {
-    const Peer& peer = peers_[line];
-    if (can_call(line) && !peer.is_reached) earliest = std::min(earliest, peer.next_call);
-    if (peer.probe) earliest = std::min(earliest, peer.next_probe);
-  }
-  return earliest;
-}
-
-void Mesh::send(int line, const Fields& fields) {
-  Peer& peer = peers_[line];
-  if (peer.outgoing && peer.is_reached) peer.outgoing->send(fields);
+  return listeners;
 }
 
 bool Mesh::owes_news(Time now) const {
-  return std::ranges::any_of(peers_, [&](const Peer& peer) {
-    return peer.incoming && !peer.is_reached && now < peer.heard_at + kLongestCall;
+  return std::ranges::any_of(lines_, [&](const auto& entry) {
+    return entry.second.is_heard(now) && !entry.second.outgoing;
   });
 }
 
 void Mesh::finish() {
   switchboard_.stop_listening();
   const Time deadline = clock_now() + kDrainTime;
-  for (Peer& peer : peers_) {
-    if (peer.outgoing && peer.is_reached) peer.outgoing->drain(loop_, deadline);
+  for (auto& [id, line] : lines_) {
+    if (line.outgoing) line.outgoing->drain(loop_, deadline);
   }
 }
 
-bool Mesh::is_answered(int line) const {
-  const Peer& peer = peers_[line];
-  return peer.outgoing ? peer.outgoing->is_answered() : peer.was_answered;
+std::uint32_t Mesh::host_of(const LauncherId& id) const {
+  const auto found = addresses_.find(id);
+  return found == addresses_.end() ? 0 : found->second;
+}
+
+bool Mesh::is_unanswered(const LauncherId& id) const {
+  if (!lines_.contains(id) || !lines_.at(id).is_wanted_here) return false;
+  const Line& line = lines_.at(id);
+  if (line.outgoing) return !line.outgoing->is_answered();
+  return !(line.dialer.call ? line.dialer.call->is_answered() : line.dialer.was_answered);
 }
 
 std::string Mesh::route() const {
-  for (const Peer& peer : peers_) {
-    if (peer.outgoing && peer.is_reached && !peer.outgoing->route().empty()) {
-      return peer.outgoing->route();
-    }
+  for (const auto& [id, line] : lines_) {
+    if (line.outgoing && !line.outgoing->route().empty()) return line.outgoing->route();
   }
   return "";
 }

@@ -1,128 +1,130 @@
 #pragma once
 
-#include <deque>
 #include <list>
+#include <map>
 #include <optional>
 #include <vector>
 
 #include "launcher/rendezvous/rendezvous.hpp"
 #include "launcher/rendezvous/tls_connection.hpp"
+#include "launcher/restart/coordinators.hpp"
 
 namespace landfall {
 
-/// Connects every launcher of a job with every other, so that no host is needed after start-up.
+/// Connects a launcher with those that it wants to hear, and with those that want to hear it.
 ///
-/// Launcher I listens on the rendezvous port plus I. It sends on connections that it made, and
-/// reads those that others made. Each carries the addresses that the caller knows. Lost ones
-/// are made again, for as long as the launcher runs. Launcher 0 is also called by name, since it
+/// Launcher I listens on the rendezvous port plus I. Each process gets a line of its own, so twins
+/// are both heard. Lost connections are made again. Launcher 0 is also called by name, since it
 /// knows nobody if it returns at a new address.
 ///
-/// Each process has a line, and News name lines. The first line of launcher I is I. A successor
-/// takes over the line of one that is gone or had its address. Any other is a twin, and gets a
-/// further line.
+/// A line is two connections, and only the caller sends on each. A process that died with unread
+/// input would reset its connection, and could then not be told from a firewall.
 class Mesh {
  public:
   struct News {
-    std::vector<std::pair<int, Fields>> messages;  ///< With their senders.
-    std::vector<int> reached;  ///< They may have missed what was sent until now.
-    std::vector<int> gone;     ///< Their machines refuse the call, or another run has their port.
-    std::vector<Badge> outsiders;  ///< Launchers with another run id, which were turned away.
-    std::string refusal;           ///< Why this launcher does not belong to the job.
+    std::vector<std::pair<LauncherId, Fields>> messages;  ///< With their senders.
+    std::vector<LauncherId> reached;  ///< They may have missed what was sent until now.
+    /// They have hung up and their port is closed or taken, or another run has it.
+    std::vector<LauncherId> dead;
+    std::vector<LauncherId> displaced;  ///< A successor answers at their address.
+    std::vector<Badge> outsiders;       ///< Launchers with another run id, which were turned away.
+    std::string refusal;                ///< Why this launcher does not belong to the job.
   };
 
   /// The party's nodes are the launchers, spares included.
-  Mesh(Party party, Meeting meeting, Duration silence, EventLoop& loop);
+  Mesh(Party party, std::uint64_t incarnation, Meeting meeting, EventLoop& loop);
 
   /// While the run may be ending, a caller that does not fit may be early for the next one.
   void set_may_be_ending(bool may_be_ending) { may_be_ending_ = may_be_ending; }
   void show_stage(Badge::Stage stage) { switchboard_.show_stage(stage); }
-  News advance(Time now);
-  Time deadline() const;
-  /// Dropped unless that line is connected.
-  void send(int line, const Fields& fields);
+  News receive(Time now);
+  /// Makes the calls that are due, and ends the lines that neither side has wanted for a while.
+  void connect(const Wanted& wanted, Time now);
+  Time deadline() const { return deadline_; }
+  /// Dropped unless that launcher is connected.
+  void send(const LauncherId& to, const Fields& fields);
+  /// Those that send() reaches.
+  std::vector<LauncherId> listeners() const;
   /// Whether a launcher that this one hears cannot hear it yet.
   bool owes_news(Time now) const;
   /// Gives what is still unsent a moment to go out, and hangs up.
   void finish();
 
-  int lines() const { return static_cast<int>(peers_.size()); }
-  int launcher_at(int line) const { return peers_[line].launcher; }
-  std::uint32_t host_of(int line) const { return peers_[line].address; }
-  /// Whether its machine answers, even if the launcher is stopped.
-  bool is_answered(int line) const;
+  std::size_t lines() const { return lines_.size(); }
+  std::uint32_t host_of(const LauncherId& id) const;
+  /// Whether a line leads to its machine, and that does not answer even as for a stopped launcher.
+  bool is_unanswered(const LauncherId& id) const;
   /// The address by which this machine reaches the others, or nothing if it is loopback.
   std::string route() const;
   /// Why a caller was refused or node 0 has never been reached, or nothing.
   std::string trouble_meeting() const;
 
  private:
-  struct Peer {
-    int launcher = 0;
-    std::uint32_t address = 0;
-    std::optional<TlsConnection> outgoing;
-    std::uint64_t own_call_number = 0;  ///< Of `outgoing`.
-    bool is_reached = false;
-    bool was_answered = false;  ///< The last call, when it was given up.
+  /// Calls until a launcher has said who it is.
+  struct Dialer {
+    std::optional<TlsConnection> call;
+    std::uint64_t number = 0;  ///< 0 until this launcher has introduced itself.
+    bool was_answered = true;  ///< The last call, when it was given up.
     Time next_call;
     Duration pause{};
-    std::optional<TlsConnection> probe;  ///< A further call, while `outgoing` is stalled.
-    Time next_probe;
+
+    void hang_up();
+    void hang_up_unless_connected();
+  };
+  struct Line {
+    Dialer dialer;
+    std::optional<TlsConnection> outgoing;
+    std::uint64_t outgoing_number = 0;
+    bool is_stalled = false;  ///< `outgoing`, at the last look.
     std::optional<TlsConnection> incoming;
+    std::uint64_t incoming_number = 0;
     Time heard_at;
-    std::string ticket;  ///< Of its process, once that has called or a directory has named it.
-    std::uint32_t source = 0;  ///< Where its last call came from.
-    std::uint64_t call_number = 0;
     /// Its last connection was closed. A reset or a refusal alone may come from a firewall.
     bool has_closed = false;
-    bool is_gone = false;
+    bool is_wanted_here = false;
+    bool is_wanted_there = false;
+    Time wanted_at;
+    Time useful_at;  ///< When it was last heard, or no twin of it was.
 
-    bool has_hung_up() const { return heard_at != Time() && !incoming; }
-    bool has_fallen_silent(Time now) const;
+    bool is_heard(Time now) const;
   };
   struct Caller {
     TlsConnection connection;
-    Time since;
     std::vector<Fields> unread{};
   };
 
-  /// The first line of that launcher, other than this process's own, that fits. Or else -1.
-  int find_line(int launcher, const auto& fits) const;
-  int add_line(int launcher);
-  int line_for(int launcher, const std::string& ticket, std::uint32_t source);
-  bool has_twins(int launcher, Time now) const;
-  bool has_vacancy() const;
+  Duration longest_handshake() const;
+  Line& line_to(const LauncherId& id, Time now);
+  bool is_heard(int launcher, Time now) const;
+  bool has_vacancy(Time now) const;
   /// Returns whether the caller has been dealt with.
-  bool admit(Caller& caller, Time now, News& news);
-  void read(int line, std::vector<Fields> messages, Time now, News& news);
-  void learn_addresses(const Fields& directory, std::uint32_t sender_address);
-  void learn_live_address(int launcher, std::string_view ticket, std::uint32_t address);
-  Fields directory() const;
-  void spread_addresses(Time now);
-  void avoid_twin(Peer& peer, Time now) const;
-  void keep_calling(int line, Time now, News& news);
-  bool can_call(int line) const;
-  void call(int line, Time now);
-  void keep_probing(int line, Time now);
+  bool admit(Caller& caller, Time now);
+  void read(const LauncherId& id, Line& line, Time now, News& news);
+  /// `id` is the launcher that was called, with no incarnation if that was by name.
+  void follow_call(const LauncherId& id, Dialer& dialer, Time now, News& news);
+  void take_answer(const LauncherId& id, Dialer& dialer, bool knows_few, Time now, News& news);
+  void keep_calling(const LauncherId& id, Line& line, bool is_urgent, Time now);
   void follow_name(Time now);
-  /// Returns the number of the call.
-  std::uint64_t introduce(TlsConnection& connection);
-  Duration longest_call() const;
+  void add_entry(Fields& directory, const LauncherId& id, Time now) const;
+  void learn_addresses(const Fields& directory, std::uint32_t sender_address);
+  void spread_addresses(Time now);
 
   Party party_;
+  LauncherId own_;
   Meeting meeting_;
-  Duration silence_;
   EventLoop& loop_;
   Switchboard switchboard_;
-  std::string ticket_ = draw_ticket();
+  std::map<LauncherId, std::uint32_t> addresses_;
+  std::map<LauncherId, Line> lines_;
+  Dialer by_name_;
   std::uint64_t calls_ = 0;
-  std::deque<Peer> peers_;  ///< By line.
   std::list<Caller> callers_;
-  Fields spread_directory_;
+  Fields unspread_;  ///< The entries of those that have called since the last spreading.
   Time next_spreading_;
+  Time next_stall_check_;
+  Time deadline_;
   bool may_be_ending_ = false;
-  bool called_node_0_by_name_ = false;
-  std::optional<TlsConnection> scout_;  ///< A call to where the name of a silent launcher 0 leads.
-  Time next_look_up_;
+  bool wants_all_ = false;
   std::string disagreement_;
   std::string node_0_trouble_ = "no answer";
 };

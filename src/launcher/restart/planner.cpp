@@ -10,11 +10,10 @@
 #include <tuple>
 
 #include "base/format.hpp"
+#include "launcher/restart/dead_links.hpp"
 
 namespace landfall {
 namespace {
-
-using Launchers = std::vector<const Status*>;
 
 /// One fault is most often the program's, and moving a node costs a transfer of its checkpoint.
 constexpr int kFaultsOfABadMachine = 2;
@@ -71,45 +70,6 @@ std::vector<int> lost_places(const Launchers& holders, const Checkpoint& base, i
   });
 }
 
-/// Drops those with the most dead links, until all hear each other and reach each other on the data
-/// network. Among equals it drops one that has a twin, and then the last.
-void drop_the_unconnected(Launchers& candidates) {
-  Incarnations all;
-  for (const Status* each : candidates) all.push_back(each->incarnation);
-  std::ranges::sort(all);
-  const auto index_of = [&](std::uint64_t incarnation) {
-    return std::ranges::lower_bound(all, incarnation) - all.begin();
-  };
-  std::vector<std::vector<std::ptrdiff_t>> dead_links(all.size());
-  for (const Status* each : candidates) {
-    const auto own = index_of(each->incarnation);
-    const auto count = [&](std::uint64_t other) {
-      if (!std::ranges::binary_search(all, other)) return;
-      dead_links[own].push_back(index_of(other));
-      dead_links[index_of(other)].push_back(own);
-    };
-    Incarnations unheard;
-    std::ranges::set_difference(all, each->heard, std::back_inserter(unheard));
-    std::ranges::for_each(unheard, count);
-    std::ranges::for_each(each->unreachable, count);
-  }
-  std::vector<std::size_t> counts(all.size());
-  std::ranges::transform(dead_links, counts.begin(), std::ranges::size);
-  std::map<int, int> processes;
-  for (const Status* each : candidates) ++processes[each->launcher];
-  const auto badness = [&](const Status* each) {
-    return std::pair(counts[index_of(each->incarnation)], processes[each->launcher] > 1);
-  };
-  while (std::ranges::any_of(candidates,
-                             [&](const Status* each) { return badness(each).first > 0; })) {
-    const Status* worst =
-        *std::ranges::max_element(candidates.rbegin(), candidates.rend(), {}, badness);
-    for (const auto other : dead_links[index_of(worst->incarnation)]) --counts[other];
-    --processes[worst->launcher];
-    std::erase(candidates, worst);
-  }
-}
-
 void drop_later_twins(Launchers& candidates) {
   std::set<int> seen;
   std::erase_if(candidates,
@@ -156,48 +116,16 @@ Prospect obstacle(std::string text, std::optional<CheckpointId> lost = {}) {
   return {std::nullopt, std::move(text), lost};
 }
 
-/// Names the launcher that reaches the fewest others on the data network, or is empty.
-std::string describe_data_network(const Launchers& idle) {
-  const auto unreached_by = [&](const Status* asker) {
-    std::set<int> launchers;
-    for (const Status* each : idle) {
-      if (std::ranges::count(asker->unreachable, each->incarnation) > 0)
-        launchers.insert(each->launcher);
-    }
-    return std::vector(launchers.begin(), launchers.end());
-  };
-  const Status* worst =
-      std::ranges::max(idle, {}, [&](const Status* each) { return unreached_by(each).size(); });
-  if (unreached_by(worst).empty()) return "";
-  return fmt::format("launcher {} did not reach {} over UDP on the data network", worst->launcher,
-                     name_all("launcher", unreached_by(worst)));
-}
-
-/// Says why these launchers are missing from a plan.
-std::string describe_absence(const std::vector<int>& missing, const Launchers& idle,
-                             std::vector<Member> known) {
-  for (const Status* each : idle) known.push_back({each->launcher, each->incarnation});
-  for (const Member& absent : known) {
-    if (!std::ranges::binary_search(missing, absent.launcher)) continue;
-    const auto misses_it = [&](const Status* each) { return !each->hears(absent.incarnation); };
-    const auto deaf = std::ranges::find_if(idle, misses_it);
-    if (deaf != idle.end() && !std::ranges::all_of(idle, misses_it))
-      return fmt::format("launcher {} did not hear launcher {}", (*deaf)->launcher,
-                         absent.launcher);
-  }
-  return name_all("launcher", missing) + " did not come back";
-}
-
 /// What the idle launchers know together of the votes.
 class Poll {
  public:
   explicit Poll(const Launchers& idle)
       : run_(std::ranges::max(idle, {}, &Status::run)->run),
-        roll_(std::ranges::max(idle, {},
-                               [&](const Status* each) {
-                                 return std::pair(each->run == run_, each->roll.version());
-                               })
-                  ->roll),
+        roll_(*std::ranges::max(idle, {},
+                                [&](const Status* each) {
+                                  return std::pair(each->run == run_, each->roll->version());
+                                })
+                   ->roll),
         known_ballot_(latest_history(idle).ballot),
         misses_an_attempt_(std::ranges::any_of(idle, [&](const Status* each) {
           return has_lost_an_attempt(*each) || each->newest_ballot > known_ballot_;
@@ -216,13 +144,14 @@ class Poll {
   /// and the votes may be with more launchers than the job has nodes.
   Launchers find_lenders(const Launchers& members, const Launchers& idle) const {
     Launchers lenders;
+    bool has_enough = missing_votes(roll_, cast(members, lenders, false)).empty();
     for (const Status* each : idle) {
-      if (missing_votes(roll_, cast(members, lenders, false)).empty()) break;
       const auto is_in_touch = [&](const Status* member) {
-        return member != each && member->hears(each->incarnation) &&
-               each->hears(member->incarnation);
+        return member != each && !misses(*member, *each) && !misses(*each, *member);
       };
-      if (counts(*each) && std::ranges::all_of(members, is_in_touch)) lenders.push_back(each);
+      if (has_enough || !counts(*each) || !std::ranges::all_of(members, is_in_touch)) continue;
+      lenders.push_back(each);
+      has_enough = missing_votes(roll_, cast(members, lenders, false)).empty();
     }
     return lenders;
   }
@@ -353,8 +282,8 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   const bool has_enough = std::ssize(chosen) >= places;
   if (has_enough) chosen.resize(places);
   const bool has_checkpoint = lost_places(chosen, base, places).empty();
-  if (const std::string trouble = describe_data_network(idle);
-      !trouble.empty() && !(has_enough && has_checkpoint)) {
+  const std::string trouble = has_enough && has_checkpoint ? "" : describe_data_network(idle);
+  if (!trouble.empty()) {
     return {std::nullopt, trouble, {}, trouble + ". Check the cables, switches and firewalls"};
   }
   if (!has_enough) {
@@ -423,15 +352,6 @@ bool ran_on_doubtful_link(const Launchers& idle) {
          std::ranges::any_of(doubted, [&](std::uint64_t each) { return members.contains(each); });
 }
 
-/// Whether a member reaches no other on the data network. Ranks may join around a lesser fault.
-bool has_isolated_member(const AttemptPlan& plan, const Launchers& idle) {
-  const auto is_member = [&](std::uint64_t incarnation) { return plan.has_member(incarnation); };
-  return std::ranges::any_of(idle, [&](const Status* each) {
-    return is_member(each->incarnation) &&
-           std::ranges::count_if(each->unreachable, is_member) == std::ssize(plan.members) - 1;
-  });
-}
-
 }  // namespace
 
 Prospect plan_attempt(const Launchers& idle, int places, int spares,
@@ -462,7 +382,7 @@ Prospect plan_attempt(const Launchers& idle, int places, int spares,
   if (!prospect.plan && any_has(&Status::unreachable)) {
     const Prospect mended = plan_if([](Status& each) { each.unreachable.clear(); });
     prospect.is_outage = mended.plan && mended.plan->base.exists();
-    if (prospect.is_outage && has_isolated_member(*mended.plan, idle)) prospect.trial = mended.plan;
+    if (prospect.is_outage) prospect.trial.emplace(*mended.plan).is_trial = true;
   }
   return prospect;
 }

@@ -18,8 +18,7 @@ struct Prospect {
   std::string advice{};
   /// They hold a checkpoint, and only the data network keeps them from running.
   bool is_outage = false;
-  /// A plan that ignores the outage. It is given only if it cannot form while the outage is real.
-  std::optional<AttemptPlan> trial{};
+  std::optional<AttemptPlan> trial{};  ///< A plan that ignores the outage.
 
   bool is_loss() const { return lost.has_value(); }
 };

@@ -1,6 +1,7 @@
 #include "launcher/restart/restarter.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <future>
@@ -30,6 +31,8 @@ constexpr Duration kWorkPoll = 2ms;
 /// A machine that shuts down signals all its processes within this time, in any order.
 constexpr Duration kShutdownSpread = 1s;
 constexpr Duration kTimeToCallAgain = 5s;
+/// A pass looks at every peer, so one for each message would cost the square of their number.
+constexpr Duration kPauseForEachPeer = 80us;
 
 std::uint64_t draw_incarnation() {
   std::random_device source;
@@ -112,8 +115,9 @@ class Restarter {
         .nodes = launchers(),
         .layout = fmt::format("{} --max-restarts {} --spare-nodes {}", launch.layout.describe(),
                               rules_.max_restarts, rules_.spares),
-        .timeout = settings.startup_timeout};
-    mesh_.emplace(party, *meeting, settings.silence, loop);
+        .timeout = settings.startup_timeout,
+        .silence = settings.silence};
+    mesh_.emplace(party, agreement_.status().incarnation, *meeting, loop);
     const TcpEndpoint& host = meeting->endpoint;
     probe_.emplace(agreement_.status().incarnation, settings.interface,
                    settings.interface.empty() && !host.listen_everywhere &&
@@ -134,8 +138,7 @@ class Restarter {
   struct Attempt {
     Attempt(Restarter& owner, const AttemptPlan& plan, int place)
         : launch(at_place(owner.launch_, place)),
-          line(plan.tag, owner.lines_of(plan), place, owner.settings_.startup_timeout,
-               owner.mesh_ ? &*owner.mesh_ : nullptr),
+          line(plan, place, owner.settings_.startup_timeout, owner.mesh_ ? &*owner.mesh_ : nullptr),
           supervisor(launch, owner.settings_, owner.spawner_, line, &owner.checkpoints_) {}
 
     Launch launch;
@@ -150,22 +153,33 @@ class Restarter {
   LauncherPhase phase() const { return agreement_.status().phase; }
   int launchers() const { return rules_.places + rules_.spares; }
 
-  std::vector<int> lines_of(const AttemptPlan& plan) const {
-    std::vector<int> lines(plan.members.size());
-    std::ranges::transform(plan.members, lines.begin(),
-                           [&](const Member& each) { return agreement_.line_of(each); });
-    return lines;
-  }
-
   void wait() {
+    const Time since = clock_now();
     Time deadline = agreement_.deadline();
     if (mesh_) deadline = std::min({deadline, mesh_->deadline(), probe_->deadline()});
-    const int probe_fd = probe_ ? probe_->fd() : -1;
-    if (!attempt_) return loop_.wait({signals_.fd(), probe_fd}, deadline);
-    if (attempt_->is_reaped || attempt_->holds_start)
-      deadline = std::min(deadline, clock_now() + kWorkPoll);
-    if (!attempt_->is_reaped) deadline = std::min(deadline, attempt_->supervisor.deadline());
-    loop_.wait({signals_.fd(), probe_fd, attempt_->supervisor.fd()}, deadline);
+    if (attempt_ && (attempt_->is_reaped || attempt_->holds_start))
+      deadline = std::min(deadline, since + kWorkPoll);
+    if (attempt_ && !attempt_->is_reaped)
+      deadline = std::min(deadline, attempt_->supervisor.deadline());
+    const int ranks_fd = attempt_ ? attempt_->supervisor.fd() : -1;
+    loop_.wait({signals_.fd(), probe_ ? probe_->fd() : -1, ranks_fd}, deadline);
+    if (mesh_) let_news_gather(since, ranks_fd);
+  }
+
+  /// Signals and ranks end the pause, and probes are answered during it.
+  void let_news_gather(Time since, int ranks_fd) {
+    const auto peers = static_cast<int>(std::max(mesh_->lines(), probe_->targets()));
+    const auto milliseconds_left = [&] {
+      return static_cast<int>((since + peers * kPauseForEachPeer - clock_now()) / 1ms);
+    };
+    std::array<pollfd, 3> fds{
+        {{probe_->fd(), POLLIN, 0}, {signals_.fd(), POLLIN, 0}, {ranks_fd, POLLIN, 0}}};
+    if (milliseconds_left() <= 0) return;
+    for (int left = 0; (left = milliseconds_left()) > 0 && fds[1].revents + fds[2].revents == 0;) {
+      ::poll(fds.data(), fds.size(), left);
+      probe_->receive(clock_now());
+    }
+    loop_.wait({}, clock_now());
   }
 
   /// A member that has not heard this one's last word would wait for it.
@@ -179,7 +193,7 @@ class Restarter {
 
   void advance(Time now) {
     while (const auto signal = signals_.next()) handle_signal(*signal, now);
-    if (mesh_) handle(mesh_->advance(now), now);
+    if (mesh_) handle(mesh_->receive(now), now);
     if (probe_) probe_data_network(now);
     if (attempt_) supervise(now);
     agreement_.advance(now);
@@ -191,10 +205,9 @@ class Restarter {
     if (mesh_) mesh_->set_may_be_ending(phase() != LauncherPhase::running);
     if (mesh_) mesh_->show_stage(agreement_.stage());
     // Before the ranks start, which takes a while.
-    if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_) {
-      const Fields fields{kStatusMessage, encode(*status)};
-      for (int line = 0; line < mesh_->lines(); ++line) mesh_->send(line, fields);
-    }
+    if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_)
+      announce(mesh_->listeners(), std::exchange(announced_roll_, status->roll) != status->roll);
+    if (mesh_) mesh_->connect(agreement_.wanted(), now);
     if (!attempt_ && (phase() == LauncherPhase::running || phase() == LauncherPhase::ending))
       begin_attempt(now);
     if (attempt_ && phase() == LauncherPhase::ending) {
@@ -203,24 +216,33 @@ class Restarter {
     }
   }
 
-  void probe_data_network(Time now) {
-    const Status& own = agreement_.status();
-    for (int line = 0; line < mesh_->lines(); ++line) {
-      const Status& peer = agreement_.status_of(line);
-      const bool is_asked = line != own.launcher && agreement_.is_present(line);
-      probe_->aim(line, {is_asked ? peer.incarnation : 0,
-                         peer.data_address != 0 ? peer.data_address : mesh_->host_of(line),
-                         peer.data_port});
+  void announce(const std::vector<LauncherId>& listeners, bool with_roll) {
+    const Status& status = agreement_.status();
+    std::map<bool, Fields> forms;
+    for (const LauncherId& id : listeners) {
+      const bool is_follower = agreement_.is_follower(id);
+      Fields& fields = forms[is_follower];
+      if (fields.empty())
+        fields = {kStatusMessage, encode(is_follower ? abridge(status) : status, with_roll)};
+      mesh_->send(id, fields);
     }
-    probe_->advance(now, phase() == LauncherPhase::idle || phase() == LauncherPhase::ending);
-    agreement_.note_data_network(probe_->own().address, probe_->own().port, probe_->unreachable(),
-                                 probe_->doubtful());
+  }
+
+  void probe_data_network(Time now) {
+    std::vector<ProbeTarget> targets = agreement_.probe_targets();
+    for (ProbeTarget& each : targets) {
+      if (each.address == 0) each.address = mesh_->host_of(each.id);
+    }
+    std::erase_if(targets, [](const ProbeTarget& each) { return each.address == 0; });
+    probe_->advance(targets, phase() == LauncherPhase::idle || phase() == LauncherPhase::ending,
+                    now);
+    agreement_.note_data_network(probe_->results());
   }
 
   /// The next plan must know whether the data network is what has failed.
   bool awaits_probe() const {
     return probe_ && phase() == LauncherPhase::ending && interrupt_ == 0 &&
-           !probe_->is_conclusive();
+           !probe_->results().is_conclusive;
   }
 
   /// At the end of a wait the checkpoint is gone, and the advice would come too late. A wait
@@ -256,27 +278,27 @@ class Restarter {
     if (!news.refusal.empty() && agreement_.status().run == 0) {
       throw Error(Code::startup, "job failed: " + news.refusal);
     }
-    for (const int line : news.gone) agreement_.note_gone(line);
-    for (const auto& [line, fields] : news.messages) {
+    for (const auto& [sender, fields] : news.messages) {
       if (is_message(fields, kStatusMessage, 1)) {
-        auto status = decode_status(fields[1], rules_.places, launchers());
-        if (status && status->launcher == mesh_->launcher_at(line))
-          agreement_.receive(line, std::move(*status));
+        auto status = reader_.read(fields[1]);
+        if (status && status->id() == sender) agreement_.receive(std::move(*status));
       } else if (fields.size() > 3 && fields.front() == AttemptLine::kEnvelope) {
         // Other members may have started a moment sooner.
-        if (attempt_) attempt_->line.deliver(line, fields, now);
-        if (phase() == LauncherPhase::accepted) early_.emplace_back(line, fields);
+        if (attempt_) attempt_->line.deliver(sender, fields, now);
+        if (phase() == LauncherPhase::accepted) early_.emplace_back(sender, fields);
       }
     }
+    for (const LauncherId& id : news.dead) agreement_.note_dead(id);
+    for (const LauncherId& id : news.displaced) agreement_.note_displaced(id);
     if (agreement_.gives_way()) {
       throw Error(Code::startup,
                   fmt::format("job failed: another launcher has already joined with --node-rank {}",
                               agreement_.status().launcher));
     }
     for (const Badge& outsider : news.outsiders) agreement_.note_outsider(outsider);
-    for (const int line : news.reached) {
-      mesh_->send(line, {kStatusMessage, encode(agreement_.status())});
-      if (attempt_) attempt_->line.repeat_for(line);
+    announce(news.reached, true);
+    for (const LauncherId& id : news.reached) {
+      if (attempt_) attempt_->line.repeat_for(id);
     }
   }
 
@@ -291,8 +313,8 @@ class Restarter {
       attempt_->supervisor.set_input(input_.begin_attempt(agreement_.status().input));
       attempt_->holds_start = true;
     }
-    for (const auto& [line, fields] : std::exchange(early_, {})) {
-      attempt_->line.deliver(line, fields, now);
+    for (const auto& [sender, fields] : std::exchange(early_, {})) {
+      attempt_->line.deliver(sender, fields, now);
     }
   }
 
@@ -386,7 +408,9 @@ class Restarter {
   std::optional<Mesh> mesh_;
   std::optional<DataProbe> probe_;  ///< Whenever there is a mesh.
   std::optional<Attempt> attempt_;
-  std::vector<std::pair<int, Fields>> early_;
+  std::vector<std::pair<LauncherId, Fields>> early_;
+  StatusReader reader_{rules_.places, launchers()};
+  std::shared_ptr<const Roll> announced_roll_;
   Time next_advice_;
   bool wait_is_endless_ = false;
   int interrupt_ = 0;

@@ -15,15 +15,22 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Electorate, voters, needed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roll, ballot, change, electorates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, is_first, is_retry, restarts,
-                                   members, lenders, roll, base, input, faults, news)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, is_first, is_retry, is_trial,
+                                   restarts, members, lenders, roll, base, input, faults, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored, faults,
                                    has_succeeded, ranks_have_left, blamed_launcher, short_launcher,
                                    is_excused, saw_silence)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, ballot, tag,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherId, launcher, incarnation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trouble, cause, ends_up_to)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWords, cause, is_in_doubt)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeTarget, id, address, port, kind)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, is_whole, is_on_hold, is_outage, advice,
+                                   last_words, targets, survey)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, role, ballot, tag,
                                    newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,
-                                   is_in_doubt, vote, roll, vouches, history, input, holdings,
-                                   heard, unreachable, doubtful, data_address, data_port, cause)
+                                   is_in_doubt, vote, vouches, history, input, holdings, heard,
+                                   unreachable, doubtful, data_address, data_port, cause, newcomers,
+                                   surveys, outlook)
 
 namespace {
 
@@ -41,7 +48,7 @@ bool fits_job(const Status& status, int places, int launchers) {
     return false;
   }
   return is_launcher(status.launcher) && std::ranges::is_sorted(status.heard) &&
-         (status.run == 0 || !status.roll.electorates.empty()) &&
+         (status.run == 0 || !status.roll->electorates.empty()) &&
          (status.history.ballot == 0 || is_place(status.history.place)) &&
          std::ranges::all_of(status.holdings, is_holding);
 }
@@ -53,19 +60,35 @@ int place_in(const AttemptPlan& plan, int launcher) {
   return found == plan.members.end() ? -1 : static_cast<int>(found - plan.members.begin());
 }
 
-std::string encode(const Status& status) {
-  nlohmann::json tree = status;
+Status abridge(Status status) {
+  if (status.role != Role::follower) status.heard = status.unreachable = status.doubtful = {};
+  return status;
+}
+
+std::string encode(const Status& status, bool with_roll) {
+  using nlohmann::json;
+  json tree = status;
+  if (with_roll) tree["roll"] = json::binary(json::to_msgpack(*status.roll));
   if (status.proposal) tree["proposal"] = *status.proposal;
   std::string bytes;
-  nlohmann::json::to_msgpack(tree, bytes);
+  json::to_msgpack(tree, bytes);
   return bytes;
 }
 
-std::optional<Status> decode_status(std::string_view bytes, int places, int launchers) try {
-  const auto tree = nlohmann::json::from_msgpack(bytes);
+std::optional<Status> StatusReader::read(std::string_view bytes) try {
+  using nlohmann::json;
+  const auto tree = json::from_msgpack(bytes);
   auto status = tree.get<Status>();
   if (tree.contains("proposal")) status.proposal = tree["proposal"].get<AttemptPlan>();
-  if (!fits_job(status, places, launchers)) return std::nullopt;
+  if (tree.contains("roll")) {
+    std::erase_if(rolls_by_bytes_, [](const auto& each) { return each.second.use_count() <= 1; });
+    const std::vector<std::uint8_t>& packed = tree["roll"].get_binary();
+    std::shared_ptr<const Roll>& roll = rolls_by_bytes_[packed];
+    if (!roll) roll = std::make_shared<Roll>(json::from_msgpack(packed).get<Roll>());
+    rolls_by_sender_[status.incarnation] = roll;
+  }
+  status.roll = rolls_by_sender_[status.incarnation];
+  if (!status.roll || !fits_job(status, places_, launchers_)) return std::nullopt;
   return status;
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;

@@ -4,11 +4,13 @@
 #include <compare>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "launcher/restart/coordinators.hpp"
 #include "launcher/restart/roll.hpp"
 
 // What the launchers of a job that may restart tell each other. A launcher's number is its
@@ -84,6 +86,8 @@ struct Member {
   int launcher = 0;
   std::uint64_t incarnation = 0;
   std::uint32_t ballot = 0;
+
+  LauncherId id() const { return {launcher, incarnation}; }
 };
 
 using Incarnations = std::vector<std::uint64_t>;
@@ -98,6 +102,7 @@ struct AttemptPlan {
   std::uint64_t tag = 0;  ///< Rival plans may share a ballot, but not this.
   bool is_first = false;
   bool is_retry = false;  ///< It follows an attempt that is excused.
+  bool is_trial = false;  ///< It runs across links that the probes take for dead.
   int restarts = 0;
   std::vector<Member> members;  ///< By place.
   std::vector<Member> lenders;  ///< They run no ranks, and lend the votes that the members lack.
@@ -149,12 +154,70 @@ enum class LauncherPhase {
 
 inline bool is_final(LauncherPhase phase) { return phase >= LauncherPhase::succeeded; }
 
+/// How far the ranks on one machine are.
+enum class RankProgress {
+  forming,  ///< Some have yet to join a Job.
+  joined,   ///< Each is in a Job or has left it. Engines judge silence, and allow for congestion.
+  left,     ///< All have left, and need no other node unless they form another Job.
+};
+
+/// Something that is wrong with a member, and ends the other ranks unless they are too far on.
+struct Trouble {
+  std::string cause;
+  RankProgress ends_up_to = RankProgress::forming;
+};
+
+/// Why a launcher gives up.
+struct LastWords {
+  std::string cause;
+  bool is_in_doubt = false;
+};
+
+/// Where a launcher answers a DataProbe. Address and port are in network byte order.
+struct ProbeTarget {
+  enum class Kind {
+    connected,  ///< It is asked again and again. Its silence counts once it has answered.
+    surveyed,   ///< It is asked until it answers. Its silence may be a firewall's.
+    proven,     ///< The same, but probes are known to pass, so its silence counts.
+  };
+
+  LauncherId id;
+  std::uint32_t address = 0;  ///< 0 if the engines take the same way as the launchers.
+  std::uint16_t port = 0;
+  Kind kind = Kind::connected;
+};
+
+struct ProbeResults {
+  std::uint32_t own_address = 0;
+  std::uint16_t own_port = 0;
+  Incarnations unreachable{};
+  /// The others that do not answer in full size, which may be for a firewall or for fragments.
+  Incarnations doubtful{};
+  bool is_conclusive = false;  ///< Every target has answered, or has had its time.
+};
+
+/// What a launcher that hears all others concludes, for those that do not.
+struct Outlook {
+  // During its attempt.
+  Trouble trouble;
+  bool is_whole = false;  ///< All members are well, and have repeated node 0's `newcomers`.
+  // Between attempts.
+  bool is_on_hold = false;        ///< This time does not count towards giving up.
+  bool awaits_other_run = false;  ///< The same, for launchers that have joined no run.
+  bool is_outage = false;
+  std::string advice;
+  LastWords last_words;  ///< For when the wait ends. Empty if nothing is in the way of a plan.
+  std::vector<ProbeTarget> targets;  ///< Followers that the other followers are to probe.
+  std::uint64_t survey = 0;          ///< Names those that a plan is waiting for.
+};
+
 /// A launcher's whole state, so that each one replaces the last and any may be lost.
 struct Status {
   int launcher = 0;
   std::uint64_t incarnation = 0;  ///< Drawn when the launcher starts.
   std::uint64_t run = 0;          ///< 0 until it has seen the job run.
   LauncherPhase phase = LauncherPhase::idle;
+  Role role = Role::follower;
   // Of the last plan that it accepted. The ballot also says which attempt its ending is about.
   std::uint32_t ballot = 0;
   std::uint64_t tag = 0;
@@ -168,22 +231,31 @@ struct Status {
   bool is_leaving = false;   ///< Its machine is going away.
   bool is_in_doubt = false;  ///< It has left a job that may have succeeded.
   Vote vote;
-  Roll roll;             ///< The newest that it has heard of.
+  std::shared_ptr<const Roll> roll = std::make_shared<Roll>();  ///< The newest it has heard of.
   bool vouches = false;  ///< The operator has said that every replaced launcher is dead.
   History history;
   InputDigest input;  ///< The longest that it has heard of.
   std::vector<Holding> holdings;
   Incarnations heard;  ///< Sorted, and with its own.
-  /// Those that it hears, but does not reach on the data network. Only between attempts.
+  /// Those that it probes, and does not reach on the data network. Only between attempts.
   Incarnations unreachable;
-  Incarnations doubtful;  ///< As in DataProbe.
+  Incarnations doubtful;  ///< As in ProbeResults.
   // Where it answers a DataProbe.
   std::uint32_t data_address = 0;
   std::uint16_t data_port = 0;
   std::string cause;  ///< Of the last attempt's failure, or of the end.
   std::optional<AttemptPlan> proposal;
+  /// Followers that have yet to catch up. Node 0 lists them, and its members repeat the list.
+  Incarnations newcomers;
+  std::set<std::uint64_t> surveys;  ///< Those whose results are in `unreachable` and `doubtful`.
+  Outlook outlook;
 
+  LauncherId id() const { return {launcher, incarnation}; }
   bool hears(std::uint64_t other) const { return std::ranges::binary_search(heard, other); }
+  bool is_well() const {
+    return phase == LauncherPhase::running ||
+           (phase == LauncherPhase::done && history.has_succeeded);
+  }
   bool has_given_up() const { return phase == LauncherPhase::left && !cause.empty(); }
 
   /// The id of its vote in that run, even if it has yet to join it.
@@ -192,8 +264,25 @@ struct Status {
   }
 };
 
-std::string encode(const Status& status);
-/// Nothing unless the bytes are a status that fits a job of this size.
-std::optional<Status> decode_status(std::string_view bytes, int places, int launchers);
+/// The status as a follower gets it: without the lists that grow with the job.
+Status abridge(Status status);
+
+/// The roll grows with the job. It may be left out if the receiver has had it from this sender.
+std::string encode(const Status& status, bool with_roll = true);
+
+/// Decodes the statuses of one job. Equal rolls are decoded and kept once.
+class StatusReader {
+ public:
+  StatusReader(int places, int launchers) : places_(places), launchers_(launchers) {}
+
+  /// Nothing unless the bytes are a status that fits the job.
+  std::optional<Status> read(std::string_view bytes);
+
+ private:
+  int places_;
+  int launchers_;
+  std::map<std::uint64_t, std::shared_ptr<const Roll>> rolls_by_sender_;
+  std::map<std::vector<std::uint8_t>, std::shared_ptr<const Roll>> rolls_by_bytes_;
+};
 
 }  // namespace landfall

@@ -10,7 +10,17 @@ add_test(NAME restart.simulator.twins
          COMMAND simulate-restarts --theme twins --count $<IF:$<CONFIG:Sanitize>,200,3000>)
 add_test(NAME restart.simulator.data
          COMMAND simulate-restarts --theme data --count $<IF:$<CONFIG:Sanitize>,20,400>)
-set_tests_properties(restart.simulator restart.simulator.twins restart.simulator.data PROPERTIES
+add_test(NAME restart.simulator.followers
+         COMMAND simulate-restarts --followers --count $<IF:$<CONFIG:Sanitize>,150,3000>)
+add_test(NAME restart.simulator.followers.twins
+         COMMAND simulate-restarts --followers --theme twins --count $<IF:$<CONFIG:Sanitize>,60,1500>)
+add_test(NAME restart.simulator.followers.data
+         COMMAND simulate-restarts --followers --theme data --count $<IF:$<CONFIG:Sanitize>,10,200>)
+add_test(NAME restart.simulator.coordinators
+         COMMAND simulate-restarts --theme coordinators --count $<IF:$<CONFIG:Sanitize>,10,300>)
+set_tests_properties(restart.simulator restart.simulator.twins restart.simulator.data
+                     restart.simulator.followers restart.simulator.followers.twins
+                     restart.simulator.followers.data restart.simulator.coordinators PROPERTIES
                      LABELS "sim;no-tsan" TIMEOUT 300)
 
 # The first seeds do not reach three of the planted bugs below, so the product must also pass those that do.
@@ -20,7 +30,7 @@ add_test(NAME restart.simulator.spares COMMAND simulate-restarts --theme twins -
 set_tests_properties(restart.simulator.reboots restart.simulator.memory restart.simulator.spares
                      PROPERTIES LABELS "sim;no-sanitizer" TIMEOUT 300)
 
-add_executable(agreement_test agreement_test.cpp)
+add_executable(agreement_test agreement_test.cpp coordinators_test.cpp)
 target_link_libraries(agreement_test PRIVATE landfall_attempts GTest::gtest_main)
 gtest_discover_tests(agreement_test TEST_PREFIX restart. DISCOVERY_MODE PRE_TEST
                      PROPERTIES TIMEOUT 60)
@@ -65,11 +75,11 @@ plant_in_launcher(a_spare_that_gives_up_ends_the_run "P8: (began|two attempts)|f
 plant_in_launcher(a_twin_answers_for_a_holder lost agreement_planning.cpp
                   "each.second >= loss.lost->ballot" "false" --theme twins)
 plant_in_launcher(only_one_twin_is_asked lost agreement_planning.cpp "idle.push_back(&status)"
-                  "if (&status == &self_ || line == best_line(status.launcher)) idle.push_back(&status)" --theme twins)
+                  "if (&status == &self_ || each == &roster_.best(status.launcher)) idle.push_back(&status)" --theme twins)
 plant_in_launcher(votes_never_move "P8: a job that could" roll.cpp
                   "each.standing == Candidacy::Standing::absent && " "")
-plant_in_launcher(data_network_is_ignored data planner.cpp
-                  "std::ranges::for_each(each->unreachable, count)" "" --theme data)
+plant_in_launcher(data_network_is_ignored data dead_links.cpp
+                  "each != status.incarnation" "false" --theme data)
 plant_in_launcher(unformed_attempts_count "P8: a job that could" agreement_running.cpp
                   "reaping.have_joined || !reaping.saw_silence" "true" --theme data)
 plant_in_launcher(spares_may_begin "P8: began afresh" planner.cpp
@@ -88,10 +98,11 @@ plant_in_launcher(stale_plans_are_accepted P8 agreement_planning.cpp
 plant_in_launcher(stored_counts_as_confirmed "P8: a job that could|runs" ledger.cpp
                   "stored_ = checkpoint" "confirm((stored_ = checkpoint).id)")
 plant_in_launcher(one_node_decides_success outcome agreement_running.cpp
-                  "fate = Fate::succeeded" "for (Peer& each : peers_) each.fate = Fate::succeeded")
+                  "fate = Fate::succeeded"
+                  "for (const auto& each : roster_.all()) roster_.fate_of(each.first) = Fate::succeeded")
 plant_in_launcher(silence_restarts_a_finished_job "finished|runs" agreement_running.cpp
-                  "emplace(fate, place)"
-                  "emplace(is_present(member.launcher) || fate != Fate::unknown ? fate : Fate::broken, place)")
+                  "emplace(peer.fate, place)"
+                  "emplace(peer.is_present || peer.fate != Fate::unknown ? peer.fate : Fate::broken, place)")
 plant_in_launcher(any_failure_is_obeyed runs agreement_runs.cpp
                   "if (!is_our_run)" "if (!is_our_run && !(knew_it && peer.phase == LauncherPhase::failed))")
 plant_in_launcher(one_restart_too_many limit agreement_planning.cpp
@@ -100,3 +111,19 @@ plant_in_launcher(reason_is_repeated message agreement_planning.cpp
                   "self_.cause.substr(0, self_.cause.find(limit))" "self_.cause")
 plant_in_launcher(paused_spares_are_not_awaited "P8: began afresh" agreement_planning.cpp
                   "is_first && !unmet_spares().empty()" "false")
+
+# These show only where some launchers are followers.
+plant_in_launcher(followers_decide_success outcome agreement_running.cpp
+                  "listed < rules_.places" "false" --followers)
+plant_in_launcher(old_news_introduce_a_newcomer runs agreement_followers.cpp
+                  "peer.status.newcomers == newcomers" "true" --followers)
+plant_in_launcher(followers_are_not_surveyed data agreement_planning.cpp
+                  "(is_surveyed && " "(" --followers --theme data)
+plant_in_launcher(only_new_members_are_surveyed data dead_links.cpp
+                  "!saw_silence" "true" --followers --theme data)
+plant_in_launcher(nobody_searches "P8: a job that could" roster.cpp
+                  "own.role != Role::stand_in" "true" --theme coordinators)
+plant_in_launcher(node_0_may_be_a_follower "P8: a job that could" roster.cpp
+                  "std::ranges::count(first_nodes_, own.id()) > 0" "false" --theme coordinators)
+plant_in_launcher(stand_ins_call_all growth roster.cpp
+                  "2 * std::ssize(present_) > succession_.launchers()" "true" --followers)

@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Launchers whose statuses arrive at once or never. Each has a machine, which is also its line.
+/// Launchers whose statuses arrive at once or never.
 struct Job {
   explicit Job(int max_restarts, bool vouches = false, int places = 3, int spares = 1)
       : rules{places, spares, max_restarts, 3s, 60s} {
@@ -35,7 +35,7 @@ struct Job {
   void send(int from, const Status& news) {
     for (int to = 0; to < std::ssize(launchers); ++to) {
       if (to == from || std::set{from, to} == parted || is_lost(news, to)) continue;
-      launchers[to].receive(from == launchers[to].status().launcher ? to : from, news);
+      launchers[to].receive(news);
     }
   }
 
@@ -90,7 +90,7 @@ TEST(LastRestart, WaitsForAMemberThatOnlyOthersHear) {
 /// Launcher 1 of two has the only vote and a dead data cable, so its twin on machine 2 must run.
 Job job_that_needs_a_loan() {
   Job job(5, false, 2, 0);
-  job.launchers[1].note_data_network(0, 0, {1});
+  job.launchers[1].note_data_network({.unreachable = {1}});
   job.fail(0);
   job.fail(1);
   job.boot(1);
@@ -133,7 +133,7 @@ TEST(OperatorsWord, IsNotBackedByALauncherThatOnlyWatchedItsTwinRun) {
 TEST(OperatorsWord, EndsOnceTheJobRunsEvenWithoutAVote) {
   const std::vector<AttemptAgreement> launchers = Job(5, true).launchers;
   ASSERT_TRUE(launchers[0].has_settled_votes());
-  ASSERT_FALSE(is_on(launchers[0].status().roll, 3, launchers[3].status().vote.id));
+  ASSERT_FALSE(is_on(*launchers[0].status().roll, 3, launchers[3].status().vote.id));
   for (const AttemptAgreement& each : launchers) EXPECT_FALSE(each.status().vouches);
 }
 

@@ -94,7 +94,32 @@ void World::strike_data_network() {
   ++result_.faults;
 }
 
+void World::strike_coordinators() {
+  const auto running = std::ranges::find_if(programs_, [&](const auto& entry) {
+    return entry.second.commits() > 1 && can_communicate(entry.second);
+  });
+  if (running == programs_.end()) return;
+  next_fault_ = now_ + 10s + dice_.up_to(5s);
+  if (--faults_left_ == 0) return;
+  // Each node's second copy is on the next, so of two neighbours one stays.
+  const std::vector<int> members = running->second.machines();
+  const auto is_up = [&](int place) {
+    return machines_[members[place % rules_.places]].launcher != nullptr;
+  };
+  for (int place = 0; place < rules_.places; ++place) {
+    const Launcher& launcher = *machines_[members[place]].launcher;
+    if (!launcher.agreement.wanted().is_all || !is_up(place + 1) ||
+        !is_up(place + rules_.places - 1))
+      continue;
+    trace("coordinator {} is lost", members[place]);
+    lose_memory(members[place], dice_.chance(0.5));
+    ++result_.faults;
+  }
+  if (dice_.chance(0.3)) cut(now_ + dice_.up_to(20s), [](int, int) { return true; });
+}
+
 void World::strike() {
+  if (theme_ == Theme::coordinators) return strike_coordinators();
   if (theme_ == Theme::data) return strike_data_network();
   if (theme_ == Theme::twins && dice_.chance(0.7)) return strike_with_twins();
   if (theme_ == Theme::general && strike_outage()) return;

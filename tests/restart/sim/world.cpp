@@ -10,32 +10,31 @@ using namespace std::chrono_literals;
 /// Ranks that cannot reach each other give up forming after this.
 constexpr Duration kJoinLimit = 20s;
 
-std::string draw_layout(Dice& dice) {
+std::string draw_layout(Dice& dice, int least_nodes) {
   std::string text = "1";
-  for (int more = 1 + dice.below(4); more > 0; --more) text += dice.chance(0.5) ? ",1" : ",2";
+  for (int more = least_nodes - 1 + dice.below(4); more > 0; --more)
+    text += dice.chance(0.5) ? ",1" : ",2";
   return text;
 }
 
 }  // namespace
 
-int Launcher::line_for(int rank, int machine) {
-  if (lines[rank].second < 0) lines[rank] = {rank, machine};
-  if (std::ranges::count(lines, std::pair(rank, machine)) == 0) lines.emplace_back(rank, machine);
-  return static_cast<int>(std::ranges::find(lines, std::pair(rank, machine)) - lines.begin());
-}
-
-World::World(Theme theme, std::uint64_t seed, bool traces)
+World::World(Theme theme, bool has_followers, std::uint64_t seed, bool traces)
     : theme_(theme),
+      has_followers_(has_followers || theme == Theme::coordinators),
       dice_(seed),
       outage_dice_(~seed),
       vote_dice_(landfall::hash_of(seed)),
       traces_(traces),
-      must_succeed_(theme == Theme::general ? seed % 2 == 0 : theme == Theme::data),
+      must_succeed_(theme == Theme::general ? seed % 2 == 0 : theme != Theme::twins),
       reuses_id_(seed % 4 != 3),
       has_probes_(seed % 2 == 0),
       vouches_truly_(theme == Theme::twins && seed % 4 == 2),
-      layout_(std::nullopt, draw_layout(dice_)),
-      rules_{layout_.nodes(), dice_.below(std::min(layout_.nodes(), 3)),
+      layout_(std::nullopt, draw_layout(dice_, theme == Theme::coordinators ? 8
+                                               : has_followers              ? 3
+                                                                            : 2)),
+      rules_{layout_.nodes(),
+             theme == Theme::coordinators ? 7 : dice_.below(std::min(layout_.nodes(), 3)),
              must_succeed_ || dice_.chance(0.8) ? 1000 : 1 + dice_.below(3), kSilence,
              must_succeed_ ? 120s : 20s},
       count_(rules_.places + rules_.spares + (theme == Theme::twins ? kTwins : 0)),
@@ -51,6 +50,9 @@ World::World(Theme theme, std::uint64_t seed, bool traces)
     machines_[rank].rank = rank;
     machines_[rank].boots_at = now_ + dice_.up_to(500ms);
   }
+  rules_.coordinators = rules_.places + rules_.spares;
+  if (has_followers_) rules_.coordinators = 1 + dice_.below(std::min(3, rules_.coordinators - 2));
+  if (theme == Theme::coordinators) faults_left_ = 3;
   if (theme == Theme::data) {
     rules_.max_restarts = faults_left_;
     judges_ = {Judge(rules_.places, rules_.max_restarts)};
@@ -71,6 +73,7 @@ Result World::run() {
     for (auto& [tag, program] : programs_) {
       if (can_communicate(program)) program.communicate(last_step());
     }
+    if (has_followers_) connect();
     for (int index = 0; index < count_ && !is_new_job_; ++index) run_machine(index);
   }
   if (must_succeed_ && !result_.succeeded && !(has_lost_results_ && ended_by_a_loss_))
@@ -94,15 +97,71 @@ landfall::RunId World::run_id(const Machine& machine) const {
 }
 
 void World::send(int from, const std::shared_ptr<const Status>& status) {
+  for (int to = 0; to < count_; ++to) send(from, to, status);
+}
+
+void World::send(int from, int to, const std::shared_ptr<const Status>& status) {
+  Link& line = link(from, to);
+  // TCP carries over a short cut what was sent into it.
+  if (to == from || !machines_[to].launcher || line.cut_until > now_ + kSilence) return;
+  if (has_followers_ && !line.is_open) return;
   const Machine& sender = machines_[from];
-  landfall::Badge badge{run_id(sender), sender.rank};
-  if (sender.launcher) badge.stage = sender.launcher->agreement.stage();
-  for (int to = 0; to < count_; ++to) {
-    Link& line = link(from, to);
-    // TCP carries over a short cut what was sent into it.
-    if (to == from || !machines_[to].launcher || line.cut_until > now_ + kSilence) continue;
-    const Duration delay = dice_.up_to(dice_.chance(slow_share_) ? 800ms : 5ms);
-    line.queue.push_back({std::max(now_, line.cut_until) + delay, status, badge});
+  const landfall::AttemptAgreement& agreement = sender.launcher->agreement;
+  const bool abridges =
+      status && agreement.is_follower(machines_[to].launcher->agreement.status().id());
+  const Duration delay = dice_.up_to(dice_.chance(slow_share_) ? 800ms : 5ms);
+  line.queue.push_back({std::max(now_, line.cut_until) + delay,
+                        abridges ? std::make_shared<Status>(abridge(*status)) : status,
+                        {run_id(sender), sender.rank, agreement.stage()},
+                        agreement.status().id()});
+}
+
+void World::connect() {
+  const auto wants = [&](int one, int other) {
+    const landfall::Wanted& wanted = machines_[one].launcher->agreement.wanted();
+    const int rank = machines_[other].rank;
+    return wanted.is_all || wanted.urgent.contains(rank) || wanted.sought.contains(rank);
+  };
+  for (int from = 0; from < count_; ++from) {
+    for (int to = 0; to < count_; ++to) {
+      Link& line = link(from, to);
+      const bool has_ends = machines_[from].launcher && machines_[to].launcher;
+      if (has_ends && (wants(from, to) || wants(to, from))) line.wanted_until = now_ + 3s;
+      const bool is_blocked = std::max({line.cut_until, machines_[from].paused_until,
+                                        machines_[to].paused_until}) > now_;
+      if (!has_ends || now_ >= line.wanted_until || (!line.is_open && is_blocked)) {
+        line.is_open = false;
+        line.opens_at = kNever;
+      } else if (line.opens_at == kNever) {
+        line.opens_at = now_ + dice_.up_to(dice_.chance(slow_share_) ? 800ms : 5ms);
+      } else if (now_ >= line.opens_at && !std::exchange(line.is_open, true)) {
+        send(from, to, std::make_shared<Status>(machines_[from].launcher->agreement.status()));
+      }
+    }
+  }
+}
+
+void World::deliver(int index, int from, const Message& message) {
+  Machine& machine = machines_[index];
+  landfall::AttemptAgreement& agreement = machine.launcher->agreement;
+  const auto& status = message.status;
+  machine.has_input = true;
+  landfall::LauncherId& occupant = machine.launcher->occupants[{from, message.sender.launcher}];
+  if (!status || message.badge.run != run_id(machine)) {
+    if (occupant.incarnation != 0) agreement.note_dead(occupant);
+    if (status) agreement.note_outsider(message.badge);
+    return;
+  }
+  agreement.receive(*status);
+  if (occupant.incarnation != 0 && occupant != message.sender) agreement.note_displaced(occupant);
+  occupant = message.sender;
+  if (!is_final(status->phase) && status->phase != LauncherPhase::done &&
+      veterans_.contains(status->incarnation) && runs_[status->incarnation] == machine.run) {
+    informed_.insert(agreement.status().incarnation);
+  }
+  if (status->phase == LauncherPhase::succeeded || status->phase == LauncherPhase::failed) {
+    informed_.erase(agreement.status().incarnation);
+    if (theme_ == Theme::twins) told_of_outcome_.insert(agreement.status().incarnation);
   }
 }
 
@@ -128,9 +187,9 @@ void World::boot(int index) {
   machine.launcher = std::make_unique<Launcher>(Launcher{
       {rules_, {machine.rank, incarnation, machine.record, machine.vouches}, run_id(machine), now_},
       {layout_, rules_.places}});
-  machine.launcher->busy_at = now_;
-  machine.launcher->lines.assign(rules_.places + rules_.spares, {-1, -1});
-  machine.launcher->line_for(machine.rank, index);
+  machine.launcher->busy_at = machine.launcher->booted_at = now_;
+  for (int other = 0; other < count_; ++other)
+    link(index, other).is_open = link(other, index).is_open = false;
 }
 
 void World::replace_twins_of(const Machine& machine) {
@@ -173,28 +232,12 @@ void World::run_machine(int index) {
   const LauncherPhase before = agreement.status().phase;
   for (int from = 0; from < count_; ++from) {
     auto& queue = link(from, index).queue;
-    for (; !queue.empty() && queue.front().due <= now_; queue.pop_front()) {
-      const auto& status = queue.front().status;
-      const int line = launcher.line_for(queue.front().badge.launcher, from);
-      machine.has_input = true;
-      if (status && queue.front().badge.run != run_id(machine)) {
-        agreement.note_gone(line);
-        agreement.note_outsider(queue.front().badge);
-        continue;
-      }
-      status ? agreement.receive(line, *status) : agreement.note_gone(line);
-      if (status && !is_final(status->phase) && status->phase != LauncherPhase::done &&
-          veterans_.contains(status->incarnation) && runs_[status->incarnation] == machine.run) {
-        informed_.insert(agreement.status().incarnation);
-      }
-      if (status &&
-          (status->phase == LauncherPhase::succeeded || status->phase == LauncherPhase::failed)) {
-        informed_.erase(agreement.status().incarnation);
-        if (theme_ == Theme::twins) told_of_outcome_.insert(agreement.status().incarnation);
-      }
-    }
+    for (; !queue.empty() && queue.front().due <= now_; queue.pop_front())
+      deliver(index, from, queue.front());
   }
-  if (theme_ == Theme::data && has_probes_) probe(index);
+  if (has_followers_ || theme_ == Theme::data) probe(index);
+  if (agreement.status().is_well())
+    well_at_[agreement.status().tag][agreement.status().incarnation] = now_;
   if (launcher.program != nullptr) run_ranks(machine);
   if (!std::exchange(machine.has_input, false) && now_ < agreement.deadline()) return;
   const std::uint64_t tag = agreement.status().tag;
@@ -214,12 +257,14 @@ void World::run_machine(int index) {
 
 void World::probe(int index) {
   landfall::AttemptAgreement& agreement = machines_[index].launcher->agreement;
-  landfall::Incarnations unreachable;
-  for (int other = 0; other < count_ && agreement.status().run != 0; ++other) {
-    if (link(index, other).data_cut_until > now_ && machines_[other].launcher)
-      unreachable.push_back(machines_[other].launcher->agreement.status().incarnation);
+  landfall::ProbeResults results{.is_conclusive = true};
+  if (theme_ == Theme::data && has_probes_ && agreement.status().run != 0) {
+    for (const landfall::ProbeTarget& target : agreement.probe_targets()) {
+      if (link(index, target.id.launcher).data_cut_until > now_)
+        results.unreachable.push_back(target.id.incarnation);
+    }
   }
-  agreement.note_data_network(0, 0, unreachable);
+  agreement.note_data_network(std::move(results));
 }
 
 void World::act_on_phase(int index, LauncherPhase before) {
@@ -241,6 +286,8 @@ void World::act_on_phase(int index, LauncherPhase before) {
           static_cast<int>(status.phase), status.ballot, status.history.stored.step, status.cause);
   }
   if (theme_ == Theme::twins) judge_loss(launcher);
+  judge_catching_up(launcher);
+  judge_calls(launcher);
   ended_by_a_loss_ |= machine.run == 0 && launcher.agreement.is_over() &&
                       (status.is_in_doubt || status.cause.starts_with("the launcher of node") ||
                        status.cause.ends_with("has dropped out of the attempt"));
@@ -321,6 +368,35 @@ void World::judge_loss(Launcher& launcher) {
   }
 }
 
+void World::judge_catching_up(Launcher& launcher) {
+  const Status& status = launcher.agreement.status();
+  if (status.is_well()) well_at_[status.tag][status.incarnation] = now_;
+  if (!status.caught_up || std::exchange(launcher.was_caught_up, true) ||
+      status.history.ballot != 0)
+    return;
+  const auto has_run_since = [&](const auto& attempt) {
+    return std::ranges::count_if(attempt.second, [&](const auto& member) {
+             return member.second >= launcher.booted_at;
+           }) == rules_.places;
+  };
+  if (std::ranges::none_of(well_at_, has_run_since))
+    throw Violation("runs: a launcher took an attempt for current that had ended before its start");
+}
+
+void World::judge_calls(const Launcher& launcher) const {
+  const Status& status = launcher.agreement.status();
+  const auto& members = launcher.agreement.plan().members;
+  const bool may_call_all =
+      status.history.place == 0 || 2 * std::ssize(status.heard) > rules_.places + rules_.spares ||
+      is_final(status.phase) || (!members.empty() && members.front().id() == status.id()) ||
+      landfall::Succession(rules_.places + rules_.spares, rules_.coordinators)
+          .is_standing(status.launcher);
+  const landfall::Wanted& wanted = launcher.agreement.wanted();
+  if ((wanted.is_all && !may_call_all) ||
+      std::ssize(wanted.urgent) + std::ssize(wanted.sought) > rules_.coordinators + 5)
+    throw Violation("growth: a follower called more than a few launchers");
+}
+
 int World::newest_run_in(const Launcher& launcher) {
   int run = 0;
   for (const auto& member : launcher.agreement.plan().members) {
@@ -382,6 +458,7 @@ void World::lose_memory(int index, bool is_noticed) {
   Launcher& launcher = *machines_[index].launcher;
   if (launcher.program != nullptr)
     launcher.program->kill(launcher.agreement.status().history.place);
+  if (is_noticed) send(index, nullptr);
   machines_[index].launcher.reset();
   machines_[index].paused_until = {};
   if (!is_noticed || vote_dice_.chance(0.2)) machines_[index].record = {};
@@ -389,7 +466,6 @@ void World::lose_memory(int index, bool is_noticed) {
   machines_[index].vouches = must_succeed_ ? count_ == 2 && machines_[index].record.run == 0
                                            : theme_ == Theme::general && vote_dice_.chance(0.5);
   for (int from = 0; from < count_; ++from) link(from, index).queue.clear();
-  if (is_noticed) send(index, nullptr);
 }
 
 }  // namespace restart_sim

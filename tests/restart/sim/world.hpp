@@ -21,6 +21,7 @@ struct Message {
   Time due;
   std::shared_ptr<const Status> status;  ///< Null: the sender's machine refuses calls.
   landfall::Badge badge;
+  landfall::LauncherId sender;
 };
 
 /// One direction of a TCP connection.
@@ -28,6 +29,9 @@ struct Link {
   std::deque<Message> queue;
   Time cut_until;
   Time data_cut_until;  ///< Of the ranks' network alone.
+  Time wanted_until;    ///< Where there are followers, it carries nothing after this.
+  Time opens_at;
+  bool is_open = false;
 };
 
 struct Launcher {
@@ -39,10 +43,10 @@ struct Launcher {
   Time busy_at{};                ///< When it last had ranks, or else started.
   Time stuck_since = kNever;
   Time reaped_at = kNever;
-  Time works_until = kNever;                 ///< After the ranks have left.
-  std::vector<std::pair<int, int>> lines{};  ///< The node rank and machine of each, as in Mesh.
-
-  int line_for(int rank, int machine);
+  Time works_until = kNever;  ///< After the ranks have left.
+  Time booted_at{};
+  bool was_caught_up = false;
+  std::map<std::pair<int, int>, landfall::LauncherId> occupants{};  ///< By machine and node rank.
 };
 
 struct Machine {
@@ -68,6 +72,8 @@ enum class Theme {
   twins,
   /// Only the data network fails, and the job must succeed with one restart for each fault.
   data,
+  /// All coordinators are lost at once and for good, and the job must succeed on its spares.
+  coordinators,
 };
 
 /// Runs the launchers of one job, with faults drawn from `seed`. Throws Violation. In some
@@ -78,7 +84,9 @@ enum class Theme {
 /// seed anything may happen, and every launcher must end.
 class World {
  public:
-  World(Theme theme, std::uint64_t seed, bool traces);
+  /// With followers the job is larger, and has one to three standing coordinators. Without, every
+  /// launcher is one.
+  World(Theme theme, bool has_followers, std::uint64_t seed, bool traces);
   Result run();
 
  private:
@@ -96,6 +104,10 @@ class World {
   bool can_communicate(const Program& program);
   landfall::RunId run_id(const Machine& machine) const;
   void send(int from, const std::shared_ptr<const Status>& status);
+  void send(int from, int to, const std::shared_ptr<const Status>& status);
+  /// Opens and ends the links, as the launchers want them.
+  void connect();
+  void deliver(int index, int from, const Message& message);
   void boot(int index);
   void replace_twins_of(const Machine& machine);
   void run_machine(int index);
@@ -107,6 +119,8 @@ class World {
   void act_on_phase(int index, LauncherPhase before);
   void judge_links(int index, const landfall::AttemptPlan& plan);
   void judge_loss(Launcher& launcher);
+  void judge_catching_up(Launcher& launcher);
+  void judge_calls(const Launcher& launcher) const;
   int newest_run_in(const Launcher& launcher);
   void run_ranks(Machine& machine);
   static void fail_ranks(Machine& machine, const std::string& cause);
@@ -123,12 +137,14 @@ class World {
   /// Once the job runs again: a switch, a cable or one pair fails. If launchers can probe, a cable
   /// or a pair may stay dead where a spare can make up for it.
   void strike_data_network();
+  void strike_coordinators();
   void strike();
   /// The launcher gets SIGTERM, reaps its ranks at once, and has its last word.
   void announce_shutdown(int index);
   void cut(Time until, const std::function<bool(int, int)>& is_hit);
 
   Theme theme_;
+  bool has_followers_;
   Dice dice_;
   Dice outage_dice_;  ///< Its own, so that other schedules stay as they are.
   Dice vote_dice_;
@@ -155,6 +171,8 @@ class World {
   /// Twins that have heard the job succeed or fail. A replaced launcher cannot make that untrue.
   std::set<std::uint64_t> told_of_outcome_;
   std::set<std::string> losses_;  ///< The last words that have called a checkpoint lost.
+  /// By tag and incarnation, when each member of an attempt was last well.
+  std::map<std::uint64_t, std::map<std::uint64_t, Time>> well_at_;
   int faults_left_;
   int dead_cables_ = 0;
   Duration mean_gap_;

@@ -1,0 +1,84 @@
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "launcher/restart/attempt_agreement.hpp"
+
+namespace landfall {
+namespace {
+
+TEST(Coordinators, OutliveTheLossOfAnyQuarterInARow) {
+  for (int launchers = 7; launchers <= 300; ++launchers) {
+    const Succession succession(launchers, AttemptRules{.places = launchers}.coordinators);
+    for (int first = 0; first < launchers; ++first) {
+      int left = 0;
+      for (int each = launchers / 4; each < launchers; ++each)
+        left += succession.is_standing((first + each) % launchers) ? 1 : 0;
+      ASSERT_GE(left, 2) << launchers << " launchers, from " << first;
+    }
+  }
+}
+
+TEST(Coordinators, MayBeSucceededByAnyLauncher) {
+  for (int launchers = 3; launchers <= 100; ++launchers) {
+    const Succession succession(launchers, 3);
+    for (int launcher = 0; launcher < launchers; ++launcher) {
+      ASSERT_LT(succession.turn_of(launcher), succession.turns());
+      ASSERT_EQ(succession.launcher_at(succession.turn_of(launcher)), launcher);
+    }
+  }
+}
+
+/// Of 60 idle launchers, with the coordinators 0, 20 and 40.
+std::set<int> dropped_if(const std::function<bool(int, int)>& is_dead) {
+  std::vector<Status> statuses(60);
+  Launchers candidates;
+  std::set<int> dropped;
+  for (int one = 0; one < 60; ++one) {
+    Status& status = statuses[one];
+    status.launcher = one;
+    status.incarnation = one + 1;
+    status.role = one % 20 == 0 ? Role::coordinator : Role::follower;
+    for (int other = 0; other < 60; ++other) {
+      if (one % 20 != 0 && other % 20 != 0) continue;
+      status.heard.push_back(other + 1);
+      if (is_dead(one, other) || is_dead(other, one)) status.unreachable.push_back(other + 1);
+    }
+    candidates.push_back(&status);
+    dropped.insert(one);
+  }
+  drop_the_unconnected(candidates);
+  for (const Status* each : candidates) dropped.erase(each->launcher);
+  return dropped;
+}
+
+TEST(DeadLinks, OfARacksUplinkDropThatRack) {
+  const std::set rack{17, 18, 19, 20, 21, 22, 23, 24};
+  EXPECT_EQ(dropped_if([&](int in, int out) { return rack.contains(in) && !rack.contains(out); }),
+            rack);
+}
+
+TEST(DeadLinks, BetweenACoordinatorAndAFewFollowersDropOnlyIt) {
+  EXPECT_EQ(dropped_if([](int one, int other) { return one == 20 && other > 55; }), std::set{20});
+}
+
+TEST(Followers, GetHeartbeatsThatDoNotGrowWithTheJob) {
+  const auto bytes_at = [](int launchers) {
+    Status status;
+    status.role = Role::coordinator;
+    Voters voters;
+    for (int each = 0; each < launchers; ++each) status.heard.push_back(voters[each] = each + 1);
+    status.unreachable = status.doubtful = status.heard;
+    status.roll = std::make_shared<Roll>(first_roll(voters));
+    StatusReader reader(launchers, launchers);
+    reader.read(encode(abridge(status)));
+    const std::string heartbeat = encode(abridge(status), false);
+    EXPECT_EQ(reader.read(heartbeat).value_or(Status()).roll->electorates,
+              status.roll->electorates);
+    return heartbeat.size();
+  };
+  EXPECT_EQ(bytes_at(1024), bytes_at(8));
+}
+
+}  // namespace
+}  // namespace landfall
