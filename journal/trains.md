@@ -10,6 +10,8 @@ The figures come from two AMD EPYC virtual machines, with nodes as network names
 - **Quiet:** all 32 cores of one that ran nothing else. It is bound by memory.
 - **Busy:** 16 cores of one on which builds ran. Equal runs there differ by a fifth and at times by half, so compare only within a row.
 
+All were taken while ISA-L still left the upper vector state dirty (`base/vector_state.hpp`). That slows SSE code, so they may overstate our own share.
+
 ## The roofline
 
 A byte is read for its checksum, copied into a packet, copied out of it, checked, and stored. This kernel also clears the
@@ -96,3 +98,5 @@ trains failed with `EMSGSIZE` and were copied. `MSG_ZEROCOPY` copies on these li
 - **A header of 64 bytes, not 96.** A block of 8 KiB takes six datagrams of 1,500 bytes either way, and large blocks would take 2% fewer. The feedback would need a datagram of its own.
 - **Keeping a plan's queues from step to step.** Reading orders, filling queues and all allocation are under 1.5% of a lane at 32×16.
 - **One record for a train of several blocks.** Writing and reading records is 1.5% there.
+- **Fewer resends behind short queues.** With queues of 128 KiB, single busy runs resent 7.2% before these changes and 7.7% after at 16×2 and 2 Gbit/s,
+  and 14% and 19% at 16×8, 1 Gbit/s and MTU 1,500. The aim is 5%.
