@@ -90,6 +90,7 @@ void add_host_options(CLI::App& app, LaunchOptions& options) {
       [take](const std::string& text) { take(parse_hosts(text), text); });
   add("--hostfile", "FILE", "The same from a file, with lines such as `a`, `a:16` or `a slots=16`",
       [take, &options](const std::string& path) {
+        if (options.assignment) return;  // The file may be only on the command's machine.
         take(read_hostfile(path), path);
         options.has_hostfile = true;
       })

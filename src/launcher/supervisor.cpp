@@ -37,6 +37,8 @@ constexpr Duration kTick = 250ms;
 constexpr Duration kLookInterval = 1s;
 /// In silence limits. Far more than a harmless pause or cut.
 constexpr int kPatienceWithLostJob = 4;
+/// Few, since each reads all of /proc.
+constexpr int kLooksAtStoppedRank = 4;
 constexpr std::string_view kEngineName = "landfall-engine";
 
 Duration time_for_errors(const Settings& settings) { return settings.silence / 3 * 5; }
@@ -133,7 +135,7 @@ void Supervisor::talk(Time now) {
   if (has_only_leftovers_ && now >= end_of_grace_) {
     outcome_.note_error("the ranks on other machines have not finished");
   }
-  if (now >= next_look_) look_for_lost_job(now);
+  if (now >= next_look_) look(now);
   if (now >= next_sweep_ && !ranks_are_gone()) end_stragglers(now);
   if (outcome_.failed() && started_ && !std::exchange(failure_announced_, true)) {
     rendezvous_.send({message::kFailed, outcome_.cause()});
@@ -170,7 +172,7 @@ void Supervisor::handle(const Fields& message) {
 
 void Supervisor::start_ranks(const std::string& route) {
   started_ = true;
-  if (launch_.seat) next_look_ = clock_now() + kLookInterval;
+  next_look_ = clock_now() + kLookInterval;
   try {
     int rank = launch_.first_rank();
     Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}, input_};
@@ -287,23 +289,52 @@ bool Supervisor::is_held(pid_t pid, Rank& rank, const ProcessTable& table) const
          outcome_.is_in_a_job(rank.number);
 }
 
+void Supervisor::look(Time now) {
+  // A launcher that has just woken knows nothing of the meantime, and has yet to call again.
+  const bool has_slept = now > std::exchange(next_look_, now + kLookInterval) + kLookInterval;
+  if (has_slept || outcome_.failed()) {
+    lost_since_ = kNever;
+    return;
+  }
+  if (now >= next_mpi_look_) look_for_stopped_mpi(now);
+  if (launch_.seat) look_for_lost_job(now);
+}
+
+/// No engine watches over a rank that uses only MPI, or has yet to join.
+bool Supervisor::is_unwatched(const Rank& rank) const {
+  return outcome_.is_in_mpi(rank.number) && !outcome_.is_in_a_job(rank.number);
+}
+
+/// The other ranks would wait for it in MPI's calls, which have no deadline.
+void Supervisor::look_for_stopped_mpi(Time now) {
+  const Duration limit = std::max(settings_.startup_timeout, settings_.silence);
+  next_mpi_look_ = now + limit / kLooksAtStoppedRank;
+  if (std::ranges::none_of(running_, [&](const auto& each) { return is_unwatched(each.second); }))
+    return;
+  const ProcessTable table;
+  const bool is_suspended = table.family(::getppid()).front().stopped;
+  for (auto& [pid, rank] : running_) {
+    const bool counts = !is_suspended && is_unwatched(rank) && any_stopped(table.family(pid));
+    rank.stopped_looks = counts ? rank.stopped_looks + 1 : 0;
+    if (rank.stopped_looks <= kLooksAtStoppedRank) continue;
+    return fail(fmt::format("{} uses MPI, and has been stopped for {}",
+                            launch_.layout.name_rank(rank.number), format_duration(limit)));
+  }
+}
+
 /// An engine whose ranks are all stopped, and that hears nobody, waits: the whole job may be
 /// suspended. But then the other machines would still answer.
 void Supervisor::look_for_lost_job(Time now) {
-  // A launcher that has just woken knows nothing of the meantime, and has yet to call again.
-  const bool has_slept = now > std::exchange(next_look_, now + kLookInterval) + kLookInterval;
   const std::optional<int> node = rendezvous_.unreachable_node();
   const Time since = std::min(std::exchange(lost_since_, kNever), now);
-  if (has_slept || !node || outcome_.failed()) return;
+  if (!node) return;
   const ProcessTable table;
   for (auto& [pid, rank] : running_) {
-    // No engine watches over a rank that uses only MPI.
-    const bool is_unwatched = outcome_.is_in_mpi(rank.number) && !outcome_.is_in_a_job(rank.number);
-    if (!is_unwatched && !is_held(pid, rank, table)) continue;
+    if (!is_unwatched(rank) && !is_held(pid, rank, table)) continue;
     lost_since_ = since;
     if (now - since < kPatienceWithLostJob * settings_.silence) return;
     return fail(fmt::format("rank {} {}, and the machine of node {} does not answer", rank.number,
-                            is_unwatched ? "uses MPI" : "is stopped", *node));
+                            is_unwatched(rank) ? "uses MPI" : "is stopped", *node));
   }
 }
 

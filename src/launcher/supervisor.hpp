@@ -47,6 +47,7 @@ class Supervisor {
     int number = 0;
     std::optional<Time> told_to_end{};
     std::uint64_t context_switches = 0;  ///< At the last look.
+    int stopped_looks = 0;
   };
 
   bool ranks_are_gone() const { return started_ ? running_.empty() : outcome_.failed(); }
@@ -63,6 +64,9 @@ class Supervisor {
   /// A program that has outlived its wrapper is still the rank, and keeps its grace.
   void follow_orphan(const Rank& rank);
   bool is_held(pid_t pid, Rank& rank, const ProcessTable& table) const;
+  bool is_unwatched(const Rank& rank) const;
+  void look(Time now);
+  void look_for_stopped_mpi(Time now);
   void look_for_lost_job(Time now);
   void begin_ending(Time now, Duration allowance);
   void begin_ending_mpi(Time now);
@@ -90,6 +94,7 @@ class Supervisor {
   bool hung_up_ = false;
   Time lost_since_ = kNever;  ///< Every look since has found the job lost.
   Time next_look_ = kNever;
+  Time next_mpi_look_;
   Time interrupted_at_ = kNever;
   Time next_sweep_ = kNever;     ///< For ranks that cannot handle an error anyway.
   Time end_of_grace_ = kNever;   ///< For all ranks.

@@ -81,6 +81,11 @@ class Lists(HostsTest):
             (self.folder / "hosts").write_bytes(content)
             self.assertEqual(self.layout("--hostfile hosts"), "0:0:a 1:0:a 2:1:b", content)
 
+    def test_in_a_file_are_read_only_by_the_command(self):
+        (self.folder / "hosts").write_text("a\nb\n")
+        self.set_carrier("rm -f hosts")
+        self.assertEqual(self.layout("--hostfile hosts"), "0:0:a 1:1:b")
+
     def test_that_are_wrong_start_nothing(self):
         self.set_carrier("touch called")
         (self.folder / "empty").write_text("# a\n")

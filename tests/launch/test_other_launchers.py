@@ -442,6 +442,11 @@ class Slurm(LaunchTest):
             kill -KILL $!; while pgrep 'landfall|srun'; do sleep 0.1; done; sort -u on""")
         self.assertRegex(self.in_slurm("salloc -N3 sh job"), r"on \w+\non \w+\n")
 
+    def test_one_command_ignores_how_the_user_redirects_srun(self):
+        settings = "SLURM_LABELIO=1 SLURM_DEBUG=2 SLURM_STDOUTMODE=out SLURM_STDINMODE=none"
+        text = self.in_slurm(f"salloc -N2 env {settings} landfall run stepping_rank 1")
+        self.assertEqual(text.count("of 2 on"), 2, text)
+
     def test_a_task_runs_two_programs(self):
         twice = "srun -N2 -n4 --mpi=pmix sh -c 'stepping_rank 2 && stepping_rank 1'"
         text = self.in_slurm(f"{twice} && PMIX_MCA_gds=hash {twice}")

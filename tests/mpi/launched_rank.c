@@ -45,6 +45,7 @@ static void take(const char* step, int rank) {
   }
   if (!strcmp(step, "abort")) printf("MPI_Abort returned %d\n", MPI_Abort(MPI_COMM_WORLD, 7));
   if (!strcmp(step, "die")) raise(SIGKILL);
+  if (!strcmp(step, "stop")) raise(SIGSTOP);
   if (!strcmp(step, "exit")) exit(0);
   if (!strcmp(step, "finalize")) MPI_Finalize();
   fflush(stdout);
