@@ -18,7 +18,7 @@ class LaneChoice {
   /// A lane takes whole peers while all lanes can have one. The rest are cut up by `local` rank.
   int lane(int round, int local) const {
     if (whole_ + split_ <= kFewPeers) return local % lanes_;
-    if (round < whole_) return round % lanes_;
+    if (round < whole_ || split_ == 0) return round % lanes_;
     return ((round - whole_) * ranks_ + local % ranks_) * lanes_ / (split_ * ranks_);
   }
 
