@@ -10,7 +10,7 @@ The figures come from two AMD EPYC virtual machines, with nodes as network names
 - **Quiet:** all 32 cores of one that ran nothing else. It is bound by memory.
 - **Busy:** 16 cores of one on which builds ran. Equal runs there differ by a fifth and at times by half, so compare only within a row.
 
-All were taken while ISA-L still left the upper vector state dirty (`base/vector_state.hpp`). That slows SSE code, so they may overstate our own share.
+Most were taken while ISA-L still left the upper vector state dirty (`base/vector_state.hpp`). That slows SSE code, so they may overstate our own share.
 
 ## The roofline
 
@@ -43,6 +43,13 @@ At MTU 1,500 it was a quarter of a lane. For a sixth of a step, the cores ran ra
 | Both, with other work of that day | Busy, 2×4, 1 MiB, two lanes, MTU 1,500; median and range of six | 7.7 (7.3–9.0) | 6.4 (5.1–7.0) |
 | | Busy, 4×4, 8 KiB, ranks drive | 0.25, 0.26, 0.32 | 0.24, 0.26, 0.28 |
 | Datagrams of 9,372 bytes on links of 65,535 (`4ffaa9b`). A send took only one half of a 64 KiB block. | Busy, 8×16, 64 KiB | 44.2, 44.3 | 40.5, 42.1 |
+
+All together, with the day's other work and the vector state mended, at 16×16 on the busy machine:
+
+| ms | Before | After | The sketch, copying |
+|---|---|---|---|
+| MTU 65,535 | 37.8, 41.9, 42.2 | 36.9, 37.8, 40.6 | 24.9, 25.0, 28.7 |
+| MTU 1,500 | 45.5, 47.1, 47.7 | 43.7, 44.0, 44.6 | 28.0, 28.2, 28.5 |
 
 **Feedback rides on the blocks of its pass** (`6d464c8`). A timer sent an acknowledgment, and the same pass then sent blocks to
 the same peer. In the simulator's `overhead` seed 1, datagrams beyond the blocks' own fell from 10.1% to 7.0%.
@@ -98,5 +105,5 @@ trains failed with `EMSGSIZE` and were copied. `MSG_ZEROCOPY` copies on these li
 - **A header of 64 bytes, not 96.** A block of 8 KiB takes six datagrams of 1,500 bytes either way, and large blocks would take 2% fewer. The feedback would need a datagram of its own.
 - **Keeping a plan's queues from step to step.** Reading orders, filling queues and all allocation are under 1.5% of a lane at 32×16.
 - **One record for a train of several blocks.** Writing and reading records is 1.5% there.
-- **Fewer resends behind short queues.** With queues of 128 KiB, single busy runs resent 7.2% before these changes and 7.7% after at 16×2 and 2 Gbit/s,
-  and 14% and 19% at 16×8, 1 Gbit/s and MTU 1,500. The aim is 5%.
+- **Fewer resends behind short queues.** With queues of 128 KiB, 11 to 13% are resent at 16×2 and 2 Gbit/s,
+  and 26 to 31% at 16×8, 1 Gbit/s and MTU 1,500, both before these changes and after. The aim is 5%.
