@@ -58,6 +58,9 @@ The simulator found four bugs, all with `--followers` and none of safety.
 - A dead link to a spare passed for the explanation of a silence, and the next attempt ran across another dead pair.
 - Two spares with dead cables failed to probe a third launcher, which was dropped in their place.
 
+It passes statuses on as objects, and so missed that the cure of the first was left out of their encoding. With the full mesh it also met the manual's limit on a restore that renews
+its checkpoint (`--theme twins`, seed 14315 at the time). That is older than this design, and stays open.
+
 ## What it costs
 
 `src/launcher/restart` grew from 4,700 lines to 5,400. The aim was fewer, but every rule for twins, loops and endings stayed, and each needed a form for followers.

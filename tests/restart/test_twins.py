@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import subprocess
 import time
 
 from harness import BIN, wait_for
@@ -331,6 +332,22 @@ class Rivals(TwinsTest):
         statuses = self.finish_all()
         self.assertEqual((old.text + new.text).count(self.REFUSAL), 1, self.text)
         self.assertEqual(statuses.count(0), 4, self.text)
+
+
+class Hosts(TwinsTest):
+    NODES, SPARES, IDLE = 3, 0, 1
+    STEPS = ("say=ready",)
+
+    def test_that_have_each_met_some_of_the_others_find_each_other(self):
+        for rank in (0, 1):
+            self.boot_at(rank, rank)
+        sockets = ["ip", "netns", "exec", self.name(0), "ss", "-Htn", "state", "established"]
+        wait_for(lambda: subprocess.check_output(sockets).count(b"\n") == 2, "their meeting")
+        self.point_name_at(3)
+        self.boot_at(3, 0)
+        self.boot_at(2, 2)
+        self.assertEqual(self.finish_all().count(0), 3, self.text)
+        self.assertEqual(self.text.count(": ready"), 3, self.text)
 
 
 if __name__ == "__main__":

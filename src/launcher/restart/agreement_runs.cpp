@@ -1,6 +1,7 @@
 // Which run a launcher belongs to, and whose endings it heeds.
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "launcher/restart/attempt_agreement.hpp"
@@ -83,8 +84,8 @@ bool AttemptAgreement::gives_way() const {
     const Status& twin = peer.status;
     if (!peer.is_present || id == self_.id() || twin.is_leaving) continue;
     const bool is_first = twin.run == 0 && twin.heard_of_run == 0 && self_.heard_of_run == 0;
-    if (is_first && std::pair(twin.vote.run != 0, twin.incarnation) >
-                        std::pair(self_.vote.run != 0, self_.incarnation)) {
+    if (is_first && std::tuple(!twin.has_lost_name, twin.vote.run != 0, twin.incarnation) >
+                        std::tuple(!self_.has_lost_name, self_.vote.run != 0, self_.incarnation)) {
       return true;
     }
     if (twin.run != 0 && !self_.vouches && self_.vote.run != twin.run) return true;

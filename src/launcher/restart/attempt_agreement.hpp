@@ -77,6 +77,8 @@ class AttemptAgreement {
   void note_dead(const LauncherId& id);
   /// A successor has its address. That is no proof of its death, since machines can be copied.
   void note_displaced(const LauncherId& id) { roster_.dismiss(id); }
+  /// As in Status.
+  void note_lost_name() { self_.has_lost_name = true; }
   /// The whole job is to end.
   void note_interrupt(const std::string& cause);
   /// This machine is going away. The launcher leaves once its ranks are gone, and the others go on.

@@ -125,6 +125,12 @@ Mesh::News Mesh::receive(Time now) {
   for (const LauncherId& id : news.displaced) {
     Line& line = lines_.at(id);
     if (line.has_closed) news.dead.push_back(id);
+    // If it lives, it shares its address with a twin, and can never be called.
+    if (line.incoming) {
+      line.incoming->send(
+          {message::kFailed,
+           fmt::format("another launcher has already joined with --node-rank {}", id.launcher)});
+    }
     abandon(line.outgoing);
     lines_.erase(id);
     addresses_.erase(id);
@@ -135,6 +141,9 @@ Mesh::News Mesh::receive(Time now) {
 
 void Mesh::read(const LauncherId& id, Line& line, Time now, News& news) {
   if (line.outgoing && !line.outgoing->ending().empty()) {
+    for (const Fields& fields : line.outgoing->take_messages()) {
+      if (is_message(fields, message::kFailed, 1)) news.refusal = fields[1];
+    }
     line.outgoing.reset();
     line.dialer.was_answered = false;
   }
@@ -219,6 +228,7 @@ void Mesh::follow_call(const LauncherId& id, Dialer& dialer, Time now, News& new
     if (is_message(fields, message::kFailed, 1)) news.refusal = fields[1];
     if (!is_message(fields, kWelcome, 2)) continue;
     const LauncherId found{id.launcher, number_in(fields[1])};
+    news.has_lost_name |= is_by_name && party_.node == 0 && found != own_;
     if (!is_by_name && found != id) news.displaced.push_back(id);
     return take_answer(found, dialer, number_in(fields[2]) + 1 < addresses_.size(), now, news);
   }
@@ -328,11 +338,16 @@ void Mesh::keep_calling(const LauncherId& id, Line& line, bool is_urgent, Time n
   deadline_ = std::min(deadline_, dialer.next_call);
 }
 
-/// A paused launcher 0 keeps its connections, and a successor knows no address to call.
+/// A paused launcher 0 keeps its connections, and a successor knows no address to call. Between
+/// attempts launcher 0 watches its own name too, or each of two might keep some of the others.
 void Mesh::follow_name(Time now) {
-  if (by_name_.call || is_heard(0, now)) return;
+  const auto is_live = [&](const auto& entry) { return entry.second.is_heard(now); };
+  if (by_name_.call || (party_.node == 0 && !may_be_ending_) ||
+      std::ranges::any_of(entries_of(lines_, 0), is_live))
+    return;
   if (now >= by_name_.next_call) {
     std::set<std::uint32_t> held;
+    if (party_.node == 0) held.insert(meeting_.endpoint.address.sin_addr.s_addr);
     for (const auto& [id, line] : entries_of(lines_, 0)) {
       if (line.outgoing || (line.dialer.call && line.dialer.call->is_connected()))
         held.insert(host_of(id));

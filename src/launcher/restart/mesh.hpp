@@ -28,6 +28,7 @@ class Mesh {
     std::vector<LauncherId> dead;
     std::vector<LauncherId> displaced;  ///< A successor answers at their address.
     std::vector<Badge> outsiders;       ///< Launchers with another run id, which were turned away.
+    bool has_lost_name = false;         ///< The name of this launcher 0 has led to another.
     std::string refusal;                ///< Why this launcher does not belong to the job.
   };
 

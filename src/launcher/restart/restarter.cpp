@@ -278,6 +278,7 @@ class Restarter {
     if (!news.refusal.empty() && agreement_.status().run == 0) {
       throw Error(Code::startup, "job failed: " + news.refusal);
     }
+    if (news.has_lost_name) agreement_.note_lost_name();
     for (const auto& [sender, fields] : news.messages) {
       if (is_message(fields, kStatusMessage, 1)) {
         auto status = reader_.read(fields[1]);

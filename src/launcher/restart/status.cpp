@@ -24,13 +24,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherId, launcher, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trouble, cause, ends_up_to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWords, cause, is_in_doubt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeTarget, id, address, port, kind)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, is_whole, is_on_hold, is_outage, advice,
-                                   last_words, targets, survey)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, is_whole, is_on_hold, awaits_other_run,
+                                   is_outage, advice, last_words, targets, survey)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, role, ballot, tag,
                                    newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,
-                                   is_in_doubt, vote, vouches, history, input, holdings, heard,
-                                   unreachable, doubtful, data_address, data_port, cause, newcomers,
-                                   surveys, outlook)
+                                   is_in_doubt, has_lost_name, vote, vouches, history, input,
+                                   holdings, heard, unreachable, doubtful, data_address, data_port,
+                                   cause, newcomers, surveys, outlook)
 
 namespace {
 

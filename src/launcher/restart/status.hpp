@@ -227,9 +227,10 @@ struct Status {
   /// The run of a launcher that it has met. That job must not begin again, even once all who
   /// remember it are gone.
   std::uint64_t heard_of_run = 0;
-  bool interrupted = false;  ///< A signal has ruled out further attempts.
-  bool is_leaving = false;   ///< Its machine is going away.
-  bool is_in_doubt = false;  ///< It has left a job that may have succeeded.
+  bool interrupted = false;    ///< A signal has ruled out further attempts.
+  bool is_leaving = false;     ///< Its machine is going away.
+  bool is_in_doubt = false;    ///< It has left a job that may have succeeded.
+  bool has_lost_name = false;  ///< It is launcher 0, and the rendezvous name points elsewhere now.
   Vote vote;
   std::shared_ptr<const Roll> roll = std::make_shared<Roll>();  ///< The newest it has heard of.
   bool vouches = false;  ///< The operator has said that every replaced launcher is dead.

@@ -62,6 +62,13 @@ TEST(DeadLinks, BetweenACoordinatorAndAFewFollowersDropOnlyIt) {
   EXPECT_EQ(dropped_if([](int one, int other) { return one == 20 && other > 55; }), std::set{20});
 }
 
+TEST(Followers, GetAllReasonsToWait) {
+  Status status;
+  status.outlook.is_on_hold = status.outlook.awaits_other_run = status.outlook.is_outage = true;
+  const Outlook got = StatusReader(2, 2).read(encode(abridge(status))).value_or(Status()).outlook;
+  EXPECT_TRUE(got.is_on_hold && got.awaits_other_run && got.is_outage);
+}
+
 TEST(Followers, GetHeartbeatsThatDoNotGrowWithTheJob) {
   const auto bytes_at = [](int launchers) {
     Status status;
