@@ -120,8 +120,12 @@ bool Overload::look(const Vitals& vitals) {
       std::max(delay, take_delay(control_, node_.status.threads[kControl].counts));
   if (longest != Duration{}) on_late(longest);
   // Late heartbeats alone are not the job's load, and mere distance drops nothing.
-  if (has_queue && delay != Duration{} && queue() != Duration{})
+  if (has_queue && delay != Duration{} && queue() != Duration{}) {
     news_.congested_until = wall() + kOverloadLasts;
+    // Data for a lost node arrives nowhere. Probes sent in that lull would lengthen the queue.
+    const Duration hidden = std::min(long_queue(), Limits(node_.job.silence).harmless);
+    news_.overloaded_until = std::max(news_.overloaded_until, news_.congested_until + hidden);
+  }
   if (is_overrun) on_overrun();
   if (has_slow_reader) behind_until_ = wall() + kOverloadLasts;
   news_.overloaded_until = std::max({news_.overloaded_until, news_.congested_until, behind_until_});

@@ -170,7 +170,9 @@ add_known_bug(spent_vote_beside_wait job_ends 0 2 2 "P7: rank [0-9]+ failed: .* 
 add_known_bug(queued_vote_lost_node late_error 7800716 1 1 "${late}")
 add_known_bug(shallow_port job_ends 122 1 1 "P7: rank [0-9]+ failed: .* has not answered")
 add_known_bug(calm socket_overflows 1200000055 1 1 "[0-9]+ of [0-9]+ datagrams were resent without loss")
-add_known_bug(queued_vote_lost_node wrong_node 7800021 1 1 "${wrong}")
+# Its port holds 11 s of data, and the README allows 10 s beyond that and the 5 s.
+add_known_bug(queued_vote_lost_node no_probes_in_a_lull 7800021 1 1
+              "${wrong}|P4: rank [0-9]+ had no error (1?[0-9]|2[0-5])[.]")
 add_known_bug(hidden_queue_cut wrong_node 0 300 8 "${wrong}")
 add_known_bug(hidden_queue_pause job_ends 600 100 3 "P7: rank [0-9]+ failed")
 add_known_bug(hidden_queue_pause job_ends_658 658 1 1 "P7: rank [0-9]+ failed")

@@ -131,6 +131,18 @@ TEST_F(LeaseOfNode, TellsOfAnOverloadThoughItsClockLagsAfterAPause) {
   EXPECT_TRUE(running.overload().is_overloaded());
 }
 
+TEST_F(LeaseOfNode, SparesALongQueueItsFullProbesThroughALull) {
+  run(5s, [&] {
+    lease_.on_heartbeat(1, heartbeat());
+    count_late(4s);
+    lane_.queued.add();
+  });
+  run(2s, [&] { lease_.on_heartbeat(1, heartbeat()); });
+  EXPECT_TRUE(fake_.status.is_spared[1]);
+  run(1s, [&] { lease_.on_heartbeat(1, heartbeat()); });
+  EXPECT_FALSE(fake_.status.is_spared[1]);
+}
+
 TEST_F(LeaseOfNode, SparesASilentNodeItsFullProbes) {
   run(10s, [&] { lease_.on_heartbeat(1, heartbeat()); });
   run(2s, [&] {
