@@ -2,6 +2,7 @@
 #include <cfenv>
 #include <cmath>
 #include <limits>
+#include <mutex>
 
 #include "base/hash.hpp"
 #include "harness.hpp"
@@ -157,6 +158,73 @@ TEST(Calls, AllreduceKeepsSubnormalsWhereTheProgramFlushesThem) {
   EXPECT_EQ(std::bit_cast<int>(most), job.size());
 }
 #endif
+
+/// Eight members cut so many words into five slices. Ranks 2, 5 and 7 get none, so they wait for
+/// nobody in the first step. Ranks 2 and 5 are alone on their nodes.
+constexpr std::size_t kFiveSlices = 4200;
+constexpr std::array kOddOnes = {0, 2, 7};
+
+TEST(FewSlices, FindEveryMismatchAndChangeNoValue) {
+  TestJob job;
+  const Team& world = job.world();
+  Sizes values(kFiveSlices, 1);
+  const auto sum = [&](std::size_t count) {
+    world.allreduce(std::span(values).first(count), Reduction::sum);
+  };
+  const std::vector<std::pair<const char*, std::function<void()>>> other_calls = {
+      {"the operation", [&] { world.barrier(); }},
+      {"the operation", [&] { world.broadcast(values, job.rank()); }},
+      {"`reduction`", [&] { world.allreduce(values, Reduction::max); }},
+      {"`values`", [&] { sum(1); }},
+      {"`values`", [&] { sum(1000); }},
+      {"`values`", [&] { sum(kFiveSlices - 1); }}};
+  for (const int odd_one : kOddOnes) {
+    for (const auto& other : other_calls) {
+      EXPECT_TRUE(fails(Code::mismatch, other.first,
+                        [&] { job.rank() == odd_one ? other.second() : sum(kFiveSlices); }));
+    }
+  }
+  sum(kFiveSlices);
+  EXPECT_EQ(std::ranges::count(values, job.size()), kFiveSlices);
+}
+
+TEST(FewSlices, IncludeThePutsOfAMemberThatEntersLast) {
+  TestJob job;
+  auto values = job.allocate<std::uint64_t>(kFiveSlices);
+  const Sizes ones(kFiveSlices, 1);
+  for (const int late : kOddOnes) {
+    std::ranges::fill(values, 0);
+    std::once_flag once;
+    const auto meet = [&] { std::call_once(once, [] { bootstrap()->allgather(""); }); };
+    job.while_waiting(meet);
+    if (job.rank() == late) meet(), job.put(values.data(), ones, 5);
+    job.world().allreduce(values, Reduction::sum);
+    job.while_waiting({});
+    EXPECT_EQ(std::ranges::count(values, 1), kFiveSlices);
+  }
+}
+
+/// P5. The victim may have voted in the first step, so only the second shows that it is gone.
+TEST(FewSlices, FailOnAllIfAMemberEndsBeforeTheLastEnters) {
+  for (const int victim : kOddOnes) {
+    Job job(bootstrap());
+    std::once_flag once;
+    const auto meet = [&] {
+      std::call_once(once, [&] {
+        if (job.rank() == victim) job.abort("it has entered");
+        bootstrap()->allgather("");
+      });
+    };
+    job.world().barrier();
+    bootstrap()->allgather("");
+    job.while_waiting(meet);
+    if (job.rank() == 5) meet();
+    Sizes values(kFiveSlices);
+    EXPECT_TRUE(fails(Code::rank_aborted, "it has entered",
+                      [&] { job.world().allreduce(values, Reduction::sum); }));
+    meet();
+  }
+}
 
 }  // namespace
 }  // namespace landfall::test
