@@ -55,6 +55,7 @@ void Rank::open(int call) {
   VoteHeader vote = schedule ? vote_for(schedule->shape().arguments, schedule->shape().balance)
                              : vote_for(part.arguments);
   vote.id = script_.calls[call].id;
+  if (schedule && script_.calls[call].first_of_sum) vote.arguments.operation = Operation::allreduce;
   if (part.arguments.operation == Operation::leave) {
     RankState running = RankState::running;
     queues_.state.compare_exchange_strong(running, RankState::leaving);

@@ -138,6 +138,9 @@ struct Scenario {
   int plan_starter = -1;      ///< A rank that starts the `dropped_plan` instead.
   bool leaves_early = false;  ///< One rank leaves while the others make a call of the world.
 
+  /// Most blocking calls are the two exchanges of a large allreduce.
+  bool sums_in_slices = false;
+
   /// The last rank only joins and leaves, so that the Teller runs the ballots of all the others.
   bool has_bystander = false;
 

@@ -201,8 +201,22 @@ class Writer {
     return areas;
   }
 
+  /// A dissenter gives other counts in an alltoallv, and calls a barrier in place of a gatherv.
+  void sum_in_slices(int team) {
+    Call collect = exchange(team, dice_.one_of({Pattern::alltoallv, Pattern::gatherv}));
+    collect.first_of_sum = static_cast<int>(script_.calls.size());
+    if (members(collect).size() > 1 && dice_.chance(0.2))
+      collect.dissenter = static_cast<int>(dice_.below(members(collect).size()));
+    block_on(collect);
+    if (collect.must_mismatch()) return;
+    Call share = exchange(team, Pattern::allgatherv);
+    share.first_of_sum = collect.first_of_sum;
+    block_on(share);
+  }
+
   void any_blocking_call() {
     const int team = any_team();
+    if (scenario_.sums_in_slices && dice_.chance(0.7)) return sum_in_slices(team);
     Call call = dice_.chance(0.25)
                     ? vote(team, dice_.one_of({Operation::barrier, Operation::allreduce}))
                     : any_exchange(team);

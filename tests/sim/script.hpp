@@ -46,6 +46,8 @@ struct Call {
   bool dissenter_leaves = false;
   bool is_abandoned = false;  ///< Some members have destroyed the plan.
   bool has_strides = false;   ///< On some members' sides.
+  /// If this is one of the two steps of an allreduce in slices: which call is the first.
+  std::optional<int> first_of_sum = {};
   std::vector<Touch> touches = {};
 
   bool must_mismatch() const { return dissenter >= 0 || is_abandoned; }

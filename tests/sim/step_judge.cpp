@@ -112,8 +112,11 @@ void StepJudge::on_result(int call, int member, Result result, Bytes values) {
 
 void StepJudge::on_vote(int call, int member) {
   attendance(call, member).voted = true;
-  Record& record = records_[call];
-  record.had_early_vote |= record.starters < record.members.size();
+  // An allreduce in slices is entered with its first step, and succeeds only with its second.
+  const std::optional<int> first = script_.calls[call].first_of_sum;
+  if (first == call) return;
+  const Record& entry = records_[first.value_or(call)];
+  records_[call].had_early_vote |= entry.starters < entry.members.size();
 }
 
 void StepJudge::on_withdraw(int call, int member) {

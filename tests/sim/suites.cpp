@@ -748,6 +748,16 @@ void run_lent_pages(std::uint64_t seed, Dice& dice, const Player& play) {
   });
 }
 
+/// The schedules of four other suites, with steps whose members vote without an entry vote.
+void run_sliced_sums(std::uint64_t seed, Dice& dice, const Player& play) {
+  const auto run = std::array{run_weather, run_faults, run_entangled, run_entangled_faults};
+  run[seed % run.size()](seed, dice, [&](Scenario scenario) {
+    scenario.sums_in_slices = true;
+    scenario.lends_pages = seed % 3 == 0;
+    return play(scenario);
+  });
+}
+
 /// Teams of one rank on each node exchange side by side.
 void run_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
   const int nodes = dice.between(2, 9);
@@ -1048,6 +1058,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"prompt", 2000, run_prompt},
     {"stalled_lanes", 10'000, run_stalled_lanes},
     {"lent_pages", 20'000, run_lent_pages},
+    {"sliced_sums", 20'000, run_sliced_sums},
     {"pencils", 20'000, run_pencils},
     {"large_pencils", 2000, run_large_pencils},
     {"tellers", 7000, run_tellers, kLateOrWrong, 3},
