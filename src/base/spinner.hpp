@@ -35,6 +35,12 @@ class Spinner {
     expect_work(now);
   }
 
+  void on_busy_core(Time now) {
+    on_late(now, kShortestRest);
+    expect_work(now);
+  }
+
+  void rest(Time now) { resting_until_ = std::max(resting_until_, now + kShortestRest); }
   bool is_resting(Time now) const { return now < resting_until_; }
 
   /// Yields and returns true, or returns false if it is time to sleep.

@@ -39,6 +39,7 @@ class RankDriver {
     bool worked_ = true;
     bool dozing_ = false;
     bool shares_core_ = false;  ///< With a lane that moves its blocks.
+    Time began_at_;
     Time yielded_at_;
   };
 
