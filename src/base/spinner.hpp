@@ -35,12 +35,12 @@ class Spinner {
     expect_work(now);
   }
 
-  void on_busy_core(Time now) {
-    on_late(now, kShortestRest);
-    expect_work(now);
+  /// For threads that share cores. Beside a long wait a wake-up costs little, while their yields
+  /// keep the scheduler from moving work off a busy core.
+  void on_wait_ended(Time began, Time now) {
+    if (now - began > kLongWait) resting_until_ = std::max(resting_until_, now + kShortestRest);
   }
 
-  void rest(Time now) { resting_until_ = std::max(resting_until_, now + kShortestRest); }
   bool is_resting(Time now) const { return now < resting_until_; }
 
   /// Yields and returns true, or returns false if it is time to sleep.
@@ -54,6 +54,8 @@ class Spinner {
  private:
   static constexpr Duration kLongestSpin = std::chrono::milliseconds(3);
   static constexpr Duration kLate = std::chrono::microseconds(1500);
+  /// Yields gained a fifth on steps of 8 ms, and nothing on those of 26. See journal/pencils.md.
+  static constexpr Duration kLongWait = std::chrono::milliseconds(10);
   static constexpr Duration kShortestRest = std::chrono::milliseconds(100);
   static constexpr Duration kLongestRest = std::chrono::seconds(5);
   /// On a crowded machine one exchange may take a tenth of a second.

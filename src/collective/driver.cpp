@@ -25,9 +25,7 @@ std::uint64_t least_block_for_ranks(const Membership& team) {
   const std::size_t flows = team.ranks_on_its_nodes() - team.ranks_on_its_nodes() / team.nodes();
   const bool suits_ranks =
       team.most_on_a_node() == 1 && flows <= kMostRankFlows && has_teller(team);
-  return suits_ranks && team.job().driver == Driver::automatic
-             ? kLeastBlockForRanks + (getenv("XT") ? 1 : 0)
-             : UINT64_MAX;
+  return suits_ranks && team.job().driver == Driver::automatic ? kLeastBlockForRanks : UINT64_MAX;
 }
 
 /// A team of whole nodes has no others beside it whose votes could leave together with its own.

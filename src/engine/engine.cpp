@@ -89,8 +89,7 @@ class Engine {
     config.engine_spins = has_room && !lanes_share_cores_;
     config.ranks_spin = config.engine_spins && config.machine_ranks <= cpus;
     // Under a quota, more ranks could spin at once than it pays for.
-    config.ranks_yield =
-        config.engine_spins && !config.ranks_spin && cpus == config.cpus.count() && !getenv("X0");
+    config.ranks_yield = config.engine_spins && !config.ranks_spin && cpus == config.cpus.count();
   }
 
   void add_thread(int thread, int socket) {
@@ -106,7 +105,6 @@ class Engine {
 
   /// The control thread shares that of lane 0.
   HomeCore home_of(int lane) const {
-    if (getenv("XB")) return {};
     const int lanes = config_.job.lanes;
     return {lane_cpus_, config_.machine_index * lanes + lane, config_.machine_nodes * lanes};
   }

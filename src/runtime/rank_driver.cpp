@@ -95,12 +95,7 @@ void RankDriver::poll() {
 /// since that would take the core and its cache from those who have work.
 bool RankDriver::yield_until_news(std::uint32_t rings, bool polls, Time until) {
   for (Time now = clock_now(); now < until && spinner.spin(now);) {
-    const Time before = std::exchange(now, clock_now());
-    static const int xq = getenv("XQ") ? atoi(getenv("XQ")) : 0;
-    if (xq && now - before > std::chrono::microseconds(xq)) {
-      spinner.on_busy_core(now);
-      return false;
-    }
+    now = clock_now();
     pollfd socket{socket_.fd(), POLLIN, 0};
     if (bell_.rings() == rings && (!polls || ::poll(&socket, 1, 0) <= 0)) continue;
     spinner.on_work(now, bell_.rung_at());
@@ -133,16 +128,13 @@ RankDriver::Waiter::Waiter(RankDriver& driver, Lock& lock)
   const Time now = clock_now();
   began_at_ = now;
   spinner.expect_work(now);
-  static const bool xa = getenv("XA");
-  if (!xa && !spinner.is_resting(now)) driver.attachment_.home.go();
+  if (!spinner.is_resting(now)) driver.attachment_.home.go();
 }
 
 RankDriver::Waiter::~Waiter() {
   // The end of a wait may be the only work that it finds, as in a flush.
   if (driver_.config_.ranks_spin && !shares_core_) spinner.on_work(clock_now());
-  static const int xw = getenv("XW") ? atoi(getenv("XW")) : 0;
-  if (xw && driver_.config_.ranks_yield && clock_now() - began_at_ > std::chrono::milliseconds(xw))
-    spinner.rest(clock_now());
+  if (driver_.config_.ranks_yield) spinner.on_wait_ended(began_at_, clock_now());
   set_dozing(false);
   // Another may have to take over the socket.
   if (--driver_.waiters_ != 0) driver_.node_.waker.wake_rank(driver_.bell_);

@@ -49,5 +49,16 @@ TEST(Spinner, GoesOnIfTheWorkCameAtTheEndOfALongYield) {
   EXPECT_FALSE(spinner.is_resting(kStart + 15ms));
 }
 
+TEST(Spinner, RestsForAWhileAfterALongWait) {
+  Spinner spinner;
+  const Time now = Time{} + std::chrono::hours(1);
+  spinner.on_wait_ended(now - std::chrono::milliseconds(5), now);
+  EXPECT_FALSE(spinner.is_resting(now));
+  spinner.on_wait_ended(now - std::chrono::milliseconds(20), now);
+  spinner.expect_work(now);
+  EXPECT_FALSE(spinner.spin(now));
+  EXPECT_FALSE(spinner.is_resting(now + std::chrono::seconds(1)));
+}
+
 }  // namespace
 }  // namespace landfall
