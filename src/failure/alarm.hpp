@@ -32,8 +32,8 @@ struct Alarm {
     std::bitset<128> before;  ///< Bit 0 stands for `newest`.
 
     void add(std::uint64_t added);
-    bool has(std::uint64_t number) const { return covers(number) && before[newest - number]; }
-    bool covers(std::uint64_t number) const { return newest - number < before.size(); }
+    bool has(std::uint64_t sent) const { return covers(sent) && before[newest - sent]; }
+    bool covers(std::uint64_t sent) const { return newest - sent < before.size(); }
   };
 
   /// Each flood to a contact has one, with the sender's VerdictState.

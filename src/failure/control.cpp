@@ -170,7 +170,7 @@ void Control::beat() {
     beat_sparingly();
   } else {
     // A full port drops the end of a burst, and a node that is always there would hear nobody.
-    if (!contacts_.empty()) std::ranges::rotate(contacts_, contacts_.begin() + 1);
+    if (!contacts_.empty()) std::rotate(contacts_.begin(), contacts_.begin() + 1, contacts_.end());
     send_heartbeat(contacts_);
     send_heartbeat(lease_.strangers());
   }

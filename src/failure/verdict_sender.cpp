@@ -163,7 +163,8 @@ void VerdictSender::flood(const Verdict& verdict, Time now, const Send& send) {
   ++floods_;
   // A full port drops the end of a flood, which must not be the same datagrams each time.
   const bool steps_go_first = random_.next() % 4 != 0;
-  std::ranges::rotate(nodes, nodes.begin() + static_cast<int>(random_.next() % nodes.size()));
+  std::rotate(nodes.begin(), nodes.begin() + static_cast<int>(random_.next() % nodes.size()),
+              nodes.end());
   const std::size_t room = pace_.is_choked() ? kChokedRoom : SIZE_MAX;
   const auto is_first = [&](int node) {
     // A contact reads no steps before it has the cause.
