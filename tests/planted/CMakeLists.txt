@@ -147,10 +147,8 @@ plant(agreed_without_witnesses CAUGHT_AS "P6 among agreed nodes" SUITES overlaps
       failure/failure_agreement.cpp "is_majority && !follows_hearsay"
       "2 * static_cast<int>(verdict_.state.members.count()) > nodes_")
 
-plant(verdict_ends_by_the_clock CAUGHT_AS P6 SUITES slow_silence EDITS
+plant(verdict_ends_by_the_clock CAUGHT_AS P6 SUITES long_confirmation EDITS
       failure/control.cpp "if (!agreement_.raised()) return false" "return false")
-# It takes longest, so it starts first.
-set_tests_properties(planted.verdict_ends_by_the_clock PROPERTIES COST 10)
 
 plant(dead_link_goes_unnoticed CAUGHT_AS P4 SUITES faults EDITS
       failure/diagnosis.cpp "!lease_.shows_dead_link(wait, limit_)" "true")
