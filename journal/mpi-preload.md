@@ -153,3 +153,10 @@ ranks share each core here. One round on Open MPI 5.0 over UCX took 85.9 ms alon
   allocate shared memory". The library reads its text back, and otherwise returns the bare class and prints.
 - A preloaded job of 256 ranks seemed to hang at start-up. `LD_PRELOAD` had been set for the whole launch
   script, and one build of Open MPI takes 0.42 s to load into each process, with or without Landfall.
+
+## Addresses for a call in rounds
+
+A rank maps its neighbours' buffers during the first round, when a lack of addresses ends the job. Smaller rounds exposed that: with 12 MiB
+left under `ulimit -v`, the rank's own buffers fitted, and its neighbour's did not. So the call now tries for those addresses before its first
+step, and fails alone with `MPI_ERR_NO_MEM`. The amount assumes that a neighbour's buffers lie about where the rank's own would in a fresh job.
+If the neighbour holds much other private memory, the job can still end. An exact amount would need a step, and the rank can no longer fail alone after one.

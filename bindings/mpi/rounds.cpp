@@ -78,6 +78,13 @@ void Rounds::reserve(Scratch& scratch, Buffers& buffers) const {
   fit(buffers.into, incoming);
 }
 
+void Rounds::prepare(Scratch& scratch, Buffers& buffers) const {
+  reserve(scratch, buffers);
+  std::vector<std::uint64_t> read(incoming.begin(), incoming.end());
+  for (std::uint64_t& bytes : read) bytes = std::min(bytes, kBytesPerRound);
+  scratch.require_addresses(team, read, buffers.from.bytes().size() + buffers.into.bytes().size());
+}
+
 void Rounds::run(const Buffers& buffers, Packer& packer, Progress& progress) const {
   const std::vector<std::uint64_t> outgoing = call.bytes_to_each(team.size());
   const auto& [from, into] = buffers;

@@ -25,6 +25,8 @@ struct Rounds {
 
   /// Takes what run() needs, unless `buffers` has it.
   void reserve(Scratch& scratch, Buffers& buffers) const;
+  /// As reserve(), before the call's first step. It also makes sure of what run() will map.
+  void prepare(Scratch& scratch, Buffers& buffers) const;
   /// Collective.
   void run(const Buffers& buffers, Packer& packer, Progress& progress) const;
 

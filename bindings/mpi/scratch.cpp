@@ -1,6 +1,11 @@
 #include "scratch.hpp"
 
+#include <fmt/core.h>
+#include <sys/mman.h>
+
 #include <algorithm>
+
+#include "failure.hpp"
 
 namespace landfall::mpi {
 namespace {
@@ -48,6 +53,32 @@ Scratch::Buffer Scratch::take(std::size_t size) {
     return spare.since < limit;
   });
   return {*this, std::move(allocation), size};
+}
+
+void Scratch::require_addresses(const Team& team, std::span<const std::uint64_t> bytes,
+                                std::uint64_t reach) {
+  // The job maps whole cells around a block, and another for the table of blocks.
+  constexpr std::uint64_t kCellsBytes = 4 << 20;
+  // For a moment, it also maps all that lies below a cell.
+  std::uint64_t passing = 0;
+  std::uint64_t lasting = 0;
+  for (int member = 0; member < team.size(); ++member) {
+    if (member == team.rank() || job_.node_of(team.world_rank(member)) != job_.node()) continue;
+    passing = reach + kCellsBytes;
+    lasting += bytes[member] + kCellsBytes;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (lasting <= addresses_found_) return;
+  const std::uint64_t size = passing + lasting - addresses_found_;
+  void* const room = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (room == MAP_FAILED) {
+    throw Failure(
+        MPI_ERR_NO_MEM,
+        fmt::format("cannot map {} MiB of the memory of this node's other ranks; raise ulimit -v",
+                    size >> 20));
+  }
+  munmap(room, size);
+  addresses_found_ = lasting;
 }
 
 }  // namespace landfall::mpi

@@ -33,6 +33,10 @@ class Scratch {
   explicit Scratch(Job& job) : job_(job) {}
 
   Buffer take(std::size_t size);
+  /// Throws MPI_ERR_NO_MEM unless this rank has the addresses to map `bytes[member]` of each
+  /// neighbour's buffers, which take `reach` bytes in all. A step that lacks them ends the job.
+  void require_addresses(const Team& team, std::span<const std::uint64_t> bytes,
+                         std::uint64_t reach);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -44,7 +48,8 @@ class Scratch {
 
   Job& job_;
   std::mutex mutex_;
-  std::vector<Spare> spares_;  ///< Smallest first.
+  std::vector<Spare> spares_;          ///< Smallest first.
+  std::uint64_t addresses_found_ = 0;  ///< Mappings stay, so no later call needs these again.
 };
 
 }  // namespace landfall::mpi

@@ -114,7 +114,7 @@ void Transfer::run(const Series& series, Progress& progress) {
   if (needed_rounds != 0) {
     // Now, while this rank can still fail alone. The members usually agree on just these sizes.
     const std::vector<std::uint64_t> room = call_.room_for_each(series.team.size());
-    Rounds{series.team, call_, room, needed_rounds, Rounds::can_split(call_), {}}.reserve(scratch_,
+    Rounds{series.team, call_, room, needed_rounds, Rounds::can_split(call_), {}}.prepare(scratch_,
                                                                                           buffers);
   }
   try {

@@ -48,6 +48,8 @@ function(add_c_tests library)
   endforeach()
   # Otherwise any thread's first allocation may take the address space that a test has left.
   add_mpi_test(NoMemory succeeds ${all_carried} FILTER NoMemory.* ENVIRONMENT MALLOC_ARENA_MAX=1)
+  add_mpi_test(FirstRounds succeeds ${all_carried} FILTER FirstRounds.*
+               ENVIRONMENT MALLOC_ARENA_MAX=1)
   add_mpi_test(LibrarysThread succeeds "PASSED.* 1 test" FILTER LibrarysThread.*)
   add_mpi_test(Buffers.hostile_network succeeds ${all_carried} FILTER Buffers.Every*
                ENVIRONMENT LANDFALL_NETWORK=hostile)

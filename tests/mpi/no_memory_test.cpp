@@ -155,6 +155,23 @@ TEST_F(NoMemory, BlocksThatComeBeforeTheCallWaitForRoom) {
   for (int source = 0; source < size_; ++source) EXPECT_EQ(receive[source * kCount], source);
 }
 
+/// It needs a launch of its own, in which nothing is mapped yet.
+using FirstRounds = NoMemory;
+
+TEST_F(FirstRounds, AreRepeatedWithMoreAndMoreRoom) {
+  constexpr int kCount = 1 << 20;
+  std::vector<int> field(kCount * size_, rank_);
+  int code = MPI_ERR_NO_MEM;
+  const auto call = [&] {
+    code = MPI_Alltoall(MPI_IN_PLACE, 0, MPI_INT, field.data(), kCount, MPI_INT, MPI_COMM_WORLD);
+  };
+  if (rank_ != kShortRank) call();
+  for (rlim_t mib = 1; rank_ == kShortRank && class_of(code) == MPI_ERR_NO_MEM && mib <= 32; ++mib)
+    with_room(mib << 20, call);
+  ASSERT_EQ(code, MPI_SUCCESS);
+  for (int source = 0; source < size_; ++source) EXPECT_EQ(field[source * kCount], source);
+}
+
 using LibrarysThread = NoMemory;
 
 TEST_F(LibrarysThread, EndsTheJobIfItHasNoMemory) {
