@@ -68,7 +68,8 @@ void DiskCopies::open(Purpose purpose) {
   if (is_open_) return;
   bool is_claimed = false;
   together_([&] { is_claimed = job_.rank() == 0 && claim(purpose); });
-  if (on_any_rank(is_claimed)) {
+  is_claimed_ = on_any_rank(is_claimed);
+  if (is_claimed_) {
     together_([&] {
       if (!is_first_on_node_ || job_.node() == 0) return;
       const WriterLine::Answer found = line_->ask(disk::kFind, {}, settings_.silence);
@@ -225,7 +226,9 @@ bool DiskCopies::wait(const Offer& last) {
   };
   // A question might wait behind the removal of an old checkpoint.
   const auto is_open = [&] { return is_first_on_node_ && line_->status().sealed < confirmed_; };
-  return !on_any_rank(is_open() && fails(disk::kFlush)) &&
+  // The other nodes cannot write before node 0 has made up for a claim that failed.
+  is_claimed_ = is_claimed_ || !on_any_rank(job_.rank() == 0 && is_open() && fails(disk::kFlush));
+  return is_claimed_ && !on_any_rank(is_open() && fails(disk::kFlush)) &&
          !on_any_rank(job_.rank() == 0 && is_open() && fails(disk::kIsOnDisk));
 }
 

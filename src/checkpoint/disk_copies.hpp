@@ -60,6 +60,7 @@ class DiskCopies {
   bool is_first_on_node_ = true;
   std::optional<WriterLine> line_;
   bool is_open_ = false;
+  bool is_claimed_ = false;  ///< Whether the ranks know that node 0 has made its claim.
   /// Holds a piece that was loaded, or one that two later checkpoints have overtaken on its way to
   /// the disk.
   Area aside_;

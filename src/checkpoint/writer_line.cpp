@@ -165,7 +165,11 @@ WriterLine::Answer WriterLine::ask(const char* kind, const Fields& arguments, Du
   for (Duration waited{}; waited < patience; job_.check()) {
     pollfd line{socket_.get(), POLLIN, 0};
     const int ready = poll_for({&line, 1}, kTry);
-    if (auto answer = read(serial_)) return *answer;
+    if (auto answer = read(serial_)) {
+      // A later writer resumes the job, and must not take the folder as a new job would.
+      if (question[0] == disk::kOpen && answer->kind == disk::kAnswer) opening_.at(2) = "1";
+      return *answer;
+    }
     if ((line.revents & POLLHUP) != 0) {
       is_sent = false;
       waited += kTry;

@@ -399,6 +399,55 @@ class Sleepers(FailingDiskTest):
         self.assert_restores(7)
 
 
+class Superseded(FailingDiskTest):
+    def supersede(self, options, steps, successor="restore save=7 unfinished"):
+        self.touch("lockless")
+        old = self.saver(f"--nodes 2 {options}",
+                         f"restore save=1#0 wait_for_disk#0 await_file=go {steps}" if options
+                         else f"save=1 wait_for_disk await_file=go {steps}")
+        old.await_text("the disk has it", 2)
+        writers = self.processes("landfall-writer")
+        self.freeze(writers)
+        self.run_saver("--nodes 2", successor)
+        return old, writers
+
+    def assert_stays_out(self, old, writers, number=signal.SIGCONT):
+        before = sorted(self.dir.rglob("*"))
+        self.signal_all(writers, number)
+        wait_for(lambda: all(status_of(pid, "State") != "T" for pid in writers), "the signal")
+        self.touch("go")
+        self.assertIn("a later job has taken over", self.succeeds(old))
+        self.assertEqual(sorted(self.dir.rglob("*")), before)
+        self.assertEqual(old.text.count("the disk has it"), 2, old.text)
+
+    GOES_ON = "save=3 wait_for_disk save=4 wait_for_disk"
+
+    def test_a_restart_of_a_run_that_has_noticed_stays_out(self):
+        self.assert_stays_out(*self.supersede(
+            "--max-restarts 1", f"save=2 wait_for_disk raise=9@1#0 barrier {self.GOES_ON}"))
+        self.assert_restores(7)
+
+    def test_a_restart_of_one_that_has_not_leaves_a_finished_run_alone(self):
+        old, writers = self.supersede("--max-restarts 1", f"raise=9@1#0 barrier {self.GOES_ON}",
+                                      "restore save=6 wait_for_disk save=7")
+        self.assert_stays_out(old, writers, signal.SIGKILL)
+        self.assert_refuses("holds a finished run")
+
+    def test_a_new_writer_stays_out(self):
+        self.assert_stays_out(*self.supersede("", self.GOES_ON), signal.SIGKILL)
+        self.assert_restores(7)
+
+    def test_a_run_that_had_no_room_for_its_claim_is_not_superseded(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        self.touch("full")
+        job = self.saver("--nodes 2 --max-restarts 1", "restore save=2#0 raise=9@1#0 barrier "
+                         "save=3 await_file=go wait_for_disk")
+        job.await_text("saved 3", 2)
+        self.mend("full")
+        self.touch("go")
+        self.assertEqual(self.succeeds(job).count("the disk has it"), 2, job.text)
+
+
 class RackTest(FailingDiskTest):
     def launch_all(self, count, options, steps):
         return [self.launch_node(node, f"{options} --checkpoint-dir {self.dir}", "env",

@@ -47,6 +47,10 @@ void Drain::open(Tenancy::Right right, const Tenancy::Patience& patience) {
   } catch (const DiskError& error) {
     if (!tenancy_.is_entitled() || !may_pass(error)) throw;
     guarded("checkpoints cannot go to disk for now", [] { throw; });
+  } catch (const Superseded&) {
+    // A run that has its checkpoint in memory goes on without the disk.
+    if (right == Tenancy::Right::resume) guarded("", [] { throw; });
+    if (!std::exchange(is_refused_, true)) throw;
   } catch (const Refusal&) {
     is_refused_ = true;
     throw;
@@ -55,7 +59,12 @@ void Drain::open(Tenancy::Right right, const Tenancy::Patience& patience) {
 
 void Drain::take() {
   if (!opening_ || tenancy_.is_held()) return;
-  tenancy_.take(opening_->first, opening_->second);
+  try {
+    tenancy_.take(opening_->first, opening_->second);
+  } catch (const DiskError& error) {
+    if (may_pass(error)) tenancy_.displace();
+    throw;
+  }
   if (last_ != Key{}) return;
   if (const auto newest = tenancy_.folder().newest(tenancy_.key_of(0)))
     note_restored(newest->first, newest->second.step);

@@ -78,6 +78,13 @@ bool Folder::claim_has(std::uint64_t number, const char* file) const {
   return std::ranges::count(storage_->list(path_of_claim(number)), file) > 0;
 }
 
+std::optional<std::string> Folder::taken_mark(std::uint64_t number) const {
+  for (const std::string& name : storage_->list(path_of_claim(number))) {
+    if (name.starts_with(kTakenPrefix)) return name;
+  }
+  return std::nullopt;
+}
+
 bool Folder::is_finished() const {
   const std::vector<std::uint64_t> numbers = claims();
   return !numbers.empty() && claim_has(numbers.front(), kFinishedFile);

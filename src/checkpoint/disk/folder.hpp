@@ -23,10 +23,11 @@ inline constexpr Key kAfterAll{UINT64_MAX};
 
 inline constexpr const char* kRecordFile = "record";
 inline constexpr const char* kOwnerFile = "owner";
-// A claim has one of these three. Only a rename changes which, since that works on a full disk.
+// A claim has one of these four. Only a rename changes which, since that works on a full disk.
 inline constexpr const char* kLeaseFile = "lease";
 inline constexpr const char* kReleasedFile = "released";
 inline constexpr const char* kFinishedFile = "finished";
+inline constexpr std::string_view kTakenPrefix = "taken-by-";
 /// Begins the name of what is being written or removed.
 inline constexpr std::string_view kScratchPrefix = "tmp-";
 
@@ -49,6 +50,8 @@ class Folder {
   std::vector<std::uint64_t> claims() const;
   std::vector<Key> checkpoints() const;
   bool claim_has(std::uint64_t number, const char* file) const;
+  /// The name that begins with kTakenPrefix, if the claim has one.
+  std::optional<std::string> taken_mark(std::uint64_t number) const;
   bool is_finished() const;
   /// Whether it has a record, which it gets only once all its parts are synced.
   bool is_sealed(const Key& key) const;

@@ -112,8 +112,10 @@ DiskError damage(const Path& file, std::string_view what) {
 }
 
 std::vector<std::byte> encode(const Claim& claim) {
+  Encoder superseded;
+  for (const std::uint64_t run : claim.superseded) superseded.put(run);
   return wrap(kClaimMagic, block_of(encode(claim.owner), claim.id, claim.run, claim.attempt,
-                                    claim.host, claim.boot));
+                                    claim.host, claim.boot, superseded.bytes));
 }
 
 std::vector<std::byte> encode(const Record& record) {
@@ -127,8 +129,11 @@ std::vector<std::byte> encode(const Record& record) {
 Claim read_claim(Storage& storage, const Path& file) {
   const std::vector<std::byte> body = read_body(storage, file, kClaimMagic);
   Claim claim;
+  Decoder superseded{file};
   Decoder{file, body}.get_all(claim.owner, claim.id, claim.run, claim.attempt, claim.host,
-                              claim.boot);
+                              claim.boot, superseded);
+  for (std::uint64_t run = 0; !superseded.rest.empty(); claim.superseded.insert(run))
+    superseded.get(run);
   return claim;
 }
 

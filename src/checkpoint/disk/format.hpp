@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "checkpoint/disk/storage.hpp"
 
 // The contents of the files, as docs/checkpoint-format.md defines them. Every later release must
@@ -29,6 +31,11 @@ struct Claim {
   std::uint64_t attempt = 0;
   std::string host;
   std::string boot;  ///< The host's boot id.
+  /// The run_or_id() of all other runs that have had the folder. None may claim it again.
+  std::set<std::uint64_t> superseded{};
+
+  /// The same for all attempts of a run, and for all writers that a Job starts.
+  std::uint64_t run_or_id() const { return run != 0 ? run : id; }
 };
 
 /// Where one rank's image lies.

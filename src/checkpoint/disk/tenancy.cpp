@@ -65,18 +65,67 @@ void Tenancy::take(Right right, const Patience& patience) {
   std::uint64_t number = newest_number();
   if (const auto last = read(number); last && last->id == claim_.id) {
     // An earlier try got this far, or a writer that has since been killed.
+    if (folder_.taken_mark(number)) throw Superseded(folder_);
+    claim_ = *last;
     follows_ = number - 1;
     folder_.storage().lock(folder_.path_of_claim(number) / kLeaseFile);
   } else {
-    if (!follows_) examine(number, right, patience);
-    follows_ = follows_.value_or(number);
+    if (!follows_) {
+      examine(number, right, patience);
+      claim_.superseded = past_runs();
+      claim_.superseded.erase(claim_.run_or_id());
+      follows_ = number;
+    }
+    if (has_displaced_ && folder_.taken_mark(number).value_or(own_mark()) != own_mark())
+      throw Superseded(folder_);
     if (follows_ != number || !publish(++number))
       throw Refusal(folder_.path().string() + " is in use: another job has just claimed it");
   }
   number_ = number;
 }
 
+void Tenancy::displace() {
+  if (has_displaced_ || !follows_) return;
+  const Path last = folder_.path_of_claim(*follows_);
+  for (const std::string& name : folder_.storage().list(last)) {
+    if (name != kLeaseFile && name != kReleasedFile && !name.starts_with(kTakenPrefix)) continue;
+    if (name == own_mark()) continue;
+    try {
+      folder_.storage().rename(last / name, last / own_mark());
+    } catch (const DiskError& error) {
+      if (error.number != ENOENT) throw;
+      return;  // Another job has just renamed it. The next call tries again.
+    }
+  }
+  has_displaced_ = true;
+}
+
+std::string Tenancy::own_mark() const {
+  return fmt::format("{}{:016x}", kTakenPrefix, claim_.run_or_id());
+}
+
+std::set<std::uint64_t> Tenancy::past_runs() const {
+  std::set<std::uint64_t> runs;
+  for (const std::uint64_t number : folder_.claims()) {
+    const std::optional<Claim> claim = read(number);
+    if (!claim) continue;
+    runs.insert(claim->run_or_id());
+    runs.insert(claim->superseded.begin(), claim->superseded.end());
+  }
+  return runs;
+}
+
+bool Tenancy::is_superseded(std::uint64_t newest, Right right) const {
+  if (newest == 0) return false;
+  const std::optional<std::string> mark = folder_.taken_mark(newest);
+  const std::optional<Claim> last = read(newest);
+  if (mark ? *mark == own_mark() : last && last->run_or_id() == claim_.run_or_id()) return false;
+  // A run that has left no trace cannot show that its memory is newer than the folder.
+  return right == Right::resume || past_runs().contains(claim_.run_or_id());
+}
+
 void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patience) const {
+  if (is_superseded(newest, right)) throw Superseded(folder_);
   if (newest == 0 && right == Right::none) check_neighbours();
   const Claim last = read(newest).value_or(Claim{.owner = {}, .host = "some machine", .boot = {}});
   const bool is_same_run = claim_.run != 0 && last.run == claim_.run;
@@ -177,8 +226,9 @@ bool Tenancy::find() {
 
 void Tenancy::check() const {
   const std::uint64_t newest = newest_number();
-  if (newest > number_ || read(newest).value_or(claim_).id != claim_.id)
-    throw Refusal(fmt::format("a later job has taken over {}", folder_.path().string()));
+  if (newest > number_ || read(newest).value_or(claim_).id != claim_.id ||
+      folder_.taken_mark(number_))
+    throw Superseded(folder_);
   if (newest < number_) throw DiskError(EIDRM, lease().parent_path().string() + " is gone");
 }
 

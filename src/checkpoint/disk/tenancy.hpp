@@ -12,10 +12,15 @@ struct Beat {
 
 inline constexpr Duration kLeasePeriod = std::chrono::milliseconds(250);
 
+struct Superseded : Refusal {
+  explicit Superseded(const Folder& folder)
+      : Refusal("a later job has taken over " + folder.path().string()) {}
+};
+
 /// One Job's use of a folder. Claims are numbered, and only the newest may add checkpoints.
 ///
 /// The lease only keeps a second job from taking a folder by mistake. If it misleads, as when the
-/// first is paused, that one finds the newer claim and stops writing.
+/// first is paused, that one finds the newer claim and stops writing, and so do its restarts.
 class Tenancy {
  public:
   enum class Right {
@@ -33,12 +38,15 @@ class Tenancy {
 
   /// For node 0. Throws Refusal, or DiskError, after which it may be called again.
   void take(Right right, const Patience& patience);
+  /// After a take() that was entitled but has failed. Shuts out the last job by a rename, which
+  /// needs no room.
+  void displace();
   /// Whether take() got as far as to find that the checkpoints are this job's.
   bool is_entitled() const { return follows_.has_value(); }
   /// For the other nodes. Says whether node 0's claim is there.
   bool find();
   bool is_held() const { return number_ != 0; }
-  /// Throws Refusal if another job has claimed the folder since.
+  /// Throws Superseded if another job has taken the folder since.
   void check() const;
   void release(bool is_finished) const;
 
@@ -50,6 +58,11 @@ class Tenancy {
  private:
   std::uint64_t newest_number() const;
   std::optional<Claim> read(std::uint64_t number) const;
+  /// The run_or_id() of all that have claimed the folder.
+  std::set<std::uint64_t> past_runs() const;
+  /// What displace() renames to.
+  std::string own_mark() const;
+  bool is_superseded(std::uint64_t newest, Right right) const;
   void examine(std::uint64_t newest, Right right, const Patience& patience) const;
   bool is_in_use(std::uint64_t number, bool is_here, const Patience& patience) const;
   void check_neighbours() const;
@@ -60,6 +73,7 @@ class Tenancy {
   Folder folder_;
   Claim claim_;
   std::uint64_t number_ = 0;
+  bool has_displaced_ = false;
   std::optional<std::uint64_t> follows_;  ///< The newest claim when the folder was examined.
 };
 

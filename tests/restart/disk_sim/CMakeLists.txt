@@ -37,4 +37,6 @@ plant_in_writer(parents_are_not_synced "P9: step" tenancy.cpp
                 "sync_upwards(storage, draft)" "storage.sync_folder(draft)")
 plant_in_writer(a_replaced_job_goes_on "P9: a job reports" tenancy.cpp
                 "void Tenancy::check() const {" "void Tenancy::check() const { return@SEMICOLON@")
+plant_in_writer(a_superseded_run_claims "P9: a superseded" tenancy.cpp
+                "if (is_superseded(newest, right))" "if (false)")
 plant_in_writer(nobody_stands_in "P9: step" drain.cpp "if (!is_there) write" "if (false) write")

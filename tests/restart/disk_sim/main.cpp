@@ -1,6 +1,6 @@
 // simulate-disk: runs the writers' own logic, job after job, on a disk that fails, stalls and loses
 // what was not synced. Jobs end by SIGTERM, the loss of a node or of the power, or are paused and
-// wake beside their successors.
+// wake beside their successors. A run that has woken restarts from memory.
 
 #include <fmt/format.h>
 
@@ -40,6 +40,7 @@ struct World {
   Random random;
   bool is_traced;
   bool may_fail;
+  bool is_over = false;  ///< No further job begins.
   Duration full_until{};
   std::shared_ptr<Inode> disk = std::make_shared<Inode>(Inode{true});
   Scheduler scheduler;
@@ -50,13 +51,14 @@ struct World {
 
 /// What a writer has, with a model of the ranks of its node.
 struct Node final : Drain::Host {
-  Node(World& of, std::uint64_t job_number, int number, int nodes)
+  Node(World& of, std::uint64_t job_number, std::uint64_t attempt, int number, int nodes)
       : world(of),
         job(job_number),
         node(number),
         mount(of.disk, {[&of](Mount::Call call) { of.before(call); },
                         [&of](Duration time) { of.scheduler.sleep(time); }}),
-        tenancy({mount, kRoot, "sea"}, {{"sea", kRanks, "", 0, "", "", ""}, job, 0, 0, "", ""}),
+        tenancy({mount, kRoot, "sea"},
+                {{"sea", kRanks, "", 0, "", "", ""}, 10 * job + attempt, job, attempt, "", ""}),
         drain(*this, tenancy, node, nodes) {}
 
   disk::Orders orders() override { return wanted; }
@@ -102,9 +104,12 @@ enum class End { sigterm, lost_node, lost_power, pause, finish };
 
 class Job {
  public:
-  Job(World& world, std::uint64_t number, End end) : world_(world), number_(number), end_(end) {
+  /// With `earlier` it is the next attempt of that run, and begins once that is gone.
+  Job(World& world, std::uint64_t number, End end, const Job* earlier = nullptr)
+      : world_(world), number_(number), end_(end), earlier_(earlier) {
     const int nodes = static_cast<int>(1 + world.random.next() % kRanks);
-    for (int node = 0; node < nodes; ++node) nodes_.emplace_back(world, number, node, nodes);
+    for (int node = 0; node < nodes; ++node)
+      nodes_.emplace_back(world, number, earlier != nullptr ? 2 : 1, node, nodes);
     processes_.push_back(&world.scheduler.start([this] { run(); }));
   }
 
@@ -117,10 +122,12 @@ class Job {
   }
 
  private:
-  std::uint64_t step_of(std::uint64_t sequence) const { return 1000 * number_ + sequence; }
+  std::uint64_t step_of(std::uint64_t sequence) const {
+    return 1000 * number_ + (earlier_ != nullptr ? 500 : 0) + sequence;
+  }
 
   void run() {
-    if (restore()) {
+    if (earlier_ != nullptr ? resume() : restore()) {
       for (Node& node : nodes_)
         processes_.push_back(node.writer = &world_.scheduler.start([&node] { node.work(); }));
       const Duration pace = world_.random.chance(0.5) ? 20ms : 1s;
@@ -148,6 +155,21 @@ class Job {
     return true;
   } catch (const std::runtime_error& error) {
     world_.judge.require(world_.may_fail, fmt::format("a job was refused: {}", error.what()));
+    return false;
+  }
+
+  bool resume() try {
+    while (!earlier_->is_gone() || world_.successor.first <= number_) {
+      if (world_.is_over) return false;
+      world_.scheduler.sleep(1s);
+    }
+    Node& first = nodes_.front();
+    first.say("restarts from memory");
+    first.drain.open(disk::Tenancy::Right::resume, {5s, 30s});
+    world_.judge.require(!first.tenancy.is_held(), "P9: a superseded run has claimed again");
+    return true;
+  } catch (const std::runtime_error& error) {
+    world_.judge.require(world_.may_fail, fmt::format("a restart was refused: {}", error.what()));
     return false;
   }
 
@@ -207,6 +229,7 @@ class Job {
   World& world_;
   std::uint64_t number_;
   End end_;
+  const Job* earlier_;
   std::deque<Node> nodes_;
   std::vector<Scheduler::Process*> processes_;
   std::uint64_t begun_ = 0;
@@ -226,7 +249,10 @@ void direct(World& world, std::deque<Job>& jobs) {
     await([&] { return job.has_ended(); });
     world.trace(fmt::format("job {} ends in way {} with step {} confirmed", number,
                             static_cast<int>(end), job.confirmed_step()));
-    if (end == End::pause) continue;
+    if (end == End::pause) {
+      jobs.emplace_back(world, number, End::sigterm, &job);
+      continue;
+    }
     if (end == End::lost_power) {
       std::ranges::for_each(jobs, &Job::kill);
       world.disk = world.disk->after_power_loss(world.random);
@@ -237,6 +263,7 @@ void direct(World& world, std::deque<Job>& jobs) {
     if (end == End::finish && !world.may_fail) world.judge.note_finished();
     world.judge.check(world.disk->after_power_loss(world.random));
   }
+  world.is_over = true;
 }
 
 }  // namespace
