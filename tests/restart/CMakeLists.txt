@@ -142,7 +142,7 @@ add_library(failing_disk MODULE failing_disk.c)
 target_compile_definitions(failing_disk PRIVATE _GNU_SOURCE)
 set_target_properties(failing_disk PROPERTIES C_VISIBILITY_PRESET default
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-foreach(class Failures Stalls Endings Sleepers Superseded StandIns Racks DrainedRacks)
+foreach(class Failures Room Stalls Endings Sleepers Superseded StandIns Racks DrainedRacks)
   add_restart_tests(disk ${class})
   set_tests_properties(restart.disk.${class} PROPERTIES LABELS no-sanitizer)
 endforeach()

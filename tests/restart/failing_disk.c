@@ -1,9 +1,14 @@
 /* Preloaded into a job, it makes the disk of landfall-writer fail while one of these files exists
-   in the working folder: "full", "unsyncable" and "stalled". With "lockless", locks do nothing. */
+   in the working folder: "full", "unsyncable" and "stalled". With "lockless", locks do nothing.
+   With "unremovable", removals wait. With "small", the files in $DISK hold at most $DISK_BYTES, and
+   a write beyond that makes the folder "overflowed". */
 
 #include <errno.h>
 #include <fcntl.h>
+#include <ftw.h>
 #include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -21,14 +26,39 @@ static bool fails(const char* fault, int error) {
   return does;
 }
 
+static _Thread_local long long used;
+
+static int add_size(const char* path, const struct stat* status, int kind) {
+  (void)path;
+  if (kind == FTW_F) used += status->st_size;
+  return 0;
+}
+
+static bool overflows(size_t count) {
+  const char* disk = getenv("DISK");
+  const char* bytes = getenv("DISK_BYTES");
+  if (!is("small") || disk == NULL || bytes == NULL) return false;
+  used = (long long)count;
+  ftw(disk, add_size, 8);
+  if (used <= strtoll(bytes, NULL, 10)) return false;
+  mkdirat(AT_FDCWD, "overflowed", 0777);
+  errno = ENOSPC;
+  return true;
+}
+
 /* NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): glibc's names are reserved. */
 ssize_t write(int fd, const void* bytes, size_t count) {
-  if (fd != STDERR_FILENO && fails("full", ENOSPC)) return -1;
+  if (fd != STDERR_FILENO && (fails("full", ENOSPC) || overflows(count))) return -1;
   return syscall(SYS_write, fd, bytes, count);
 }
 
 int mkdir(const char* path, mode_t mode) {
   return fails("full", ENOSPC) ? -1 : mkdirat(AT_FDCWD, path, mode);
+}
+
+int remove(const char* path) {
+  while (is("unremovable") && strstr(path, "tmp-checkpoint") != NULL) usleep(10000);
+  return unlink(path) == 0 ? 0 : rmdir(path);
 }
 
 int fsync(int fd) { return fails("unsyncable", EIO) ? -1 : (int)syscall(SYS_fsync, fd); }

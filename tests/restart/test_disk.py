@@ -326,6 +326,52 @@ class Failures(FailingDiskTest):
         self.assertEqual(self.listing(), [(6, "whole"), (2, "whole")])
 
 
+class Room(FailingDiskTest):
+    def limit(self, spare_checkpoints):
+        def size(folder):
+            return sum(file.stat().st_size for file in folder.rglob("*") if file.is_file())
+
+        self.touch("small")
+        room = size(self.dir) + int(spare_checkpoints * size(self.newest()))
+        return {"DISK": str(self.dir), "DISK_BYTES": str(room)}
+
+    def leave_three(self):
+        self.run_saver("--nodes 2", "save=1 wait_for_disk save=2 unfinished")
+        shutil.copytree(self.dir, self.folder / "copy")
+        self.run_saver("--nodes 2", "restore save=3 unfinished")
+        shutil.copytree(self.folder / "copy", self.dir, dirs_exist_ok=True)
+
+    def assert_goes_on(self, step):
+        self.run_saver("--nodes 2", "restore resize=1 save=4 unfinished", env=self.limit(0))
+        self.assertEqual(self.listing(), [(4, "whole"), (step, "whole")])
+
+    def test_an_incomplete_checkpoint_that_fills_the_disk_is_removed(self):
+        self.leave_three()
+        for file in self.newest().glob("[!p]*"):
+            file.unlink()
+        self.assert_goes_on(2)
+
+    def test_so_is_a_third_whole_one(self):
+        self.leave_three()
+        self.assert_goes_on(3)
+
+    def test_so_is_a_damaged_one(self):
+        self.leave_three()
+        os.truncate(self.newest() / "part-0", 4096)
+        self.assert_goes_on(2)
+
+    def test_room_for_three_is_enough_though_removals_are_slow(self):
+        self.run_saver("--nodes 2", "save=1 wait_for_disk save=2 unfinished")
+        self.touch("unremovable")
+        job = self.saver("--nodes 2", "restore save=3 await_on_disk=3 save=4 await_file=go "
+                         "wait_for_disk", env=self.limit(1.1))
+        wait_for((self.folder / "overflowed").exists, "a full disk")
+        self.mend("unremovable")
+        self.touch("go")
+        self.assertNotIn("does not reach", self.succeeds(job))
+        self.assertEqual(self.listing(), [(4, "whole"), (3, "whole")])
+
+
 class Stalls(FailingDiskTest):
     def test_a_disk_that_stalls_for_ever_holds_up_only_the_waits_for_it(self):
         job = self.saver("--nodes 2 --grace 3s", STALLING + "wait_for_disk on_disk")

@@ -14,10 +14,10 @@ constexpr Duration kLookPeriod = 25ms;
 /// A node whose file has not grown for so long is taken for lost. If it is not, its part is only
 /// written twice.
 constexpr Duration kQuiet = 1s;
+/// How long a node with a full disk waits for node 0 to remove an old checkpoint.
+constexpr Duration kLongestRemoval = 10s;
 
-bool may_pass(const DiskError& error) {
-  return error.number == ENOSPC || error.number == EDQUOT || error.number == EIO;
-}
+bool may_pass(const DiskError& error) { return error.is_lack_of_room() || error.number == EIO; }
 
 }  // namespace
 
@@ -62,17 +62,21 @@ void Drain::take() {
   try {
     tenancy_.take(opening_->first, opening_->second);
   } catch (const DiskError& error) {
-    if (may_pass(error)) tenancy_.displace();
-    throw;
+    if (!may_pass(error) || !tenancy_.displace() || !error.is_lack_of_room()) throw;
+    // What a killed job has left may be all that fills the disk.
+    scribe_.remove_before(last_but_one_, tenancy_.first_key(),
+                          last_ == Key{} ? std::set<Key>() : damaged_);
+    tenancy_.take(opening_->first, opening_->second);
   }
   if (last_ != Key{}) return;
-  if (const auto newest = tenancy_.folder().newest(tenancy_.key_of(0)))
+  // A writer that replaces a killed one finds checkpoints under its own claim.
+  if (const auto newest = tenancy_.folder().newest(tenancy_.key_of(UINT64_MAX)))
     note_restored(newest->first, newest->second.step);
 }
 
 void Drain::note_restored(const Key& key, std::uint64_t step) {
   const Folder& folder = tenancy_.folder();
-  last_ = {};
+  last_ = last_but_one_ = {};
   status_.step_on_disk.reset();
   guarded(fmt::format("the checkpoint of step {} may not be on disk", step), [&] {
     // Its writer may have been killed between the record and these.
@@ -80,6 +84,12 @@ void Drain::note_restored(const Key& key, std::uint64_t step) {
     folder.storage().sync_folder(folder.path());
     last_ = key;
     status_.step_on_disk = step;
+    for (const Key& each : folder.checkpoints()) {
+      if (last_but_one_ < each && each < key && folder.is_sealed(each)) {
+        folder.storage().sync_folder(folder.path_of(each));
+        last_but_one_ = each;
+      }
+    }
   });
   host_.show(status_);
 }
@@ -118,8 +128,10 @@ void Drain::write(const Orders& orders, std::uint64_t sequence, int part) {
     const Snapshot& snapshot = *found->second;
     bool is_dropped = false;
     guarded(fmt::format("the checkpoint of step {} does not reach the disk", snapshot.step), [&] {
-      is_dropped =
-          !scribe_.write_part(snapshot, part, [&] { return host_.orders().wants(sequence); });
+      with_room(sequence, [&] {
+        is_dropped =
+            !scribe_.write_part(snapshot, part, [&] { return host_.orders().wants(sequence); });
+      });
       if (!is_dropped) awaited_[sequence] = snapshot.step;
     });
     if (is_dropped) return;
@@ -127,6 +139,25 @@ void Drain::write(const Orders& orders, std::uint64_t sequence, int part) {
   }
   status_.done = std::max(status_.done, sequence);
   host_.show(status_);
+}
+
+void Drain::with_room(std::uint64_t sequence, const std::function<void()>& work) {
+  try {
+    return work();
+  } catch (const DiskError& error) {
+    if (!error.is_lack_of_room()) throw;
+  }
+  if (node_ == 0) {
+    look();
+    tidied_ = {};
+    tidy(std::max(host_.orders().target, status_.sealed));
+  } else {
+    for (Duration waited{}; waited < kLongestRemoval && host_.orders().wants(sequence) &&
+                            scribe_.has_surplus(sequence);
+         waited += kLookPeriod)
+      tenancy_.folder().storage().sleep(kLookPeriod);
+  }
+  work();
 }
 
 void Drain::look() {
@@ -152,10 +183,13 @@ void Drain::look() {
 }
 
 void Drain::tidy(std::uint64_t sequence) {
-  const std::pair limits(last_but_one_, sequence);
+  const bool needs_room = sequence > status_.sealed && last_ != Key{} &&
+                          damaged_.size() > (last_but_one_ == Key{} ? 1U : 0U);
+  const std::tuple limits(last_but_one_, sequence, needs_room);
   if (node_ != 0 || std::exchange(tidied_, limits) == limits) return;
   try {
-    scribe_.remove_before(last_but_one_, tenancy_.key_of(sequence));
+    scribe_.remove_before(last_but_one_, tenancy_.key_of(sequence),
+                          needs_room ? damaged_ : std::set<Key>());
   } catch (const DiskError& error) {
     // Another node may still have a file open there. The next try gets it.
     if (error.number == ENOTEMPTY || error.number == EBUSY) return;

@@ -55,7 +55,8 @@ class Drain {
   /// On node 0, before anything is written. Throws Refusal or DiskError. If the disk is only full
   /// or failing, it says so instead, and advance() tries again.
   void open(Tenancy::Right right, const Tenancy::Patience& patience);
-  /// The job has restored this one, so any newer one is damaged.
+  /// A restore has passed over this one. It stays until its room is needed.
+  void note_damaged(const Key& key) { damaged_.insert(key); }
   void note_restored(const Key& key, std::uint64_t step);
 
   /// Call it when the orders change. While it returns true, call it again after a pause.
@@ -75,6 +76,8 @@ class Drain {
   bool attach();
   void take();
   void write(const Orders& orders, std::uint64_t sequence, int part);
+  /// Runs `work` a second time if the disk is full, once node 0 has removed what it can.
+  void with_room(std::uint64_t sequence, const std::function<void()>& work);
   void look();
   /// Removes what is no longer needed. No unsealed one before `sequence` can still become whole.
   void tidy(std::uint64_t sequence);
@@ -90,7 +93,8 @@ class Drain {
   Status status_;
   /// The steps, by sequence, of those whose part is written here, but that are not yet on disk.
   std::map<std::uint64_t, std::uint64_t> awaited_;
-  std::pair<Key, std::uint64_t> tidied_;  ///< The limits of the last removal.
+  std::tuple<Key, std::uint64_t, bool> tidied_;  ///< The limits of the last removal.
+  std::set<Key> damaged_;
   /// The two newest on disk. The second stays in case the first is found damaged.
   Key last_;
   Key last_but_one_;

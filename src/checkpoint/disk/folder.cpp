@@ -121,7 +121,7 @@ Record Folder::record_of(const Key& key) const {
 }
 
 std::optional<std::pair<Key, Record>> Folder::newest(
-    const Key& limit, const std::function<void(const DiskError&)>& passes_over) const {
+    const Key& limit, const std::function<void(const Key&, const DiskError&)>& passes_over) const {
   // A job that has woken may replace all of them while this one reads.
   for (std::vector<Key> keys, now; (now = checkpoints()) != keys;) {
     keys = now;
@@ -131,7 +131,7 @@ std::optional<std::pair<Key, Record>> Folder::newest(
         return std::pair(key, record_of(key));
       } catch (const DiskError& error) {
         if (!error.is_damage()) throw;
-        if (passes_over && is_sealed(key)) passes_over(error);
+        if (passes_over && is_sealed(key)) passes_over(key, error);
       }
     }
   }

@@ -64,7 +64,7 @@ class Folder {
   /// The newest before `limit` whose record can be read. `passes_over` is told of damaged ones.
   std::optional<std::pair<Key, Record>> newest(
       const Key& limit = kAfterAll,
-      const std::function<void(const DiskError&)>& passes_over = {}) const;
+      const std::function<void(const Key&, const DiskError&)>& passes_over = {}) const;
   /// Gives `take` each slice and its offset in the piece, and throws at the end if it is damaged.
   void read_piece(const Key& key, const Piece& piece,
                   const std::function<void(std::uint64_t, Bytes)>& take) const;

@@ -14,6 +14,8 @@ constexpr std::uint64_t kSlice = 256 << 10;
 
 std::string name_part(int part) { return fmt::format("part-{}", part); }
 
+bool is_scratch(const std::string& name) { return name.starts_with(kScratchPrefix); }
+
 /// The same on whichever node writes the part, since two may.
 Record describe_part(const Claim& claim, const Snapshot& snapshot, int part) {
   Record record{claim.owner, claim.id, snapshot.sequence, snapshot.step, {}};
@@ -105,10 +107,15 @@ bool Scribe::seal(std::uint64_t sequence) {
       if (!std::ranges::binary_search(names, name_part(part))) return false;
     }
     storage_.sync_folder(home);  // The parts' names must not be lost where the record is kept.
-    write_file(home / kRecordFile, [&](Storage::Output& output) {
-      output.append(encode(gather_record(key)));
-      return true;
-    });
+    try {
+      write_file(home / kRecordFile, [&](Storage::Output& output) {
+        output.append(encode(gather_record(key)));
+        return true;
+      });
+    } catch (const DiskError& error) {
+      // Another node may have written it, and then filled the disk with its next part.
+      if (!error.is_lack_of_room() || !folder_.is_sealed(key)) throw;
+    }
   }
   // Whoever wrote the record may not have come this far.
   for (const Path& each : {home, folder_.path()}) storage_.sync_folder(each);
@@ -117,21 +124,27 @@ bool Scribe::seal(std::uint64_t sequence) {
   return true;
 }
 
+bool Scribe::has_surplus(std::uint64_t sequence) const {
+  const auto is_older = [&](const Key& key) { return key < tenancy_.key_of(sequence); };
+  return std::ranges::count_if(folder_.checkpoints(), is_older) > 2 ||
+         std::ranges::any_of(storage_.list(folder_.path()), is_scratch);
+}
+
 std::uint64_t Scribe::fingerprint(std::uint64_t sequence) const {
   const Path home = folder_.path_of(tenancy_.key_of(sequence));
   std::uint64_t hash = 0;
   for (const std::string& name : storage_.list(home)) {
     hash = hash_text(name, hash);
-    if (!name.starts_with(kScratchPrefix)) continue;
+    if (!is_scratch(name)) continue;
     hash += unless_damaged([&] { return storage_.open(home / name)->size(); }).value_or(0);
   }
   return hash;
 }
 
-void Scribe::remove_before(const Key& sealed, const Key& unsealed) {
+void Scribe::remove_before(const Key& sealed, const Key& unsealed, const std::set<Key>& damaged) {
   std::vector<Path> unwanted;
   for (const Key& key : folder_.checkpoints()) {
-    if (key < sealed || (key < unsealed && !folder_.is_sealed(key)))
+    if (key < sealed || damaged.contains(key) || (key < unsealed && !folder_.is_sealed(key)))
       unwanted.push_back(folder_.path_of(key));
   }
   for (const std::uint64_t number : folder_.claims()) {
@@ -142,7 +155,7 @@ void Scribe::remove_before(const Key& sealed, const Key& unsealed) {
   for (const Path& path : unwanted)
     storage_.rename(path, folder_.path() / (std::string(kScratchPrefix) += path.filename()));
   std::vector<std::string> scratch = storage_.list(folder_.path());
-  std::erase_if(scratch, [](const std::string& name) { return !name.starts_with(kScratchPrefix); });
+  std::erase_if(scratch, std::not_fn(is_scratch));
   if (!scratch.empty()) storage_.sync_folder(folder_.path());
   for (const std::string& name : scratch) storage_.remove(folder_.path() / name);
 }

@@ -36,14 +36,17 @@ class Scribe {
   bool has_part(std::uint64_t sequence, int part) const;
   /// Writes the record if all parts are there. True means that the checkpoint is on disk.
   bool seal(std::uint64_t sequence);
+  /// Whether more than two checkpoints before this one still take room.
+  bool has_surplus(std::uint64_t sequence) const;
   /// Changes as long as any node is writing that checkpoint.
   std::uint64_t fingerprint(std::uint64_t sequence) const;
 
   // Only node 0 removes, and only its word makes a checkpoint count as on disk. So one that another
   // node seals just as it is removed was never promised.
 
-  /// Removes the checkpoints before `sealed`, and those without a record before `unsealed`.
-  void remove_before(const Key& sealed, const Key& unsealed);
+  /// Removes the checkpoints before `sealed`, those without a record before `unsealed`, and
+  /// `damaged`.
+  void remove_before(const Key& sealed, const Key& unsealed, const std::set<Key>& damaged);
 
  private:
   /// The file gets its name only once all of it is synced. `fill` may give up by returning false.

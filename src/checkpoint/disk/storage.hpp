@@ -20,6 +20,7 @@ struct DiskError : std::runtime_error {
 
   /// Whether the data is gone, so that it would not help to try again.
   bool is_damage() const { return number == EBADMSG || number == ENOENT || number == EIO; }
+  bool is_lack_of_room() const { return number == ENOSPC || number == EDQUOT; }
 
   int number;  ///< An errno, or EBADMSG for wrong contents.
 };

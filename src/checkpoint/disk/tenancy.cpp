@@ -76,16 +76,15 @@ void Tenancy::take(Right right, const Patience& patience) {
       claim_.superseded.erase(claim_.run_or_id());
       follows_ = number;
     }
-    if (has_displaced_ && folder_.taken_mark(number).value_or(own_mark()) != own_mark())
-      throw Superseded(folder_);
+    if (has_displaced_) check();
     if (follows_ != number || !publish(++number))
       throw Refusal(folder_.path().string() + " is in use: another job has just claimed it");
   }
   number_ = number;
 }
 
-void Tenancy::displace() {
-  if (has_displaced_ || !follows_) return;
+bool Tenancy::displace() {
+  if (has_displaced_ || !follows_) return has_displaced_;
   const Path last = folder_.path_of_claim(*follows_);
   for (const std::string& name : folder_.storage().list(last)) {
     if (name != kLeaseFile && name != kReleasedFile && !name.starts_with(kTakenPrefix)) continue;
@@ -94,10 +93,10 @@ void Tenancy::displace() {
       folder_.storage().rename(last / name, last / own_mark());
     } catch (const DiskError& error) {
       if (error.number != ENOENT) throw;
-      return;  // Another job has just renamed it. The next call tries again.
+      return false;  // Another job has just renamed it. The next call tries again.
     }
   }
-  has_displaced_ = true;
+  return has_displaced_ = true;
 }
 
 std::string Tenancy::own_mark() const {
@@ -200,8 +199,13 @@ bool Tenancy::publish(std::uint64_t number) {
     file->append(bytes);
     file->sync();
   };
-  write(kOwnerFile, encode(claim_));
-  write(kLeaseFile, bytes_of(Beat{}));
+  try {
+    write(kOwnerFile, encode(claim_));
+    write(kLeaseFile, bytes_of(Beat{}));
+  } catch (const DiskError&) {
+    storage.remove(draft);  // No later job could tell that it is abandoned.
+    throw;
+  }
   storage.lock(draft / kLeaseFile);
   sync_upwards(storage, draft);  // Other nodes write as soon as they see the claim.
   try {
@@ -226,6 +230,12 @@ bool Tenancy::find() {
 
 void Tenancy::check() const {
   const std::uint64_t newest = newest_number();
+  if (!is_held()) {
+    if (newest == follows_ ? folder_.taken_mark(newest).value_or(own_mark()) == own_mark()
+                           : read(newest).value_or(Claim{}).id == claim_.id)
+      return;
+    throw Superseded(folder_);
+  }
   if (newest > number_ || read(newest).value_or(claim_).id != claim_.id ||
       folder_.taken_mark(number_))
     throw Superseded(folder_);

@@ -39,8 +39,8 @@ class Tenancy {
   /// For node 0. Throws Refusal, or DiskError, after which it may be called again.
   void take(Right right, const Patience& patience);
   /// After a take() that was entitled but has failed. Shuts out the last job by a rename, which
-  /// needs no room.
-  void displace();
+  /// needs no room. If it returns true, this job may remove checkpoints without a claim.
+  bool displace();
   /// Whether take() got as far as to find that the checkpoints are this job's.
   bool is_entitled() const { return follows_.has_value(); }
   /// For the other nodes. Says whether node 0's claim is there.
@@ -53,6 +53,8 @@ class Tenancy {
   const Folder& folder() const { return folder_; }
   const Claim& claim() const { return claim_; }
   Key key_of(std::uint64_t sequence) const { return {number_, sequence, claim_.id}; }
+  /// Comes after the checkpoints of all earlier claims, and before this one's.
+  Key first_key() const { return {follows_.value_or(0) + 1}; }
   Path lease() const { return folder_.path_of_claim(number_) / kLeaseFile; }
 
  private:

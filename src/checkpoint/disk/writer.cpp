@@ -200,10 +200,12 @@ class Writer {
     return true;
   }
 
-  Fields find_newest(const Key& limit) const {
+  Fields find_newest(const Key& limit) {
     if (!tenancy_.is_entitled()) throw Refusal(folder_.path().string() + " may be another job's");
     std::uint64_t damaged = 0;
-    const auto newest = folder_.newest(limit, [&](const DiskError& error) {
+    if (limit != kAfterAll) drain_.note_damaged(limit);
+    const auto newest = folder_.newest(limit, [&](const Key& passed, const DiskError& error) {
+      drain_.note_damaged(passed);
       ++damaged;
       log_line("passing over a checkpoint: {}", error.what());
     });
