@@ -128,7 +128,8 @@ std::optional<Offer> DiskCopies::load() {
     if (claim == 0 && !has_met_damage) return std::nullopt;
     if (claim == 0) {
       const std::string loss = fmt::format(
-          "every checkpoint in {} is damaged. To begin afresh, remove the folder or choose another",
+          "every checkpoint in {} is damaged or missing. To begin afresh, remove the folder or "
+          "choose another",
           registration_.checkpoint_dir());
       holder_.note_refusal("found that " + loss);
       give_up(loss);

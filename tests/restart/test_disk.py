@@ -80,7 +80,7 @@ class Resuming(DiskTest):
         self.assertEqual(job.text.count("on disk: nothing"), 6)
         self.kill_everything()
         self.assertEqual(sorted(os.listdir(self.newest())),
-                         ["part-0", "part-1", "part-2", "record"])
+                         ["part-0", "part-1", "part-2", "record", "was-whole"])
         for layout in ("--ranks-per-node 6", "--nodes 6 --max-restarts 1"):
             self.assert_restores(2, layout, 6)
 
@@ -264,6 +264,20 @@ class Damage(DiskTest):
         job = self.saver("--nodes 2 --max-restarts 5", "restore")
         self.fails(job, "every checkpoint in", "is damaged")
         self.assertNotRegex(job.text, "restored|restart 1")
+
+    def test_a_missing_record_is_named(self):
+        file = self.newest() / "record"
+        file.unlink()
+        self.assertEqual(self.listing(1), [(None, "damaged"), (1, "whole")])
+        self.assertRegex(self.assert_restores(1), f"passing over .*{file}")
+
+    def test_the_job_does_not_begin_afresh_when_records_or_checkpoints_are_missing(self):
+        for pattern, remove in (("*/*/record", Path.unlink), ("*/checkpoint-*", shutil.rmtree)):
+            for path in list(self.dir.glob(pattern)):
+                remove(path)
+            job = self.saver("--nodes 2", "restore save=1")
+            self.fails(job, "every checkpoint in", "is damaged or missing")
+            self.assertNotIn("restored", job.text)
 
     def test_a_damaged_claim_loses_nothing_and_lets_no_other_job_in(self):
         self.flip(next(self.dir.glob("*/claim-*/owner")), 40)

@@ -91,11 +91,18 @@ bool Folder::is_finished() const {
 }
 
 bool Folder::is_sealed(const Key& key) const {
-  return std::ranges::count(storage_->list(path_of(key)), kRecordFile) > 0;
+  return std::ranges::any_of(storage_->list(path_of(key)), [](const std::string& name) {
+    return name == kRecordFile || name == kWasWholeFile;
+  });
+}
+
+bool Folder::was_whole() const {
+  return std::ranges::count(storage_->list(path_), kWasWholeFile) > 0;
 }
 
 bool Folder::has_sealed() const {
-  return std::ranges::any_of(checkpoints(), [&](const Key& key) { return is_sealed(key); });
+  return was_whole() ||
+         std::ranges::any_of(checkpoints(), [&](const Key& key) { return is_sealed(key); });
 }
 
 std::optional<Identity> Folder::owner() const {

@@ -22,6 +22,9 @@ struct Key {
 inline constexpr Key kAfterAll{UINT64_MAX};
 
 inline constexpr const char* kRecordFile = "record";
+/// An empty file in a checkpoint's folder, and in the job's. It tells a checkpoint that was lost
+/// from one that was never finished.
+inline constexpr const char* kWasWholeFile = "was-whole";
 inline constexpr const char* kOwnerFile = "owner";
 // A claim has one of these four. Only a rename changes which, since that works on a full disk.
 inline constexpr const char* kLeaseFile = "lease";
@@ -53,9 +56,11 @@ class Folder {
   /// The name that begins with kTakenPrefix, if the claim has one.
   std::optional<std::string> taken_mark(std::uint64_t number) const;
   bool is_finished() const;
-  /// Whether it has a record, which it gets only once all its parts are synced.
+  /// Whether it has or had a record, which it gets only once all its parts are synced.
   bool is_sealed(const Key& key) const;
+  /// Also if all of them have since been lost.
   bool has_sealed() const;
+  bool was_whole() const;
   /// By the newest claim or record that is not damaged.
   std::optional<Identity> owner() const;
 

@@ -121,6 +121,12 @@ bool Scribe::seal(std::uint64_t sequence) {
   for (const Path& each : {home, folder_.path()}) storage_.sync_folder(each);
   // A job that claims the folder after this look is sure to find the record.
   tenancy_.check();
+  if (node_ != 0) return true;
+  try {
+    for (const Path& each : {folder_.path(), home}) storage_.create(each / kWasWholeFile);
+  } catch (const DiskError&) {
+    // The checkpoint is on disk without these.
+  }
   return true;
 }
 

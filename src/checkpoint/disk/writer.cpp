@@ -203,12 +203,14 @@ class Writer {
   Fields find_newest(const Key& limit) {
     if (!tenancy_.is_entitled()) throw Refusal(folder_.path().string() + " may be another job's");
     std::uint64_t damaged = 0;
+    const bool was_whole = folder_.was_whole();
     if (limit != kAfterAll) drain_.note_damaged(limit);
     const auto newest = folder_.newest(limit, [&](const Key& passed, const DiskError& error) {
       drain_.note_damaged(passed);
       ++damaged;
       log_line("passing over a checkpoint: {}", error.what());
     });
+    if (!newest && was_whole) ++damaged;
     const bool follows_a_job = tenancy_.key_of(0).claim > 1 || tenancy_.claim().attempt > 1;
     if (!newest && damaged == 0 && limit == kAfterAll && follows_a_job)
       log_line("no checkpoint has reached {}, so the job begins afresh", folder_.root().string());

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "checkpoint/disk/folder.hpp"
 
 namespace landfall::disk_sim {
@@ -17,8 +19,12 @@ void Judge::check(const std::shared_ptr<Inode>& after_power_loss) try {
   Mount mount(after_power_loss, {});
   const disk::Folder folder(mount, kRoot, "sea");
   std::vector<std::uint64_t> whole;
+  bool looks_damaged = false;
   for (const disk::Key& key : folder.checkpoints()) {
-    if (!folder.is_sealed(key)) continue;
+    if (std::ranges::count(mount.list(folder.path_of(key)), disk::kRecordFile) == 0) {
+      looks_damaged |= folder.is_sealed(key);
+      continue;
+    }
     const disk::Record record = folder.record_of(key);
     for (std::uint64_t rank = 0; rank < kRanks; ++rank) {
       const disk::Piece& piece = record.pieces.at(rank);
@@ -33,6 +39,8 @@ void Judge::check(const std::shared_ptr<Inode>& after_power_loss) try {
   require(whole.size() >= std::min<std::size_t>(2, reported_.size()),
           "P9: none is left to stand in for a damaged checkpoint");
   require(!is_finished_ || folder.is_finished(), "a finished run would be resumed");
+  require(!looks_damaged && !(whole.empty() && folder.was_whole()),
+          "a write that was cut short looks like damage");
 } catch (const disk::DiskError& error) {
   require(false, fmt::format("P9: a sealed checkpoint is torn: {}", error.what()));
 }
