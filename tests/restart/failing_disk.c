@@ -1,7 +1,8 @@
 /* Preloaded into a job, it makes the disk of landfall-writer fail while one of these files exists
    in the working folder: "full", "unsyncable" and "stalled". With "lockless", locks do nothing.
    With "unremovable", removals wait. With "small", the files in $DISK hold at most $DISK_BYTES, and
-   a write beyond that makes the folder "overflowed". */
+   a write beyond that makes the folder "overflowed". With "unreadable", reads of pieces fail, and
+   with "unreadable_once", one does. */
 
 #include <errno.h>
 #include <fcntl.h>
@@ -50,6 +51,15 @@ static bool overflows(size_t count) {
 ssize_t write(int fd, const void* bytes, size_t count) {
   if (fd != STDERR_FILENO && (fails("full", ENOSPC) || overflows(count))) return -1;
   return syscall(SYS_write, fd, bytes, count);
+}
+
+ssize_t pread(int fd, void* bytes, size_t count, off_t offset) {
+  if (count > 4096 &&
+      (is("unreadable") || (is("unreadable_once") && unlink("unreadable_once") == 0))) {
+    errno = EIO;
+    return -1;
+  }
+  return syscall(SYS_pread64, fd, bytes, count, offset);
 }
 
 int mkdir(const char* path, mode_t mode) {

@@ -332,6 +332,17 @@ class Failures(FailingDiskTest):
         self.assertIn("cannot go to disk for now", job.text)
         self.assert_restores(4)
 
+    def test_a_read_error_is_no_damage(self):
+        self.run_saver("--nodes 2", "save=1 wait_for_disk save=2 unfinished")
+        self.touch("unreadable_once")
+        self.assert_restores(2)
+        self.touch("unreadable")
+        job = self.saver("--nodes 2", "restore")
+        self.fails(job, "cannot be read", "Input/output error")
+        self.assertNotRegex(job.text, "damaged|remove|passing over|restored")
+        self.mend("unreadable")
+        self.assert_restores(2)
+
     def test_a_disk_that_is_behind_gets_the_overtaken_checkpoint_and_then_the_newest(self):
         job = self.saver("--ranks-per-node 2,1", STALLING + "await_on_disk=6")
         self.stall(job, 3)

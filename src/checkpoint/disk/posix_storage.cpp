@@ -16,6 +16,8 @@ namespace {
 
 /// One is filled while the other is written. Their size is that of Lustre's largest usual request.
 constexpr std::size_t kBufferBytes = 4 << 20;
+constexpr int kReadTries = 5;
+constexpr Duration kBetweenReads = std::chrono::milliseconds(250);
 
 /// Gives -1 and errno on a failure.
 int write_all(int fd, Bytes bytes, bool skips_cache) {
@@ -58,6 +60,17 @@ auto PosixStorage::run(const char* action, const Path& path, Call call) {
                                      std::generic_category().message(error), limit_hint(error)));
 }
 
+template <class Call>
+auto PosixStorage::run_read(const char* action, const Path& path, Call call) {
+  for (int tries = 1;; ++tries, sleep(kBetweenReads)) {
+    try {
+      return run(action, path, call);
+    } catch (const DiskError& error) {
+      if (error.number != EIO || tries == kReadTries) throw;
+    }
+  }
+}
+
 class PosixStorage::File final : public Output, public Input {
  public:
   File(PosixStorage& storage, const Path& path, int flags)
@@ -98,7 +111,7 @@ class PosixStorage::File final : public Output, public Input {
 
   bool read(std::uint64_t offset, std::span<std::byte> into) override {
     while (!into.empty()) {
-      const auto count = storage_.run("read", path_, [&] {
+      const auto count = storage_.run_read("read", path_, [&] {
         return ::pread(fd_.get(), into.data(), into.size(), static_cast<off_t>(offset));
       });
       if (count == 0) return false;
@@ -125,8 +138,9 @@ class PosixStorage::File final : public Output, public Input {
 };
 
 Fd PosixStorage::open_as(const Path& path, int flags) {
-  return Fd(static_cast<int>(run((flags & O_CREAT) != 0 ? "create" : "open", path,
-                                 [&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0666); })));
+  const auto call = [&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0666); };
+  return Fd(static_cast<int>((flags & O_CREAT) != 0 ? run("create", path, call)
+                                                    : run_read("open", path, call)));
 }
 
 std::unique_ptr<Storage::Output> PosixStorage::create(const Path& file) {
@@ -144,7 +158,7 @@ void PosixStorage::overwrite(const Path& file, Bytes bytes) {
 
 std::vector<std::string> PosixStorage::list(const Path& folder) {
   std::vector<std::string> names;
-  run("list", folder, [&] {
+  run_read("list", folder, [&] {
     names.clear();
     std::error_code error;
     for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;

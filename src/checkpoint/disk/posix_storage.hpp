@@ -38,6 +38,9 @@ class PosixStorage final : public Storage {
   /// Returns what `call` does, or throws "cannot `action` `path`" if that is negative.
   template <class Call>
   auto run(const char* action, const Path& path, Call call);
+  /// The same for a call that changes nothing, which is tried again after EIO.
+  template <class Call>
+  auto run_read(const char* action, const Path& path, Call call);
   Fd open_as(const Path& path, int flags);
 
   std::atomic<std::uint64_t> activity_ = 0;

@@ -48,7 +48,11 @@ bool Scribe::write_file(const Path& file, const std::function<bool(Storage::Outp
     }
   } catch (const std::runtime_error&) {
     // After a failed sync a second one would succeed without the data, so the file must go.
-    unless_damaged([&] { return storage_.remove(draft), true; });
+    try {
+      storage_.remove(draft);
+    } catch (const DiskError&) {
+      // The first error is the cause.
+    }
     throw;
   }
   storage_.remove(draft);

@@ -19,7 +19,7 @@ struct DiskError : std::runtime_error {
   DiskError(int error, const std::string& text) : std::runtime_error(text), number(error) {}
 
   /// Whether the data is gone, so that it would not help to try again.
-  bool is_damage() const { return number == EBADMSG || number == ENOENT || number == EIO; }
+  bool is_damage() const { return number == EBADMSG || number == ENOENT; }
   bool is_lack_of_room() const { return number == ENOSPC || number == EDQUOT; }
 
   int number;  ///< An errno, or EBADMSG for wrong contents.
