@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <atomic>
 #include <climits>
 #include <csignal>
 
+#include "base/format.hpp"
 #include "base/log.hpp"
 #include "bootstrap/packet.hpp"
 #include "runtime/engine_start.hpp"
@@ -22,26 +24,13 @@ constexpr Duration kTry = 100ms;
 constexpr std::size_t kMostFields = 1000;
 
 // For the handler of SIGTERM.
-std::atomic<int> held_socket = -1;
+std::atomic<const WriterLine*> held_line = nullptr;
 std::atomic<pid_t> holding_process = 0;
-std::atomic<Duration> holding_patience;
-
-/// Safe in a signal handler. The writer sends pulses as long as the disk answers.
-void await_hang_up(int socket, Duration patience) {
-  ::shutdown(socket, SHUT_WR);
-  // Counting tries leaves out this rank's own pauses.
-  for (Duration waited{}; waited < patience; waited += kTry) {
-    char ignored = 0;
-    if (!wait_any_readable({socket}, clock_now() + kTry)) continue;
-    if (::recv(socket, &ignored, 1, MSG_DONTWAIT) == 0) return;
-    waited = {};
-  }
-}
 
 /// Also for a program that exits without leaving, as most do after an error.
 [[gnu::destructor]] void await_last_write() {
-  if (::getpid() == holding_process && held_socket >= 0)
-    await_hang_up(held_socket, holding_patience);
+  const WriterLine* line = held_line;
+  if (::getpid() == holding_process && line != nullptr) line->await_hang_up();
 }
 
 void die_after_last_write(int number) {
@@ -66,6 +55,10 @@ WriterLine::WriterLine(Job& job, const Fd& memory, std::uint64_t address, Fields
       arguments_(std::move(arguments)),
       patience_(patience + 1s) {  // The writer gives up first, and says why.
   if (arguments_.empty()) return;
+  last_words_ = format_log_line(
+      "the writer of checkpoints on node {} has not answered for {}; the last checkpoint may not "
+      "be on disk",
+      job.node(), format_duration(patience_));
   listener_ = listen_locally(address_);
   connect();  // A writer without a line would never learn of the job's end.
   start_writer();
@@ -73,8 +66,24 @@ WriterLine::WriterLine(Job& job, const Fd& memory, std::uint64_t address, Fields
 
 WriterLine::~WriterLine() { restore_sigterm(); }
 
-void WriterLine::start_writer() const {
+void WriterLine::start_writer() {
   start_helper(disk::kWriterName, arguments_, {listener_.get()});
+  if (own_pidfd()) writer_ = pidfd_of(::fcntl(listener_.get(), F_GETOWN));
+}
+
+void WriterLine::await_hang_up() const {
+  ::shutdown(socket_.get(), SHUT_WR);
+  // The writer sends pulses as long as the disk answers. Counting tries leaves out this rank's own
+  // pauses.
+  for (Duration waited{}; waited < patience_; waited += kTry) {
+    char ignored = 0;
+    if (!wait_any_readable({socket_.get()}, clock_now() + kTry)) continue;
+    if (::recv(socket_.get(), &ignored, 1, MSG_DONTWAIT) == 0) return;
+    waited = {};
+  }
+  std::ignore = ::write(STDERR_FILENO, last_words_.data(), last_words_.size());
+  // mpirun waits for every process that holds a rank's stderr.
+  if (writer_) ::syscall(SYS_pidfd_send_signal, writer_.get(), SIGKILL, nullptr, 0);
 }
 
 void WriterLine::connect() {
@@ -91,20 +100,20 @@ void WriterLine::connect() {
 }
 
 void WriterLine::outlast_sigterm() {
-  if (int none = -1; !held_socket.compare_exchange_strong(none, socket_.get())) return;
+  if (const WriterLine* none = nullptr; !held_line.compare_exchange_strong(none, this)) return;
   handles_sigterm_ = true;
   holding_process = ::getpid();
-  holding_patience = patience_;
   replace_handler(SIG_DFL, die_after_last_write);
 }
 
 void WriterLine::restore_sigterm() noexcept {
   if (!std::exchange(handles_sigterm_, false)) return;
   replace_handler(die_after_last_write, SIG_DFL);
-  held_socket = -1;
+  held_line = nullptr;
 }
 
 bool WriterLine::tell(const Fields& message, int attached) {
+  if (message.at(0) == disk::kOrders) unanswered_since_ = std::min(unanswered_since_, clock_now());
   const std::string packed = pack(message);
   const int error = send_packet(socket_.get(), packed, attached);
   if (error != EPIPE && error != ECONNRESET) return error == 0;
@@ -144,6 +153,8 @@ void WriterLine::store(std::uint64_t sequence, std::uint64_t step,
 std::optional<WriterLine::Answer> WriterLine::read(std::optional<std::uint64_t> awaited) {
   while (const auto packet = receive_packet(socket_.get())) {
     const Fields message = unpack(packet->bytes);
+    unanswered_since_ = kNever;
+    has_told_of_silence_ = false;
     if (message.at(0) == disk::kPulse) continue;
     if (message[0] == disk::kStatus) {
       status_ = {disk::number_at(message, 1), disk::number_at(message, 2), {}};
@@ -183,6 +194,13 @@ WriterLine::Answer WriterLine::ask(const char* kind, const Fields& arguments, Du
 
 disk::Drain::Status WriterLine::status() {
   read(std::nullopt);
+  if (clock_now() - disk::kStallWorthTelling > unanswered_since_ &&
+      !std::exchange(has_told_of_silence_, true)) {
+    log_line(
+        "the writer of checkpoints on node {} has not answered for {}; no checkpoint reaches the "
+        "disk until it does",
+        job_.node(), format_duration(disk::kStallWorthTelling));
+  }
   return status_;
 }
 
@@ -194,7 +212,7 @@ void WriterLine::end(bool is_finished) noexcept {
     // The run can then be resumed, as if this rank had been killed.
   }
   listener_ = Fd();  // Without a writer, the other ranks would wait for it.
-  await_hang_up(socket_.get(), patience_);
+  await_hang_up();
   restore_sigterm();
   socket_ = Fd();
 }

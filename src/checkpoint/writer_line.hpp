@@ -40,9 +40,11 @@ class WriterLine {
   disk::Drain::Status status();
   /// Returns once the writer has written the last checkpoint, or has given up.
   void end(bool is_finished) noexcept;
+  /// The wait of end(), which is safe in a signal handler. It kills a writer that is silent.
+  void await_hang_up() const;
 
  private:
-  void start_writer() const;
+  void start_writer();
   std::optional<Answer> read(std::optional<std::uint64_t> awaited);
   void restore_sigterm() noexcept;
 
@@ -54,6 +56,10 @@ class WriterLine {
   Fields opening_;  ///< The last kOpen, which a new writer needs too.
   Fd listener_;
   Fd socket_;
+  Fd writer_;               ///< A pidfd, on the node's first rank.
+  std::string last_words_;  ///< Printed when the writer is given up.
+  Time unanswered_since_ = kNever;
+  bool has_told_of_silence_ = false;
   std::uint64_t serial_ = 0;
   disk::Drain::Status status_;
   bool handles_sigterm_ = false;

@@ -383,11 +383,17 @@ void Supervisor::end_stragglers(Time now) {
   next_sweep_ = std::min(now + kSweepInterval, end_of_mpi_ > now ? end_of_mpi_ : kNever);
 }
 
+bool Supervisor::kill_leftover(const Process& process) {
+  if (process.name == disk::kWriterName && !std::exchange(has_told_of_writers_, true))
+    log_line("killing a writer that is paused or late; the last checkpoint may not be on disk");
+  return ::kill(process.pid, SIGKILL) == 0;
+}
+
 void Supervisor::end_leftovers(Time now) {
   if (!has_children()) next_sweep_ = kNever;
   if (now < next_sweep_) return;
   for (const Process& child : ProcessTable().children(::getpid())) {
-    if (child.stopped) ::kill(child.pid, SIGKILL);
+    if (child.stopped) kill_leftover(child);
   }
   next_sweep_ = now + kSweepInterval;
 }
@@ -397,7 +403,7 @@ void Supervisor::kill_everything(Time now) {
   can_end_no_more_ = true;
   for (const Process& process : ProcessTable().family(::getpid())) {
     // This fails for a process that changed its user, and waiting for that one might never end.
-    if (process.pid == ::getpid() || ::kill(process.pid, SIGKILL) < 0) continue;
+    if (process.pid == ::getpid() || !kill_leftover(process)) continue;
     if (now >= give_up_at_) abandon(process.pid);
     can_end_no_more_ = false;
   }

@@ -71,6 +71,7 @@ class Supervisor {
   void begin_ending(Time now, Duration allowance);
   void begin_ending_mpi(Time now);
   void end_stragglers(Time now);
+  bool kill_leftover(const Process& process);
   void end_leftovers(Time now);
   void kill_everything(Time now);
 
@@ -90,6 +91,7 @@ class Supervisor {
   bool started_ = false;
   bool can_end_no_more_ = false;
   bool failure_announced_ = false;
+  bool has_told_of_writers_ = false;
   bool has_only_leftovers_ = false;
   bool hung_up_ = false;
   Time lost_since_ = kNever;  ///< Every look since has found the job lost.

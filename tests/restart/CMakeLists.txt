@@ -136,7 +136,7 @@ if(LANDFALL_FORTRAN)
 endif()
 add_restart_tests(hooks Cxx ${languages})
 add_restart_tests(versions Versions)
-add_restart_tests(disk Resuming Owners Rivals Damage ${languages})
+add_restart_tests(disk Resuming Owners Rivals Damage PausedWriters ${languages})
 # A sanitizer's runtime must come before any preloaded library.
 add_library(failing_disk MODULE failing_disk.c)
 target_compile_definitions(failing_disk PRIVATE _GNU_SOURCE)

@@ -230,6 +230,24 @@ class Rivals(DiskTest):
         self.assert_restores(2, "--nodes 4", 4)
 
 
+class PausedWriters(DiskTest):
+    def test_they_are_named_and_do_not_outlive_their_job(self):
+        steps = "save=1 wait_for_disk await_file=go save=2 "
+        settings = {"LANDFALL_GRACE": "3s"}
+        jobs = [self.start(*launcher, SAVER, *(steps + end).split(),
+                           env={**settings, "LANDFALL_CHECKPOINT_DIR": str(self.dir / end)})
+                for launcher, end in (((), "leave"), ((), "exit_in_order"),
+                                      ((LANDFALL, "run", "--"), "raise=9"))]
+        for job in jobs:
+            job.await_text("the disk has it")
+        self.freeze(self.processes("landfall-writer"))
+        self.touch("go")
+        for job in jobs:
+            job.finish()
+            self.assertRegex(job.text, "writer .* the last checkpoint may not be on disk")
+        self.await_end_of_all()  # mpirun waits for all that hold its pipes.
+
+
 class Damage(DiskTest):
     def setUp(self):
         super().setUp()

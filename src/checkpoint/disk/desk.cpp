@@ -92,6 +92,7 @@ void Desk::handle(Line& line, Fields message, Fd attached) {
     orders_.target = number_at(message, 1);
     orders_.confirmed = number_at(message, 2);
     has_changed_ = true;
+    send_packet(line.socket.get(), pack({kPulse}));
   } else if (kind == kFinished) {
     ++finished_ranks_;
   } else {

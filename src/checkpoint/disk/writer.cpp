@@ -1,5 +1,6 @@
 // landfall-writer: does all that one node's ranks need of the disk. See writer_link.hpp.
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <climits>
@@ -27,7 +28,6 @@ constexpr Duration kTick = 100ms;
 /// Between two looks at what the other nodes have written.
 constexpr Duration kShortestPause = 5ms;
 constexpr Duration kLongestPause = 500ms;
-constexpr Duration kStallWorthTelling = 10s;
 /// The copying takes a tenth of a core that a rank wants too, which is still 300 MB a second.
 constexpr int kNiceness = 10;
 
@@ -257,7 +257,10 @@ int run_writer(int argc, char** argv) {
   // as much processor time as all ranks together.
   ::setpgid(0, 0);
   // As the rank's child it would confuse a program that waits for its own.
-  if (checked(::fork(), "start a process") != 0) ::_exit(0);
+  if (const pid_t child = checked(::fork(), "start a process"); child != 0) {
+    ::fcntl(kWriterListenerFd, F_SETOWN, child);
+    ::_exit(0);
+  }
   Writer({argv, argv + argc}).run();
 }
 

@@ -12,7 +12,7 @@
 namespace landfall::disk {
 
 inline constexpr std::string_view kWriterName = "landfall-writer";
-/// The socket on which it accepts its ranks.
+/// The socket on which it accepts its ranks. F_GETOWN on it gives the writer's process id.
 inline constexpr int kWriterListenerFd = 3;
 
 /// The writer's arguments, after its version.
@@ -25,6 +25,8 @@ enum WriterArgument : int {
   kLocalRanksArgument,
   kWriterArguments
 };
+
+inline constexpr Duration kStallWorthTelling = std::chrono::seconds(10);
 
 /// For how long a disk may answer nothing before a wait for it is given up.
 inline Duration patience_of(const Settings& settings) {
@@ -71,7 +73,7 @@ inline constexpr const char* kIsOnDisk = "is on disk";
 
 /// Done, sealed, whether any is on disk, and its step.
 inline constexpr const char* kStatus = "status";
-/// None. Tells a rank that waits that the disk still answers.
+/// None. Tells a rank that waits that the disk still answers. It also follows each kOrders.
 inline constexpr const char* kPulse = "pulse";
 /// The serial number, and numbers.
 inline constexpr const char* kAnswer = "answer";
