@@ -5,6 +5,7 @@
 #include "base/format.hpp"
 #include "base/hash.hpp"
 #include "base/log.hpp"
+#include "checkpoint/exit_status.hpp"
 
 namespace landfall {
 
@@ -231,6 +232,15 @@ bool DiskCopies::wait(const Offer& last) {
   is_claimed_ = is_claimed_ || !on_any_rank(job_.rank() == 0 && is_open() && fails(disk::kFlush));
   return is_claimed_ && !on_any_rank(is_open() && fails(disk::kFlush)) &&
          !on_any_rank(job_.rank() == 0 && is_open() && fails(disk::kIsOnDisk));
+}
+
+void DiskCopies::end(bool is_finished) noexcept try {
+  if (std::exchange(has_ended_, true)) return;
+  line_->end(is_finished);
+  watch_exit_status({is_finished ? registration_.checkpoint_dir() : "", registration_.name(),
+                     registration_.id(), disk::patience_of(settings_)});
+} catch (const std::bad_alloc&) {
+  // The run then counts as finished whatever the exit status.
 }
 
 }  // namespace landfall

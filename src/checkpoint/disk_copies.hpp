@@ -38,7 +38,7 @@ class DiskCopies {
   /// `last` is the last confirmed checkpoint.
   bool wait(const Offer& last);
   /// Not collective.
-  void end(bool is_finished) noexcept { line_->end(is_finished); }
+  void end(bool is_finished) noexcept;
 
  private:
   bool on_any_rank(bool holds) const;
@@ -60,6 +60,7 @@ class DiskCopies {
   bool is_first_on_node_ = true;
   std::optional<WriterLine> line_;
   bool is_open_ = false;
+  bool has_ended_ = false;
   bool is_claimed_ = false;  ///< Whether the ranks know that node 0 has made its claim.
   /// Holds a piece that was loaded, or one that two later checkpoints have overtaken on its way to
   /// the disk.

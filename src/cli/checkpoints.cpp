@@ -30,7 +30,7 @@ Json examine(const Folder& folder, const disk::Key& key) {
     for (const disk::Piece& piece : record.pieces) bytes += piece.bytes;
     found["step"] = record.step;
     found["bytes"] = bytes;
-    folder.verify(key);
+    if (const auto flaw = folder.verify(key)) found["flaw"] = *flaw;
     found["state"] = "whole";
   } catch (const disk::DiskError& error) {
     if (!error.is_damage()) throw;
@@ -69,6 +69,8 @@ void print(const Json& job) {
                is_read ? fmt::format("{:.1f} MiB", each.value("bytes", 0.0) / (1 << 20)) : "",
                each.value("folder", ""));
     if (each.contains("damage")) fmt::print("    {}\n", each.value("damage", ""));
+    if (each.contains("flaw"))
+      fmt::print("    {}, but not where a restore reads\n", each.value("flaw", ""));
   }
 }
 

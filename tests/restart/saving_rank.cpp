@@ -327,7 +327,7 @@ void take_disk_step(landfall::Job& job, const State& state, const std::string& a
   } else if (action == "unfinished") {
     job.mark_unfinished();
   } else if (action == "exit_in_order") {
-    std::exit(0);
+    std::exit(value.empty() ? 0 : std::stoi(value));
   } else if (action == "block_sigterm") {
     ::sigprocmask(SIG_BLOCK, &sigterm, nullptr);
   } else if (action == "await_sigterm") {

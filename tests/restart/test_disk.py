@@ -180,6 +180,10 @@ class Owners(DiskTest):
         self.succeeds(self.start(LANDFALL, "checkpoints", self.dir, "--resume-as", "sea"))
         self.assert_restores(1)
 
+    def test_a_run_in_which_any_rank_leaves_and_then_fails_has_not_finished(self):
+        self.fails(self.saver("--nodes 2", "save=1 leave exit_in_order=3@1"), "status 3")
+        self.assert_restores(1)
+
     def test_a_run_that_leaves_after_sigterm_has_not_finished(self):
         job = self.saver("--nodes 2", "block_sigterm save=1 await_sigterm save=2")
         job.await_text("saved 1", 2)
@@ -270,6 +274,13 @@ class Damage(DiskTest):
             self.assertEqual([state for _, state in self.listing(1)], ["damaged", "whole"])
             self.assertRegex(self.assert_restores(1), f"passing over .*{file}")
             file.write_bytes(whole)
+
+    def test_the_listing_and_a_restore_agree_on_a_flaw_outside_the_pieces(self):
+        self.flip(self.newest() / "part-1", 100)
+        self.assertEqual(self.listing(), [(2, "whole"), (1, "whole")])
+        self.assertIn("part-1 is damaged", self.succeeds(self.start(LANDFALL, "checkpoints",
+                                                                    self.dir)))
+        self.assert_restores(2)
 
     def test_a_damaged_one_does_not_push_out_a_whole_one(self):
         self.flip(self.newest() / "part-0", -1)

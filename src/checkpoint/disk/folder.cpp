@@ -87,7 +87,8 @@ std::optional<std::string> Folder::taken_mark(std::uint64_t number) const {
 
 bool Folder::is_finished() const {
   const std::vector<std::uint64_t> numbers = claims();
-  return !numbers.empty() && claim_has(numbers.front(), kFinishedFile);
+  return !numbers.empty() && claim_has(numbers.front(), kFinishedFile) &&
+         !claim_has(numbers.front(), kFailedFile);
 }
 
 bool Folder::is_sealed(const Key& key) const {
@@ -161,17 +162,23 @@ void Folder::read_piece(const Key& key, const Piece& piece,
     throw damage(file, fmt::format("the checksum of rank {} is wrong", piece.rank));
 }
 
-void Folder::verify(const Key& key) const {
+std::optional<std::string> Folder::verify(const Key& key) const {
   std::map<Path, std::uint64_t> ends;
   for (const Piece& piece : record_of(key).pieces) {
     read_piece(key, piece, [](std::uint64_t, Bytes) {});
     std::uint64_t& end = ends[path_of(key) / piece.file];
     end = std::max(end, piece.offset + piece.bytes);
   }
-  for (const auto& [file, end] : ends) {
-    read_record(*storage_, file);
-    if (storage_->open(file)->size() != end) throw damage(file, "it is too long");
+  try {
+    for (const auto& [file, end] : ends) {
+      read_record(*storage_, file);
+      if (storage_->open(file)->size() != end) throw damage(file, "it is too long");
+    }
+  } catch (const DiskError& error) {
+    if (error.number != EBADMSG) throw;
+    return error.what();
   }
+  return std::nullopt;
 }
 
 }  // namespace landfall::disk

@@ -31,6 +31,8 @@ inline constexpr const char* kLeaseFile = "lease";
 inline constexpr const char* kReleasedFile = "released";
 inline constexpr const char* kFinishedFile = "finished";
 inline constexpr std::string_view kTakenPrefix = "taken-by-";
+/// Beside kFinishedFile, it says that a rank then exited with an error.
+inline constexpr const char* kFailedFile = "failed";
 /// Begins the name of what is being written or removed.
 inline constexpr std::string_view kScratchPrefix = "tmp-";
 
@@ -73,8 +75,8 @@ class Folder {
   /// Gives `take` each slice and its offset in the piece, and throws at the end if it is damaged.
   void read_piece(const Key& key, const Piece& piece,
                   const std::function<void(std::uint64_t, Bytes)>& take) const;
-  /// Reads every byte, and throws DiskError at the first that is wrong.
-  void verify(const Key& key) const;
+  /// Reads every byte, and throws DiskError if a restore would. Describes any other flaw.
+  std::optional<std::string> verify(const Key& key) const;
 
  private:
   Storage* storage_;

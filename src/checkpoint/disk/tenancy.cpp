@@ -249,4 +249,10 @@ void Tenancy::release(bool is_finished) const {
   for (const Path& each : {claim, folder_.path()}) folder_.storage().sync_folder(each);
 }
 
+void Tenancy::mark_failed() const {
+  const Path claim = folder_.path_of_claim(number_);
+  folder_.storage().create(claim / kFailedFile);
+  folder_.storage().sync_folder(claim);
+}
+
 }  // namespace landfall::disk

@@ -49,6 +49,8 @@ class Tenancy {
   /// Throws Superseded if another job has taken the folder since.
   void check() const;
   void release(bool is_finished) const;
+  /// On any node. Overrules release(true), whether that comes before or after.
+  void mark_failed() const;
 
   const Folder& folder() const { return folder_; }
   const Claim& claim() const { return claim_; }
