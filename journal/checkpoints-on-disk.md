@@ -57,6 +57,17 @@ The last three changes were not timed apart. The aim was 80% and 5%, and the sec
 | A writer that woke late reported its successor's checkpoint as its own. | It looks only below its own claim. |
 | A job listed the checkpoints and was paused. An older job replaced them, and it found none. | It lists them until nothing changes. |
 
+## What an independent tester (a model) found
+
+| Bug | Fix | Ruled out on paper |
+|---|---|---|
+| A superseded run restarted, claimed again, and removed its successor's checkpoints. So did a replaced writer. The simulator had no restarts, and now has. | Each claim lists the runs that it supersedes. A restart from memory must find its own run's claim. | A flag in the launcher: the run may restart before it notices. |
+| Leftovers filled the disk, a claim needs room, and only a claim allowed removals. | A job shuts out the last by a rename, and then removes. A node that finds the disk full waits for node 0's removal. | A reserve file: others take the room that it frees. Waiting before every write: a removal that fails would stop all checkpoints. |
+| Missing records looked like writes that were cut short, and the job began afresh. | Empty `was-whole` files | Taking all parts for proof: a kill just before the record leaves the same. |
+| `EIO` counted as damage. | Five tries, and then an error that changes nothing | Taking the one before, which breaks P9 if the error passes |
+| Paused writers were silent, and held `mpirun`'s pipes. | The node's first rank says so, and kills it at the end. | A timer in the writer: it would also end a job that is suspended as a whole. |
+| `return 3` counted as finished. | An exit handler adds `failed` to the claim. | Asking the launcher: `mpirun` and `srun` cannot be asked. |
+
 ## Where the copies lie
 
 Exactly half the job apart (`4ac8df0`) makes pairs that keep each other's pieces. A job of four then lost its checkpoint with nodes 0 and 2, which the released version outlives. So the distance is just under half,
