@@ -63,8 +63,10 @@ void Control::receive(Bytes bytes, Duration waited) {
     const Duration delay = queue_meter_.on_arrival(sender, header.stamp, header.number,
                                                    header.wall_stamp, now_ - waited);
     heard_at_ = now_;
-    // A stray has no delay.
-    const Duration queueing = delay == Duration{} ? delay : queue_meter_.queueing(sender);
+    // A stray has no delay. After a pause of this engine, strays seem to be in order, since its
+    // full socket has dropped their successors.
+    Duration queueing = queue_meter_.queueing(sender);
+    if (delay == Duration{} || queueing > lease_.vitals().since_own_outage()) queueing = {};
     overflow_meter_.on_arrival(sender, {header.address.region, header.address.offset}, queueing,
                                now_);
     if (header.kind == Kind::alarm) {
