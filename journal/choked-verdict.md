@@ -85,6 +85,17 @@ A verdict that is wrongly choked waits longer for a member that has died, which 
 
 A flood that put its steps first every other time split 2 of 300 jobs on the smallest ports. A lost decision went again two floods later, and so always behind the summaries. The order is now drawn.
 
+## Two faults that a review found
+
+An independent tester (a model) ran fresh seeds on the sending before and after.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| `lossy_verdict` split 2 of 9,000 schedules, and none of 7,500 before. | In the one that was traced, an engine whose floods had no echo yet sent its own first echo once, and then one a beat. Two were lost, and the other settled alone. | Near the deadline the first echo goes with eight floods. Both seeds pass, and none of 7,000 splits. |
+| In 1 of 25,000 of `entangled_faults`, a node that had been paused had its error after 14.5 s. | Its full socket had dropped heartbeats, so a copy that was 3 s late seemed to be in order. Its verdict was choked, and took that for the length of the queue. | A datagram that seems to have been queued since before the engine woke shows no queue. The error comes within 5 s. |
+
+The tests are `sim.lossy_verdict.first_echo_is_repeated` and `sim.entangled_faults.strays_after_a_pause_are_no_queue`.
+
 ## What is left
 
 **No bound on the rate is proved, and none is claimed to be forced.** A port that may drop everything until the deadline

@@ -190,7 +190,9 @@ bool VerdictSender::takes_flood(const Verdict& verdict, int node, Time now) {
   const Duration gap =
       std::max(is_current && is_queued_ ? kQueuedFloodPeriod : kBeatPeriod, 3 * pace_.period());
   // The first echo tells a contact behind a queue that it is not cut off.
-  const bool owes_first_echo = contact.newest.serial != 0 && !std::exchange(contact.has_echo, true);
+  // Near the deadline it is repeated, or the loss of two floods would let the contact settle alone.
+  const bool owes_first_echo =
+      contact.newest.serial != 0 && contact.echoes++ < (hurries_ ? kMostUnanswered : 1);
   if (!is_answering && !owes_first_echo && now - contact.sent < gap) return false;
   contact.sent = now;
   contact.version_sent = verdict.version;

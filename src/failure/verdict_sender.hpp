@@ -76,8 +76,8 @@ class VerdictSender {
 
   struct Contact {
     bool has_spoken = false;
-    bool has_echo = false;
-    bool is_lossy = false;  ///< See Alarm::Summary.
+    std::uint32_t echoes = 0;  ///< The floods that were due since it was first heard.
+    bool is_lossy = false;     ///< See Alarm::Summary.
     Time sent;
     int version_sent = 0;
     std::uint32_t serial = 0;
