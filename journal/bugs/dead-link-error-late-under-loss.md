@@ -6,4 +6,4 @@
 
 **Open.** It has not been traced, and no fix has been tried. The short queues may have overflowed, which puts the error off by design.
 
-**Test.** `sim.entangled_faults.dead_link_under_loss` expects the failure.
+**Test.** `sim.entangled_faults.dead_link_under_loss` expects the failure. Its schedule has since shifted, so it is skipped. None of 25,000 fresh seeds shows the bug, which is too few to call it gone.

@@ -20,5 +20,5 @@ With the limit for a hang at 400 s, in a copy of the judge, the first two pass e
 **Tried.** Nothing in code. Each obvious remedy would also let a real bug pass: a longer limit a livelock, and a pending deadline a lost wake-up.
 
 **Test.** These expect the failures: `sim.queued_vote_lost_node.slow_step_taken_for_hang`, `sim.links_in_overload.slow_step_taken_for_hang`,
-`sim.entangled.beat_precedes_deadline`, `sim.memory.queues_still_fill`, `sim.long_path.link_taken_for_needed` and
+`sim.entangled_faults.beat_precedes_deadline`, `sim.memory.queues_still_fill`, `sim.long_path.link_taken_for_needed` and
 `sim.overlaps.leaving_differs`. The errors of `long_confirmation` now come sooner, so its seeds pass, though the judge is as it was.

@@ -20,4 +20,4 @@ Still more repeats were not tried: on a slow link they would cause the loss that
 
 Since the repairs are [paced](../agreed-verdict.md#results), 0.6% of `lossy_verdict` are late, but a real job of 8 nodes takes up to 7 s at 40% loss.
 
-**Test.** `sim.lossy_verdict.agrees` expects a bounded number of errors within 6 s, and fails on any other violation.
+**Test.** `sim.lossy_verdict.late_error` and `agrees` expect a bounded number of errors within 6 s, and fail on any other violation.
