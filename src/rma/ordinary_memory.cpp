@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "rma/owners_copy.hpp"
+#include "shm/owners_copy.hpp"
 
 namespace landfall {
 namespace {

@@ -6,8 +6,8 @@
 #include <numeric>
 
 #include "fake_node.hpp"
-#include "rma/owners_copy.hpp"
 #include "runtime/copy_thread.hpp"
+#include "shm/owners_copy.hpp"
 
 namespace landfall::test {
 namespace {

@@ -1,4 +1,4 @@
-#include "rma/owners_copy.hpp"
+#include "shm/owners_copy.hpp"
 
 #include "base/clock.hpp"
 #include "base/silence.hpp"
