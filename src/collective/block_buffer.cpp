@@ -54,7 +54,8 @@ bool BlockBuffer::is_plain() const {
 Traffic BlockBuffer::by_rows(const Traffic& traffic) const {
   if (!has_gaps()) return traffic;
   const std::uint64_t row_bytes = side_.packing.bytes() / side_.packing.row_count();
-  return {std::max(traffic.blocks, traffic.bytes / row_bytes), traffic.bytes};
+  return {std::max(traffic.blocks, traffic.bytes / std::max<std::uint64_t>(row_bytes, 1)),
+          traffic.bytes};
 }
 
 bool BlockBuffer::may_be_symmetric(std::uint64_t heap_bytes) const {
@@ -119,17 +120,17 @@ const BlockBuffer::Shown& BlockBuffer::show_in_place() {
     const Extent hull = side_.hull();
     owners_addresses_ = {memory_.take_owners_addresses(hull.bytes), hull.bytes};
     in_place_ = show(side_, owners_addresses_.offset - hull.offset, true);
-    if (is_plain()) map_rows();
+    if (RowMaps* maps = memory_.row_maps(); maps != nullptr && is_plain()) map_rows(*maps);
   }
   return in_place_;
 }
 
-void BlockBuffer::map_rows() {
+void BlockBuffer::map_rows(RowMaps& maps) {
   const std::vector<Rows> rows = side_.packing.rows(reinterpret_cast<std::uintptr_t>(data_));
   const Bytes bytes = std::as_bytes(std::span(rows));
   rows_ = Workspace(memory_, bytes.size());
   std::memcpy(rows_.data(), bytes.data(), bytes.size());
-  row_map_.emplace(*memory_.row_maps(), owners_addresses_, Extent{rows_.offset(), bytes.size()});
+  row_map_.emplace(maps, owners_addresses_, Extent{rows_.offset(), bytes.size()});
 }
 
 BlockBuffer::Shown BlockBuffer::show(const Side& side, std::uint64_t start, bool is_lent) const {

@@ -75,7 +75,7 @@ class BlockBuffer final : public Lendable {
   bool write_lent(std::uint64_t address, Bytes bytes) const override;
   bool lends(const Extent& addresses) const;
   Bytes hull() const;
-  void map_rows();
+  void map_rows(RowMaps& maps);
   Shown show(const Side& side, std::uint64_t start, bool is_lent) const;
 
   NodeMemory& memory_;

@@ -35,7 +35,21 @@ struct Row {
   std::int64_t stride;
   std::uint64_t packed_offset;
   std::uint64_t unit;  ///< The bytes of each.
+  std::int64_t pitch;  ///< From this row to the next, mostly.
 };
+
+/// The processor does not foresee the jumps between short rows. GCC drops a call that only
+/// prefetches.
+[[gnu::always_inline]] inline void prefetch_beyond(const std::byte* buffer, const Row& row) {
+  constexpr std::uint64_t kLongestRow = 2 << 10;
+  constexpr std::uint64_t kRowsAhead = 6;
+  const std::uint64_t bytes = row.count * row.unit;
+  if (bytes > kLongestRow || row.stride != static_cast<std::int64_t>(row.unit)) return;
+  const std::uintptr_t start =
+      reinterpret_cast<std::uintptr_t>(buffer) + row.offset + kRowsAhead * row.pitch;
+  for (std::uintptr_t line = start - start % kCacheLine; line < start + bytes; line += kCacheLine)
+    __builtin_prefetch(reinterpret_cast<const void*>(line));
+}
 
 template <class Unit>
 void copy_each(std::byte* to, std::int64_t to_stride, const std::byte* from,
@@ -161,7 +175,8 @@ void Packing::for_each_row(std::uint64_t at, std::uint64_t stop, Visit visit) co
     }
     for (const std::uint64_t end = std::min(stop, ends_[i]); at < end;) {
       const std::uint64_t count = std::min(dimensions[last].extent - index[last], end - at);
-      visit(Row{offset, count, dimensions[last].stride, at * unit_, unit_});
+      visit(Row{offset, count, dimensions[last].stride, at * unit_, unit_,
+                last == 0 ? 0 : dimensions[last - 1].stride});
       at += count;
       // On to the start of the next row.
       for (std::size_t d = last; d > 0; --d) {
@@ -183,7 +198,7 @@ void Packing::for_each_row_of(const Extent& packed, Visit visit) const {
     const std::uint64_t count = unit == unit_ ? (end - at) / unit_ : 1;
     for_each_row(at / unit_, at / unit_ + count, [&](const Row& row) {
       visit(Row{row.offset + skipped, row.count, row.stride,
-                row.packed_offset + skipped - packed.offset, unit});
+                row.packed_offset + skipped - packed.offset, unit, row.pitch});
     });
     at += count * unit;
   }
@@ -204,6 +219,7 @@ std::vector<Extent> Packing::pieces(const Stamina& stamina) const {
 void Packing::pack(const std::byte* buffer, std::uint64_t offset, std::span<std::byte> packed,
                    bool is_bulk) const {
   for_each_row_of({offset, packed.size()}, [&](const Row& row) {
+    prefetch_beyond(buffer, row);
     copy_row(&packed[row.packed_offset], static_cast<std::int64_t>(unit_), buffer + row.offset,
              row.stride, row.count, row.unit, is_bulk);
   });
@@ -212,6 +228,7 @@ void Packing::pack(const std::byte* buffer, std::uint64_t offset, std::span<std:
 
 void Packing::unpack(Bytes packed, std::uint64_t offset, std::byte* buffer, bool is_bulk) const {
   for_each_row_of({offset, packed.size()}, [&](const Row& row) {
+    prefetch_beyond(buffer, row);
     copy_row(buffer + row.offset, row.stride, &packed[row.packed_offset],
              static_cast<std::int64_t>(unit_), row.count, row.unit, is_bulk);
   });

@@ -135,8 +135,7 @@ void Schedule::place_send(bool may_leave_to_ranks) {
     const Traffic once{1, all.bytes / all.blocks};
     lanes_get_copy = neighbours_get_copy = takes_copy(send_, Borrower::many, once);
   } else if (!packs_) {
-    neighbours_get_copy =
-        takes_copy(send_, is_carried ? Borrower::carriers : Borrower::neighbours, by_neighbours);
+    neighbours_get_copy = takes_copy(send_, Borrower::neighbours, by_neighbours);
     lanes_get_copy = takes_copy(send_, Borrower::lanes, by_lanes);
   }
   if (lanes_get_copy || neighbours_get_copy) {

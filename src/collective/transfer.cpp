@@ -104,7 +104,13 @@ void Transfer::note_copy(int source, const Source& from) {
   has_failed_ |= from.bytes.size() != to.bytes;
   const bool is_in_place =
       from.reader == nullptr && !receive.has_gaps() && from.bytes.data() == receive.at(to).data();
-  if (!has_failed_ && to.bytes != 0 && !is_in_place) copies_.push({from, to.offset});
+  if (has_failed_ || to.bytes == 0 || is_in_place) return;
+  // Neighbours begin a shared block at different places, or they would contend for each page's pin.
+  const std::uint64_t parts =
+      schedule_.is_shared() && from.reader != nullptr ? to.bytes / kCopyBytesPerPass : 0;
+  const std::uint64_t start = parts * team_.index() / neighbours_.size() * kCopyBytesPerPass;
+  copies_.push({{from.bytes.subspan(start), from.reader}, to.offset + start});
+  if (start != 0) copies_.push({{from.bytes.first(start), from.reader}, to.offset});
 }
 
 bool Transfer::copy() {

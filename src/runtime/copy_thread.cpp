@@ -26,7 +26,7 @@ void CopyThread::run() {
   for (std::uint32_t rings = bell.rings(); !stopping_; rings = bell.rings()) {
     const Time now = clock_now();
     if (loans_.serve(request_, halt_)) {
-      if (spins_) spinner.on_work(now, bell.rung_at());
+      spinner.on_work(now, bell.rung_at());
     } else if (!spinner.spin(now)) {
       bell.wait(rings, std::chrono::hours(1));
     }

@@ -9,8 +9,8 @@ namespace landfall {
 /// Serves a rank's CopyRequest, whatever the program and the rank's steps are doing.
 class CopyThread {
  public:
-  CopyThread(Loans& loans, CopyRequest& request, const std::atomic<std::uint32_t>& halt, bool spins)
-      : loans_(loans), request_(request), halt_(halt), spins_(spins) {}
+  CopyThread(Loans& loans, CopyRequest& request, const std::atomic<std::uint32_t>& halt)
+      : loans_(loans), request_(request), halt_(halt) {}
   CopyThread(const CopyThread&) = delete;
   CopyThread& operator=(const CopyThread&) = delete;
   ~CopyThread();
@@ -24,7 +24,6 @@ class CopyThread {
   Loans& loans_;
   CopyRequest& request_;
   const std::atomic<std::uint32_t>& halt_;
-  bool spins_;
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;
   std::thread thread_;

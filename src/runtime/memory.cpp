@@ -124,8 +124,7 @@ void Memory::open_to_node(const Segment& segment) {
   queues.gate = gate_.emplace().key();
   queues.pid = getpid();
   queues.is_out_of_reach = queues.gate.address == 0 || process_memory_error_ != 0;
-  copy_thread_.emplace(loans(), queues.copy_request, segment.status().halt,
-                       segment.config().ranks_spin);
+  copy_thread_.emplace(loans(), queues.copy_request, segment.status().halt);
 }
 
 std::uint64_t Memory::room_for_copies() const { return kRoomForCopies; }
@@ -149,7 +148,7 @@ RowMaps* Memory::row_maps() const {
 
 /// Through /proc/self/mem, each row is a system call.
 std::uint64_t Memory::least_mapped_row() const {
-  return segment_->queues(local_).is_out_of_reach.load() ? 4 * kLeastMappedRow : kLeastMappedRow;
+  return segment_->queues(local_).is_out_of_reach.load() ? 2 * kLeastMappedRow : kLeastMappedRow;
 }
 
 void Memory::fault_in(const Extent& addresses, Use use) const { fault_in_pages(addresses, use); }

@@ -9,7 +9,7 @@ namespace landfall {
 inline constexpr std::uint64_t kRoomForCopies = 12 << 20;
 
 /// The kernel finds the pages of each row anew, so their owner copies shorter rows faster.
-inline constexpr std::uint64_t kLeastMappedRow = 1 << 10;
+inline constexpr std::uint64_t kLeastMappedRow = 2 << 10;
 
 /// Whether a copy of that `traffic` would cost more than the borrower's system calls.
 bool is_worth_lending(Borrower borrower, const Traffic& traffic);

@@ -11,8 +11,7 @@ namespace landfall {
 enum class Borrower : std::uint8_t {
   lanes,
   neighbours,
-  carriers,  ///< Neighbours that also send its blocks to other nodes.
-  many,      ///< Each block is read several times.
+  many,  ///< Each block is read several times.
 };
 
 /// Some of one side's blocks.

@@ -47,13 +47,13 @@ class Asker {
  private:
   /// False if the node halts first.
   bool take_once(State state) const {
-    if (node_.job.crowding == 1) spinner.expect_work(clock_now());
+    spinner.expect_work(clock_now());
     for (;;) {
       const std::uint32_t rings = request_.borrower_bell.rings();
       State expected = state;
       const Time now = clock_now();
       if (request_.state.compare_exchange_strong(expected, State::taken)) {
-        if (node_.job.crowding == 1) spinner.on_work(now, request_.borrower_bell.rung_at());
+        spinner.on_work(now, request_.borrower_bell.rung_at());
         return true;
       }
       if (node_.has_halted()) return false;

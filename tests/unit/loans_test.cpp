@@ -83,8 +83,7 @@ class OwnersCopies : public testing::Test {
   Ringer ringer_;
   Node node_{fake_.job, 0, fake_.status, ringer_, fake_.node.ranks};
   Ordinary memory_;
-  CopyThread thread_{memory_.loans(), node_.ranks[0].queues->copy_request, fake_.status.halt,
-                     false};
+  CopyThread thread_{memory_.loans(), node_.ranks[0].queues->copy_request, fake_.status.halt};
   bool has_started_ = thread_.start();
   std::vector<std::byte> array_ = std::vector<std::byte>(2 * kBlock + 3 * kGap);
   Side side_{{0, 2, {}}, {{kGap, kBlock}, {2 * kGap + kBlock, kBlock}}};
