@@ -53,6 +53,20 @@ the ranks could join around it, so nothing was excused. A machine that dropped d
 
 The first attempt must run on the job's own nodes. If it ends in silence with no checkpoint and a doubtful link, and a spare can avoid that link, it is excused.
 
+## Several dead links
+
+An independent tester (a model) cut the links 1-2 and 4-5 of seven nodes with two spares. The launchers waited without end, in three runs of three. The planner
+always dropped the launcher with the most dead links, and among equals the last. That made 2 and 5 go, which held both copies of a piece.
+
+| Option | Verdict |
+|---|---|
+| Among equals, keep the last holder of a piece | An earlier choice may already be the wrong one. And to drop the launcher with the most dead links may take more spares than there are. |
+| Try every choice | The choices double with each spare, and a coordinator plans again and again during an outage. |
+| Search in the old order, and reverse a choice that leaves too few launchers or pieces, up to 256 times | Chosen. It finds the old plan where there was one, and tries all choices for up to seven spares. It does not weigh votes, which others can lend. |
+
+Once, the restart also kept the pair that the ranks had blamed. A dead link counted as the explanation of the silence, so the first that the survey found could end it
+before the other was reported. Only a lost machine explains a silence now, or one that no coordinator reaches.
+
 ## An outage without end
 
 Launchers first gave up after `--startup-timeout`, and so dropped a checkpoint whose holders all lived and heard each other. A switch may take longer than a minute to boot.

@@ -41,38 +41,108 @@ std::vector<std::set<int>> find_dead_links(const Launchers& launchers) {
   return dead;
 }
 
+/// Chooses an end of each dead link to leave out.
+class Selection {
+ public:
+  explicit Selection(const Launchers& candidates)
+      : candidates_(candidates), dead_(find_dead_links(candidates)), kept_(candidates) {
+    for (const auto& each : dead_) dead_counts_.push_back(static_cast<int>(each.size()));
+  }
+
+  Launchers kept() const { return without({}); }
+
+  /// Either the worst launcher goes, or all that it has a dead link with. A failed search leaves
+  /// all in place.
+  bool search(const Sufficiency& suffices) {
+    const auto [is_cut_off, count, has_twin, worst] = find_worst();
+    if (worst < 0) return true;
+    if (search_without({worst}, suffices)) return true;
+    // Such a follower's cable is dead, and so are the links that it has not probed.
+    if (is_cut_off && is_follower(worst)) return false;
+    if (++reversals_ > kMostReversals) return false;
+    std::vector<int> others;
+    std::ranges::copy_if(dead_[worst], std::back_inserter(others),
+                         [&](int other) { return kept_[other] != nullptr; });
+    return search_without(others, suffices);
+  }
+
+ private:
+  /// The choices double with each spare. This many try them all for up to seven spares.
+  static constexpr int kMostReversals = 256;
+
+  using Badness = std::tuple<bool, int, bool, int>;
+
+  bool is_follower(int index) const { return candidates_[index]->role == Role::follower; }
+
+  Launchers without(const std::vector<int>& indices) const {
+    Launchers rest = kept_;
+    for (const int index : indices) rest[index] = nullptr;
+    std::erase(rest, nullptr);
+    return rest;
+  }
+
+  bool search_without(const std::vector<int>& indices, const Sufficiency& suffices) {
+    if (!suffices(without(indices))) return false;
+    set_kept(indices, false);
+    if (search(suffices)) return true;
+    set_kept(indices, true);
+    return false;
+  }
+
+  void set_kept(const std::vector<int>& indices, bool is_kept) {
+    for (const int index : indices) {
+      kept_[index] = is_kept ? candidates_[index] : nullptr;
+      for (const int other : dead_[index]) dead_counts_[other] += is_kept ? 1 : -1;
+    }
+  }
+
+  /// First go those that have lost most of the links that they always probe. By the count alone,
+  /// ten followers with dead cables would make all coordinators go.
+  Badness find_worst() const {
+    const Launchers left = kept();
+    const auto followers = std::ranges::count(left, Role::follower, &Status::role);
+    std::map<int, int> processes;
+    for (const Status* each : left) ++processes[each->launcher];
+    const auto is_guide = [&](int index) { return kept_[index] != nullptr && !is_follower(index); };
+    Badness most{false, 0, false, -1};
+    for (int index = 0; index < std::ssize(kept_); ++index) {
+      const int count = dead_counts_[index];
+      if (kept_[index] == nullptr || count == 0) continue;
+      const bool is_cut_off =
+          is_follower(index)
+              ? 2 * std::ranges::count_if(dead_[index], is_guide) > std::ssize(left) - followers
+              : count > (std::ssize(left) - 1) / 2;
+      most =
+          std::max(most, Badness(is_cut_off, count, processes[kept_[index]->launcher] > 1, index));
+    }
+    return most;
+  }
+
+  Launchers candidates_;
+  std::vector<std::set<int>> dead_;
+  Launchers kept_;                ///< Null for those that are left out.
+  std::vector<int> dead_counts_;  ///< Of the links with those that are kept.
+  int reversals_ = 0;
+};
+
+/// Whether the other coordinators, which probe every launcher, all fail to reach this one.
+bool has_dead_cable(const Status& status, const Launchers& idle) {
+  bool is_probed = false;
+  for (const Status* each : idle) {
+    if (each == &status || each->role != Role::coordinator) continue;
+    if (std::ranges::count(each->unreachable, status.incarnation) == 0) return false;
+    is_probed = true;
+  }
+  return is_probed;
+}
+
 }  // namespace
 
-void drop_the_unconnected(Launchers& candidates) {
-  std::vector<std::set<int>> dead = find_dead_links(candidates);
-  std::map<int, int> processes;
-  for (const Status* each : candidates) ++processes[each->launcher];
-  auto left = std::ssize(candidates);
-  auto followers = std::ranges::count(candidates, Role::follower, &Status::role);
-  const auto is_follower = [&](int index) { return candidates[index]->role == Role::follower; };
-  // First go those that have lost most of the links that they always probe. By the count alone, ten
-  // followers with dead cables would make all coordinators go.
-  const auto badness = [&](int index) {
-    const auto count = std::ssize(dead[index]);
-    const bool is_cut_off =
-        is_follower(index)
-            ? 2 * (count - std::ranges::count_if(dead[index], is_follower)) > left - followers
-            : 2 * count > left - 1;
-    return std::tuple(is_cut_off, count, processes[candidates[index]->launcher] > 1, index);
-  };
-  for (;; --left) {
-    decltype(badness(0)) most{false, 0, false, -1};
-    for (int index = 0; index < std::ssize(candidates); ++index) {
-      if (!dead[index].empty()) most = std::max(most, badness(index));
-    }
-    const int worst = std::get<3>(most);
-    if (worst < 0) break;
-    for (const int other : std::exchange(dead[worst], {})) dead[other].erase(worst);
-    --processes[candidates[worst]->launcher];
-    if (is_follower(worst)) --followers;
-    candidates[worst] = nullptr;
-  }
-  std::erase(candidates, nullptr);
+void drop_the_unconnected(Launchers& candidates, const Sufficiency& suffices) {
+  Selection selection(candidates);
+  if (!suffices || !selection.search(suffices))
+    selection.search([](const Launchers&) { return true; });
+  candidates = selection.kept();
 }
 
 std::string describe_data_network(const Launchers& idle) {
@@ -120,22 +190,18 @@ Launchers list_unproven(const AttemptPlan& plan, const Launchers& idle) {
   std::set<std::uint64_t> members;
   for (const Member& each : plan.members) members.insert(each.incarnation);
   Launchers followers;
-  std::set<std::uint64_t> last_members;
-  std::set<std::uint64_t> unreached;
+  std::size_t last_members = 0;
   bool saw_silence = false;
   for (const Status* each : idle) {
     if (members.contains(each->incarnation) && each->role != Role::coordinator)
       followers.push_back(each);
     if (each->history.tag != last_tag) continue;
-    last_members.insert(each->incarnation);
-    unreached.insert(each->unreachable.begin(), each->unreachable.end());
+    if (members.contains(each->incarnation) || !has_dead_cable(*each, idle)) ++last_members;
     saw_silence |= each->history.saw_silence;
   }
-  const auto is_left_out = [&](std::uint64_t each) {
-    return last_members.contains(each) && !members.contains(each);
-  };
-  if (!saw_silence || last_members.size() < members.size() ||
-      std::ranges::any_of(unreached, is_left_out))
+  // A lost machine or cable explains a silence. One dead link does not, since the survey that has
+  // found it may be about to find another.
+  if (!saw_silence || last_members < members.size())
     std::erase_if(followers, [&](const Status* each) { return each->history.tag == last_tag; });
   return followers;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -17,9 +18,12 @@ inline bool misses(const Status& one, const Status& other) {
          !one.hears(other.incarnation);
 }
 
-/// Drops launchers until no link between the rest is known to be dead. Among equals it drops one
-/// that has a twin, and then the last.
-void drop_the_unconnected(Launchers& candidates);
+/// Whether these launchers have all that an attempt needs. More launchers never have less.
+using Sufficiency = std::function<bool(const Launchers&)>;
+
+/// Drops launchers until no link between the rest is known to be dead, if possible so that the rest
+/// suffice. Among equals it drops one that has a twin, and then the last.
+void drop_the_unconnected(Launchers& candidates, const Sufficiency& suffices = {});
 
 /// Names the launcher that reaches the fewest others on the data network, or is empty.
 std::string describe_data_network(const Launchers& idle);

@@ -272,7 +272,11 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
     return std::tuple(holding_of(*each, base) != nullptr, poll.counts(*each), each->history.ballot,
                       each->caught_up);
   });
-  drop_the_unconnected(chosen);
+  drop_the_unconnected(chosen, [&](const Launchers& rest) {
+    Launchers distinct = rest;
+    drop_later_twins(distinct);
+    return std::ssize(distinct) >= places && lost_places(rest, base, places).empty();
+  });
   drop_later_twins(chosen);
   const auto missing = [&] {
     return unmarked(is_first ? places : places + spares, [&](std::vector<bool>& present) {

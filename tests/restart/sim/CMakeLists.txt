@@ -30,7 +30,7 @@ add_test(NAME restart.simulator.spares COMMAND simulate-restarts --theme twins -
 set_tests_properties(restart.simulator.reboots restart.simulator.memory restart.simulator.spares
                      PROPERTIES LABELS "sim;no-sanitizer" TIMEOUT 300)
 
-add_executable(agreement_test agreement_test.cpp coordinators_test.cpp)
+add_executable(agreement_test agreement_test.cpp coordinators_test.cpp dead_links_test.cpp)
 target_link_libraries(agreement_test PRIVATE landfall_attempts GTest::gtest_main)
 gtest_discover_tests(agreement_test TEST_PREFIX restart. DISCOVERY_MODE PRE_TEST
                      PROPERTIES TIMEOUT 60)
