@@ -1,7 +1,7 @@
 # Lanes take ordinary memory where it lies
 
-**Built and tested, but not in the product yet.** It is `c242124`, and reverting `4994ff0` brings it back, with its tests and its part of the manual. Work on speed
-waits until each of the README's wrong answers and losses of data is fixed, or shown to be impossible or a compiler's bug.
+This work is `c242124`. It waited while wrong answers were open: `4994ff0` took it out, and `1d27bee` brought it back.
+[A later entry](copy-or-lend.md) extends it to blocks within a node, to strides, and to memory that lanes cannot reach.
 
 ## The problem
 
@@ -15,7 +15,7 @@ lanes which call `process_vm_readv` and `process_vm_writev` beat whole copies by
   for each resend. Nothing is kept between passes, so the library's memory does not grow with the blocks.
 - What arrives in one `recvmmsg` is written from the socket's own buffers, in one call for each rank.
 - Each member decides alone, for each side. Nothing on the wire shows it.
-- Blocks for the node's other ranks are still copied once, by their source.
+- Blocks for the node's other ranks were still copied once, by their source. They are now [lent too](copy-or-lend.md).
 
 | Trap | What holds it |
 |---|---|
@@ -95,10 +95,11 @@ An independent tester (a model) recorded 681 jobs under faults, with 1.77 millio
 the debugger and the free descriptor, which are mended, and one that is not: through `/proc/self/mem`, a page that a `userfaultfd` pager takes away during
 the step ends the job. Its programs on `memfd_secret` died of SIGBUS, as on 0.4.1, and that was not traced. Yama was not tried.
 
-## What is left
+## What was left
 
 Private memory is the roofline here, and ordinary memory takes 1.5 times as long at 1,024 ranks. In a profile on a busy machine, `process_vm_writev` had a third of the lanes' time
 and `process_vm_readv` a fifth. Huge pages gain only 8%, so finding the pages is the smaller part. The kernel's copy cannot use streaming stores, which gained
 the sketch 23% on shared memory. The gate costs about 8% at 8 KiB, where most calls write a single block.
 
-Not yet in place: blocks within a node, strides, `MPI_IN_PLACE`, shared blocks, and a bounded way for memory that lanes cannot reach.
+Not in place then: blocks within a node, strides, `MPI_IN_PLACE`, shared blocks, and a bounded way for memory that lanes cannot reach.
+See [copy-or-lend](copy-or-lend.md) for what followed.
