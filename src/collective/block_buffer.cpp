@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/copy.hpp"
 
 namespace landfall {
@@ -139,7 +141,9 @@ BlockBuffer::Shown BlockBuffer::show(const Side& side, std::uint64_t start, bool
   shown.blocks.even.offset += start;
   shown.blocks.table = shown.table.offset();
   auto* table = reinterpret_cast<Extent*>(shown.table.data());
-  for (const Extent& block : side.uneven) *table++ = {start + block.offset, block.bytes};
+  std::ranges::transform(side.uneven, table, [&](const Extent& block) {
+    return Extent{start + block.offset, block.bytes};
+  });
   return shown;
 }
 
