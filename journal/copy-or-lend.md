@@ -74,4 +74,5 @@ near 4 MiB (`4d0fa12`). Rounds take three small steps more, so they begin only a
 
 In an allgather in place, a rank touches the pages of `receive`, and its thread later reads the rank's own block from them. ThreadSanitizer reported a race.
 It was none: the rank enters the step only after the touch, and a neighbour asks only once it has seen that entry. But that order runs through another process.
-The rank now also releases a counter before it shows its blocks, and the thread acquires it before it copies. The loans' mutex would do too, but a rank would then wait for another step's copy.
+The same holds for blocks that a rank receives, and then lends to its neighbours.
+The rank now also releases a counter before it shows any blocks, and the thread acquires it before it copies. The loans' mutex would do too, but a rank would then wait for another step's copy.

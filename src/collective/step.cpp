@@ -79,6 +79,7 @@ void Step::enter(Time now) {
   Slot& slot = neighbours_.own();
   slot.region = region_;
   if (schedule_ != nullptr) {
+    parts_.memory.loans().publish();
     slot.send = schedule_->shown_send().blocks;
     slot.lends_send = schedule_->shown_send().is_lent;
     slot.sends_own = schedule_->sends_own();

@@ -16,6 +16,7 @@ Transfer::Transfer(const StepParts& parts, Neighbourhood& neighbours, const Sche
       region_(region),
       sources_(parts, neighbours, schedule, id),
       unseen_(neighbours.size()) {
+  parts.memory.loans().publish();
   // Each rank starts with itself, so that no neighbour's memory is read by all at once.
   for (int i = 0; i < neighbours.size(); ++i) unseen_[i] = (team_.index() + i) % neighbours.size();
   if (schedule.is_shared()) {
@@ -66,6 +67,7 @@ void Transfer::show_landing() {
   if (relay.blocks.count == 0 && !schedule_.copies_last()) return;
   neighbours_.own().relay = relay.blocks;
   neighbours_.own().lends_relay = relay.is_lent;
+  parts_.memory.loans().publish();  // This rank may have written the blocks that it relays.
   neighbours_.own().landed.store(id_.stamp());
   if (relay.blocks.count != 0) neighbours_.wake_all();
 }

@@ -18,6 +18,7 @@ Loans::Loan::~Loan() {
 
 bool Loans::serve(CopyRequest& request, const std::atomic<std::uint32_t>& halt) {
   if (request.state.load() != CopyRequest::State::asked) return false;
+  publications_.load(std::memory_order_acquire);
   {
     const std::scoped_lock lock(mutex_);
     std::span<std::byte> rest = request.bytes;

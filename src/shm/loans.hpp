@@ -37,6 +37,9 @@ class Loans {
     const Lendable* lent_;
   };
 
+  /// Puts the caller's accesses before all later copies. The borrower's request does so too, but
+  /// ThreadSanitizer cannot follow that through another process.
+  void publish() { publications_.fetch_add(1, std::memory_order_release); }
   /// Answers `request`, if it has been asked. Once `halt` is set, it copies nothing.
   bool serve(CopyRequest& request, const std::atomic<std::uint32_t>& halt);
   /// Waits for a copy that is under way.
@@ -45,6 +48,7 @@ class Loans {
  private:
   bool copy(Use use, std::uint64_t address, std::span<std::byte> bytes) const;
 
+  std::atomic<std::uint32_t> publications_ = 0;
   std::mutex mutex_;
   std::vector<const Lendable*> lent_;
 };
