@@ -148,8 +148,9 @@ BlockBuffer::Shown BlockBuffer::show(const Side& side, std::uint64_t start, bool
 }
 
 bool BlockBuffer::lends(const Extent& addresses) const {
-  return lent_pages_.covers(addresses) || fits(addresses.offset - owners_addresses_.offset,
-                                               addresses.bytes, owners_addresses_.bytes);
+  if (lent_pages_.covers(addresses)) return memory_.is_mapped(addresses);
+  return fits(addresses.offset - owners_addresses_.offset, addresses.bytes,
+              owners_addresses_.bytes);
 }
 
 bool BlockBuffer::read_lent(std::uint64_t address, std::span<std::byte> into) const {

@@ -10,6 +10,7 @@
 #include "base/valgrind.hpp"
 #include "runtime/heap_size.hpp"
 #include "runtime/ordinary_pages.hpp"
+#include "runtime/shared_pages.hpp"
 #include "settings/memory.hpp"
 #include "shm/segment.hpp"
 
@@ -118,6 +119,10 @@ bool Memory::may_be_reached(Bytes range) const {
          may_be_second_address(range);
 }
 
+bool Memory::may_alias(const Extent& read, const Extent& written) const {
+  return may_share_pages(read, written);
+}
+
 void Memory::open_to_node(const Segment& segment) {
   segment_ = &segment;
   RankQueues& queues = segment.queues(local_);
@@ -149,6 +154,12 @@ RowMaps* Memory::row_maps() const {
 /// Through /proc/self/mem, each row is a system call.
 std::uint64_t Memory::least_mapped_row() const {
   return segment_->queues(local_).is_out_of_reach.load() ? 2 * kLeastMappedRow : kLeastMappedRow;
+}
+
+bool Memory::is_mapped(const Extent& addresses) const {
+  const std::uint64_t before = addresses.offset % getpagesize();
+  return msync(reinterpret_cast<void*>(addresses.offset - before), before + addresses.bytes,
+               MS_ASYNC) == 0;
 }
 
 void Memory::fault_in(const Extent& addresses, Use use) const { fault_in_pages(addresses, use); }

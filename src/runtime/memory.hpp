@@ -59,6 +59,8 @@ class Memory final : public NodeMemory {
   RowMaps* row_maps() const override;
   std::uint64_t least_mapped_row() const override;
   bool prepare_to_lend() override { return copy_thread_ && copy_thread_->start(); }
+  bool may_alias(const Extent& read, const Extent& written) const override;
+  bool is_mapped(const Extent& addresses) const override;
   void fault_in(const Extent& addresses, Use use) const override;
   /// Empty for ordinary memory.
   std::optional<std::uint64_t> offset_of(const void* address) const;

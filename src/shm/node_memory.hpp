@@ -47,6 +47,8 @@ class NodeMemory {
   virtual bool may_be_second_address(Bytes /*range*/) const { return false; }
   /// Whether other ranks' one-sided calls may reach any of what seems ordinary memory.
   virtual bool may_be_reached(Bytes range) const { return may_be_second_address(range); }
+  /// Whether a store to ordinary memory may show at another of the `read` addresses.
+  virtual bool may_alias(const Extent& /*read*/, const Extent& /*written*/) const { return false; }
 
   /// What a step may take for copies that its meaning does not demand.
   virtual std::uint64_t room_for_copies() const { return UINT64_MAX; }
@@ -58,6 +60,7 @@ class NodeMemory {
   }
   /// Whether the kernel can make that `use` of these `addresses` for another process.
   virtual bool is_plain(const Extent& /*addresses*/, Use /*use*/) const { return false; }
+  virtual bool is_mapped(const Extent& /*addresses*/) const { return true; }
   /// Call it before lending memory. False if nobody would serve the loans().
   virtual bool prepare_to_lend() { return false; }
   /// Null if only this rank may copy blocks with gaps.

@@ -161,6 +161,21 @@ TEST(OrdinaryMemory, MembersMayDifferInTheirMemory) {
                (job.rank() & 2) != 0 ? own_receive.subspan(0) : receive.words());
 }
 
+TEST(OrdinaryMemory, TwoMappingsOfOneFileAreInPlace) {
+  TestJob job;
+  for (const std::size_t block : {std::size_t{8}, kBlockWords}) {
+    const std::size_t words = job.size() * block;
+    const Pages first(job, 2 * block, MAP_SHARED);
+    const std::size_t bytes = first.words().size_bytes();
+    auto* second =
+        static_cast<std::uint64_t*>(mremap(first.words().data(), 0, bytes, MREMAP_MAYMOVE));
+    ASSERT_NE(second, MAP_FAILED);
+    for (const std::size_t shift : {std::size_t{0}, block})
+      expect_steps(job, first.words().first(words), {second + shift, words});
+    munmap(second, bytes);
+  }
+}
+
 TEST(OrdinaryMemory, GapsBetweenBlocksAreNotTouched) {
   TestJob job;
   const Pages send(job), receive(job);
@@ -271,6 +286,25 @@ TEST(HeldNeighbour, APageThatIsGoneForLongerThanALeaseOnlySlowsTheStep) {
   }
   plan.wait();
   close(pager);
+  EXPECT_TRUE(holds_alltoall(job.world(), receive.words(), 0));
+}
+
+/// The kernel's copies reach neither a signal handler nor a pager for user mode.
+TEST(OrdinaryMemory, APageThatGoesDuringAStepIsFetchedByItsOwner) {
+  TestJob job;
+  const int last = job.size() - 1;
+  const Pages send(job), receive(job);
+  Plan plan = copy_of_world(job).plan_alltoall(send.words(), receive.words());
+  fill_alltoall(job.world(), send.words(), 0);
+  if (job.rank() != last) start_and_touch_pages(plan);
+  static std::atomic<void*> page = nullptr;
+  page = receive.page_of(last);
+  std::signal(SIGSEGV, [](int) { mprotect(page, 1, PROT_READ | PROT_WRITE); });
+  if (job.rank() == 0) mprotect(page, 1, PROT_READ);
+  job.world().barrier();
+  if (job.rank() == last) plan.start();
+  plan.wait();
+  std::signal(SIGSEGV, SIG_DFL);
   EXPECT_TRUE(holds_alltoall(job.world(), receive.words(), 0));
 }
 
