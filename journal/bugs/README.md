@@ -53,6 +53,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [second-mapping-of-send](second-mapping-of-send.md) | A `receive` that was another mapping of `send` gave wrong blocks |
 | [abort-without-memory-terminates](abort-without-memory-terminates.md) | `Job::abort` on a rank without memory ended the process with SIGABRT |
 | [allreduce-bits-differ-between-nodes](allreduce-bits-differ-between-nodes.md) | Members got different bits from one sum |
 | [asan-hides-mpis-threads](asan-hides-mpis-threads.md) | Under AddressSanitizer, MPI's threads hid deadlocks and stalled a serialized wait |

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <fstream>
 #include <limits>
 
@@ -11,19 +13,26 @@
 namespace landfall {
 namespace {
 
-/// Whether the pages at both ends are there, and belong to no file. It spares most calls the maps.
+/// Whether all these pages are there, and belong to no file. It spares most calls the maps.
 bool is_private(const Extent& addresses) {
   constexpr std::uint64_t kPresent = std::uint64_t{1} << 63;
   constexpr std::uint64_t kOfFile = std::uint64_t{1} << 61;
-  const Fd pages(open("/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC));
-  const auto is_private_page = [&](std::uint64_t address) {
-    std::uint64_t entry = 0;
-    const auto place = static_cast<off_t>(address / getpagesize() * sizeof entry);
-    return pread(pages.get(), &entry, sizeof entry, place) > 0 &&
-           (entry & (kPresent | kOfFile)) == kPresent;
-  };
-  return pages && is_private_page(addresses.offset) &&
-         is_private_page(addresses.offset + addresses.bytes - 1);
+  constexpr std::uint64_t kMostPages = 4096;  // The maps are read sooner than more.
+  std::uint64_t page = addresses.offset / getpagesize();
+  const std::uint64_t end = divide_up(addresses.offset + addresses.bytes, getpagesize());
+  if (end - page > kMostPages) return false;
+  const Fd file(open("/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC));
+  for (std::array<std::uint64_t, 256> room{}; page < end; page += room.size()) {
+    const std::span entries = std::span(room).first(std::min(room.size(), end - page));
+    const ssize_t got = pread(file.get(), room.data(), entries.size_bytes(),
+                              static_cast<off_t>(page * sizeof room[0]));
+    const auto is_other = [](std::uint64_t entry) {
+      return (entry & (kPresent | kOfFile)) != kPresent;
+    };
+    if (got != static_cast<ssize_t>(entries.size_bytes()) || std::ranges::any_of(entries, is_other))
+      return false;
+  }
+  return true;
 }
 
 /// Addresses that show a file.
@@ -49,6 +58,7 @@ bool may_share_pages(const Extent& read, const Extent& written) {
   for (View view; maps >> std::hex >> start >> dash >> end >> rights >> offset >> view.device >>
                   std::dec >> view.inode;
        maps.ignore(std::numeric_limits<std::streamsize>::max(), '\n')) {
+    if (start >= std::max(read.offset + read.bytes, written.offset + written.bytes)) break;
     const auto note = [&](const Extent& addresses, std::vector<View>& views) {
       const std::uint64_t from = std::max(start, addresses.offset);
       const std::uint64_t to = std::min(end, addresses.offset + addresses.bytes);
@@ -66,7 +76,7 @@ bool may_share_pages(const Extent& read, const Extent& written) {
         return true;
     }
   }
-  return !maps.eof();
+  return maps.fail() && !maps.eof();
 }
 
 }  // namespace landfall

@@ -176,6 +176,15 @@ TEST(OrdinaryMemory, TwoMappingsOfOneFileAreInPlace) {
   }
 }
 
+TEST(OrdinaryMemory, TwoMappingsMayLieBetweenPrivatePages) {
+  TestJob job;
+  const Pages send(job, kBlockWords, MAP_SHARED), receive(job);
+  ASSERT_NE(mremap(send.words().data(), 0, send.words().subspan(kBlockWords).size_bytes(),
+                   MREMAP_MAYMOVE | MREMAP_FIXED, receive.page_of(0)),
+            MAP_FAILED);
+  expect_steps(job, send.words(), receive.words());
+}
+
 TEST(OrdinaryMemory, GapsBetweenBlocksAreNotTouched) {
   TestJob job;
   const Pages send(job), receive(job);
