@@ -47,7 +47,7 @@ std::optional<Fault> LentMemory::copy(int local, Use use, ProcessMemory::Stretch
     const auto fault = copy_by_kernel(rank, use, stretches);
     // A signal handler, or a pager for user mode, serves only the owner's own faults.
     const bool has_owner = rank.queues->pid != 0;
-    if (!fault || !(fault->is_refusal() || (fault->error == EFAULT && has_owner))) return fault;
+    if (!fault || (!fault->is_refusal() && (fault->error != EFAULT || !has_owner))) return fault;
   } else if (translate(local, stretches)) {
     // The owner has not touched the pages of rows, so it gets the signal for a bad one.
     if (!copy_by_kernel(rank, use, rows_)) return std::nullopt;
