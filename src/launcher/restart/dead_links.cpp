@@ -166,6 +166,7 @@ std::string describe_data_network(const Launchers& idle) {
 std::string describe_absence(const std::vector<int>& missing, const Launchers& idle,
                              std::vector<Member> known) {
   for (const Status* each : idle) known.push_back({each->launcher, each->incarnation});
+  std::map<int, std::set<int>> unheard_by;
   for (const Member& absent : known) {
     if (!std::ranges::binary_search(missing, absent.launcher)) continue;
     const auto found = std::ranges::find(idle, absent.incarnation, &Status::incarnation);
@@ -175,11 +176,21 @@ std::string describe_absence(const std::vector<int>& missing, const Launchers& i
     const auto deaf =
         std::ranges::find_if(idle, [&](const Status* each) { return misses(*each, status); });
     const auto hears_it = [&](const Status* each) { return each->hears(absent.incarnation); };
-    if (deaf != idle.end() && std::ranges::any_of(idle, hears_it))
-      return fmt::format("launcher {} did not hear launcher {}", (*deaf)->launcher,
-                         absent.launcher);
+    if (deaf != idle.end() && std::ranges::any_of(idle, hears_it)) {
+      unheard_by[(*deaf)->launcher].insert(absent.launcher);
+    } else if (found != idle.end()) {
+      const auto mute =
+          std::ranges::find_if(idle, [&](const Status* each) { return misses(status, *each); });
+      if (mute != idle.end()) unheard_by[absent.launcher].insert((*mute)->launcher);
+    }
   }
-  return name_all("launcher", missing) + " did not come back";
+  if (unheard_by.empty()) return name_all("launcher", missing) + " did not come back";
+  std::string text;
+  for (const auto& [deaf, others] : unheard_by) {
+    text += fmt::format("{}launcher {} did not hear {}", text.empty() ? "" : ", and ", deaf,
+                        name_all("launcher", {others.begin(), others.end()}));
+  }
+  return text;
 }
 
 Launchers list_unproven(const AttemptPlan& plan, const Launchers& idle) {

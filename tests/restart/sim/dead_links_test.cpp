@@ -97,6 +97,15 @@ TEST(DeadLinks, OfBothHoldersCablesDoNotMakeTheCoordinatorsGo) {
   EXPECT_TRUE(job.prospect().is_outage);
 }
 
+TEST(DeadLinks, BetweenLaunchersAreEachNamedIfTheyUseUpTheSpares) {
+  Survivors job(7, 2);
+  for (const auto& [coordinator, follower] : {std::pair(0, 1), {3, 2}, {6, 4}})
+    std::erase(job.statuses[coordinator].heard, job.statuses[follower].incarnation);
+  EXPECT_EQ(job.prospect().obstacle,
+            "no spare is left, and launcher 0 did not hear launcher 1, and launcher 3 did not hear "
+            "launcher 2, and launcher 6 did not hear launcher 4");
+}
+
 TEST(DeadLinks, TheFirstThatIsFoundDoesNotEndTheSurvey) {
   for (const int other : {4, 3}) {
     Survivors job(7, 2);
