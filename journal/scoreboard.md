@@ -1,5 +1,39 @@
 # The all-to-all against its aims
 
+## Version 0.5.0
+
+Commit `407b685` and 0.4.1 (`9e31a9b`) took turns on one machine of 32 cores, by [this method](../docs/performance.md#method). Times are in ms, as the median and range of three
+rounds. *Gain* is 0.4.1's median over ours. *Ratio* is the round's best peer's time over ours, and the aim is for its median. No run was disturbed: waits for the host's
+cores were at most 0.12% of the processor time.
+
+| Case | 0.4.1 | 0.5.0 | Gain | Peer | Its time | Ratio | Aim |
+|---|--:|--:|--:|---|--:|---|---|
+| main-1024 | 490 (477–498) | 521 (476–546) | 0.94 | movers-spliced | 327 | 0.63 (0.61–0.69) | 0.9, missed |
+| load-9000 | 40.1 (38.3–42.4) | 22.8 (21.6–23.3) | 1.76 | openmpi-tcp | 25.5 | 1.12 (1.10–1.16) | 1.25, missed |
+| load-1500 | 45.7 (45.7–49.8) | 24.1 (22.7–25.1) | 1.89 | openmpi-tcp | 26.1 | 1.08 (1.08–1.15) | 1.2, missed |
+| load-malloc | 69.6 (68.7–72.4) | 27.6 (26.6–29.8) | 2.52 | mpich-ucx | 23.9 | 0.90 (0.83–0.92) | 0.9, missed |
+| pencil-32 | 2.01 (2.00–2.07) | 2.03 (2.02–2.11) | 0.99 | openmpi-tcp | 1.68 | 0.80 (0.79–0.84) | 1.05, missed |
+| pencil-256-8k | 15.5 (15.3–15.6) | 6.68 (5.94–7.10) | 2.33 | openmpi-ucx | 3.31 | 0.49 (0.47–0.60) | 0.6, missed |
+| pencil-256 | 43.6 (42.3–44.8) | 25.4 (25.2–26.6) | 1.72 | openmpi-ucx | 18.6 | 0.71 (0.70–0.83) | 1.0, missed |
+| pencil-1024 | 353 (344–356) | 232 (229–236) | 1.52 | openmpi-ucx | 170 | 0.73 (0.70–0.76) | 1.1, missed |
+| pencil-preload | 42.0 (40.7–42.1) | 25.7 (24.9–27.5) | 1.63 | openmpi-ucx | 17.1 | 0.68 (0.62–0.69) | 1.0, missed |
+| core-8k | 0.535 (0.535–0.543) | 0.567 (0.502–0.575) | 0.94 | openmpi-tcp | 0.597 | 1.10 (1.05–1.13) | 1.35, missed |
+| core-8k-mtu1500 | 0.596 (0.592–0.626) | 0.581 (0.543–0.623) | 1.03 | openmpi-tcp | 0.718 | 1.17 (1.12–1.32) | 1.35, missed |
+| late-8k | 0.885 (0.870–0.894) | 0.921 (0.882–0.931) | 0.96 | openmpi-tcp | 0.813 | 0.89 (0.88–0.93) | 1.0, missed |
+| scale-256 | 36.3 (35.0–36.9) | 36.5 (35.7–36.5) | 1.00 | openmpi-ucx | 75.3 | 2.11 (1.76–2.26) | 2.8, missed |
+| scale-1024 | 490 (477–498) | 521 (476–546) | 0.94 | mpich-tcp-leaders | 1,080 | 2.15 (2.07–2.20) | 3.0, missed |
+| malloc-1024 | 947 (917–949) | 754 (651–779) | 1.26 | mpich-tcp-leaders | 1,080 | 1.54 (1.43–1.57) | 2.0, missed |
+| malloc-256-64k | 494 (466–506) | 278 (274–282) | 1.77 | mpich-ucx | 273 | 0.99 (0.95–0.99) | 1.0, missed |
+| malloc-8k | 0.681 (0.649–0.737) | 0.719 (0.687–0.736) | 0.95 | openmpi-tcp | 0.623 | 0.88 (0.80–0.91) | 1.1, missed |
+| preload-node | 12.8 (11.9–14.2) | 8.86 (7.83–8.94) | 1.44 | openmpi-tcp | 8.23 | 0.98 (0.93–0.99) | 1.0, missed |
+| preload-16x16 | 78.0 (78.0–79.1) | 48.0 (46.6–48.4) | 1.63 | openmpi-ucx | 64.4 | 1.33 (1.32–1.38) | 1.6, missed |
+
+- Only `pencil-1024` has two rounds of 0.5.0 and its peer, since time ran out.
+- `main-1024` has our runs of `scale-1024`, beside the sketch that sends without a copy. `malloc-1024` has that case's runs of MPICH. `core-8k` had one peer.
+- Where the gain is between 0.94 and 1.03, the two versions' ranges overlap. `scale-1024` is far below 0.4.0's ratio in the next table, but on this machine 0.4.1 is too.
+- `aac45c7` and `38abdc5` came later, and were not timed. They bear on every `malloc`, `preload` and `pencil` case. The second adds system calls to each step.
+- The other cases of the next table were not run again.
+
 ## Version 0.4.0
 
 Commit `3fc5949`, as medians of three rounds, in ms. A ratio is the peer's time over ours, and *movers* is the sketch.
