@@ -28,7 +28,8 @@ cores were at most 0.12% of the processor time.
 | preload-node | 12.8 (11.9–14.2) | 8.86 (7.83–8.94) | 1.44 | openmpi-tcp | 8.23 | 0.98 (0.93–0.99) | 1.0, missed |
 | preload-16x16 | 78.0 (78.0–79.1) | 48.0 (46.6–48.4) | 1.63 | openmpi-ucx | 64.4 | 1.33 (1.32–1.38) | 1.6, missed |
 
-- Only `pencil-1024` has two rounds of 0.5.0 and its peer, since time ran out.
+- **Every aim is missed.** The nearest is `load-malloc`, at 0.899.
+- `pencil-1024` has only two rounds of 0.5.0 and its peer, since time ran out.
 - `main-1024` has our runs of `scale-1024`, beside the sketch that sends without a copy. `malloc-1024` has that case's runs of MPICH. `core-8k` had one peer.
 - Where the gain is between 0.94 and 1.03, the two versions' ranges overlap. `scale-1024` is far below 0.4.0's ratio in the next table, but on this machine 0.4.1 is too.
 - `aac45c7` and `38abdc5` came later, and were not timed. They bear on every `malloc`, `preload` and `pencil` case. The second adds system calls to each step.
