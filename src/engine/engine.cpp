@@ -63,6 +63,7 @@ class Engine {
 
  private:
   void prepare() {
+    segment_.config().survives_calls_by_pid = ProcessMemory::survives_calls_by_pid();
     local_ranks_.admit(Fd(kListenerFd), segment_);
     settle_on_cores();
     prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.

@@ -126,7 +126,7 @@ bool Memory::may_alias(const Extent& read, const Extent& written) const {
 void Memory::open_to_node(const Segment& segment) {
   segment_ = &segment;
   RankQueues& queues = segment.queues(local_);
-  queues.gate = gate_.emplace().key();
+  if (segment.config().survives_calls_by_pid) queues.gate = gate_.emplace().key();
   queues.pid = getpid();
   queues.is_out_of_reach = queues.gate.address == 0 || process_memory_error_ != 0;
   copy_thread_.emplace(loans(), queues.copy_request, segment.status().halt);

@@ -1,7 +1,9 @@
 #include "shm/process_memory.hpp"
 
 #include <fcntl.h>
+#include <sys/prctl.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 #include <array>
 #include <atomic>
@@ -68,6 +70,19 @@ std::optional<std::size_t> copy_by_pid(pid_t pid, ProcessMemory::Stretches stret
 
 // /proc/self shows no memory once the main thread has ended. This descriptor outlives its thread.
 Fd ProcessMemory::open_own() { return Fd(open("/proc/thread-self/mem", O_RDWR | O_CLOEXEC)); }
+
+bool ProcessMemory::survives_calls_by_pid() {
+  if (prctl(PR_GET_SECCOMP) == 0) return true;
+  const pid_t child = fork();
+  if (child == 0) {
+    prctl(PR_SET_DUMPABLE, 0);  // It leaves no core.
+    process_vm_readv(getpid(), nullptr, 0, nullptr, 0, 0);
+    process_vm_writev(getpid(), nullptr, 0, nullptr, 0, 0);
+    _exit(0);
+  }
+  int status = 0;
+  return child > 0 && TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) == child && status == 0;
+}
 
 std::optional<ProcessMemory::Fault> ProcessMemory::read(std::uint64_t address,
                                                         std::span<std::byte> into) const {

@@ -39,6 +39,9 @@ class ProcessMemory {
   /// does in a process that is not dumpable.
   static Fd open_own();
 
+  /// False if a seccomp filter may kill the caller for a call by a pid. It forks to find that out.
+  static bool survives_calls_by_pid();
+
   /// Every copy fails.
   ProcessMemory() = default;
   /// `pid` names the process in our PID namespace, or is 0.

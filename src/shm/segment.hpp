@@ -41,7 +41,8 @@ struct EngineConfig {
   CpuOrder cpu_order;
   bool engine_spins;  ///< Whether there are cores enough to spin before sleeping.
   bool ranks_spin;
-  bool ranks_yield;  ///< They share cores, and only watch their bells while they spin.
+  bool survives_calls_by_pid;  ///< Under the seccomp filters of the rank that started it.
+  bool ranks_yield;            ///< They share cores, and only watch their bells while they spin.
 };
 
 /// The memory that a node's processes share: the configuration, the status, and a queues for each

@@ -152,6 +152,11 @@ TEST(LittleMemory, OnAnOrdinaryKernel) { expect_little_memory(TestJob()); }
 
 TEST(LittleMemory, WithoutAnyRights) { expect_little_memory(*join_without_rights()); }
 
+TEST(FatalFilter, KillsNobody) {
+  forbid_calls_by_pid(SECCOMP_RET_KILL_PROCESS);
+  expect_little_memory(TestJob());
+}
+
 TEST(OrdinaryMemory, MembersMayDifferInTheirMemory) {
   TestJob job;
   const Pages send(job), receive(job, kBlockWords, MAP_SHARED);

@@ -15,14 +15,14 @@
 
 namespace landfall::test {
 
-/// As under Yama. An engine that this rank starts inherits the filter.
-inline void forbid_calls_by_pid() {
+/// By default as under Yama. An engine that this rank starts inherits the filter.
+inline void forbid_calls_by_pid(unsigned action = SECCOMP_RET_ERRNO | EPERM) {
   std::array<sock_filter, 5> filter = {{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 2, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_writev, 1, 0),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+      BPF_STMT(BPF_RET | BPF_K, action),
   }};
   const sock_fprog program{filter.size(), filter.data()};
   if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
