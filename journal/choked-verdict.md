@@ -96,6 +96,15 @@ An independent tester (a model) ran fresh seeds on the sending before and after.
 
 The tests are `sim.lossy_verdict.first_echo_is_repeated` and `sim.entangled_faults.strays_after_a_pause_are_no_queue`.
 
+## An engine's own lateness passes for a queue
+
+An independent tester (a model) paused a real node for 3.6 s during a verdict, and its error came 17 s after it woke. That script passes since `04c53bc`.
+But the control socket has no timestamps, so what lay in it still seems to have been on its way. The simulator gives the true time, and so cannot show this.
+
+**A sender's lateness does the same, and that is open.** A datagram is stamped when its pass begins, and an emulated network holds it until a later pass.
+On crowded cores under `--network hostile`, traces showed 0.1 to 0.5 s of that beside the random losses, which choked the verdict.
+If a member then died, the error came after 5.5 to 12 s, where 0.4.1 took at most 4.5. No test shows it yet. Stamping a datagram as it leaves has not been tried.
+
 ## What is left
 
 **No bound on the rate is proved, and none is claimed to be forced.** A port that may drop everything until the deadline

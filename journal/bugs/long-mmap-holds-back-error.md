@@ -10,7 +10,7 @@ another program 0.4.1 gave the error after 0.3 s.
 
 **Cause.** [The lane waits for the address space](locked-address-space-ends-job.md), and the PE for the lane, since nothing may land after its error.
 
-The same holds for [lent blocks](../copy-or-lend.md): for their owner while a lane writes them, and for a neighbour that is within `process_vm_readv`. That is read from the code, and was not provoked.
+The same holds for [lent blocks](../copy-or-lend.md): for their owner while a lane writes them, and for a neighbour that is within `process_vm_readv`. An independent tester (a model) withheld a neighbour's page, and the reader's error came after 9 to 10 s, when that neighbour was gone. **0.4.1 did not have this**, and no test shows it yet. The only known cure is not to read neighbours in place.
 
 **Not tried.** A killed lane that has yet to get the lock copies nothing, so the PE need not wait for it. But the PE cannot tell that from a lane that is within its copy.
 

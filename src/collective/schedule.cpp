@@ -52,7 +52,7 @@ bool Schedule::may_overwrite_send() const {
   if (sends_symmetric_ && receives_symmetric_ &&
       (send_.may_be_second_address() || receive_.may_be_second_address()))
     return true;
-  if (send_.is_ordinary() && receive_.is_ordinary() &&
+  if ((send_.is_ordinary() || receive_.is_ordinary()) &&
       memory_.may_alias(reads().hull(), writes().hull()))
     return true;
   if (send_.has_gaps()) return reads().may_overlap(writes());

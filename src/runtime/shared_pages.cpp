@@ -46,7 +46,8 @@ struct View {
 }  // namespace
 
 bool may_share_pages(const Extent& read, const Extent& written) {
-  if (is_private(written)) return false;
+  if (read.bytes == 0 || written.bytes == 0 || is_private(written) || is_private(read))
+    return false;
   std::vector<View> sources;
   std::vector<View> targets;
   std::ifstream maps("/proc/thread-self/maps");

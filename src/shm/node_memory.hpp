@@ -47,7 +47,7 @@ class NodeMemory {
   virtual bool may_be_second_address(Bytes /*range*/) const { return false; }
   /// Whether other ranks' one-sided calls may reach any of what seems ordinary memory.
   virtual bool may_be_reached(Bytes range) const { return may_be_second_address(range); }
-  /// Whether a store to ordinary memory may show at another of the `read` addresses.
+  /// Whether a store to the `written` addresses may show at another of the `read` ones.
   virtual bool may_alias(const Extent& /*read*/, const Extent& /*written*/) const { return false; }
 
   /// What a step may take for copies that its meaning does not demand.

@@ -190,6 +190,19 @@ TEST(OrdinaryMemory, TwoMappingsMayLieBetweenPrivatePages) {
   expect_steps(job, send.words(), receive.words());
 }
 
+TEST(OrdinaryMemory, TwoMappingsMayBeOfPrivateMemory) {
+  TestJob job;
+  auto own = job.allocate_private<std::uint64_t>((job.size() + 1) * kBlockWords);
+  const std::size_t skipped = -reinterpret_cast<std::uintptr_t>(own.data()) % getpagesize();
+  const Words first = own.subspan(skipped / sizeof own[0], job.size() * kBlockWords);
+  void* start = mremap(first.data(), 0, first.size_bytes(), MREMAP_MAYMOVE);
+  ASSERT_NE(start, MAP_FAILED);
+  const Words second(static_cast<std::uint64_t*>(start), first.size());
+  expect_steps(job, first, second);
+  expect_steps(job, second, first);
+  munmap(start, second.size_bytes());
+}
+
 TEST(OrdinaryMemory, GapsBetweenBlocksAreNotTouched) {
   TestJob job;
   const Pages send(job), receive(job);
