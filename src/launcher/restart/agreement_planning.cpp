@@ -236,9 +236,12 @@ void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) 
 
 /// Whether more launchers are likely to hear each other in a moment.
 bool AttemptAgreement::may_yet_improve(const AttemptPlan& plan, const Launchers& idle) const {
-  for (std::size_t place = 0; was_cut_ && !lost_since_ && place < last_members_.size(); ++place) {
+  for (std::size_t place = 0; !lost_since_ && place < last_members_.size(); ++place) {
     const LauncherId last = last_members_[place].id();
-    if (plan.members[place].id() != last && !roster_[last].has_exited()) return true;
+    const LauncherId next = plan.members[place].id();
+    // A twin shows a cut too, to one that was behind it and so has seen no loss.
+    if ((was_cut_ || next.launcher == last.launcher) && next != last && !roster_[last].has_exited())
+      return true;
   }
   // A spare should have met the others before they begin, to know that the run is its own.
   const auto lacks_some = [&](const Status* each) {
