@@ -195,6 +195,7 @@ void EngineStart::configure(EngineConfig& config, int node,
   job.ranks = static_cast<int>(topology_.places.size());
   job.nodes = static_cast<int>(nodes.size());
   job.lanes = topology_.lanes;
+  job.rails = 1;
   job.radix = nodes[0].radix;
   job.driver = nodes[0].driver;
   job.mtu = std::ranges::min(nodes, {}, &Announcement::mtu).mtu;
@@ -208,6 +209,7 @@ void EngineStart::configure(EngineConfig& config, int node,
   const std::vector<Candidate> interfaces = list_interfaces();
   for (int peer = 0; peer < job.nodes; ++peer) {
     config.cards[peer] = card_towards(interfaces, announcement_.address.ip, nodes[peer].address.ip);
+    config.ends[peer][0] = {IpAddress(in_addr{nodes[peer].address.ip}), config.cards[peer]};
   }
 
   config.node = node;

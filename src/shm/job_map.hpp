@@ -30,6 +30,7 @@ struct JobMap {
   int ranks;
   int nodes;
   int lanes;
+  int rails;
   int radix;
   int mtu;
   std::uint64_t heap_bytes;

@@ -4,6 +4,7 @@
 #include "base/mapping.hpp"
 #include "base/network_profile.hpp"
 #include "shm/node.hpp"
+#include "shm/rails.hpp"
 
 namespace landfall {
 
@@ -17,6 +18,7 @@ struct EngineAddress {
 struct EngineConfig {
   JobMap job;
   std::array<EngineAddress, kMaxNodes> addresses;
+  std::array<RailEnds, kMaxNodes> ends;             ///< By node and rail.
   std::array<std::uint16_t, kMaxRanks> rank_ports;  ///< In network byte order.
   /// By node: the index of the card that must carry its datagrams, or 0 if the route decides.
   std::array<int, kMaxNodes> cards;
