@@ -59,7 +59,7 @@ The simulator found four bugs, all with `--followers` and none of safety.
 - Two spares with dead cables failed to probe a third launcher, which was dropped in their place.
 
 It passes statuses on as objects, and so missed that the cure of the first was left out of their encoding. With the full mesh it also met the manual's limit on a restore that renews
-its checkpoint (`--theme twins`, seed 14315 at the time). That is older than this design, and stays open.
+its checkpoint (`--theme twins`, seed 14315 at the time). That is older than this design, and [has been fixed](bugs/restored-checkpoint-disowns-earlier-copies.md).
 
 ## What it costs
 

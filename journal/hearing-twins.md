@@ -37,7 +37,7 @@ a quick error.
 
 That judge still objects to one schedule of the first 200,000, seed 175939, which needs no twin. A restore had saved the checkpoint anew, and both new
 holders of a piece were then lost. Two launchers that had been cut off still held the same step under its old id. To use them, ranks would have to say
-that a checkpoint is a copy of the one that they restored. That is not built.
+that a checkpoint is a copy of the one that they restored. That [was built later](bugs/restored-checkpoint-disowns-earlier-copies.md).
 
 The simulator's schedules seldom need a loan: 60,000 of them did not catch a lender that keeps its vote. `restart.LentVotes` has two fixed schedules for that.
 

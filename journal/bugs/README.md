@@ -337,6 +337,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [reset-input-socket-passes-for-its-end](reset-input-socket-passes-for-its-end.md) | An error on the standard input reached rank 0 as its end |
 | [reset-while-waiting-for-late-node-fails-job](reset-while-waiting-for-late-node-fails-job.md) | A TCP reset while launchers wait for a late node fails the job |
 | [restart-skips-unflushed-output](restart-skips-unflushed-output.md) | A restart used a checkpoint before which the lost rank had not flushed |
+| [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
 | [resubmission-after-sigterm-fails](resubmission-after-sigterm-fails.md) | The run after a cancelled one never started |
 | [retried-join-under-mpiexec-reads-other-round](retried-join-under-mpiexec-reads-other-round.md) | A second try of `Job()` under mpiexec read another round's answers |
 | [retried-join-under-mpirun-fails-with-false-causes](retried-join-under-mpirun-fails-with-false-causes.md) | A second try of `Job()` under mpirun or srun fails with false causes |

@@ -59,8 +59,9 @@ inline constexpr const char* kClaimRequest = "claim";
 inline constexpr const char* kNewestRequest = "newest";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";
-/// Fields: kind, rank, job, sequence, step, the rank's surroundings, an InputMark. The pieces since
-/// the last one are all that the rank holds. A socket is attached, for kHeldAnswer.
+/// Fields: kind, rank, job, sequence, step, the rank's surroundings, an InputMark, and 1 if it
+/// is a copy of what kFetchRequest gave, or else 0. The pieces since the last one are all that the
+/// rank holds. A socket is attached, for kHeldAnswer.
 inline constexpr const char* kStoredRequest = "stored";
 /// Fields: kind, rank, job, sequence. Every rank has stored it, so earlier checkpoints may be
 /// overwritten.

@@ -4,6 +4,7 @@
 
 #include <climits>
 #include <fstream>
+#include <map>
 
 #include "base/format.hpp"
 #include "base/hash.hpp"
@@ -201,7 +202,7 @@ std::vector<HeldPiece> Checkpoints::replicate(std::optional<CheckpointPiece> own
 void Checkpoints::commit(Offer checkpoint) {
   for (auto& [piece, file] : checkpoint.pieces) piece.launched_as = launched_as_[piece.rank];
   ++progress_.sequence;
-  holder_.store(progress_, checkpoint.step, checkpoint.pieces);
+  holder_.store(progress_, checkpoint);
   if (disk_) disk_->store(progress_.sequence, checkpoint);
   job_.world().barrier();
   if (disk_) disk_->confirm(progress_.sequence);
@@ -221,7 +222,7 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
   // checkpoint.
   const bool may_stay = !confirmed_ && !(disk_ && disk_->has_loaded());
   const int ranks = job_.size();
-  Offer rebuilt{offer->step, {}};
+  Offer rebuilt{offer->step, {}, offer->is_base};
   std::vector<std::int32_t> is_missing(2 * ranks);
   std::optional<HeldPiece> own = find_intact(*offer, job_.rank(), check_);
   is_missing[job_.rank()] = own ? 0 : 1;
@@ -304,14 +305,16 @@ void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
   std::vector<CheckpointPiece> supplies(job_.size());
   std::vector<std::int32_t> supplier(job_.size(), -1);
   attempt([&] {
-    std::vector<HeldPiece> wanted = offer.pieces;
-    std::erase_if(wanted, [&](const HeldPiece& held) {
-      return is_missing[held.piece.rank] == 0 || !is_intact(held, check_);
-    });
+    std::map<std::int64_t, HeldPiece> wanted;
     std::uint64_t total = 0;
-    for (const HeldPiece& held : wanted) total += held.piece.bytes;
+    for (const HeldPiece& held : offer.pieces) {
+      const std::int64_t rank = held.piece.rank;
+      if (is_missing[rank] == 0 || wanted.contains(rank) || !is_intact(held, check_)) continue;
+      wanted[rank] = held;
+      total += held.piece.bytes;
+    }
     staging.resize(total);
-    for (const HeldPiece& held : wanted) {
+    for (const auto& [rank, held] : wanted) {
       const CheckpointPiece& piece = held.piece;
       total -= piece.bytes;
       copy_piece(held, staging.bytes().subspan(total, piece.bytes), check_);

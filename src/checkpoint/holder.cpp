@@ -121,15 +121,14 @@ LauncherNumbers Holder::numbers() const {
   return {number(3), number(4), number(5)};
 }
 
-void Holder::store(const AttemptProgress& progress, std::uint64_t step,
-                   const std::vector<HeldPiece>& pieces) const {
+void Holder::store(const AttemptProgress& progress, const Offer& checkpoint) const {
   if (socket_ < 0) return;
-  pack_by_file(pieces,
+  pack_by_file(checkpoint.pieces,
                [&](const std::string& packed, int file) { tell(kPiecesRequest, {packed}, file); });
-  receive(
-      ask(kStoredRequest, {registration_.job(), std::to_string(progress.sequence),
-                           std::to_string(step), registration_.surroundings(),
-                           std::to_string(progress.input[0]), std::to_string(progress.input[1])}));
+  receive(ask(kStoredRequest, {registration_.job(), std::to_string(progress.sequence),
+                               std::to_string(checkpoint.step), registration_.surroundings(),
+                               std::to_string(progress.input[0]), std::to_string(progress.input[1]),
+                               checkpoint.is_base ? "1" : "0"}));
 }
 
 void Holder::confirm(std::uint64_t sequence) const {
@@ -143,7 +142,7 @@ std::optional<Offer> Holder::fetch() const {
   const Fields answer = unpack(receive(answers).bytes);
   if (answer.at(0) == kNothingAnswer) return std::nullopt;
   if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));
-  Offer offer{parse_count(answer.at(1), 0, UINT64_MAX), {}};
+  Offer offer{parse_count(answer.at(1), 0, UINT64_MAX), {}, true};
   while (offer.pieces.size() < parse_count(answer.at(2), 0, INT_MAX)) {
     Packet packet = receive(answers);
     unpack_pieces(packet.bytes, std::make_shared<const Fd>(std::move(packet.attached)),

@@ -16,6 +16,7 @@ namespace landfall {
 struct Offer {
   std::uint64_t step = 0;
   std::vector<HeldPiece> pieces;
+  bool is_base = false;  ///< An earlier attempt left these bytes with the launchers.
 };
 
 /// How far the attempt has come.
@@ -50,8 +51,7 @@ class Holder {
   LauncherNumbers numbers() const;
   void note_refusal(const std::string& reason) const { tell(kFolderRefusedRequest, {reason}); }
   /// Returns once the launcher holds the pieces.
-  void store(const AttemptProgress& progress, std::uint64_t step,
-             const std::vector<HeldPiece>& pieces) const;
+  void store(const AttemptProgress& progress, const Offer& checkpoint) const;
   void confirm(std::uint64_t sequence) const;
   /// What an earlier attempt left. Throws Error(Code::mismatch) if this Job may not have it.
   std::optional<Offer> fetch() const;

@@ -259,6 +259,22 @@ class OldHolders(SlowRestartTest):
         self.all_restore()
 
 
+class EarlierHolders(TwinsTest):
+    NODES, SPARES = 4, 2
+    OPTIONS = "--max-restarts 5 --startup-timeout 50s"
+    STEPS = (*TwinsTest.STEPS, "await_error#1")
+
+    def test_make_up_for_both_holders_of_a_restored_piece(self):
+        self.start_job()
+        paused = self.signal_all(1, signal.SIGSTOP)
+        self.await_text("ready", 8)
+        self.signal_all(0, signal.SIGSTOP)
+        self.kill(4 if "ready" in self.launchers[4].text else 5)
+        self.kill(0)
+        self.wake(paused)
+        self.all_restore()
+
+
 class Lenders(SlowRestartTest):
     NODES, SPARES, IDLE = 4, 0, 2
 

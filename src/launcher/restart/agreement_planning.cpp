@@ -281,11 +281,12 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
   if (lost_since_ && !rules_.has_disk && is_certain(prospect)) give_up(explain(prospect));
 }
 
-/// Only a launcher that was there knows which processes hold the checkpoint. Each must be proved
-/// dead, or have been heard well after the loss first showed. A twin does not answer for one.
+/// Only a launcher that has been in every attempt since the checkpoint's origin knows which
+/// processes hold it. Each must be proved dead, or have been heard well after the loss first
+/// showed. A twin does not answer for one.
 bool AttemptAgreement::is_certain(const Prospect& loss) const {
-  if (self_.history.ballot < self_.newest_ballot ||
-      std::ranges::count(self_.holdings, loss.lost.value(), &Holding::id) == 0) {
+  if (self_.history.ballot < self_.newest_ballot || member_since_ > loss.lost.value().ballot ||
+      std::ranges::count(self_.holdings, *loss.lost, &Holding::origin) == 0) {
     return false;
   }
   auto unheard_holders = holders_;
@@ -426,6 +427,7 @@ void AttemptAgreement::await_members() {
 
 void AttemptAgreement::record_start(AttemptPlan plan) {
   std::erase_if(abandoned_, [&](const AttemptPlan& each) { return each.ballot <= plan.ballot; });
+  if (plan.is_first || plan.follows != self_.history.ballot) member_since_ = plan.ballot;
   self_.history = {plan.ballot, plan.tag,   plan.restarts, place_in(plan, self_.launcher),
                    plan.base,   plan.faults};
   have_ranks_started_ = false;

@@ -221,6 +221,7 @@ class AttemptAgreement {
   /// By incarnation, the last attempt that each shared with this launcher, unless it is proved
   /// dead.
   std::map<std::uint64_t, std::uint32_t> holders_;
+  std::uint32_t member_since_ = 0;  ///< It was in every attempt from this ballot to its last.
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;

@@ -106,7 +106,7 @@ void CheckpointService::end_attempt() {
 void CheckpointService::trim_if(const std::function<bool(const File&)>& is_unused) {
   std::map<File, std::vector<CheckpointPiece>> kept;
   for (const Holding& holding : ledger_.holdings()) {
-    for (const auto& [rank, deposit] : ledger_.deposits_of(holding.id)) {
+    for (const auto& [rank, deposit] : ledger_.deposits_of(holding.origin)) {
       for (const auto& [piece, file] : deposit) kept[file].push_back(piece);
     }
   }
@@ -116,8 +116,8 @@ void CheckpointService::trim_if(const std::function<bool(const File&)>& is_unuse
          [](const Kept& each) { trim(*each.first, each.second); });
 }
 
-void CheckpointService::watch_files(const CheckpointId& id) {
-  for (const auto& [rank, deposit] : ledger_.deposits_of(id)) {
+void CheckpointService::watch_files(const CheckpointId& origin) {
+  for (const auto& [rank, deposit] : ledger_.deposits_of(origin)) {
     for (const auto& [piece, file] : deposit) {
       if (!in_use_.contains(file) && part_from_users(*file)) in_use_.insert(file);
     }
@@ -172,7 +172,7 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
   } else if (is_message(request, kJobLeftRequest, 2)) {
     const bool was_running = !last.sequel.has_left;
     ownership_.note_leave(number_in(request[2]), last);
-    if (was_running && last.sequel.has_left) watch_files(last.id);
+    if (was_running && last.sequel.has_left) watch_files(last.origin());
   } else if (is_message(request, kClaimRequest, 3)) {
     require_attached();
     const auto refusal = ownership_.claim(number_in(request[2]), request[3], last);
@@ -191,7 +191,7 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     refusal_ = fmt::format("rank {} {}", rank, request[2]);
   } else if (is_message(request, kPiecesRequest, 2)) {
     unpack_pieces(request[2], share(std::move(attached)), arriving_[rank]);
-  } else if (is_message(request, kStoredRequest, 7)) {
+  } else if (is_message(request, kStoredRequest, 8)) {
     if (!std::ranges::all_of(arriving_[rank],
                              [](const HeldPiece& held) { return held.file != nullptr; })) {
       attached = Fd();
@@ -201,8 +201,10 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     send_packet(attached.get(), pack({kHeldAnswer}));
   } else if (is_message(request, kConfirmedRequest, 3)) {
     const CheckpointId id{ballot_, number_in(request[3]), number_in(request[2])};
-    surroundings_.erase(surroundings_.begin(), surroundings_.lower_bound(id));
     discard(ledger_.confirm(id));
+    std::erase_if(surroundings_, [&](const auto& each) {
+      return each.first < id && ledger_.deposits_of(each.first).empty();
+    });
     ownership_.note_confirmation();
     refusal_.clear();
   } else if (is_message(request, kFetchRequest, 4)) {
@@ -222,8 +224,10 @@ void CheckpointService::store(int rank, const Fields& request) {
       throw Error(Code::startup, "its checkpoint names no rank of the job");
     }
   }
-  ledger_.store(rank, ownership_.describe(id, number_in(request[4])), std::move(deposit));
-  surroundings_[id][rank] = request[5];
+  Checkpoint checkpoint = ownership_.describe(id, number_in(request[4]));
+  if (number_in(request[8]) != 0) checkpoint.copy_of = base_.origin();
+  ledger_.store(rank, checkpoint, std::move(deposit));
+  surroundings_[checkpoint.origin()][rank] = request[5];
   stored_input_ =
       std::max(stored_input_, digest_in({number_in(request[6]), number_in(request[7])}));
   newest_ = std::max(newest_, id.sequence);
@@ -248,7 +252,7 @@ Ownership::Verdict CheckpointService::judge_fetch(int rank, const Fields& reques
   }
   // Only a rank that has stayed on its machine can tell, since paths may differ between machines.
   const auto differences =
-      compare_surroundings(unpack(surroundings_[base_.id][rank]), unpack(request[4]));
+      compare_surroundings(unpack(surroundings_[base_.origin()][rank]), unpack(request[4]));
   return ownership_.judge(number_in(request[2]), request[3], differences, ledger_.stored());
 }
 
@@ -266,7 +270,7 @@ void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& 
   // On a node that has kept its place, each rank gets what it stored itself.
   const int count = launch_->end_rank() - launch_->first_rank();
   Deposit mine;
-  for (const auto& [maker, deposit] : ledger_.deposits_of(base_.id)) {
+  for (const auto& [maker, deposit] : ledger_.deposits_of(base_.origin())) {
     if ((maker - rank) % count == 0) mine.insert(mine.end(), deposit.begin(), deposit.end());
   }
   send_packet(socket.get(),

@@ -56,7 +56,7 @@ class CheckpointService {
   using File = std::shared_ptr<const Fd>;
 
   void trim_if(const std::function<bool(const File&)>& is_unused);
-  void watch_files(const CheckpointId& id);
+  void watch_files(const CheckpointId& origin);
   void store(int rank, const Fields& request);
   std::shared_ptr<const Fd> share(Fd file);
   Ownership::Verdict judge_fetch(int rank, const Fields& request);
@@ -76,7 +76,7 @@ class CheckpointService {
   Ownership ownership_;
   std::string refusal_;
   std::uint64_t newest_ = 0;  ///< The highest sequence that a rank has stored in this attempt.
-  /// Of the ranks that stored each checkpoint here, by rank.
+  /// Of the ranks that stored each checkpoint here, by its origin and by rank.
   std::map<CheckpointId, std::map<int, std::string>> surroundings_;
   std::map<int, Deposit> arriving_;  ///< By rank.
   std::map<ino_t, std::weak_ptr<const Fd>> files_;

@@ -30,6 +30,7 @@ void Ledger::begin_attempt(int place, const Checkpoint& base) {
 
 void Ledger::store(int rank, const Checkpoint& checkpoint, Deposit deposit) {
   Entry& entry = entries_[checkpoint.id];
+  entry.origin = checkpoint.origin();
   entry.place = place_;
   entry.by_rank[rank] = std::move(deposit);
   if (is_whole(entry) && stored_.id < checkpoint.id) stored_ = checkpoint;
@@ -44,16 +45,18 @@ std::vector<Deposit> Ledger::end_attempt() {
 }
 
 std::vector<Holding> Ledger::holdings() const {
+  std::map<CheckpointId, int> own_places;
+  for (const auto& [id, entry] : entries_) own_places[entry.origin] = entry.place;
   std::vector<Holding> holdings;
-  for (const auto& [id, entry] : entries_) {
+  for (const auto& [origin, own_place] : own_places) {
     std::map<int, std::set<std::int64_t>> ranks_by_place;
-    for (const auto& [rank, deposit] : entry.by_rank) {
+    for (const auto& [rank, deposit] : deposits_of(origin)) {
       for (const auto& [piece, file] : deposit) {
         const int place = places_ == 1 ? 0 : layout_.node_of(static_cast<int>(piece.launched_as));
         ranks_by_place[place].insert(piece.launched_as);
       }
     }
-    Holding& holding = holdings.emplace_back(Holding{id, entry.place, {}});
+    Holding& holding = holdings.emplace_back(Holding{origin, own_place, {}});
     for (const auto& [place, ranks] : ranks_by_place) {
       if (std::ssize(ranks) == ranks_at(place)) holding.places.push_back(place);
     }
@@ -61,9 +64,14 @@ std::vector<Holding> Ledger::holdings() const {
   return holdings;
 }
 
-std::map<int, Deposit> Ledger::deposits_of(const CheckpointId& id) const {
-  const auto found = entries_.find(id);
-  return found == entries_.end() ? std::map<int, Deposit>() : found->second.by_rank;
+std::map<int, Deposit> Ledger::deposits_of(const CheckpointId& origin) const {
+  std::map<int, Deposit> all;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.origin != origin) continue;
+    for (const auto& [rank, deposit] : entry.by_rank)
+      all[rank].insert(all[rank].begin(), deposit.begin(), deposit.end());
+  }
+  return all;
 }
 
 }  // namespace landfall

@@ -29,11 +29,12 @@ class Ledger {
   const Checkpoint& stored() const { return stored_; }
   Checkpoint& stored() { return stored_; }
   std::vector<Holding> holdings() const;
-  /// By the rank that made them.
-  std::map<int, Deposit> deposits_of(const CheckpointId& id) const;
+  /// Of all checkpoints with that origin, by the rank that made them.
+  std::map<int, Deposit> deposits_of(const CheckpointId& origin) const;
 
  private:
   struct Entry {
+    CheckpointId origin;
     int place = 0;
     std::map<int, Deposit> by_rank;
   };

@@ -42,7 +42,7 @@ Checkpoint choose_base(const Launchers& idle) {
 }
 
 const Holding* holding_of(const Status& status, const Checkpoint& base) {
-  const auto found = std::ranges::find(status.holdings, base.id, &Holding::id);
+  const auto found = std::ranges::find(status.holdings, base.origin(), &Holding::origin);
   return found == status.holdings.end() ? nullptr : &*found;
 }
 
@@ -74,6 +74,30 @@ void drop_later_twins(Launchers& candidates) {
   std::set<int> seen;
   std::erase_if(candidates,
                 [&](const Status* each) { return !seen.insert(each->launcher).second; });
+}
+
+/// The holders of a checkpoint and of its copies may be more than a plan has places, and some may
+/// be twins. So one holder of each piece goes first, and the rarest piece chooses first.
+void put_holders_first(Launchers& candidates, const Checkpoint& base) {
+  std::map<int, Launchers> holders;
+  for (const Status* each : candidates) {
+    const Holding* holding = holding_of(*each, base);
+    if (holding == nullptr) continue;
+    for (const int place : holding->places) holders[place].push_back(each);
+  }
+  std::set<const Status*> needed;
+  while (!holders.empty()) {
+    const auto rarest =
+        std::ranges::min_element(holders, {}, [](const auto& each) { return each.second.size(); });
+    if (rarest->second.empty()) return;
+    const Status* taken = rarest->second.front();
+    needed.insert(taken);
+    for (const int place : holding_of(*taken, base)->places) holders.erase(place);
+    for (auto& [place, rest] : holders)
+      std::erase_if(rest, [&](const Status* each) { return each->launcher == taken->launcher; });
+  }
+  std::ranges::stable_partition(candidates,
+                                [&](const Status* each) { return needed.contains(each); });
 }
 
 /// Each goes where its own pieces belong if it can, or else where it was.
@@ -257,7 +281,7 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
     return obstacle(fmt::format("the checkpoint of step {} is lost: no launcher is left that holds "
                                 "the pieces of {}",
                                 base.step, name_all("node", lost)),
-                    base.id);
+                    base.origin());
   }
 
   // Only the job's own nodes may begin it, or a spare and a rebooted node could begin it again.
@@ -277,6 +301,7 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
     drop_later_twins(distinct);
     return std::ssize(distinct) >= places && lost_places(rest, base, places).empty();
   });
+  put_holders_first(chosen, base);
   drop_later_twins(chosen);
   const auto missing = [&] {
     return unmarked(is_first ? places : places + spares, [&](std::vector<bool>& present) {
@@ -307,6 +332,7 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
     const std::uint32_t inherited = each->vote.run == plan.run ? each->vote.accepted : 0;
     plan.ballot = std::max({plan.ballot, each->ballot + 1, inherited + 1});
   }
+  plan.follows = latest.ballot;
   plan.is_first = is_first;
   plan.is_retry = was_excused(idle);
   plan.restarts = is_first ? 0 : latest.restarts + (plan.is_retry ? 0 : 1);

@@ -13,7 +13,7 @@ struct Prospect {
   /// whom.
   std::optional<AttemptPlan> plan;
   std::string obstacle;                ///< Why there is no plan.
-  std::optional<CheckpointId> lost{};  ///< The obstacle is that pieces of it are missing.
+  std::optional<CheckpointId> lost{};  ///< The origin whose pieces are missing, if any are.
   /// What the operator can do about the obstacle while the launchers wait, if they may not know.
   std::string advice{};
   /// They hold a checkpoint, and only the data network keeps them from running.

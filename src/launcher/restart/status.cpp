@@ -8,15 +8,16 @@ namespace landfall {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointId, ballot, sequence, job)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Owner, name, command, turn)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sequel, has_left, has_ended, is_passed, is_shared)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, names, sequel)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, id, own_place, places)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, names, sequel, copy_of)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, origin, own_place, places)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, has_ended, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Electorate, voters, needed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roll, ballot, change, electorates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, tag, is_first, is_retry, is_trial,
-                                   restarts, members, lenders, roll, base, input, faults, news)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, follows, tag, is_first, is_retry,
+                                   is_trial, restarts, members, lenders, roll, base, input, faults,
+                                   news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored, faults,
                                    has_succeeded, ranks_have_left, blamed_launcher, short_launcher,
                                    is_excused, saw_silence)

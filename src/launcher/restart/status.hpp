@@ -60,14 +60,19 @@ struct Checkpoint {
   /// Hashes of all names that have had a checkpoint in the run, this one's included.
   std::set<std::uint64_t> names{};
   Sequel sequel{};
+  /// A restore confirms its pieces anew. This is the checkpoint that first had them, if another
+  /// did.
+  CheckpointId copy_of{};
 
   bool exists() const { return id.ballot != 0; }
+  /// Checkpoints of one origin have the same bytes, so a restore may mix their pieces.
+  const CheckpointId& origin() const { return copy_of.ballot != 0 ? copy_of : id; }
 };
 
-/// What one launcher holds of a checkpoint.
+/// What one launcher holds of a checkpoint and its copies.
 struct Holding {
-  CheckpointId id;
-  int own_place = 0;        ///< Where the launcher ran when it was made.
+  CheckpointId origin;
+  int own_place = 0;        ///< Whose own pieces it has stored last.
   std::vector<int> places;  ///< Those whose pieces are all here.
 };
 
@@ -99,7 +104,8 @@ using Faults = std::map<int, int>;
 struct AttemptPlan {
   std::uint64_t run = 0;  ///< Tells this job from a later one that reuses its run id.
   std::uint32_t ballot = 0;
-  std::uint64_t tag = 0;  ///< Rival plans may share a ballot, but not this.
+  std::uint32_t follows = 0;  ///< The ballot of the attempt before it.
+  std::uint64_t tag = 0;      ///< Rival plans may share a ballot, but not this.
   bool is_first = false;
   bool is_retry = false;  ///< It follows an attempt that is excused.
   bool is_trial = false;  ///< It runs across links that the probes take for dead.

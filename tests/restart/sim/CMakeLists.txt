@@ -30,6 +30,9 @@ add_test(NAME restart.simulator.spares COMMAND simulate-restarts --theme twins -
 set_tests_properties(restart.simulator.reboots restart.simulator.memory restart.simulator.spares
                      PROPERTIES LABELS "sim;no-sanitizer" TIMEOUT 300)
 
+# Both holders of a restored piece are lost, and a launcher that was cut off has it.
+add_test(NAME restart.simulator.earlier_holder COMMAND simulate-restarts --theme twins --seed 234879)
+
 add_executable(agreement_test agreement_test.cpp coordinators_test.cpp dead_links_test.cpp)
 target_link_libraries(agreement_test PRIVATE landfall_attempts GTest::gtest_main)
 gtest_discover_tests(agreement_test TEST_PREFIX restart. DISCOVERY_MODE PRE_TEST
@@ -76,6 +79,8 @@ plant_in_launcher(a_twin_answers_for_a_holder lost agreement_planning.cpp
                   "each.second >= loss.lost->ballot" "false" --theme twins)
 plant_in_launcher(only_one_twin_is_asked lost agreement_planning.cpp "idle.push_back(&status)"
                   "if (&status == &self_ || each == &roster_.best(status.launcher)) idle.push_back(&status)" --theme twins)
+plant_in_launcher(copies_have_no_origin "lost|P8: a job that could" ledger.cpp
+                  "checkpoint.origin()" "checkpoint.id")
 plant_in_launcher(votes_never_move "P8: a job that could" roll.cpp
                   "each.standing == Candidacy::Standing::absent && " "")
 plant_in_launcher(data_network_is_ignored data dead_links.cpp

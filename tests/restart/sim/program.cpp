@@ -44,7 +44,7 @@ std::uint64_t Program::offset_of(int rank, bool is_second_copy) const {
 State Program::read_base() const {
   std::vector<State> by_rank(layout_.ranks(), plan_.base.exists() ? kGarbage : kBeginning);
   for (const Node& node : nodes_) {
-    for (const auto& [maker, deposit] : node.ledger->deposits_of(plan_.base.id)) {
+    for (const auto& [maker, deposit] : node.ledger->deposits_of(plan_.base.origin())) {
       for (const auto& [piece, file] : deposit) {
         if (contents_[piece.offset] == piece.checksum) by_rank[piece.rank] = piece.checksum;
       }
@@ -98,7 +98,9 @@ void Program::compute(int place, Dice& dice) {
         if (keeper_of(ward) == rank)
           pieces.push_back({{ward, 1, state_, offset_of(ward, true), ward}, nullptr});
       }
-      ledger.store(rank, {id, step_}, pieces);
+      landfall::Checkpoint checkpoint{id, step_};
+      if (step_ == plan_.base.step) checkpoint.copy_of = plan_.base.origin();
+      ledger.store(rank, checkpoint, pieces);
     } else if (mine.confirmed < committed_) {
       mine.confirmed = committed_;
       ledger.confirm(id);

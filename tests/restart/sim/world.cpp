@@ -200,15 +200,15 @@ void World::replace_twins_of(const Machine& machine) {
 }
 
 bool World::is_checkpoint_held() const {
-  std::map<landfall::CheckpointId, std::set<std::int64_t>> ranks;
+  std::map<State, std::set<std::int64_t>> ranks;
   for (const Machine& machine : machines_) {
     if (!machine.launcher) continue;
     const landfall::Ledger& ledger = machine.launcher->ledger;
     for (const landfall::Holding& holding : ledger.holdings()) {
-      for (const auto& [maker, deposit] : ledger.deposits_of(holding.id)) {
+      for (const auto& [maker, deposit] : ledger.deposits_of(holding.origin)) {
         for (const auto& [piece, file] : deposit) {
           if (contents_[piece.offset] == piece.checksum && judges_[0].allows(piece.checksum))
-            ranks[holding.id].insert(piece.rank);
+            ranks[piece.checksum].insert(piece.rank);
         }
       }
     }

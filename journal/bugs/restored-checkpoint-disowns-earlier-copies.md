@@ -1,0 +1,16 @@
+# After a restore, the earlier copies of a checkpoint did not count
+
+**Found by** the restart simulator, with `--theme twins`.
+
+**How it showed.** A launcher was cut off and replaced, and the job restored its checkpoint. Both new holders of a piece were then lost, and the cut healed.
+The old launcher held that piece of that step, yet the job ended with "the checkpoint is lost".
+
+**Cause.** A restore confirms its pieces under a new id, and a plan counted only pieces with the id of its base.
+
+**Fix.** Ranks tell the launcher when they store a copy of what it gave them, and pieces go by the checkpoint that first had them, their origin. Two rules had relied on
+all holders being the members of one attempt. A plan now seats one holder of each piece first, since there may be more holders than places. And only a launcher
+that has been in every attempt since the origin may call a checkpoint lost before `--startup-timeout`.
+
+To keep the old id in a restore was ruled out on paper: the next plan must know whether every member has stored the copy. Equal steps prove nothing, since a step is only a label.
+
+**Test.** `restart.twins.EarlierHolders`, and the planted bug `copies_have_no_origin`. The simulator's judge of losses now goes by the pieces' contents, and not by their ids.
