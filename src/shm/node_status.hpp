@@ -6,6 +6,7 @@
 #include "landfall/error.hpp"
 #include "shm/inflow.hpp"
 #include "shm/leavers.hpp"
+#include "shm/link_counts.hpp"
 #include "shm/outflow.hpp"
 #include "shm/path_limits.hpp"
 #include "shm/rank_queues.hpp"
@@ -143,6 +144,7 @@ struct NodeStatus {
   std::array<LeastRoundTrip, kMaxNodes> round_trips;
   /// Until when the network profile's rate limit holds the node's link.
   alignas(kCacheLine) std::atomic<Time> uplink_busy_until;
+  alignas(kCacheLine) LinkCounts link_counts;
 };
 
 }  // namespace landfall

@@ -118,6 +118,7 @@ void Connection::take_feedback(const Datagram& datagram, const Arrival& arrival)
     socket_.link.newest_echo =
         std::max(socket_.link.newest_echo, Path::echo_in(header, socket_.now));
     windows_.on_queueing(path.queueing(), path.is_distance());
+    socket_.egress.meter().on_queueing(socket_.egress.node_of(peer()), 0, path.queueing());
   }
   outbox_.set_max_payload(socket_.egress.max_payload(peer()));
   if (!outbox_.acknowledge(datagram, Path::echo_in(header, socket_.now), socket_.now,

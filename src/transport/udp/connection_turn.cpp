@@ -121,6 +121,7 @@ std::size_t Connection::resend() {
     socket_.lossy_until = socket_.now + kLossMemory;
     if (from == 0) {
       socket_.counts.resent.add();
+      socket_.egress.meter().on_loss(socket_.egress.node_of(peer()), 0);
       windows_.on_loss(cost_of(piece));
     }
     const std::optional<Bytes> payload = payload_of(std::span(&piece, 1));

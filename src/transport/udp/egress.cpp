@@ -20,12 +20,14 @@ Egress::Egress(const Node& node, int self, int thread, Counts& counts, const Upl
       self_(self),
       thread_(thread),
       counts_(counts),
+      meter_(node.status.link_counts, node.job),
       link_(uplink, node.status.uplink_busy_until, self, thread),
       mtus_(node.status.paths, node.job),
       random_(hash_of(self, thread)) {}
 
 void Egress::begin(Time now) {
   now_ = now;
+  meter_.show_if_due(now);
   pacer_.begin(now);
   link_.begin(now);
 }
@@ -107,6 +109,7 @@ void Egress::send_whole(Outgoing& datagram) {
   address(datagram.header, datagram.payload, node_.job.key, self_, datagram.peer, thread_);
   counts_.datagrams.add();
   counts_.udp_bytes.add(datagram.size());
+  meter_.on_send(node_of(datagram.peer), 0, datagram.size());
   link_.send(datagram);
 }
 

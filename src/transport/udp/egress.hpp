@@ -41,6 +41,7 @@ class Egress {
   bool spares(int peer) const {
     return node_.status.is_spared[node_of(peer)].load(std::memory_order_relaxed);
   }
+  LinkMeter& meter() { return meter_; }
   Pacer& pacer() { return pacer_; }
   Random& random() { return random_; }
   ProbeBudget& probes() { return probes_; }
@@ -70,6 +71,7 @@ class Egress {
   int self_;
   int thread_;
   Counts& counts_;
+  LinkMeter meter_;
   EmulatedLink link_;
   FetchedPayloads fetched_;
   MtuSearch mtus_;

@@ -120,6 +120,8 @@ void UdpEndpoint::receive(Bytes bytes, Duration waited) {
 void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
   const Header& header = datagram.header;
   if (header.kind > Kind::probe) return socket_.counts.rejected.add();
+  egress_.meter().on_receive(egress_.node_of(header.sender), 0,
+                             sizeof header + datagram.payload.size());
   has_received_ = true;
   has_worked_ |= header.kind < Kind::ack;
   if (header.kind <= Kind::reply) {

@@ -25,6 +25,7 @@ enum class Kind : std::uint8_t {
   alarm,
   obituary,  ///< The engine of the sending node has died, or it leaves by the decision that
              ///< follows.
+  status,    ///< Between the status threads of two engines: see Survey.
 };
 
 enum Flag : std::uint8_t {
