@@ -1,4 +1,5 @@
-add_library(landfall_base STATIC copy.cpp elf_object.cpp error.cpp ip_address.cpp log.cpp mapping.cpp
+add_library(landfall_base STATIC bound_socket.cpp ip_address.cpp
+                                 copy.cpp elf_object.cpp error.cpp log.cpp mapping.cpp
                                  program_threads.cpp reduce.cpp unwinding_watch.cpp version.cpp)
 target_include_directories(landfall_base PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(landfall_base PUBLIC fmt::fmt Threads::Threads ${CMAKE_DL_LIBS})

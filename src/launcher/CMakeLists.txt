@@ -15,6 +15,7 @@ add_library(landfall_launcher STATIC
   gather_service.cpp keeper.cpp launch.cpp outcome.cpp process_table.cpp spawn.cpp
   supervisor.cpp
   rendezvous/tls_connection.cpp rendezvous/endpoint.cpp rendezvous/event_loop.cpp rendezvous/guest.cpp
+  rendezvous/detours.cpp rendezvous/switchboard.cpp
   rendezvous/host.cpp rendezvous/hub.cpp rendezvous/key_exchange.cpp rendezvous/tls.cpp
   restart/attempt_line.cpp restart/checkpoint_service.cpp restart/mesh.cpp restart/restarter.cpp
   restart/data_probe.cpp restart/standard_input.cpp restart/vote_record.cpp)

@@ -17,14 +17,14 @@
 #include "launcher/restart/restarter.hpp"
 #include "launcher/spawn.hpp"
 #include "launcher/supervisor.hpp"
-#include "settings/interface.hpp"
+#include "settings/interface_choice.hpp"
 #include "settings/settings.hpp"
 
 namespace landfall {
 namespace {
 
 /// Removes the token from the environment, so that ranks do not inherit it.
-std::optional<Meeting> take_meeting(const Launch& launch, Duration timeout) {
+std::optional<Meeting> take_meeting(const Launch& launch, const Settings& settings) {
   const auto token = environment_value(kTokenVariable);
   ::unsetenv(kTokenVariable);
   if (!launch.seat) return std::nullopt;
@@ -33,12 +33,14 @@ std::optional<Meeting> take_meeting(const Launch& launch, Duration timeout) {
                 "joining across machines needs the same secret in LANDFALL_TOKEN on each. Make one "
                 "with: head -c 24 /dev/urandom | base64");
   }
+  const Duration timeout = settings.startup_timeout;
   Meeting meeting{resolve_endpoint(launch.seat->rendezvous,
                                    launch.seat->node == 0 ? std::optional(timeout) : std::nullopt),
                   *token, launch.seat->run};
+  if (!meeting.endpoint.is_local()) meeting.detours = Detours(settings.interface);
   const int launchers = launch.layout.nodes() + launch.restarts.spare_nodes;
   if (launch.restarts.max_restarts > 0 &&
-      ntohs(meeting.endpoint.address.sin_port) + launchers - 1 > UINT16_MAX) {
+      ntohs(meeting.endpoint.address.port()) + launchers - 1 > UINT16_MAX) {
     throw Error(Code::invalid_argument,
                 fmt::format("--rendezvous: the {} launchers listen on a port each, from this one "
                             "up, which would pass 65535",
@@ -101,8 +103,8 @@ int run_job(const Launch& launch) {
   const std::vector<Fd> plugs = plug_closed_streams();
   check_nodes(launch);
   const Settings settings = settings_from_environment();
-  if (!settings.interface.empty()) choose_interface(settings.interface, false);
-  const std::optional<Meeting> meeting = take_meeting(launch, settings.startup_timeout);
+  if (!settings.interface.empty()) offer_interfaces(settings.interface, false);
+  const std::optional<Meeting> meeting = take_meeting(launch, settings);
   Spawner spawner(launch, settings);
   return run_in_keeper([&](KeeperSignals& signals) {
     // Node 0 holds a connection to each other node. Ranks keep the limit of the user.

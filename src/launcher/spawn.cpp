@@ -13,7 +13,7 @@
 #include "base/cpu_set.hpp"
 #include "base/fd.hpp"
 #include "bootstrap/launcher_link.hpp"
-#include "settings/interface.hpp"
+#include "settings/interface_choice.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {

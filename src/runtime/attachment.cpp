@@ -7,35 +7,14 @@
 #include "base/clock.hpp"
 #include "base/patience.hpp"
 #include "runtime/engine_start.hpp"
+#include "runtime/on_all_ranks.hpp"
+#include "runtime/rail_choice.hpp"
 #include "shm/handover.hpp"
 
 namespace landfall {
 namespace {
 
 constexpr Duration kTurn = std::chrono::milliseconds(5);
-
-/// Runs `work` on every rank, and returns what each gave, or throws the first failure on all.
-template <class Work>
-std::vector<std::string> on_all_ranks(Bootstrap& bootstrap, const Topology& topology, Work work) {
-  constexpr char kFailed = '!';
-  std::string mine;
-  try {
-    mine = work();
-    if (!mine.empty()) mine.insert(0, 1, '=');
-  } catch (const Error& error) {
-    mine = kFailed + std::string(error.what());
-  }
-  std::vector<std::string> all = bootstrap.allgather(mine);
-  for (int rank = 0; rank < std::ssize(all); ++rank) {
-    const bool failed = all[rank].starts_with(kFailed);
-    all[rank].erase(0, 1);
-    if (!failed) continue;
-    const int node = topology.places[rank].node;
-    throw Error(Code::startup, fmt::format("rank {} on node {}: {}", rank, node, all[rank]), 0,
-                rank, node);
-  }
-  return all;
-}
 
 /// Hands the engine this rank's descriptors. Returns the connection.
 Fd greet_engine(std::uint64_t listener, Place place, Memory& memory, Time deadline) {
@@ -100,27 +79,20 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequ
   const Topology topology = discover_topology(bootstrap, settings, heap);
   const Place place = topology.places[bootstrap.rank()];
 
-  std::optional<EngineStart> engine;
-  const std::vector<std::string> answers = on_all_ranks(bootstrap, topology, [&] {
-    if (place.local != 0) return std::string();
-    const Announcement& mine = engine.emplace(settings, topology).announcement();
-    return std::string(reinterpret_cast<const char*>(&mine), sizeof mine);
-  });
-  std::vector<Announcement> nodes;
-  for (const int leader : topology.leaders) {
-    Bytes bytes = std::as_bytes(std::span(answers[leader]));
-    nodes.push_back(take<Announcement>(bytes).value());
-  }
+  const RailChoice choice = choose_rails(bootstrap, settings, topology);
 
+  std::optional<EngineStart> engine;
   Attachment attachment;
   const std::vector<std::string> bound = on_all_ranks(bootstrap, topology, [&] {
-    prepare(nodes[0].job_id);
+    if (place.local == 0) engine.emplace(settings, topology, choice.rails, place.node);
+    prepare(choice.job_id);
     attachment.memory = std::make_unique<Memory>(topology.heap_bytes, place.local);
     attachment.memory->start_heap(topology.sparse_bytes, topology.reserved_bytes);
-    BoundSocket mine = bind_rank_socket(settings, topology, nodes[place.node].address.ip);
+    BoundSocket mine = bind_rank_socket(settings, topology, choice.rails, place.node);
     attachment.socket = std::move(mine.socket);
-    return std::string(reinterpret_cast<const char*>(&mine.port), sizeof mine.port);
+    return to_answer(mine.port) + (engine ? to_answer(engine->announcement()) : "");
   });
+  const auto nodes = read_leaders<Announcement>(bound, topology);
   std::vector<std::uint16_t> rank_ports;
   for (const std::string& answer : bound) {
     Bytes bytes = std::as_bytes(std::span(answer));
@@ -128,8 +100,7 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequ
   }
   on_all_ranks(bootstrap, topology, [&] {
     // Closing the listener tells the node's other ranks that an engine has not started.
-    if (auto starting = std::exchange(engine, std::nullopt))
-      starting->spawn(place.node, nodes, rank_ports);
+    if (auto starting = std::exchange(engine, std::nullopt)) starting->spawn(nodes, rank_ports);
     connect(attachment, nodes[place.node].listener, place, settings.startup_timeout,
             join_limit(settings, nodes) / 2);
     return std::string();

@@ -1,6 +1,5 @@
 #include "runtime/engine_start.hpp"
 
-#include <arpa/inet.h>
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -13,7 +12,7 @@
 
 #include "base/engine_exit.hpp"
 #include "base/version.hpp"
-#include "settings/interface.hpp"
+#include "settings/interface_choice.hpp"
 #include "shm/handover.hpp"
 
 namespace landfall {
@@ -78,31 +77,18 @@ namespace {
 /// A verdict's floods come in bursts that no credit limits, and only after a fault take any memory.
 constexpr std::uint64_t kLeastControlBuffer = 4 << 20;
 
-/// Binds the job's port number `index` of this machine, or any free one.
-BoundSocket bind_socket(const Settings& settings, std::uint32_t host, int index,
-                        std::uint64_t least_buffer = 0) {
-  const int port = settings.port == 0 ? 0 : settings.port + index;
-  if (port > 65535)
-    throw Error(Code::startup, "the job's ports would pass 65535: lower LANDFALL_PORT");
-  Fd fd(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "create a UDP socket"));
+/// One socket serves all rails. `index` is as for job_port().
+BoundSocket bind_socket(const Settings& settings, const std::vector<Network>& rails, int node,
+                        int index, std::uint64_t least_buffer = 0) {
+  const IpAddress& ip = rails.front().cards[node].ip;
+  BoundSocket bound = bind_udp(rails.size() == 1 ? ip : ip.wildcard(), job_port(settings, index));
   const int buffer = static_cast<int>(
       std::clamp<std::uint64_t>(settings.socket_buffer_bytes, least_buffer, 1 << 29));
   for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
-    checked(setsockopt(fd.get(), SOL_SOCKET, option, &buffer, sizeof buffer),
+    checked(setsockopt(bound.socket.get(), SOL_SOCKET, option, &buffer, sizeof buffer),
             "size a socket's buffer");
   }
-  sockaddr_in address{AF_INET, htons(port), {host}, {}};
-  socklen_t size = sizeof address;
-  const int bound = bind(fd.get(), reinterpret_cast<sockaddr*>(&address), size);
-  if (bound < 0 && port == 0 && errno == EADDRINUSE) {
-    throw Error(
-        Code::startup,
-        fmt::format("cannot bind a UDP socket: {}, or give --port (LANDFALL_PORT)", kNoFreePort));
-  }
-  checked(bound, fmt::format("bind UDP port {}", port));
-  checked(getsockname(fd.get(), reinterpret_cast<sockaddr*>(&address), &size),
-          "read a socket's port");
-  return {std::move(fd), address.sin_port};
+  return bound;
 }
 
 /// The kernel charges whole allocations, which only a train on loopback fills well.
@@ -140,62 +126,79 @@ Duration join_limit(const Settings& settings, const std::vector<Announcement>& n
 }
 
 BoundSocket bind_rank_socket(const Settings& settings, const Topology& topology,
-                             std::uint32_t address) {
-  return bind_socket(settings, address,
-                     topology.machine_nodes * (topology.lanes + 1) + topology.machine_rank);
+                             const std::vector<Network>& rails, int node) {
+  return bind_socket(settings, rails, node, topology.rank_port());
 }
 
-EngineStart::EngineStart(const Settings& settings, const Topology& topology)
-    : settings_(settings), topology_(topology) {
-  const Interface interface = choose_interface(settings.interface, topology.spans_hosts);
-  if (settings.mtu > interface.mtu || interface.mtu < kSmallestMtu) {
-    throw Error(Code::startup,
-                fmt::format("interface {} has an MTU of {}, too small for datagrams of {}",
-                            interface.name, interface.mtu, std::max(settings.mtu, kSmallestMtu)));
+EngineStart::EngineStart(const Settings& settings, const Topology& topology,
+                         const std::vector<Network>& rails, int node)
+    : settings_(settings), topology_(topology), rails_(rails), node_(node) {
+  int mtu = kLargestMtu;
+  for (const Network& rail : rails) {
+    const Card& card = rail.cards[node];
+    if (settings.mtu > card.mtu || card.mtu < kSmallestMtu) {
+      throw Error(Code::startup,
+                  fmt::format("interface {} has an MTU of {}, too small for datagrams of {}",
+                              card.name.data(), card.mtu, std::max(settings.mtu, kSmallestMtu)));
+    }
+    mtu = std::min(mtu, card.mtu);
+    card_cpus_ |= CpuSet(cpus_near(card.name.data()));
   }
-  card_cpus_ = CpuSet(cpus_near(interface));
-  const bool is_virtual = is_loopback(interface.address) || interface.mtu >= kLargestMtu;
-  const int best_mtu = is_virtual && settings.offload ? kVirtualMtu : kLargestMtu;
-  announcement_.mtu = settings.mtu != 0 ? settings.mtu : std::min(interface.mtu, best_mtu);
-  announcement_.address.ip = interface.address;
+  const IpAddress& ip = rails.front().cards[node].ip;
+  const bool is_virtual = ip.is_loopback() || mtu == kLargestMtu;
+  if (is_virtual && settings.offload) mtu = std::min(mtu, kVirtualMtu);
+  announcement_.mtu = settings.mtu != 0 ? settings.mtu : mtu;
+  announcement_.address.ip = ip.v4().s_addr;
+  gethostname(announcement_.host.data(), announcement_.host.size() - 1);
   announcement_.radix = settings.radix;
   announcement_.driver = settings.driver;
   announcement_.silence = settings.silence;
   randombytes_buf(&announcement_.key, sizeof announcement_.key);
-  randombytes_buf(&announcement_.job_id, sizeof announcement_.job_id);
   randombytes_buf(&announcement_.listener, sizeof announcement_.listener);
   listener_ = listen_locally(announcement_.listener);
 
   for (int i = 0; i <= topology.lanes; ++i) {
-    BoundSocket bound =
-        bind_socket(settings, interface.address, topology.machine_index * (topology.lanes + 1) + i,
-                    i == 0 ? kLeastControlBuffer : 0);
+    BoundSocket bound = bind_socket(settings, rails, node, topology.first_engine_port() + i,
+                                    i == 0 ? kLeastControlBuffer : 0);
     announcement_.address.ports[i == 0 ? kControl : i - 1] = bound.port;
     sockets_.push_back(std::move(bound.socket));
   }
-  announcement_.socket_bytes =
-      capacity_of(sockets_.back(), is_loopback(interface.address) && settings.offload);
+  announcement_.socket_bytes = capacity_of(sockets_.back(), ip.is_loopback() && settings.offload);
 }
 
-void EngineStart::spawn(int node, const std::vector<Announcement>& nodes,
+void EngineStart::spawn(const std::vector<Announcement>& nodes,
                         std::span<const std::uint16_t> rank_ports) {
   const Fd segment = Segment::create(topology_.local_ranks);
   const Segment mapped(segment);
-  configure(mapped.config(), node, nodes);
+  configure(mapped.config(), nodes);
   std::ranges::copy(rank_ports, mapped.config().rank_ports.begin());
   std::vector<int> fds = {segment.get(), listener_.get()};
   for (const Fd& each : sockets_) fds.push_back(each.get());
   start_helper("landfall-engine", {}, fds);
 }
 
-void EngineStart::configure(EngineConfig& config, int node,
-                            const std::vector<Announcement>& nodes) const {
+void EngineStart::configure_rails(EngineConfig& config) const {
+  const std::vector<Interface> interfaces =
+      topology_.spans_hosts ? list_interfaces() : std::vector<Interface>();
+  config.job.rails = static_cast<int>(rails_.size());
+  for (std::size_t rail = 0; rail < rails_.size(); ++rail) {
+    const std::vector<Card>& cards = rails_[rail].cards;
+    for (std::size_t peer = 0; peer < cards.size(); ++peer) {
+      const Card& card = cards[peer];
+      config.ends[peer][rail] = {
+          card.ip, card_towards(interfaces, cards[node_].ip, card.ip, rails_.size() > 1),
+          card.megabits, card.name};
+      config.cards[peer] = config.ends[peer][0].card;
+    }
+  }
+}
+
+void EngineStart::configure(EngineConfig& config, const std::vector<Announcement>& nodes) const {
   JobMap& job = config.job;
   job.key = nodes[0].key;
   job.ranks = static_cast<int>(topology_.places.size());
   job.nodes = static_cast<int>(nodes.size());
   job.lanes = topology_.lanes;
-  job.rails = 1;
   job.radix = nodes[0].radix;
   job.driver = nodes[0].driver;
   job.mtu = std::ranges::min(nodes, {}, &Announcement::mtu).mtu;
@@ -206,13 +209,10 @@ void EngineStart::configure(EngineConfig& config, int node,
   job.join_limit = join_limit(settings_, nodes);
   std::ranges::copy(topology_.places, job.places.begin());
   std::ranges::transform(nodes, config.addresses.begin(), &Announcement::address);
-  const std::vector<Candidate> interfaces = list_interfaces();
-  for (int peer = 0; peer < job.nodes; ++peer) {
-    config.cards[peer] = card_towards(interfaces, announcement_.address.ip, nodes[peer].address.ip);
-    config.ends[peer][0] = {IpAddress(in_addr{nodes[peer].address.ip}), config.cards[peer]};
-  }
+  std::ranges::transform(nodes, config.hosts.begin(), &Announcement::host);
+  configure_rails(config);
 
-  config.node = node;
+  config.node = node_;
   config.name = announcement_.listener;
   config.local_ranks = topology_.local_ranks;
   config.starter = getpid();

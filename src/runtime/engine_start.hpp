@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/bound_socket.hpp"
+#include "runtime/networks.hpp"
 #include "runtime/topology.hpp"
 #include "shm/segment.hpp"
 
@@ -8,12 +10,12 @@ namespace landfall {
 /// What a node's first rank tells all ranks once it holds the engine's sockets.
 struct Announcement {
   EngineAddress address;
+  HostName host;
   int mtu;
   std::uint64_t listener;
   std::uint64_t socket_bytes;
   // Those of node 0 count for the job.
   JobKey key;
-  std::uint64_t job_id;  ///< No secret, unlike the key.
   Driver driver;
   int radix;
   Duration silence;
@@ -26,30 +28,27 @@ Duration join_limit(const Settings& settings, const std::vector<Announcement>& n
 void start_helper(std::string_view name, std::vector<std::string> words,
                   const std::vector<int>& fds);
 
-struct BoundSocket {
-  Fd socket;
-  std::uint16_t port = 0;  ///< In network byte order.
-};
-
-/// With LANDFALL_PORT, the ranks of a machine take the ports after those of its engines.
 BoundSocket bind_rank_socket(const Settings& settings, const Topology& topology,
-                             std::uint32_t address);
+                             const std::vector<Network>& rails, int node);
 
 /// Lets a node's first rank bind the engine's sockets, so that it can report what goes wrong, and
 /// later start the engine on them.
 class EngineStart {
  public:
-  EngineStart(const Settings& settings, const Topology& topology);
+  EngineStart(const Settings& settings, const Topology& topology, const std::vector<Network>& rails,
+              int node);
 
   const Announcement& announcement() const { return announcement_; }
-  void spawn(int node, const std::vector<Announcement>& nodes,
-             std::span<const std::uint16_t> rank_ports);
+  void spawn(const std::vector<Announcement>& nodes, std::span<const std::uint16_t> rank_ports);
 
  private:
-  void configure(EngineConfig& config, int node, const std::vector<Announcement>& nodes) const;
+  void configure(EngineConfig& config, const std::vector<Announcement>& nodes) const;
+  void configure_rails(EngineConfig& config) const;
 
   const Settings& settings_;
   const Topology& topology_;
+  const std::vector<Network>& rails_;
+  int node_;
   Announcement announcement_ = {};
   CpuSet card_cpus_;
   Fd listener_;

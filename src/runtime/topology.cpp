@@ -33,6 +33,12 @@ bool are_bound_apart(const Machine& machine) {
 
 }  // namespace
 
+int job_port(const Settings& settings, int index) {
+  if (settings.port == 0) return 0;
+  if (settings.port + index <= UINT16_MAX) return settings.port + index;
+  throw Error(Code::startup, "the job's ports would pass 65535: lower LANDFALL_PORT");
+}
+
 Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
                            const HeapRequest& heap) {
   check_limit(bootstrap.size(), kMaxRanks, "ranks");
@@ -75,6 +81,7 @@ Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
 
   const int node = topology.places[bootstrap.rank()].node;
   const Machine& machine = machines[identities[bootstrap.rank()].machine];
+  topology.host = identities[bootstrap.rank()].host;
   topology.local_ranks = node_sizes[node];
   topology.machine_ranks = machine.ranks;
   topology.machine_rank = static_cast<int>(

@@ -21,6 +21,7 @@ struct Topology {
   bool spans_hosts = false;          ///< Whether some nodes cannot reach each other by loopback.
 
   // About this rank's own node and machine.
+  std::uint64_t host = 0;  ///< See Identity.
   int local_ranks = 0;
   int machine_ranks = 0;
   int machine_rank = 0;  ///< This rank among them.
@@ -29,7 +30,14 @@ struct Topology {
   CpuSet cpus;                   ///< LANDFALL_ENGINE_CPUS, or where the machine's ranks may run.
   bool ranks_are_bound = false;  ///< Each to cores of its own.
   int cpu_quota = 0;             ///< How many CPUs' worth of time those ranks may use.
+
+  // Among the job's ports on this machine, where the ranks' follow those of all engines.
+  int first_engine_port() const { return machine_index * (lanes + 1); }
+  int rank_port() const { return machine_nodes * (lanes + 1) + machine_rank; }
 };
+
+/// The job's port number `index` of this machine, or 0 if any free one will do.
+int job_port(const Settings& settings, int index);
 
 /// Collective. Throws if the job is beyond the library's limits, or its heaps do not fit.
 Topology discover_topology(Bootstrap& bootstrap, const Settings& settings, const HeapRequest& heap);

@@ -1,3 +1,3 @@
-add_library(landfall_settings STATIC control_groups.cpp interface.cpp memory.cpp profiles.cpp
-                                     settings.cpp spelling.cpp units.cpp)
+add_library(landfall_settings STATIC control_groups.cpp interface.cpp interface_choice.cpp
+                                     memory.cpp profiles.cpp settings.cpp spelling.cpp units.cpp)
 target_link_libraries(landfall_settings PUBLIC landfall_base)

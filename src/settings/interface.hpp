@@ -1,53 +1,48 @@
 #pragma once
 
-#include <cstdint>
 #include <string>
 #include <vector>
 
+#include "base/ip_address.hpp"
+
 namespace landfall {
 
+/// One address of one of this machine's interfaces.
 struct Interface {
   std::string name;
-  std::uint32_t address = 0;  ///< IPv4, in network byte order.
+  IpAddress address;
+  int prefix = 0;  ///< The length of its subnet's.
   int mtu = 0;
-};
-
-/// Through this variable `landfall run` tells ranks which local address reached the rendezvous.
-inline constexpr const char* kRouteVariable = "LANDFALL_RENDEZVOUS_ROUTE";
-
-/// An interface that is up, with one of its addresses.
-struct Candidate {
-  Interface interface;
-  bool loopback = false;
-  bool carrier = true;
-  bool local_bridge = false;  ///< It leads only to this machine's containers or guests.
-  bool default_route = false;
-  long megabits = 0;  ///< The link's speed, or 0 if unknown.
+  int megabits = 0;  ///< The link's speed, or 0 if unknown.
   int index = 0;
-  std::uint32_t netmask = UINT32_MAX;
-  bool strict_rp_filter = false;  ///< It drops what comes from where the routes would not send.
+  int hardware = 0;  ///< The index of the lowest device under it, which a card's VLANs share.
+  bool is_up = true;
+  bool has_carrier = true;
+  bool is_loopback = false;      ///< The device, which may have other addresses than 127.0.0.1.
+  bool is_local_bridge = false;  ///< It leads only to this machine's containers or guests.
+  bool is_tunnel = false;
+  bool is_passing = false;  ///< The address is temporary or deprecated.
+  bool has_default_route = false;
+  bool has_strict_rp_filter = false;  ///< It drops what comes from where no route would send.
+
+  bool shares_subnet_with(const IpAddress& other) const {
+    return other.is_v6() == address.is_v6() && other.masked(prefix) == address.masked(prefix);
+  }
 };
 
-std::vector<Candidate> list_interfaces();
+/// Without IPv6 addresses that are link-local, or that cannot be bound yet.
+std::vector<Interface> list_interfaces();
 
-/// The rule behind choose_interface. `route` is the address that reached the rendezvous, or 0.
-Interface choose_among(const std::vector<Candidate>& candidates, const std::string& wanted,
-                       bool spans_machines, std::uint32_t route);
+/// The real cards under a bond, VLAN or bridge. For any other interface, itself.
+std::vector<std::string> hardware_under(const std::string& name);
 
-/// The index of the card that has the address `own`, if `peer` is on its subnet and so is another
-/// card, which Linux might pick whatever the source address. Otherwise 0.
-int card_towards(const std::vector<Candidate>& candidates, std::uint32_t own, std::uint32_t peer);
+/// net.ipv4.conf.`name`.`setting`, or that of `all` if it is higher.
+int ipv4_setting(const std::string& name, const char* setting);
+
+/// Runs a command of <linux/ethtool.h>, and says whether the driver has answered.
+bool ask_driver(const std::string& name, void* command);
 
 /// The CPUs of the card's NUMA node. A virtual interface has none.
-std::vector<int> cpus_near(const Interface& interface);
-
-/// Dotted form of an address in network byte order.
-std::string format_address(std::uint32_t address);
-bool is_loopback(std::uint32_t address);
-
-/// The interface called `wanted`. If that is empty: loopback for a job on one machine, and
-/// otherwise the one most likely to reach other machines. Throws Error(Code::startup) if there is
-/// none.
-Interface choose_interface(const std::string& wanted, bool spans_machines);
+std::vector<int> cpus_near(const std::string& name);
 
 }  // namespace landfall

@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "landfall/error.hpp"
+#include "settings/interface_choice.hpp"
 #include "settings/profiles.hpp"
 #include "settings/spelling.hpp"
 #include "settings/units.hpp"
@@ -55,10 +56,10 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
     {"LANDFALL_HEAP", "--heap", "SIZE", "",
      "Symmetric heap of each rank, such as 256MiB (default: 64MiB, or less if memory is short)",
      [](Settings& s, Text text) { s.heap_bytes = size_between(text, "1", "64TiB"); }},
-    {"LANDFALL_INTERFACE", "--interface", "NAME", "",
-     "Network interface, by name or IPv4 address (default: loopback on one machine, else the one "
-     "that reaches the others)",
-     [](Settings& s, Text text) { s.interface = text; }},
+    {"LANDFALL_INTERFACE", "--interface", "LIST", "",
+     "Network cards, by names, addresses or subnets, such as eth0,eth1 or 10.1.0.0/16 (default: "
+     "loopback on one machine, else the fastest that join all nodes)",
+     [](Settings& s, Text text) { s.interface = parse_interface_list(text); }},
     {"LANDFALL_PORT", "--port", "BASE", "",
      "First UDP port; a machine takes lanes + 1 for each engine, and one for each rank (default: "
      "any free ports)",

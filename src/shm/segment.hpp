@@ -14,6 +14,8 @@ struct EngineAddress {
   std::array<std::uint16_t, kMaxLanes + 1> ports;
 };
 
+using HostName = std::array<char, 64>;  ///< It ends with a zero.
+
 /// What a node's first rank tells the engine that it starts.
 struct EngineConfig {
   JobMap job;
@@ -23,6 +25,7 @@ struct EngineConfig {
   /// By node: the index of the card that must carry its datagrams, or 0 if the route decides.
   std::array<int, kMaxNodes> cards;
   int node;
+  std::array<HostName, kMaxNodes> hosts;
   std::uint64_t name;  ///< Of the engine's listener, and unique on the machine.
   int local_ranks;
   pid_t starter;  ///< The rank that starts the engine.

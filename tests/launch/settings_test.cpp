@@ -1,6 +1,5 @@
 #include "settings/settings.hpp"
 
-#include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
@@ -10,7 +9,7 @@
 
 #include "base/scope_exit.hpp"
 #include "landfall/error.hpp"
-#include "settings/interface.hpp"
+#include "settings/interface_choice.hpp"
 #include "settings/memory.hpp"
 #include "settings/profiles.hpp"
 #include "settings/units.hpp"
@@ -156,31 +155,63 @@ TEST(Settings, AMisspeltNameIsRefusedAndAnyOtherIsListed) {
   EXPECT_THAT(with("LANDFALL_ROOT"), testing::IsEmpty());
 }
 
-Candidate candidate(const char* name, const char* address) {
-  return {.interface = {name, ::inet_addr(address), 1500}};
+IpAddress ip(const char* text) { return IpAddress::parse(text).value_or(IpAddress()); }
+
+Interface interface(const char* name, const char* address) {
+  return {name, ip(address), ip(address).is_v6() ? 64 : 24, 1500};
 }
 
-TEST(Interfaces, AreChosenByWhatTheyReach) {
-  std::vector all{candidate("lo", "127.0.0.1"), candidate("docker0", "172.17.0.1"),
-                  candidate("unplugged", "10.9.0.1")};
-  all[0].loopback = true;
-  all[1].local_bridge = true;
-  all[2].carrier = false;
-  EXPECT_THROW(choose_among(all, "", true, 0), Error);
-  EXPECT_THROW(choose_among(all, "", true, ::inet_addr("127.0.0.1")), Error);
+std::string offered(const std::vector<Interface>& all, const char* wanted, const char* route = "",
+                    bool spans_machines = true) {
+  std::string names;
+  for (const Interface& each : offer_among(all, wanted, spans_machines, ip(route)))
+    names += (names.empty() ? "" : " ") + each.name + (each.address.is_v6() ? "/6" : "");
+  return names;
+}
 
-  all.push_back(candidate("slow", "10.1.0.1"));
-  all.push_back(candidate("fast", "10.2.0.1"));
+TEST(Interfaces, AreOfferedByWhatTheyReach) {
+  std::vector all{interface("lo", "127.0.0.1"), interface("docker0", "172.17.0.1"),
+                  interface("unplugged", "10.9.0.1")};
+  all[0].is_loopback = true;
+  all[1].is_local_bridge = true;
+  all[2].has_carrier = false;
+  EXPECT_THROW(offered(all, ""), Error);
+  EXPECT_THROW(offered(all, "", "127.0.0.1"), Error);
+
+  all.push_back(interface("slow", "10.1.0.1"));
+  all.push_back(interface("fast", "10.2.0.1"));
   all.back().megabits = 100'000;
-  EXPECT_EQ(choose_among(all, "", true, 0).name, "fast");
-  all[3].default_route = true;
-  EXPECT_EQ(choose_among(all, "", true, 0).name, "slow");
-  EXPECT_EQ(choose_among(all, "", true, ::inet_addr("10.2.0.1")).name, "fast");
-  EXPECT_EQ(choose_among(all, "", false, ::inet_addr("10.2.0.1")).name, "lo");
-  EXPECT_EQ(choose_among(all, "172.17.0.1", true, 0).name, "docker0");
-  EXPECT_THROW(choose_among(all, "lo", true, 0), Error);
-  EXPECT_THAT([&] { choose_among(all, "ib0", true, 0); },
-              ThrowsMessage<Error>(HasSubstr("fast (10.2.0.1)")));
+  EXPECT_EQ(offered(all, ""), "fast slow");
+  all[3].has_default_route = true;
+  EXPECT_EQ(offered(all, ""), "slow fast");
+  EXPECT_EQ(offered(all, "", "10.2.0.1"), "fast slow");
+  EXPECT_EQ(offered(all, "", "10.2.0.1", false), "lo");
+  EXPECT_EQ(offered(all, "172.17.0.1"), "docker0");
+  EXPECT_THAT([&] { offered(all, "lo"); }, ThrowsMessage<Error>(HasSubstr("is loopback")));
+  EXPECT_THAT([&] { offered(all, "ib0"); }, ThrowsMessage<Error>(HasSubstr("fast (10.2.0.1)")));
+
+  all.push_back(interface("vpn", "10.3.0.1"));
+  all.back().is_tunnel = true;
+  EXPECT_EQ(offered(all, ""), "slow fast");
+  EXPECT_EQ(offered(all, "", "10.3.0.1"), "vpn slow fast");
+}
+
+TEST(Interfaces, AreNamedByListsAndSubnets) {
+  std::vector all{interface("a", "fd00:1::1"), interface("a", "10.1.0.1"),
+                  interface("a", "10.7.0.1"), interface("b", "10.1.200.1"),
+                  interface("c", "10.2.0.1")};
+  EXPECT_EQ(offered(all, "c, absent,a"), "c a a/6");
+  EXPECT_EQ(offered(all, "10.1.0.0/16,b"), "a b");
+  EXPECT_EQ(offered(all, "10.1.129.9/17"), "b");
+  EXPECT_EQ(offered(all, "0.0.0.0/0"), "a b c");
+  EXPECT_EQ(offered(all, "fd00::/8"), "a/6");
+  EXPECT_EQ(offered(all, "fd00:1:0::1"), "a/6");
+  all[3].is_up = false;
+  EXPECT_EQ(offered(all, "b,c"), "b c");
+  EXPECT_EQ(offered(all, "b,c", "", false), "c");
+  EXPECT_THROW(offered(all, "b"), Error);
+  for (const char* bad : {",", "a,", "a,,b", "a b", "10.1.0.0/33", "10.1.0/24", "10.0.0.0/", "a/8"})
+    EXPECT_THROW(parse_interface_list(bad), Error) << bad;
 }
 
 TEST(Memory, IsLimitedByEveryEnclosingControlGroup) {

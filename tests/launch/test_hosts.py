@@ -64,6 +64,7 @@ class Lists(HostsTest):
     def test_give_the_layout_that_options_leave_open(self):
         for options, expected in (
                 ("--hosts a,b:2", "0:0:a 1:1:b 2:1:b"),
+                ("--hosts fd00::1,[fd00::2]:2,::3", "0:0:fd00::1 1:1:fd00::2 2:1:fd00::2 3:2:::3"),
                 ("--hosts a,a", "0:0:a 1:1:a"),
                 ("--hosts r[1-1]n[09-10,3]", "0:0:r1n09 1:1:r1n10 2:2:r1n3"),
                 ("--hosts a:9,b,c --ranks-per-node 1,2", "0:0:a 1:1:b 2:1:b"),
@@ -94,7 +95,9 @@ class Lists(HostsTest):
                 ("--hosts ,", "names no host"),
                 ("--hosts a,-oProxyCommand", "is not a host name"),
                 ("--hosts a,$(b)", "is not a host name"),
-                ("--hosts fe80::1", "or an IPv4 address"),
+                ("--hosts fe80::1", "is link-local"),
+                ("--hosts fd00:::1", "is not a host name or an address"),
+                ("--hosts [fd00::1]2", "gives no number of ranks"),
                 ("--hosts a:0", "'a:0' gives no number of ranks"),
                 ("--hosts n[3-1]", "runs backwards"),
                 ("--hosts n[1-2", "lacks a ']'"),

@@ -1,5 +1,3 @@
-#include "launcher/rendezvous/tls_connection.hpp"
-
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
@@ -11,6 +9,7 @@
 #include "base/fd.hpp"
 #include "launcher/rendezvous/guest.hpp"
 #include "launcher/rendezvous/host.hpp"
+#include "launcher/rendezvous/switchboard.hpp"
 
 namespace landfall {
 namespace {
@@ -33,9 +32,7 @@ TcpEndpoint listen_somewhere(const std::function<void(const TcpEndpoint&)>& list
   }
 }
 
-const sockaddr* generic(const TcpEndpoint& endpoint) {
-  return reinterpret_cast<const sockaddr*>(&endpoint.address);
-}
+const sockaddr* generic(const TcpEndpoint& endpoint) { return endpoint.address.get(); }
 
 /// A listener, and a relay in front of it that sees and may change what the caller sends.
 class ConnectionTest : public testing::Test {

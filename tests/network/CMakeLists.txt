@@ -9,11 +9,16 @@ target_link_libraries(waiting_rank PRIVATE landfall)
 add_executable(sums_rank sums_rank.cpp)
 target_link_libraries(sums_rank PRIVATE landfall)
 
+add_library(hashing_cards MODULE hashing_cards.cpp)
+
 function(add_network_tests)
-  cmake_parse_arguments(PARSE_ARGV 0 ARG "" "" "CLASSES;LABELS")
+  cmake_parse_arguments(PARSE_ARGV 0 ARG "" "FILE" "CLASSES;LABELS")
+  if(NOT ARG_FILE)
+    set(ARG_FILE test_paths.py)
+  endif()
   foreach(class IN LISTS ARG_CLASSES)
     add_test(NAME network.${class}
-             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_paths.py ${class})
+             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${ARG_FILE} ${class})
     set_tests_properties(network.${class} PROPERTIES
       ENVIRONMENT "PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch"
       LABELS "network;${ARG_LABELS}" SKIP_RETURN_CODE 77 TIMEOUT 300)
@@ -24,6 +29,8 @@ add_network_tests(CLASSES PathMtu Trains Addresses UnusedLink LostMachine LastWo
                   AbsentSpare StrandedLauncher MissedStart LateNode)
 add_network_tests(CLASSES SharedLink Crowd TimeSlices LostProbes StoppedLauncher DebuggedRank
                   ChokedPorts LABELS no-sanitizer)
+add_network_tests(FILE test_choice.py CLASSES Unasked Asked DeadRendezvousCard)
+add_network_tests(FILE test_choice.py CLASSES Doctor LABELS no-sanitizer)
 # The others mostly wait, and use less than a core even under the thread sanitizer.
 set_property(TEST network.PathMtu network.Trains network.SharedLink network.Crowd network.TimeSlices
              PROPERTY PROCESSORS 2)

@@ -218,7 +218,7 @@ class LateFirewalls(SecondNetworkTest):
         self.all_succeed()
 
     def test_nor_if_they_part_only_one_pair(self):
-        self.start_job("--port 9000 --startup-timeout 4s")
+        self.start_job("--interface wire --port 9000 --startup-timeout 4s")
         with self.firewall([1], 2, "udp dport != 9000-9099 drop"):
             self.kill_a_rank(0)
             self.await_text("Check the cables")

@@ -5,6 +5,8 @@
 
 #include <filesystem>
 
+#include "settings/interface_choice.hpp"
+
 namespace landfall::test {
 namespace {
 
@@ -31,8 +33,9 @@ TEST(SmallSocketBuffer, LimitsTheLanesButNotTheVerdict) {
   small_settings.socket_buffer_bytes = 16 << 10;
   Topology topology;
   topology.lanes = 1;
-  const EngineStart usual(usual_settings, topology);
-  const EngineStart small(small_settings, topology);
+  const std::vector<Network> rails = {{{Card(offer_interfaces("", false).front())}}};
+  const EngineStart usual(usual_settings, topology, rails, 0);
+  const EngineStart small(small_settings, topology, rails, 0);
 
   const auto& ports = small.announcement().address.ports;
   EXPECT_EQ(receive_buffer_at(ports[kControl]),

@@ -10,13 +10,14 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "base/bound_socket.hpp"
 #include "base/format.hpp"
 #include "base/version.hpp"
 #include "base/waiting.hpp"
 #include "launcher/hosts/pipes.hpp"
 #include "launcher/hosts/protocol.hpp"
 #include "launcher/process_table.hpp"
-#include "settings/interface.hpp"
+#include "settings/interface_choice.hpp"
 #include "settings/settings.hpp"
 
 namespace landfall {
@@ -26,11 +27,9 @@ using Kind = Frame::Kind;
 
 /// A name in the list may mean something only to the carrier, as an alias does to ssh.
 std::string name_for_others(const std::string& name, const Settings& settings) {
-  addrinfo hints{};
-  hints.ai_family = AF_INET;
   addrinfo* found = nullptr;
-  if (name.empty() || ::getaddrinfo(name.c_str(), nullptr, &hints, &found) != 0)
-    return format_address(choose_interface(settings.interface, true).address);
+  if (name.empty() || ::getaddrinfo(name.c_str(), nullptr, nullptr, &found) != 0)
+    return offer_interfaces(settings.interface, true).front().address.text();
   ::freeaddrinfo(found);
   return name;
 }
@@ -147,10 +146,9 @@ class Deputy {
 
   /// The port stays bound until the start, so that no other head chooses it meanwhile.
   void try_port(int first) {
-    port_ = Fd(checked(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
-    const sockaddr_in address{AF_INET, htons(first + order_.node), {}, {}};
-    const bool is_free =
-        ::bind(port_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+    const SocketAddress address(any_address(), htons(first + order_.node));
+    port_ = open_socket(address.ip(), SOCK_STREAM);
+    const bool is_free = ::bind(port_.get(), address.get(), address.size()) == 0;
     send(is_free ? Kind::ready : Kind::port_taken, own_name_);
   }
 

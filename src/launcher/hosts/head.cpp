@@ -21,6 +21,7 @@
 #include "launcher/hosts/shared_input.hpp"
 #include "launcher/keeper.hpp"
 #include "launcher/process_table.hpp"
+#include "launcher/rendezvous/endpoint.hpp"
 #include "settings/settings.hpp"
 
 namespace landfall {
@@ -54,15 +55,13 @@ std::string draw_hex(std::size_t bytes) {
 
 std::string without_user(const std::string& host) { return host.substr(host.rfind('@') + 1); }
 
-bool means_loopback(const std::string& host) {
-  return without_user(host) == "localhost" || without_user(host).starts_with("127.");
-}
+bool is_loopback(const std::string& host) { return means_loopback(without_user(host)); }
 
 /// All but the host's own part. It takes the token out of the environment, which carriers inherit.
 Order make_order(const Launch& launch, const HostPlan& plan) {
   checked(::sodium_init(), "draw random numbers");
   Order order;
-  if (!means_loopback(plan.hosts.front()) || std::ranges::all_of(plan.hosts, means_loopback))
+  if (!is_loopback(plan.hosts.front()) || std::ranges::all_of(plan.hosts, is_loopback))
     order.first_host = without_user(plan.hosts.front());
   order.nodes = launch.layout.nodes();
   order.ranks_per_node = launch.layout.ranks_per_node();
@@ -318,8 +317,8 @@ class Head {
     // No signal may find only some of the launchers started.
     const std::scoped_lock lock(telling_);
     if (interrupt_ != 0) return;
-    tell_all({Kind::start, order_.port == 0 ? plan_.rendezvous
-                                            : fmt::format("{}:{}", first_host_, order_.port)});
+    tell_all({Kind::start,
+              order_.port == 0 ? plan_.rendezvous : join_host_and_port(first_host_, order_.port)});
     for (Host& host : hosts_) host.stage = Stage::running;
     is_started_ = true;
     started_at_ = now_;

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "base/fd.hpp"
+#include "base/ip_address.hpp"
 #include "launcher/hosts/pipes.hpp"
 #include "settings/units.hpp"
 
@@ -40,14 +41,17 @@ std::vector<std::string> words_of(std::string_view text) {
   bool is_in_brackets = false;
   bool is_parted = true;
   const auto joins = [](char letter) { return letter == '=' || letter == ':'; };
-  for (const char letter : text) {
+  for (const char& letter : text) {
     const bool is_blank = letter == ' ' || letter == '\t' || letter == '\n' || letter == '"';
     if (is_blank || (!is_in_brackets && (letter == ',' || letter == ';'))) {
       is_parted = !is_in_brackets;
       continue;
     }
-    if (words.empty() || (is_parted && !joins(letter) && !joins(words.back().back())))
-      words.emplace_back();
+    // An IPv6 address may begin or end with "::".
+    const bool begins_word =
+        words.empty() || text.substr(&letter - text.data()).starts_with("::") ||
+        words.back().ends_with("::") || !(joins(letter) || joins(words.back().back()));
+    if (is_parted && begins_word) words.emplace_back();
     words.back() += letter;
     is_parted = false;
     if (letter == '[' || letter == ']') is_in_brackets = letter == '[';
@@ -99,8 +103,27 @@ void check_name(const std::string& name) {
   };
   if (name.empty() || name.size() > kLongestName || name.front() == '-' || name.front() == '@' ||
       name.back() == '@' || !std::ranges::all_of(name, is_allowed)) {
-    reject("{:?} is not a host name or an IPv4 address", name.substr(0, kLongestName));
+    reject("{:?} is not a host name or an address", name.substr(0, kLongestName));
   }
+}
+
+/// Takes an IPv6 address off the front of `word`, with its user. Only one in brackets can have
+/// anything after it.
+std::optional<std::string> take_ipv6_host(std::string_view& word) {
+  const std::string_view user = word.substr(0, word.find('@') + 1);
+  std::string_view host = word.substr(user.size());
+  std::size_t length = word.size();
+  if (host.starts_with('[') && host.find(']') != std::string_view::npos) {
+    host = host.substr(1, host.find(']') - 1);
+    length = user.size() + host.size() + 2;
+  }
+  const std::optional<IpAddress> address = IpAddress::parse(host.substr(0, host.find('%')));
+  if (!address || !address->is_v6()) return std::nullopt;
+  if (address->is_link_local())
+    reject("{} is link-local; give the machines other IPv6 addresses", address->text());
+  if (!user.empty()) check_name(fmt::format("{}host", user));
+  word.remove_prefix(length);
+  return fmt::format("{}{}", user, address->text());
 }
 
 int parse_slots(std::string_view word, std::string_view count) try {
@@ -149,6 +172,10 @@ HostList parse_hosts(std::string_view text) {
     const std::string head = word.substr(0, mark);
     if (word.find_first_not_of("0123456789") == std::string::npos) {
       set_slots(word, word);
+    } else if (std::string_view rest = word; const auto address = take_ipv6_host(rest)) {
+      hosts.push_back({*address});
+      uncounted = 1;
+      if (!rest.empty()) set_slots(word, rest.starts_with(':') ? rest.substr(1) : "");
     } else if (mark == std::string::npos || word[mark] == ':') {
       if (std::ranges::count(word, ':') > 1) check_name(word);
       const std::vector<std::string> names = expand_ranges(head);

@@ -11,7 +11,6 @@
 #include "base/log.hpp"
 #include "landfall/error.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
-#include "settings/interface.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -20,39 +19,75 @@ namespace {
 constexpr Duration kLookUpPeriod = std::chrono::milliseconds(250);
 
 /// Gives `endpoint` its first address. Returns why that failed, or nothing.
-std::string look_up(const std::string& host, TcpEndpoint& endpoint) {
+std::string look_up(TcpEndpoint& endpoint) {
+  const std::string host = endpoint.host();
   addrinfo hints{};
-  hints.ai_family = AF_INET;
+  hints.ai_socktype = SOCK_STREAM;
   addrinfo* found = nullptr;
-  if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
-    return fmt::format("cannot find an IPv4 address for '{}': {}", host, ::gai_strerror(error));
-  }
-  const auto address_of = [](const addrinfo* entry) {
-    return reinterpret_cast<const sockaddr_in*>(entry->ai_addr)->sin_addr.s_addr;
-  };
-  const in_addr_t first = address_of(found);
-  bool has_more = false;
+  if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0)
+    return fmt::format("cannot find an address for '{}': {}", host, ::gai_strerror(error));
+  std::vector<IpAddress> addresses;
   for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next)
-    has_more |= address_of(entry) != first;
-  const bool means_loopback = host.starts_with("127.") || host.starts_with("localhost");
-  endpoint.address.sin_addr.s_addr = first;
-  endpoint.listen_everywhere = (is_loopback(first) || has_more) && !means_loopback;
+    addresses.push_back(SocketAddress(entry->ai_addr).ip());
   ::freeaddrinfo(found);
+  addresses = in_calling_order(std::move(addresses));
+  const IpAddress first = addresses.front();
+  const bool has_more = std::ranges::count(addresses, first) != std::ssize(addresses);
+  endpoint.address = {first, endpoint.address.port()};
+  endpoint.listen_everywhere = (first.is_loopback() || has_more) && !means_loopback(host);
   return "";
+}
+
+/// Such an address means nothing without the name of a card, which differs by machine.
+bool needs_scope(const IpAddress& address) { return address.is_v6() && address.is_link_local(); }
+
+void check_host(const TcpEndpoint& endpoint) {
+  const std::string& name = endpoint.name;
+  const std::string host = endpoint.host();
+  const std::optional<IpAddress> address = IpAddress::parse(host.substr(0, host.find('%')));
+  if (address && needs_scope(*address)) {
+    throw Error(Code::invalid_argument,
+                fmt::format("{} is link-local; give the machines other IPv6 addresses", host));
+  }
+  const bool fits = name.starts_with('[') ? address && name.starts_with("[" + host + "]:")
+                                          : !host.empty() && std::ranges::count(name, ':') == 1;
+  if (fits) return;
+  throw Error(
+      Code::invalid_argument,
+      fmt::format("'{}' is not a host and a port, such as host0:7400 or [fd00::1]:7400", name));
 }
 
 }  // namespace
 
+std::string TcpEndpoint::host() const {
+  if (name.starts_with('[')) return name.substr(1, name.find(']') - 1);
+  return std::string(split(name, ':').front());
+}
+
+bool means_loopback(std::string_view host) {
+  return host.starts_with("127.") || host.starts_with("localhost") || host == "ip6-localhost" ||
+         IpAddress::parse(host).value_or(IpAddress()).is_loopback();
+}
+
+std::string join_host_and_port(std::string_view host, int port) {
+  if (host.find(':') == std::string_view::npos) return fmt::format("{}:{}", host, port);
+  return fmt::format("[{}]:{}", host, port);
+}
+
+std::vector<IpAddress> in_calling_order(std::vector<IpAddress> addresses) {
+  const auto is_idle = [](const IpAddress& each) {
+    return needs_scope(each) || (each.is_v6() && each.is_loopback());
+  };
+  if (!std::ranges::all_of(addresses, is_idle)) std::erase_if(addresses, is_idle);
+  std::ranges::stable_sort(addresses, {}, &IpAddress::is_v6);
+  return addresses;
+}
+
 TcpEndpoint resolve_endpoint(const std::string& name, std::optional<Duration> patience) try {
-  const auto parts = split(name, ':');
-  if (parts.size() != 2 || parts.front().empty()) {
-    throw Error(Code::invalid_argument,
-                fmt::format("'{}' is not a host and a port, such as host0:7400", name));
-  }
-  const auto port = static_cast<std::uint16_t>(parse_count(parts.back(), 1, UINT16_MAX));
-  const std::string host(parts.front());
-  TcpEndpoint endpoint{name, {AF_INET, htons(port), {}, {}}};
-  std::string trouble = look_up(host, endpoint);
+  TcpEndpoint endpoint{name, {}};
+  check_host(endpoint);
+  endpoint.address = {{}, htons(parse_count(split(name, ':').back(), 1, UINT16_MAX))};
+  std::string trouble = look_up(endpoint);
   // A mistyped name should not show only at the deadline.
   if (!trouble.empty()) log_line("--rendezvous: {}; waiting for it", trouble);
   for (Duration waited{}; patience && !trouble.empty();) {
@@ -63,7 +98,7 @@ TcpEndpoint resolve_endpoint(const std::string& name, std::optional<Duration> pa
     std::this_thread::sleep_for(kLookUpPeriod);
     // A slow name server counts. A suspension does not, or in a look-up for at most half the time.
     const Time asked_at = clock_now();
-    trouble = look_up(host, endpoint);
+    trouble = look_up(endpoint);
     waited += kLookUpPeriod + std::min(clock_now() - asked_at, *patience / 2);
   }
   return endpoint;

@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestPause = 250ms;
 /// The kernel's own retries back off for minutes, so an unanswered call is made afresh.
 constexpr Duration kLongestCall = 5s;
+constexpr Duration kTurnOfADetour = 200ms;
 constexpr Duration kEchoPoll = 10ms;
 
 }  // namespace
@@ -48,6 +49,7 @@ std::vector<Fields> Guest::advance(Time now) {
   for (Fields& fields : messages) {
     has_succeeded_ |= is_message(fields, message::kSucceeded, 0);
     has_heard_failure_ |= is_message(fields, message::kFailed, 1);
+    if (is_message(fields, message::kDetours, 1)) detours_ = meeting_.detours.accept(fields[1]);
     if (is_message(fields, message::kAnswer, 1)) ++answers_, part_.reset();
     if (is_message(fields, message::kReturn, 1) && fields[1].empty() && part_)
       connection_->send(*part_);
@@ -82,6 +84,7 @@ std::vector<Fields> Guest::advance(Time now) {
   if (started_ && connection_ && now >= next_call_ && connection_->is_on_hold())
     next_call_ = now + kLongestCall;
   if (!reached_host() && now >= next_call_) call(now);
+  if (started_ && !detours_.empty()) try_detours(now);
   return messages;
 }
 
@@ -92,14 +95,31 @@ void Guest::excuse(Duration pause) {
 void Guest::call(Time now) {
   connection_ = switchboard_.call(meeting_.endpoint);
   next_call_ = now + kLongestCall;
-  if (started_) {
-    connection_->send({message::kReturn, ticket_, std::to_string(answers_)});
-    for (const Fields& fields : last_words_) connection_->send(fields);
-    return;
-  }
+  if (started_) return ask_to_return();
   connection_->send({message::kTicket, ticket_});
   connection_->send({message::kJoin, std::to_string(party_.node), party_.layout,
                      format_duration(std::max<Duration>(join_deadline_ - now, 0s))});
+}
+
+void Guest::ask_to_return() {
+  TlsConnection& connection = connection_.value();
+  connection.send({message::kReturn, ticket_, std::to_string(answers_)});
+  for (const Fields& fields : last_words_) connection.send(fields);
+}
+
+void Guest::try_detours(Time now) {
+  if (reached_host() && !connection_.value().is_overdue()) return detour_.reset();
+  if (detour_ && detour_->authenticated()) {
+    if (connection_) connection_->abandon();
+    connection_ = std::exchange(detour_, std::nullopt);
+    is_lost_ = true;
+    return ask_to_return();
+  }
+  const bool is_shaking_hands = detour_ && detour_->is_on_hold();
+  if (is_shaking_hands || now < next_detour_) return;
+  next_detour_ = now + kTurnOfADetour;
+  std::ranges::rotate(detours_, detours_.begin() + 1);
+  detour_ = switchboard_.call(SocketAddress(detours_.front(), meeting_.endpoint.address.port()));
 }
 
 void Guest::hang_up(const std::string& reason, Time now) {

@@ -4,7 +4,7 @@
 
 #include "launcher/rendezvous/endpoint.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
-#include "launcher/rendezvous/tls_connection.hpp"
+#include "launcher/rendezvous/switchboard.hpp"
 
 namespace landfall {
 
@@ -25,6 +25,9 @@ class Guest final : public Rendezvous {
 
  private:
   void call(Time now);
+  void ask_to_return();
+  /// While node 0 does not answer, calls its other addresses in turn.
+  void try_detours(Time now);
   void hang_up(const std::string& reason, Time now);
   /// Why the job cannot be joined, once that is certain.
   std::optional<std::string> obstacle(Time now) const;
@@ -37,6 +40,10 @@ class Guest final : public Rendezvous {
   EventLoop& loop_;
   Switchboard switchboard_;
   std::optional<TlsConnection> connection_;
+  std::vector<IpAddress> detours_;
+  /// It replaces `connection_` only once it has got through, since the network may only be slow.
+  std::optional<TlsConnection> detour_;
+  Time next_detour_;
   Time join_deadline_;
   Time next_call_;
   Duration pause_ = std::chrono::milliseconds(10);

@@ -12,8 +12,10 @@ Host::Host(const Party& party, const std::optional<Meeting>& meeting, EventLoop&
     : party_(party), hub_(party, clock_now()), loop_(loop) {
   if (!meeting) return;
   run_ = meeting->run;
+  detours_ = meeting->detours;
   // It listens on while the job runs, to tell a restarted node why it cannot join.
-  switchboard_.emplace(loop, meeting->token, Badge{run_}).listen(meeting->endpoint, 0, party.nodes);
+  switchboard_.emplace(loop, meeting->token, Badge{run_})
+      .listen(meeting->endpoint, 0, party.nodes, detours_);
 }
 
 Time Host::deadline() const {
@@ -99,6 +101,8 @@ bool Host::admit(Caller& caller, const Fields& join, Time now) {
   if (caller.node) tickets_[caller.ticket] = *caller.node;
   if (caller.node && route_.empty()) route_ = caller.connection.route();
   if (caller.node) caller.connection.watch_while_idle(party_.longest_silence());
+  if (caller.node && !detours_.own().empty())
+    caller.connection.send({message::kDetours, detours_.offer(caller.connection.route())});
   if (!admission.refusal.empty()) caller.connection.send({message::kFailed, admission.refusal});
   return caller.node.has_value();
 }

@@ -5,7 +5,7 @@
 
 #include "launcher/rendezvous/endpoint.hpp"
 #include "launcher/rendezvous/hub.hpp"
-#include "launcher/rendezvous/tls_connection.hpp"
+#include "launcher/rendezvous/switchboard.hpp"
 
 namespace landfall {
 
@@ -43,6 +43,7 @@ class Host final : public Rendezvous {
 
   Party party_;
   RunId run_;
+  Detours detours_;
   Hub hub_;
   EventLoop& loop_;
   std::optional<Switchboard> switchboard_;

@@ -1,10 +1,7 @@
 #pragma once
 
-#include <netinet/in.h>
-
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +29,7 @@ class TlsConnection {
   std::vector<Fields> take_messages();
   /// Waits until the other side has acknowledged all that was sent, but not beyond `deadline`.
   void drain(EventLoop& loop, Time deadline);
+  bool is_drained() const;
   /// Ends the connection once the other machine has acknowledged nothing for this long, even with
   /// nothing to send. Keeps firewalls from forgetting it. Does nothing until it is connected.
   void watch_while_idle(Duration limit);
@@ -51,52 +49,24 @@ class TlsConnection {
   bool is_connected() const;
   /// Whether TCP is sending again what has gone unacknowledged, and so backs off.
   bool is_stalled() const;
+  /// For how long nothing has come from the other machine. Once the connection is watched while
+  /// idle, a machine that lives answers every second.
+  Duration silence() const;
+  /// Whether an answer of the other machine is missing, so that another card is worth a try.
+  bool is_overdue() const;
   /// Whether the other side has shown that it knows the token, and has this run id.
   bool authenticated() const;
   Fault fault() const;
   /// Why the connection has ended. Empty while it lasts.
   const std::string& ending() const;
   // These are known once it is connected.
-  std::uint32_t own_address() const;
-  std::uint32_t peer_address() const;
-  /// This end's address in dotted form, or nothing if that is loopback.
+  IpAddress own_address() const;
+  IpAddress peer_address() const;
+  /// This end's address as text, or nothing if that is loopback.
   std::string route() const;
 
  private:
   std::shared_ptr<Socket> socket_;
-};
-
-/// Makes the connections of one launcher, and must outlive them.
-class Switchboard {
- public:
-  Switchboard(EventLoop& loop, std::string_view token, Badge own);
-  Switchboard(const Switchboard&) = delete;
-  Switchboard& operator=(const Switchboard&) = delete;
-  ~Switchboard();
-
-  TlsConnection call(const sockaddr_in& address);
-  /// Looks the host up afresh, without waiting. If that is slow, the last answer serves. Always for
-  /// the same endpoint, and one call at a time.
-  TlsConnection call(const TcpEndpoint& endpoint);
-  /// Begins a look-up of that endpoint, and gives the last one's answer.
-  std::set<std::uint32_t> look_up(const TcpEndpoint& endpoint);
-
-  /// `node` is for the error. Of those who have not shown the token, the oldest are dropped.
-  void listen(const TcpEndpoint& endpoint, int node, int expected_callers);
-  /// A launcher of this run has gone. A caller with another token may then be its machine's next
-  /// one, and is told to try again: to fail would put that machine's loop ahead of the others.
-  void show_vacancy(bool has_vacancy);
-  void show_stage(Badge::Stage stage);
-  void stop_listening();
-  /// The callers who have been authenticated since the last time.
-  std::vector<TlsConnection> take_callers();
-  /// The launchers of other runs that were turned away since the last time, whichever side called.
-  std::vector<Badge> take_outsiders();
-
- private:
-  class State;
-
-  std::shared_ptr<State> state_;
 };
 
 /// What to tell the user if a call to node 0 found something that will never answer it.

@@ -104,7 +104,7 @@ bool AttemptAgreement::survey(const std::optional<AttemptPlan>& plan, const Laun
   self_.outlook.targets.clear();
   for (const Status* each : idle) {
     if (each->role != Role::coordinator && asked.contains(each->incarnation))
-      self_.outlook.targets.push_back({each->id(), each->data_address, each->data_port, kind});
+      self_.outlook.targets.push_back({each->id(), each->data_addresses, each->data_port, kind});
   }
   has_news_ |= std::exchange(self_.outlook.survey, name) != name && name != 0;
   return name == 0;
@@ -115,7 +115,7 @@ std::vector<ProbeTarget> AttemptAgreement::probe_targets() const {
   bool is_filtered = false;
   for (const auto& [id, peer] : roster_.all()) {
     if (!peer.is_present || id == self_.id()) continue;
-    targets.push_back({id, peer.status.data_address, peer.status.data_port});
+    targets.push_back({id, peer.status.data_addresses, peer.status.data_port});
   }
   if (self_.phase != LauncherPhase::idle) return targets;
   for (const Status* guide : roster_.guides())
@@ -130,7 +130,7 @@ std::vector<ProbeTarget> AttemptAgreement::probe_targets() const {
 }
 
 void AttemptAgreement::note_data_network(ProbeResults results) {
-  self_.data_address = results.own_address;
+  self_.data_addresses = results.own_addresses;
   self_.data_port = results.own_port;
   self_.unreachable = std::move(results.unreachable);
   self_.doubtful = std::move(results.doubtful);

@@ -5,7 +5,8 @@
 #include <algorithm>
 #include <array>
 
-#include "settings/interface.hpp"
+#include "base/bound_socket.hpp"
+#include "settings/interface_choice.hpp"
 #include "shm/job_map.hpp"
 
 namespace landfall {
@@ -22,43 +23,52 @@ constexpr std::size_t kTargetsPerGroup = 24;
 constexpr Duration kGroupGap = 10ms;
 /// So that no sender can keep the launcher to itself.
 constexpr int kMostDatagramsPerTurn = 4096;
-constexpr std::size_t kHeaderBytes = 28;  // IP and UDP.
-/// The engines need this much, unless a route or ICMP names less.
-constexpr std::size_t kFullSize = kSmallestMtu - kHeaderBytes;
-/// They need this much on every path.
-constexpr std::size_t kLeastSize = kLeastRouteMtu - kHeaderBytes;
+/// What the engines need on every path, less the headers of IPv4 and UDP.
+constexpr int kLeastSize = kLeastRouteMtu - 28;
 
 /// Incarnations are random, and travel otherwise only over TLS, so a stranger gets no answer.
 struct Datagram {
   std::uint64_t asker = 0;
   std::uint64_t answerer = 0;
-  std::array<std::byte, kFullSize> padding{};
+  int megabits = 0;  ///< Of the asker's card, or 0 if that is unknown or does not matter.
+  std::array<std::byte, kSmallestMtu> padding{};
 };
 
 void send_to(const Fd& socket, const Datagram& datagram, std::size_t bytes,
-             const sockaddr_in& address) {
-  ::sendto(socket.get(), &datagram, bytes, 0, reinterpret_cast<const sockaddr*>(&address),
-           sizeof address);
+             const SocketAddress& address) {
+  ::sendto(socket.get(), &datagram, bytes, MSG_DONTWAIT, address.get(), address.size());
 }
 
 }  // namespace
 
-DataProbe::DataProbe(std::uint64_t incarnation, std::string interface, bool is_local)
-    : interface_(std::move(interface)),
-      socket_(checked(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                      "open a socket")) {
-  sockaddr_in address{AF_INET, 0, {htonl(is_local ? INADDR_LOOPBACK : INADDR_ANY)}, {}};
-  socklen_t size = sizeof address;
-  checked(::bind(fd(), reinterpret_cast<sockaddr*>(&address), size), "bind a UDP port");
-  checked(::getsockname(fd(), reinterpret_cast<sockaddr*>(&address), &size), "bind a UDP port");
-  own_ = {{0, incarnation}, 0, address.sin_port};
-  find_own_address();
+DataProbe::DataProbe(std::uint64_t incarnation, std::string interface, const Meeting& meeting)
+    : interface_(std::move(interface)), detours_(meeting.detours) {
+  IpAddress ip = any_address();
+  if (interface_.empty() && meeting.endpoint.is_local())
+    ip =
+        meeting.endpoint.address.ip().is_v6() ? IpAddress(in6addr_loopback) : IpAddress::loopback();
+  BoundSocket bound = bind_udp(ip);
+  socket_ = std::move(bound.socket);
+  own_ = {{0, incarnation}, {}, bound.port};
+  find_own_addresses();
 }
 
-void DataProbe::find_own_address() try {
-  if (!interface_.empty()) own_.address = choose_interface(interface_, false).address;
-} catch (const Error&) {
-  // The interface is down, which the others find at its last address.
+void DataProbe::find_own_addresses() {
+  if (interface_.empty()) return;
+  const std::vector<Interface> named = find_named(list_interfaces(), interface_);
+  // If they have vanished, the others find that at their last addresses.
+  if (!named.empty()) own_.addresses.clear();
+  for (const Interface& each : named) own_.addresses.push_back(each.address);
+}
+
+void DataProbe::ask(const ProbeTarget& target) const {
+  for (const IpAddress& ip : target.addresses) {
+    const Datagram question{own_.id.incarnation, target.id.incarnation,
+                            interface_.empty() ? detours_.megabits_towards(ip) : 0};
+    // The engines need the larger size, unless a route or ICMP names less.
+    for (const int bytes : {kSmallestMtu - ip.header_bytes(), kLeastSize})
+      send_to(socket_, question, bytes, {ip, target.port});
+  }
 }
 
 bool DataProbe::is_asked(const Peer& peer) const {
@@ -81,7 +91,7 @@ void DataProbe::advance(const std::vector<ProbeTarget>& targets, bool is_needed,
   const bool begins_anew = std::exchange(is_needed_, is_needed) != is_needed;
   if (is_needed && now >= next_look_) {
     next_look_ = now + kQuestionPeriod;
-    find_own_address();
+    find_own_addresses();
   }
   const auto groups = static_cast<int>(peers_.size() / kTargetsPerGroup + 1);
   for (auto& [incarnation, peer] : peers_) {
@@ -92,10 +102,7 @@ void DataProbe::advance(const std::vector<ProbeTarget>& targets, bool is_needed,
           now + static_cast<int>((incarnation ^ own_.id.incarnation) % groups) * kGroupGap;
     }
     if (!is_asked(peer) || now < peer.next_question) continue;
-    for (const std::size_t bytes : {kFullSize, kLeastSize}) {
-      send_to(socket_, {own_.id.incarnation, incarnation}, bytes,
-              {AF_INET, peer.target.port, {peer.target.address}, {}});
-    }
+    ask(peer.target);
     peer.was_asked = true;
     peer.unanswered_in_full = std::min(peer.unanswered_in_full + 1, kTries + 1);
     peer.unanswered = std::min(peer.unanswered + 1, kTries + 1);
@@ -109,22 +116,24 @@ void DataProbe::advance(const std::vector<ProbeTarget>& targets, bool is_needed,
 void DataProbe::receive(Time now) {
   for (int count = 0; count < kMostDatagramsPerTurn; ++count) {
     Datagram datagram;
-    sockaddr_in sender{};
+    SocketAddress sender;
     socklen_t size = sizeof sender;
-    const auto bytes = ::recvfrom(fd(), &datagram, sizeof datagram, MSG_TRUNC,
-                                  reinterpret_cast<sockaddr*>(&sender), &size);
+    const auto bytes =
+        ::recvfrom(fd(), &datagram, sizeof datagram, MSG_TRUNC | MSG_DONTWAIT, sender.get(), &size);
     if (bytes < 0) return;
-    if (bytes != kFullSize && bytes != kLeastSize) continue;
+    if (bytes < kLeastSize || bytes > kSmallestMtu) continue;
     if (datagram.asker == own_.id.incarnation) {
       if (!peers_.contains(datagram.answerer)) continue;
       Peer& peer = peers_.at(datagram.answerer);
+      if (bytes > kLeastSize) peer.megabits = std::max(peer.megabits, datagram.megabits);
+      const bool is_full =
+          bytes > kLeastSize && (datagram.megabits == 0 || datagram.megabits == peer.megabits);
       // What a dead link has lost says nothing of the sizes that it takes.
-      if (bytes == kFullSize || peer.unanswered > kTries) peer.unanswered_in_full = 0;
+      if (is_full || peer.unanswered > kTries) peer.unanswered_in_full = 0;
       peer.has_answered = true;
       peer.unanswered = 0;
-      if (bytes == kFullSize || peer.is_doubtful()) peer.next_question = now + kQuestionPeriod;
-      if (bytes == kFullSize && peer.target.kind != ProbeTarget::Kind::connected)
-        peer.next_question = kNever;
+      if (is_full || peer.is_doubtful()) peer.next_question = now + kQuestionPeriod;
+      if (is_full && peer.target.kind != ProbeTarget::Kind::connected) peer.next_question = kNever;
     } else if (datagram.answerer == own_.id.incarnation) {
       send_to(socket_, datagram, bytes, sender);
     }
@@ -146,7 +155,7 @@ bool DataProbe::Peer::is_doubtful() const {
 
 ProbeResults DataProbe::results() const {
   ProbeResults results{
-      .own_address = own_.address, .own_port = own_.port, .is_conclusive = is_needed_};
+      .own_addresses = own_.addresses, .own_port = own_.port, .is_conclusive = is_needed_};
   for (const auto& [incarnation, peer] : peers_) {
     if (!peer.is_present) continue;
     if (peer.is_unreachable()) results.unreachable.push_back(incarnation);

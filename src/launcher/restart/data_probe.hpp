@@ -1,13 +1,12 @@
 #pragma once
 
-#include <netinet/in.h>
-
 #include <map>
 #include <string>
 #include <vector>
 
 #include "base/fd.hpp"
 #include "base/time.hpp"
+#include "launcher/rendezvous/endpoint.hpp"
 #include "launcher/restart/status.hpp"
 
 namespace landfall {
@@ -17,10 +16,13 @@ namespace landfall {
 ///
 /// Only a launcher that has answered before can count as unreachable, since a firewall may pass the
 /// engines' ports alone. Each question goes out in two sizes, since a path may drop the larger.
+///
+/// It goes to each of the launcher's addresses, and one answer is enough. But without --interface,
+/// a launcher that no longer answers on the fastest cards is doubtful, as it would slow the job.
 class DataProbe {
  public:
   /// `interface` is the setting, and may be empty.
-  DataProbe(std::uint64_t incarnation, std::string interface, bool is_local);
+  DataProbe(std::uint64_t incarnation, std::string interface, const Meeting& meeting);
 
   /// Unless `is_needed`, it asks only those that have yet to answer once.
   void advance(const std::vector<ProbeTarget>& targets, bool is_needed, Time now);
@@ -41,6 +43,7 @@ class DataProbe {
     bool has_answered = false;
     int unanswered = 0;  ///< Questions, not time, so that this launcher's own pause counts nothing.
     int unanswered_in_full = 0;
+    int megabits = 0;  ///< Of the fastest card on which it has ever answered.
     Time next_question;
 
     bool is_believed() const { return has_answered || target.kind == ProbeTarget::Kind::proven; }
@@ -49,9 +52,11 @@ class DataProbe {
   };
 
   bool is_asked(const Peer& peer) const;
-  void find_own_address();
+  void find_own_addresses();
+  void ask(const ProbeTarget& target) const;
 
   std::string interface_;
+  Detours detours_;
   Fd socket_;
   ProbeTarget own_;
   std::map<std::uint64_t, Peer> peers_;  ///< By incarnation.

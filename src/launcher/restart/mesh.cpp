@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/clock.hpp"
-#include "settings/interface.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -16,13 +15,15 @@ namespace {
 using namespace std::chrono_literals;
 using Fault = TlsConnection::Fault;
 
-/// Follows the join. Fields: the caller's incarnation, the number of its call, and its address.
+/// Follows the join. Fields: the caller's incarnation, the number of its call, its address, and its
+/// detours.
 constexpr const char* kCall = "call";
 /// The listener's only message. Fields: its incarnation, and how many addresses it knows.
 constexpr const char* kWelcome = "welcome";
 /// Field: 1 if the sender wants to hear the receiver, or else 0.
 constexpr const char* kWant = "want";
-/// Four fields for each launcher: its rank, incarnation and address, and 1 if the sender hears it.
+/// Five fields for each launcher: its rank, incarnation, address and detours, and 1 if the sender
+/// hears it.
 constexpr const char* kDirectory = "directory";
 /// At start-up the directory grows with every call.
 constexpr Duration kSpreadingPeriod = 250ms;
@@ -33,6 +34,8 @@ constexpr Duration kLongestPause = 250ms;
 constexpr Duration kUnhurriedPause = 1s;
 /// The kernel's own retries back off for minutes, so an unanswered call is made afresh.
 constexpr Duration kLongestCall = 3s;
+/// The same, if the launcher has a further address.
+constexpr Duration kTurnOfAWay = 500ms;
 /// Shorter than the gap between two cuts that count apart, which TCP's retries may miss.
 constexpr Duration kProbingPeriod = 200ms;
 /// Every launcher asks the name server this often while launcher 0 is silent.
@@ -42,19 +45,14 @@ constexpr Duration kLingering = 3s;
 /// After this a launcher whose twin is heard is no longer called. If it lives, it calls.
 constexpr Duration kLongestSearch = 1min;
 
-sockaddr_in address_of(const TcpEndpoint& rendezvous, std::uint32_t host, int launcher) {
-  sockaddr_in address = rendezvous.address;
-  address.sin_addr.s_addr = host;
-  address.sin_port = htons(ntohs(address.sin_port) + launcher);
-  return address;
+SocketAddress address_of(const TcpEndpoint& rendezvous, const IpAddress& host, int launcher) {
+  return {host, htons(ntohs(rendezvous.address.port()) + launcher)};
 }
 
 TcpEndpoint listening_endpoint(const TcpEndpoint& rendezvous, int launcher) {
   if (launcher == 0) return rendezvous;
-  const std::uint32_t host = rendezvous.address.sin_addr.s_addr;
-  const sockaddr_in address = address_of(rendezvous, host, launcher);
-  return {fmt::format("port {}", ntohs(address.sin_port)), address,
-          rendezvous.listen_everywhere || !is_loopback(host)};
+  const SocketAddress address = address_of(rendezvous, rendezvous.address.ip(), launcher);
+  return {fmt::format("port {}", ntohs(address.port())), address, !rendezvous.is_local()};
 }
 
 template <class Number = std::uint64_t>
@@ -91,8 +89,8 @@ Mesh::Mesh(Party party, std::uint64_t incarnation, Meeting meeting, EventLoop& l
       meeting_(std::move(meeting)),
       loop_(loop),
       switchboard_(loop, meeting_.token, {meeting_.run, party_.node}) {
-  switchboard_.listen(listening_endpoint(meeting_.endpoint, party_.node), party_.node,
-                      party_.nodes);
+  switchboard_.listen(listening_endpoint(meeting_.endpoint, party_.node), party_.node, party_.nodes,
+                      meeting_.detours);
 }
 
 Mesh::Line& Mesh::line_to(const LauncherId& id, Time now) {
@@ -186,7 +184,7 @@ bool Mesh::admit(Caller& caller, Time now) {
   }
   if (is_join && caller.unread.size() < 2) return !connection.ending().empty();
   const Fields& call = caller.unread.back();
-  const LauncherId id = is_join && is_message(call, kCall, 3)
+  const LauncherId id = is_join && is_message(call, kCall, 4)
                             ? LauncherId{number_in(join[1], -1), number_in(call[1])}
                             : LauncherId{};
   if (id.incarnation == 0 || id.launcher < 0 || id.launcher >= party_.nodes)
@@ -197,9 +195,9 @@ bool Mesh::admit(Caller& caller, Time now) {
   // A call that its maker has replaced would bring old news.
   if (number_in(call[2]) < line.incoming_number) return true;
   // A call from this machine may have come through a proxy.
-  const std::uint32_t source = connection.peer_address();
-  const bool is_local = is_loopback(source) || source == connection.own_address();
-  addresses_[id] = is_local ? number_in(call[3], source) : source;
+  const IpAddress source = connection.peer_address();
+  const bool is_local = source.is_loopback() || source == connection.own_address();
+  addresses_[id] = {is_local ? IpAddress::parse(call[3]).value_or(source) : source, call[4]};
   line.incoming = std::move(connection);
   line.incoming_number = number_in(call[2]);
   line.heard_at = line.wanted_at = now;
@@ -208,6 +206,7 @@ bool Mesh::admit(Caller& caller, Time now) {
   // The way is open now, whatever has become of earlier calls.
   line.dialer.hang_up_unless_connected();
   line.dialer.next_call = now;
+  line.dialer.tries = 0;
   return true;
 }
 
@@ -220,20 +219,24 @@ void Mesh::follow_call(const LauncherId& id, Dialer& dialer, Time now, News& new
     dialer.number = ++calls_;
     call.send({message::kJoin, std::to_string(party_.node), party_.layout,
                format_duration(party_.timeout)});
+    if (first_route_.empty()) first_route_ = call.route();
     call.send({kCall, std::to_string(own_.incarnation), std::to_string(dialer.number),
-               std::to_string(call.own_address())});
+               call.own_address().text(), meeting_.detours.offer(first_route_)});
     if (id.launcher == 0) node_0_trouble_.clear();
   }
   for (const Fields& fields : call.take_messages()) {
-    if (is_message(fields, message::kFailed, 1)) news.refusal = fields[1];
+    if (is_message(fields, message::kFailed, 1) && !dialer.is_on_detour) news.refusal = fields[1];
     if (!is_message(fields, kWelcome, 2)) continue;
     const LauncherId found{id.launcher, number_in(fields[1])};
     news.has_lost_name |= is_by_name && party_.node == 0 && found != own_;
+    if (dialer.is_on_detour && found != id) return dialer.hang_up();
     if (!is_by_name && found != id) news.displaced.push_back(id);
     return take_answer(found, dialer, number_in(fields[2]) + 1 < addresses_.size(), now, news);
   }
   const bool was_heard = !is_by_name && lines_.at(id).heard_at != Time();
-  const Duration limit = call.is_connected() ? longest_handshake() : kLongestCall;
+  const Duration limit = call.is_connected() ? longest_handshake()
+                         : dialer.has_choice ? kTurnOfAWay
+                                             : kLongestCall;
   if (call.ending().empty() && (now < call.dialed_at() + limit || (was_heard && call.is_on_hold())))
     return;
 
@@ -242,8 +245,10 @@ void Mesh::follow_call(const LauncherId& id, Dialer& dialer, Time now, News& new
     node_0_trouble_ = call.fault() == Fault::other_run ? "another run is there" : call.ending();
     if (auto reason = describe_stranger(call.fault(), meeting_.endpoint)) news.refusal = *reason;
   }
-  if (!is_by_name && (call.fault() == Fault::other_run ||
-                      (call.fault() == Fault::refused && lines_.at(id).has_closed))) {
+  // A detour may lead to another machine, so what answers there proves nothing.
+  if (!is_by_name && !dialer.is_on_detour &&
+      (call.fault() == Fault::other_run ||
+       (call.fault() == Fault::refused && lines_.at(id).has_closed))) {
     news.dead.push_back(id);
   }
   dialer.hang_up();
@@ -258,11 +263,12 @@ void Mesh::take_answer(const LauncherId& id, Dialer& dialer, bool knows_few, Tim
   line.outgoing_number = std::exchange(dialer.number, 0);
   line.is_stalled = false;
   dialer.pause = {};
+  dialer.tries = 0;
   TlsConnection& connection = line.outgoing.value();
   // Without the kernel's probes, a launcher that wakes would find every peer unanswered. The limit
   // also ends a connection that a stopped peer has let fill up, and that TCP probes ever less.
   connection.watch_while_idle(party_.silence);
-  addresses_[id] = connection.peer_address();
+  addresses_[id].host = connection.peer_address();
   connection.send({kWant, line.is_wanted_here ? "1" : "0"});
   if (wants_all_ || knows_few) {
     Fields directory{kDirectory};
@@ -290,7 +296,7 @@ void Mesh::connect(const Wanted& wanted, Time now) {
   }
   const bool checks_stalls = now >= next_stall_check_;
   if (checks_stalls) next_stall_check_ = now + kProbingPeriod / 2;
-  deadline_ = kNever;
+  deadline_ = meeting_.detours.own().empty() ? kNever : next_stall_check_;
   std::vector<LauncherId> needless;
   for (auto& [id, line] : lines_) {
     const bool is_urgent = urgent.contains(id.launcher);
@@ -299,7 +305,12 @@ void Mesh::connect(const Wanted& wanted, Time now) {
       send(id, {kWant, is_wanted ? "1" : "0"});
     if (is_wanted || (line.incoming && line.is_wanted_there)) line.wanted_at = now;
     if (line.is_heard(now) || !is_heard(id.launcher, now)) line.useful_at = now;
-    if (checks_stalls) line.is_stalled = line.outgoing && line.outgoing->is_stalled();
+    if (checks_stalls) {
+      // TCP resends nothing through a card that is down, and so does not stall.
+      line.is_stalled =
+          line.outgoing && (meeting_.detours.own().empty() ? line.outgoing->is_stalled()
+                                                           : line.outgoing->is_overdue());
+    }
     const bool is_forgotten = !line.outgoing && now > line.useful_at + kLongestSearch;
     if (is_forgotten) addresses_.erase(id);
     if (is_forgotten || now > line.wanted_at + kLingering) {
@@ -329,7 +340,12 @@ void Mesh::keep_calling(const LauncherId& id, Line& line, bool is_urgent, Time n
     if (line.outgoing && dialer.call && (!dialer.call->is_connected() || dialer.call->is_stalled()))
       dialer.hang_up();
     if (dialer.call) return;
-    dialer.call = switchboard_.call(address_of(meeting_.endpoint, host_of(id), id.launcher));
+    const std::vector<IpAddress> ways = ways_to(id);
+    const IpAddress host =
+        ways.empty() ? IpAddress::loopback() : ways[dialer.tries++ % ways.size()];
+    dialer.has_choice = ways.size() > 1;
+    dialer.is_on_detour = host != host_of(id);
+    dialer.call = switchboard_.call(address_of(meeting_.endpoint, host, id.launcher));
     const Duration longest = is_urgent ? kLongestPause : kUnhurriedPause;
     dialer.pause = std::clamp(2 * dialer.pause, kShortestPause, longest);
     const Duration probing = is_urgent ? kProbingPeriod : kUnhurriedPause;
@@ -341,21 +357,27 @@ void Mesh::keep_calling(const LauncherId& id, Line& line, bool is_urgent, Time n
 /// A paused launcher 0 keeps its connections, and a successor knows no address to call. Between
 /// attempts launcher 0 watches its own name too, or each of two might keep some of the others.
 void Mesh::follow_name(Time now) {
-  const auto is_live = [&](const auto& entry) { return entry.second.is_heard(now); };
+  // After a reset its line calls again. A second call would take a place in its listen queue.
+  const auto is_live = [&](const auto& entry) {
+    const Line& line = entry.second;
+    return line.is_heard(now) ||
+           (line.is_wanted_here && !line.has_closed && now < line.heard_at + kLongestCall);
+  };
   if (by_name_.call || (party_.node == 0 && !may_be_ending_) ||
       std::ranges::any_of(entries_of(lines_, 0), is_live))
     return;
   if (now >= by_name_.next_call) {
-    std::set<std::uint32_t> held;
-    if (party_.node == 0) held.insert(meeting_.endpoint.address.sin_addr.s_addr);
+    std::set<IpAddress> held;
+    if (party_.node == 0) held.insert(meeting_.endpoint.address.ip());
     for (const auto& [id, line] : entries_of(lines_, 0)) {
       if (line.outgoing || (line.dialer.call && line.dialer.call->is_connected()))
         held.insert(host_of(id));
     }
     const auto has_moved = [&] {
-      const std::set<std::uint32_t> named = switchboard_.look_up(meeting_.endpoint);
-      return !named.empty() &&
-             std::ranges::none_of(named, [&](std::uint32_t each) { return held.contains(each); });
+      const std::set<IpAddress> named = switchboard_.look_up(meeting_.endpoint);
+      return !named.empty() && std::ranges::none_of(named, [&](const IpAddress& each) {
+        return held.contains(each);
+      });
     };
     if (held.empty() || has_moved()) by_name_.call = switchboard_.call(meeting_.endpoint);
     by_name_.pause = std::clamp(2 * by_name_.pause, kShortestPause, kLongestPause);
@@ -366,21 +388,23 @@ void Mesh::follow_name(Time now) {
 
 void Mesh::add_entry(Fields& directory, const LauncherId& id, Time now) const {
   const bool is_live = lines_.contains(id) && lines_.at(id).is_heard(now);
-  directory.insert(directory.end(), {std::to_string(id.launcher), std::to_string(id.incarnation),
-                                     std::to_string(host_of(id)), is_live ? "1" : "0"});
+  directory.insert(directory.end(),
+                   {std::to_string(id.launcher), std::to_string(id.incarnation), host_of(id).text(),
+                    addresses_.at(id).detours, is_live ? "1" : "0"});
 }
 
-void Mesh::learn_addresses(const Fields& directory, std::uint32_t sender_address) {
-  for (std::size_t at = 1; at + 4 <= directory.size(); at += 4) {
+void Mesh::learn_addresses(const Fields& directory, IpAddress sender_address) {
+  for (std::size_t at = 1; at + 5 <= directory.size(); at += 5) {
     const LauncherId id{number_in(directory[at], -1), number_in(directory[at + 1])};
     if (id == own_ || id.incarnation == 0 || id.launcher < 0 || id.launcher >= party_.nodes)
       continue;
     // A launcher that cannot be reached may have moved to where the sender hears it.
-    const bool is_news = directory[at + 3] == "1" ? !lines_.contains(id) || !lines_.at(id).outgoing
+    const bool is_news = directory[at + 4] == "1" ? !lines_.contains(id) || !lines_.at(id).outgoing
                                                   : entries_of(addresses_, id.launcher).empty();
-    const auto address = number_in<std::uint32_t>(directory[at + 2]);
+    const std::optional<IpAddress> address = IpAddress::parse(directory[at + 2]);
     // The sender's loopback is the sender's machine.
-    if (is_news) addresses_[id] = is_loopback(address) ? sender_address : address;
+    if (is_news && address)
+      addresses_[id] = {address->is_loopback() ? sender_address : *address, directory[at + 3]};
   }
 }
 
@@ -413,7 +437,10 @@ std::vector<LauncherId> Mesh::listeners() const {
 
 bool Mesh::owes_news(Time now) const {
   return std::ranges::any_of(lines_, [&](const auto& entry) {
-    return entry.second.is_heard(now) && !entry.second.outgoing;
+    const auto& [id, line] = entry;
+    // What waits behind a dead card can still take a detour.
+    return line.is_heard(now) &&
+           (!line.outgoing || (!line.outgoing->is_drained() && ways_to(id).size() > 1));
   });
 }
 
@@ -425,9 +452,18 @@ void Mesh::finish() {
   }
 }
 
-std::uint32_t Mesh::host_of(const LauncherId& id) const {
+IpAddress Mesh::host_of(const LauncherId& id) const {
   const auto found = addresses_.find(id);
-  return found == addresses_.end() ? 0 : found->second;
+  return found == addresses_.end() ? IpAddress() : found->second.host;
+}
+
+std::vector<IpAddress> Mesh::ways_to(const LauncherId& id) const {
+  const IpAddress host = host_of(id);
+  if (!host) return {};
+  std::vector<IpAddress> ways = meeting_.detours.accept(addresses_.at(id).detours);
+  std::erase(ways, host);
+  ways.insert(ways.begin(), host);
+  return ways;
 }
 
 bool Mesh::is_unanswered(const LauncherId& id) const {
@@ -438,6 +474,7 @@ bool Mesh::is_unanswered(const LauncherId& id) const {
 }
 
 std::string Mesh::route() const {
+  if (!meeting_.detours.own().empty()) return first_route_;
   for (const auto& [id, line] : lines_) {
     if (line.outgoing && !line.outgoing->route().empty()) return line.outgoing->route();
   }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "launcher/rendezvous/rendezvous.hpp"
-#include "launcher/rendezvous/tls_connection.hpp"
+#include "launcher/rendezvous/switchboard.hpp"
 #include "launcher/restart/coordinators.hpp"
 
 namespace landfall {
@@ -52,10 +52,12 @@ class Mesh {
   void finish();
 
   std::size_t lines() const { return lines_.size(); }
-  std::uint32_t host_of(const LauncherId& id) const;
+  /// The address that last led to it, and then its detours. Empty if none is known.
+  std::vector<IpAddress> ways_to(const LauncherId& id) const;
   /// Whether a line leads to its machine, and that does not answer even as for a stopped launcher.
   bool is_unanswered(const LauncherId& id) const;
-  /// The address by which this machine reaches the others, or nothing if it is loopback.
+  /// The address by which this machine reaches the others, or nothing if it is loopback. A detour
+  /// does not change it.
   std::string route() const;
   /// Why a caller was refused or node 0 has never been reached, or nothing.
   std::string trouble_meeting() const;
@@ -68,6 +70,9 @@ class Mesh {
     bool was_answered = true;  ///< The last call, when it was given up.
     Time next_call;
     Duration pause{};
+    std::size_t tries = 0;    ///< Since the last call that got through.
+    bool has_choice = false;  ///< Of addresses.
+    bool is_on_detour = false;
 
     void hang_up();
     void hang_up_unless_connected();
@@ -89,11 +94,16 @@ class Mesh {
 
     bool is_heard(Time now) const;
   };
+  struct Whereabouts {
+    IpAddress host;
+    std::string detours;  ///< As it has offered them.
+  };
   struct Caller {
     TlsConnection connection;
     std::vector<Fields> unread{};
   };
 
+  IpAddress host_of(const LauncherId& id) const;
   Duration longest_handshake() const;
   Line& line_to(const LauncherId& id, Time now);
   bool is_heard(int launcher, Time now) const;
@@ -107,7 +117,7 @@ class Mesh {
   void keep_calling(const LauncherId& id, Line& line, bool is_urgent, Time now);
   void follow_name(Time now);
   void add_entry(Fields& directory, const LauncherId& id, Time now) const;
-  void learn_addresses(const Fields& directory, std::uint32_t sender_address);
+  void learn_addresses(const Fields& directory, IpAddress sender_address);
   void spread_addresses(Time now);
 
   Party party_;
@@ -115,7 +125,7 @@ class Mesh {
   Meeting meeting_;
   EventLoop& loop_;
   Switchboard switchboard_;
-  std::map<LauncherId, std::uint32_t> addresses_;
+  std::map<LauncherId, Whereabouts> addresses_;
   std::map<LauncherId, Line> lines_;
   Dialer by_name_;
   std::uint64_t calls_ = 0;
@@ -126,6 +136,7 @@ class Mesh {
   Time deadline_;
   bool may_be_ending_ = false;
   bool wants_all_ = false;
+  std::string first_route_;
   std::string disagreement_;
   std::string node_0_trouble_ = "no answer";
 };

@@ -17,7 +17,6 @@
 #include "launcher/restart/standard_input.hpp"
 #include "launcher/restart/vote_record.hpp"
 #include "launcher/supervisor.hpp"
-#include "settings/interface.hpp"
 
 namespace landfall {
 namespace {
@@ -76,8 +75,7 @@ Launch at_place(Launch launch, int place) {
 
 std::optional<VoteRecord> open_record(const Launch& launch, const std::optional<Meeting>& meeting) {
   if (!meeting || !launch.seat) return std::nullopt;
-  return std::make_optional<VoteRecord>(ntohs(meeting->endpoint.address.sin_port),
-                                        launch.seat->node);
+  return std::make_optional<VoteRecord>(ntohs(meeting->endpoint.address.port()), launch.seat->node);
 }
 
 std::string describe_restart(const AttemptPlan& plan, const AttemptRules& rules) {
@@ -118,10 +116,7 @@ class Restarter {
         .timeout = settings.startup_timeout,
         .silence = settings.silence};
     mesh_.emplace(party, agreement_.status().incarnation, *meeting, loop);
-    const TcpEndpoint& host = meeting->endpoint;
-    probe_.emplace(agreement_.status().incarnation, settings.interface,
-                   settings.interface.empty() && !host.listen_everywhere &&
-                       is_loopback(host.address.sin_addr.s_addr));
+    probe_.emplace(agreement_.status().incarnation, settings.interface, *meeting);
   }
 
   int run() {
@@ -231,9 +226,9 @@ class Restarter {
   void probe_data_network(Time now) {
     std::vector<ProbeTarget> targets = agreement_.probe_targets();
     for (ProbeTarget& each : targets) {
-      if (each.address == 0) each.address = mesh_->host_of(each.id);
+      if (each.addresses.empty()) each.addresses = mesh_->ways_to(each.id);
     }
-    std::erase_if(targets, [](const ProbeTarget& each) { return each.address == 0; });
+    std::erase_if(targets, [](const ProbeTarget& each) { return each.addresses.empty(); });
     probe_->advance(targets, phase() == LauncherPhase::idle || phase() == LauncherPhase::ending,
                     now);
     agreement_.note_data_network(probe_->results());

@@ -5,6 +5,11 @@
 
 namespace landfall {
 
+void to_json(nlohmann::json& tree, const IpAddress& address) { tree = address.text(); }
+void from_json(const nlohmann::json& tree, IpAddress& address) {
+  address = IpAddress::parse(tree.get<std::string>()).value_or(IpAddress::loopback());
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointId, ballot, sequence, job)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Owner, name, command, turn)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sequel, has_left, has_ended, is_passed, is_shared)
@@ -24,14 +29,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherId, launcher, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trouble, cause, ends_up_to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWords, cause, is_in_doubt)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeTarget, id, address, port, kind)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeTarget, id, addresses, port, kind)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, is_whole, is_on_hold, awaits_other_run,
                                    is_outage, advice, last_words, targets, survey)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, role, ballot, tag,
                                    newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,
                                    is_in_doubt, has_lost_name, vote, vouches, history, input,
-                                   holdings, heard, unreachable, doubtful, data_address, data_port,
-                                   cause, newcomers, surveys, outlook)
+                                   holdings, heard, unreachable, doubtful, data_addresses,
+                                   data_port, cause, newcomers, surveys, outlook)
 
 namespace {
 

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ip_address.hpp"
 #include "launcher/restart/coordinators.hpp"
 #include "launcher/restart/roll.hpp"
 
@@ -179,7 +180,7 @@ struct LastWords {
   bool is_in_doubt = false;
 };
 
-/// Where a launcher answers a DataProbe. Address and port are in network byte order.
+/// Where a launcher answers a DataProbe. The port is in network byte order.
 struct ProbeTarget {
   enum class Kind {
     connected,  ///< It is asked again and again. Its silence counts once it has answered.
@@ -188,13 +189,13 @@ struct ProbeTarget {
   };
 
   LauncherId id;
-  std::uint32_t address = 0;  ///< 0 if the engines take the same way as the launchers.
+  std::vector<IpAddress> addresses;  ///< Empty without --interface, where the Mesh knows them.
   std::uint16_t port = 0;
   Kind kind = Kind::connected;
 };
 
 struct ProbeResults {
-  std::uint32_t own_address = 0;
+  std::vector<IpAddress> own_addresses{};
   std::uint16_t own_port = 0;
   Incarnations unreachable{};
   /// The others that do not answer in full size, which may be for a firewall or for fragments.
@@ -248,7 +249,7 @@ struct Status {
   Incarnations unreachable;
   Incarnations doubtful;  ///< As in ProbeResults.
   // Where it answers a DataProbe.
-  std::uint32_t data_address = 0;
+  std::vector<IpAddress> data_addresses;
   std::uint16_t data_port = 0;
   std::string cause;  ///< Of the last attempt's failure, or of the end.
   std::optional<AttemptPlan> proposal;

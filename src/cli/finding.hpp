@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+namespace landfall {
+
+/// One line of `landfall doctor`.
+struct Finding {
+  std::string topic;
+  std::string state;
+  std::string fix{};  ///< Empty if nothing falls short.
+  bool fatal = false;
+};
+
+}  // namespace landfall
